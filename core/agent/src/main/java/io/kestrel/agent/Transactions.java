@@ -1,10 +1,8 @@
 package io.kestrel.agent;
 
-import java.util.function.LongSupplier;
-import io.kestrel.protocol.Visit;
-import io.kestrel.agent.messages.Plmn;
 import io.kestrel.agent.app.Handler;
 import io.kestrel.agent.messages.AnswerEncoder;
+import io.kestrel.agent.messages.Plmn;
 import io.kestrel.agent.messages.RequestFields;
 import io.kestrel.agent.overload.Admission;
 import io.kestrel.agent.overload.Arrival;
@@ -27,8 +25,10 @@ import io.kestrel.protocol.Digits;
 import io.kestrel.protocol.Refusal;
 import io.kestrel.protocol.Request;
 import io.kestrel.protocol.Timings;
+import io.kestrel.protocol.Visit;
 import java.util.List;
 import java.util.function.LongFunction;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Serves requests: asks the nodes, and writes each answer the moment that it comes. */
@@ -50,7 +50,12 @@ final class Transactions {
   private final LongSupplier wallMillis;
 
   Transactions(
-      Peers peers, NodeClient client, Admission admission, AnswerEncoder answers, Timings timings, LongSupplier wallMillis) {
+      Peers peers,
+      NodeClient client,
+      Admission admission,
+      AnswerEncoder answers,
+      Timings timings,
+      LongSupplier wallMillis) {
     this.wallMillis = wallMillis;
     this.peers = peers;
     this.client = client;
@@ -224,7 +229,10 @@ final class Transactions {
   private void noteDenial(Transaction denied) {
     if (denied.command() == Command.AUTHENTICATION_INFORMATION && level().atLeast(Level.V7)) {
       long visit = Visit.of(wallMillis(), Plmn.digits(denied.visitedPlmn), Visit.NO_RAT);
-      client.call(new Request.NoteDenial(denied.subscriber, denied.host(), visit), client.nowNanos(), _ -> {});
+      client.call(
+          new Request.NoteDenial(denied.subscriber, denied.host(), visit),
+          client.nowNanos(),
+          _ -> {});
     }
   }
 

@@ -1,6 +1,5 @@
 package io.kestrel.agent;
 
-import io.kestrel.protocol.Activity;
 import static io.kestrel.agent.Rig.IMSI;
 import static io.kestrel.agent.Rig.MS;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -14,6 +13,7 @@ import io.kestrel.diameter.Avp;
 import io.kestrel.diameter.Command;
 import io.kestrel.diameter.Message;
 import io.kestrel.diameter.Result;
+import io.kestrel.protocol.Activity;
 import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.CopyOutcome;
 import io.kestrel.protocol.Digits;
@@ -84,7 +84,8 @@ class MigrationTest {
             Digits.pack(IMSI), Digits.pack(NUMBER), new byte[0], 0, 1, "default", false, List.of());
     rig.reply(
         new Answer.Found(
-            new SubscriberState(stored, 1, List.of(), 0, false, 0, List.of(), List.of(), Activity.NONE)));
+            new SubscriberState(
+                stored, 1, List.of(), 0, false, 0, List.of(), List.of(), Activity.NONE)));
     assertThat(centre.result()).isEqualTo(Result.UNABLE_TO_DELIVER);
   }
 

@@ -1,6 +1,5 @@
 package io.kestrel.agent;
 
-import io.kestrel.protocol.Activity;
 import static io.kestrel.agent.Rig.IMSI;
 import static io.kestrel.agent.Rig.MS;
 import static io.kestrel.agent.TestPeer.at;
@@ -17,6 +16,7 @@ import io.kestrel.diameter.Command;
 import io.kestrel.diameter.Message;
 import io.kestrel.diameter.MessageWriter;
 import io.kestrel.diameter.Result;
+import io.kestrel.protocol.Activity;
 import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.Digits;
 import io.kestrel.protocol.Refusal;
@@ -44,7 +44,8 @@ class RoutedGuardsTest {
               false,
               0,
               List.of(),
-              List.of(), Activity.NONE));
+              List.of(),
+              Activity.NONE));
   private static final DialledPeer DIALLED =
       new DialledPeer("old.epc.example", List.of("127.0.0.1"), 3868, DialledPeer.Transport.TCP);
   private static final List<PeerRule> RULES =

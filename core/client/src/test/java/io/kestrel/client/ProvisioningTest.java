@@ -1,6 +1,5 @@
 package io.kestrel.client;
 
-import io.kestrel.protocol.Activity;
 import static io.kestrel.client.Provisioning.ALWAYS;
 import static io.kestrel.protocol.Refusal.BUSY;
 import static io.kestrel.protocol.Refusal.CONFLICT;
@@ -8,6 +7,7 @@ import static io.kestrel.protocol.Refusal.FATE_UNKNOWN;
 import static io.kestrel.protocol.Refusal.USER_UNKNOWN;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kestrel.protocol.Activity;
 import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.Digits;
 import io.kestrel.protocol.Provision;
@@ -44,7 +44,15 @@ class ProvisioningTest {
   private static Provisioning.Condition asRead(long msisdn, int version) {
     return Provisioning.asRead(
         new SubscriberState(
-            subscriber(1, msisdn), version, List.of(), 0, false, 0, List.of(), List.of(), Activity.NONE));
+            subscriber(1, msisdn),
+            version,
+            List.of(),
+            0,
+            false,
+            0,
+            List.of(),
+            List.of(),
+            Activity.NONE));
   }
 
   /** History may be lost between its read and its put. */
@@ -223,7 +231,8 @@ class ProvisioningTest {
         case Provision.Get _ when held == null -> new Answer.Missing(version);
         case Provision.Get _ ->
             new Answer.Found(
-                new SubscriberState(held, version, List.of(), 0, false, 0, List.of(), List.of(), Activity.NONE));
+                new SubscriberState(
+                    held, version, List.of(), 0, false, 0, List.of(), List.of(), Activity.NONE));
         case Request.FindNumber _ -> claim(key);
         case Provision.ClaimNumber wish -> {
           Answer.Claim standing = claim(key);

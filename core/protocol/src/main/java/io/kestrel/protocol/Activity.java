@@ -26,13 +26,15 @@ public record Activity(long device, long visit, List<Denial> denial) implements 
     return new Activity(
         in.getLong(),
         in.getLong(),
-        in.getAll(one -> new Denial(one.getEnum(Refusal.values()), one.getLong(), one.getAll(Host::decode))));
+        in.getAll(one ->
+            new Denial(one.getEnum(Refusal.values()), one.getLong(), one.getAll(Host::decode))));
   }
 
   @Override
   public void encode(Encoder out) {
     out.putLong(device)
         .putLong(visit)
-        .putAll(denial, one -> out.putEnum(one.reason).putLong(one.visit).putAll(one.mme, out::put));
+        .putAll(
+            denial, one -> out.putEnum(one.reason).putLong(one.visit).putAll(one.mme, out::put));
   }
 }

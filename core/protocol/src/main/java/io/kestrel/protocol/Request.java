@@ -167,8 +167,24 @@ public sealed interface Request extends Encodable
     private static final int VISIT = 2;
 
     /** As it was before level 7. */
-    public UpdateLocation(long imsi, ServingNode mme, long requestKey, long connection, boolean retransmitted, int ratRestriction, int flags) {
-      this(imsi, mme, requestKey, connection, retransmitted, ratRestriction, flags, Digits.NONE, Visit.NONE);
+    public UpdateLocation(
+        long imsi,
+        ServingNode mme,
+        long requestKey,
+        long connection,
+        boolean retransmitted,
+        int ratRestriction,
+        int flags) {
+      this(
+          imsi,
+          mme,
+          requestKey,
+          connection,
+          retransmitted,
+          ratRestriction,
+          flags,
+          Digits.NONE,
+          Visit.NONE);
     }
 
     public static final int ROAMING = 1;
@@ -177,7 +193,8 @@ public sealed interface Request extends Encodable
     public static final int IGNORES_BARS = 2;
 
     public UpdateLocation via(long route) {
-      return new UpdateLocation(imsi, mme, requestKey, route, retransmitted, ratRestriction, flags, device, visit);
+      return new UpdateLocation(
+          imsi, mme, requestKey, route, retransmitted, ratRestriction, flags, device, visit);
     }
 
     /** It asks for no change in the MME's registration for SMS. */
@@ -199,11 +216,20 @@ public sealed interface Request extends Encodable
 
     public UpdateLocation repeated() {
       return new UpdateLocation(
-          imsi, mme, requestKey, connection, retransmitted, ratRestriction, flags | REPEATED, device, visit);
+          imsi,
+          mme,
+          requestKey,
+          connection,
+          retransmitted,
+          ratRestriction,
+          flags | REPEATED,
+          device,
+          visit);
     }
 
     public UpdateLocation asRetransmitted() {
-      return new UpdateLocation(imsi, mme, requestKey, connection, true, ratRestriction, flags, device, visit);
+      return new UpdateLocation(
+          imsi, mme, requestKey, connection, true, ratRestriction, flags, device, visit);
     }
 
     public boolean isRepeated() {
@@ -268,7 +294,9 @@ public sealed interface Request extends Encodable
           .putLong(connection)
           .putBoolean(retransmitted)
           .putInt(ratRestriction)
-          .putShort(flags).putAdded(DEVICE, device, Digits.NONE).putAdded(VISIT, visit, Visit.NONE);
+          .putShort(flags)
+          .putAdded(DEVICE, device, Digits.NONE)
+          .putAdded(VISIT, visit, Visit.NONE);
     }
   }
 

@@ -30,15 +30,19 @@ public final class Entries {
       case Command.Call call ->
           Parts.write(call.request(), level, out.putByte(1).putByte(call.site()));
       case Command.Register ulr ->
-          EpsChanges.writeActivity(ulr.device(), ulr.visit(), level, out.putByte((ulr.flags() & Request.UpdateLocation.NO_ATTACH) != 0 ? 22 : 10)
-              .putByte(ulr.site())
-              .putLong(ulr.imsi())
-              .putLong(ulr.mmeFingerprint())
-              .putLong(ulr.requestKey())
-              .putLong(ulr.route())
-              .putBoolean(ulr.retransmitted())
-              .putInt(ulr.ratRestriction())
-              .putByte(ulr.flags()));
+          EpsChanges.writeActivity(
+              ulr.device(),
+              ulr.visit(),
+              level,
+              out.putByte((ulr.flags() & Request.UpdateLocation.NO_ATTACH) != 0 ? 22 : 10)
+                  .putByte(ulr.site())
+                  .putLong(ulr.imsi())
+                  .putLong(ulr.mmeFingerprint())
+                  .putLong(ulr.requestKey())
+                  .putLong(ulr.route())
+                  .putBoolean(ulr.retransmitted())
+                  .putInt(ulr.ratRestriction())
+                  .putByte(ulr.flags()));
       case Command.Overtaken late ->
           Parts.write(late.request(), level, out.putByte(21).putByte(late.site()));
       case Command.Settle settle -> out.putByte(20).putByte(settle.site()).put(settle.batch());
@@ -92,7 +96,9 @@ public final class Entries {
               in.getLong(),
               in.getBoolean(),
               in.getInt(),
-              in.getByte() | (tag == 22 ? Request.UpdateLocation.NO_ATTACH : 0), EpsChanges.readActivity(in, level), EpsChanges.readActivity(in, level));
+              in.getByte() | (tag == 22 ? Request.UpdateLocation.NO_ATTACH : 0),
+              EpsChanges.readActivity(in, level),
+              EpsChanges.readActivity(in, level));
       case 20 -> new Command.Settle(in.getByte(), Settlement.decode(in));
       case 21 ->
           new Command.Overtaken(in.getByte(), (Request.UpdateLocation) Parts.read(in, level));

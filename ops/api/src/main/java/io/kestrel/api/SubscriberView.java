@@ -1,7 +1,7 @@
 package io.kestrel.api;
 
-import io.kestrel.protocol.Activity;
 import com.fasterxml.jackson.databind.JsonNode;
+import io.kestrel.protocol.Activity;
 import io.kestrel.protocol.Digits;
 import io.kestrel.protocol.Host;
 import io.kestrel.protocol.ServingNode;
@@ -42,7 +42,12 @@ public record SubscriberView(
       boolean purged,
       long nextSeq,
       List<String> noticesOwed,
-      List<String> waitingCentres, @Nullable String imeisv, @Nullable String visitedPlmn, @Nullable String rat, @Nullable String registeredAt, @Nullable LastRefusal lastRefusal) {}
+      List<String> waitingCentres,
+      @Nullable String imeisv,
+      @Nullable String visitedPlmn,
+      @Nullable String rat,
+      @Nullable String registeredAt,
+      @Nullable LastRefusal lastRefusal) {}
 
   public static Map<String, String> addressesOf(Subscriber subscriber) {
     Map<String, String> addresses = new TreeMap<>();
@@ -73,6 +78,10 @@ public record SubscriberView(
             state.nextSeq(),
             state.noticesOwed().stream().map(Host::name).toList(),
             state.waitingCentres().stream().map(centre -> centre.host().name()).toList(),
- seen.device() == Digits.NONE ? null : Digits.unpack(seen.device()), Visits.plmn(seen.visit()), Visits.rat(seen.visit()), Visits.time(seen.visit()), seen.denial().isEmpty() ? null : LastRefusal.of(seen.denial().getFirst())));
+            seen.device() == Digits.NONE ? null : Digits.unpack(seen.device()),
+            Visits.plmn(seen.visit()),
+            Visits.rat(seen.visit()),
+            Visits.time(seen.visit()),
+            seen.denial().isEmpty() ? null : LastRefusal.of(seen.denial().getFirst())));
   }
 }

@@ -1,6 +1,5 @@
 package io.kestrel.operator;
 
-import io.kestrel.api.LastRefusal;
 import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -11,6 +10,7 @@ import io.kestrel.api.ApiException;
 import io.kestrel.api.Fields;
 import io.kestrel.api.Json;
 import io.kestrel.api.JsonAttributes;
+import io.kestrel.api.LastRefusal;
 import io.kestrel.api.MmeList;
 import io.kestrel.api.SubscriberAtSites;
 import io.kestrel.api.SubscriberView;
@@ -143,10 +143,23 @@ public final class SubscriberCommand {
 
     private void describe(SubscriberView.State state) {
       if (state.registeredAt() != null) {
-        say("Last registered at %s, in network %s, by %s, with device %s".formatted(state.registeredAt(), state.visitedPlmn(), state.rat(), requireNonNullElse(state.imeisv(), "unknown")));
+        say(
+            "Last registered at %s, in network %s, by %s, with device %s"
+                .formatted(
+                    state.registeredAt(),
+                    state.visitedPlmn(),
+                    state.rat(),
+                    requireNonNullElse(state.imeisv(), "unknown")));
       }
       if (state.lastRefusal() instanceof LastRefusal last) {
-        say("Last refused at %s, in network %s, through %s: %s (%d)".formatted(last.time(), last.visitedPlmn(), requireNonNullElse(last.mme(), "an MME"), last.reason(), last.result()));
+        say(
+            "Last refused at %s, in network %s, through %s: %s (%d)"
+                .formatted(
+                    last.time(),
+                    last.visitedPlmn(),
+                    requireNonNullElse(last.mme(), "an MME"),
+                    last.reason(),
+                    last.result()));
       }
     }
 

@@ -1,11 +1,11 @@
 package io.kestrel.admin;
 
-import io.kestrel.protocol.Activity;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.api.SubscriberPage;
 import io.kestrel.client.NodeClient;
 import io.kestrel.codec.Encoder;
+import io.kestrel.protocol.Activity;
 import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.Digits;
 import io.kestrel.protocol.Host;

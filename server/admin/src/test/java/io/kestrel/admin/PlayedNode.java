@@ -1,12 +1,12 @@
 package io.kestrel.admin;
 
-import io.kestrel.protocol.Activity;
 import io.kestrel.client.NodeClient;
 import io.kestrel.codec.Decoder;
 import io.kestrel.codec.Encodable;
 import io.kestrel.codec.Encoder;
 import io.kestrel.codec.Endpoint;
 import io.kestrel.codec.Link;
+import io.kestrel.protocol.Activity;
 import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.Digits;
 import io.kestrel.protocol.Maintenance;
@@ -85,7 +85,8 @@ class PlayedNode implements Link {
       case Provision.Get get -> {
         var stored = new Subscriber(get.imsi(), 0, new byte[0], 0, 1, "default", false, List.of());
         yield new Answer.Found(
-            new SubscriberState(stored, 1, List.of(), 0, false, 0, List.of(), List.of(), Activity.NONE));
+            new SubscriberState(
+                stored, 1, List.of(), 0, false, 0, List.of(), List.of(), Activity.NONE));
       }
       case Provision.Put _ -> new Answer.Stored(2, false);
       case Provision.GetItems _ -> new Answer.Items(List.of(profile));

@@ -1,7 +1,7 @@
 package io.kestrel.admin;
 
-import io.kestrel.protocol.Activity;
 import io.kestrel.client.NodeClient;
+import io.kestrel.protocol.Activity;
 import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.Item;
 import io.kestrel.protocol.Maintenance;
@@ -123,7 +123,15 @@ final class StoringNode extends PlayedNode {
         ? new Answer.Missing(0)
         : new Answer.Found(
             new SubscriberState(
-                stored, versions.get(imsi), List.of(), 0, false, 1, List.of(), List.of(), Activity.NONE));
+                stored,
+                versions.get(imsi),
+                List.of(),
+                0,
+                false,
+                1,
+                List.of(),
+                List.of(),
+                Activity.NONE));
   }
 
   private Answer put(Provision.Put put) {

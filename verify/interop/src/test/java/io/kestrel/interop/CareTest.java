@@ -47,7 +47,8 @@ class CareTest extends LabTest {
   void theLastRefusalOfAUlrOrAnAirIsKept() throws Exception {
     Phone phone = lab.provision("roaming: false");
     OtpPeer mme = peerOfAnyNetwork("care-abroad", "a");
-    assertThat(mme.ask(ulr(phone).with("Visited-PLMN-Id", hex("130014"))).result()).isEqualTo("E5004");
+    assertThat(mme.ask(ulr(phone).with("Visited-PLMN-Id", hex("130014"))).result())
+        .isEqualTo("E5004");
     mme.get(ulr(phone));
     JsonNode last = state(phone).path("lastRefusal");
     assertThat(last.path("result").asInt()).isEqualTo(5004);
@@ -56,7 +57,8 @@ class CareTest extends LabTest {
 
     lab.admin("a", "PATCH", phone.path(), "{status: stock}");
     assertThat(mme.ask(air(phone, 1)).result()).isEqualTo("E5420");
-    TestLab.await("the AIR's refusal", () -> state(phone).at("/lastRefusal/result").asInt() == 5420);
+    TestLab.await(
+        "the AIR's refusal", () -> state(phone).at("/lastRefusal/result").asInt() == 5420);
   }
 
   private static JsonNode state(Phone phone) throws IOException {

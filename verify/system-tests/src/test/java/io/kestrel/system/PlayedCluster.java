@@ -1,6 +1,5 @@
 package io.kestrel.system;
 
-import io.kestrel.protocol.Activity;
 import io.kestrel.admin.AdminServer;
 import io.kestrel.admin.AdminSettings;
 import io.kestrel.admin.access.Token;
@@ -10,6 +9,7 @@ import io.kestrel.codec.Encodable;
 import io.kestrel.codec.Encoder;
 import io.kestrel.codec.Endpoint;
 import io.kestrel.codec.Link;
+import io.kestrel.protocol.Activity;
 import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.Counter;
 import io.kestrel.protocol.Digits;
@@ -109,7 +109,8 @@ final class PlayedCluster implements AutoCloseable {
     int version = version(subscriber.imsi()) + 1;
     subscribers.put(
         subscriber.imsi(),
-        new SubscriberState(subscriber, version, List.of(), 0, false, 1, List.of(), List.of(), Activity.NONE));
+        new SubscriberState(
+            subscriber, version, List.of(), 0, false, 1, List.of(), List.of(), Activity.NONE));
     return new Answer.Stored(version, version == 1);
   }
 

@@ -60,7 +60,9 @@ public sealed interface Command {
           route,
           ulr.retransmitted(),
           ulr.ratRestriction(),
-          ulr.flags(), ulr.device(), ulr.visit());
+          ulr.flags(),
+          ulr.device(),
+          ulr.visit());
     }
 
     public Request.UpdateLocation from(ServingNode mme) {

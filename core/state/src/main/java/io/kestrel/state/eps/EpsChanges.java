@@ -32,14 +32,18 @@ public final class EpsChanges {
     level.require(change.level());
     return switch (change) {
       case Request.UpdateLocation ulr ->
-          writeActivity(ulr.device(), ulr.visit(), level, out.putByte(ulr.isNoAttach() ? 72 : 2)
-              .putLong(ulr.imsi())
-              .put(ulr.mme())
-              .putLong(ulr.requestKey())
-              .putLong(ulr.connection())
-              .putBoolean(ulr.retransmitted())
-              .putInt(ulr.ratRestriction())
-              .putByte(ulr.flags()));
+          writeActivity(
+              ulr.device(),
+              ulr.visit(),
+              level,
+              out.putByte(ulr.isNoAttach() ? 72 : 2)
+                  .putLong(ulr.imsi())
+                  .put(ulr.mme())
+                  .putLong(ulr.requestKey())
+                  .putLong(ulr.connection())
+                  .putBoolean(ulr.retransmitted())
+                  .putInt(ulr.ratRestriction())
+                  .putByte(ulr.flags()));
       case Request.NoteDenial note -> {
         level.require(Level.V7);
         yield out.putByte(100).putLong(note.imsi()).put(note.mme()).putLong(note.visit());
@@ -146,7 +150,9 @@ public final class EpsChanges {
               in.getLong(),
               in.getBoolean(),
               in.getInt(),
-              in.getByte() | (tag == 72 ? Request.UpdateLocation.NO_ATTACH : 0), readActivity(in, level), readActivity(in, level));
+              in.getByte() | (tag == 72 ? Request.UpdateLocation.NO_ATTACH : 0),
+              readActivity(in, level),
+              readActivity(in, level));
       case 100 -> new Request.NoteDenial(in.getLong(), Host.decode(in), in.getLong());
       case 5 ->
           new Request.RouteSms(

@@ -209,7 +209,11 @@ public final class EpsPart implements Part<Request.EpsChange> {
 
   @Override
   public long bytes() {
-    return messageWaiting.lists.bytes() + cards.bytes() + activities.bytes() + plans.wideIds.bytes() + items.bytes();
+    return messageWaiting.lists.bytes()
+        + cards.bytes()
+        + activities.bytes()
+        + plans.wideIds.bytes()
+        + items.bytes();
   }
 
   @Override
@@ -222,7 +226,7 @@ public final class EpsPart implements Part<Request.EpsChange> {
 
   private static Catalogue<ServingNode> newMmes(ShardTables tables) {
     return new Catalogue<>(
-            ShardTables.MAX_MMES, ServingNode::fingerprint, tables::share, tables.mmeKeys);
+        ShardTables.MAX_MMES, ServingNode::fingerprint, tables::share, tables.mmeKeys);
   }
 
   private Answer forget(Applying entry, long hostKey) {

@@ -1,8 +1,8 @@
 package io.kestrel.state.eps;
 
-import io.kestrel.protocol.Activity;
 import io.kestrel.codec.Encoder;
 import io.kestrel.codec.Level;
+import io.kestrel.protocol.Activity;
 import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.Digits;
 import io.kestrel.protocol.Host;

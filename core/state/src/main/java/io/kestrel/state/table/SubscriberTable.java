@@ -82,7 +82,9 @@ public final class SubscriberTable {
   public final Extras extras;
   public final LastWrites lastWrites;
 
-  /** Two longs for each row, which a ULR writes. They lie apart, so that no AIR or SRR fetches them. */
+  /**
+   * Two longs for each row, which a ULR writes. They lie apart, so that no AIR or SRR fetches them.
+   */
   public final Rows visits;
 
   /** By IMSI, for the rows that have the flag. */

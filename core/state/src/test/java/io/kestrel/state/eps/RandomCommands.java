@@ -1,6 +1,5 @@
 package io.kestrel.state.eps;
 
-import io.kestrel.protocol.Visit;
 import io.kestrel.codec.Level;
 import io.kestrel.protocol.Absence;
 import io.kestrel.protocol.Agreement;
@@ -28,6 +27,7 @@ import io.kestrel.protocol.StaticAddress;
 import io.kestrel.protocol.Subscriber;
 import io.kestrel.protocol.Surcharge;
 import io.kestrel.protocol.TariffFeatures;
+import io.kestrel.protocol.Visit;
 import io.kestrel.protocol.WriteDate;
 import io.kestrel.raft.Overlap;
 import io.kestrel.state.PartitionState;
@@ -224,7 +224,9 @@ final class RandomCommands {
         route(),
         rarely(),
         rarely() ? 1 : 0,
-        flags, random.nextLong(3), visit());
+        flags,
+        random.nextLong(3),
+        visit());
   }
 
   private long visit() {

@@ -1,6 +1,5 @@
 package io.kestrel.admin.operate;
 
-import io.kestrel.protocol.Activity;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.api.ProfileSpec;
@@ -8,6 +7,7 @@ import io.kestrel.backup.BackupKeys;
 import io.kestrel.backup.BackupReader;
 import io.kestrel.backup.BackupWriter;
 import io.kestrel.codec.Level;
+import io.kestrel.protocol.Activity;
 import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.Digits;
 import io.kestrel.protocol.Item;
@@ -66,7 +66,8 @@ class BackupScanTest {
             onTrial ? "trial" : "default",
             false,
             List.of());
-    var state = new SubscriberState(row, 1, List.of(), 0, false, 0, List.of(), List.of(), Activity.NONE);
+    var state =
+        new SubscriberState(row, 1, List.of(), 0, false, 0, List.of(), List.of(), Activity.NONE);
     return new Answer.Page(List.of(state), List.of(), -1);
   }
 }

@@ -1,9 +1,9 @@
 package io.kestrel.admin.operate;
 
-import io.kestrel.protocol.Activity;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.api.AuditResult;
+import io.kestrel.protocol.Activity;
 import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.Digits;
 import io.kestrel.protocol.Profile;
@@ -43,7 +43,8 @@ class ComparisonTest {
     var subscriber = new Subscriber(IMSI, 0, keys, 0, version, "default", false, List.of());
     return new Answer.Page(
         List.of(
-            new SubscriberState(subscriber, version, List.of(), 0, false, 0, List.of(), List.of(), Activity.NONE)),
+            new SubscriberState(
+                subscriber, version, List.of(), 0, false, 0, List.of(), List.of(), Activity.NONE)),
         List.of(),
         -1);
   }
@@ -87,7 +88,8 @@ class ComparisonTest {
                     false,
                     0,
                     List.of(),
-                    List.of(), Activity.NONE))
+                    List.of(),
+                    Activity.NONE))
             .toList(),
         List.of(),
         end == 2500 ? -1 : end);
@@ -117,7 +119,15 @@ class ComparisonTest {
             new Answer.Page(
                 List.of(
                     new SubscriberState(
-                        same.subscriber(), 1, List.of(), reading, true, 0, List.of(), List.of(), Activity.NONE)),
+                        same.subscriber(),
+                        1,
+                        List.of(),
+                        reading,
+                        true,
+                        0,
+                        List.of(),
+                        List.of(),
+                        Activity.NONE)),
                 List.of(),
                 -1);
     assertThat(compare(purgedAfterEachUlr))

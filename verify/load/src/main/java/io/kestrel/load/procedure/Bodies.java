@@ -22,8 +22,11 @@ final class Bodies {
 
   private static final byte[] ULR =
       s6a()
-          .beginGroup(Avp.TERMINAL_INFORMATION).putText(Avp.IMEI, "00100000000001").putText(Avp.SOFTWARE_VERSION, "01").endGroup()
-.putInt32(Avp.RAT_TYPE, RAT_EUTRAN)
+          .beginGroup(Avp.TERMINAL_INFORMATION)
+          .putText(Avp.IMEI, "00100000000001")
+          .putText(Avp.SOFTWARE_VERSION, "01")
+          .endGroup()
+          .putInt32(Avp.RAT_TYPE, RAT_EUTRAN)
           .putInt32(Avp.ULR_FLAGS, S6A_INDICATOR | INITIAL_ATTACH)
           .putInt24(Avp.VISITED_PLMN_ID, TestSubscribers.PLMN)
           .putInt32(Avp.SMS_REGISTER_REQUEST, SMS_REGISTRATION_REQUIRED)

@@ -1,6 +1,5 @@
 package io.kestrel.agent.app.s6a;
 
-import io.kestrel.protocol.Digits;
 import io.kestrel.agent.messages.DigitAvps;
 import io.kestrel.agent.messages.RequestFields;
 import io.kestrel.aka.Vector;
@@ -8,6 +7,7 @@ import io.kestrel.diameter.Avp;
 import io.kestrel.diameter.AvpReader;
 import io.kestrel.diameter.DiameterException;
 import io.kestrel.diameter.Result;
+import io.kestrel.protocol.Digits;
 import io.kestrel.protocol.Request;
 import org.agrona.collections.LongHashSet;
 

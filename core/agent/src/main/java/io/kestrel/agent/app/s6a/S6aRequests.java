@@ -1,6 +1,5 @@
 package io.kestrel.agent.app.s6a;
 
-import io.kestrel.protocol.Visit;
 import io.kestrel.agent.app.Handler;
 import io.kestrel.agent.messages.Plmn;
 import io.kestrel.agent.settings.AgentSettings;
@@ -8,12 +7,12 @@ import io.kestrel.codec.Level;
 import io.kestrel.diameter.Avp;
 import io.kestrel.protocol.Digits;
 import io.kestrel.protocol.Hashes;
-import io.kestrel.protocol.Host;
 import io.kestrel.protocol.Notice;
 import io.kestrel.protocol.PeerReport;
 import io.kestrel.protocol.Request;
 import io.kestrel.protocol.ServingNode;
 import io.kestrel.protocol.TariffFeatures;
+import io.kestrel.protocol.Visit;
 
 /** Turns the fields of an MME's request into what a node is asked. */
 final class S6aRequests {
@@ -45,9 +44,7 @@ final class S6aRequests {
         fields.has(Avp.RE_SYNCHRONIZATION_INFO) ? fields.resynchronisation : NO_RESYNCHRONISATION);
   }
 
-  static Request updateLocation(
-      S6aFields fields,
-      Handler.Caller caller, AgentSettings settings) {
+  static Request updateLocation(S6aFields fields, Handler.Caller caller, AgentSettings settings) {
     long connection = caller.mmeConnection();
     boolean offered = fields.has(Avp.MME_NUMBER_FOR_MT_SMS);
     boolean wanted = wantsSms(fields);
@@ -56,12 +53,14 @@ final class S6aRequests {
     boolean tariffs = caller.level().atLeast(Level.V7);
     return new Request.UpdateLocation(
         fields.imsi(),
-        caller.host().asMme(
-            wanted && offered ? fields.smsNumber : Digits.NONE,
-            tariffs ? fields.features.ofTariffs() : TariffFeatures.NONE,
-            tariffs && roaming
-                ? (int) Math.max(NO_PARTNER, Plmn.digits(fields.visitedPlmn))
-                : ServingNode.NO_PLMN),
+        caller
+            .host()
+            .asMme(
+                wanted && offered ? fields.smsNumber : Digits.NONE,
+                tariffs ? fields.features.ofTariffs() : TariffFeatures.NONE,
+                tariffs && roaming
+                    ? (int) Math.max(NO_PARTNER, Plmn.digits(fields.visitedPlmn))
+                    : ServingNode.NO_PLMN),
         caller.requestKey(),
         connection,
         caller.isRetransmitted(),
@@ -71,7 +70,8 @@ final class S6aRequests {
             | (wanted && !offered ? Request.UpdateLocation.KEEPS_SMS : 0)
             | (noAttach ? Request.UpdateLocation.NO_ATTACH : 0)
             | Request.UpdateLocation.missing(fields.features.missing()),
- fields.device, Visit.of(caller.wallMillis(), Plmn.digits(fields.visitedPlmn), fields.ratType));
+        fields.device,
+        Visit.of(caller.wallMillis(), Plmn.digits(fields.visitedPlmn), fields.ratType));
   }
 
   /** A combined node's purge of its SGSN side alone is sent as from nobody, and changes nothing. */

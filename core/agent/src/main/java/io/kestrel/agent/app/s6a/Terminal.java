@@ -5,7 +5,9 @@ import io.kestrel.diameter.AvpReader;
 import io.kestrel.diameter.DiameterException;
 import io.kestrel.protocol.Digits;
 
-/** Reads Terminal-Information (TS 29.272 7.3.3). It is only shown, so no fault in it fails a ULR. */
+/**
+ * Reads Terminal-Information (TS 29.272 7.3.3). It is only shown, so no fault in it fails a ULR.
+ */
 final class Terminal {
   private static final int IMEI_DIGITS = 14;
   private static final int VERSION_DIGITS = 2;
@@ -28,7 +30,9 @@ final class Terminal {
     } catch (DiameterException _) {
       return Digits.NONE;
     }
-    return imei == Digits.NONE || version == Digits.NONE ? imei : imei * VERSIONS + version % VERSIONS;
+    return imei == Digits.NONE || version == Digits.NONE
+        ? imei
+        : imei * VERSIONS + version % VERSIONS;
   }
 
   private static long digits(AvpReader avp, int count) {
