@@ -49,6 +49,7 @@ public final class Absentees {
   private final List<Map<Integer, Watched>> nodes = new ArrayList<>();
 
   private boolean anyGivenUp;
+  private boolean isDrained;
 
   public Absentees(
       Context context,
@@ -76,10 +77,11 @@ public final class Absentees {
   }
 
   public void tick(boolean stopping, boolean drained) {
+    isDrained = drained;
     listen();
     if (context.level().atLeast(Level.V7)) {
       for (int site = 0; site < Endpoint.SITES; site++) {
-        tell(site, stopping, drained);
+        tell(site, stopping);
       }
       anyGivenUp = false;
       nodes
@@ -114,6 +116,7 @@ public final class Absentees {
   public boolean isOnProbation(Endpoint sibling) {
     Watched node = nodeOf(sibling);
     return node != null
+        && !isDrained
         && node.relapses > 0
         && context.listenedNanos() - node.backNanos < settleNanos << node.relapses;
   }
@@ -168,7 +171,7 @@ public final class Absentees {
         : Presence.AWAY;
   }
 
-  private void tell(int site, boolean stopping, boolean drained) {
+  private void tell(int site, boolean stopping) {
     List<ToShard.Missed.Node> silent = new ArrayList<>();
     nodes
         .get(site)
@@ -177,7 +180,7 @@ public final class Absentees {
             silent.add(new ToShard.Missed.Node(id, node.own));
           }
         });
-    var missed = new ToShard.Missed(stopping, drained, silent);
+    var missed = new ToShard.Missed(stopping, isDrained, silent);
     for (Neighbour one : neighbours.all()) {
       if (one.endpoint().site() == site && !missed.equals(one.toldMissed)) {
         one.toldMissed = missed;

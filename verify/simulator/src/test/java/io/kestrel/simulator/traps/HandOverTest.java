@@ -130,6 +130,28 @@ class HandOverTest {
   }
 
   @Test
+  void theNewDiskAloneHasWhatWasWrittenDuringTheCopy() {
+    tell(
+        2,
+        QUICK,
+        s -> {
+          suspendC(s);
+          s.node(A).setDrained(true);
+          Mme last = s.first;
+          while (!isEmpty(s.node(A))) {
+            last = last.equals(s.first) ? s.second : s.first;
+            s.succeed(last.register(ALICE, B));
+          }
+          sibling(s, A).losePower();
+          s.wipe(B);
+          sibling(s, A).start();
+          s.run(5000);
+          assertThat(s.succeed(s.query(A)).value()).isEqualTo(last.number());
+          s.node(A).setDrained(false);
+        });
+  }
+
+  @Test
   void theDeadSiteMayReturn() {
     interrupt(s -> s.cluster.nodes(C).forEach(Host::start));
   }

@@ -11,6 +11,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.kestrel.aka.Sqn;
 import io.kestrel.node.Tuning;
 import io.kestrel.node.link.Patience;
+import io.kestrel.protocol.Maintenance;
+import io.kestrel.protocol.Surcharge;
 import io.kestrel.simulator.cluster.Host;
 import io.kestrel.simulator.cluster.NodeHost;
 import java.util.ArrayList;
@@ -364,6 +366,43 @@ class LostNodeTest {
           s.cluster.remove(lost);
           s.cluster.hosts().forEach(host -> host.reconfigure(s.cluster.topology()));
           s.assertRegisteredAt(s.first);
+        });
+  }
+
+  @Test
+  void aStandInThatIsDrainedWaitsForNoProbation() {
+    tell(
+        2,
+        QUICK,
+        s -> {
+          s.node(A).kill();
+          s.run(10_500);
+          s.node(A).start();
+          sibling(s, A).setDrained(true);
+          s.run(4000);
+          assertThat(s.cluster.replica(A, 0)).isPresent();
+        });
+  }
+
+  @Test
+  void aRestoreGoesOnThroughARebuildAndKeepsItsJump() {
+    long jump = 1 << 25;
+    tell(
+        2,
+        QUICK,
+        s -> {
+          suspendC(s);
+          s.succeed(
+              s.operator.call(
+                  A, new Maintenance.RaiseSurcharge(0, Surcharge.NONE.plus(jump), false)));
+          loseForGood(s.node(A));
+          s.run(5000);
+          Card card = new Card(s, 1).put(0);
+          s.node(A).start();
+          s.run(9000);
+          assertThat(s.cluster.replica(A, 0)).isPresent();
+          assertThat(fetchAll(card)).hasSize(5).allMatch(sqn -> Sqn.seq(sqn) > jump);
+          card.delete();
         });
   }
 
