@@ -136,6 +136,8 @@ final class Partitions implements Replay {
         onRelease(release, partition.replica.generation());
       } else if (rota.isDue(partition.id())) {
         partition.tick();
+      } else {
+        partition.replica.witness();
       }
     }
     lastOffers.tick();

@@ -139,11 +139,15 @@ final class Recovery {
     return new Overlap(generations, two && List.of(all).contains(Doubt.LOST));
   }
 
-  void tick() {
+  void witness() {
     // What came before the disk was lost stays in the witness until the recovery has ended.
     if (!hardState.hasRecoveryNote()) {
       env.witness(hardState.log.positionAt(hardState.settledIndex()));
     }
+  }
+
+  void tick() {
+    witness();
     // The best log reported may itself be lost, so the reports are renewed while we are behind.
     if (hardState.hasRecoveryNote()
         && env.nowNanos() - askNanos >= 2 * pace.roundTripNanos()

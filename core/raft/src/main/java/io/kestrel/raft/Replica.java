@@ -247,6 +247,11 @@ public final class Replica<R> {
     dispatch();
   }
 
+  /** The one part of {@link #tick} that must not be put off. */
+  public void witness() {
+    recovery.witness();
+  }
+
   /** Clears the recovery note. Call it once a proposal made since the start has been applied. */
   public void finishRecovery() {
     hardState.setRecoveryNote(false);
