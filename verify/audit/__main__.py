@@ -12,7 +12,7 @@ from pathlib import Path
 
 from . import links, record
 from .campaign import DECKS, kinds_named
-from .checks import load
+from .checks import ims, load
 from .checks.judge import judge
 from .history import History
 from .lab import HSS, Lab
@@ -88,6 +88,9 @@ def _check(folder: Path, marks: Path | None) -> int:
         if log.exists():
             verdicts.run = log.name
             load.check(log, verdicts)
+    for path in filter(Path.exists, map(record.ims_record_of, record.records_in(folder))):
+        verdicts.run = path.name
+        ims.check(record.read(path), verdicts)
     print(verdicts.report())
     return 1 if verdicts.broken else 0
 

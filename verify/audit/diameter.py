@@ -30,7 +30,12 @@ SUPPORTED_FEATURES, FEATURE_LIST_ID, FEATURE_LIST = 628, 629, 630
 SUBSCRIPTION_DATA, SUBSCRIBER_STATUS, ALERT_REASON, PUA_FLAGS, NOR_FLAGS = 1400, 1424, 1434, 1442, 1443
 USER_IDENTIFIER, MWD_STATUS, DELIVERY_OUTCOME, MME_DELIVERY_OUTCOME, DELIVERY_CAUSE = 3102, 3312, 3316, 3317, 3321
 AMBR, DOWNLINK = 1435, 515
-FIRST_3GPP_CODE = 628
+IMS_DOMAIN = "ims.mnc001.mcc001.3gppnetwork.org"
+CX, UAR, SAR, LIR, MAR, RTR = 16777216, 300, 301, 302, 303, 304
+VISITED_NETWORK, PUBLIC_IDENTITY, SERVER_NAME, NUMBER_OF_ITEMS, SCHEME = 600, 601, 602, 607, 608
+AUTHENTICATE, AUTHORIZATION, AUTH_DATA_ITEM, ASSIGNMENT_TYPE, DATA_AVAILABLE = 609, 610, 612, 614, 624
+REGISTRATION, DEREGISTRATION, NOT_REGISTERED = 1, 5, -5003
+FIRST_3GPP_CODE = 600
 SINGLE_ATTEMPT, MEMORY_FULL_FLAG = 4, 4
 DELIVERY_CAUSES = "full", "absent", "delivered"
 
@@ -123,7 +128,7 @@ def origin(host: str) -> bytes:
 def capabilities(host: str) -> bytes:
     body = origin(host) + avp(HOST_IP_ADDRESS, bytes([0, 1, 127, 0, 0, 1])) + avp(VENDOR_ID, 0)
     body += avp(PRODUCT_NAME, "audit") + avp(SUPPORTED_VENDOR_ID, VENDOR)
-    for application in (S6A, S6C):
+    for application in (CX,) if host.endswith(IMS_DOMAIN) else (S6A, S6C):
         body += avp(VENDOR_APPLICATION_ID, avp(VENDOR_ID, VENDOR) + avp(AUTH_APPLICATION_ID, application))
     return encode(REQUEST, CER, 0, 0, 0, body)
 
@@ -131,7 +136,7 @@ def capabilities(host: str) -> bytes:
 def request(host: str, command: int, hop: int, end: int, body: bytes, copy: bool) -> bytes:
     common = avp(SESSION_ID, f"{host};{end}") + avp(AUTH_SESSION_STATE, 1) + origin(host)
     flags = REQUEST | PROXIABLE | (RETRANSMITTED if copy else 0)
-    application = S6C if command in (SRR, RDR) else S6A
+    application = S6C if command in (SRR, RDR) else CX if UAR <= command <= RTR else S6A
     return encode(flags, command, application, hop, end, common + avp(DESTINATION_REALM, REALM) + body)
 
 
@@ -157,6 +162,27 @@ def air(imsi: str, count: int, resynchronisation: bytes = b"") -> bytes:
 def ulr(imsi: str, mme_number: str) -> bytes:
     attach = avp(RAT_TYPE, 1004) + avp(ULR_FLAGS, 0x22) + avp(VISITED_PLMN_ID, PLMN)
     return avp(USER_NAME, imsi) + attach + avp(MME_NUMBER, tbcd(mme_number)) + avp(SMS_REGISTER_REQUEST, 0)
+
+
+def _ims_user(imsi: str) -> bytes:
+    return avp(USER_NAME, f"{imsi}@{IMS_DOMAIN}") + avp(PUBLIC_IDENTITY, f"sip:{imsi}@{IMS_DOMAIN}")
+
+
+def uar(imsi: str) -> bytes:
+    return _ims_user(imsi) + avp(VISITED_NETWORK, IMS_DOMAIN)
+
+
+def lir(msisdn: str) -> bytes:
+    return avp(PUBLIC_IDENTITY, f"tel:+{msisdn}")
+
+
+def mar(imsi: str, scscf: str) -> bytes:
+    wanted = avp(NUMBER_OF_ITEMS, 1) + avp(AUTH_DATA_ITEM, avp(SCHEME, "Digest-AKAv1-MD5"))
+    return _ims_user(imsi) + avp(SERVER_NAME, f"sip:{scscf}") + wanted
+
+
+def sar(imsi: str, scscf: str, kind: int) -> bytes:
+    return _ims_user(imsi) + avp(SERVER_NAME, f"sip:{scscf}") + avp(ASSIGNMENT_TYPE, kind) + avp(DATA_AVAILABLE, 1)
 
 
 def nor(imsi: str, notification: str) -> bytes:

@@ -127,6 +127,11 @@ def load_log_of(path: Path) -> Path:
     return path.with_name(path.name.replace(".jsonl.gz", ".load.log"))
 
 
+def ims_record_of(path: Path) -> Path:
+    """Where the record of the S-CSCFs lies."""
+    return path.with_name(path.name.replace("run-", "ims-"))
+
+
 def read(path: Path, *kinds: str) -> Iterator[Event]:
     """The events of these kinds, or all. A run that was killed is read as far as it goes."""
     prefixes = tuple(f'["{kind}"' for kind in kinds) or ("[",)

@@ -10,7 +10,7 @@ from collections import defaultdict
 from dataclasses import asdict
 from pathlib import Path
 
-from . import campaign, record, sim
+from . import campaign, ims, record, sim
 from . import diameter as d
 from .clients import Admin, EvasiveMme, Peer
 from .faults import processes
@@ -66,6 +66,9 @@ async def run(options: Namespace, lab: Lab | None) -> None:
         for site, addresses in enumerate(options.site)
         for address in addresses.split(",")
     ]
+    if lab and not lab.behind:
+        cx = ims.play(record.ims_record_of(recorder.path), plan, options.site, random.Random(options.seed))
+        background.append(asyncio.create_task(cx))
     try:
         await asyncio.sleep(1)
         if not any(centres[0].connections(site) for site in range(3)):

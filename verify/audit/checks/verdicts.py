@@ -40,6 +40,13 @@ PROMISES = {
 }
 
 
+IMS_PROMISES = {
+    "ims_sqn": "IMS vectors verify, keep to IND 31, and only rise",
+    "latest_scscf": "MARs, SARs, UARs and LIRs are linearizable",
+    "terminations": "a replaced S-CSCF gets an RTR",
+}
+
+
 class Verdicts:
     def __init__(self) -> None:
         self.checked: Counter[str] = Counter()
@@ -67,7 +74,7 @@ class Verdicts:
         for issue, cases in self.known.items():
             lines.append(f"KNOWN ISSUE, expected to fail: {issue.words} (journal/{issue.journal}): {len(cases)} cases")
             lines += [f"    {case}" for case in cases]
-        for name, promise in PROMISES.items():
+        for name, promise in (PROMISES | IMS_PROMISES).items():
             cases = self.broken.get(name, [])
             word = "BROKEN" if cases else "held" if self.checked[name] else "untested"
             lines.append(f"{word:9}{promise}: {len(cases)} violations in {self.checked[name]} checks")

@@ -1,4 +1,4 @@
-%% MMEs and SMS centres on OTP's diameter application, driven by the Java tests.
+%% MMEs, SMS centres and CSCFs on OTP's diameter application, driven by the Java tests.
 %%
 %% Each input is a term {Id, Command}, and gets one JSON line {"id": Id, ...} in reply. Two more
 %% kinds of line come unasked: {"wire": Hex} for every message received, and {"peer": Peer, ...}
@@ -27,7 +27,7 @@
 
 -spec main([Folder :: string()]) -> no_return().
 main([Folder]) ->
-    [load(filename:join(Folder, Name)) || Name <- ["ietf.dia", "tgpp.dia", "s6a.dia", "s6c.dia"]],
+    [load(filename:join(Folder, Name)) || Name <- ["ietf.dia", "tgpp.dia", "s6a.dia", "s6c.dia", "cx.dia"]],
     ok = ssl:start(),
     ok = diameter:start(),
     serve().
@@ -80,7 +80,10 @@ run({stop, Peer}) ->
 run({call, Peer, Request, Avps}) ->
     %% A peer that has announced features repeats them in its answers.
     [persistent_term:put({features, Peer}, Features) || #{'Supported-Features' := Features} <- [Avps]],
-    Application = if Request == 'SRR'; Request == 'RDR'; Request == 'ALR' -> s6c; true -> s6a end,
+    Application = if Request == 'SRR'; Request == 'RDR'; Request == 'ALR' -> s6c;
+                     Request == 'UAR'; Request == 'MAR'; Request == 'SAR'; Request == 'LIR' -> cx;
+                     true -> s6a
+                  end,
     #{} = diameter:call(Peer, Application, [Request | Avps], [{timeout, ?PATIENCE_MILLIS}]).
 
 -spec connect(peer(), [diameter:transport_opt()]) -> map().
@@ -108,12 +111,12 @@ service(Host, Realm) ->
     [{'Origin-Host', Host}, {'Origin-Realm', Realm}, {'Vendor-Id', 0},
      {'Product-Name', "Erlang/OTP"}, {'Supported-Vendor-Id', [?TGPP]},
      {'Vendor-Specific-Application-Id',
-      [[{'Vendor-Id', ?TGPP}, {'Auth-Application-Id', [App:id()]}] || App <- [s6a, s6c]]},
+      [[{'Vendor-Id', ?TGPP}, {'Auth-Application-Id', [App:id()]}] || App <- [s6a, s6c, cx]]},
      {decode_format, map}, {string_decode, false}, {strict_arities, decode}, {strict_mbit, true},
      {restrict_connections, false}
      | [{application, [{alias, Dictionary}, {dictionary, Dictionary}, {module, ?MODULE},
                        {answer_errors, callback}, {request_errors, callback}]}
-        || Dictionary <- [diameter_gen_base_rfc6733, s6a, s6c]]].
+        || Dictionary <- [diameter_gen_base_rfc6733, s6a, s6c, cx]]].
 
 -spec transport([{atom(), term()}]) -> [diameter:transport_opt()].
 transport(Options) ->
@@ -162,6 +165,7 @@ handle_request(#diameter_packet{msg = [Name | Avps]} = Packet, Peer, {_, Caps}) 
     Answer = list_to_atom(lists:droplast(atom_to_list(Name)) ++ "A"),
     {reply, [Answer | (common(Caps))#{'Session-Id' => [maps:get('Session-Id', Avps)],
                                       'Supported-Features' => persistent_term:get({features, Peer}, []),
+                                      'Vendor-Specific-Application-Id' => [Id || #{'Vendor-Specific-Application-Id' := #{} = Id} <- [Avps]],
                                       'Result-Code' => [2001]}]}.
 
 -spec common(#diameter_caps{}) -> map().

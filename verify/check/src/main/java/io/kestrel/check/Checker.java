@@ -22,6 +22,7 @@ public final class Checker implements Consumer<Event> {
   private final VectorCheck vectors;
   private final RegistrationCheck registrations;
   private final NumberCheck numbers;
+  private final ImsCheck ims = new ImsCheck(findings);
 
   public Checker(Conditions conditions) {
     this(conditions, null);
@@ -55,7 +56,14 @@ public final class Checker implements Consumer<Event> {
     switch (event) {
       case Sent sent -> onSent(sent);
       case Event.Ended ended -> onEnded(close(ended.call()), ended);
-      case Event.Vectors answer -> endAir(close(answer.call()), answer);
+      case Event.Vectors answer -> {
+        Sent sent = close(answer.call());
+        if (sent.procedure() == Procedure.CHALLENGE_IN_IMS) {
+          ims.onVector(sent, answer);
+        } else {
+          endAir(sent, answer);
+        }
+      }
       case Event.Challenged challenge -> vectors.onChallenged(challenge);
       case Event.SimMoved moved -> vectors.onSimMoved(moved.subscriber());
       case Event.Cancelled cancel -> registrations.onCancelled(cancel);
@@ -67,6 +75,7 @@ public final class Checker implements Consumer<Event> {
       case Event.Quiet quiet -> {
         splits.judge(quiet.nanos());
         registrations.onQuiet(quiet.nanos());
+        ims.onQuiet(quiet.nanos());
       }
     }
   }
@@ -181,7 +190,7 @@ public final class Checker implements Consumer<Event> {
 
   /** Whether some replaced MME still waits for its cancel, so that it is too early for quiet. */
   public boolean awaitsCancels() {
-    return registrations.awaitsCancels();
+    return registrations.awaitsCancels() || ims.awaitsTerminations();
   }
 
   private void onSent(Sent sent) {
@@ -192,6 +201,8 @@ public final class Checker implements Consumer<Event> {
       case AUTHENTICATE, RESYNCHRONISE -> beginAir(sent);
       case REGISTER, PURGE, QUERY, CREATE, DELETE -> registrations.onSent(sent);
       case GIVE_NUMBER, RELEASE_NUMBER, QUERY_NUMBER, SWAP_NUMBER -> numbers.onSent(sent);
+      case CHALLENGE_IN_IMS, REGISTER_IN_IMS, LEAVE_IMS, QUERY_SCSCF, TERMINATE_IN_IMS ->
+          ims.onSent(sent);
     }
   }
 
@@ -205,6 +216,10 @@ public final class Checker implements Consumer<Event> {
       case GIVE_NUMBER, RELEASE_NUMBER, QUERY_NUMBER, SWAP_NUMBER -> {
         checkResult(sent, ended);
         numbers.onEnded(sent, ended);
+      }
+      case CHALLENGE_IN_IMS, REGISTER_IN_IMS, LEAVE_IMS, QUERY_SCSCF, TERMINATE_IN_IMS -> {
+        checkResult(sent, ended);
+        ims.onEnded(sent, ended);
       }
     }
   }

@@ -23,5 +23,15 @@ public enum Procedure {
   /** SRR by an MSISDN that moves, to learn whose it is. */
   QUERY_NUMBER,
   /** A SIM swap, which passes this MSISDN to the party without ever freeing it. */
-  SWAP_NUMBER
+  SWAP_NUMBER,
+  /** MAR from the party, an S-CSCF. */
+  CHALLENGE_IN_IMS,
+  /** SAR that registers the subscriber there. */
+  REGISTER_IN_IMS,
+  /** SAR that de-registers it, or a change that ends its service, whose party is below 0. */
+  LEAVE_IMS,
+  /** UAR or LIR. Its value is the S-CSCF, or {@link Event#ABSENT}. */
+  QUERY_SCSCF,
+  /** The party gets an RTR. The call ends at once. */
+  TERMINATE_IN_IMS
 }

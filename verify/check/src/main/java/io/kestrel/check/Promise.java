@@ -14,7 +14,10 @@ public enum Promise {
   REGISTERED_IS_NOT_CANCELLED("the registered MME is not left cancelled"),
   PROVISIONING_KEPT("provisioned subscribers are known, and deleted ones are not"),
   ONE_HOLDER("a number belongs to the one subscriber that was given it"),
-  AUTHENTICATES_IN_SPLIT("every site keeps authenticating in a split");
+  AUTHENTICATES_IN_SPLIT("every site keeps authenticating in a split"),
+  IMS_SQN("IMS vectors keep to IND 31, and their SQNs only rise"),
+  LATEST_SCSCF("a UAR or LIR names the last acknowledged S-CSCF or a newer one"),
+  REPLACED_SCSCF_IS_TOLD("every replaced S-CSCF gets Registration-Termination");
 
   private final String statement;
 

@@ -29,6 +29,7 @@ public record LabShape(
     int basePort) {
 
   public static final String HOST = "127.0.0.1";
+  public static final String IMS_DOMAIN = "ims.mnc001.mcc001.3gppnetwork.org";
   public static final String REALM = "epc.mnc001.mcc001.3gppnetwork.org";
   public static final List<String> SITES = List.of("a", "b", "c");
 
@@ -107,6 +108,6 @@ public record LabShape(
         ClusterConfig.USUAL_SUSPEND_SECONDS,
         ClusterConfig.USUAL_REBUILD_SECONDS,
         sites,
-        peers);
+        peers.withIms(IMS_DOMAIN));
   }
 }

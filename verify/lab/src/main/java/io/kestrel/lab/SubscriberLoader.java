@@ -3,9 +3,14 @@ package io.kestrel.lab;
 import io.kestrel.api.AdminClient;
 import io.kestrel.api.ApiException;
 import io.kestrel.api.BulkResult;
+import io.kestrel.api.CatalogueSpec;
 import io.kestrel.api.SubscriberWrite;
 import io.kestrel.check.TestSubscribers;
 import io.kestrel.config.Member;
+import io.kestrel.protocol.Attribute;
+import io.kestrel.protocol.ImsService;
+import io.kestrel.protocol.Item;
+import io.kestrel.protocol.Profile;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.HexFormat;
@@ -38,6 +43,7 @@ final class SubscriberLoader {
     long startNanos = System.nanoTime();
     List<Member> agents = lab.agents();
     List<Member> members = lab.folder().cluster().members();
+    switchImsOn(agents.getFirst());
     var shares = new CompletableFuture<?>[agents.size()];
     for (int i = 0; i < shares.length; i++) {
       Member agent = agents.get(i);
@@ -59,6 +65,26 @@ final class SubscriberLoader {
     all.join();
     double seconds = (System.nanoTime() - startNanos) / 1e9;
     progress.accept("loaded %,d subscribers in %.1f s".formatted(shape.subscribers(), seconds));
+  }
+
+  private void switchImsOn(Member agent) {
+    Profile usual = Profile.DEFAULT;
+    List<Item> items =
+        List.of(
+            ImsService.plain("volte", LabShape.IMS_DOMAIN),
+            usual.with(usual.apns(), usual.attributes().with(Attribute.IMS, "volte")));
+    try (AdminClient admin = lab.admin(agent)) {
+      for (int attempt = 1; ; attempt++) {
+        try {
+          admin.putCatalogue(CatalogueSpec.show(List.of(Item.Kind.values()), items), true);
+          return;
+        } catch (ApiException refusal) {
+          if (refusal.status() != ApiException.UNAVAILABLE || attempt == ATTEMPTS) {
+            throw refusal;
+          }
+        }
+      }
+    }
   }
 
   private void loadShare(Member agent, int from, int to) {

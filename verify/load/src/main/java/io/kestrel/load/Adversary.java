@@ -15,5 +15,7 @@ public enum Adversary {
   /** Well-behaved MMEs whose few attaches take no part in a surge. */
   LIGHT_MMES,
   /** Phones abroad, whose roaming agreement keeps changing over HTTP. */
-  ROAMERS
+  ROAMERS,
+  /** VoLTE phones that register, refresh, are called, and change their S-CSCF, on Cx. */
+  IMS
 }

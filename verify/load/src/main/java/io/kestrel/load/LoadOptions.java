@@ -104,6 +104,11 @@ public final class LoadOptions {
   public int floodRate = 50_000;
 
   @Option(
+      names = "--ims-rate",
+      description = "Cx requests a second of the VoLTE phones (default: ${DEFAULT-VALUE}).")
+  public int imsRate = 500;
+
+  @Option(
       names = "--history",
       paramLabel = "DIR",
       description = "Record every event, for hss check.")

@@ -75,7 +75,7 @@ final class Ending {
     probes.forEach(simulation::await);
   }
 
-  private void settle() {
+  void settle() {
     simulation.require(
         "every call ends", () -> simulation.history().isIdle() && customers.isIdle());
     simulation.world().run(LINGER_NANOS);

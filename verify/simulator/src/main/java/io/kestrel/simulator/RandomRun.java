@@ -50,6 +50,9 @@ public record RandomRun(
   /** One in so many has several nodes at each site, and loses some for long. */
   private static final int HEALING_EVERY = 5;
 
+  /** One in so many plays Cx too, unless it upgrades. */
+  private static final int IMS_EVERY = 7;
+
   public static RandomRun of(long seed, World.@Nullable Trace trace) {
     World world = new World(seed, trace);
     Cluster cluster = new Cluster(world, shape(world, seed % HEALING_EVERY == 0));
@@ -63,7 +66,10 @@ public record RandomRun(
     world.trace(() -> cluster.shape() + ", " + subscribers + " subscribers");
     Optional<RuntimeException> failure = Optional.empty();
     try {
-      play(new Simulation(world, cluster, history, clients), seed % RELAY_EVERY == 0);
+      play(
+          new Simulation(world, cluster, history, clients),
+          seed % RELAY_EVERY == 0,
+          seed % IMS_EVERY == 0 && seed % UPGRADE_EVERY != 0);
     } catch (RuntimeException e) {
       failure = Optional.of(e);
     }
@@ -74,11 +80,12 @@ public record RandomRun(
         seed, world.nowNanos(), world.fingerprint(), cluster.tally().counts(), failure);
   }
 
-  private static void play(Simulation simulation, boolean relays) {
+  private static void play(Simulation simulation, boolean relays, boolean ims) {
     World world = simulation.world();
     Clients clients = simulation.clients();
     long farAhead = world.chance(0.2) ? world.roughly(Sqn.DELTA, 3 * Sqn.DELTA) : 0;
     simulation.start(subscriber -> subscriber == clients.subscribers() - 2 ? farAhead : 0);
+    Optional<VolteRun> volte = ims ? Optional.of(new VolteRun(simulation)) : Optional.empty();
     List<Mix> traffic = new ArrayList<>();
     // The model lets a change in doubt expire, which takes steady clocks.
     if (world.chance(0.1)) {
@@ -97,20 +104,27 @@ public record RandomRun(
             ? Optional.of(new CreditControl(world, simulation.cluster(), world.between(0, 2)))
             : Optional.empty();
     relayed.ifPresent(CreditControl::play);
+    volte.ifPresent(VolteRun::play);
+    Runnable stop =
+        () -> {
+          traffic.forEach(Mix::stop);
+          volte.ifPresent(VolteRun::stop);
+        };
     try {
-      endure(simulation, nemesis, traffic);
+      endure(simulation, nemesis, stop);
       relayed.ifPresent(gx -> finish(simulation, gx));
       simulation.require("every command ends", mistaken::isIdle);
+      volte.ifPresent(VolteRun::finish);
       simulation.finish();
     } catch (Forfeit forfeit) {
-      traffic.forEach(Mix::stop);
+      stop.run();
       nemesis.heal();
       new Salvage(world, simulation.cluster(), forfeit.site()).run();
     }
     simulation.cluster().nodes().forEach(Host::kill); // Its counters are added up as it ends.
   }
 
-  private static void endure(Simulation simulation, Nemesis nemesis, List<Mix> traffic) {
+  private static void endure(Simulation simulation, Nemesis nemesis, Runnable stopTraffic) {
     World world = simulation.world();
     // A few runs outlast the protocol's longest memory, that of retransmissions.
     world.run(world.chance(0.02) ? 85 * SECOND : world.roughly(2 * SECOND, 12 * SECOND));
@@ -120,12 +134,12 @@ public record RandomRun(
     }
     // Traffic that stops first leaves its cancels to be settled through the faults.
     if (world.chance(0.5)) {
-      traffic.forEach(Mix::stop);
+      stopTraffic.run();
       world.run(world.roughly(MS, SECOND));
     }
     nemesis.heal();
     world.run(world.roughly(MS, SECOND));
-    traffic.forEach(Mix::stop);
+    stopTraffic.run();
     world.poll(() -> !simulation.cluster().hasProbation(), 600 * SECOND);
     simulation.require("every site has its data back", nemesis::isOver);
   }

@@ -7,6 +7,7 @@ import static io.kestrel.simulator.world.World.SECOND;
 import io.kestrel.simulator.cluster.Cluster;
 import io.kestrel.simulator.cluster.Host;
 import io.kestrel.simulator.traffic.Clients;
+import io.kestrel.simulator.traffic.Cscfs;
 import io.kestrel.simulator.traffic.Customers;
 import io.kestrel.simulator.traffic.History;
 import io.kestrel.simulator.traffic.Port;
@@ -48,6 +49,17 @@ public record Simulation(
     profiles.forEach(reply -> requireSuccess("storing a profile", reply));
     List<Reply> lines = customers.followed().stream().map(customers::restoreLine).toList();
     lines.forEach(reply -> requireSuccess("storing a customer", reply));
+  }
+
+  /** Connects the CSCFs, and stores their subscribers. */
+  public Cscfs openIms() {
+    var cscfs = new Cscfs(world, cluster, history, clients.operator());
+    for (int user : Cscfs.USERS) {
+      requireSuccess("storing an IMS service", cscfs.putService(user, 0, "aaa://cdf"));
+      requireSuccess("storing a VoLTE subscriber", cscfs.put(user, 0, false));
+    }
+    require("the CSCFs connect", cscfs::isConnected);
+    return cscfs;
   }
 
   public void awaitServing() {

@@ -15,6 +15,7 @@ import java.util.stream.Stream;
 public enum Program {
   ERLANG("erl", "erlang-diameter erlang-dev", "erlc", "diameterc"),
   FREEDIAMETER("freeDiameterd", "freediameterd"),
+  KAMAILIO("kamailio", "kamailio kamailio-ims-modules kamailio-presence-modules"),
   OPENSSL("openssl", "openssl"),
   OSMO_AUC_GEN("osmo-auc-gen", "libosmocore-utils"),
   PROMTOOL("promtool", "prometheus"),

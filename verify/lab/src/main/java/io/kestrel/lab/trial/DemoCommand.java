@@ -1,5 +1,6 @@
 package io.kestrel.lab.trial;
 
+import io.kestrel.load.Adversary;
 import io.kestrel.load.LoadOptions;
 import java.io.IOException;
 import java.time.Duration;
@@ -23,6 +24,8 @@ public final class DemoCommand implements Callable<Integer> {
   public Integer call() throws Exception {
     var traffic = new LoadOptions();
     Trial.addAdversaries(traffic);
+    traffic.adversaries.add(Adversary.IMS);
+    traffic.imsRate = 100;
     traffic.sweep = 2000;
     return Trial.run(options, traffic, DemoCommand::play, Digest::print);
   }

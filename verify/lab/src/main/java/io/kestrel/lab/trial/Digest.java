@@ -4,7 +4,10 @@ import io.kestrel.load.measure.Kind;
 import io.kestrel.load.report.LoadReport;
 import io.kestrel.load.report.TextReport;
 import java.io.PrintWriter;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
 
 /** A report on one screen: a row for each phase, and a verdict on each promise. */
 final class Digest {
@@ -20,10 +23,31 @@ final class Digest {
       }
     }
     out.println();
+    printCalls(report, out);
     Figures.resumedSeconds(report)
         .ifPresent(seconds ->
             out.printf(Locale.ROOT, "registration resumed %.2f s after the kill%n%n", seconds));
     TextReport.print(report.verdicts(), out);
+  }
+
+  /** Each incoming VoLTE call is one LIR. */
+  private static void printCalls(LoadReport report, PrintWriter out) {
+    List<String> phases = new ArrayList<>();
+    for (LoadReport.Phase phase : report.phases()) {
+      phase.adversaries().values().stream()
+          .map(group -> group.requests().get(Kind.LIR))
+          .filter(Objects::nonNull)
+          .map(LoadReport.Requests::all)
+          .forEach(calls ->
+              phases.add(
+                  "  %-16s %d of %d"
+                      .formatted(phase.name(), calls.count() - calls.failed(), calls.count())));
+    }
+    if (!phases.isEmpty()) {
+      out.println("VoLTE calls routed (a site that is cut off refuses them):");
+      phases.forEach(out::println);
+      out.println();
+    }
   }
 
   private static void printRow(Figures phase, PrintWriter out) {

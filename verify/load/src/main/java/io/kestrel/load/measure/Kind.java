@@ -11,5 +11,9 @@ public enum Kind {
   /** An AIR and then a ULR, with a resynchronisation between them if the SIM asks for one. */
   ATTACH,
   /** A change over HTTP. */
-  PROVISION
+  PROVISION,
+  UAR,
+  MAR,
+  SAR,
+  LIR
 }

@@ -31,6 +31,23 @@ public record Network(
     RandomGenerator random,
     Lookout lookout) {
 
+  /** The same for the clients of the IMS, whose domain goes with our realm (TS 23.003 13.2). */
+  public Network ofIms() {
+    return new Network(
+        realm.replaceFirst("^(epc\\.)?", "ims."),
+        agents,
+        home,
+        timeoutNanos,
+        attempts,
+        doic,
+        Result.TOO_BUSY,
+        Make.STANDARD,
+        startSeconds,
+        clock,
+        random,
+        lookout);
+  }
+
   public int sites() {
     return agents.size();
   }

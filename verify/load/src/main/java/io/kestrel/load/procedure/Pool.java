@@ -1,6 +1,7 @@
 package io.kestrel.load.procedure;
 
 import io.kestrel.aka.Vector;
+import io.kestrel.check.CxMessages;
 import io.kestrel.check.Event;
 import io.kestrel.check.Outcome;
 import io.kestrel.check.Procedure;
@@ -29,6 +30,7 @@ public final class Pool {
   static final int MOST_VECTORS = 5;
 
   private final Network network;
+  private final Dialler dialler;
   private final Range subscribers;
   private final Sims sims;
   private final Identities identities = new Identities();
@@ -54,6 +56,7 @@ public final class Pool {
       Meter meter,
       History history) {
     this.network = network;
+    dialler = diallerOfClient.apply(0);
     this.subscribers = subscribers;
     this.sims = sims;
     this.meter = meter;
@@ -85,6 +88,29 @@ public final class Pool {
     }
     clients.addAll(mmes);
     clients.addAll(centres);
+  }
+
+  /** Adds a CSCF beside each MME, and returns them. */
+  public List<Client> addCscfs() {
+    List<Client> cscfs = new ArrayList<>();
+    for (int i = 0; i < mmes.size(); i++) {
+      int number = mmes.get(i).number();
+      cscfs.add(
+          new Client(
+              network.ofIms(),
+              dialler,
+              CxMessages.label(number),
+              number,
+              i % sites(),
+              Application.CX,
+              request -> onRequest(number, request)));
+    }
+    clients.addAll(cscfs);
+    return cscfs;
+  }
+
+  public String imsDomain() {
+    return network.ofIms().realm();
   }
 
   /** The site for a query that any might answer. */
@@ -174,6 +200,11 @@ public final class Pool {
     meter.ledger().count(request.command().abbreviation());
     if (listener != null) {
       listener.accept(request);
+    } else if (request.command() == Command.REGISTRATION_TERMINATION) {
+      end(
+          begin(Procedure.TERMINATE_IN_IMS, CxMessages.subscriberIn(request), client, 0),
+          Outcome.SUCCESS,
+          0);
     } else if (request.command() == Command.CANCEL_LOCATION) {
       int subscriber = Identities.subscriberOf(request.avps().require(Avp.USER_NAME));
       // An earlier run may have had other subscribers at this MME.

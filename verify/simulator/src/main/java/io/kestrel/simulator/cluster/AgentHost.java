@@ -39,6 +39,7 @@ public final class AgentHost extends Host {
   public static final String REALM = "epc.mnc001.mcc001.3gppnetwork.org";
   public static final String OLD_HSS = "old.example";
   public static final int GX = ApplicationIds.parse("gx");
+  public static final String IMS_DOMAIN = "ims.example";
   public static final String GX_DOMAIN = "pcc.example";
   public static final List<String> GX_SERVERS = List.of("one." + GX_DOMAIN, "two." + GX_DOMAIN);
 
@@ -109,6 +110,7 @@ public final class AgentHost extends Host {
                         Set.of(Role.MME, Role.SMS_CENTRE, Role.RELAY),
                         false,
                         List.of()),
+                    rule("*." + IMS_DOMAIN, Set.of(Role.CSCF), false, List.of()),
                     rule("*." + GX_DOMAIN, Set.of(), false, List.of(GX))),
                 toOldHss.stream().map(_ -> PeerRule.of(OLD_HSS, Role.HSS)))
             .toList(),

@@ -138,6 +138,12 @@ public final class History {
     check(new Event.Vectors(world.nowNanos(), call, sqns));
   }
 
+  void imsVector(long call, long sqn) {
+    trace(call, () -> "gets " + sqn);
+    close(call);
+    check(new Event.Vectors(world.nowNanos(), call, new long[] {sqn}));
+  }
+
   void cancelled(int subscriber, int mme) {
     if (subscriber < subscribers) {
       add(new Event.Cancelled(world.nowNanos(), subscriber, mme));

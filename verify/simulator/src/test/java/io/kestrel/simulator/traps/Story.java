@@ -13,6 +13,7 @@ import io.kestrel.simulator.cluster.Host;
 import io.kestrel.simulator.cluster.NodeHost;
 import io.kestrel.simulator.cluster.Shape;
 import io.kestrel.simulator.traffic.Clients;
+import io.kestrel.simulator.traffic.Cscfs;
 import io.kestrel.simulator.traffic.History;
 import io.kestrel.simulator.traffic.Mme;
 import io.kestrel.simulator.traffic.Operator;
@@ -118,6 +119,10 @@ final class Story {
     if (!failures.isEmpty()) {
       throw new Failed(failures);
     }
+  }
+
+  Cscfs openIms() {
+    return simulation.openIms();
   }
 
   /** The node on which the partition belongs. */

@@ -1,0 +1,38 @@
+package io.kestrel.agent.app.cx;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kestrel.protocol.Digits;
+import java.util.List;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
+
+class PublicIdentityTest {
+  @Test
+  void damagedUrisHaveAStableCanonicalFormAndNameOneSubscriberAtMost() {
+    var random = new SplittableRandom(1);
+    List<String> sound =
+        List.of(
+            "tel:+999-000(1);npdi",
+            "sip:%2B9990001@IMS.example;user=phone",
+            "sip:001010000000001@ims.example");
+    String alphabet = "0123456789+-.();@:?%sip\n\u0130";
+    int named = 0;
+    for (int i = 0; i < 20_000; i++) {
+      var uri = new StringBuilder(sound.get(i % sound.size()));
+      for (int edits = random.nextInt(4); edits > 0; edits--) {
+        int at = random.nextInt(uri.length());
+        uri.replace(
+            at, at + random.nextInt(2), "" + alphabet.charAt(random.nextInt(alphabet.length())));
+      }
+
+      PublicIdentity identity = PublicIdentity.parse(uri.toString());
+
+      assertThat(PublicIdentity.parse(identity.canonical()).msisdn()).isEqualTo(identity.msisdn());
+      assertThat(PublicIdentity.parse(identity.canonical()).imsi()).isEqualTo(identity.imsi());
+      assertThat(Math.min(identity.imsi(), identity.msisdn())).isEqualTo(Digits.NONE);
+      named += identity.msisdn() == Digits.pack("9990001") ? 1 : 0;
+    }
+    assertThat(named).isGreaterThan(3000);
+  }
+}

@@ -1,0 +1,76 @@
+"""The promises of Cx, from the record of the S-CSCFs."""
+
+import math
+from collections import defaultdict
+from collections.abc import Iterable
+from itertools import pairwise
+
+from .. import diameter as d
+from .. import sim
+from ..record import Event
+from .linear import Operation, first_misfit
+from .verdicts import Verdicts
+
+IND = 31
+# An RTR may wait this long for a fault's end.
+TERMINATION_SECONDS = 120
+
+
+def check(events: Iterable[Event], verdicts: Verdicts) -> None:
+    """Each subscriber has one request at a time."""
+    key_seed, time = 0, 0.0
+    asked: dict[tuple[int, int], tuple[float, d.Message]] = {}
+    operations: defaultdict[int, list[Operation]] = defaultdict(list)
+    registrations: set[Operation] = set()
+    sqns: defaultdict[int, int] = defaultdict(int)
+    told: defaultdict[tuple[int, str | None], float] = defaultdict(float)
+    for kind, time, *fields in events:
+        if kind == "ims":
+            key_seed = fields[0]
+        if kind not in ("sent", "received") or (message := d.Message(bytes.fromhex(fields[1]))).application != d.CX:
+            continue
+        if message.flags & d.REQUEST and kind == "sent":
+            asked[fields[0], message.hop] = time, message
+        elif message.flags & d.REQUEST and message.command == d.RTR:
+            told[_index(message), f"sip:{message.text(d.DESTINATION_HOST)}"] = time
+        elif kind == "received" and not message.flags & d.REQUEST and _is_conclusive(message):
+            sent, request = asked.pop((fields[0], message.hop))
+            operations[_index(request)].append(operation := _operation(sent, time, request, message))
+            if request.number(d.ASSIGNMENT_TYPE) == d.REGISTRATION:
+                registrations.add(operation)
+            if request.command == d.MAR:
+                _check_vector(key_seed, _index(request), message, sqns, verdicts)
+    for sent, request in asked.values():
+        if request.command in (d.MAR, d.SAR):
+            operations[_index(request)].append(_operation(sent, math.inf, request, request))
+    for index, own in operations.items():
+        misfit = first_misfit(own)
+        verdicts.hold("latest_scscf", not misfit, sim.imsi_of(index), misfit)
+        for old, new in pairwise(sorted((each for each in own if each.writes), key=lambda each: each.start)):
+            if old in registrations and new.value not in (None, old.value) and new.end < time - TERMINATION_SECONDS:
+                verdicts.hold("terminations", told[index, old.value] > new.start, sim.imsi_of(index), old, new)
+
+
+def _is_conclusive(answer: d.Message) -> bool:
+    return abs(answer.result()) // 1000 == 2 or answer.result() == d.NOT_REGISTERED
+
+
+def _index(request: d.Message) -> int:
+    """An IMSI and an MSISDN both end in it."""
+    return int((request.text(d.USER_NAME) or request.text(d.PUBLIC_IDENTITY)).split("@")[0][-9:])
+
+
+def _operation(sent: float, answered: float, request: d.Message, answer: d.Message) -> Operation:
+    if request.command in (d.UAR, d.LIR):
+        return Operation(sent, answered, answer.text(d.SERVER_NAME) or None, False)
+    leaves = request.number(d.ASSIGNMENT_TYPE) == d.DEREGISTRATION
+    return Operation(sent, answered, None if leaves else request.text(d.SERVER_NAME), True)
+
+
+def _check_vector(key_seed: int, index: int, answer: d.Message, sqns: dict[int, int], verdicts: Verdicts) -> None:
+    item, milenage = answer.group(d.AUTH_DATA_ITEM), sim.milenage_of(key_seed, sim.imsi_of(index))
+    rand, autn = item[d.AUTHENTICATE][:16], item[d.AUTHENTICATE][16:]
+    sqn = milenage.sqn(rand, autn)
+    right = milenage.vector(rand, sqn, bytes(2))[:3] == (rand, item[d.AUTHORIZATION], autn)
+    verdicts.hold("ims_sqn", right and sqn % sim.SLOTS == IND and sqn > sqns[index], sim.imsi_of(index), sqn)
+    sqns[index] = sqn

@@ -1,0 +1,48 @@
+"""Each check of Cx catches a doctored record."""
+
+import unittest
+
+from . import diameter as d
+from . import sim
+from .checks import ims
+from .checks.verdicts import IMS_PROMISES, Verdicts
+from .record import Event
+
+IMSI = sim.imsi_of(7)
+FLAWS = {"repeated SQN": "ims_sqn", "an MME's IND": "ims_sqn", "stale LIA": "latest_scscf", "no RTR": "terminations"}
+
+
+def vector(sqn: int) -> bytes:
+    rand, xres, autn, _ = sim.milenage_of(1, IMSI).vector(bytes(16), sqn, bytes(2))
+    return d.avp(d.AUTH_DATA_ITEM, d.avp(d.AUTHENTICATE, rand + autn) + d.avp(d.AUTHORIZATION, xres))
+
+
+def verdicts_on(flaw: str) -> Verdicts:
+    events: list[Event] = [["ims", 0, 1]]
+    exchanges = [
+        (d.MAR, d.mar(IMSI, "one"), vector(63)),
+        (d.SAR, d.sar(IMSI, "one", d.REGISTRATION), b""),
+        (d.MAR, d.mar(IMSI, "two"), vector({"repeated SQN": 63, "an MME's IND": 96}.get(flaw, 95))),
+        (d.LIR, d.lir(sim.msisdn_of(7)), d.avp(d.SERVER_NAME, "sip:one" if flaw == "stale LIA" else "sip:two")),
+    ]
+    for hop, (command, body, more) in enumerate(exchanges):
+        request = d.request("one", command, hop, hop, body, False)
+        answer = d.success("hss", d.Message(request), more)
+        events += [["sent", hop, 0, request.hex()], ["received", hop + 0.5, 0, answer.hex()]]
+    if flaw != "no RTR":
+        rtr = d.request("hss", d.RTR, 9, 9, d.uar(IMSI) + d.avp(d.DESTINATION_HOST, "one"), False)
+        events.append(["received", 5, 0, rtr.hex()])
+    verdicts = Verdicts()
+    ims.check([*events, ["close", 200, 0, ""]], verdicts)
+    return verdicts
+
+
+class ImsTest(unittest.TestCase):
+    def test_a_correct_record_passes_every_check(self) -> None:
+        verdicts = verdicts_on("")
+        self.assertEqual((verdicts.broken, set(verdicts.checked)), ({}, set(IMS_PROMISES)))
+
+    def test_each_flaw_is_caught_by_its_own_check(self) -> None:
+        for flaw, promise in FLAWS.items():
+            with self.subTest(flaw):
+                self.assertEqual(set(verdicts_on(flaw).broken), {promise})

@@ -1,0 +1,105 @@
+package io.kestrel.simulator.traps;
+
+import static io.kestrel.simulator.traps.Story.A;
+import static io.kestrel.simulator.traps.Story.B;
+import static io.kestrel.simulator.traps.Story.C;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kestrel.simulator.traffic.Cscfs;
+import io.kestrel.simulator.traffic.Reply;
+import java.util.function.BiConsumer;
+import org.junit.jupiter.api.Test;
+
+/** Orders of events that break a plausible Cx. */
+class ImsTrapsTest {
+  private static final int USER = Cscfs.USERS.getFirst();
+
+  @Test
+  void aSiteThatIsCutOffGivesNoVectorAndNamesNoScscf() {
+    tell((story, cscfs) -> {
+      story.cutOff(story.node(C), story.agent(C));
+      story.run(3000);
+      story.succeed(cscfs.challenge(1, USER, A));
+
+      story.assertFails(cscfs.challenge(2, USER, C));
+      story.assertFails(cscfs.query(USER, C));
+      story.heal();
+      assertThat(story.succeed(cscfs.query(USER, C)).value()).isEqualTo(1);
+    });
+  }
+
+  @Test
+  void aReplacedScscfUndoesNothing() {
+    tell((story, cscfs) -> {
+      story.succeed(cscfs.challenge(1, USER, A));
+
+      story.assertFails(cscfs.deregister(0, USER, B));
+      story.assertFails(cscfs.register(0, USER, B));
+      assertThat(story.succeed(cscfs.query(USER, C)).value()).isEqualTo(1);
+    });
+  }
+
+  @Test
+  void aStalledRtrDoesNotHitThePhoneThatHasReturned() {
+    tell((story, cscfs) -> {
+      cscfs.port(0).sockets(B).forEach(socket -> socket.peer().setStalled(true));
+      story.succeed(cscfs.challenge(1, USER, A));
+      story.run(200);
+
+      story.assertFails(cscfs.challenge(0, USER, C));
+      story.heal();
+      story.run(500);
+      story.succeed(cscfs.challenge(0, USER, C));
+      story.succeed(cscfs.register(0, USER, C));
+      story.run(15_000);
+      assertThat(cscfs.profileAt(0, USER)).isNotNull();
+    });
+  }
+
+  @Test
+  void aMarThatStuckOnItsWayTakesNobodyBack() {
+    tell((story, cscfs) -> {
+      story.stall(story.agent(C), story.node(A));
+      story.stall(story.agent(C), story.node(B));
+      story.stall(story.agent(C), story.node(C));
+      Reply straggler = cscfs.challenge(2, USER, C);
+      story.run(900);
+      story.succeed(cscfs.challenge(1, USER, A));
+
+      story.heal();
+      story.await(straggler);
+      story.run(500);
+      assertThat(story.succeed(cscfs.query(USER, B)).value()).isEqualTo(1);
+    });
+  }
+
+  @Test
+  void aBarReachesAnScscfThatWasAwayThroughARestart() {
+    tell((story, cscfs) -> {
+      cscfs.port(0).setAway(true);
+      story.run(100);
+      story.succeed(cscfs.put(USER, A, true));
+      story.restart(A);
+      story.restart(B);
+      story.run(3000);
+
+      cscfs.port(0).setAway(false);
+      story.run(20_000);
+      assertThat(cscfs.profileAt(0, USER)).isNull();
+      assertThat(story.await(cscfs.challenge(0, USER, B)).value()).isEqualTo(5003);
+    });
+  }
+
+  /** The user begins registered at S-CSCF 0, through site B. */
+  private static void tell(BiConsumer<Story, Cscfs> plot) {
+    Story.tell(story -> {
+      Cscfs cscfs = story.openIms();
+      story.succeed(cscfs.challenge(0, USER, B));
+      story.succeed(cscfs.register(0, USER, B));
+      story.run(10);
+      plot.accept(story, cscfs);
+      story.heal();
+      Cscfs.USERS.forEach(user -> story.succeed(cscfs.delete(user, A)));
+    });
+  }
+}
