@@ -95,7 +95,9 @@ public final class Encoder {
   /** Writes the count, then has {@code each} write every element. */
   public <T> Encoder putAll(Collection<T> values, Consumer<T> each) {
     putInt(values.size());
-    values.forEach(each);
+    if (!values.isEmpty()) { // Spares each ULA an iterator.
+      values.forEach(each);
+    }
     return this;
   }
 

@@ -103,7 +103,7 @@ public final class Envelope {
 
   /** Brings what is held into the processor's cache. The sum means nothing. */
   public int fetch() {
-    return sessionBytes + sessionId[sessionId.length / 2] + sessionId[sessionId.length - 1];
+    return sessionBytes + sessionId[USUAL_SESSION_BYTES / 2] + sessionId[USUAL_SESSION_BYTES - 1];
   }
 
   /** How much of the request is held. */
