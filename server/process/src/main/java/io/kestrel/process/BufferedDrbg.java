@@ -1,7 +1,7 @@
 package io.kestrel.process;
 
-import io.kestrel.codec.Invariant;
 import io.kestrel.codec.BigEndian;
+import io.kestrel.codec.Invariant;
 import java.security.GeneralSecurityException;
 import java.security.SecureRandom;
 import java.util.random.RandomGenerator;

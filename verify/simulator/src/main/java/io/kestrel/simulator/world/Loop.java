@@ -58,6 +58,9 @@ public final class Loop implements Executor {
       core().setTime(process.clockNanos());
       for (int left = events.size(); left > 0 && process.isAlive(); left--) {
         events.remove().run();
+        if (world.writesEarly && process.isAlive() && world.chance(0.3)) {
+          core().startWrites();
+        }
       }
       if (process.isAlive()) {
         core().endTurn();

@@ -26,6 +26,11 @@ public final class World {
     }
   }
 
+  private static final int EARLY_WRITES_EVERY = 11;
+
+  /** Whether threads also start their flushes between the events of a turn. */
+  final boolean writesEarly;
+
   private final PriorityQueue<Event> events = new PriorityQueue<>();
   private final SplittableRandom random;
   private final @Nullable Trace trace;
@@ -36,6 +41,7 @@ public final class World {
   public World(long seed, @Nullable Trace trace) {
     this.random = new SplittableRandom(seed);
     this.trace = trace;
+    writesEarly = seed % EARLY_WRITES_EVERY == 0;
   }
 
   public long nowNanos() {
