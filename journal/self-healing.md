@@ -73,7 +73,7 @@ One assumption remains. A node that was given up still has its old replica until
 ## SEQs
 
 A rebuild must pass the ceiling, which costs 17 epochs like a reboot. A move did too, though the old replica had waited until the log knew its epoch. Its release now says so, and the move costs one.
-That holds only if the successor replaces the very generation that was released. 16,384 moves use an idle card's range, where 960 did.
+That holds only if the successor replaces the very generation that was released. 16,384 moves use an idle card's range, where 960 did. In the simulator, an idle card accepted its first vector after 10,000 moves, and after as many hand-overs.
 
 A node that comes and goes could still spend 18 epochs every half minute. So it gets its share back after a probation of 6 s, which doubles at each relapse, up to 14 hours.
 
@@ -97,6 +97,19 @@ Its generation keeps its count. A higher count could have beaten a successor tha
 - A replica that knew itself to be suspended never heard of its successor, since it sends nothing. Its sibling now tells it.
 - A site whose nodes had all restarted gave up one that was merely late. That fenced a good disk, and then waited for a waiver, since nothing vouched for the source. It now rebuilds only what a running node remembers.
 - The tenure was first checked ahead of the lease. A node that restarted beside a dead sibling then sent its first AIRs away, where it used to hold them for a round trip.
+
+## In the lab
+
+One run each, with site c dead and suspended. All nodes, the WAN and the load shared 4 cores of a busy machine, so the rates are 2% and 10% of the peak.
+
+| Case | Requests a second | Result |
+|---|---|---|
+| One of four nodes freezes, with 1 million subscribers | 1,900 | The rebuild began after 12.2 s. Requests failed for 16 s: 1,519 ULRs, 572 SRRs and no AIR. |
+| It wakes, takes its share back, and three nodes are drained | 1,900 | None of 287,000 failed. |
+| Four nodes are drained and restarted in turn, in 139 s | 1,900 | None of 334,000 failed. The longest ULR took 0.54 s. |
+| One of two nodes freezes, with 10 million, two shards each | 9,500 | The rebuild began after 12.2 s. Requests failed for 28 s: 19,482 ULRs, 8,007 SRRs and no AIR. |
+
+The goal is 30 s for 10 million, with four nodes and at the peak. That was not run. The copy comes from one node at up to 100 MB/s for each of its shards, so more shards should shorten it, and more siblings should not.
 
 ## What it does not mend
 

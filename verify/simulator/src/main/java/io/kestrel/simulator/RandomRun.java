@@ -7,7 +7,6 @@ import io.kestrel.aka.Sqn;
 import io.kestrel.check.Verdict;
 import io.kestrel.codec.Level;
 import io.kestrel.codec.Release;
-import io.kestrel.node.link.Patience;
 import io.kestrel.simulator.cluster.AgentHost;
 import io.kestrel.simulator.cluster.Cluster;
 import io.kestrel.simulator.cluster.Host;
@@ -129,7 +128,7 @@ public record RandomRun(
     // A few runs outlast the protocol's longest memory, that of retransmissions.
     world.run(world.chance(0.02) ? 85 * SECOND : world.roughly(2 * SECOND, 12 * SECOND));
 
-    if (!simulation.cluster().shape().tuning().patience().equals(Patience.DEFAULT)) {
+    if (simulation.cluster().shape().losesNodes()) {
       world.run(8 * SECOND);
     }
     // Traffic that stops first leaves its cancels to be settled through the faults.

@@ -9,6 +9,8 @@ import static io.kestrel.simulator.world.World.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.aka.Sqn;
+import io.kestrel.codec.Level;
+import io.kestrel.codec.Release;
 import io.kestrel.node.Tuning;
 import io.kestrel.node.link.Patience;
 import io.kestrel.protocol.Maintenance;
@@ -381,6 +383,26 @@ class LostNodeTest {
           sibling(s, A).setDrained(true);
           s.run(4000);
           assertThat(s.cluster.replica(A, 0)).isPresent();
+        });
+  }
+
+  @Test
+  void nobodyIsGivenUpUntilAnUpgradeIsFinalized() {
+    Story.tellOfAnUpgrade(
+        2,
+        QUICK,
+        s -> {
+          s.cluster.hosts().forEach(host -> host.install(Release.CURRENT));
+          s.cluster.hosts().forEach(Host::restart);
+          s.heal();
+          s.succeed(s.first.register(ALICE, A));
+          suspendC(s);
+          s.node(A).kill();
+          s.run(12_000);
+          assertThat(rebuilds(s)).isZero();
+          s.agent(B).administer((client, _) -> client.raiseLevel(Level.LATEST), _ -> {});
+          s.run(3000);
+          assertThat(s.succeed(s.query(A)).value()).isEqualTo(s.first.number());
         });
   }
 

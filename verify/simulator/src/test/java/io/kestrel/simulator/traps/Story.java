@@ -4,6 +4,7 @@ import static io.kestrel.simulator.world.World.MS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.aka.Sqn;
+import io.kestrel.codec.Release;
 import io.kestrel.node.Tuning;
 import io.kestrel.protocol.ReplicaStatus;
 import io.kestrel.simulator.Simulation;
@@ -94,17 +95,24 @@ final class Story {
 
   /** For a story that is too long to tell often. */
   static void tellOnce(int nodesPerSite, Tuning tuning, Consumer<Story> plot) {
-    tell(shape(1, nodesPerSite, tuning), ALICE + 1, 1, plot);
+    tell(shape(1, nodesPerSite, tuning), ALICE + 1, 1, Release.CURRENT, plot);
+  }
+
+  /** The cluster begins on the last release. */
+  static void tellOfAnUpgrade(int nodesPerSite, Tuning tuning, Consumer<Story> plot) {
+    tell(shape(1, nodesPerSite, tuning), ALICE + 1, TELLINGS, Release.PREVIOUS, plot);
   }
 
   private static void tell(Shape shape, int subscribers, Consumer<Story> plot) {
-    tell(shape, subscribers, TELLINGS, plot);
+    tell(shape, subscribers, TELLINGS, Release.CURRENT, plot);
   }
 
-  private static void tell(Shape shape, int subscribers, int tellings, Consumer<Story> plot) {
+  private static void tell(
+      Shape shape, int subscribers, int tellings, Release release, Consumer<Story> plot) {
     List<Throwable> failures = new ArrayList<>();
     for (int seed = 1; seed <= tellings; seed++) {
       Story story = new Story(seed, shape, subscribers);
+      story.cluster.hosts().forEach(host -> host.install(release));
       try {
         story.simulation.start(_ -> 0);
         story.simulation.require("site a owns", () -> story.replica(B).owner() == A);
