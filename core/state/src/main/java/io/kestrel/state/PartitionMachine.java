@@ -26,6 +26,7 @@ public final class PartitionMachine implements StateMachine<Answer> {
   private final OwedNotices.Listener listener;
   private final Applying entry = new Applying();
   private PartitionState state;
+  private boolean expectsUlrs;
 
   public PartitionMachine(ShardTables tables, Dating dating, OwedNotices.Listener listener) {
     this.tables = tables;
@@ -54,11 +55,16 @@ public final class PartitionMachine implements StateMachine<Answer> {
     long imsi = Entries.registeringImsi(command);
     if (imsi != Digits.NONE) {
       state.subscribers.expectUlr(imsi, tables.lookahead);
+      if (!expectsUlrs) {
+        expectsUlrs = true;
+        state.eps.fetchMmes();
+      }
     }
   }
 
   @Override
   public Answer apply(long index, Decoder in) {
+    expectsUlrs = false;
     Command command = begin(index, in);
     state.notices.beginEntry(entry);
     state.eps.registrations.detachUnheeded(entry);

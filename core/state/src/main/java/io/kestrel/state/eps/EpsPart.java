@@ -81,6 +81,10 @@ public final class EpsPart implements Part<Request.EpsChange> {
     activities = new Activities(tables, subscribers, newMmes(tables));
   }
 
+  public void fetchMmes() {
+    mmes.fetch();
+  }
+
   public boolean isSweeping() {
     return plans.sweepRow != Plans.NONE;
   }

@@ -26,6 +26,9 @@ public final class Catalogue<T extends Encodable> {
   public static final int NONE = 0;
   public static final int ID_BITS = 14;
 
+  private static final int MOST_FETCHED = 256;
+  private static final int VALUES_A_LINE = 16;
+
   private final int capacity;
   private final ToLongFunction<T> fingerprint;
   private final UnaryOperator<T> share;
@@ -33,6 +36,10 @@ public final class Catalogue<T extends Encodable> {
   private final IntArrayList holders = new IntArrayList();
   private final BitSet unheld = new BitSet();
   private final PeerKeys.Ids ids;
+
+  /** Keeps the compiler from dropping loads whose values nobody needs. */
+  @SuppressWarnings("UnusedVariable")
+  private int fetched;
 
   /** Values with one 64-bit fingerprint count as one. {@code share} gives the copy to keep. */
   public Catalogue(
@@ -42,6 +49,15 @@ public final class Catalogue<T extends Encodable> {
     this.capacity = capacity;
     this.fingerprint = fingerprint;
     this.share = share;
+  }
+
+  /** Brings the tables into the processor's cache at once. A ULR would miss them five times. */
+  public void fetch() {
+    int sum = ids.fetch(MOST_FETCHED);
+    for (int at = 0; at < Math.min(MOST_FETCHED, values.size()); at += VALUES_A_LINE) {
+      sum += holders.getInt(at) + (values.get(at) == null ? 0 : 1);
+    }
+    fetched = sum;
   }
 
   public T get(int id) {
