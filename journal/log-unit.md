@@ -18,7 +18,7 @@ runs in a row, and 180 ns within 256 MiB. Independent loads took 2.5 and 11 ns. 
 | Instrument | What it does | Resolves |
 |---|---|---|
 | **The rig**, `experiments/shard-cost/run` | Two shards beside a dead site, in virtual time, with a million subscribers and no socket or disk. Several builds take turns on one thread. | About 3% of the logic on a quiet host, and 10% on a busy one |
-| **The switches**, in the patches of `experiments/log-unit`, with `fit.py` | Real nodes of one shard and 64 partitions, at 71,000 requests a second each, with turns held to 3.4 ms. Every 40 ms each trial is switched on or off at random. | 0.5% of the thread. A switch that did nothing read +0.2 and −0.1. |
+| **The switches**, in the patches of `experiments/log-unit`, with `fit.py` | Real nodes of one shard and 64 partitions, at 71,000 requests a second each, with turns held to 3.4 ms. Every 40 ms each trial is switched on or off at random. | 0.5% of the thread. A switch that did nothing read +0.2, −0.1 and −0.1. Turning off the fetching of subscribers' rows read +7. |
 
 The switches should have come first. The rig misled us three times: its first runs gave 7% for raw memory access, and 14% and 21% for two trials that gain nothing in a node.
 
@@ -46,9 +46,10 @@ None changes a format or a message.
 
 | Change | Gain by itself |
 |---|---|
-| A busy shard runs each partition's timers at every third tick (`Rota`) | ROTA |
+| A busy shard runs each partition's timers at every third tick (`Rota`) | 0.4 ± 0.5 and 1.4 ± 0.4% of the thread. A trial with every fourth gave 2.1 ± 0.5. |
 | Reads wait in one flat ring; the last page, suspension and mark are at hand; two bytes for an MME's id | 4.5 and 2.9% of the logic in the rig |
 | A batch's misses in the tables of pages overlap | 0.7 ± 0.5% of the thread, with 4 million subscribers. Those tables grow with the subscribers. |
+| A partition's table of MMEs is fetched whole before its entries | 0.9 ± 0.5 and 0.8 ± 0.4% of the thread |
 | Tables are read through Agrona, and not a `MemorySegment` | 7.5, 0.2 and 2.2% of the logic in the rig |
 | The state's size is measured five times a second, and not at each tick | It was 7.8% of an idle shard's profile |
 | Three spare pages of entries in place of one | New pages were 1.2% of the shard's garbage, and lived long enough to be copied. Not timed. |
@@ -72,9 +73,8 @@ Figures with ± are the switches' change in a thread's CPU time.
 | Columns in aligned words, against stalls of store forwarding | +0.6 ± 0.5% | `batches.patch`, c6613535 |
 | Batches of 128 calls in place of 32; of 64 partitions in place of 16 | −0.3 and +0.6 ± 0.5% | The same |
 | 5 ms between flushes; 3 ms between a trunk's writes | −1.1 and −1.3 ± 0.5%, for waits that a ULR has twice each | The same |
-| Fetch a partition's whole table of MMEs before its entries | CATALOGUE | `fetch-ahead.patch`, `batches.patch`; `catalogues.patch`, 3300729b |
-| Fetch an MME's id with the call's row | IDS | `catalogues.patch` |
-| Hand a checkpoint's chunks over six at a time | BURST | The same |
+| Fetch an MME's id with the call's row | +0.4 ± 0.4% | `catalogues.patch`, 3300729b |
+| Hand a checkpoint's chunks over six at a time | −0.4 ± 0.4% | The same |
 
 We had been sure of fetching ahead, since an overlapped miss costs a twentieth of a dependent one. Our guess now is that the processor already overlaps most of them, and that a profile charges one line for a wait that several share.
 
