@@ -22,7 +22,7 @@ final class EntryLog {
   private static final int OPEN_PAGES = 8;
 
   /** A page that is dropped and made anew lives long enough for the collector to copy it. */
-  private static final int MOST_SPARES = 3;
+  private static final int MOST_SPARES = OPEN_PAGES;
 
   private sealed interface Place {}
 

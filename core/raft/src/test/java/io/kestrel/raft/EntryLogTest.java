@@ -3,12 +3,31 @@ package io.kestrel.raft;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.codec.Encoder;
+import java.util.Collections;
+import java.util.IdentityHashMap;
 import java.util.Random;
 import java.util.TreeMap;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class EntryLogTest {
+  @Test
+  void reusesItsPagesWhileItsLengthVaries() {
+    var random = new Random(1);
+    var log = new EntryLog();
+    var entry = new Entry(1, 1, false, new byte[80]);
+    var arrays = Collections.newSetFromMap(new IdentityHashMap<>());
+    for (int round = 0; round < 200; round++) {
+      for (int left = random.nextInt(300); left > 0; left--) {
+        log.put(log.lastIndex() + 1, entry);
+        arrays.add(log.run(log.lastIndex() - 1, log.lastIndex()).bytes());
+      }
+      log.trimTo(log.lastIndex());
+    }
+    assertThat(arrays.size()).isLessThanOrEqualTo(6);
+  }
+
   /** With fewer cuts the log grows long, and its older pages leave the heap. */
   @ParameterizedTest
   @ValueSource(ints = {1000, 10_000})

@@ -31,6 +31,10 @@ import org.jspecify.annotations.Nullable;
  */
 final class SocketConnection implements Connection {
   private static final int LEAST_GATHER_BYTES = 1 << 10;
+
+  /** An array that shrank and grew with each burst would fill the old generation. */
+  private static final int FADING_TURNS = 4096;
+
   private static final WriteBufferWaterMark LONG_QUEUE =
       new WriteBufferWaterMark(256 << 10, 1 << 20);
   private static final long MAX_QUEUED_BYTES = 16 << 20;
@@ -208,7 +212,7 @@ final class SocketConnection implements Connection {
     } else if (channel.isOpen()) {
       write(bytes);
     }
-    peakBytes = Math.max(Math.max(bytes, LEAST_GATHER_BYTES), peakBytes - peakBytes / 256);
+    peakBytes = Math.max(Math.max(bytes, LEAST_GATHER_BYTES), peakBytes - peakBytes / FADING_TURNS);
     if (gathered.length > 8 * peakBytes) {
       gathered = new byte[2 * peakBytes];
     }
