@@ -68,6 +68,7 @@ At 13 times, the collector pauses for 30 to 125 ms every 2 s, to copy the reques
 - **Deeper inlining and no uncommon traps.** 0.9 million requests a second against 1.3.
 - **Judging unread answers by their p99.** A server that stalled for 280 ms sent a burst, which took 84 ms to read, and the run then excused the server. The median is judged now, and the p99 at ten times the limit.
 - **Counting the attaches that were due in the overload.** Those served after it counted as useful. They are now counted as they end.
+- **Attaches and lone AIRs as two streams.** Each write began with the attaches, and an overloaded agent takes the first of a write. One run thus showed 53% of the attaches and 40% of the requests. They are mixed now.
 
 The delay proxy took under 0.2 of a core in every run, and was left alone. So was the SIMs' cryptography, which is the server's code too.
 

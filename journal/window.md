@@ -1,6 +1,6 @@
 # One window, and cheap refusals
 
-This replaces the places, trials and holds of [gates.md](gates.md). The queue of bytes and its patience stay.
+This replaces the places, trials and holds of [gates.md](gates.md). The queue of bytes and its patience stay. [Slow nodes](slow-nodes.md) takes up what is left open here.
 Unless stated, figures are single runs on a shared AMD EPYC machine with a load of about 35, whose speed varied by a third within minutes. They rank only large effects.
 
 ## Problem

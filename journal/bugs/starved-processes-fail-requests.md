@@ -9,7 +9,7 @@ Each time, processes had just started or the background load was making up for a
 
 | A wait of | Is taken for | And so |
 |---|---|---|
-| 0.2 s on a link | A dead node | The agent repeats the call elsewhere. A write or a PUR whose repeat is refused ends in doubt, with 503 or 3002. |
+| 0.2 s on a link | A dead node | The agent repeats the call elsewhere. A PUR whose repeat is refused ends in doubt, with 3002. So did a subscriber's write, with 503. |
 | 0.5 s for a ULR, in which a late heartbeat counts too | A straggler | It [yields to a ULR beside it](later-ulr-yields-to-an-earlier-one.md). |
 | 0.5 s for a DWA, or of the agent's own | A [peer that is held up](agent-pause-refuses-updates.md) | A move gets 3002. |
 | 0.1 s at a gate, for 10 s or beside one busy subscriber | An [overload](../../docs/overload.md), which it is | AIRs and ULRs get 3004. |
@@ -18,11 +18,12 @@ A PUT that competes for a number makes many calls in a row, so it can also outla
 
 The logs show the starts, and peers that were held up. They do not give the reason of each refusal, so the row of each is inferred from its code and its time.
 
-**In an overload.** With three nodes on one core, the compiler takes up to two thirds of it once refusals begin, and service [dips for some seconds](../window.md#the-compiler).
+**Fixed: the write.** A PUT or DELETE is made on a version, so it takes effect once. The agent now takes a success from an attempt that it had given up, while the call's 1.6 s last. We had thought that this needed a new entry in the log.
+
+**Fixed: the overload.** With three nodes on one core, the compiler took up to two thirds of it once refusals began, and [service fell to nothing](../slow-nodes.md).
 
 **Not tried.** A warm-up that runs to its end would keep a site out for longer just when it is needed, and would not help against a backlog. Longer timers would break the second in which registration must resume.
-The repeat of a write could succeed if its entry named the request, which changes the log's format.
 
-**Tests.** `StarvedNodeTest.norDoesALongOne` shows the first row, and is expected to fail. So are those of the two linked bugs. The last row is as designed.
+**Tests.** `StarvedNodeTest.norDoesALongOne` failed before the first fix. Those of the two linked bugs are expected to fail. The last row is as designed.
 
-**State.** Open. The audit has no mark for it: its record cannot tell a starved machine from a product that has become slow.
+**State.** Open for the PUR and the two linked bugs. The audit has no mark for it: its record cannot tell a starved machine from a product that has become slow.
