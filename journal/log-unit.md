@@ -92,4 +92,15 @@ Two large levers are left, and both cost the operator something.
 
 ## A thread with little to do
 
-LIGHT
+The [naps between short turns](order-of-a-turn.md#the-pace) are the remedy. We compared 3eedca4c with 3300729b, which has them and much else, at the default shape's load for a thread in the storm:
+18,000 requests a second and 32 partitions. Four shards shared six cores with the load, so the old ones could not fill theirs, and the default shape itself was not run.
+
+| | Before | After |
+|---|---|---|
+| µs a request, alternately | 35.9, 39.8 | 30.6, 32.9 |
+| AIR p50, ms | 1.1, 1.0 | 2.1, 1.4 |
+| AIR p99, ms | 5.6, 4.4 | 13.6, 3.5 |
+| The four shards of an idle node with 256 partitions, % of one core together, one run | 31 | 29 |
+
+Before the change to the measuring of the state, an idle shard spent 35% of its time on timers, 29% on the trunks and their heartbeats, and 20% on sleeping and waking. One heartbeat for all partitions of a link
+would leave the trunks' own system calls, and save about 5%.
