@@ -96,6 +96,7 @@ Its generation keeps its count. A higher count could have beaten a successor tha
 - A node that returned in the middle of its rebuild sent its bequest, whose log ended in entries that nobody else had. The successor then voted for no one. Only a departing replica leaves one now.
 - A replica that knew itself to be suspended never heard of its successor, since it sends nothing. Its sibling now tells it.
 - A site whose nodes had all restarted gave up one that was merely late. That fenced a good disk, and then waited for a waiver, since nothing vouched for the source. It now rebuilds only what a running node remembers.
+- A stand-in was granted its generation, restarted, and gave way to the node that had returned. The other site had rebooted, so it only asked, and waited for that generation for ever. Such an ask now supersedes the node, which sets its files aside.
 - The tenure was first checked ahead of the lease. A node that restarted beside a dead sibling then sent its first AIRs away, where it used to hold them for a round trip.
 
 ## In the lab

@@ -344,7 +344,8 @@ final class Partitions implements Replay {
 
   private void drop(Partition partition) {
     shard.context.count(Stat.REPLICAS_DROPPED);
-    if (partition.replica.isRecovering()
+    boolean hasNoHeir = partition.isSuperseded() && shard.placement.isOnNoSibling(partition.id());
+    if ((partition.replica.isRecovering() || hasNoHeir)
         && partition.replica.lastIndex() > 0
         && !isReplacedWhileApart(partition)) {
       store.setAside(); // It was not released in this run, so nothing shows who else has its log.

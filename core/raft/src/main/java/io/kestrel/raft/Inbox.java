@@ -66,9 +66,13 @@ final class Inbox<R> {
     int site = envelope.from();
     silence.onHeard(site);
     long own = hardState.generation(peers.self);
-    if (envelope.message() instanceof Message.Ask ask) {
+    boolean outlived = envelope.toGeneration() > own && !recovery.isAsking();
+    // A stand-in may have given up after its grant. A peer that is asking has no other way to say
+    // so.
+    if (envelope.message() instanceof Message.Ask ask
+        && !(outlived && Generation.isOfAStandIn(envelope.toGeneration()))) {
       peers.reply(site, recovery.onAsk(envelope, ask), sender);
-    } else if (envelope.toGeneration() > own && !recovery.isAsking()) {
+    } else if (outlived) {
       onLaterGeneration(envelope);
     } else if (envelope.message() instanceof Message.Waive proposal) {
       waiver.onProposed(envelope, proposal, sender);

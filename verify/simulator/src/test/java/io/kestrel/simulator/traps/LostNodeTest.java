@@ -333,6 +333,27 @@ class LostNodeTest {
         });
   }
 
+  /** The other site is asking, so only its ask can tell the node of the stand-in's generation. */
+  @Test
+  void aRebuildThatIsAbandonedBlocksNoRebootAtTheOtherSite() {
+    tell(
+        2,
+        QUICK,
+        s -> {
+          suspendC(s);
+          s.succeed(s.first.register(ALICE, A));
+          s.node(A).kill();
+          s.world.runUntil(() -> rebuilds(s) > 0, 5 * SECOND);
+          s.world.runUntil(
+              () -> sibling(s, A).status().getFirst().replicas().getFirst().term() != 0, SECOND);
+          sibling(s, A).kill();
+          s.reboot(B);
+          s.cluster.nodes(A).forEach(Host::start);
+          s.run(5000);
+          assertThat(s.succeed(s.query(A)).value()).isEqualTo(s.first.number());
+        });
+  }
+
   @Test
   void eachRelapseDoublesTheProbation() {
     tell(
