@@ -41,6 +41,19 @@ The naps leave the log's thread and the compiler some time that they need not ta
 
 A tenth of the thread's CPU time lay in turns of 10 ms or more, in every variant. Late attaches became rare after 45 s, so we take the compiler for their cause.
 
+At the storm's rate on 2 cores a site, the event loops fell from 18.0 to 16.2 µs a request, and AIR p50 stayed at 2.8 ms. That is one run each, and includes other changes. So a light thread still spends most of its time on turns.
+
+## The rings
+
+With 2 cores a site, half of the calls change threads. At 6.5 times the peak, which was all that the generator could offer on its two cores, in 32 s:
+
+| Variant | ULR p50, ms | p90 | AIR p90 |
+|---|---|---|---|
+| A shard reads its rings once a turn | 71.1, 70.7 | 81, 82 | 4.8, 6.0 |
+| **Three times** | 70.5, 70.2 | 78, 78 | 4.6, 4.0 |
+| Twice, and it applies entries twice | 70.7, 70.3 | 80, 80 | 4.6, 4.4 |
+| Three times, and it applies twice, with five steps | 71.1, 71.1 | 88, 93 | 7.4, 14.4 |
+
 ## Not built
 
 Reading and writing the Diameter sockets less often than the rest would shorten the other hops. With equal fixed costs in both parts, the best ratio gains 7% of an attach's wait, by arithmetic.

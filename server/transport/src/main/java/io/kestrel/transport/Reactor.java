@@ -245,16 +245,15 @@ public final class Reactor implements Executor, AutoCloseable {
     // A shard comes before its thread's agent, so that a call to it is answered in the same turn.
     for (int i = 0; i < seats.size(); i++) {
       Seat seat = seats.get(i);
-      post();
-      for (int j = 0; j < seat.links.size(); j++) {
-        busy |= seat.links.get(j).deliver();
-        post();
-      }
+      deliver(seat);
       if (i < seats.size() - 1) {
         endStep();
       }
       tick();
       seat.endTurn();
+      if (i < seats.size() - 1 && deliver(seat)) {
+        seat.core.startWrites();
+      }
     }
     tick();
     post();
@@ -262,7 +261,21 @@ public final class Reactor implements Executor, AutoCloseable {
     for (int i = 0; i < flushHooks.size(); i++) {
       flushHooks.get(i).run();
     }
-    unfinished = endStep();
+    // Other threads' calls would otherwise wait half a turn for this shard.
+    unfinished = seats.size() > 1 && deliver(seats.getFirst());
+    unfinished |= endStep();
+  }
+
+  /** Gives a core what its local links hold, and returns whether they held anything. */
+  private boolean deliver(Seat seat) {
+    boolean any = false;
+    post();
+    for (int i = 0; i < seat.links.size(); i++) {
+      any |= seat.links.get(i).deliver();
+      post();
+    }
+    busy |= any;
+    return any;
   }
 
   /**
