@@ -182,7 +182,8 @@ public final class ExportCommand extends ApiCommand {
     rows.write(row);
     written++;
     barred += Boolean.TRUE.equals(row.barred()) ? 1 : 0;
-    if (format != Format.CSV && row.plan().resolve(catalogue::get) instanceof Profile profile) {
+    Profile profile = format == Format.CSV ? null : row.plan().resolve(catalogue::get);
+if (profile != null) {
       banned += profile.roamingRule().equals("true") ? 0 : 1;
       simplified += profile.withRoaming("true").level() == Level.V6 ? 0 : 1;
     }
