@@ -62,4 +62,16 @@ It still looks at every plan: with 830,000 on one shard and a change about every
 - An empty text removed any attribute, so `"roaming": ""` in a profile would have allowed all roaming. It now does so only for a subscriber.
 - A CSV with only `imsi` and `roaming` was not taken to have a header.
 
-TIMING
+## The cost to an attach at home
+
+`experiments` has a rig that alternates two builds' shards on one thread. It gave 2,698 ns a request without this work and 2,696 with it (ratio 0.998, quartiles 0.95 and 1.07), and 553 and 552 bytes of garbage.
+
+`hss bench` with one core a site and one site dead, alternately, on a host that was busy with other work:
+
+| Times the peak | µs of CPU a request, without | With | Attaches on time, without | With |
+|---|---|---|---|---|
+| 0.8 | 25.8, 26.1, 23.4 | 25.7, 24.9, 22.7 | 67, 99, 89% | 89, 91, 100% |
+| 1.1 | 18.0, 17.7, 17.5 | 18.1, 17.5, 17.5 | 39, 98, 98% | 97, 98, 100% |
+| 1.4 | 13.3, 14.0, 14.8 | 14.3, 13.9, 13.7 | 99, 100, 99% | 96, 89, 93% |
+
+The CPU is the same within the noise, but the last row was worse in all three pairs. Further runs at 1.4, in the other order, gave 5 and 98% with this work and 66% without, so that host could not settle it.

@@ -3,12 +3,19 @@ package io.kestrel.system;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.kestrel.aka.Sqn;
 import io.kestrel.api.AdminClient;
+import io.kestrel.api.CatalogueSpec;
+import io.kestrel.api.Json;
 import io.kestrel.api.MmeList;
+import io.kestrel.api.ProfileSpec;
 import io.kestrel.api.SubscriberPage;
 import io.kestrel.api.SubscriberWrite;
+import io.kestrel.codec.Level;
+import io.kestrel.protocol.Item;
+import io.kestrel.protocol.Profile;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -166,13 +173,26 @@ class OperatorTest {
             .mapToObj("{\"name\": \"%063d\"}"::formatted)
             .collect(Collectors.joining(",", "{\"apns\": [", "]}"));
     Path large = Files.writeString(work.resolve("large.json"), apns);
-    int stored = 0;
-    while (stored < 50 && lab.run("profile put large" + stored, large).exitCode() == 0) {
-      stored++;
+    // A catalogue that is full but for less than one such profile.
+    try (var full = OperatedLab.ofNodes(work.resolve("full"), 0);
+        AdminClient client = full.api()) {
+      ProfileSpec spec = Json.parse(Files.readAllBytes(large), ProfileSpec.class);
+      List<Item> before = client.catalogue();
+      int fit =
+          (Item.room(Level.LATEST) - before.stream().mapToInt(Item::bytes).sum())
+              / spec.toNamed("another").bytes();
+      List<Profile> all =
+          IntStream.rangeClosed(0, fit)
+              .mapToObj(each -> spec.toNamed("%07d".formatted(each)))
+              .toList();
+      List<Item.Kind> kinds = List.of(Item.Kind.PROFILE);
+      assertThatThrownBy(() -> client.putCatalogue(CatalogueSpec.show(kinds, all), false))
+          .hasMessageContaining("delete what is unused");
+      assertThat(client.catalogue()).isEqualTo(before);
+      client.putCatalogue(CatalogueSpec.show(kinds, all.subList(0, fit)), false);
+      assertThat(client.catalogue()).hasSize(fit + before.size());
+      assertThat(full.run("profile put another", large).output()).contains("delete what is unused");
     }
-    Run refused = lab.run("profile put another", large);
-    IntStream.range(0, stored).forEach(each -> lab.ok("profile delete large" + each));
-    assertThat(refused.output()).contains("delete unused ones");
   }
 
   @Test

@@ -183,7 +183,7 @@ public final class ExportCommand extends ApiCommand {
     written++;
     barred += Boolean.TRUE.equals(row.barred()) ? 1 : 0;
     Profile profile = format == Format.CSV ? null : row.plan().resolve(catalogue::get);
-if (profile != null) {
+    if (profile != null) {
       banned += profile.roamingRule().equals("true") ? 0 : 1;
       simplified += profile.withRoaming("true").level() == Level.V6 ? 0 : 1;
     }
