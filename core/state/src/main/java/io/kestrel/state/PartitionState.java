@@ -1,7 +1,10 @@
 package io.kestrel.state;
 
 import io.kestrel.codec.Level;
+import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.Notice;
+import io.kestrel.protocol.Provision;
+import io.kestrel.protocol.SubscriberState;
 import io.kestrel.state.entry.Applying;
 import io.kestrel.state.entry.Command;
 import io.kestrel.state.eps.EpsPart;
@@ -14,6 +17,7 @@ import io.kestrel.state.table.Epochs;
 import io.kestrel.state.table.NumberDirectory;
 import io.kestrel.state.table.ShardTables;
 import io.kestrel.state.table.SubscriberTable;
+import java.util.function.IntToLongFunction;
 
 /** Everything that the three replicas of a partition agree on. */
 public final class PartitionState {
@@ -47,6 +51,14 @@ public final class PartitionState {
   void sweep(Applying entry) {
     eps.sweep(entry);
     ims.scscfNotices.sweep(entry);
+  }
+
+  /** A subscriber, with what each part has of it. */
+  public Answer get(Provision.Get get, IntToLongFunction nextSeq) {
+    Answer answer = eps.records.get(get, nextSeq);
+    return answer instanceof Answer.Found(SubscriberState found)
+        ? new Answer.Found(found.with(ims.queries.registration(subscribers.find(get.imsi()))))
+        : answer;
   }
 
   /** What to send for a notice that is still owed. */

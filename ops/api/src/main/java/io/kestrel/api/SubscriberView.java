@@ -4,11 +4,13 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.kestrel.protocol.Activity;
 import io.kestrel.protocol.Digits;
 import io.kestrel.protocol.Host;
+import io.kestrel.protocol.ImsRegistration;
 import io.kestrel.protocol.ServingNode;
 import io.kestrel.protocol.Subscriber;
 import io.kestrel.protocol.SubscriberState;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -34,7 +36,7 @@ public record SubscriberView(
    * What the network has done, as one site knows it.
    *
    * @param nextSeq the upper 43 bits of the next SQN that this site would issue
-   * @param noticesOwed the peers that are owed a CLR, IDR or ALR
+   * @param noticesOwed the peers that are owed a CLR, IDR, ALR, RTR or PPR
    */
   public record State(
       @Nullable String mme,
@@ -47,7 +49,9 @@ public record SubscriberView(
       @Nullable String visitedPlmn,
       @Nullable String rat,
       @Nullable String registeredAt,
-      @Nullable LastRefusal lastRefusal) {}
+      @Nullable LastRefusal lastRefusal,
+      @Nullable String scscf,
+      @Nullable String imsState) {}
 
   public static Map<String, String> addressesOf(Subscriber subscriber) {
     Map<String, String> addresses = new TreeMap<>();
@@ -61,6 +65,7 @@ public record SubscriberView(
     Subscriber subscriber = state.subscriber();
     ServingNode mme = state.servingNode().isEmpty() ? null : state.servingNode().getFirst();
     Activity seen = state.activity();
+    ImsRegistration ims = state.ims();
     return new SubscriberView(
         Digits.unpack(subscriber.imsi()),
         subscriber.msisdn() == Digits.NONE ? null : Digits.unpack(subscriber.msisdn()),
@@ -82,6 +87,8 @@ public record SubscriberView(
             Visits.plmn(seen.visit()),
             Visits.rat(seen.visit()),
             Visits.time(seen.visit()),
-            seen.denial().isEmpty() ? null : LastRefusal.of(seen.denial().getFirst())));
+            seen.denial().isEmpty() ? null : LastRefusal.of(seen.denial().getFirst()),
+            ims == null ? null : ims.scscf().name(),
+            ims == null ? null : ims.state().name().toLowerCase(Locale.ROOT)));
   }
 }

@@ -151,6 +151,9 @@ public final class SubscriberCommand {
                     state.rat(),
                     requireNonNullElse(state.imeisv(), "unknown")));
       }
+      if (state.scscf() != null) {
+        say("In the IMS: " + state.imsState() + " at " + state.scscf());
+      }
       if (state.lastRefusal() instanceof LastRefusal last) {
         say(
             "Last refused at %s, in network %s, through %s: %s (%d)"

@@ -3,6 +3,7 @@ package io.kestrel.interop;
 import static io.kestrel.lab.LabShape.IMS_DOMAIN;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import io.kestrel.interop.rig.Avps;
 import io.kestrel.interop.rig.LabTest;
 import io.kestrel.interop.rig.Needs;
@@ -81,6 +82,7 @@ class CxTest extends LabTest {
         "E5006");
     assertResult(mar(second).with("Server-Name", "sip:" + "x".repeat(400)), "5004");
     assertResult(mar(second).with("Server-Name", List.of()), "5005");
+    assertResult(mar(second).with("Server-Name", "sip:a\tb"), "5004");
     assertResult(sar(second, 12), "E5007");
     assertResult(
         sar(second, REGISTRATION).with("Public-Identity", List.of(tel(), "sip:" + user())), "5009");
@@ -137,6 +139,9 @@ class CxTest extends LabTest {
     second.get(mar(second));
 
     assertTerminated(1);
+    JsonNode state = lab.admin("c", "GET", phone.path(), "").get("state");
+    assertThat(state.get("scscf").asText()).isEqualTo(nameOf(second));
+    assertThat(state.get("imsState").asText()).isEqualTo("registered");
   }
 
   @Test

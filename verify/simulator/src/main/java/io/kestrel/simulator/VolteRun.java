@@ -32,7 +32,7 @@ final class VolteRun {
     playing = false;
   }
 
-  /** Each phone registers, hears of a changed service, and is told of its deletion. */
+  /** Each phone registers, moves, hears of a changed service, and is told of its deletion. */
   void finish() {
     simulation.awaitServing();
     simulation.require("the S-CSCFs connect", cscfs::isConnected);
@@ -40,9 +40,14 @@ final class VolteRun {
     for (int user : Cscfs.USERS) {
       int scscf = scscf();
       simulation.requireSuccess("lifting a bar", cscfs.put(user, site(), false));
-      // Its card may have fallen more than Δ behind, which only LTE mends.
-      simulation.await(cscfs.challenge(scscf, user, site()));
-      simulation.requireSuccess("a SAR", cscfs.register(scscf, user, site()));
+      int former = (scscf + 1) % Cscfs.COUNT;
+      for (int each : List.of(former, scscf)) {
+        // Its card may have fallen more than Δ behind, which only LTE mends.
+        simulation.await(cscfs.challenge(each, user, site()));
+        simulation.requireSuccess("a SAR", cscfs.register(each, user, site()));
+      }
+      simulation.require(
+          "the replaced S-CSCF is told", () -> cscfs.profileAt(former, user) == null);
       simulation.requireSuccess("a query", cscfs.query(user, site()));
       String address = nextAddress();
       simulation.requireSuccess("a new service", cscfs.putService(user, site(), address));

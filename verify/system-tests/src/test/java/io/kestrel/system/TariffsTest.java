@@ -81,6 +81,11 @@ class TariffsTest {
     assertThat(new TreeMap<>(own))
         .hasToString(
             "{downlinkBitsPerSecond=7000, extraApns=[\"corp17\",\"meters\"], roaming=\"eu\"}");
+    api.call(
+        "PUT",
+        "/v1/ims/own",
+        Map.of("domain", "ims.example", "servers", List.of("sip:one")),
+        JsonNode.class);
     Path csv = work.resolve("all.csv");
     Path backup = work.resolve("all.backup");
     lab.ok("export", csv);

@@ -69,7 +69,7 @@ public final class Procedures {
       case Request.FindNumber find ->
           read(find.fresh(), arrivedNanos, reply, () -> log.state().numbers.find(find.msisdn()));
       case Provision.Get get ->
-          read(get.fresh(), arrivedNanos, reply, () -> log.state().eps.records.get(get, nextSeq));
+          read(get.fresh(), arrivedNanos, reply, () -> log.state().get(get, nextSeq));
       case Provision.Scan scan ->
           read(
               scan.fresh(), arrivedNanos, reply, () -> log.state().eps.records.scan(scan, nextSeq));

@@ -25,6 +25,7 @@ function linesAbout({ iccid, status, swappedTo, state }) {
     status === "stock" && "This SIM is in stock, and gets no service.",
     status === "swapping" && `Its swap to ${swappedTo} has not ended. Swap it again.`,
     status === "swapped" && `This SIM was swapped to ${swappedTo}.`,
+    state.scscf && `In the IMS: ${state.imsState} at ${state.scscf}`,
     state.registeredAt &&
       `Last registered at ${state.registeredAt}, in network ${state.visitedPlmn}, by ${state.rat}, with device ${state.imeisv ?? "unknown"}`,
     refusal &&

@@ -624,6 +624,8 @@ components:
             nextSeq: {type: integer, format: int64}
             noticesOwed: {type: array, items: {type: string}}
             waitingCentres: {type: array, items: {type: string}}
+            scscf: {type: string, description: "The S-CSCF's SIP URI. Lists and searches leave it out"}
+            imsState: {type: string, enum: [authenticating, registered, unregistered]}
             imeisv: {type: string, description: "16 digits, or 14 if the MME sent no software version"}
             visitedPlmn: {type: string, description: MCC and MNC}
             rat: {type: string}

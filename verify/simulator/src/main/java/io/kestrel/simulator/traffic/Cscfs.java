@@ -79,6 +79,11 @@ public final class Cscfs {
     return ports.stream().allMatch(Port::isConnected);
   }
 
+  /** From now on it obeys RTRs and PPRs, but no answer counts as its own. */
+  public void silence(int scscf) {
+    port(scscf).setAnswersAs("nobody." + CX.domain());
+  }
+
   public Sims sims() {
     return sims;
   }

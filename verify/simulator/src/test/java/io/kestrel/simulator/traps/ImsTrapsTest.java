@@ -5,8 +5,17 @@ import static io.kestrel.simulator.traps.Story.B;
 import static io.kestrel.simulator.traps.Story.C;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kestrel.codec.Release;
+import io.kestrel.node.Tuning;
+import io.kestrel.simulator.Simulation;
+import io.kestrel.simulator.cluster.Cluster;
+import io.kestrel.simulator.cluster.Shape;
+import io.kestrel.simulator.traffic.Clients;
 import io.kestrel.simulator.traffic.Cscfs;
+import io.kestrel.simulator.traffic.History;
 import io.kestrel.simulator.traffic.Reply;
+import io.kestrel.simulator.world.World;
+import java.util.List;
 import java.util.function.BiConsumer;
 import org.junit.jupiter.api.Test;
 
@@ -88,6 +97,42 @@ class ImsTrapsTest {
       assertThat(cscfs.profileAt(0, USER)).isNull();
       assertThat(story.await(cscfs.challenge(0, USER, B)).value()).isEqualTo(5003);
     });
+  }
+
+  @Test
+  void anRtrThatIsNeverAnsweredIsGivenUp() {
+    tell((story, cscfs) -> {
+      cscfs.silence(0);
+      story.succeed(cscfs.put(USER, A, true));
+      story.succeed(cscfs.put(USER, A, false));
+
+      story.run(20_000);
+      story.assertFails(cscfs.challenge(0, USER, B));
+      story.run(40_000);
+      assertThat(story.replica(A).noticesOwed()).isZero();
+      story.succeed(cscfs.challenge(0, USER, B));
+    });
+  }
+
+  @Test
+  void anUpgradedClusterRefusesCxUntilItIsFinalized() {
+    var world = new World(1, null);
+    var cluster =
+        new Cluster(
+            world,
+            new Shape(1, 1, 1, 1, 28 * World.MS, World.MS, Tuning.DEFAULT, 1 << 16, 1 << 20));
+    cluster.hosts().forEach(host -> host.install(Release.PREVIOUS));
+    var history = new History(world, 1, Tuning.DEFAULT);
+    var clients = Clients.create(world, cluster, history, 1, 1, false);
+    var simulation = new Simulation(world, cluster, history, clients);
+    var cscfs = new Cscfs(world, cluster, history, clients.operator());
+    simulation.start(_ -> 0);
+    simulation.require("the CSCFs connect", cscfs::isConnected);
+
+    for (Reply reply :
+        List.of(cscfs.challenge(0, USER, A), cscfs.register(0, USER, B), cscfs.query(USER, C))) {
+      assertThat(simulation.await(reply).value()).isEqualTo(3004);
+    }
   }
 
   /** The user begins registered at S-CSCF 0, through site B. */

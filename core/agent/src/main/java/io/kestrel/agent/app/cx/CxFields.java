@@ -67,7 +67,7 @@ final class CxFields {
   void read(AvpReader avps) {
     switch (avps.avp()) {
       case PUBLIC_IDENTITY -> readPublicIdentity(avps);
-      case SERVER_NAME -> serverName = text(common.once(avps));
+      case SERVER_NAME -> serverName = uri(common.once(avps));
       // Kamailio passes the SIP header on, with its quotes.
       case VISITED_NETWORK_IDENTIFIER ->
           visitedNetwork = text(common.once(avps)).replace("\"", "").toLowerCase(Locale.ROOT);
@@ -113,6 +113,15 @@ final class CxFields {
       throw avps.failure(otherwise);
     }
     return values[value];
+  }
+
+  /** It is stored, and shown to operators, so it must hold no control character. */
+  private static String uri(AvpReader avps) {
+    String text = text(avps);
+    if (!text.chars().allMatch(each -> each > ' ' && each <= '~')) {
+      throw avps.failure(Result.INVALID_AVP_VALUE);
+    }
+    return text;
   }
 
   private static String text(AvpReader avps) {
