@@ -42,7 +42,7 @@ Parsing itself was 3%, and had one pass already. The top lines were first touche
 | RANDs from AES-CTR | None at first: a call for 16 KiB took about 24 µs, we guess because it was too rare to get the intrinsic. Blocks of 512 bytes were not timed apart. The most is 0.5. |
 | One buffer for all reads | Too small to see |
 
-`SHA256_Update` is deprecated in OpenSSL 3, though its default build has it. The library is pinned to `libcrypto.so.3`, and a process without the function stops in its warm-up.
+`SHA256_Update` is deprecated in OpenSSL 3, though its default build has it. We load only `libcrypto.so.3`, whose functions stay.
 
 ## What lost
 
