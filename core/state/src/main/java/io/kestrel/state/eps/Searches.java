@@ -68,9 +68,12 @@ public final class Searches {
         && (filter.status().isEmpty() || filter.status().contains(SimStatus.of(plan.own())))
         && begins(table.imsi(row), filter.imsiPrefix())
         && begins(table.msisdn(row), filter.numberPrefix())
-        && (filter.mmeKey() == 0
-            || (state.registrations.mme(row) instanceof ServingNode mme
-                && mme.host().key() == filter.mmeKey()));
+        && (filter.mmeKey() == 0 || isAt(row, filter.mmeKey()));
+  }
+
+  private boolean isAt(int row, long mmeKey) {
+    ServingNode mme = state.registrations.mme(row);
+    return mme != null && mme.host().key() == mmeKey;
   }
 
   private static boolean begins(long digits, long prefix) {
