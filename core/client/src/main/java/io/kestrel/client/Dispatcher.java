@@ -100,7 +100,7 @@ final class Dispatcher {
     if (call.shard != null) {
       endAttempt(call, call.shard);
     }
-    held.removeIf(one -> one.call == call);
+    held.removeIf(one -> one.call.equals(call));
     finish(call, answer);
   }
 
