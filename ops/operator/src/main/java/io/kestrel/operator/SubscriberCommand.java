@@ -154,7 +154,8 @@ public final class SubscriberCommand {
       if (state.scscf() != null) {
         say("In the IMS: " + state.imsState() + " at " + state.scscf());
       }
-      if (state.lastRefusal() instanceof LastRefusal last) {
+      LastRefusal last = state.lastRefusal();
+      if (last != null) {
         say(
             "Last refused at %s, in network %s, through %s: %s (%d)"
                 .formatted(
