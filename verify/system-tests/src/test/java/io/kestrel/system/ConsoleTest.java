@@ -58,10 +58,10 @@ class ConsoleTest {
 
   @Test
   void showsTrafficAndLoadsNothingFromElsewhere() throws Exception {
-    Future<Run> load = lab.play(4, 90);
+    Future<Run> load = lab.play(4, 90, 400);
     browser.await("#commands", "update location");
     browser.await("#peers", "mme-");
-    // Most of the first SRRs find an absent user.
+    // About one SRR in fifty finds an absent user, and a third of those come to this agent.
     String routing = "(?m)^send routing info for sm\\t[^\\t]+\\t(?!0\\t)[^\\t]+\\t0\\t";
     OperatedLab.await(
         "absent users are declined, and not failed",

@@ -123,6 +123,10 @@ final class OperatedLab implements AutoCloseable {
 
   /** Plays a little traffic in the background, with every answer checked. */
   Future<Run> play(int seconds, int subscribers) throws IOException {
+    return play(seconds, subscribers, 20);
+  }
+
+  Future<Run> play(int seconds, int subscribers, int srrsPerSecond) throws IOException {
     Object[] sites =
         description().findValues("diameter").stream()
             .map(agents -> "--site=" + agents.get(0).asText())
@@ -130,10 +134,12 @@ final class OperatedLab implements AutoCloseable {
     var load =
         new FutureTask<>(() ->
             Run.launched(
-                "load --air 100 --ulr 50 --srr 20 --mmes 3 --threads 1 --warm-up 1 --seconds "
+                "load --air 100 --ulr 50 --mmes 3 --threads 1 --warm-up 1 --seconds "
                     + seconds
                     + " --subscribers "
-                    + subscribers,
+                    + subscribers
+                    + " --srr "
+                    + srrsPerSecond,
                 sites));
     Thread.ofPlatform().start(load);
     return load;
