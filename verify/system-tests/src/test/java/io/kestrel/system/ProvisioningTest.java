@@ -163,6 +163,7 @@ class ProvisioningTest {
 
   @Test
   void anImportThatStoresNobodyLeavesNoProfile() throws IOException {
+    api.putProfile(Profile.DEFAULT); // The lab's names an IMS service, which no import may drop.
     String imsi = "001017000000004";
     api.put(imsi, SubscriberWrite.of(imsi, "", K, K, "8000", 0));
     String document =
