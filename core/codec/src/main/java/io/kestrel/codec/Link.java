@@ -8,7 +8,10 @@ public interface Link {
   /** No message may be longer. */
   int MAX_MESSAGE_BYTES = 16 << 20;
 
-  Endpoint peer();
+  /** The first byte of a message that one agent sends another through a shard, on both its links. */
+ int PARCEL = 41;
+
+ Endpoint peer();
 
   default Release peerRelease() {
     return Release.CURRENT;

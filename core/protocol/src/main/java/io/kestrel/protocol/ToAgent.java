@@ -1,5 +1,6 @@
 package io.kestrel.protocol;
 
+import io.kestrel.codec.Link;
 import io.kestrel.codec.Decoder;
 import io.kestrel.codec.Encodable;
 import io.kestrel.codec.Encoder;
@@ -163,7 +164,7 @@ public sealed interface ToAgent extends Encodable {
   record Passed(long number, boolean returned, byte[] parcel) implements ToAgent {
     @Override
     public void encode(Encoder out) {
-      out.putByte(41).putVarLong(number).putBoolean(returned).putBytes(parcel);
+      out.putByte(Link.PARCEL).putVarLong(number).putBoolean(returned).putBytes(parcel);
     }
   }
 
@@ -193,7 +194,7 @@ public sealed interface ToAgent extends Encodable {
       case 20 -> new Mend(in.getShort());
       case 40 ->
           new Present(Endpoint.decode(in), in.getVarLong(), in.getEnum(Present.State.values()));
-      case 41 -> new Passed(in.getVarLong(), in.getBoolean(), in.getBytes());
+      case Link.PARCEL -> new Passed(in.getVarLong(), in.getBoolean(), in.getBytes());
       default -> throw MalformedException.unknown("ToAgent", tag);
     };
   }

@@ -1,5 +1,6 @@
 package io.kestrel.protocol;
 
+import io.kestrel.codec.Link;
 import io.kestrel.codec.Decoder;
 import io.kestrel.codec.Encodable;
 import io.kestrel.codec.Encoder;
@@ -152,7 +153,7 @@ public sealed interface ToNode extends Encodable {
   record Pass(long to, boolean newWork, byte[] parcel) implements BetweenAgents {
     @Override
     public void encode(Encoder out) {
-      out.putByte(41).putVarLong(to).putBoolean(newWork).putBytes(parcel);
+      out.putByte(Link.PARCEL).putVarLong(to).putBoolean(newWork).putBytes(parcel);
     }
   }
 
@@ -166,7 +167,7 @@ public sealed interface ToNode extends Encodable {
       case 5 -> new Delivered(in.getShort(), in.getLong(), in.getEnum(Delivered.OUTCOMES));
       case 6 -> new Tried(in.getLong(), in.getLong(), in.getEnum(Tried.FATES), in.getLong());
       case 40 -> new Join();
-      case 41 -> new Pass(in.getVarLong(), in.getBoolean(), in.getBytes());
+      case Link.PARCEL -> new Pass(in.getVarLong(), in.getBoolean(), in.getBytes());
       default -> throw MalformedException.unknown("ToNode", tag);
     };
   }

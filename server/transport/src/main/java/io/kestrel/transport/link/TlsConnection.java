@@ -33,6 +33,7 @@ final class TlsConnection extends ChannelInboundHandlerAdapter implements Strand
   private final Frames pieces = new Frames(HEADER_BYTES + Strands.PIECE_BYTES);
   private final EpollTcpInfo tcp = new EpollTcpInfo();
   private @Nullable Trunk trunk;
+ private boolean rationed;
   private boolean closed;
   private int sweeps;
 
@@ -165,14 +166,25 @@ final class TlsConnection extends ChannelInboundHandlerAdapter implements Strand
     if (ours.from().site() != theirs.from().site()) {
       channel.config().setTcpNotSentLowAt(UNSENT_BYTES);
     }
-    if (links.stream().anyMatch(TlsConnection::carriesCalls)) {
-      // One read of up to 64 KiB a turn. A shard that took in all of a flood would fall silent.
-      channel
-          .config()
-          .<MaxMessagesRecvByteBufAllocator>getRecvByteBufAllocator()
-          .maxMessagesPerRead(1);
-    }
+    rationed = links.stream().anyMatch(TlsConnection::carriesCalls);
+ ration();
     trunk = thread.join(this, ours, theirs, links, handshake.dialler);
+  }
+
+  @Override
+  public void channelReadComplete(ChannelHandlerContext context) throws Exception {
+    ration();
+    super.channelReadComplete(context);
+  }
+
+  /**
+   * Calls get one read of up to 64 KiB a turn, since a shard that took in all of a flood would fall
+   * silent. Parcels cost little, and calls would wait behind those that were left unread.
+   */
+  private void ration() {
+    if (rationed) {
+      channel.config().<MaxMessagesRecvByteBufAllocator>getRecvByteBufAllocator().maxMessagesPerRead(trunk != null && trunk.wasBusyWithParcels() ? 16 : 1);
+    }
   }
 
   private static boolean carriesCalls(TrunkPlan.Ends ends) {

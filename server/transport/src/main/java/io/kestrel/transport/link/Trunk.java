@@ -31,6 +31,7 @@ final class Trunk {
   private boolean paused;
   private boolean closed;
   private int silentSweeps;
+ private long parcelSurplusBytes;
 
   /** Only the end that has the dialler can add connections. */
   Trunk(Trunks thread, long id, Hello theirs, boolean far, @Nullable Dialler dialler) {
@@ -120,6 +121,17 @@ final class Trunk {
     thread.forget(this);
   }
 
+  /** Whether most of what has come since the last call was parcels between agents. */
+  boolean wasBusyWithParcels() {
+    boolean busy = parcelSurplusBytes >= TrunkLink.BATCH_BYTES;
+    parcelSurplusBytes = 0;
+    return busy;
+  }
+
+  private static boolean beginsWithParcel(Decoder batch) {
+    return batch.remaining() > Integer.BYTES && batch.array()[batch.position() + Integer.BYTES] == Link.PARCEL;
+  }
+
   private void receive(Decoder piece) {
     silentSweeps = 0;
     batches.add(piece);
@@ -129,7 +141,8 @@ final class Trunk {
       if (number >= links.size()) {
         throw MalformedException.unknown("link", number);
       }
-      TrunkLink link = links.get(number);
+      parcelSurplusBytes += beginsWithParcel(batch) ? batch.remaining() : -batch.remaining();
+ TrunkLink link = links.get(number);
       if (!link.owner.onBatch(link, batch) && !paused) {
         paused = true;
         strands.setReading(false);
