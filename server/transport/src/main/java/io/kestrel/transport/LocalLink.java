@@ -82,14 +82,16 @@ public final class LocalLink implements Link {
   }
 
   @Override
-  public void close() {
+ public boolean hasSpareRoom() { return batch.size() + unreadBytes < SOFT_BOUND_BYTES / 2; }
+
+ @Override public void close() {
     throw new IllegalStateException("a link within a process ends only with the process");
   }
 
   /** Hands over what was sent since the last call. */
   void post() {
     int size = batch.size();
-    if (size == 0 && unreadBytes < SOFT_BOUND_BYTES) {
+    if (size == 0 && unreadBytes < SOFT_BOUND_BYTES / 2) {
       return;
     }
     for (Batch read; (read = out.read.poll()) != null; ) {
