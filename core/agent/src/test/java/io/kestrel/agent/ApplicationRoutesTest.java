@@ -23,6 +23,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** Gx through one agent. The simulator has the ways between agents. */
@@ -180,6 +181,32 @@ class ApplicationRoutesTest {
       server.write(server.answer(server.read(), Result.TOO_BUSY));
     }
     assertThat(at(gateway.read(), Avp.ORIGIN_HOST).text()).isEqualTo(spare.host);
+  }
+
+  @Test
+  void anApplicationThatWeServeIsRelayedWhereARouteTakesIt() {
+    int cx = ApplicationIds.parse("cx");
+    Rig ims =
+        new Rig(
+            Rig.settings(
+                List.of(new Entry("*.pcc.example").applications(List.of(cx)).rule()),
+                List.of(),
+                List.of(
+                    new Route(
+                        cx, "other.example", null, null, List.of(target("one", 1, 1)), false))));
+    List<TestPeer> peers =
+        Stream.of("cscf.pcc.example", "one.pcc.example").map(ims::accept).toList();
+    for (TestPeer peer : peers) {
+      peer.write(peer.cer().putInt32(Avp.AUTH_APPLICATION_ID, cx));
+      assertThat(peer.result()).isEqualTo(Result.SUCCESS);
+    }
+    TestPeer cscf = peers.getFirst();
+    for (String realm : List.of(Rig.REALM, "other.example")) {
+      cscf.destinationRealm = realm;
+      cscf.write(cscf.request(Command.USER_AUTHORIZATION, "alice@other.example"));
+    }
+    assertThat(cscf.inbox).hasSize(1);
+    assertThat(at(peers.getLast().read(), Avp.DESTINATION_REALM).text()).isEqualTo("other.example");
   }
 
   @Test

@@ -8,10 +8,12 @@ public interface Link {
   /** No message may be longer. */
   int MAX_MESSAGE_BYTES = 16 << 20;
 
-  /** The first byte of a message that one agent sends another through a shard, on both its links. */
- int PARCEL = 41;
+  /**
+   * The first byte of a message that one agent sends another through a shard, on both its links.
+   */
+  int PARCEL = 41;
 
- Endpoint peer();
+  Endpoint peer();
 
   default Release peerRelease() {
     return Release.CURRENT;

@@ -1,10 +1,10 @@
 package io.kestrel.protocol;
 
-import io.kestrel.codec.Link;
 import io.kestrel.codec.Decoder;
 import io.kestrel.codec.Encodable;
 import io.kestrel.codec.Encoder;
 import io.kestrel.codec.Endpoint;
+import io.kestrel.codec.Link;
 import io.kestrel.codec.MalformedException;
 import org.jspecify.annotations.Nullable;
 

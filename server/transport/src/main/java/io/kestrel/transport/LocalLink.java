@@ -82,9 +82,12 @@ public final class LocalLink implements Link {
   }
 
   @Override
- public boolean hasSpareRoom() { return batch.size() + unreadBytes < SOFT_BOUND_BYTES / 2; }
+  public boolean hasSpareRoom() {
+    return batch.size() + unreadBytes < SOFT_BOUND_BYTES / 2;
+  }
 
- @Override public void close() {
+  @Override
+  public void close() {
     throw new IllegalStateException("a link within a process ends only with the process");
   }
 

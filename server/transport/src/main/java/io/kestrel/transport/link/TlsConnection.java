@@ -33,7 +33,7 @@ final class TlsConnection extends ChannelInboundHandlerAdapter implements Strand
   private final Frames pieces = new Frames(HEADER_BYTES + Strands.PIECE_BYTES);
   private final EpollTcpInfo tcp = new EpollTcpInfo();
   private @Nullable Trunk trunk;
- private boolean rationed;
+  private boolean rationed;
   private boolean closed;
   private int sweeps;
 
@@ -167,7 +167,7 @@ final class TlsConnection extends ChannelInboundHandlerAdapter implements Strand
       channel.config().setTcpNotSentLowAt(UNSENT_BYTES);
     }
     rationed = links.stream().anyMatch(TlsConnection::carriesCalls);
- ration();
+    ration();
     trunk = thread.join(this, ours, theirs, links, handshake.dialler);
   }
 
@@ -183,7 +183,10 @@ final class TlsConnection extends ChannelInboundHandlerAdapter implements Strand
    */
   private void ration() {
     if (rationed) {
-      channel.config().<MaxMessagesRecvByteBufAllocator>getRecvByteBufAllocator().maxMessagesPerRead(trunk != null && trunk.wasBusyWithParcels() ? 16 : 1);
+      channel
+          .config()
+          .<MaxMessagesRecvByteBufAllocator>getRecvByteBufAllocator()
+          .maxMessagesPerRead(trunk != null && trunk.wasBusyWithParcels() ? 16 : 1);
     }
   }
 

@@ -31,7 +31,7 @@ final class Trunk {
   private boolean paused;
   private boolean closed;
   private int silentSweeps;
- private long parcelSurplusBytes;
+  private long parcelSurplusBytes;
 
   /** Only the end that has the dialler can add connections. */
   Trunk(Trunks thread, long id, Hello theirs, boolean far, @Nullable Dialler dialler) {
@@ -129,7 +129,8 @@ final class Trunk {
   }
 
   private static boolean beginsWithParcel(Decoder batch) {
-    return batch.remaining() > Integer.BYTES && batch.array()[batch.position() + Integer.BYTES] == Link.PARCEL;
+    return batch.remaining() > Integer.BYTES
+        && batch.array()[batch.position() + Integer.BYTES] == Link.PARCEL;
   }
 
   private void receive(Decoder piece) {
@@ -142,7 +143,7 @@ final class Trunk {
         throw MalformedException.unknown("link", number);
       }
       parcelSurplusBytes += beginsWithParcel(batch) ? batch.remaining() : -batch.remaining();
- TrunkLink link = links.get(number);
+      TrunkLink link = links.get(number);
       if (!link.owner.onBatch(link, batch) && !paused) {
         paused = true;
         strands.setReading(false);
