@@ -61,3 +61,7 @@ The second export's late attaches are unexplained. They came in bursts, with wai
 But a control of 100 s with no reader had no such burst, and under 0.1% were late. Nor had a fourth run of two exports, in which 2.4% and then 0.7% were late.
 
 A new agent before 0.7.0's nodes made a backup, an export and an audit of 200,000 subscribers. With the final rule, audits, `--local` and the mending of numbers were not timed under load.
+
+## Smaller pieces
+
+The servers now [compile in smaller pieces](slow-nodes.md). In one run of the same lab, 1.2% of attaches were then late during two exports, nearly all in the first. With pages of 1,000 rows in place of 2,000, one more run had 0.5%, and 1.1% at the agent's site.

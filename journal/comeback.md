@@ -67,6 +67,12 @@ The largest gain is the MMEs' to give: one that queues its attaches behind a win
 
 The code stays 4181 once all sites are full. 5012 has the same effect on the phone, 3004 triples the refusals, and silence adds retransmissions.
 
+## On real processes
+
+With three million phones, the last attached after 31, 39 and 30 s, and [none waited 12 minutes](../docs/performance.md#the-comeback).
+One run of 40 million, on a host that stole 16% of the time, attached only 13 million in the first round, and the last after 1,532 s. Its best second would have allowed two rounds. It was not traced.
+
 ## The price
 
-An overload of all sites that ends within 12 s leaves up to 2 s of AIRs waiting. They are served and not refused, but at half the capacity they keep others late for about 3 s more.
+An overload of all sites that ends within 12 s leaves up to 2 s of AIRs waiting. By calculation, at half the capacity they keep others late for about 3 s more.
+In one run of slow nodes, new AIRs were still refused for about a second after the load had fallen.

@@ -30,7 +30,7 @@ Training cut the branches that the overload found from 65 to 26. It cannot remov
 So we stopped hunting for branches, and made each one cheap. With smaller pieces the compiler took at most 2% of a core through four overloads, where it had taken 45% for 10 s.
 The price was about 3% of a shard's CPU with still smaller limits, which is within the noise. At 40 million subscribers no cost showed.
 
-A stall of 0.6 s in each start's own warm-up did not teach the compiler those branches, and was dropped. The gains of reading the lightest first, and of the memory off the heap, were not measured apart.
+A stall of 0.6 s in each start's own warm-up did not teach the compiler those branches, and was dropped. With everything, two more runs gave 31,537 and 43,161, and their worst seconds about 19,000. The gains of reading the lightest first, and of the memory off the heap, were not measured apart.
 
 ## Back-pressure
 
