@@ -4,7 +4,7 @@
 
 A request cost about 8.5 µs at saturation, and ten times the peak on time needs about 5.5. The plan blamed parsing, encoding and the plumbing of calls, and expected 20% from a fused path with a parser of its own, flat slots and no garbage.
 
-**The changes below save about 9% together, so that aim was missed.** The [order of a turn](order-of-a-turn.md) did more for the waits.
+**The changes below save about 9% together by their profiles, so that aim was missed.** The [order of a turn](order-of-a-turn.md) did more for the waits.
 
 ## Method
 
@@ -43,6 +43,19 @@ Parsing itself was 3%, and had one pass already. The top lines were first touche
 | One buffer for all reads | Too small to see |
 
 `SHA256_Update` is deprecated in OpenSSL 3, though its default build has it. We load only `libcrypto.so.3`, whose functions stay.
+
+## Whole runs
+
+7544b201 and dfd6c2ed differ by the KASMEs, the template, the index of updates, the read buffer and the early flush. They ran alternately on one core a site, with 500,000 subscribers and 5 s at each rate. No request failed.
+
+| % on time, at this multiple of the peak for four cores | Before | After |
+|---|---|---|
+| 8 | 90, 100, 95 | 75, 96, 100 |
+| 9.6 | 95, 73, 97 | 60, 88, 100 |
+| 11.2 | 72, 94, 81 | 79, 97, 100 |
+| 12.8 | 87, 19, 96 | 73, 83, 78 |
+
+**They show neither a gain nor a loss.** Both served the last rate at 6.4 to 6.6 µs a request. The gains above therefore rest on the profiles alone.
 
 ## What lost
 
