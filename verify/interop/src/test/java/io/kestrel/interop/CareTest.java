@@ -47,12 +47,12 @@ class CareTest extends LabTest {
   void theLastRefusalOfAUlrOrAnAirIsKept() throws Exception {
     Phone phone = lab.provision("roaming: false");
     OtpPeer mme = peerOfAnyNetwork("care-abroad", "a");
-    assertThat(mme.ask(ulr(phone).with("Visited-PLMN-Id", hex("130014"))).result())
+    assertThat(mme.ask(ulr(phone).with("Visited-PLMN-Id", hex("02f810"))).result())
         .isEqualTo("E5004");
     mme.get(ulr(phone));
     JsonNode last = state(phone).path("lastRefusal");
     assertThat(last.path("result").asInt()).isEqualTo(5004);
-    assertThat(last.path("visitedPlmn").asText()).isEqualTo("310410");
+    assertThat(last.path("visitedPlmn").asText()).isEqualTo("20801");
     assertThat(last.path("mme").asText()).isEqualTo(mme.host());
 
     lab.admin("a", "PATCH", phone.path(), "{status: stock}");
