@@ -124,7 +124,12 @@ public final class SimSwap {
     Subscriber to = next.subscriber();
     boolean begun = from.status() == SimStatus.SWAPPING && from.successor() == newImsi;
     if (from.status() == SimStatus.SWAPPED && from.successor() == newImsi) {
-      done.accept(Answer.DONE);
+      if (to.status() == SimStatus.STOCK) {
+        // A backup may have read the new SIM before the swap, and the old one after it.
+        refuse(unfit(from) + ", which is in stock: set its status, number and plan yourself", done);
+      } else {
+        done.accept(Answer.DONE);
+      }
     } else if (from.status() != SimStatus.ACTIVE && !begun) {
       refuse(unfit(from), done);
     } else if (to.msisdn() != Digits.NONE && to.msisdn() == from.msisdn()) {

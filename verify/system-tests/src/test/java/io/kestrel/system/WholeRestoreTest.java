@@ -10,6 +10,7 @@ import io.kestrel.backup.BackupWriter;
 import io.kestrel.codec.Level;
 import io.kestrel.protocol.Digits;
 import io.kestrel.protocol.Profile;
+import io.kestrel.protocol.SimStatus;
 import io.kestrel.protocol.Subscriber;
 import java.io.OutputStream;
 import java.nio.file.Files;
@@ -24,6 +25,9 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A backup that verifies restores whole, and an import names every row that it leaves out. */
 @Timeout(value = 4, unit = TimeUnit.MINUTES, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -68,6 +72,42 @@ class WholeRestoreTest {
     try (AdminClient api = lab.api()) {
       assertThat(api.get(imsi(first + 1)).msisdn()).isEqualTo(number(first));
     }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"21000, true", "21010, false"})
+  void aSwapThatTheBackupCaughtHalfwayCanBeRepeated(int old, boolean oldFirst) throws Exception {
+    var rows =
+        List.of(
+            marked(row(old, old, "default"), SimStatus.SWAPPING, imsi(old + 1)),
+            row(old + 1, old, "default"));
+    Run restore = restore(backup(oldFirst ? rows : rows.reversed()));
+    lab.ok("subscriber swap", imsi(old), imsi(old + 1));
+    assertThat(lab.run("subscriber show", "+" + number(old)).output()).contains(imsi(old + 1));
+    assertThat(restore.output()).contains("repeat the swap of " + imsi(old));
+  }
+
+  @Test
+  void aSwapOfWhichTheBackupHasOnlyTheEndDoesNotPassForDone() throws Exception {
+    int old = 22_000;
+    restore(backup(stockThenSwapped(old)));
+    Run repeat = lab.run("subscriber swap", imsi(old), imsi(old + 1));
+    assertThat(repeat.output()).contains(imsi(old + 1) + ", which is in stock");
+    assertThat(repeat.exitCode()).isNotZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"vendor", "srsran", "open5gs"})
+  void anExportCountsTheSimsThatItShowsAsActive(String format) throws Exception {
+    Run export =
+        Run.hss(
+            "export --clear-keys --format " + format,
+            work.resolve("idle." + format),
+            "--backup",
+            backup(stockThenSwapped(1)),
+            "--key",
+            authority().resolve("backup.key"));
+    assertThat(export.output()).contains("2 SIMs that are in stock or swapped");
   }
 
   @Test
@@ -142,6 +182,17 @@ class WholeRestoreTest {
         profile,
         false,
         List.of());
+  }
+
+  private static List<Subscriber> stockThenSwapped(int old) {
+    var none = new Subscriber(0, Digits.NONE, new byte[0], 0, 0, "default", false, List.of());
+    return List.of(
+        marked(row(old + 1, 0, "default").withServiceOf(none), SimStatus.STOCK, ""),
+        marked(row(old, 0, "default").withServiceOf(none), SimStatus.SWAPPED, imsi(old + 1)));
+  }
+
+  private static Subscriber marked(Subscriber row, SimStatus status, String successor) {
+    return row.becoming(status, Digits.pack(successor)).withKeys(row.keys());
   }
 
   private static SubscriberWrite write(int index, int number) {

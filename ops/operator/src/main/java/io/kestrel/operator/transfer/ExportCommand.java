@@ -22,6 +22,7 @@ import io.kestrel.operator.TerminalProgress;
 import io.kestrel.protocol.Digits;
 import io.kestrel.protocol.Item;
 import io.kestrel.protocol.Profile;
+import io.kestrel.protocol.SimStatus;
 import java.io.IOException;
 import java.io.OutputStreamWriter;
 import java.nio.file.Path;
@@ -73,6 +74,7 @@ public final class ExportCommand extends ApiCommand {
 
   private long written;
   private long barred;
+  private long inactive;
   private final Map<Item.Ref, Item> catalogue = new HashMap<>();
   private long simplified;
   private long banned;
@@ -182,6 +184,7 @@ public final class ExportCommand extends ApiCommand {
     rows.write(row);
     written++;
     barred += Boolean.TRUE.equals(row.barred()) ? 1 : 0;
+    inactive += SimStatus.of(row.plan().own()) == SimStatus.ACTIVE ? 0 : 1;
     Profile profile = format == Format.CSV ? null : row.plan().resolve(catalogue::get);
     if (profile != null) {
       banned += profile.roamingRule().equals("true") ? 0 : 1;
@@ -242,6 +245,11 @@ public final class ExportCommand extends ApiCommand {
       warn(
           "This format has no place for bars: %,d barred subscribers are in the file as if they had service. A csv export lists them."
               .formatted(barred));
+    }
+    if (inactive > 0 && format != Format.CSV) {
+      warn(
+          "This format has no place for a status: %,d SIMs that are in stock or swapped are in the file with their keys, and another HSS may serve them. A csv export lists them."
+              .formatted(inactive));
     }
     if (simplified > 0) {
       warn(

@@ -12,6 +12,7 @@ import io.kestrel.backup.BackupReader;
 import io.kestrel.protocol.Digits;
 import io.kestrel.protocol.Item;
 import io.kestrel.protocol.Profile;
+import io.kestrel.protocol.SimStatus;
 import io.kestrel.protocol.Subscriber;
 import io.kestrel.protocol.Surcharge;
 import java.io.IOException;
@@ -23,6 +24,7 @@ import java.util.function.Predicate;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 import org.agrona.collections.Long2LongHashMap;
+import org.agrona.collections.Long2ObjectHashMap;
 import org.agrona.collections.LongHashSet;
 
 /** Puts a backup's contents into a cluster, through the ordinary provisioning API. */
@@ -34,6 +36,9 @@ final class Restorer {
   private final long jump;
   private final Consumer<String> warnings;
   private volatile boolean whole = true;
+
+  /** By the new SIM, the old SIM of each swap that was under way. */
+  private final Long2ObjectHashMap<Subscriber> openSwaps = new Long2ObjectHashMap<>();
 
   Restorer(AdminClient api, BackupFile backup, long jump, Consumer<String> warnings) {
     this.api = api;
@@ -72,7 +77,8 @@ final class Restorer {
   /**
    * A row is refused while another subscriber has its number, so the refused first give up the ones
    * that they have now. Partitions are read at different times, so a number that moved meanwhile is
-   * in the backup twice, and goes to its last holder.
+   * in the backup twice, and goes to its last holder. But in a swap that was under way it stays
+   * with the old SIM, or that swap could not be repeated.
    */
   private void retry(LongHashSet refused) throws IOException {
     Long2LongHashMap lastHolders = lastHoldersOfNumbersOf(refused);
@@ -85,10 +91,7 @@ final class Restorer {
             rows.filter(row -> refused.contains(row.imsi()) || outdated.test(row))
                 .map(row -> {
                   if (outdated.test(row)) {
-                    warn(
-                        row.imsi(),
-                        "is restored without its number, which moved to %s during the backup"
-                            .formatted(Digits.unpack(lastHolders.get(row.msisdn()))));
+                    warnOfOtherHolder(row.imsi(), lastHolders.get(row.msisdn()));
                   }
                   return raised(row, Digits.NONE);
                 }),
@@ -113,8 +116,17 @@ final class Restorer {
           var holders = new Long2LongHashMap(Digits.NONE);
           subscribers(reader, false)
               .filter(row -> row.msisdn() != Digits.NONE)
-              .filter(row -> imsis.contains(row.imsi()) || holders.containsKey(row.msisdn()))
-              .forEach(row -> holders.put(row.msisdn(), row.imsi()));
+              .forEach(row -> {
+                if (imsis.contains(row.imsi()) || holders.containsKey(row.msisdn())) {
+                  holders.put(row.msisdn(), row.imsi());
+                }
+                if (row.status() == SimStatus.SWAPPING) {
+                  openSwaps.put(row.successor(), row);
+                }
+              });
+          openSwaps
+              .values()
+              .forEach(old -> holders.replace(old.msisdn(), old.successor(), old.imsi()));
           return holders;
         });
   }
@@ -136,6 +148,16 @@ final class Restorer {
           }
           return rows;
         });
+  }
+
+  private void warnOfOtherHolder(long imsi, long holder) {
+    Subscriber old = openSwaps.get(imsi);
+    String other = Digits.unpack(holder);
+    warn(
+        imsi,
+        old != null && old.imsi() == holder
+            ? "is restored without its number: repeat the swap of " + other + " to it"
+            : "is restored without its number, which moved to " + other + " during the backup");
   }
 
   private void warn(long imsi, String text) {
