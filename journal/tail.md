@@ -74,6 +74,49 @@ Reusing segments would free nothing at all. We did not build it: old frames woul
 
 | Option | Why not |
 |---|---|
-| Eight spare pages in `EntryLog` in place of one, so that fewer die in the old generation | In a small lab, 30 to 430 KB were promoted in a pause without them, and 20 to 570 KB with them. So the old generation still grows, and we do not know by what. |
+| Eight spare pages in `EntryLog` in place of one, so that fewer die in the old generation | In a small lab, 30 to 430 KB were promoted in a pause without them, and 20 to 570 KB with them. A profile at full size later [pointed at these pages after all](heap.md). |
 | A lower priority for the compiler once the code is warm | An earlier trial had 99.6% on time with it, and collapsed when it was lowered from the start. It would have to be raised again under a backlog, which Linux refuses to a process without privilege. A deoptimisation in an overload would then be a cold start with a starved compiler. |
 | Touching the absent site's 550 MB beforehand | It would lengthen every start, and we had no quiet machine on which to show a gain. |
+
+## At full size
+
+These runs had 40 million subscribers, 4 cores a site and a site dead, on a 32-core virtual machine that ran nothing else. We sampled each thread's run and wait times, and the JVM's pauses and deoptimisations, beside each second's late attaches.
+
+**The host decides more than any change.** One run at a steady seven times the peak went from under 20% on time to over 99% within 70 s, with 0.5% stolen. We suspect neighbours on the same physical cores, which steal does not count.
+
+**The median is now the limit.** At six times the peak the median ULR takes 75 ms, at eight 80 to 93, and at ten 100 or more. Of a node's four cores, the shards take 3.5, the log's threads 0.25 and the snapshots' 0.14.
+
+### The compiler
+
+Commit 210129e4 ran for 14 s at each rate, with the suspension in the first. Steal was under 1%.
+
+| Inlining | On time at 6, 8 and 10 times, % | Failed at 10 times | The compiler at 6 and 10 times, % of a core |
+|---|---|---|---|
+| The JVM's own | 94.8, 53, 25 | 0 | 5, 4 |
+| | 81, 46, 2 | 1,183,098 | 5, 30 |
+| `FreqInlineSize=100`, `InlineSmallCode=800` | 97.5, 65, 32 | 0 | 2, 1 |
+| The same, with a heap of 560 MiB | 87, 58, 3 | 7,543 | 2, 1 |
+| `InlineSmallCode=1000` alone, with that heap | 92, 71, 19 | 0 | 3, 2 |
+
+In the second run the first refusals threw compiled code away, and the compiler then took a core. With [smaller pieces](slow-nodes.md) that never happened, and the suspension no longer shows in the compiler's time.
+That leaves little for a lower priority to gain, so we did not build one.
+
+Commit cc163ef4, with [the new order of a turn](order-of-a-turn.md) and [the smaller heap](heap.md), had 85% on time at eight times in its one quiet run of that rate.
+It failed no request at that rate in four runs, with either heap and up to 5% stolen. Later commits, which add [care's state](care-state.md) among other things, failed 166,000 to 471,000 in all three of theirs, with 1, 12 and 16% stolen.
+Those did not alternate, so a loss of capacity is possible and not shown.
+
+### Other trials
+
+All but the last were single runs of two labs side by side, on 16 cores each. That was a mistake: the generators wrote 4 ms late or more, where one alone writes 0.8 ms late. They rank only large effects.
+
+| Trial | On time, % | Without it |
+|---|---|---|
+| 0.7.0, at six and eight times | 60, 18 | 65, 21 on commit 3eedca4c |
+| `-XX:-AOTReplayTraining` | 61, 9 | The same |
+| Shards pinned to cores | 64, 8 | The same |
+| Compiler and snapshot threads at nice 10 once warm | 70, 14 | The same |
+| Both of the last two | 59, 30 | The same |
+| `PerMethodTrapLimit=0`, at five times with 6 million subscribers | 69 | 93 with smaller pieces instead |
+| A cold start straight into eight times, with 23% stolen | 5, and a million requests failed in 21 s | Not run. The compiler was done after 4 s. |
+
+Data on tmpfs took the median ULR from 99 to 85 ms in one such pair, with 2% stolen, so the flush may be worth more work. Reused log segments and a shelf that is touched beforehand remain unbuilt.

@@ -128,4 +128,6 @@ Now the first probe to return sets the window, and the last only once it takes o
 | AIR p99, ms | 383, 414, 746 | 170, 660, 40 |
 | Stolen, % | 5.3, 1.6, 10.7 | 14.7, 6.7, 1.3 |
 
-No request failed in them. One run of `hss lab overload` with the fix, on 2 cores a site of a busy machine, completed 62% of the attaches at three times a given capacity and then 86% at five times. It lost no quorum.
+One later pair ran side by side on a host that stole nothing. At eight times the peak, AIR p99 was 987 ms with the fix, and 1,638 on 0.7.0, which also failed 47,000 requests.
+
+No request failed in the three pairs. One run of `hss lab overload` with the fix, on 2 cores a site of a busy machine, completed 62% of the attaches at three times a given capacity and then 86% at five times. It lost no quorum.
