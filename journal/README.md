@@ -19,6 +19,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [Waivers that a mistake cannot turn into a loss](waivers.md)
 - [A node's restart, and a site's return](return.md)
 - [The pace of a rebuild](rebuild-pace.md)
+- [A site that rebuilds a lost node](self-healing.md)
 - [Links that lose packets](lossy-links.md)
 - [A full disk](full-disk.md)
 
@@ -34,6 +35,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [A delivery report that comes late](late-reports.md)
 - [Reports of failed texts, and who is alerted](reports-and-alerts.md)
 - [S6a and S6c, read against the standards' text](reading-s6a.md)
+- [Cx](cx.md)
 
 ## Diameter peers
 
@@ -41,12 +43,14 @@ Each file records one design decision: the problem, the options with their numbe
 - [SCTP](sctp.md)
 - [The border: what a partner's relay or HSS may speak for](border.md)
 - [Migration: one owner at a time](one-owner.md)
+- [One routing agent for three sites](routing-agent.md)
 
 ## Overload
 
 - [What an agent refuses in an overload](admission.md)
 - [Wait first, refuse later](gates.md)
 - [One window, and cheap refusals](window.md)
+- [An overload that fed on the compiler](slow-nodes.md)
 - [Bulk reads yield to attaches](bulk-reads.md)
 - [Timing the return of every phone](comeback.md)
 - [Callers and logs that could stop an agent](bounded-callers.md)
@@ -55,6 +59,9 @@ Each file records one design decision: the problem, the options with their numbe
 
 - [The baseline](baseline.md)
 - [The request path, rebuilt](request-path.md)
+- [The unit of the log, and a ULR's cost in the shard](log-unit.md)
+- [The cost of a request, from socket to shard and back](cost-of-a-call.md)
+- [The order of a turn, and its pace](order-of-a-turn.md)
 - [Threads, and pacing their turns](threading-and-pacing.md)
 - [Tuning for the storm](tuning.md)
 - [The slowest attaches](tail.md)
@@ -71,6 +78,10 @@ Each file records one design decision: the problem, the options with their numbe
 ## Provisioning and backups
 
 - [How the API refuses what it does not understand](api-contract.md)
+- [The round trips of a write](round-trips-of-a-write.md)
+- [Tariffs, roaming agreements and a larger catalogue](tariffs.md)
+- [A SIM swap across three partitions](sim-swap.md)
+- [What customer care is told](care-state.md)
 - [One winner among racing profile changes](profile-lease.md)
 - [What an import may take on trust](import-proof.md)
 - [How far a restore jumps, and who can read a backup](restore.md)
