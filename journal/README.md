@@ -108,4 +108,5 @@ Each file records one design decision: the problem, the options with their numbe
 - [Checking the fixes for lost data and wrong answers](wrong-answers.md)
 - [One independent try for each fix](relatives-of-the-fixes.md)
 - [The audit of level 7](audit-of-level-7.md)
+- [The audit of lost nodes and swaps](audit-of-healing-and-swaps.md)
 - [The time that the tests take](test-time.md)

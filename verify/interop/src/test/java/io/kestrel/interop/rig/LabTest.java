@@ -33,7 +33,8 @@ public abstract class LabTest {
     OtpPeer mme = peer(name, site);
     closedLater(() -> lab.allow(""));
     lab.allow("- {host: %s, roles: [mme], plmns: ['*']}".formatted(mme.host()));
-    Request abroad = Request.air(lab.provision(), 1).with("Visited-PLMN-Id", Request.hex("130014"));
+    // No test makes this a home network, so only the new entry admits it.
+    Request abroad = Request.air(lab.provision(), 1).with("Visited-PLMN-Id", Request.hex("02f810"));
     TestLab.await("the new entry", () -> mme.askOnce(abroad).result().equals("2001"));
     return mme;
   }
