@@ -68,6 +68,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [Warming a node up](warm-up.md)
 - [Starting quickly](starting.md)
 - [The garbage collector](garbage-collectors.md)
+- [The heap's size, and what filled its old generation](heap.md)
 - [Trunks](trunks.md)
 - [Bytes for a ULR](bytes-for-a-ulr.md)
 - [Narrower rows](row-layout.md)
