@@ -103,7 +103,7 @@ That leaves little for a lower priority to gain, so we did not build one.
 
 Commit cc163ef4, with [the new order of a turn](order-of-a-turn.md) and [the smaller heap](heap.md), had 85% on time at eight times in its one quiet run of that rate.
 It failed no request at that rate in four runs, with either heap and up to 5% stolen. Later commits, which add [care's state](care-state.md) among other things, failed 166,000 to 471,000 in all three of theirs, with 1, 12 and 16% stolen.
-Those did not alternate, so a loss of capacity is possible and not shown.
+Those did not alternate, so a loss of capacity is possible and not shown. With 4 million subscribers, the last of them had 89% on time in its one quiet run, which speaks against a large loss.
 
 ### Other trials
 
