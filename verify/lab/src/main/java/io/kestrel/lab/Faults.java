@@ -2,9 +2,13 @@ package io.kestrel.lab;
 
 import io.kestrel.check.Fault;
 import io.kestrel.config.Member;
+import io.kestrel.lab.process.Stalls;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.ObjIntConsumer;
 
 /** Harms a lab under traffic, and tells the checker at the moments that {@link Fault} asks for. */
@@ -12,6 +16,7 @@ public final class Faults {
   private final Lab lab;
   private final ObjIntConsumer<Fault> checker;
   private final List<Member> stopped = new ArrayList<>();
+  private final Map<Member, Stalls> stalled = new HashMap<>();
 
   /** The checker takes a fault and a site's index. */
   public Faults(Lab lab, ObjIntConsumer<Fault> checker) {
@@ -32,6 +37,30 @@ public final class Faults {
   public void pause(List<Member> members) throws IOException, InterruptedException {
     members.forEach(member -> checker.accept(Fault.DISTURBED, member.site()));
     lab.processes().pause(members);
+  }
+
+  /** Its partitions may move away meanwhile, and back afterwards. */
+  public void stall(Member node, Duration meanBurst) throws IOException {
+    markMove(node.site());
+    stalled.put(node, lab.processes().stall(List.of(node), meanBurst));
+  }
+
+  public void endStalls() throws InterruptedException {
+    for (var each : stalled.entrySet()) {
+      each.getValue().end();
+      markMove(each.getKey().site());
+    }
+    stalled.clear();
+  }
+
+  /** The manual's restart of a host, up to the point at which the next may begin. */
+  public void drainAndRestart(Member node) throws IOException, InterruptedException {
+    var maintenance = new Maintenance(lab);
+    markMove(node.site());
+    maintenance.drain(node);
+    stop(node);
+    restart(List.of(node));
+    maintenance.awaitHomecoming(node.site());
   }
 
   /** Stops processes for good, with their connections left open, as when a site loses power. */
@@ -97,6 +126,7 @@ public final class Faults {
     List<Member> members = lab.folder().cluster().members();
     checker.accept(Fault.HEALED, 0);
     lab.network().heal();
+    endStalls();
     lab.processes().resume(members);
     restart();
     lab.awaitServing();

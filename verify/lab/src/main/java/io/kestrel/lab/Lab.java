@@ -6,6 +6,7 @@ import io.kestrel.api.ClusterStatus;
 import io.kestrel.config.ClusterConfig;
 import io.kestrel.config.Member;
 import io.kestrel.lab.process.Daemon;
+import io.kestrel.lab.wan.Detours;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Path;
@@ -76,6 +77,7 @@ public final class Lab {
       processes.launch(members, founding);
       processes.resume(members);
       folder.writeCuts(Set.of());
+      folder.writeDetours(Detours.NONE);
       network.reload();
       processes.awaitListening(members);
       awaitServing();

@@ -11,6 +11,7 @@ import io.kestrel.config.setup.Deployment;
 import io.kestrel.config.setup.FileTrees;
 import io.kestrel.config.setup.PrivateFiles;
 import io.kestrel.lab.process.Daemon;
+import io.kestrel.lab.wan.Detours;
 import io.kestrel.lab.wan.Link;
 import io.kestrel.lab.wan.Route;
 import java.io.IOException;
@@ -127,6 +128,10 @@ public final class LabFolder {
     return Files.exists(cutsFile()) ? Set.of(read(cutsFile(), Link[].class)) : Set.of();
   }
 
+  public Detours detours() {
+    return Files.exists(detoursFile()) ? read(detoursFile(), Detours.class) : Detours.NONE;
+  }
+
   public Daemon daemon(String name) {
     return new Daemon(name, memory.resolve(name + ".pid"), root.resolve("logs/" + name + ".log"));
   }
@@ -195,6 +200,10 @@ public final class LabFolder {
     write(hostingFile(), hosting);
   }
 
+  void writeDetours(Detours detours) throws IOException {
+    write(detoursFile(), detours);
+  }
+
   void writeCuts(Set<Link> cuts) throws IOException {
     write(cutsFile(), cuts);
   }
@@ -238,6 +247,10 @@ public final class LabFolder {
 
   private Path unfinishedFile() {
     return root.resolve("unfinished");
+  }
+
+  private Path detoursFile() {
+    return memory.resolve("detours.json");
   }
 
   private Path cutsFile() {

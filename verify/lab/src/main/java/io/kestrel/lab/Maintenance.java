@@ -16,11 +16,13 @@ import java.security.GeneralSecurityException;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Grows, shrinks and restarts a running lab, by the steps that an operator takes. */
 public final class Maintenance {
   private static final Duration MOVE_LIMIT = Duration.ofMinutes(30);
+  private static final Duration HEALING_LIMIT = Duration.ofMinutes(2);
 
   private final Lab lab;
   private final LabFolder folder;
@@ -103,13 +105,36 @@ public final class Maintenance {
     lab.awaitServing();
   }
 
-  /** The node's partitions then move by themselves. */
-  public void drain(Member node) {
+  /** Returns once the node has no partitions. */
+  public void drain(Member node) throws IOException, InterruptedException {
     Member agent =
         lab.agents().stream().filter(one -> one.site() == node.site()).findFirst().orElseThrow();
     try (AdminClient admin = lab.admin(agent)) {
       admin.call("PUT", "/v1/nodes/" + node.name() + "/drain", null, JsonNode.class);
     }
+    awaitServingWithout(node);
+  }
+
+  public void awaitServingWithout(Member node) throws IOException, InterruptedException {
+    await(
+        "the other nodes to have the partitions of " + node.name(),
+        status -> status.sites().get(node.site()).servesWithout(node.id()));
+  }
+
+  public void awaitHomecoming(int site) throws IOException, InterruptedException {
+    await(
+        "the partitions to come home",
+        status ->
+            status.sites().get(site).state() == ClusterStatus.State.SERVING
+                && status.shards().stream()
+                    .allMatch(one -> one.counter("replicas_standing_in") == 0));
+  }
+
+  public void awaitSuspension(String site) throws IOException, InterruptedException {
+    String all = "its replicas of " + folder.cluster().partitions() + " partitions";
+    await(
+        "site " + site + " to be suspended",
+        status -> status.alarms().stream().anyMatch(alarm -> alarm.detail().startsWith(all)));
   }
 
   /** Has processes start from another release's {@code bin/hss} from now on, or null for this. */
@@ -126,6 +151,12 @@ public final class Maintenance {
     try (AdminClient admin = lab.admin(lab.agents().getFirst())) {
       return Finalized.request(admin, List.of()).level();
     }
+  }
+
+  private void await(String what, Predicate<ClusterStatus> condition)
+      throws IOException, InterruptedException {
+    Duration limit = HEALING_LIMIT.plus(folder.cluster().suspendAfter());
+    Waiting.until(what, limit, () -> lab.status().filter(condition).isPresent());
   }
 
   private List<Member> publish()

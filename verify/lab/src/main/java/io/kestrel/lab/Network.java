@@ -2,16 +2,18 @@ package io.kestrel.lab;
 
 import io.kestrel.config.ClusterConfig;
 import io.kestrel.lab.process.Daemon;
+import io.kestrel.lab.wan.Detours;
 import io.kestrel.lab.wan.Link;
 import io.kestrel.lab.wan.Route;
 import io.kestrel.lab.wan.WanControl;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 
-/** Cuts and heals the links between a lab's sites. A change is in force when its call returns. */
+/** Cuts, slows and heals the links between sites. A change is in force when its call returns. */
 public final class Network {
   private final LabFolder folder;
 
@@ -47,7 +49,20 @@ public final class Network {
     split(List.of(List.of(site), List.of(other)));
   }
 
+  /** Gives both links of a site this round trip. Any other site is near again. */
+  public void distance(String site, Duration roundTrip) throws IOException, InterruptedException {
+    requireRunning();
+    Duration extra = roundTrip.dividedBy(2).minus(folder.shape().wanDelay());
+    if (extra.isNegative()) {
+      throw new LabException("the round trip cannot be less than twice the lab's --wan-delay");
+    }
+    folder.writeDetours(new Detours(folder.cluster().siteIndex(site), extra.toNanos()));
+    reload();
+  }
+
   public void heal() throws IOException, InterruptedException {
+    requireRunning();
+    folder.writeDetours(Detours.NONE);
     apply(Set.of());
   }
 

@@ -6,6 +6,7 @@ import io.kestrel.config.setup.FileTrees;
 import io.kestrel.config.setup.PrivateFiles;
 import io.kestrel.lab.process.Daemon;
 import io.kestrel.lab.process.Daemon.Signal;
+import io.kestrel.lab.process.Stalls;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -57,6 +58,14 @@ public final class Processes {
 
   public void resume(List<Member> members) throws IOException, InterruptedException {
     Daemon.signal(daemons(members), Signal.CONT);
+  }
+
+  public Stalls stall(List<Member> members, Duration meanBurst) throws IOException {
+    if (meanBurst.toMillis() < 1) {
+      throw new LabException("a burst must be 1ms or more");
+    }
+    requireRunning(members);
+    return new Stalls(daemons(members), meanBurst);
   }
 
   /** Kills them, and empties their data folders. */

@@ -5,16 +5,20 @@ import io.kestrel.lab.LabShape;
 import io.kestrel.lab.Maintenance;
 import io.kestrel.lab.Processes;
 import io.kestrel.lab.chaos.ChaosCommand;
+import io.kestrel.lab.process.Stalls;
 import io.kestrel.lab.trial.ComebackCommand;
 import io.kestrel.lab.trial.NeighboursCommand;
 import io.kestrel.lab.trial.OverloadCommand;
 import io.kestrel.lab.trial.RelayCommand;
+import io.kestrel.lab.trial.SlowCommand;
 import io.kestrel.lab.trial.StormCommand;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** {@code hss lab}, with those of its commands that are one step each. */
@@ -30,6 +34,7 @@ import picocli.CommandLine.Parameters;
       OverloadCommand.class,
       ComebackCommand.class,
       NeighboursCommand.class,
+      SlowCommand.class,
       RelayCommand.class,
       WanCommand.class,
     })
@@ -84,6 +89,29 @@ public final class LabCommand {
     target.apply(Processes::resume);
   }
 
+  @Command(description = "Freeze a process or a site for a third of the time, in random bursts.")
+  void stall(
+      @Mixin Target target,
+      @Option(
+              names = "--burst",
+              paramLabel = "TIME",
+              defaultValue = "10ms",
+              description = "Their mean (default: 10ms).")
+          Duration burst,
+      @Option(
+              names = "--duration",
+              paramLabel = "TIME",
+              defaultValue = "60s",
+              description = "It returns after so long (default: 60s).")
+          Duration duration)
+      throws Exception {
+    target.apply((processes, members) -> {
+      Stalls stalls = processes.stall(members, burst);
+      Thread.sleep(duration);
+      stalls.end();
+    });
+  }
+
   @Command(description = "Kill a process or a site, and empty its data folder.")
   void wipe(@Mixin Target target) throws Exception {
     target.apply(Processes::wipe);
@@ -110,6 +138,16 @@ public final class LabCommand {
       @Parameters(paramLabel = "OTHER", description = "The other end.") String other)
       throws Exception {
     dir.lab().network().cut(site, other);
+  }
+
+  @Command(description = "Make one site far from both others.")
+  void distance(
+      @Mixin LabDirOption dir,
+      @Parameters(paramLabel = "SITE", description = "The far one.") String site,
+      @Parameters(paramLabel = "TIME", description = "Its round trip, as in 300ms.")
+          Duration roundTrip)
+      throws Exception {
+    dir.lab().network().distance(site, roundTrip);
   }
 
   @Command(description = "Restore all links.")

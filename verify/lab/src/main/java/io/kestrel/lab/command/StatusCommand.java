@@ -53,12 +53,11 @@ final class StatusCommand implements Callable<Integer> {
 
   private static void printLinks(Lab lab) {
     Set<Link> cuts = lab.folder().cuts();
-    String whole =
-        lab.network().daemon().isRunning()
-            ? "up, " + lab.folder().shape().wanDelayMicros() / 1000.0 + " ms each way"
-            : "down";
     System.out.println("\nLINK  STATE");
     for (Link link : List.of(new Link(0, 1), new Link(0, 2), new Link(1, 2))) {
+      long nanos = lab.folder().shape().wanDelay().toNanos() + lab.folder().detours().nanosOn(link);
+      String whole =
+          lab.network().daemon().isRunning() ? "up, " + nanos / 1e6 + " ms each way" : "down";
       System.out.printf(
           "%s-%s   %s%n",
           LabShape.SITES.get(link.lower()),

@@ -24,7 +24,10 @@ final class WanCommand implements Callable<Integer> {
     try (var wan = new Wan(folder.shape().wanDelay(), threads(folder.shape()))) {
       WanControl.serve(
           folder.wanSocket(),
-          () -> wan.configure(Route.of(folder.cluster()), folder.cuts()),
+          () -> {
+            wan.reroute(folder.detours());
+            wan.configure(Route.of(folder.cluster()), folder.cuts());
+          },
           wan::takeLateMicros);
     }
     return 0;

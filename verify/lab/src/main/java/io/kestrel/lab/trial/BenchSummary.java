@@ -126,7 +126,7 @@ final class BenchSummary {
     return value.name().toLowerCase(Locale.ROOT);
   }
 
-  private static void printWaits(Figures figures, Kind kind, PrintWriter out) {
+  static void printWaits(Figures figures, Kind kind, PrintWriter out) {
     out.print(waits(figures, lowerCase(kind), figures.of(kind)));
     for (String site : LabShape.SITES) {
       out.printf(Locale.ROOT, " %s_p99_ms=%.1f", site, figures.at(site, kind).p99Millis());

@@ -8,6 +8,7 @@ import io.netty.channel.epoll.EpollSocketChannel;
 import java.net.InetSocketAddress;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** One connection between two sites. The target hears nothing of it while the link is cut. */
@@ -25,13 +26,14 @@ final class Crossing {
       InetSocketAddress target,
       DelayLine line,
       BooleanSupplier isCut,
+      LongSupplier detourNanos,
       Consumer<Crossing> finished) {
     this.caller = caller;
     this.target = target;
     this.isCut = isCut;
     this.finished = finished;
-    outward = new Pipe(line, isCut);
-    homeward = new Pipe(line, isCut);
+    outward = new Pipe(line, isCut, detourNanos);
+    homeward = new Pipe(line, isCut, detourNanos);
     caller.pipeline().addLast(outward);
     homeward.connect(caller);
     var _ = caller.closeFuture().addListener(_ -> onClosed());

@@ -30,7 +30,7 @@ final class DelayLine {
 
   void send(Pipe pipe, ByteBuf bytes) {
     if (chunks.isEmpty()) {
-      wakeIn(delayNanos);
+      after(delayNanos, this::release);
     }
     chunks.add(new Chunk(System.nanoTime() + delayNanos, pipe, bytes));
   }
@@ -51,11 +51,11 @@ final class DelayLine {
     released.clear();
     if (more) {
       LockSupport.parkNanos(nowNanos + GRAIN_NANOS - System.nanoTime());
-      wakeIn(chunks.getFirst().dueNanos - System.nanoTime());
+      after(chunks.getFirst().dueNanos - System.nanoTime(), this::release);
     }
   }
 
-  private void wakeIn(long nanos) {
-    var _ = loop.schedule(this::release, nanos, TimeUnit.NANOSECONDS);
+  void after(long nanos, Runnable action) {
+    var _ = loop.schedule(action, nanos, TimeUnit.NANOSECONDS);
   }
 }

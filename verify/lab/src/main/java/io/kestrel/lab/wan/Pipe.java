@@ -8,6 +8,7 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import java.util.ArrayDeque;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,12 +24,15 @@ final class Pipe extends ChannelInboundHandlerAdapter {
 
   private final DelayLine line;
   private final BooleanSupplier isCut;
+  private final LongSupplier detourNanos;
+  private final ArrayDeque<ByteBuf> detoured = new ArrayDeque<>();
   private final ArrayDeque<ByteBuf> arrived = new ArrayDeque<>();
   private @Nullable Channel source;
   private @Nullable Channel sink;
   private long heldBytes;
 
-  Pipe(DelayLine line, BooleanSupplier isCut) {
+  Pipe(DelayLine line, BooleanSupplier isCut, LongSupplier detourNanos) {
+    this.detourNanos = detourNanos;
     this.line = line;
     this.isCut = isCut;
   }
@@ -59,7 +63,7 @@ final class Pipe extends ChannelInboundHandlerAdapter {
   }
 
   void end() {
-    line.send(this, END);
+    send(END);
   }
 
   @Override
@@ -71,7 +75,7 @@ final class Pipe extends ChannelInboundHandlerAdapter {
   public void channelRead(ChannelHandlerContext context, Object message) {
     ByteBuf bytes = (ByteBuf) message;
     hold(bytes.capacity());
-    line.send(this, bytes);
+    send(bytes);
   }
 
   @Override
@@ -82,6 +86,17 @@ final class Pipe extends ChannelInboundHandlerAdapter {
   @Override
   public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
     var _ = context.close(); // A reset, from a process that was killed.
+  }
+
+  /** Bytes keep their order when a detour ends. */
+  private void send(ByteBuf bytes) {
+    long nanos = detourNanos.getAsLong();
+    if (nanos == 0 && detoured.isEmpty()) {
+      line.send(this, bytes);
+    } else {
+      detoured.add(bytes);
+      line.after(nanos, () -> line.send(this, detoured.remove()));
+    }
   }
 
   private void hold(int bytes) {

@@ -32,6 +32,7 @@ public final class Wan implements AutoCloseable {
   private final Set<Crossing> crossings = ConcurrentHashMap.newKeySet();
   private final Recorder lateMicros = new Recorder(2);
   private volatile Set<Link> cuts = Set.of();
+  private volatile Detours detours = Detours.NONE;
 
   public Wan(Duration oneWay, int threads) {
     delayNanos = oneWay.toNanos();
@@ -41,6 +42,10 @@ public final class Wan implements AutoCloseable {
   /** The 99th percentile of how long after they were due chunks left, since the last call. */
   public long takeLateMicros() {
     return lateMicros.getIntervalHistogram().getValueAtPercentile(99);
+  }
+
+  public void reroute(Detours detours) {
+    this.detours = detours;
   }
 
   /** Listens on exactly these routes, with exactly these links cut. */
@@ -83,7 +88,14 @@ public final class Wan implements AutoCloseable {
     var line =
         lines.computeIfAbsent(
             caller.eventLoop(), loop -> new DelayLine(loop, delayNanos, lateMicros));
-    var crossing = new Crossing(caller, target, line, () -> cuts.contains(link), crossings::remove);
+    var crossing =
+        new Crossing(
+            caller,
+            target,
+            line,
+            () -> cuts.contains(link),
+            () -> detours.nanosOn(link),
+            crossings::remove);
     crossings.add(crossing);
     crossing.proceed();
   }

@@ -62,6 +62,25 @@ class WanTest {
   }
 
   @Test
+  void aDetourAddsItsDelayAndItsEndReordersNothing() throws Exception {
+    Duration detour = Duration.ofMillis(500);
+    wan.reroute(new Detours(1, detour.toNanos()));
+    try (Socket caller = dial();
+        Socket callee = target.accept()) {
+      long sentNanos = System.nanoTime();
+      caller.getOutputStream().write(1);
+      assertThat(callee.getInputStream().read()).isEqualTo(1);
+      assertThat(Duration.ofNanos(System.nanoTime() - sentNanos)).isGreaterThan(DELAY.plus(detour));
+
+      caller.getOutputStream().write(2);
+      Thread.sleep(detour.dividedBy(4));
+      wan.reroute(Detours.NONE);
+      caller.getOutputStream().write(3);
+      assertThat(callee.getInputStream().readNBytes(2)).containsExactly(2, 3);
+    }
+  }
+
+  @Test
   void aCutBlocksTheSenderAndAHealLosesNothing() throws Exception {
     byte[] sent = new byte[64 << 20];
     new Random(1).nextBytes(sent);
