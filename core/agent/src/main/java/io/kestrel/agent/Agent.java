@@ -63,7 +63,7 @@ public final class Agent implements Core {
   private final RouteTable table;
   private final Relay relay;
   private final OtherAgents otherAgents;
-  private final PeerRequests peerRequests;
+  private final OwnRequests peerRequests;
   private final Router router;
   private Switchboard switchboard =
       new Switchboard(List.of(new Switchboard.Line(this, Runnable::run)));
@@ -94,7 +94,8 @@ public final class Agent implements Core {
     peers =
         new Peers(
             settings,
-            Registry.applications(),
+            Registry.applications((host, command, nanos, body, done) ->
+                peerRequests().ask(host, command, nanos, body, done)),
             client,
             metrics,
             traces,
@@ -124,7 +125,7 @@ public final class Agent implements Core {
             relayed -> switchboard.carry(this, relayed),
             () -> switchboard.lastRelays);
     otherAgents = new OtherAgents(self, client, peers, relay);
-    peerRequests = new OwnRequests(relay, requests);
+    peerRequests = new OwnRequests(relay, requests, client::nowNanos);
     var hssRoutes =
         new HssRoutes(
             peers, transactions, admission, table, relay, migration, () -> switchboard.lastRelays);
@@ -271,6 +272,7 @@ public final class Agent implements Core {
     if (switchboard.isDrained()) {
       peers.stopRouteTargets();
     }
+    peerRequests.poll();
     traces.poll(nowNanos);
     log.poll(nowNanos);
     for (Reset reset : List.copyOf(resets)) {

@@ -9,32 +9,73 @@ import io.kestrel.diameter.Message;
 import io.kestrel.diameter.MessageWriter;
 import io.kestrel.protocol.Hashes;
 import io.kestrel.protocol.Host;
+import java.util.ArrayDeque;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Our own requests take the ways of another HSS's. */
 final class OwnRequests implements PeerRequests {
+  private static final class Awaited {
+    final long deadlineNanos;
+    @Nullable Consumer<@Nullable Message> done;
+
+    Awaited(long deadlineNanos, Consumer<@Nullable Message> done) {
+      this.deadlineNanos = deadlineNanos;
+      this.done = done;
+    }
+
+    void end(@Nullable Message answer) {
+      Consumer<@Nullable Message> first = done;
+      done = null;
+      if (first != null) {
+        first.accept(answer);
+      }
+    }
+  }
+
+  private final ArrayDeque<Awaited> awaited = new ArrayDeque<>();
+  private final LongSupplier nowNanos;
   private final Relay relay;
   private final RequestEncoder requests;
 
-  OwnRequests(Relay relay, RequestEncoder requests) {
+  OwnRequests(Relay relay, RequestEncoder requests, LongSupplier nowNanos) {
+    this.nowNanos = nowNanos;
     this.relay = relay;
     this.requests = requests;
   }
 
   @Override
   public void ask(
-      Host host, Command command, Consumer<MessageWriter> body, Consumer<@Nullable Message> done) {
+      Host host,
+      Command command,
+      long patienceNanos,
+      Consumer<MessageWriter> body,
+      Consumer<@Nullable Message> done) {
+    var waiting = new Awaited(nowNanos.getAsLong() + patienceNanos, done);
+    awaited.add(waiting);
     MessageWriter out = requests.begin(command, 0, host);
     body.accept(out);
     Message request = new Message().wrap(out.end().array(), 0);
     Relayed relayed = relay.open(Relayed.Purpose.FROM_HSS);
     relayed.request.beginLike(request, 0).putAvpsOf(request).end();
     relayed.asker =
-        (_, answer) -> done.accept(answer != null && isFrom(host, answer) ? answer : null);
+        (_, answer) -> waiting.end(answer != null && isFrom(host, answer) ? answer : null);
     relayed.itinerary.open(request.applicationId(), Hashes.hostKey(host.realm()), false);
     relayed.itinerary.name(host.name(), host.key());
     relay.forward(relayed);
+  }
+
+  /** Gives up on the answers whose time has passed. */
+  void poll() {
+    for (int left = awaited.size(); left > 0; left--) {
+      Awaited next = awaited.remove();
+      if (nowNanos.getAsLong() - next.deadlineNanos >= 0) {
+        next.end(null);
+      } else if (next.done != null) {
+        awaited.add(next);
+      }
+    }
   }
 
   /** A relay may have answered, or have taken the request to another host of the realm. */

@@ -15,10 +15,15 @@ public interface PeerRequests {
   /**
    * Sends one request.
    *
+   * @param patienceNanos how long the answer is awaited, within about 50 ms
    * @param body adds what follows the AVPs that all our requests have
    * @param done gets the host's own answer, which is valid during that call alone, or else null. It
    *     runs exactly once, on this thread, and perhaps before this method returns.
    */
   void ask(
-      Host host, Command command, Consumer<MessageWriter> body, Consumer<@Nullable Message> done);
+      Host host,
+      Command command,
+      long patienceNanos,
+      Consumer<MessageWriter> body,
+      Consumer<@Nullable Message> done);
 }

@@ -21,6 +21,7 @@ import io.kestrel.simulator.traffic.CreditControl;
 import io.kestrel.simulator.traffic.CreditControl.Call;
 import io.kestrel.simulator.traffic.Port;
 import io.kestrel.simulator.traffic.Reply;
+import io.kestrel.simulator.world.World;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiConsumer;
@@ -136,6 +137,7 @@ class RoutingTrapsTest {
                 peers.ask(
                     mme,
                     Command.INSERT_SUBSCRIBER_DATA,
+                    10 * World.SECOND,
                     out -> out.putText(Avp.USER_NAME, "001010000000001"),
                     answer -> results.add(answer == null ? Result.NONE : Result.of(answer))));
         s.run(70);
