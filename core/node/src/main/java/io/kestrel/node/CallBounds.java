@@ -7,6 +7,7 @@ import io.kestrel.aka.Vector;
 import io.kestrel.codec.Endpoint;
 import io.kestrel.codec.MalformedException;
 import io.kestrel.protocol.Digits;
+import io.kestrel.protocol.Feed;
 import io.kestrel.protocol.ImsRequest;
 import io.kestrel.protocol.Maintenance;
 import io.kestrel.protocol.PeerReport;
@@ -55,6 +56,7 @@ public final class CallBounds {
       }
       case PeerReport.ReportDelivery rdr -> digits(rdr.centre().address());
       case Provision.DateWrite date -> within("an age", date.ageNanos(), 0, Long.MAX_VALUE / 2);
+      case Feed.Read read -> require("a position", read.from().isSound());
       case Provision.Search search -> {
         within("a row", search.fromRow(), 0, Integer.MAX_VALUE);
         digits(search.filter().imsiPrefix());
@@ -92,6 +94,7 @@ public final class CallBounds {
           Provision.DeleteProfile _,
           Provision.GetItems _,
           Provision.Scan _,
+          Feed.Watch _,
           Maintenance.GetStatus _,
           Maintenance.DrainNode _,
           Maintenance.Forget _,

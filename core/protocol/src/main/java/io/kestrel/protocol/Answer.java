@@ -24,6 +24,9 @@ public sealed interface Answer extends Encodable {
   /** The answers of the IMS's applications. */
   sealed interface Ims extends Answer permits ImsAnswer {}
 
+  /** The answer of the change feed. */
+  sealed interface OfFeed extends Answer permits Feed.Changes {}
+
   record Done() implements Answer {
 
     @Override
@@ -373,6 +376,7 @@ public sealed interface Answer extends Encodable {
       case 7 -> new Claim(in.getLong(), in.getInt());
       case 8 -> new Found(SubscriberState.decode(in));
       case 80 -> new Dated(in.getLong());
+      case Feed.Changes.TAG -> Feed.Changes.decode(in);
       case 100 ->
           new Matches(
               in.getInt(), in.getAll(each -> SubscriberState.decode(each.getSized())), in.getInt());

@@ -74,6 +74,10 @@ public enum Operation {
   SEARCH_LOCALLY(100, LOCAL_READ, HARMLESS, TOLD_AT_ONCE, PLAIN, Provision.Search::decode),
   CANCEL(40, WRITE, APPLIES_AGAIN, TOLD_ONCE_IT_EXPIRES, PLAIN, Maintenance.Cancel::decode),
 
+  // The change feed
+  READ_CHANGES(90, READ, HARMLESS, TOLD_AT_ONCE, PLAIN, Feed.Read::decode),
+  WATCH_CHANGES(91, LOCAL_READ, HARMLESS, TOLD_AT_ONCE, PLAIN, Feed.Watch::decode),
+
   // Migration and restores
   REGISTERED_ELSEWHERE(
       46, WRITE, APPLIES_AGAIN, TOLD_AT_ONCE, PLAIN, Request.RegisteredElsewhere::decode),

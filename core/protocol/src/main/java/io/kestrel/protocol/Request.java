@@ -40,6 +40,7 @@ public sealed interface Request extends Encodable
   /** A request that names its partition. */
   sealed interface Partitioned extends Request
       permits Provision.PutProfile,
+          Feed,
           Provision.DeleteProfile,
           Provision.GetItems,
           Provision.DateWrite,

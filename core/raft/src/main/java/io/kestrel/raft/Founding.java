@@ -25,7 +25,11 @@ final class Founding {
   }
 
   static boolean areApart(long term, long other) {
-    return term != 0 && other != 0 && term >>> COUNT_BITS != other >>> COUNT_BITS;
+    return term != 0 && other != 0 && idOf(term) != idOf(other);
+  }
+
+  static long idOf(long term) {
+    return term >>> COUNT_BITS;
   }
 
   boolean hasId() {

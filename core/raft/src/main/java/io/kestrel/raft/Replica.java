@@ -396,6 +396,11 @@ public final class Replica<R> {
     return hardState.term();
   }
 
+  /** Drawn at random when the cluster was founded. */
+  public long foundingId() {
+    return Founding.idOf(term());
+  }
+
   /** The last entry that this replica has, which may not be committed. */
   public long lastIndex() {
     return hardState.log.lastIndex();

@@ -1,6 +1,7 @@
 package io.kestrel.state;
 
 import static io.kestrel.codec.Level.V6;
+import static io.kestrel.state.entry.Command.RecoverLane.NO_ID;
 
 import io.kestrel.codec.Decoder;
 import io.kestrel.codec.Level;
@@ -95,13 +96,16 @@ public final class PartitionMachine implements StateMachine<Answer> {
       }
       case Command.EndDebts debts ->
           debts.notices().forEach(one -> state.notices.remove(one.imsi(), one.id()));
-      case Command.RaiseOffset raise ->
-          state.subscribers.raiseOffset(
-              state.subscribers.findOrAdd(raise.imsi()), state.epochs.offsetFor(raise.seq()));
+      case Command.RaiseOffset raise -> {
+        int row = state.subscribers.findOrAdd(raise.imsi());
+        state.subscribers.raiseOffset(row, state.epochs.offsetFor(raise.seq()));
+        state.subscribers.journal.touch(entry, row);
+      }
       case Command.ReportEpoch report -> state.epochs.report(report);
-      case Command.CoverWaiver cover -> coverLoss(() -> state.epochs.coverWaiver(cover.waiver()));
+      case Command.CoverWaiver cover ->
+          coverLoss(NO_ID, () -> state.epochs.coverWaiver(cover.waiver()));
       case Command.RecoverLane lane -> {
-        coverLoss(() -> state.epochs.recover(lane));
+        coverLoss(lane.id(), () -> state.epochs.recover(lane));
         endMove(lane.site());
       }
       case Command.Sweep _ -> state.sweep(entry);
@@ -163,7 +167,7 @@ public final class PartitionMachine implements StateMachine<Answer> {
   }
 
   private Answer walk(Command.Walk walk) {
-    coverLoss(() -> state.epochs.coverWaiver(walk.waiver()));
+    coverLoss(NO_ID, () -> state.epochs.coverWaiver(walk.waiver()));
     int most = entry.since(V6) ? SubscriberTable.MAX_WALKS : MAX_EARLIER_WALKS;
     int row = state.subscribers.find(walk.imsi());
     if (row == SubscriberTable.NO_ROW || state.subscribers.walks(row) + walk.vectors() > most) {
@@ -174,12 +178,13 @@ public final class PartitionMachine implements StateMachine<Answer> {
   }
 
   /** Runs what may find that changes were lost. If it does, numbers may have lost their claims. */
-  private void coverLoss(Runnable mayCover) {
+  private void coverLoss(long recoveryId, Runnable mayCover) {
     long before = state.epochs.surcharge().totalSeqs();
     state.eps.passLostVersions(entry, mayCover);
     if (entry.since(Level.V7) && state.epochs.surcharge().totalSeqs() != before) {
       // A loss sets the index back, but never the count of waivers, which lies in the upper bits.
       state.numbers.beginDoubt(state.epochs.coveredWaiver + entry.index());
+      state.subscribers.journal.onLoss(state.numbers.doubt() + recoveryId);
     }
   }
 

@@ -5,6 +5,7 @@ import io.kestrel.node.lane.Lane;
 import io.kestrel.node.link.KeyCheck;
 import io.kestrel.protocol.Age;
 import io.kestrel.protocol.Answer;
+import io.kestrel.protocol.Feed;
 import io.kestrel.protocol.ImsRequest;
 import io.kestrel.protocol.Maintenance;
 import io.kestrel.protocol.PeerReport;
@@ -37,6 +38,7 @@ public final class Procedures {
   private final SmsRouting routing;
   private final ImsAuthentication imsAuthentication;
   private final IntToLongFunction nextSeq;
+  private final FeedReads feed;
   private final List<Held> held = new ArrayList<>();
 
   public Procedures(
@@ -55,6 +57,7 @@ public final class Procedures {
     routing = new SmsRouting(context, log);
     imsAuthentication = new ImsAuthentication(context, log, authentication);
     nextSeq = row -> lane.shownSeq(row, log.state().subscribers.offset(row), log.state().epochs);
+    feed = new FeedReads(context, log, scan -> log.state().eps.records.scan(scan, nextSeq));
   }
 
   public void serve(Request request, long arrivedNanos, Consumer<Answer> reply) {
@@ -79,6 +82,8 @@ public final class Procedures {
               arrivedNanos,
               reply,
               () -> log.state().eps.searches.run(search, nextSeq));
+      case Feed reader ->
+          read(reader instanceof Feed.Read, arrivedNanos, reply, () -> feed.answer(reader));
       case Maintenance.GetMmes get ->
           read(get.fresh(), arrivedNanos, reply, () -> log.state().eps.records.mmes());
       case Maintenance.GetCancels get ->

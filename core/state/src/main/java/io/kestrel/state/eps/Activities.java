@@ -95,11 +95,18 @@ public final class Activities {
     return Answer.DONE;
   }
 
+  long device(int row) {
+    return row < visits.size() ? visits.getLong(row, DEVICE) : Digits.NONE;
+  }
+
+  long visit(int row) {
+    return row < visits.size() ? visits.getLong(row, VISIT) : Visit.NONE;
+  }
+
   Activity of(int row) {
-    boolean seen = row < visits.size();
     return new Activity(
-        seen ? visits.getLong(row, DEVICE) : Digits.NONE,
-        seen ? visits.getLong(row, VISIT) : Visit.NONE,
+        device(row),
+        visit(row),
         denials.get(row, DENIED_VISIT) == Visit.NONE ? List.of() : List.of(denial(row)));
   }
 

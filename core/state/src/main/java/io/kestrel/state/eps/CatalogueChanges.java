@@ -4,6 +4,7 @@ import io.kestrel.codec.Level;
 import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.Attribute;
 import io.kestrel.protocol.Attributes;
+import io.kestrel.protocol.FeedEvent;
 import io.kestrel.protocol.Item;
 import io.kestrel.protocol.Profile;
 import io.kestrel.protocol.Refusal;
@@ -49,6 +50,9 @@ final class CatalogueChanges {
         }
       }
       items.put(item);
+      if (old == null || !old.item().equals(item)) {
+        state.subscribers.journal.onItem(entry, FeedEvent.Kind.ITEM_STORED, item);
+      }
       if (!entry.since(Level.V7)) {
         state.plans.open(Plans.plain(item.name()));
       }
@@ -59,7 +63,7 @@ final class CatalogueChanges {
     return answer;
   }
 
-  Answer delete(Item.Ref item, boolean onlyCloses) {
+  Answer delete(Applying entry, Item.Ref item, boolean onlyCloses) {
     if (state.items.find(item) == null) {
       return Answer.DONE;
     }
@@ -70,6 +74,7 @@ final class CatalogueChanges {
       state.items.close(item);
     } else {
       state.items.remove(item);
+      state.subscribers.journal.onItem(entry, FeedEvent.Kind.ITEM_DELETED, item);
       if (item.kind() == Item.Kind.PROFILE) {
         state.plans.drop(Plans.plain(item.name()));
       }

@@ -7,6 +7,7 @@ import io.kestrel.codec.Decoder;
 import io.kestrel.codec.Encoder;
 import io.kestrel.codec.Level;
 import io.kestrel.protocol.Answer;
+import io.kestrel.protocol.Feed;
 import io.kestrel.protocol.Maintenance;
 import io.kestrel.protocol.PeerReport;
 import io.kestrel.protocol.Profile;
@@ -21,6 +22,7 @@ import io.kestrel.state.part.Chunks;
 import io.kestrel.state.part.Part;
 import io.kestrel.state.table.Catalogue;
 import io.kestrel.state.table.Epochs;
+import io.kestrel.state.table.Journal;
 import io.kestrel.state.table.ShardTables;
 import io.kestrel.state.table.SubscriberTable;
 import io.kestrel.state.tariff.Items;
@@ -54,6 +56,7 @@ public final class EpsPart implements Part<Request.EpsChange> {
   final OwedNotices notices;
   final Changes changes;
   final Provisioner provisioner = new Provisioner(this);
+  final FeedEvents feed = new FeedEvents(this);
   final FormerHsses formerHsses = new FormerHsses();
   final RetiredMmes retiredMmes = new RetiredMmes();
   final Unlocated unlocated = new Unlocated(this);
@@ -83,6 +86,12 @@ public final class EpsPart implements Part<Request.EpsChange> {
 
   public void fetchMmes() {
     mmes.fetch();
+  }
+
+  /** See {@link Journal#watch}. */
+  public void watch(Feed reader, long appliedIndex, Journal.Clock clock) {
+    subscribers.journal.watch(reader, appliedIndex, clock);
+    registrations.watched = subscribers.journal.registrations.isOpen();
   }
 
   public boolean isSweeping() {
@@ -124,7 +133,7 @@ public final class EpsPart implements Part<Request.EpsChange> {
       case Provision.Delete delete -> provisioner.delete(entry, delete);
       case Provision.PutProfile put -> catalogueChanges.put(entry, put.items());
       case Provision.DeleteProfile delete ->
-          catalogueChanges.delete(delete.item(), delete.onlyCloses());
+          catalogueChanges.delete(entry, delete.item(), delete.onlyCloses());
     };
   }
 
@@ -161,6 +170,7 @@ public final class EpsPart implements Part<Request.EpsChange> {
       chunks.addRows(FURTHER_CENTRES, messageWaiting.lists.further);
       cards.save(chunks);
       activities.save(chunks);
+      subscribers.journal.save(chunks);
     }
   }
 
@@ -184,7 +194,9 @@ public final class EpsPart implements Part<Request.EpsChange> {
       case AWAITED_NUMBERS ->
           in.getAll(AwaitedNumbers.Awaited::decode).forEach(messageWaiting.awaitedNumbers::add);
       default -> {
-        return cards.load(kind, in) || activities.load(kind, in);
+        return cards.load(kind, in)
+            || activities.load(kind, in)
+            || subscribers.journal.load(kind, in);
       }
     }
     return true;
@@ -225,6 +237,7 @@ public final class EpsPart implements Part<Request.EpsChange> {
     messageWaiting.lists.close();
     cards.close();
     activities.close();
+    subscribers.journal.close();
     plans.wideIds.close();
   }
 

@@ -6,6 +6,7 @@ import static io.kestrel.codec.Level.V7;
 
 import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.Digits;
+import io.kestrel.protocol.FeedEvent.Kind;
 import io.kestrel.protocol.Host;
 import io.kestrel.protocol.Maintenance;
 import io.kestrel.protocol.Plan;
@@ -67,6 +68,7 @@ final class Provisioner {
       return Refusal.KEYS_MISSING.answer();
     }
     int row = table.findOrAdd(wanted.imsi());
+    long formerKeys = table.keysFingerprint(row);
     if (created) {
       // A subscriber that the backup lacks may be attached all the same.
       if (entry.since(V6)
@@ -96,6 +98,8 @@ final class Provisioner {
     noteWrite(entry, row, request.date());
     Event change = wanted.keys().length > 0 ? Event.KEYS_WRITTEN : Event.CHANGED;
     state.changes.onSubscriber(entry, row, created ? Event.ADDED : change);
+    Kind kind = table.keysFingerprint(row) == formerKeys ? Kind.CHANGED : Kind.REKEYED;
+    state.feed.onSubscriber(entry, row, created ? Kind.ADDED : kind);
     return new Answer.Stored(table.version(row), created);
   }
 
@@ -114,6 +118,7 @@ final class Provisioner {
     }
     if (outcome instanceof Answer.Done) {
       state.changes.onSubscriber(entry, row, Event.DELETED);
+      state.feed.onSubscriber(entry, row, Kind.DELETED);
     }
     return outcome;
   }

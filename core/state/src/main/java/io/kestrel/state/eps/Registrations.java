@@ -32,6 +32,9 @@ public final class Registrations {
   final DeniedRequests denied = new DeniedRequests();
   private final EpsPart state;
 
+  /** Whether the feed wants ULRs. It lies here so that a ULR fetches nothing to find out. */
+  boolean watched;
+
   Registrations(EpsPart state) {
     this.state = state;
     applied = new AppliedUlrs(state);
@@ -245,6 +248,7 @@ public final class Registrations {
       return Refusal.STRAGGLER.answer(); // Its MME may have registered the phone again.
     }
     table.set(row, Flag.PURGED, true);
+    state.feed.onDeparture(entry.index(), row);
     stamp(row, entry.index());
     return Answer.DONE;
   }
@@ -287,7 +291,7 @@ public final class Registrations {
   /** Ends the registration, because the subscriber may no longer be served. */
   void withdraw(int row, Applying entry) {
     cancel(row, entry, Owed.Kind.WITHDRAWAL);
-    setMme(row, Catalogue.NONE);
+    end(row, entry.index());
     state.subscribers.setRegisteredIndex(row, entry.index());
     state.subscribers.set(row, Flag.PURGED, false);
   }
@@ -320,7 +324,7 @@ public final class Registrations {
   /** Leaves the row as if it had never registered, and tells no MME. */
   void erase(int row, long index) {
     dropUpdate(row);
-    setMme(row, Catalogue.NONE);
+    end(row, index);
     state.subscribers.forgetRequests(row);
     state.subscribers.setCarrier(row, Carrier.of(Carrier.ANY_ROUTE, 0));
     state.subscribers.setRegisteredIndex(row, index);
@@ -446,6 +450,13 @@ public final class Registrations {
       setMme(row, state.mmes.acquire(renewed));
     }
     return fits;
+  }
+
+  private void end(int row, long index) {
+    if (mme(row) != null) {
+      setMme(row, Catalogue.NONE);
+      state.feed.onDeparture(index, row);
+    }
   }
 
   private void setMme(int row, int id) {

@@ -63,6 +63,7 @@ public final class Assignments {
     if (seq - windowStart(row) >= state.epochs.windowSeqs() / 2) {
       // A backup records only the window, and a card accepts only SEQs near its highest.
       state.subscribers.raiseOffset(row, state.epochs.offsetFor(seq));
+      state.subscribers.journal.touch(entry, row);
     }
     return Answer.DONE;
   }

@@ -81,6 +81,7 @@ public final class SubscriberTable {
   public final KeyIndex index;
   public final Extras extras;
   public final LastWrites lastWrites;
+  public final Journal journal;
 
   /**
    * Two longs for each row, which a ULR writes. They lie apart, so that no AIR or SRR fetches them.
@@ -98,6 +99,7 @@ public final class SubscriberTable {
     index = new KeyIndex(rows, IMSI, memory);
     extras = new Extras(memory);
     lastWrites = new LastWrites(memory);
+    journal = new Journal(memory, this::imsi);
     visits = new Rows(2 * Long.BYTES, memory);
   }
 

@@ -65,6 +65,11 @@ public final class Items {
     return bytes;
   }
 
+  /** Changes with any item. */
+  public long digest() {
+    return digest | 1;
+  }
+
   /** For a plan whose items are all here. */
   public Tariff resolve(Plan plan) {
     return shared.share(Objects.requireNonNull(plan.resolve(this::get)));
@@ -107,7 +112,7 @@ public final class Items {
         selection.showsUse() ? refs.stream().filter(inUse).toList() : List.of(),
         refs.stream().filter(closed::contains).toList(),
         isSelected(at, selection),
-        digest | 1,
+        digest(),
         Item.room(level) - bytes);
   }
 

@@ -1,0 +1,55 @@
+package io.kestrel.node.procedure;
+
+import io.kestrel.codec.Level;
+import io.kestrel.node.context.Context;
+import io.kestrel.protocol.Answer;
+import io.kestrel.protocol.Feed;
+import io.kestrel.protocol.Provision;
+import io.kestrel.protocol.Refusal;
+import io.kestrel.state.eps.FeedPage;
+import io.kestrel.state.table.Journal;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+
+/** Serves the readers of a partition's change feed, and gives its events their times. */
+final class FeedReads implements Journal.Clock {
+  /** No event's time is later than its commit by more than this. */
+  private static final long MOST_LAG_NANOS = TimeUnit.SECONDS.toNanos(3);
+
+  private final Context context;
+  private final PartitionLog log;
+  private final Function<Provision.Scan, Answer.Page> scan;
+
+  FeedReads(Context context, PartitionLog log, Function<Provision.Scan, Answer.Page> scan) {
+    this.context = context;
+    this.log = log;
+    this.scan = scan;
+  }
+
+  Answer answer(Feed request) {
+    if (!log.state().level().atLeast(Level.V7)) {
+      return Refusal.BUSY.answer(); // Its writes leave no index in their rows yet.
+    }
+    log.state().eps.watch(request, log.appliedIndex(), this);
+    if (!(request instanceof Feed.Read read)) {
+      return Answer.DONE;
+    }
+    return new FeedPage(
+            log.state().eps,
+            read,
+            log.appliedIndex(),
+            nowNanos(),
+            row -> scan.apply(new Provision.Scan(read.partition(), row, 1, true, true)))
+        .build(log.replica.foundingId());
+  }
+
+  @Override
+  public long nowNanos() {
+    return context.nowNanos();
+  }
+
+  @Override
+  public boolean isPrompt() {
+    return log.stalenessNanos() <= MOST_LAG_NANOS;
+  }
+}

@@ -1,0 +1,116 @@
+package io.kestrel.protocol;
+
+import io.kestrel.codec.Decoder;
+import io.kestrel.codec.Encoder;
+import java.util.ArrayList;
+import java.util.List;
+
+/** The requests by which a reader follows a partition's changes. They need level 7. */
+public sealed interface Feed extends Request.Partitioned {
+  /** The partition whose copy of the catalogue speaks for all. */
+  int CATALOGUE_PARTITION = 0;
+
+  /** What a reader wants. */
+  enum Scope {
+    /** Subscribers without their keys, and the catalogue. */
+    PROVISIONING,
+    /** Those, and each registration that names another device than the last. */
+    DEVICES,
+    /** Those, and every other change of a registration. */
+    REGISTRATIONS,
+    /** A {@link FeedEvent.Row} or a {@link FeedEvent.Location} for each change, and no other. */
+    BACKUP
+  }
+
+  Scope scope();
+
+  /** Answered with {@link Changes}. */
+  record Read(int partition, Scope scope, FeedPosition from) implements Feed {
+    @Override
+    public Operation operation() {
+      return Operation.READ_CHANGES;
+    }
+
+    static Read decode(Decoder in) {
+      return new Read(in.getShort(), in.getEnum(Scope.values()), FeedPosition.decode(in));
+    }
+
+    @Override
+    public void encode(Encoder out) {
+      operation().begin(out).putShort(partition).putEnum(scope).put(from);
+    }
+  }
+
+  /**
+   * Has a replica keep events for a reader that may turn to it. Answered with {@link Answer.Done}.
+   */
+  record Watch(int partition, Scope scope) implements Feed {
+    @Override
+    public Operation operation() {
+      return Operation.WATCH_CHANGES;
+    }
+
+    static Watch decode(Decoder in) {
+      return new Watch(in.getShort(), in.getEnum(Scope.values()));
+    }
+
+    @Override
+    public void encode(Encoder out) {
+      operation().begin(out).putShort(partition).putEnum(scope);
+    }
+  }
+
+  /**
+   * Some of the changes after a position.
+   *
+   * @param more false if the reader now has all that was acknowledged before it asked
+   * @param reset whether the position is of another history, so that the reader must begin again
+   * @param missed whether states take the place of events that the replica no longer has
+   * @param scannedRows how many rows it took a look at
+   * @param nowNanos by the clock of the events' times
+   * @param boundSeq that of a subscriber with offset 0; every bound rises with it
+   */
+  record Changes(
+      FeedPosition next,
+      boolean more,
+      boolean reset,
+      boolean missed,
+      int scannedRows,
+      long nowNanos,
+      long boundSeq,
+      long catalogueDigest,
+      byte[] records)
+      implements Answer.OfFeed {
+    static final int TAG = 90;
+
+    /** Decodes them, which is no work for a thread that serves Diameter. */
+    public List<FeedEvent.Dated> events() {
+      List<FeedEvent.Dated> events = new ArrayList<>();
+      var one = new Decoder();
+      for (var in = new Decoder(records); in.remaining() > 0; ) {
+        events.add(FeedRecord.read(in.getSized(one)));
+      }
+      return events;
+    }
+
+    static Changes decode(Decoder in) {
+      return new Changes(
+          FeedPosition.decode(in),
+          in.getBoolean(),
+          in.getBoolean(),
+          in.getBoolean(),
+          in.getInt(),
+          in.getLong(),
+          in.getLong(),
+          in.getLong(),
+          in.getBytes());
+    }
+
+    @Override
+    public void encode(Encoder out) {
+      out.putByte(TAG).put(next).putBoolean(more).putBoolean(reset).putBoolean(missed);
+      out.putInt(scannedRows).putLong(nowNanos).putLong(boundSeq).putLong(catalogueDigest);
+      out.putBytes(records);
+    }
+  }
+}

@@ -1,0 +1,218 @@
+package io.kestrel.state.eps;
+
+import io.kestrel.codec.Encodable;
+import io.kestrel.codec.Encoder;
+import io.kestrel.protocol.Answer;
+import io.kestrel.protocol.Digits;
+import io.kestrel.protocol.Feed;
+import io.kestrel.protocol.Feed.Scope;
+import io.kestrel.protocol.FeedEvent.Kind;
+import io.kestrel.protocol.FeedPosition;
+import io.kestrel.protocol.FeedRecord;
+import io.kestrel.protocol.Hashes;
+import io.kestrel.state.table.Journal;
+import io.kestrel.state.table.SubscriberTable;
+import io.kestrel.state.table.SubscriberTable.Flag;
+import io.kestrel.store.RecordRing;
+import java.util.function.IntFunction;
+import org.agrona.collections.LongHashSet;
+
+/**
+ * One answer to a reader of the change feed. It has the events after the reader's position, if the
+ * {@link Journal} still has them all. Otherwise it has the states of the rows that have changed.
+ */
+public final class FeedPage {
+  private static final int FULL_BYTES = 96 << 10;
+  private static final int SCAN_ROWS = 16_000;
+
+  private final EpsPart state;
+  private final SubscriberTable table;
+  private final Journal journal;
+  private final Feed.Read read;
+  private final Scope scope;
+  private final long appliedIndex;
+  private final long nowNanos;
+  private final IntFunction<Answer.Page> backupOf;
+  private final Encoder out = new Encoder(0);
+  private boolean missed;
+  private int scannedRows;
+
+  /** {@code backupOf} gives what a backup holds of a row. */
+  public FeedPage(
+      EpsPart state,
+      Feed.Read read,
+      long appliedIndex,
+      long nowNanos,
+      IntFunction<Answer.Page> backupOf) {
+    this.state = state;
+    this.read = read;
+    this.appliedIndex = appliedIndex;
+    this.nowNanos = nowNanos;
+    this.backupOf = backupOf;
+    table = state.subscribers;
+    journal = table.journal;
+    scope = read.scope();
+  }
+
+  /** {@code foundingId} tells this cluster's log from another's. */
+  public Feed.Changes build(long foundingId) {
+    int history = (int) Hashes.mix(foundingId + journal.lossMark()) | 1;
+    FeedPosition from = read.from();
+    if (from.history() == FeedPosition.NO_HISTORY) {
+      from = new FeedPosition(history, from.equals(FeedPosition.NOW) ? appliedIndex : from.index());
+    }
+    boolean reset =
+        from.history() != history || Math.max(from.index(), from.scanIndex()) > appliedIndex;
+    FeedPosition next;
+    if (reset) {
+      next = FeedPosition.START;
+    } else if (from.scanIndex() != 0) {
+      next = scan(from);
+    } else if (!from.ahead() && hasEventsAfter(from.index())) {
+      next = new FeedPosition(history, replay(from.index()));
+    } else {
+      next = scan(new FeedPosition(history, from.index(), appliedIndex, 0, false));
+    }
+    return new Feed.Changes(
+        next,
+        next.index() < appliedIndex,
+        reset,
+        missed,
+        scannedRows,
+        nowNanos,
+        state.epochs.boundFor(0),
+        state.items.digest(),
+        out.toBytes());
+  }
+
+  private boolean hasEventsAfter(long index) {
+    return journal.provisioning.hasAllAfter(index)
+        && (scope == Scope.PROVISIONING || journal.registrations.hasAllAfter(index));
+  }
+
+  /** Adds the events of whole entries, and returns the last entry that it has covered. */
+  private long replay(long afterIndex) {
+    FeedRecord provisioning = eventsAfter(journal.provisioning, afterIndex);
+    FeedRecord registrations = eventsAfter(journal.registrations, afterIndex);
+    long index = afterIndex;
+    while (provisioning.exists() || registrations.exists()) {
+      // An entry that deletes a subscriber ends the registration first.
+      FeedRecord event =
+          registrations.index() <= provisioning.index() ? registrations : provisioning;
+      if (event.index() > index && out.size() >= FULL_BYTES) {
+        return index;
+      }
+      index = event.index();
+      if (scope != Scope.BACKUP) {
+        if (isWanted(event.kind())) {
+          event.copyTo(out);
+        }
+      } else if (event == registrations && event.kind() != Kind.ROW) {
+        addRegistration(table.index.find(event.imsi()), appliedIndex);
+      } else if (event.imsi() != Digits.NONE) {
+        addSubscriber(table.index.find(event.imsi()), appliedIndex);
+      }
+      event.advance();
+    }
+    return appliedIndex;
+  }
+
+  /**
+   * Adds the states of some changed rows. The events since the scan began will follow it, and must
+   * take no subscriber back. So it leaves out what they will tell. If the rings have lost some of
+   * them, it leaves out nothing, and another scan follows in their place.
+   */
+  private FeedPosition scan(FeedPosition from) {
+    boolean eventsFollow = !from.ahead() && hasEventsAfter(from.scanIndex());
+    long stateIndex = eventsFollow && scope != Scope.BACKUP ? from.scanIndex() : appliedIndex;
+    LongHashSet rewritten = imsisAfter(journal.provisioning, stateIndex);
+    LongHashSet moved = imsisAfter(journal.registrations, stateIndex);
+    if (from.row() == 0 && isCatalogueOwed(from.index())) {
+      missed = true;
+      add(stateIndex, Kind.CATALOGUE, Digits.NONE, _ -> {});
+    }
+    int row = from.row();
+    for (; row < table.size() && scannedRows < SCAN_ROWS && out.size() < FULL_BYTES; row++) {
+      scannedRows++;
+      if (isSubscriberOwed(row, from.index())) {
+        missed = true;
+        if (!rewritten.contains(table.imsi(row))) {
+          addSubscriber(row, stateIndex);
+        }
+      }
+      if (scope != Scope.PROVISIONING && table.registeredIndex(row) > Math.max(0, from.index())) {
+        missed = true;
+        if (!moved.contains(table.imsi(row))) {
+          addRegistration(row, stateIndex);
+        }
+      }
+    }
+    return row < table.size()
+        ? new FeedPosition(from.history(), from.index(), from.scanIndex(), row, !eventsFollow)
+        : new FeedPosition(from.history(), from.scanIndex(), 0, 0, !eventsFollow);
+  }
+
+  private boolean isCatalogueOwed(long afterIndex) {
+    return scope != Scope.BACKUP
+        && read.partition() == Feed.CATALOGUE_PARTITION
+        && journal.catalogueIndex() > afterIndex;
+  }
+
+  private boolean isSubscriberOwed(int row, long afterIndex) {
+    if (scope == Scope.BACKUP) {
+      return Math.max(table.lastWrites.index(row), journal.touchedIndex(row)) > afterIndex;
+    }
+    // A reader that begins with nothing needs no tombstones.
+    return table.lastWrites.index(row) > afterIndex
+        && (table.has(row, Flag.PROVISIONED) || (afterIndex >= 0 && table.hasOffset(row)));
+  }
+
+  private boolean isWanted(Kind kind) {
+    return switch (kind) {
+      case ADDED, CHANGED, REKEYED, DELETED, ITEM_STORED, ITEM_DELETED, NEW_DEVICE -> true;
+      case REGISTERED, PURGED, ENDED -> scope == Scope.REGISTRATIONS;
+      case CATALOGUE, ROW, LOCATION -> false;
+    };
+  }
+
+  private FeedRecord eventsAfter(RecordRing ring, long index) {
+    boolean unwanted = ring == journal.registrations && scope == Scope.PROVISIONING;
+    return new FeedRecord(ring.after(unwanted ? appliedIndex : index));
+  }
+
+  private LongHashSet imsisAfter(RecordRing ring, long index) {
+    var imsis = new LongHashSet();
+    for (FeedRecord event = eventsAfter(ring, index); event.exists(); event.advance()) {
+      if (isWanted(event.kind())) {
+        imsis.add(event.imsi());
+      }
+    }
+    return imsis;
+  }
+
+  private void addSubscriber(int row, long index) {
+    if (scope == Scope.BACKUP) {
+      add(index, Kind.ROW, table.imsi(row), backupOf.apply(row));
+    } else {
+      Kind kind = table.has(row, Flag.PROVISIONED) ? Kind.CHANGED : Kind.DELETED;
+      add(index, kind, table.imsi(row), body -> state.feed.putSubscriber(body, row));
+    }
+  }
+
+  private void addRegistration(int row, long index) {
+    if (!table.has(row, Flag.PROVISIONED)) {
+      return;
+    }
+    if (scope == Scope.BACKUP) {
+      add(index, Kind.LOCATION, table.imsi(row), body -> state.feed.putLocation(body, row));
+    } else {
+      Kind kind = state.feed.standing(row);
+      add(index, kind, table.imsi(row), body -> state.feed.putRegistration(body, row, Digits.NONE));
+    }
+  }
+
+  private void add(long index, Kind kind, long imsi, Encodable body) {
+    int at = out.beginSized();
+    FeedRecord.putHead(out, index, nowNanos, true, kind, imsi).put(body).endSized(at);
+  }
+}

@@ -1,0 +1,103 @@
+package io.kestrel.store;
+
+import io.kestrel.codec.Encoder;
+
+/**
+ * The latest of some records, off the heap. Each begins with a long, its index, which never falls.
+ * A full ring drops its oldest page.
+ */
+public final class RecordRing {
+  private static final int PAGE_BYTES = 16 << 10;
+  private static final long CLOSED = Long.MAX_VALUE;
+
+  private final Memory memory;
+
+  // Of each page, oldest first.
+  private final long[] addresses;
+  private final int[] usedBytes;
+  private final long[] lastIndexes;
+  private int pages;
+
+  /** The ring has every record with a higher index. */
+  private long lostIndex = CLOSED;
+
+  /** It begins closed. */
+  public RecordRing(int bytes, Memory memory) {
+    this.memory = memory;
+    addresses = new long[bytes / PAGE_BYTES];
+    usedBytes = new int[addresses.length];
+    lastIndexes = new long[addresses.length];
+  }
+
+  public boolean isOpen() {
+    return lostIndex != CLOSED;
+  }
+
+  /** Drops all records. The caller will add every one after this index. */
+  public void beginAfter(long index) {
+    while (pages > 0) {
+      memory.release(addresses[--pages], PAGE_BYTES);
+    }
+    lostIndex = index;
+  }
+
+  /** Gives the memory back. */
+  public void close() {
+    beginAfter(CLOSED);
+  }
+
+  /** A record that fits no page is lost, and all before it. */
+  public void add(long index, Encoder record) {
+    int bytes = Integer.BYTES + record.size();
+    if (bytes > PAGE_BYTES) {
+      beginAfter(index);
+      return;
+    }
+    if (pages == 0 || usedBytes[pages - 1] + bytes > PAGE_BYTES) {
+      turnPage();
+    }
+    int last = pages - 1;
+    long at = addresses[last] + usedBytes[last];
+    memory.putInt(at, record.size());
+    memory.putBytes(at + Integer.BYTES, record.array(), 0, record.size());
+    usedBytes[last] += bytes;
+    lastIndexes[last] = index;
+  }
+
+  public boolean hasAllAfter(long index) {
+    return index >= lostIndex;
+  }
+
+  /** The records with a higher index, each behind its length. */
+  public byte[] after(long index) {
+    var out = new Encoder(0);
+    for (int page = 0; page < pages; page++) {
+      if (lastIndexes[page] > index) {
+        long at = addresses[page];
+        while (memory.getLong(at + Integer.BYTES) <= index) {
+          at += Integer.BYTES + memory.getInt(at);
+        }
+        int bytes = (int) (addresses[page] + usedBytes[page] - at);
+        int into = out.claim(bytes);
+        memory.getBytes(at, out.array(), into, bytes);
+      }
+    }
+    return out.toBytes();
+  }
+
+  private void turnPage() {
+    long address;
+    if (pages < addresses.length) {
+      address = memory.allocate(PAGE_BYTES);
+    } else {
+      address = addresses[0];
+      lostIndex = lastIndexes[0];
+      pages--;
+      System.arraycopy(addresses, 1, addresses, 0, pages);
+      System.arraycopy(usedBytes, 1, usedBytes, 0, pages);
+      System.arraycopy(lastIndexes, 1, lastIndexes, 0, pages);
+    }
+    addresses[pages] = address;
+    usedBytes[pages++] = 0;
+  }
+}
