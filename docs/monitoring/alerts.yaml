@@ -39,6 +39,12 @@ groups:
         for: 5m
         labels: {severity: warning}
         annotations: {summary: "The p99 of AIR at {{ $labels.instance }} is over 20 ms"}
+      - alert: HssNodeSlow
+        # Short probations that keep coming back count too.
+        expr: max by (site, node) (max_over_time(hss_shard_probation_step[5m])) > 0
+        for: 6m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.site }}-node{{ $labels.node }} is slow, and gives up its work"}
       - alert: HssResynchronisations
         expr: sum(rate(hss_agent_events_total{event="resynchronisation"}[10m])) / sum(rate(hss_requests_total{command="authentication_information"}[10m])) > 0.01
         for: 10m

@@ -35,6 +35,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
@@ -68,6 +69,7 @@ public final class Agent implements Core {
   private Switchboard switchboard =
       new Switchboard(List.of(new Switchboard.Line(this, Runnable::run)));
   private @Nullable Redialler redialler;
+  private BooleanSupplier relieved = () -> false;
   private @Nullable Runnable stopped;
   private long polledNanos;
   private long connectedNanos;
@@ -144,6 +146,11 @@ public final class Agent implements Core {
   public void join(Switchboard switchboard, PeerDialler dialler) {
     this.switchboard = switchboard;
     redialler = new Redialler(peers, dialler, host -> switchboard.dials(this, host));
+  }
+
+  /** Peers that have another agent are sent there, and kept out, while this holds. */
+  public void dismissPeersWhile(BooleanSupplier condition) {
+    relieved = condition;
   }
 
   /** Takes a connection that a peer opened. */
@@ -287,7 +294,9 @@ public final class Agent implements Core {
     admission.setFullEverywhere(client.isOverloadedEverywhere());
     table.poll(nowNanos);
     List<AgentMetrics.OpenPeer> open = peers.describe();
-    otherAgents.poll(open);
+    boolean dismisses = relieved.getAsBoolean();
+    otherAgents.poll(open, dismisses);
+    peers.dismiss(dismisses, otherAgents::keep);
     publish(open);
     if (!peers.isEmpty()) {
       connectedNanos = nowNanos;

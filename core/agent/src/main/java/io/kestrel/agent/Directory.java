@@ -55,6 +55,15 @@ final class Directory {
     return peers;
   }
 
+  /** Whether a thread in reach has a sound connection with this peer, and means to keep it. */
+  boolean keeps(String host) {
+    return inReach.keySet().stream()
+        .flatMap(agent -> Stream.ofNullable(heard.get(agent)))
+        .filter(last -> !last.listing.dismisses())
+        .flatMap(last -> last.listing.peers().stream())
+        .anyMatch(peer -> !peer.silent() && peer.host().equalsIgnoreCase(host));
+  }
+
   void onListing(Endpoint agent, Decoder parcel) {
     Heard last = heard.get(agent);
     if (last == null || !Arrays.equals(last.bytes, parcel.array())) {

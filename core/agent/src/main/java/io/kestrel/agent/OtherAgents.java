@@ -90,13 +90,17 @@ final class OtherAgents implements AgentLinks.Listener {
     return directory.peers();
   }
 
+  boolean keep(String host) {
+    return directory.keeps(host);
+  }
+
   void endTurn() {
     links.endTurn();
   }
 
-  void poll(List<AgentMetrics.OpenPeer> open) {
+  void poll(List<AgentMetrics.OpenPeer> open, boolean dismisses) {
     long nowNanos = peers.nowNanos();
-    directory.publish(new Listing(open, peers.ways().codes()), nowNanos);
+    directory.publish(new Listing(open, peers.ways().codes(), dismisses), nowNanos);
     directory.onWays(links.best());
     if (Math.abs(nowNanos - sweptNanos) >= SWEEP_NANOS) {
       sweptNanos = nowNanos;

@@ -6,6 +6,7 @@ import io.kestrel.codec.Level;
 import io.kestrel.node.disk.GroupCommit;
 import io.kestrel.node.lane.LaneDisk;
 import io.kestrel.node.link.Neighbour;
+import io.kestrel.protocol.Relief;
 import io.kestrel.raft.Doubt;
 import io.kestrel.raft.Envelope;
 import io.kestrel.raft.Environment;
@@ -143,7 +144,15 @@ final class PartitionEnvironment extends GroupCommit.Writer implements Environme
     if (!partition.isFit()) {
       return Fitness.UNFIT;
     }
-    return shard.log.isSlow() ? Fitness.SLOW : Fitness.FIT;
+    boolean slow = shard.log.isSlow() || shard.health.givesUp(Relief.OWNERSHIP);
+    return slow ? Fitness.SLOW : Fitness.FIT;
+  }
+
+  /** Beside a dead site every change needs this replica anyway. */
+  @Override
+  public boolean yieldsOwnership() {
+    return shard.health.givesUp(Relief.OWNERSHIP)
+        && shard.neighbours.otherSitesServe(partition.id());
   }
 
   @Override

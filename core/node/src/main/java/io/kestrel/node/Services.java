@@ -5,6 +5,7 @@ import io.kestrel.codec.Level;
 import io.kestrel.node.context.Context;
 import io.kestrel.node.disk.Checkpoints;
 import io.kestrel.node.disk.GroupCommit;
+import io.kestrel.node.health.Health;
 import io.kestrel.node.link.Absentees;
 import io.kestrel.node.link.Agents;
 import io.kestrel.node.link.Detours;
@@ -46,6 +47,7 @@ final class Services {
   final Backlog backlog;
   final Absentees absentees;
   final Placement placement;
+  final Health health;
   final List<Partition> hosted = new ArrayList<>();
 
   /** Those, and the {@link Arrivals} that the disk must keep. */
@@ -91,6 +93,8 @@ final class Services {
         new Absentees(
             context, neighbours, tuning.patience(), tuning.suspendNanos(), tuning.settleNanos());
     placement = new Placement(context, settings.topology(), neighbours, absentees, hosted);
+    health = new Health(context, neighbours, tuning.settleNanos(), say);
+    health.reconfigure(settings.topology());
   }
 
   private void onRise(Level higher) {

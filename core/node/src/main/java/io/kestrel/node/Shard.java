@@ -12,6 +12,7 @@ import io.kestrel.node.link.ToShard;
 import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.Counter;
 import io.kestrel.protocol.Maintenance;
+import io.kestrel.protocol.Relief;
 import io.kestrel.protocol.Request;
 import io.kestrel.protocol.Running;
 import io.kestrel.protocol.Timings;
@@ -49,6 +50,7 @@ public final class Shard implements Core {
   /** An unvouched disk gets its new witness between two batches. */
   private boolean vouching;
 
+  private long turnNanos;
   private long tickNanos;
   private long pulseNanos;
   private long heartbeatNanos;
@@ -78,11 +80,17 @@ public final class Shard implements Core {
   /** The cluster file has changed. Partitions move by themselves. */
   public void reconfigure(Topology topology) {
     services.placement.reconfigure(topology);
+    services.health.reconfigure(topology);
   }
 
-  /** A drained shard gives its partitions to the other nodes of its site. */
+  /** A drained shard gives its work to the other nodes of its site. */
   public void setDrained(boolean drained) {
-    services.placement.drained = drained && context.level().atLeast(Level.V7);
+    services.health.setDrained(drained && context.level().atLeast(Level.V7));
+  }
+
+  /** Whether the agent inside this node should send its peers to other agents. */
+  public boolean givesUpPeers() {
+    return services.health.givesUp(Relief.PEERS);
   }
 
   /** Adds what the core cannot see, such as its disk's free space, to each {@link #status}. */
@@ -110,8 +118,7 @@ public final class Shard implements Core {
   /** The replicas and counters, as {@link Maintenance.GetStatus} gives them. */
   public Answer.Status status() {
     List<Counter> counters = new ArrayList<>(context.counters());
-    counters.add(
-        new Counter("table_bytes", partitions.all().stream().mapToLong(Partition::bytes).sum()));
+    counters.add(new Counter("table_bytes", tableBytes()));
     counters.add(
         new Counter(
             "disk_stalled", services.log.isStalled() || services.checkpoints.isHung() ? 1 : 0));
@@ -132,6 +139,7 @@ public final class Shard implements Core {
         new Counter(
             "replicas_in_doubt", partitions.all().stream().filter(Partition::isInDoubt).count()));
     counters.addAll(partitions.counters());
+    counters.addAll(services.health.counters());
     counters.addAll(processCounters.get());
     counters.add(
         new Counter(
@@ -217,6 +225,11 @@ public final class Shard implements Core {
   public void endTurn() {
     calls.serve();
     services.applies.run();
+    if (services.health.onTurn(context.nanosSince(turnNanos))) {
+      services.health.endWindow(
+          tableBytes(), services.roomBytes.getAsLong(), services.agents.isSiteOverloaded());
+    }
+    turnNanos = context.nowNanos();
     if (context.nanosSince(tickNanos) >= Timings.TICK_NANOS) {
       tickNanos = context.nowNanos();
       tick();
@@ -232,6 +245,7 @@ public final class Shard implements Core {
 
   private void start() {
     started = true;
+    turnNanos = context.nowNanos();
     tickNanos = context.nowNanos() - Timings.TICK_NANOS;
     pulseNanos = context.nowNanos() - context.timings.pulseNanos();
     heartbeatNanos = context.nowNanos() - context.timings.heartbeatNanos();
@@ -261,6 +275,7 @@ public final class Shard implements Core {
     if (context.nanosSince(heartbeatNanos) >= context.timings.heartbeatNanos()) {
       heartbeatNanos = context.nowNanos();
       services.agents.sendHeartbeats();
+      services.placement.drained = services.health.givesUp(Relief.PARTITIONS);
       services.absentees.tick(services.stopping, services.placement.drained);
       partitions.fetchMissing();
       askForMending();
@@ -277,6 +292,10 @@ public final class Shard implements Core {
       onStopped = null;
       services.log.afterFlush(stopped);
     }
+  }
+
+  private long tableBytes() {
+    return partitions.all().stream().mapToLong(Partition::bytes).sum();
   }
 
   private void askForMending() {
@@ -359,6 +378,7 @@ public final class Shard implements Core {
       }
       case ToShard.Want want -> partitions.onWant(sender, want.partition());
       case ToShard.Handed handed -> partitions.onHanded(sender, handed);
+      case ToShard.Condition condition -> services.health.onCondition(sender.endpoint(), condition);
       case ToShard.Detour detour -> calls.serve(sender, detour);
       case ToShard.Return back -> services.detours.onReturn(sender, back);
       case ToShard.CheckKeys question -> {

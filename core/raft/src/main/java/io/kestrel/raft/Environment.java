@@ -61,6 +61,9 @@ public interface Environment {
   /** Whether flushes keep taking far longer than those of a replica that is not slow. */
   boolean isTooSlowToOwn();
 
+  /** Whether any follower that is {@link Fitness#FIT} would own better than this replica. */
+  boolean yieldsOwnership();
+
   /** Whether this is a new cluster, so that an empty log may win an election. */
   boolean isFounding();
 

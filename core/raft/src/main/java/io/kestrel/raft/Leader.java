@@ -159,11 +159,13 @@ final class Leader implements Standing {
   private @Nullable Progress chooseSuccessor() {
     boolean fit = env.fitness() != Fitness.UNFIT;
 
+    boolean stays = fit && !env.yieldsOwnership();
+    long provenNanos = stays ? settleNanos : pace.electionNanos();
     Progress best = null;
     for (Progress feed : List.of(first, second)) {
       int rank = peers.rank(feed.site);
-      if (feed.hasBeenFitFor(fit ? settleNanos : 0)
-          && (!fit || rank < peers.rank(peers.self))
+      if (feed.hasBeenFitFor(fit ? provenNanos : 0)
+          && (!stays || rank < peers.rank(peers.self))
           && (best == null || rank < peers.rank(best.site))) {
         best = feed;
       }

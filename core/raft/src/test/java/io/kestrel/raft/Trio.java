@@ -373,6 +373,11 @@ final class Trio {
     }
 
     @Override
+    public boolean yieldsOwnership() {
+      return false;
+    }
+
+    @Override
     public boolean isTooSlowToOwn() {
       return false;
     }

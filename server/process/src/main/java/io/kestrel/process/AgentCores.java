@@ -12,6 +12,8 @@ import io.kestrel.transport.Reactor;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.slf4j.LoggerFactory;
 
@@ -52,6 +54,12 @@ final class AgentCores {
     checkPeers(configuration);
     diameter = new DiameterEndpoint(configuration, agents, new Switchboard(lines));
     admin.onOpened();
+  }
+
+  /** The condition is asked on the reactor that it is given for. */
+  void dismissPeersWhile(Function<Reactor, BooleanSupplier> condition) {
+    agents.forEach((reactor, agent) ->
+        reactor.execute(() -> agent.dismissPeersWhile(condition.apply(reactor))));
   }
 
   /** Reads and checks all that a reload needs, and returns the step that applies it. */

@@ -115,6 +115,7 @@ final class NodeProcess implements Service {
     var _ = measuring.scheduleWithFixedDelay(this::measure, 0, MEASURE_SECONDS, TimeUnit.SECONDS);
     if (configuration.self().hasAgent()) {
       agent = new AgentCores(configuration, links, reactors);
+      agent.dismissPeersWhile(reactor -> shards.on(reactor)::givesUpPeers);
     } else {
       agent = null;
       links.open();

@@ -4,6 +4,7 @@ import io.kestrel.transport.Reactor;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
@@ -18,6 +19,10 @@ final class Threads<T> {
 
   void add(Reactor reactor, T core) {
     cores.put(reactor, core);
+  }
+
+  T on(Reactor reactor) {
+    return Objects.requireNonNull(cores.get(reactor));
   }
 
   List<Reactor> reactors() {

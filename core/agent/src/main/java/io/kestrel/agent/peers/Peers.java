@@ -17,6 +17,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.SequencedSet;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 import org.agrona.collections.Long2ObjectHashMap;
@@ -41,6 +42,7 @@ public final class Peers {
 
   private final Ways ways = new Ways();
   private final CutOff cutOff = new CutOff();
+  private final Dismissals dismissals = new Dismissals();
   private final Applications applications;
   private final RequestInHand inHand;
   private final NodeClient client;
@@ -98,6 +100,12 @@ public final class Peers {
     cutOff.observe(client.reachesAnOwner(), nowNanos());
     List.copyOf(links).forEach(PeerLink::poll);
     drained = stopping && links.stream().allMatch(this::isRouteTarget);
+  }
+
+  /** Call it at each poll. The routes' targets stay, since the peers that are left need them. */
+  public void dismiss(boolean on, Predicate<String> hasAnotherAgent) {
+    dismissals.observe(on, hasAnotherAgent.and(host -> !isRouteTarget(host)), nowNanos());
+    dismissals.proceed(links);
   }
 
   public void reconfigure(AgentSettings settings) {
@@ -169,6 +177,9 @@ public final class Peers {
     if (sendsAway(host)) {
       return CutOff.REASON;
     }
+    if (dismissals.keepsOut(host)) {
+      return Dismissals.REASON;
+    }
     if (admitted.size() >= settings.limits().maxConnections()) {
       return "maxConnections is reached";
     }
@@ -203,14 +214,20 @@ public final class Peers {
   }
 
   private boolean isRouteTarget(PeerLink link) {
-    return link.isOpen()
-        && Stream.concat(settings.routes().stream(), settings.applicationRoutes().stream())
-            .flatMap(route -> route.via().stream())
-            .anyMatch(link::isWith);
+    return link.isOpen() && isRouteTarget(link.host());
+  }
+
+  private boolean isRouteTarget(String host) {
+    return Stream.concat(settings.routes().stream(), settings.applicationRoutes().stream())
+        .flatMap(route -> route.via().stream())
+        .anyMatch(host::equalsIgnoreCase);
   }
 
   boolean wantsConnectionTo(String host) {
-    return !stopping && !sendsAway(host) && links.stream().noneMatch(link -> link.isWith(host));
+    return !stopping
+        && !sendsAway(host)
+        && !dismissals.keepsOut(host)
+        && links.stream().noneMatch(link -> link.isWith(host));
   }
 
   void onRequest(PeerLink link, Message request, long arrivedNanos) {

@@ -271,12 +271,18 @@ public final class Agents {
     junction.endTurn();
   }
 
-  public void sendHeartbeats() {
-    junction.review();
+  /** Whether an agent of this site is refusing new attaches. */
+  public boolean isSiteOverloaded() {
     boolean overloaded = false;
     for (Agent agent : agents.values()) {
       overloaded |= agent.overloaded && agent.isHeardAtThisSite();
     }
+    return overloaded;
+  }
+
+  public void sendHeartbeats() {
+    junction.review();
+    boolean overloaded = isSiteOverloaded();
     for (Agent agent : agents.values()) {
       agent.link.send(
           new ToAgent.Heartbeat(

@@ -12,6 +12,7 @@ import io.kestrel.protocol.Readiness;
 import io.kestrel.raft.Envelope;
 import io.kestrel.raft.Hearing;
 import io.kestrel.raft.Message;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -35,6 +36,8 @@ public final class Neighbours {
 
   /** By site, then partition: the shard that has the highest generation. */
   private final @Nullable Neighbour[] hosts;
+
+  private final long[] leastRoundTripNanos = new long[SITES];
 
   /** In listening time. */
   private long calmNanos;
@@ -88,6 +91,8 @@ public final class Neighbours {
         from.contact.onHeartbeat(heartbeat.hearsYou());
         from.contact.onEcho(heartbeat.echoNanos());
         from.echoes.onEcho(heartbeat.echoNanos(), from.contact.stampNanos(), context.nowNanos());
+        leastRoundTripNanos[site] =
+            Math.min(leastRoundTripNanos[site], from.contact.stampNanos() - heartbeat.echoNanos());
         from.stampNanos = heartbeat.stampNanos();
         from.nearSites = heartbeat.nearSites();
         from.flushesQuickly = heartbeat.flushesQuickly();
@@ -121,6 +126,7 @@ public final class Neighbours {
           ToShard.CheckKeys _,
           ToShard.Want _,
           ToShard.Handed _,
+          ToShard.Condition _,
           ToShard.Release _,
           ToShard.Bequeathed _,
           ToShard.Offer _,
@@ -174,6 +180,13 @@ public final class Neighbours {
       }
     }
     return context.listenedNanos() < calmNanos;
+  }
+
+  /** By site, the shortest since the last call. No slow node or lost packet lengthens that. */
+  public List<Long> takeLeastRoundTrips() {
+    List<Long> least = Arrays.stream(leastRoundTripNanos).boxed().toList();
+    Arrays.fill(leastRoundTripNanos, ToShard.Condition.UNHEARD);
+    return least;
   }
 
   public void broadcast(ToShard message) {

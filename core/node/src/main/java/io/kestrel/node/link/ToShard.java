@@ -6,6 +6,7 @@ import io.kestrel.codec.Encoder;
 import io.kestrel.codec.MalformedException;
 import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.Readiness;
+import io.kestrel.protocol.Relief;
 import io.kestrel.protocol.Request;
 import io.kestrel.protocol.ToAgent;
 import io.kestrel.raft.Bequest;
@@ -285,6 +286,57 @@ public sealed interface ToShard extends Encodable {
     }
   }
 
+  /**
+   * How a shard has fared lately, or from a node's first shard the whole node. From level 7 on.
+   *
+   * @param latePercent the share of the time in which its next turn was overdue
+   * @param roomBytes the tables for which it has memory and disk left
+   * @param roundTripNanos by site, the shortest
+   * @param far whether it gives up ownership for its site's distance
+   */
+  record Condition(
+      int latePercent,
+      long tableBytes,
+      long roomBytes,
+      List<Long> roundTripNanos,
+      Relief relief,
+      boolean far)
+      implements ToShard {
+    public static final long UNHEARD = Long.MAX_VALUE;
+
+    private static Condition decode(Decoder in) {
+      return new Condition(
+          in.getByte(),
+          in.getLong(),
+          in.getLong(),
+          List.of(in.getLong(), in.getLong(), in.getLong()),
+          in.getEnum(Relief.values()),
+          in.getBoolean());
+    }
+
+    /** Adds another shard of the node, which is as late as its latest. */
+    public Condition plus(Condition shard) {
+      return new Condition(
+          Math.max(latePercent, shard.latePercent),
+          tableBytes + shard.tableBytes,
+          roomBytes + Math.min(shard.roomBytes, Long.MAX_VALUE - roomBytes),
+          roundTripNanos,
+          relief,
+          far);
+    }
+
+    public Condition with(Relief given, boolean isFar) {
+      return new Condition(latePercent, tableBytes, roomBytes, roundTripNanos, given, isFar);
+    }
+
+    @Override
+    public void encode(Encoder out) {
+      out.putByte(45).putByte(latePercent).putLong(tableBytes).putLong(roomBytes);
+      roundTripNanos.forEach(out::putLong);
+      out.putEnum(relief).putBoolean(far);
+    }
+  }
+
   /** Tag 0 is {@link LastEnvelopes}' own. */
   static ToShard decode(int tag, Decoder in) {
     return switch (tag) {
@@ -322,6 +374,7 @@ public sealed interface ToShard extends Encodable {
       case 30 -> new Missed(in.getBoolean(), in.getBoolean(), in.getAll(Missed.Node::decode));
       case 31 ->
           new Handed(in.getShort(), in.getLong(), in.getEnum(Handed.Step.values()), in.getBytes());
+      case 45 -> Condition.decode(in);
       default -> throw MalformedException.unknown("ToShard", tag);
     };
   }

@@ -10,6 +10,7 @@ import io.kestrel.api.ClusterStatus.State;
 import io.kestrel.codec.Level;
 import io.kestrel.codec.Release;
 import io.kestrel.protocol.Readiness;
+import io.kestrel.protocol.Relief;
 import io.kestrel.protocol.ReplicaStatus;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -33,6 +34,9 @@ final class Alarms {
     NO_ROOM("Start or replace the missing node, or give these more memory and disk."),
     NODE_FENCED("Restore their links, or start the other nodes of their site."),
     NODE_DRAINED("Restart them, or run `hss cluster undrain-node`."),
+    NODE_SLOW(
+        "Look for stolen CPU time, swapping or a CPU limit on its host, or a very busy peer."),
+    SITE_FAR("Look for a rerouted or congested link between the sites."),
     SUSPENDED("Bring it back. Until then, registration needs both other sites."),
     NO_AGENT("Read the end of its agents' logs, and start them."),
     LINK_DOWN("Repair the network, or look for a refused certificate in the nodes' logs."),
@@ -211,6 +215,7 @@ final class Alarms {
         name,
         "its nodes hear none of its agents, so it serves no peer");
     checkPlacement(site);
+    checkProbation(site);
     List<Integer> filling = nodesWhere(site, Alarms::isFilling);
     raiseIf(
         !filling.isEmpty(),
@@ -278,7 +283,29 @@ final class Alarms {
         Kind.NODE_FENCED,
         "replicas_fenced",
         "give no vectors for partitions that a node out of their reach may have rebuilt");
-    raiseFor(site, Kind.NODE_DRAINED, "drained", "give their partitions away");
+  }
+
+  private void checkProbation(Site site) {
+    for (Relief relief : List.of(Relief.OWNERSHIP, Relief.PEERS, Relief.PARTITIONS)) {
+      List<Integer> slow = nodesWhere(site, shard -> isAt(relief, shard));
+      raiseIf(
+          !slow.isEmpty(),
+          Kind.NODE_SLOW,
+          site.name(),
+          "nodes " + slow + " are or were far slower than the rest, and give up " + relief.work());
+    }
+    raiseFor(site, Kind.SITE_FAR, "site_far", "find both other sites far, and give up ownership");
+    List<Integer> drained =
+        nodesWhere(site, shard -> shard.counter("drained") > 0 && !isAt(Relief.PARTITIONS, shard));
+    raiseIf(
+        !drained.isEmpty(),
+        Kind.NODE_DRAINED,
+        site.name(),
+        "nodes " + drained + " give their work away");
+  }
+
+  private static boolean isAt(Relief relief, ClusterStatus.Shard shard) {
+    return shard.counter("probation_step") == relief.step();
   }
 
   private void raiseFor(Site site, Kind kind, String counter, String what) {

@@ -15,7 +15,7 @@ import java.net.InetSocketAddress;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** A client's connection to one site. It dials again when it closes, trying each agent in turn. */
+/** One connection of a client. It dials again when it closes, trying each agent in turn. */
 final class AgentLink implements Peer.Handler {
   private static final long REDIAL_NANOS = 500_000_000;
   private static final long NEVER = Long.MAX_VALUE;
@@ -38,13 +38,17 @@ final class AgentLink implements Peer.Handler {
 
   private String problem = "it does not answer";
 
-  AgentLink(Client client, Network network, Dialler dialler, LocalNode local, int site, int first) {
+  AgentLink(
+      Client client,
+      Network network,
+      Dialler dialler,
+      LocalNode local,
+      List<InetSocketAddress> agents) {
     this.client = client;
     this.network = network;
     this.dialler = dialler;
     this.local = local;
-    agents = network.agents().get(site);
-    nextAgent = first;
+    this.agents = agents;
     dialAtNanos = network.nowNanos();
   }
 
@@ -82,13 +86,16 @@ final class AgentLink implements Peer.Handler {
     }
   }
 
-  void poll() {
-    long nowNanos = network.nowNanos();
-    if (nowNanos >= dialAtNanos) {
+  void dialIfDue(long extraWaitNanos) {
+    if (network.nowNanos() - extraWaitNanos >= dialAtNanos && !agents.isEmpty()) {
       dialAtNanos = NEVER;
       dialler.dial(
           agents.get(nextAgent++ % agents.size()), this::onConnected, this::onNotConnected);
     }
+  }
+
+  void poll() {
+    long nowNanos = network.nowNanos();
     if (peer != null) {
       peer.poll();
     }
@@ -106,9 +113,7 @@ final class AgentLink implements Peer.Handler {
     }
   }
 
-  /** Says goodbye, and does not dial again. */
   void disconnect() {
-    dialAtNanos = NEVER;
     if (peer != null) {
       peer.disconnect();
     }

@@ -29,7 +29,7 @@ public final class Client {
   private final int number;
   private final int homeSite;
   private final Consumer<Message> requests;
-  private final List<AgentLink> links = new ArrayList<>();
+  private final List<SiteLink> links = new ArrayList<>();
   private final MessageWriter out = new MessageWriter();
   private final Abatement abatement = new Abatement();
   private final Envelope envelope = new Envelope();
@@ -70,7 +70,7 @@ public final class Client {
         new LocalNode(
             host, network.realm(), List.of(application), LocalNode.DEFAULT_WATCHDOG_NANOS);
     for (int site = 0; site < network.sites(); site++) {
-      links.add(new AgentLink(this, network, dialler, local, site, number / network.sites()));
+      links.add(new SiteLink(this, network, dialler, local, site, number / network.sites()));
     }
     var avps = new MessageWriter(application);
     byte[] session = (host + ";" + network.startSeconds() + ";").getBytes(UTF_8);
@@ -101,7 +101,7 @@ public final class Client {
 
   /** The site that a new request goes to, or the home site if none can take it. */
   public int currentSite() {
-    AgentLink home = links.get(homeSite);
+    AgentLink home = linkTo(homeSite);
     away = !home.isOpen() || away && network.nowNanos() - home.openedNanos() < returnNanos;
     int site = away || !home.isUsable() ? otherSite(homeSite) : homeSite;
     return site < 0 ? homeSite : site;
@@ -113,7 +113,7 @@ public final class Client {
     boolean withheld =
         transaction.command() == Command.AUTHENTICATION_INFORMATION
             && abatement.withholds(network.random(), network.nowNanos());
-    if (!withheld && links.get(site).isUsable()) {
+    if (!withheld && linkTo(site).isUsable()) {
       transmit(transaction, site);
     } else {
       transaction.transmissionFailed(withheld ? Transaction.WITHHELD : Transaction.NO_CONNECTION);
@@ -129,21 +129,21 @@ public final class Client {
 
   /** Runs the timers. Call it every few milliseconds. */
   public void poll() {
-    links.forEach(AgentLink::poll);
+    links.forEach(SiteLink::poll);
   }
 
   public int pending() {
-    return links.stream().mapToInt(AgentLink::pending).sum();
+    return links.stream().mapToInt(SiteLink::pending).sum();
   }
 
   /** Why the connection to a site is not open, if it is not. */
   public Optional<String> problem(int site) {
-    return links.get(site).isOpen() ? Optional.empty() : Optional.of(links.get(site).problem());
+    return linkTo(site).isOpen() ? Optional.empty() : Optional.of(linkTo(site).problem());
   }
 
   /** Says goodbye to every site. Do not poll afterwards. */
   public void disconnect() {
-    links.forEach(AgentLink::disconnect);
+    links.forEach(SiteLink::disconnect);
   }
 
   /** All that waited on a lost connection goes to the others at once. */
@@ -201,7 +201,7 @@ public final class Client {
     transaction.site = site;
     transaction.sentNanos = network.nowNanos();
     transaction.transmitting(site);
-    AgentLink link = links.get(site);
+    AgentLink link = linkTo(site);
     out.beginRequest(transaction.command(), link.expect(transaction), transaction.endToEndId)
         .putEncoded(head);
     Digits.put(out.array(), Message.HEADER_BYTES + sessionNumberAt, transaction.endToEndId);
@@ -212,13 +212,17 @@ public final class Client {
     link.send(out.end());
   }
 
+  private AgentLink linkTo(int site) {
+    return links.get(site).current();
+  }
+
   /** The next usable site, or -1. Half the clients go round each way, which shares the load. */
   private int otherSite(int site) {
     int sites = links.size();
     int step = number / sites % 2 == 0 ? 1 : sites - 1;
     for (int i = 1; i < sites; i++) {
       int other = (site + i * step) % sites;
-      if (links.get(other).isUsable()) {
+      if (linkTo(other).isUsable()) {
         return other;
       }
     }

@@ -53,11 +53,13 @@ public final class AgentHost extends Host {
   private record Admin(NodeClient client, Loop loop, Station station) {}
 
   private final List<Consumer<Answer>> waiting = new ArrayList<>();
+  private final BooleanSupplier dismissesPeers;
   private @Nullable Front front;
   private @Nullable Admin admin;
 
-  AgentHost(Mesh mesh, int site, int id, Topology topology) {
+  AgentHost(Mesh mesh, int site, int id, Topology topology, BooleanSupplier dismissesPeers) {
     super(mesh, "agent", site, id, topology);
+    this.dismissesPeers = dismissesPeers;
   }
 
   public boolean isReady() {
@@ -177,6 +179,7 @@ public final class AgentHost extends Host {
             world.random().split(),
             () -> world.nowNanos() / World.MS,
             this::trace);
+    agent.dismissPeersWhile(dismissesPeers);
     front = new Front(agent, loop, new Station(mesh, self, release(), loop, agent));
     front.station.dial(topology().endpoints());
     if (id() == 1) {

@@ -43,7 +43,7 @@ public final class Cluster {
     wanted.forEach(node -> nodes.add(newNode(node.site(), node.id(), true)));
     for (int site = 0; site < SITES; site++) {
       for (int id = 1; id <= shape.agentsPerSite(); id++) {
-        agents.add(new AgentHost(mesh, site, id, topology));
+        agents.add(newAgent(site, id));
       }
     }
   }
@@ -172,7 +172,7 @@ public final class Cluster {
 
   /** Whether a node that was given up is still kept waiting for its share. */
   public boolean hasProbation() {
-    return total("replicas_withheld") > 0;
+    return total("replicas_withheld") + total("probation_step") > 0;
   }
 
   public boolean isServing() {
@@ -210,6 +210,18 @@ public final class Cluster {
       node.status().forEach(shard -> text.append("\n  " + node + " " + shard.replicas()));
     }
     return text.toString();
+  }
+
+  /** One of several at a site sends its peers away as if it were inside the node with its id. */
+  private AgentHost newAgent(int site, int id) {
+    return new AgentHost(
+        mesh,
+        site,
+        id,
+        topology,
+        () ->
+            shape().agentsPerSite() > 1
+                && nodes(site).stream().anyMatch(node -> node.id() == id && node.givesUpPeers()));
   }
 
   private NodeHost newNode(int site, int id, boolean founding) {

@@ -22,6 +22,8 @@ public abstract sealed class Host permits NodeHost, AgentHost {
   private Release release = installed;
   private int unstopped;
   private boolean stopping;
+  private long burstNanos;
+  private boolean stalling;
 
   Host(Mesh mesh, String role, int site, int id, Topology topology) {
     this.mesh = mesh;
@@ -94,6 +96,15 @@ public abstract sealed class Host permits NodeHost, AgentHost {
     if (isUp() && process().isPaused()) {
       trace("resumes");
       process().resume();
+    }
+  }
+
+  /** The machine stands still a third of the time, in bursts of this mean. 0 ends that. */
+  public void setStalls(long meanNanos) {
+    burstNanos = meanNanos;
+    if (meanNanos > 0 && !stalling) {
+      trace("is stalled in bursts of " + meanNanos + " ns");
+      stall();
     }
   }
 
@@ -174,6 +185,18 @@ public abstract sealed class Host permits NodeHost, AgentHost {
 
   void trace(String what) {
     world.trace(() -> name + " " + what);
+  }
+
+  private void stall() {
+    stalling = burstNanos > 0;
+    if (stalling) {
+      long nanos = world.random().nextLong(2 * burstNanos);
+      if (isUp() && !process().isPaused()) {
+        process().pause();
+        world.after(nanos, process()::resume);
+      }
+      world.after(nanos + world.random().nextLong(4 * burstNanos), this::stall);
+    }
   }
 
   private void onFailure(RuntimeException failure) {

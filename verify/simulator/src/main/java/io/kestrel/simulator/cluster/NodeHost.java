@@ -143,6 +143,10 @@ public final class NodeHost extends Host {
     shards.forEach(running -> running.loop.execute(() -> running.shard.setDrained(drained)));
   }
 
+  boolean givesUpPeers() {
+    return isUp() && shards.stream().anyMatch(running -> running.shard.givesUpPeers());
+  }
+
   public void setSlow(long nanos) {
     trace("has a disk delay of " + nanos + " ns");
     disks.forEach(disk -> disk.setSlow(nanos));

@@ -14,7 +14,8 @@ import java.util.List;
 import java.util.function.Consumer;
 
 /**
- * Nodes that are silent for about as long as their site waits for them, alive or not, and drains.
+ * Nodes that are silent for about as long as their site waits for them, alive or not, and those
+ * that are drained or slow.
  */
 final class LostNodes {
   private final World world;
@@ -60,7 +61,7 @@ final class LostNodes {
   }
 
   private void silence(NodeHost node, long nanos) {
-    switch (world.between(0, 9)) {
+    switch (world.between(0, 12)) {
       case 0 -> hosts.takeDown(node, nanos, Host::kill);
       case 1 -> hosts.takeDown(node, nanos, Host::losePower);
       case 2 -> data.loseMachine(node, nanos);
@@ -70,7 +71,12 @@ final class LostNodes {
         outages.disturb(node.site(), nanos + Timings.DEFAULT.relinkNanos(), () -> {});
         node.pause();
       }
-      case 7, 8, 9 -> drain(node, nanos);
+      case 7, 8, 9 -> empty(node, 0, world.random().nextLong(nanos), node::setDrained);
+      case 10, 11, 12 -> {
+        long burstNanos = world.roughly(5 * MS, 100 * MS);
+        long noticedNanos = Math.max(3 * tuning.settleNanos(), 2 * SECOND);
+        empty(node, noticedNanos, nanos, on -> node.setStalls(on ? burstNanos : 0));
+      }
       case 4 -> separate(cluster.hosts().stream().filter(_ -> world.chance(0.5)).toList(), nanos);
       default -> {
         separate(List.of(node, cluster.firstAgent(node.site())), nanos);
@@ -82,20 +88,21 @@ final class LostNodes {
     }
   }
 
-  private void drain(NodeHost node, long nanos) {
+  /** {@code cause} begins and ends what has the node's partitions move, after about the lead. */
+  private void empty(NodeHost node, long leadNanos, long nanos, Consumer<Boolean> cause) {
     if (!outages.mayRiskData()) {
       return;
     }
-    node.setDrained(true);
-    long drainedNanos = world.random().nextLong(nanos);
-    long endNanos = world.nowNanos() + drainedNanos;
-    outages.repairAfter(drainedNanos, () -> node.setDrained(false));
+    cause.accept(true);
+    long endNanos = world.nowNanos() + leadNanos + nanos;
+    outages.repairAfter(leadNanos + nanos, () -> cause.accept(false));
     // With three sites it is a move. A hand-over beside a lost disk is scripted.
-    outages.moveData(node.site(), () -> world.nowNanos() > endNanos + SECOND);
+    outages.moveData(
+        node.site(), () -> world.nowNanos() > endNanos + SECOND && !cluster.hasProbation());
     for (int left = world.between(0, 2); left > 0; left--) {
       Consumer<Host> how = world.chance(0.5) ? Host::kill : Host::losePower;
       outages.injectAfter(
-          world.random().nextLong(SECOND),
+          leadNanos + world.random().nextLong(SECOND),
           () -> hosts.takeDown(world.pick(cluster.nodes(node.site())), outages.drawNanos(), how));
     }
   }

@@ -48,6 +48,7 @@ public final class Nemesis {
     while (mix.isEmpty()) {
       include(4, "isolated site", network::isolateSite);
       include(2, "cut link", network::cutLink);
+      include(2, "far site", network::distanceSite);
       include(3, "one-way cuts", network::cutDirections);
       include(6, "stalled connection", network::stallConnection);
       include(8, "stalled MME", network::stallMme);

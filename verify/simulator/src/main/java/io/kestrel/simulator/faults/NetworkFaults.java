@@ -1,6 +1,7 @@
 package io.kestrel.simulator.faults;
 
 import static io.kestrel.codec.Endpoint.SITES;
+import static io.kestrel.simulator.world.World.MS;
 
 import io.kestrel.check.Fault;
 import io.kestrel.simulator.cluster.Cluster;
@@ -33,6 +34,14 @@ final class NetworkFaults {
     this.clients = clients;
     this.history = history;
     this.outages = outages;
+  }
+
+  /** It lasts long enough for a probation. */
+  void distanceSite() {
+    int site = world.between(0, SITES - 1);
+    world.trace(() -> "site " + site + " is far");
+    cluster.network().setDetour(site, world.roughly(60 * MS, 150 * MS));
+    outages.repairAfter(3 * outages.drawNanos(), () -> cluster.network().setDetour(site, 0));
   }
 
   void isolateSite() {

@@ -38,6 +38,14 @@ public final class Network {
     queueNanos[from][to] = nanos;
   }
 
+  /** The same for both links of a site, in both directions. */
+  public void setDetour(int site, long nanos) {
+    for (int other = 0; other < Endpoint.SITES; other++) {
+      setQueue(site, other, nanos);
+      setQueue(other, site, nanos);
+    }
+  }
+
   /** Stops the traffic in one direction. It is held, as TCP holds it, and nobody is told. */
   public void cutOneWay(int from, int to) {
     cut[from][to] = true;

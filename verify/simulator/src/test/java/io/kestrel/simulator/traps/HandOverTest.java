@@ -189,7 +189,7 @@ class HandOverTest {
   }
 
   /** Alice moves between two MMEs, at both sites, until a second after the condition holds. */
-  private static void serveUntil(Story s, BooleanSupplier condition) {
+  static void serveUntil(Story s, BooleanSupplier condition) {
     long endNanos = s.world.nowNanos() + 20 * SECOND;
     for (int i = 0; s.world.nowNanos() < endNanos; i++) {
       Mme mme = i % 2 == 0 ? s.first : s.second;
@@ -204,7 +204,7 @@ class HandOverTest {
     assertThat(condition.getAsBoolean()).isTrue();
   }
 
-  private static boolean isEmpty(NodeHost node) {
+  static boolean isEmpty(NodeHost node) {
     return node.status().getFirst().replicas().isEmpty();
   }
 }

@@ -89,6 +89,12 @@ final class Story {
     tell(shape(partitions, 2, tuning), ALICE + 1, plot);
   }
 
+  /** Each node has two shards and an agent of its own, which makes a telling long. */
+  static void tellOfHosts(int perSite, Tuning tuning, Consumer<Story> plot) {
+    var shape = new Shape(1, perSite, 2, perSite, 28 * MS, MS, tuning, 1 << 16, 1 << 20);
+    tell(shape, ALICE + 1, TELLINGS / 4, Release.CURRENT, plot);
+  }
+
   private static Shape shape(int partitions, int nodesPerSite, Tuning tuning) {
     return new Shape(partitions, nodesPerSite, 1, 1, 28 * MS, MS, tuning, 1 << 16, 1 << 20);
   }
@@ -243,9 +249,13 @@ final class Story {
     network.rejoin();
     network.sockets().forEach(socket -> socket.setStalled(false));
     cluster.nodes().forEach(node -> node.setSlow(0));
+    cluster.nodes().forEach(node -> node.setStalls(0));
     cluster.hosts().forEach(Host::resume);
     cluster.hosts().forEach(Host::start);
     run(100);
+    if (cluster.total("probation_step") > 0) {
+      world.poll(() -> !cluster.hasProbation(), 300 * World.SECOND);
+    }
     simulation.awaitServing();
   }
 

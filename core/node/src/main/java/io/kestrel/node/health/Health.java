@@ -1,0 +1,117 @@
+package io.kestrel.node.health;
+
+import io.kestrel.codec.Endpoint;
+import io.kestrel.codec.Level;
+import io.kestrel.node.context.Context;
+import io.kestrel.node.link.Neighbours;
+import io.kestrel.node.link.ToShard.Condition;
+import io.kestrel.protocol.Counter;
+import io.kestrel.protocol.Relief;
+import io.kestrel.protocol.Topology;
+import java.util.List;
+import java.util.function.Consumer;
+
+/**
+ * A shard's part in finding out that its node is slow, or its site far. Each measures itself in
+ * windows, and tells the node's first shard. That one tells all others, with the {@link Judge}'s
+ * verdict.
+ */
+public final class Health {
+  private static final long LEAST_WINDOW_NANOS = 250_000_000;
+
+  private final Context context;
+  private final Neighbours neighbours;
+  private final Consumer<String> say;
+  private final long windowNanos;
+  private final Lateness lateness = new Lateness();
+  private final Reports reports;
+  private final Judge judge;
+  private int latePercent;
+  private Relief relief = Relief.NONE;
+  private boolean far;
+
+  /** The operator has told this node to give all its work away. A restart ends that. */
+  private boolean drained;
+
+  /** A window is a third of {@code settleNanos}, which makes a second. */
+  public Health(Context context, Neighbours neighbours, long settleNanos, Consumer<String> say) {
+    this.context = context;
+    this.neighbours = neighbours;
+    this.say = say;
+    windowNanos = Math.max(settleNanos / 3, LEAST_WINDOW_NANOS);
+    reports = new Reports(context, neighbours, Judge.FRESH_WINDOWS * windowNanos);
+    judge = new Judge(context, neighbours, reports);
+  }
+
+  public void reconfigure(Topology topology) {
+    reports.reconfigure(topology);
+  }
+
+  public void setDrained(boolean drained) {
+    this.drained = drained;
+  }
+
+  public boolean givesUp(Relief work) {
+    return drained || relief.includes(work) || (far && work == Relief.OWNERSHIP);
+  }
+
+  /** Takes the time since the last turn ended. Returns whether to call {@link #endWindow}. */
+  public boolean onTurn(long turnNanos) {
+    lateness.onTurn(turnNanos);
+    return lateness.windowNanos() >= windowNanos;
+  }
+
+  public void endWindow(long tableBytes, long roomBytes, boolean siteIsOverloaded) {
+    latePercent = lateness.endWindow();
+    List<Long> roundTrips = neighbours.takeLeastRoundTrips();
+    if (!context.level().atLeast(Level.V7)) {
+      return;
+    }
+    var shard = new Condition(latePercent, tableBytes, roomBytes, roundTrips, relief, far);
+    if (isFirst(context.self)) {
+      Condition node = reports.ofOwnShards().reduce(shard, Condition::plus);
+      judge.onWindow(node, siteIsOverloaded);
+      Condition judged = node.with(judge.relief(), judge.isFar());
+      follow(judged);
+      neighbours.broadcast(judged);
+    } else {
+      neighbours.all().stream()
+          .filter(one -> isFirst(one.endpoint()))
+          .forEach(first -> first.send(shard));
+    }
+  }
+
+  public void onCondition(Endpoint sender, Condition condition) {
+    reports.add(sender, condition);
+    if (isFirst(sender)) {
+      follow(condition);
+    }
+  }
+
+  public List<Counter> counters() {
+    return List.of(
+        new Counter("late_percent", latePercent),
+        new Counter("probation_step", relief.step()),
+        new Counter("probation_left_seconds", judge.leftWindows() * windowNanos / 1_000_000_000),
+        new Counter("site_far", far ? 1 : 0));
+  }
+
+  private void follow(Condition node) {
+    if (node.relief() != relief) {
+      say.accept(
+          node.relief() == Relief.NONE
+              ? "this node's probation has ended"
+              : "this node is on probation as slow, and gives up " + node.relief().work());
+    }
+    if (node.far() != far) {
+      say.accept(
+          node.far() ? "this site is far, and gives up ownership" : "this site is near again");
+    }
+    relief = node.relief();
+    far = node.far();
+  }
+
+  private boolean isFirst(Endpoint shard) {
+    return shard.thread() == 0 && reports.isOwn(shard);
+  }
+}

@@ -1,0 +1,147 @@
+package io.kestrel.node.health;
+
+import io.kestrel.codec.Endpoint;
+import io.kestrel.node.context.Context;
+import io.kestrel.node.context.Stat;
+import io.kestrel.node.link.Neighbours;
+import io.kestrel.node.link.ToShard.Condition;
+import io.kestrel.protocol.Relief;
+import java.util.List;
+
+/** Decides in each window what its own node gives up. See journal/probation.md. */
+final class Judge {
+  /**
+   * A node says that it is slow for longer than this before its eviction, and needs younger word
+   * that each sibling is not. So two of one site are never evicted together.
+   */
+  static final int FRESH_WINDOWS = 3;
+
+  private static final int SLOW_PERCENT = 10;
+
+  /** A node stands out if it is so many times as late as another. */
+  private static final int CONTRAST = 3;
+
+  // The windows in a row before each step. The others' windows end at other moments, so a node
+  // stands out for one or two when all turn slow together.
+  private static final int OWNERSHIP_WINDOWS = 3;
+  private static final int PEERS_WINDOWS = FRESH_WINDOWS + 2;
+  private static final int PARTITIONS_WINDOWS = 8;
+
+  private final Context context;
+  private final Neighbours neighbours;
+  private final Reports reports;
+  private final Probation far = new Probation(6);
+  private final Probation slow = new Probation(6);
+
+  /** Each way moves every partition, which spends SEQs. */
+  private final Probation eviction = new Probation(30);
+
+  private int farWindows;
+  private int slowWindows;
+  private int evictedWindows;
+
+  /** After an eviction that the site could not bear, no other is tried for so long. */
+  private int restWindows;
+
+  Judge(Context context, Neighbours neighbours, Reports reports) {
+    this.context = context;
+    this.neighbours = neighbours;
+    this.reports = reports;
+  }
+
+  void onWindow(Condition own, boolean siteIsOverloaded) {
+    boolean standsOut = standsOut(own);
+    farWindows = isDistant(own) && !isSlow(own) ? farWindows + 1 : 0;
+    slowWindows = standsOut ? slowWindows + 1 : 0;
+    watch(far, farWindows, Stat.PROBATIONS_AS_FAR);
+    watch(slow, slowWindows, Stat.PROBATIONS_AS_SLOW);
+    eviction.onWindow(standsOut);
+    restWindows = Math.max(0, restWindows - 1);
+    boolean spared = standsOut && canBeSpared(own);
+    if (!eviction.isOn()) {
+      evictedWindows = 0;
+      if (spared && slowWindows >= PEERS_WINDOWS && restWindows == 0) {
+        eviction.begin();
+        context.count(Stat.EVICTIONS);
+      }
+    } else if (isNeeded(own, siteIsOverloaded)) {
+      eviction.end();
+      restWindows = eviction.termWindows();
+    } else if (spared) {
+      evictedWindows++;
+    }
+  }
+
+  Relief relief() {
+    if (eviction.isOn()) {
+      return PEERS_WINDOWS + evictedWindows < PARTITIONS_WINDOWS ? Relief.PEERS : Relief.PARTITIONS;
+    }
+    return slow.isOn() ? Relief.OWNERSHIP : Relief.NONE;
+  }
+
+  boolean isFar() {
+    return far.isOn();
+  }
+
+  int leftWindows() {
+    return Math.max(eviction.leftWindows(), Math.max(slow.leftWindows(), far.leftWindows()));
+  }
+
+  private void watch(Probation probation, int faultyWindows, Stat begun) {
+    probation.onWindow(faultyWindows > 0);
+    if (faultyWindows >= OWNERSHIP_WINDOWS && !probation.isOn()) {
+      probation.begin();
+      context.count(begun);
+    }
+  }
+
+  /** It is judged against the median of all other nodes, so a site of one has a measure too. */
+  private boolean standsOut(Condition own) {
+    List<Condition> others = reports.ofNodes(_ -> true).toList();
+    return isSlow(own)
+        && 2 * others.stream().filter(other -> isFarBetter(other, own)).count() > others.size();
+  }
+
+  /** Whether both other sites are far, and twice as far as they are from each other. */
+  private boolean isDistant(Condition own) {
+    int one = (context.site() + 1) % Endpoint.SITES;
+    int other = (context.site() + 2) % Endpoint.SITES;
+    long nanos = Math.min(own.roundTripNanos().get(one), own.roundTripNanos().get(other));
+    return nanos >= 2 * context.timings.roundTripNanos() + context.timings.heartbeatNanos()
+        && nanos != Condition.UNHEARD
+        && reports
+            .ofNodes(node -> node.site() == one)
+            .anyMatch(there -> there.roundTripNanos().get(other) <= nanos / 2);
+  }
+
+  private boolean canBeSpared(Condition own) {
+    List<Endpoint> siblings = reports.siblings();
+    long able =
+        reports
+            .ofNodes(node -> siblings.contains(node) && !neighbours.isDrained(node))
+            .filter(one -> !isSlow(one) && isFarBetter(one, own))
+            .filter(one -> !one.relief().includes(Relief.PEERS))
+            .filter(one -> one.roomBytes() > own.tableBytes() / siblings.size())
+            .count();
+    return able > 0 && able == siblings.size();
+  }
+
+  /** A sibling has gone, or is slow while this node is not, or cannot carry the site's load. */
+  private boolean isNeeded(Condition own, boolean siteIsOverloaded) {
+    return reports.siblings().stream()
+        .anyMatch(node ->
+            neighbours.isDrained(node)
+                || reports
+                    .of(node)
+                    .map(one -> isSlow(one) && (siteIsOverloaded || !isSlow(own)))
+                    .orElse(true));
+  }
+
+  private static boolean isSlow(Condition node) {
+    return node.latePercent() >= SLOW_PERCENT;
+  }
+
+  private static boolean isFarBetter(Condition node, Condition than) {
+    return CONTRAST * node.latePercent() <= than.latePercent();
+  }
+}

@@ -1,0 +1,285 @@
+package io.kestrel.simulator.traps;
+
+import static io.kestrel.simulator.traps.HandOverTest.isEmpty;
+import static io.kestrel.simulator.traps.HandOverTest.serveUntil;
+import static io.kestrel.simulator.traps.LostNodeTest.QUICK;
+import static io.kestrel.simulator.traps.LostNodeTest.sibling;
+import static io.kestrel.simulator.traps.LostNodeTest.suspendC;
+import static io.kestrel.simulator.traps.Story.A;
+import static io.kestrel.simulator.traps.Story.ALICE;
+import static io.kestrel.simulator.traps.Story.B;
+import static io.kestrel.simulator.traps.Story.C;
+import static io.kestrel.simulator.traps.Story.tell;
+import static io.kestrel.simulator.world.World.MS;
+import static io.kestrel.simulator.world.World.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kestrel.codec.Level;
+import io.kestrel.codec.Release;
+import io.kestrel.protocol.Maintenance;
+import io.kestrel.simulator.cluster.Host;
+import io.kestrel.simulator.cluster.NodeHost;
+import io.kestrel.simulator.traffic.Mme;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A slow node or a far site gives up its work, and gets it back. */
+class ProbationTest {
+  @ParameterizedTest
+  @CsvSource({"10, false", "10, true", "50, false", "50, true"})
+  void aSlowNodeGivesItsWorkUpAndTakesItBackAndNoRequestFails(int burst, boolean besideADeadSite) {
+    Story.tellOfHosts(
+        2,
+        QUICK,
+        s -> {
+          if (besideADeadSite) {
+            suspendC(s);
+          }
+          s.node(A).setStalls(burst * MS);
+          if (!besideADeadSite) {
+            serveUntil(s, () -> s.replica(C).owner() == B);
+            assertThat(peersOf(s, A)).as("ownership goes first").isPositive();
+          }
+          serveUntil(s, () -> peersOf(s, A) == 0);
+          serveUntil(s, () -> isEmpty(s.node(A)));
+
+          s.node(A).setStalls(0);
+          s.run(25_000);
+          assertThat(isEmpty(s.node(A))).isTrue();
+          assertThat(peersOf(s, A)).isZero();
+          serveUntil(s, () -> isEmpty(sibling(s, A)) && s.replica(B).owner() == A);
+          assertThat(peersOf(s, A)).isPositive();
+          assertThat(s.cluster.total("replicas_rebuilt_total")).isZero();
+        });
+  }
+
+  @Test
+  void aSitesOnlyNodeGivesUpOwnershipAloneAndEachRelapseDoublesItsProbation() {
+    tell(s -> {
+      for (int seconds : List.of(6, 12, 24)) {
+        s.node(A).setStalls(20 * MS);
+        serveUntil(s, () -> s.replica(C).owner() == B);
+        s.node(A).setStalls(0);
+        s.run(seconds * 1000L);
+        assertThat(s.cluster.hasProbation()).isTrue();
+        s.run(5000);
+        assertThat(s.cluster.hasProbation()).isFalse();
+        await(s, () -> s.replica(C).owner() == A);
+      }
+      assertThat(evictions(s)).isZero();
+    });
+  }
+
+  @Test
+  void nodesThatAllTurnSlowGiveNothingUp() {
+    tell(
+        2,
+        QUICK,
+        s -> {
+          s.cluster.nodes().forEach(node -> node.setStalls(10 * MS));
+          s.run(12_000);
+          s.cluster.nodes().forEach(node -> node.setStalls(0));
+          s.run(5000);
+          assertThat(s.cluster.total("probations_as_slow_total")).isZero();
+        });
+  }
+
+  @Test
+  void norDoesANodeThatWasPaused() {
+    tell(s -> {
+      s.node(A).pause();
+      s.run(9000);
+      s.node(A).resume();
+      s.run(9000);
+      assertThat(s.cluster.total("probations_as_slow_total")).isZero();
+    });
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"slow", "full", "dead", "drained"})
+  void nobodyIsEvictedWhileOneSiblingIs(String ailment) {
+    Story.tellOfHosts(
+        3,
+        QUICK,
+        s -> {
+          NodeHost other = sibling(s, A);
+          afflict(other, ailment);
+          s.node(A).setStalls(20 * MS);
+          s.run(14_000);
+          assertThat(s.replica(C).owner()).isEqualTo(B);
+          assertThat(evictions(s)).isZero();
+          other.setDrained(false);
+        });
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"dead", "drained"})
+  void anEvictionEndsWhenTheSiblingIs(String ailment) {
+    tell(
+        2,
+        QUICK,
+        s -> {
+          suspendC(s);
+          evict(s, s.node(A));
+          s.succeed(s.second.register(ALICE, A));
+          afflict(sibling(s, A), ailment);
+          s.run(8000);
+          assertThat(isEmpty(s.node(A))).isFalse();
+          assertThat(s.succeed(s.query(B)).value()).isEqualTo(s.second.number());
+          sibling(s, A).setDrained(false);
+        });
+  }
+
+  @Test
+  void slownessThatMovesOnTakesTheEvictionWithIt() {
+    tell(
+        2,
+        QUICK,
+        s -> {
+          evict(s, s.node(A));
+          s.node(A).setStalls(0);
+          sibling(s, A).setStalls(20 * MS);
+          serveUntil(s, () -> evictions(s) == 2);
+          assertThat(isEmpty(sibling(s, A))).isTrue();
+        });
+  }
+
+  @Test
+  void aSlowNodeStillTakesOverAndAuthenticatesInASplit() {
+    tell(s -> {
+      s.node(A).setStalls(20 * MS);
+      await(s, () -> s.replica(C).owner() == B);
+      s.node(C).kill();
+      s.operator.call(B, new Maintenance.Drain(0, B, true));
+      serveUntil(s, () -> s.replica(B).owner() == A);
+      s.network.isolate(A);
+      s.run(2000);
+      s.seqFrom(A);
+    });
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aSplitOrATakeoverInMidEvictionLosesNothing(boolean split) {
+    tell(
+        2,
+        QUICK,
+        s -> {
+          s.node(A).setStalls(20 * MS);
+          await(s, () -> s.cluster.total("drained") > 0);
+          s.succeed(s.second.register(ALICE, B));
+          s.runUpTo(600);
+          if (split) {
+            s.network.isolate(A);
+          } else {
+            s.cluster.nodes(B).forEach(Host::kill);
+          }
+          s.run(9000);
+          assertThat(s.succeed(s.query(C)).value()).isEqualTo(s.second.number());
+          s.node(A).restart();
+        });
+  }
+
+  @Test
+  void anMmeKeepsItsLastAgent() {
+    Story.tellOfHosts(
+        2,
+        QUICK,
+        s -> {
+          s.cluster.agents().stream()
+              .filter(one -> one.site() == C || one.id() > 1)
+              .forEach(Host::kill);
+          List<NodeHost> hosts =
+              List.of(s.cluster.nodes(A).getFirst(), s.cluster.nodes(B).getFirst());
+          hosts.forEach(host -> host.setDrained(true));
+          for (int i = 0; i < 300; i++) {
+            s.run(10);
+            assertThat(Stream.of(A, B).flatMap(site -> s.first.port().sockets(site).stream()))
+                .isNotEmpty();
+          }
+          hosts.forEach(host -> host.setDrained(false));
+        });
+  }
+
+  @Test
+  void probationBeginsOnlyOnceAnUpgradeIsFinalized() {
+    Story.tellOfAnUpgrade(
+        1,
+        QUICK,
+        s -> {
+          s.node(A).setStalls(20 * MS);
+          for (int site : List.of(A, B, C)) {
+            s.cluster.hosts(site).forEach(host -> host.install(Release.CURRENT));
+            s.cluster.hosts(site).forEach(Host::restart);
+            s.run(4000);
+          }
+          assertThat(s.cluster.hasProbation()).isFalse();
+          s.agent(B).administer((client, _) -> client.raiseLevel(Level.LATEST), _ -> {});
+          serveUntil(s, () -> s.cluster.hasProbation() && s.replica(C).owner() == B);
+        });
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {200, 300, 380})
+  void aFarSiteNoLongerMakesTheOthersLate(int roundTrip) {
+    tell(s -> {
+      s.network.setDetour(A, (roundTrip - 58) * MS / 2);
+      s.run(8000);
+      for (int site : List.of(B, C)) {
+        assertThat(s.millisOf(s.first.register(ALICE, site))).isLessThan(100);
+      }
+      s.succeed(s.first.register(ALICE, A));
+      s.network.setDetour(A, 0);
+      serveUntil(s, () -> s.replica(C).owner() == A);
+    });
+  }
+
+  @Test
+  void noSiteIsFarIfAllAre() {
+    tell(s -> {
+      List.of(A, B).forEach(site -> s.network.setDetour(site, 100 * MS));
+      s.run(8000);
+      List.of(A, B).forEach(site -> s.network.setDetour(site, 0));
+      s.run(4000);
+      assertThat(s.cluster.total("probations_as_far_total")).isZero();
+    });
+  }
+
+  private static void afflict(NodeHost node, String ailment) {
+    switch (ailment) {
+      case "slow" -> node.setStalls(20 * MS);
+      case "full" -> node.setRoom(false);
+      case "dead" -> node.kill();
+      default -> node.setDrained(true);
+    }
+  }
+
+  private static void evict(Story s, NodeHost node) {
+    node.setStalls(20 * MS);
+    await(s, () -> isEmpty(node));
+    s.run(1000);
+  }
+
+  private static void await(Story s, BooleanSupplier condition) {
+    assertThat(s.world.poll(condition, 20 * SECOND)).isTrue();
+  }
+
+  private static long evictions(Story s) {
+    return s.cluster.total("evictions_total");
+  }
+
+  /** The MMEs that are connected to the agent of the partition's home. */
+  private static long peersOf(Story s, int site) {
+    String agent = s.node(site).toString().replace("node", "agent");
+    return s.clients.mmes().stream()
+        .map(Mme::port)
+        .flatMap(port -> port.sockets(site).stream())
+        .filter(socket -> socket.peer().owner().toString().equals(agent))
+        .count();
+  }
+}
