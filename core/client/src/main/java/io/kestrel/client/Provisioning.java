@@ -80,6 +80,14 @@ public final class Provisioning {
     new Put(subscriber, ABSENT, done).writeOn(0);
   }
 
+  /**
+   * Dates a write that will come after a pause. A date that is asked for late errs on the early
+   * side.
+   */
+  void expectWrite(long imsi) {
+    writer.date(imsi, _ -> {}, _ -> {});
+  }
+
   /** A {@link #put} on what was read, of a number whose claim a {@link SimSwap} holds. */
   void putUnclaimed(Subscriber subscriber, SubscriberState read, Consumer<Answer> done) {
     new Put(subscriber, asRead(read), done) {
@@ -248,8 +256,14 @@ public final class Provisioning {
 
     private void writeOverSwap(Subscriber stored, int version) {
       storedMsisdn = Digits.NONE; // Its claim may have passed on.
-      if (stored.msisdn() == Digits.NONE || keepsSwapOf(stored)) {
+      if (keepsSwapOf(stored)) {
         writeOn(version);
+        return;
+      }
+      // The successor may have got the service just now.
+      Runnable end = () -> client.readPace().afterSwapPause(() -> writeOn(version));
+      if (stored.msisdn() == Digits.NONE) {
+        end.run();
         return;
       }
       SimSwap.settle(
@@ -257,7 +271,7 @@ public final class Provisioning {
           stored,
           answer -> {
             if (answer instanceof Answer.Done) {
-              writeOn(version);
+              end.run();
             } else if (Refusal.CONFLICT.matches(answer)) {
               afterRace(() -> read(true));
             } else {

@@ -23,7 +23,8 @@ import java.util.function.Consumer;
  *   <li>The old SIM becomes SWAPPED, and gives the number up.
  * </ol>
  *
- * <p>So the claim always leads to a record that has the number, and nobody can take it.
+ * <p>So the claim always leads to a record that has the number, and nobody can take it. Steps 2 and
+ * 4 each follow a pause, so that a backup's {@link Round} holds no step without those before it.
  */
 public final class SimSwap {
   private static final int MAX_RACES = 8;
@@ -52,6 +53,7 @@ public final class SimSwap {
    * what a put was refused with, and the swap may then have begun.
    */
   public void start(Consumer<Answer> done) {
+    provisioning.expectWrite(newImsi);
     read(oldImsi, done, old -> read(newImsi, done, next -> onRead(old, next, done)));
   }
 
@@ -146,7 +148,12 @@ public final class SimSwap {
       provisioning.put(
           from.becoming(SimStatus.SWAPPING, newImsi),
           Provisioning.asRead(old),
-          step(done, marked -> activate(from, marked.version(), next, done)));
+          step(
+              done,
+              marked ->
+                  client
+                      .readPace()
+                      .afterSwapPause(() -> activate(from, marked.version(), next, done))));
     }
   }
 

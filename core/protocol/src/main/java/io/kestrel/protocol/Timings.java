@@ -166,6 +166,16 @@ public final class Timings {
     return 380 * MS + 2 * roundTripNanos;
   }
 
+  /** A backup ends with a round of reads, one in each partition, that takes no longer than this. */
+  public long roundNanos() {
+    return 260 * MS + 4 * roundTripNanos;
+  }
+
+  /** The least time between two steps of a SIM swap. No such round can fit both. */
+  public long swapPauseNanos() {
+    return roundNanos() + PAUSE_NANOS;
+  }
+
   /**
    * A retransmitted request may not undo a registration that is younger than this. A peer fails
    * over after up to two watchdog periods (RFC 3539 3.4.1), which is 64 s by default.

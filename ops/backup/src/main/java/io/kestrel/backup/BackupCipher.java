@@ -38,7 +38,9 @@ final class BackupCipher {
     MMES,
     /** Since format 3. */
     SURCHARGE,
-    UNCANCELLED
+    UNCANCELLED,
+    /** Since format 4. */
+    REWRITTEN
   }
 
   private static final byte[] MAGIC = "KHSSBACK".getBytes(US_ASCII);

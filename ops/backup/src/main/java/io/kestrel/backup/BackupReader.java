@@ -18,25 +18,33 @@ import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.HashSet;
 import java.util.Iterator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NoSuchElementException;
+import java.util.Set;
 import java.util.TreeMap;
 import javax.crypto.Cipher;
+import org.agrona.collections.Long2ObjectHashMap;
 
 /** Reads a backup's subscribers in constant memory. Damage throws {@link UncheckedIOException}. */
 public final class BackupReader implements Iterator<BackupReader.Entry> {
   private static final int MAX_FRAME_BYTES = 64 << 20;
 
-  /** A deleted subscriber has only its IMSI and SEQ. */
-  public record Entry(Subscriber subscriber, boolean deleted) {}
+  /**
+   * A deleted subscriber has only its IMSI and SEQ.
+   *
+   * @param rewritten whether it may replace an earlier entry
+   */
+  public record Entry(Subscriber subscriber, boolean deleted, boolean rewritten) {}
 
   private final DataInputStream in;
   private final BackupCipher envelope;
   private final Map<Item.Ref, Item> items = new TreeMap<>();
   private final Deque<Entry> entries = new ArrayDeque<>();
-  private final List<Uncancelled> uncancelled = new ArrayList<>();
+  private final Long2ObjectHashMap<Set<Host>> uncancelled = new Long2ObjectHashMap<>();
   private List<Host> mmes = List.of();
   private Surcharge surcharge = Surcharge.NONE;
   private long frames;
@@ -76,9 +84,14 @@ public final class BackupReader implements Iterator<BackupReader.Entry> {
     return surcharge;
   }
 
-  /** The cut-offs that were owed. Complete once every entry has been read. */
+  /** The cut-offs that were owed, by MME. Complete once every entry has been read. */
   public List<Uncancelled> uncancelled() {
-    return List.copyOf(uncancelled);
+    Map<Host, List<Long>> byMme = new LinkedHashMap<>();
+    uncancelled.forEach((imsi, owed) ->
+        owed.forEach(mme -> byMme.computeIfAbsent(mme, _ -> new ArrayList<>()).add(imsi)));
+    return byMme.entrySet().stream()
+        .map(at -> new Uncancelled(at.getKey(), at.getValue()))
+        .toList();
   }
 
   @Override
@@ -106,14 +119,28 @@ public final class BackupReader implements Iterator<BackupReader.Entry> {
     frames++;
     switch (frame.getEnum(BackupCipher.Kind.values())) {
       case ITEMS -> frame.getAll(Item::decode).forEach(item -> items.put(item.ref(), item));
-      case SUBSCRIBERS -> {
-        frame.getAll(Subscriber::decode).forEach(each -> entries.add(new Entry(each, false)));
-        frame.getAll(Subscriber::decode).forEach(each -> entries.add(new Entry(each, true)));
-      }
+      case SUBSCRIBERS -> readRows(frame, false);
+      case REWRITTEN -> readRows(frame, true);
       case MMES -> mmes = frame.getAll(Host::decode);
       case SURCHARGE -> surcharge = Surcharge.decode(frame);
-      case UNCANCELLED -> uncancelled.addAll(frame.getAll(Uncancelled::decode));
+      case UNCANCELLED -> frame.getAll(Uncancelled::decode).forEach(this::owe);
       case END -> ended = true;
+    }
+  }
+
+  private void readRows(Decoder frame, boolean rewritten) {
+    frame.getAll(Subscriber::decode).forEach(row -> add(new Entry(row, false, rewritten)));
+    frame.getAll(Subscriber::decode).forEach(row -> add(new Entry(row, true, rewritten)));
+  }
+
+  private void add(Entry entry) {
+    entries.add(entry);
+    uncancelled.remove(entry.subscriber.imsi());
+  }
+
+  private void owe(Uncancelled debts) {
+    for (long imsi : debts.imsis()) {
+      uncancelled.computeIfAbsent(imsi, _ -> new HashSet<>()).add(debts.mme());
     }
   }
 

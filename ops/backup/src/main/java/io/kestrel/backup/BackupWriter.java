@@ -74,14 +74,25 @@ public final class BackupWriter {
 
   public void writeSubscribers(List<Subscriber> subscribers, List<Subscriber> deleted)
       throws IOException {
-    Encoder frame = new Encoder().putEnum(BackupCipher.Kind.SUBSCRIBERS);
-    write(frame.putAll(subscribers, frame::put).putAll(deleted, frame::put));
+    writeRows(BackupCipher.Kind.SUBSCRIBERS, subscribers, deleted);
+  }
+
+  /** These replace any earlier rows of their IMSIs, and the cancels that those were owed. */
+  public void rewriteSubscribers(List<Subscriber> subscribers, List<Subscriber> deleted)
+      throws IOException {
+    writeRows(BackupCipher.Kind.REWRITTEN, subscribers, deleted);
   }
 
   public void finish() throws IOException {
     write(new Encoder().putEnum(BackupCipher.Kind.END));
     out.write(TRAILER);
     out.flush();
+  }
+
+  private void writeRows(BackupCipher.Kind kind, List<Subscriber> found, List<Subscriber> deleted)
+      throws IOException {
+    Encoder frame = new Encoder().putEnum(kind);
+    write(frame.putAll(found, frame::put).putAll(deleted, frame::put));
   }
 
   private void write(Encoder frame) throws IOException {

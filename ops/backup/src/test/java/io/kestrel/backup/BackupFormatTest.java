@@ -68,7 +68,9 @@ class BackupFormatTest {
     assertThat(entries)
         .usingRecursiveComparison()
         .isEqualTo(
-            List.of(new BackupReader.Entry(ALICE, false), new BackupReader.Entry(GONE, true)));
+            List.of(
+                new BackupReader.Entry(ALICE, false, false),
+                new BackupReader.Entry(GONE, true, false)));
     assertThat(reader.items()).containsExactly(Profile.DEFAULT);
     assertThat(reader.taken()).isEqualTo(TAKEN);
   }

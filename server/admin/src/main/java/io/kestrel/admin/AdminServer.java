@@ -34,6 +34,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Predicate;
 import javax.net.ssl.SSLContext;
+import org.eclipse.jetty.server.HttpConnectionFactory;
 import org.eclipse.jetty.util.ssl.SslContextFactory;
 import org.jspecify.annotations.Nullable;
 
@@ -43,6 +44,9 @@ public final class AdminServer implements AutoCloseable {
 
   /** Javalin allocates this for each answer, and most answers are tiny. */
   private static final int COPY_BUFFER_BYTES = 1024;
+
+  /** A cursor names a position in each of up to 4,096 partitions. */
+  private static final int MAX_HEADER_BYTES = 128 << 10;
 
   private static final Duration IDLE_TIMEOUT = Duration.ofMinutes(2);
 
@@ -196,6 +200,10 @@ public final class AdminServer implements AutoCloseable {
       connector.setHost(settings.listen().getHostString());
       connector.setPort(settings.listen().getPort());
       connector.setAcceptQueueSize(ACCEPT_QUEUE);
+      connector
+          .getConnectionFactory(HttpConnectionFactory.class)
+          .getHttpConfiguration()
+          .setRequestHeaderSize(MAX_HEADER_BYTES);
       connector.setIdleTimeout(IDLE_TIMEOUT.toMillis());
       return connector;
     });

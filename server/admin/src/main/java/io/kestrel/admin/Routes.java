@@ -25,6 +25,7 @@ import io.kestrel.admin.provision.CatalogueRoutes;
 import io.kestrel.admin.provision.CheckRoute;
 import io.kestrel.admin.provision.ItemRoutes;
 import io.kestrel.admin.provision.ListRoute;
+import io.kestrel.admin.provision.RewrittenRoute;
 import io.kestrel.admin.provision.SearchRoutes;
 import io.kestrel.admin.provision.SubscriberRoutes;
 import io.kestrel.admin.provision.SwapRoute;
@@ -36,6 +37,7 @@ import io.kestrel.admin.watch.Survey;
 import io.kestrel.api.ApiException;
 import io.kestrel.api.CatalogueSpec;
 import io.kestrel.api.ItemSpec;
+import io.kestrel.api.Rewritten;
 import io.kestrel.protocol.Item;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -116,6 +118,7 @@ final class Routes {
           }
         });
     http.get("/v1/subscribers:count", search::count);
+    http.get(Rewritten.PATH, new RewrittenRoute(cluster)::get);
     http.get("/v1/iccids/{iccid}", request -> subscribers.get(request, search.imsiOfCard(request)));
     http.post("/v1/subscribers/{imsi}:swap", new SwapRoute(cluster)::post);
     http.get("/v1/partitions/{partition}/subscribers", list::ofPartition);

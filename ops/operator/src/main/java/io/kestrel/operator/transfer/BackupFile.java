@@ -2,102 +2,119 @@ package io.kestrel.operator.transfer;
 
 import io.kestrel.backup.BackupKeys;
 import io.kestrel.backup.BackupReader;
+import io.kestrel.backup.LastRows;
 import io.kestrel.config.Secrets;
 import io.kestrel.operator.TerminalProgress;
-import io.kestrel.protocol.Host;
 import io.kestrel.protocol.Item;
 import io.kestrel.protocol.Profile;
-import io.kestrel.protocol.Surcharge;
-import io.kestrel.protocol.Uncancelled;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.PrivateKey;
-import java.time.Instant;
-import java.util.List;
+import java.util.Iterator;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.LongPredicate;
 import java.util.stream.Stream;
 
-/**
- * A backup that has been read to its end, and so is known to be sound.
- *
- * @param lackedProfiles named by rows, but not held: earlier releases missed one that came and went
- */
-record BackupFile(
-    Path file,
-    PrivateKey key,
-    String id,
-    Instant taken,
-    List<Item> items,
-    Set<String> lackedProfiles,
-    List<Host> mmes,
-    List<Uncancelled> uncancelled,
-    Surcharge surcharge,
-    long highestSeq,
-    long subscribers,
-    long deleted) {
+/** A backup that has been read to its end, and so is known to be sound. */
+final class BackupFile {
+  /** Gets one entry for each IMSI. */
   interface Reading<T> {
-    T read(BackupReader reader) throws IOException;
+    T read(Stream<BackupReader.Entry> entries) throws IOException;
   }
 
-  static BackupFile verify(Path file, Path keyFile) throws IOException {
-    PrivateKey key = BackupKeys.parsePrivate(keyFile, Secrets.read(keyFile));
-    return read(
-        file,
-        key,
-        "Verify",
-        reader -> {
-          long entries = 0;
-          long deleted = 0;
-          long highestSeq = 0;
-          Set<String> lacked = new TreeSet<>();
-          for (; reader.hasNext(); entries++) {
-            BackupReader.Entry entry = reader.next();
-            highestSeq = Math.max(highestSeq, entry.subscriber().seq());
-            if (entry.deleted()) {
-              deleted++;
-            } else {
-              lacked.add(entry.subscriber().profile());
-            }
-          }
-          profilesAmong(reader.items()).forEach(profile -> lacked.remove(profile.name()));
-          return new BackupFile(
-              file,
-              key,
-              reader.id(),
-              reader.taken(),
-              reader.items(),
-              lacked,
-              reader.mmes(),
-              reader.uncancelled(),
-              reader.surcharge(),
-              highestSeq,
-              entries - deleted,
-              deleted);
+  private interface Pass<T> {
+    T over(BackupReader reader) throws IOException;
+  }
+
+  private final Path file;
+  private final PrivateKey key;
+  private final LastRows lastRows = new LastRows();
+  private final Set<String> lackedProfiles = new TreeSet<>();
+  private final BackupReader facts;
+  private long highestSeq;
+  private long subscribers;
+  private long deleted;
+
+  BackupFile(Path file, Path keyFile) throws IOException {
+    this.file = file;
+    key = BackupKeys.parsePrivate(keyFile, Secrets.read(keyFile));
+    facts =
+        pass(
+            "Verify",
+            reader -> {
+              reader.forEachRemaining(
+                  row -> lastRows.add(row.subscriber().imsi(), row.rewritten()));
+              return reader;
+            });
+    read(
+        "Count",
+        entries -> {
+          entries.forEach(this::count);
+          return entries;
         });
+    profiles().forEach(profile -> lackedProfiles.remove(profile.name()));
+  }
+
+  /** All that it holds beside the subscribers. */
+  BackupReader facts() {
+    return facts;
+  }
+
+  /** Named by rows, but not held, since they came and went while the backup ran. */
+  Set<String> lackedProfiles() {
+    return lackedProfiles;
+  }
+
+  long highestSeq() {
+    return highestSeq;
+  }
+
+  long subscribers() {
+    return subscribers;
+  }
+
+  long deleted() {
+    return deleted;
   }
 
   <T> T read(String task, Reading<T> reading) throws IOException {
-    return read(file, key, task, reading);
+    LongPredicate counts = lastRows.filter();
+    return pass(
+        task,
+        reader -> reading.read(stream(reader).filter(row -> counts.test(row.subscriber().imsi()))));
   }
 
-  private static <T> T read(Path file, PrivateKey key, String task, Reading<T> reading)
-      throws IOException {
-    try (TerminalProgress progress = TerminalProgress.ofBytes(task, Files.size(file));
-        InputStream in = Files.newInputStream(file)) {
-      return reading.read(new BackupReader(progress.watch(in), key));
+  static <T> Stream<T> stream(Iterator<T> items) {
+    return Stream.generate(() -> items).takeWhile(Iterator::hasNext).map(Iterator::next);
+  }
+
+  private void count(BackupReader.Entry entry) {
+    highestSeq = Math.max(highestSeq, entry.subscriber().seq());
+    if (entry.deleted()) {
+      deleted++;
+    } else {
+      subscribers++;
+      lackedProfiles.add(entry.subscriber().profile());
     }
   }
 
-  private static Stream<Item> profilesAmong(List<Item> items) {
-    return items.stream().filter(Profile.class::isInstance);
+  private <T> T pass(String task, Pass<T> pass) throws IOException {
+    try (TerminalProgress progress = TerminalProgress.ofBytes(task, Files.size(file));
+        InputStream in = Files.newInputStream(file)) {
+      return pass.over(new BackupReader(progress.watch(in), key));
+    }
+  }
+
+  private Stream<Item> profiles() {
+    return facts.items().stream().filter(Profile.class::isInstance);
   }
 
   @Override
   public String toString() {
     return "Backup %s, taken %s: %,d subscribers, %,d deleted ones, %d profiles."
-        .formatted(id, taken, subscribers, deleted, profilesAmong(items).count());
+        .formatted(facts.id(), facts.taken(), subscribers, deleted, profiles().count());
   }
 }

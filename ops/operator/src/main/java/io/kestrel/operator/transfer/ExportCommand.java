@@ -7,8 +7,6 @@ import io.kestrel.api.AdminClient;
 import io.kestrel.api.ApiException;
 import io.kestrel.api.ClusterStatus;
 import io.kestrel.api.Json;
-import io.kestrel.api.SubscriberPage;
-import io.kestrel.api.SubscriberView;
 import io.kestrel.api.SubscriberWrite;
 import io.kestrel.backup.BackupReader;
 import io.kestrel.codec.Level;
@@ -18,7 +16,6 @@ import io.kestrel.importer.KnownCard;
 import io.kestrel.importer.TransportKey;
 import io.kestrel.importer.write.RowWriter;
 import io.kestrel.operator.ApiCommand;
-import io.kestrel.operator.TerminalProgress;
 import io.kestrel.protocol.Digits;
 import io.kestrel.protocol.Item;
 import io.kestrel.protocol.Profile;
@@ -26,14 +23,11 @@ import io.kestrel.protocol.SimStatus;
 import java.io.IOException;
 import java.io.OutputStreamWriter;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.stream.Gatherers;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -46,10 +40,6 @@ import picocli.CommandLine.Parameters;
     description =
         "Writes every subscriber to a file: without keys from the cluster, or with keys from a backup.")
 public final class ExportCommand extends ApiCommand {
-  private static final int PAGES_AT_ONCE = 16;
-
-  /** The agent renders a page in one piece, during which attaches compete for its processor. */
-  private static final int PAGE_ROWS = 1000;
 
   @Parameters(paramLabel = "FILE", description = "A new file.")
   Path file = Path.of("");
@@ -108,17 +98,17 @@ public final class ExportCommand extends ApiCommand {
       throw ApiException.invalid(
           "give the key's --transport-check: nobody could read a file under a mistyped key");
     }
-    BackupFile backup = BackupFile.verify(backupFile, keyFile);
+    BackupFile backup = new BackupFile(backupFile, keyFile);
     write(
-        backup.items(),
+        backup.facts().items(),
         backup.subscribers(),
         transportKey,
         rows ->
             backup.read(
                 "Export",
-                reader -> {
-                  while (reader.hasNext()) {
-                    BackupReader.Entry entry = reader.next();
+                entries -> {
+                  for (Iterator<BackupReader.Entry> each = entries.iterator(); each.hasNext(); ) {
+                    BackupReader.Entry entry = each.next();
                     if (!entry.deleted()) {
                       copy(SubscriberWrite.of(entry.subscriber(), null), rows);
                     }
@@ -136,9 +126,8 @@ public final class ExportCommand extends ApiCommand {
         status.subscribers(),
         Optional.empty(),
         rows -> {
-          try (TerminalProgress progress =
-              TerminalProgress.ofSteps("Export", status.subscribers())) {
-            copy(api, status.owners().size(), rows, progress);
+          try (var spool = new PrivateFile(file)) {
+            new ClusterRows(api, source.local, spool).copy(status, row -> copy(row, rows));
           } catch (ApiException e) {
             throw source.withRemedy(e, status);
           }
@@ -147,33 +136,6 @@ public final class ExportCommand extends ApiCommand {
       warn(
           LocalOption.mayLack(status, "since this one last heard them")
               + " If they went on serving, cards may have passed the file's SQNs.");
-    }
-  }
-
-  /** Each page waits a wide-area round trip, so several partitions are read at once. */
-  private void copy(AdminClient api, int partitions, RowWriter rows, TerminalProgress progress)
-      throws IOException {
-    List<Place> due = IntStream.range(0, partitions).mapToObj(at -> new Place(at, null)).toList();
-    while (!due.isEmpty()) {
-      List<Place> unfinished = new ArrayList<>();
-      Iterator<SubscriberPage> pages =
-          due.stream()
-              .gather(
-                  Gatherers.mapConcurrent(
-                      PAGES_AT_ONCE,
-                      at -> api.listPartition(at.partition, source.local, at.cursor, PAGE_ROWS)))
-              .iterator();
-      for (Place at : due) {
-        SubscriberPage page = pages.next();
-        for (SubscriberView each : page.subscribers()) {
-          copy(withoutKeys(each), rows);
-        }
-        progress.step(page.subscribers().size());
-        if (page.next() != null) {
-          unfinished.add(new Place(at.partition, page.next()));
-        }
-      }
-      due = unfinished;
     }
   }
 
@@ -195,7 +157,7 @@ public final class ExportCommand extends ApiCommand {
     }
   }
 
-  /** Partitions are read at different times, so a number that moves meanwhile can be read twice. */
+  /** Both SIMs have the number in the middle of a swap, and any number can move as a copy ends. */
   private void warnOfSecondHolder(SubscriberWrite row) {
     long number = Digits.pack(requireNonNullElse(row.msisdn(), ""));
     if (number != Digits.NONE && !numbers.add(number)) {
@@ -204,24 +166,6 @@ public final class ExportCommand extends ApiCommand {
               .formatted(row.msisdn(), row.imsi()));
     }
   }
-
-  private static SubscriberWrite withoutKeys(SubscriberView view) {
-    return new SubscriberWrite(
-            view.imsi(),
-            requireNonNullElse(view.msisdn(), ""),
-            null,
-            null,
-            null,
-            view.amf(),
-            view.sqn(),
-            view.profile(),
-            view.barred(),
-            view.staticAddresses(),
-            null)
-        .with(view.attributes());
-  }
-
-  private record Place(int partition, @Nullable String cursor) {}
 
   private interface Source {
     void copyTo(RowWriter rows) throws IOException;

@@ -21,10 +21,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
-import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
@@ -84,7 +81,7 @@ public final class RestoreCommand extends ApiCommand {
     if (!dryRun) {
       return super.call();
     }
-    BackupFile backup = BackupFile.verify(file, keyFile);
+    BackupFile backup = new BackupFile(file, keyFile);
     plan(backup);
     objectionToLedger(backup).ifPresent(this::warn);
     return exitCode();
@@ -98,7 +95,7 @@ public final class RestoreCommand extends ApiCommand {
     boolean restoring =
         status.alarms().stream().anyMatch(alarm -> alarm.name().equals("RESTORING"));
     checkCluster(api.list(null, 1).subscribers().isEmpty(), restoring, masterKeyId);
-    BackupFile backup = BackupFile.verify(file, keyFile);
+    BackupFile backup = new BackupFile(file, keyFile);
     objectionToLedger(backup).ifPresent(RestoreCommand::refuse);
     Restore restore = plan(backup);
     // This changes nothing. A line for a restore that may not write would tax every later one.
@@ -148,32 +145,29 @@ public final class RestoreCommand extends ApiCommand {
 
   /** They go on serving their phones, so a bar or a deletion must still reach them. */
   private void suspectMmes(AdminClient api, BackupFile backup) {
-    if (backup.mmes().isEmpty()) {
+    if (backup.facts().mmes().isEmpty()) {
       warn(
           "The backup names no MME. The phones that you bar or delete are detached at 'hss reset'.");
       api.call("POST", "/v1/unlocated", MmeList.of(List.of()), MmeList.class);
     }
     for (List<Host> some :
-        backup.mmes().stream().gather(Gatherers.windowFixed(MMES_A_CALL)).toList()) {
+        backup.facts().mmes().stream().gather(Gatherers.windowFixed(MMES_A_CALL)).toList()) {
       api.call("POST", "/v1/unlocated", MmeList.of(some), MmeList.class);
     }
   }
 
   /** If an MME has had its cancel since the backup, a rightful SIM only attaches once more. */
   private static void renewCancels(AdminClient api, BackupFile backup) {
-    Map<Host, List<Long>> byMme = new LinkedHashMap<>();
-    for (Uncancelled some : backup.uncancelled()) {
-      byMme.computeIfAbsent(some.mme(), _ -> new ArrayList<>()).addAll(some.imsis());
+    for (Uncancelled owed : backup.facts().uncancelled()) {
+      owed.imsis().stream()
+          .gather(Gatherers.windowFixed(CANCELS_A_CALL))
+          .forEach(some ->
+              api.call("POST", OwedCancels.PATH, OwedCancels.of(owed.mme(), some), JsonNode.class));
     }
-    byMme.forEach((mme, imsis) ->
-        imsis.stream()
-            .gather(Gatherers.windowFixed(CANCELS_A_CALL))
-            .forEach(some ->
-                api.call("POST", OwedCancels.PATH, OwedCancels.of(mme, some), JsonNode.class)));
   }
 
   private Optional<String> objectionToLedger(BackupFile backup) throws IOException {
-    return extraJump == null ? ledger().doubtAbout(backup.id()) : Optional.empty();
+    return extraJump == null ? ledger().doubtAbout(backup.facts().id()) : Optional.empty();
   }
 
   private Restore plan(BackupFile backup) throws IOException {
@@ -181,9 +175,9 @@ public final class RestoreCommand extends ApiCommand {
     List<Restore> earlier = ledger().restores();
     long jump =
         RestoreRule.jump(
-                backup.id(),
-                backup.taken(),
-                backup.surcharge(),
+                backup.facts().id(),
+                backup.facts().taken(),
+                backup.facts().surcharge(),
                 backup.highestSeq(),
                 now,
                 ledger().lines())
@@ -201,11 +195,11 @@ public final class RestoreCommand extends ApiCommand {
     if (jump >= Sqn.DELTA) {
       warn("Cards will refuse their first vectors, and be walked up through resynchronisations.");
     }
-    if (backup.surcharge().plus(jump).seqs() >= Sqn.DELTA) {
+    if (backup.facts().surcharge().plus(jump).seqs() >= Sqn.DELTA) {
       warn(
           "New SIMs will resynchronise as they attach, until you end the surcharge: see docs/backup.md.");
     }
-    return new Restore(now, backup.id(), jump, backup.surcharge().plus(jump));
+    return new Restore(now, backup.facts().id(), jump, backup.facts().surcharge().plus(jump));
   }
 
   private Ledger ledger() {

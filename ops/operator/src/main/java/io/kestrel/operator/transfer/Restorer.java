@@ -49,8 +49,8 @@ final class Restorer {
 
   /** Whether all went back as it was. */
   boolean run() throws IOException {
-    api.call("POST", "/v1/surcharge", backup.surcharge().plus(jump), Surcharge.class);
-    api.putCatalogue(CatalogueSpec.show(List.of(Item.Kind.values()), backup.items()), true);
+    api.call("POST", "/v1/surcharge", backup.facts().surcharge().plus(jump), Surcharge.class);
+    api.putCatalogue(CatalogueSpec.show(List.of(Item.Kind.values()), backup.facts().items()), true);
     if (backup.deleted() > 0) {
       // First, since one that has been added again may hold a number.
       restoreTombstones();
@@ -66,11 +66,11 @@ final class Restorer {
   private void restoreTombstones() throws IOException {
     backup.read(
         "Delete",
-        reader -> {
-          subscribers(reader, true)
+        entries -> {
+          subscribers(entries, true)
               .gather(Gatherers.mapConcurrent(DELETES_AT_ONCE, this::putTombstone))
               .forEach(_ -> {});
-          return reader;
+          return entries;
         });
   }
 
@@ -111,10 +111,10 @@ final class Restorer {
   private Long2LongHashMap lastHoldersOfNumbersOf(LongHashSet imsis) throws IOException {
     return backup.read(
         "Compare",
-        reader -> {
+        entries -> {
           // A number's last holder is a refused row, or follows one.
           var holders = new Long2LongHashMap(Digits.NONE);
-          subscribers(reader, false)
+          subscribers(entries, false)
               .filter(row -> row.msisdn() != Digits.NONE)
               .forEach(row -> {
                 if (imsis.contains(row.imsi()) || holders.containsKey(row.msisdn())) {
@@ -139,10 +139,10 @@ final class Restorer {
       throws IOException {
     backup.read(
         task,
-        reader -> {
-          Iterator<SubscriberWrite> rows = select.apply(subscribers(reader, false)).iterator();
+        entries -> {
+          Iterator<SubscriberWrite> rows = select.apply(subscribers(entries, false)).iterator();
           while (rows.hasNext()) {
-            api.restore(stream(rows).limit(BulkResult.MAX_ERRORS).iterator())
+            api.restore(BackupFile.stream(rows).limit(BulkResult.MAX_ERRORS).iterator())
                 .errors()
                 .forEach(refusals);
           }
@@ -190,7 +190,7 @@ final class Restorer {
 
   /** The cluster adds its surcharge, which is now the backup's and the jump. */
   private long seqToWrite(Subscriber s) {
-    return Math.max(0, s.seq() - backup.surcharge().seqs());
+    return Math.max(0, s.seq() - backup.facts().surcharge().seqs());
   }
 
   private JsonNode putTombstone(Subscriber deleted) {
@@ -202,13 +202,8 @@ final class Restorer {
     return api.call("PUT", path, new Tombstone(Fields.sqnOf(seqToWrite(deleted))), JsonNode.class);
   }
 
-  private static Stream<Subscriber> subscribers(BackupReader reader, boolean deleted) {
-    return stream(reader)
-        .filter(row -> row.deleted() == deleted)
-        .map(BackupReader.Entry::subscriber);
-  }
-
-  private static <T> Stream<T> stream(Iterator<T> items) {
-    return Stream.generate(() -> items).takeWhile(Iterator::hasNext).map(Iterator::next);
+  private static Stream<Subscriber> subscribers(
+      Stream<BackupReader.Entry> entries, boolean deleted) {
+    return entries.filter(row -> row.deleted() == deleted).map(BackupReader.Entry::subscriber);
   }
 }

@@ -5,11 +5,13 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import io.javalin.http.Context;
 import io.kestrel.admin.access.QueryParameters;
 import io.kestrel.admin.cluster.Cluster;
+import io.kestrel.admin.cluster.Rounds;
 import io.kestrel.admin.cluster.SqnMark;
 import io.kestrel.api.AdminClient;
 import io.kestrel.api.ApiException;
 import io.kestrel.backup.BackupKeys;
 import io.kestrel.backup.BackupWriter;
+import io.kestrel.codec.Level;
 import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.Host;
 import io.kestrel.protocol.Maintenance;
@@ -65,9 +67,19 @@ public final class BackupRoute {
               key,
               began,
               cluster.level());
-      Set<Host> owed =
-          new BackupScan(source::askAll, source::askInTurn, source.topology().partitions(), backup)
-              .copy(mark::putOn);
+      Optional<Rounds> rounds = roundsFromNow(local);
+      var scan =
+          new BackupScan(
+              source::askAll,
+              source::askInTurn,
+              source.topology().partitions(),
+              backup,
+              mark::putOn);
+      scan.copy();
+      if (rounds.isPresent()) {
+        scan.copyAgain(rounds.get());
+      }
+      Set<Host> owed = scan.finish();
       backup.writeMmes(
           Stream.concat(new CancelRoutes(source).knownMmes().stream(), owed.stream())
               .distinct()
@@ -81,6 +93,23 @@ public final class BackupRoute {
       throw e;
     } finally {
       running.release();
+    }
+  }
+
+  /** No swap runs before level 7, or at a site that is alone. */
+  private Optional<Rounds> roundsFromNow(boolean local) {
+    if (!cluster.level().atLeast(Level.V7)) {
+      return Optional.empty();
+    }
+    try {
+      Rounds rounds = Rounds.from(cluster, null);
+      rounds.next();
+      return Optional.of(rounds);
+    } catch (ApiException e) {
+      if (local && e.status() == ApiException.UNAVAILABLE) {
+        return Optional.empty();
+      }
+      throw e;
     }
   }
 

@@ -2,8 +2,10 @@ package io.kestrel.admin.operate;
 
 import io.kestrel.admin.cluster.CatalogueCalls;
 import io.kestrel.admin.cluster.Refusals;
+import io.kestrel.admin.cluster.Rounds;
 import io.kestrel.api.ApiException;
 import io.kestrel.backup.BackupWriter;
+import io.kestrel.client.Round;
 import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.Host;
 import io.kestrel.protocol.Item;
@@ -38,22 +40,24 @@ final class BackupScan {
   private final Function<Provision.Scan, Supplier<Answer>> askInTurn;
   private final int partitions;
   private final BackupWriter backup;
+  private final UnaryOperator<Subscriber> mark;
   private final Set<Item.Ref> written = new HashSet<>();
+  private final Set<Host> owed = new LinkedHashSet<>();
 
   BackupScan(
       Function<List<? extends Request>, List<Answer>> ask,
       Function<Provision.Scan, Supplier<Answer>> askInTurn,
       int partitions,
-      BackupWriter backup) {
+      BackupWriter backup,
+      UnaryOperator<Subscriber> mark) {
     this.ask = ask;
     this.askInTurn = askInTurn;
     this.partitions = partitions;
     this.backup = backup;
+    this.mark = mark;
   }
 
-  /** Returns the MMEs that are owed the cancels which it has copied. */
-  Set<Host> copy(UnaryOperator<Subscriber> mark) throws IOException {
-    Set<Host> owed = new LinkedHashSet<>();
+  void copy() throws IOException {
     copyCatalogue(IntStream.range(0, partitions));
     Deque<Provision.Scan> due = new ArrayDeque<>();
     IntStream.range(0, partitions).forEach(partition -> due.add(scan(partition, 0)));
@@ -65,19 +69,46 @@ final class BackupScan {
       }
       Reading oldest = open.remove();
       Answer.Page page = withItsItems(oldest.scan, oldest.answer.get());
-      backup.writeSubscribers(
-          page.subscribers().stream().map(SubscriberState::subscriber).map(mark).toList(),
-          page.deleted());
-      if (!page.uncancelled().isEmpty()) {
-        backup.writeUncancelled(page.uncancelled());
-        page.uncancelled().forEach(debts -> owed.add(debts.mme()));
-      }
+      backup.writeSubscribers(marked(page), page.deleted());
+      copyDebts(page);
       if (page.nextRow() >= 0) {
         due.add(scan(oldest.scan.partition(), page.nextRow()));
       }
     }
+  }
+
+  /** Brings the rows, which were read at different times, to one moment. */
+  void copyAgain(Rounds sinceTheStart) throws IOException {
+    for (boolean whole = false; !whole; ) {
+      Round round = sinceTheStart.next();
+      copy(round);
+      if (!hasItemsOf(round.rows())) {
+        copyCatalogue(IntStream.range(0, partitions));
+      }
+      whole = round.whole();
+    }
+  }
+
+  /** Returns the MMEs that are owed the cancels which it has copied. */
+  Set<Host> finish() throws IOException {
     copyCatalogue(IntStream.range(0, partitions));
     return owed;
+  }
+
+  private void copy(Round round) throws IOException {
+    backup.rewriteSubscribers(marked(round.rows()), round.rows().deleted());
+    copyDebts(round.rows());
+  }
+
+  private List<Subscriber> marked(Answer.Page page) {
+    return page.subscribers().stream().map(SubscriberState::subscriber).map(mark).toList();
+  }
+
+  private void copyDebts(Answer.Page page) throws IOException {
+    if (!page.uncancelled().isEmpty()) {
+      backup.writeUncancelled(page.uncancelled());
+      page.uncancelled().forEach(debts -> owed.add(debts.mme()));
+    }
   }
 
   /** A profile that is gone before it can be read has lost its rows, so the page is read again. */

@@ -99,6 +99,16 @@ paths:
       responses:
         "200": {description: Done, content: {application/json: {schema: {$ref: "#/components/schemas/Page"}}}}
         default: {$ref: "#/components/responses/Error"}
+  /v1/subscribers:rewritten:
+    get:
+      summary: >-
+        For an export, the subscribers that have changed since a cursor. Take one before listing, and afterwards
+        ask with each new cursor until the answer is whole. The last row of each IMSI then holds no half of a SIM swap
+      parameters:
+        - {name: cursor, in: query, schema: {type: string}}
+      responses:
+        "200": {description: "subscribers, deleted (IMSIs), cursor and whole", content: {application/json: {schema: {type: object}}}}
+        default: {$ref: "#/components/responses/Error"}
   /v1/subscribers:bulk:
     post:
       summary: Write a stream of subscribers, one JSON object a line, each with its imsi

@@ -42,8 +42,9 @@ class BackupScanTest {
             requests -> List.of(serve(requests.getFirst(), ++calls > 1 && calls <= lastCall)),
             scan -> () -> serve(scan, ++calls <= lastCall),
             1,
-            backup)
-        .copy(row -> row);
+            backup,
+            row -> row)
+        .copy();
     backup.finish();
 
     var reader = new BackupReader(new ByteArrayInputStream(bytes.toByteArray()), keys.getPrivate());

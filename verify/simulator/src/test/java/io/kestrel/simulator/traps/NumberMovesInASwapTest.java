@@ -88,7 +88,7 @@ class NumberMovesInASwapTest {
       } else if (choice < 12) {
         s.agent(site)
             .administer(
-                swap(from),
+                swap(s, from),
                 answer -> {
                   if (answer instanceof Answer.Done) {
                     holder = Math.max(holder, from + 1);
@@ -101,16 +101,6 @@ class NumberMovesInASwapTest {
       } else {
         s.agent(site).administer(find(FIRST), texts::add);
       }
-    }
-
-    private Call swap(int from) {
-      int number = s.world.random().nextInt();
-      return (client, done) -> {
-        long beganNanos = client.nowNanos();
-        Writer writer = Writer.ofLoad(client, () -> client.nowNanos() - beganNanos, number);
-        var steps = new Provisioning(client, () -> true, writer);
-        new SimSwap(client, steps, packedImsi(from), packedImsi(from + 1)).start(done);
-      };
     }
 
     private Subscriber read(int sim) {
@@ -130,7 +120,17 @@ class NumberMovesInASwapTest {
                 done);
   }
 
-  private static Call stock(int sim) {
+  static Call swap(Story s, int from) {
+    int number = s.world.random().nextInt();
+    return (client, done) -> {
+      long beganNanos = client.nowNanos();
+      Writer writer = Writer.ofLoad(client, () -> client.nowNanos() - beganNanos, number);
+      var steps = new Provisioning(client, () -> true, writer);
+      new SimSwap(client, steps, packedImsi(from), packedImsi(from + 1)).start(done);
+    };
+  }
+
+  static Call stock(int sim) {
     Subscriber card = card(sim, Digits.NONE);
     Subscriber inStock = card.becoming(SimStatus.STOCK, Digits.NONE).withKeys(card.keys());
     return (client, done) -> new Provisioning(client).put(inStock, Provisioning.ABSENT, done);

@@ -1,0 +1,60 @@
+package io.kestrel.client;
+
+import io.kestrel.protocol.Answer;
+import io.kestrel.protocol.Feed;
+import io.kestrel.protocol.FeedEvent;
+import io.kestrel.protocol.FeedPosition;
+import io.kestrel.protocol.Timings;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/**
+ * What has changed in all partitions since the last round, asked for at once.
+ *
+ * <p>Their answers are still of different moments. But a {@link SimSwap} pauses between its steps
+ * for longer than a quick round takes. If such a round finds a step, the one before was committed
+ * when the round began, and is found too. See journal/backup-cut.md.
+ *
+ * @param rows each changed row as it is now, which replaces any earlier reading of it
+ * @param whole whether a copy may end with this round
+ */
+public record Round(List<Feed.Changes> answers, Answer.Page rows, boolean whole) {
+  /** A round from here finds nothing, and gives the positions from which to go on. */
+  public static List<FeedPosition> now(int partitions) {
+    return Collections.nCopies(partitions, FeedPosition.NOW);
+  }
+
+  public static List<Feed.Read> reads(List<FeedPosition> from) {
+    return IntStream.range(0, from.size())
+        .mapToObj(partition -> new Feed.Read(partition, Feed.Scope.BACKUP, from.get(partition)))
+        .toList();
+  }
+
+  /** The time is from before the first read was sent until the last answer. */
+  public static Round of(List<Feed.Changes> answers, long tookNanos, Timings timings) {
+    var rows = new Answer.Page(new ArrayList<>(), new ArrayList<>(), new ArrayList<>(), -1);
+    for (Feed.Changes changes : answers) {
+      for (FeedEvent.Dated dated : changes.events()) {
+        if (dated.event() instanceof FeedEvent.Row row) {
+          rows.subscribers().addAll(row.page().subscribers());
+          rows.deleted().addAll(row.page().deleted());
+          rows.uncancelled().addAll(row.page().uncancelled());
+        }
+      }
+    }
+    boolean empty = rows.subscribers().isEmpty() && rows.deleted().isEmpty();
+    boolean complete = answers.stream().noneMatch(each -> each.more() || each.reset());
+    return new Round(answers, rows, complete && (empty || tookNanos <= timings.roundNanos()));
+  }
+
+  public List<FeedPosition> next() {
+    return answers.stream().map(Feed.Changes::next).toList();
+  }
+
+  /** Whether the positions were of another cluster, or of history that this one has lost. */
+  public boolean isLost() {
+    return answers.stream().anyMatch(Feed.Changes::reset);
+  }
+}

@@ -1,0 +1,157 @@
+package io.kestrel.operator.transfer;
+
+import static java.util.Objects.requireNonNullElse;
+
+import io.kestrel.api.AdminClient;
+import io.kestrel.api.ApiException;
+import io.kestrel.api.ClusterStatus;
+import io.kestrel.api.Json;
+import io.kestrel.api.Rewritten;
+import io.kestrel.api.SubscriberPage;
+import io.kestrel.api.SubscriberView;
+import io.kestrel.api.SubscriberWrite;
+import io.kestrel.backup.LastRows;
+import io.kestrel.codec.Level;
+import io.kestrel.config.setup.PrivateFile;
+import io.kestrel.operator.TerminalProgress;
+import io.kestrel.protocol.Digits;
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.LongPredicate;
+import java.util.stream.Gatherers;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A cluster's subscribers without their keys, as they were when the reading ended. Those that
+ * change meanwhile are read again, so all wait in a file until it is known which rows count.
+ */
+final class ClusterRows {
+  private static final int PAGES_AT_ONCE = 16;
+
+  /** The agent renders a page in one piece, during which attaches compete for its processor. */
+  private static final int PAGE_ROWS = 1000;
+
+  interface Sink {
+    void accept(SubscriberWrite row) throws IOException;
+  }
+
+  private record Place(int partition, @Nullable String cursor) {}
+
+  /** A deleted subscriber has no row. */
+  private record Spooled(long imsi, @Nullable SubscriberWrite row) {}
+
+  private final AdminClient api;
+  private final boolean local;
+  private final PrivateFile spool;
+  private final LastRows lastRows = new LastRows();
+
+  ClusterRows(AdminClient api, boolean local, PrivateFile spool) {
+    this.api = api;
+    this.local = local;
+    this.spool = spool;
+  }
+
+  void copy(ClusterStatus status, Sink sink) throws IOException {
+    Optional<String> cursor = cursorOfNow(status);
+    try (var progress = TerminalProgress.ofSteps("Export", status.subscribers())) {
+      list(status.owners().size(), progress);
+    }
+    if (cursor.isPresent()) {
+      readAgain(cursor.get());
+    }
+    LongPredicate counts = lastRows.filter();
+    try (BufferedReader lines = Files.newBufferedReader(spool.draft())) {
+      for (String line; (line = lines.readLine()) != null; ) {
+        Spooled each = Json.MAPPER.readValue(line, Spooled.class);
+        if (counts.test(each.imsi) && each.row != null) {
+          sink.accept(each.row);
+        }
+      }
+    }
+  }
+
+  /** No swap runs before level 7, or at a site that is alone. */
+  private Optional<String> cursorOfNow(ClusterStatus status) {
+    if (requireNonNullElse(status.level(), 0) < Level.V7.number()) {
+      return Optional.empty();
+    }
+    try {
+      return Optional.of(api.call("GET", Rewritten.PATH, null, Rewritten.class).cursor());
+    } catch (ApiException e) {
+      if (local && e.status() == ApiException.UNAVAILABLE) {
+        return Optional.empty();
+      }
+      throw e;
+    }
+  }
+
+  /** Each page waits a wide-area round trip, so several partitions are read at once. */
+  private void list(int partitions, TerminalProgress progress) throws IOException {
+    List<Place> due = IntStream.range(0, partitions).mapToObj(at -> new Place(at, null)).toList();
+    while (!due.isEmpty()) {
+      List<Place> unfinished = new ArrayList<>();
+      Iterator<SubscriberPage> pages =
+          due.stream()
+              .gather(
+                  Gatherers.mapConcurrent(
+                      PAGES_AT_ONCE,
+                      at -> api.listPartition(at.partition, local, at.cursor, PAGE_ROWS)))
+              .iterator();
+      for (Place at : due) {
+        SubscriberPage page = pages.next();
+        for (SubscriberView each : page.subscribers()) {
+          add(each.imsi(), withoutKeys(each), false);
+        }
+        progress.step(page.subscribers().size());
+        if (page.next() != null) {
+          unfinished.add(new Place(at.partition, page.next()));
+        }
+      }
+      due = unfinished;
+    }
+  }
+
+  private void readAgain(String since) throws IOException {
+    String cursor = since;
+    for (boolean whole = false; !whole; ) {
+      Rewritten round =
+          api.call("GET", Rewritten.PATH + "?cursor=" + cursor, null, Rewritten.class);
+      for (SubscriberView each : round.subscribers()) {
+        add(each.imsi(), withoutKeys(each), true);
+      }
+      for (String imsi : round.deleted()) {
+        add(imsi, null, true);
+      }
+      cursor = round.cursor();
+      whole = round.whole();
+    }
+  }
+
+  private void add(String imsi, @Nullable SubscriberWrite row, boolean again) throws IOException {
+    lastRows.add(Digits.pack(imsi), again);
+    spool.out().write(Json.bytes(new Spooled(Digits.pack(imsi), row)));
+    spool.out().write('\n');
+  }
+
+  private static SubscriberWrite withoutKeys(SubscriberView view) {
+    return new SubscriberWrite(
+            view.imsi(),
+            requireNonNullElse(view.msisdn(), ""),
+            null,
+            null,
+            null,
+            view.amf(),
+            view.sqn(),
+            view.profile(),
+            view.barred(),
+            view.staticAddresses(),
+            null)
+        .with(view.attributes());
+  }
+}
