@@ -8,6 +8,7 @@ import io.kestrel.load.LoadCommand;
 import io.kestrel.operator.ApnCommand;
 import io.kestrel.operator.AuditCommand;
 import io.kestrel.operator.CatalogueCommand;
+import io.kestrel.operator.ChangesCommand;
 import io.kestrel.operator.ForgetCommand;
 import io.kestrel.operator.ImsCommand;
 import io.kestrel.operator.PeersCommand;
@@ -59,6 +60,7 @@ public final class Hss {
           CatalogueCommand.class,
           ImportCommand.class,
           ExportCommand.class,
+          ChangesCommand.class,
           BackupCommand.class,
           RestoreCommand.class,
           AuditCommand.class,

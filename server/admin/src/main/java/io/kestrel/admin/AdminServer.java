@@ -87,6 +87,7 @@ public final class AdminServer implements AutoCloseable {
     routes.watch(
         metrics, counts, peers, new Pulse(agents.stream().map(AgentThread::executor).toList()));
     routes.provision();
+    routes.follow(gate);
     backupKey = new AtomicReference<>(settings.backupKey());
     routes.operate(agents, backupKey::get);
     // Left to itself, Javalin answers every HEAD with 200, as if ready or as if the record existed.

@@ -8,6 +8,7 @@ import io.kestrel.admin.access.AuditLog;
 import io.kestrel.admin.access.TokenCheck;
 import io.kestrel.admin.cluster.AgentThread;
 import io.kestrel.admin.cluster.Cluster;
+import io.kestrel.admin.feed.FeedRoute;
 import io.kestrel.admin.operate.AgentRoutes;
 import io.kestrel.admin.operate.AuditRoute;
 import io.kestrel.admin.operate.BackupRoute;
@@ -36,6 +37,7 @@ import io.kestrel.admin.watch.Pulse;
 import io.kestrel.admin.watch.Survey;
 import io.kestrel.api.ApiException;
 import io.kestrel.api.CatalogueSpec;
+import io.kestrel.api.ChangeLines;
 import io.kestrel.api.ItemSpec;
 import io.kestrel.api.Rewritten;
 import io.kestrel.protocol.Item;
@@ -145,6 +147,10 @@ final class Routes {
     var profiles = new ItemRoutes(cluster, Item.Kind.PROFILE);
     http.put("/v1/profiles/{name}/apns/{apn}", profiles::putApn);
     http.delete("/v1/profiles/{name}/apns/{apn}", profiles::deleteApn);
+  }
+
+  void follow(TokenCheck gate) {
+    http.get(ChangeLines.PATH, new FeedRoute(cluster, gate::admit)::get);
   }
 
   void operate(List<AgentThread> threads, Supplier<Optional<Path>> backupKey) {

@@ -7,6 +7,7 @@ import io.kestrel.aka.Sqn;
 import io.kestrel.check.Verdict;
 import io.kestrel.codec.Level;
 import io.kestrel.codec.Release;
+import io.kestrel.protocol.Feed;
 import io.kestrel.simulator.cluster.AgentHost;
 import io.kestrel.simulator.cluster.Cluster;
 import io.kestrel.simulator.cluster.Host;
@@ -52,6 +53,9 @@ public record RandomRun(
   /** One in so many plays Cx too, unless it upgrades. */
   private static final int IMS_EVERY = 7;
 
+  /** One in so many has two readers of the change feed. */
+  private static final int FEED_EVERY = 6;
+
   public static RandomRun of(long seed, World.@Nullable Trace trace) {
     World world = new World(seed, trace);
     Cluster cluster = new Cluster(world, shape(world, seed % HEALING_EVERY == 0));
@@ -68,7 +72,10 @@ public record RandomRun(
       play(
           new Simulation(world, cluster, history, clients),
           seed % RELAY_EVERY == 0,
-          seed % IMS_EVERY == 0 && seed % UPGRADE_EVERY != 0);
+          seed % IMS_EVERY == 0 && seed % UPGRADE_EVERY != 0,
+          seed % FEED_EVERY == 0
+              ? List.of(Feed.Scope.REGISTRATIONS, Feed.Scope.BACKUP)
+              : List.of());
     } catch (RuntimeException e) {
       failure = Optional.of(e);
     }
@@ -79,7 +86,8 @@ public record RandomRun(
         seed, world.nowNanos(), world.fingerprint(), cluster.tally().counts(), failure);
   }
 
-  private static void play(Simulation simulation, boolean relays, boolean ims) {
+  private static void play(
+      Simulation simulation, boolean relays, boolean ims, List<Feed.Scope> feeds) {
     World world = simulation.world();
     Clients clients = simulation.clients();
     long farAhead = world.chance(0.2) ? world.roughly(Sqn.DELTA, 3 * Sqn.DELTA) : 0;
@@ -104,6 +112,8 @@ public record RandomRun(
             : Optional.empty();
     relayed.ifPresent(CreditControl::play);
     volte.ifPresent(VolteRun::play);
+    List<FeedRun> readers =
+        feeds.stream().map(scope -> new FeedRun(simulation, scope).play()).toList();
     Runnable stop =
         () -> {
           traffic.forEach(Mix::stop);
@@ -113,6 +123,7 @@ public record RandomRun(
       endure(simulation, nemesis, stop);
       relayed.ifPresent(gx -> finish(simulation, gx));
       simulation.require("every command ends", mistaken::isIdle);
+      readers.forEach(FeedRun::finish);
       volte.ifPresent(VolteRun::finish);
       simulation.finish();
     } catch (Forfeit forfeit) {

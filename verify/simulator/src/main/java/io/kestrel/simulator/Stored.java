@@ -16,6 +16,7 @@ import io.kestrel.simulator.model.Line;
 import io.kestrel.simulator.traffic.Mme;
 import io.kestrel.simulator.traffic.Violation;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -48,6 +49,10 @@ final class Stored {
 
   @Nullable SubscriberState record(int subscriber) {
     return records.get(subscriber);
+  }
+
+  Collection<SubscriberState> all() {
+    return records.values();
   }
 
   Attachment attachment(int subscriber) {

@@ -22,14 +22,15 @@ import org.agrona.collections.LongHashSet;
  * {@link Journal} still has them all. Otherwise it has the states of the rows that have changed.
  */
 public final class FeedPage {
-  private static final int FULL_BYTES = 96 << 10;
-  private static final int SCAN_ROWS = 16_000;
+  /** A page ends once it has so many bytes, or has taken a look at so many rows. */
+  public record Size(int bytes, int rows) {}
 
   private final EpsPart state;
   private final SubscriberTable table;
   private final Journal journal;
   private final Feed.Read read;
   private final Scope scope;
+  private final Size size;
   private final long appliedIndex;
   private final long nowNanos;
   private final IntFunction<Answer.Page> backupOf;
@@ -41,11 +42,13 @@ public final class FeedPage {
   public FeedPage(
       EpsPart state,
       Feed.Read read,
+      Size size,
       long appliedIndex,
       long nowNanos,
       IntFunction<Answer.Page> backupOf) {
     this.state = state;
     this.read = read;
+    this.size = size;
     this.appliedIndex = appliedIndex;
     this.nowNanos = nowNanos;
     this.backupOf = backupOf;
@@ -99,7 +102,7 @@ public final class FeedPage {
       // An entry that deletes a subscriber ends the registration first.
       FeedRecord event =
           registrations.index() <= provisioning.index() ? registrations : provisioning;
-      if (event.index() > index && out.size() >= FULL_BYTES) {
+      if (event.index() > index && out.size() >= size.bytes) {
         return index;
       }
       index = event.index();
@@ -132,7 +135,7 @@ public final class FeedPage {
       add(stateIndex, Kind.CATALOGUE, Digits.NONE, _ -> {});
     }
     int row = from.row();
-    for (; row < table.size() && scannedRows < SCAN_ROWS && out.size() < FULL_BYTES; row++) {
+    for (; row < table.size() && scannedRows < size.rows && out.size() < size.bytes; row++) {
       scannedRows++;
       if (isSubscriberOwed(row, from.index())) {
         missed = true;

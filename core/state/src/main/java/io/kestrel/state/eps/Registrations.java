@@ -189,7 +189,11 @@ public final class Registrations {
     boolean smsDenied = entry.since(V5) && !state.profileOf(row).sms();
     boolean offered = keepsSms || request.mme().smsNumber() != Digits.NONE;
     table.setSmsDenied(row, smsDenied && (offered || !entry.since(V6)));
+    long formerDevice = watched ? state.activities.device(row) : Digits.NONE;
     state.activities.onRegistered(row, request);
+    if (watched) {
+      watched = state.feed.onUlr(entry.index(), row, formerDevice);
+    }
     table.setMissingFeatures(row, request.missingFeatures());
     table.set(row, Flag.PURGED, false);
     table.set(row, Flag.ROAMING, entry.since(V5) && request.roaming());
@@ -509,6 +513,9 @@ public final class Registrations {
     long stamp = table.registeredIndex(row);
     long answerIndex = answered && stamp > entry.quietIndex() ? stamp : 0;
     state.notices.owe(table.imsi(row), kind, target, table.carrier(row), answerIndex, withdrawn);
+    if (kind != Owed.Kind.CANCEL) {
+      table.journal.touch(entry, row); // A backup holds withdrawals and bars that are owed.
+    }
   }
 
   private static boolean isSame(Host one, Host other) {

@@ -319,11 +319,23 @@ public class Cluster {
 
   /** Asks for a page once attaches leave time for it. Only taking the answer blocks. */
   public Supplier<Answer> askInTurn(Provision.Scan scan) {
-    var first = new CompletableFuture<Answer>();
-    Runnable read = () -> call(scan).start(first::complete);
-    reactor.execute(() -> client.readPace().await(scan.partition(), scan.rows(), read));
+    CompletableFuture<Answer> first = callInTurn(scan, scan.rows());
     return () ->
         Refusals.isTransient(first.join()) ? askAll(List.of(scan)).getFirst() : first.join();
+  }
+
+  /** Asks once, when attaches leave time for so many rows. */
+  public CompletableFuture<Answer> callInTurn(Request.Partitioned request, int rows) {
+    var answer = new CompletableFuture<Answer>();
+    Runnable read = () -> call(request).start(answer::complete);
+    reactor.execute(() -> client.readPace().await(request.partition(), rows, read));
+    return answer;
+  }
+
+  /** Sends it to each site's own replica, and heeds no answer. */
+  public void tellEverySite(Request request) {
+    reactor.execute(() ->
+        IntStream.range(0, Endpoint.SITES).forEach(at -> client.callSite(at, request, _ -> {})));
   }
 
   /** Asks each site's own replica, once. */

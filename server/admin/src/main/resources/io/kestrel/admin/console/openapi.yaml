@@ -509,6 +509,16 @@ paths:
       responses:
         "200": {description: In the order of the partitions, content: {application/json: {schema: {type: array, items: {$ref: "#/components/schemas/Surcharge"}}}}}
         default: {$ref: "#/components/responses/Error"}
+  /v1/changes:
+    get:
+      summary: The change feed, in order for each subscriber and at least once
+      parameters:
+        - {name: cursor, in: query, description: "From a line of any site, or 'now'. Without one, the whole state comes first", schema: {type: string}}
+        - {name: include, in: query, description: "Also registrations, or only those with another device. A cursor remembers it", schema: {type: string, enum: [registrations, devices]}}
+        - {name: follow, in: query, description: "Keep the answer open once the reader is current", schema: {type: boolean}}
+      responses:
+        "200": {description: One object a line, content: {application/x-ndjson: {schema: {$ref: "#/components/schemas/ChangeLine"}}}}
+        default: {$ref: "#/components/responses/Error"}
   /v1/cancels:
     get:
       summary: The cancels and bars of these IMSIs that their MMEs have yet to accept, at most 4,096 for each partition
@@ -643,6 +653,35 @@ components:
             lastRefusal:
               type: object
               properties: {time: {type: string, format: date-time}, result: {type: integer}, reason: {type: string}, mme: {type: string}, visitedPlmn: {type: string}, rat: {type: string}}
+    ChangeLine:
+      type: object
+      required: [type]
+      properties:
+        type:
+          type: string
+          enum: [subscriber, registration, item, catalogue, cursor, behind, reset, current, error]
+          description: "After behind, states take the place of some events. After reset, the whole state replaces all that the reader has. Current ends both"
+        event: {type: string, enum: [added, changed, deleted, registered, purged, ended, stored]}
+        time: {type: string, format: date-time}
+        index: {type: integer, format: int64, description: "Orders one subscriber's lines, until a reset"}
+        catchUp: {type: boolean, description: "A state, which stands for any number of events"}
+        imsi: {type: string}
+        subscriber: {type: object, description: "A Subscriber without imsi, sqn, version and state"}
+        keysChanged: {type: boolean}
+        mme: {type: string}
+        visitedPlmn: {type: string}
+        rat: {type: string}
+        registeredAt: {type: string, format: date-time}
+        imeisv: {type: string}
+        deviceChanged: {type: boolean}
+        previousImeisv: {type: string}
+        collection: {type: string, enum: [profiles, apns, roaming, ims]}
+        name: {type: string}
+        item: {type: object, description: "As a GET of it gives it"}
+        catalogue: {$ref: "#/components/schemas/Catalogue"}
+        cursor: {type: string, description: Save it once the lines before it are handled}
+        completeAt: {type: string, format: date-time, description: The reader has every change that was acknowledged before then}
+        error: {type: string}
     Written:
       type: object
       properties: {imsi: {type: string}, version: {type: integer}, created: {type: boolean}}

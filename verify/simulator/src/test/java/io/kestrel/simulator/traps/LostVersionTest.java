@@ -11,6 +11,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.kestrel.check.TestSubscribers;
 import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.Digits;
+import io.kestrel.protocol.Feed;
 import io.kestrel.protocol.Maintenance;
 import io.kestrel.protocol.Provision;
 import io.kestrel.protocol.Readiness;
@@ -18,6 +19,7 @@ import io.kestrel.protocol.Refusal;
 import io.kestrel.protocol.Request;
 import io.kestrel.protocol.Subscriber;
 import io.kestrel.protocol.WriteDate;
+import io.kestrel.simulator.FeedRun;
 import io.kestrel.simulator.traffic.Reply;
 import java.util.ArrayList;
 import java.util.List;
@@ -47,6 +49,20 @@ class LostVersionTest {
       boolean matched = writesOnTheLostVersion(s, kept, lost);
       card.delete();
       assertThat(matched).as("the lost change's ETag matched").isFalse();
+    });
+  }
+
+  @Test
+  void aReaderOfTheFeedForgetsWhatAWaiverLost() {
+    tell(s -> {
+      Card card = new Card(s, 1).put(5000);
+      FeedRun reader = s.follow(Feed.Scope.BACKUP);
+      loseAChangeAndWaive(s);
+      s.run(5000);
+      s.wipe(C);
+      s.heal();
+      reader.finish();
+      card.delete();
     });
   }
 

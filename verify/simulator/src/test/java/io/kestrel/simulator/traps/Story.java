@@ -6,7 +6,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.kestrel.aka.Sqn;
 import io.kestrel.codec.Release;
 import io.kestrel.node.Tuning;
+import io.kestrel.protocol.Feed;
 import io.kestrel.protocol.ReplicaStatus;
+import io.kestrel.simulator.FeedRun;
 import io.kestrel.simulator.Simulation;
 import io.kestrel.simulator.cluster.AgentHost;
 import io.kestrel.simulator.cluster.Cluster;
@@ -133,6 +135,10 @@ final class Story {
     if (!failures.isEmpty()) {
       throw new Failed(failures);
     }
+  }
+
+  FeedRun follow(Feed.Scope scope) {
+    return new FeedRun(simulation, scope).play();
   }
 
   Cscfs openIms() {
