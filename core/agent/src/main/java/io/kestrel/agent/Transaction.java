@@ -21,6 +21,7 @@ import io.kestrel.protocol.Hashes;
 import io.kestrel.protocol.Host;
 import io.kestrel.protocol.Refusal;
 import io.kestrel.protocol.Request;
+import java.util.function.BiConsumer;
 import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -59,6 +60,7 @@ final class Transaction extends Call implements Handler.Caller {
   @Nullable Transaction retry;
 
   @Nullable Elsewhere elsewhere;
+  @Nullable BiConsumer<Answer, Runnable> lastStep;
 
   /** The last subscriber that was asked because it seemed to have the request's number. */
   long holder = Digits.NONE;
@@ -135,6 +137,11 @@ final class Transaction extends Call implements Handler.Caller {
       visitedPlmn = air.visitedPlmn();
     }
     transactions.call(this, request);
+  }
+
+  @Override
+  public void beforeAnswering(BiConsumer<Answer, Runnable> step) {
+    lastStep = step;
   }
 
   @Override

@@ -181,7 +181,9 @@ public abstract class Call {
     // Nor can the repeat of a Forget count what the first try dropped.
     boolean doubtful =
         abandoned
-            && (answer instanceof Answer.Refused || answer instanceof Answer.Forgotten)
+            && (answer instanceof Answer.Refused
+                || answer instanceof Answer.Forgotten
+                || (answer instanceof Answer.Ims ims && ims.outcome().isFailure()))
             && operation().access == Operation.Access.WRITE;
     return doubtful ? Refusal.FATE_UNKNOWN.answer() : answer;
   }

@@ -106,14 +106,18 @@ public final class SimSwap {
   }
 
   private void read(long imsi, Consumer<Answer> done, Consumer<SubscriberState> next) {
+    read(Provision.Get.beforeWrite(imsi), done, next);
+  }
+
+  private void read(Provision.Get get, Consumer<Answer> done, Consumer<SubscriberState> next) {
     call(
         client,
-        Provision.Get.beforeWrite(imsi),
+        get,
         answer -> {
           switch (answer) {
             case Answer.Found found -> next.accept(found.state());
             case Answer.Missing _ -> {
-              objection = "no such subscriber: " + Digits.unpack(imsi);
+              objection = "no such subscriber: " + Digits.unpack(get.imsi());
               done.accept(Refusal.USER_UNKNOWN.answer());
             }
             default -> done.accept(answer);
@@ -153,8 +157,17 @@ public final class SimSwap {
               marked ->
                   client
                       .readPace()
-                      .afterSwapPause(() -> activate(from, marked.version(), next, done))));
+                      .afterSwapPause(() -> carry(from, marked.version(), next, done))));
     }
+  }
+
+  /** Since step 1, no application server can change the old SIM's repository data. */
+  private void carry(Subscriber from, int marked, SubscriberState next, Consumer<Answer> done) {
+    read(
+        new Provision.Get(oldImsi, true),
+        done,
+        old ->
+            activate(old.ims().isEmpty() ? from : from.withImsData(old.ims()), marked, next, done));
   }
 
   private void activate(Subscriber from, int marked, SubscriberState next, Consumer<Answer> done) {

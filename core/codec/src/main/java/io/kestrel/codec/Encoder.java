@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Appends little-endian fields to a growing array. {@link Decoder} reads them back. */
 public final class Encoder {
@@ -32,6 +33,11 @@ public final class Encoder {
   public Encoder put(Encodable value) {
     value.encode(this);
     return this;
+  }
+
+  /** Writes whether there is a value, and then that value. */
+  public Encoder putOptional(@Nullable Encodable value) {
+    return value == null ? putBoolean(false) : putBoolean(true).put(value);
   }
 
   public Encoder putByte(int value) {

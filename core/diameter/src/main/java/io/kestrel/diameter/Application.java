@@ -8,7 +8,8 @@ public enum Application {
   BASE(0, false),
   S6A(16777251, true),
   S6C(16777312, false),
-  CX(16777216, true);
+  CX(16777216, true),
+  SH(16777217, true);
 
   private static final Application[] ALL = values();
 

@@ -26,7 +26,7 @@ public final class ApplicationIds {
           new Named(4, "gy", "ro", "credit-control"),
           new Named(5, "eap"),
           new Named(Application.CX.id(), "cx"),
-          new Named(16777217, "sh"),
+          new Named(Application.SH.id(), "sh"),
           new Named(16777221, "zh"),
           new Named(16777236, "rx"),
           new Named(16777238, "gx"),

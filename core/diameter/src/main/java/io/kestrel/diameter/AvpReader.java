@@ -85,9 +85,13 @@ public final class AvpReader {
     return avp;
   }
 
+  public boolean hasMandatoryFlag() {
+    return (bytes[start + 4] & Avp.MANDATORY_FLAG) != 0;
+  }
+
   /** Passes over an AVP of no interest, unless it is unknown and has the M bit. */
   public void ignore() {
-    if (avp == Avp.UNKNOWN && (bytes[start + 4] & Avp.MANDATORY_FLAG) != 0) {
+    if (avp == Avp.UNKNOWN && hasMandatoryFlag()) {
       throw failure(Result.AVP_UNSUPPORTED);
     }
   }

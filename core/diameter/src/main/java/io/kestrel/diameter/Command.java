@@ -1,8 +1,8 @@
 package io.kestrel.diameter;
 
 /**
- * A request and its answer: RFC 6733 section 5, TS 29.272 7.2.2, TS 29.338 5.3.2.2 and TS 29.229
- * 6.1.
+ * A request and its answer: RFC 6733 section 5, TS 29.272 7.2.2, TS 29.338 5.3.2.2, TS 29.229 6.1
+ * and TS 29.329 6.1.
  */
 public enum Command {
   CAPABILITIES_EXCHANGE(257, Application.BASE, "CER"),
@@ -25,6 +25,11 @@ public enum Command {
   MULTIMEDIA_AUTH(303, Application.CX, "MAR"),
   REGISTRATION_TERMINATION(304, Application.CX, "RTR"),
   PUSH_PROFILE(305, Application.CX, "PPR"),
+  USER_DATA(306, Application.SH, "UDR"),
+  /** The standard's abbreviation is also that of S6a's Purge-UE. */
+  PROFILE_UPDATE(307, Application.SH, "Sh-PUR"),
+  SUBSCRIBE_NOTIFICATIONS(308, Application.SH, "SNR"),
+  PUSH_NOTIFICATION(309, Application.SH, "PNR"),
   /** Any other. */
   UNKNOWN(0, Application.BASE, "other");
 
@@ -72,7 +77,8 @@ public enum Command {
           RESET,
           ALERT_SERVICE_CENTRE,
           REGISTRATION_TERMINATION,
-          PUSH_PROFILE ->
+          PUSH_PROFILE,
+          PUSH_NOTIFICATION ->
           true;
       case UPDATE_LOCATION,
           AUTHENTICATION_INFORMATION,
@@ -84,6 +90,9 @@ public enum Command {
           SERVER_ASSIGNMENT,
           LOCATION_INFO,
           MULTIMEDIA_AUTH,
+          USER_DATA,
+          PROFILE_UPDATE,
+          SUBSCRIBE_NOTIFICATIONS,
           CAPABILITIES_EXCHANGE,
           DEVICE_WATCHDOG,
           DISCONNECT_PEER,

@@ -8,11 +8,14 @@ import io.kestrel.codec.Endpoint;
 import io.kestrel.codec.MalformedException;
 import io.kestrel.protocol.Digits;
 import io.kestrel.protocol.Feed;
+import io.kestrel.protocol.ImsData;
 import io.kestrel.protocol.ImsRequest;
 import io.kestrel.protocol.Maintenance;
 import io.kestrel.protocol.PeerReport;
 import io.kestrel.protocol.Provision;
+import io.kestrel.protocol.RepositoryData;
 import io.kestrel.protocol.Request;
+import io.kestrel.protocol.ShSubscription;
 import io.kestrel.protocol.StaticAddress;
 import io.kestrel.protocol.Subscriber;
 import io.kestrel.protocol.Surcharge;
@@ -68,8 +71,17 @@ public final class CallBounds {
         require("a SEQ", mar.leastSeq() == 0);
         within("a name", mar.scscf().name().length(), 1, ImsRequest.MAX_TEXT);
       }
-      case ImsRequest.Assign sar ->
-          within("a name", sar.scscf().name().length(), 1, ImsRequest.MAX_TEXT);
+      case ImsRequest.Assign sar -> {
+        within("a name", sar.scscf().name().length(), 1, ImsRequest.MAX_TEXT);
+        within(
+            "restoration data",
+            sar.restoration().info().length,
+            0,
+            ImsRequest.Restoration.MAX_BYTES);
+      }
+      case ImsRequest.Update pur -> document(pur.document());
+      case ImsRequest.SetStnSr pur -> require("an STN-SR", ImsData.isStnSr(pur.stnSr()));
+      case ImsRequest.Subscribe snr -> snr.subscriptions().forEach(CallBounds::subscription);
       case Provision.Put put -> subscriber(put.subscriber());
       case Provision.Delete delete ->
           within("a SEQ", delete.usedSeq(), Provision.Delete.NO_SEQ, Sqn.MAX_SEQ);
@@ -83,8 +95,8 @@ public final class CallBounds {
           Request.NoteDenial _,
           Request.RegisteredElsewhere _,
           Request.FindNumber _,
-          ImsRequest.Authorize _,
-          ImsRequest.Locate _,
+          ImsRequest.Query _,
+          ImsRequest.Reassign _,
           ImsRequest.Unassign _,
           PeerReport.Notify _,
           Provision.ClaimNumber _,
@@ -111,7 +123,29 @@ public final class CallBounds {
     }
   }
 
+  private static void document(RepositoryData document) {
+    require("a service indication", RepositoryData.isIndication(document.serviceIndication()));
+    within("a document", document.plainBytes(), 0, RepositoryData.MAX_BYTES);
+    within("a document", document.deflated().length, 0, 2L * document.plainBytes());
+  }
+
+  private static void subscription(ShSubscription wish) {
+    within("an identity", wish.publicIdentity().length(), 1, ImsRequest.MAX_TEXT);
+    require(
+        "a service indication",
+        wish.data() == ShSubscription.Data.REPOSITORY_DATA
+            ? RepositoryData.isIndication(wish.serviceIndication())
+            : wish.serviceIndication().isEmpty());
+  }
+
   private static void subscriber(Subscriber subscriber) {
+    ImsData ims = subscriber.imsData();
+    if (ims != null) {
+      require("an STN-SR", ImsData.isStnSr(ims.stnSr()));
+      require("repository data", RepositoryData.fit(ims.documents()));
+      ims.documents().forEach(CallBounds::document);
+      ims.subscriptions().forEach(CallBounds::subscription);
+    }
     digits(subscriber.msisdn());
     // A record may lie past the range, as after a restore's jump, but no sum may overflow.
     within("a SEQ", subscriber.seq(), 0, 2 * Sqn.MAX_SEQ);

@@ -22,7 +22,9 @@ public sealed interface Answer extends Encodable {
   }
 
   /** The answers of the IMS's applications. */
-  sealed interface Ims extends Answer permits ImsAnswer {}
+  sealed interface Ims extends Answer permits ImsAnswer, ShAnswer {
+    ImsAnswer.Outcome outcome();
+  }
 
   /** The answer of the change feed. */
   sealed interface OfFeed extends Answer permits Feed.Changes {}
@@ -401,6 +403,7 @@ public sealed interface Answer extends Encodable {
       case 55 -> new Cancels(in.getAll(Uncancelled::decode), in.getInt());
       case 31 -> Reported.decode(in);
       case ImsAnswer.TAG -> ImsAnswer.decodeFields(in);
+      case ShAnswer.TAG -> ShAnswer.decodeFields(in);
       case 60 -> new Surcharged(Surcharge.decode(in), in.getAdded(Surcharged.STALENESS, 0));
       default -> throw MalformedException.unknown("Answer", tag);
     };

@@ -9,19 +9,25 @@ import org.jspecify.annotations.Nullable;
  *
  * @param serverName the S-CSCF's, or empty
  * @param vector one with CK and IK as {@code io.kestrel.aka.Vector} lays it out, or empty
+ * @param restorationInfo as {@link ImsRequest.Restoration} has it
+ * @param mme the one that is to have the phone find another P-CSCF
  */
 public record ImsAnswer(
     Outcome outcome,
     String serverName,
     ImsService.Capabilities capabilities,
     @Nullable ImsProfile profile,
-    byte[] vector)
+    byte[] vector,
+    byte[] restorationInfo,
+    @Nullable Host mme)
     implements Answer.Ims {
-
   static final int TAG = 110;
-  private static final byte[] NO_VECTOR = {};
 
-  /** The results of TS 29.229 6.2. New ones go last. */
+  private static final byte[] NONE = {};
+  private static final ImsService.Capabilities ANY = ImsService.Capabilities.ANY;
+  private static final Outcome[] OUTCOMES = Outcome.values();
+
+  /** The results of TS 29.229 6.2 and TS 29.329 6.2. New ones go last. */
   public enum Outcome {
     SUCCESS,
     FIRST_REGISTRATION,
@@ -29,36 +35,58 @@ public record ImsAnswer(
     UNREGISTERED_SERVICE,
     IDENTITIES_DONT_MATCH,
     NOT_REGISTERED,
-    ALREADY_REGISTERED;
+    ALREADY_REGISTERED,
+    ERROR_IN_ASSIGNMENT_TYPE,
+    TOO_MUCH_DATA,
+    SERVING_NODE_FEATURE_UNSUPPORTED,
+    OPERATION_NOT_ALLOWED,
+    CANNOT_BE_NOTIFIED,
+    OUT_OF_SYNC,
+    SUBSCRIBED_DATA_ABSENT;
+
+    /** Whether it tells the sender that the request has changed nothing. */
+    public boolean isFailure() {
+      return compareTo(UNREGISTERED_SERVICE) > 0;
+    }
 
     public ImsAnswer answer() {
       return naming("");
     }
 
     public ImsAnswer naming(String serverName) {
-      return new ImsAnswer(this, serverName, ImsService.Capabilities.ANY, null, NO_VECTOR);
+      return new ImsAnswer(this, serverName, ANY, null, NONE, NONE, null);
     }
 
     public ImsAnswer with(ImsService.Capabilities capabilities) {
-      return new ImsAnswer(this, "", capabilities, null, NO_VECTOR);
+      return new ImsAnswer(this, "", capabilities, null, NONE, NONE, null);
+    }
+
+    public ImsAnswer with(ImsProfile profile, byte[] restorationInfo) {
+      return new ImsAnswer(this, "", ANY, profile, NONE, restorationInfo, null);
     }
   }
 
   public static ImsAnswer of(ImsProfile profile) {
-    return new ImsAnswer(Outcome.SUCCESS, "", ImsService.Capabilities.ANY, profile, NO_VECTOR);
+    return Outcome.SUCCESS.with(profile, NONE);
   }
 
   public static ImsAnswer ofVector(byte[] vector) {
-    return new ImsAnswer(Outcome.SUCCESS, "", ImsService.Capabilities.ANY, null, vector);
+    return new ImsAnswer(Outcome.SUCCESS, "", ANY, null, vector, NONE, null);
+  }
+
+  public static ImsAnswer restoringPcscf(ImsProfile profile, Host mme) {
+    return new ImsAnswer(Outcome.SUCCESS, "", ANY, profile, NONE, NONE, mme);
   }
 
   static ImsAnswer decodeFields(Decoder in) {
     return new ImsAnswer(
-        in.getEnum(Outcome.values()),
+        in.getEnum(OUTCOMES),
         in.getString(),
         ImsService.Capabilities.decode(in),
         in.getBoolean() ? ImsProfile.decode(in) : null,
-        in.getBytes());
+        in.getBytes(),
+        in.getBytes(),
+        in.getBoolean() ? Host.decode(in) : null);
   }
 
   @Override
@@ -67,10 +95,9 @@ public record ImsAnswer(
         .putEnum(outcome)
         .putString(serverName)
         .put(capabilities)
-        .putBoolean(profile != null);
-    if (profile != null) {
-      out.put(profile);
-    }
-    out.putBytes(vector);
+        .putOptional(profile)
+        .putBytes(vector)
+        .putBytes(restorationInfo)
+        .putOptional(mme);
   }
 }

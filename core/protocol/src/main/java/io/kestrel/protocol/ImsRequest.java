@@ -4,8 +4,12 @@ import io.kestrel.codec.Decoder;
 import io.kestrel.codec.Encodable;
 import io.kestrel.codec.Encoder;
 import io.kestrel.codec.Level;
+import java.util.List;
 
-/** What a CSCF asks (TS 29.228 6). It is answered with an {@link ImsAnswer}, and needs level 7. */
+/**
+ * What a CSCF (TS 29.228 6) or an application server (TS 29.328 6) asks. It is answered with an
+ * {@link Answer.Ims}, and needs level 7.
+ */
 public sealed interface ImsRequest extends Request.Keyed {
 
   /** The most characters of an identity or a name. */
@@ -17,6 +21,9 @@ public sealed interface ImsRequest extends Request.Keyed {
   default long key() {
     return user().imsi();
   }
+
+  /** A request that only reads. */
+  sealed interface Query extends ImsRequest {}
 
   /** A request that writes. The log holds it as a link carries it, so it takes no added field. */
   sealed interface ImsChange extends ImsRequest, Request.Change {
@@ -71,7 +78,7 @@ public sealed interface ImsRequest extends Request.Keyed {
 
   /** UAR. */
   record Authorize(User user, AuthorizationType type, String visitedNetwork, boolean emergency)
-      implements ImsRequest {
+      implements Query {
     @Override
     public Operation operation() {
       return Operation.UAR;
@@ -94,7 +101,7 @@ public sealed interface ImsRequest extends Request.Keyed {
   }
 
   /** LIR. */
-  record Locate(User user, boolean originating) implements ImsRequest {
+  record Locate(User user, boolean originating) implements Query {
     @Override
     public Operation operation() {
       return Operation.LIR;
@@ -152,8 +159,32 @@ public sealed interface ImsRequest extends Request.Keyed {
     }
   }
 
+  /**
+   * What a SAR says about restoration (TS 23.380).
+   *
+   * @param supported whether its sender has announced the restoration of S-CSCFs
+   * @param multiple its Multiple-Registration-Indication
+   * @param pcscf whether the phone's P-CSCF has failed
+   * @param info the members of its SCSCF-Restoration-Info, or empty
+   */
+  record Restoration(boolean supported, boolean multiple, boolean pcscf, byte[] info)
+      implements Encodable {
+    public static final Restoration NONE = new Restoration(false, false, false, new byte[0]);
+    public static final int MAX_BYTES = 4096;
+
+    static Restoration decode(Decoder in) {
+      return new Restoration(in.getBoolean(), in.getBoolean(), in.getBoolean(), in.getBytes());
+    }
+
+    @Override
+    public void encode(Encoder out) {
+      out.putBoolean(supported).putBoolean(multiple).putBoolean(pcscf).putBytes(info);
+    }
+  }
+
   /** SAR. */
-  record Assign(User user, Scscf scscf, boolean retransmitted, AssignmentType type)
+  record Assign(
+      User user, Scscf scscf, boolean retransmitted, AssignmentType type, Restoration restoration)
       implements ImsChange {
     @Override
     public Operation operation() {
@@ -162,12 +193,131 @@ public sealed interface ImsRequest extends Request.Keyed {
 
     public static Assign decode(Decoder in) {
       return new Assign(
-          User.decode(in), Scscf.decode(in), in.getBoolean(), in.getEnum(AssignmentType.values()));
+          User.decode(in),
+          Scscf.decode(in),
+          in.getBoolean(),
+          in.getEnum(AssignmentType.values()),
+          Restoration.decode(in));
     }
 
     @Override
     public void encode(Encoder out) {
-      operation().begin(out).put(user).put(scscf).putBoolean(retransmitted).putEnum(type);
+      operation()
+          .begin(out)
+          .put(user)
+          .put(scscf)
+          .putBoolean(retransmitted)
+          .putEnum(type)
+          .put(restoration);
+    }
+  }
+
+  /**
+   * A UAR or LIR from an I-CSCF that cannot reach the S-CSCF, and will choose another (TS 23.380
+   * 4.3 to 4.5).
+   */
+  record Reassign(Query query) implements ImsChange {
+    @Override
+    public User user() {
+      return query.user();
+    }
+
+    @Override
+    public Operation operation() {
+      return Operation.REASSIGN;
+    }
+
+    public static Reassign decode(Decoder in) {
+      return new Reassign((Query) Operation.decodeOneOf(in, Operation.UAR, Operation.LIR));
+    }
+
+    @Override
+    public void encode(Encoder out) {
+      operation().begin(out).put(query);
+    }
+  }
+
+  /** UDR. Its answer has all but the repository data in any case. */
+  record Pull(User user, List<String> serviceIndications) implements Query {
+    @Override
+    public Operation operation() {
+      return Operation.UDR;
+    }
+
+    static Pull decode(Decoder in) {
+      return new Pull(User.decode(in), in.getAll(Decoder::getString));
+    }
+
+    @Override
+    public void encode(Encoder out) {
+      operation().begin(out).put(user).putAll(serviceIndications, out::putString);
+    }
+  }
+
+  /** Sh's PUR, for repository data. */
+  record Update(
+      User user, long serverKey, boolean retransmitted, long wallSeconds, RepositoryData document)
+      implements ImsChange {
+    @Override
+    public Operation operation() {
+      return Operation.UPDATE_REPOSITORY;
+    }
+
+    public static Update decode(Decoder in) {
+      return new Update(
+          User.decode(in), in.getLong(), in.getBoolean(), in.getLong(), RepositoryData.decode(in));
+    }
+
+    @Override
+    public void encode(Encoder out) {
+      operation()
+          .begin(out)
+          .put(user)
+          .putLong(serverKey)
+          .putBoolean(retransmitted)
+          .putLong(wallSeconds)
+          .put(document);
+    }
+  }
+
+  /** Sh's PUR, for the STN-SR. */
+  record SetStnSr(User user, boolean retransmitted, long stnSr) implements ImsChange {
+    @Override
+    public Operation operation() {
+      return Operation.SET_STN_SR;
+    }
+
+    public static SetStnSr decode(Decoder in) {
+      return new SetStnSr(User.decode(in), in.getBoolean(), in.getLong());
+    }
+
+    @Override
+    public void encode(Encoder out) {
+      operation().begin(out).put(user).putBoolean(retransmitted).putLong(stnSr);
+    }
+  }
+
+  /** SNR, which begins or ends all of its subscriptions, or none. */
+  record Subscribe(User user, boolean ends, long wallSeconds, List<ShSubscription> subscriptions)
+      implements ImsChange {
+    @Override
+    public Operation operation() {
+      return Operation.SNR;
+    }
+
+    public static Subscribe decode(Decoder in) {
+      return new Subscribe(
+          User.decode(in), in.getBoolean(), in.getLong(), in.getAll(ShSubscription::decode));
+    }
+
+    @Override
+    public void encode(Encoder out) {
+      operation()
+          .begin(out)
+          .put(user)
+          .putBoolean(ends)
+          .putLong(wallSeconds)
+          .putAll(subscriptions, out::put);
     }
   }
 

@@ -91,11 +91,24 @@ public sealed interface Notice extends Encodable {
     }
   }
 
+  /**
+   * PNR, with the data as it is now.
+   *
+   * @param now for repository data, it has the one document, which is empty if that was deleted
+   */
+  record Changed(String publicIdentity, ShSubscription.Data data, ImsData now) implements Notice {
+    @Override
+    public void encode(Encoder out) {
+      out.putByte(12).putString(publicIdentity).putEnum(data).put(now);
+    }
+  }
+
   default NoticeApplication application() {
     return switch (this) {
       case Cancel _, Update _ -> NoticeApplication.S6A;
       case Alert _ -> NoticeApplication.S6C;
       case Termination _, Push _ -> NoticeApplication.CX;
+      case Changed _ -> NoticeApplication.SH;
     };
   }
 
@@ -109,6 +122,8 @@ public sealed interface Notice extends Encodable {
               in.getLong(), in.getLong(), (int) in.getAdded(Alert.AVAILABLE_UNTIL, Alert.NO_TIME));
       case 10 -> new Termination(ImsIdentities.decode(in), in.getEnum(Termination.Reason.values()));
       case 11 -> new Push(ImsProfile.decode(in));
+      case 12 ->
+          new Changed(in.getString(), in.getEnum(ShSubscription.Data.values()), ImsData.decode(in));
       default -> throw MalformedException.unknown("Notice", tag);
     };
   }

@@ -8,7 +8,8 @@ import org.jspecify.annotations.Nullable;
 public enum NoticeApplication {
   S6A(ToNode.Reaches.NO_S6A, true),
   S6C(ToNode.Reaches.NO_S6C, true),
-  CX(ToNode.Reaches.CX, false);
+  CX(ToNode.Reaches.CX, false),
+  SH(ToNode.Reaches.SH, false);
 
   private static final NoticeApplication[] ALL = values();
 

@@ -49,6 +49,14 @@ public enum Operation {
   MAR(112, WRITE, APPLIES_AGAIN, TOLD_ONCE_IT_YIELDS, PLAIN, ImsRequest.Challenge::decode),
   SAR(113, WRITE, APPLIES_AGAIN, TOLD_ONCE_IT_YIELDS, PLAIN, ImsRequest.Assign::decode),
   UNASSIGN(114, WRITE, APPLIES_AGAIN, TOLD_AT_ONCE, PLAIN, ImsRequest.Unassign::decode),
+  REASSIGN(115, WRITE, APPLIES_AGAIN, TOLD_AT_ONCE, PLAIN, ImsRequest.Reassign::decode),
+
+  // Sh
+  UDR(116, READ, HARMLESS, TOLD_AT_ONCE, EAGER_AND_PATIENT, ImsRequest.Pull::decode),
+  UPDATE_REPOSITORY(
+      117, WRITE, APPLIES_AGAIN, TOLD_ONCE_IT_EXPIRES, PLAIN, ImsRequest.Update::decode),
+  SET_STN_SR(118, WRITE, APPLIES_AGAIN, TOLD_ONCE_IT_YIELDS, PLAIN, ImsRequest.SetStnSr::decode),
+  SNR(119, WRITE, APPLIES_AGAIN, TOLD_ONCE_IT_EXPIRES, PLAIN, ImsRequest.Subscribe::decode),
 
   // Numbers. A late claim or disowning only makes a rival write start again.
   FIND_NUMBER(7, READ, HARMLESS, TOLD_AT_ONCE, PATIENT, Request.FindNumber::decode),

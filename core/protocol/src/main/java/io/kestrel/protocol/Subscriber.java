@@ -7,6 +7,7 @@ import io.kestrel.codec.Level;
 import java.security.MessageDigest;
 import java.util.List;
 import java.util.UUID;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What the operator provisions.
@@ -14,6 +15,7 @@ import java.util.UUID;
  * @param keys K then OPc; empty where a write keeps the stored keys, or a read leaves them out
  * @param seq in a write, the highest SEQ used so far; in a read, a SEQ that no site has passed
  * @param attributes what it has of its own, over its profile; none before level 7
+ * @param imsData null where a write keeps what is stored. Of reads, only a backup's has it.
  */
 public record Subscriber(
     long imsi,
@@ -24,13 +26,28 @@ public record Subscriber(
     String profile,
     boolean barred,
     List<StaticAddress> staticAddresses,
-    Attributes attributes)
+    Attributes attributes,
+    @Nullable ImsData imsData)
     implements Encodable {
   public static final int KEYS_BYTES = 32;
 
   // Level 6 has only the first of these flags.
   private static final int BARRED = 1;
   private static final int HAS_ATTRIBUTES = 2;
+  private static final int HAS_IMS_DATA = 4;
+
+  public Subscriber(
+      long imsi,
+      long msisdn,
+      byte[] keys,
+      int amf,
+      long seq,
+      String profile,
+      boolean barred,
+      List<StaticAddress> staticAddresses,
+      Attributes attributes) {
+    this(imsi, msisdn, keys, amf, seq, profile, barred, staticAddresses, attributes, null);
+  }
 
   public Subscriber(
       long imsi,
@@ -69,10 +86,10 @@ public record Subscriber(
             .with(Attribute.STATUS, status.value())
             .with(Attribute.SWAPPED_TO, Digits.unpack(successor));
     return new Subscriber(
-        imsi, msisdn, new byte[0], amf, 0, profile, barred, staticAddresses, marked);
+        imsi, msisdn, new byte[0], amf, 0, profile, barred, staticAddresses, marked, imsData);
   }
 
-  /** This card, with the number, plan, bar and addresses of another. */
+  /** This card, with the number, plan, bar, addresses and repository data of another. */
   public Subscriber withServiceOf(Subscriber other) {
     return new Subscriber(
         imsi,
@@ -83,22 +100,28 @@ public record Subscriber(
         other.profile,
         other.barred,
         other.staticAddresses,
-        other.attributes.with(Attribute.ICCID, attributes.text(Attribute.ICCID)));
+        other.attributes.with(Attribute.ICCID, attributes.text(Attribute.ICCID)),
+        other.imsData == null ? null : other.imsData.ofNumber());
   }
 
   /** The lowest level that can hold it. */
   public Level level() {
-    return attributes.isEmpty() ? Level.V6 : Level.V7;
+    return attributes.isEmpty() && imsData == null ? Level.V6 : Level.V7;
   }
 
   public Subscriber withSeq(long newSeq) {
     return new Subscriber(
-        imsi, msisdn, keys, amf, newSeq, profile, barred, staticAddresses, attributes);
+        imsi, msisdn, keys, amf, newSeq, profile, barred, staticAddresses, attributes, imsData);
   }
 
   public Subscriber withKeys(byte[] others) {
     return new Subscriber(
-        imsi, msisdn, others, amf, seq, profile, barred, staticAddresses, attributes);
+        imsi, msisdn, others, amf, seq, profile, barred, staticAddresses, attributes, imsData);
+  }
+
+  public Subscriber withImsData(@Nullable ImsData other) {
+    return new Subscriber(
+        imsi, msisdn, keys, amf, seq, profile, barred, staticAddresses, attributes, other);
   }
 
   /** Whether an MME would be told the same of both. */
@@ -118,7 +141,8 @@ public record Subscriber(
     return hasServiceOf(stored)
         && keepsKeysOf(stored)
         && amf == stored.amf
-        && attributes.equals(stored.attributes);
+        && attributes.equals(stored.attributes)
+        && (imsData == null || imsData.equals(stored.imsData));
   }
 
   /** A hash of all that a write sets but the SEQ, which moves by itself. */
@@ -149,7 +173,8 @@ public record Subscriber(
         profile,
         (flags & BARRED) != 0,
         in.getAll(StaticAddress::decode),
-        (flags & HAS_ATTRIBUTES) == 0 ? Attributes.NONE : Attributes.decode(in));
+        (flags & HAS_ATTRIBUTES) == 0 ? Attributes.NONE : Attributes.decode(in),
+        (flags & HAS_IMS_DATA) == 0 ? null : ImsData.decode(in));
   }
 
   @Override
@@ -160,10 +185,16 @@ public record Subscriber(
         .putShort(amf)
         .putLong(seq)
         .putString(profile)
-        .putByte((barred ? BARRED : 0) | (attributes.isEmpty() ? 0 : HAS_ATTRIBUTES))
+        .putByte(
+            (barred ? BARRED : 0)
+                | (attributes.isEmpty() ? 0 : HAS_ATTRIBUTES)
+                | (imsData == null ? 0 : HAS_IMS_DATA))
         .putAll(staticAddresses, out::put);
     if (!attributes.isEmpty()) {
       out.put(attributes);
+    }
+    if (imsData != null) {
+      out.put(imsData);
     }
   }
 }

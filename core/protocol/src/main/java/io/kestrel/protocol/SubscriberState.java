@@ -4,8 +4,6 @@ import io.kestrel.codec.Decoder;
 import io.kestrel.codec.Encodable;
 import io.kestrel.codec.Encoder;
 import java.util.List;
-import java.util.Optional;
-import org.jspecify.annotations.Nullable;
 
 /**
  * A subscriber as one replica has it.
@@ -25,7 +23,7 @@ public record SubscriberState(
     List<Host> noticesOwed,
     List<ServiceCentre> waitingCentres,
     Activity activity,
-    @Nullable ImsRegistration ims)
+    ImsData ims)
     implements Encodable {
   private static final int ACTIVITY = 9;
   private static final int IMS = 10;
@@ -50,10 +48,10 @@ public record SubscriberState(
         noticesOwed,
         waitingCentres,
         activity,
-        null);
+        ImsData.NONE);
   }
 
-  public SubscriberState with(@Nullable ImsRegistration registration) {
+  public SubscriberState with(ImsData data) {
     return new SubscriberState(
         subscriber,
         version,
@@ -64,7 +62,7 @@ public record SubscriberState(
         noticesOwed,
         waitingCentres,
         activity,
-        registration);
+        data);
   }
 
   public static SubscriberState decode(Decoder in) {
@@ -78,11 +76,7 @@ public record SubscriberState(
         in.getAll(Host::decode),
         in.getAll(ServiceCentre::decode),
         in.getAdded(ACTIVITY, Activity::decode, Activity.NONE),
-        in.getAdded(
-                IMS,
-                field -> Optional.of(ImsRegistration.decode(field)),
-                Optional.<ImsRegistration>empty())
-            .orElse(null));
+        in.getAdded(IMS, ImsData::decode, ImsData.NONE));
   }
 
   @Override
@@ -98,7 +92,7 @@ public record SubscriberState(
     if (!activity.equals(Activity.NONE)) {
       out.putAdded(ACTIVITY, Encoder.bytesOf(activity));
     }
-    if (ims != null) {
+    if (!ims.isEmpty()) {
       out.putAdded(IMS, Encoder.bytesOf(ims));
     }
   }

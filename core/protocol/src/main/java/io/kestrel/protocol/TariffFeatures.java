@@ -17,12 +17,15 @@ public final class TariffFeatures {
   public static final int DEDICATED_CORE_NETWORKS = 1 << 9;
   public static final int NON_IP_APNS = 1 << 10;
 
-  static final int BITS = 11;
+  /** It belongs to no tariff, but is kept with these. */
+  public static final int PCSCF_RESTORATION = 1 << 11;
+
+  static final int BITS = 12;
   public static final int ALL = (1 << BITS) - 1;
 
   private TariffFeatures() {}
 
-  /** From bits 1 to 9 of Feature-List 1, and bits 20 and 21 of Feature-List 2. */
+  /** From bits 1 to 9 of Feature-List 1, and bits 16, 20 and 21 of Feature-List 2. */
   public static int of(int firstList, int secondList) {
     return firstList >> 1 & (BARRING | REGIONAL_SUBSCRIPTION)
         | secondList >> 11 & (DEDICATED_CORE_NETWORKS | NON_IP_APNS);

@@ -83,6 +83,9 @@ public sealed interface ToNode extends Encodable {
     /** That of one which carries Cx. No other does. */
     public static final long CX = 4;
 
+    /** The same for Sh. */
+    public static final long SH = 5;
+
     @Override
     public void encode(Encoder out) {
       out.putByte(3).putLong(connection).putLong(hostKey);

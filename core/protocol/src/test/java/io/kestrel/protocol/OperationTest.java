@@ -18,6 +18,7 @@ class OperationTest {
     switch (operation) {
       case HELD_UP_ULR -> Operation.ULR.begin(out.putLong(0));
       case RETRANSMITTED_REPORT -> Operation.PUR.begin(out);
+      case REASSIGN -> Operation.LIR.begin(out);
       default -> {}
     }
     byte[] head = out.toBytes();

@@ -40,7 +40,8 @@ public final class PartitionState {
     epochs = new Epochs(tables.rules);
     notices = new OwedNotices(tables, listener);
     eps = new EpsPart(tables, subscribers, epochs, notices, this::onSubscriber);
-    ims = new ImsPart(tables, subscribers, epochs, notices, eps.items, eps::profileOf);
+    ims = new ImsPart(tables, subscribers, epochs, notices, eps.items, eps);
+    eps.records.includeImsData(ims::dataOf);
   }
 
   /** Whether a change to the catalogue has yet to reach some subscribers' peers. */
@@ -56,14 +57,18 @@ public final class PartitionState {
   /** A subscriber, with what each part has of it. */
   public Answer get(Provision.Get get, IntToLongFunction nextSeq) {
     Answer answer = eps.records.get(get, nextSeq);
-    return answer instanceof Answer.Found(SubscriberState found)
-        ? new Answer.Found(found.with(ims.queries.registration(subscribers.find(get.imsi()))))
+    return answer instanceof Answer.Found(SubscriberState found) && get.withNotices()
+        ? new Answer.Found(found.with(ims.dataOf(subscribers.find(get.imsi()))))
         : answer;
   }
 
   /** What to send for a notice that is still owed. */
   public Notice notice(Owed owed) {
-    return owed.kind().isForScscf() ? ims.scscfNotices.notice(owed) : eps.records.notice(owed);
+    return switch (owed.kind().application) {
+      case S6A, S6C -> eps.records.notice(owed);
+      case CX -> ims.scscfNotices.notice(owed);
+      case SH -> ims.repository.notice(owed);
+    };
   }
 
   /** The highest level of any entry so far. Later entries are applied by its rules. */

@@ -36,7 +36,7 @@ public record SubscriberView(
    * What the network has done, as one site knows it.
    *
    * @param nextSeq the upper 43 bits of the next SQN that this site would issue
-   * @param noticesOwed the peers that are owed a CLR, IDR, ALR, RTR or PPR
+   * @param noticesOwed the peers that are owed a CLR, IDR, ALR, RTR, PPR or PNR
    */
   public record State(
       @Nullable String mme,
@@ -51,7 +51,8 @@ public record SubscriberView(
       @Nullable String registeredAt,
       @Nullable LastRefusal lastRefusal,
       @Nullable String scscf,
-      @Nullable String imsState) {}
+      @Nullable String imsState,
+      @Nullable ImsDataSpec ims) {}
 
   public static Map<String, String> addressesOf(Subscriber subscriber) {
     Map<String, String> addresses = new TreeMap<>();
@@ -65,7 +66,7 @@ public record SubscriberView(
     Subscriber subscriber = state.subscriber();
     ServingNode mme = state.servingNode().isEmpty() ? null : state.servingNode().getFirst();
     Activity seen = state.activity();
-    ImsRegistration ims = state.ims();
+    ImsRegistration ims = state.ims().registration();
     return new SubscriberView(
         Digits.unpack(subscriber.imsi()),
         subscriber.msisdn() == Digits.NONE ? null : Digits.unpack(subscriber.msisdn()),
@@ -89,6 +90,7 @@ public record SubscriberView(
             Visits.time(seen.visit()),
             seen.denial().isEmpty() ? null : LastRefusal.of(seen.denial().getFirst()),
             ims == null ? null : ims.scscf().name(),
-            ims == null ? null : ims.state().name().toLowerCase(Locale.ROOT)));
+            ims == null ? null : ims.state().name().toLowerCase(Locale.ROOT),
+            state.ims().isEmpty() ? null : ImsDataSpec.of(state.ims())));
   }
 }

@@ -18,6 +18,7 @@ import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -31,6 +32,7 @@ import org.jspecify.annotations.Nullable;
  *     between
  * @param line in a bulk load, the number to report in place of the line's own
  * @param ifStored in a bulk merge, what the row relies on
+ * @param ims absent, even in a PUT, it keeps what the IMS has written
  */
 public record SubscriberWrite(
     @Nullable String imsi,
@@ -47,6 +49,7 @@ public record SubscriberWrite(
     @Nullable IfStored ifStored,
     @Nullable Integer version,
     SubscriberView.@Nullable State state,
+    @Nullable ImsDataSpec ims,
     @OtherFields Map<String, JsonNode> attributes) {
   private static final int DEFAULT_AMF = 0x8000;
   private static final int MAX_STATIC_ADDRESSES = 16;
@@ -97,11 +100,15 @@ public record SubscriberWrite(
       @Nullable IfStored ifStored) {
     this(
         imsi, msisdn, k, op, opc, amf, sqn, profile, barred, addresses, line, ifStored, null, null,
-        Map.of());
+        null, Map.of());
   }
 
   public SubscriberWrite with(Map<String, JsonNode> others) {
-    return others.equals(attributes)
+    return with(others, ims);
+  }
+
+  private SubscriberWrite with(Map<String, JsonNode> others, @Nullable ImsDataSpec otherIms) {
+    return others.equals(attributes) && Objects.equals(otherIms, ims)
         ? this
         : new SubscriberWrite(
             imsi,
@@ -118,6 +125,7 @@ public record SubscriberWrite(
             ifStored,
             version,
             state,
+            otherIms,
             others);
   }
 
@@ -144,7 +152,9 @@ public record SubscriberWrite(
             subscriber.barred(),
             SubscriberView.addressesOf(subscriber),
             line)
-        .with(JsonAttributes.of(subscriber.attributes()));
+        .with(
+            JsonAttributes.of(subscriber.attributes()),
+            subscriber.imsData() == null ? null : ImsDataSpec.of(subscriber.imsData()));
   }
 
   /** The service of a stored subscriber, which an answer may hold. */
@@ -180,7 +190,8 @@ public record SubscriberWrite(
         profile == null ? stored.profile() : Fields.name("profile", profile),
         barred == null ? stored.barred() : barred,
         staticAddresses == null ? stored.staticAddresses() : addresses(staticAddresses),
-        ownOver(stored.attributes()));
+        ownOver(stored.attributes()),
+        ims == null ? null : ims.toData());
   }
 
   /** With the default for what is absent. */

@@ -8,6 +8,7 @@ import io.kestrel.aka.Sqn;
 import io.kestrel.api.AdminClient;
 import io.kestrel.api.ApiException;
 import io.kestrel.api.Fields;
+import io.kestrel.api.ImsDataSpec;
 import io.kestrel.api.Json;
 import io.kestrel.api.JsonAttributes;
 import io.kestrel.api.LastRefusal;
@@ -153,6 +154,13 @@ public final class SubscriberCommand {
       }
       if (state.scscf() != null) {
         say("In the IMS: " + state.imsState() + " at " + state.scscf());
+      }
+      if (state.ims() instanceof ImsDataSpec(List<ImsDataSpec.Document> documents, _, _, _)
+          && documents != null) {
+        documents.forEach(each ->
+            say(
+                "Repository data: %s, sequence number %d"
+                    .formatted(each.serviceIndication(), each.sequenceNumber())));
       }
       LastRefusal last = state.lastRefusal();
       if (last != null) {

@@ -55,10 +55,12 @@ public record DiameterConfig(
             entry(host, List.of(), roles)));
   }
 
-  /** Also serves the realm of an IMS, and admits its hosts as CSCFs. */
+  /** Also serves the realm of an IMS, and admits its hosts as CSCFs and application servers. */
   public DiameterConfig withIms(String realm) {
     return new DiameterConfig(
-        Stream.concat(peers.stream(), Stream.of(entry("*." + realm, List.of(), Role.CSCF)))
+        Stream.concat(
+                peers.stream(),
+                Stream.of(entry("*." + realm, List.of(), Role.CSCF, Role.APPLICATION_SERVER)))
             .toList(),
         dial,
         routes,

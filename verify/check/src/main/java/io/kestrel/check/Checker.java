@@ -23,6 +23,7 @@ public final class Checker implements Consumer<Event> {
   private final RegistrationCheck registrations;
   private final NumberCheck numbers;
   private final ImsCheck ims = new ImsCheck(findings);
+  private final RepositoryCheck repository = new RepositoryCheck(findings);
 
   public Checker(Conditions conditions) {
     this(conditions, null);
@@ -76,6 +77,7 @@ public final class Checker implements Consumer<Event> {
         splits.judge(quiet.nanos());
         registrations.onQuiet(quiet.nanos());
         ims.onQuiet(quiet.nanos());
+        repository.onQuiet(quiet.nanos());
       }
     }
   }
@@ -190,7 +192,9 @@ public final class Checker implements Consumer<Event> {
 
   /** Whether some replaced MME still waits for its cancel, so that it is too early for quiet. */
   public boolean awaitsCancels() {
-    return registrations.awaitsCancels() || ims.awaitsTerminations();
+    return registrations.awaitsCancels()
+        || ims.awaitsTerminations()
+        || repository.awaitsNotifications();
   }
 
   private void onSent(Sent sent) {
@@ -203,6 +207,7 @@ public final class Checker implements Consumer<Event> {
       case GIVE_NUMBER, RELEASE_NUMBER, QUERY_NUMBER, SWAP_NUMBER -> numbers.onSent(sent);
       case CHALLENGE_IN_IMS, REGISTER_IN_IMS, LEAVE_IMS, QUERY_SCSCF, TERMINATE_IN_IMS ->
           ims.onSent(sent);
+      case WRITE_REPOSITORY, READ_REPOSITORY, SUBSCRIBE, NOTIFY -> repository.onSent(sent);
     }
   }
 
@@ -220,6 +225,10 @@ public final class Checker implements Consumer<Event> {
       case CHALLENGE_IN_IMS, REGISTER_IN_IMS, LEAVE_IMS, QUERY_SCSCF, TERMINATE_IN_IMS -> {
         checkResult(sent, ended);
         ims.onEnded(sent, ended);
+      }
+      case WRITE_REPOSITORY, READ_REPOSITORY, SUBSCRIBE, NOTIFY -> {
+        checkResult(sent, ended);
+        repository.onEnded(sent, ended);
       }
     }
   }

@@ -6,6 +6,7 @@ import io.kestrel.diameter.AvpReader;
 import io.kestrel.diameter.Message;
 import io.kestrel.diameter.MessageWriter;
 import io.kestrel.diameter.Result;
+import io.kestrel.diameter.Vendor;
 import java.io.ByteArrayOutputStream;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -15,11 +16,13 @@ public record CxMessages(String domain) {
   // Server-Assignment-Type.
   public static final int REGISTRATION = 1;
   public static final int RE_REGISTRATION = 2;
+  public static final int UNREGISTERED_USER = 3;
   public static final int USER_DEREGISTRATION = 5;
 
   public static final Result NOT_REGISTERED = Result.tgpp(5003);
   public static final Result ALREADY_REGISTERED = Result.tgpp(5005);
 
+  private static final int RESTORATION_BYTES = 500;
   private static final Pattern SERVER = Pattern.compile("sip:scscf-([0-9]{1,5})\\..*");
 
   /** The first label of an S-CSCF's names. */
@@ -51,6 +54,27 @@ public record CxMessages(String domain) {
     return putServer(putUser(out, subscriber), scscf)
         .putInt32(Avp.SERVER_ASSIGNMENT_TYPE, type)
         .putInt32(Avp.USER_DATA_ALREADY_AVAILABLE, type == RE_REGISTRATION ? 1 : 0);
+  }
+
+  /** Announces restoration (TS 23.380). */
+  public static MessageWriter putRestoration(MessageWriter out) {
+    return out.beginGroup(Avp.SUPPORTED_FEATURES)
+        .putInt32(Avp.VENDOR_ID, Vendor.TGPP)
+        .putInt32(Avp.FEATURE_LIST_ID, 1)
+        .putInt32(Avp.FEATURE_LIST, 1 << 2)
+        .endGroup();
+  }
+
+  /**
+   * The same, with data of the usual size. The HSS does not read that, so a mark and a filler will
+   * do.
+   */
+  public static MessageWriter putRestorationInfo(MessageWriter out, int mark) {
+    return putRestoration(out)
+        .beginGroup(Avp.SCSCF_RESTORATION_INFO)
+        .putInt32(Avp.SESSION_TIMEOUT, mark)
+        .putOctets(Avp.CLASS, new byte[RESTORATION_BYTES])
+        .endGroup();
   }
 
   /** The S-CSCF that an answer names, or {@link Event#ABSENT}. All real ones have one number. */

@@ -33,5 +33,15 @@ public enum Procedure {
   /** UAR or LIR. Its value is the S-CSCF, or {@link Event#ABSENT}. */
   QUERY_SCSCF,
   /** The party gets an RTR. The call ends at once. */
-  TERMINATE_IN_IMS
+  TERMINATE_IN_IMS,
+  /**
+   * Sh's PUR for repository data. The party is the document's {@linkplain ShMessages#value value}.
+   */
+  WRITE_REPOSITORY,
+  /** UDR for repository data. Its value is the document's, or {@link Event#ABSENT}. */
+  READ_REPOSITORY,
+  /** SNR for repository data, from a server that never writes it. */
+  SUBSCRIBE,
+  /** That server gets a PNR. The party is the document's value, and the call ends at once. */
+  NOTIFY
 }

@@ -17,7 +17,9 @@ public enum Promise {
   AUTHENTICATES_IN_SPLIT("every site keeps authenticating in a split"),
   IMS_SQN("IMS vectors keep to IND 31, and their SQNs only rise"),
   LATEST_SCSCF("a UAR or LIR names the last acknowledged S-CSCF or a newer one"),
-  REPLACED_SCSCF_IS_TOLD("every replaced S-CSCF gets Registration-Termination");
+  REPLACED_SCSCF_IS_TOLD("every replaced S-CSCF gets Registration-Termination"),
+  LATEST_REPOSITORY_DATA("Sh reads the last acknowledged data, and no update is lost"),
+  SUBSCRIBER_IS_NOTIFIED("a subscribed application server hears of the last update");
 
   private final String statement;
 

@@ -67,7 +67,8 @@ public final class Load implements AutoCloseable {
         options.home == null || (options.home >= 1 && options.home <= target.sites().size()),
         "--home must be 1 to " + target.sites().size());
     List<Layout.Share> shares = Layout.of(target.subscribers(), options);
-    var load = new Load(target, options.sweep, shares.size() - options.adversaries.size());
+    int ordinary = (int) shares.stream().filter(share -> share.adversary() == null).count();
+    var load = new Load(target, options.sweep, ordinary);
     try {
       for (Layout.Share share : shares) {
         Timeline timeline = share.adversary() == null ? load.timeline : new Timeline(1);

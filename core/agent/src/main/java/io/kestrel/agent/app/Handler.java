@@ -4,9 +4,11 @@ import io.kestrel.agent.messages.RequestFields;
 import io.kestrel.agent.settings.AgentSettings;
 import io.kestrel.agent.settings.PeerRule;
 import io.kestrel.codec.Level;
+import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.Host;
 import io.kestrel.protocol.Refusal;
 import io.kestrel.protocol.Request;
+import java.util.function.BiConsumer;
 import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -42,6 +44,12 @@ public interface Handler extends RequestFields.Body {
     long wallMillis();
 
     void ask(Request request);
+
+    /**
+     * Has the nodes' answer wait until the step runs its second argument, as while another peer is
+     * asked. Call it before asking the nodes.
+     */
+    void beforeAnswering(BiConsumer<Answer, Runnable> step);
 
     /** Answers without asking the nodes. */
     void refuse(Refusal reason);

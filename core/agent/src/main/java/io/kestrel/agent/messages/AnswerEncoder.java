@@ -19,7 +19,9 @@ public final class AnswerEncoder {
     envelope.beginAnswer(out, result);
     if (!result.isProtocolError()) {
       if (envelope.isOf(Application.CX)) {
-        out.putApplication(Application.CX); // S6a and S6c only allow what Cx demands.
+        out.putApplication(Application.CX); // S6a and S6c only allow what these demand.
+      } else if (envelope.isOf(Application.SH)) {
+        out.putApplication(Application.SH);
       }
       out.putNoStateMaintained();
     }

@@ -8,6 +8,8 @@ public enum Role {
   SMS_CENTRE,
   /** Send Cx requests as an I-CSCF or an S-CSCF, and so get vectors. */
   CSCF,
+  /** Send Sh requests, and so learn where subscribers are. */
+  APPLICATION_SERVER,
   /** Carry other hosts' requests, of the kinds that its other roles allow. */
   RELAY,
   /** Take the requests that a route sends away, and send its own to our MMEs through us. */

@@ -107,10 +107,8 @@ public final class Procedures {
       case Provision.Put put ->
           provision(put, put.subscriber().keys().length > 0, arrivedNanos, reply);
       case Provision.Delete delete -> provision(delete, true, arrivedNanos, reply);
-      case ImsRequest.Authorize uar ->
-          read(true, arrivedNanos, reply, () -> log.state().ims.queries.authorize(uar));
-      case ImsRequest.Locate lir ->
-          read(true, arrivedNanos, reply, () -> log.state().ims.queries.locate(lir));
+      case ImsRequest.Query query ->
+          read(true, arrivedNanos, reply, () -> log.state().ims.queries.answer(query));
       case ImsRequest.Challenge mar -> imsAuthentication.serve(mar, arrivedNanos, reply);
       case Request.RegisteredElsewhere ulr -> depart(ulr, arrivedNanos, reply);
       case Request.NoteDenial note when !log.state().eps.activities.isNews(note) ->

@@ -15,10 +15,13 @@ import io.kestrel.protocol.Provision;
 import io.kestrel.protocol.Request;
 import io.kestrel.protocol.ServiceCentre;
 import io.kestrel.protocol.ServingNode;
+import io.kestrel.protocol.SimStatus;
 import io.kestrel.state.entry.Applying;
 import io.kestrel.state.notice.OwedNotices;
+import io.kestrel.state.notice.Withdrawn;
 import io.kestrel.state.part.Changes;
 import io.kestrel.state.part.Chunks;
+import io.kestrel.state.part.EpsAccess;
 import io.kestrel.state.part.Part;
 import io.kestrel.state.table.Catalogue;
 import io.kestrel.state.table.Epochs;
@@ -26,9 +29,11 @@ import io.kestrel.state.table.Journal;
 import io.kestrel.state.table.ShardTables;
 import io.kestrel.state.table.SubscriberTable;
 import io.kestrel.state.tariff.Items;
+import io.kestrel.state.tariff.Tariff;
+import org.jspecify.annotations.Nullable;
 
 /** What a partition holds for S6a and S6c, and the way from each change to its rule. */
-public final class EpsPart implements Part<Request.EpsChange> {
+public final class EpsPart implements Part<Request.EpsChange>, EpsAccess {
   // The kinds of its chunks.
   private static final int UNLOCATED = 6;
   private static final int REQUESTS = 14;
@@ -65,6 +70,10 @@ public final class EpsPart implements Part<Request.EpsChange> {
   final Plans plans;
   final Cards cards;
   final Catalogue<ServingNode> mmes;
+  private final StnSrs stnSrs;
+
+  /** Spares a ULR the look-up, in a partition that has none. */
+  private boolean hasStnSrs;
 
   public EpsPart(
       ShardTables tables,
@@ -80,6 +89,7 @@ public final class EpsPart implements Part<Request.EpsChange> {
     items = new Items(tables.tariffs);
     plans = new Plans(tables, items);
     cards = new Cards(tables.memory);
+    stnSrs = new StnSrs(tables);
     mmes = newMmes(tables);
     activities = new Activities(tables, subscribers, newMmes(tables));
   }
@@ -98,9 +108,43 @@ public final class EpsPart implements Part<Request.EpsChange> {
     return plans.sweepRow != Plans.NONE;
   }
 
-  /** With the subscriber's own attributes worked in. */
+  @Override
   public Profile profileOf(int row) {
     return planOf(row).tariff.profile();
+  }
+
+  @Override
+  public SimStatus statusOf(int row) {
+    return SimStatus.of(planOf(row).plan.own());
+  }
+
+  @Override
+  public @Nullable ServingNode servingMme(int row) {
+    return subscribers.has(row, SubscriberTable.Flag.PURGED) ? null : registrations.mme(row);
+  }
+
+  @Override
+  public long ownStnSr(int row) {
+    return stnSrs.of(row);
+  }
+
+  @Override
+  public long stnSrIndex(int row) {
+    return stnSrs.indexOf(row);
+  }
+
+  @Override
+  public void setStnSr(Applying entry, int row, long stnSr) {
+    if (stnSrs.set(entry, row, stnSr)) {
+      hasStnSrs = true;
+      registrations.update(row, entry, Withdrawn.NOTHING);
+    }
+  }
+
+  /** All that a subscriber has, before it is narrowed for an MME. */
+  Tariff tariffOf(int row) {
+    Tariff ofPlan = planOf(row).tariff;
+    return hasStnSrs ? stnSrs.in(ofPlan, row) : ofPlan;
   }
 
   Plans.Slot planOf(int row) {
@@ -169,6 +213,7 @@ public final class EpsPart implements Part<Request.EpsChange> {
     if (chunks.level().atLeast(V7)) {
       chunks.addRows(FURTHER_CENTRES, messageWaiting.lists.further);
       cards.save(chunks);
+      chunks.addRows(StnSrs.CHUNK, stnSrs.table.rows);
       activities.save(chunks);
       subscribers.journal.save(chunks);
     }
@@ -186,6 +231,10 @@ public final class EpsPart implements Part<Request.EpsChange> {
       case RETIRED_MMES -> retiredMmes.load(in);
       case CLOSED_PROFILES -> items.loadClosed(in);
       case ITEMS -> items.load(in);
+      case StnSrs.CHUNK -> {
+        stnSrs.table.load(in);
+        hasStnSrs = true;
+      }
       case PLANS -> plans.load(in);
       case WIDE_PLAN_IDS -> plans.wideIds.load(in);
       case SWEEP_ENDS -> plans.loadEnds(in);
@@ -227,6 +276,7 @@ public final class EpsPart implements Part<Request.EpsChange> {
   public long bytes() {
     return messageWaiting.lists.bytes()
         + cards.bytes()
+        + stnSrs.table.bytes()
         + activities.bytes()
         + plans.wideIds.bytes()
         + items.bytes();
@@ -236,6 +286,7 @@ public final class EpsPart implements Part<Request.EpsChange> {
   public void close() {
     messageWaiting.lists.close();
     cards.close();
+    stnSrs.table.close();
     activities.close();
     subscribers.journal.close();
     plans.wideIds.close();

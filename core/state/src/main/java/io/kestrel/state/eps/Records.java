@@ -6,6 +6,7 @@ import io.kestrel.protocol.Activity;
 import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.Digits;
 import io.kestrel.protocol.Host;
+import io.kestrel.protocol.ImsData;
 import io.kestrel.protocol.MissingFeatures;
 import io.kestrel.protocol.Notice;
 import io.kestrel.protocol.Provision;
@@ -27,6 +28,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntFunction;
 import java.util.function.IntToLongFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -39,9 +41,15 @@ public final class Records {
   private static final int DEBT_BYTES = 64;
 
   private final EpsPart state;
+  private IntFunction<ImsData> imsData = _ -> ImsData.NONE;
 
   Records(EpsPart state) {
     this.state = state;
+  }
+
+  /** Names the source of what a backup holds for the IMS. */
+  public void includeImsData(IntFunction<ImsData> source) {
+    imsData = source;
   }
 
   public Subscription subscription(int row) {
@@ -77,8 +85,8 @@ public final class Records {
   /** What to send for a notice that is still owed, from the subscription as it is now. */
   public Notice notice(Owed owed) {
     return switch (owed.kind()) {
-      case TERMINATION, REPLACEMENT, SERVER_CHANGE, PUSH ->
-          throw new IllegalArgumentException("Cx builds its own notices");
+      case TERMINATION, REPLACEMENT, SERVER_CHANGE, PUSH, NOTIFICATION ->
+          throw new IllegalArgumentException("the IMS builds its own notices");
       case CANCEL -> new Notice.Cancel(false);
       case WITHDRAWAL -> new Notice.Cancel(true, mayAttach(owed.imsi()));
       case ALERT ->
@@ -128,7 +136,10 @@ public final class Records {
         bytes += DEBT_BYTES;
       }
       if (table.has(row, Flag.PROVISIONED)) {
-        found.add(describe(row, scan.withKeys(), !scan.withKeys(), nextSeq));
+        found.add(
+            scan.withKeys()
+                ? describe(forBackup(row), row, false, nextSeq)
+                : describe(row, false, true, nextSeq));
         measured.putSized(found.getLast());
       } else if (table.hasOffset(row)) {
         deleted.add(subscriber(row, false));
@@ -162,6 +173,12 @@ public final class Records {
   int version(long imsi) {
     int row = state.subscribers.index.find(imsi);
     return row == SubscriberTable.NO_ROW ? 0 : state.subscribers.version(row);
+  }
+
+  /** With all that a restore must put back. */
+  Subscriber forBackup(int row) {
+    ImsData ims = imsData.apply(row);
+    return ims.isEmpty() ? subscriber(row, true) : subscriber(row, true).withImsData(ims);
   }
 
   Subscriber subscriber(int row, boolean withKeys) {
@@ -206,6 +223,11 @@ public final class Records {
 
   SubscriberState describe(
       int row, boolean withKeys, boolean withNotices, IntToLongFunction nextSeq) {
+    return describe(subscriber(row, withKeys), row, withNotices, nextSeq);
+  }
+
+  private SubscriberState describe(
+      Subscriber subscriber, int row, boolean withNotices, IntToLongFunction nextSeq) {
     SubscriberTable table = state.subscribers;
     ServingNode mme = state.registrations.mme(row);
     List<Host> owed =
@@ -213,7 +235,7 @@ public final class Records {
             ? state.notices.of(table.imsi(row)).stream().map(Owed::target).toList()
             : List.of();
     return new SubscriberState(
-        subscriber(row, withKeys),
+        subscriber,
         table.version(row),
         mme == null ? List.of() : List.of(shown(row, mme)),
         table.registeredIndex(row),

@@ -4,11 +4,14 @@ import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.ImsAnswer;
 import io.kestrel.protocol.ImsAnswer.Outcome;
 import io.kestrel.protocol.ImsProfile;
+import io.kestrel.protocol.ImsRegistration;
 import io.kestrel.protocol.ImsRegistration.State;
 import io.kestrel.protocol.ImsRequest;
 import io.kestrel.protocol.ImsRequest.AssignmentType;
 import io.kestrel.protocol.Refusal;
 import io.kestrel.protocol.Scscf;
+import io.kestrel.protocol.ServingNode;
+import io.kestrel.protocol.TariffFeatures;
 import io.kestrel.state.entry.Applying;
 import io.kestrel.state.notice.Owed;
 import io.kestrel.state.table.SubscriberTable;
@@ -72,26 +75,108 @@ public final class Assignments {
   Answer assign(Applying entry, int row, ImsProfile profile, ImsRequest.Assign sar) {
     Scscf stored = state.table.scscf(row);
     boolean stays = stored != null && stored.hasNameOf(sar.scscf());
+    boolean inherits =
+        !stays
+            && state.table.isReassigning(row)
+            && (sar.type().asksForProfile() || sar.type().isDeregistration());
     if (sar.type() == AssignmentType.NO_ASSIGNMENT) {
-      return stays ? ImsAnswer.of(profile) : Refusal.CONFLICT.answer();
+      return stays || inherits
+          ? Outcome.SUCCESS.with(profile, state.restorationInfo.get(row))
+          : Refusal.CONFLICT.answer();
     }
-    if (stored != null && !stays) {
+    if (stored != null && !stays && !inherits) {
+      if (sar.retransmitted() && isOvertaken(entry, row, true)) {
+        return Refusal.OLD_COPY.answer(); // Its original may have come before the other S-CSCF.
+      }
       return Outcome.ALREADY_REGISTERED.naming(stored.name()); // 8.1.2
     }
     if (sar.type().asksForProfile() && state.isBarred(row)) {
       return Refusal.BARRED.answer();
     }
-    State before = stays ? state.table.state(row) : null;
-    State after = after(sar.type(), before);
+    State before = stored == null ? null : state.table.state(row);
+    if (before == State.REGISTERED && lacksTheRegistration(row, sar)) {
+      Answer kept = change(entry, row, profile, sar, State.REGISTERED);
+      return kept != null
+          ? kept
+          : Outcome.ERROR_IN_ASSIGNMENT_TYPE.with(profile, state.restorationInfo.get(row));
+    }
+    ServingNode mme = sar.restoration().pcscf() ? state.eps.servingMme(row) : null;
+    if (sar.restoration().pcscf()
+        && (mme == null || (mme.features() & TariffFeatures.PCSCF_RESTORATION) == 0)) {
+      return Outcome.SERVING_NODE_FEATURE_UNSUPPORTED.answer(); // TS 23.380 5.4.2.1
+    }
+    Answer refusal = change(entry, row, profile, sar, after(sar.type(), before));
+    if (refusal != null) {
+      return refusal;
+    }
+    byte[] info = sar.restoration().info();
+    if (sar.type() == AssignmentType.REGISTRATION
+        || (sar.type() == AssignmentType.RE_REGISTRATION && info.length > 0)) {
+      state.restorationInfo.put(row, info);
+    }
+    if (mme != null) {
+      return ImsAnswer.restoringPcscf(profile, mme.host());
+    }
+    return sar.type().asksForProfile() ? ImsAnswer.of(profile) : Outcome.SUCCESS.answer();
+  }
+
+  /** Lets the next SAR come from another S-CSCF, if the query has succeeded. */
+  Answer reassign(Applying entry, int row, ImsProfile profile, Answer ofQuery) {
+    if (!(ofQuery instanceof ImsAnswer found)
+        || found.outcome() != Outcome.SUCCESS
+        || state.table.scscf(row) == null) {
+      return ofQuery;
+    }
+    if (isOvertaken(entry, row, false)) {
+      return Refusal.STRAGGLER.answer();
+    }
+    state.table.beginReassignment(row);
+    return Outcome.SUCCESS.with(profile.service().capabilities());
+  }
+
+  /** Takes a backup's word, unless Cx has ever said anything of the subscriber here. */
+  void restore(Applying entry, int row, ImsRegistration saved) {
+    ImsProfile profile = state.profileOf(row);
+    if (profile != null
+        && !state.isBarred(row)
+        && state.table.changedIndex(row) == 0
+        && take(entry, row, saved.scscf(), saved.state(), profile) == null) {
+      state.table.noteKeys(row, state.subscribers.keysFingerprint(row));
+    }
+  }
+
+  /**
+   * Whether the sender has lost a registered user's data, or never had it (TS 23.380 4.3 to 4.5).
+   */
+  private boolean lacksTheRegistration(int row, ImsRequest.Assign sar) {
+    ImsRequest.Restoration restoration = sar.restoration();
+    return restoration.supported()
+        && !restoration.pcscf()
+        && (sar.type() == AssignmentType.UNREGISTERED_USER
+            || (sar.type() == AssignmentType.REGISTRATION
+                && restoration.multiple()
+                && state.restorationInfo.get(row).length > 0));
+  }
+
+  /** Gives the subscriber this state at the SAR's sender. Returns null, or else the refusal. */
+  private @Nullable Answer change(
+      Applying entry, int row, ImsProfile profile, ImsRequest.Assign sar, @Nullable State after) {
+    Scscf stored = state.table.scscf(row);
+    boolean moves = stored != null && !stored.hasNameOf(sar.scscf());
+    State before = stored == null ? null : state.table.state(row);
+
     if (after == State.REGISTERED && state.hasNewKeys(row)) {
       return Refusal.BARRED.answer(); // A refresh needs no vector, so it may be the old SIM's.
     }
-    if (after != before && isOvertaken(entry, row, sar.retransmitted())) {
+    if ((moves || after != before) && isOvertaken(entry, row, sar.retransmitted())) {
       return Refusal.STRAGGLER.answer();
     }
     if (after == null) {
+      if (moves) {
+        state.scscfNotices.terminate(entry, row, Owed.Kind.REPLACEMENT);
+      }
       state.scscfNotices.release(entry, row);
-      return Outcome.SUCCESS.answer();
+      return null;
     }
     Refusal obstacle = take(entry, row, sar.scscf(), after, profile);
     if (obstacle != null) {
@@ -100,7 +185,7 @@ public final class Assignments {
     if (after == State.REGISTERED) {
       state.table.noteKeys(row, state.subscribers.keysFingerprint(row));
     }
-    return sar.type().asksForProfile() ? ImsAnswer.of(profile) : Outcome.SUCCESS.answer();
+    return null;
   }
 
   Answer unassign(Applying entry, int row, long hostKey) {
@@ -138,10 +223,15 @@ public final class Assignments {
     if (state.notices.holdsBackScscf(profile.imsi(), scscf.host().key())) {
       return Refusal.NOTICE_IN_FLIGHT;
     }
+    ImsRegistration before = state.queries.registration(row);
     boolean hadProfile = state.scscfNotices.beforeAssignment(row, scscf);
     state.table.assign(row, entry, scscf, next, profile);
     state.table.noteProfile(row, hadProfile || next != State.AUTHENTICATING);
     state.table.noteService(row, state.serviceFingerprint(row));
+    if (next != State.REGISTERED) {
+      state.restorationInfo.remove(row);
+    }
+    state.repository.onRegistration(row, before);
     return null;
   }
 

@@ -6,57 +6,74 @@ import io.kestrel.codec.Level;
 import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.Attribute;
 import io.kestrel.protocol.ImsAnswer;
+import io.kestrel.protocol.ImsData;
 import io.kestrel.protocol.ImsIdentities;
 import io.kestrel.protocol.ImsProfile;
 import io.kestrel.protocol.ImsRequest;
 import io.kestrel.protocol.ImsService;
 import io.kestrel.protocol.Item;
-import io.kestrel.protocol.Profile;
 import io.kestrel.protocol.Refusal;
 import io.kestrel.protocol.Request;
+import io.kestrel.protocol.ShSubscription;
+import io.kestrel.protocol.SimStatus;
 import io.kestrel.state.entry.Applying;
 import io.kestrel.state.notice.OwedNotices;
 import io.kestrel.state.part.Chunks;
+import io.kestrel.state.part.EpsAccess;
 import io.kestrel.state.part.Part;
+import io.kestrel.state.table.Blobs;
 import io.kestrel.state.table.Epochs;
 import io.kestrel.state.table.ShardTables;
 import io.kestrel.state.table.SubscriberTable;
 import io.kestrel.state.tariff.Items;
 import io.kestrel.state.tariff.SharedItem;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Objects;
-import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
-/** What a partition holds for Cx, and the way from each change to its rule. */
+/** What a partition holds for Cx and Sh, and the way from each change to its rule. */
 public final class ImsPart implements Part<ImsRequest.ImsChange> {
   private static final int SWEEP_CHUNK = 63;
+  private static final int FIRST_RESTORATION_CHUNK = 68;
 
   public final ImsQueries queries = new ImsQueries(this);
   public final Assignments assignments = new Assignments(this);
   public final ScscfNotices scscfNotices = new ScscfNotices(this);
 
+  public final Repository repository;
+
   final ImsTable table;
+  final ShRules sh = new ShRules(this);
+  final ShSubscriptions subscriptions;
+
+  /** What each registered subscriber's S-CSCF has left for its successor (TS 23.380 4.6). */
+  final Blobs restorationInfo;
+
+  final EpsAccess eps;
+
   final SubscriberTable subscribers;
   final Epochs epochs;
   final OwedNotices notices;
 
   private final Items items;
-  private final IntFunction<Profile> profiles;
 
-  /** {@code profiles} gives the profile of a subscriber's row. */
   public ImsPart(
       ShardTables tables,
       SubscriberTable subscribers,
       Epochs epochs,
       OwedNotices notices,
       Items items,
-      IntFunction<Profile> profiles) {
+      EpsAccess eps) {
+    repository = new Repository(this, tables.memory);
+    subscriptions = new ShSubscriptions(notices, tables.memory);
+    restorationInfo = new Blobs(FIRST_RESTORATION_CHUNK, tables.memory);
     table = new ImsTable(tables.memory);
     this.subscribers = subscribers;
     this.epochs = epochs;
     this.notices = notices;
     this.items = items;
-    this.profiles = profiles;
+    this.eps = eps;
   }
 
   public static Encoder write(ImsRequest.ImsChange change, Level level, Encoder out) {
@@ -70,6 +87,10 @@ public final class ImsPart implements Part<ImsRequest.ImsChange> {
       case 112 -> ImsRequest.Challenge.decode(in);
       case 113 -> ImsRequest.Assign.decode(in);
       case 114 -> ImsRequest.Unassign.decode(in);
+      case 115 -> ImsRequest.Reassign.decode(in);
+      case 117 -> ImsRequest.Update.decode(in);
+      case 118 -> ImsRequest.SetStnSr.decode(in);
+      case 119 -> ImsRequest.Subscribe.decode(in);
       default -> null;
     };
   }
@@ -86,7 +107,41 @@ public final class ImsPart implements Part<ImsRequest.ImsChange> {
       case ImsRequest.Assign sar ->
           forUser(sar.user(), (_, profile) -> assignments.assign(entry, row, profile, sar));
       case ImsRequest.Unassign failed -> assignments.unassign(entry, row, failed.hostKey());
+      case ImsRequest.Reassign(ImsRequest.Query query) ->
+          forUser(
+              query.user(),
+              (_, profile) -> assignments.reassign(entry, row, profile, queries.answer(query)));
+      case ImsRequest.Update pur -> forShUser(pur.user(), (_, _) -> sh.update(entry, row, pur));
+      case ImsRequest.SetStnSr pur -> forShUser(pur.user(), (_, _) -> sh.setStnSr(entry, row, pur));
+      case ImsRequest.Subscribe snr ->
+          forShUser(snr.user(), (_, profile) -> sh.subscribe(entry, row, profile, snr));
     };
+  }
+
+  /** All that the IMS has written about a subscriber, but for the restoration data. */
+  public ImsData dataOf(int row) {
+    List<ShSubscription> wishes = new ArrayList<>(0);
+    for (ShSubscriptions.Held held : subscriptions.of(row)) {
+      ShSubscriptions.Subject subject = held.subject();
+      wishes.add(
+          new ShSubscription(
+              held.server(),
+              subject.identity(subscribers.msisdn(row)),
+              subject.data(),
+              subject.serviceIndication(),
+              held.expirySeconds()));
+    }
+    return new ImsData(queries.registration(row), eps.ownStnSr(row), repository.of(row), wishes);
+  }
+
+  /** A swap copies the data, which from then on may be neither changed nor read here. */
+  Answer forShUser(ImsRequest.User user, Rule rule) {
+    return forUser(
+        user,
+        (row, profile) ->
+            eps.statusOf(row) == SimStatus.SWAPPING
+                ? Refusal.BUSY.answer()
+                : rule.apply(row, profile));
   }
 
   /** What a request does once its identities have passed. */
@@ -130,8 +185,7 @@ public final class ImsPart implements Part<ImsRequest.ImsChange> {
 
   /** A SIM that is in stock or was swapped has no APN, and counts as barred. */
   boolean isBarred(int row) {
-    return subscribers.has(row, SubscriberTable.Flag.BARRED)
-        || profiles.apply(row).apns().isEmpty();
+    return subscribers.has(row, SubscriberTable.Flag.BARRED) || eps.profileOf(row).apns().isEmpty();
   }
 
   /** Whether the keys have changed since the IMS last authenticated the subscriber. */
@@ -145,6 +199,9 @@ public final class ImsPart implements Part<ImsRequest.ImsChange> {
       chunks.add(SWEEP_CHUNK, scscfNotices::saveSweep);
       table.save(chunks);
     }
+    restorationInfo.save(chunks);
+    repository.documents.save(chunks);
+    subscriptions.save(chunks);
   }
 
   @Override
@@ -153,7 +210,10 @@ public final class ImsPart implements Part<ImsRequest.ImsChange> {
       scscfNotices.loadSweep(in);
       return true;
     }
-    return table.load(kind, in);
+    return table.load(kind, in)
+        || restorationInfo.load(kind, in)
+        || repository.documents.load(kind, in)
+        || subscriptions.load(kind, in);
   }
 
   @Override
@@ -161,18 +221,24 @@ public final class ImsPart implements Part<ImsRequest.ImsChange> {
 
   @Override
   public long bytes() {
-    return table.bytes();
+    return table.bytes()
+        + restorationInfo.bytes()
+        + repository.documents.bytes()
+        + subscriptions.bytes();
   }
 
   @Override
   public void close() {
     table.close();
+    restorationInfo.close();
+    repository.documents.close();
+    subscriptions.close();
   }
 
   private @Nullable SharedItem serviceOf(int row) {
     if (row == SubscriberTable.NO_ROW || !subscribers.has(row, SubscriberTable.Flag.PROVISIONED)) {
       return null;
     }
-    return items.find(Item.Kind.IMS.named(profiles.apply(row).attributes().text(Attribute.IMS)));
+    return items.find(Item.Kind.IMS.named(eps.profileOf(row).attributes().text(Attribute.IMS)));
   }
 }

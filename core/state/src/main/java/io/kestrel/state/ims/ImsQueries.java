@@ -18,11 +18,19 @@ public final class ImsQueries {
     this.state = state;
   }
 
-  /** UAR (TS 29.228 6.1.1.1). */
-  public Answer authorize(ImsRequest.Authorize uar) {
-    return state.forUser(uar.user(), (row, profile) -> authorize(uar, row, profile.service()));
+  public Answer answer(ImsRequest.Query query) {
+    return switch (query) {
+      case ImsRequest.Authorize uar ->
+          state.forUser(uar.user(), (row, profile) -> authorize(uar, row, profile.service()));
+      case ImsRequest.Locate lir ->
+          state.forUser(lir.user(), (row, profile) -> locate(lir, row, profile.service()));
+      case ImsRequest.Pull udr ->
+          state.forShUser(
+              udr.user(), (row, profile) -> state.sh.pull(row, profile, udr.serviceIndications()));
+    };
   }
 
+  /** UAR (TS 29.228 6.1.1.1). */
   private Answer authorize(ImsRequest.Authorize uar, int row, ImsService service) {
     Scscf scscf = state.table.scscf(row);
     if (!uar.emergency() && state.isBarred(row)) {
@@ -43,10 +51,6 @@ public final class ImsQueries {
   }
 
   /** LIR (TS 29.228 6.1.4.1). */
-  public Answer locate(ImsRequest.Locate lir) {
-    return state.forUser(lir.user(), (row, profile) -> locate(lir, row, profile.service()));
-  }
-
   private Answer locate(ImsRequest.Locate lir, int row, ImsService service) {
     if (state.isBarred(row)) {
       return Outcome.NOT_REGISTERED.answer();

@@ -36,11 +36,14 @@ final class ImsTable {
   private static final Column SITE = SEQ.next(2);
   private static final Column INDEX = SITE.next(44);
 
+  /** Whether an I-CSCF has since found the S-CSCF dead. */
+  private static final Column REASSIGNING = INDEX.next(1);
+
   // What the S-CSCF knows. The last two are parts of fingerprints.
-  private static final Column MSISDN = INDEX.next(Digits.BITS);
+  private static final Column MSISDN = REASSIGNING.next(Digits.BITS);
   private static final Column DOMAINS = MSISDN.next(12);
   private static final Column HAS_PROFILE = DOMAINS.next(1);
-  private static final Column SERVICE = HAS_PROFILE.next(43);
+  private static final Column SERVICE = HAS_PROFILE.next(42);
   private static final Column KEYS = SERVICE.next(44);
 
   private static final ImsRegistration.State[] STATES = ImsRegistration.State.values();
@@ -73,6 +76,20 @@ final class ImsTable {
   /** Whether the S-CSCF may hold a profile, also one from before it was last replaced. */
   boolean mayHaveProfile(int row) {
     return get(row, HAS_PROFILE) != 0;
+  }
+
+  boolean isReassigning(int row) {
+    return get(row, REASSIGNING) != 0;
+  }
+
+  /** Until the next MAR or SAR. The row must have an S-CSCF. */
+  void beginReassignment(int row) {
+    rows.put(row, REASSIGNING, 1);
+  }
+
+  /** The subscriber's number at the last MAR or SAR. */
+  long knownNumber(int row) {
+    return get(row, MSISDN);
   }
 
   long lastSeq(int row) {
@@ -112,6 +129,7 @@ final class ImsTable {
     scscfs.release((int) rows.get(row, SCSCF));
     rows.put(row, SCSCF, Catalogue.NONE);
     rows.put(row, STATE, 0);
+    rows.put(row, REASSIGNING, 0);
     rows.put(row, INDEX, entry.index());
   }
 

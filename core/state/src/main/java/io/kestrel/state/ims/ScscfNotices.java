@@ -4,6 +4,7 @@ import io.kestrel.codec.Decoder;
 import io.kestrel.codec.Encoder;
 import io.kestrel.protocol.ImsIdentities;
 import io.kestrel.protocol.ImsProfile;
+import io.kestrel.protocol.ImsRegistration;
 import io.kestrel.protocol.ImsRegistration.State;
 import io.kestrel.protocol.Notice;
 import io.kestrel.protocol.Notice.Termination.Reason;
@@ -101,7 +102,7 @@ public final class ScscfNotices {
 
   void terminate(Applying entry, int row, Owed.Kind why) {
     owe(row, why);
-    state.table.clear(row, entry);
+    clear(entry, row);
   }
 
   /** The S-CSCF has given the subscriber up, and needs no profile any more. */
@@ -110,7 +111,14 @@ public final class ScscfNotices {
     if (stored != null) {
       forgive(row, stored);
     }
+    clear(entry, row);
+  }
+
+  private void clear(Applying entry, int row) {
+    ImsRegistration before = state.queries.registration(row);
     state.table.clear(row, entry);
+    state.restorationInfo.remove(row);
+    state.repository.onRegistration(row, before);
   }
 
   void saveSweep(Encoder out) {
@@ -127,7 +135,7 @@ public final class ScscfNotices {
     ImsTable table = state.table;
     Scscf scscf = table.scscf(row);
     if (scscf != null && table.mayHaveProfile(row)) {
-      state.notices.oweScscf(
+      state.notices.oweInIms(
           state.subscribers.imsi(row),
           kind,
           scscf.host(),

@@ -41,7 +41,9 @@ public record Owed(
     TERMINATION(NoticeApplication.CX, true),
     REPLACEMENT(NoticeApplication.CX, true),
     SERVER_CHANGE(NoticeApplication.CX, true),
-    PUSH(NoticeApplication.CX, true);
+    PUSH(NoticeApplication.CX, true),
+    /** A PNR. Its topic stands for the identity and the data. */
+    NOTIFICATION(NoticeApplication.SH, true);
 
     public final NoticeApplication application;
 

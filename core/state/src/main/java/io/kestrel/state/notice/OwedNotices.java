@@ -8,7 +8,6 @@ import static io.kestrel.state.notice.NoticeTable.NONE;
 
 import io.kestrel.protocol.CopyOutcome;
 import io.kestrel.protocol.Host;
-import io.kestrel.protocol.NoticeApplication;
 import io.kestrel.protocol.Request;
 import io.kestrel.protocol.ServiceCentre;
 import io.kestrel.state.entry.Applying;
@@ -240,13 +239,13 @@ public final class OwedNotices {
     onDebt(row);
   }
 
-  /** Replaces what the S-CSCF was owed for these identities. */
-  public void oweScscf(
-      long imsi, Owed.Kind kind, Host scscf, long topic, int site, long answerIndex) {
-    int row = table.find(imsi, scscf.key(), NoticeApplication.CX, topic);
-    row = row == NONE ? table.add(imsi, scscf, topic) : row;
+  /** Replaces what an S-CSCF or an application server was owed on this topic. */
+  public void oweInIms(
+      long imsi, Owed.Kind kind, Host server, long topic, int site, long answerIndex) {
+    int row = table.find(imsi, server.key(), kind.application, topic);
+    row = row == NONE ? table.add(imsi, server, topic) : row;
     table.setDebt(
-        row, kind, scscf, Carrier.of(Carrier.ANY_ROUTE, site), answerIndex, Withdrawn.NOTHING);
+        row, kind, server, Carrier.of(Carrier.ANY_ROUTE, site), answerIndex, Withdrawn.NOTHING);
     onDebt(row);
   }
 

@@ -1,6 +1,7 @@
 package io.kestrel.state.tariff;
 
 import io.kestrel.codec.Decoder;
+import io.kestrel.protocol.Attribute;
 import io.kestrel.protocol.Attributes;
 import io.kestrel.protocol.Digits;
 import io.kestrel.protocol.Hashes;
@@ -22,6 +23,9 @@ public final class Tariffs {
   private static final int MAX_KEPT = 1 << 16;
   private static final int VIEWS = 1 << 14;
   private static final int HOME = -1;
+
+  /** In a view, it says that {@code agreement} is an STN-SR. */
+  private static final int OWN_STN_SR = -2;
 
   private record Bytes(byte[] bytes) {
     @Override
@@ -77,6 +81,30 @@ public final class Tariffs {
       }
       view =
           new View(whole, terms, place, features, share(Narrowing.forFeatures(profile, features)));
+      views[at] = view;
+    }
+    return view.narrowed;
+  }
+
+  /** A tariff that has no STN-SR does not allow SRVCC, and stays as it is. */
+  @SuppressWarnings("ReferenceEquality")
+  public Tariff withStnSr(Tariff whole, long stnSr) {
+    int at = (int) Hashes.mix(whole.hash() + stnSr) & VIEWS - 1;
+    View view = views[at];
+    if (view == null
+        || view.whole != whole
+        || view.agreement != stnSr
+        || view.place != OWN_STN_SR) {
+      Profile profile = whole.profile();
+      Attributes own = profile.attributes().with(Attribute.STN_SR, Digits.unpack(stnSr));
+      boolean allowed = profile.attributes().has(Attribute.STN_SR);
+      view =
+          new View(
+              whole,
+              stnSr,
+              OWN_STN_SR,
+              0,
+              allowed ? share(profile.with(profile.apns(), own)) : whole);
       views[at] = view;
     }
     return view.narrowed;

@@ -11,6 +11,7 @@ import io.kestrel.protocol.CopyOutcome;
 import io.kestrel.protocol.Digits;
 import io.kestrel.protocol.Hashes;
 import io.kestrel.protocol.Host;
+import io.kestrel.protocol.ImsData;
 import io.kestrel.protocol.ImsRequest;
 import io.kestrel.protocol.ImsService;
 import io.kestrel.protocol.ImsiRange;
@@ -19,10 +20,12 @@ import io.kestrel.protocol.Maintenance;
 import io.kestrel.protocol.PeerReport;
 import io.kestrel.protocol.Profile;
 import io.kestrel.protocol.Provision;
+import io.kestrel.protocol.RepositoryData;
 import io.kestrel.protocol.Request;
 import io.kestrel.protocol.Scscf;
 import io.kestrel.protocol.ServiceCentre;
 import io.kestrel.protocol.ServingNode;
+import io.kestrel.protocol.ShSubscription;
 import io.kestrel.protocol.StaticAddress;
 import io.kestrel.protocol.Subscriber;
 import io.kestrel.protocol.Surcharge;
@@ -96,7 +99,16 @@ final class RandomCommands {
     var user = new ImsRequest.User(imsi, "", "");
     Host host = oneOf(hosts("scscf1", "scscf2"));
     var scscf = new Scscf("sip:" + host.name(), host);
-    return switch (random.nextInt(8)) {
+    var restoration =
+        new ImsRequest.Restoration(
+            random.nextBoolean(), rarely(), rarely(), new byte[random.nextInt(3) * 50]);
+    return switch (random.nextInt(14)) {
+      case 8 -> new ImsRequest.Reassign(new ImsRequest.Locate(user, false));
+      case 9 -> new ImsRequest.SetStnSr(user, rarely(), oneOf(NUMBERS));
+      case 10, 11 ->
+          new ImsRequest.Update(user, host.key(), rarely(), random.nextInt(9), document());
+      case 12, 13 ->
+          new ImsRequest.Subscribe(user, rarely(), random.nextInt(9), List.of(subscription()));
       case 0 -> {
         var domains = new ImsService.Domains("ims", rarely() ? "numbers" : "ims");
         var service =
@@ -121,11 +133,35 @@ final class RandomCommands {
           new ImsRequest.Challenge(
               user, scscf, rarely(), new byte[0], rarely() ? random.nextLong(1L << 30) : 0);
       case 4, 5 ->
-          new ImsRequest.Assign(user, scscf, rarely(), ImsRequest.AssignmentType.REGISTRATION);
+          new ImsRequest.Assign(
+              user, scscf, rarely(), ImsRequest.AssignmentType.REGISTRATION, restoration);
       default ->
           new ImsRequest.Assign(
-              user, scscf, rarely(), oneOf(List.of(ImsRequest.AssignmentType.values())));
+              user,
+              scscf,
+              rarely(),
+              oneOf(List.of(ImsRequest.AssignmentType.values())),
+              restoration);
     };
+  }
+
+  private RepositoryData document() {
+    String indication = oneOf(List.of("one", "two"));
+    String data =
+        "<ServiceData>" + random.ints(random.nextInt(30)).boxed().toList() + "</ServiceData>";
+    return rarely()
+        ? RepositoryData.empty(indication, 1)
+        : RepositoryData.of(indication, random.nextInt(2), data);
+  }
+
+  private ShSubscription subscription() {
+    ShSubscription.Data data = oneOf(List.of(ShSubscription.Data.values()));
+    return new ShSubscription(
+        oneOf(hosts("as1", "as2")),
+        "tel:+",
+        data,
+        data == ShSubscription.Data.REPOSITORY_DATA ? "one" : "",
+        rarely() ? 5 : ShSubscription.NEVER);
   }
 
   private Request.Change change() {
@@ -140,7 +176,12 @@ final class RandomCommands {
       case 8, 9 -> new Request.RouteSms(imsi, Digits.NONE, List.of(centre()), rarely(), true);
       case 10, 11 ->
           new Provision.Put(
-              subscriber(imsi),
+              subscriber(imsi)
+                  .withImsData(
+                      hasTariffs() && rarely()
+                          ? new ImsData(
+                              null, oneOf(NUMBERS), List.of(document()), List.of(subscription()))
+                          : null),
               state.eps.records.version(imsi),
               random.nextInt(4) == 0,
               new WriteDate(rarely() ? random.nextInt(600) : Long.MAX_VALUE, random.nextInt(3)));

@@ -5,7 +5,7 @@ import java.io.InputStream;
 
 /** Cuts a stream into lines, in a buffer of fixed size. */
 final class Lines {
-  static final int MAX_LINE_BYTES = 64 * 1024;
+  static final int MAX_LINE_BYTES = 256 * 1024;
 
   interface Listener {
     void onLine(long number, byte[] bytes, int offset, int length);

@@ -26,6 +26,9 @@ function linesAbout({ iccid, status, swappedTo, state }) {
     status === "swapping" && `Its swap to ${swappedTo} has not ended. Swap it again.`,
     status === "swapped" && `This SIM was swapped to ${swappedTo}.`,
     state.scscf && `In the IMS: ${state.imsState} at ${state.scscf}`,
+    ...(state.ims?.repositoryData ?? []).map(
+      (each) => `Repository data: ${each.serviceIndication}, sequence number ${each.sequenceNumber}`,
+    ),
     state.registeredAt &&
       `Last registered at ${state.registeredAt}, in network ${state.visitedPlmn}, by ${state.rat}, with device ${state.imeisv ?? "unknown"}`,
     refusal &&

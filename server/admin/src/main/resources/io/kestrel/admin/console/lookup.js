@@ -3,6 +3,7 @@ import { call, callTagged, hasStatus, NOT_FOUND, UNAVAILABLE } from "./api.js";
 
 /**
  * @typedef {{mme?: string, registeredForSms: boolean, purged: boolean, nextSeq: number, scscf?: string, imsState?: string,
+ *   ims?: {repositoryData: {serviceIndication: string, sequenceNumber: number}[]},
  *   noticesOwed: string[], waitingCentres: string[], imeisv?: string, visitedPlmn?: string, rat?: string, registeredAt?: string,
  *   lastRefusal?: {time: string, result: number, reason: string, mme?: string, visitedPlmn?: string}}} State
  * @typedef {{imsi: string, msisdn?: string, amf: string, profile: string, barred: boolean,

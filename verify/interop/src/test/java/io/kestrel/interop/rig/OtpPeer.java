@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicReference;
@@ -64,6 +65,11 @@ public final class OtpPeer implements AutoCloseable {
 
   public void awaitConnections(int count) throws Exception {
     TestLab.await(count + " connections at " + host, () -> connections() == count);
+  }
+
+  /** Adds these AVPs to all its answers from now on. */
+  public void answerWith(Map<String, Object> avps) {
+    erlang.run("answer_with", peer, Request.term(avps));
   }
 
   /** The answer to one attempt. */

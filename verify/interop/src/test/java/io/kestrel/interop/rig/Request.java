@@ -3,6 +3,7 @@ package io.kestrel.interop.rig;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 
+import io.kestrel.lab.LabShape;
 import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -71,6 +72,17 @@ public record Request(String name, Map<String, Object> avps) {
     return fromCentre("ALR")
         .with("Destination-Host", centre.host())
         .with("User-Identifier", Map.of("MSISDN", tbcd(phone.msisdn())));
+  }
+
+  /** With the AVPs that all requests of Cx or Sh have. */
+  public static Request inIms(String name, int application) {
+    return new Request(
+        name,
+        Map.of(
+            "Destination-Realm",
+            LabShape.IMS_DOMAIN,
+            "Vendor-Specific-Application-Id",
+            Map.of("Vendor-Id", 10415, "Auth-Application-Id", application)));
   }
 
   public Request with(String avp, Object value) {

@@ -45,7 +45,7 @@ public final class TestLab {
       - {host: old-hss.REALM, roles: [hss]}
       - {host: spare-hss.REALM, roles: [hss]}
       - {host: hss.partner.example, roles: [hss]}
-      - {host: '*.ims.mnc001.mcc001.3gppnetwork.org', roles: [cscf]}
+      - {host: '*.ims.mnc001.mcc001.3gppnetwork.org', roles: [cscf, application-server]}
       - {host: '*.REALM', roles: [relay, mme, sms-centre]}
       """;
   private static final int SPARE_PORTS = 16;

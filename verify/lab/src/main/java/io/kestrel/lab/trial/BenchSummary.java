@@ -2,6 +2,7 @@ package io.kestrel.lab.trial;
 
 import io.kestrel.lab.LabShape;
 import io.kestrel.lab.trial.Usage.User;
+import io.kestrel.load.Adversary;
 import io.kestrel.load.measure.Kind;
 import io.kestrel.load.measure.Tally;
 import io.kestrel.load.report.LoadReport;
@@ -71,6 +72,11 @@ final class BenchSummary {
         Trial.REQUESTS.forEach(kind -> printWaits(figures, kind, out));
         if (figures.of(Kind.RACING_ULR).count() > 0) {
           printWaits(figures, Kind.RACING_ULR, out);
+        }
+        for (Kind kind : Figures.OF_IMS) {
+          if (figures.of(Adversary.IMS, kind).count() > 0) {
+            out.println(waits(figures, lowerCase(kind), figures.of(Adversary.IMS, kind)));
+          }
         }
         out.printf(
             Locale.ROOT,

@@ -5,6 +5,7 @@ import io.kestrel.load.Adversary;
 import io.kestrel.load.measure.Kind;
 import io.kestrel.load.measure.Tally;
 import io.kestrel.load.report.LoadReport;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Optional;
@@ -13,6 +14,8 @@ import java.util.Set;
 
 /** What the summaries say about one phase's ordinary traffic. */
 record Figures(LoadReport.Phase phase) {
+  static final Set<Kind> OF_IMS = EnumSet.range(Kind.UAR, Kind.SNR);
+
   private static final Tally.Summary NONE = new Tally.Summary(0, 0, 0, 0, 0, 0, 0);
   private static final Set<Kind> ALL = Set.of(Kind.AIR, Kind.ULR, Kind.RACING_ULR, Kind.SRR);
   private static final Set<Fault> KILLS =

@@ -15,5 +15,11 @@ public enum Kind {
   UAR,
   MAR,
   SAR,
-  LIR
+  LIR,
+  UDR,
+  /** A UDR for T-ADS, which the HSS passes on to the MME. */
+  TADS,
+  /** Sh's Profile-Update. */
+  SH_PUR,
+  SNR
 }

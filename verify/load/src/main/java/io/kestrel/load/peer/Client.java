@@ -193,7 +193,11 @@ public final class Client {
     for (AvpReader avps = request.avps(); avps.next(); ) {
       envelope.keep(avps);
     }
-    return envelope.endAnswer(envelope.beginAnswer(out, Result.SUCCESS).putEncoded(answerTail));
+    envelope.beginAnswer(out, Result.SUCCESS).putEncoded(answerTail);
+    if (request.command() == Command.INSERT_SUBSCRIBER_DATA) {
+      out.putInt32(Avp.IMS_VOICE_OVER_PS_SESSIONS_SUPPORTED, 1);
+    }
+    return envelope.endAnswer(out);
   }
 
   private void transmit(Transaction transaction, int site) {

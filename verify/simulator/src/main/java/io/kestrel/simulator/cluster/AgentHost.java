@@ -112,7 +112,11 @@ public final class AgentHost extends Host {
                         Set.of(Role.MME, Role.SMS_CENTRE, Role.RELAY),
                         false,
                         List.of()),
-                    rule("*." + IMS_DOMAIN, Set.of(Role.CSCF), false, List.of()),
+                    rule(
+                        "*." + IMS_DOMAIN,
+                        Set.of(Role.CSCF, Role.APPLICATION_SERVER),
+                        false,
+                        List.of()),
                     rule("*." + GX_DOMAIN, Set.of(), false, List.of(GX))),
                 toOldHss.stream().map(_ -> PeerRule.of(OLD_HSS, Role.HSS)))
             .toList(),

@@ -1,9 +1,10 @@
-package io.kestrel.agent.app.cx;
+package io.kestrel.agent.app.ims.cx;
 
-import io.kestrel.agent.app.DiameterApp;
 import io.kestrel.agent.app.Handler;
+import io.kestrel.agent.app.PeerRequests;
+import io.kestrel.agent.app.ims.ImsApp;
+import io.kestrel.agent.app.ims.MmeRequests;
 import io.kestrel.agent.messages.RequestFields;
-import io.kestrel.agent.settings.AgentSettings;
 import io.kestrel.agent.settings.Role;
 import io.kestrel.diameter.Application;
 import io.kestrel.diameter.Avp;
@@ -21,39 +22,51 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Serves UAR, MAR, SAR and LIR, and sends RTR and PPR. */
-public final class Cx implements DiameterApp {
+public final class Cx extends ImsApp {
+  // Feature-List 1 (TS 29.229 7.1.1).
+  static final int SCSCF_RESTORATION = 1 << 2;
+  private static final int PCSCF_RESTORATION = 1 << 3;
+
   /** User unknown, too much data, and data not supported (TS 29.228 6.2.2.1). */
   private static final Set<Result> PROFILE_NOT_TAKEN =
-      Set.of(Result.USER_UNKNOWN, Result.tgpp(5008), Result.tgpp(5009));
+      Set.of(Result.USER_UNKNOWN, Result.TOO_MUCH_DATA, Result.tgpp(5009));
 
-  @Override
-  public Application application() {
-    return Application.CX;
-  }
+  private final MmeRequests mmes;
 
-  @Override
-  public Role role() {
-    return Role.CSCF;
-  }
-
-  @Override
-  public boolean isOffered(AgentSettings settings) {
-    return settings.peers().stream().anyMatch(rule -> rule.has(role()));
-  }
-
-  @Override
-  public NoticeApplication notices() {
-    return NoticeApplication.CX;
-  }
-
-  @Override
-  public Handler.Work work(Command command) {
-    return CxCommand.of(command).work;
+  /** The required AVPs are those of TS 29.229 6.1. */
+  public Cx(PeerRequests peers) {
+    super(
+        Role.CSCF,
+        NoticeApplication.CX,
+        SCSCF_RESTORATION | PCSCF_RESTORATION,
+        new Served(
+            Command.USER_AUTHORIZATION,
+            Handler.Work.QUERY,
+            Avp.USER_NAME,
+            Avp.PUBLIC_IDENTITY,
+            Avp.VISITED_NETWORK_IDENTIFIER),
+        // It writes, but as an update it would share its vector with a retransmission.
+        new Served(
+            Command.MULTIMEDIA_AUTH,
+            Handler.Work.QUERY,
+            Avp.USER_NAME,
+            Avp.PUBLIC_IDENTITY,
+            Avp.SIP_AUTH_DATA_ITEM,
+            Avp.SIP_NUMBER_AUTH_ITEMS,
+            Avp.SERVER_NAME),
+        new Served(
+            Command.SERVER_ASSIGNMENT,
+            Handler.Work.UPDATE,
+            Avp.SERVER_NAME,
+            Avp.SERVER_ASSIGNMENT_TYPE,
+            Avp.USER_DATA_ALREADY_AVAILABLE),
+        new Served(Command.LOCATION_INFO, Handler.Work.QUERY, Avp.PUBLIC_IDENTITY));
+    mmes = new MmeRequests(peers);
   }
 
   @Override
   public Handler newHandler(RequestFields fields) {
-    return new CxHandler(fields);
+    return new CxHandler(this, fields, mmes);
   }
 
   @Override

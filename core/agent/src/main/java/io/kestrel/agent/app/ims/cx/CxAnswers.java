@@ -1,70 +1,32 @@
-package io.kestrel.agent.app.cx;
+package io.kestrel.agent.app.ims.cx;
 
-import io.kestrel.agent.app.Asked;
-import io.kestrel.agent.app.Handler;
-import io.kestrel.agent.messages.Results;
+import io.kestrel.agent.app.ims.ImsHandler;
 import io.kestrel.aka.Vector;
 import io.kestrel.diameter.Avp;
-import io.kestrel.diameter.Command;
 import io.kestrel.diameter.MessageWriter;
-import io.kestrel.diameter.Result;
 import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.ImsAnswer;
 import io.kestrel.protocol.ImsProfile;
 import io.kestrel.protocol.ImsService;
-import io.kestrel.protocol.Refusal;
 import java.util.Arrays;
 
 /**
- * The answers to one request from a CSCF.
+ * The body of the answer to one request from a CSCF.
  *
  * @param userName as a MAR spelt it, since its sender matches the answer by that
  * @param publicIdentity likewise
- * @param hasUserData whether a SAR's sender has the profile already
+ * @param hasUserData whether a SAR's sender has the profile already, or has no use for it
  */
-record CxAnswers(CxCommand kind, String userName, String publicIdentity, boolean hasUserData)
-    implements Asked {
+record CxAnswers(String userName, String publicIdentity, boolean hasUserData)
+    implements ImsHandler.AnswerBody {
   /** It serves AKAv2 as well. */
   static final String AKA = "Digest-AKAv1-MD5";
 
   private static final int BLOCK_BYTES = 16;
 
   @Override
-  public Command command() {
-    return kind.command;
-  }
-
-  @Override
-  public Handler.Work work() {
-    return kind.work;
-  }
-
-  /** TS 29.229 6.2. */
-  @Override
-  public Result resultOf(Answer answer) {
-    return switch (((ImsAnswer) answer).outcome()) {
-      case SUCCESS -> Result.SUCCESS;
-      case FIRST_REGISTRATION -> Result.tgpp(2001);
-      case SUBSEQUENT_REGISTRATION -> Result.tgpp(2002);
-      case UNREGISTERED_SERVICE -> Result.tgpp(2003);
-      case IDENTITIES_DONT_MATCH -> Result.tgpp(5002);
-      case NOT_REGISTERED -> Result.tgpp(5003);
-      case ALREADY_REGISTERED -> Result.tgpp(5005);
-    };
-  }
-
-  @Override
-  public Result resultOf(Refusal reason, Result busy, Result fateUnknown) {
-    return reason == Refusal.BARRED
-        ? Result.AUTHORIZATION_REJECTED
-        : Results.of(reason, busy, fateUnknown);
-  }
-
-  @Override
-  public void putBody(MessageWriter out, Answer answer) {
-    if (!(answer instanceof ImsAnswer ims)) {
-      return;
-    }
+  public void put(MessageWriter out, Answer.Ims answer) {
+    var ims = (ImsAnswer) answer;
     if (!ims.serverName().isEmpty()) {
       out.putText(Avp.SERVER_NAME, ims.serverName());
     }
@@ -80,6 +42,9 @@ record CxAnswers(CxCommand kind, String userName, String publicIdentity, boolean
       if (!hasUserData) {
         UserData.put(out, profile);
       }
+    }
+    if (ims.restorationInfo().length > 0) {
+      out.putOctets(Avp.SCSCF_RESTORATION_INFO, ims.restorationInfo());
     }
   }
 

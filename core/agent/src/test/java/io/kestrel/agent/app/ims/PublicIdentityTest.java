@@ -1,4 +1,4 @@
-package io.kestrel.agent.app.cx;
+package io.kestrel.agent.app.ims;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

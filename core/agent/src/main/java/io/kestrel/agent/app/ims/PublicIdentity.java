@@ -1,4 +1,4 @@
-package io.kestrel.agent.app.cx;
+package io.kestrel.agent.app.ims;
 
 import io.kestrel.protocol.Digits;
 import java.util.Locale;
@@ -9,7 +9,7 @@ import java.util.regex.Pattern;
  * A SIP or tel URI in canonical form (TS 29.228 6), with the IMSI or the number that it has. One
  * that can be no subscriber's has neither.
  */
-record PublicIdentity(String canonical, long imsi, long msisdn) {
+public record PublicIdentity(String canonical, long imsi, long msisdn) {
   static final PublicIdentity ABSENT = new PublicIdentity("", Digits.NONE, Digits.NONE);
 
   private static final PublicIdentity FOREIGN = new PublicIdentity("?", Digits.NONE, Digits.NONE);
@@ -19,6 +19,10 @@ record PublicIdentity(String canonical, long imsi, long msisdn) {
 
   /** RFC 3966 5.1.1. */
   private static final Pattern VISUAL_SEPARATORS = Pattern.compile("[-.()]");
+
+  static PublicIdentity ofNumber(long msisdn) {
+    return new PublicIdentity("tel:+" + Digits.unpack(msisdn), Digits.NONE, msisdn);
+  }
 
   static PublicIdentity parse(String uri) {
     String lower = uri.toLowerCase(Locale.ROOT);

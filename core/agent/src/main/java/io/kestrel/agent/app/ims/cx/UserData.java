@@ -1,4 +1,4 @@
-package io.kestrel.agent.app.cx;
+package io.kestrel.agent.app.ims.cx;
 
 import io.kestrel.diameter.Avp;
 import io.kestrel.diameter.MessageWriter;

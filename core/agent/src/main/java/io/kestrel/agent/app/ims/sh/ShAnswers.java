@@ -1,0 +1,55 @@
+package io.kestrel.agent.app.ims.sh;
+
+import io.kestrel.agent.app.ims.ImsHandler;
+import io.kestrel.diameter.Avp;
+import io.kestrel.diameter.Message;
+import io.kestrel.diameter.MessageWriter;
+import io.kestrel.protocol.Answer;
+import io.kestrel.protocol.ImsRegistration;
+import io.kestrel.protocol.ShAnswer;
+import io.kestrel.protocol.ShSubscription;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** The body of the answer to one request from an application server. */
+final class ShAnswers implements ImsHandler.AnswerBody {
+  private final Set<Reference> wanted;
+  private final boolean onlyRegistered;
+  private final long expirySeconds;
+  private MmeReport report = MmeReport.withoutMme();
+
+  /**
+   * Takes a set of its own.
+   *
+   * @param onlyRegistered whether identities count only while they are registered
+   * @param expirySeconds of the subscriptions that the request makes
+   */
+  ShAnswers(Set<Reference> wanted, boolean onlyRegistered, long expirySeconds) {
+    this.wanted = wanted;
+    this.onlyRegistered = onlyRegistered;
+    this.expirySeconds = expirySeconds;
+  }
+
+  void onReport(@Nullable Message ida) {
+    report = MmeReport.of(ida);
+  }
+
+  @Override
+  public void put(MessageWriter out, Answer.Ims answer) {
+    if (!(answer instanceof ShAnswer found)) {
+      return;
+    }
+    ImsRegistration registration = found.data().registration();
+    if (onlyRegistered
+        && (registration == null || registration.state() != ImsRegistration.State.REGISTERED)) {
+      wanted.remove(Reference.IMS_PUBLIC_IDENTITY);
+    }
+    String xml = wanted.isEmpty() ? "" : ShData.of(wanted, found, report);
+    if (!xml.isEmpty()) {
+      out.putText(Avp.SH_USER_DATA, xml);
+    }
+    if (expirySeconds != ShSubscription.NEVER) {
+      out.putInt32(Avp.EXPIRY_TIME, Times.timeOf(expirySeconds));
+    }
+  }
+}

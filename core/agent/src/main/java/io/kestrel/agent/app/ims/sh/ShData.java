@@ -1,0 +1,167 @@
+package io.kestrel.agent.app.ims.sh;
+
+import io.kestrel.protocol.Digits;
+import io.kestrel.protocol.Host;
+import io.kestrel.protocol.ImsData;
+import io.kestrel.protocol.ImsIdentities;
+import io.kestrel.protocol.ImsRegistration;
+import io.kestrel.protocol.Notice;
+import io.kestrel.protocol.RepositoryData;
+import io.kestrel.protocol.ShAnswer;
+import io.kestrel.protocol.Xml;
+import java.time.Instant;
+import java.util.Base64;
+import java.util.EnumSet;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Writes an Sh-Data document, in the order of TS 29.328 annex D. An element with nothing in it is
+ * left out.
+ */
+final class ShData {
+  private static final String DECLARATION = "<?xml version=\"1.0\" encoding=\"UTF-8\"?>";
+  private static final String EXTENSION = "Extension";
+
+  private final StringBuilder xml = new StringBuilder(256).append(DECLARATION);
+  private final Set<Reference> wanted;
+
+  private ShData(Set<Reference> wanted) {
+    this.wanted = wanted;
+  }
+
+  /** Empty if none of the data exists. */
+  static String of(Set<Reference> wanted, ShAnswer found, MmeReport report) {
+    var out = new ShData(wanted);
+    return out.document(() -> {
+      out.group("PublicIdentifiers", () -> out.identifiers(found.identities()));
+      out.stored(found.data());
+      out.extensions(3, () -> out.fromMme(found, report));
+    });
+  }
+
+  static String of(Notice.Changed changed) {
+    var out = new ShData(EnumSet.of(Reference.valueOf(changed.data().name())));
+    return out.document(() -> out.stored(changed.now()));
+  }
+
+  private String document(Runnable content) {
+    group("Sh-Data", content);
+    return xml.length() == DECLARATION.length() ? "" : xml.toString();
+  }
+
+  /** The temporary identity is barred, and so is never shown. */
+  private void identifiers(ImsIdentities user) {
+    if (wanted.contains(Reference.IMS_PUBLIC_IDENTITY)) {
+      user.publicIdentities().stream()
+          .filter(each -> !each.equals(user.temporaryIdentity()))
+          .forEach(each -> leaf("IMSPublicIdentity", each));
+    }
+    if (wanted.contains(Reference.MSISDN) && user.msisdn() != Digits.NONE) {
+      leaf("MSISDN", Digits.unpack(user.msisdn()));
+    }
+  }
+
+  private void stored(ImsData data) {
+    for (RepositoryData document : data.documents()) {
+      group(
+          "RepositoryData",
+          () -> {
+            leaf("ServiceIndication", document.serviceIndication());
+            leaf("SequenceNumber", document.sequenceNumber());
+            xml.append(document.element());
+          });
+    }
+    ImsRegistration registration = data.registration();
+    group(
+        "Sh-IMS-Data",
+        () -> {
+          if (wanted.contains(Reference.SCSCF_NAME)) {
+            leaf("SCSCFName", registration == null ? "" : registration.scscf().name());
+          }
+          if (wanted.contains(Reference.IMS_USER_STATE)) {
+            leaf("IMSUserState", stateOf(registration));
+          }
+          if (wanted.contains(Reference.STN_SR) && data.stnSr() != Digits.NONE) {
+            extensions(4, () -> leaf("STN-SR", Digits.unpack(data.stnSr())));
+          }
+        });
+  }
+
+  private static int stateOf(@Nullable ImsRegistration registration) {
+    return registration == null
+        ? 0
+        : switch (registration.state()) {
+          case REGISTERED -> 1;
+          case UNREGISTERED -> 2;
+          case AUTHENTICATING -> 3;
+        };
+  }
+
+  private void fromMme(ShAnswer found, MmeReport report) {
+    if (wanted.contains(Reference.TADS_INFORMATION)) {
+      group("TADSinformation", () -> tads(report));
+    }
+    group(
+        EXTENSION,
+        () -> {
+          if (wanted.contains(Reference.USER_STATE)) {
+            leaf("EPSUserState", report.userState);
+          }
+          if (wanted.contains(Reference.LOCATION_INFORMATION) && found.mme() instanceof Host mme) {
+            group("EPSLocationInformation", () -> location(mme, report));
+          }
+          if (wanted.contains(Reference.IMSI)) {
+            group(EXTENSION, () -> leaf("IMSI", Digits.unpack(found.identities().imsi())));
+          }
+        });
+  }
+
+  private void tads(MmeReport report) {
+    leaf("IMSVoiceOverPSSessionSupport", report.voice);
+    if (report.ratType != MmeReport.ABSENT) {
+      leaf("RATtype", report.ratType);
+    }
+    if (report.lastActivitySeconds != MmeReport.ABSENT) {
+      group(
+          EXTENSION,
+          () -> leaf("LastUEActivityTime", Instant.ofEpochSecond(report.lastActivitySeconds)));
+    }
+  }
+
+  private void location(Host mme, MmeReport report) {
+    if (report.cell.length > 0) {
+      leaf("E-UTRANCellGlobalId", Base64.getEncoder().encodeToString(report.cell));
+    }
+    if (report.trackingArea.length > 0) {
+      leaf("TrackingAreaId", Base64.getEncoder().encodeToString(report.trackingArea));
+    }
+    leaf("MMEName", mme.name());
+    if (report.paged) {
+      leaf("CurrentLocationRetrieved", 1);
+    }
+    if (report.ageMinutes != MmeReport.ABSENT) {
+      leaf("AgeOfLocationInformation", report.ageMinutes);
+    }
+  }
+
+  private void extensions(int depth, Runnable content) {
+    group(EXTENSION, depth == 1 ? content : () -> extensions(depth - 1, content));
+  }
+
+  private void group(String name, Runnable content) {
+    int start = xml.length();
+    int inside = xml.append('<').append(name).append('>').length();
+    content.run();
+    if (xml.length() == inside) {
+      xml.setLength(start);
+    } else {
+      xml.append("</").append(name).append('>');
+    }
+  }
+
+  private void leaf(String name, Object value) {
+    xml.append('<').append(name).append('>').append(Xml.escaped(value.toString()));
+    xml.append("</").append(name).append('>');
+  }
+}

@@ -1,0 +1,115 @@
+package io.kestrel.agent.app.ims.sh;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.kestrel.protocol.Digits;
+import io.kestrel.protocol.ImsData;
+import io.kestrel.protocol.RepositoryData;
+import io.kestrel.protocol.Xml;
+import java.nio.ByteBuffer;
+import java.nio.charset.CharacterCodingException;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import javax.xml.stream.XMLStreamReader;
+
+/**
+ * The User-Data of a PUR. The ServiceData element is cut out before the rest is parsed, so that it
+ * is stored byte for byte. Bad input throws {@link IllegalArgumentException}.
+ */
+final class UpdateData {
+  private static final String REPOSITORY = "/Sh-Data/RepositoryData/";
+  private static final String STN_SR = "/Sh-Data/Sh-IMS-Data" + "/Extension".repeat(4) + "/STN-SR";
+  private static final String START = "<" + RepositoryData.ELEMENT;
+  private static final String END = "</" + RepositoryData.ELEMENT;
+  private static final int MAX_ELEMENTS = 32;
+
+  /** The text in each element, by its path. */
+  private final Map<String, StringBuilder> texts = new HashMap<>();
+
+  /** The prefixes that the elements around ServiceData declare. */
+  private final Map<String, String> namespaces = new TreeMap<>();
+
+  private String path = "";
+  private String serviceData = "";
+
+  UpdateData(byte[] userData) {
+    String xml = textOf(userData);
+    int start = xml.indexOf(START);
+    if (RepositoryData.beginsElement(xml, start)) {
+      int end = Math.max(start, xml.indexOf('>', Math.max(start, xml.lastIndexOf(END))) + 1);
+      serviceData = xml.substring(start, end);
+      xml = xml.substring(0, start) + START + "/>" + xml.substring(end);
+    }
+    Xml.read(xml, this::visit);
+  }
+
+  RepositoryData repositoryData() {
+    String indication = text(REPOSITORY + "ServiceIndication");
+    int number = Integer.parseInt(text(REPOSITORY + "SequenceNumber"));
+    // Data that was not found where it belongs must never pass for a deletion.
+    boolean found = texts.containsKey(REPOSITORY + RepositoryData.ELEMENT);
+    if (found == serviceData.isEmpty()
+        || texts.keySet().stream().filter(each -> each.startsWith(REPOSITORY)).count()
+            != (found ? 3 : 2)) {
+      throw new IllegalArgumentException("RepositoryData has other elements than its three");
+    }
+    return found
+        ? RepositoryData.of(indication, number, withNamespaces())
+        : RepositoryData.empty(indication, number);
+  }
+
+  long stnSr() {
+    long number = Digits.pack(text(STN_SR).replaceFirst("^(tel:)?\\+", ""));
+    if (number == Digits.NONE || !ImsData.isStnSr(number)) {
+      throw new IllegalArgumentException("the STN-SR is no international number");
+    }
+    return number;
+  }
+
+  private void visit(XMLStreamReader reader) {
+    if (reader.isStartElement()) {
+      path += "/" + reader.getLocalName();
+      if (texts.put(path, new StringBuilder()) != null || texts.size() > MAX_ELEMENTS) {
+        throw new IllegalArgumentException("a request updates one thing");
+      }
+      for (int i = 0; i < reader.getNamespaceCount(); i++) {
+        if (REPOSITORY.startsWith(path + "/") && reader.getNamespacePrefix(i) != null) {
+          namespaces.put(
+              reader.getNamespacePrefix(i), Objects.toString(reader.getNamespaceURI(i), ""));
+        }
+      }
+    } else if (reader.isEndElement()) {
+      path = path.substring(0, path.lastIndexOf('/'));
+    } else if (reader.isCharacters() && texts.get(path) instanceof StringBuilder text) {
+      text.append(reader.getText());
+    }
+  }
+
+  /** The element leaves its surroundings, so it must itself declare the prefixes that it uses. */
+  private String withNamespaces() {
+    var element = new StringBuilder(serviceData);
+    String tag = serviceData.substring(0, serviceData.indexOf('>'));
+    namespaces.forEach((prefix, uri) -> {
+      if (serviceData.contains(prefix + ":") && !tag.contains("xmlns:" + prefix + "=")) {
+        element.insert(START.length(), " xmlns:%s=\"%s\"".formatted(prefix, Xml.escaped(uri)));
+      }
+    });
+    return element.toString();
+  }
+
+  private String text(String wanted) {
+    return Objects.toString(texts.get(wanted), "").strip();
+  }
+
+  /** Without a byte-order mark, and without the NUL with which a program in C may end it. */
+  private static String textOf(byte[] bytes) {
+    try {
+      String text = UTF_8.newDecoder().decode(ByteBuffer.wrap(bytes)).toString();
+      return text.substring(text.startsWith("\ufeff") ? 1 : 0).trim();
+    } catch (CharacterCodingException e) {
+      throw new IllegalArgumentException("the XML is not in UTF-8", e);
+    }
+  }
+}

@@ -1,0 +1,31 @@
+package io.kestrel.protocol;
+
+import io.kestrel.codec.Decoder;
+import io.kestrel.codec.Encoder;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What an application server may read of a subscriber.
+ *
+ * @param data with the documents that were asked for, and no subscriptions
+ * @param mme the one that serves the phone, if any
+ */
+public record ShAnswer(ImsIdentities identities, ImsData data, @Nullable Host mme)
+    implements Answer.Ims {
+  static final int TAG = 111;
+
+  @Override
+  public ImsAnswer.Outcome outcome() {
+    return ImsAnswer.Outcome.SUCCESS;
+  }
+
+  static ShAnswer decodeFields(Decoder in) {
+    return new ShAnswer(
+        ImsIdentities.decode(in), ImsData.decode(in), in.getBoolean() ? Host.decode(in) : null);
+  }
+
+  @Override
+  public void encode(Encoder out) {
+    out.putByte(TAG).put(identities).put(data).putOptional(mme);
+  }
+}

@@ -1,0 +1,46 @@
+package io.kestrel.protocol;
+
+import io.kestrel.codec.Decoder;
+import io.kestrel.codec.Encodable;
+import io.kestrel.codec.Encoder;
+
+/**
+ * An application server's wish to hear of changes (TS 29.328 6.1.3).
+ *
+ * @param publicIdentity the URI of the subscriber's number by which it asked
+ * @param serviceIndication empty except for repository data
+ * @param expirySeconds since 1970, or {@link #NEVER}
+ */
+public record ShSubscription(
+    Host server, String publicIdentity, Data data, String serviceIndication, long expirySeconds)
+    implements Encodable {
+  public static final long NEVER = 0xffffffffL;
+
+  /** For one subscriber. */
+  public static final int MAX = 32;
+
+  /** What can be subscribed to. The order is part of the formats. */
+  public enum Data {
+    REPOSITORY_DATA,
+    IMS_USER_STATE,
+    SCSCF_NAME
+  }
+
+  public static ShSubscription decode(Decoder in) {
+    return new ShSubscription(
+        Host.decode(in),
+        in.getString(),
+        in.getEnum(Data.values()),
+        in.getString(),
+        Integer.toUnsignedLong(in.getInt()));
+  }
+
+  @Override
+  public void encode(Encoder out) {
+    out.put(server)
+        .putString(publicIdentity)
+        .putEnum(data)
+        .putString(serviceIndication)
+        .putInt((int) expirySeconds);
+  }
+}

@@ -1,0 +1,191 @@
+package io.kestrel.state.ims;
+
+import io.kestrel.codec.Decoder;
+import io.kestrel.codec.Encoder;
+import io.kestrel.protocol.Answer;
+import io.kestrel.protocol.Digits;
+import io.kestrel.protocol.ImsData;
+import io.kestrel.protocol.ImsRegistration;
+import io.kestrel.protocol.ImsRegistration.State;
+import io.kestrel.protocol.Notice;
+import io.kestrel.protocol.RepositoryData;
+import io.kestrel.protocol.ShSubscription;
+import io.kestrel.protocol.ShSubscription.Data;
+import io.kestrel.protocol.SimStatus;
+import io.kestrel.state.entry.Applying;
+import io.kestrel.state.ims.ShSubscriptions.Held;
+import io.kestrel.state.ims.ShSubscriptions.Subject;
+import io.kestrel.state.notice.Owed;
+import io.kestrel.state.table.Blobs;
+import io.kestrel.state.table.SubscriberTable;
+import io.kestrel.store.Memory;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Holds repository data, and owes the PNRs for every change (TS 29.328 6.1.4). Both the data and
+ * the subscriptions belong to the subscriber's number, and end with it.
+ */
+public final class Repository {
+  private static final int FIRST_CHUNK = 65;
+
+  /** All of a subscriber's documents are one string. */
+  final Blobs documents;
+
+  private final ImsPart state;
+
+  Repository(ImsPart state, Memory memory) {
+    this.state = state;
+    documents = new Blobs(FIRST_CHUNK, memory);
+  }
+
+  /** Applies an operator's put or deletion, and then what that means here. */
+  public Answer provision(
+      Applying entry, long imsi, @Nullable ImsData given, Supplier<Answer> write) {
+    int row = state.subscribers.find(imsi);
+    boolean existed = row != SubscriberTable.NO_ROW;
+    long number = existed ? state.subscribers.msisdn(row) : Digits.NONE;
+    Answer answer = write.get();
+    boolean deleted = existed && state.subscribers.find(imsi) != row;
+    if (deleted || (existed && state.subscribers.msisdn(row) != number)) {
+      drop(row, number);
+    }
+    if (deleted) {
+      state.eps.setStnSr(entry, row, Digits.NONE);
+    }
+    if (given != null && answer instanceof Answer.Stored) {
+      adopt(entry, state.subscribers.find(imsi), given, existed);
+    }
+    return answer;
+  }
+
+  /** What to send for a PNR that is still owed. */
+  public Notice notice(Owed owed) {
+    Subject subject = state.subscriptions.subjectOf(owed);
+    long number = ShSubscriptions.numberOf(owed);
+    int row = state.subscribers.find(owed.imsi());
+    boolean lasts = row != SubscriberTable.NO_ROW && state.subscribers.msisdn(row) == number;
+    List<RepositoryData> changed = List.of();
+    if (subject.data() == Data.REPOSITORY_DATA) {
+      RepositoryData stored = lasts ? find(of(row), subject.serviceIndication()) : null;
+      changed =
+          List.of(stored == null ? RepositoryData.empty(subject.serviceIndication(), 0) : stored);
+    }
+    return new Notice.Changed(
+        subject.identity(number),
+        subject.data(),
+        new ImsData(
+            lasts ? state.queries.registration(row) : null, Digits.NONE, changed, List.of()));
+  }
+
+  /** A list that the caller may change. */
+  List<RepositoryData> of(int row) {
+    List<RepositoryData> all = new ArrayList<>(0);
+    for (var in = new Decoder(documents.get(row)); in.remaining() > 0; ) {
+      all.add(RepositoryData.decode(in));
+    }
+    return all;
+  }
+
+  static @Nullable RepositoryData find(List<RepositoryData> all, String serviceIndication) {
+    return all.stream()
+        .filter(each -> each.serviceIndication().equals(serviceIndication))
+        .findAny()
+        .orElse(null);
+  }
+
+  /** Replaces a subscriber's documents. The subscriptions to any that is gone end with its PNR. */
+  void store(int row, List<RepositoryData> all, Predicate<Held> toTell) {
+    documents.put(row, Encoder.bytesOf(out -> all.forEach(out::put)));
+    List<Held> held = tell(row, state.subscribers.msisdn(row), toTell);
+    if (held.removeIf(
+        each ->
+            each.subject().data() == Data.REPOSITORY_DATA
+                && find(all, each.subject().serviceIndication()) == null)) {
+      state.subscriptions.set(row, held);
+    }
+  }
+
+  /** Call it after the S-CSCF or the state may have changed. */
+  void onRegistration(int row, @Nullable ImsRegistration before) {
+    ImsRegistration now = state.queries.registration(row);
+    // 6.1.4.1: a pending authentication is not notified.
+    if (stateOf(before) != stateOf(now)) {
+      tell(row, state.table.knownNumber(row), held -> held.subject().data() == Data.IMS_USER_STATE);
+    }
+    if (!nameOf(before).equals(nameOf(now))) {
+      tell(row, state.table.knownNumber(row), held -> held.subject().data() == Data.SCSCF_NAME);
+    }
+  }
+
+  /** Returns all of the subscriber's subscriptions. */
+  private List<Held> tell(int row, long number, Predicate<Held> toTell) {
+    List<Held> all = state.subscriptions.of(row);
+    for (Held held : all) {
+      if (toTell.test(held)) {
+        state.subscriptions.owe(state.subscribers.imsi(row), number, held);
+      }
+    }
+    return all;
+  }
+
+  /** After a swap the data lives on with the new SIM, which tells the servers itself. */
+  private void drop(int row, long number) {
+    if (state.eps.statusOf(row) == SimStatus.SWAPPED) {
+      state.notices.of(state.subscribers.imsi(row)).stream()
+          .filter(owed -> owed.kind() == Owed.Kind.NOTIFICATION && isSubscribed(row, owed))
+          .forEach(owed -> state.notices.remove(owed.imsi(), owed.id()));
+    } else {
+      tell(row, number, _ -> true);
+    }
+    state.subscriptions.set(row, List.of());
+    documents.remove(row);
+  }
+
+  private boolean isSubscribed(int row, Owed owed) {
+    var told = new Held(state.subscriptions.subjectOf(owed), owed.target(), 0, 0);
+    return state.subscriptions.of(row).stream().anyMatch(told::isSameAs);
+  }
+
+  /** A restore creates its subscribers, and so does not send every server a PNR for each. */
+  private void adopt(Applying entry, int row, ImsData given, boolean tells) {
+    long number = state.subscribers.msisdn(row);
+    List<Held> all = state.subscriptions.of(row);
+    for (ShSubscription wish : given.subscriptions()) {
+      var held =
+          new Held(Subject.of(wish, number), wish.server(), entry.site(), wish.expirySeconds());
+      if (all.stream().noneMatch(held::isSameAs)) {
+        all.add(held);
+      }
+    }
+    state.subscriptions.set(row, all);
+    List<RepositoryData> stored = of(row);
+    store(row, given.documents().stream().map(each -> over(stored, each)).toList(), _ -> tells);
+    state.eps.setStnSr(entry, row, given.stnSr());
+    if (given.registration() != null) {
+      state.assignments.restore(entry, row, given.registration());
+    }
+  }
+
+  /** A server that has read the stored document must not be able to write over a different one. */
+  private static RepositoryData over(List<RepositoryData> all, RepositoryData given) {
+    RepositoryData stored = find(all, given.serviceIndication());
+    if (stored == null) {
+      return given;
+    }
+    return given.numbered(stored.sequenceNumber()).equals(stored)
+        ? stored
+        : given.numbered(stored.nextSequenceNumber());
+  }
+
+  private static State stateOf(@Nullable ImsRegistration registration) {
+    return registration == null ? State.AUTHENTICATING : registration.state();
+  }
+
+  private static String nameOf(@Nullable ImsRegistration registration) {
+    return registration == null ? "" : registration.scscf().name();
+  }
+}

@@ -1,0 +1,168 @@
+package io.kestrel.api;
+
+import static java.util.Objects.requireNonNullElse;
+
+import io.kestrel.protocol.Digits;
+import io.kestrel.protocol.Host;
+import io.kestrel.protocol.ImsData;
+import io.kestrel.protocol.ImsRegistration;
+import io.kestrel.protocol.ImsRequest;
+import io.kestrel.protocol.RepositoryData;
+import io.kestrel.protocol.Scscf;
+import io.kestrel.protocol.ShSubscription;
+import java.time.Instant;
+import java.time.format.DateTimeParseException;
+import java.util.List;
+import java.util.Locale;
+import java.util.Objects;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** A subscriber's {@link ImsData} as the API reads and shows it. */
+public record ImsDataSpec(
+    @Nullable List<Document> repositoryData,
+    @Nullable String stnSr,
+    @Nullable List<Subscription> subscriptions,
+    @Nullable Registration registration) {
+  private static final String HOST = "[!-~]{1,255}";
+
+  /** {@code serviceData} is that element of TS 29.328, with its tags. */
+  public record Document(
+      @Nullable String serviceIndication,
+      @Nullable Integer sequenceNumber,
+      @Nullable String serviceData) {
+    static Document of(RepositoryData data) {
+      return new Document(data.serviceIndication(), data.sequenceNumber(), data.element());
+    }
+
+    RepositoryData toData() {
+      return RepositoryData.of(
+          requireNonNullElse(serviceIndication, ""),
+          requireNonNullElse(sequenceNumber, 0),
+          requireNonNullElse(serviceData, "").strip());
+    }
+  }
+
+  /** See {@link ShSubscription}. */
+  public record Subscription(
+      @Nullable String host,
+      @Nullable String realm,
+      @Nullable String publicIdentity,
+      @Nullable String data,
+      @Nullable String serviceIndication,
+      @Nullable String expires) {
+    static Subscription of(ShSubscription wish) {
+      return new Subscription(
+          wish.server().name(),
+          wish.server().realm(),
+          wish.publicIdentity(),
+          nameOf(wish.data()),
+          wish.serviceIndication().isEmpty() ? null : wish.serviceIndication(),
+          wish.expirySeconds() == ShSubscription.NEVER
+              ? null
+              : Instant.ofEpochSecond(wish.expirySeconds()).toString());
+    }
+
+    ShSubscription toData() {
+      ShSubscription.Data kind = named("data", data, ShSubscription.Data.values());
+      return new ShSubscription(
+          hostOf(host, realm),
+          matching("publicIdentity", publicIdentity, "(sip|tel):\\+[!-~]{1,300}"),
+          kind,
+          kind == ShSubscription.Data.REPOSITORY_DATA
+              ? RepositoryData.empty(requireNonNullElse(serviceIndication, ""), 0)
+                  .serviceIndication()
+              : "",
+          expires == null
+              ? ShSubscription.NEVER
+              : Math.clamp(Instant.parse(expires).getEpochSecond(), 0, ShSubscription.NEVER));
+    }
+  }
+
+  /** See {@link ImsRegistration}. */
+  public record Registration(
+      @Nullable String state,
+      @Nullable String scscf,
+      @Nullable String host,
+      @Nullable String realm) {
+    static Registration of(ImsRegistration at) {
+      Scscf scscf = at.scscf();
+      return new Registration(
+          nameOf(at.state()), scscf.name(), scscf.host().name(), scscf.host().realm());
+    }
+
+    ImsRegistration toData() {
+      return new ImsRegistration(
+          named("state", state, ImsRegistration.State.values()),
+          new Scscf(
+              matching("scscf", scscf, "[!-~]{1," + ImsRequest.MAX_TEXT + "}"),
+              hostOf(host, realm)));
+    }
+  }
+
+  public static ImsDataSpec of(ImsData data) {
+    return new ImsDataSpec(
+        data.documents().stream().map(Document::of).toList(),
+        data.stnSr() == Digits.NONE ? null : Digits.unpack(data.stnSr()),
+        data.subscriptions().stream().map(Subscription::of).toList(),
+        data.registration() == null ? null : Registration.of(data.registration()));
+  }
+
+  ImsData toData() {
+    try {
+      List<RepositoryData> documents = all(repositoryData, Document::toData);
+      require(
+          RepositoryData.fit(documents),
+          "repositoryData takes %d documents, of %d bytes in all"
+              .formatted(RepositoryData.MAX_DOCUMENTS, RepositoryData.MAX_BYTES));
+      require(
+          documents.stream().map(RepositoryData::serviceIndication).distinct().count()
+              == documents.size(),
+          "two documents have one serviceIndication");
+      List<ShSubscription> wishes = all(subscriptions, Subscription::toData);
+      require(
+          wishes.size() <= ShSubscription.MAX,
+          "there are over " + ShSubscription.MAX + " subscriptions");
+      long number = stnSr == null ? Digits.NONE : Digits.pack(stnSr.replaceFirst("^\\+", ""));
+      require(
+          stnSr == null || (number != Digits.NONE && ImsData.isStnSr(number)),
+          "stnSr must be an international number");
+      return new ImsData(
+          registration == null ? null : registration.toData(), number, documents, wishes);
+    } catch (IllegalArgumentException | DateTimeParseException e) {
+      throw ApiException.invalid("ims: " + e.getMessage());
+    }
+  }
+
+  private static <S, T> List<T> all(@Nullable List<S> given, Function<S, T> convert) {
+    require(given == null || given.stream().allMatch(Objects::nonNull), "a list has a null");
+    return given == null ? List.of() : given.stream().map(convert).toList();
+  }
+
+  private static Host hostOf(@Nullable String host, @Nullable String realm) {
+    return new Host(matching("host", host, HOST), matching("realm", realm, HOST));
+  }
+
+  private static String matching(String field, @Nullable String text, String regex) {
+    String given = requireNonNullElse(text, "");
+    require(given.matches(regex), field + " is missing or malformed");
+    return given;
+  }
+
+  private static <E extends Enum<E>> E named(String field, @Nullable String name, E[] values) {
+    List<String> names = Stream.of(values).map(ImsDataSpec::nameOf).toList();
+    require(name != null && names.contains(name), field + " must be one of " + names);
+    return values[names.indexOf(name)];
+  }
+
+  private static String nameOf(Enum<?> value) {
+    return value.name().toLowerCase(Locale.ROOT).replace('_', '-');
+  }
+
+  private static void require(boolean holds, String otherwise) {
+    if (!holds) {
+      throw new IllegalArgumentException(otherwise);
+    }
+  }
+}
