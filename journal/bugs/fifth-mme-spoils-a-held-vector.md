@@ -16,7 +16,6 @@ That also settles lost disks: after the second, both halves may be held, and not
 
 The fifth MME need not have got a vector. In one audit its AIR went from a healing site to the issuing one, which served it, and still ended in 4181. An answer that is lost cannot be unissued.
 
-`hss lab chaos --seed 7 --duration 5m` failed on d9043e74 with three spoiled vectors of one busy card, on crowded cores. All three were fetched at site a within 3 s, shortly before site c was cut off and
-site b rebooted, and each lost its IND to the fourth other MME that the checker had seen. One AIR that a served unseen would explain all three. That was not traced, so a new cause is not ruled out.
+An attempt that an agent gives up counts too, if its site still serves it. A [healing link](healing-link-serves-an-air-twice.md) used to cause those needlessly.
 
 The phone pays one resynchronisation. No fix is left to try.

@@ -291,19 +291,20 @@ public final class NodeClient implements Core {
           shard.clock.observe(nanos, nowNanos);
         }
         shard.connected = true;
-        // A node gives such a link up first, and then keeps the AIRs that it would send us along
-        // it.
+        long ageNanos = echoNanos == ToAgent.Heartbeat.NO_ECHO ? 0 : nowNanos - echoNanos;
+        shard.contact.onEchoOfAge(ageNanos);
+        // A node gives such a link up first, and then keeps the AIRs that it would send along it.
         boolean tooSlow =
-            fresh
-                && echoNanos != ToAgent.Heartbeat.NO_ECHO
-                && nowNanos - echoNanos >= timings.uselessNanos() + 2 * timings.roundTripNanos();
+            fresh && ageNanos >= timings.uselessNanos() + 2 * timings.roundTripNanos();
         if (hearsYou) {
           shard.heardUsNanos = listening.nanos();
         }
         // A pause of ours looks like a cut in one direction, until our next heartbeat arrives.
         boolean heardUsLately = listening.nanos() - shard.heardUsNanos < timings.suspectNanos();
         shard.contact.onHeartbeat(
-            link.peer().site() == site ? heardUsLately : hearsYou && !tooSlow);
+            link.peer().site() == site
+                ? heardUsLately
+                : hearsYou && !tooSlow && !shard.contact.isReplaying());
         if (!shard.isUsable()) {
           avoid(shard);
         }
@@ -343,6 +344,9 @@ public final class NodeClient implements Core {
     for (int i = 0; i < shards.size(); i++) {
       ShardLink shard = shards.get(i);
       if (shard.wasUsable && !shard.isUsable()) {
+        if (shard.link.peer().site() != site) {
+          shard.contact.onHeartbeat(false); // Until it says otherwise, after this silence.
+        }
         avoid(shard);
       }
       shard.wasUsable = shard.isUsable();

@@ -15,6 +15,10 @@ public final class Contact {
   private long roundTripNanos;
   private long lateSinceNanos;
   private boolean late;
+  private boolean replaying;
+
+  /** The other end can echo a later time only if it has heard us since the last silence began. */
+  private long cutNanos;
 
   public Contact(ListeningClock clock, Timings timings) {
     this.clock = clock;
@@ -27,6 +31,10 @@ public final class Contact {
   public void onMessage() {
     if (silenceNanos() >= timings.fadingNanos()) {
       lossyUntilNanos = clock.nanos() + timings.lossyNanos();
+      if (!isHeard()) {
+        replaying = true;
+        cutNanos = heardNanos + timings.fadingNanos();
+      }
     }
     heardNanos = clock.nanos();
   }
@@ -46,11 +54,25 @@ public final class Contact {
       lateSinceNanos = clock.nanos();
     }
     roundTripNanos = stampNanos() - stampNanos;
+    onEchoOfAge(roundTripNanos);
     if (wasEchoQuick()) {
       late = false;
     } else if (clock.nanos() - lateSinceNanos >= timings.lateNanos()) {
       late = true;
     }
+  }
+
+  /** Takes an echo for {@link #isReplaying} alone. */
+  public void onEchoOfAge(long ageNanos) {
+    replaying &= clock.nanos() - ageNanos < cutNanos;
+  }
+
+  /**
+   * Whether a silence has ended with what was written as it began. That still says that we are
+   * heard, and what lies behind it may not.
+   */
+  public boolean isReplaying() {
+    return replaying;
   }
 
   /** The present silence, less the round trip in which TCP would mend a lossy link. */

@@ -47,7 +47,7 @@ public final class Detours {
       long arrivedNanos,
       Consumer<Answer> reply) {
     Neighbour to = wayFor(partition, keysIndex, missedSites);
-    if (to == null || !to.isWritable() || open.size() == MAX_OPEN) {
+    if (to == null || !to.isWritable() || to.contact.isReplaying() || open.size() == MAX_OPEN) {
       reply.accept(Refusal.NOT_HERE.answer());
     } else {
       open.put(++lastId, new Open(to, arrivedNanos, reply));
