@@ -92,11 +92,12 @@ public final class ComebackCommand implements Callable<Integer> {
   private void play(Trial trial, Rates first) throws IOException, InterruptedException {
     trial.killSite("kill", false, false);
     trial.warmUp(first, warmUp);
-    capacity =
-        (knownCapacity == null
-                ? Capacity.find(trial, first)
-                : Capacity.assume(trial, 2 * knownCapacity, first))
-            .attaches();
+    Capacity found =
+        knownCapacity == null
+            ? Capacity.find(trial, "search", first)
+            : Capacity.of(2 * knownCapacity, first);
+    found.rehearse(trial, first);
+    capacity = found.attaches();
     trial.phase("rest");
     trial.load().setRates(Rates.NONE);
     trial.watch(PLAYED_WAIT);

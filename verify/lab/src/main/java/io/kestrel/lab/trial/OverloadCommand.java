@@ -36,10 +36,12 @@ import picocli.CommandLine.Option;
     })
 public final class OverloadCommand implements Callable<Integer> {
   private static final Duration CALM = Duration.ofSeconds(10);
-  private static final Duration REST = Duration.ofSeconds(5);
 
-  /** One overload and the calm after it, whose phases' names end in the suffix. */
-  private record Round(String suffix, String lostQuorums) {}
+  /**
+   * One overload and the calm after it, whose phases' names end in the suffix. A lab's speed
+   * changes with its compiler and its host, so the capacity is measured on both sides.
+   */
+  private record Round(String suffix, String lostQuorums, Capacity before, Capacity after) {}
 
   @Mixin RateOptions load = new RateOptions();
 
@@ -76,7 +78,6 @@ public final class OverloadCommand implements Callable<Integer> {
 
   private final BenchSummary summary = new BenchSummary(Shortfall.RATES_MILLIS);
   private final List<Round> rounds = new ArrayList<>();
-  private Capacity capacity = new Capacity(0, 0);
 
   public OverloadCommand() {
     // With its retries, the load sends about eight times what the site serves.
@@ -125,30 +126,42 @@ public final class OverloadCommand implements Callable<Integer> {
       trial.killSite("kill", false, false);
     }
     trial.warmUp(first, load.warmUp);
-    capacity =
+    Capacity capacity =
         knownCapacity == null
-            ? Capacity.find(trial, first)
-            : Capacity.assume(trial, knownCapacity, first);
-    Rates full = capacity.in(first);
-    trial.phase("rest");
-    trial.load().setRates(full.times(0.5));
-    trial.watch(REST);
+            ? Capacity.find(trial, "search", first)
+            : Capacity.of(knownCapacity, first);
+    capacity.rehearse(trial, first);
+    capacity.rest(trial, "first rest", first);
     summary.measure(trial, "before", CALM);
-    playRound(trial, "", full, factor);
+    capacity = playRound(trial, "", measureAgain(trial, "capacity", capacity), factor);
     for (BigDecimal further : furtherFactors) {
-      playRound(trial, "-x" + further, full, further.doubleValue());
+      capacity = playRound(trial, "-x" + further, capacity, further.doubleValue());
     }
   }
 
-  private void playRound(Trial trial, String suffix, Rates full, double times)
+  /** Returns the capacity after it. */
+  private Capacity playRound(Trial trial, String suffix, Capacity capacity, double times)
       throws InterruptedException {
+    Rates full = capacity.in(load.rates());
     OptionalLong before = lostQuorums(trial.lab());
     summary.measure(trial, "overload" + suffix, full.times(times), duration);
     summary.measure(trial, "after" + suffix, full.times(0.5), CALM);
     OptionalLong after = lostQuorums(trial.lab());
     boolean known = before.isPresent() && after.isPresent();
-    rounds.add(
-        new Round(suffix, known ? "" + (after.getAsLong() - before.getAsLong()) : "unknown"));
+    String lost = known ? "" + (after.getAsLong() - before.getAsLong()) : "unknown";
+    Capacity next = measureAgain(trial, "capacity after" + suffix, capacity);
+    rounds.add(new Round(suffix, lost, capacity, next));
+    return next;
+  }
+
+  private Capacity measureAgain(Trial trial, String phase, Capacity last)
+      throws InterruptedException {
+    if (knownCapacity != null) {
+      return last;
+    }
+    Capacity found = Capacity.find(trial, phase, last.in(load.rates()));
+    found.rest(trial, "rest from " + phase, load.rates());
+    return found;
   }
 
   /** Empty unless every shard of the living sites has answered. */
@@ -169,7 +182,6 @@ public final class OverloadCommand implements Callable<Integer> {
   private void print(LoadReport report, PrintWriter out) {
     report.print(out);
     summary.print(report, out);
-    capacity.print(out);
     rounds.forEach(round -> print(report, round, out));
   }
 
@@ -177,6 +189,15 @@ public final class OverloadCommand implements Callable<Integer> {
     Figures overload = Figures.named(report, "overload" + round.suffix()).orElseThrow();
     Figures after = Figures.named(report, "after" + round.suffix()).orElseThrow();
     LongSummaryStatistics attaches = overload.servedEachSecond(report, List.of(Kind.ATTACH));
+    Capacity capacity = round.before().max(round.after());
+    out.printf(
+        Locale.ROOT,
+        "%s capacity_per_s requests=%.0f attaches=%.0f requests_before=%.0f requests_after=%.0f%n",
+        overload.name(),
+        capacity.requests(),
+        capacity.attaches(),
+        round.before().requests(),
+        round.after().requests());
     out.printf(
         Locale.ROOT,
         "%s useful_percent requests=%.1f attaches=%.1f offered_times=%.1f worst_second=%.1f%n",
