@@ -20,7 +20,11 @@ import java.util.stream.IntStream;
  * @param rows each changed row as it is now, which replaces any earlier reading of it
  * @param whole whether a copy may end with this round
  */
-public record Round(List<Feed.Changes> answers, Answer.Page rows, boolean whole) {
+public record Round(
+    List<Feed.Changes> answers,
+    Answer.Page rows,
+    List<FeedEvent.Location> locations,
+    boolean whole) {
   /** A round from here finds nothing, and gives the positions from which to go on. */
   public static List<FeedPosition> now(int partitions) {
     return Collections.nCopies(partitions, FeedPosition.NOW);
@@ -35,18 +39,22 @@ public record Round(List<Feed.Changes> answers, Answer.Page rows, boolean whole)
   /** The time is from before the first read was sent until the last answer. */
   public static Round of(List<Feed.Changes> answers, long tookNanos, Timings timings) {
     var rows = new Answer.Page(new ArrayList<>(), new ArrayList<>(), new ArrayList<>(), -1);
+    List<FeedEvent.Location> locations = new ArrayList<>();
     for (Feed.Changes changes : answers) {
       for (FeedEvent.Dated dated : changes.events()) {
         if (dated.event() instanceof FeedEvent.Row row) {
           rows.subscribers().addAll(row.page().subscribers());
           rows.deleted().addAll(row.page().deleted());
           rows.uncancelled().addAll(row.page().uncancelled());
+        } else if (dated.event() instanceof FeedEvent.Location location) {
+          locations.add(location);
         }
       }
     }
     boolean empty = rows.subscribers().isEmpty() && rows.deleted().isEmpty();
     boolean complete = answers.stream().noneMatch(each -> each.more() || each.reset());
-    return new Round(answers, rows, complete && (empty || tookNanos <= timings.roundNanos()));
+    return new Round(
+        answers, rows, locations, complete && (empty || tookNanos <= timings.roundNanos()));
   }
 
   public List<FeedPosition> next() {

@@ -40,7 +40,10 @@ final class BackupCipher {
     SURCHARGE,
     UNCANCELLED,
     /** Since format 4. */
-    REWRITTEN
+    REWRITTEN,
+    REGISTRATIONS,
+    CATALOGUE,
+    POINT
   }
 
   private static final byte[] MAGIC = "KHSSBACK".getBytes(US_ASCII);
@@ -59,7 +62,7 @@ final class BackupCipher {
   private final SecretKey key;
   private long frames;
 
-  private BackupCipher(byte[] header, SecretKey shared) {
+  BackupCipher(byte[] header, SecretKey shared) {
     this.header = header;
     this.key = new SecretKeySpec(shared.getEncoded(), "AES");
   }
@@ -91,14 +94,10 @@ final class BackupCipher {
     return header;
   }
 
-  static BackupCipher open(InputStream in, PrivateKey recipient)
-      throws IOException, GeneralSecurityException {
-    byte[] header = readHeader(in);
-    return new BackupCipher(
-        header,
-        KEM.getInstance("DHKEM")
-            .newDecapsulator(recipient)
-            .decapsulate(Arrays.copyOfRange(header, CAPSULE_OFFSET, HEADER_BYTES)));
+  static SecretKey secretOf(byte[] header, PrivateKey recipient) throws GeneralSecurityException {
+    return KEM.getInstance("DHKEM")
+        .newDecapsulator(recipient)
+        .decapsulate(Arrays.copyOfRange(header, CAPSULE_OFFSET, HEADER_BYTES));
   }
 
   byte[] header() {

@@ -3,6 +3,7 @@ package io.kestrel.backup;
 import io.kestrel.codec.Decoder;
 import io.kestrel.protocol.Host;
 import io.kestrel.protocol.Item;
+import io.kestrel.protocol.ServingNode;
 import io.kestrel.protocol.Subscriber;
 import io.kestrel.protocol.Surcharge;
 import io.kestrel.protocol.Uncancelled;
@@ -28,8 +29,12 @@ import java.util.Set;
 import java.util.TreeMap;
 import javax.crypto.Cipher;
 import org.agrona.collections.Long2ObjectHashMap;
+import org.jspecify.annotations.Nullable;
 
-/** Reads a backup's subscribers in constant memory. Damage throws {@link UncheckedIOException}. */
+/**
+ * Reads a backup's subscribers in constant memory, and those of any pieces that continue it. Damage
+ * throws {@link UncheckedIOException}.
+ */
 public final class BackupReader implements Iterator<BackupReader.Entry> {
   private static final int MAX_FRAME_BYTES = 64 << 20;
 
@@ -40,38 +45,60 @@ public final class BackupReader implements Iterator<BackupReader.Entry> {
    */
   public record Entry(Subscriber subscriber, boolean deleted, boolean rewritten) {}
 
-  private final DataInputStream in;
-  private final BackupCipher envelope;
+  /** Hears of each registration as it is read. A later one replaces an earlier one. */
+  public interface Registrations {
+    void accept(long imsi, @Nullable ServingNode mme);
+  }
+
+  private final Iterator<InputStream> parts;
+  private final PrivateKeys keys;
+  private final Registrations registrations;
+  private final byte[] header;
+  private final Set<Item.Ref> deletedItems = new HashSet<>();
   private final Map<Item.Ref, Item> items = new TreeMap<>();
   private final Deque<Entry> entries = new ArrayDeque<>();
   private final Long2ObjectHashMap<Set<Host>> uncancelled = new Long2ObjectHashMap<>();
   private List<Host> mmes = List.of();
   private Surcharge surcharge = Surcharge.NONE;
-  private long frames;
-  private boolean ended;
+  private @Nullable Point point;
+  private Part part;
 
   public BackupReader(InputStream in, PrivateKey key) throws IOException {
-    this.in = new DataInputStream(new BufferedInputStream(in));
-    try {
-      envelope = BackupCipher.open(this.in, key);
-    } catch (GeneralSecurityException e) {
-      throw unreadable(e);
-    }
+    this(List.of(in).iterator(), new PrivateKeys(List.of(key)), (_, _) -> {});
+  }
+
+  BackupReader(Iterator<InputStream> parts, PrivateKeys keys, Registrations registrations)
+      throws IOException {
+    this.parts = parts;
+    this.keys = keys;
+    this.registrations = registrations;
+    part = new Part(parts.next());
+    header = part.header;
     // Until a frame has been opened, nothing vouches for the header.
     readFrame();
   }
 
   public String id() {
-    return BackupCipher.idOf(envelope.header());
+    return BackupCipher.idOf(header);
   }
 
   public Instant taken() {
-    return BackupCipher.takenOf(envelope.header());
+    return BackupCipher.takenOf(header);
   }
 
   /** Complete once every entry has been read. */
   public List<Item> items() {
     return List.copyOf(items.values());
+  }
+
+  /** Those of the items that a later piece shows to be gone. */
+  public Set<Item.Ref> deletedItems() {
+    return deletedItems;
+  }
+
+  /** That of the last piece, once every entry has been read. */
+  @Nullable Point point() {
+    return point;
   }
 
   /** Known once every entry has been read. Format 1 names none. */
@@ -97,7 +124,10 @@ public final class BackupReader implements Iterator<BackupReader.Entry> {
   @Override
   public boolean hasNext() {
     try {
-      while (entries.isEmpty() && !ended) {
+      while (entries.isEmpty() && (!part.ended || parts.hasNext())) {
+        if (part.ended) {
+          part = new Part(parts.next());
+        }
         readFrame();
       }
       return !entries.isEmpty();
@@ -115,8 +145,7 @@ public final class BackupReader implements Iterator<BackupReader.Entry> {
   }
 
   private void readFrame() throws IOException {
-    Decoder frame = new Decoder(openFrame());
-    frames++;
+    Decoder frame = new Decoder(part.openFrame());
     switch (frame.getEnum(BackupCipher.Kind.values())) {
       case ITEMS -> frame.getAll(Item::decode).forEach(item -> items.put(item.ref(), item));
       case SUBSCRIBERS -> readRows(frame, false);
@@ -124,7 +153,13 @@ public final class BackupReader implements Iterator<BackupReader.Entry> {
       case MMES -> mmes = frame.getAll(Host::decode);
       case SURCHARGE -> surcharge = Surcharge.decode(frame);
       case UNCANCELLED -> frame.getAll(Uncancelled::decode).forEach(this::owe);
-      case END -> ended = true;
+      case REGISTRATIONS -> readRegistrations(frame);
+      case CATALOGUE -> {
+        deletedItems.addAll(items.keySet());
+        frame.getAll(Item.Ref::decode).forEach(deletedItems::remove);
+      }
+      case POINT -> point = Point.decode(frame);
+      case END -> part.ended = true;
     }
   }
 
@@ -144,27 +179,56 @@ public final class BackupReader implements Iterator<BackupReader.Entry> {
     }
   }
 
-  private byte[] openFrame() throws IOException {
-    try {
-      int length = in.readInt();
-      if (length <= 0 || length > MAX_FRAME_BYTES) {
-        throw new GeneralSecurityException("a frame of " + length + " bytes");
-      }
-      byte[] sealed = new byte[length];
-      in.readFully(sealed);
-      return envelope.next(Cipher.DECRYPT_MODE, sealed);
-    } catch (EOFException e) {
-      throw new IOException("the backup is cut short", e);
-    } catch (GeneralSecurityException e) {
-      throw unreadable(e);
+  private void readRegistrations(Decoder frame) {
+    part.nodes.addAll(frame.getAll(ServingNode::decode));
+    while (frame.remaining() > 0) {
+      long imsi = frame.getLong();
+      int number = (int) frame.getVarLong();
+      registrations.accept(imsi, number == 0 ? null : part.nodes.get(number - 1));
     }
   }
 
-  private IOException unreadable(GeneralSecurityException cause) {
-    return new IOException(
-        frames == 0
-            ? "the backup was made for another key, or its start is damaged"
-            : "the backup is damaged in frame " + frames,
-        cause);
+  /** A backup or a piece. Each is sealed by itself. */
+  private final class Part {
+    private final DataInputStream in;
+    private final byte[] header;
+    private final List<ServingNode> nodes = new ArrayList<>();
+    private @Nullable BackupCipher envelope;
+    private long frames;
+    private boolean ended;
+
+    Part(InputStream bytes) throws IOException {
+      in = new DataInputStream(new BufferedInputStream(bytes));
+      header = BackupCipher.readHeader(in);
+    }
+
+    byte[] openFrame() throws IOException {
+      try {
+        int length = in.readInt();
+        if (length <= 0 || length > MAX_FRAME_BYTES) {
+          throw new GeneralSecurityException("a frame of " + length + " bytes");
+        }
+        byte[] sealed = new byte[length];
+        in.readFully(sealed);
+        if (envelope == null) {
+          envelope = keys.open(header, sealed);
+        }
+        byte[] frame = envelope.next(Cipher.DECRYPT_MODE, sealed);
+        frames++;
+        return frame;
+      } catch (EOFException e) {
+        throw new IOException("the backup is cut short", e);
+      } catch (GeneralSecurityException e) {
+        throw unreadable(e);
+      }
+    }
+
+    private IOException unreadable(GeneralSecurityException cause) {
+      return new IOException(
+          frames == 0
+              ? "the backup was made for another key, or its start is damaged"
+              : "the backup is damaged in frame " + frames,
+          cause);
+    }
   }
 }

@@ -4,8 +4,10 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import io.kestrel.codec.Encoder;
 import io.kestrel.codec.Level;
+import io.kestrel.protocol.FeedEvent;
 import io.kestrel.protocol.Host;
 import io.kestrel.protocol.Item;
+import io.kestrel.protocol.ServingNode;
 import io.kestrel.protocol.Subscriber;
 import io.kestrel.protocol.Surcharge;
 import io.kestrel.protocol.Uncancelled;
@@ -18,8 +20,12 @@ import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.PublicKey;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import javax.crypto.Cipher;
 
 /** Writes a backup that only the holder of the private key can read. */
@@ -29,6 +35,9 @@ public final class BackupWriter {
 
   private final DataOutputStream out;
   private final BackupCipher envelope;
+
+  /** Each is written once, and then named by its number. Number 0 is no MME. */
+  private final Map<ServingNode, Integer> nodes = new HashMap<>();
 
   /** The time is when the first subscriber had yet to be read. */
   public BackupWriter(OutputStream out, PublicKey recipient, Instant taken, Level level)
@@ -54,6 +63,36 @@ public final class BackupWriter {
   public void writeItems(List<? extends Item> items) throws IOException {
     Encoder frame = new Encoder().putEnum(BackupCipher.Kind.ITEMS);
     write(frame.putAll(items, frame::put));
+  }
+
+  /** The items that exist now. Any other that was written has been deleted. */
+  public void writeCatalogue(Collection<Item.Ref> existing) throws IOException {
+    Encoder frame = new Encoder().putEnum(BackupCipher.Kind.CATALOGUE);
+    write(frame.putAll(existing, frame::put));
+  }
+
+  /** A phone that was purged counts as registered nowhere. */
+  public void writeRegistrations(List<FeedEvent.Location> phones) throws IOException {
+    List<ServingNode> added = new ArrayList<>();
+    var rows = new Encoder();
+    for (FeedEvent.Location phone : phones) {
+      int number =
+          phone.mme().isEmpty() || phone.purged()
+              ? 0
+              : nodes.computeIfAbsent(
+                  phone.mme().getFirst(),
+                  node -> {
+                    added.add(node);
+                    return nodes.size() + 1;
+                  });
+      rows.putLong(phone.imsi()).putVarLong(number);
+    }
+    Encoder frame = new Encoder().putEnum(BackupCipher.Kind.REGISTRATIONS);
+    write(frame.putAll(added, frame::put).putRaw(rows.array(), 0, rows.size()));
+  }
+
+  public void writePoint(Point point) throws IOException {
+    write(new Encoder().putEnum(BackupCipher.Kind.POINT).put(point));
   }
 
   /** The MMEs that serve the subscribers. */

@@ -68,6 +68,22 @@ public final class RestoreRule {
 
   private RestoreRule() {}
 
+  /**
+   * The jump above an archive's highest bounds. It passes what may have been issued since its end,
+   * and since each restore that it has only a note of.
+   *
+   * @param surcharge the archive's
+   */
+  public static long jump(Choice archive, Surcharge surcharge, Instant now) {
+    requireClock(now, archive.end());
+    long reached = growth(archive.end(), now);
+    for (Restore restore : archive.restores()) {
+      long lead = Math.max(restore.jump, restore.surcharge.totalSeqs() - surcharge.totalSeqs());
+      reached = Math.max(reached, lead + growth(restore.time, now));
+    }
+    return reached + STEP;
+  }
+
   /** For a backup whose rows say nothing of its descent. */
   static long jump(
       String backupId, Instant taken, Surcharge surcharge, Instant now, List<Restore> ledger) {
@@ -88,14 +104,7 @@ public final class RestoreRule {
       long highestSeq,
       Instant now,
       List<Restore> ledger) {
-    if (now.plus(CLOCK_SLACK).isBefore(taken)) {
-      throw new IllegalStateException(
-          "this machine's clock says "
-              + now
-              + ", before the backup was taken at "
-              + taken
-              + ": set the clock");
-    }
+    requireClock(now, taken);
     // How far SEQs may have been above this backup's: by now, and in each backup.
     long reached = 0;
     Map<String, Long> inBackup = new HashMap<>(Map.of(backupId, 0L));
@@ -152,6 +161,14 @@ public final class RestoreRule {
       }
     }
     return 0;
+  }
+
+  private static void requireClock(Instant now, Instant taken) {
+    if (now.plus(CLOCK_SLACK).isBefore(taken)) {
+      throw new IllegalStateException(
+          "this machine's clock says %s, before the backup was taken at %s: set the clock"
+              .formatted(now, taken));
+    }
   }
 
   private static long growth(Instant from, Instant to) {

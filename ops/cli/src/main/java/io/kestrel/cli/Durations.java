@@ -8,9 +8,10 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import picocli.CommandLine.TypeConversionException;
 
-/** Times as people type them, for every command: 30ms, 1.5s, 10m, 1h. */
+/** Times as people type them, for every command: 30ms, 1.5s, 10m, 1h, 7d. */
 final class Durations {
-  private static final Pattern FORM = Pattern.compile("(\\d{1,6}(?:\\.\\d+)?) ?(us|ms|s|m|min|h)");
+  private static final Pattern FORM =
+      Pattern.compile("(\\d{1,6}(?:\\.\\d+)?) ?(us|ms|s|m|min|h|d)");
   private static final Map<String, Long> MICROS =
       Map.of(
           "us",
@@ -24,7 +25,9 @@ final class Durations {
           "min",
           60_000_000L,
           "h",
-          3_600_000_000L);
+          3_600_000_000L,
+          "d",
+          86_400_000_000L);
 
   private Durations() {}
 

@@ -72,7 +72,7 @@ public final class ApiOptions {
   }
 
   /** The named agent or a lab's agents, and some more that take the same token. */
-  List<AdminClient> openAll(List<URI> more) throws IOException {
+  public List<AdminClient> openAll(List<URI> more) throws IOException {
     List<URI> agents = new ArrayList<>();
     String token;
     if (lab != null) {

@@ -16,6 +16,7 @@ import io.kestrel.admin.operate.CancelRoutes;
 import io.kestrel.admin.operate.ClaimsRoute;
 import io.kestrel.admin.operate.CopiesRoutes;
 import io.kestrel.admin.operate.FinalizeRoute;
+import io.kestrel.admin.operate.FollowRoutes;
 import io.kestrel.admin.operate.ForgetRoute;
 import io.kestrel.admin.operate.NodeRoutes;
 import io.kestrel.admin.operate.SiteRoutes;
@@ -36,6 +37,7 @@ import io.kestrel.admin.watch.PeerWatch;
 import io.kestrel.admin.watch.Pulse;
 import io.kestrel.admin.watch.Survey;
 import io.kestrel.api.ApiException;
+import io.kestrel.api.BackupPiece;
 import io.kestrel.api.CatalogueSpec;
 import io.kestrel.api.ChangeLines;
 import io.kestrel.api.ItemSpec;
@@ -170,6 +172,9 @@ final class Routes {
     http.delete("/v1/peers/{host}/notices", new ForgetRoute(cluster, threads)::delete);
     http.get("/v1/audit/{partition}", new AuditRoute(cluster)::get);
     http.post("/v1/backup", new BackupRoute(cluster, backupKey)::post);
+    var follow = new FollowRoutes(cluster, backupKey);
+    http.get(BackupPiece.Start.PATH, follow::start);
+    http.get(BackupPiece.PATH, follow::piece);
 
     var surcharge = new SurchargeRoutes(cluster);
     http.get("/v1/surcharge", surcharge::get);

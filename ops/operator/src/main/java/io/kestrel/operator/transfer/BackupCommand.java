@@ -4,16 +4,23 @@ import io.kestrel.api.AdminClient;
 import io.kestrel.api.ApiException;
 import io.kestrel.api.ClusterStatus;
 import io.kestrel.api.http.Exchange;
+import io.kestrel.backup.Archive;
 import io.kestrel.backup.BackupWriter;
 import io.kestrel.backup.Ledger;
 import io.kestrel.config.setup.PrivateFile;
 import io.kestrel.operator.ApiCommand;
 import io.kestrel.operator.TerminalProgress;
+import io.kestrel.store.file.Folders;
 import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -23,8 +30,32 @@ import picocli.CommandLine.Parameters;
 /** {@code hss backup}. */
 @Command(name = "backup", description = "Writes an encrypted backup while the cluster serves.")
 public final class BackupCommand extends ApiCommand {
-  @Parameters(paramLabel = "FILE", description = "A new file.")
+  @Parameters(paramLabel = "FILE", description = "A new file or, with --follow, a folder.")
   Path file = Path.of("");
+
+  @Option(
+      names = "--follow",
+      description = "Take a full backup into the folder, and keep that current until stopped.")
+  boolean follow;
+
+  @Option(
+      names = "--keep",
+      paramLabel = "TIME",
+      description = "With --follow: how far back a restore must be able to go (default: 7d).")
+  @Nullable Duration keep;
+
+  @Option(
+      names = "--full-every",
+      paramLabel = "TIME",
+      description = "With --follow: the time between two full backups (default: 24h).")
+  @Nullable Duration fullEvery;
+
+  @Option(
+      names = "--also",
+      split = ",",
+      paramLabel = "URL",
+      description = "With --follow: the agents to turn to when one fails.")
+  List<URI> others = new ArrayList<>();
 
   @Mixin LocalOption source = new LocalOption();
 
@@ -38,7 +69,39 @@ public final class BackupCommand extends ApiCommand {
   @Mixin LedgerOption ledger = new LedgerOption();
 
   @Override
-  protected void run(AdminClient api) throws IOException {
+  protected void run(AdminClient api) throws IOException, InterruptedException {
+    if (follow) {
+      follow();
+    } else {
+      backUpOnce(api);
+    }
+  }
+
+  private void follow() throws IOException, InterruptedException {
+    if (source.local || age != null || ledger.file != null) {
+      throw ApiException.invalid("--local, --age and --ledger do not go with --follow");
+    }
+    if (Files.isRegularFile(file)) {
+      throw ApiException.invalid("--follow needs a folder, and " + file + " is a file");
+    }
+    var agents = new Agents(connection.openAll(others), this::warn);
+    Folders.createPrivate(file);
+    var archive = new Archive(file);
+    try (var _ = archive.lock()) {
+      new Follower(
+              archive,
+              agents,
+              Objects.requireNonNullElse(fullEvery, Duration.ofDays(1)),
+              Objects.requireNonNullElse(keep, Duration.ofDays(7)),
+              this::warn)
+          .run(() -> say("following"));
+    }
+  }
+
+  private void backUpOnce(AdminClient api) throws IOException {
+    if (keep != null || fullEvery != null || !others.isEmpty()) {
+      throw ApiException.invalid("--keep, --full-every and --also go with --follow");
+    }
     if (age != null && !source.local) {
       throw ApiException.invalid("--age goes with --local");
     }

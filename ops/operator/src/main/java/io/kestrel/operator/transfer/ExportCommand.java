@@ -50,7 +50,7 @@ public final class ExportCommand extends ApiCommand {
   @Option(
       names = "--backup",
       paramLabel = "FILE",
-      description = "Read this backup, not the cluster.")
+      description = "Read this backup, or this folder of a continuous one, and not the cluster.")
   @Nullable Path backupFile;
 
   @Option(names = "--key", paramLabel = "FILE", description = "The backup's private key.")
@@ -98,9 +98,9 @@ public final class ExportCommand extends ApiCommand {
       throw ApiException.invalid(
           "give the key's --transport-check: nobody could read a file under a mistyped key");
     }
-    BackupFile backup = new BackupFile(backupFile, keyFile);
+    BackupFile backup = BackupFile.of(backupFile, List.of(keyFile));
     write(
-        backup.facts().items(),
+        backup.items(),
         backup.subscribers(),
         transportKey,
         rows ->

@@ -2,28 +2,35 @@ package io.kestrel.operator.transfer;
 
 import static java.util.Objects.requireNonNullElse;
 
-import com.fasterxml.jackson.databind.JsonNode;
 import io.kestrel.aka.Sqn;
 import io.kestrel.api.AdminClient;
 import io.kestrel.api.ApiException;
+import io.kestrel.api.BackupPiece;
 import io.kestrel.api.ClusterStatus;
 import io.kestrel.api.Fields;
-import io.kestrel.api.MmeList;
-import io.kestrel.api.OwedCancels;
+import io.kestrel.backup.Archive;
+import io.kestrel.backup.Choice;
 import io.kestrel.backup.Ledger;
 import io.kestrel.backup.RestoreRule;
 import io.kestrel.backup.RestoreRule.Restore;
 import io.kestrel.operator.ApiCommand;
-import io.kestrel.protocol.Host;
+import io.kestrel.protocol.Digits;
+import io.kestrel.protocol.Item;
 import io.kestrel.protocol.Surcharge;
-import io.kestrel.protocol.Uncancelled;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.time.format.DateTimeFormatter;
+import java.time.format.DateTimeParseException;
 import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.stream.Gatherers;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
+import org.agrona.collections.LongHashSet;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -34,31 +41,46 @@ import picocli.CommandLine.Parameters;
 @Command(
     name = "restore",
     description = {
-      "Loads a backup into a cluster that 'hss init --restoring' has founded.",
+      "Loads a backup into a cluster that 'hss init --restoring' has founded, or puts some subscribers back.",
       "Every SQN jumps past what a cluster normally issues in the backup's age. docs/backup.md has the limits."
     })
 public final class RestoreCommand extends ApiCommand {
-  /** With the longest names, this many fit one body. */
-  private static final int MMES_A_CALL = 100;
-
-  private static final int CANCELS_A_CALL = 2000;
+  private static final DateTimeFormatter TIME = DateTimeFormatter.ISO_OFFSET_DATE_TIME;
 
   private static final String FOUND_ANOTHER =
       "found a new cluster with 'hss init --restoring BACKUP_KEY --out NEW_FOLDER'";
 
-  @Parameters(paramLabel = "FILE")
+  @Parameters(paramLabel = "BACKUP", description = "A file, or the folder of a continuous backup.")
   Path file = Path.of("");
 
   @Option(
       names = "--key",
       required = true,
       paramLabel = "FILE",
-      description = "The private backup key.")
-  Path keyFile = Path.of("");
+      description = "The private backup key. Give both if a folder spans a change of keys.")
+  List<Path> keyFiles = new ArrayList<>();
+
+  @Option(
+      names = "--until",
+      paramLabel = "TIME",
+      description = "Take a folder's data as of this time, such as 2027-01-08T14:30:00Z.")
+  @Nullable String until;
+
+  @Option(
+      names = "--only",
+      paramLabel = "FILE",
+      description = "Put back only these IMSIs, one a line, in the cluster that was backed up.")
+  @Nullable Path only;
+
+  @Option(
+      names = "--accept-damage",
+      description = "Use a folder's changes up to the first that is damaged or missing.")
+  boolean acceptDamage;
 
   @Option(
       names = "--dry-run",
-      description = "Verify the backup and work out the jump, with no cluster.")
+      description =
+          "Verify the backup and work out the jump, with no cluster. With --only, --until or --overwrite and a cluster, also list what would change.")
   boolean dryRun;
 
   @Option(
@@ -78,12 +100,21 @@ public final class RestoreCommand extends ApiCommand {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
+    checkOptions();
     if (!dryRun) {
       return super.call();
     }
-    BackupFile backup = new BackupFile(file, keyFile);
-    plan(backup);
-    objectionToLedger(backup).ifPresent(this::warn);
+    BackupFile backup = open();
+    if (only == null) {
+      plan(backup);
+      objectionToLedger(backup).ifPresent(this::warn);
+    }
+    if (connection.isGiven() && (only != null || until != null || overwrite)) {
+      try (AdminClient api = connection.open()) {
+        new Differences(api, this::say)
+            .show(backup, only == null ? backup.items() : lackedItems(api, backup));
+      }
+    }
     return exitCode();
   }
 
@@ -92,26 +123,32 @@ public final class RestoreCommand extends ApiCommand {
     long began = System.nanoTime();
     ClusterStatus status = api.status();
     String masterKeyId = LedgerOption.masterKeyId(status);
+    if (only != null) {
+      restoreSome(api, masterKeyId);
+      return;
+    }
     boolean restoring =
         status.alarms().stream().anyMatch(alarm -> alarm.name().equals("RESTORING"));
     checkCluster(api.list(null, 1).subscribers().isEmpty(), restoring, masterKeyId);
-    BackupFile backup = new BackupFile(file, keyFile);
+    BackupFile backup = open();
     objectionToLedger(backup).ifPresent(RestoreCommand::refuse);
     Restore restore = plan(backup);
     // This changes nothing. A line for a restore that may not write would tax every later one.
     api.call("POST", "/v1/surcharge", Surcharge.NONE, Surcharge.class);
-    ledger().append(restore, masterKeyId);
+    Ledger record = isFolder() ? new Archive(file).newNote(idOf(api), restore.time()) : ledger();
+    record.append(restore, masterKeyId);
     if (!new Restorer(api, backup, restore.jump(), this::warn).run()) {
       fail();
     }
-    ledger().appendEnd(restore, masterKeyId);
+    record.appendEnd(restore, masterKeyId);
     if (restoring) {
-      suspectMmes(api, backup);
-      renewCancels(api, backup);
+      new MmeRestorer(api, backup, this::warn).run();
     }
     say(
-        "Restored in %.1f s. Keep %s with the backups."
-            .formatted((System.nanoTime() - began) / 1e9, ledger.fileFor(file)));
+        "Restored in %.1f s. ".formatted((System.nanoTime() - began) / 1e9)
+            + (isFolder()
+                ? "Let 'hss backup --follow' go on in the same folder."
+                : "Keep " + ledger.fileFor(file) + " with the backups."));
     if (restoring) {
       say("Repeat any later changes. Then run 'hss cluster open --out FOLDER', and 'hss reset'.");
     }
@@ -135,54 +172,121 @@ public final class RestoreCommand extends ApiCommand {
       refuse(
           "the cluster has subscribers: to put the backup's versions over them, or to finish an interrupted restore, add --overwrite");
     }
-    if (ledger().listsCluster(masterKeyId)) {
+    if (isFolder()
+        ? new Archive(file).listsCluster(masterKeyId)
+        : ledger().listsCluster(masterKeyId)) {
       refuse(
-          "the ledger shows that this cluster's master key was in use before. If its disks were emptied since, "
+          "the record of restores shows that this cluster's master key was in use before. If its disks were emptied since, "
               + FOUND_ANOTHER
               + ". If a restore broke off before its first subscriber, add --overwrite");
     }
   }
 
-  /** They go on serving their phones, so a bar or a deletion must still reach them. */
-  private void suspectMmes(AdminClient api, BackupFile backup) {
-    if (backup.facts().mmes().isEmpty()) {
-      warn(
-          "The backup names no MME. The phones that you bar or delete are detached at 'hss reset'.");
-      api.call("POST", "/v1/unlocated", MmeList.of(List.of()), MmeList.class);
+  /** No SEQ falls in a cluster, not even by a deletion, so its own rows need no jump. */
+  private void restoreSome(AdminClient api, String masterKeyId) throws IOException {
+    if (isFolder()) {
+      new Archive(file).admit(idOf(api));
+    } else if (!ledger().listsCluster(masterKeyId)) {
+      refuse(
+          "--only needs the cluster that was backed up, and "
+              + ledger.fileFor(file)
+              + " does not list this one's master key");
     }
-    for (List<Host> some :
-        backup.facts().mmes().stream().gather(Gatherers.windowFixed(MMES_A_CALL)).toList()) {
-      api.call("POST", "/v1/unlocated", MmeList.of(some), MmeList.class);
+    BackupFile backup = open();
+    if (!new Restorer(api, backup, 0, this::warn).write(lackedItems(api, backup))) {
+      fail();
+    }
+    say("Restored %,d subscribers.".formatted(backup.subscribers()));
+    if (backup.deleted() > 0) {
+      say("%,d more did not exist at that time, and so do not now.".formatted(backup.deleted()));
     }
   }
 
-  /** If an MME has had its cancel since the backup, a rightful SIM only attaches once more. */
-  private static void renewCancels(AdminClient api, BackupFile backup) {
-    for (Uncancelled owed : backup.facts().uncancelled()) {
-      owed.imsis().stream()
-          .gather(Gatherers.windowFixed(CANCELS_A_CALL))
-          .forEach(some ->
-              api.call("POST", OwedCancels.PATH, OwedCancels.of(owed.mme(), some), JsonNode.class));
+  /** An item that exists stays as it is, since other subscribers share it. */
+  private static List<Item> lackedItems(AdminClient api, BackupFile backup) {
+    Set<Item.Ref> stored = api.catalogue().stream().map(Item::ref).collect(Collectors.toSet());
+    Set<Item.Ref> lacked = backup.neededItems(stored);
+    return backup.items().stream().filter(item -> lacked.contains(item.ref())).toList();
+  }
+
+  private void checkOptions() {
+    if (until != null && !isFolder()) {
+      throw ApiException.invalid("--until needs the folder of 'hss backup --follow'");
     }
+    if (ledger.file != null && isFolder()) {
+      throw ApiException.invalid("a folder notes its own restores, and takes no --ledger");
+    }
+    if (only != null && extraJump != null) {
+      throw ApiException.invalid("--only makes no jump, and takes no --extra-jump");
+    }
+  }
+
+  private BackupFile open() throws IOException {
+    LongHashSet listed = only == null ? new LongHashSet() : ImsiList.read(only);
+    var backup =
+        new BackupFile(
+            file,
+            keyFiles,
+            until == null ? null : timeOf(until),
+            imsi -> listed.isEmpty() || listed.contains(imsi),
+            this::onDamage);
+    say(backup.toString());
+    if (listed.size() > backup.subscribers() + backup.deleted()) {
+      Set<Long> unknown = new TreeSet<>(listed);
+      backup.forEach("Find", entry -> unknown.remove(entry.subscriber().imsi()));
+      unknown.forEach(imsi -> warn(Digits.unpack(imsi) + " is not in the backup"));
+      fail();
+    }
+    return backup;
+  }
+
+  private void onDamage(String damage) {
+    if (!acceptDamage) {
+      refuse(
+          damage
+              + ". Check the key, use another copy, or give up the later changes with --accept-damage");
+    }
+    warn(damage + ". The changes after that are lost.");
+  }
+
+  private static Instant timeOf(String text) {
+    try {
+      return TIME.parse(text.strip().replaceFirst(" ", "T"), Instant::from);
+    } catch (DateTimeParseException _) {
+      throw ApiException.invalid(
+          "--until must be a date, a time and its zone, such as 2027-01-08T14:30:00Z or '2027-01-08 15:30+01:00'");
+    }
+  }
+
+  private static String idOf(AdminClient api) {
+    return api.call("GET", BackupPiece.Start.PATH, null, BackupPiece.Start.class).cluster();
+  }
+
+  private boolean isFolder() {
+    return Files.isDirectory(file);
   }
 
   private Optional<String> objectionToLedger(BackupFile backup) throws IOException {
-    return extraJump == null ? ledger().doubtAbout(backup.facts().id()) : Optional.empty();
+    return extraJump == null && !isFolder()
+        ? ledger().doubtAbout(backup.facts().id())
+        : Optional.empty();
   }
 
   private Restore plan(BackupFile backup) throws IOException {
     Instant now = Instant.now().truncatedTo(ChronoUnit.SECONDS);
-    List<Restore> earlier = ledger().restores();
+    Choice choice = backup.choice();
+    List<Restore> earlier = choice == null ? ledger().restores() : choice.restores();
     long jump =
-        RestoreRule.jump(
+        choice != null
+            ? RestoreRule.jump(choice, backup.surcharge(), now)
+            : RestoreRule.jump(
                 backup.facts().id(),
                 backup.facts().taken(),
-                backup.facts().surcharge(),
+                backup.surcharge(),
                 backup.highestSeq(),
                 now,
-                ledger().lines())
-            + Fields.inRange("--extra-jump", requireNonNullElse(extraJump, 0L), 0, 16 * Sqn.DELTA);
-    say(backup.toString());
+                ledger().lines());
+    jump += Fields.inRange("--extra-jump", requireNonNullElse(extraJump, 0L), 0, 16 * Sqn.DELTA);
     if (!backup.lackedProfiles().isEmpty()) {
       warn(
           "The backup lacks the profiles %s, which were deleted while it ran. Their subscribers get 'default'."
@@ -190,16 +294,20 @@ public final class RestoreCommand extends ApiCommand {
       fail();
     }
     say(
-        "SEQ jump: %d, which is %.0f%% of what a SIM accepts at once. Earlier restores in the ledger: %d."
-            .formatted(jump, 100.0 * jump / Sqn.DELTA, earlier.size()));
+        "SEQ jump: %d, which is %.0f%% of what a SIM accepts at once. Earlier restores %s: %d."
+            .formatted(
+                jump,
+                100.0 * jump / Sqn.DELTA,
+                choice == null ? "in the ledger" : "since the last full backup",
+                earlier.size()));
     if (jump >= Sqn.DELTA) {
       warn("Cards will refuse their first vectors, and be walked up through resynchronisations.");
     }
-    if (backup.facts().surcharge().plus(jump).seqs() >= Sqn.DELTA) {
+    if (backup.surcharge().plus(jump).seqs() >= Sqn.DELTA) {
       warn(
           "New SIMs will resynchronise as they attach, until you end the surcharge: see docs/backup.md.");
     }
-    return new Restore(now, backup.facts().id(), jump, backup.facts().surcharge().plus(jump));
+    return new Restore(now, backup.facts().id(), jump, backup.surcharge().plus(jump));
   }
 
   private Ledger ledger() {

@@ -49,8 +49,15 @@ final class Restorer {
 
   /** Whether all went back as it was. */
   boolean run() throws IOException {
-    api.call("POST", "/v1/surcharge", backup.facts().surcharge().plus(jump), Surcharge.class);
-    api.putCatalogue(CatalogueSpec.show(List.of(Item.Kind.values()), backup.facts().items()), true);
+    api.call("POST", "/v1/surcharge", backup.surcharge().plus(jump), Surcharge.class);
+    return write(backup.items());
+  }
+
+  /** The same for a part of a cluster's own backup, which needs no surcharge. */
+  boolean write(List<Item> items) throws IOException {
+    if (!items.isEmpty()) {
+      api.putCatalogue(CatalogueSpec.show(List.of(Item.Kind.values()), items), true);
+    }
     if (backup.deleted() > 0) {
       // First, since one that has been added again may hold a number.
       restoreTombstones();
@@ -190,7 +197,7 @@ final class Restorer {
 
   /** The cluster adds its surcharge, which is now the backup's and the jump. */
   private long seqToWrite(Subscriber s) {
-    return Math.max(0, s.seq() - backup.facts().surcharge().seqs());
+    return Math.max(0, s.seq() - backup.surcharge().seqs());
   }
 
   private JsonNode putTombstone(Subscriber deleted) {

@@ -36,7 +36,13 @@ public final class TokenCheck {
     }
     http.attribute(HOLDER, token.name());
     http.attribute(MAY_WRITE, token.mayWrite());
-    if (!token.mayWrite() && !isRead(http)) {
+    if (!isRead(http)) {
+      requireWriter(http);
+    }
+  }
+
+  public static void requireWriter(Context http) {
+    if (!Boolean.TRUE.equals(http.attribute(MAY_WRITE))) {
       throw new ApiException(ApiException.FORBIDDEN, "this token is read-only");
     }
   }

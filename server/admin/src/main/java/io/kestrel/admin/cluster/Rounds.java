@@ -27,11 +27,15 @@ public final class Rounds {
 
   /** Without a cursor, the first round finds nothing, and the later ones go on from it. */
   public static Rounds from(Cluster cluster, @Nullable String cursor) {
+    return at(
+        cluster,
+        cursor == null
+            ? Round.now(cluster.topology().partitions())
+            : parse(cursor, in -> in.getAll(FeedPosition::decode)));
+  }
+
+  public static Rounds at(Cluster cluster, List<FeedPosition> positions) {
     cluster.require(Level.V7, "Reading changes");
-    if (cursor == null) {
-      return new Rounds(cluster, Round.now(cluster.topology().partitions()));
-    }
-    List<FeedPosition> positions = parse(cursor, in -> in.getAll(FeedPosition::decode));
     if (positions.size() != cluster.topology().partitions()
         || !positions.stream().allMatch(FeedPosition::isSound)) {
       throw lost();
@@ -67,8 +71,12 @@ public final class Rounds {
     try {
       return decoder.apply(new Decoder(Base64.getUrlDecoder().decode(text)));
     } catch (IllegalArgumentException | MalformedException _) {
-      throw ApiException.invalid("cursor must be that of an earlier answer");
+      throw badCursor();
     }
+  }
+
+  public static ApiException badCursor() {
+    return ApiException.invalid("cursor must be that of an earlier answer");
   }
 
   private static ApiException lost() {

@@ -10,6 +10,7 @@ import io.kestrel.protocol.Provision;
 import io.kestrel.protocol.Request;
 import io.kestrel.protocol.Subscriber;
 import io.kestrel.protocol.SubscriberState;
+import java.util.HexFormat;
 import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 
@@ -29,18 +30,27 @@ public record SqnMark(long bits) {
   /** The mark is the first claim on this key of the number directory. No digits pack to it. */
   private static final long KEY = 1;
 
-  /** A claim that is never taken over cannot be stale, so the nearest copy will do. */
   static SqnMark of(Cluster cluster) {
-    long drawn = drawn(cluster);
-    if (drawn == Digits.NONE) {
-      long offer = ThreadLocalRandom.current().nextLong(1, Long.MAX_VALUE);
-      drawn = cluster.ask(new Provision.ClaimNumber(KEY, offer, 0), Answer.Claim.class).imsi();
-    }
-    return new SqnMark(drawn % SEQS);
+    return new SqnMark(draw(cluster) % SEQS);
+  }
+
+  /** Tells this cluster from any other, also after a change of its master key. */
+  public static String idOf(Cluster cluster) {
+    return HexFormat.of().toHexDigits((int) (draw(cluster) / SEQS));
   }
 
   static SqnMark drawnSoFar(Cluster cluster) {
     return new SqnMark(drawn(cluster) % SEQS);
+  }
+
+  /** A claim that is never taken over cannot be stale, so the nearest copy will do. */
+  private static long draw(Cluster cluster) {
+    long drawn = drawn(cluster);
+    if (drawn != Digits.NONE) {
+      return drawn;
+    }
+    long offer = ThreadLocalRandom.current().nextLong(1, Long.MAX_VALUE);
+    return cluster.ask(new Provision.ClaimNumber(KEY, offer, 0), Answer.Claim.class).imsi();
   }
 
   private static long drawn(Cluster cluster) {

@@ -43,7 +43,7 @@ public final class BackupRoute {
   }
 
   public void post(Context http) throws IOException {
-    PublicKey key = readKey();
+    PublicKey key = readKey(publicKey);
     if (!running.tryAcquire()) {
       throw new ApiException(ApiException.UNAVAILABLE, "this agent is already making a backup");
     }
@@ -137,7 +137,7 @@ public final class BackupRoute {
     return ageSeconds;
   }
 
-  private PublicKey readKey() {
+  static PublicKey readKey(Supplier<Optional<Path>> publicKey) {
     try {
       return BackupKeys.readPublic(
           publicKey

@@ -7,6 +7,7 @@ import io.kestrel.api.ApiException;
 import io.kestrel.backup.BackupWriter;
 import io.kestrel.client.Round;
 import io.kestrel.protocol.Answer;
+import io.kestrel.protocol.FeedEvent;
 import io.kestrel.protocol.Host;
 import io.kestrel.protocol.Item;
 import io.kestrel.protocol.Provision;
@@ -26,6 +27,7 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Copies every subscriber into a backup, each after the items that it names. */
 final class BackupScan {
@@ -70,7 +72,7 @@ final class BackupScan {
       Reading oldest = open.remove();
       Answer.Page page = withItsItems(oldest.scan, oldest.answer.get());
       backup.writeSubscribers(marked(page), page.deleted());
-      copyDebts(page);
+      copyMmes(page, List.of());
       if (page.nextRow() >= 0) {
         due.add(scan(oldest.scan.partition(), page.nextRow()));
       }
@@ -95,16 +97,28 @@ final class BackupScan {
     return owed;
   }
 
-  private void copy(Round round) throws IOException {
+  /** For a piece of a continuous backup, which must also show what has been deleted. */
+  void copyWholeCatalogue() throws IOException {
+    copyCatalogue(IntStream.range(0, partitions));
+    backup.writeCatalogue(written);
+  }
+
+  void copy(Round round) throws IOException {
     backup.rewriteSubscribers(marked(round.rows()), round.rows().deleted());
-    copyDebts(round.rows());
+    copyMmes(round.rows(), round.locations());
   }
 
   private List<Subscriber> marked(Answer.Page page) {
     return page.subscribers().stream().map(SubscriberState::subscriber).map(mark).toList();
   }
 
-  private void copyDebts(Answer.Page page) throws IOException {
+  private void copyMmes(Answer.Page page, List<FeedEvent.Location> moves) throws IOException {
+    Stream<FeedEvent.Location> ofRows =
+        page.subscribers().stream()
+            .map(row ->
+                new FeedEvent.Location(
+                    row.subscriber().imsi(), row.servingNode(), row.purged(), 0, 0));
+    backup.writeRegistrations(Stream.concat(moves.stream(), ofRows).toList());
     if (!page.uncancelled().isEmpty()) {
       backup.writeUncancelled(page.uncancelled());
       page.uncancelled().forEach(debts -> owed.add(debts.mme()));

@@ -486,6 +486,23 @@ paths:
       responses:
         "200": {description: Done, content: {application/json: {schema: {$ref: "#/components/schemas/MmeList"}}}}
         default: {$ref: "#/components/responses/Error"}
+  /v1/backup/cursor:
+    get:
+      summary: The cluster's id, and the cursor that a continuous backup takes before a full one. It needs a read-write token
+      responses:
+        "200": {description: "cluster and cursor", content: {application/json: {schema: {type: object}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/backup/changes:
+    get:
+      summary: >-
+        The next piece of a continuous backup, encrypted as a backup is. The call tells the cluster that all
+        before the cursor is on the follower's disk, so it needs a read-write token. After 409, take a full backup
+      parameters:
+        - {name: cursor, in: query, required: true, schema: {type: string}}
+        - {name: label, in: query, description: Sealed into the piece, schema: {type: string}}
+      responses:
+        "200": {description: "sealed (base64), cursor and whole", content: {application/json: {schema: {type: object}}}}
+        default: {$ref: "#/components/responses/Error"}
   /v1/surcharge:
     get:
       summary: The SEQs that are added to every written sqn, since a restore or a waiver

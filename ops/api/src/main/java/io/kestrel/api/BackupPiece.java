@@ -1,0 +1,16 @@
+package io.kestrel.api;
+
+/**
+ * What a continuous backup appends.
+ *
+ * @param sealed the changes since the last cursor, in the format of a backup
+ * @param whole whether a restore may stop after it
+ */
+public record BackupPiece(byte[] sealed, String cursor, boolean whole) {
+  public static final String PATH = "/v1/backup/changes";
+
+  /** What a follower needs before it takes a full backup. */
+  public record Start(String cluster, String cursor) {
+    public static final String PATH = "/v1/backup/cursor";
+  }
+}

@@ -1,0 +1,125 @@
+package io.kestrel.operator.transfer;
+
+import io.kestrel.api.ApiException;
+import io.kestrel.api.BackupPiece;
+import io.kestrel.api.http.Exchange;
+import io.kestrel.backup.Archive;
+import io.kestrel.backup.BackupWriter;
+import io.kestrel.backup.Span;
+import io.kestrel.config.setup.PrivateFile;
+import java.io.IOException;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps an {@link Archive} current. Each span goes on until the next has caught up, so a full
+ * backup leaves no gap.
+ */
+final class Follower {
+  private static final Duration PAUSE = Duration.ofSeconds(5);
+
+  private final Archive archive;
+  private final Agents agents;
+  private final Duration fullEvery;
+  private final Duration keep;
+  private final Consumer<String> warnings;
+
+  Follower(
+      Archive archive,
+      Agents agents,
+      Duration fullEvery,
+      Duration keep,
+      Consumer<String> warnings) {
+    this.archive = archive;
+    this.agents = agents;
+    this.fullEvery = fullEvery;
+    this.keep = keep;
+    this.warnings = warnings;
+  }
+
+  /** It ends only by a failure that waiting would not mend. */
+  void run(Runnable onFollowing) throws IOException, InterruptedException {
+    Trail trail = resume();
+    if (trail == null || !isCaughtUp(trail)) {
+      trail = begin();
+    }
+    onFollowing.run();
+    while (true) {
+      archive.prune(Instant.now().minus(keep));
+      trail
+          .awaitEnd(Duration.between(Instant.now(), trail.span.began().plus(fullEvery)))
+          .ifPresent(this::explain);
+      Trail next = begin();
+      trail.handOver();
+      trail = next;
+    }
+  }
+
+  private @Nullable Trail resume() throws IOException, InterruptedException {
+    String cluster = start().cluster();
+    List<Span> spans = archive.spans();
+    if (spans.isEmpty() || !spans.getLast().cluster().equals(cluster)) {
+      return null;
+    }
+    Span last = spans.getLast();
+    return last.savedCursor().map(cursor -> new Trail(last, cursor, agents)).orElse(null);
+  }
+
+  private Trail begin() throws IOException, InterruptedException {
+    while (true) {
+      BackupPiece.Start start = start();
+      Span span = archive.begin(start.cluster(), Instant.now());
+      if (download(span)) {
+        var trail = new Trail(span, start.cursor(), agents);
+        if (isCaughtUp(trail)) {
+          return trail;
+        }
+      } else {
+        archive.abandon(span);
+        warnings.accept("A full backup broke off. Trying again.");
+        agents.passOver();
+      }
+      Thread.sleep(PAUSE);
+    }
+  }
+
+  private boolean download(Span span) throws IOException {
+    try (var backup = PrivateFile.createNew(span.backup())) {
+      try (Exchange in = agents.current().download("POST", "/v1/backup", null)) {
+        in.transferTo(backup.out());
+      } catch (IOException e) {
+        warnings.accept(String.valueOf(e.getMessage()));
+        return false;
+      } catch (ApiException e) {
+        if (e.status() != ApiException.UNAVAILABLE) {
+          throw e;
+        }
+        warnings.accept(e.reason());
+        return false;
+      }
+      boolean finished = BackupWriter.isFinished(backup.draft());
+      if (finished) {
+        backup.commit();
+      }
+      return finished;
+    }
+  }
+
+  private boolean isCaughtUp(Trail trail) throws IOException, InterruptedException {
+    if (!trail.catchUp()) {
+      trail.awaitEnd(PAUSE).ifPresent(this::explain);
+    }
+    return trail.catchUp();
+  }
+
+  private BackupPiece.Start start() throws InterruptedException {
+    return agents.get(BackupPiece.Start.PATH, BackupPiece.Start.class);
+  }
+
+  private void explain(String refusal) {
+    warnings.accept("A new full backup is needed, since the cluster says: " + refusal);
+  }
+}

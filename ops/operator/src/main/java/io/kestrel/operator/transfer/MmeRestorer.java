@@ -1,0 +1,77 @@
+package io.kestrel.operator.transfer;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.kestrel.api.AdminClient;
+import io.kestrel.api.MmeList;
+import io.kestrel.api.OwedCancels;
+import io.kestrel.protocol.Host;
+import io.kestrel.protocol.ServingNode;
+import io.kestrel.protocol.Uncancelled;
+import java.io.IOException;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.stream.Gatherers;
+import java.util.stream.Stream;
+import org.agrona.collections.LongArrayList;
+
+/** Tells a new cluster what the lost one knew of its MMEs. */
+final class MmeRestorer {
+  /** With the longest names, this many fit one body. */
+  private static final int MMES_A_CALL = 100;
+
+  private static final int IMSIS_A_CALL = 2000;
+
+  private final AdminClient api;
+  private final BackupFile backup;
+  private final Consumer<String> warnings;
+
+  MmeRestorer(AdminClient api, BackupFile backup, Consumer<String> warnings) {
+    this.api = api;
+    this.backup = backup;
+    this.warnings = warnings;
+  }
+
+  void run() throws IOException {
+    Map<ServingNode, LongArrayList> phones = new HashMap<>();
+    backup
+        .registrations()
+        .forEachLong(
+            (imsi, mme) -> phones.computeIfAbsent(mme, _ -> new LongArrayList()).addLong(imsi));
+    suspect(
+        Stream.of(
+                backup.facts().mmes().stream(),
+                backup.facts().uncancelled().stream().map(Uncancelled::mme),
+                phones.keySet().stream().map(ServingNode::host))
+            .flatMap(hosts -> hosts)
+            .distinct()
+            .toList());
+    renewCancels();
+  }
+
+  /** They go on serving their phones, so a bar or a deletion must still reach them. */
+  private void suspect(List<Host> mmes) {
+    if (mmes.isEmpty()) {
+      warnings.accept(
+          "The backup names no MME. The phones that you bar or delete are detached at 'hss reset'.");
+      api.call("POST", "/v1/unlocated", MmeList.of(List.of()), MmeList.class);
+    }
+    for (List<Host> some : mmes.stream().gather(Gatherers.windowFixed(MMES_A_CALL)).toList()) {
+      api.call("POST", "/v1/unlocated", MmeList.of(some), MmeList.class);
+    }
+  }
+
+  /** If an MME has had its cancel since the backup, a rightful SIM only attaches once more. */
+  private void renewCancels() {
+    for (Uncancelled owed : backup.facts().uncancelled()) {
+      batches(owed.imsis())
+          .forEach(some ->
+              api.call("POST", OwedCancels.PATH, OwedCancels.of(owed.mme(), some), JsonNode.class));
+    }
+  }
+
+  private static Stream<List<Long>> batches(List<Long> imsis) {
+    return imsis.stream().gather(Gatherers.windowFixed(IMSIS_A_CALL));
+  }
+}

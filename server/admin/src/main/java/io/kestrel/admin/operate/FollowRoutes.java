@@ -1,0 +1,132 @@
+package io.kestrel.admin.operate;
+
+import io.javalin.http.Context;
+import io.kestrel.admin.access.TokenCheck;
+import io.kestrel.admin.cluster.Cluster;
+import io.kestrel.admin.cluster.Rounds;
+import io.kestrel.admin.cluster.SqnMark;
+import io.kestrel.api.BackupPiece;
+import io.kestrel.backup.BackupWriter;
+import io.kestrel.backup.Point;
+import io.kestrel.client.Round;
+import io.kestrel.codec.Decoder;
+import io.kestrel.codec.Encodable;
+import io.kestrel.codec.Encoder;
+import io.kestrel.codec.Level;
+import io.kestrel.protocol.Feed;
+import io.kestrel.protocol.FeedPosition;
+import io.kestrel.protocol.Hashes;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.security.PublicKey;
+import java.time.Instant;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+
+/** Serves a continuous backup. The cursor holds all its state, so any agent can take over. */
+public final class FollowRoutes {
+  /** The time from one piece to the next, while the follower keeps up. */
+  private static final long PERIOD_MILLIS = 500;
+
+  /**
+   * What the follower has.
+   *
+   * @param firstBounds each partition's when the full backup began
+   * @param catalogue a hash of the partitions' digests
+   * @param wholeMillis the time of the last piece at which a restore may stop
+   */
+  private record Cursor(
+      List<FeedPosition> positions, List<Long> firstBounds, long catalogue, long wholeMillis)
+      implements Encodable {
+    static Cursor decode(Decoder in) {
+      return new Cursor(
+          in.getAll(FeedPosition::decode),
+          in.getAll(Decoder::getVarLong),
+          in.getLong(),
+          in.getLong());
+    }
+
+    @Override
+    public void encode(Encoder out) {
+      out.putAll(positions, out::put)
+          .putAll(firstBounds, out::putVarLong)
+          .putLong(catalogue)
+          .putLong(wholeMillis);
+    }
+  }
+
+  private final Cluster cluster;
+  private final Supplier<Optional<Path>> publicKey;
+
+  public FollowRoutes(Cluster cluster, Supplier<Optional<Path>> publicKey) {
+    this.cluster = cluster;
+    this.publicKey = publicKey;
+  }
+
+  public void start(Context http) {
+    TokenCheck.requireWriter(http);
+    Round now = Rounds.from(cluster, null).next();
+    var cursor = new Cursor(now.next(), boundsOf(now), 0, System.currentTimeMillis());
+    http.json(new BackupPiece.Start(SqnMark.idOf(cluster), Rounds.text(cursor)));
+  }
+
+  public void piece(Context http) throws IOException, InterruptedException {
+    TokenCheck.requireWriter(http);
+    PublicKey key = BackupRoute.readKey(publicKey);
+    Cursor from =
+        Rounds.parse(Objects.requireNonNullElse(http.queryParam("cursor"), ""), Cursor::decode);
+    if (from.firstBounds.size() != from.positions.size()) {
+      throw Rounds.badCursor();
+    }
+    Rounds rounds = Rounds.at(cluster, from.positions);
+    long ageMillis = Math.max(0, System.currentTimeMillis() - from.wholeMillis);
+    Thread.sleep(Math.max(0, PERIOD_MILLIS - ageMillis));
+
+    Round round = rounds.next();
+    var sealed = new ByteArrayOutputStream();
+    var piece = new BackupWriter(sealed, key, Instant.now(), Level.V7);
+    var scan =
+        new BackupScan(
+            cluster::askAll,
+            cluster::askInTurn,
+            from.positions.size(),
+            piece,
+            cluster.sqnMark()::putOn);
+    scan.copy(round);
+    long catalogue = catalogueOf(round);
+    if (catalogue != from.catalogue) {
+      scan.copyWholeCatalogue();
+    }
+    Instant now = Instant.now();
+    String label = Objects.requireNonNullElse(http.queryParam("label"), "");
+    piece.writePoint(new Point(label, now, round.whole(), lift(from.firstBounds, boundsOf(round))));
+    piece.finish();
+    var next =
+        new Cursor(
+            round.next(),
+            from.firstBounds,
+            catalogue,
+            round.whole() ? now.toEpochMilli() : from.wholeMillis);
+    http.json(new BackupPiece(sealed.toByteArray(), Rounds.text(next), round.whole()));
+  }
+
+  private static List<Long> boundsOf(Round round) {
+    return round.answers().stream().map(Feed.Changes::boundSeq).toList();
+  }
+
+  private static long lift(List<Long> first, List<Long> now) {
+    return IntStream.range(0, now.size())
+        .mapToLong(at -> now.get(at) - first.get(at))
+        .reduce(0, Math::max);
+  }
+
+  private static long catalogueOf(Round round) {
+    return round.answers().stream()
+        .mapToLong(Feed.Changes::catalogueDigest)
+        .reduce(1, (hash, digest) -> Hashes.mix(hash) + digest);
+  }
+}
