@@ -1,5 +1,6 @@
 package io.kestrel.node;
 
+import io.kestrel.codec.Level;
 import io.kestrel.codec.Decoder;
 import io.kestrel.codec.Encodable;
 import io.kestrel.codec.Endpoint;
@@ -29,6 +30,9 @@ final class Partitions implements Replay {
   /** How many partitions a shard takes over from its siblings at once. */
   private static final int MAX_MOVES = 4;
 
+  /** Files that are set aside stay for this many times to settle: 27 hours. */
+  private static final int ASIDE_SETTLES = 1 << 15;
+
   private static final Encodable NOTHING = _ -> {};
 
   private final Checkpoints checkpoints;
@@ -50,6 +54,10 @@ final class Partitions implements Replay {
   private boolean full;
   private boolean discarded;
   private boolean keyChanged;
+
+  /** When the files that are set aside may last have been needed, in listening time. */
+  private long asideNeededNanos;
+
   private int withoutRoom;
 
   Partitions(Services shard, Store store) {
@@ -148,7 +156,7 @@ final class Partitions implements Replay {
       full = !full;
       renewFiles();
     }
-    if ((full || keyChanged) && needsNothingAside()) {
+    if ((full || keyChanged || hasAsideExpired()) && needsNothingAside()) {
       keyChanged = false;
       store.deleteAside();
     }
@@ -314,6 +322,26 @@ final class Partitions implements Replay {
     }
   }
 
+  /** Where a waiver or two lost disks have cost changes, those files may be the last to have them. */
+  private boolean hasAsideExpired() {
+    long nowNanos = shard.context.listenedNanos();
+    if (!store.hasAside()
+        || hosted.isEmpty()
+        || hosted.stream().anyMatch(one -> one.isRecovering() || one.log.state().epochs.surcharge().totalSeqs() > 0)) {
+      asideNeededNanos = nowNanos;
+    }
+    return nowNanos - asideNeededNanos > ASIDE_SETTLES * shard.pace.settleNanos();
+  }
+
+  /** A stand-in began only where another site had all that this replica had acknowledged. */
+  private boolean hasAServingStandIn(int id) {
+    Neighbour successor = shard.placement.siblingWith(id);
+    return shard.context.level().atLeast(Level.V7)
+        && successor != null
+        && Generation.isOfAStandIn(successor.generation(id))
+        && shard.neighbours.servesAt(shard.context.site(), id);
+  }
+
   /** A full disk cannot recover, so it is enough that the other sites have what it would get. */
   private boolean needsNothingAside() {
     return IntStream.range(0, byId.length)
@@ -347,7 +375,8 @@ final class Partitions implements Replay {
     boolean hasNoHeir = partition.isSuperseded() && shard.placement.isOnNoSibling(partition.id());
     if ((partition.replica.isRecovering() || hasNoHeir)
         && partition.replica.lastIndex() > 0
-        && !isReplacedWhileApart(partition)) {
+        && !isReplacedWhileApart(partition)
+        && !hasAServingStandIn(partition.id())) {
       store.setAside(); // It was not released in this run, so nothing shows who else has its log.
     }
     remove(partition);
