@@ -1,9 +1,9 @@
 package io.kestrel.node;
 
-import io.kestrel.codec.Level;
 import io.kestrel.codec.Decoder;
 import io.kestrel.codec.Encodable;
 import io.kestrel.codec.Endpoint;
+import io.kestrel.codec.Level;
 import io.kestrel.node.context.Stat;
 import io.kestrel.node.disk.Checkpoints;
 import io.kestrel.node.link.Neighbour;
@@ -322,12 +322,16 @@ final class Partitions implements Replay {
     }
   }
 
-  /** Where a waiver or two lost disks have cost changes, those files may be the last to have them. */
+  /**
+   * Where a waiver or two lost disks have cost changes, those files may be the last to have them.
+   */
   private boolean hasAsideExpired() {
     long nowNanos = shard.context.listenedNanos();
     if (!store.hasAside()
         || hosted.isEmpty()
-        || hosted.stream().anyMatch(one -> one.isRecovering() || one.log.state().epochs.surcharge().totalSeqs() > 0)) {
+        || hosted.stream()
+            .anyMatch(
+                one -> one.isRecovering() || one.log.state().epochs.surcharge().totalSeqs() > 0)) {
       asideNeededNanos = nowNanos;
     }
     return nowNanos - asideNeededNanos > ASIDE_SETTLES * shard.pace.settleNanos();

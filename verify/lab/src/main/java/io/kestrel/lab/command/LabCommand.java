@@ -7,6 +7,7 @@ import io.kestrel.lab.Processes;
 import io.kestrel.lab.chaos.ChaosCommand;
 import io.kestrel.lab.process.Stalls;
 import io.kestrel.lab.trial.ComebackCommand;
+import io.kestrel.lab.trial.LoseHostCommand;
 import io.kestrel.lab.trial.NeighboursCommand;
 import io.kestrel.lab.trial.OverloadCommand;
 import io.kestrel.lab.trial.RelayCommand;
@@ -35,6 +36,7 @@ import picocli.CommandLine.Parameters;
       ComebackCommand.class,
       NeighboursCommand.class,
       SlowCommand.class,
+      LoseHostCommand.class,
       RelayCommand.class,
       WanCommand.class,
     })

@@ -1,16 +1,16 @@
 package io.kestrel.simulator.traps;
 
-import io.kestrel.protocol.Surcharge;
-import io.kestrel.protocol.Maintenance;
-import static io.kestrel.simulator.world.World.SECOND;
-import static io.kestrel.simulator.world.World.MS;
 import static io.kestrel.simulator.traps.Story.A;
 import static io.kestrel.simulator.traps.Story.ALICE;
 import static io.kestrel.simulator.traps.Story.C;
 import static io.kestrel.simulator.traps.Story.tell;
+import static io.kestrel.simulator.world.World.MS;
+import static io.kestrel.simulator.world.World.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.node.Tuning;
+import io.kestrel.protocol.Maintenance;
+import io.kestrel.protocol.Surcharge;
 import io.kestrel.simulator.cluster.NodeHost;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -67,13 +67,16 @@ class OldFilesTest {
 
   @Test
   void aNodeThatWasGivenUpSetsNothingAsideWhileItsStandInServes() {
-    tell(2, LostNodeTest.QUICK, s -> {
-      s.node(A).kill();
-      s.run(10_500);
-      s.reboot(A);
-      s.heal();
-      assertThat(files(s.node(A), "aside-")).isEmpty();
-    });
+    tell(
+        2,
+        LostNodeTest.QUICK,
+        s -> {
+          s.node(A).kill();
+          s.run(10_500);
+          s.reboot(A);
+          s.heal();
+          assertThat(files(s.node(A), "aside-")).isEmpty();
+        });
   }
 
   /** The wait is a multiple of the time to settle, and here 33 s. */
@@ -81,21 +84,26 @@ class OldFilesTest {
   @ValueSource(booleans = {false, true})
   void unneededFilesGoByThemselvesUnlessHistoryWasEverLost(boolean lost) {
     var quick = new Tuning(1 << 14, 16, 16_384, 4096, 1 << 26, 1 << 26, MS, 60 * SECOND);
-    Story.tellOnce(1, quick, s -> {
-      if (lost) {
-        s.succeed(s.operator.call(A, new Maintenance.RaiseSurcharge(0, Surcharge.NONE.plus(1 << 25), false)));
-      }
-      var damaged = s.node(C).copyDisks();
-      damaged.getFirst().files().get("log-0000000001")[100] ^= 1;
-      s.network.isolate(C);
-      s.restore(C, damaged);
-      s.run(40_000);
-      s.heal();
-      s.run(30_000);
-      assertThat(files(s.node(C), "aside-")).isNotEmpty();
-      s.run(4000);
-      assertThat(files(s.node(C), "aside-").isEmpty()).isNotEqualTo(lost);
-    });
+    Story.tellOnce(
+        1,
+        quick,
+        s -> {
+          if (lost) {
+            s.succeed(
+                s.operator.call(
+                    A, new Maintenance.RaiseSurcharge(0, Surcharge.NONE.plus(1 << 25), false)));
+          }
+          var damaged = s.node(C).copyDisks();
+          damaged.getFirst().files().get("log-0000000001")[100] ^= 1;
+          s.network.isolate(C);
+          s.restore(C, damaged);
+          s.run(40_000);
+          s.heal();
+          s.run(30_000);
+          assertThat(files(s.node(C), "aside-")).isNotEmpty();
+          s.run(4000);
+          assertThat(files(s.node(C), "aside-").isEmpty()).isNotEqualTo(lost);
+        });
   }
 
   @Test

@@ -1,0 +1,67 @@
+package io.kestrel.lab.trial;
+
+import io.kestrel.check.Fault;
+import io.kestrel.config.Member;
+import io.kestrel.lab.LabException;
+import io.kestrel.lab.Maintenance;
+import io.kestrel.load.LoadOptions;
+import io.kestrel.load.report.LoadReport;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.time.Duration;
+import java.util.List;
+import java.util.Locale;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** {@code hss lab lose-host}. */
+@Command(
+    name = "lose-host",
+    sortOptions = false,
+    description = {
+      "Measure how soon ULRs resume when site b loses a host while site a is dead and suspended.",
+      "Exits 1 on a violation."
+    })
+public final class LoseHostCommand implements Callable<Integer> {
+  @Mixin RateOptions load = new RateOptions();
+
+  @Option(names = "--duration", paramLabel = "TIME", description = "Of each phase (default: 40s).")
+  Duration duration = Duration.ofSeconds(40);
+
+  @Mixin TrialOptions options = new TrialOptions(1_000_000);
+  @Mixin LoadOptions traffic = new LoadOptions();
+
+  private final BenchSummary summary = new BenchSummary();
+
+  @Override
+  public Integer call() throws Exception {
+    options.siteAStaysDead = true;
+    return Trial.run(options, traffic, this::play, this::print);
+  }
+
+  private void play(Trial trial) throws IOException, InterruptedException {
+    List<Member> nodes =
+        trial.lab().processes().named("b").stream().filter(Member::isNode).toList();
+    if (nodes.size() < 2) {
+      throw new LabException("this needs --nodes-per-site 2 or more");
+    }
+    trial.killSite("kill", false, false);
+    trial.warmUp(load.rates(), load.warmUp);
+    new Maintenance(trial.lab()).awaitSuspension("a");
+    summary.measure(trial, "calm", duration);
+    trial.phase("freeze");
+    trial.faults().freeze(nodes.subList(0, 1), true);
+    summary.measure(trial, "loss", duration);
+    summary.measure(trial, "after", duration);
+    trial.faults().kill(nodes.subList(0, 1));
+  }
+
+  private void print(LoadReport report, PrintWriter out) {
+    summary.print(report, out);
+    report.faults().stream()
+        .filter(mark -> mark.fault() == Fault.DISK_LOST)
+        .forEach(mark -> out.printf(Locale.ROOT, "loss resumed_s=%.2f%n", mark.resumedSeconds()));
+  }
+}
