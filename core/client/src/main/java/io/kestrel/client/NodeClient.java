@@ -294,8 +294,10 @@ public final class NodeClient implements Core {
         long ageNanos = echoNanos == ToAgent.Heartbeat.NO_ECHO ? 0 : nowNanos - echoNanos;
         shard.contact.onEchoOfAge(ageNanos);
         // A node gives such a link up first, and then keeps the AIRs that it would send along it.
-        boolean tooSlow =
-            fresh && ageNanos >= timings.uselessNanos() + 2 * timings.roundTripNanos();
+        // An echo waits for a heartbeat, so without the band a link at the limit would flap.
+        int spareTrips = shard.tooSlow ? 1 : 2;
+        shard.tooSlow =
+            fresh && ageNanos >= timings.uselessNanos() + spareTrips * timings.roundTripNanos();
         if (hearsYou) {
           shard.heardUsNanos = listening.nanos();
         }
@@ -304,7 +306,7 @@ public final class NodeClient implements Core {
         shard.contact.onHeartbeat(
             link.peer().site() == site
                 ? heardUsLately
-                : hearsYou && !tooSlow && !shard.contact.isReplaying());
+                : hearsYou && !shard.tooSlow && !shard.contact.isReplaying());
         if (!shard.isUsable()) {
           avoid(shard);
         }
@@ -334,7 +336,7 @@ public final class NodeClient implements Core {
     listening.advance(nowNanos);
     sinceHeartbeatNanos += turnNanos;
     if (sinceHeartbeatNanos >= timings.heartbeatNanos()) {
-      sinceHeartbeatNanos = 0;
+      sinceHeartbeatNanos = nowNanos - Timings.beatOf(nowNanos, timings.heartbeatNanos());
       sendHeartbeats();
       othersOverloaded = areOthersOverloaded();
       if (agents != null && level().atLeast(Level.V7)) {
@@ -452,7 +454,7 @@ public final class NodeClient implements Core {
           translated.add(new ToNode.Sample(one.hostKey(), one.endToEndId(), nanos));
         }
       }
-      shard.link.send(new ToNode.Heartbeat(nowNanos, translated, missedSites, overloaded));
+      shard.link.sendBeat(new ToNode.Heartbeat(nowNanos, translated, missedSites, overloaded));
     }
     samples.clear();
   }

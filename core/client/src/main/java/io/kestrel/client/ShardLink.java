@@ -25,6 +25,8 @@ final class ShardLink {
   /** What its last heartbeat said of the agents at its site. */
   boolean siteOverloaded;
 
+  boolean tooSlow;
+
   /** Whether it was usable when {@link AgentLinks} last looked. */
   boolean passesParcels;
 

@@ -25,6 +25,11 @@ public interface Link {
    */
   void send(Encodable message);
 
+  /** The same for a heartbeat, which may wait 2 ms to share a packet with other threads'. */
+  default void sendBeat(Encodable message) {
+    send(message);
+  }
+
   /** False while the queue is long: hold back whatever can wait or be dropped. */
   boolean isWritable();
 

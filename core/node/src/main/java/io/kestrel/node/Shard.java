@@ -231,7 +231,7 @@ public final class Shard implements Core {
     }
     turnNanos = context.nowNanos();
     if (context.nanosSince(tickNanos) >= Timings.TICK_NANOS) {
-      tickNanos = context.nowNanos();
+      tickNanos = Timings.beatOf(context.nowNanos(), Timings.TICK_NANOS);
       tick();
     }
     if (!vouching) {
@@ -265,7 +265,7 @@ public final class Shard implements Core {
 
   private void tick() {
     if (context.nanosSince(pulseNanos) >= context.timings.pulseNanos()) {
-      pulseNanos = context.nowNanos();
+      pulseNanos = Timings.beatOf(context.nowNanos(), context.timings.pulseNanos());
       services.neighbours.lineage.setFlushed(store.diskId(), services.log.flushedNumber());
       services.neighbours.sendHeartbeats(
           services.log.flushesQuickly(),
@@ -273,7 +273,7 @@ public final class Shard implements Core {
           id -> partitions.get(id) != null);
     }
     if (context.nanosSince(heartbeatNanos) >= context.timings.heartbeatNanos()) {
-      heartbeatNanos = context.nowNanos();
+      heartbeatNanos = Timings.beatOf(context.nowNanos(), context.timings.heartbeatNanos());
       services.agents.sendHeartbeats();
       services.placement.drained = services.health.givesUp(Relief.PARTITIONS);
       services.absentees.tick(services.stopping, services.placement.drained);

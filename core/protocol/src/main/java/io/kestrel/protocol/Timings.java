@@ -106,6 +106,14 @@ public final class Timings {
     return roundTripNanos;
   }
 
+  /**
+   * The start of the period that holds this time. A process's threads have one clock, so timers
+   * that count from here ring together, and their heartbeats share packets.
+   */
+  public static long beatOf(long nowNanos, long periodNanos) {
+    return nowNanos - Math.floorMod(nowNanos, periodNanos);
+  }
+
   /** The gap between heartbeats on a link between two shards. */
   public long pulseNanos() {
     return 20 * MS;

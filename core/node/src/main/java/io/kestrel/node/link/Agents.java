@@ -284,7 +284,7 @@ public final class Agents {
     junction.review();
     boolean overloaded = isSiteOverloaded();
     for (Agent agent : agents.values()) {
-      agent.link.send(
+      agent.link.sendBeat(
           new ToAgent.Heartbeat(
               context.nowNanos(), agent.contact.isHeard(), agent.echoNanos, overloaded));
     }

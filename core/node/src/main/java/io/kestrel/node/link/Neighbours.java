@@ -9,6 +9,7 @@ import io.kestrel.codec.Link;
 import io.kestrel.node.context.Context;
 import io.kestrel.node.context.Stat;
 import io.kestrel.protocol.Readiness;
+import io.kestrel.protocol.Timings;
 import io.kestrel.raft.Envelope;
 import io.kestrel.raft.Hearing;
 import io.kestrel.raft.Message;
@@ -154,12 +155,13 @@ public final class Neighbours {
       if (neighbour.partner
           || context.nanosSince(neighbour.heartbeatNanos) >= context.timings.heartbeatNanos()) {
         neighbour.partner = false;
-        neighbour.heartbeatNanos = context.nowNanos();
+        neighbour.heartbeatNanos =
+            Timings.beatOf(context.nowNanos(), 3 * context.timings.pulseNanos());
         remind(neighbour);
         if (neighbour.compared) {
-          neighbour.send(lineage.ageFor(neighbour.acquaintance));
+          neighbour.link.sendBeat(lineage.ageFor(neighbour.acquaintance));
         }
-        neighbour.send(
+        neighbour.link.sendBeat(
             new ToShard.Heartbeat(
                 neighbour.contact.isHeard(),
                 flushesQuickly,
