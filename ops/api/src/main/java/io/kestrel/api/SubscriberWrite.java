@@ -159,7 +159,7 @@ public record SubscriberWrite(
 
   /** The service of a stored subscriber, which an answer may hold. */
   public static SubscriberWrite withoutSecrets(Subscriber s) {
-    return of(s.withKeys(new byte[0]).withSeq(0), null);
+    return of(s.withKeys(new byte[0]).withSeq(0).withImsData(null), null);
   }
 
   /** Checks the fields, and gives the default to each that is absent. */

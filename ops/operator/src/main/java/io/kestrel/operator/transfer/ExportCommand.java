@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNullElse;
 import io.kestrel.api.AdminClient;
 import io.kestrel.api.ApiException;
 import io.kestrel.api.ClusterStatus;
+import io.kestrel.api.ImsDataSpec;
 import io.kestrel.api.Json;
 import io.kestrel.api.SubscriberWrite;
 import io.kestrel.backup.BackupReader;
@@ -20,6 +21,7 @@ import io.kestrel.protocol.Digits;
 import io.kestrel.protocol.Item;
 import io.kestrel.protocol.Profile;
 import io.kestrel.protocol.SimStatus;
+import io.kestrel.protocol.Subscriber;
 import java.io.IOException;
 import java.io.OutputStreamWriter;
 import java.nio.file.Path;
@@ -59,6 +61,11 @@ public final class ExportCommand extends ApiCommand {
   @Option(names = "--clear-keys", description = "Write the SIMs' keys unencrypted.")
   boolean clearKeys;
 
+  @Option(
+      names = "--ims-data",
+      description = "Write only a backup's repository data and other IMS data, as lines of JSON.")
+  boolean imsData;
+
   @Mixin final LocalOption source = new LocalOption();
   @Mixin final TransportOptions transport = new TransportOptions();
 
@@ -73,6 +80,9 @@ public final class ExportCommand extends ApiCommand {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
+    if (imsData) {
+      return exportImsData();
+    }
     Optional<TransportKey> transportKey = transport.key();
     if (backupFile == null
         && keyFile == null
@@ -138,6 +148,40 @@ public final class ExportCommand extends ApiCommand {
               + " If they went on serving, cards may have passed the file's SQNs.");
     }
   }
+
+  /** No format of a SIM's file has a place for it. Each line is a row for a bulk merge. */
+  private int exportImsData() throws IOException, InterruptedException {
+    if (backupFile == null || keyFile == null) {
+      throw ApiException.invalid("--ims-data reads a backup: give --backup and --key");
+    }
+    BackupFile backup = BackupFile.of(backupFile, List.of(keyFile));
+    try (var target = PrivateFile.createNew(file)) {
+      backup.read(
+          "Export",
+          entries -> {
+            for (Iterator<BackupReader.Entry> each = entries.iterator(); each.hasNext(); ) {
+              Subscriber subscriber = each.next().subscriber();
+              if (subscriber.imsData() != null) {
+                target
+                    .out()
+                    .write(
+                        Json.bytes(
+                            new ImsRow(
+                                Digits.unpack(subscriber.imsi()),
+                                ImsDataSpec.of(subscriber.imsData()))));
+                target.out().write('\n');
+                written++;
+              }
+            }
+            return written;
+          });
+      target.commit();
+    }
+    say("Wrote the IMS data of %,d subscribers to %s.".formatted(written, file));
+    return exitCode();
+  }
+
+  record ImsRow(String imsi, ImsDataSpec ims) {}
 
   private void copy(SubscriberWrite row, RowWriter rows) throws IOException {
     if (written == 0 && row.k() != null && !clearKeys) {

@@ -604,6 +604,42 @@ components:
         mmes: {type: array, items: {type: object, required: [host, realm], properties: {host: {type: string}, realm: {type: string}}}}
     Key: {type: string, pattern: "^[0-9a-fA-F]{32}$"}
     Addresses: {type: object, description: "For each APN name, an IP address, or an IPv4 and an IPv6 one with a comma between", additionalProperties: {type: string}}
+    ImsData:
+      type: object
+      description: What the IMS has written. Lists and searches leave it out, and a write without it keeps it
+      properties:
+        repositoryData:
+          type: array
+          maxItems: 16
+          description: A write replaces them all
+          items:
+            type: object
+            properties:
+              serviceIndication: {type: string}
+              sequenceNumber: {type: integer, description: "For a new document, 0 by default. A changed one gets its next"}
+              serviceData: {type: string, description: "The ServiceData element with its tags. All may have 40,000 bytes together"}
+        stnSr: {type: string, description: "It replaces the profile's"}
+        subscriptions:
+          type: array
+          maxItems: 32
+          description: A write adds to them
+          items:
+            type: object
+            properties:
+              host: {type: string}
+              realm: {type: string}
+              publicIdentity: {type: string}
+              data: {type: string, enum: [repository-data, ims-user-state, scscf-name]}
+              serviceIndication: {type: string}
+              expires: {type: string, format: date-time}
+        registration:
+          type: object
+          description: A write sets it only for a subscriber that has never had an S-CSCF in this cluster
+          properties:
+            state: {type: string, enum: [authenticating, registered, unregistered]}
+            scscf: {type: string}
+            host: {type: string}
+            realm: {type: string}
     SubscriberWrite:
       type: object
       properties:
@@ -624,6 +660,7 @@ components:
         iccid: {type: string, description: 18 to 20 digits that begin with 89}
         status: {$ref: "#/components/schemas/SimStatus"}
         swappedTo: {type: string, description: "The new SIM's IMSI, which a swap sets"}
+        ims: {$ref: "#/components/schemas/ImsData"}
         line: {type: integer, format: int64, description: "In a bulk load, the number that an error reports"}
         version: {type: integer, description: "Read-only. It is passed over in an answer that is sent back, and refused elsewhere"}
         state: {type: object, description: The same}
@@ -663,6 +700,7 @@ components:
             waitingCentres: {type: array, items: {type: string}}
             scscf: {type: string, description: "The S-CSCF's SIP URI. Lists and searches leave it out"}
             imsState: {type: string, enum: [authenticating, registered, unregistered]}
+            ims: {$ref: "#/components/schemas/ImsData"}
             imeisv: {type: string, description: "16 digits, or 14 if the MME sent no software version"}
             visitedPlmn: {type: string, description: MCC and MNC}
             rat: {type: string}
