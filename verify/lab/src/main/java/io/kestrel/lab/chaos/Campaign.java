@@ -23,6 +23,10 @@ import java.util.random.RandomGenerator;
  */
 public final class Campaign {
   private static final int LONGEST_HOLD_MILLIS = 4000;
+  private static final Duration DETOUR = Duration.ofMillis(240);
+
+  /** A stalled node begins to give up its partitions after about this long. */
+  private static final Duration EVICTION = Duration.ofSeconds(10);
 
   private final Lab lab;
   private final Faults faults;
@@ -100,6 +104,11 @@ public final class Campaign {
         faults.restart();
       }
       case GRACEFUL_RESTART -> faults.stop(process);
+      case SLOW_NODE -> stall(node, sites);
+      case FAR_SITE -> {
+        lab.network().distance(site, lab.folder().shape().wanDelay().multipliedBy(2).plus(DETOUR));
+        Thread.sleep(EVICTION.dividedBy(2));
+      }
       case RESIZE -> resize(node, false);
       case INTERRUPTED_RESIZE -> resize(node, true);
       case DEAD_SITE -> outlast(members, sites);
@@ -108,6 +117,21 @@ public final class Campaign {
           new LostHosts(lab, faults, node, log).lose(sites.getLast(), random.nextBoolean());
       case DRAINED_RESTART -> new LostHosts(lab, faults, node, log).restart(sites.getLast());
     }
+  }
+
+  /** Half of the time, a site is cut off around the moment at which the partitions move. */
+  private void stall(Member node, List<String> sites) throws IOException, InterruptedException {
+    int millis = pick(List.of(3, 10, 50));
+    log.accept("  " + node.name() + ", in bursts of " + millis + " ms");
+    faults.stall(node, Duration.ofMillis(millis));
+    Thread.sleep(EVICTION);
+    hold();
+    if (random.nextBoolean()) {
+      faults.isolate(pick(sites));
+    }
+    hold();
+    faults.repair();
+    maintenance.awaitHomecoming(node.site());
   }
 
   private void reboot(List<Member> members) throws IOException, InterruptedException {
@@ -175,7 +199,7 @@ public final class Campaign {
     Thread.sleep((long) (Math.pow(random.nextDouble(), 2) * LONGEST_HOLD_MILLIS));
   }
 
-  private Member pick(List<Member> members) {
-    return members.get(random.nextInt(members.size()));
+  private <T> T pick(List<T> choices) {
+    return choices.get(random.nextInt(choices.size()));
   }
 }

@@ -20,6 +20,9 @@ public enum Episode {
   CUT_LINK,
   RESTART_IN_SPLIT,
   GRACEFUL_RESTART,
+  /** A node is stalled a third of the time, for long enough to give up all that it can. */
+  SLOW_NODE,
+  FAR_SITE,
   /** Grows a site, or shrinks one that has grown. */
   RESIZE,
   /** The same, with a node killed while partitions move. */
