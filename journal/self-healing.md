@@ -89,7 +89,7 @@ A move drops a copy and fetches it from both other sites. With one site dead tha
 The copy is marked dormant on disk, and wakes when the old node has flushed its drop. If the two lose each other before that, it is discarded once the old replica serves again, and recovers like an old disk if that one has gone.
 Its generation keeps its count. A higher count could have beaten a successor that had begun while the sibling was paused, and it would then have been trusted with a short log.
 
-`hss cluster drain-node` uses the same two ways. A drain lives in the node's memory, so the restart that follows ends it, and nobody has to undo it.
+`hss node drain` uses the same two ways. A drain lives in the node's memory, so the restart that follows ends it, and nobody has to undo it.
 
 ## What the simulator found
 

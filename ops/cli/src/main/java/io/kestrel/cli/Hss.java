@@ -20,6 +20,7 @@ import io.kestrel.operator.StatusCommand;
 import io.kestrel.operator.SubscriberCommand;
 import io.kestrel.operator.TraceCommand;
 import io.kestrel.operator.cluster.ClusterCommand;
+import io.kestrel.operator.cluster.DrainNodeCommand;
 import io.kestrel.operator.cluster.InitCommand;
 import io.kestrel.operator.transfer.BackupCommand;
 import io.kestrel.operator.transfer.ExportCommand;
@@ -91,6 +92,10 @@ public final class Hss {
             .toList();
     var line = new CommandLine(new Hss());
     (named.isEmpty() ? COMMANDS : named).forEach(line::addSubcommand);
+    CommandLine node = line.getSubcommands().get("node");
+    if (node != null) {
+      node.addSubcommand(DrainNodeCommand.class).addSubcommand(DrainNodeCommand.Undo.class);
+    }
     return line.registerConverter(Duration.class, Durations::parse)
         .setCaseInsensitiveEnumValuesAllowed(true)
         .setParameterExceptionHandler((e, _) -> Errors.reportUsage(e))

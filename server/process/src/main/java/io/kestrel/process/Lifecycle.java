@@ -15,7 +15,10 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.Spec;
 
 /** What nodes and agents have in common: start, reload when told or when files change, and stop. */
 final class Lifecycle {
@@ -32,9 +35,12 @@ final class Lifecycle {
     INT
   }
 
+  @Spec(Spec.Target.MIXEE)
+  CommandSpec command = CommandSpec.create();
+
+  // If picocli required it, so it would for 'hss node drain'.
   @Option(
       names = "--config",
-      required = true,
       paramLabel = "FILE",
       description = "The process's file, as 'hss init' made it.")
   Path file = Path.of("");
@@ -49,6 +55,10 @@ final class Lifecycle {
 
   /** Returns once the service has been told to stop, and has. */
   void run(Endpoint.Role role, Starter starter) throws IOException, InterruptedException {
+    if (file.toString().isEmpty()) {
+      throw new ParameterException(
+          command.commandLine(), "Missing required option: '--config=FILE'");
+    }
     // Until the service has started, the other signals keep their meaning: exit at once.
     handle(Signal.HUP);
     Thread.setDefaultUncaughtExceptionHandler((_, failure) -> Reactor.stopProcess(failure));

@@ -78,10 +78,10 @@ class LostNodesTest {
         AdminClient api = lab.api()) {
       lab.ok("lab kill c");
       awaitAlarm(api, "its replicas of 8 partitions are suspended");
-      lab.ok("cluster drain-node a-node2");
-      assertThat(lab.run("cluster drain-node a-node1").output()).contains("none could take over");
-      assertThat(lab.run("cluster drain-node a-node3").output()).contains("no such node");
-      lab.ok("cluster undrain-node a-node2");
+      lab.ok("node drain a-node2");
+      assertThat(lab.run("node drain a-node1").output()).contains("none could take over");
+      assertThat(lab.run("node drain a-node3").output()).contains("no such node");
+      lab.ok("node undrain a-node2");
       awaitNoStandIn(api);
 
       // This change is stored in every partition, so it needs an owner for each.

@@ -18,8 +18,8 @@ import picocli.CommandLine.Parameters;
 /** {@code hss cluster}. Most change files; running processes follow once the files are copied. */
 @Command(
     name = "cluster",
-    description = "Add, drain, remove and replace nodes, rotate secrets, and finalize an upgrade.",
-    subcommands = {DrainNodeCommand.class, DrainNodeCommand.Undo.class, FinalizeCommand.class})
+    description = "Add, remove and replace nodes, rotate secrets, and finalize an upgrade.",
+    subcommands = FinalizeCommand.class)
 public final class ClusterCommand {
   private static final String NODE = "A node, such as a-node2.";
 

@@ -11,12 +11,11 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
-/** {@code hss cluster drain-node}. */
+/** {@code hss node drain}. */
 @Command(
-    name = "drain-node",
-    description =
-        "Have a node give its partitions to its site's other nodes, until its next start.")
-final class DrainNodeCommand extends ApiCommand {
+    name = "drain",
+    description = "Have a node give up its ownership, peers and partitions, until its next start.")
+public final class DrainNodeCommand extends ApiCommand {
   private static final String NODE = "A node, such as a-node2.";
 
   @Parameters(paramLabel = "NODE", description = NODE)
@@ -25,8 +24,8 @@ final class DrainNodeCommand extends ApiCommand {
   @Option(names = "--wait-seconds", description = "How long to wait (default: ${DEFAULT-VALUE}).")
   int waitSeconds = 600;
 
-  @Command(name = "undrain-node", description = "Let a drained node take its partitions back.")
-  static final class Undo extends ApiCommand {
+  @Command(name = "undrain", description = "Let a drained node take its work back.")
+  public static final class Undo extends ApiCommand {
     @Parameters(paramLabel = "NODE", description = NODE)
     String name = "";
 

@@ -33,7 +33,7 @@ final class Alarms {
     REBUILD_WAITING("The runbook says when a site rebuilds a lost node by itself."),
     NO_ROOM("Start or replace the missing node, or give these more memory and disk."),
     NODE_FENCED("Restore their links, or start the other nodes of their site."),
-    NODE_DRAINED("Restart them, or run `hss cluster undrain-node`."),
+    NODE_DRAINED("Restart them, or run `hss node undrain`."),
     NODE_SLOW(
         "Look for stolen CPU time, swapping or a CPU limit on its host, or a very busy peer."),
     SITE_FAR("Look for a rerouted or congested link between the sites."),
