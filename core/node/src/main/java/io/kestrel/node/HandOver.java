@@ -11,9 +11,10 @@ import io.kestrel.protocol.Readiness;
 import io.kestrel.raft.Replica;
 
 /**
- * Carries a running replica to a sibling, beside a suspended site, where a {@link Move} would leave
- * one copy. The sibling gets a checkpoint and each later record, so it is this replica after a
- * restart. It stays one of the {@link Arrivals} until this disk has dropped its own.
+ * Carries a running replica to a sibling. Unlike a {@link Move}, that works beside a suspended
+ * site, and leaves the site able to authenticate in a split. The sibling gets a checkpoint and each
+ * later record, so it is this replica after a restart. It stays one of the {@link Arrivals} until
+ * this disk has dropped its own.
  */
 final class HandOver {
   /** About 25 MB a second. */
@@ -60,12 +61,19 @@ final class HandOver {
   static boolean isPossible(Partition partition, Services shard, Neighbour target) {
     return shard.context.level().atLeast(Level.V7)
         && target.endpoint().equals(shard.placement.shardOf(partition.id()))
-        && shard.neighbours.soleSource(partition.id()) != null
+        && isCalledFor(partition, shard)
         && shard.neighbours.anotherSiteServes(partition.id())
         && partition.replica.owner() != Replica.NO_OWNER
         && !partition.replica.isBehind()
         && partition.announced().readiness() == Readiness.SERVING
         && partition.log.state().movingSite() != shard.context.site();
+  }
+
+  /** With three sites, a change of the cluster file is left to a move. */
+  private static boolean isCalledFor(Partition partition, Services shard) {
+    return shard.neighbours.soleSource(partition.id()) != null
+        || (shard.neighbours.otherSitesServe(partition.id())
+            && (shard.placement.drained || partition.standsIn()));
   }
 
   boolean isLeaving() {
@@ -107,7 +115,7 @@ final class HandOver {
         || partition.log.state().movingSite() == context.site()
         || (isLeaving()
             ? !shard.neighbours.anotherSiteServes(partition.id())
-            : partition.replica.suspendedSites() == 0)
+            : partition.replica.suspendedSites() == 0 && !isCalledFor(partition, shard))
         || discarded) {
       return false;
     } else if (isStill()) {

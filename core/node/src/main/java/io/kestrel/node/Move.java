@@ -96,6 +96,9 @@ final class Move {
     if (!sibling.endpoint().equals(shard.placement.shardOf(partition))) {
       return; // One of us has yet to read the new cluster file.
     }
+    if (!leaving && (replica.owner() == Replica.NO_OWNER || replica.isBehind())) {
+      return; // No move could begin now, and a hand-over may be possible in a moment.
+    }
     everWanted = true;
     wantedNanos = shard.context.nowNanos();
     if (!leaving || !othersServe()) {

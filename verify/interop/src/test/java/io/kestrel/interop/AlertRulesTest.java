@@ -77,6 +77,11 @@ class AlertRulesTest {
               "warning",
               23,
               new Series("hss_partitions_owned", at -> 85 + Math.max(0, at) / 60 % 2)),
+          new Story(
+              "HssNodeSlow",
+              "warning",
+              8,
+              gauge("hss_shard_probation_step{site='a',node='2'}", 0, 1)),
           new Story("HssAuditLogLost", "warning", 2, gauge("hss_audit_entries_lost_total", 0, 1)),
           new Story(
               "HssCertificateExpiring",

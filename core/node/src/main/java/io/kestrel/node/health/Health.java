@@ -3,6 +3,7 @@ package io.kestrel.node.health;
 import io.kestrel.codec.Endpoint;
 import io.kestrel.codec.Level;
 import io.kestrel.node.context.Context;
+import io.kestrel.node.context.Stat;
 import io.kestrel.node.link.Neighbours;
 import io.kestrel.node.link.ToShard.Condition;
 import io.kestrel.protocol.Counter;
@@ -23,10 +24,9 @@ public final class Health {
   private final Neighbours neighbours;
   private final Consumer<String> say;
   private final long windowNanos;
-  private final Lateness lateness = new Lateness();
+  private final Turns turns = new Turns();
   private final Reports reports;
   private final Judge judge;
-  private int latePercent;
   private Relief relief = Relief.NONE;
   private boolean far;
 
@@ -39,8 +39,9 @@ public final class Health {
     this.neighbours = neighbours;
     this.say = say;
     windowNanos = Math.max(settleNanos / 3, LEAST_WINDOW_NANOS);
-    reports = new Reports(context, neighbours, Judge.FRESH_WINDOWS * windowNanos);
-    judge = new Judge(context, neighbours, reports);
+    long freshNanos = Judge.FRESH_WINDOWS * windowNanos;
+    reports = new Reports(context.self, node -> neighbours.nanosSinceAnswered(node) < freshNanos);
+    judge = new Judge(context, neighbours::isDrained, reports);
   }
 
   public void reconfigure(Topology topology) {
@@ -57,17 +58,25 @@ public final class Health {
 
   /** Takes the time since the last turn ended. Returns whether to call {@link #endWindow}. */
   public boolean onTurn(long turnNanos) {
-    lateness.onTurn(turnNanos);
-    return lateness.windowNanos() >= windowNanos;
+    turns.add(turnNanos, context.total(Stat.CALLS));
+    return turns.windowNanos() >= windowNanos;
   }
 
   public void endWindow(long tableBytes, long roomBytes, boolean siteIsOverloaded) {
-    latePercent = lateness.endWindow();
+    turns.endWindow();
     List<Long> roundTrips = neighbours.takeLeastRoundTrips();
     if (!context.level().atLeast(Level.V7)) {
       return;
     }
-    var shard = new Condition(latePercent, tableBytes, roomBytes, roundTrips, relief, far);
+    var shard =
+        new Condition(
+            turns.late.percent(),
+            turns.busy.percent(),
+            tableBytes,
+            roomBytes,
+            roundTrips,
+            relief,
+            far);
     if (isFirst(context.self)) {
       Condition node = reports.ofOwnShards().reduce(shard, Condition::plus);
       judge.onWindow(node, siteIsOverloaded);
@@ -90,7 +99,8 @@ public final class Health {
 
   public List<Counter> counters() {
     return List.of(
-        new Counter("late_percent", latePercent),
+        new Counter("late_percent", turns.late.percent()),
+        new Counter("busy_percent", turns.busy.percent()),
         new Counter("probation_step", relief.step()),
         new Counter("probation_left_seconds", judge.leftWindows() * windowNanos / 1_000_000_000),
         new Counter("site_far", far ? 1 : 0));

@@ -3,10 +3,10 @@ package io.kestrel.node.health;
 import io.kestrel.codec.Endpoint;
 import io.kestrel.node.context.Context;
 import io.kestrel.node.context.Stat;
-import io.kestrel.node.link.Neighbours;
 import io.kestrel.node.link.ToShard.Condition;
 import io.kestrel.protocol.Relief;
 import java.util.List;
+import java.util.function.Predicate;
 
 /** Decides in each window what its own node gives up. See journal/probation.md. */
 final class Judge {
@@ -17,6 +17,7 @@ final class Judge {
   static final int FRESH_WINDOWS = 3;
 
   private static final int SLOW_PERCENT = 10;
+  private static final int BUSY_PERCENT = 50;
 
   /** A node stands out if it is so many times as late as another. */
   private static final int CONTRAST = 3;
@@ -27,8 +28,11 @@ final class Judge {
   private static final int PEERS_WINDOWS = FRESH_WINDOWS + 2;
   private static final int PARTITIONS_WINDOWS = 8;
 
+  /** Taking the work over can itself make a sibling late for a moment. */
+  private static final int STRAINED_WINDOWS = 4;
+
   private final Context context;
-  private final Neighbours neighbours;
+  private final Predicate<Endpoint> isDrained;
   private final Reports reports;
   private final Probation far = new Probation(6);
   private final Probation slow = new Probation(6);
@@ -39,13 +43,14 @@ final class Judge {
   private int farWindows;
   private int slowWindows;
   private int evictedWindows;
+  private int strainedWindows;
 
   /** After an eviction that the site could not bear, no other is tried for so long. */
   private int restWindows;
 
-  Judge(Context context, Neighbours neighbours, Reports reports) {
+  Judge(Context context, Predicate<Endpoint> isDrained, Reports reports) {
     this.context = context;
-    this.neighbours = neighbours;
+    this.isDrained = isDrained;
     this.reports = reports;
   }
 
@@ -53,6 +58,7 @@ final class Judge {
     boolean standsOut = standsOut(own);
     farWindows = isDistant(own) && !isSlow(own) ? farWindows + 1 : 0;
     slowWindows = standsOut ? slowWindows + 1 : 0;
+    strainedWindows = isASiblingStrained(own, siteIsOverloaded) ? strainedWindows + 1 : 0;
     watch(far, farWindows, Stat.PROBATIONS_AS_FAR);
     watch(slow, slowWindows, Stat.PROBATIONS_AS_SLOW);
     eviction.onWindow(standsOut);
@@ -64,7 +70,7 @@ final class Judge {
         eviction.begin();
         context.count(Stat.EVICTIONS);
       }
-    } else if (isNeeded(own, siteIsOverloaded)) {
+    } else if (hasLostASibling() || strainedWindows >= STRAINED_WINDOWS) {
       eviction.end();
       restWindows = eviction.termWindows();
     } else if (spared) {
@@ -99,7 +105,12 @@ final class Judge {
   private boolean standsOut(Condition own) {
     List<Condition> others = reports.ofNodes(_ -> true).toList();
     return isSlow(own)
-        && 2 * others.stream().filter(other -> isFarBetter(other, own)).count() > others.size();
+        && 2
+                * others.stream()
+                    .filter(other ->
+                        !isBusy(other) && CONTRAST * other.latePercent() <= own.latePercent())
+                    .count()
+            > others.size();
   }
 
   /** Whether both other sites are far, and twice as far as they are from each other. */
@@ -118,30 +129,33 @@ final class Judge {
     List<Endpoint> siblings = reports.siblings();
     long able =
         reports
-            .ofNodes(node -> siblings.contains(node) && !neighbours.isDrained(node))
-            .filter(one -> !isSlow(one) && isFarBetter(one, own))
+            .ofNodes(node -> siblings.contains(node) && !isDrained.test(node))
+            .filter(
+                one -> !isSlow(one) && !isBusy(one) && 2 * one.latePercent() <= own.latePercent())
             .filter(one -> !one.relief().includes(Relief.PEERS))
             .filter(one -> one.roomBytes() > own.tableBytes() / siblings.size())
             .count();
     return able > 0 && able == siblings.size();
   }
 
-  /** A sibling has gone, or is slow while this node is not, or cannot carry the site's load. */
-  private boolean isNeeded(Condition own, boolean siteIsOverloaded) {
-    return reports.siblings().stream()
-        .anyMatch(node ->
-            neighbours.isDrained(node)
-                || reports
-                    .of(node)
-                    .map(one -> isSlow(one) && (siteIsOverloaded || !isSlow(own)))
-                    .orElse(true));
+  private boolean hasLostASibling() {
+    return reports.siblings().isEmpty()
+        || reports.siblings().stream()
+            .anyMatch(node -> isDrained.test(node) || reports.of(node).isEmpty());
+  }
+
+  /** A node that is still slow helps a slow sibling only if requests are being refused. */
+  private boolean isASiblingStrained(Condition own, boolean siteIsOverloaded) {
+    return (siteIsOverloaded || !isSlow(own))
+        && reports.ofNodes(node -> node.site() == context.site()).anyMatch(Judge::isSlow);
+  }
+
+  /** Such a node could not take on more. The busiest of them is late with no fault of its own. */
+  private static boolean isBusy(Condition node) {
+    return node.busyPercent() >= BUSY_PERCENT;
   }
 
   private static boolean isSlow(Condition node) {
     return node.latePercent() >= SLOW_PERCENT;
-  }
-
-  private static boolean isFarBetter(Condition node, Condition than) {
-    return CONTRAST * node.latePercent() <= than.latePercent();
   }
 }

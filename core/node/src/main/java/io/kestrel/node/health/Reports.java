@@ -1,8 +1,6 @@
 package io.kestrel.node.health;
 
 import io.kestrel.codec.Endpoint;
-import io.kestrel.node.context.Context;
-import io.kestrel.node.link.Neighbours;
 import io.kestrel.node.link.ToShard.Condition;
 import io.kestrel.protocol.Topology;
 import java.util.HashMap;
@@ -15,16 +13,14 @@ import java.util.stream.Stream;
 /** What the other shards have last said of themselves. A node's first speaks for all of its own. */
 final class Reports {
   private final Endpoint self;
-  private final Neighbours neighbours;
-  private final long freshNanos;
+  private final Predicate<Endpoint> isFresh;
   private final Map<Endpoint, Condition> latest = new HashMap<>();
   private List<Endpoint> ownShards = List.of();
   private List<Endpoint> otherNodes = List.of();
 
-  Reports(Context context, Neighbours neighbours, long freshNanos) {
-    self = context.self;
-    this.neighbours = neighbours;
-    this.freshNanos = freshNanos;
+  Reports(Endpoint self, Predicate<Endpoint> isFresh) {
+    this.self = self;
+    this.isFresh = isFresh;
   }
 
   void reconfigure(Topology topology) {
@@ -60,7 +56,6 @@ final class Reports {
 
   /** Empty unless we have read all that the node had sent a short while ago. */
   Optional<Condition> of(Endpoint node) {
-    return Optional.ofNullable(latest.get(node))
-        .filter(_ -> neighbours.nanosSinceAnswered(node) < freshNanos);
+    return Optional.ofNullable(latest.get(node)).filter(_ -> isFresh.test(node));
   }
 }

@@ -290,12 +290,14 @@ public sealed interface ToShard extends Encodable {
    * How a shard has fared lately, or from a node's first shard the whole node. From level 7 on.
    *
    * @param latePercent the share of the time in which its next turn was overdue
+   * @param busyPercent the share that it spent in long turns with many calls
    * @param roomBytes the tables for which it has memory and disk left
    * @param roundTripNanos by site, the shortest
    * @param far whether it gives up ownership for its site's distance
    */
   record Condition(
       int latePercent,
+      int busyPercent,
       long tableBytes,
       long roomBytes,
       List<Long> roundTripNanos,
@@ -306,6 +308,7 @@ public sealed interface ToShard extends Encodable {
 
     private static Condition decode(Decoder in) {
       return new Condition(
+          in.getByte(),
           in.getByte(),
           in.getLong(),
           in.getLong(),
@@ -318,6 +321,7 @@ public sealed interface ToShard extends Encodable {
     public Condition plus(Condition shard) {
       return new Condition(
           Math.max(latePercent, shard.latePercent),
+          Math.max(busyPercent, shard.busyPercent),
           tableBytes + shard.tableBytes,
           roomBytes + Math.min(shard.roomBytes, Long.MAX_VALUE - roomBytes),
           roundTripNanos,
@@ -326,12 +330,17 @@ public sealed interface ToShard extends Encodable {
     }
 
     public Condition with(Relief given, boolean isFar) {
-      return new Condition(latePercent, tableBytes, roomBytes, roundTripNanos, given, isFar);
+      return new Condition(
+          latePercent, busyPercent, tableBytes, roomBytes, roundTripNanos, given, isFar);
     }
 
     @Override
     public void encode(Encoder out) {
-      out.putByte(45).putByte(latePercent).putLong(tableBytes).putLong(roomBytes);
+      out.putByte(45)
+          .putByte(latePercent)
+          .putByte(busyPercent)
+          .putLong(tableBytes)
+          .putLong(roomBytes);
       roundTripNanos.forEach(out::putLong);
       out.putEnum(relief).putBoolean(far);
     }

@@ -172,7 +172,8 @@ public final class Cluster {
 
   /** Whether a node that was given up is still kept waiting for its share. */
   public boolean hasProbation() {
-    return total("replicas_withheld") + total("probation_step") > 0;
+    // A node that has lately been slow may be about to begin one.
+    return total("replicas_withheld") + total("probation_step") + total("late_percent") > 0;
   }
 
   public boolean isServing() {

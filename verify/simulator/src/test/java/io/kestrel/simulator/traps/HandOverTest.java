@@ -39,8 +39,7 @@ class HandOverTest {
           serveUntil(s, () -> isEmpty(s.node(A)));
           s.reboot(A);
           serveUntil(s, () -> isEmpty(sibling(s, A)));
-          assertThat(s.cluster.total("replicas_handed_over_total"))
-              .isEqualTo(besideADeadSite ? 2 : 0);
+          assertThat(s.cluster.total("replicas_handed_over_total")).isEqualTo(2);
           assertThat(s.cluster.total("replicas_rebuilt_total")).isZero();
         });
   }

@@ -181,6 +181,7 @@ class ProbationTest {
           }
           s.run(9000);
           assertThat(s.succeed(s.query(C)).value()).isEqualTo(s.second.number());
+          s.seqFrom(A);
           s.node(A).restart();
         });
   }
@@ -218,9 +219,9 @@ class ProbationTest {
             s.cluster.hosts(site).forEach(Host::restart);
             s.run(4000);
           }
-          assertThat(s.cluster.hasProbation()).isFalse();
+          assertThat(s.cluster.total("probation_step")).isZero();
           s.agent(B).administer((client, _) -> client.raiseLevel(Level.LATEST), _ -> {});
-          serveUntil(s, () -> s.cluster.hasProbation() && s.replica(C).owner() == B);
+          serveUntil(s, () -> s.cluster.total("probation_step") > 0 && s.replica(C).owner() == B);
         });
   }
 
