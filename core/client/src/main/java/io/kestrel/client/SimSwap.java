@@ -24,7 +24,8 @@ import java.util.function.Consumer;
  * </ol>
  *
  * <p>So the claim always leads to a record that has the number, and nobody can take it. Steps 2 and
- * 4 each follow a pause, so that a backup's {@link Round} holds no step without those before it.
+ * 4, and the answer, each follow a pause, so that a backup's {@link Round} holds no step without
+ * those before it.
  */
 public final class SimSwap {
   private static final int MAX_RACES = 8;
@@ -134,7 +135,7 @@ public final class SimSwap {
         // A backup may have read the new SIM before the swap, and the old one after it.
         refuse(unfit(from) + ", which is in stock: set its status, number and plan yourself", done);
       } else {
-        done.accept(Answer.DONE);
+        end(done);
       }
     } else if (from.status() != SimStatus.ACTIVE && !begun) {
       refuse(unfit(from), done);
@@ -181,7 +182,12 @@ public final class SimSwap {
     provisioning.put(
         from.withServiceOf(NO_SERVICE).becoming(SimStatus.SWAPPED, newImsi),
         stored -> stored != null && stored.version() == marked,
-        step(done, _ -> done.accept(Answer.DONE)));
+        step(done, _ -> end(done)));
+  }
+
+  /** The caller's next write, such as a swap of the new SIM, is one more step. */
+  private void end(Consumer<Answer> done) {
+    client.readPace().afterSwapPause(() -> done.accept(Answer.DONE));
   }
 
   private Consumer<Answer> step(Consumer<Answer> done, Consumer<Answer.Stored> next) {

@@ -65,6 +65,11 @@ class ContinuousBackupTest {
       OperatedLab.await(
           "two sites serve", () -> !api.status().owners().contains(0) && api.isReady());
       api.put(far, card(far, FAR_SQN));
+      api.call(
+          "PATCH",
+          AdminClient.subscriberPath(far),
+          Map.of("ims", Map.of("stnSr", "4477")),
+          JsonNode.class);
       api.delete(TestSubscribers.imsi(0));
       for (Instant end = Instant.now().plusSeconds(8); Instant.now().isBefore(end); ) {
         String imsi = added(acknowledged.size() + 1);
@@ -96,6 +101,7 @@ class ContinuousBackupTest {
               SubscriberView.State now = restored.get(lost.imsi()).state();
               assertThat(now.nextSeq()).isGreaterThan(Sqn.seq(lost.sqn()));
             });
+        assertThat(api.get(far).state().ims().stnSr()).isEqualTo("4477");
         assertThat(api.catalogue()).extracting(Item::name).contains("late");
         before = List.copyOf(restored.values());
       }

@@ -72,7 +72,8 @@ final class Differences {
       lines.accept(imsi + " is added" + holder);
     } else {
       List<String> fields =
-          fields(now.stored(), SubscriberWrite.withoutSecrets(entry.subscriber()));
+          fields(
+              now.stored(), SubscriberWrite.withoutSecrets(entry.subscriber().withImsData(null)));
       if (now.otherKeys()) {
         fields.add("the keys");
       }

@@ -4,12 +4,15 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.kestrel.api.AdminClient;
 import io.kestrel.api.BulkResult;
 import io.kestrel.api.CatalogueSpec;
+import io.kestrel.api.ClusterStatus;
 import io.kestrel.api.Fields;
 import io.kestrel.api.ServiceRules;
 import io.kestrel.api.SubscriberWrite;
 import io.kestrel.api.Tombstone;
 import io.kestrel.backup.BackupReader;
+import io.kestrel.codec.Level;
 import io.kestrel.protocol.Digits;
+import io.kestrel.protocol.ImsData;
 import io.kestrel.protocol.Item;
 import io.kestrel.protocol.Profile;
 import io.kestrel.protocol.SimStatus;
@@ -18,6 +21,7 @@ import io.kestrel.protocol.Surcharge;
 import java.io.IOException;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -26,6 +30,7 @@ import java.util.stream.Stream;
 import org.agrona.collections.Long2LongHashMap;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.agrona.collections.LongHashSet;
+import org.jspecify.annotations.Nullable;
 
 /** Puts a backup's contents into a cluster, through the ordinary provisioning API. */
 final class Restorer {
@@ -35,6 +40,10 @@ final class Restorer {
   private final BackupFile backup;
   private final long jump;
   private final Consumer<String> warnings;
+
+  /** What clears the data of an overwritten subscriber. Null keeps it, and suits any level. */
+  private final @Nullable ImsData noImsData;
+
   private volatile boolean whole = true;
 
   /** By the new SIM, the old SIM of each swap that was under way. */
@@ -45,6 +54,11 @@ final class Restorer {
     this.backup = backup;
     this.jump = jump;
     this.warnings = warnings;
+    ClusterStatus status = api.status();
+    boolean mayHaveSome =
+        status.subscribers() > 0
+            && Objects.requireNonNullElse(status.level(), 0) >= Level.V7.number();
+    noImsData = mayHaveSome ? ImsData.NONE : null;
   }
 
   /** Whether all went back as it was. */
@@ -191,7 +205,8 @@ final class Restorer {
             backup.lackedProfiles().contains(s.profile()) ? Profile.DEFAULT.name() : s.profile(),
             s.barred(),
             s.staticAddresses(),
-            s.attributes()),
+            s.attributes(),
+            s.imsData() == null ? noImsData : s.imsData()),
         s.imsi());
   }
 
