@@ -5,6 +5,7 @@ import io.kestrel.protocol.Digits;
 import io.kestrel.protocol.Feed;
 import io.kestrel.protocol.FeedEvent;
 import io.kestrel.protocol.FeedEvent.Kind;
+import io.kestrel.protocol.ImsData;
 import io.kestrel.protocol.ServingNode;
 import io.kestrel.protocol.Subscriber;
 import io.kestrel.protocol.SubscriberState;
@@ -14,6 +15,7 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 
 /** What a reader of the change feed believes of each subscriber, and the rules for that. */
@@ -77,7 +79,7 @@ final class FeedMirror implements FeedReader.Listener {
       if (scope == Feed.Scope.BACKUP) {
         storeWhole(state.subscriber());
       } else {
-        store(state.subscriber().withKeys(new byte[0]));
+        store(state.subscriber().withKeys(new byte[0]).withImsData(null));
       }
       place(state.subscriber().imsi(), nameOf(state.servingNode()), state.purged());
     }
@@ -110,7 +112,11 @@ final class FeedMirror implements FeedReader.Listener {
 
   private long storeWhole(Subscriber subscriber) {
     long offset = subscriber.seq() - boundSeqs[cluster.topology().partitionOf(subscriber.imsi())];
-    records.merge(store(subscriber), " with offset " + offset, String::concat);
+    // A backup follows what application servers write, and not each change of S-CSCF.
+    ImsData ims = Objects.requireNonNullElse(subscriber.imsData(), ImsData.NONE);
+    var followed = new ImsData(null, ims.stnSr(), ims.documents(), ims.subscriptions());
+    records.merge(
+        store(subscriber.withImsData(followed)), " with offset " + offset, String::concat);
     return subscriber.imsi();
   }
 
