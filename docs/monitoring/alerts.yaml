@@ -18,6 +18,12 @@ groups:
         for: 24h
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.alarm }}: run 'hss status'"}
+      - alert: HssBackupOld
+        # A node that restarts has no age until it hears the follower.
+        expr: min(hss_shard_backup_age_seconds) > 30 or (min(last_over_time(hss_shard_backup_age_seconds[1d])) unless min(hss_shard_backup_age_seconds))
+        for: 1m
+        labels: {severity: critical}
+        annotations: {summary: "The continuous backup does not keep up"}
       - alert: HssAgentDown
         expr: up{job="hss"} == 0
         for: 1m

@@ -58,6 +58,12 @@ public final class CallBounds {
         srr.waitingCentre().forEach(centre -> digits(centre.address()));
       }
       case PeerReport.ReportDelivery rdr -> digits(rdr.centre().address());
+      case Maintenance.BackedUp report ->
+          within("an age", report.ageNanos(), 0, Long.MAX_VALUE / 2);
+      case Maintenance.Locate locate -> {
+        digits(locate.mme().smsNumber());
+        locate.imsis().forEach(CallBounds::digits);
+      }
       case Provision.DateWrite date -> within("an age", date.ageNanos(), 0, Long.MAX_VALUE / 2);
       case Feed.Read read -> require("a position", read.from().isSound());
       case Provision.Search search -> {

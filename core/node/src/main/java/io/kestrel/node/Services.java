@@ -79,6 +79,7 @@ final class Services {
             tuning.windowEntries(),
             tuning.retainedEntries());
     tables = new ShardTables(memory, new Epochs.Rules(tuning.windowSeqs(), tuning.ceilingEpochs()));
+    tables.raises = context.follower::onRaise;
     applies = new Applies(tables.lookahead);
     vectors = new VectorMaker(random);
     agents = new Agents(context);

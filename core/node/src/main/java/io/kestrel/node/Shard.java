@@ -277,6 +277,7 @@ public final class Shard implements Core {
       services.agents.sendHeartbeats();
       services.placement.drained = services.health.givesUp(Relief.PARTITIONS);
       services.absentees.tick(services.stopping, services.placement.drained);
+      context.follower.tick();
       partitions.fetchMissing();
       askForMending();
     }
@@ -346,6 +347,10 @@ public final class Shard implements Core {
       case Maintenance.GetStatus _ -> link.send(new ToAgent.Reply(call.id(), status()));
       case Maintenance.DrainNode(boolean drained) -> {
         setDrained(drained);
+        link.send(new ToAgent.Reply(call.id(), Answer.DONE));
+      }
+      case Maintenance.BackedUp report -> {
+        context.follower.onReport(report, services.settings.topology());
         link.send(new ToAgent.Reply(call.id(), Answer.DONE));
       }
       case Maintenance.Waive waive -> {

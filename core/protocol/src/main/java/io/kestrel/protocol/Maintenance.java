@@ -2,6 +2,7 @@ package io.kestrel.protocol;
 
 import io.kestrel.codec.Decoder;
 import io.kestrel.codec.Encoder;
+import io.kestrel.codec.Level;
 import java.util.List;
 
 /** The requests with which an operator watches and steers the cluster. */
@@ -41,6 +42,29 @@ public sealed interface Maintenance extends Request {
     @Override
     public void encode(Encoder out) {
       operation().begin(out).putBoolean(drained);
+    }
+  }
+
+  /**
+   * Tells the shard that receives it what a continuous backup has on its disk. Answered with {@link
+   * Answer.Done} at once. From level 7 on.
+   *
+   * @param indexes the last entry of each partition; none if no backup follows any more
+   * @param ageNanos of the last state to which it can be restored
+   */
+  record BackedUp(List<Long> indexes, long ageNanos) implements Maintenance {
+    @Override
+    public Operation operation() {
+      return Operation.BACKED_UP;
+    }
+
+    static BackedUp decode(Decoder in) {
+      return new BackedUp(in.getAll(Decoder::getVarLong), in.getLong());
+    }
+
+    @Override
+    public void encode(Encoder out) {
+      operation().begin(out).putAll(indexes, out::putVarLong).putLong(ageNanos);
     }
   }
 
@@ -231,6 +255,32 @@ public sealed interface Maintenance extends Request {
     @Override
     public void encode(Encoder out) {
       operation().begin(out).putAll(names, out::put);
+    }
+  }
+
+  /**
+   * Gives subscribers the MME that a lost cluster last knew for them, unless they have had one here
+   * or have been cut off. Answered with {@link Answer.Done}.
+   */
+  record Locate(int partition, ServingNode mme, List<Long> imsis)
+      implements Maintenance, Partitioned, EpsChange {
+    @Override
+    public Operation operation() {
+      return Operation.LOCATE;
+    }
+
+    @Override
+    public Level level() {
+      return Level.V7;
+    }
+
+    static Locate decode(Decoder in) {
+      return new Locate(in.getShort(), ServingNode.decode(in), in.getAll(Decoder::getLong));
+    }
+
+    @Override
+    public void encode(Encoder out) {
+      operation().begin(out).putShort(partition).put(mme).putAll(imsis, out::putLong);
     }
   }
 

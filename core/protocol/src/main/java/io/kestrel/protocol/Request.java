@@ -51,6 +51,7 @@ public sealed interface Request extends Encodable
           Maintenance.ShareHsses,
           Maintenance.Release,
           Maintenance.Suspect,
+          Maintenance.Locate,
           Maintenance.EndSuspicion,
           Maintenance.RaiseSurcharge,
           Maintenance.EndSurcharge,
@@ -96,6 +97,7 @@ public sealed interface Request extends Encodable
           Maintenance.ShareHsses,
           Maintenance.Release,
           Maintenance.Suspect,
+          Maintenance.Locate,
           Maintenance.EndSuspicion {}
 
   /**

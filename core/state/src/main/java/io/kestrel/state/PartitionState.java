@@ -35,7 +35,7 @@ public final class PartitionState {
   long keysIndex;
 
   PartitionState(ShardTables tables, OwedNotices.Listener listener) {
-    subscribers = new SubscriberTable(tables.memory);
+    subscribers = new SubscriberTable(tables.memory, tables.raises);
     numbers = new NumberDirectory(tables.memory);
     epochs = new Epochs(tables.rules);
     notices = new OwedNotices(tables, listener);

@@ -41,6 +41,7 @@ import io.kestrel.api.BackupPiece;
 import io.kestrel.api.CatalogueSpec;
 import io.kestrel.api.ChangeLines;
 import io.kestrel.api.ItemSpec;
+import io.kestrel.api.LocatedPhones;
 import io.kestrel.api.Rewritten;
 import io.kestrel.protocol.Item;
 import java.io.IOException;
@@ -175,6 +176,7 @@ final class Routes {
     var follow = new FollowRoutes(cluster, backupKey);
     http.get(BackupPiece.Start.PATH, follow::start);
     http.get(BackupPiece.PATH, follow::piece);
+    http.delete(BackupPiece.Start.PATH, follow::end);
 
     var surcharge = new SurchargeRoutes(cluster);
     http.get("/v1/surcharge", surcharge::get);
@@ -186,6 +188,7 @@ final class Routes {
     http.post("/v1/subscribers/{imsi}/cancel", cancels::cancel);
     http.post("/v1/unlocated", cancels::suspect);
     http.post("/v1/unlocated/cancels", cancels::renew);
+    http.post(LocatedPhones.PATH, cancels::locate);
     http.delete("/v1/unlocated", cancels::endSuspicion);
     var agent = new AgentRoutes(cluster, threads);
     http.get("/v1/cancels", agent::cancels);

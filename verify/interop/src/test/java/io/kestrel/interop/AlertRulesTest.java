@@ -44,6 +44,7 @@ class AlertRulesTest {
           new Story("HssAlarm", "warning", 7, gauge("hss_alarms{alarm='RESTORING'}", 0, 1)),
           new Story(
               "HssAlarm", "warning", 24 * 60 + 2, gauge("hss_alarms{alarm='NOT_FINALIZED'}", 0, 1)),
+          new Story("HssBackupOld", "critical", 3, counter("hss_shard_backup_age_seconds", 0, 1)),
           new Story("HssAgentDown", "critical", 3, gauge("up{job='hss'}", 1, 0)),
           new Story("HssOverloaded", "critical", 4, counter(SHED, 0, 1)),
           new Story(
@@ -59,6 +60,11 @@ class AlertRulesTest {
               counter("hss_wait_seconds_bucket{" + AIR + ",le='0.01'}", 100, 90),
               counter("hss_wait_seconds_bucket{" + AIR + ",le='0.1'}", 100, 100),
               counter("hss_wait_seconds_bucket{" + AIR + ",le='+Inf'}", 100, 100)),
+          new Story(
+              "HssNodeSlow",
+              "warning",
+              8,
+              gauge("hss_shard_probation_step{site='a',node='2'}", 0, 1)),
           new Story(
               "HssResynchronisations",
               "warning",
@@ -77,11 +83,6 @@ class AlertRulesTest {
               "warning",
               23,
               new Series("hss_partitions_owned", at -> 85 + Math.max(0, at) / 60 % 2)),
-          new Story(
-              "HssNodeSlow",
-              "warning",
-              8,
-              gauge("hss_shard_probation_step{site='a',node='2'}", 0, 1)),
           new Story("HssAuditLogLost", "warning", 2, gauge("hss_audit_entries_lost_total", 0, 1)),
           new Story(
               "HssCertificateExpiring",

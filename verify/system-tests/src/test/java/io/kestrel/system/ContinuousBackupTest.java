@@ -77,6 +77,9 @@ class ContinuousBackupTest {
         acknowledged.put(imsi, Instant.now());
       }
       before = all(api);
+      assertThat(before).anyMatch(each -> each.state().mme() != null);
+      assertThat(api.status().shards())
+          .anyMatch(shard -> shard.counters().containsKey("backup_age_seconds"));
       loss = Instant.now();
       lab.ok("lab kill b");
       lab.ok("lab kill c");
@@ -99,6 +102,7 @@ class ContinuousBackupTest {
         assertThat(before)
             .allSatisfy(lost -> {
               SubscriberView.State now = restored.get(lost.imsi()).state();
+              assertThat(now.mme()).isEqualTo(lost.state().purged() ? null : lost.state().mme());
               assertThat(now.nextSeq()).isGreaterThan(Sqn.seq(lost.sqn()));
             });
         assertThat(api.get(far).state().ims().stnSr()).isEqualTo("4477");

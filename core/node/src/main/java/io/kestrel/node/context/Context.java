@@ -21,6 +21,7 @@ public final class Context {
   public final RandomGenerator random;
   public final PeerKeys hostKeys = new PeerKeys();
   public final SendingTimes sendingTimes;
+  public final BackupFollower follower = new BackupFollower(this::nowNanos);
   private final long[] stats = new long[Stat.values().length];
   private final long[] events = new long[Environment.Event.values().length];
   private final ListeningClock listening = new ListeningClock();
@@ -86,9 +87,11 @@ public final class Context {
   }
 
   public List<Counter> counters() {
-    return Stream.concat(
+    return Stream.of(
             Arrays.stream(Stat.values()).map(stat -> total(stat, stats)),
-            Arrays.stream(Environment.Event.values()).map(event -> total(event, events)))
+            Arrays.stream(Environment.Event.values()).map(event -> total(event, events)),
+            follower.counters())
+        .flatMap(some -> some)
         .toList();
   }
 

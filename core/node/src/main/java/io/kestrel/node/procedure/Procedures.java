@@ -1,5 +1,6 @@
 package io.kestrel.node.procedure;
 
+import io.kestrel.node.context.BackupFollower;
 import io.kestrel.node.context.Context;
 import io.kestrel.node.lane.Lane;
 import io.kestrel.node.link.KeyCheck;
@@ -109,12 +110,17 @@ public final class Procedures {
       case Provision.Delete delete -> provision(delete, true, arrivedNanos, reply);
       case ImsRequest.Query query ->
           read(true, arrivedNanos, reply, () -> log.state().ims.queries.answer(query));
-      case ImsRequest.Challenge mar -> imsAuthentication.serve(mar, arrivedNanos, reply);
+      case ImsRequest.Challenge mar ->
+          imsAuthentication.serve(
+              mar, arrivedNanos, vector -> onceBackedUp(mar.key(), () -> reply.accept(vector)));
       case Request.RegisteredElsewhere ulr -> depart(ulr, arrivedNanos, reply);
       case Request.NoteDenial note when !log.state().eps.activities.isNews(note) ->
           reply.accept(Answer.DONE);
       case Request.Change change -> change(change, arrivedNanos, reply);
-      case Maintenance.GetStatus _, Maintenance.DrainNode _, Maintenance.Waive _ ->
+      case Maintenance.GetStatus _,
+          Maintenance.BackedUp _,
+          Maintenance.DrainNode _,
+          Maintenance.Waive _ ->
           reply.accept(Refusal.NOT_HERE.answer());
     }
   }
@@ -276,6 +282,14 @@ public final class Procedures {
                 () -> reply.accept(outcome));
           }
         });
+  }
+
+  private void onceBackedUp(long imsi, Runnable answer) {
+    if (context.follower.awaits(imsi)) {
+      hold(BackupFollower.PATIENCE_NANOS, () -> !context.follower.awaits(imsi), answer);
+    } else {
+      answer.run();
+    }
   }
 
   private void hold(long nanos, BooleanSupplier releasesEarly, Runnable answer) {

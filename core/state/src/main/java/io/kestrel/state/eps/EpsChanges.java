@@ -113,6 +113,11 @@ public final class EpsChanges {
               .putAll(suspect.routed(), out::put);
       case Maintenance.Suspect suspect ->
           out.putByte(41).putShort(suspect.partition()).putAll(suspect.mmes(), out::put);
+      case Maintenance.Locate locate ->
+          out.putByte(96)
+              .putShort(locate.partition())
+              .put(locate.mme())
+              .putAll(locate.imsis(), out::putLong);
       case Maintenance.EndSuspicion end -> out.putByte(42).putShort(end.partition());
 
       case PeerReport.Notify nor -> {
@@ -177,6 +182,9 @@ public final class EpsChanges {
       case 40 -> new Maintenance.Cancel(in.getLong());
       case 76 -> new Maintenance.Cancel(in.getLong(), in.getAll(Host::decode));
       case 41 -> new Maintenance.Suspect(in.getShort(), in.getAll(Host::decode));
+      case 96 ->
+          new Maintenance.Locate(
+              in.getShort(), ServingNode.decode(in), in.getAll(Decoder::getLong));
       case 42 -> new Maintenance.EndSuspicion(in.getShort());
       case 44 ->
           new Maintenance.Suspect(

@@ -171,6 +171,7 @@ public final class EpsPart implements Part<Request.EpsChange>, EpsAccess {
       case Maintenance.ShareHsses share -> formerHsses.add(share.names());
       case Maintenance.Release release -> rollbacks.release(entry, release);
       case Request.RegisteredElsewhere ulr -> rollbacks.onRegistered(entry, ulr);
+      case Maintenance.Locate locate -> registrations.locate(entry, locate);
       case Maintenance.EndSuspicion _ -> unlocated.end();
       case Provision.Disown disown -> provisioner.disown(entry, disown);
       case Provision.Put put -> provisioner.put(entry, put);

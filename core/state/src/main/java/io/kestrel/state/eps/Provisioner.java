@@ -79,7 +79,7 @@ final class Provisioner {
         }
       }
       create(row, entry, wanted);
-    } else if (entry.since(V5) && endsService(row, profile, wanted)) {
+    } else if (entry.since(V5) && endsService(entry, row, profile, wanted)) {
       if (!cutOff(row, entry, request.routedAway())) {
         return Refusal.BUSY.answer();
       }
@@ -94,7 +94,7 @@ final class Provisioner {
     if (request.routedAway()) {
       state.unlocated.onCopied(row, created);
     }
-    table.raiseOffset(row, state.epochs.offsetAfter(wanted.seq()));
+    table.raiseOffset(entry, row, state.epochs.offsetAfter(wanted.seq()));
     noteWrite(entry, row, request.date());
     Event change = wanted.keys().length > 0 ? Event.KEYS_WRITTEN : Event.CHANGED;
     state.changes.onSubscriber(entry, row, created ? Event.ADDED : change);
@@ -316,7 +316,7 @@ final class Provisioner {
    * An MME never checks the keys of an attached phone, so new ones must detach the old SIM. A
    * restriction goes to a known MME as an update, but one that was lost track of is cancelled.
    */
-  private boolean endsService(int row, Profile to, Subscriber wanted) {
+  private boolean endsService(Applying entry, int row, Profile to, Subscriber wanted) {
     Subscriber before = state.records.subscriber(row, true);
     if (!wanted.keepsKeysOf(before)) {
       return true;
@@ -329,7 +329,7 @@ final class Provisioner {
             || (from.roaming()
                 && !to.roamingRule().equals("true")
                 && !to.roamingRule().equals(from.roamingRule()));
-    return restricts && state.registrations.mme(row) == null;
+    return restricts && !state.registrations.isConfirmed(row, entry);
   }
 
   private void setProvisioned(int row, Applying entry, boolean exists) {

@@ -3,9 +3,11 @@ package io.kestrel.state.eps;
 import static io.kestrel.codec.Level.V5;
 import static io.kestrel.codec.Level.V6;
 
+import io.kestrel.codec.Level;
 import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.Digits;
 import io.kestrel.protocol.Host;
+import io.kestrel.protocol.Maintenance;
 import io.kestrel.protocol.Notice;
 import io.kestrel.protocol.PeerReport;
 import io.kestrel.protocol.Profile;
@@ -302,8 +304,11 @@ public final class Registrations {
 
   /** Withdraws the subscriber from the MME that serves it, or else from each that may. */
   void cutOff(int row, Applying entry) {
+    boolean confirmed = isConfirmed(row, entry);
     if (mme(row) != null) {
       withdraw(row, entry);
+    }
+    if (confirmed) {
       return;
     }
     List<Long> told = withdrawalsOwed(row).stream().map(Host::key).toList();
@@ -312,6 +317,31 @@ public final class Registrations {
         withdrawAt(row, entry, suspect);
       }
     }
+  }
+
+  /** Whether a ULR has named the row's MME. The phone may have left one that a restore named. */
+  boolean isConfirmed(int row, Applying entry) {
+    return mme(row) != null && (hasRegistered(row) || !entry.since(Level.V7));
+  }
+
+  Answer locate(Applying entry, Maintenance.Locate request) {
+    SubscriberTable table = state.subscribers;
+    ServingNode mme = request.mme();
+    for (long imsi : request.imsis()) {
+      int row = table.find(imsi);
+      if (row != SubscriberTable.NO_ROW
+          && table.registeredIndex(row) == 0
+          && state.unlocated.isUnlocated(row, entry)
+          && state.notices.of(imsi).isEmpty()
+          && !state.profileOf(row).apns().isEmpty()
+          && state.mmes.hasRoomFor(mme)) {
+        setMme(row, state.mmes.acquire(mme));
+        table.set(row, Flag.ROAMING, mme.visitedPlmn() != ServingNode.NO_PLMN);
+        table.setRegisteredIndex(row, entry.index());
+        state.feed.onDeparture(entry.index(), row);
+      }
+    }
+    return Answer.DONE;
   }
 
   void withdrawAt(int row, Applying entry, Host suspect) {

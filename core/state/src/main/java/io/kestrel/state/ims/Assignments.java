@@ -65,7 +65,7 @@ public final class Assignments {
     table.noteVector(row, seq, state.subscribers.keysFingerprint(row));
     if (seq - windowStart(row) >= state.epochs.windowSeqs() / 2) {
       // A backup records only the window, and a card accepts only SEQs near its highest.
-      state.subscribers.raiseOffset(row, state.epochs.offsetFor(seq));
+      state.subscribers.raiseOffset(entry, row, state.epochs.offsetFor(seq));
       state.subscribers.journal.touch(entry, row);
     }
     return Answer.DONE;

@@ -19,6 +19,10 @@ public final class ShardTables {
   public final Tariffs tariffs = new Tariffs();
   public final Encoder scratch = new Encoder();
   public final Epochs.Rules rules;
+
+  /** Set it before any partition is made. */
+  public SubscriberTable.Raises raises = (_, _, _) -> {};
+
   private final Map<ServingNode, ServingNode> mmes = new HashMap<>();
 
   public ShardTables(Memory memory, Epochs.Rules rules) {

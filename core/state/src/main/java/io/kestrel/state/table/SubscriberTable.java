@@ -6,6 +6,7 @@ import io.kestrel.protocol.Digits;
 import io.kestrel.protocol.Hashes;
 import io.kestrel.protocol.StaticAddress;
 import io.kestrel.protocol.Subscriber;
+import io.kestrel.state.entry.Applying;
 import io.kestrel.store.Column;
 import io.kestrel.store.KeyIndex;
 import io.kestrel.store.Lookahead;
@@ -94,7 +95,15 @@ public final class SubscriberTable {
   /** How many rows are no tombstones. */
   public int provisioned;
 
-  public SubscriberTable(Memory memory) {
+  private final Raises raises;
+
+  /** Hears how far an entry has moved a window that may have been in use. */
+  public interface Raises {
+    void onRaise(long imsi, long seqs, long index);
+  }
+
+  public SubscriberTable(Memory memory, Raises raises) {
+    this.raises = raises;
     rows = new Rows(ROW_BYTES, memory);
     index = new KeyIndex(rows, IMSI, memory);
     extras = new Extras(memory);
@@ -160,6 +169,14 @@ public final class SubscriberTable {
   /** Whether the IMSI was ever provisioned. */
   public boolean hasOffset(int row) {
     return offset(row) != NO_OFFSET;
+  }
+
+  /** For a raise that can be of any size. */
+  public void raiseOffset(Applying entry, int row, long offset) {
+    if (hasOffset(row)) {
+      raises.onRaise(imsi(row), offset - offset(row), entry.index());
+    }
+    raiseOffset(row, offset);
   }
 
   /** Nothing lowers an offset. */

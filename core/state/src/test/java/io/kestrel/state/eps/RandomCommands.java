@@ -212,6 +212,11 @@ final class RandomCommands {
       case 9 -> new Maintenance.ShareHsses(someOf(hosts("old1", "old2")));
       case 10 -> new Maintenance.Drain(0, site(), random.nextBoolean());
       case 11 -> new Maintenance.EndSurcharge(0);
+      case 13 ->
+          hasTariffs()
+              ? new Maintenance.Locate(
+                  0, new ServingNode(oneOf(MMES), oneOf(NUMBERS)), List.of(imsi))
+              : new Provision.PutProfile(0, profile());
       case 12 ->
           new Maintenance.RaiseSurcharge(
               0, Surcharge.NONE.plus(random.nextLong(1L << 28)), random.nextBoolean());

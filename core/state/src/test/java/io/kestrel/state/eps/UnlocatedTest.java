@@ -61,6 +61,35 @@ class UnlocatedTest {
   }
 
   @Test
+  void aRestoredRegistrationRoutesTextsButCutOffsStillReachEveryMme() {
+    List.of(1, 2, 3, 4, 5).forEach(phones::add);
+    suspect(List.of(), FIRST, SECOND);
+    phones.register(4, SECOND, 0);
+    phones.call(new Maintenance.Cancel(imsi(5), List.of(SECOND)));
+    var locate =
+        new Maintenance.Locate(
+            0,
+            new ServingNode(FIRST, Digits.pack("4477")),
+            IntStream.rangeClosed(1, 6).mapToObj(Phones::imsi).toList());
+    phones.call(locate);
+    phones.reload();
+    assertThat(phones.route(1)).asString().contains(FIRST.name());
+    assertThat(phones.route(4)).asString().contains(SECOND.name());
+    assertThat(phones.route(5)).isInstanceOf(Answer.Absent.class);
+
+    phones.register(1, SECOND, 0);
+    assertThat(phones.targets(1)).containsExactly(FIRST);
+    phones.bar(2);
+    phones.delete(3);
+    assertThat(phones.targets(2)).containsExactlyInAnyOrder(FIRST, SECOND);
+    assertThat(phones.targets(3)).containsExactlyInAnyOrder(FIRST, SECOND);
+
+    phones.answer(2, CopyOutcome.ACCEPTED);
+    phones.call(locate);
+    assertThat(phones.state().eps.registrations.hasMme(imsi(2))).isFalse();
+  }
+
+  @Test
   void anMmeThatIsNamedLaterHearsOfThoseWhoWereCutOffMeanwhile() {
     List.of(1, 2, 3, 4).forEach(phones::add);
     suspect(List.of());

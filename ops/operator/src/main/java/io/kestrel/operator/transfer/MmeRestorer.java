@@ -2,6 +2,7 @@ package io.kestrel.operator.transfer;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.kestrel.api.AdminClient;
+import io.kestrel.api.LocatedPhones;
 import io.kestrel.api.MmeList;
 import io.kestrel.api.OwedCancels;
 import io.kestrel.protocol.Host;
@@ -22,6 +23,7 @@ final class MmeRestorer {
   private static final int MMES_A_CALL = 100;
 
   private static final int IMSIS_A_CALL = 2000;
+  private static final int CALLS_AT_ONCE = 16;
 
   private final AdminClient api;
   private final BackupFile backup;
@@ -48,6 +50,12 @@ final class MmeRestorer {
             .distinct()
             .toList());
     renewCancels();
+    phones.entrySet().stream()
+        .flatMap(at -> batches(at.getValue()).map(some -> LocatedPhones.of(at.getKey(), some)))
+        .gather(
+            Gatherers.mapConcurrent(
+                CALLS_AT_ONCE, some -> api.call("POST", LocatedPhones.PATH, some, JsonNode.class)))
+        .forEach(_ -> {});
   }
 
   /** They go on serving their phones, so a bar or a deletion must still reach them. */

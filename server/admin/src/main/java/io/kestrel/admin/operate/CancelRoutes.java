@@ -8,6 +8,7 @@ import io.kestrel.admin.provision.Bodies;
 import io.kestrel.api.ApiException;
 import io.kestrel.api.CancelList;
 import io.kestrel.api.Fields;
+import io.kestrel.api.LocatedPhones;
 import io.kestrel.api.MmeList;
 import io.kestrel.api.OwedCancels;
 import io.kestrel.codec.Level;
@@ -17,6 +18,7 @@ import io.kestrel.protocol.ImsiRange;
 import io.kestrel.protocol.Maintenance;
 import io.kestrel.protocol.Refusal;
 import io.kestrel.protocol.Request;
+import io.kestrel.protocol.ServingNode;
 import io.kestrel.protocol.Uncancelled;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -25,6 +27,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.IntFunction;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -53,6 +56,18 @@ public final class CancelRoutes {
         .askAll(owed.imsis().stream().map(imsi -> new Maintenance.Cancel(imsi, mme)).toList())
         .forEach(answer -> Refusals.expect(answer, Answer.Mmes.class));
     http.json(MmeList.of(mme));
+  }
+
+  public void locate(Context http) {
+    LocatedPhones phones = Bodies.parse(http, LocatedPhones.class);
+    ServingNode mme = phones.toNode();
+    List<Maintenance.Locate> calls = new ArrayList<>();
+    phones.toImsis().stream()
+        .collect(Collectors.groupingBy(cluster.topology()::partitionOf))
+        .forEach((partition, imsis) -> calls.add(new Maintenance.Locate(partition, mme, imsis)));
+    cluster.require(Level.V7, "Restoring registrations");
+    cluster.askAll(calls).forEach(answer -> Refusals.expect(answer, Answer.Done.class));
+    http.json(MmeList.of(List.of(mme.host())));
   }
 
   public void suspect(Context http) {

@@ -16,14 +16,18 @@ import io.kestrel.codec.Level;
 import io.kestrel.protocol.Feed;
 import io.kestrel.protocol.FeedPosition;
 import io.kestrel.protocol.Hashes;
+import io.kestrel.protocol.Maintenance;
+import io.kestrel.protocol.Request;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.security.PublicKey;
 import java.time.Instant;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
@@ -31,6 +35,8 @@ import java.util.stream.IntStream;
 public final class FollowRoutes {
   /** The time from one piece to the next, while the follower keeps up. */
   private static final long PERIOD_MILLIS = 500;
+
+  private static final long MAX_AGE_MILLIS = TimeUnit.DAYS.toMillis(365);
 
   /**
    * What the follower has.
@@ -83,7 +89,8 @@ public final class FollowRoutes {
       throw Rounds.badCursor();
     }
     Rounds rounds = Rounds.at(cluster, from.positions);
-    long ageMillis = Math.max(0, System.currentTimeMillis() - from.wholeMillis);
+    long ageMillis = Math.clamp(System.currentTimeMillis() - from.wholeMillis, 0, MAX_AGE_MILLIS);
+    report(from.positions.stream().map(FeedPosition::index).toList(), ageMillis);
     Thread.sleep(Math.max(0, PERIOD_MILLIS - ageMillis));
 
     Round round = rounds.next();
@@ -112,6 +119,24 @@ public final class FollowRoutes {
             catalogue,
             round.whole() ? now.toEpochMilli() : from.wholeMillis);
     http.json(new BackupPiece(sealed.toByteArray(), Rounds.text(next), round.whole()));
+  }
+
+  public void end(Context http) {
+    cluster.require(Level.V7, "A continuous backup");
+    cluster.runAll(toEveryShard(new Maintenance.BackedUp(List.of(), 0)));
+    http.json(Map.of("following", false));
+  }
+
+  /** It waits for no answer, so that no slow shard holds the backup up. */
+  private void report(List<Long> indexes, long ageMillis) {
+    var report = new Maintenance.BackedUp(indexes, TimeUnit.MILLISECONDS.toNanos(ageMillis));
+    cluster.reactor().execute(() -> toEveryShard(report).forEach(call -> call.start(_ -> {})));
+  }
+
+  private List<Cluster.Operation> toEveryShard(Request request) {
+    return cluster.topology().endpoints().stream()
+        .map(shard -> cluster.callShard(shard, request))
+        .toList();
   }
 
   private static List<Long> boundsOf(Round round) {

@@ -55,6 +55,8 @@ final class Alarms {
     DISK_FILLING("Make room or enlarge them. Delete nothing in a node's data folder."),
     DISK_FULL("Make room or enlarge them. Delete nothing in a node's data folder."),
 
+    BACKUP_BEHIND("Read the output of `hss backup --follow`, and start it again."),
+    SQNS_BEYOND_BACKUP("Let `hss backup --follow` catch up."),
     SITE_DRAINED("After the maintenance, run `hss site undrain SITE`."),
     NOT_FINALIZED("When every process runs the new release, run `hss cluster finalize`."),
     RESTORING("After `hss restore`, run `hss cluster open --out FOLDER`.");
@@ -73,6 +75,7 @@ final class Alarms {
 
   private static final long MAX_LAG_ENTRIES = 500_000;
   private static final long MAX_NOTICES_OWED = 200_000;
+  private static final long MAX_BACKUP_AGE_SECONDS = 30;
   private static final long MIN_FREE_PERCENT = 15;
   private static final long AMPLE_FREE_BYTES = 10L << 30;
 
@@ -113,6 +116,7 @@ final class Alarms {
               + " partitions are suspended until they answer, so their nodes at other sites may reboot");
     }
     alarms.checkBlockages(survey, sites);
+    alarms.checkBackup(sites);
     survey.releases().level().ifPresent(level -> alarms.checkLevel(level, survey.releases()));
     alarms.raiseIf(
         anyShardHas(sites, "replicas_in_doubt"),
@@ -143,6 +147,27 @@ final class Alarms {
         "the cluster is at level %d, so the features of %s are off"
                 .formatted(level.number(), Release.CURRENT.version())
             + (behind.isEmpty() ? "" : "; still to upgrade: " + behind));
+  }
+
+  private void checkBackup(List<Site> sites) {
+    // A shard that is cut off hears no follower, so the youngest report counts.
+    long ageSeconds =
+        sites.stream()
+            .flatMap(site -> site.shards().stream())
+            .map(shard -> shard.counters().get("backup_age_seconds"))
+            .filter(Objects::nonNull)
+            .min(Long::compare)
+            .orElse(0L);
+    raiseIf(
+        ageSeconds > MAX_BACKUP_AGE_SECONDS,
+        Kind.BACKUP_BEHIND,
+        "",
+        "the continuous backup is " + ageSeconds + " s old");
+    raiseIf(
+        anyShardHas(sites, "replicas_beyond_backup"),
+        Kind.SQNS_BEYOND_BACKUP,
+        "",
+        "some cards have jumped further than a restore from the continuous backup would pass");
   }
 
   private static boolean anyShardHas(List<Site> sites, String counter) {

@@ -470,6 +470,16 @@ paths:
       responses:
         "200": {description: Done, content: {application/json: {schema: {$ref: "#/components/schemas/MmeList"}}}}
         default: {$ref: "#/components/responses/Error"}
+  /v1/unlocated/registrations:
+    post:
+      summary: For a restore, give phones that have not registered here the MME that the lost cluster last knew
+      requestBody:
+        required: true
+        description: mme (host and realm), smsNumber, features, visitedPlmn and imsis
+        content: {application/json: {schema: {type: object}}}
+      responses:
+        "200": {description: Done, content: {application/json: {schema: {type: object}}}}
+        default: {$ref: "#/components/responses/Error"}
   /v1/unlocated/cancels:
     post:
       summary: Owe one MME a cancel for each of these subscribers that has not registered here, as a restore does
@@ -491,6 +501,11 @@ paths:
       summary: The cluster's id, and the cursor that a continuous backup takes before a full one. It needs a read-write token
       responses:
         "200": {description: "cluster and cursor", content: {application/json: {schema: {type: object}}}}
+        default: {$ref: "#/components/responses/Error"}
+    delete:
+      summary: Say that no continuous backup follows any more, which ends its alarms
+      responses:
+        "200": {description: Done, content: {application/json: {schema: {type: object}}}}
         default: {$ref: "#/components/responses/Error"}
   /v1/backup/changes:
     get:
