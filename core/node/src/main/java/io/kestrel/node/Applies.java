@@ -7,6 +7,12 @@ import java.util.ArrayDeque;
 final class Applies {
   private static final int PARTITIONS_AT_ONCE = 16;
 
+  /**
+   * A batch takes no further partition once it has so many. The last of many more would be out of
+   * the cache again.
+   */
+  private static final int ENOUGH_ROWS = 24;
+
   private final Lookahead lookahead;
   private final ArrayDeque<Partition> due = new ArrayDeque<>();
   private final Partition[] batch = new Partition[PARTITIONS_AT_ONCE];
@@ -25,7 +31,7 @@ final class Applies {
   void run() {
     while (!due.isEmpty()) {
       int count = 0;
-      while (count < batch.length && !due.isEmpty()) {
+      while (count < batch.length && lookahead.keys() < ENOUGH_ROWS && !due.isEmpty()) {
         Partition partition = due.remove();
         partition.appliesSoon = false;
         if (!partition.isClosed()) {

@@ -41,6 +41,11 @@ public abstract class Proposal<R> implements Encodable {
     return Entry.draft(id, durableCommit, this, scratch);
   }
 
+  /** Brings what {@link #onApplied} reads into the processor's cache. The sum means nothing. */
+  protected long fetch() {
+    return 0;
+  }
+
   /** It is on disk at two sites, and is the last entry that this replica has applied. */
   protected abstract void onApplied(R result);
 

@@ -24,6 +24,10 @@ final class Proposals<R> {
 
   private long count;
 
+  /** Keeps the compiler from dropping loads whose values nobody needs. */
+  @SuppressWarnings("UnusedVariable")
+  private long fetched;
+
   Proposals(Environment env, Pace pace) {
     this.env = env;
     this.pace = pace;
@@ -68,8 +72,23 @@ final class Proposals<R> {
     }
   }
 
+  boolean isOurs(long id) {
+    return id >= firstId && id < firstId + count;
+  }
+
+  /** The oldest were last touched a round trip ago. The misses of this loop overlap. */
+  void fetch(int oldest) {
+    long sum = 0;
+    Iterator<Proposal<R>> each = sent.iterator();
+    for (int left = Math.min(oldest, sent.size()); left > 0; left--) {
+      Proposal<R> next = each.next();
+      sum += next.id + next.fetch();
+    }
+    fetched = sum;
+  }
+
   void onApplied(long id, R result) {
-    Proposal<R> proposal = id >= firstId && id < firstId + count ? remove(id, 0) : null;
+    Proposal<R> proposal = isOurs(id) ? remove(id, 0) : null;
     if (proposal != null) {
       proposal.onApplied(result);
     }

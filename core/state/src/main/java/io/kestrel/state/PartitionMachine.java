@@ -27,7 +27,7 @@ public final class PartitionMachine implements StateMachine<Answer> {
   private final OwedNotices.Listener listener;
   private final Applying entry = new Applying();
   private PartitionState state;
-  private boolean expectsUlrs;
+  private int expectedUlrs;
 
   public PartitionMachine(ShardTables tables, Dating dating, OwedNotices.Listener listener) {
     this.tables = tables;
@@ -56,8 +56,8 @@ public final class PartitionMachine implements StateMachine<Answer> {
     long imsi = Entries.registeringImsi(command);
     if (imsi != Digits.NONE) {
       state.subscribers.expectUlr(imsi, tables.lookahead);
-      if (!expectsUlrs) {
-        expectsUlrs = true;
+      state.notices.table.expect(imsi, expectedUlrs, tables.lookahead);
+      if (expectedUlrs++ == 0) {
         state.eps.fetchMmes();
       }
     }
@@ -65,7 +65,7 @@ public final class PartitionMachine implements StateMachine<Answer> {
 
   @Override
   public Answer apply(long index, Decoder in) {
-    expectsUlrs = false;
+    expectedUlrs = 0;
     Command command = begin(index, in);
     state.notices.beginEntry(entry);
     state.eps.registrations.detachUnheeded(entry);

@@ -23,8 +23,18 @@ public final class KeyIndex {
   private int mask;
   private int indexedRows;
 
+  // The last key that was found. A request looks for one several times.
+  private long lastKey;
+  private int lastRow = -1;
+
+  /** Keeps the compiler from dropping loads whose values nobody needs. */
+  @SuppressWarnings("UnusedVariable")
+  private int fetched;
+
   public KeyIndex(Rows rows, Column key, Memory memory) {
-    Invariant.check(key.offset() == 0 && key.shift() == 0, "a key comes first");
+    Invariant.check(
+        key.offset() == 0 && key.shift() == 0 && rows.rowBytes >= Long.BYTES,
+        "a key comes first, in a whole long");
     keyMask = key.max();
     this.rows = rows;
     this.memory = memory;
@@ -33,6 +43,14 @@ public final class KeyIndex {
 
   /** The row with this key, or -1. */
   public int find(long key) {
+    if (key != lastKey || lastRow < 0) {
+      lastRow = search(key);
+      lastKey = key;
+    }
+    return lastRow;
+  }
+
+  private int search(long key) {
     long hash = hash(key);
     int tag = tag(hash);
     for (int slot = (int) hash & mask; ; slot = slot + 1 & mask) {
@@ -47,14 +65,13 @@ public final class KeyIndex {
     }
   }
 
-  /** Has {@link Memory#fetchExpected} read the slot at which a look-up of this key begins. */
-  void expect(long key) {
-    memory.expect(address((int) hash(key) & mask));
+  /** That of the slot at which the search for a key with this {@link #hash} begins. */
+  long firstAddress(long hash) {
+    return address((int) hash & mask);
   }
 
   /** The row that {@link #find} would nearly always give. It reads no row itself. */
-  int likelyRow(long key) {
-    long hash = hash(key);
+  int likelyRow(long hash) {
     int tag = tag(hash);
     int slot = (int) hash & mask;
     int entry = memory.getInt(address(slot));
@@ -80,10 +97,11 @@ public final class KeyIndex {
     }
     while (indexedRows < rows.size()) {
       int end = Math.min(rows.size(), indexedRows + FETCHED_SLOTS);
+      int sum = 0;
       for (int row = indexedRows + 1; row < end; row++) {
-        expect(keyOf(row));
+        sum += memory.getByte(firstAddress(hash(keyOf(row))));
       }
-      memory.fetchExpected();
+      fetched = sum;
       for (; indexedRows < end; indexedRows++) {
         insert(keyOf(indexedRows), indexedRows);
       }
@@ -118,10 +136,11 @@ public final class KeyIndex {
       memory.release(page, pageBytes());
     }
     pages = new long[0];
+    lastRow = -1;
   }
 
   private long keyOf(int row) {
-    return rows.getLong(row, 0) & keyMask;
+    return memory.getLong(rows.start(row)) & keyMask;
   }
 
   private void insert(long key, int row) {
@@ -152,7 +171,7 @@ public final class KeyIndex {
   /**
    * MurmurHash3's finaliser. It is not the hash that picks partitions, whose top bits are alike.
    */
-  private static long hash(long key) {
+  static long hash(long key) {
     long z = (key ^ key >>> 33) * 0xff51afd7ed558ccdL;
     z = (z ^ z >>> 33) * 0xc4ceb9fe1a85ec53L;
     return z ^ z >>> 33;

@@ -21,56 +21,13 @@ public final class Memory {
   private static final long FIRST_BYTE = UnsafeApi.arrayBaseOffset(byte[].class);
   private static final long FIRST_CHUNK_BYTES = 64 << 10;
   private static final long MAX_CHUNK_BYTES = 32 << 20;
-  static final int CACHE_LINE_BYTES = 64;
-  private static final int MAX_EXPECTED = 256;
+  private static final int CACHE_LINE_BYTES = 64;
 
   private final Arena lifetime = Arena.ofAuto();
   private final Map<Integer, ArrayDeque<Long>> freeBySize = new HashMap<>();
   private long chunkBytes = FIRST_CHUNK_BYTES;
   private long next;
   private long end;
-  private final long[] expected = new long[MAX_EXPECTED];
-  private int expectedCount;
-
-  /** Keeps the compiler from dropping loads whose values nobody needs. */
-  @SuppressWarnings("UnusedVariable")
-  private int fetched;
-
-  /**
-   * Reads all that is expected into the processor's cache. A look-up waits for each miss in turn,
-   * while the loads of this short loop overlap. Java has no prefetch instruction.
-   */
-  void fetchExpected() {
-    int sum = 0;
-    try {
-      for (int i = 0; i < expectedCount; i++) {
-        sum += UnsafeApi.getByte(expected[i]);
-      }
-    } finally {
-      reachabilityFence(this);
-    }
-    fetched = sum;
-    expectedCount = 0;
-  }
-
-  /**
-   * Notes bytes that will soon be used. A page may be released meanwhile, since it stays mapped.
-   */
-  void expect(long address, int length) {
-    // No branch depends on the address, which may itself be on its way from memory.
-    for (int at = 0; at < length - 1; at += CACHE_LINE_BYTES) {
-      expect(address + at);
-    }
-    expect(address + length - 1);
-  }
-
-  /** The same for one byte. */
-  void expect(long address) {
-    if (expectedCount == MAX_EXPECTED) {
-      fetchExpected();
-    }
-    expected[expectedCount++] = address;
-  }
 
   /** A page of at most 64 KiB, with any contents. */
   long allocate(int bytes) {
@@ -90,6 +47,14 @@ public final class Memory {
 
   void release(long page, int bytes) {
     free(bytes).addLast(page);
+  }
+
+  byte getByte(long address) {
+    try {
+      return UnsafeApi.getByte(address);
+    } finally {
+      reachabilityFence(this);
+    }
   }
 
   long getLong(long address) {

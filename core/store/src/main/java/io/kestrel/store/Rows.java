@@ -11,8 +11,9 @@ import java.util.Objects;
 /** A table of fixed-size rows off the Java heap. New rows are zero, and none is ever removed. */
 public final class Rows {
   private static final int MAX_PAGE_BYTES = 64 << 10;
+  private static final long NO_ROW = Long.MIN_VALUE;
 
-  private final int rowBytes;
+  final int rowBytes;
   private final Memory memory;
   private final int pageShift;
   private final int rowMask;
@@ -20,6 +21,10 @@ public final class Rows {
   private long[] pages = new long[1];
   private int size;
   private boolean imaged;
+
+  // A request reads and writes one row dozens of times. No int equals the value for none.
+  private long lastRow = NO_ROW;
+  private long lastStart;
 
   public Rows(int rowBytes, Memory memory) {
     Invariant.check(rowBytes > 0 && rowBytes <= MAX_PAGE_BYTES, "a row fits a page");
@@ -53,11 +58,10 @@ public final class Rows {
     }
   }
 
-  /** Has {@link Memory#fetchExpected} read the start of a row, if there is such a row. */
-  void expect(int row, int bytes) {
-    if (row >= 0 && row < size) {
-      memory.expect(address(row, 0, rowBytes), Math.min(bytes, rowBytes));
-    }
+  /** The address of a row's first byte. */
+  long start(int row) {
+    Objects.checkIndex(row, size);
+    return pages[row >>> pageShift] + (long) (row & rowMask) * rowBytes;
   }
 
   public long get(int row, Column column) {
@@ -131,6 +135,7 @@ public final class Rows {
       memory.release(pages[page], pageBytes());
     }
     size = 0;
+    lastRow = NO_ROW;
   }
 
   /** The part of a page that a table of {@code rows} rows uses. */
@@ -152,9 +157,11 @@ public final class Rows {
   }
 
   private long address(int row, int offset, int length) {
-    Objects.checkIndex(row, size);
-    Objects.checkFromIndexSize(offset, length, rowBytes);
-    return pages[row >>> pageShift] + (long) (row & rowMask) * rowBytes + offset;
+    if (row != lastRow) {
+      lastStart = start(row);
+      lastRow = row;
+    }
+    return lastStart + Objects.checkFromIndexSize(offset, length, rowBytes);
   }
 
   private long writable(int row, int offset, int length) {

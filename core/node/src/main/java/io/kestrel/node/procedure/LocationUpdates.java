@@ -133,6 +133,11 @@ final class LocationUpdates {
     }
 
     @Override
+    protected long fetch() {
+      return submittedNanos + request.imsi() + request.flags() + (reply instanceof Record ? 1 : 0);
+    }
+
+    @Override
     long imsi() {
       return request.imsi();
     }

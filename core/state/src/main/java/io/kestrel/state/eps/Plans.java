@@ -20,6 +20,7 @@ import io.kestrel.state.tariff.Tariff;
 import io.kestrel.state.tariff.Tariffs;
 import io.kestrel.store.Rows;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.Comparator;
@@ -74,6 +75,10 @@ final class Plans {
   private final Tariffs shared;
   private final Items items;
   private final Int2ObjectHashMap<Slot> slots = new Int2ObjectHashMap<>();
+
+  /** The same slots, for requests. */
+  private Slot[] byId = new Slot[1];
+
   private final Object2IntHashMap<Plan> ids = new Object2IntHashMap<>(NONE);
   private final BitSet taken = new BitSet();
   private final List<Slot> changed = new ArrayList<>();
@@ -94,7 +99,7 @@ final class Plans {
 
   Slot of(SubscriberTable table, int row) {
     int id = table.profile(row);
-    return slots.get(id < WIDE ? id : wideIds.getShort(row, 0));
+    return byId[id < WIDE ? id : wideIds.getShort(row, 0)];
   }
 
   Collection<Slot> all() {
@@ -160,6 +165,7 @@ final class Plans {
     int id = ids.removeKey(plan);
     if (id != NONE) {
       taken.clear(id);
+      Arrays.fill(byId, id, id + 1, null);
       slots.remove(id).change = null;
     }
   }
@@ -284,6 +290,10 @@ final class Plans {
   private Slot add(int id, Plan plan) {
     var slot = new Slot(shared.share(plan), items.resolve(plan));
     slots.put(id, slot);
+    if (id >= byId.length) {
+      byId = Arrays.copyOf(byId, 2 * id);
+    }
+    byId[id] = slot;
     ids.put(slot.plan, id);
     taken.set(id);
     return slot;

@@ -15,14 +15,18 @@ import java.util.stream.Stream;
 final class RetiredMmes {
   private final Set<Long> hostKeys = new TreeSet<>();
 
+  /** Spares each ULR the set's own two objects. */
+  private boolean everAny;
+
   /** Keeps only those that rows still name, which bounds them. */
   void add(long hostKey, Stream<Host> named) {
+    everAny = true;
     hostKeys.add(hostKey);
     hostKeys.retainAll(named.map(Host::key).collect(Collectors.toSet()));
   }
 
   void onRegistration(Host mme) {
-    if (!hostKeys.isEmpty()) {
+    if (everAny) {
       hostKeys.remove(mme.key());
     }
   }
@@ -36,6 +40,6 @@ final class RetiredMmes {
   }
 
   void load(Decoder in) {
-    hostKeys.addAll(in.getAll(Decoder::getLong));
+    everAny |= hostKeys.addAll(in.getAll(Decoder::getLong));
   }
 }

@@ -81,11 +81,13 @@ final class WaitingLists {
     }
     List<ServiceCentre> all = of(row);
     long otherAddresses =
-        all.stream()
-            .mapToLong(ServiceCentre::address)
-            .filter(address -> address != centre.address())
-            .distinct()
-            .count();
+        all.isEmpty()
+            ? 0
+            : all.stream()
+                .mapToLong(ServiceCentre::address)
+                .filter(address -> address != centre.address())
+                .distinct()
+                .count();
     if (otherAddresses >= MAX_ADDRESSES || !centres.hasRoomFor(centre)) {
       return false;
     }
@@ -211,6 +213,9 @@ final class WaitingLists {
   }
 
   private int places(int row) {
+    if (!subscribers.has(row, SubscriberTable.Flag.EXTRAS)) {
+      return 1; // Places are filled in order, and the second sets that flag for good.
+    }
     return further.size() == 0 || index.find(row) < 0 ? FIRST_PLACES : MAX_HOSTS;
   }
 

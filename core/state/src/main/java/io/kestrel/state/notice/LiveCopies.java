@@ -36,8 +36,22 @@ final class LiveCopies {
   private long firstId;
   private long endId;
 
+  /** No live copy was authorised before this entry. */
+  private long leastIndex;
+
   boolean isEmpty() {
     return firstId == endId;
+  }
+
+  /**
+   * Whether any was authorised by this entry. Every entry asks, and seldom has to read the ring.
+   */
+  boolean hasAnyUpTo(long index) {
+    if (isEmpty() || index < leastIndex) {
+      return false;
+    }
+    leastIndex = index(firstId);
+    return leastIndex <= index;
   }
 
   long firstId() {
@@ -77,6 +91,7 @@ final class LiveCopies {
     if (isEmpty()) {
       firstId = id;
       endId = id;
+      leastIndex = index;
     }
     while (id - firstId >= slots) {
       resize(2 * slots);

@@ -7,6 +7,7 @@ import io.kestrel.protocol.Notice;
 import io.kestrel.protocol.NoticeApplication;
 import io.kestrel.protocol.ServiceCentre;
 import io.kestrel.protocol.ToNode;
+import io.kestrel.store.Lookahead;
 import io.kestrel.store.Memory;
 import io.kestrel.store.Rows;
 import java.util.Arrays;
@@ -52,12 +53,24 @@ public final class NoticeTable {
   private final Int2ObjectHashMap<Withdrawn> withdrawn = new Int2ObjectHashMap<>();
   private final Int2IntHashMap availableUntil = new Int2IntHashMap(Notice.Alert.NO_TIME);
   private final Rows rows;
-  private int[] buckets = new int[LEAST_BUCKETS];
+
+  /**
+   * The low half of each is its first row. The high half has one bit, chosen by the hash, for each
+   * IMSI that has joined since it was last empty. So the search for an absent IMSI seldom reads a
+   * row.
+   */
+  private long[] buckets = new long[LEAST_BUCKETS];
+
+  /** Kept here, since the array's length lies in another cache line than most of its buckets. */
+  private int bucketMask = LEAST_BUCKETS - 1;
 
   /** Null in a free row. */
   private @Nullable Host[] targets = new Host[LEAST_BUCKETS + 1];
 
-  private int firstFree = NONE;
+  /** A stack of the free rows. */
+  private int[] free = new int[LEAST_BUCKETS];
+
+  private int freeRows;
   private int size;
 
   NoticeTable(Memory memory) {
@@ -150,7 +163,25 @@ public final class NoticeTable {
 
   /** A subscriber's first row, or {@link #NONE}. */
   int first(long imsi) {
-    return seek(buckets[bucketOf(imsi)], imsi);
+    long bucket = buckets[bucketOf(imsi)];
+    return (bucket & bitOf(imsi)) == 0 ? NONE : seek((int) bucket, imsi);
+  }
+
+  /** Adds a ULR's bucket, and the row that its cancel gets if so many other notices come first. */
+  public void expect(long imsi, int earlier, Lookahead lookahead) {
+    lookahead.add(buckets, bucketOf(imsi));
+    if (earlier < freeRows) {
+      lookahead.add(rows, free[freeRows - 1 - earlier]);
+    }
+  }
+
+  void expectRow(int row, Lookahead lookahead) {
+    lookahead.add(rows, row);
+  }
+
+  /** It reads the row. */
+  void expectBucket(int row, Lookahead lookahead) {
+    lookahead.add(buckets, bucketOf(imsi(row)));
   }
 
   /** The same subscriber's next row, or {@link #NONE}. */
@@ -193,16 +224,12 @@ public final class NoticeTable {
     if (++size > buckets.length) {
       grow();
     }
-    int row = firstFree;
-    if (row == NONE) {
-      rows.growTo(1);
-      row = rows.append();
-    } else {
-      firstFree = next(row);
-    }
+    rows.growTo(1);
+    int row = freeRows == 0 ? rows.append() : free[--freeRows];
     targets[row] = target;
     rows.putLong(row, 0, imsi);
     rows.putLong(row, TOPIC, topic);
+    rows.putShort(row, KIND, 0); // Its next reader then need not wait for the row to be fetched.
     setId(row, 0);
     link(row);
     return row;
@@ -283,18 +310,17 @@ public final class NoticeTable {
   void remove(int row) {
     clearDebt(row);
     int bucket = bucketOf(imsi(row));
-    if (buckets[bucket] == row) {
-      buckets[bucket] = next(row);
+    int before = (int) buckets[bucket];
+    if (before == row) {
+      buckets[bucket] = next(row) == NONE ? 0 : buckets[bucket] - row + next(row);
     } else {
-      int before = buckets[bucket];
       while (next(before) != row) {
         before = next(before);
       }
       rows.putInt(before, NEXT, next(row));
     }
     targets[row] = null;
-    rows.putInt(row, NEXT, firstFree);
-    firstFree = row;
+    free[freeRows++] = row;
     if (--size == 0 && buckets.length > USUAL_BUCKETS) {
       close();
     }
@@ -306,9 +332,8 @@ public final class NoticeTable {
 
   void close() {
     rows.close();
-    buckets = new int[LEAST_BUCKETS];
-    targets = new Host[LEAST_BUCKETS + 1];
-    firstFree = NONE;
+    resize(LEAST_BUCKETS);
+    Arrays.fill(targets, null);
   }
 
   private int seek(int from, long imsi) {
@@ -321,17 +346,25 @@ public final class NoticeTable {
 
   /** The table grows only when no row is free. */
   private void grow() {
-    buckets = new int[2 * buckets.length];
-    targets = Arrays.copyOf(targets, buckets.length + 1);
+    resize(2 * buckets.length);
     for (int row = 1; row < rows.size(); row++) {
       link(row);
     }
   }
 
+  private void resize(int count) {
+    buckets = new long[count];
+    bucketMask = count - 1;
+    targets = Arrays.copyOf(targets, count + 1);
+    free = new int[count];
+    freeRows = 0;
+  }
+
   private void link(int row) {
     int bucket = bucketOf(imsi(row));
-    rows.putInt(row, NEXT, buckets[bucket]);
-    buckets[bucket] = row;
+    int first = (int) buckets[bucket];
+    rows.putInt(row, NEXT, first);
+    buckets[bucket] = (buckets[bucket] - first + row) | bitOf(imsi(row));
   }
 
   private int next(int row) {
@@ -339,6 +372,11 @@ public final class NoticeTable {
   }
 
   private int bucketOf(long imsi) {
-    return (int) Hashes.mix(imsi) & buckets.length - 1;
+    return (int) Hashes.mix(imsi) & bucketMask;
+  }
+
+  /** The hash's top bits choose the partition, and its lowest the bucket. */
+  private static long bitOf(long imsi) {
+    return 1L << (Integer.SIZE | (int) (Hashes.mix(imsi) >>> Integer.SIZE));
   }
 }

@@ -13,6 +13,7 @@ import io.kestrel.protocol.ServiceCentre;
 import io.kestrel.state.entry.Applying;
 import io.kestrel.state.entry.Settlement;
 import io.kestrel.state.table.ShardTables;
+import io.kestrel.store.Lookahead;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -82,6 +83,7 @@ public final class OwedNotices {
   private final IntArrayList due = new IntArrayList();
 
   private final Listener listener;
+  private final Lookahead lookahead;
   public long lastId;
 
   /** The last ULA of any notice that was forgotten. Its MME may be alive after all. */
@@ -89,6 +91,7 @@ public final class OwedNotices {
 
   public OwedNotices(ShardTables tables, Listener listener) {
     this.listener = listener;
+    lookahead = tables.lookahead;
     table = new NoticeTable(tables.memory);
     saved = new SavedNotices(table, copies, tables);
   }
@@ -135,7 +138,7 @@ public final class OwedNotices {
 
   /** Whether the next entry with this horizon would end a copy. */
   public boolean hasCopyUpTo(long quietIndex) {
-    return !copies.isEmpty() && copies.index(copies.firstId()) <= quietIndex;
+    return copies.hasAnyUpTo(quietIndex);
   }
 
   /** Whether a site carries any live copy. It looks at them all. */
@@ -348,6 +351,7 @@ public final class OwedNotices {
   }
 
   public void settle(Applying entry, Settlement batch) {
+    fetch(batch);
     for (int i = 0; i < batch.ends(); i++) {
       end(batch.copyId(i, lastId), batch.outcome(i), entry);
     }
@@ -387,6 +391,24 @@ public final class OwedNotices {
 
   public void close() {
     table.close();
+  }
+
+  /** The copies' rows and buckets were last touched a round trip ago. */
+  private void fetch(Settlement batch) {
+    for (int i = 0; i < batch.ends(); i++) {
+      int row = copies.row(batch.copyId(i, lastId));
+      if (row != NONE) {
+        table.expectRow(row, lookahead);
+      }
+    }
+    lookahead.fetch();
+    for (int i = 0; i < batch.ends(); i++) {
+      int row = copies.row(batch.copyId(i, lastId));
+      if (row != NONE) {
+        table.expectBucket(row, lookahead);
+      }
+    }
+    lookahead.fetch();
   }
 
   private void leaveToClaim(int row, CopyOutcome asAfter) {

@@ -17,8 +17,20 @@ public final class PeerKeys {
 
   private final Long2LongHashMap numbers = new Long2LongHashMap(UNNUMBERED);
 
+  // A request asks for one key several times.
+  private long lastKey;
+  private int lastNumber = UNNUMBERED;
+
   public Ids newMap() {
     return new Ids();
+  }
+
+  private int numberOf(long key) {
+    if (key != lastKey || lastNumber == UNNUMBERED) {
+      lastKey = key;
+      lastNumber = (int) numbers.get(key);
+    }
+    return lastNumber;
   }
 
   /** From a key to an id of 16 bits. A key that was never put has id 0. */
@@ -29,7 +41,7 @@ public final class PeerKeys {
     private Ids() {}
 
     public int get(long key) {
-      int number = (int) numbers.get(key);
+      int number = numberOf(key);
       if (number == UNNUMBERED) {
         return (int) others.get(key);
       }
@@ -46,7 +58,7 @@ public final class PeerKeys {
     }
 
     public void put(long key, int id) {
-      int number = (int) numbers.get(key);
+      int number = numberOf(key);
       if (number == UNNUMBERED) {
         if (numbers.size() == MAX_NUMBERED) {
           others.put(key, id);
@@ -62,7 +74,7 @@ public final class PeerKeys {
     }
 
     public void remove(long key) {
-      int number = (int) numbers.get(key);
+      int number = numberOf(key);
       if (number == UNNUMBERED) {
         others.remove(key);
       } else if (number < byNumber.length) {
