@@ -50,6 +50,11 @@ final class CallRing {
   /** A call has left the processor's cache when its answer comes. These loads overlap. */
   void fetchExpected() {
     long sum = 0;
+    // The first loop makes no call that depends on a record's class, which is itself a miss.
+    for (int i = 0; i < expectedCount; i++) {
+      Call call = get(expected[i]);
+      sum += call == null ? 0 : call.arrivedNanos + call.attempts;
+    }
     for (int i = 0; i < expectedCount; i++) {
       Call call = get(expected[i]);
       sum += call == null ? 0 : call.fetch();

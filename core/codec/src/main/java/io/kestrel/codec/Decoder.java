@@ -75,10 +75,11 @@ public final class Decoder {
   /** Reads what {@link Encoder#putVarLong} wrote. */
   public long getVarLong() {
     long value = 0;
-    for (int shift = 0; shift < Long.SIZE; shift += 7) {
-      int next = bytes[take(1)];
+    for (int shift = 0, at = position; shift < Long.SIZE; shift += 7, at++) {
+      int next = at < end ? bytes[at] : 0;
       value |= (next & 0x7fL) << shift;
       if (next >= 0) {
+        take(at + 1 - position);
         return value;
       }
     }

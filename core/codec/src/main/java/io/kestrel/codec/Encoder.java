@@ -75,11 +75,13 @@ public final class Encoder {
 
   /** Seven bits a byte, the lowest first, so that small numbers are short. */
   public Encoder putVarLong(long value) {
+    int at = claim((Long.SIZE + 6 - Long.numberOfLeadingZeros(value | 1)) / 7);
     long rest = value;
     for (; (rest & ~0x7fL) != 0; rest >>>= 7) {
-      putByte((int) rest | 0x80);
+      bytes[at++] = (byte) (rest | 0x80);
     }
-    return putByte((int) rest);
+    bytes[at] = (byte) rest;
+    return this;
   }
 
   /** Writes the bytes behind their length. */

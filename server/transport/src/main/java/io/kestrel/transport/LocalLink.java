@@ -21,6 +21,9 @@ public final class LocalLink implements Link {
   /** While this many batches are unread, the next one grows. */
   private static final int BATCHES = 8;
 
+  /** What a core fetched for many more messages would be out of the cache again by their turn. */
+  private static final int EXPECTED_AT_ONCE = 32;
+
   /** A core, and where it runs. */
   public record End(Reactor reactor, Core core, Endpoint endpoint) {}
 
@@ -123,14 +126,25 @@ public final class LocalLink implements Link {
     for (int left = batches; left > 0; left--) {
       Batch received = in.unread.remove();
       fetch(received);
-      near.core.expect(new Decoder(received.bytes, 0, received.size));
-      var message = new Decoder();
+      var view = new Decoder();
       for (var frames = new Decoder(received.bytes, 0, received.size); frames.remaining() > 0; ) {
-        near.core.onMessage(this, frames.getSized(message));
+        deliverSome(frames, view);
       }
       in.read.add(received);
     }
     return batches > 0;
+  }
+
+  private void deliverSome(Decoder frames, Decoder view) {
+    int start = frames.position();
+    for (int left = EXPECTED_AT_ONCE; left > 0 && frames.remaining() > 0; left--) {
+      frames.skip(frames.getInt());
+    }
+    int end = frames.position();
+    near.core.expect(view.wrap(frames.array(), start, end - start));
+    for (frames.rewind(start); frames.position() < end; ) {
+      near.core.onMessage(this, frames.getSized(view));
+    }
   }
 
   /** The bytes are in another core's cache. The loads of this short loop overlap. */

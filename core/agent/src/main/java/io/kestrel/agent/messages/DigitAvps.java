@@ -6,23 +6,25 @@ import io.kestrel.diameter.MessageWriter;
 import io.kestrel.diameter.Result;
 import io.kestrel.diameter.Tbcd;
 import io.kestrel.protocol.Digits;
+import java.util.stream.LongStream;
 
 /**
  * Reads and writes {@link Digits} as text and as TBCD (TS 29.329 6.3.2), with no string in between.
  */
 public final class DigitAvps {
 
-  /** Of a long. */
-  private static final int MAX_WIDTH = 19;
+  private static final long[] POWERS_OF_TEN =
+      LongStream.iterate(1, power -> 10 * power).limit(19).toArray();
 
   private DigitAvps() {}
 
   public static long text(AvpReader avp) {
     byte[] bytes = avp.array();
+    int start = avp.dataOffset();
     int count = avp.dataLength();
     long packed = 1;
     for (int i = 0; i < count; i++) {
-      packed = append(packed, bytes[avp.dataOffset() + i] - '0', avp);
+      packed = append(packed, bytes[start + i] - '0', avp);
     }
     return checked(packed, count, avp);
   }
@@ -76,11 +78,9 @@ public final class DigitAvps {
     }
   }
 
+  /** The decimal digits of a number that is not negative. 1233 / 4096 is the logarithm of 2. */
   private static int width(long value) {
-    int width = 1;
-    for (long bound = 10; bound <= value && width < MAX_WIDTH; bound *= 10) {
-      width++;
-    }
-    return width;
+    int least = (Long.SIZE - Long.numberOfLeadingZeros(value)) * 1233 >> 12;
+    return Math.max(1, value < POWERS_OF_TEN[least] ? least : least + 1);
   }
 }

@@ -106,7 +106,7 @@ public final class Plmn {
   /** An IMSI's first 5 or 6 digits. Packed digits follow a leading 1. */
   public static long head(long imsi, int length) {
     long end = length == 5 ? 200_000 : 2_000_000;
-    long head = imsi;
+    long head = imsi >= 100_000_000_000_000L ? imsi / 100_000_000 : imsi; // Leaves at least 6.
     while (head >= end) {
       head /= 10;
     }

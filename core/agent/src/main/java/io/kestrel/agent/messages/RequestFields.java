@@ -10,6 +10,7 @@ import io.kestrel.diameter.Message;
 import io.kestrel.diameter.Result;
 import io.kestrel.protocol.Digits;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.EnumSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -36,7 +37,7 @@ public final class RequestFields {
 
   private static final int LOWEST_PRIORITY = 15;
 
-  private final EnumSet<Avp> seen = EnumSet.noneOf(Avp.class);
+  private final boolean[] seen = new boolean[Avp.values().length];
   private final EnumSet<Avp> faulty = EnumSet.noneOf(Avp.class);
   private final Names names = new Names();
   private Name originHost = Names.NONE;
@@ -55,8 +56,10 @@ public final class RequestFields {
    * request that is only relayed is not ours to judge.
    */
   public void read(Message request, Envelope envelope, Body body) {
-    seen.clear();
-    faulty.clear();
+    Arrays.fill(seen, false);
+    if (fault != null) {
+      faulty.clear();
+    }
     routeRecords.clear();
     fault = null;
     imsi = Digits.NONE;
@@ -98,16 +101,18 @@ public final class RequestFields {
   }
 
   public boolean has(Avp avp) {
-    return seen.contains(avp);
+    return seen[avp.ordinal()];
   }
 
   public boolean isFaulty(Avp avp) {
-    return faulty.contains(avp);
+    return fault != null && faulty.contains(avp);
   }
 
   /** Notes an AVP for {@link #has}, and returns whether it is the first of its kind. */
   public boolean note(Avp avp) {
-    return seen.add(avp);
+    boolean first = !has(avp);
+    seen[avp.ordinal()] = true;
+    return first;
   }
 
   /** Notes the reader's AVP, and throws if the request has had one like it. */
@@ -220,7 +225,7 @@ public final class RequestFields {
       case USER_IDENTIFIER -> readUserIdentifier(once(avps).group());
       case DRMP -> priority = once(avps).int32();
       case OC_SUPPORTED_FEATURES -> {
-        seen.add(avps.avp());
+        note(avps.avp());
         envelope.keep(avps);
       }
       default -> body.read(avps);

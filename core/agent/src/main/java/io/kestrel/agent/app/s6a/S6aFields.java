@@ -2,6 +2,7 @@ package io.kestrel.agent.app.s6a;
 
 import io.kestrel.agent.messages.DigitAvps;
 import io.kestrel.agent.messages.RequestFields;
+import io.kestrel.agent.settings.AgentSettings;
 import io.kestrel.aka.Vector;
 import io.kestrel.diameter.Avp;
 import io.kestrel.diameter.AvpReader;
@@ -10,6 +11,7 @@ import io.kestrel.diameter.Result;
 import io.kestrel.protocol.Digits;
 import io.kestrel.protocol.Request;
 import org.agrona.collections.LongHashSet;
+import org.jspecify.annotations.Nullable;
 
 /** The S6a AVPs of the request in hand. */
 final class S6aFields {
@@ -24,6 +26,10 @@ final class S6aFields {
    * Each host and connection that has had a ULR with the Initial-Attach flag. Some never set it.
    */
   private final LongHashSet markingAttaches = new LongHashSet();
+
+  // The last network that was found to be ours, and by which settings.
+  int ownPlmn;
+  @Nullable AgentSettings ownBy;
 
   private int eutranVectors;
 

@@ -40,8 +40,7 @@ final class ServingNetworks {
     long imsi = request.imsi();
     boolean own =
         Plmn.begins(visited, imsi)
-            && (HomeNetworks.include(Plmn.network(visited), settings)
-                || !HomeNetworks.haveImsi(imsi, settings));
+            && (namesOurs(request, settings) || !HomeNetworks.haveImsi(imsi, settings));
     return !own && !Plmn.isAmong(visited, settings.homePlmns());
   }
 
@@ -66,7 +65,19 @@ final class ServingNetworks {
   }
 
   private static boolean isHome(S6aFields request, AgentSettings settings) {
-    return !isRoaming(request, settings)
-        || HomeNetworks.include(Plmn.network(request.visitedPlmn), settings);
+    return !isRoaming(request, settings) || namesOurs(request, settings);
+  }
+
+  /** Nearly every request names the same network, and the realms' names take long to read. */
+  @SuppressWarnings("ReferenceEquality")
+  private static boolean namesOurs(S6aFields request, AgentSettings settings) {
+    if (request.visitedPlmn != request.ownPlmn || settings != request.ownBy) {
+      if (!HomeNetworks.include(Plmn.network(request.visitedPlmn), settings)) {
+        return false;
+      }
+      request.ownPlmn = request.visitedPlmn;
+      request.ownBy = settings;
+    }
+    return true;
   }
 }

@@ -16,6 +16,7 @@ import java.net.InetAddress;
 import java.util.Arrays;
 import java.util.List;
 import org.agrona.collections.Int2ObjectHashMap;
+import org.jspecify.annotations.Nullable;
 
 /** Writes Subscription-Data (TS 29.272 7.3.2). A shared profile's AVPs are encoded once. */
 final class SubscriptionEncoder {
@@ -47,6 +48,8 @@ final class SubscriptionEncoder {
 
   /** By the hash of the profile. */
   private final Int2ObjectHashMap<Encoded> profiles = new Int2ObjectHashMap<>();
+
+  private @Nullable Encoded last;
 
   /** The teleservices for texts, as far as the MME has them. */
   static byte[] smsCodes(Subscription subscription) {
@@ -86,6 +89,13 @@ final class SubscriptionEncoder {
   }
 
   private Encoded known(Subscription subscription) {
+    if (last == null || !Arrays.equals(last.profile, subscription.profile())) {
+      last = find(subscription);
+    }
+    return last;
+  }
+
+  private Encoded find(Subscription subscription) {
     if (profiles.size() > MAX_PROFILES) {
       profiles.clear();
     }
