@@ -60,7 +60,7 @@ public final class ChangesCommand extends EveryAgentCommand {
   private String cursor = "";
 
   @Override
-  protected void run(AdminClient api) throws IOException, InterruptedException {
+  public Integer call() throws IOException, InterruptedException {
     if (cursorFile != null && Files.exists(cursorFile)) {
       cursor = new String(Files.readAllBytes(cursorFile), UTF_8).strip();
     }
@@ -73,12 +73,13 @@ public final class ChangesCommand extends EveryAgentCommand {
     } finally {
       agents.forEach(AdminClient::close);
     }
+    return exitCode();
   }
 
   private void readFromAny(List<AdminClient> agents) throws IOException, InterruptedException {
     for (int at = 0; ; at = (at + 1) % agents.size()) {
       try {
-        read(agents.get(at));
+        run(agents.get(at));
         return;
       } catch (ApiException e) {
         boolean last = at == agents.size() - 1;
@@ -91,7 +92,8 @@ public final class ChangesCommand extends EveryAgentCommand {
     }
   }
 
-  private void read(AdminClient agent) throws IOException, InterruptedException {
+  @Override
+  protected void run(AdminClient agent) throws IOException, InterruptedException {
     String path =
         "%s?follow=%s&cursor=%s%s"
             .formatted(
@@ -101,7 +103,7 @@ public final class ChangesCommand extends EveryAgentCommand {
                 include == null ? "" : "&include=" + include.name().toLowerCase(Locale.ROOT));
     unprinted.reset(); // They will come again.
     try (var lines = new ArrivingLines(agent, path)) {
-      for (Optional<String> line; (line = lines.next()).isPresent(); ) {
+      for (Optional<String> line = lines.next(); line.isPresent(); line = lines.next()) {
         take(line.get());
       }
     }

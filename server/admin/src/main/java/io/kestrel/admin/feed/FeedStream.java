@@ -91,7 +91,7 @@ final class FeedStream implements FeedReader.Listener {
       if (!saidCurrent && completeMillis() != 0) {
         saidCurrent = true;
         saidBehind = false;
-        lines.mark("current", completeMillis());
+        lines.mark("current", System.currentTimeMillis());
       }
       writeCursor();
       if (saidCurrent && !follows) {
