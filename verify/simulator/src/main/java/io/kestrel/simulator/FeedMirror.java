@@ -5,7 +5,6 @@ import io.kestrel.protocol.Digits;
 import io.kestrel.protocol.Feed;
 import io.kestrel.protocol.FeedEvent;
 import io.kestrel.protocol.FeedEvent.Kind;
-import io.kestrel.protocol.ImsData;
 import io.kestrel.protocol.ServingNode;
 import io.kestrel.protocol.Subscriber;
 import io.kestrel.protocol.SubscriberState;
@@ -15,7 +14,6 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.TreeMap;
 
 /** What a reader of the change feed believes of each subscriber, and the rules for that. */
@@ -112,11 +110,7 @@ final class FeedMirror implements FeedReader.Listener {
 
   private long storeWhole(Subscriber subscriber) {
     long offset = subscriber.seq() - boundSeqs[cluster.topology().partitionOf(subscriber.imsi())];
-    // A backup follows what application servers write, and not each change of S-CSCF.
-    ImsData ims = Objects.requireNonNullElse(subscriber.imsData(), ImsData.NONE);
-    var followed = new ImsData(null, ims.stnSr(), ims.documents(), ims.subscriptions());
-    records.merge(
-        store(subscriber.withImsData(followed)), " with offset " + offset, String::concat);
+    records.merge(store(subscriber), " with offset " + offset, String::concat);
     return subscriber.imsi();
   }
 

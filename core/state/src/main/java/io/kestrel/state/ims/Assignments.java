@@ -231,7 +231,7 @@ public final class Assignments {
     if (next != State.REGISTERED) {
       state.restorationInfo.remove(row);
     }
-    state.repository.onRegistration(row, before);
+    state.repository.onRegistration(entry, row, before);
     return null;
   }
 

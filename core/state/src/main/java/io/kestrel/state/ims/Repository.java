@@ -21,6 +21,7 @@ import io.kestrel.state.table.SubscriberTable;
 import io.kestrel.store.Memory;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -110,8 +111,11 @@ public final class Repository {
   }
 
   /** Call it after the S-CSCF or the state may have changed. */
-  void onRegistration(int row, @Nullable ImsRegistration before) {
+  void onRegistration(Applying entry, int row, @Nullable ImsRegistration before) {
     ImsRegistration now = state.queries.registration(row);
+    if (!Objects.equals(before, now)) {
+      state.subscribers.journal.touch(entry, row); // A backup holds the S-CSCF.
+    }
     // 6.1.4.1: a pending authentication is not notified.
     if (stateOf(before) != stateOf(now)) {
       tell(row, state.table.knownNumber(row), held -> held.subject().data() == Data.IMS_USER_STATE);

@@ -118,7 +118,7 @@ public final class ScscfNotices {
     ImsRegistration before = state.queries.registration(row);
     state.table.clear(row, entry);
     state.restorationInfo.remove(row);
-    state.repository.onRegistration(row, before);
+    state.repository.onRegistration(entry, row, before);
   }
 
   void saveSweep(Encoder out) {
