@@ -188,6 +188,16 @@ public abstract class Call {
     return doubtful ? Refusal.FATE_UNKNOWN.answer() : answer;
   }
 
+  /**
+   * Whether a repeat must wait until it is a straggler. The later of the two attempts then yields
+   * to any write that has come between them.
+   */
+  boolean couldUndoAnother(Timings timings, long nowNanos) {
+    return mayHappenTwice()
+        && operation.doubt == Operation.Doubt.TOLD_ONCE_IT_YIELDS
+        && nowNanos - arrivedNanos <= timings.stragglerNanos();
+  }
+
   /** Whether an attempt was abandoned, and nodes cannot tell that it is a copy of this one. */
   private boolean mayHappenTwice() {
     return abandoned && operation().repeat == Operation.Repeat.APPLIES_AGAIN;

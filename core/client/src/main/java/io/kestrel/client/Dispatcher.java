@@ -128,7 +128,7 @@ final class Dispatcher {
     for (Call call : calls.matching(call -> call.shard == shard && which.test(call))) {
       endAttempt(call, shard);
       call.abandon();
-      attempt(call, nowNanos);
+      attemptAgain(call, nowNanos);
     }
   }
 
@@ -173,20 +173,32 @@ final class Dispatcher {
       if (!call.answered) {
         call.waitedNanos += elapsedNanos;
         call.declinedSites = 0;
-        attempt(call, nowNanos);
+        attemptAgain(call, nowNanos);
       }
     }
     lastRetryNanos = nowNanos;
+  }
+
+  private void attemptAgain(Call call, long nowNanos) {
+    if (call.couldUndoAnother(timings, nowNanos)) {
+      putOff(call, nowNanos);
+    } else {
+      attempt(call, nowNanos);
+    }
+  }
+
+  private void putOff(Call call, long nowNanos) {
+    if (waiting.isEmpty()) {
+      lastRetryNanos = nowNanos;
+    }
+    enqueue(waiting, call);
   }
 
   private void attempt(Call call, long nowNanos) {
     ShardLink shard = router.apply(call);
     boolean stale = nowNanos - call.arrivedNanos >= timings.callNanos();
     if (!stale && waits(call, shard, nowNanos)) {
-      if (waiting.isEmpty()) {
-        lastRetryNanos = nowNanos;
-      }
-      enqueue(waiting, call);
+      putOff(call, nowNanos);
     } else if (shard != null && !stale && !shard.link.isFull()) {
       call.shard = shard;
       call.attempts++;
