@@ -2,7 +2,7 @@
 
 ## Problem
 
-A site has ten INDs, in two halves of five, and changes halves at every restart. So one disk comes to use both. A successor without that disk's table then has no IND that is surely free:
+A site has ten INDs, in two halves of five, and up to 0.7.0 it changed halves at every restart. So one disk came to use both. [The last section](#what-was-built) has today's rule. A successor without that disk's table then has no IND that is surely free:
 [a rebuild](bugs/rebuild-loses-the-table-of-inds.md) or [an empty disk after a merge](bugs/merged-table-meets-an-empty-disk.md) spoils a held vector. Each costs one resynchronisation, and repeats no SQN.
 
 The idea was to let the successor use the half that the lost lane did not. It already takes the half that the lost lane's last run did not use. The idea adds something only if restarts stop changing halves.
@@ -38,4 +38,33 @@ The patch moves the loss from a rare fault to the commonest one, and withdraws a
 | Copy each slot's record to a ring in the witness, and change halves only in a recovery | The former holder, since it cannot recover without learning of its successor. The other two only for a disk that has never been through a reboot. | A new witness format, one more write for a new slot, and a change of halves when the ring overflows. |
 | Stream the table to a standby | The first two, but for the slots that are on their way | The standby itself |
 
-None of these was built. A site that [rebuilds a lost node by itself](self-healing.md) has the cut-off holder stop instead.
+At first none of these was built, and a site that [rebuilt a lost node by itself](self-healing.md) had the cut-off holder stop instead. That broke promise 4: a site of two nodes with one down gave no vectors in a split.
+
+## What was built
+
+A node that is cut off and its stand-in must both issue, and each may restart, with no word between them. So the stand-in must know the old node's half, and neither may leave its own.
+
+| Option | Why not |
+|---|---|
+| Restarts change halves, but a node in doubt goes back to the half that it last reported | It cannot know whether its last report was committed. It would also reuse the slots that its crash has lost. |
+| One fixed half for nodes in doubt, the other for stand-ins | Half of all rebuilds would land on the INDs of the vectors that MMEs hold. |
+| The stand-in issues nothing while the old node is silent | Every AIR of a lost host takes a wide-area trip for days, and none is answered in a split. |
+| **Only a recovery changes halves** | Chosen. A recovery issues nothing until its entry is committed, so the log always knows the half. |
+
+That takes three parts.
+
+- **`SlotRing`.** A restart may keep its half only if it loses no slot. So each change goes into a ring in the witness before the answer leaves: three stores to memory, and no flush. A node without its witness recovers anyway.
+  The ring has 32,768 entries of 16 bytes. At the peak, with 4 shards a site, that outlasts a stall of 6 s or more. We had expected a new format, but 0.7.0 maps only the start of the file, so it works before finalizing too.
+- **`Issuers`.** The log has the set of nodes that may use each half. A lane takes a node off once it says that it lacks the partition. A mere count would have needed all nodes to answer, so one dead host would have kept every half taken.
+- **`Halves`.** A recovery changes halves unless only its own is free. A move and a hand-over bring the whole table, and keep theirs.
+
+The simulator's new check, that a replica which is cut off sends no AIR away, failed 3 of seeds 1 to 100 under the old rule.
+
+### What is left
+
+| Case | Cost | Why it stays |
+|---|---|---|
+| A stand-in loses power while the old node is silent | It keeps its half, so a vector of its last 20 ms can be spoiled if it is held. | The cure is a flush before each of a stand-in's answers, just when the site is a host short. |
+| The stand-in is lost too, and the third holder is in a split | If the first holder is alive with its MMEs, cards can refuse its vectors. | Three issuers need 15 INDs. Outside a split the third leaves its AIRs to a site whose half is not shared, so two such sites do not pass them to each other. |
+| The ring overflows, the process restarts, and the node is cut off before it has reported | It has changed halves unseen, so its stand-in takes the same. | Staying would spoil vectors in the far commoner case that nobody replaces it. The first start after 0.7.0 is the same. |
+| A reboot, and then a rebuild | The stand-in returns to the half from before the reboot, without its table. | That disk has used all ten INDs. |

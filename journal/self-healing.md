@@ -34,6 +34,8 @@ We have no field data for any of the three.
 
 ## The node may be alive
 
+This section describes our first answer, which has been removed, since its price was a breach of promise 4. [Each holder now keeps to its own half of the INDs](halves-of-the-inds.md#what-was-built), and both issue.
+
 A successor starts above the ceiling, so no SQN repeats, whatever the clocks do. But both lanes can come to use one IND, and cards then refuse the old node's vectors.
 `experiments/former-holder/model.py` tries every history in which a node hears no other site, and counts those that go wrong.
 

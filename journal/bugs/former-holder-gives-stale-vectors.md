@@ -1,5 +1,7 @@
 # A node whose partition was rebuilt elsewhere gave stale vectors
 
+**Fixed**, by the last of the four attempts below, but for a third holder in a split.
+
 **Found by.** Two independent testers, by reading. It was shown in the simulator. A third showed it on real processes, with a node that was frozen and not stopped: cards refused 12 of 16 vectors.
 
 **How it showed.** A node died, its site was suspended, and another node rebuilt its partition and served a card. The first node then started while it could reach
@@ -7,7 +9,7 @@ no other. The card refused all 15 of its vectors. None repeated an SQN, since th
 
 **Cause.** A restart takes the other half of the site's INDs, and so had the successor.
 
-**Fix.** In part. A replica whose cluster file places it on a node that it does not hear gives no vector after a start until it has been current.
+**First fix.** In part. A replica whose cluster file places it on a node that it does not hear gives no vector after a start until it has been current.
 Nor does it after a pause of half of `suspendAfterSeconds` or more, which the first fix had missed.
 
 **Cost.** A node that restarts or resumes in a split, with a move due and the new node unheard, refuses those partitions' AIRs. Earlier builds answered them. It cannot tell whether that node has rebuilt and served them, and if it has, the card refuses each vector.
@@ -22,13 +24,15 @@ So one of the two nodes must hold back. The successor did, in the attempt above,
 
 Also tried on paper: the node in doubt issues on IND 31, which nobody else uses. All its MMEs would then spoil each other's vectors, and so would two sites in that state.
 
-**Tests.** `FormerHolderTest`, with `norDoesOneThatWasOnlyPaused` for the pause. `itGivesNoStaleVectorIfItsFileIsOld` and `aNodeThatRestartsAloneWithAMoveDueAuthenticates` are expected to fail.
-
-**The rest is given up, after that attempt and by this proof.** With its old file and nobody to ask, the node sees just what it sees at any restart in a split. So it must authenticate, below the ceiling and on either half of the site's INDs.
+**The rest was given up, after that attempt and by this proof.** With its old file and nobody to ask, the node sees just what it sees at any restart in a split. So it must authenticate, below the ceiling and on either half of the site's INDs.
 The successor must authenticate too, above the ceiling, since the first node may have issued anything up to there. It changes halves at each restart, so both come to use one IND, and the lower SEQs are then stale.
 Keeping them apart would take 20 INDs for a site, or 15 with a flush before each new slot, and it has 10. No SQN repeats, and the node stops as soon as it reaches another site.
 That proof assumes that every restart changes halves. [Without that rule](../halves-of-the-inds.md), `itGivesNoStaleVectorIfItsFileIsOld` passes.
 
-**Third fix.** Once sites [rebuilt lost nodes by themselves](../self-healing.md), one network fault could cause this. Every replica at a site of several nodes now has a tenure, whatever its file says of moves.
-That covers a node that returns with its old file, and one that runs on, cut off with its MMEs. `LostNodeTest.noCardRefusesAVectorOfANodeThatIsCutOffWithItsMmes` and `norOfOneThatReturnsInASplitToAllButItsSuccessor` show both.
-The proof above still holds where the node's file lacks the successor's node, as when a site of one grows in its absence.
+**Third fix.** Once sites [rebuilt lost nodes by themselves](../self-healing.md), one network fault could cause this. Every replica at a site of several nodes got a tenure, whatever its file says of moves.
+That covered a node that returns with its old file, and one that runs on, cut off with its MMEs. But a site of two nodes with one down then gave no vectors in a split.
+
+**Fourth fix.** [Only a recovery changes halves](../halves-of-the-inds.md#what-was-built), and the successor keeps off the silent node's. The proof's assumption is gone, and so are the tenure and the first fix's refusals.
+That page lists what is left. Before an upgrade is finalized, the log has no list of issuers, so a successor's reboot still brings it to the old node's half.
+
+**Tests.** `FormerHolderTest`, of which two were expected to fail. In `LostNodeTest`, `aNodeThatIsCutOffWithItsMmesAndItsStandInBothGiveFreshVectors` and the five that follow it.

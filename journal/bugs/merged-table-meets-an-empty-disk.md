@@ -22,6 +22,6 @@ But the move frees the MME's old slot, on which it may still hold a vector. In `
 
 After a merge, held vectors are at both ends, so no order suits an empty disk. A full fix would keep the table at another site too.
 
-**Tried again, and given up.** [A table that keeps one half for life](../halves-of-the-inds.md) passes the test below, but lets a single crash spoil a held vector.
+**Narrowed.** [A restart no longer changes halves](../halves-of-the-inds.md#what-was-built). So the vector must now be held across an empty disk and a reboot, and its MME must have had its slot since before an earlier reboot of the lost node.
 
-**Test.** `HeldVectorTrapsTest.aVectorIssuedAfterAMergeOutlastsAnEmptyDisk` is expected to fail.
+**Tests.** In `HeldVectorTrapsTest`, `soDoesOneAMergeAnEmptyDiskAndRestarts` is the story above, and passes. `aVectorIssuedAfterAMergeOutlastsAnEmptyDiskAndAReboot` is expected to fail.

@@ -1,6 +1,6 @@
 # A move that became a rebuild spoiled held vectors
 
-**Fixed** from the moment that the old node runs again. **Open** for AIRs that the new node serves before that. No SQN repeats, and a spoiled vector costs one resynchronisation.
+**Fixed** for every vector that the old node has issued since it last recovered, and for the others from the moment that it runs again. **Open** for a vector that is held across a reboot and then a rebuild. No SQN repeats, and a spoiled vector costs one resynchronisation.
 
 **Found by** the simulator, at seed 75, when another fix had changed the schedule. It came in with the [rebuild beside a dead node](no-rebuild-beside-a-dead-node.md), and was never released.
 
@@ -23,7 +23,7 @@ With both, all 300 subscribers kept their MME's IND after a reboot, where 138 ha
 **What is left.** While the old node is down, only it has the table, so the rebuild counts as [an empty disk](../../docs/corner-cases.md#held-vectors-and-restarts). Waiting for that node would bring back the outage that the rebuild ended.
 The simulator's checker takes every move to keep the table, so a rare seed can report this.
 
-**Tried for that, and given up.** [A table that keeps one half for life](../halves-of-the-inds.md) leaves the other to its successor, but lets a single crash spoil a held vector.
+**Third fix.** [A lane keeps its half through restarts and moves](../halves-of-the-inds.md#what-was-built), so the successor's half is unused unless the old node has rebooted.
 
 **Tests.** In `HeldVectorTrapsTest`, `soDoesARebuildBesideANodeWhoseDiskIsFull`. For the second fix, `andOneBesideANodeThatIsDown`, `evenIfThatDropsItsReplicaBeforeItReachesTheNewNode` and `aLateTableIsMergedWithWhatTheNewNodeHasGiven`, which failed without it.
-`aHeldVectorOutlastsOtherMmesWhileTheOldNodeIsStillDown` is expected to fail.
+For the third, `aHeldVectorOutlastsARestartAndARebuildWhileTheOldNodeIsStillDown`. `aHeldVectorOutlastsARebootAndARebuildWhileTheOldNodeIsStillDown` is expected to fail.

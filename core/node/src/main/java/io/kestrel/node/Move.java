@@ -1,5 +1,6 @@
 package io.kestrel.node;
 
+import io.kestrel.state.table.Issuers;
 import io.kestrel.codec.Level;
 import io.kestrel.node.lane.Lane;
 import io.kestrel.node.link.Neighbour;
@@ -37,6 +38,9 @@ final class Move {
 
   /** Whether the log knew every epoch of that generation's lane. */
   boolean releasedAsReported;
+
+  /** The node that had it, as {@link Issuers}. */
+  int releasedBy;
 
   private final int partition;
   private final Services shard;
@@ -90,6 +94,11 @@ final class Move {
   /** Whether the lane may begin at the next epoch. One that came between may have used that. */
   boolean followsAReportedLane() {
     return releasedAsReported && replica.formerGeneration() == releasedGeneration;
+  }
+
+  /** A replica that was released issues no more, even if it never hears of its successor. */
+  int unfencedNodes() {
+    return shard.placement.unfencedNodes(partition) & ~(followsAReportedLane() ? releasedBy : 0);
   }
 
   void onWant(Neighbour sibling) {

@@ -9,6 +9,7 @@ import io.kestrel.node.context.Context;
 import io.kestrel.node.context.Stat;
 import io.kestrel.node.disk.Checkpoints;
 import io.kestrel.node.lane.Lane;
+import io.kestrel.node.lane.SlotRing;
 import io.kestrel.node.link.KeyCheck;
 import io.kestrel.node.link.Neighbour;
 import io.kestrel.node.link.ToShard;
@@ -64,12 +65,13 @@ final class Partition implements Checkpoints.Subject {
   private final Context context;
   private final Timeline timeline;
   private final KeyWatch keys;
-  private final Tenure tenure;
+  private final SlotRing ring;
   private final Procedures procedures;
   private final Chore laneChore;
   private final Chore sweepChore;
   private Checkpoints.Mark mark;
   private ToShard.Hosting announced;
+  private boolean sharesItsHalf;
   private boolean announcedCutOff;
   private long announcedDoubt;
   private long startNanos;
@@ -91,9 +93,9 @@ final class Partition implements Checkpoints.Subject {
     machine = new PartitionMachine(shard.tables, timeline, deliveries);
     replica = new Replica<>(id, context.site(), shard.pace, env, machine);
     log = new PartitionLog(context, replica, machine, timeline, shard.tables);
-    lane = new Lane(context, shard.memory, env);
-    tenure = new Tenure(id, shard, replica, log);
-    keys = new KeyWatch(context, log, this::checkKeys, tenure::mayHaveASuccessor);
+    ring = new SlotRing(id, shard.store, shard.log, env);
+    lane = new Lane(context, shard.memory, ring, this::unfencedNodes);
+    keys = new KeyWatch(context, log, this::checkKeys);
     var authentication =
         new Authentication(
             context,
@@ -130,12 +132,18 @@ final class Partition implements Checkpoints.Subject {
 
   void start(boolean vouched) {
     replica.start(vouched);
+    if (replica.isRecovering()) {
+      ring.begin(lane);
+    } else {
+      ring.restore(lane);
+    }
     run();
   }
 
   /** Goes on where the sender of a {@link HandOver} has stopped. */
   void resume() {
     replica.resume();
+    ring.begin(lane);
     run();
   }
 
@@ -169,6 +177,8 @@ final class Partition implements Checkpoints.Subject {
       reply.accept(Refusal.NOT_HERE.answer());
     } else if (isApart() && isBetterServedElsewhere(request)) {
       reply.accept(Refusal.NOT_HERE.answer());
+    } else if (request instanceof Request.Authenticate && leavesVectorsToAnotherSite()) {
+      reply.accept(Refusal.NOT_HERE.answer());
     } else if (isApart() && request instanceof Request.Change) {
       reply.accept(Refusal.BUSY.answer());
     } else if (needsACover(request) && mayLackACover()) {
@@ -198,7 +208,7 @@ final class Partition implements Checkpoints.Subject {
     deliveries.tick(announced.readiness());
     doChores();
 
-    tenure.tick();
+    ring.tick(mark.batch());
     move.tick(phase != Phase.RUNNING);
     if (hasAServingSuccessor()) {
       enter(Phase.SUPERSEDED);
@@ -246,11 +256,6 @@ final class Partition implements Checkpoints.Subject {
   /** Whether this shard keeps the replica for another, which will ask for it. */
   boolean standsIn() {
     return Generation.isOfAStandIn(replica.storedGeneration()) && isAwayFromHome();
-  }
-
-  /** Whether it runs, but gives no vectors because a sibling may have rebuilt it. */
-  boolean isFenced() {
-    return phase == Phase.RUNNING && tenure.mayHaveASuccessor();
   }
 
   boolean isSuperseded() {
@@ -506,6 +511,20 @@ final class Partition implements Checkpoints.Subject {
         && shard.neighbours.anotherSiteServes(id);
   }
 
+  private int unfencedNodes() {
+    return move.unfencedNodes();
+  }
+
+  /** With a silent former holder on each half of the INDs, any vector could spoil theirs. */
+  private boolean leavesVectorsToAnotherSite() {
+    return sharesItsHalf
+        && IntStream.range(0, Endpoint.SITES)
+            .anyMatch(site ->
+                site != context.site()
+                    && !log.state().epochs.sharesItsHalf(site)
+                    && shard.neighbours.servesAt(site, id));
+  }
+
   private Readiness readiness() {
     if (shard.stopping || move.isLeaving() || (handOver != null && handOver.isLeaving())) {
       return Readiness.GONE;
@@ -523,6 +542,7 @@ final class Partition implements Checkpoints.Subject {
     PartitionState state = log.state();
     context.level().require(state.level());
     lane.coverRows(state.subscribers.size());
+    sharesItsHalf = state.epochs.sharesItsHalf(context.site());
     if (isRecovering() && lane.isOpen()) {
       enter(Phase.RUNNING);
       context.count(Stat.RECOVERIES_FINISHED);
@@ -553,10 +573,11 @@ final class Partition implements Checkpoints.Subject {
   }
 
   private void recoverLane() {
+    boolean released = move.followsAReportedLane();
     Command recovery =
-        lane.recovery(replica.waiver(), replica.overlap(), move.followsAReportedLane());
+        lane.recovery(log.state().epochs, replica.waiver(), replica.overlap(), released);
     if (recovery == null) {
-      laneChore.query(() -> lane.beginRecovery(log.state().epochs));
+      laneChore.query(() -> lane.beginRecovery(log.state().epochs, released));
     } else {
       laneChore.submit(recovery);
     }

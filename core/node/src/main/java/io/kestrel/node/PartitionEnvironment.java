@@ -56,13 +56,6 @@ final class PartitionEnvironment extends GroupCommit.Writer implements Environme
   }
 
   @Override
-  public void writeBehind(Encodable record) {
-    if (shard.log.hasRoom()) {
-      append(RecordKind.LANE, record);
-    }
-  }
-
-  @Override
   public void keep(Encodable record) {
     append(RecordKind.LANE, record);
   }

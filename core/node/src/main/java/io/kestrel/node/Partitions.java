@@ -1,5 +1,6 @@
 package io.kestrel.node;
 
+import io.kestrel.state.table.Issuers;
 import io.kestrel.codec.Decoder;
 import io.kestrel.codec.Encodable;
 import io.kestrel.codec.Endpoint;
@@ -193,7 +194,6 @@ final class Partitions implements Replay {
     return List.of(
         new Counter("replicas_standing_in", hosted.stream().filter(Partition::standsIn).count()),
         new Counter("replicas_withheld", hosted.stream().filter(this::isWithheld).count()),
-        new Counter("replicas_fenced", hosted.stream().filter(Partition::isFenced).count()),
         new Counter("drained", shard.placement.drained ? 1 : 0),
         new Counter("replicas_without_room", withoutRoom));
   }
@@ -240,6 +240,8 @@ final class Partitions implements Replay {
       Partition partition = create(id);
       partition.move.releasedGeneration = generation;
       partition.move.releasedAsReported = release.reported();
+      Neighbour holder = shard.placement.siblingWith(id);
+      partition.move.releasedBy = holder == null ? 0 : Issuers.node(holder.endpoint().process());
       // These records reach the disk no later than the generation that fences their source.
       partition.lane.takeOver(release.laneRecords());
       partition.start(false);

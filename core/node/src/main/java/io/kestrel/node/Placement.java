@@ -8,10 +8,11 @@ import io.kestrel.node.link.Neighbours;
 import io.kestrel.node.link.Presence;
 import io.kestrel.node.link.ToShard;
 import io.kestrel.protocol.Topology;
-import java.util.Arrays;
+import io.kestrel.state.table.Issuers;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -111,24 +112,23 @@ final class Placement {
     return isDrained(home) || isGivenUp(home, partition) ? standInFor(partition) : home;
   }
 
-  boolean hasOtherNodes() {
-    return ownNodeIds.size() > 1;
+  /**
+   * The other nodes of this site, as {@link Issuers}, that may have the partition. One that no
+   * cluster file names any more is the operator's to stop.
+   */
+  int unfencedNodes(int partition) {
+    return Stream.concat(
+            others.get(self.site()).stream()
+                .filter(shard -> siblingWith(partition) != null || !hasJustListed(shard))
+                .map(Endpoint::process),
+            neighbours.namedNodes().stream().filter(id -> !ownNodeIds.contains(id)))
+        .mapToInt(Issuers::node)
+        .reduce(0, (one, other) -> one | other);
   }
 
   /** How long ago the last moment is that all other shards of a site have answered. */
   long nanosSinceAllAnswered(int site) {
     return others.get(site).stream().mapToLong(neighbours::nanosSinceAnswered).max().orElse(0);
-  }
-
-  /** The same for a majority of this site's nodes. */
-  long nanosSinceMostAnswered() {
-    long[] ages = new long[ownNodeIds.size()];
-    for (int i = 0; i < ages.length; i++) {
-      var first = new Endpoint(Endpoint.Role.NODE, self.site(), ownNodeIds.get(i), 0);
-      ages[i] = first.process() == self.process() ? 0 : neighbours.nanosSinceAnswered(first);
-    }
-    Arrays.sort(ages);
-    return ages[ages.length / 2];
   }
 
   boolean isHere(int partition) {
@@ -176,6 +176,11 @@ final class Placement {
     return siblingWith(partition) == null
         && others.get(self.site()).stream().allMatch(neighbours::hasListed)
         && knowsEveryNode();
+  }
+
+  private boolean hasJustListed(Endpoint shard) {
+    return neighbours.hasListed(shard)
+        && neighbours.nanosSinceAnswered(shard) < context.timings.electionNanos();
   }
 
   private boolean knowsEveryNode() {

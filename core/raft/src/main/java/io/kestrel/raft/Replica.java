@@ -352,12 +352,6 @@ public final class Replica<R> {
     return site == HardState.NOBODY ? 0 : 1 << site;
   }
 
-  /** Whether a peer may take the third site for suspended. */
-  public boolean mayHaveASuspendedPeer() {
-    int site = hardState.uncountedSite();
-    return site != HardState.NOBODY && site != peers.self;
-  }
-
   /** A bit for each site that was waived, and has not come back. */
   public int waivedSites() {
     return peers.sites.stream().filter(hardState::isWaived).mapToInt(site -> 1 << site).sum();

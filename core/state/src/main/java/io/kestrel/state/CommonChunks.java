@@ -33,6 +33,7 @@ final class CommonChunks {
   // further.
   private static final int LEVEL = 22;
   private static final int DOUBT = 35;
+  private static final int ISSUERS = 46;
 
   private static final int LAST_WRITES = 23;
 
@@ -67,6 +68,7 @@ final class CommonChunks {
     chunks.addAll(NOTICES, state.notices.saved.all());
     chunks.addAll(COPIES, state.notices.saved.copies());
     if (state.level.atLeast(Level.V7)) {
+      chunks.add(ISSUERS, state.epochs::saveIssuers);
       chunks.addAll(ALERTS, state.notices.saved.alerts());
     }
     chunks.addAll(
@@ -96,6 +98,7 @@ final class CommonChunks {
       }
       case WAIVER -> state.epochs.coveredWaiver = in.getLong();
       case RECOVERIES -> state.epochs.loadRecoveries(in);
+      case ISSUERS -> state.epochs.loadIssuers(in);
       case FORGOTTEN -> state.notices.forgottenIndex = in.getLong();
       case KEYS_INDEX -> state.keysIndex = in.getLong();
       case DOUBT -> state.numbers.beginDoubt(in.getLong());

@@ -10,6 +10,7 @@ import io.kestrel.raft.Overlap;
 import io.kestrel.state.entry.Command;
 import io.kestrel.state.entry.Settlement;
 import io.kestrel.state.eps.EpsChanges;
+import io.kestrel.state.table.Issuers;
 import java.util.List;
 
 /**
@@ -52,15 +53,22 @@ public final class Entries {
       case Command.Walk walk ->
           out.putByte(61).putLong(walk.imsi()).putByte(walk.vectors()).putLong(walk.waiver());
       case Command.ReportEpoch report ->
-          out.putByte(5).putByte(report.site()).putLong(report.epoch()).putInt(report.restarts());
+          writeIssuers(
+              report.issuers(),
+              level,
+              out.putByte(5)
+                  .putByte(report.site())
+                  .putLong(report.epoch())
+                  .putInt(report.restarts()));
       case Command.RecoverLane lane -> {
         level.require(lane.released() ? Level.V7 : Level.V6);
-        yield out.putByte(lane.released() ? 63 : 60)
+        out.putByte(lane.released() ? 63 : 60)
             .putByte(lane.site())
             .putInt(lane.restarts())
             .putLong(lane.waiver())
             .putLong(lane.id())
             .put(lane.overlap());
+        yield writeIssuers(lane.issuers(), level, out);
       }
       case Command.CoverWaiver cover -> {
         level.require(Level.V7);
@@ -83,7 +91,8 @@ public final class Entries {
     return switch (tag) {
       case 1 -> new Command.Call(in.getByte(), Parts.read(in, level));
       case 3 -> new Command.RaiseOffset(in.getLong(), in.getLong());
-      case 5 -> new Command.ReportEpoch(in.getByte(), in.getLong(), in.getInt());
+      case 5 ->
+          new Command.ReportEpoch(in.getByte(), in.getLong(), in.getInt(), readIssuers(in, level));
       case 7 -> new Command.Sweep();
       case 8 -> new Command.BeginMove(in.getByte());
       case 9 -> new Command.EndMove(in.getByte());
@@ -104,7 +113,13 @@ public final class Entries {
           new Command.Overtaken(in.getByte(), (Request.UpdateLocation) Parts.read(in, level));
       case 60, 63 ->
           new Command.RecoverLane(
-              in.getByte(), in.getInt(), in.getLong(), in.getLong(), Overlap.decode(in), tag == 63);
+              in.getByte(),
+              in.getInt(),
+              in.getLong(),
+              in.getLong(),
+              Overlap.decode(in),
+              tag == 63,
+              readIssuers(in, level));
       case 61 -> new Command.Walk(in.getLong(), in.getByte(), in.getLong());
       case 62 -> new Command.CoverWaiver(in.getLong());
       default -> readEarlier(tag, in);
@@ -139,6 +154,14 @@ public final class Entries {
               Command.RecoverLane.NO_ID);
       default -> throw MalformedException.unknown("Command", tag);
     };
+  }
+
+  private static Encoder writeIssuers(long issuers, Level level, Encoder out) {
+    return level.atLeast(Level.V7) ? out.putLong(issuers) : out;
+  }
+
+  private static long readIssuers(Decoder in, Level level) {
+    return level.atLeast(Level.V7) ? in.getLong() : Issuers.UNKNOWN;
   }
 
   private static Command.EndDebts.Answered readAnswered(Decoder in) {

@@ -25,7 +25,10 @@ public interface Witness {
   long DAMAGED = 2;
 
   /** Two for each partition that a cluster can have. */
-  int NOTES = 2 * 4096;
+  int POSITION_NOTES = 2 * 4096;
+
+  /** The rest keep what the lanes have written behind their answers. */
+  int NOTES = 2 * POSITION_NOTES + 1 + (1 << 16);
 
   long get(Slot slot);
 

@@ -8,8 +8,8 @@ import org.agrona.collections.Long2LongHashMap;
 
 /**
  * Gives each MME its own IND for a subscriber, so that one's vectors do not spoil another's. A
- * site's ten INDs are two halves of five, used in turn from one restart to the next: whatever a
- * crash lost of one half's table, the other half cannot collide with it.
+ * site's ten INDs are two {@link Halves} of five. A lane that may have lost some of one half's
+ * table goes on with the other, which cannot collide with it.
  *
  * <p>A half is five 16-bit entries, the most recently used first: an MME's id, then 3 bits of slot.
  */

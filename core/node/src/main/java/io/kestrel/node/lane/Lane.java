@@ -10,6 +10,7 @@ import io.kestrel.node.context.Stat;
 import io.kestrel.raft.Overlap;
 import io.kestrel.state.entry.Command;
 import io.kestrel.state.table.Epochs;
+import io.kestrel.state.table.Issuers;
 import io.kestrel.state.table.SubscriberTable;
 import io.kestrel.store.Column;
 import io.kestrel.store.Image;
@@ -19,6 +20,7 @@ import io.kestrel.store.Rows;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.IntSupplier;
 import org.agrona.collections.Long2LongHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -56,6 +58,7 @@ public final class Lane {
   private final LaneDisk disk;
   private final Rows rows;
   private final IndSlots slots;
+  private final Halves halves;
   private final List<Runnable> waiting = new ArrayList<>();
 
   /** The last that was written, which counts only once it is {@link #durable}. */
@@ -68,6 +71,7 @@ public final class Lane {
   private long floorSeq;
 
   private boolean damaged;
+  private boolean slotsLost;
 
   /** What a predecessor has offered, and its count of restarts. */
   private byte[] offered = {};
@@ -82,7 +86,12 @@ public final class Lane {
    */
   private int formerRestarts = -1;
 
-  public Lane(Context context, Memory memory, LaneDisk disk) {
+  /** The count that the recovery asks for. It selects the half of the INDs. */
+  private int wantedRestarts;
+
+  /** {@code unfencedNodes} are the other nodes that may have this replica, as {@link Issuers}. */
+  public Lane(Context context, Memory memory, LaneDisk disk, IntSupplier unfencedNodes) {
+    halves = new Halves(context, unfencedNodes);
     this.context = context;
     this.disk = disk;
     rows = new Rows(LAST_SEQ.end() + IndSlots.BYTES, memory);
@@ -112,18 +121,21 @@ public final class Lane {
     }
   }
 
-  /** The command that tells the log of this lane's epoch and restarts, or null if it knows them. */
+  /** The command that tells the log of this lane's epoch and half, or null if it knows them. */
   public @Nullable Command report(Epochs epochs) {
+    int site = context.site();
+    int restarts = durable.restarts();
+    long issuers = halves.issuers(restarts, epochs);
     boolean ahead =
-        durable.epoch() > epochs.epoch() || durable.restarts() > epochs.restarts(context.site());
-    return ahead
-        ? new Command.ReportEpoch(context.site(), durable.epoch(), durable.restarts())
-        : null;
+        durable.epoch() > epochs.epoch()
+            || restarts > epochs.restarts(site)
+            || (!isNew() && restarts == epochs.restarts(site) && issuers != epochs.issuers(site));
+    return ahead ? new Command.ReportEpoch(site, durable.epoch(), restarts, issuers) : null;
   }
 
   /** Opens a lane whose disk is vouched for. Returns false if the ceiling leaves it no SEQs. */
   public boolean open(Epochs epochs, Runnable then) {
-    int restarts = Math.max(written.restarts(), epochs.restarts(context.site())) + 1;
+    int restarts = halves.next(lastRestarts(epochs), !slotsLost, epochs);
     long next = Math.min(epoch(epochs) + 1, epochs.ceiling());
     long first = Math.max(end(epochs), next * epochs.windowSeqs());
     if (!open && written.equals(durable)) {
@@ -144,18 +156,29 @@ public final class Lane {
     }
   }
 
-  /** Begins a recovery from a current read of the log. */
-  public void beginRecovery(Epochs epochs) {
-    formerRestarts = Math.max(written.restarts(), epochs.restarts(context.site()));
+  /**
+   * Begins a recovery from a current read of the log.
+   *
+   * @param released the last lane to issue has stopped, and a table that came is that one's
+   */
+  public void beginRecovery(Epochs epochs, boolean released) {
+    formerRestarts = lastRestarts(epochs);
+    wantedRestarts = halves.next(formerRestarts, released && !isNew(), epochs);
     recoveryId = context.random.nextLong(1, Long.MAX_VALUE);
   }
 
   /** The command that ends a recovery which has begun. It may be submitted more than once. */
-  public @Nullable Command recovery(long waiver, Overlap overlap, boolean released) {
+  public @Nullable Command recovery(Epochs epochs, long waiver, Overlap overlap, boolean released) {
     return formerRestarts < 0
         ? null
         : new Command.RecoverLane(
-            context.site(), formerRestarts, waiver, recoveryId, overlap, released);
+            context.site(),
+            wantedRestarts - 1,
+            waiver,
+            recoveryId,
+            overlap,
+            released,
+            halves.issuers(wantedRestarts, epochs));
   }
 
   /** Whether the log has this lane's recovery, however its proposals ended. */
@@ -174,11 +197,10 @@ public final class Lane {
     }
     floorSeq = epochs.epoch() * epochs.windowSeqs();
     int restarts = epochs.restarts(context.site());
-    // A recovery of an earlier run, applied late, would bring back the half that the crash cut
-    // short.
-    boolean sameHalf = (restarts - formerRestarts) % 2 == 0;
+    // Before level 7, a recovery of an earlier run that is applied late changes halves once more.
+    boolean wrongHalf = (restarts - wantedRestarts) % 2 != 0;
     boolean tableLost = written.restarts() == 0 && formerRestarts > 0;
-    restarts += (sameHalf ? 1 : 0) + (tableLost ? EMPTY_DISK_RESTARTS : 0);
+    restarts += (wrongHalf ? 1 : 0) + (tableLost ? EMPTY_DISK_RESTARTS : 0);
     write(new LaneRecord.Epoch(epochs.epoch(), restarts));
     mergeIfLost(offered, offeredRestarts);
     offered = new byte[0];
@@ -297,7 +319,16 @@ public final class Lane {
     replay(LaneRecord.decode(in));
   }
 
-  private void replay(LaneRecord record) {
+  int restarts() {
+    return written.restarts();
+  }
+
+  /** The last run gave slots that neither the disk nor the witness has. */
+  void onSlotsLost() {
+    slotsLost = true;
+  }
+
+  void replay(LaneRecord record) {
     switch (record) {
       case LaneRecord.Epoch epoch -> {
         written = epoch;
@@ -337,6 +368,10 @@ public final class Lane {
   public void close() {
     open = false;
     rows.close();
+  }
+
+  private int lastRestarts(Epochs epochs) {
+    return Math.max(written.restarts(), epochs.restarts(context.site()));
   }
 
   /** Only the table that this one began without says who may hold its free slots. */

@@ -4,8 +4,10 @@ import io.kestrel.codec.Encodable;
 
 /** A lane's share of the write-ahead log. */
 public interface LaneDisk {
-  /** Writes a record behind the answers. A crash, or a disk that has stalled, can lose it. */
-  void writeBehind(Encodable record);
+  /** Writes a record behind the answers. A power cut, or a long stall, can lose it. */
+  default void writeBehind(Encodable record) {
+    keep(record);
+  }
 
   /** Writes a record, which is on disk no later than any that follows. */
   void keep(Encodable record);

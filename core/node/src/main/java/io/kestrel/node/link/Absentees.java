@@ -189,7 +189,7 @@ public final class Absentees {
     }
   }
 
-  /** Half of the nodes leave the silent one no majority, without which its tenures lapse. */
+  /** It takes half of the nodes, so that a few which are cut off give up no others. */
   private Presence agree(int id, Presence own) {
     if (own == Presence.HEARD || patience.isEndless()) {
       return own;

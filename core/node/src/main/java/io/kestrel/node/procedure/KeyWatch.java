@@ -2,7 +2,6 @@ package io.kestrel.node.procedure;
 
 import io.kestrel.node.context.Context;
 import io.kestrel.node.link.KeyCheck;
-import java.util.function.BooleanSupplier;
 import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -24,7 +23,6 @@ public final class KeyWatch {
   private final Context context;
   private final PartitionLog log;
   private final LongFunction<@Nullable KeyCheck> checks;
-  private final BooleanSupplier mayHaveASuccessor;
   private final long leaseNanos;
   private boolean ticked;
   private long tickNanos;
@@ -43,12 +41,7 @@ public final class KeyWatch {
   private long shownIndex;
   private long shownNanos;
 
-  public KeyWatch(
-      Context context,
-      PartitionLog log,
-      LongFunction<@Nullable KeyCheck> checks,
-      BooleanSupplier mayHaveASuccessor) {
-    this.mayHaveASuccessor = mayHaveASuccessor;
+  public KeyWatch(Context context, PartitionLog log, LongFunction<@Nullable KeyCheck> checks) {
     this.context = context;
     this.log = log;
     this.checks = checks;
@@ -104,9 +97,7 @@ public final class KeyWatch {
     if (mayWait && isAsking()) {
       return Verdict.WAIT;
     }
-    return betterSiteServes || mayYetGetLinks() || mayHaveASuccessor.getAsBoolean()
-        ? Verdict.GO_ELSEWHERE
-        : Verdict.CHECK;
+    return betterSiteServes || mayYetGetLinks() ? Verdict.GO_ELSEWHERE : Verdict.CHECK;
   }
 
   boolean resumedAfter(long nanos) {

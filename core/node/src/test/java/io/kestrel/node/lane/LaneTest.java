@@ -20,7 +20,8 @@ class LaneTest implements LaneDisk {
       new Lane(
           new Context(new Endpoint(NODE, 0, 1, 0), Timings.DEFAULT, new SplittableRandom(1)),
           new Memory(),
-          this);
+          this,
+          () -> 0);
 
   @Override
   public void writeBehind(Encodable record) {

@@ -120,15 +120,20 @@ public sealed interface Command {
   record CoverWaiver(long waiver) implements Command {}
 
   /** A lane has taken an epoch by itself. */
-  record ReportEpoch(int site, long epoch, int restarts) implements Command {}
+  record ReportEpoch(int site, long epoch, int restarts, long issuers) implements Command {
+    public ReportEpoch(int site, long epoch, int restarts) {
+      this(site, epoch, restarts, 0);
+    }
+  }
 
   /**
    * A lane that may have forgotten its epoch starts above the ceiling.
    *
    * @param released it follows a lane whose epochs the log knows, so the next one is enough
+   * @param issuers who may then be using each half of the site's INDs, or 0 before level 7
    */
   record RecoverLane(
-      int site, int restarts, long waiver, long id, Overlap overlap, boolean released)
+      int site, int restarts, long waiver, long id, Overlap overlap, boolean released, long issuers)
       implements Command {
     /** Before format 6, each copy of a recovery counted. */
     public static final long NO_ID = 0;
@@ -143,7 +148,7 @@ public sealed interface Command {
     }
 
     public RecoverLane(int site, int restarts, long waiver, long id, Overlap overlap) {
-      this(site, restarts, waiver, id, overlap, false);
+      this(site, restarts, waiver, id, overlap, false, 0);
     }
   }
 

@@ -30,6 +30,7 @@ public final class Epochs {
 
   private final Rules rules;
   private final int[] restarts = new int[SITES];
+  private final long[] issuers = new long[SITES];
 
   /** The id of each site's last recovery. */
   private final long[] recoveries = new long[SITES];
@@ -67,6 +68,16 @@ public final class Epochs {
     return restarts[site];
   }
 
+  /** See {@link Issuers}. */
+  public long issuers(int site) {
+    return issuers[site];
+  }
+
+  /** Whether a node that has lost the replica may still be using the INDs of the site's lane. */
+  public boolean sharesItsHalf(int site) {
+    return Integer.bitCount(Issuers.on(restarts[site], issuers[site])) > 1;
+  }
+
   public boolean hasRecovered(int site, long recoveryId) {
     return recoveries[site] == recoveryId;
   }
@@ -92,7 +103,10 @@ public final class Epochs {
 
   public void report(Command.ReportEpoch report) {
     epoch = Math.max(epoch, report.epoch());
-    restarts[report.site()] = Math.max(restarts[report.site()], report.restarts());
+    if (report.restarts() >= restarts[report.site()]) {
+      restarts[report.site()] = report.restarts();
+      issuers[report.site()] = report.issuers();
+    }
   }
 
   /** A copy of the site's last recovery spends no more of the cards' range. */
@@ -110,7 +124,11 @@ public final class Epochs {
     if (!named || !hasRecovered(lane.site(), lane.id())) {
       recoveries[lane.site()] = lane.id();
       epoch = (lane.released() ? epoch : ceiling()) + 1;
-      restarts[lane.site()] = Math.max(restarts[lane.site()], lane.restarts()) + 1;
+      int last = Math.max(restarts[lane.site()], lane.restarts());
+      // A lane that names the issuers gets the half that it has chosen, whatever came between.
+      boolean otherHalf = lane.issuers() != Issuers.UNKNOWN && (last - lane.restarts()) % 2 != 0;
+      restarts[lane.site()] = last + (otherHalf ? 2 : 1);
+      issuers[lane.site()] = lane.issuers();
     }
   }
 
@@ -178,6 +196,14 @@ public final class Epochs {
     Arrays.setAll(recoveries, _ -> in.getLong());
     Arrays.setAll(coveredGenerations, _ -> in.getLong());
     Arrays.setAll(recoveredGenerations, _ -> in.getLong());
+  }
+
+  public void saveIssuers(Encoder out) {
+    Arrays.stream(issuers).forEach(out::putLong);
+  }
+
+  public void loadIssuers(Decoder in) {
+    Arrays.setAll(issuers, _ -> in.getLong());
   }
 
   public void save(Encoder out) {

@@ -20,6 +20,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.LongToIntFunction;
 import java.util.function.Predicate;
 
 /**
@@ -39,6 +40,7 @@ final class Station {
   private final Set<Endpoint> dialling = new HashSet<>();
   private List<Endpoint> wanted = List.of();
   private Predicate<Endpoint> admitted = _ -> true;
+  private LongToIntFunction partitionOf = _ -> 0;
 
   Station(Mesh mesh, Endpoint self, Release release, Loop loop, Core core) {
     this.mesh = mesh;
@@ -64,6 +66,7 @@ final class Station {
 
   /** From now on it takes no new link from a node that this cluster file lacks. */
   void admit(Topology topology) {
+    partitionOf = topology::partitionOf;
     admitted = peer -> peer.role() != Endpoint.Role.NODE || topology.endpoints().contains(peer);
   }
 
@@ -119,6 +122,7 @@ final class Station {
     private final Socket socket;
     private final Endpoint peer;
     private final Release peerRelease;
+    private final SplitWatch splits = new SplitWatch(process);
     private long unwrittenBytes;
     private int silentSweeps;
     private boolean closed;
@@ -147,6 +151,7 @@ final class Station {
         if (peerRelease.level() == Level.V6) {
           EarlierReader.check(self, peer, bytes);
         }
+        splits.onSent(message);
         mesh.world().traceMessage(() -> socket + " " + message);
         unwrittenBytes += bytes.length;
         loop.write(() -> {
@@ -169,18 +174,23 @@ final class Station {
     @Override
     public void close() {
       closed = true;
+      splits.onClosed();
       loop.write(socket::close);
     }
 
     void receive(byte[] bytes) {
       if (!closed) {
         silentSweeps = 0;
+        if (peer.role() == Endpoint.Role.AGENT) {
+          splits.onReceived(bytes, partitionOf);
+        }
         core.onMessage(this, new Decoder(bytes));
       }
     }
 
     void end() {
       closed = true;
+      splits.onClosed();
       if (open.remove(peer, this)) {
         core.onClose(this);
       }

@@ -15,6 +15,7 @@ public final class SimProcess {
   private final List<Runnable> onResume = new ArrayList<>();
   private final List<Consumer<Boolean>> onEnd = new ArrayList<>();
   private long clockOffsetNanos;
+  private long steadySinceNanos = Long.MIN_VALUE;
   private boolean alive = true;
   private boolean paused;
   private boolean dark;
@@ -47,6 +48,7 @@ public final class SimProcess {
 
   public void jumpClock(long forwardNanos) {
     clockOffsetNanos += forwardNanos;
+    steadySinceNanos = world.nowNanos();
   }
 
   /** Freezes every thread, some of them between reading the clock and writing their output. */
@@ -59,6 +61,7 @@ public final class SimProcess {
 
   public void resume() {
     paused = false;
+    steadySinceNanos = world.nowNanos();
     List<Runnable> waiting = List.copyOf(onResume);
     onResume.clear();
     waiting.forEach(action -> after(world.roughly(World.MICROSECOND, World.MS), action));
@@ -79,6 +82,11 @@ public final class SimProcess {
 
   public boolean isPaused() {
     return paused;
+  }
+
+  /** Whether it has had no pause, and no jump of its clock, in that time. */
+  public boolean hasRunSteadilyFor(long nanos) {
+    return steadySinceNanos < world.nowNanos() - nanos;
   }
 
   public int site() {

@@ -10,57 +10,36 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * A silent node's partition is rebuilt on another, and the node then returns with nobody to ask.
  */
 class FormerHolderTest {
-  private record Outcome(Card card, List<Long> issued, List<Long> late) {}
-
-  @Test
-  void itRepeatsNoSqnOfItsSuccessor() {
-    afterItsReturn(false, o -> assertThat(o.late).isNotEmpty().noneMatch(o.issued::contains));
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void itGivesFreshVectorsWhateverItsFileSays(boolean hasNewFile) {
+    afterItsReturn(hasNewFile, NodeHost::kill, NodeHost::start);
   }
 
   @Test
-  void itGivesNoVectorIfItsFileSaysThatThePartitionIsToMove() {
-    afterItsReturn(true, o -> assertThat(o.late).isEmpty());
+  void soDoesOneThatWasOnlyPaused() {
+    afterItsReturn(true, NodeHost::pause, NodeHost::resume);
   }
 
   @Test
-  void norDoesOneThatWasOnlyPaused() {
-    afterItsReturn(true, NodeHost::pause, NodeHost::resume, o -> assertThat(o.late).isEmpty());
-  }
-
-  @Test
-  void aMoveThatIsDueStopsNoVectorBeforeTheSiteCanHaveBeenSuspended() {
+  void aMoveThatIsDueStopsNoVector() {
     tell(s -> {
       Card card = new Card(s, 1).put(0);
       isolateWithAMoveDue(s, card);
-      s.run(30_000);
+      s.run(70_000);
       assertThat(card.fetch(C, 3)).hasSize(3).allMatch(card::accepts);
       card.delete();
     });
   }
 
   @Test
-  @ExpectedToFail(
-      value =
-          "it looks like any restart in a split: journal/bugs/former-holder-gives-stale-vectors.md",
-      withExceptions = AssertionError.class)
-  @FailsOnlyWith("the vectors after its return")
-  void itGivesNoStaleVectorIfItsFileIsOld() {
-    afterItsReturn(
-        false,
-        o -> assertThat(o.late).as("the vectors after its return").allMatch(o.card::accepts));
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "it cannot rule out a successor: journal/bugs/former-holder-gives-stale-vectors.md",
-      withExceptions = AssertionError.class)
-  @FailsOnlyWith("the vectors after its restart")
   void aNodeThatRestartsAloneWithAMoveDueAuthenticates() {
     tell(s -> {
       Card card = new Card(s, 1).put(0);
@@ -86,15 +65,8 @@ class FormerHolderTest {
     return holder;
   }
 
-  private static void afterItsReturn(boolean hasNewFile, Consumer<Outcome> check) {
-    afterItsReturn(hasNewFile, NodeHost::kill, NodeHost::start, check);
-  }
-
   private static void afterItsReturn(
-      boolean hasNewFile,
-      Consumer<NodeHost> leave,
-      Consumer<NodeHost> comeBack,
-      Consumer<Outcome> check) {
+      boolean hasNewFile, Consumer<NodeHost> leave, Consumer<NodeHost> comeBack) {
     tell(
         1,
         SickSiteTest.IMPATIENT,
@@ -125,7 +97,7 @@ class FormerHolderTest {
           for (long mme = 10; mme < 15; mme++) {
             late.addAll(card.fetchAs(mme, C, 3));
           }
-          check.accept(new Outcome(card, issued, late));
+          assertThat(late).hasSize(15).noneMatch(issued::contains).allMatch(card::accepts);
           former.kill();
           former.reconfigure(s.cluster.topology());
           card.delete();

@@ -4,26 +4,98 @@ import static io.kestrel.simulator.traps.SickSiteTest.IMPATIENT;
 import static io.kestrel.simulator.traps.Story.A;
 import static io.kestrel.simulator.traps.Story.ALICE;
 import static io.kestrel.simulator.traps.Story.tell;
+import static io.kestrel.simulator.world.World.MS;
 import static io.kestrel.simulator.world.World.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.aka.Sqn;
 import io.kestrel.check.TestSubscribers;
+import io.kestrel.node.Tuning;
 import io.kestrel.protocol.Request;
 import io.kestrel.simulator.cluster.NodeHost;
 import io.kestrel.simulator.traffic.Mme;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** Two restarts bring a lane back to the half of its INDs in which an MME holds a vector. */
+/** Two recoveries bring a lane back to the half of its INDs in which an MME holds a vector. */
 class HeldVectorTrapsTest {
   @Test
-  void aMoveAfterARestartTakesTheTableOfIndsAlong() {
+  void aKillLosesNoSlotThatTheDiskLacks() {
+    tell(s -> outlastAKill(s, () -> s.node(A).setSlow(150 * MS)));
+  }
+
+  @Test
+  void norOneThatAFullDiskHasDropped() {
+    tell(s -> outlastAKill(s, () -> s.node(A).setFull(true)));
+  }
+
+  @Test
+  void aLaneChangesHalvesIfTheWitnessHasOverflowedToo() {
+    Story.tellOnce(
+        1,
+        Tuning.DEFAULT,
+        s -> {
+          Card card = new Card(s, 1).put(0);
+          s.succeed(s.second.fetch(ALICE - 1, A, 1));
+          s.network.isolate(A);
+          s.node(A).setFull(true);
+          s.run(1000);
+          long held = hold(s);
+          for (int air = 0; air < 1 << 15; air++) {
+            assertThat(card.fetchAs(1 + air % 2, A, 1)).hasSize(1);
+          }
+          s.restart(A);
+          s.run(1000);
+          assertThat(indOf(s, s.second) / 5).isNotEqualTo(Sqn.ind(held) / 5);
+          s.node(A).setFull(false);
+          card.delete();
+        });
+  }
+
+  @Test
+  void aHeldVectorOutlastsARestartAndARebuildWhileTheOldNodeIsStillDown() {
+    tell(
+        1,
+        IMPATIENT,
+        s -> {
+          long held = holdTheTopSlot(s);
+          restartAndServe(s);
+          rebuild(s);
+          assertStaysFresh(s, held);
+        });
+  }
+
+  @Test
+  void soDoesOneAMergeAnEmptyDiskAndRestarts() {
+    tell(
+        1,
+        IMPATIENT,
+        s -> {
+          hold(s);
+          restartAndServe(s);
+          hold(s);
+          restartAndServe(s);
+          rebuild(s);
+          s.heal();
+          s.run(500);
+          long held = hold(s);
+          s.wipe(A);
+          s.heal();
+          s.run(500);
+          restartAndServe(s);
+          assertStaysFresh(s, held);
+        });
+  }
+
+  @Test
+  void aMoveTakesBothHalvesOfTheTableAlong() {
     tell(s -> {
       long held = holdTheTopSlot(s);
-      restartAndServe(s);
+      changeHalves(s);
       move(s);
+      changeHalves(s);
       assertSurvivesTheOtherMmes(s, held);
     });
   }
@@ -37,6 +109,7 @@ class HeldVectorTrapsTest {
       s.heal();
       move(s);
       move(s);
+      changeHalves(s);
       assertSurvivesTheOtherMmes(s, held);
     });
   }
@@ -48,7 +121,7 @@ class HeldVectorTrapsTest {
         IMPATIENT,
         s -> {
           long held = holdTheTopSlot(s);
-          restartAndServe(s);
+          changeHalves(s);
           NodeHost old = s.node(A);
           old.setFull(true);
           beginMove(s);
@@ -120,7 +193,7 @@ class HeldVectorTrapsTest {
       value = "only the dead node has the table: journal/bugs/rebuild-loses-the-table-of-inds.md",
       withExceptions = AssertionError.class)
   @FailsOnlyWith("HELD_VECTOR")
-  void aHeldVectorOutlastsOtherMmesWhileTheOldNodeIsStillDown() {
+  void aHeldVectorOutlastsARebootAndARebuildWhileTheOldNodeIsStillDown() {
     tell(
         1,
         IMPATIENT,
@@ -136,13 +209,13 @@ class HeldVectorTrapsTest {
       value = "both ends are in use: journal/bugs/merged-table-meets-an-empty-disk.md",
       withExceptions = AssertionError.class)
   @FailsOnlyWith("HELD_VECTOR")
-  void aVectorIssuedAfterAMergeOutlastsAnEmptyDisk() {
+  void aVectorIssuedAfterAMergeOutlastsAnEmptyDiskAndAReboot() {
     tell(
         1,
         IMPATIENT,
         s -> {
           hold(s);
-          restartAndServe(s);
+          changeHalves(s);
           hold(s);
           rebuildBesideADeadNode(s);
           s.heal();
@@ -151,7 +224,7 @@ class HeldVectorTrapsTest {
           s.wipe(A);
           s.heal();
           s.run(500);
-          restartAndServe(s);
+          changeHalves(s);
           assertSurvivesTheOtherMmes(s, held);
         });
   }
@@ -184,7 +257,7 @@ class HeldVectorTrapsTest {
     tell(s -> {
       for (int disk = 0; disk < 3; disk++) {
         long held = hold(s);
-        restartAndServe(s);
+        changeHalves(s);
         s.wipe(A);
         s.heal();
         s.run(500);
@@ -220,6 +293,29 @@ class HeldVectorTrapsTest {
     return held;
   }
 
+  private static void changeHalves(Story s) {
+    s.reboot(A);
+    s.heal();
+    s.run(500);
+  }
+
+  /** A sixth MME takes the first one's slot, which is the next to go by the disk's table. */
+  private static void outlastAKill(Story s, Runnable holdUpTheDisk) {
+    holdTheTopSlot(s);
+    s.network.isolate(A);
+    s.run(1000);
+    holdUpTheDisk.run();
+    long held = s.succeed(s.second.fetch(ALICE, A, 1)).value();
+    s.node(A).kill();
+    s.node(A).setSlow(0);
+    s.restart(A);
+    s.run(1000);
+    long used = s.succeed(s.clients.mmes().getFirst().authenticate(ALICE, A, 1)).value();
+    assertThat(Sqn.ind(used) / 5).as("the half").isEqualTo(Sqn.ind(held) / 5);
+    assertThat(s.succeed(s.second.challenge(ALICE, A)).value()).isEqualTo(held);
+    s.node(A).setFull(false);
+  }
+
   /** A lane counts a restart only once it serves. */
   private static void restartAndServe(Story s) {
     s.restart(A);
@@ -228,7 +324,11 @@ class HeldVectorTrapsTest {
   }
 
   private static void rebuildBesideADeadNode(Story s) {
-    restartAndServe(s);
+    changeHalves(s);
+    rebuild(s);
+  }
+
+  private static void rebuild(Story s) {
     s.node(A).kill();
     beginMove(s);
     s.run(7000);
@@ -253,10 +353,17 @@ class HeldVectorTrapsTest {
   }
 
   private static void assertSurvivesTheOtherMmes(Story s, long held) {
-    for (Mme other : List.of(s.second, s.clients.mmes().getFirst())) {
-      long used = s.succeed(other.authenticate(ALICE, A, 1)).value();
-      assertThat(Sqn.ind(used) / 5).as("the half").isEqualTo(Sqn.ind(held) / 5);
-    }
+    assertThat(assertStaysFresh(s, held))
+        .as("the others' vectors, on its half")
+        .allMatch(used -> Sqn.ind(used) / 5 == Sqn.ind(held) / 5);
+  }
+
+  private static List<Long> assertStaysFresh(Story s, long held) {
+    List<Long> used =
+        Stream.of(s.second, s.clients.mmes().getFirst())
+            .map(other -> s.succeed(other.authenticate(ALICE, A, 1)).value())
+            .toList();
     assertThat(s.succeed(s.first.challenge(ALICE, A)).value()).isEqualTo(held);
+    return used;
   }
 }

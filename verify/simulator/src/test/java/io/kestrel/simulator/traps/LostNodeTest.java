@@ -233,7 +233,7 @@ class LostNodeTest {
 
   @ParameterizedTest
   @ValueSource(ints = {2, 4})
-  void noCardRefusesAVectorOfANodeThatIsCutOffWithItsMmes(int nodes) {
+  void aNodeThatIsCutOffWithItsMmesAndItsStandInBothGiveFreshVectors(int nodes) {
     tell(
         nodes,
         QUICK,
@@ -241,34 +241,29 @@ class LostNodeTest {
           Card card = new Card(s, 1).put(0);
           suspendC(s);
           NodeHost former = s.node(A);
-          s.cutOff(former, s.agent(A));
-          s.run(1000);
-          assertThat(fetchAll(card)).hasSize(5).allMatch(card::accepts);
-
-          // The agent changes sides. A restart brings the successor to the first one's INDs.
           s.cutOff(former);
-          s.world.poll(() -> rebuilds(s) > 0, 5 * SECOND);
-          assertThat(s.cluster.total("replicas_fenced")).isOne();
-          s.run(2000);
-          standIn(s, A).restart();
-          s.run(1500);
-          assertThat(fetchAll(card))
-              .hasSize(5)
-              .allMatch(sqn -> Sqn.ind(sqn) < 10 && card.accepts(sqn));
+          s.run(5500);
+          NodeHost standIn = standIn(s, A);
+          List<Runnable> faults =
+              List.of(() -> {}, former::kill, standIn::kill, standIn::losePower, standIn::wipe);
+          // With two nodes, none would remember the partition after the last of these.
+          for (Runnable fault : faults.subList(0, nodes == 2 ? 4 : 5)) {
+            fault.run();
+            s.cluster.nodes(A).forEach(Host::start);
+            s.cutOff(former);
+            s.run(7500);
+            assertSiteAuthenticates(s, card);
 
-          s.cutOff(former, s.agent(A));
-          for (int restarts = 0; restarts < 3; restarts++) {
-            s.agent(A).restart();
-            s.run(1000);
-            assertThat(fetchAll(card)).allMatch(card::accepts);
-            former.restart();
+            // The agent changes sides.
+            s.cutOff(former, s.agent(A));
+            assertSiteAuthenticates(s, card);
           }
           card.delete();
         });
   }
 
   @Test
-  void norOfOneThatReturnsInASplitToAllButItsSuccessor() {
+  void soDoesOneThatReturnsInASplitToAllButItsStandIn() {
     tell(
         4,
         QUICK,
@@ -276,29 +271,96 @@ class LostNodeTest {
           Card card = new Card(s, 1).put(0);
           s.node(A).kill();
           s.run(10_500);
-          assertThat(fetchAll(card)).hasSize(5).allMatch(card::accepts);
+          assertSiteAuthenticates(s, card);
           s.network.isolate(A);
           standIn(s, A).kill();
           s.node(A).start();
-          s.agent(A).restart();
-          s.run(3000);
-          assertThat(fetchAll(card)).allMatch(card::accepts);
+          assertSiteAuthenticates(s, card);
+          card.delete();
+        });
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void theLastNodeOfALoneSiteAuthenticatesThroughItsRestarts(boolean standsIn) {
+    tell(
+        2,
+        QUICK,
+        s -> {
+          Card card = new Card(s, 1).put(0);
+          NodeHost last = standsIn ? sibling(s, A) : s.node(A);
+          (standsIn ? s.node(A) : sibling(s, A)).losePower();
+          s.run(10_500);
+          s.network.isolate(A);
+          s.run(10_000);
+          for (int restarts = 0; restarts < 3; restarts++) {
+            assertSiteAuthenticates(s, card);
+            last.restart();
+          }
           card.delete();
         });
   }
 
   @Test
-  void aLoneSiteAuthenticatesWhileMostOfItsNodesRun() {
+  void aThirdHolderLeavesTheVectorsToAnotherSiteWhileOneServes() {
     tell(
-        3,
+        4,
         QUICK,
         s -> {
-          s.network.isolate(A);
-          s.restart(A);
+          Card card = new Card(s, 1).put(0);
+          NodeHost second = loseTwoHolders(s, A);
+          assertThat(fetchAll(card))
+              .hasSize(5)
+              .allMatch(sqn -> Sqn.ind(sqn) / 10 != A && card.accepts(sqn));
+          for (NodeHost former : List.of(s.node(A), second)) {
+            s.cutOff(former, s.agent(A));
+            former.start();
+            assertSiteAuthenticates(s, card);
+            former.kill();
+          }
+
+          s.network.rejoin();
           s.run(1000);
-          sibling(s, A).kill();
-          s.run(20_000);
+          s.network.isolate(A);
+          assertThat(fetchAll(card)).hasSize(5).allMatch(card::accepts);
+
+          s.network.heal();
+          s.node(A).start();
+          s.run(1000);
+          assertSiteAuthenticates(s, card);
+          card.delete();
+        });
+  }
+
+  @Test
+  void twoThirdHoldersDoNotLeaveTheVectorsToEachOther() {
+    Story.tellOnce(
+        4,
+        QUICK,
+        s -> {
+          loseTwoHolders(s, A);
+          loseTwoHolders(s, B);
+          s.cluster.nodes(C).forEach(Host::kill);
+          s.run(1000);
           s.seqFrom(A);
+          s.seqFrom(B);
+        });
+  }
+
+  @Test
+  void aNodeThatHasTakenItsShareBackLeavesAHalfFreeAgain() {
+    tell(
+        2,
+        QUICK,
+        s -> {
+          suspendC(s);
+          for (int losses = 0; losses < 2; losses++) {
+            s.node(A).kill();
+            s.run(5000);
+            s.seqFrom(A);
+            s.node(A).start();
+            s.run(9000);
+          }
         });
   }
 
@@ -482,6 +544,23 @@ class LostNodeTest {
         .filter(one -> one.status().stream().anyMatch(shard -> !shard.replicas().isEmpty()))
         .findFirst()
         .orElseThrow();
+  }
+
+  /** Returns the second. */
+  private static NodeHost loseTwoHolders(Story s, int site) {
+    s.node(site).kill();
+    s.run(10_500);
+    NodeHost second = standIn(s, site);
+    second.kill();
+    s.run(10_500);
+    return second;
+  }
+
+  /** An agent that has just started asks any replica that it reaches. */
+  static void assertSiteAuthenticates(Story s, Card card) {
+    s.agent(A).restart();
+    s.run(1000);
+    assertThat(fetchAll(card)).hasSize(5).allMatch(sqn -> Sqn.ind(sqn) < 10 && card.accepts(sqn));
   }
 
   private static void loseForGood(NodeHost node) {
