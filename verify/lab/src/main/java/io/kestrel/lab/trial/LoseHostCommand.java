@@ -30,6 +30,9 @@ public final class LoseHostCommand implements Callable<Integer> {
   @Option(names = "--duration", paramLabel = "TIME", description = "Of each phase (default: 40s).")
   Duration duration = Duration.ofSeconds(40);
 
+  @Option(names = "--crash", description = "Its connections close. Otherwise they fall silent.")
+  boolean crash;
+
   @Mixin TrialOptions options = new TrialOptions(1_000_000);
   @Mixin LoadOptions traffic = new LoadOptions();
 
@@ -47,21 +50,28 @@ public final class LoseHostCommand implements Callable<Integer> {
     if (nodes.size() < 2) {
       throw new LabException("this needs --nodes-per-site 2 or more");
     }
+    List<Member> lost = nodes.subList(0, 1);
     trial.killSite("kill", false, false);
     trial.warmUp(load.rates(), load.warmUp);
     new Maintenance(trial.lab()).awaitSuspension("a");
     summary.measure(trial, "calm", duration);
-    trial.phase("freeze");
-    trial.faults().freeze(nodes.subList(0, 1), true);
-    summary.measure(trial, "loss", duration);
+    trial.phase("loss");
+    trial.faults().freeze(lost, true);
+    if (crash) {
+      trial.faults().kill(lost);
+    }
+    trial.watch(duration);
     summary.measure(trial, "after", duration);
-    trial.faults().kill(nodes.subList(0, 1));
+    trial.faults().kill(lost);
   }
 
   private void print(LoadReport report, PrintWriter out) {
     summary.print(report, out);
-    report.faults().stream()
-        .filter(mark -> mark.fault() == Fault.DISK_LOST)
-        .forEach(mark -> out.printf(Locale.ROOT, "loss resumed_s=%.2f%n", mark.resumedSeconds()));
+    report.phases().stream()
+        .filter(phase -> phase.name().equals("loss"))
+        .forEach(loss -> {
+          Trial.REQUESTS.forEach(kind -> BenchSummary.printWaits(new Figures(loss), kind, out));
+          out.printf(Locale.ROOT, "loss resumed_s=%.2f%n", loss.settledSeconds());
+        });
   }
 }
