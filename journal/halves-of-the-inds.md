@@ -60,6 +60,9 @@ That takes three parts.
 
 The simulator's new check, that a replica which is cut off sends no AIR away, failed 3 of seeds 1 to 100 under the old rule.
 
+The ring costs nothing that we could measure. With one core a site and a site dead, three alternating runs at twice the peak took 10.4, 10.2 and 10.2 µs a request before, and 10.3, 10.3 and 10.1 with it.
+The host stole up to 13% of the time, so the waits of those runs rank nothing.
+
 ### What is left
 
 | Case | Cost | Why it stays |

@@ -99,6 +99,7 @@ Its generation keeps its count. A higher count could have beaten a successor tha
 - A replica that knew itself to be suspended never heard of its successor, since it sends nothing. Its sibling now tells it.
 - A site whose nodes had all restarted gave up one that was merely late. That fenced a good disk, and then waited for a waiver, since nothing vouched for the source. It now rebuilds only what a running node remembers.
 - A stand-in was granted its generation, restarted, and gave way to the node that had returned. The other site had rebooted, so it only asked, and waited for that generation for ever. Such an ask now supersedes the node, which sets its files aside.
+- After a power cut in the last instant of a hand-over, the home began an empty replica 4 ms before the dormant copy would have woken. The copy then slept on, and the empty one waited for a waiver. It now wakes beside an empty replica too.
 - The tenure was first checked ahead of the lease. A node that restarted beside a dead sibling then sent its first AIRs away, where it used to hold them for a round trip.
 
 ## In the lab

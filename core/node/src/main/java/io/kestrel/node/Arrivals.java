@@ -147,7 +147,7 @@ final class Arrivals {
     arrival.sender = null;
     if (arrival.loader != null || shard.neighbours.servesAt(shard.context.site(), id)) {
       discard(id);
-    } else if (shard.placement.isOnNoSibling(id) && arrival.partition.onStored == null) {
+    } else if (shard.placement.hasDataOnNoSibling(id) && arrival.partition.onStored == null) {
       wake(arrival.partition).start(false); // It recovers, as an old disk does.
     }
   }

@@ -173,9 +173,17 @@ final class Placement {
    * old one, and name a node that has long been removed, so it takes some sign of a replica there.
    */
   boolean isOnNoSibling(int partition) {
-    return siblingWith(partition) == null
-        && others.get(self.site()).stream().allMatch(neighbours::hasListed)
-        && knowsEveryNode();
+    return siblingWith(partition) == null && haveAllListed();
+  }
+
+  /** The same, but for a sibling that has just drawn that conclusion too. */
+  boolean hasDataOnNoSibling(int partition) {
+    Neighbour holder = siblingWith(partition);
+    return (holder == null || holder.hasAnEmptyReplica(partition)) && haveAllListed();
+  }
+
+  private boolean haveAllListed() {
+    return others.get(self.site()).stream().allMatch(neighbours::hasListed) && knowsEveryNode();
   }
 
   private boolean hasJustListed(Endpoint shard) {

@@ -116,6 +116,12 @@ public final class Neighbour {
     return link.isWritable();
   }
 
+  /** Whether it has begun a replica that has neither a generation nor any keys. */
+  public boolean hasAnEmptyReplica(int partition) {
+    ToShard.Hosting hosting = hosted[partition];
+    return hosting != null && hosting.generation() == 0 && hosting.keysIndex() == 0;
+  }
+
   /** The generation of its replica, or -1 if it has none. */
   public long generation(int partition) {
     ToShard.Hosting hosting = hosted[partition];
