@@ -1,6 +1,5 @@
 package io.kestrel.node;
 
-import io.kestrel.state.table.Issuers;
 import io.kestrel.codec.Level;
 import io.kestrel.node.lane.Lane;
 import io.kestrel.node.link.Neighbour;
@@ -12,6 +11,7 @@ import io.kestrel.raft.Bequest;
 import io.kestrel.raft.Replica;
 import io.kestrel.state.PartitionState;
 import io.kestrel.state.entry.Command;
+import io.kestrel.state.table.Issuers;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 

@@ -1,6 +1,5 @@
 package io.kestrel.node;
 
-import io.kestrel.state.table.Issuers;
 import io.kestrel.codec.Decoder;
 import io.kestrel.codec.Encodable;
 import io.kestrel.codec.Endpoint;
@@ -13,6 +12,7 @@ import io.kestrel.protocol.Counter;
 import io.kestrel.protocol.Readiness;
 import io.kestrel.protocol.ToAgent;
 import io.kestrel.raft.Generation;
+import io.kestrel.state.table.Issuers;
 import io.kestrel.store.Replay;
 import io.kestrel.store.Store;
 import java.util.ArrayList;

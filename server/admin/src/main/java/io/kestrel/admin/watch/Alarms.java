@@ -32,7 +32,6 @@ final class Alarms {
         "Start or undrain the node that they belong to. If it is lost, replace or remove it."),
     REBUILD_WAITING("The runbook says when a site rebuilds a lost node by itself."),
     NO_ROOM("Start or replace the missing node, or give these more memory and disk."),
-    NODE_FENCED("Restore their links, or start the other nodes of their site."),
     NODE_DRAINED("Restart them, or run `hss node undrain`."),
     NODE_SLOW(
         "Look for stolen CPU time, swapping or a CPU limit on its host, or a very busy peer."),
@@ -303,11 +302,6 @@ final class Alarms {
         Kind.NO_ROOM,
         "replicas_without_room",
         "lack the memory or disk for another node's partitions");
-    raiseFor(
-        site,
-        Kind.NODE_FENCED,
-        "replicas_fenced",
-        "give no vectors for partitions that a node out of their reach may have rebuilt");
   }
 
   private void checkProbation(Site site) {

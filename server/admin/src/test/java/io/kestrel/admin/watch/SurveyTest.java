@@ -190,7 +190,6 @@ class SurveyTest {
   @CsvSource({
     "replicas_standing_in, STANDING_IN",
     "replicas_without_room, NO_ROOM",
-    "replicas_fenced, NODE_FENCED",
     "probation_step, NODE_SLOW",
     "site_far, SITE_FAR",
     "drained, NODE_DRAINED"

@@ -1,6 +1,5 @@
 package io.kestrel.lab.trial;
 
-import io.kestrel.check.Fault;
 import io.kestrel.config.Member;
 import io.kestrel.lab.LabException;
 import io.kestrel.lab.Maintenance;
