@@ -20,9 +20,6 @@ import java.util.stream.Stream;
  * replicas are on twin shards, whose link has a trunk of its own on their own threads.
  */
 final class TrunkPlans {
-  /** Fewer trunks make fuller packets, but more work for each thread that runs one. */
-  private static final int THREADS_A_TRUNK = 4;
-
   private static final Comparator<Shape> ORDER =
       Comparator.comparingInt(Shape::site).thenComparingInt(Shape::id);
 
@@ -89,12 +86,12 @@ final class TrunkPlans {
     if (isShard(ours) && isShard(theirs)) {
       return self.id == node.id && ours.thread() == theirs.thread()
           ? new Key(Traffic.TWINS, ours.thread())
-          : new Key(Traffic.SHARDS, ours.thread() / THREADS_A_TRUNK);
+          : new Key(Traffic.SHARDS, ours.thread() / threadsATrunk());
     }
     int loop = (isShard(ours) ? theirs : ours).thread();
     return loop == (isShard(ours) ? node : self).loops
         ? new Key(Traffic.ADMIN, 0)
-        : new Key(Traffic.CALLS, loop / THREADS_A_TRUNK);
+        : new Key(Traffic.CALLS, loop / threadsATrunk());
   }
 
   private TrunkPlan plan(Key key, Function<Endpoint, InetSocketAddress> address) {
@@ -107,10 +104,18 @@ final class TrunkPlans {
   }
 
   /** A process's threads take its peers in turn. */
-  private static int threadOf(Key key, Shape peer) {
+  private int threadOf(Key key, Shape peer) {
     return key.traffic == Traffic.TWINS
         ? key.number
-        : key.number * THREADS_A_TRUNK + peer.id + peer.site + key.traffic.ordinal();
+        : key.number * threadsATrunk() + peer.id + peer.site + key.traffic.ordinal();
+  }
+
+  /**
+   * Fewer trunks make fuller packets, but more work for each thread that runs one. An agent on its
+   * own may send all its calls to one node.
+   */
+  private int threadsATrunk() {
+    return self.shards > 0 ? 8 : 4;
   }
 
   private static boolean isShard(Endpoint core) {

@@ -42,8 +42,8 @@ class TrunkPlansTest {
     var first = new Shape(0, 1, 8, 8);
     var second = new Shape(1, 1, 8, 8);
     List<TrunkPlan> plans = plans(first, second);
-    assertThat(plans).hasSize(8 + 5);
-    assertThat(plans(first, new Shape(1, 2, 8, 8))).hasSize(5);
+    assertThat(plans).hasSize(8 + 3);
+    assertThat(plans(first, new Shape(1, 2, 8, 8))).hasSize(3);
     for (int thread = 0; thread < 8; thread++) {
       var ends = new TrunkPlan.Ends(first.shard(thread), second.shard(thread));
       assertThat(plans)

@@ -181,6 +181,13 @@ public final class Reactor implements Executor, AutoCloseable {
     }
   }
 
+  /** The same, after a wait. */
+  public void executeIn(long nanos, Runnable task) {
+    execute(() -> {
+      var _ = loop.schedule(() -> guard(task), nanos, TimeUnit.NANOSECONDS);
+    });
+  }
+
   /**
    * Runs code of the core at a fresh time. Channel handlers call it, because Netty would catch what
    * the core throws and carry on.
@@ -240,7 +247,9 @@ public final class Reactor implements Executor, AutoCloseable {
 
     lastPollNanos = thisPollNanos;
     thisPollNanos = System.nanoTime();
-    busy = loop.run(busy ? BUSY_WAIT_NANOS : IDLE_WAIT_NANOS) > 0;
+    // Idle threads wake together, so that their heartbeats do not miss each other's packets.
+    long idleNanos = IDLE_WAIT_NANOS - Math.floorMod(thisPollNanos, IDLE_WAIT_NANOS);
+    busy = loop.run(busy ? BUSY_WAIT_NANOS : idleNanos) > 0;
     endStep();
     // A shard comes before its thread's agent, so that a call to it is answered in the same turn.
     for (int i = 0; i < seats.size(); i++) {

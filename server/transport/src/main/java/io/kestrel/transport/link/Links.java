@@ -24,6 +24,8 @@ public final class Links {
   private final LinkSettings settings;
   private final Map<Endpoint, CoreLinks> cores = new ConcurrentHashMap<>();
   private final Map<Reactor, Trunks> threads = new ConcurrentHashMap<>();
+  private final WriteBudget nearWrites = WriteBudget.withinTheSite();
+  private final WriteBudget farWrites = WriteBudget.toOtherSites();
 
   public Links(LinkSettings settings) {
     this.settings = settings;
@@ -32,7 +34,8 @@ public final class Links {
   /** Has the reactor drive the core. Add every core before listening or dialling. */
   public void add(Reactor reactor, Core core, Endpoint self) {
     cores.put(self, new CoreLinks(reactor, core));
-    threads.computeIfAbsent(reactor, _ -> new Trunks(reactor, settings, cores));
+    threads.computeIfAbsent(
+        reactor, _ -> new Trunks(reactor, settings, cores, nearWrites, farWrites));
   }
 
   /** Accepts trunks on a shard's thread, and returns the address bound. Call it from outside. */

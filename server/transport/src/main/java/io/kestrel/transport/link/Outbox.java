@@ -16,16 +16,22 @@ final class Outbox {
   /** What the caller of {@link #add} has to see to. */
   enum Duty {
     NONE,
+    /** A write within moments, of what has come by then. */
+    LINGER,
     WRITE,
     CLOSE
   }
 
   private final ByteBuf bytes = Unpooled.buffer(USUAL_BYTES);
+
+  /** Whether a caller has been told to write what waits. */
+  private boolean due;
+
   private volatile boolean full;
   private volatile boolean filling;
   private volatile boolean closed;
 
-  synchronized Duty add(int link, Encoder batch) {
+  synchronized Duty add(int link, Encoder batch, boolean hurried) {
     if (closed) {
       return Duty.NONE;
     }
@@ -37,7 +43,17 @@ final class Outbox {
     bytes.writeIntLE(Short.BYTES + batch.size()).writeShortLE(link);
     bytes.writeBytes(batch.array(), 0, batch.size());
     noteSize();
-    return before == 0 ? Duty.WRITE : Duty.NONE;
+    if (hurried) {
+      return hurry() ? Duty.WRITE : Duty.NONE;
+    }
+    return before == 0 ? Duty.LINGER : Duty.NONE;
+  }
+
+  /** Returns whether the caller has to see to a write. */
+  synchronized boolean hurry() {
+    boolean first = !due && bytes.isReadable();
+    due |= first;
+    return first;
   }
 
   synchronized int size() {
@@ -49,6 +65,7 @@ final class Outbox {
     int length = Math.min(most, bytes.readableBytes());
     bytes.readBytes(target, 0, length);
     bytes.discardSomeReadBytes();
+    due &= bytes.isReadable();
     if (!bytes.isReadable() && bytes.capacity() > 2 * SOFT_BOUND_BYTES) {
       bytes.capacity(USUAL_BYTES);
     }

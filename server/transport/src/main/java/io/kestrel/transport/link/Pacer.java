@@ -9,21 +9,16 @@ import java.util.concurrent.TimeUnit;
  * the bytes in them. After a lull, a write goes at once. See journal/trunks.md.
  */
 final class Pacer {
-  private static final long LONGEST_GAP_NANOS = 4_000_000;
-
   private final Reactor reactor;
-  private final long leastGapNanos;
-  private final long gapEachNanos;
+  private final WriteBudget budget;
   private final ArrayDeque<Trunk> waiting = new ArrayDeque<>();
   private final Runnable ring = this::ring;
   private long dueNanos = System.nanoTime();
   private boolean alarmed;
 
-  /** The gap after a round of writes grows with the trunks that were written. */
-  Pacer(Reactor reactor, long leastGapNanos, long gapEachNanos) {
+  Pacer(Reactor reactor, WriteBudget budget) {
     this.reactor = reactor;
-    this.leastGapNanos = leastGapNanos;
-    this.gapEachNanos = gapEachNanos;
+    this.budget = budget;
   }
 
   void add(Trunk trunk) {
@@ -34,7 +29,7 @@ final class Pacer {
     long nowNanos = reactor.nowNanos();
     int count = waiting.size();
     if (count > 0 && nowNanos - dueNanos >= 0) {
-      dueNanos = nowNanos + Math.clamp(count * gapEachNanos, leastGapNanos, LONGEST_GAP_NANOS);
+      dueNanos = budget.spend(count, nowNanos);
       for (int i = 0; i < count; i++) {
         Trunk trunk = waiting.remove();
         if (!trunk.write()) {

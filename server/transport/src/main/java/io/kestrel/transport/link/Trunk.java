@@ -17,6 +17,9 @@ import org.jspecify.annotations.Nullable;
  * threads.
  */
 final class Trunk {
+  /** A process's threads beat together, each at the end of the turn that it is in. */
+  static final long LINGER_NANOS = 2_000_000;
+
   final long id;
   final Endpoint peer;
   final Release peerRelease;
@@ -28,6 +31,7 @@ final class Trunk {
   private final List<TrunkLink> links = new ArrayList<>();
   private final Frames batches = new Frames(Link.MAX_MESSAGE_BYTES + 2 * TrunkLink.BATCH_BYTES);
   private final Runnable awaitWrite;
+  private final Runnable endLinger = this::endLinger;
   private boolean paused;
   private boolean closed;
   private int silentSweeps;
@@ -56,9 +60,10 @@ final class Trunk {
     links.forEach(link -> link.owner.onOpen(link));
   }
 
-  void send(int link, Encoder batch) {
-    switch (outbox.add(link, batch)) {
+  void send(int link, Encoder batch, boolean hurried) {
+    switch (outbox.add(link, batch, hurried || links.size() == 1)) {
       case NONE -> {}
+      case LINGER -> thread.reactor.executeIn(LINGER_NANOS, endLinger);
       case WRITE -> {
         if (thread.reactor.eventLoop().inEventLoop()) {
           awaitWrite.run();
@@ -126,6 +131,13 @@ final class Trunk {
     boolean busy = parcelSurplusBytes >= TrunkLink.BATCH_BYTES;
     parcelSurplusBytes = 0;
     return busy;
+  }
+
+  /** A beat comes for all trunks at once, so calls would wait if it were paid for like them. */
+  private void endLinger() {
+    if (outbox.hurry() && !write()) {
+      awaitWrite.run();
+    }
   }
 
   private static boolean beginsWithParcel(Decoder batch) {

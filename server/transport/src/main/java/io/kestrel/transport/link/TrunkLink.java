@@ -17,6 +17,7 @@ final class TrunkLink implements Link {
   private final int number;
   private final Endpoint peer;
   private Encoder batch = new Encoder();
+  private boolean hurried;
   private boolean closed;
 
   TrunkLink(Trunk trunk, int number, CoreLinks owner, Endpoint peer) {
@@ -38,6 +39,12 @@ final class TrunkLink implements Link {
 
   @Override
   public void send(Encodable message) {
+    hurried = true;
+    sendBeat(message);
+  }
+
+  @Override
+  public void sendBeat(Encodable message) {
     if (closed) {
       return;
     }
@@ -93,7 +100,8 @@ final class TrunkLink implements Link {
 
   void flush() {
     if (batch.size() > 0) {
-      trunk.send(number, batch);
+      trunk.send(number, batch, hurried);
+      hurried = false;
       if (batch.size() > 4 * BATCH_BYTES) {
         batch = new Encoder();
       }

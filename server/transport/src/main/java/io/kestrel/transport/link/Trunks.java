@@ -30,12 +30,6 @@ final class Trunks {
   private static final long HANDSHAKE_NANOS = 800_000_000;
   private static final int SWEEPS_A_REFRESH = 40;
 
-  /** Within a site a thread writes about 3,000 times a second at most. */
-  private static final long NEAR_GAP_EACH_NANOS = 300_000;
-
-  /** Little beside a crossing. Fewer packets also mean fewer losses to wait for. */
-  private static final long FAR_GAP_NANOS = 1_000_000;
-
   final Reactor reactor;
   final LinkSettings settings;
 
@@ -61,12 +55,17 @@ final class Trunks {
   private long mendedNanos = sweptNanos;
   private int sweeps;
 
-  Trunks(Reactor reactor, LinkSettings settings, Map<Endpoint, CoreLinks> cores) {
+  Trunks(
+      Reactor reactor,
+      LinkSettings settings,
+      Map<Endpoint, CoreLinks> cores,
+      WriteBudget nearWrites,
+      WriteBudget farWrites) {
     this.reactor = reactor;
     this.settings = settings;
     this.cores = cores;
-    near = new Pacer(reactor, 0, NEAR_GAP_EACH_NANOS);
-    far = new Pacer(reactor, FAR_GAP_NANOS, 0);
+    near = new Pacer(reactor, nearWrites);
+    far = new Pacer(reactor, farWrites);
     reactor.betweenSteps(this::endTurn);
   }
 

@@ -35,7 +35,7 @@ class StrandsTest {
       for (int i = 0; i < 100; i++) {
         byte[] bytes = new byte[1 + random.nextInt(5000)];
         random.nextBytes(bytes);
-        outbox.add(i, new Encoder().putRaw(bytes, 0, bytes.length));
+        outbox.add(i, new Encoder().putRaw(bytes, 0, bytes.length), true);
         sent.putInt(bytes.length + Short.BYTES).putShort(i).putRaw(bytes, 0, bytes.length);
       }
       while (!sender.write(outbox) || wires.stream().anyMatch(wire -> !wire.pieces.isEmpty())) {
@@ -57,7 +57,7 @@ class StrandsTest {
     connect();
     wires.forEach(Wire::deliver);
     Outbox outbox = new Outbox();
-    outbox.add(0, new Encoder().putLong(1));
+    outbox.add(0, new Encoder().putLong(1), true);
     assertThat(dialler.write(outbox)).isTrue();
     assertThat(wires.stream().map(wire -> wire.pieces.size())).containsExactly(1, 0, 0, 0);
     assertThat(widen).isFalse();
@@ -69,7 +69,7 @@ class StrandsTest {
     var unconfirmed = new Wire(dialler);
     acceptor.add(unconfirmed);
     Outbox outbox = new Outbox();
-    outbox.add(0, new Encoder().putBytes(new byte[3 * WINDOW_BYTES]));
+    outbox.add(0, new Encoder().putBytes(new byte[3 * WINDOW_BYTES]), true);
     assertThat(acceptor.write(outbox)).isFalse();
     assertThat(unconfirmed.pieces).isEmpty();
     assertThat(acceptor.lose(unconfirmed)).isTrue();
@@ -83,7 +83,7 @@ class StrandsTest {
     connect();
     wires.forEach(Wire::deliver);
     Outbox outbox = new Outbox();
-    outbox.add(0, new Encoder().putBytes(new byte[WINDOW_BYTES]));
+    outbox.add(0, new Encoder().putBytes(new byte[WINDOW_BYTES]), true);
     int size = outbox.size();
     assertThat(dialler.write(outbox)).isTrue();
     List<Wire> others = wires.subList(1, wires.size());
