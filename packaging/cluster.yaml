@@ -1,7 +1,7 @@
 # Copy this file, put in your own hosts and peers, and run: hss init --cluster cluster.yaml
 realm: epc.mnc001.mcc001.3gppnetwork.org
 hssHost: hss.epc.mnc001.mcc001.3gppnetwork.org
-partitions: 256 # Fixed for the life of the cluster.
+partitions: 96 # Fixed for the life of the cluster. Enough for 48 shards a site.
 roundTripMillis: 60 # The longest between two sites.
 # Every node holds an agent, unless its site lists 'agents' that are processes of their own.
 sites:

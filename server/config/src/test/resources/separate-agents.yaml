@@ -1,7 +1,7 @@
 # A cluster file of release 0.6.0, whose agents are processes of their own.
 realm: epc.mnc001.mcc001.3gppnetwork.org
 hssHost: hss.epc.mnc001.mcc001.3gppnetwork.org
-partitions: 256 # Fixed for the life of the cluster.
+partitions: 96 # Fixed for the life of the cluster.
 roundTripMillis: 60 # The longest between two sites.
 sites:
   - name: a

@@ -1,6 +1,7 @@
 package io.kestrel.node;
 
 import io.kestrel.node.link.Patience;
+import io.kestrel.protocol.Topology;
 
 /**
  * Sizes that only the simulator and the warm-up change, to make rare paths run often.
@@ -10,6 +11,7 @@ import io.kestrel.node.link.Patience;
  * @param retainedEntries how far an absent follower may fall behind before it needs a partition's
  *     state
  * @param windowEntries the most entries, proposals or queries under way in one partition
+ * @param sweepSteps how many steps of a sweep an owner submits at once
  * @param minLogBytes checkpoints keep the write-ahead log no shorter than this, if it has room
  * @param maxLogBytes and no longer than this; in between, its length follows the state's size
  * @param settleNanos how long a site must be fit before ownership begins to return to it
@@ -22,6 +24,7 @@ public record Tuning(
     int ceilingEpochs,
     int retainedEntries,
     int windowEntries,
+    int sweepSteps,
     long minLogBytes,
     long maxLogBytes,
     long settleNanos,
@@ -29,6 +32,8 @@ public record Tuning(
     Patience patience) {
   public static final Tuning DEFAULT =
       new Tuning(1 << 14, 16, 16_384, 4096, 64L << 20, 16L << 30, 3_000_000_000L, 60_000_000_000L);
+
+  private static final int MOST_WEIGHT = 4;
 
   public Tuning(
       long windowSeqs,
@@ -44,11 +49,28 @@ public record Tuning(
         ceilingEpochs,
         retainedEntries,
         windowEntries,
+        1,
         minLogBytes,
         maxLogBytes,
         settleNanos,
         suspendNanos,
         Patience.DEFAULT);
+  }
+
+  /** Gives fewer partitions more each, so that the cluster can do as much as with the default. */
+  public Tuning ofPartitions(int partitions) {
+    double weight = Math.clamp((double) Topology.DEFAULT_PARTITIONS / partitions, 1, MOST_WEIGHT);
+    return new Tuning(
+        windowSeqs,
+        ceilingEpochs,
+        (int) Math.round(weight * retainedEntries),
+        (int) Math.round(weight * windowEntries),
+        (int) Math.round(weight * sweepSteps),
+        minLogBytes,
+        maxLogBytes,
+        settleNanos,
+        suspendNanos,
+        patience);
   }
 
   public Tuning suspendingAfter(long nanos) {
@@ -61,6 +83,7 @@ public record Tuning(
         ceilingEpochs,
         retainedEntries,
         windowEntries,
+        sweepSteps,
         minLogBytes,
         maxLogBytes,
         settleNanos,

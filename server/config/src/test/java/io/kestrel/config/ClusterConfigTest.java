@@ -53,10 +53,10 @@ class ClusterConfigTest {
       quoteCharacter = '"',
       textBlock =
           """
-          partitions: 256 | partitons: 256  | f:4: partitons: no such setting; use realm,
-          partitions: 256 | partitions: 0   | f:4: partitions: use a number from 1 to 4096
-          partitions: 256 | partitions: 2.5 | f:4: partitions: use a whole number
-          partitions: 256 | realm: x        | f:4: correct the YAML here: Duplicate field 'realm'
+          partitions: 96 | partitons: 256  | f:4: partitons: no such setting; use realm,
+          partitions: 96 | partitions: 0   | f:4: partitions: use a number from 1 to 4096
+          partitions: 96 | partitions: 2.5 | f:4: partitions: use a whole number
+          partitions: 96 | realm: x        | f:4: correct the YAML here: Duplicate field 'realm'
           shards: 4       | shards: 99      | f:9: sites[0].nodes[0].shards: use a number from 1
           192.0.2.11:3868 | 3868            | f:11: sites[0].agents[0].diameter: use host:port
           name: b         | name: a         | f:12: sites[1].name: give each site its own name

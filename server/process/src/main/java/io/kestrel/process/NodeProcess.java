@@ -233,9 +233,11 @@ final class NodeProcess implements Service {
             started.cluster().topology(),
             started.cluster().timings(),
             founding,
-            Tuning.DEFAULT.waiting(
-                started.cluster().suspendAfter().toNanos(),
-                Patience.of(started.cluster().rebuildAfter().toNanos())));
+            Tuning.DEFAULT
+                .ofPartitions(started.cluster().partitions())
+                .waiting(
+                    started.cluster().suspendAfter().toNanos(),
+                    Patience.of(started.cluster().rebuildAfter().toNanos())));
     return CompletableFuture.supplyAsync(
         () -> {
           var core = new Shard(settings, store, new BufferedDrbg(), LOG::info);

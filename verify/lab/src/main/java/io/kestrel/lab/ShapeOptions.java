@@ -3,7 +3,6 @@ package io.kestrel.lab;
 import static java.util.Objects.requireNonNullElse;
 
 import io.kestrel.load.Affinity;
-import io.kestrel.protocol.Topology;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -14,6 +13,10 @@ import picocli.CommandLine.Option;
 /** The options that shape a new lab. What is not given is sized to the machine. */
 public final class ShapeOptions {
   private static final int SMALL_LAB_PARTITIONS = 32;
+
+  /** As in the cluster file that a release comes with. */
+  private static final int PARTITIONS = 96;
+
   private static final int SMALL_LAB_THREADS = 2;
   private static final int MOST_THREADS = 16;
   private static final int HIGHEST_PORT = 65_535;
@@ -64,7 +67,7 @@ public final class ShapeOptions {
   @Option(
       names = "--partitions",
       paramLabel = "N",
-      description = "Default: 256, or 32 up to 100,000 subscribers.")
+      description = "Default: 96, or 32 up to 100,000 subscribers.")
   @Nullable Integer partitions;
 
   @Option(
@@ -160,7 +163,7 @@ public final class ShapeOptions {
             ? Math.clamp(siteAgentThreads / Math.max(1, agents), 1, most)
             : require("--agent-threads", agentThreads, 1, 64),
         partitions == null
-            ? (small ? SMALL_LAB_PARTITIONS : Topology.DEFAULT_PARTITIONS)
+            ? (small ? SMALL_LAB_PARTITIONS : PARTITIONS)
             : require("--partitions", partitions, 1, 4096),
         wanDelay.toNanos() / 1000,
         port);

@@ -9,11 +9,18 @@ public final class Chore {
 
   private final Context context;
   private final PartitionLog log;
+  private final int copies;
   private boolean submitted;
   private boolean underWay;
   private long submittedNanos;
 
   public Chore(Context context, PartitionLog log) {
+    this(context, log, 1);
+  }
+
+  /** Each command goes into the log so many times. */
+  public Chore(Context context, PartitionLog log, int copies) {
+    this.copies = copies;
     this.context = context;
     this.log = log;
   }
@@ -41,6 +48,8 @@ public final class Chore {
     submitted = true;
     underWay = true;
     submittedNanos = context.nowNanos();
-    log.submit(command, submittedNanos, _ -> underWay = false);
+    for (int i = 0; i < copies; i++) {
+      log.submit(command, submittedNanos, _ -> underWay = false);
+    }
   }
 }

@@ -28,7 +28,7 @@ import java.util.List;
 final class Provisioner {
   private static final int SWEEP_ROWS = 4096;
 
-  /** With a step every 100 ms in 256 partitions, MMEs get about 10,000 updates a second. */
+  /** With about 256 steps every 100 ms in a cluster, MMEs get about 10,000 updates a second. */
   private static final int SWEEP_UPDATES = 4;
 
   /** Each restore or waiver raises the total surcharge by at least twice this. */

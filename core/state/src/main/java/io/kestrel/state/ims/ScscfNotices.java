@@ -19,7 +19,7 @@ import io.kestrel.state.notice.Owed;
 public final class ScscfNotices {
   private static final int SWEEP_ROWS = 1024;
 
-  /** With a step every 100 ms in 256 partitions, S-CSCFs get about 10,000 notices a second. */
+  /** With about 256 steps every 100 ms in a cluster, S-CSCFs get about 10,000 notices a second. */
   private static final int SWEEP_NOTICES = 4;
 
   private final ImsPart state;
