@@ -53,7 +53,7 @@ class ClusterConfigTest {
       quoteCharacter = '"',
       textBlock =
           """
-          partitions: 96 | partitons: 256  | f:4: partitons: no such setting; use realm,
+          partitions: 96 | partitons: 96   | f:4: partitons: no such setting; use realm,
           partitions: 96 | partitions: 0   | f:4: partitions: use a number from 1 to 4096
           partitions: 96 | partitions: 2.5 | f:4: partitions: use a whole number
           partitions: 96 | realm: x        | f:4: correct the YAML here: Duplicate field 'realm'
@@ -103,8 +103,9 @@ class ClusterConfigTest {
   @Test
   void aSuccessorKeepsThePartitionsAndTheShards() {
     ClusterConfig first = parse(EXAMPLE);
-    assertThatThrownBy(() -> parse(EXAMPLE.replace("256", "128")).checkSuccessorOf(first))
-        .hasMessageContaining("set it back to 256");
+    assertThatThrownBy(() ->
+            parse(EXAMPLE.replace("partitions: 96", "partitions: 128")).checkSuccessorOf(first))
+        .hasMessageContaining("set it back to 96");
     assertThatThrownBy(
             () -> parse(EXAMPLE.replace("shards: 4", "shards: 2")).checkSuccessorOf(first))
         .hasMessageContaining("a-node1 keeps its 4 shards");
