@@ -1,4 +1,4 @@
-%% MMEs, SMS centres and CSCFs on OTP's diameter application, driven by the Java tests.
+%% MMEs, SMS centres, CSCFs and application servers on OTP's diameter application, driven by the Java tests.
 %%
 %% Each input is a term {Id, Command}, and gets one JSON line {"id": Id, ...} in reply. Two more
 %% kinds of line come unasked: {"wire": Hex} for every message received, and {"peer": Peer, ...}
@@ -19,6 +19,7 @@
                  | {connect_sctp, peer(), Address :: string(), inet:port_number(), Own :: [string()]}
                  | {listen_sctp, peer(), inet:port_number(), Own :: [string()]}
                  | {connections | stop, peer()}
+                 | {answer_with, peer(), Avps :: map()}
                  | {call, peer(), Request :: atom(), Avps :: map()}.
 
 -define(TGPP, 10415).
@@ -27,7 +28,7 @@
 
 -spec main([Folder :: string()]) -> no_return().
 main([Folder]) ->
-    [load(filename:join(Folder, Name)) || Name <- ["ietf.dia", "tgpp.dia", "s6a.dia", "s6c.dia", "cx.dia"]],
+    [load(filename:join(Folder, Name)) || Name <- ["ietf.dia", "tgpp.dia", "s6a.dia", "s6c.dia", "cx.dia", "sh.dia"]],
     ok = ssl:start(),
     ok = diameter:start(),
     serve().
@@ -74,6 +75,9 @@ run({listen, Peer, Port, Options}) ->
     Transport = transport([{port, Port}, {reuseaddr, true} | Options]),
     {ok, Ref} = diameter:add_transport(Peer, {listen, Transport}),
     await(fun() -> diameter_tcp:ports(Ref) /= [] end, ?PATIENCE_MILLIS);
+run({answer_with, Peer, Avps}) ->
+    persistent_term:put({answer, Peer}, Avps),
+    #{};
 run({stop, Peer}) ->
     _ = diameter:stop_service(Peer),
     #{};
@@ -82,6 +86,7 @@ run({call, Peer, Request, Avps}) ->
     [persistent_term:put({features, Peer}, Features) || #{'Supported-Features' := Features} <- [Avps]],
     Application = if Request == 'SRR'; Request == 'RDR'; Request == 'ALR' -> s6c;
                      Request == 'UAR'; Request == 'MAR'; Request == 'SAR'; Request == 'LIR' -> cx;
+                     is_map_key('User-Identity', Avps) -> sh;
                      true -> s6a
                   end,
     #{} = diameter:call(Peer, Application, [Request | Avps], [{timeout, ?PATIENCE_MILLIS}]).
@@ -111,12 +116,12 @@ service(Host, Realm) ->
     [{'Origin-Host', Host}, {'Origin-Realm', Realm}, {'Vendor-Id', 0},
      {'Product-Name', "Erlang/OTP"}, {'Supported-Vendor-Id', [?TGPP]},
      {'Vendor-Specific-Application-Id',
-      [[{'Vendor-Id', ?TGPP}, {'Auth-Application-Id', [App:id()]}] || App <- [s6a, s6c, cx]]},
+      [[{'Vendor-Id', ?TGPP}, {'Auth-Application-Id', [App:id()]}] || App <- [s6a, s6c, cx, sh]]},
      {decode_format, map}, {string_decode, false}, {strict_arities, decode}, {strict_mbit, true},
      {restrict_connections, false}
      | [{application, [{alias, Dictionary}, {dictionary, Dictionary}, {module, ?MODULE},
                        {answer_errors, callback}, {request_errors, callback}]}
-        || Dictionary <- [diameter_gen_base_rfc6733, s6a, s6c, cx]]].
+        || Dictionary <- [diameter_gen_base_rfc6733, s6a, s6c, cx, sh]]].
 
 -spec transport([{atom(), term()}]) -> [diameter:transport_opt()].
 transport(Options) ->
@@ -163,10 +168,11 @@ handle_error(Reason, _, _, _) -> #{errors => [text(Reason)]}.
 handle_request(#diameter_packet{msg = [Name | Avps]} = Packet, Peer, {_, Caps}) ->
     emit((describe(Packet))#{peer => Peer}),
     Answer = list_to_atom(lists:droplast(atom_to_list(Name)) ++ "A"),
-    {reply, [Answer | (common(Caps))#{'Session-Id' => [maps:get('Session-Id', Avps)],
-                                      'Supported-Features' => persistent_term:get({features, Peer}, []),
-                                      'Vendor-Specific-Application-Id' => [Id || #{'Vendor-Specific-Application-Id' := #{} = Id} <- [Avps]],
-                                      'Result-Code' => [2001]}]}.
+    Usual = (common(Caps))#{'Session-Id' => [maps:get('Session-Id', Avps)],
+                            'Supported-Features' => persistent_term:get({features, Peer}, []),
+                            'Vendor-Specific-Application-Id' => [Id || #{'Vendor-Specific-Application-Id' := #{} = Id} <- [Avps]],
+                            'Result-Code' => [2001]},
+    {reply, [Answer | maps:merge(Usual, persistent_term:get({answer, Peer}, #{}))]}.
 
 -spec common(#diameter_caps{}) -> map().
 common(#diameter_caps{origin_host = {Host, _}, origin_realm = {Realm, _}}) ->

@@ -3,6 +3,7 @@ package io.kestrel.agent;
 import io.kestrel.agent.app.Applications;
 import io.kestrel.agent.app.PeerRequests;
 import io.kestrel.agent.app.ims.cx.Cx;
+import io.kestrel.agent.app.ims.sh.Sh;
 import io.kestrel.agent.app.s6a.S6a;
 import io.kestrel.agent.app.s6c.S6c;
 import java.util.List;
@@ -13,6 +14,6 @@ final class Registry {
 
   /** In the order in which our CER and CEA offer them. */
   static Applications applications(PeerRequests peers) {
-    return new Applications(List.of(new S6a(), new S6c(), new Cx(peers)));
+    return new Applications(List.of(new S6a(), new S6c(), new Cx(peers), new Sh(peers)));
   }
 }

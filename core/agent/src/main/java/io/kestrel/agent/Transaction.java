@@ -82,6 +82,7 @@ final class Transaction extends Call implements Handler.Caller {
   /** Takes the request whose fields the link holds, and whose AVPs {@link #envelope} has kept. */
   void open(PeerLink link, Origin origin, Message request, Arrival arrival, long nowNanos) {
     retry = null;
+    lastStep = null;
     holder = Digits.NONE;
     RequestFields fields = link.fields();
     this.link = link;

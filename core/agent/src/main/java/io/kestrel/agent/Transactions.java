@@ -203,9 +203,18 @@ final class Transactions {
     return true;
   }
 
+  /** It leaves its gate first, so that a slow MME holds up no other request. */
   void finish(Transaction original, Answer answer) {
-    long nowNanos = client.nowNanos();
     admission.gate(original.asked.work()).leave();
+    if (original.lastStep == null) {
+      reply(original, answer);
+    } else {
+      original.lastStep.accept(answer, () -> reply(original, answer));
+    }
+  }
+
+  private void reply(Transaction original, Answer answer) {
+    long nowNanos = client.nowNanos();
     original.link.end();
     updates.remove(original);
     if (answer instanceof Answer.Registered

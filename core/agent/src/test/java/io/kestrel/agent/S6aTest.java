@@ -234,7 +234,7 @@ class S6aTest {
     rig.reply(Rig.registered());
     assertThat(all(mme.read().avps(), Avp.SUPPORTED_FEATURES))
         .extracting(list -> list.substring(list.length() - 8))
-        .containsExactly("202003ff", "18b00001");
+        .containsExactly("382003ff", "18b10001");
   }
 
   @Test

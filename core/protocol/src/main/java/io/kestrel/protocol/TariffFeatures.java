@@ -28,6 +28,7 @@ public final class TariffFeatures {
   /** From bits 1 to 9 of Feature-List 1, and bits 16, 20 and 21 of Feature-List 2. */
   public static int of(int firstList, int secondList) {
     return firstList >> 1 & (BARRING | REGIONAL_SUBSCRIPTION)
-        | secondList >> 11 & (DEDICATED_CORE_NETWORKS | NON_IP_APNS);
+        | secondList >> 11 & (DEDICATED_CORE_NETWORKS | NON_IP_APNS)
+        | secondList >> 5 & PCSCF_RESTORATION;
   }
 }

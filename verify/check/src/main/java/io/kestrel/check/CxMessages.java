@@ -77,6 +77,14 @@ public record CxMessages(String domain) {
         .endGroup();
   }
 
+  /** That mark, or {@link Event#ABSENT}. */
+  public static int restorationMarkIn(Message answer) {
+    AvpReader avps = answer.avps();
+    return avps.find(Avp.SCSCF_RESTORATION_INFO)
+        ? avps.group().require(Avp.SESSION_TIMEOUT).int32()
+        : Event.ABSENT;
+  }
+
   /** The S-CSCF that an answer names, or {@link Event#ABSENT}. All real ones have one number. */
   public static int scscfIn(Message answer) {
     AvpReader avps = answer.avps();

@@ -25,6 +25,7 @@ import org.junit.jupiter.api.Test;
 class CxTest extends LabTest {
   private static final int REGISTRATION = 1;
   private static final int RE_REGISTRATION = 2;
+  private static final String CONTACT = "SCSCF-Restoration-Info/Restoration-Info/Contact";
 
   private Phone phone;
   private OtpPeer first;
@@ -200,6 +201,80 @@ class CxTest extends LabTest {
     assertResult(uar(), "E5001");
   }
 
+  @Test
+  void anotherScscfTakesOverARegistrationOnceTheIcscfHasGivenUpOnTheFirst() throws Exception {
+    first.get(mar(first));
+    first.get(withContact(sar(first, REGISTRATION), "<sip:phone@192.0.2.1>"));
+    first.get(withContact(sar(first, RE_REGISTRATION), "<sip:phone@192.0.2.2>"));
+    assertResult(restoring(sar(second, 3)), "E5005");
+    assertResult(lir(tel()).with("User-Authorization-Type", 2), "2001");
+    assertResult(restoring(sar(second, 3)), "E5005");
+
+    Avps choice = assertResult(restoring(lir(tel())).with("User-Authorization-Type", 2), "2001");
+    assertThat(choice.has("Server-Name")).isFalse();
+    assertThat(choice.number("Server-Capabilities/Mandatory-Capability")).isEqualTo(7);
+    assertThat(choice.number("Supported-Features/Feature-List")).isEqualTo(0b1100);
+    Avps inherited = assertResult(restoring(sar(second, 3)), "E5007");
+    assertThat(inherited.text(CONTACT)).isEqualTo("<sip:phone@192.0.2.2>");
+    assertThat(inherited.text("User-Data")).contains(tel());
+    assertThat(assertResult(lir(tel()), "2001").text("Server-Name")).isEqualTo(nameOf(second));
+    assertThat(imsState()).isEqualTo("registered");
+    assertTerminated(1);
+    assertThat(first.askOnce(restoring(sar(first, 3))).result()).isEqualTo("E5005");
+  }
+
+  @Test
+  void aRestartedScscfGetsItsDataBackUntilThePhoneLeaves() throws Exception {
+    second.get(withContact(sar(second, REGISTRATION), "one"));
+    Request further =
+        withContact(sar(second, REGISTRATION), "two").with("Multiple-Registration-Indication", 1);
+    assertThat(assertResult(further, "E5007").text(CONTACT)).isEqualTo("one");
+    assertResult(withContact(sar(second, RE_REGISTRATION), "x".repeat(5000)), "E5008");
+    second.get(mar(second));
+    assertThat(assertResult(restoring(sar(second, 0)), "2001").text(CONTACT)).isEqualTo("one");
+    second.get(sar(second, 7));
+    assertThat(assertResult(restoring(sar(second, 0)), "2001").has(CONTACT)).isFalse();
+  }
+
+  @Test
+  void aFailedPcscfIsReportedToAnMmeThatCanRestoreIt() throws Exception {
+    register();
+    Request report = restoring(sar(first, 3)).with("SAR-Flags", 1);
+    OtpPeer mme = peer(own(), "c");
+    mme.get(Request.ulr(phone));
+    assertThat(first.askOnce(report).result()).isEqualTo("E5012");
+    assertThat(imsState()).isEqualTo("registered");
+
+    mme.get(Request.ulr(phone).with("Supported-Features", features(2, 1 << 16)));
+    assertThat(first.get(report).has("User-Data")).isFalse();
+    assertThat(mme.await("IDR", idr -> idr.numbers("IDR-Flags").contains(256L)).text("User-Name"))
+        .isEqualTo(phone.imsi());
+    assertThat(imsState()).isEqualTo("unregistered");
+  }
+
+  private String imsState() throws IOException {
+    return lab.admin("c", "GET", phone.path(), "").at("/state/imsState").asText();
+  }
+
+  private Request withContact(Request sar, String contact) {
+    return restoring(sar)
+        .with(
+            "SCSCF-Restoration-Info",
+            Map.of(
+                "User-Name",
+                user(),
+                "Restoration-Info",
+                Map.of("Path", "<sip:pcscf;lr>", "Contact", contact)));
+  }
+
+  private static Request restoring(Request request) {
+    return request.with("Supported-Features", features(1, 0b1100));
+  }
+
+  private static Map<String, Integer> features(int list, int bits) {
+    return Map.of("Vendor-Id", 10415, "Feature-List-ID", list, "Feature-List", bits);
+  }
+
   private Avps register() throws Exception {
     first.get(mar(first));
     return first.get(sar(first, REGISTRATION));
@@ -258,13 +333,7 @@ class CxTest extends LabTest {
   }
 
   private static Request bare(String name) {
-    return new Request(
-        name,
-        Map.of(
-            "Destination-Realm",
-            IMS_DOMAIN,
-            "Vendor-Specific-Application-Id",
-            Map.of("Vendor-Id", 10415, "Auth-Application-Id", 16777216)));
+    return Request.inIms(name, 16777216);
   }
 
   private static String nameOf(OtpPeer scscf) {

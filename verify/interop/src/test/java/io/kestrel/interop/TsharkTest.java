@@ -30,9 +30,11 @@ import io.kestrel.interop.rig.Tshark;
 import io.kestrel.interop.rig.Tshark.Dissection;
 import io.kestrel.lab.LabShape;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.FutureTask;
+import java.util.function.Function;
 import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
 
@@ -48,6 +50,7 @@ class TsharkTest extends LabTest {
     RawPeer idle = rawPeer("tour-idle", "c");
     provokeProcedures();
     provokeTariffs();
+    provokeSh();
     provokeOverload();
     provokeDialling();
     assertThat(idle.read().command()).isEqualTo(Command.DEVICE_WATCHDOG);
@@ -56,9 +59,11 @@ class TsharkTest extends LabTest {
     List<Dissection> messages = Tshark.dissect("sent", Recording.messages());
     assertThat(messages.stream().filter(TsharkTest::isFaulty)).isEmpty();
     assertThat(messages.stream().filter(Dissection::request).map(Dissection::command).distinct())
-        .contains("257", "280", "282", "317", "319", "320", "322", "8388648");
+        .contains("257", "280", "282", "317", "319", "320", "322", "309", "8388648");
     assertThat(messages.stream().filter(m -> !m.request()).map(Dissection::command).distinct())
-        .contains("257", "280", "282", "316", "318", "321", "323", "8388647", "8388649");
+        .contains(
+            "257", "280", "282", "316", "318", "321", "323", "306", "307", "308", "8388647",
+            "8388649");
     assertThat(messages.stream().map(Dissection::result).distinct())
         .contains("2001", "3003", "3004", "5005", "E5001", "E5550");
     assertThat(messages.stream().flatMap(message -> message.avps().stream()).distinct())
@@ -98,8 +103,13 @@ class TsharkTest extends LabTest {
 
   /** A missing AVP is named by an example of the least length (RFC 6733 7.5), which may be none. */
   private static boolean isFaulty(Dissection message) {
+    // An IDR that only asks has an empty Subscription-Data (TS 29.272 5.2.2.1.3).
+    boolean asks =
+        message.command().equals("319")
+            && Collections.indexOfSubList(message.avps(), List.of("1400", "1490")) >= 0;
+    boolean mayBeEmpty = asks || message.result().equals("5005");
     return !message.complaints().isEmpty()
-        && !(message.result().equals("5005") && message.complaints().equals("Data is empty"));
+        && !(mayBeEmpty && message.complaints().equals("Data is empty"));
   }
 
   private void provokeProcedures() throws Exception {
@@ -128,6 +138,29 @@ class TsharkTest extends LabTest {
     lab.admin("a", "PUT", "/v1/profiles/tour", TariffsTest.EVERY_FIELD);
     peer("tour-tariffs", "a")
         .get(TariffsTest.withEveryFeature(ulr(lab.provision("profile: tour"))));
+  }
+
+  private void provokeSh() throws Exception {
+    lab.admin("a", "PUT", "/v1/ims/tour", "domain: " + LabShape.IMS_DOMAIN);
+    lab.admin("a", "PUT", "/v1/profiles/tour-ims", "{ims: tour, apns: [{name: ims}]}");
+    Phone phone = lab.provision("profile: tour-ims");
+    peer("tour-asked", "a").get(ulr(phone));
+    OtpPeer server = closedLater(new OtpPeer("tour", LabShape.IMS_DOMAIN)).connect(lab.port("a"));
+    Function<String, Request> about =
+        name ->
+            Request.inIms(name, 16777217)
+                .with("User-Identity", Map.of("Public-Identity", "tel:+" + phone.msisdn()))
+                .with("Data-Reference", 0);
+    server.get(
+        about
+            .apply("PUR")
+            .with(
+                "User-Data",
+                "<Sh-Data><RepositoryData><ServiceIndication>tour</ServiceIndication><SequenceNumber>0</SequenceNumber><ServiceData><a/></ServiceData></RepositoryData></Sh-Data>"));
+    server.get(about.apply("SNR").with("Service-Indication", "tour").with("Subs-Req-Type", 0));
+    server.get(about.apply("UDR").with("Data-Reference", List.of(10, 14, 26)));
+    lab.admin("a", "DELETE", phone.path(), "");
+    server.await("PNR");
   }
 
   private void provokeOverload() throws Exception {

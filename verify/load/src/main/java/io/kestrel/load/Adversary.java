@@ -16,6 +16,6 @@ public enum Adversary {
   LIGHT_MMES,
   /** Phones abroad, whose roaming agreement keeps changing over HTTP. */
   ROAMERS,
-  /** VoLTE phones that register, refresh, are called, and change their S-CSCF, on Cx. */
+  /** VoLTE phones that register, refresh, are called, and change their S-CSCF, on Cx and Sh. */
   IMS
 }

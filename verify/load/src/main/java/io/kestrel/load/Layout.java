@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
 /** Shares the subscribers and MMEs among processes, threads and adversaries. */
 final class Layout {
   private static final int FIRST_ADVERSARY_MME = 10_000;
+  private static final int FIRST_IMS_MME = 30_000;
   private static final int MME_NUMBERS_EACH = 20;
 
   /** Six at each site, so that a fifth other MME can take an IND. */
@@ -43,6 +44,17 @@ final class Layout {
           };
       int count = Math.min(wanted, subscribers.count() / 10);
       end -= count;
+      if (adversary == Adversary.IMS && options.imsThreads() > 1) {
+        for (int i = 0; i < options.imsThreads(); i++) {
+          int first = FIRST_IMS_MME + (part * LoadOptions.MAX_IMS_THREADS + i) * MME_NUMBERS_EACH;
+          adversaries.add(
+              new Share(
+                  adversary,
+                  new Range(first, LIGHT_MMES),
+                  new Range(end, count).part(i, options.imsThreads())));
+        }
+        continue;
+      }
       int slot = part * Adversary.values().length + adversary.ordinal();
       adversaries.add(
           new Share(

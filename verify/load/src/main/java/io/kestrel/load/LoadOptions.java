@@ -13,6 +13,8 @@ import picocli.CommandLine.Option;
 
 /** How a load is generated. Set the fields, or mix this into a command. */
 public final class LoadOptions {
+  static final int MAX_IMS_THREADS = 8;
+
   @Option(names = "--mmes", description = "Simulated MMEs (default: ${DEFAULT-VALUE}).")
   public int mmes = 200;
 
@@ -105,7 +107,7 @@ public final class LoadOptions {
 
   @Option(
       names = "--ims-rate",
-      description = "Cx requests a second of the VoLTE phones (default: ${DEFAULT-VALUE}).")
+      description = "Cx and Sh requests a second of the VoLTE phones (default: ${DEFAULT-VALUE}).")
   public int imsRate = 500;
 
   @Option(
@@ -138,6 +140,11 @@ public final class LoadOptions {
     if (!cores.isEmpty()) {
       defaultThreads = Math.clamp(cores.size() - coresForWan, 1, 32);
     }
+  }
+
+  /** The VoLTE phones get a thread for each 35,000 requests a second. */
+  int imsThreads() {
+    return Math.clamp(Math.ceilDiv(imsRate, 35_000), 1, MAX_IMS_THREADS);
   }
 
   int threads() {

@@ -117,7 +117,7 @@ final class Worker implements Turns.Work, History, AutoCloseable {
           case PROVISIONING ->
               new Provisioning(pool, admins(target), target.seed(), options.adversaryScale, turns);
           case ROAMERS -> new Roamers(pool, admins(target), turns);
-          case IMS -> new VoltePhones(pool, options.imsRate);
+          case IMS -> new VoltePhones(pool, (double) options.imsRate / options.imsThreads());
           case HOT_SUBSCRIBER -> Flood.ofOneSubscriber(pool, HOT_RATE);
           case FLOODING_MME -> Flood.ofOneMme(pool, options.floodRate);
           case FROZEN_MME -> Flood.ofOneMme(pool, FROZEN_RATE);

@@ -2,17 +2,22 @@ package io.kestrel.simulator;
 
 import io.kestrel.codec.Endpoint;
 import io.kestrel.protocol.Item;
+import io.kestrel.simulator.traffic.ApplicationServers;
 import io.kestrel.simulator.traffic.Cscfs;
+import io.kestrel.simulator.traffic.Reply;
 import io.kestrel.simulator.traffic.Violation;
 import io.kestrel.simulator.world.World;
 import java.util.List;
 import java.util.Objects;
 
-/** The part of a random run that plays Cx, with subscribers that it adds and deletes itself. */
+/**
+ * The part of a random run that plays Cx and Sh, with subscribers that it adds and deletes itself.
+ */
 final class VolteRun {
   private final Simulation simulation;
   private final World world;
   private final Cscfs cscfs;
+  private final ApplicationServers servers;
   private boolean playing;
   private int edits;
 
@@ -21,6 +26,7 @@ final class VolteRun {
     this.simulation = simulation;
     world = simulation.world();
     cscfs = simulation.openIms();
+    servers = cscfs.servers;
   }
 
   void play() {
@@ -36,6 +42,7 @@ final class VolteRun {
   void finish() {
     simulation.awaitServing();
     simulation.require("the S-CSCFs connect", cscfs::isConnected);
+
     settle();
     for (int user : Cscfs.USERS) {
       int scscf = scscf();
@@ -50,6 +57,7 @@ final class VolteRun {
       simulation.require(
           "the replaced S-CSCF is told", () -> cscfs.profileAt(former, user) == null);
       simulation.requireSuccess("a query", cscfs.query(user, site()));
+      updateRepositoryData(user);
       String address = nextAddress();
       simulation.requireSuccess("a new service", cscfs.putService(user, site(), address));
       simulation.require(
@@ -69,6 +77,17 @@ final class VolteRun {
     }
   }
 
+  private void updateRepositoryData(int user) {
+    Reply read = servers.read(user, site());
+    simulation.requireSuccess("a UDR", read);
+    Reply first = servers.write(user, site(), read.value());
+    simulation.requireSuccess("a PUR", first);
+    simulation.requireSuccess("an SNR", servers.subscribe(user, site()));
+    Reply second = servers.write(user, site(), first.value());
+    simulation.requireSuccess("a PUR", second);
+    simulation.require("the update is notified", () -> servers.wasTold(user, second.value()));
+  }
+
   private void settle() {
     new Ending(simulation).settle();
   }
@@ -79,7 +98,7 @@ final class VolteRun {
     }
     int user = world.pick(Cscfs.USERS);
     int scscf = scscf();
-    switch (world.between(0, 15)) {
+    switch (world.between(0, 21)) {
       case 0, 1, 2 ->
           cscfs
               .challenge(scscf, user, site())
@@ -93,9 +112,20 @@ final class VolteRun {
       case 7, 8 -> cscfs.put(user, site(), world.chance(0.2));
       case 9 -> cscfs.putService(user, site(), nextAddress());
       case 10 -> cscfs.sims().advance(user, world.roughly(1, 1 << 20));
+      case 11, 12, 13 -> servers.read(user, site()).then(read -> rewrite(user, read));
+      case 14 -> servers.subscribe(user, site());
+      case 15 -> servers.read(user, site());
+      case 16 -> cscfs.reportDead(user, site()).then(_ -> cscfs.inherit(scscf, user, site()));
       default -> cscfs.query(user, site());
     }
     world.after(world.roughly(World.MS, gapNanos), () -> step(gapNanos));
+  }
+
+  /** Now and then two writes race for the next sequence number. */
+  private void rewrite(int user, Reply read) {
+    for (int left = world.between(1, 2); left > 0 && read.succeeded(); left--) {
+      servers.write(user, site(), read.value()).then(_ -> servers.read(user, site()));
+    }
   }
 
   private String nextAddress() {

@@ -72,11 +72,11 @@ public final class Records {
 
   /** The tariff as a ULR's MME would have it. */
   Tariff offered(int row, Request.UpdateLocation ulr) {
-    return state.items.narrow(state.planOf(row).tariff, ulr.mme(), ulr.roaming());
+    return state.items.narrow(state.tariffOf(row), ulr.mme(), ulr.roaming());
   }
 
   private Tariff told(int row, @Nullable ServingNode mme) {
-    Tariff whole = state.planOf(row).tariff;
+    Tariff whole = state.tariffOf(row);
     return mme == null
         ? whole
         : state.items.narrow(whole, mme, state.subscribers.has(row, Flag.ROAMING));

@@ -190,7 +190,8 @@ class BulkLoadTest {
   void linesKeepTheirNumbersPastBlankAndOverlongOnes() throws IOException {
     List<String> seen = new ArrayList<>();
     Lines.read(
-        new ByteArrayInputStream(("a\n\r\n" + "x".repeat(200_000) + "\nb").getBytes(UTF_8)),
+        new ByteArrayInputStream(
+            ("a\n\r\n" + "x".repeat(3 * Lines.MAX_LINE_BYTES + 1) + "\nb").getBytes(UTF_8)),
         new Lines.Listener() {
           @Override
           public void onLine(long number, byte[] bytes, int offset, int length) {

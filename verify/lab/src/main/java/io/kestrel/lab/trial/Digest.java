@@ -1,5 +1,6 @@
 package io.kestrel.lab.trial;
 
+import io.kestrel.load.Adversary;
 import io.kestrel.load.measure.Kind;
 import io.kestrel.load.report.LoadReport;
 import io.kestrel.load.report.TextReport;
@@ -7,7 +8,6 @@ import java.io.PrintWriter;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
-import java.util.Objects;
 
 /** A report on one screen: a row for each phase, and a verdict on each promise. */
 final class Digest {
@@ -30,18 +30,18 @@ final class Digest {
     TextReport.print(report.verdicts(), out);
   }
 
-  /** Each incoming VoLTE call is one LIR. */
+  /** Each incoming VoLTE call is one LIR, and then one question to the MME. */
   private static void printCalls(LoadReport report, PrintWriter out) {
     List<String> phases = new ArrayList<>();
     for (LoadReport.Phase phase : report.phases()) {
-      phase.adversaries().values().stream()
-          .map(group -> group.requests().get(Kind.LIR))
-          .filter(Objects::nonNull)
-          .map(LoadReport.Requests::all)
-          .forEach(calls ->
-              phases.add(
-                  "  %-16s %d of %d"
-                      .formatted(phase.name(), calls.count() - calls.failed(), calls.count())));
+      var figures = new Figures(phase);
+      long calls = figures.of(Adversary.IMS, Kind.LIR).count();
+      long failed =
+          figures.of(Adversary.IMS, Kind.LIR).failed()
+              + figures.of(Adversary.IMS, Kind.TADS).failed();
+      if (calls > 0) {
+        phases.add("  %-16s %d of %d".formatted(phase.name(), Math.max(0, calls - failed), calls));
+      }
     }
     if (!phases.isEmpty()) {
       out.println("VoLTE calls routed (a site that is cut off refuses them):");

@@ -80,7 +80,9 @@ public final class CxRequest extends Exchange {
           Kind.SAR,
           procedure,
           Command.SERVER_ASSIGNMENT,
-          out -> cx.sar(out, subscriber, scscf.number(), type));
+          out ->
+              CxMessages.putRestorationInfo(
+                  cx.sar(out, subscriber, scscf.number(), type), subscriber));
     }
   }
 
@@ -133,10 +135,12 @@ public final class CxRequest extends Exchange {
   /** A CSCF gets 5012 both when nothing has happened and when that is not known. */
   @Override
   void fail(Outcome outcome, int value) {
-    boolean usual =
-        value == Result.UNABLE_TO_COMPLY.code() || value == CxMessages.ALREADY_REGISTERED.code();
-    super.fail(
-        usual ? Outcome.IN_DOUBT : outcome == Outcome.USER_UNKNOWN ? Outcome.WRONG : outcome,
-        value);
+    if (value == CxMessages.ALREADY_REGISTERED.code()) {
+      super.fail(isInDoubt() ? Outcome.IN_DOUBT : Outcome.REFUSED, value);
+    } else if (value == Result.UNABLE_TO_COMPLY.code()) {
+      super.fail(Outcome.IN_DOUBT, value);
+    } else {
+      super.fail(outcome == Outcome.USER_UNKNOWN ? Outcome.WRONG : outcome, value);
+    }
   }
 }

@@ -6,6 +6,7 @@ import io.kestrel.check.Event;
 import io.kestrel.check.Outcome;
 import io.kestrel.check.Procedure;
 import io.kestrel.check.Range;
+import io.kestrel.check.ShMessages;
 import io.kestrel.check.Sims;
 import io.kestrel.diameter.Application;
 import io.kestrel.diameter.Avp;
@@ -92,21 +93,30 @@ public final class Pool {
 
   /** Adds a CSCF beside each MME, and returns them. */
   public List<Client> addCscfs() {
-    List<Client> cscfs = new ArrayList<>();
+    return addInIms(CxMessages::label, Application.CX);
+  }
+
+  /** The same for application servers. */
+  public List<Client> addApplicationServers() {
+    return addInIms(number -> "as-" + number, Application.SH);
+  }
+
+  private List<Client> addInIms(IntFunction<String> label, Application application) {
+    List<Client> added = new ArrayList<>();
     for (int i = 0; i < mmes.size(); i++) {
       int number = mmes.get(i).number();
-      cscfs.add(
+      added.add(
           new Client(
               network.ofIms(),
               dialler,
-              CxMessages.label(number),
+              label.apply(number),
               number,
               i % sites(),
-              Application.CX,
+              application,
               request -> onRequest(number, request)));
     }
-    clients.addAll(cscfs);
-    return cscfs;
+    clients.addAll(added);
+    return added;
   }
 
   public String imsDomain() {
@@ -203,6 +213,11 @@ public final class Pool {
     } else if (request.command() == Command.REGISTRATION_TERMINATION) {
       end(
           begin(Procedure.TERMINATE_IN_IMS, CxMessages.subscriberIn(request), client, 0),
+          Outcome.SUCCESS,
+          0);
+    } else if (request.command() == Command.PUSH_NOTIFICATION) {
+      end(
+          begin(Procedure.NOTIFY, ShMessages.subscriberIn(request), ShMessages.valueIn(request), 0),
           Outcome.SUCCESS,
           0);
     } else if (request.command() == Command.CANCEL_LOCATION) {

@@ -45,6 +45,8 @@ public final class Cscfs {
 
   private record Holding(int scscf, int user) {}
 
+  public final ApplicationServers servers;
+
   private final World world;
   private final Cluster cluster;
   private final History history;
@@ -64,6 +66,7 @@ public final class Cscfs {
     this.cluster = cluster;
     this.history = history;
     this.operator = operator;
+    servers = new ApplicationServers(world, cluster, history);
     for (int each = 0; each < COUNT; each++) {
       int scscf = each;
       ports.add(new Port(world, host(scscf), Application.CX.id(), cluster.agents()));
@@ -76,7 +79,7 @@ public final class Cscfs {
   }
 
   public boolean isConnected() {
-    return ports.stream().allMatch(Port::isConnected);
+    return ports.stream().allMatch(Port::isConnected) && servers.isConnected();
   }
 
   /** From now on it obeys RTRs and PPRs, but no answer counts as its own. */
@@ -148,6 +151,7 @@ public final class Cscfs {
   public Reply register(int scscf, int user, int site) {
     MessageWriter sar =
         CX.sar(begin(Command.SERVER_ASSIGNMENT, scscf), user, scscf, CxMessages.REGISTRATION);
+    CxMessages.putRestorationInfo(sar, scscf);
     return ask(
         Procedure.REGISTER_IN_IMS,
         scscf,
@@ -167,6 +171,33 @@ public final class Cscfs {
             begin(Command.SERVER_ASSIGNMENT, scscf), user, scscf, CxMessages.USER_DEREGISTRATION);
     return ask(
         Procedure.LEAVE_IMS, scscf, user, site, sar, (call, _, reply) -> succeed(call, reply, 0));
+  }
+
+  /** The LIR of an I-CSCF that cannot reach the S-CSCF. It lets another take the user by a SAR. */
+  public Reply reportDead(int user, int site) {
+    MessageWriter lir =
+        CX.lir(begin(Command.LOCATION_INFO, COUNT - 1), user)
+            .putInt32(Avp.USER_AUTHORIZATION_TYPE, 2);
+    return port(COUNT - 1).send(site, CxMessages.putRestoration(lir));
+  }
+
+  /**
+   * The SAR of an S-CSCF that has a call for a user whom it lacks. The value is the S-CSCF whose
+   * restoration data it gets, or {@link Event#ABSENT}.
+   */
+  public Reply inherit(int scscf, int user, int site) {
+    MessageWriter sar =
+        CX.sar(begin(Command.SERVER_ASSIGNMENT, scscf), user, scscf, CxMessages.UNREGISTERED_USER);
+    return ask(
+        Procedure.REGISTER_IN_IMS,
+        scscf,
+        user,
+        site,
+        CxMessages.putRestoration(sar),
+        (call, answer, reply) -> {
+          profiles.put(new Holding(scscf, user), chargingAddressIn(answer));
+          succeed(call, reply, CxMessages.restorationMarkIn(answer));
+        });
   }
 
   /** A UAR or a LIR. The value is the S-CSCF. */
@@ -240,18 +271,21 @@ public final class Cscfs {
   }
 
   /**
-   * These peers get 3004 and 3002, so 5012 only refuses the AUTS of a replaced S-CSCF. Only 3004
-   * says that nothing happened: any other refusal may answer the agent's second attempt.
+   * These peers get 3004 and 3002, so 5012 only refuses the AUTS of a replaced S-CSCF. Like 5003
+   * and 5005, it says that nothing has happened.
    */
   private static Outcome outcomeOf(Procedure procedure, @Nullable Message answer) {
     Result result = answer == null ? Result.NONE : Result.of(answer);
-    if (result.equals(CxMessages.NOT_REGISTERED) && procedure == Procedure.QUERY_SCSCF) {
+    if (result.equals(
+        procedure == Procedure.QUERY_SCSCF
+            ? CxMessages.NOT_REGISTERED
+            : Result.ERROR_IN_ASSIGNMENT_TYPE)) {
       return Outcome.SUCCESS;
     }
     return result.equals(CxMessages.ALREADY_REGISTERED)
             || result.equals(Result.AUTHORIZATION_REJECTED)
             || (result.equals(Result.UNABLE_TO_COMPLY) && procedure == Procedure.CHALLENGE_IN_IMS)
-        ? Outcome.IN_DOUBT
+        ? Outcome.REFUSED
         : Messages.outcome(answer);
   }
 

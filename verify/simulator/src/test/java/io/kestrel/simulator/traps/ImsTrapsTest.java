@@ -5,11 +5,14 @@ import static io.kestrel.simulator.traps.Story.B;
 import static io.kestrel.simulator.traps.Story.C;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kestrel.check.Event;
+import io.kestrel.check.Outcome;
 import io.kestrel.codec.Release;
 import io.kestrel.node.Tuning;
 import io.kestrel.simulator.Simulation;
 import io.kestrel.simulator.cluster.Cluster;
 import io.kestrel.simulator.cluster.Shape;
+import io.kestrel.simulator.traffic.ApplicationServers;
 import io.kestrel.simulator.traffic.Clients;
 import io.kestrel.simulator.traffic.Cscfs;
 import io.kestrel.simulator.traffic.History;
@@ -19,7 +22,7 @@ import java.util.List;
 import java.util.function.BiConsumer;
 import org.junit.jupiter.api.Test;
 
-/** Orders of events that break a plausible Cx. */
+/** Orders of events that break a plausible Cx or Sh. */
 class ImsTrapsTest {
   private static final int USER = Cscfs.USERS.getFirst();
 
@@ -79,6 +82,98 @@ class ImsTrapsTest {
       story.await(straggler);
       story.run(500);
       assertThat(story.succeed(cscfs.query(USER, B)).value()).isEqualTo(1);
+    });
+  }
+
+  @Test
+  void aSarThatTookEffectIsNotToldThatAnotherHasTheUser() {
+    tell((story, cscfs) -> {
+      story.succeed(cscfs.deregister(0, USER, B));
+      story.stall(story.node(C), story.agent(C));
+      Reply repeated = cscfs.register(1, USER, C);
+      story.run(35);
+      story.succeed(cscfs.challenge(2, USER, A));
+      assertThat(story.await(repeated).outcome()).isEqualTo(Outcome.IN_DOUBT);
+    });
+  }
+
+  @Test
+  void aPurThatTookEffectIsNotToldThatItIsOutOfSync() {
+    tell((story, cscfs) -> {
+      ApplicationServers servers = cscfs.servers;
+      story.stall(story.node(C), story.agent(C));
+      Reply repeated = servers.write(USER, C, Event.ABSENT);
+      assertThat(story.await(repeated).outcome()).isNotEqualTo(Outcome.REFUSED);
+      assertThat(story.succeed(servers.read(USER, A)).value()).isNotEqualTo(Event.ABSENT);
+    });
+  }
+
+  @Test
+  void aServerThatWasAwayHearsOfTheLastUpdateAndOfTheDeletion() {
+    tell((story, cscfs) -> {
+      ApplicationServers servers = cscfs.servers;
+      long value = story.succeed(servers.write(USER, A, Event.ABSENT)).value();
+      story.succeed(servers.subscribe(USER, A));
+      servers.listener().setAway(true);
+      story.run(100);
+      for (int site : List.of(B, C)) {
+        value = story.succeed(servers.write(USER, site, value)).value();
+      }
+      story.wipe(A);
+      story.heal();
+      story.restart(B);
+      servers.listener().setAway(false);
+      story.run(20_000);
+      assertThat(servers.wasTold(USER, value)).isTrue();
+      story.succeed(cscfs.delete(USER, B));
+      story.run(1000);
+      assertThat(servers.wasTold(USER, Event.ABSENT)).isTrue();
+      story.succeed(cscfs.put(USER, B, false));
+    });
+  }
+
+  @Test
+  void aSiteThatIsCutOffNeitherReadsNorWritesRepositoryData() {
+    tell((story, cscfs) -> {
+      ApplicationServers servers = cscfs.servers;
+      story.cutOff(story.node(C), story.agent(C));
+      story.run(3000);
+      long value = story.succeed(servers.write(USER, A, Event.ABSENT)).value();
+      story.assertFails(servers.read(USER, C));
+      story.assertFails(servers.write(USER, C, Event.ABSENT));
+      story.heal();
+      assertThat(story.succeed(servers.read(USER, C)).value()).isEqualTo(value);
+    });
+  }
+
+  @Test
+  void theHeirOfADeadScscfGetsItsDataThroughTheLossOfItsSite() {
+    tell((story, cscfs) -> {
+      cscfs.port(0).setAway(true);
+      story.cutOff(story.node(B), story.agent(B));
+      story.run(1000);
+      story.assertFails(cscfs.inherit(1, USER, A));
+      story.succeed(cscfs.reportDead(USER, C));
+      assertThat(story.succeed(cscfs.inherit(1, USER, A)).value()).isZero();
+      story.assertFails(cscfs.inherit(2, USER, C));
+      cscfs.port(0).setAway(false);
+      story.heal();
+      story.run(20_000);
+      assertThat(story.succeed(cscfs.query(USER, B)).value()).isEqualTo(1);
+      assertThat(cscfs.profileAt(0, USER)).isNull();
+    });
+  }
+
+  @Test
+  void aMarThatIsRepeatedDoesNotTakeTheUserASecondTime() {
+    tell((story, cscfs) -> {
+      story.succeed(cscfs.deregister(0, USER, B));
+      story.stall(story.node(C), story.agent(C));
+      Reply repeated = cscfs.challenge(1, USER, C);
+      story.run(35);
+      story.succeed(cscfs.challenge(2, USER, A));
+      story.await(repeated);
+      assertThat(story.succeed(cscfs.query(USER, B)).value()).isEqualTo(2);
     });
   }
 

@@ -16,10 +16,12 @@ final class Features {
   private static final int OTHER_ODB_CATEGORIES = 0xff << 1;
   private static final int REGIONAL_SUBSCRIPTION = 1 << 9;
   private static final int SM_MO_PP = 1 << 21;
+  private static final int T_ADS_AND_LOCATION = 0b11 << 27;
   private static final int PARTIAL_PURGE = 1 << 29;
 
   // List 2.
   private static final int SMS_IN_MME = 1;
+  private static final int PCSCF_RESTORATION = 1 << 16;
   private static final int DEDICATED_CORE_NETWORKS = 1 << 20;
   private static final int NON_IP_APNS = 1 << 21;
   private static final int REMOVAL_OF_MSISDN = 1 << 23;
@@ -28,8 +30,14 @@ final class Features {
 
   static final byte[] OURS =
       encode(
-          ODB_ALL_APN | OTHER_ODB_CATEGORIES | REGIONAL_SUBSCRIPTION | SM_MO_PP | PARTIAL_PURGE,
+          ODB_ALL_APN
+              | OTHER_ODB_CATEGORIES
+              | REGIONAL_SUBSCRIPTION
+              | SM_MO_PP
+              | T_ADS_AND_LOCATION
+              | PARTIAL_PURGE,
           SMS_IN_MME
+              | PCSCF_RESTORATION
               | DEDICATED_CORE_NETWORKS
               | NON_IP_APNS
               | REMOVAL_OF_MSISDN

@@ -10,9 +10,7 @@ import io.kestrel.diameter.Command;
 import io.kestrel.diameter.DiameterException;
 import io.kestrel.diameter.Result;
 import io.kestrel.protocol.Answer;
-import io.kestrel.protocol.Host;
 import io.kestrel.protocol.ImsAnswer;
-import io.kestrel.protocol.ImsProfile;
 import io.kestrel.protocol.ImsRequest;
 import io.kestrel.protocol.ImsRequest.AssignmentType;
 import io.kestrel.protocol.ImsRequest.AuthorizationType;
@@ -167,10 +165,8 @@ final class CxHandler extends ImsHandler {
 
   /** TS 23.380 5.4.2.1. The SAA does not depend on the MME's answer. */
   private void restorePcscf(Answer answer, Runnable next) {
-    if (answer instanceof ImsAnswer ims
-        && ims.mme() instanceof Host mme
-        && ims.profile() instanceof ImsProfile user) {
-      mmes.ask(mme, user.imsi(), MmeRequests.PCSCF_RESTORATION, _ -> {});
+    if (answer instanceof ImsAnswer ims && ims.mme() != null && ims.profile() != null) {
+      mmes.ask(ims.mme(), ims.profile().imsi(), MmeRequests.PCSCF_RESTORATION, _ -> {});
     }
     next.run();
   }

@@ -99,6 +99,7 @@ final class ShData {
   }
 
   private void fromMme(ShAnswer found, MmeReport report) {
+    Host mme = found.mme();
     if (wanted.contains(Reference.TADS_INFORMATION)) {
       group("TADSinformation", () -> tads(report));
     }
@@ -108,7 +109,7 @@ final class ShData {
           if (wanted.contains(Reference.USER_STATE)) {
             leaf("EPSUserState", report.userState);
           }
-          if (wanted.contains(Reference.LOCATION_INFORMATION) && found.mme() instanceof Host mme) {
+          if (wanted.contains(Reference.LOCATION_INFORMATION) && mme != null) {
             group("EPSLocationInformation", () -> location(mme, report));
           }
           if (wanted.contains(Reference.IMSI)) {

@@ -220,9 +220,9 @@ final class ShHandler extends ImsHandler {
     }
     ShAnswers waiting = Objects.requireNonNull(answers);
     caller.beforeAnswering((answer, next) -> {
-      if (answer instanceof ShAnswer found && found.mme() instanceof Host mme) {
+      if (answer instanceof ShAnswer found && found.mme() != null) {
         mmes.ask(
-            mme,
+            found.mme(),
             found.identities().imsi(),
             flags,
             ida -> {

@@ -82,8 +82,8 @@ final class UpdateData {
       }
     } else if (reader.isEndElement()) {
       path = path.substring(0, path.lastIndexOf('/'));
-    } else if (reader.isCharacters() && texts.get(path) instanceof StringBuilder text) {
-      text.append(reader.getText());
+    } else if (reader.isCharacters() && texts.containsKey(path)) {
+      texts.get(path).append(reader.getText());
     }
   }
 
