@@ -1,5 +1,6 @@
 package io.kestrel.simulator.traps;
 
+import io.kestrel.node.Tuning;
 import static io.kestrel.simulator.traps.LostNodeTest.QUICK;
 import static io.kestrel.simulator.traps.LostNodeTest.sibling;
 import static io.kestrel.simulator.traps.LostNodeTest.suspendC;
@@ -146,6 +147,33 @@ class HandOverTest {
           sibling(s, A).start();
           s.run(5000);
           assertThat(s.succeed(s.query(A)).value()).isEqualTo(last.number());
+          s.node(A).setDrained(false);
+        });
+  }
+
+  /** With three sites the other two go on meanwhile, and may have to send it their whole state. */
+  @Test
+  void aReplicaThatFallsBehindInMidCopyLosesNothing() {
+    Tuning usual = Tuning.DEFAULT;
+    tell(
+        2,
+        new Tuning(usual.windowSeqs(), 16, 2, 4096, 1 << 20, 1 << 20, SECOND, usual.suspendNanos()),
+        s -> {
+          sibling(s, A).setSlow(SECOND / 2);
+          s.node(A).setDrained(true);
+          s.run(400);
+          s.network.isolate(A);
+          for (int i = 0; i < 12; i++) {
+            s.succeed((i % 2 == 0 ? s.first : s.second).register(ALICE, B));
+          }
+          s.network.heal();
+          s.runUpTo(1500);
+          sibling(s, A).setSlow(0);
+          assertThat(s.world.poll(() -> isEmpty(s.node(A)), 10 * SECOND)).isTrue();
+          s.run(2000);
+          assertThat(s.cluster.total("state_installed_total")).isPositive();
+          s.cluster.nodes(B).forEach(Host::kill);
+          assertThat(s.succeed(s.query(A)).value()).isEqualTo(s.second.number());
           s.node(A).setDrained(false);
         });
   }

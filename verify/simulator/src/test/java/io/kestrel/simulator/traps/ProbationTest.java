@@ -125,13 +125,14 @@ class ProbationTest {
         QUICK,
         s -> {
           suspendC(s);
-          evict(s, s.node(A));
+          sibling(s, A).setStalls(20 * MS);
+          await(s, () -> s.cluster.total("drained") > 0);
           s.succeed(s.second.register(ALICE, A));
-          afflict(sibling(s, A), ailment);
+          afflict(s.node(A), ailment);
           s.run(8000);
-          assertThat(isEmpty(s.node(A))).isFalse();
+          assertThat(isEmpty(sibling(s, A))).isFalse();
           assertThat(s.succeed(s.query(B)).value()).isEqualTo(s.second.number());
-          sibling(s, A).setDrained(false);
+          s.node(A).setDrained(false);
         });
   }
 
