@@ -1,6 +1,5 @@
 package io.kestrel.simulator.traps;
 
-import io.kestrel.node.Tuning;
 import static io.kestrel.simulator.traps.LostNodeTest.QUICK;
 import static io.kestrel.simulator.traps.LostNodeTest.sibling;
 import static io.kestrel.simulator.traps.LostNodeTest.suspendC;
@@ -13,6 +12,7 @@ import static io.kestrel.simulator.world.World.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.aka.Sqn;
+import io.kestrel.node.Tuning;
 import io.kestrel.simulator.cluster.Host;
 import io.kestrel.simulator.cluster.NodeHost;
 import io.kestrel.simulator.traffic.Mme;
