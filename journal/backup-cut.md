@@ -38,4 +38,4 @@ Each such round is also a point to which a continuous backup can be restored.
 ## Checks
 
 `SwapsBesideABackupTest` passes 30 numbers along 8 SIMs each on real processes, and half of the chains delete their old SIMs. It failed before the change.
-`RoundsBesideSwapsTest` delays the reads of a simulated reader, and three planted bugs name it: one for each pause, and one for the limit on a round.
+`RoundsBesideSwapsTest` delays the reads of a simulated reader, and three planted bugs name it: one for each pause between steps, and one for the limit on a round.

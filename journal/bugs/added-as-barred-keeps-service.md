@@ -15,7 +15,7 @@ The same holds for an IMSI whose DELETE gets 404.
 **Test.** `UnlocatedTest.aSubscriberThatIsAddedAsBarredIsCancelled`. `deletingASubscriberThatTheBackupLacksCancelsIt` was expected to fail, and now passes.
 `addingSuchASubscriberWithOtherKeysThanItsSimHasCancelsIt` is expected to fail.
 
-**Still open.** A subscriber that the backup lacks is not cancelled by being added with other keys than its attached SIM has, or on a profile that forbids roaming. Add it, and run `hss subscriber cancel`.
+**Still open,** though a [continuous backup](../continuous-backup.md) lacks only those of its last second. A subscriber that the backup lacks is not cancelled by being added with other keys than its attached SIM has, or on a profile that forbids roaming. Add it, and run `hss subscriber cancel`.
 The cluster has no earlier record, so that PUT cannot be told from one for a new SIM. Any fix must thus cancel every creation.
 
 That was tried, and undone. With 200 MMEs away, as they are while changes are repeated after a restore, each creation owes 200 notices, and the partition soon refuses new subscribers

@@ -1,5 +1,7 @@
 # A card beyond a restore's jump can get an SQN again
 
+**State.** A [continuous backup](../continuous-backup.md#a-card-that-jumps) mends it while its follower keeps up (`FarRaiseTest`). The rest of this note is about single files.
+
 **Found by.** It was known from the design, and an independent tester of sequence numbers reproduced it.
 
 **How it showed.** A card was raised a little beyond the jump after the backup. A lone site of the restored cluster answered its AUTS with the SQNs of two spare vectors of the old one.

@@ -1,5 +1,7 @@
 # A restore that was refused made every later one count the time since
 
+**State.** A [continuous backup](../continuous-backup.md#bounds) forgets such a restore at its next full backup (`ArchiveTest`). The rest of this note is about the ledger of single files.
+
 **Found by.** An independent tester of the fix in `restore-misses-an-earlier-life.md`, which caused it.
 
 **How it showed.** `hss restore --overwrite` with a read-only token changed nothing. A restore of a fresh backup 45 days later jumped by 316 million, and 10 of 10 cards refused their first vector. No SQN repeated.

@@ -2,7 +2,7 @@
 
 **Found by.** Our own manual listed it. An independent tester of the operator's tools, a model, showed it.
 
-**State.** Owed cut-offs are now restored. For registrations, and the cancels of replaced MMEs, no fix is possible.
+**State.** Owed cut-offs are now restored. A [continuous backup](../continuous-backup.md#registrations) restores the registrations as of its end (`ContinuousBackupTest`). The argument below still holds for a single file, and for the cancels of replaced MMEs.
 
 ## Fixed: a cut-off that was owed
 

@@ -16,11 +16,13 @@ import io.kestrel.protocol.Timings;
 import io.kestrel.protocol.ToAgent;
 import io.kestrel.protocol.ToNode;
 import io.kestrel.protocol.Topology;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Queue;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -36,6 +38,8 @@ import org.jspecify.annotations.Nullable;
  * means that no attempt took effect.
  */
 public final class NodeClient implements Core {
+  private record Pause(long untilNanos, Runnable next) {}
+
   private final int site;
   private final Timings timings;
   private final ReplicaMap replicas;
@@ -48,6 +52,7 @@ public final class NodeClient implements Core {
   private final IdentityHashMap<Link, ShardLink> shardsByLink = new IdentityHashMap<>();
   private final Set<ToNode.Reaches> reached = new LinkedHashSet<>();
 
+  private final Queue<Pause> pauses = new ArrayDeque<>();
   private final List<ToNode.Sample> samples = new ArrayList<>();
   private BiConsumer<Link, ToAgent.Deliver> notices = (_, _) -> {};
   private LongPredicate routedAway = _ -> false;
@@ -206,6 +211,11 @@ public final class NodeClient implements Core {
     return readPace;
   }
 
+  /** Runs a {@link SimSwap}'s next step, once no {@link Round} can hold it without the last. */
+  void afterSwapPause(Runnable next) {
+    pauses.add(new Pause(nowNanos + timings.swapPauseNanos(), next));
+  }
+
   /** The shards tell the other sites' agents. */
   public void setOverloaded(boolean overloaded) {
     this.overloaded = overloaded;
@@ -361,6 +371,9 @@ public final class NodeClient implements Core {
       mender.tick();
     }
     readPace.tick();
+    while (!pauses.isEmpty() && nowNanos - pauses.element().untilNanos >= 0) {
+      pauses.remove().next.run();
+    }
     dispatcher.endTurn(nowNanos);
   }
 

@@ -261,7 +261,7 @@ public final class Provisioning {
         return;
       }
       // The successor may have got the service just now.
-      Runnable end = () -> client.readPace().afterSwapPause(() -> writeOn(version));
+      Runnable end = () -> client.afterSwapPause(() -> writeOn(version));
       if (stored.msisdn() == Digits.NONE) {
         end.run();
         return;

@@ -30,12 +30,9 @@ public final class ReadPace {
 
   private record Reader(int partition, Runnable next) {}
 
-  private record Pause(long untilNanos, Runnable next) {}
-
   private final NodeClient client;
   private final int site;
   private final Queue<Reader> readers = new ArrayDeque<>();
-  private final Queue<Pause> pauses = new ArrayDeque<>();
   private int unpacedRows;
   private long gapNanos = LEAST_GAP_NANOS;
   private long dueNanos;
@@ -63,16 +60,8 @@ public final class ReadPace {
     }
   }
 
-  /** Runs a {@link SimSwap}'s next step, once no {@link Round} can hold it without the last. */
-  void afterSwapPause(Runnable next) {
-    pauses.add(new Pause(client.nowNanos() + client.timings().swapPauseNanos(), next));
-  }
-
   void tick() {
     long nowNanos = client.nowNanos();
-    while (!pauses.isEmpty() && nowNanos - pauses.element().untilNanos >= 0) {
-      pauses.remove().next.run();
-    }
     if (probing && nowNanos - probedNanos >= MOST_GAP_NANOS) {
       release(MOST_GAP_NANOS);
     }

@@ -155,10 +155,7 @@ public final class SimSwap {
           Provisioning.asRead(old),
           step(
               done,
-              marked ->
-                  client
-                      .readPace()
-                      .afterSwapPause(() -> carry(from, marked.version(), next, done))));
+              marked -> client.afterSwapPause(() -> carry(from, marked.version(), next, done))));
     }
   }
 
@@ -187,7 +184,7 @@ public final class SimSwap {
 
   /** The caller's next write, such as a swap of the new SIM, is one more step. */
   private void end(Consumer<Answer> done) {
-    client.readPace().afterSwapPause(() -> done.accept(Answer.DONE));
+    client.afterSwapPause(() -> done.accept(Answer.DONE));
   }
 
   private Consumer<Answer> step(Consumer<Answer> done, Consumer<Answer.Stored> next) {

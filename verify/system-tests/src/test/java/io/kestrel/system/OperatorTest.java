@@ -5,8 +5,10 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import io.kestrel.aka.Sqn;
 import io.kestrel.api.AdminClient;
+import io.kestrel.api.BackupPiece;
 import io.kestrel.api.CatalogueSpec;
 import io.kestrel.api.Json;
 import io.kestrel.api.MmeList;
@@ -280,6 +282,9 @@ class OperatorTest {
 
     byte[] keys = MessageDigest.getInstance("SHA-256").digest(("1:" + FIRST).getBytes(US_ASCII));
     String k = HexFormat.of().formatHex(keys, 0, 16);
+    Process follower = Run.started("backup --follow", work.resolve("followed"), "--dir", lab.dir);
+    assertThat(follower.inputReader().lines().anyMatch("following"::equals)).isTrue();
+    follower.destroyForcibly().waitFor();
     for (String path :
         List.of(
             "/metrics",
@@ -290,6 +295,9 @@ class OperatorTest {
             "/v1/subscribers/" + FIRST + "/sites")) {
       Files.copy(api.download("GET", path, null), seen.resolve(path.replace('/', '_')));
     }
+    api.call("DELETE", BackupPiece.Start.PATH, null, JsonNode.class);
+    assertThat(api.status().shards())
+        .noneMatch(shard -> shard.counters().containsKey("backup_age_seconds"));
     assertThat(Files.readString(seen.resolve("_metrics")))
         .contains("hss_wait_seconds_bucket", "hss_shard_vectors_total")
         .doesNotContain(FIRST);

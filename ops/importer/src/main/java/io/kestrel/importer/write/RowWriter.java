@@ -115,6 +115,12 @@ public final class RowWriter {
     out.write('\n');
   }
 
+  /** Takes a row that another writer of this format has written. */
+  public void copy(String line) throws IOException {
+    out.write(line);
+    out.write('\n');
+  }
+
   private Profile profile(SubscriberWrite row) {
     return requireNonNull(row.plan().resolve(catalogue::get));
   }

@@ -1,5 +1,6 @@
 package io.kestrel.operator.transfer;
 
+import io.kestrel.api.ApiException;
 import io.kestrel.backup.Archive;
 import io.kestrel.backup.BackupKeys;
 import io.kestrel.backup.BackupReader;
@@ -46,6 +47,11 @@ final class BackupFile {
     T read(Stream<BackupReader.Entry> entries) throws IOException;
   }
 
+  static final Consumer<String> REFUSE_DAMAGE =
+      damage -> {
+        throw new ApiException(ApiException.CONFLICT, damage);
+      };
+
   private final PrivateKeys keys;
   private final @Nullable Choice choice;
   private final Source data;
@@ -62,7 +68,7 @@ final class BackupFile {
 
   /** Everything, as it was last. */
   static BackupFile of(Path path, List<Path> keyFiles) throws IOException {
-    return new BackupFile(path, keyFiles, null, _ -> true, BackupFile::refuse);
+    return new BackupFile(path, keyFiles, null, _ -> true, REFUSE_DAMAGE);
   }
 
   BackupFile(
@@ -88,10 +94,6 @@ final class BackupFile {
     forEach("Count", this::count);
     plans.forEach(plan -> lackedProfiles.add(plan.profile()));
     profiles().forEach(profile -> lackedProfiles.remove(profile.name()));
-  }
-
-  static void refuse(String damage) {
-    throw new UncheckedIOException(new IOException(damage));
   }
 
   /** Null for a single file. */

@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNullElse;
 import io.kestrel.api.AdminClient;
 import io.kestrel.api.ApiException;
 import io.kestrel.api.ClusterStatus;
-import io.kestrel.api.Json;
 import io.kestrel.api.Rewritten;
 import io.kestrel.api.SubscriberPage;
 import io.kestrel.api.SubscriberView;
@@ -13,10 +12,15 @@ import io.kestrel.api.SubscriberWrite;
 import io.kestrel.backup.LastRows;
 import io.kestrel.codec.Level;
 import io.kestrel.config.setup.PrivateFile;
+import io.kestrel.importer.Format;
+import io.kestrel.importer.write.RowWriter;
 import io.kestrel.operator.TerminalProgress;
 import io.kestrel.protocol.Digits;
 import java.io.BufferedReader;
 import java.io.IOException;
+import java.io.OutputStreamWriter;
+import java.io.Writer;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.util.ArrayList;
 import java.util.Iterator;
@@ -28,8 +32,8 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A cluster's subscribers without their keys, as they were when the reading ended. Those that
- * change meanwhile are read again, so all wait in a file until it is known which rows count.
+ * A cluster's subscribers as lines of CSV without keys, as they were when the reading ended. Those
+ * that change meanwhile are read again, so all wait in a file until it is known which rows count.
  */
 final class ClusterRows {
   private static final int PAGES_AT_ONCE = 16;
@@ -38,23 +42,24 @@ final class ClusterRows {
   private static final int PAGE_ROWS = 1000;
 
   interface Sink {
-    void accept(SubscriberWrite row) throws IOException;
+    void accept(String line) throws IOException;
   }
 
   private record Place(int partition, @Nullable String cursor) {}
 
-  /** A deleted subscriber has no row. */
-  private record Spooled(long imsi, @Nullable SubscriberWrite row) {}
-
   private final AdminClient api;
   private final boolean local;
   private final PrivateFile spool;
+  private final Writer text;
+  private final RowWriter rows;
   private final LastRows lastRows = new LastRows();
 
-  ClusterRows(AdminClient api, boolean local, PrivateFile spool) {
+  ClusterRows(AdminClient api, boolean local, PrivateFile spool) throws IOException {
     this.api = api;
     this.local = local;
     this.spool = spool;
+    text = new OutputStreamWriter(spool.out(), StandardCharsets.UTF_8);
+    rows = new RowWriter(Format.CSV, text, List.of(), 0, Optional.empty());
   }
 
   void copy(ClusterStatus status, Sink sink) throws IOException {
@@ -65,12 +70,14 @@ final class ClusterRows {
     if (cursor.isPresent()) {
       readAgain(cursor.get());
     }
+    text.flush();
     LongPredicate counts = lastRows.filter();
     try (BufferedReader lines = Files.newBufferedReader(spool.draft())) {
+      lines.readLine(); // The header.
       for (String line; (line = lines.readLine()) != null; ) {
-        Spooled each = Json.MAPPER.readValue(line, Spooled.class);
-        if (counts.test(each.imsi) && each.row != null) {
-          sink.accept(each.row);
+        int comma = line.indexOf(',');
+        if (counts.test(Digits.pack(line.substring(0, comma))) && comma + 1 < line.length()) {
+          sink.accept(line);
         }
       }
     }
@@ -135,8 +142,11 @@ final class ClusterRows {
 
   private void add(String imsi, @Nullable SubscriberWrite row, boolean again) throws IOException {
     lastRows.add(Digits.pack(imsi), again);
-    spool.out().write(Json.bytes(new Spooled(Digits.pack(imsi), row)));
-    spool.out().write('\n');
+    if (row == null) {
+      text.write(imsi + ",\n"); // A deleted subscriber has no further cell.
+    } else {
+      rows.write(row);
+    }
   }
 
   private static SubscriberWrite withoutKeys(SubscriberView view) {

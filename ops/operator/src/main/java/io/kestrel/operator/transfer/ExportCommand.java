@@ -137,7 +137,7 @@ public final class ExportCommand extends ApiCommand {
         Optional.empty(),
         rows -> {
           try (var spool = new PrivateFile(file)) {
-            new ClusterRows(api, source.local, spool).copy(status, row -> copy(row, rows));
+            new ClusterRows(api, source.local, spool).copy(status, line -> copy(line, rows));
           } catch (ApiException e) {
             throw source.withRemedy(e, status);
           }
@@ -183,6 +183,13 @@ public final class ExportCommand extends ApiCommand {
 
   record ImsRow(String imsi, ImsDataSpec ims) {}
 
+  private void copy(String line, RowWriter rows) throws IOException {
+    rows.copy(line);
+    written++;
+    String[] cells = line.split(",", 3);
+    warnOfSecondHolder(cells[0], cells[1]);
+  }
+
   private void copy(SubscriberWrite row, RowWriter rows) throws IOException {
     if (written == 0 && row.k() != null && !clearKeys) {
       knownCard = KnownCard.of(row);
@@ -197,17 +204,17 @@ public final class ExportCommand extends ApiCommand {
       simplified += profile.withRoaming("true").level() == Level.V6 ? 0 : 1;
     }
     if (format == Format.CSV || format == Format.OPEN5GS) {
-      warnOfSecondHolder(row);
+      warnOfSecondHolder(row.imsi(), requireNonNullElse(row.msisdn(), ""));
     }
   }
 
   /** Both SIMs have the number in the middle of a swap, and any number can move as a copy ends. */
-  private void warnOfSecondHolder(SubscriberWrite row) {
-    long number = Digits.pack(requireNonNullElse(row.msisdn(), ""));
+  private void warnOfSecondHolder(@Nullable String imsi, String msisdn) {
+    long number = Digits.pack(msisdn);
     if (number != Digits.NONE && !numbers.add(number)) {
       warn(
           "The file has the number %s twice, the second time for %s: it moved while the subscribers were read. Remove it from one row, or an import refuses the second."
-              .formatted(row.msisdn(), row.imsi()));
+              .formatted(msisdn, imsi));
     }
   }
 

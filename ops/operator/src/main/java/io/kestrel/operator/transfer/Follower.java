@@ -8,9 +8,14 @@ import io.kestrel.backup.BackupWriter;
 import io.kestrel.backup.Span;
 import io.kestrel.config.setup.PrivateFile;
 import java.io.IOException;
+import java.io.InputStream;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -20,6 +25,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class Follower {
   private static final Duration PAUSE = Duration.ofSeconds(5);
+  private static final int READ_BYTES = 1 << 18;
+  private static final int PATIENCE_MINUTES = 2;
 
   private final Archive archive;
   private final Agents agents;
@@ -86,10 +93,12 @@ final class Follower {
     }
   }
 
-  private boolean download(Span span) throws IOException {
+  private boolean download(Span span) throws IOException, InterruptedException {
     try (var backup = PrivateFile.createNew(span.backup())) {
       try (Exchange in = agents.current().download("POST", "/v1/backup", null)) {
-        in.transferTo(backup.out());
+        for (byte[] some; (some = readOn(in)).length > 0; ) {
+          backup.out().write(some);
+        }
       } catch (IOException e) {
         warnings.accept(String.valueOf(e.getMessage()));
         return false;
@@ -105,6 +114,19 @@ final class Follower {
         backup.commit();
       }
       return finished;
+    }
+  }
+
+  /** A site can vanish without closing its connections. */
+  private static byte[] readOn(InputStream in) throws IOException, InterruptedException {
+    var read = new FutureTask<>(() -> in.readNBytes(READ_BYTES));
+    Thread.startVirtualThread(read);
+    try {
+      return read.get(PATIENCE_MINUTES, TimeUnit.MINUTES);
+    } catch (ExecutionException | TimeoutException e) {
+      throw new IOException("the agent has stopped sending", e);
+    } finally {
+      read.cancel(true);
     }
   }
 

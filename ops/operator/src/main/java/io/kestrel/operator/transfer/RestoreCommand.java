@@ -19,6 +19,7 @@ import io.kestrel.protocol.Item;
 import io.kestrel.protocol.Surcharge;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.time.format.DateTimeFormatter;
@@ -209,7 +210,10 @@ public final class RestoreCommand extends ApiCommand {
     return backup.items().stream().filter(item -> lacked.contains(item.ref())).toList();
   }
 
-  private void checkOptions() {
+  private void checkOptions() throws IOException {
+    if (Files.notExists(file)) {
+      throw new NoSuchFileException(file.toString());
+    }
     if (until != null && !isFolder()) {
       throw ApiException.invalid("--until needs the folder of 'hss backup --follow'");
     }

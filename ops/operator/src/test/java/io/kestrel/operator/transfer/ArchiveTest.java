@@ -213,7 +213,7 @@ class ArchiveTest {
 
   private List<String> rows(Instant until) throws IOException {
     List<String> rows = new ArrayList<>();
-    new BackupFile(folder, keyFiles, until, _ -> true, BackupFile::refuse)
+    new BackupFile(folder, keyFiles, until, _ -> true, BackupFile.REFUSE_DAMAGE)
         .forEach(
             "Read",
             entry -> {
