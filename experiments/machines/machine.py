@@ -104,7 +104,7 @@ class Machine:
 
     def pin(self, *names: str) -> None:
         """Gives the node's shards, and then these loads' threads, a core each."""
-        cores = iter(sorted(os.sched_getaffinity(0), reverse=True))
+        cores = iter(sorted(os.sched_getaffinity(0)))
         for name in self.name, *names:
             for task in sorted(Path(f"/proc/{self.pid(name)}/task").iterdir()):
                 if re.fullmatch(r"(shard|load)-\d+\n", (task / "comm").read_text()):
