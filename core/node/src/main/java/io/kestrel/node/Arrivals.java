@@ -1,5 +1,7 @@
 package io.kestrel.node;
 
+import static java.util.Objects.requireNonNull;
+
 import io.kestrel.codec.Decoder;
 import io.kestrel.node.context.Stat;
 import io.kestrel.node.link.Neighbour;
@@ -12,15 +14,16 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The copies that a {@link HandOver} is bringing to this shard. Each is on disk, but no other shard
- * or agent hears of it, and it neither votes nor issues, until it wakes.
+ * The copies that a {@link Mirror} feeds on this shard, as standbys or for a {@link HandOver}. Each
+ * is on disk, but no other shard or agent hears of it, and it neither votes nor issues, until it
+ * wakes.
  */
 final class Arrivals {
   private static final class Arrival {
     final Partition partition;
     final long id;
 
-    /** Null once the hand-over has broken off. The copy may then lack the last records. */
+    /** Null once the mirror has broken off. The copy may then lack the last records. */
     @Nullable Neighbour sender;
 
     /** Null once the checkpoint is complete in memory. */
@@ -31,6 +34,14 @@ final class Arrivals {
     Arrival(Partition partition, long id) {
       this.partition = partition;
       this.id = id;
+    }
+
+    boolean isHeir() {
+      return partition.dormancy == Dormancy.HEIR;
+    }
+
+    boolean isStored() {
+      return loader == null && partition.onStored == null;
     }
   }
 
@@ -47,12 +58,37 @@ final class Arrivals {
   void keep(Partition partition) {
     arrivals.put(partition.id(), new Arrival(partition, 0));
     shard.stored.add(partition);
+    if (partition.dormancy == Dormancy.STANDBY) {
+      discard(partition.id());
+    }
   }
 
   /** Whether a copy is about to wake, so that no empty replica should take its place. */
   boolean isDue(int partition) {
     Arrival arrival = arrivals.get(partition);
-    return arrival != null && (arrival.sender != null || shard.placement.isOnNoSibling(partition));
+    return arrival != null
+        && arrival.isHeir()
+        && (arrival.sender != null || shard.placement.isOnNoSibling(partition));
+  }
+
+  boolean hasStandby(int partition) {
+    Arrival arrival = arrivals.get(partition);
+    return arrival != null && !arrival.isHeir() && arrival.isStored();
+  }
+
+  /** Call it in place of a rebuild, if it {@link #hasStandby has a standby}. */
+  void promote(int partition) {
+    shard.context.count(Stat.STANDBYS_PROMOTED);
+    wake(requireNonNull(arrivals.get(partition)).partition).promote();
+  }
+
+  long bytes() {
+    return arrivals.values().stream().mapToLong(arrival -> arrival.partition.bytes()).sum();
+  }
+
+  /** How many have yet to grow to their size. */
+  long filling() {
+    return arrivals.values().stream().filter(arrival -> arrival.loader != null).count();
   }
 
   void receive(Neighbour sender, ToShard.Handed message) {
@@ -62,7 +98,7 @@ final class Arrivals {
     }
     Arrival arrival = arrivals.get(id);
     if (arrival == null || arrival.id != message.id() || arrival.sender == null) {
-      if (message.step() == Step.RECORDS) {
+      if (message.step() == Step.RECORDS || message.step() == Step.CHUNK) {
         sender.send(new ToShard.Handed(id, message.id(), Step.DISCARDED, new byte[0]));
       }
       return;
@@ -71,7 +107,12 @@ final class Arrivals {
     switch (message.step()) {
       case CHUNK, LAST_CHUNK -> load(arrival, message);
       case RECORDS -> replay(arrival.partition, message.bytes());
-      case END -> shard.log.afterFlush(() -> answer(arrival, Step.FLUSHED));
+      case END -> {
+        arrival.partition.dormancy = Dormancy.HEIR;
+        RecordKind.INHERIT.write(id, _ -> {}, shard.log);
+        replay(arrival.partition, message.bytes());
+        shard.log.afterFlush(() -> answer(arrival, Step.FLUSHED));
+      }
       case DROPPED -> {
         shard.context.count(Stat.REPLICAS_HANDED_OVER);
         wake(arrival.partition).resume();
@@ -138,6 +179,10 @@ final class Arrivals {
 
   private void watch(Arrival arrival) {
     int id = arrival.partition.id();
+    if (!arrival.isHeir() && !shard.log.hasRoom()) {
+      discard(id);
+      return;
+    }
     long silentNanos = shard.context.listenedNanos() - arrival.heardNanos;
     if (arrival.sender != null
         && silentNanos < shard.context.timings.callNanos()
@@ -147,7 +192,7 @@ final class Arrivals {
     arrival.sender = null;
     if (arrival.loader != null || shard.neighbours.servesAt(shard.context.site(), id)) {
       discard(id);
-    } else if (shard.placement.hasDataOnNoSibling(id) && arrival.partition.onStored == null) {
+    } else if (arrival.isHeir() && shard.placement.hasDataOnNoSibling(id)) {
       wake(arrival.partition).start(false); // It recovers, as an old disk does.
     }
   }
@@ -155,7 +200,7 @@ final class Arrivals {
   private Partition wake(Partition partition) {
     arrivals.remove(partition.id());
     shard.stored.remove(partition);
-    partition.dormant = false;
+    partition.dormancy = Dormancy.AWAKE;
     RecordKind.WAKE.write(partition.id(), _ -> {}, shard.log);
     host.accept(partition);
     return partition;

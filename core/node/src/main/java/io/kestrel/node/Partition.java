@@ -54,8 +54,10 @@ final class Partition implements Checkpoints.Subject {
   boolean appliesSoon;
   @Nullable HandOver handOver;
 
-  /** Whether it is one of the {@link Arrivals}. */
-  boolean dormant;
+  /** Feeds its standby, or the target of its hand-over. */
+  @Nullable Mirror mirror;
+
+  Dormancy dormancy = Dormancy.AWAKE;
 
   /** Runs once, when the next checkpoint is on disk. */
   @Nullable Runnable onStored;
@@ -106,7 +108,7 @@ final class Partition implements Checkpoints.Subject {
             () -> shard.neighbours.anotherSiteRuns(id));
     procedures = new Procedures(context, log, lane, authentication, keys, deliveries::routeOf);
     laneChore = new Chore(context, log);
-    sweepChore = new Chore(context, log);
+    sweepChore = new Chore(context, log, shard.settings.tuning().sweepSteps());
 
     move =
         new Move(
@@ -124,7 +126,8 @@ final class Partition implements Checkpoints.Subject {
         return replica.replay(record);
       }
       case LANE -> lane.replay(record);
-      case WAKE -> dormant = false;
+      case WAKE -> dormancy = Dormancy.AWAKE;
+      case INHERIT -> dormancy = Dormancy.HEIR;
       case FILLER -> {}
     }
     return true;
@@ -145,6 +148,20 @@ final class Partition implements Checkpoints.Subject {
     replica.resume();
     ring.begin(lane);
     run();
+  }
+
+  /** Starts from a standby. The disk that had the rest is lost, and the rules for that apply. */
+  void promote() {
+    lane.setDamaged(true);
+    replica.forgetGeneration();
+    start(false);
+  }
+
+  void setMirror(@Nullable Mirror next) {
+    if (mirror != null) {
+      mirror.close();
+    }
+    mirror = next;
   }
 
   private void run() {
@@ -195,6 +212,9 @@ final class Partition implements Checkpoints.Subject {
   }
 
   void tick() {
+    if (mirror != null) {
+      mirror.tick();
+    }
     if (handOver != null && !proceed(handOver)) {
       return;
     }
@@ -320,9 +340,7 @@ final class Partition implements Checkpoints.Subject {
 
   void close() {
     enter(Phase.CLOSED);
-    if (handOver != null) {
-      handOver.close();
-    }
+    setMirror(null);
     deliveries.close();
     log.setRefusing(true);
     replica.close();
@@ -367,7 +385,7 @@ final class Partition implements Checkpoints.Subject {
 
   @Override
   public StateMachine.Source checkpoint() {
-    return new PartitionImage(this, dormant);
+    return new PartitionImage(this, dormancy);
   }
 
   /** Whether it may read a peer's message. */
@@ -390,7 +408,7 @@ final class Partition implements Checkpoints.Subject {
   /** Returns whether the replica goes on working. */
   private boolean proceed(HandOver current) {
     if (!current.tick()) {
-      current.close();
+      current.callOff();
       handOver = null;
       return true;
     }

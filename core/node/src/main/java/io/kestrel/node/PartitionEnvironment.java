@@ -186,6 +186,11 @@ final class PartitionEnvironment extends GroupCommit.Writer implements Environme
   }
 
   @Override
+  public Level level() {
+    return shard.context.level();
+  }
+
+  @Override
   public boolean isAwayFromHome() {
     return partition.isAwayFromHome();
   }
@@ -276,8 +281,8 @@ final class PartitionEnvironment extends GroupCommit.Writer implements Environme
   private void append(RecordKind kind, Encodable record) {
     if (!partition.isClosed()) {
       kind.write(partition.id(), record, shard.log);
-      if (partition.handOver != null) {
-        partition.handOver.onRecord(kind, record);
+      if (partition.mirror != null) {
+        partition.mirror.onRecord(kind, record);
       }
     }
   }

@@ -15,11 +15,11 @@ final class PartitionImage implements StateMachine.Source {
   private final StateMachine.Source state;
   private byte @Nullable [] head;
 
-  PartitionImage(Partition partition, boolean dormant) {
+  PartitionImage(Partition partition, Dormancy dormancy) {
     Encoder out = new Encoder();
     state = partition.replica.save(out);
     laneRows = partition.lane.save(out);
-    head = out.putInt(laneRows.chunks()).putAdded(DORMANT, dormant ? 1 : 0, 0).toBytes();
+    head = out.putInt(laneRows.chunks()).putAdded(DORMANT, dormancy.ordinal(), 0).toBytes();
   }
 
   /** Fills a new partition from the chunks of a checkpoint. */
@@ -39,7 +39,7 @@ final class PartitionImage implements StateMachine.Source {
         partition.replica.load(chunk);
         laneRows = partition.lane.load(chunk);
         laneChunks = chunk.getInt();
-        partition.dormant = chunk.getAdded(DORMANT, 0) != 0;
+        partition.dormancy = Dormancy.values()[(int) chunk.getAdded(DORMANT, 0)];
       } else if (laneChunks > 0) {
         laneChunks--;
         laneRows.accept(chunk);

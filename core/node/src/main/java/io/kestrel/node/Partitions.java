@@ -8,6 +8,7 @@ import io.kestrel.node.context.Stat;
 import io.kestrel.node.disk.Checkpoints;
 import io.kestrel.node.link.Neighbour;
 import io.kestrel.node.link.ToShard;
+import io.kestrel.node.link.ToShard.Handed.Step;
 import io.kestrel.protocol.Counter;
 import io.kestrel.protocol.Readiness;
 import io.kestrel.protocol.ToAgent;
@@ -43,6 +44,7 @@ final class Partitions implements Replay {
   private final List<Partition> hosted;
   private final LastOffers lastOffers;
   private final Arrivals arrivals;
+  private final Standbys standbys;
 
   /** Partitions that the replay found to be dropped, whose checkpoints may still be there. */
   private final BitSet leftovers = new BitSet();
@@ -69,6 +71,7 @@ final class Partitions implements Replay {
     hosted = shard.hosted;
     lastOffers = new LastOffers(shard);
     arrivals = new Arrivals(shard, this::add);
+    standbys = new Standbys(shard);
   }
 
   @Nullable Partition get(int id) {
@@ -116,7 +119,7 @@ final class Partitions implements Replay {
     if (damaged && !vouched) {
       hosted.forEach(partition -> partition.lane.setDamaged(true));
     }
-    for (Partition copy : hosted.stream().filter(partition -> partition.dormant).toList()) {
+    for (Partition copy : hosted.stream().filter(one -> one.dormancy != Dormancy.AWAKE).toList()) {
       forget(copy);
       arrivals.keep(copy);
     }
@@ -151,6 +154,7 @@ final class Partitions implements Replay {
     }
     lastOffers.tick();
     arrivals.tick();
+    standbys.tick();
     // Only checkpoints can free what the log holds, and only they make up for the records that a
     // full disk has dropped.
     if (full != shard.log.isFull()) {
@@ -195,6 +199,8 @@ final class Partitions implements Replay {
         new Counter("replicas_standing_in", hosted.stream().filter(Partition::standsIn).count()),
         new Counter("replicas_withheld", hosted.stream().filter(this::isWithheld).count()),
         new Counter("drained", shard.placement.drained ? 1 : 0),
+        new Counter("replicas_without_standby", standbys.missing()),
+        new Counter("standby_bytes", arrivals.bytes()),
         new Counter("replicas_without_room", withoutRoom));
   }
 
@@ -227,10 +233,13 @@ final class Partitions implements Replay {
 
   void onHanded(Neighbour sibling, ToShard.Handed message) {
     Partition partition = get(message.partition());
-    if (partition == null && message.partition() < byId.length) {
+    if (message.step() == Step.BEGIN && !mayKeepACopy(message.partition())) {
+      sibling.send(
+          new ToShard.Handed(message.partition(), message.id(), Step.DISCARDED, new byte[0]));
+    } else if (partition == null) {
       arrivals.receive(sibling, message);
-    } else if (partition != null && partition.handOver != null) {
-      partition.handOver.onAnswer(message);
+    } else if (partition.mirror != null) {
+      partition.mirror.onAnswer(message);
     }
   }
 
@@ -254,7 +263,7 @@ final class Partitions implements Replay {
 
   private void fill(int id) {
     Endpoint home = shard.placement.homeOf(id);
-    if (arrivals.isDue(id) || !hasRoomFor(id)) {
+    if (arrivals.isDue(id) || !(arrivals.hasStandby(id) || hasRoomFor(id))) {
       return;
     }
     boolean away = !home.equals(shard.context.self);
@@ -265,19 +274,31 @@ final class Partitions implements Replay {
       shard.context.count(Stat.REPLICAS_REBUILT);
       shard.say.accept("rebuilding partition " + id + " of node " + home.process());
     }
-    create(id).start(false);
+    if (arrivals.hasStandby(id)) {
+      arrivals.promote(id);
+    } else {
+      create(id).start(false);
+    }
+  }
+
+  private boolean mayKeepACopy(int id) {
+    return id < byId.length && byId[id] == null && fits(id);
+  }
+
+  private boolean hasRoomFor(int id) {
+    boolean room = fits(id);
+    withoutRoom += room ? 0 : 1;
+    return room;
   }
 
   /** Partitions are of much the same size, and those that are being filled will grow to it. */
-  private boolean hasRoomFor(int id) {
+  private boolean fits(int id) {
     if (shard.placement.homeOf(id).equals(shard.context.self)) {
       return true;
     }
     long bytes = hosted.stream().mapToLong(Partition::bytes).max().orElse(0);
-    long filling = hosted.stream().filter(Partition::isRecovering).count();
-    boolean room = shard.log.canWrite() && (filling + 1) * bytes < shard.roomBytes.getAsLong();
-    withoutRoom += room ? 0 : 1;
-    return room;
+    long filling = hosted.stream().filter(Partition::isRecovering).count() + arrivals.filling();
+    return shard.log.canWrite() && (filling + 1) * bytes < shard.roomBytes.getAsLong();
   }
 
   private void replay(int id, @Nullable Partition partition, Checkpoints.Mark before) {

@@ -1,5 +1,7 @@
 package io.kestrel.node;
 
+import static java.util.Objects.requireNonNullElse;
+
 import io.kestrel.codec.Endpoint;
 import io.kestrel.node.context.Context;
 import io.kestrel.node.link.Absentees;
@@ -11,6 +13,7 @@ import io.kestrel.protocol.Topology;
 import io.kestrel.state.table.Issuers;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -240,18 +243,43 @@ final class Placement {
     return false;
   }
 
-  /** A replica stays where it is. The others of one home are dealt out in turn. */
+  /** A replica stays where it is. */
   private Endpoint standInFor(int partition) {
     Neighbour holder = siblingWith(partition);
     if (holder != null && isWilling(holder.endpoint())) {
       return holder.endpoint();
     }
+    return requireNonNullElse(deal(partition, _ -> true), homeOf(partition));
+  }
+
+  /** The shard that would get the partition if this node were lost. */
+  @Nullable Endpoint standbyFor(int partition) {
     Endpoint home = homeOf(partition);
+    return home.process() != self.process() && isPresent(home) && !isDrained(home)
+        ? home
+        : deal(partition, one -> one.process() != self.process());
+  }
+
+  /**
+   * One home's partitions go to the other nodes' shards in turn. Only the share of one that is
+   * unable is dealt out again, so that the other standbys stay where they are.
+   */
+  private @Nullable Endpoint deal(int partition, Predicate<Endpoint> suits) {
+    int home = homeOf(partition).process();
+    List<Endpoint> all = staying.stream().filter(one -> one.process() != home).toList();
     List<Endpoint> able =
-        staying.stream().filter(one -> isWilling(one) && !isGivenUp(one, partition)).toList();
-    long turn =
-        homes.stream().limit(partition).filter(one -> one.process() == home.process()).count();
-    return able.isEmpty() ? home : able.get((int) (turn % able.size()));
+        all.stream()
+            .filter(suits)
+            .filter(one -> isWilling(one) && !isGivenUp(one, partition))
+            .toList();
+    if (able.isEmpty()) {
+      return null;
+    }
+    int turn = (int) homes.stream().limit(partition).filter(one -> one.process() == home).count();
+    Endpoint first = all.get(turn % all.size());
+    return able.contains(first)
+        ? first
+        : able.get((turn % all.size() + turn / all.size()) % able.size());
   }
 
   private void sendRosters() {

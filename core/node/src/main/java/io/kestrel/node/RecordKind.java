@@ -15,7 +15,9 @@ enum RecordKind {
   /** Has no effect. */
   FILLER,
   /** A copy that was handed over is now the site's replica. From level 7 on. */
-  WAKE;
+  WAKE,
+  /** A standby has every record, and becomes an heir. From level 7 on. */
+  INHERIT;
 
   private static final RecordKind[] ALL = values();
 

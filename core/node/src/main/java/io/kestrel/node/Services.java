@@ -77,7 +77,8 @@ final class Services {
             tuning.suspendNanos(),
             timings.callNanos(),
             tuning.windowEntries(),
-            tuning.retainedEntries());
+            tuning.retainedEntries(),
+            tuning.patience().standbys() ? tuning.windowEntries() / 8 : 0);
     tables = new ShardTables(memory, new Epochs.Rules(tuning.windowSeqs(), tuning.ceilingEpochs()));
     tables.raises = context.follower::onRaise;
     applies = new Applies(tables.lookahead);

@@ -2,6 +2,7 @@ package io.kestrel.raft;
 
 import io.kestrel.codec.Encodable;
 import io.kestrel.codec.Endpoint;
+import io.kestrel.codec.Level;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -80,6 +81,8 @@ public interface Environment {
 
   /** Whether this replica takes the place of one on a node that is silent or cannot write. */
   boolean displacesAbsentNode();
+
+  Level level();
 
   /** Whether a generation that is taken now is that of a stand-in. */
   boolean isAwayFromHome();

@@ -133,7 +133,7 @@ final class Leader implements Standing {
     }
     first.tick();
     second.tick();
-    applier.trim(Math.min(first.trimIndex(), second.trimIndex()));
+    applier.trim(Math.min(first.trimIndex(), second.trimIndex()) - pace.spareEntries());
     if (successor == null) {
       attendance.tick();
       successor = chooseSuccessor();

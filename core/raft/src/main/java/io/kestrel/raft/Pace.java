@@ -8,6 +8,7 @@ package io.kestrel.raft;
  * @param expiryNanos the owner declines a proposal that is older
  * @param windowEntries the most entries, proposals or queries under way
  * @param retainedEntries how far an absent follower may fall behind before it needs the whole state
+ * @param spareEntries how many are kept that every follower has, since a standby may lack them
  */
 public record Pace(
     long roundTripNanos,
@@ -17,4 +18,5 @@ public record Pace(
     long suspendNanos,
     long expiryNanos,
     int windowEntries,
-    int retainedEntries) {}
+    int retainedEntries,
+    int spareEntries) {}

@@ -227,11 +227,12 @@ final class Recovery {
       env.onSuperseded(known); // It has nothing to lose, and would hold up the copy that has.
     } else {
       replacedGenerations[site] = known;
+      boolean behind = known > own || Generation.waivedPart(known) > Generation.waivedPart(own);
       if (!pastAbsentNode && env.displacesAbsentNode()) {
         // That node knows a successor by a generation above its own tries, which nobody has seen.
         pastAbsentNode = true;
-        takeGenerationAbove(Generation.pastUnseenTries(Math.max(known, own)));
-      } else if (known > own) {
+        takeGenerationAbove(Generation.pastUnseenTries(behind ? known : own));
+      } else if (behind) {
         takeGenerationAbove(known);
       }
     }
@@ -395,8 +396,9 @@ final class Recovery {
 
   private void takeGenerationAbove(long generation) {
     Arrays.fill(reports, null);
-    hardState.setGeneration(
-        peers.self, Generation.after(generation, env.isAwayFromHome(), env.random()));
+    // A first try knows of no waiver yet, and in the wide range it would pass one.
+    long base = taken.isEmpty() ? generation : Generation.widened(generation, env.level());
+    hardState.setGeneration(peers.self, Generation.after(base, env.isAwayFromHome(), env.random()));
     taken.add(hardState.generation(peers.self));
     ask();
   }

@@ -155,6 +155,14 @@ public final class Replica<R> {
     peers.sendToBoth(new Message.Outdated()); // Its envelope tells the owner of the new name.
   }
 
+  /**
+   * Call it before a copy of another shard's disk starts. With that one's generation it could fence
+   * it at once, but it must first wait for {@link Environment#mayReplace}, as an empty disk does.
+   */
+  public void forgetGeneration() {
+    hardState.setGeneration(peers.self, Generation.before(hardState.generation(peers.self)));
+  }
+
   public void propose(Proposal<R> proposal) {
     proposals.add(proposal);
     dispatch();

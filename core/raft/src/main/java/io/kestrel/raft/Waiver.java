@@ -102,6 +102,8 @@ final class Waiver {
 
   private long waiverOf(int site) {
     long known = hardState.generation(site);
-    return Generation.isWaiver(known) ? known : Generation.waiverOf(known);
+    return Generation.isWaiver(known)
+        ? known
+        : Generation.waiverOf(Generation.widened(known, env.level()));
   }
 }

@@ -7,6 +7,7 @@ import io.kestrel.codec.Decoder;
 import io.kestrel.codec.Encodable;
 import io.kestrel.codec.Encoder;
 import io.kestrel.codec.Endpoint;
+import io.kestrel.codec.Level;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -77,7 +78,15 @@ final class Trio {
   Trio(long seed, long suspendNanos, int retainedEntries) {
     pace =
         new Pace(
-            ROUND_TRIP, 50 * MS, 400 * MS, 1000 * MS, suspendNanos, 1500 * MS, 64, retainedEntries);
+            ROUND_TRIP,
+            50 * MS,
+            400 * MS,
+            1000 * MS,
+            suspendNanos,
+            1500 * MS,
+            64,
+            retainedEntries,
+            0);
     random = new Random(seed);
     Arrays.setAll(sites, site -> new Site(site, new ArrayList<>(), false));
     run(8000 * MS);
@@ -403,6 +412,11 @@ final class Trio {
     @Override
     public boolean mayReplace(long generation) {
       return true;
+    }
+
+    @Override
+    public Level level() {
+      return Level.LATEST;
     }
 
     @Override

@@ -26,6 +26,7 @@ import org.jspecify.annotations.Nullable;
  * @param roundTripMillis the longest round trip between two sites
  * @param suspendAfterSeconds how long a site or node must be silent before it is suspended
  * @param rebuildAfterSeconds how long a node must be silent before it is given up, or 0 for never
+ * @param standbys whether another node of its site keeps a copy of each replica
  */
 public record ClusterConfig(
     String realm,
@@ -34,6 +35,7 @@ public record ClusterConfig(
     @Default("60") int roundTripMillis,
     @Default("" + ClusterConfig.USUAL_SUSPEND_SECONDS) int suspendAfterSeconds,
     @Default("" + ClusterConfig.USUAL_REBUILD_SECONDS) int rebuildAfterSeconds,
+    @Default("false") boolean standbys,
     List<Site> sites,
     DiameterConfig diameter) {
 
@@ -54,6 +56,10 @@ public record ClusterConfig(
         rebuildAfterSeconds == 0 || (rebuildAfterSeconds >= 5 && rebuildAfterSeconds <= 1_000_000),
         "rebuildAfterSeconds",
         "use 5 to 1000000, or 0 for never");
+    require(
+        !standbys || rebuildAfterSeconds > 0,
+        "standbys",
+        "none would ever be used with rebuildAfterSeconds: 0");
     require(sites.size() == Endpoint.SITES, "sites", "list exactly three sites");
     diameter.settings(hssHost, hssHost, realm);
     Set<String> names = new HashSet<>();

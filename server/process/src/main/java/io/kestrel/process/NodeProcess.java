@@ -130,6 +130,7 @@ final class NodeProcess implements Service {
         "suspendAfterSeconds", started, next, each -> each.cluster().suspendAfter());
     Restarts.refuseChange(
         "rebuildAfterSeconds", started, next, each -> each.cluster().rebuildAfter());
+    Restarts.refuseChange("standbys", started, next, each -> each.cluster().standbys());
     Restarts.refuseChange("witnessDir", started, next, Configuration::witnessDir);
     List<byte[]> masterKeys = next.masterKeys();
     long keyId = keys.currentId();
@@ -235,9 +236,7 @@ final class NodeProcess implements Service {
             founding,
             Tuning.DEFAULT
                 .ofPartitions(started.cluster().partitions())
-                .waiting(
-                    started.cluster().suspendAfter().toNanos(),
-                    Patience.of(started.cluster().rebuildAfter().toNanos())));
+                .waiting(started.cluster().suspendAfter().toNanos(), patience()));
     return CompletableFuture.supplyAsync(
         () -> {
           var core = new Shard(settings, store, new BufferedDrbg(), LOG::info);
@@ -271,5 +270,10 @@ final class NodeProcess implements Service {
 
   private static Executor diskThread(String name) {
     return Executors.newSingleThreadExecutor(Thread.ofPlatform().name(name).factory());
+  }
+
+  private Patience patience() {
+    Patience plain = Patience.of(started.cluster().rebuildAfter().toNanos());
+    return started.cluster().standbys() ? plain.withStandbys(started.cluster().timings()) : plain;
   }
 }

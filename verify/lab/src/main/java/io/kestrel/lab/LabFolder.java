@@ -1,6 +1,5 @@
 package io.kestrel.lab;
 
-import static com.fasterxml.jackson.databind.DeserializationFeature.FAIL_ON_MISSING_CREATOR_PROPERTIES;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
@@ -110,10 +109,8 @@ public final class LabFolder {
   /** Whether a lab was ever laid out here. */
   public boolean isMade() {
     try {
-      return JSON.readerFor(LabShape.class)
-              .with(FAIL_ON_MISSING_CREATOR_PROPERTIES)
-              .readValue(shapeFile().toFile())
-          != null;
+      LabShape shape = JSON.readValue(shapeFile().toFile(), LabShape.class);
+      return shape != null && shape.partitions() > 0 && shape.basePort() > 0;
     } catch (IOException _) {
       return false;
     }

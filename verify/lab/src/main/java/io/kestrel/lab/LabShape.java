@@ -26,7 +26,8 @@ public record LabShape(
     int agentThreads,
     int partitions,
     long wanDelayMicros,
-    int basePort) {
+    int basePort,
+    boolean standbys) {
 
   public static final String HOST = "127.0.0.1";
   public static final String IMS_DOMAIN = "ims.mnc001.mcc001.3gppnetwork.org";
@@ -106,6 +107,7 @@ public record LabShape(
         roundTripMillis,
         ClusterConfig.USUAL_SUSPEND_SECONDS,
         ClusterConfig.USUAL_REBUILD_SECONDS,
+        standbys,
         sites,
         peers.withIms(IMS_DOMAIN));
   }

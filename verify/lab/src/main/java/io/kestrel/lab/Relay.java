@@ -34,7 +34,8 @@ public final class Relay {
   public Target start(Lab hss, List<Integer> cores, @Nullable String launcher)
       throws IOException, InterruptedException, GeneralSecurityException {
     LabShape hssShape = hss.folder().shape();
-    var shape = new LabShape(0, 0, 1, 1, 1, threads, 1, 0, hssShape.basePort() + hssShape.ports());
+    var shape =
+        new LabShape(0, 0, 1, 1, 1, threads, 1, 0, hssShape.basePort() + hssShape.ports(), false);
     ClusterConfig cluster = routing(shape.cluster(), hss.folder().cluster());
     // Its agent keeps dialling the nodes' ports, so they must be no one else's.
     cluster.members().forEach(member -> Ports.requireFree(Ports.of(cluster, member)));
@@ -74,6 +75,7 @@ public final class Relay {
         plain.roundTripMillis(),
         plain.suspendAfterSeconds(),
         plain.rebuildAfterSeconds(),
+        plain.standbys(),
         plain.sites(),
         diameter);
   }

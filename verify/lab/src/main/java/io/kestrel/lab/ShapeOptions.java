@@ -49,6 +49,11 @@ public final class ShapeOptions {
   int nodesPerSite = 1;
 
   @Option(
+      names = "--standbys",
+      description = "Another node of its site keeps a copy of each replica.")
+  boolean standbys;
+
+  @Option(
       names = "--agents-per-site",
       paramLabel = "A",
       description =
@@ -166,7 +171,8 @@ public final class ShapeOptions {
             ? (small ? SMALL_LAB_PARTITIONS : PARTITIONS)
             : require("--partitions", partitions, 1, 4096),
         wanDelay.toNanos() / 1000,
-        port);
+        port,
+        standbys);
   }
 
   private int separateAgents() {

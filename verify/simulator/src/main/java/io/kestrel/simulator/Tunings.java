@@ -5,6 +5,7 @@ import static io.kestrel.simulator.world.World.SECOND;
 
 import io.kestrel.node.Tuning;
 import io.kestrel.node.link.Patience;
+import io.kestrel.protocol.Timings;
 import io.kestrel.simulator.world.World;
 
 /** Shrinks each of a node's sizes in some runs, so that a few seconds reach the rare paths. */
@@ -15,6 +16,9 @@ final class Tunings {
   static Tuning drawImpatient(World world) {
     long urgentNanos = world.roughly(2500 * MS, 3 * SECOND);
     var patience = new Patience(urgentNanos + world.roughly(MS, 2 * SECOND), urgentNanos);
+    if (world.chance(0.5)) {
+      patience = patience.withStandbys(Timings.DEFAULT);
+    }
     return draw(world).waiting(world.roughly(400 * MS, 3 * SECOND), patience);
   }
 

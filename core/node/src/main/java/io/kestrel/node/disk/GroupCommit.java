@@ -115,6 +115,11 @@ public final class GroupCommit {
     return sealedNumber;
   }
 
+  /** Every record so far is in this batch or an earlier one. */
+  public long lastNumber() {
+    return isAtBoundary() ? sealedNumber : sealedNumber + 1;
+  }
+
   /** The last batch that is on disk. */
   public long flushedNumber() {
     return flushing ? sealedNumber - 1 : sealedNumber;

@@ -77,7 +77,7 @@ public final class SlotRing implements LaneDisk {
     if (log.flushedNumber() >= awaitedBatch && checkpointedBatch > droppedBatch) {
       store.setNote(firstNote, awaitedEnd);
       awaitedEnd = store.note(END);
-      awaitedBatch = log.sealedNumber() + (log.isAtBoundary() ? 0 : 1);
+      awaitedBatch = log.lastNumber();
     }
   }
 

@@ -3,6 +3,7 @@ package io.kestrel.lab.trial;
 import io.kestrel.config.Member;
 import io.kestrel.lab.LabException;
 import io.kestrel.lab.Maintenance;
+import io.kestrel.lab.Waiting;
 import io.kestrel.load.LoadOptions;
 import io.kestrel.load.report.LoadReport;
 import java.io.IOException;
@@ -24,6 +25,8 @@ import picocli.CommandLine.Option;
       "Exits 1 on a violation."
     })
 public final class LoseHostCommand implements Callable<Integer> {
+  private static final Duration COPY_LIMIT = Duration.ofMinutes(10);
+
   @Mixin RateOptions load = new RateOptions();
 
   @Option(names = "--duration", paramLabel = "TIME", description = "Of each phase (default: 40s).")
@@ -53,7 +56,10 @@ public final class LoseHostCommand implements Callable<Integer> {
     trial.killSite("kill", false, false);
     trial.warmUp(load.rates(), load.warmUp);
     new Maintenance(trial.lab()).awaitSuspension("a");
+    Waiting.until("the standbys", COPY_LIMIT, () -> lacksNoStandby(trial));
     summary.measure(trial, "calm", duration);
+    trial.phase("gap"); // The requests that are under way at the loss belong to neither.
+    trial.watch(Duration.ofSeconds(1));
     trial.phase("loss");
     trial.faults().freeze(lost, true);
     if (crash) {
@@ -61,7 +67,18 @@ public final class LoseHostCommand implements Callable<Integer> {
     }
     trial.watch(duration);
     summary.measure(trial, "after", duration);
-    trial.faults().kill(lost);
+    if (!crash) {
+      trial.faults().kill(lost);
+    }
+  }
+
+  private static boolean lacksNoStandby(Trial trial) throws IOException {
+    return trial
+        .lab()
+        .status()
+        .filter(status ->
+            status.shards().stream().allMatch(one -> one.counter("replicas_without_standby") == 0))
+        .isPresent();
   }
 
   private void print(LoadReport report, PrintWriter out) {

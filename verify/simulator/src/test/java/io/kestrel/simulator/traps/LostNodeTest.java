@@ -470,6 +470,22 @@ class LostNodeTest {
   }
 
   @Test
+  void aStandInGivesItsShareBackAlthoughBothOtherSitesAreDrained() {
+    tell(
+        2,
+        QUICK,
+        s -> {
+          for (int site : List.of(B, C)) {
+            s.succeed(s.operator.call(A, new Maintenance.Drain(0, site, true)));
+          }
+          s.node(A).kill();
+          s.run(10_500);
+          s.heal();
+          assertThat(s.cluster.total("replicas_standing_in")).isZero();
+        });
+  }
+
+  @Test
   void nobodyIsGivenUpUntilAnUpgradeIsFinalized() {
     Story.tellOfAnUpgrade(
         2,
@@ -538,7 +554,7 @@ class LostNodeTest {
         .orElseThrow();
   }
 
-  private static NodeHost standIn(Story s, int site) {
+  static NodeHost standIn(Story s, int site) {
     return s.cluster.nodes(site).stream()
         .filter(one -> !one.equals(s.node(site)))
         .filter(one -> one.status().stream().anyMatch(shard -> !shard.replicas().isEmpty()))
@@ -563,7 +579,7 @@ class LostNodeTest {
     assertThat(fetchAll(card)).hasSize(5).allMatch(sqn -> Sqn.ind(sqn) < 10 && card.accepts(sqn));
   }
 
-  private static void loseForGood(NodeHost node) {
+  static void loseForGood(NodeHost node) {
     node.losePower();
     node.wipe();
   }

@@ -1,0 +1,37 @@
+# Standbys inside a site
+
+## Problem
+
+Beside a dead site, a lost host stops registration for its partitions until they are [rebuilt](self-healing.md). That took 12 s to decide, and then a copy over the wide-area link: 28 s in all for 10 million subscribers. The goal was 3 s.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| A Raft learner that the owner feeds | The owner is at another site half of the time, so each entry would cross the link twice. The learner would have no table of INDs. |
+| A copy that every commit waits for, and that then takes over without a recovery | It would save about 0.5 s once, and add a flush and a second machine to every ULR. |
+| A copy in memory alone | No disk and no checkpoints. But it could acknowledge nothing until it had written them all, which is seconds. |
+| **The dormant copy of a hand-over, fed for good** | Chosen. `Mirror` is the half of `HandOver` that copies, so there is no new message. |
+
+A standby lags, so it is an old disk, and recovery bears those already. It starts wherever an empty replica would have, and counts as a lost disk.
+Two of its differences from a real old disk could have broken promises. We found both on paper, and each has a story and a planted bug.
+
+- **It may be newer than the disk.** A follower takes an entry for committed once its own disk has it. Sent before the flush, that record let the standby apply an entry which a power cut then undid. So a standby gets only what has been flushed.
+- **It has the right generation.** An empty disk must learn the one that it replaces, and waits there for the check that keeps two live sites from both rebuilding. A standby skipped that, and both sides of a cut took ULRs. It now lowers its generation first.
+
+The owner dropped each entry as soon as its follower had it, which is sooner than a standby does. That would have cost a whole copy after all, so it now keeps 512 more for each of 256 partitions.
+
+A node is given up after 1.5 s, the time in which a call fails. No safety rests on that, since [both holders may issue](halves-of-the-inds.md#what-was-built). Under the earlier tenure, a lone node would have stopped after a second.
+The price is that every crash beside a dead site costs 17 epochs, where a restart costs one. With three sites the wait stays at 300 s, since nothing fails meanwhile.
+
+A start deletes its standbys, and a broken link makes them afresh. Going on from where they were would need the sender to keep its old records.
+
+## What the simulator found
+
+A hand-over among three live sites never ended while both others were drained, since they take ownership only for a move. It is now left to one.
+
+## Rebuilds that looked like a waiver
+
+A waiver adds 4,096 to the count in a generation, and a rebuild beside a dead site adds about 36. So a hundred rebuilds raised all SQNs, and standbys make rebuilds common.
+From level 7 on, a count moves to a range above 2^30 in which a waiver adds 2^20. A node may now be away for 14,000 such rebuilds, and a partition has 29,000. An idle card's range is spent after 960.
+Taking the bits from the random half would have needed no second range, but two recoveries must never draw the same generation.
