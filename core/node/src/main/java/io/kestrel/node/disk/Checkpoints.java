@@ -14,6 +14,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * Keeps the write-ahead log short. The partitions are written afresh in turn, a few pages at a
  * time, so that a round of them ends whenever the log has grown by its usual length.
+ *
+ * <p>A surge beyond the storm needs the CPU, so it may lengthen the log to the size of the state.
+ * The checkpoints catch up afterwards. See journal/checkpoint-pace.md.
  */
 public final class Checkpoints {
   /** A longer log makes a start slower, and a shorter one makes more writing. */
@@ -31,6 +34,9 @@ public final class Checkpoints {
 
   /** A checkpoint goes on at one byte in this many nanoseconds while the log stands still. */
   private static final long NANOS_PER_BYTE = 200;
+
+  /** The pace during a surge. It keeps up with the storm on four shards. */
+  private static final long SURGE_NANOS_PER_BYTE = 125;
 
   private static final long HUNG_NANOS = 5_000_000_000L;
   private static final long MEASURE_NANOS = 200_000_000;
@@ -85,10 +91,15 @@ public final class Checkpoints {
   private long stateBytes;
   private int measuredSubjects = -1;
   private long measuredNanos;
+  private long measuredLogBytes;
+
+  /** Whether the log is mostly new subscribers, which a start replays slowly. */
+  private boolean importing;
 
   // As of the last tick.
   private long logBytes;
   private long usualLogBytes;
+  private long longestLogBytes;
 
   private long segmentLogBytes;
   private long begunLogBytes;
@@ -112,6 +123,7 @@ public final class Checkpoints {
     this.maxLogBytes = maxLogBytes;
     this.subjects = subjects;
     usualLogBytes = minLogBytes;
+    longestLogBytes = minLogBytes;
   }
 
   /** The mark of a partition that has nothing in the log so far. */
@@ -133,7 +145,7 @@ public final class Checkpoints {
 
   /** Whether the log has reached its limit, so that whatever can wait should. */
   public boolean isLogTooLong() {
-    return logBytes - usualLogBytes > Math.max(usualLogBytes / 2, MIN_EXCESS_BYTES);
+    return logBytes - longestLogBytes > Math.max(usualLogBytes / 2, MIN_EXCESS_BYTES);
   }
 
   /** Whether a replica waits for a checkpoint, and the disk has taken none of it for seconds. */
@@ -177,6 +189,7 @@ public final class Checkpoints {
   private void measureState() {
     measuredSubjects = subjects.size();
     measuredNanos = context.nowNanos();
+    long earlierBytes = stateBytes;
     stateBytes = 0;
     long largestBytes = 0;
     for (Subject subject : subjects) {
@@ -184,6 +197,8 @@ public final class Checkpoints {
       stateBytes += bytes;
       largestBytes = Math.max(largestBytes, bytes);
     }
+    importing = stateBytes - earlierBytes > (log.totalBytes() - measuredLogBytes) / 4;
+    measuredLogBytes = log.totalBytes();
     store.holdRoom(largestBytes + largestBytes / 4);
   }
 
@@ -196,6 +211,7 @@ public final class Checkpoints {
         Math.max(logBytes / 3 + store.freeBytes() / 3, stateBytes / MOST_STATE_PER_LOG);
     long wanted = Math.clamp(stateBytes / STATE_PER_LOG, minLogBytes, maxLogBytes);
     usualLogBytes = Math.clamp(affordable, 1, wanted);
+    longestLogBytes = Math.clamp(affordable, 1, Math.clamp(stateBytes, minLogBytes, maxLogBytes));
     // The log is deleted in whole segments, which such a disk may have no room for.
     if (affordable < wanted && log.totalBytes() - segmentLogBytes > usualLogBytes / 2) {
       segmentLogBytes = log.totalBytes();
@@ -248,6 +264,9 @@ public final class Checkpoints {
     long earned =
         (log.totalBytes() - creditedLogBytes) * (2 * stateBytes / usualLogBytes + 1)
             + context.nanosSince(creditedNanos) / NANOS_PER_BYTE;
+    if (!importing && logBytes <= longestLogBytes) {
+      earned = Math.min(earned, context.nanosSince(creditedNanos) / SURGE_NANOS_PER_BYTE);
+    }
     creditBytes = Math.min(MAX_CREDIT_BYTES, creditBytes + earned);
     creditedLogBytes = log.totalBytes();
     creditedNanos = context.nowNanos();
@@ -257,7 +276,7 @@ public final class Checkpoints {
     return current.awaited
         || !requested.isEmpty()
         || log.isFull()
-        || logBytes - usualLogBytes > usualLogBytes / 4;
+        || logBytes - longestLogBytes > usualLogBytes / 4;
   }
 
   private void onInstalled(Job done) {
