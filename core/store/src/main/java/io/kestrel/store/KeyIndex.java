@@ -3,8 +3,8 @@ package io.kestrel.store;
 import io.kestrel.codec.Invariant;
 
 /**
- * Finds {@link Rows} by the column with which they begin, with linear probing in a table that is
- * 3/8 to 3/4 full.
+ * Finds {@link Rows} by the column with which they begin, with linear probing in a table that is at
+ * most 3/4 full. A large one is about half full at least, whatever the number of rows.
  *
  * <p>A slot has 4 bytes: the row + 1 in as many low bits as the slot's own number needs, and hash
  * bits above them, so that a probe almost never reads a row in vain. An empty slot is 0.
@@ -20,7 +20,11 @@ public final class KeyIndex {
   private final long keyMask;
   private final Memory memory;
   private long[] pages = {};
+  private int slots;
+
+  /** The bits of a slot that hold its row. */
   private int mask;
+
   private int indexedRows;
 
   // The last key that was found. A request looks for one several times.
@@ -53,7 +57,7 @@ public final class KeyIndex {
   private int search(long key) {
     long hash = hash(key);
     int tag = tag(hash);
-    for (int slot = (int) hash & mask; ; slot = slot + 1 & mask) {
+    for (int slot = firstSlot(hash); ; slot = next(slot)) {
       int entry = memory.getInt(address(slot));
       if (entry == 0) {
         return -1;
@@ -67,16 +71,16 @@ public final class KeyIndex {
 
   /** That of the slot at which the search for a key with this {@link #hash} begins. */
   long firstAddress(long hash) {
-    return address((int) hash & mask);
+    return address(firstSlot(hash));
   }
 
   /** The row that {@link #find} would nearly always give. It reads no row itself. */
   int likelyRow(long hash) {
     int tag = tag(hash);
-    int slot = (int) hash & mask;
+    int slot = firstSlot(hash);
     int entry = memory.getInt(address(slot));
     while (entry != 0 && (entry & ~mask) != tag) {
-      slot = slot + 1 & mask;
+      slot = next(slot);
       entry = memory.getInt(address(slot));
     }
     return (entry & mask) - 1;
@@ -92,8 +96,8 @@ public final class KeyIndex {
 
   /** Indexes the rows that {@link Rows#load} has added, best while the cache still has them. */
   public void addLoaded() {
-    if (!fits(rows.size(), mask + 1)) {
-      reserve(rows.size());
+    if (!fits(rows.size(), slots)) {
+      reserve(rows.size(), 2L * rows.size());
     }
     while (indexedRows < rows.size()) {
       int end = Math.min(rows.size(), indexedRows + FETCHED_SLOTS);
@@ -110,14 +114,22 @@ public final class KeyIndex {
 
   /** Begins afresh, with room for this many rows. {@link #addLoaded} must follow. */
   public void reserve(int count) {
+    reserve(count, 8L * count / 5);
+  }
+
+  /** Small indexes keep to powers of two, since {@link Memory} pools its pages by their size. */
+  private void reserve(int count, long slotsIfLarge) {
+    Invariant.check(slotsIfLarge <= MAX_SLOTS, "a table's rows fit its index");
     close();
     indexedRows = 0;
-    int slots = MIN_SLOTS;
+    slots = MIN_SLOTS;
     while (!fits(count, slots)) {
-      Invariant.check(slots < MAX_SLOTS, "a table's rows fit its index");
       slots *= 2;
     }
-    mask = slots - 1;
+    if (slots > PAGE_SLOTS) {
+      slots = Math.ceilDiv((int) slotsIfLarge, PAGE_SLOTS) * PAGE_SLOTS;
+    }
+    mask = -1 >>> Integer.numberOfLeadingZeros(slots - 1);
     pages = new long[Math.ceilDiv(slots, PAGE_SLOTS)];
     for (int page = 0; page < pages.length; page++) {
       pages[page] = memory.allocate(pageBytes());
@@ -145,9 +157,9 @@ public final class KeyIndex {
 
   private void insert(long key, int row) {
     long hash = hash(key);
-    int slot = (int) hash & mask;
+    int slot = firstSlot(hash);
     while (memory.getInt(address(slot)) != 0) {
-      slot = slot + 1 & mask;
+      slot = next(slot);
     }
     memory.putInt(address(slot), tag(hash) | row + 1);
   }
@@ -156,12 +168,21 @@ public final class KeyIndex {
     return count <= slots / 4 * 3;
   }
 
+  private int firstSlot(long hash) {
+    return (int) (Integer.toUnsignedLong((int) hash) * slots >>> 32);
+  }
+
+  /** It has no branch, since the rare step round the end would throw compiled code away. */
+  private int next(int slot) {
+    return (slot + 1) & ((slot + 1 - slots) >> 31);
+  }
+
   private long address(int slot) {
     return pages[slot >>> PAGE_SHIFT] + (long) (slot & PAGE_SLOTS - 1) * Integer.BYTES;
   }
 
   private int pageBytes() {
-    return Math.min(mask + 1, PAGE_SLOTS) * Integer.BYTES;
+    return Math.min(slots, PAGE_SLOTS) * Integer.BYTES;
   }
 
   private int tag(long hash) {

@@ -52,11 +52,11 @@ class RowsTest {
   }
 
   @Test
-  void theIndexFindsEveryKeyInUnderElevenBytesARow() {
+  void theIndexFindsEveryKeyInUnderNineBytesARow() {
     KeyIndex index = new KeyIndex(rows, Column.FIRST_LONG, memory);
     int count = 200_000;
     assertThat(IntStream.range(0, count)).allMatch(row -> index.add(3L * row) == row);
-    assertThat(index.bytes()).isLessThan(11L * count);
+    assertThat(index.bytes()).isLessThan(9L * count);
 
     Rows copy = new Rows(112, memory);
     KeyIndex rebuilt = new KeyIndex(copy, Column.FIRST_LONG, memory);
