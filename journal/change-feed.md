@@ -60,8 +60,10 @@ All runs were on one crowded host, and none had 40 million subscribers.
 | 2 | Yes | 65, 85, 98, 81% | 2.0 to 4.8 ms | 53% | 6 to 8% |
 | 3 | No | 99, 99, 100, 98% | 1.7 to 2.1 ms | 92% | 2 to 6% |
 | 4 | Yes | 98, 100, 95, 97% | 1.7 to 2.7 ms | 97% | 2 to 5% |
+| 5 | No | 91, 100, 100, 97% | 1.7 to 4.4 ms | 99% | 0 to 6% |
+| 6 | Yes | 96, 93, 99, 100% | 1.3 to 3.1 ms | 99% | 0 to 5% |
 
-The generator was late throughout runs 1 and 2, so they rank nothing. The nodes took about 0.4 and 0.9 µs more for a request with a reader, of 25. The reader got 1.19 million lines in each run, and 6 of those in run 4 were states.
+The generator was late throughout runs 1 and 2, so they rank nothing. The nodes took 0.4 to 0.9 µs more for a request with a reader, of 25. The reader got 1.19 million lines in each run, and 6 of those in run 4 were states.
 The thread that wrote the JSON took 6% of a core, or 3 µs a line. It shared that one core with the shard.
 
 **Through faults.** A lab had 500,000 subscribers, 256 partitions, 1,000 ULRs a second and provisioning, all on two cores. The first whole state took 8 s.
