@@ -17,11 +17,16 @@ public final class Digits {
 
   /** Packs 1 to 15 digits. Any other text gives {@link #NONE}. */
   public static long pack(CharSequence text) {
-    if (text.isEmpty() || text.length() > MAX_DIGITS) {
+    return pack(text, 0, text.length());
+  }
+
+  /** The same for a part of the text. */
+  public static long pack(CharSequence text, int start, int end) {
+    if (end <= start || end - start > MAX_DIGITS) {
       return NONE;
     }
     long packed = 1;
-    for (int i = 0; i < text.length(); i++) {
+    for (int i = start; i < end; i++) {
       int digit = text.charAt(i) - '0';
       if (digit < 0 || digit > 9) {
         return NONE;

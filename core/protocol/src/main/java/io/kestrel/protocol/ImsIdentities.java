@@ -30,6 +30,25 @@ public record ImsIdentities(long imsi, long msisdn, ImsService.Domains domains)
     return List.of("sip:" + number + "@" + domains.numbers(), "tel:" + number, temporaryIdentity());
   }
 
+  /** These two build no text, since every replica calls them for every request. */
+  public boolean isPrivateIdentity(String text) {
+    return spells(text, "", imsi, domains.home());
+  }
+
+  public boolean isPublicIdentity(String uri) {
+    return spells(uri, "sip:", imsi, domains.home())
+        || spells(uri, "tel:+", msisdn, "")
+        || spells(uri, "sip:+", msisdn, domains.numbers());
+  }
+
+  private static boolean spells(String text, String prefix, long digits, String domain) {
+    int end = domain.isEmpty() ? text.length() : text.length() - domain.length() - 1;
+    return digits != Digits.NONE
+        && text.startsWith(prefix)
+        && Digits.pack(text, prefix.length(), end) == digits
+        && (domain.isEmpty() || (text.charAt(end) == '@' && text.endsWith(domain)));
+  }
+
   static ImsIdentities decode(Decoder in) {
     return new ImsIdentities(in.getLong(), in.getLong(), ImsService.Domains.decode(in));
   }

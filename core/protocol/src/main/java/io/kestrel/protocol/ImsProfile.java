@@ -12,6 +12,11 @@ public record ImsProfile(long imsi, long msisdn, ImsService service) implements 
     return new ImsIdentities(imsi, msisdn, service.domains());
   }
 
+  /** Without the filter criteria, which can have 48 KB. It has the same private identity. */
+  public ImsProfile bare() {
+    return new ImsProfile(imsi, msisdn, ImsService.plain("", service.domains().home()));
+  }
+
   static ImsProfile decode(Decoder in) {
     long imsi = in.getLong();
     long msisdn = in.getLong();

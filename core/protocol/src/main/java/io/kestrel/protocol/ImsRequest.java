@@ -182,9 +182,14 @@ public sealed interface ImsRequest extends Request.Keyed {
     }
   }
 
-  /** SAR. */
+  /** SAR. Unless it wants the profile, that of its answer has only the identities. */
   record Assign(
-      User user, Scscf scscf, boolean retransmitted, AssignmentType type, Restoration restoration)
+      User user,
+      Scscf scscf,
+      boolean retransmitted,
+      AssignmentType type,
+      boolean wantsProfile,
+      Restoration restoration)
       implements ImsChange {
     @Override
     public Operation operation() {
@@ -197,6 +202,7 @@ public sealed interface ImsRequest extends Request.Keyed {
           Scscf.decode(in),
           in.getBoolean(),
           in.getEnum(AssignmentType.values()),
+          in.getBoolean(),
           Restoration.decode(in));
     }
 
@@ -208,6 +214,7 @@ public sealed interface ImsRequest extends Request.Keyed {
           .put(scscf)
           .putBoolean(retransmitted)
           .putEnum(type)
+          .putBoolean(wantsProfile)
           .put(restoration);
     }
   }

@@ -117,7 +117,9 @@ public final class Assignments {
     if (mme != null) {
       return ImsAnswer.restoringPcscf(profile, mme.host());
     }
-    return sar.type().asksForProfile() ? ImsAnswer.of(profile) : Outcome.SUCCESS.answer();
+    return sar.type().asksForProfile()
+        ? ImsAnswer.of(sar.wantsProfile() ? profile : profile.bare())
+        : Outcome.SUCCESS.answer();
   }
 
   /** Lets the next SAR come from another S-CSCF, if the query has succeeded. */

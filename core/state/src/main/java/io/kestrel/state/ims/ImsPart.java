@@ -158,11 +158,10 @@ public final class ImsPart implements Part<ImsRequest.ImsChange> {
     }
     ImsIdentities own = profile.identities();
     boolean named = !user.privateIdentity().isEmpty();
-    if (named && !user.privateIdentity().equals(own.privateIdentity())) {
+    if (named && !own.isPrivateIdentity(user.privateIdentity())) {
       return Refusal.USER_UNKNOWN.answer();
     }
-    if (!user.publicIdentity().isEmpty()
-        && !own.publicIdentities().contains(user.publicIdentity())) {
+    if (!user.publicIdentity().isEmpty() && !own.isPublicIdentity(user.publicIdentity())) {
       return named
           ? ImsAnswer.Outcome.IDENTITIES_DONT_MATCH.answer()
           : Refusal.USER_UNKNOWN.answer();

@@ -111,7 +111,13 @@ final class ImsTable {
 
   void assign(
       int row, Applying entry, Scscf scscf, ImsRegistration.State state, ImsProfile profile) {
-    int id = scscfs.acquire(scscf);
+    // Most SARs are refreshes, and need no search.
+    int id = (int) get(row, SCSCF);
+    if (scscf.equals(scscf(row))) {
+      scscfs.hold(id);
+    } else {
+      id = scscfs.acquire(scscf);
+    }
     clear(row, entry);
     if (!domains.contains(profile.service().domains())) {
       domains.add(profile.service().domains());

@@ -35,6 +35,10 @@ final class ShRules {
             : state.repository.of(row).stream()
                 .filter(each -> serviceIndications.contains(each.serviceIndication()))
                 .toList();
+    return answer(row, profile, documents);
+  }
+
+  private Answer answer(int row, ImsProfile profile, List<RepositoryData> documents) {
     ServingNode mme = state.eps.servingMme(row);
     return new ShAnswer(
         profile.identities(),
@@ -91,7 +95,8 @@ final class ShRules {
   /** SNR (6.1.3.1). */
   Answer subscribe(Applying entry, int row, ImsProfile profile, ImsRequest.Subscribe snr) {
     List<Held> all = current(row, snr.wallSeconds());
-    List<String> indications = new ArrayList<>();
+    List<RepositoryData> documents = state.repository.of(row);
+    List<RepositoryData> named = new ArrayList<>();
     for (ShSubscription wish : snr.subscriptions()) {
       var held =
           new Held(
@@ -105,18 +110,22 @@ final class ShRules {
       }
       all.add(held);
       if (wish.data() == Data.REPOSITORY_DATA) {
-        if (Repository.find(state.repository.of(row), wish.serviceIndication()) == null) {
+        RepositoryData document = Repository.find(documents, wish.serviceIndication());
+        if (document == null) {
           return Outcome.SUBSCRIBED_DATA_ABSENT.answer();
         }
-        indications.add(wish.serviceIndication());
+        named.add(document);
       }
     }
-    if (!state.subscriptions.hasRoomFor(all)) {
-      return Outcome.CANNOT_BE_NOTIFIED.answer();
+    // A server renews its subscription at each registration, which no backup need hear of.
+    if (!all.equals(state.subscriptions.of(row))) {
+      if (!state.subscriptions.hasRoomFor(all)) {
+        return Outcome.CANNOT_BE_NOTIFIED.answer();
+      }
+      state.subscriptions.set(row, all);
+      state.subscribers.journal.touch(entry, row);
     }
-    state.subscriptions.set(row, all);
-    state.subscribers.journal.touch(entry, row);
-    return pull(row, profile, indications);
+    return answer(row, profile, named);
   }
 
   /** Replicas read no clock, so a subscription expires when a request brings a later time. */

@@ -50,23 +50,32 @@ public final class Blobs {
   }
 
   public void put(long key, byte[] bytes) {
-    for (int block = (int) heads.get(key, FIRST); block != END; ) {
-      int next = next(block);
-      blocks.putInt(block - 1, 0, free);
-      free = block;
-      block = next;
+    int first = (int) heads.get(key, FIRST);
+    int last = END;
+    int spare = first;
+    for (int at = 0; at < bytes.length; at += DATA_BYTES) {
+      int block = spare == END ? take() : spare;
+      spare = spare == END ? END : next(spare);
+      if (last == END) {
+        first = block;
+      } else {
+        link(last, block);
+      }
+      Arrays.fill(piece, (byte) 0);
+      System.arraycopy(bytes, at, piece, 0, Math.min(DATA_BYTES, bytes.length - at));
+      blocks.putBytes(block - 1, DATA, piece);
+      last = block;
     }
-    // From the last block to the first, so that a string of the same length gets its old places.
-    int first = END;
-    for (int at = (Math.ceilDiv(bytes.length, DATA_BYTES) - 1) * DATA_BYTES;
-        at >= 0;
-        at -= DATA_BYTES) {
-      int block = take();
-      blocks.putInt(block - 1, 0, first);
-      blocks.putBytes(block - 1, DATA, Arrays.copyOfRange(bytes, at, at + DATA_BYTES));
-      first = block;
+    if (last != END) {
+      link(last, END);
     }
-    heads.put(key, FIRST, first);
+    while (spare != END) {
+      int next = next(spare);
+      link(spare, free);
+      free = spare;
+      spare = next;
+    }
+    heads.put(key, FIRST, last == END ? END : first);
     heads.put(key, LENGTH, bytes.length);
   }
 
@@ -111,6 +120,10 @@ public final class Blobs {
     int block = free;
     free = next(block);
     return block;
+  }
+
+  private void link(int block, int next) {
+    blocks.putInt(block - 1, 0, next);
   }
 
   private int next(int block) {

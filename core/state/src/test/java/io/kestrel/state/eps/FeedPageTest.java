@@ -26,6 +26,7 @@ import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -225,7 +226,10 @@ class FeedPageTest {
     void putPlace(Map<Object, Object> into, long imsi, String mme, boolean purged, long device) {
       boolean hasMme = scope != Scope.DEVICES && !mme.isEmpty();
       boolean hasDevice = scope != Scope.BACKUP && device != Digits.NONE;
-      into.compute("MME of " + imsi, (_, _) -> hasMme ? List.of(mme, purged) : null);
+      // The end of its SMS registration may give an MME the other spelling of its name.
+      into.compute(
+          "MME of " + imsi,
+          (_, _) -> hasMme ? List.of(mme.toLowerCase(Locale.ROOT), purged) : null);
       into.compute("device of " + imsi, (_, _) -> hasDevice ? device : null);
     }
   }

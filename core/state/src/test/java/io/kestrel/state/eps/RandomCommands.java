@@ -134,13 +134,14 @@ final class RandomCommands {
               user, scscf, rarely(), new byte[0], rarely() ? random.nextLong(1L << 30) : 0);
       case 4, 5 ->
           new ImsRequest.Assign(
-              user, scscf, rarely(), ImsRequest.AssignmentType.REGISTRATION, restoration);
+              user, scscf, rarely(), ImsRequest.AssignmentType.REGISTRATION, rarely(), restoration);
       default ->
           new ImsRequest.Assign(
               user,
               scscf,
               rarely(),
               oneOf(List.of(ImsRequest.AssignmentType.values())),
+              rarely(),
               restoration);
     };
   }

@@ -78,7 +78,7 @@ public abstract class ImsHandler implements Handler {
   public final long imsiIn(AvpReader userName) {
     userNameAsSent = text(userName);
     privateIdentity = userNameAsSent.toLowerCase(Locale.ROOT);
-    return Digits.pack(privateIdentity.substring(0, Math.max(0, privateIdentity.indexOf('@'))));
+    return Digits.pack(privateIdentity, 0, privateIdentity.indexOf('@'));
   }
 
   @Override

@@ -4,6 +4,7 @@ import io.kestrel.protocol.Digits;
 import java.util.Locale;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A SIP or tel URI in canonical form (TS 29.228 6), with the IMSI or the number that it has. One
@@ -26,6 +27,10 @@ public record PublicIdentity(String canonical, long imsi, long msisdn) {
 
   static PublicIdentity parse(String uri) {
     String lower = uri.toLowerCase(Locale.ROOT);
+    PublicIdentity plain = asItStands(lower);
+    if (plain != null) {
+      return plain;
+    }
     Matcher sip = SIP.matcher(lower);
     if (sip.matches()) {
       String domain = "@" + sip.group(3);
@@ -36,6 +41,20 @@ public record PublicIdentity(String canonical, long imsi, long msisdn) {
     }
     Matcher tel = TEL.matcher(lower);
     return tel.matches() ? ofNumber("tel:+", tel.group(1), "") : FOREIGN;
+  }
+
+  /** Nearly all come in canonical form, and need no pattern. */
+  private static @Nullable PublicIdentity asItStands(String uri) {
+    boolean sip = uri.startsWith("sip:");
+    int end = sip ? uri.indexOf('@') : uri.length();
+    long imsi = sip ? Digits.pack(uri, "sip:".length(), end) : Digits.NONE;
+    long msisdn =
+        uri.startsWith(sip ? "sip:+" : "tel:+")
+            ? Digits.pack(uri, "tel:+".length(), end)
+            : Digits.NONE;
+    return imsi == msisdn || uri.indexOf(';') >= 0 || uri.indexOf('?') >= 0
+        ? null
+        : new PublicIdentity(uri, imsi, msisdn);
   }
 
   private static PublicIdentity ofNumber(String prefix, String number, String suffix) {

@@ -31,6 +31,10 @@ class PublicIdentityTest {
       assertThat(PublicIdentity.parse(identity.canonical()).msisdn()).isEqualTo(identity.msisdn());
       assertThat(PublicIdentity.parse(identity.canonical()).imsi()).isEqualTo(identity.imsi());
       assertThat(Math.min(identity.imsi(), identity.msisdn())).isEqualTo(Digits.NONE);
+      assertThat(PublicIdentity.parse(uri + ";lr").msisdn())
+          .as("%s", uri)
+          .isEqualTo(identity.msisdn());
+      assertThat(PublicIdentity.parse(uri + ";lr").imsi()).as("%s", uri).isEqualTo(identity.imsi());
       named += identity.msisdn() == Digits.pack("9990001") ? 1 : 0;
     }
     assertThat(named).isGreaterThan(3000);

@@ -134,8 +134,13 @@ final class CxHandler extends ImsHandler {
     AssignmentType type = assignment;
     var restoration =
         new ImsRequest.Restoration(
-            announces(Cx.SCSCF_RESTORATION), multiple, restoresPcscf(), restorationInfo);
-    return user -> new ImsRequest.Assign(user, scscf, retransmitted, type, restoration);
+            announces(Cx.SCSCF_RESTORATION),
+            multiple,
+            restoresPcscf(),
+            type.asksForProfile() ? restorationInfo : NONE);
+    boolean wantsProfile = !hasUserData;
+    return user ->
+        new ImsRequest.Assign(user, scscf, retransmitted, type, wantsProfile, restoration);
   }
 
   private Function<ImsRequest.User, Request> query() {
