@@ -91,9 +91,13 @@ class Machine:
     def load(self, name: str, scale: str, attaches: str, *more: str) -> None:
         """Plays its share of a multiple of the peak, and of further attaches a second.
 
-        Its MMEs use this node, and fail over to the other site's.
+        Its MMEs use this node. It keeps to the upper half of the cores, or its start makes the node look slow.
         """
-        sites = [[self.host] if site == self.site else self.hosts_at(site) for site in (0, 1)]
+        cores = sorted(os.sched_getaffinity(0))
+        os.sched_setaffinity(0, cores[len(cores) // 2 :])
+        sites = [[self.host], [self.host]]
+        if self.options.failover:
+            sites[1 - self.site] = self.hosts_at(1 - self.site)
         words = ["--site=" + ",".join(f"{host}:{self.options.port}" for host in hosts) for hosts in sites]
         for kind, rate in PEAK.items():
             total = rate * float(scale) + (0 if kind == "--srr" else int(attaches))
@@ -164,6 +168,7 @@ def main() -> None:
     parser.add_argument("--hss", required=True, help="the launcher, by its full path")
     parser.add_argument("--port", type=int, default=7400, help="the first of 200")
     parser.add_argument("--subscribers", type=int, default=200_000_000)
+    parser.add_argument("--failover", action="store_true", help="connect its MMEs to the other site too")
     for folder in "plan", "data", "witness", "out":
         parser.add_argument("--" + folder, type=Path, required=True)
     steps = "init found end_c provision load pin lose start stop watch metrics status".split()
