@@ -6,6 +6,7 @@ import io.kestrel.protocol.Host;
 import io.kestrel.store.Lookahead;
 import io.kestrel.store.Memory;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -50,8 +51,9 @@ class NoticeTableTest {
       used.add(table.add(imsi, MME, NoticeTable.NO_TOPIC));
       rowsOf(imsi).add(used.getLast());
     } else {
-      Integer row = used.remove(random.nextInt(used.size()));
-      assertThat(rowsOf(table.imsi(row)).remove(row)).isTrue();
+      Collections.swap(used, random.nextInt(used.size()), used.size() - 1);
+      int row = used.removeLast();
+      assertThat(rowsOf(table.imsi(row)).remove(Integer.valueOf(row))).isTrue();
       table.remove(row);
     }
   }
