@@ -186,6 +186,16 @@ public final class AvpReader {
     return following - start;
   }
 
+  /** Whether the message or group has so many, from where this AVP begins. */
+  boolean hasBytes(int count) {
+    return count <= limit - start;
+  }
+
+  /** The next AVP is the one at this offset. */
+  void continueAt(int offset) {
+    following = offset;
+  }
+
   /** Copies the whole AVP, without its padding. */
   void copyTo(byte[] target, int offset) {
     System.arraycopy(bytes, start, target, offset, end - start);

@@ -3,6 +3,7 @@ package io.kestrel.agent.messages;
 import io.kestrel.agent.messages.Names.Name;
 import io.kestrel.diameter.Avp;
 import io.kestrel.diameter.AvpReader;
+import io.kestrel.diameter.AvpRun;
 import io.kestrel.diameter.Command;
 import io.kestrel.diameter.DiameterException;
 import io.kestrel.diameter.Envelope;
@@ -44,6 +45,11 @@ public final class RequestFields {
   private Name originRealm = Names.NONE;
   private Name destinationRealm = Names.NONE;
   private Name destinationHost = Names.NONE;
+
+  /** Sound AVPs, whose names are still in the fields above. */
+  private final AvpRun repeated = new AvpRun();
+
+  private boolean metRepeated;
   private final List<String> routeRecords = new ArrayList<>();
   private @Nullable DiameterException fault;
 
@@ -61,6 +67,7 @@ public final class RequestFields {
       faulty.clear();
     }
     routeRecords.clear();
+    metRepeated = false;
     fault = null;
     imsi = Digits.NONE;
     msisdn = Digits.NONE;
@@ -214,11 +221,8 @@ public final class RequestFields {
     switch (avps.avp()) {
       case SESSION_ID -> envelope.keep(once(avps));
       case PROXY_INFO -> envelope.keep(avps);
-      case AUTH_SESSION_STATE -> once(avps).requireLength(4);
-      case ORIGIN_HOST -> originHost = name(once(avps), originHost);
-      case ORIGIN_REALM -> originRealm = name(once(avps), originRealm);
-      case DESTINATION_REALM -> destinationRealm = name(once(avps), destinationRealm);
-      case DESTINATION_HOST -> destinationHost = name(once(avps), destinationHost);
+      case AUTH_SESSION_STATE, ORIGIN_HOST, ORIGIN_REALM, DESTINATION_REALM, DESTINATION_HOST ->
+          readRepeated(avps);
       case ROUTE_RECORD -> routeRecords.add(names.read(avps, originHost).text);
       case USER_NAME -> noteImsi(avps, body.imsiIn(once(avps)));
       case MSISDN -> msisdn = DigitAvps.tbcd(once(avps));
@@ -229,6 +233,30 @@ public final class RequestFields {
         envelope.keep(avps);
       }
       default -> body.read(avps);
+    }
+  }
+
+  /**
+   * A peer sends these alike in every request, and a socket gives many of its requests in a row.
+   */
+  private void readRepeated(AvpReader avps) {
+    boolean first = !metRepeated;
+    metRepeated = true;
+    if (first && repeated.skipOrRestart(avps)) {
+      for (int i = 0; i < repeated.count(); i++) {
+        note(repeated.avp(i));
+      }
+      return;
+    }
+    switch (avps.avp()) {
+      case ORIGIN_HOST -> originHost = name(once(avps), originHost);
+      case ORIGIN_REALM -> originRealm = name(once(avps), originRealm);
+      case DESTINATION_REALM -> destinationRealm = name(once(avps), destinationRealm);
+      case DESTINATION_HOST -> destinationHost = name(once(avps), destinationHost);
+      default -> once(avps).requireLength(4);
+    }
+    if (fault == null) {
+      repeated.offer(avps);
     }
   }
 
