@@ -14,8 +14,7 @@ import io.netty.handler.ssl.SslHandler;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
-import java.util.ArrayList;
-import java.util.List;
+import java.util.ArrayDeque;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -26,7 +25,7 @@ public final class DiameterSockets {
   private static final int WRITE_BYTES = 256 << 10;
 
   private final Reactor reactor;
-  private final List<SocketConnection> connections = new ArrayList<>();
+  private final ArrayDeque<SocketConnection> unfinished = new ArrayDeque<>();
   private final byte[] reads = new byte[ReadBudget.READ_BYTES];
   private final Message view = new Message();
   private final ByteBuffer writes = ByteBuffer.allocateDirect(WRITE_BYTES);
@@ -79,15 +78,17 @@ public final class DiameterSockets {
       boolean accepted,
       long sinceNanos,
       Function<Connection, Connection.Listener> opened) {
-    SocketConnection connection = new SocketConnection(this, channel, accepted, sinceNanos);
-    connections.add(connection);
-    connection.start(tls, opened);
+    new SocketConnection(this, channel, accepted, sinceNanos).start(tls, opened);
   }
 
   /** Offers the first bytes to a socket, and returns how many it took. */
   int send(Socket socket, byte[] bytes, int length) throws IOException {
     int offered = Math.min(length, WRITE_BYTES);
     return socket.send(writes.put(0, bytes, 0, offered), 0, offered);
+  }
+
+  void atEndOfTurn(SocketConnection connection) {
+    unfinished.add(connection);
   }
 
   ReadBudget budget() {
@@ -104,9 +105,10 @@ public final class DiameterSockets {
 
   private void endTurn() {
     budget.endTurn();
-    for (int i = connections.size() - 1; i >= 0; i--) {
-      if (!connections.get(i).endTurn()) {
-        connections.remove(i);
+    for (int left = unfinished.size(); left > 0; left--) {
+      SocketConnection connection = unfinished.remove();
+      if (connection.endTurn()) {
+        unfinished.add(connection);
       }
     }
   }

@@ -64,6 +64,7 @@ final class SocketConnection implements Connection {
   private long limitNanos = Long.MAX_VALUE;
   private boolean plain;
   private boolean heard;
+  private boolean awaitsEndOfTurn;
   private boolean closing;
   private long closeByNanos;
   private @Nullable String fault;
@@ -123,10 +124,11 @@ final class SocketConnection implements Connection {
 
   @Override
   public void send(MessageWriter message) {
-    if (closing || !channel.isOpen()) {
+    if (closing) {
       return;
     }
     if (gatheredBytes == 0) {
+      awaitEndOfTurn();
       gatheredNanos = reactor.nowNanos();
     }
     int end = gatheredBytes + message.length();
@@ -179,6 +181,7 @@ final class SocketConnection implements Connection {
     if (!closing) {
       closing = true;
       closeByNanos = reactor.nowNanos() + CLOSE_NANOS;
+      awaitEndOfTurn();
     }
   }
 
@@ -189,14 +192,21 @@ final class SocketConnection implements Connection {
     channel.unsafe().close(channel.voidPromise());
   }
 
-  /** Writes what was gathered. False once the connection has gone. */
+  /** Writes what was gathered. Returns whether it needs the end of the next turn too. */
   boolean endTurn() {
     flush();
     if (closing && channel.isOpen()) {
       finishClose();
     }
+    awaitsEndOfTurn = closing && channel.isOpen();
+    return awaitsEndOfTurn;
+  }
 
-    return channel.isOpen();
+  private void awaitEndOfTurn() {
+    if (!awaitsEndOfTurn) {
+      awaitsEndOfTurn = true;
+      sockets.atEndOfTurn(this);
+    }
   }
 
   private void flush() {
