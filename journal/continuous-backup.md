@@ -57,4 +57,6 @@ Three nodes, the load and the follower shared two cores: 1 million subscribers, 
 | All three nodes were killed at once | 11 of 4,200 acknowledged subscribers were lost, the oldest 0.3 s before. |
 | The restore | 116 s. Of 4,640 compared subscribers, all had passed their last bound. 712 had been registered, and 5 had another MME than in a listing taken shortly before the kill. |
 
-In another lab, a waiver made the follower take a new full backup by itself.
+In other labs, a waiver made the follower take a new full backup by itself, and the age stayed below 2 s through an import of 2 million at 37,000 a second.
+
+At 40 million, with a site dead and three times the peak, 100.00% of attaches were on time beside the follower's first full backup, and 99.99% without it (one run). That backup yields, and had not ended after 116 s.

@@ -96,7 +96,7 @@ final class Follower {
   private boolean download(Span span) throws IOException, InterruptedException {
     try (var backup = PrivateFile.createNew(span.backup())) {
       try (Exchange in = agents.current().download("POST", "/v1/backup", null)) {
-        for (byte[] some; (some = readOn(in)).length > 0; ) {
+        for (byte[] some = readOn(in); some.length > 0; some = readOn(in)) {
           backup.out().write(some);
         }
       } catch (IOException e) {
