@@ -145,6 +145,7 @@ public final class Agent implements Core {
    */
   public void join(Switchboard switchboard, PeerDialler dialler) {
     this.switchboard = switchboard;
+    admission.share(switchboard.repeats);
     redialler = new Redialler(peers, dialler, host -> switchboard.dials(this, host));
   }
 

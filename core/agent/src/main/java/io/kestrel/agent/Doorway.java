@@ -5,6 +5,7 @@ import io.kestrel.agent.messages.AnswerEncoder;
 import io.kestrel.agent.overload.Admission;
 import io.kestrel.agent.overload.Admission.Verdict;
 import io.kestrel.agent.overload.Arrival;
+import io.kestrel.agent.overload.Repeats;
 import io.kestrel.agent.peers.Origin;
 import io.kestrel.agent.peers.PeerLink;
 import io.kestrel.agent.peers.Peers;
@@ -17,6 +18,7 @@ import io.kestrel.diameter.Glance;
 import io.kestrel.diameter.Message;
 import io.kestrel.diameter.MessageWriter;
 import io.kestrel.diameter.Result;
+import io.kestrel.diameter.peer.Connection;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -92,19 +94,52 @@ final class Doorway {
     if (verdict == Verdict.WAIT) {
       link.begin();
     } else if (verdict == Verdict.REFUSE) {
-      Result busy = Transaction.busy(origin.rule(), work, Transaction.mayBeACopy(request, arrival));
-      boolean nowhere = client.isOverloadedEverywhere() && busy.code() == Result.TOO_BUSY.code();
-      Result result = nowhere ? request.command().overloadResult() : busy;
-      if (echoed == null) {
-        glance.putAnswer(out, request, result, endingOf(request, result));
-      } else {
-        putRefusal(link, origin, request, echoed, result);
-      }
-      link.connection().send(out);
-      link.metrics().record(request.command(), result, client.nowNanos() - arrival.readNanos());
-      peers.metrics().count(AgentMetrics.Event.SHED);
+      refuse(link, origin, work, request, echoed, arrival);
     }
     return verdict == Verdict.SERVE;
+  }
+
+  private void refuse(
+      PeerLink link,
+      Origin origin,
+      Handler.Work work,
+      Message request,
+      @Nullable Envelope echoed,
+      Arrival arrival) {
+    long nowNanos = client.nowNanos();
+    Repeats repeats = admission.repeatsOf(origin.sender(), origin.hostKey(), nowNanos);
+    repeats.onRefusal(request.endToEndId(), nowNanos);
+    Result result = Transaction.busy(origin.rule(), work, Transaction.mayBeACopy(request, arrival));
+    if (result.code() == Result.TOO_BUSY.code()
+        && (client.isOverloadedEverywhere()
+            || repeats.wouldReturn(request.endToEndId(), nowNanos))) {
+      result = request.command().overloadResult();
+    }
+    if (echoed == null) {
+      glance.putAnswer(out, request, result, endingOf(request, result));
+    } else {
+      putRefusal(link, origin, request, echoed, result);
+    }
+    link.connection().send(out);
+    boolean oneOfMany = echoed == null && arrival.isExcess() && !link.isRelay();
+    int more = oneOfMany ? refuseAlike(link.connection(), request, repeats, nowNanos) : 0;
+    admission.gate(work).countRefused(more);
+    link.metrics().record(request.command(), result, nowNanos - arrival.readNanos(), 1 + more);
+    peers.metrics().count(AgentMetrics.Event.SHED, 1 + more);
+  }
+
+  /**
+   * Gives the refusal that was just sent to the requests that follow, while they are alike. The
+   * heavier an overload is, the longer are such runs. Returns their number.
+   */
+  private int refuseAlike(Connection connection, Message request, Repeats repeats, long nowNanos) {
+    int count = 0;
+    for (; glance.atNextAlike(request); count++) {
+      repeats.onRefusal(request.endToEndId(), nowNanos);
+      glance.readdress(out, request);
+      connection.send(out);
+    }
+    return count;
   }
 
   private void putRefusal(

@@ -1,6 +1,7 @@
 package io.kestrel.agent;
 
 import io.kestrel.agent.border.RealmRights;
+import io.kestrel.agent.overload.Repeats;
 import io.kestrel.agent.peers.Ways;
 import io.kestrel.protocol.Hashes;
 import java.util.List;
@@ -17,6 +18,7 @@ public final class Switchboard {
   private static final Ways.Kind[] KINDS = Ways.Kind.values();
 
   final LastRelays lastRelays = new LastRelays();
+  final Repeats.ByHost repeats = new Repeats.ByHost();
   final RealmRights realms = new RealmRights();
   private final List<Line> lines;
 

@@ -8,6 +8,7 @@ import io.kestrel.agent.settings.AgentSettings;
 import io.kestrel.agent.settings.Limits;
 import io.kestrel.agent.settings.PeerRule;
 import io.kestrel.agent.settings.Role;
+import io.kestrel.agent.watch.AgentMetrics;
 import io.kestrel.aka.Vector;
 import io.kestrel.client.Window;
 import io.kestrel.codec.Link;
@@ -26,11 +27,14 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.function.BiConsumer;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
@@ -233,13 +237,7 @@ class OverloadTest {
 
   @Test
   void srrsGiveWayOnlyWhileAirsAreShed() {
-    Runnable query =
-        () ->
-            mme(1)
-                .write(
-                    mme(1)
-                        .request(Command.SEND_ROUTING_INFO_FOR_SM, imsi())
-                        .putTbcd(Avp.SC_ADDRESS, "4477"));
+    Runnable query = () -> mme(1).write(srr(mme(1)));
     repeat(30, query);
     assertThat(rig.calls).hasSize(30);
 
@@ -280,6 +278,90 @@ class OverloadTest {
     assertThat(storm(500, Map.of(b, true))).containsExactly("e4181");
     storm(200, Map.of(b, false));
     assertThat(storm(500, Map.of(b, false))).containsExactly("3004");
+  }
+
+  @Test
+  void norIsAnSrr() {
+    Map<Link, Boolean> full = Map.of(rig.linkToSite(1), true, rig.linkToSite(2), true);
+    storm(2000, full);
+    for (int i = 0; i < 20; i++) {
+      repeat(500, () -> mme(1).write(srr(mme(1))));
+      storm(100, full);
+    }
+    assertThat(total("SRR 5012")).isPositive();
+    assertThat(total("SRR 3004")).isZero();
+  }
+
+  /** An MME that has one more try left may spend it on a site with room. */
+  @ParameterizedTest
+  @CsvSource({"1, false", "2, true"})
+  void anMmeThatOnlyBringsRefusalsBackIsNotSentOn(int returns, boolean told) {
+    List<TestPeer> others = List.of(rig.open("mme0"), rig.open("mme0")).subList(0, returns);
+    Runnable load =
+        () -> {
+          byte[] air = mme(0).air(imsi()).end().toBytes();
+          mme(0).write(air, rig.nowNanos);
+          TestPeer last = mme(0);
+          for (TestPeer next : others) {
+            if (last.inbox.stream().anyMatch(m -> m.isError() && m.endToEndId() == mme(0).lastId)) {
+              next.write(air, rig.nowNanos);
+            }
+            last = next;
+          }
+          others.forEach(this::read);
+          mme(1).write(mme(1).air(imsi()));
+        };
+    run(3000, () -> repeat(15, load));
+    run(5000, () -> repeat(15, load));
+    assertThat(total("mme0.epc.example AIR e4181") > 0).isEqualTo(told);
+    assertThat(total("mme0.epc.example AIR 3004") < 50).isEqualTo(told);
+    assertThat(total("mme1.epc.example AIR e4181")).isZero();
+    assertThat(total("AIR 2001")).isGreaterThan(4900 * CAPACITY_PER_MS);
+
+    storm(2500, Map.of());
+    assertThat(storm(500, Map.of())).containsExactly("3004");
+  }
+
+  @Test
+  void requestsThatAreReadTogetherGetWhatTheyWouldOneByOne() {
+    var together = new OverloadTest();
+    assertThat(together.answersToAMixedStorm(TestPeer::writeTogether))
+        .hasSizeGreaterThan(40_000)
+        .isEqualTo(
+            answersToAMixedStorm((mme, all) -> all.forEach(one -> mme.write(one, rig.nowNanos))));
+    assertThat(together.rig.agent.metrics().total(AgentMetrics.Event.SHED))
+        .isGreaterThan(20_000)
+        .isEqualTo(rig.agent.metrics().total(AgentMetrics.Event.SHED));
+  }
+
+  /** The last three kinds of request differ in nothing but one AVP's code or value. */
+  private List<String> answersToAMixedStorm(BiConsumer<TestPeer, List<byte[]>> writer) {
+    var random = new SplittableRandom(1);
+    TestPeer mme = mme(0);
+    Supplier<MessageWriter> request =
+        () ->
+            switch (random.nextInt(20)) {
+              case 0 -> mme.ulr(imsi());
+              case 1 -> srr(mme);
+              case 2 -> mme.air(imsi()).putText(Avp.PROXY_INFO, "");
+              case 3 -> mme.air(imsi()).putInt32(Avp.PROXY_INFO, 10);
+              case 4 -> mme.air(imsi()).putInt32(Avp.DRMP, 0);
+              default -> mme.air(imsi()).putInt32(Avp.DRMP, 10);
+            };
+    List<String> answers = new ArrayList<>();
+    for (int millis = 0; millis < 2000; millis++) {
+      writer.accept(mme, Stream.generate(request).limit(40).map(m -> m.end().toBytes()).toList());
+      rig.advance(MS);
+      serve(capacityPerMs);
+      commit();
+      mme.inbox.forEach(answer -> answers.add(HexFormat.of().formatHex(answer.copy())));
+      read(mme);
+    }
+    return answers;
+  }
+
+  private MessageWriter srr(TestPeer centre) {
+    return centre.request(Command.SEND_ROUTING_INFO_FOR_SM, imsi()).putTbcd(Avp.SC_ADDRESS, "4477");
   }
 
   /** Phones try five times, 10 s apart, and then not for 12 minutes (TS 24.301 5.5.1.2.6). */
@@ -360,14 +442,7 @@ class OverloadTest {
         () -> {
           repeat(20, () -> mme(0).write(mme(0).air(imsi())));
           repeat(20, () -> mme(1).write(mme(1).ulr(imsi())));
-          repeat(
-              20,
-              () ->
-                  mme(2)
-                      .write(
-                          mme(2)
-                              .request(Command.SEND_ROUTING_INFO_FOR_SM, imsi())
-                              .putTbcd(Avp.SC_ADDRESS, "4477")));
+          repeat(20, () -> mme(2).write(srr(mme(2))));
         };
     run(2000, load);
     run(1000, load);

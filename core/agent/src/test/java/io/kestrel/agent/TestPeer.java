@@ -8,6 +8,7 @@ import io.kestrel.diameter.Message;
 import io.kestrel.diameter.MessageWriter;
 import io.kestrel.diameter.Result;
 import io.kestrel.diameter.peer.Connection;
+import java.io.ByteArrayOutputStream;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HexFormat;
@@ -88,6 +89,17 @@ final class TestPeer implements Connection {
 
   void write(byte[] message, long arrivedNanos) {
     agent.onMessage(new Message().wrap(message, 0), arrivedNanos);
+  }
+
+  /** All arrive in one read. */
+  void writeTogether(List<byte[]> messages) {
+    var stream = new ByteArrayOutputStream();
+    messages.forEach(stream::writeBytes);
+    byte[] bytes = stream.toByteArray();
+    var view = new Message();
+    for (int at = 0; at < bytes.length; at = view.offset() + view.length()) {
+      agent.onMessage(view.wrap(bytes, at, bytes.length), rig.nowNanos);
+    }
   }
 
   Message read() {

@@ -63,9 +63,11 @@ public enum Command {
    * must make the sender ask again later, which 3004 does where there is no better code.
    */
   public Result overloadResult() {
-    return this == AUTHENTICATION_INFORMATION
-        ? Result.AUTHENTICATION_DATA_UNAVAILABLE
-        : Result.TOO_BUSY;
+    return switch (this) {
+      case AUTHENTICATION_INFORMATION -> Result.AUTHENTICATION_DATA_UNAVAILABLE;
+      case SEND_ROUTING_INFO_FOR_SM -> Result.UNABLE_TO_COMPLY;
+      default -> Result.TOO_BUSY;
+    };
   }
 
   /** Whether it is an HSS that sends the request. */

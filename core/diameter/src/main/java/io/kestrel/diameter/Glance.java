@@ -18,7 +18,15 @@ public final class Glance {
   private static final int DRMP = 301;
   private static final int OC_SUPPORTED_FEATURES = 621;
 
+  private static final int MOST_MARKS = 32;
+  private static final int IDS_AT = 12;
+
   private byte[] bytes = new byte[0];
+
+  /** From the request's start, where each 8 bytes lie that this glance went by. */
+  private final int[] marks = new int[MOST_MARKS];
+
+  private int markCount;
 
   // Where these AVPs begin, or 0.
   private int session;
@@ -38,8 +46,12 @@ public final class Glance {
     priority = -1;
     hostRouted = false;
     echoesMore = false;
-    int at = request.offset() + Message.HEADER_BYTES;
-    int end = request.offset() + request.length();
+    markCount = 0;
+    mark(0);
+    mark(Integer.BYTES);
+    int start = request.offset();
+    int at = start + Message.HEADER_BYTES;
+    int end = start + request.length();
     while (end - at >= AVP_HEADER_BYTES) {
       int code = BigEndian.getInt(bytes, at);
       int flagsAndLength = BigEndian.getInt(bytes, at + 4);
@@ -47,8 +59,9 @@ public final class Glance {
       if (length < AVP_HEADER_BYTES || length > end - at) {
         return false;
       }
+      mark(at - start);
       if (flagsAndLength >= 0) {
-        noteWithoutVendor(code, at, length);
+        noteWithoutVendor(code, at, length, start);
       } else if (code == Avp.MSISDN.code || code == Avp.USER_IDENTIFIER.code) {
         subscriber = at;
       }
@@ -57,11 +70,44 @@ public final class Glance {
     return at == end;
   }
 
-  private void noteWithoutVendor(int code, int at, int length) {
+  /**
+   * Moves the view and this glance on to the next message of the same read, if that has the same
+   * header but for its ids, the same AVPs with the same lengths, and the same priority.
+   */
+  public boolean atNextAlike(Message request) {
+    if (markCount > MOST_MARKS || !request.hasRoomForAnother()) {
+      return false;
+    }
+    int start = request.offset();
+    int length = request.length();
+    long difference = 0;
+    for (int i = 0; i < markCount; i++) {
+      int at = start + marks[i];
+      difference |= BigEndian.getLong(bytes, at) ^ BigEndian.getLong(bytes, at + length);
+    }
+    if (difference != 0) {
+      return false;
+    }
+    request.advance();
+    session += session > 0 ? length : 0;
+    subscriber += subscriber > 0 ? length : 0;
+    return true;
+  }
+
+  private void mark(int at) {
+    marks[markCount++ & MOST_MARKS - 1] = at;
+  }
+
+  private void noteWithoutVendor(int code, int at, int length, int start) {
     switch (code) {
       case SESSION_ID -> session = session == 0 ? at : session;
       case USER_NAME -> subscriber = at;
-      case DRMP -> priority = length == 12 ? BigEndian.getInt(bytes, at + AVP_HEADER_BYTES) : -1;
+      case DRMP -> {
+        if (length == AVP_HEADER_BYTES + Integer.BYTES) {
+          priority = BigEndian.getInt(bytes, at + AVP_HEADER_BYTES);
+          mark(at - start + Integer.BYTES);
+        }
+      }
       case DESTINATION_HOST -> hostRouted = true;
       case PROXY_INFO, OC_SUPPORTED_FEATURES -> echoesMore = true;
       default -> {}
@@ -100,14 +146,24 @@ public final class Glance {
         request.hopByHopId(),
         request.endToEndId());
     if (session > 0) {
-      int length = lengthAt(session);
-      out.append(bytes, session, length + 3 & ~3);
-      // RFC 6733 section 4: our padding is zero, whatever the sender's was.
-      int last = out.length() - Integer.BYTES;
-      int mask = -1 << Byte.SIZE * (-length & 3);
-      BigEndian.putInt(out.array(), last, BigEndian.getInt(out.array(), last) & mask);
+      out.append(bytes, session, lengthAt(session) + 3 & ~3);
     }
-    out.putEncoded(ending).end();
+    readdress(out.putEncoded(ending).end(), request);
+  }
+
+  /** Turns the answer to a request that was alike into this one's. */
+  public void readdress(MessageWriter answer, Message request) {
+    byte[] out = answer.array();
+    BigEndian.putLong(out, IDS_AT, BigEndian.getLong(bytes, request.offset() + IDS_AT));
+    if (session > 0) {
+      int length = lengthAt(session);
+      int last = length - 1 & ~3;
+      System.arraycopy(bytes, session, out, Message.HEADER_BYTES, last);
+      // RFC 6733 section 4: our padding is zero, whatever the sender's was.
+      int mask = -1 << Byte.SIZE * (-length & 3);
+      BigEndian.putInt(
+          out, Message.HEADER_BYTES + last, BigEndian.getInt(bytes, session + last) & mask);
+    }
   }
 
   private int lengthAt(int avp) {

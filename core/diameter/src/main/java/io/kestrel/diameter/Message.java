@@ -30,10 +30,23 @@ public final class Message {
   private final AvpReader avps = new AvpReader(0);
   private byte[] bytes = new byte[0];
   private int offset;
+
+  /** Where the bytes end that were read together with this message. */
+  private int readEnd;
+
   private Command command = Command.UNKNOWN;
 
   /** Views a framed message: its length field is at least a header's, and that much is there. */
   public Message wrap(byte[] bytes, int offset) {
+    return wrap(bytes, offset, offset);
+  }
+
+  /**
+   * The same for one that more of its stream follows. Its receiver may take further messages by
+   * {@link Glance#atNextAlike}, so the stream goes on wherever this view then ends.
+   */
+  public Message wrap(byte[] bytes, int offset, int readEnd) {
+    this.readEnd = readEnd;
     this.bytes = bytes;
     this.offset = offset;
     command = Command.find(commandCode(), applicationId());
@@ -110,6 +123,16 @@ public final class Message {
   /** This view's one reader, rewound to before the first AVP. */
   public AvpReader avps() {
     return avps.over(bytes, offset + HEADER_BYTES, offset + length());
+  }
+
+  /** Whether as many bytes again have been read. */
+  boolean hasRoomForAnother() {
+    return readEnd - offset >= 2 * length();
+  }
+
+  /** Views the next message, which has the same command. */
+  void advance() {
+    offset += length();
   }
 
   int flags() {

@@ -45,6 +45,7 @@ public final class Admission {
   private final Timings timings;
   private final LongSupplier wallMillis;
   private Limits limits;
+  private Repeats.ByHost repeats = new Repeats.ByHost();
 
   /** The gate whose turn it is, and how many calls it may still start in that. */
   private int serving;
@@ -106,7 +107,7 @@ public final class Admission {
     if (offersDoic) {
       sender.report.count(verdict != Verdict.REFUSE, nowNanos, wallMillis);
       if (sender.report.isInForce()) {
-        gate.countWithheld();
+        gate.countRefused(1);
       }
     }
     arrival.verdict = verdict;
@@ -132,6 +133,18 @@ public final class Admission {
     int lead = work == Work.UPDATE ? UPDATE_LEAD : 0;
     int priority = drmp - lead;
     return routeGate(route).offer(sender, FIRST_ROUTE + route, request, arrival, priority, null);
+  }
+
+  /** Joins the other threads of the process. */
+  public void share(Repeats.ByHost repeats) {
+    this.repeats = repeats;
+  }
+
+  public Repeats repeatsOf(Sender sender, long hostKey, long nowNanos) {
+    if (sender.repeats == null) {
+      sender.repeats = repeats.of(hostKey, nowNanos);
+    }
+    return sender.repeats;
   }
 
   public Gate gate(Work work) {

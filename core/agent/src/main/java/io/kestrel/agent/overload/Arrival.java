@@ -10,6 +10,7 @@ public final class Arrival {
   boolean heldUp;
 
   boolean waited;
+  boolean excess;
 
   /** What a gate has decided, once it has. */
   Admission.@Nullable Verdict verdict;
@@ -22,6 +23,7 @@ public final class Arrival {
     this.heldUp = heldUp;
     verdict = null;
     waited = false;
+    excess = false;
     return this;
   }
 
@@ -32,6 +34,11 @@ public final class Arrival {
 
   public boolean hasWaited() {
     return waited;
+  }
+
+  /** Whether it was refused for a reason that also holds for its like in the same read. */
+  public boolean isExcess() {
+    return excess;
   }
 
   public long readNanos() {

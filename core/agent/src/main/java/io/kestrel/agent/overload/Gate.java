@@ -138,6 +138,7 @@ public final class Gate {
       @Nullable Glance glance) {
     if (isStale(arrival)) {
       beginOverload(arrival.readNanos);
+      arrival.excess = true;
       refused++;
       return Verdict.REFUSE;
     }
@@ -149,12 +150,13 @@ public final class Gate {
     if (memory.usedBytes() > mostBytes) {
       beginOverload(arrival.readNanos);
     }
-    boolean excess =
-        (overloaded && (isBeyondShare(backlog, priority) || memory.usedBytes() > 2 * mostBytes))
-            || (glance != null
-                && hotSubscribers.isHot(glance.subscriberHash(), arrival.readNanos)
-                && (overloaded || late));
-    if (excess) {
+    arrival.excess =
+        overloaded && (isBeyondShare(backlog, priority) || memory.usedBytes() > 2 * mostBytes);
+    if (arrival.excess
+        || (overloaded && sender.isSample(request.endToEndId(), arrival.readNanos))
+        || (glance != null
+            && hotSubscribers.isHot(glance.subscriberHash(), arrival.readNanos)
+            && (overloaded || late))) {
       refused++;
       return Verdict.REFUSE;
     }
@@ -166,9 +168,9 @@ public final class Gate {
     return Verdict.WAIT;
   }
 
-  /** A request that was withheld on our report shows an overload as a refusal does. */
-  void countWithheld() {
-    refused++;
+  /** Counts requests that were refused along with another, or withheld on our report. */
+  public void countRefused(int requests) {
+    refused += requests;
   }
 
   /** Counts a request that is being served, until {@link #leave}. */

@@ -2,6 +2,7 @@ package io.kestrel.agent.overload;
 
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** One host's share of the load, on one connection. */
 public final class Sender {
@@ -9,6 +10,7 @@ public final class Sender {
   private static final long BURST_NANOS = SECOND_NANOS / 10;
 
   final OverloadReport report;
+  @Nullable Repeats repeats;
   private final List<WaitingRequests> backlogs = new ArrayList<>();
   private final long connection;
   private long paidUntilNanos;
@@ -24,6 +26,10 @@ public final class Sender {
       backlogs.add(new WaitingRequests(connection));
     }
     return backlogs.get(gate);
+  }
+
+  boolean isSample(int endToEndId, long nowNanos) {
+    return repeats != null && repeats.isSample(endToEndId, nowNanos);
   }
 
   /** Counts a request, unless it is beyond the rate. A rate of 0 is no limit. */

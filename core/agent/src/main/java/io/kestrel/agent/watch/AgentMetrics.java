@@ -87,7 +87,11 @@ public final class AgentMetrics {
   }
 
   public void count(Event event) {
-    events.setRelease(event.ordinal(), events.getPlain(event.ordinal()) + 1);
+    count(event, 1);
+  }
+
+  public void count(Event event, int times) {
+    events.setRelease(event.ordinal(), events.getPlain(event.ordinal()) + times);
   }
 
   public void publish(Gauges gauges) {

@@ -27,28 +27,33 @@ public final class PeerMetrics {
 
   /** Counts a finished transaction, whichever side began it. */
   public void record(Command command, Result result, long waitNanos) {
+    record(command, result, waitNanos, 1);
+  }
+
+  /** Counts several that ended alike. */
+  public void record(Command command, Result result, long waitNanos, int count) {
     boolean success = result.code() == Result.SUCCESS.code() && !result.experimental();
     int sum = command.ordinal() * Series.CELLS;
     if (success && successes[sum] != 0) {
-      Series.add(successes, sum, waitNanos);
+      Series.add(successes, sum, waitNanos, count);
       return;
     }
     for (int i = 0; i < series.size(); i++) {
       Series one = series.get(i);
       if (one.counts(command, result)) {
-        one.add(waitNanos);
+        one.add(waitNanos, count);
         return;
       }
     }
     if (series.size() >= MAX_SERIES && !result.equals(OTHER)) {
-      record(command, OTHER, waitNanos);
+      record(command, OTHER, waitNanos, count);
       return;
     }
     Series first =
         success
             ? new Series(peer, command, result, successes, sum)
             : new Series(peer, command, result, new long[Series.CELLS], 0);
-    first.add(waitNanos);
+    first.add(waitNanos, count);
     series.add(first);
     created.accept(first);
   }

@@ -72,16 +72,16 @@ public final class Series {
         && this.result.experimental() == result.experimental();
   }
 
-  void add(long waitNanos) {
-    add(cells, first, waitNanos);
+  void add(long waitNanos, int count) {
+    add(cells, first, waitNanos, count);
   }
 
-  static void add(long[] cells, int first, long waitNanos) {
+  static void add(long[] cells, int first, long waitNanos, int count) {
     int bucket = 0;
     while (waitNanos > boundNanos(bucket)) {
       bucket++;
     }
-    CELL.setRelease(cells, first + 1 + bucket, cells[first + 1 + bucket] + 1);
-    CELL.setRelease(cells, first, cells[first] + waitNanos);
+    CELL.setRelease(cells, first + 1 + bucket, cells[first + 1 + bucket] + count);
+    CELL.setRelease(cells, first, cells[first] + count * waitNanos);
   }
 }

@@ -46,10 +46,9 @@ final class StreamFramer {
     int end = Math.min(shared.length, received.readableBytes());
     received.readBytes(shared, 0, end);
     int start = 0;
-    for (int length;
-        end - start >= LENGTH_END && (length = lengthAt(shared, start)) <= end - start;
-        start += length) {
-      receiver.accept(view.wrap(shared, start));
+    while (end - start >= LENGTH_END && lengthAt(shared, start) <= end - start) {
+      receiver.accept(view.wrap(shared, start, end));
+      start = view.offset() + view.length();
     }
     partialBytes = end - start;
     makeRoom(partialBytes);

@@ -16,7 +16,7 @@ record Capacity(double requests, double attaches) {
   /** A step that serves less than this share of its rates has filled the lab. */
   private static final double SERVED_SHARE = 0.95;
 
-  private static final int FULL_STEPS = 2;
+  private static final int FULL_STEPS = 3;
 
   /** Takes so many requests a second, in this mix, for the capacity. */
   static Capacity of(double requests, Rates mix) {
@@ -25,26 +25,29 @@ record Capacity(double requests, double attaches) {
 
   /**
    * Raises the load from these rates until the lab is full, and no further, so that refusals take
-   * little of it. Returns the most that any step served.
+   * little of it. Returns the mean of the steps that filled it.
    */
   static Capacity find(Trial trial, String phase, Rates first) throws InterruptedException {
     trial.phase(phase);
-    var most = new Capacity(0, 0);
-    Rates rates = first;
+    var mean = new Capacity(0, 0);
+    double offered = GROWTH * first.total();
     for (int fullSteps = 0; fullSteps < FULL_STEPS; ) {
-      trial.load().setRates(rates.times(GROWTH));
+      trial.load().setRates(of(offered, first).in(first));
       trial.watch(STEP);
-      var served =
-          new Capacity(
-              servedPerSecond(trial, Trial.REQUESTS), servedPerSecond(trial, List.of(Kind.ATTACH)));
-      fullSteps = served.requests < SERVED_SHARE * GROWTH * rates.total() ? fullSteps + 1 : 0;
-      most = most.max(served);
-      rates = most.requests > 0 ? most.in(first) : rates;
+      double requests = servedPerSecond(trial, Trial.REQUESTS);
+      double attaches = servedPerSecond(trial, List.of(Kind.ATTACH));
+      if (requests <= SERVED_SHARE * offered) {
+        fullSteps++;
+        mean =
+            new Capacity(
+                mean.requests + requests / FULL_STEPS, mean.attaches + attaches / FULL_STEPS);
+      }
+      offered = GROWTH * Math.max(requests, offered / 2);
     }
-    if (most.attaches == 0) {
+    if (mean.attaches == 0) {
       throw new LabException("no attach succeeded; start lower, with --scale");
     }
-    return most;
+    return mean;
   }
 
   /** Plays a short overload, so that the code for refusals is compiled at both ends. */

@@ -143,9 +143,7 @@ public abstract class Exchange extends Transaction {
       boolean changes = procedure == Procedure.REGISTER || procedure == Procedure.PURGE;
       return changes && isInDoubt() ? Outcome.IN_DOUBT : Outcome.USER_UNKNOWN;
     }
-    return failure.equals(Result.AUTHENTICATION_DATA_UNAVAILABLE)
-        ? Outcome.IN_DOUBT
-        : Outcome.WRONG;
+    return failure.equals(command().overloadResult()) ? Outcome.IN_DOUBT : Outcome.WRONG;
   }
 
   /** Ends the call in the history. */
