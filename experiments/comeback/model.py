@@ -116,6 +116,19 @@ class Chosen(Policy):
         super().review(now)
 
 
+class ChosenNewestFirst(Chosen):
+    """The same, but once it is an overload, the newest go first. The others wait for a gap."""
+
+    turned = False
+
+    def review(self, now: int) -> None:
+        super().review(now)
+        self.turned = now <= self.calm_at or (self.turned and bool(self.queue))
+
+    def take(self) -> Phone | None:
+        return self.queue.pop() if self.turned and self.queue else super().take()
+
+
 class LongQueue(Policy):
     """Always holds 1.5 s of work, and refuses the rest at once."""
 
@@ -244,7 +257,7 @@ def bound(work: int, over: int, hold: float) -> float:
 
 
 CASES = [(8, 1), (15, 1), (25, 1), (15, 10), (25, 10), (45, 10), (55, 10), (90, 10), (170, 10), (90, 60)]
-POLICIES = [PatientThenDump, PatientThenDrain, Chosen, Policy, LastAttemptFirst, Silence, LongQueue, Standby, BoundedNewestFirst, NewestFirst, HoldAll]
+POLICIES = [PatientThenDump, PatientThenDrain, Chosen, ChosenNewestFirst, Policy, LastAttemptFirst, Silence, LongQueue, Standby, BoundedNewestFirst, NewestFirst, HoldAll]
 
 
 def row(name: str, cells: list[float]) -> None:

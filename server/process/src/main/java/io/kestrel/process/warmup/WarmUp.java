@@ -48,6 +48,9 @@ public final class WarmUp {
   /** A node's load follows its subscribers, so a small one gains more from a quick return. */
   private static final Duration LIMIT_FOR_A_SUBSCRIBER = Duration.ofNanos(100_000);
 
+  /** A shorter warm-up would be over before its first attach. */
+  private static final Duration SHORTEST = Duration.ofMillis(1500);
+
   private static final int ATTACHES = 60_000;
   private static final int FLOOD_AIRS_EACH_POLL = 32;
 
@@ -85,7 +88,7 @@ public final class WarmUp {
    */
   public static void run(Path scratch, Supplier<RandomGenerator> randoms, IntSupplier subscribers) {
     try {
-      if (LIMIT.isPositive()) {
+      if (limitFor(subscribers.getAsInt()).compareTo(SHORTEST) >= 0) {
         LOG.info(
             "Warmed up on {} scratch attaches",
             play(scratch, randoms, () -> limitFor(subscribers.getAsInt())));
