@@ -15,7 +15,7 @@ Those 3 s are counted in the time that its thread has run, so a starved process 
 
 On saturated cores, the tester's script got old keys after 3 of 4 pauses before the fix, and after none of 5 with it. The longest of those was 90 s.
 
-**Cost.** A site that really is alone, or whose partition has no owner, refuses AIRs for 3 s after such a pause, where it held them for 0.64 s. A caller that closes before it is accepted is no longer logged.
+**Cost.** A site that really is alone, or whose partition has no owner, refuses AIRs for 3 s after such a pause, where it held them for 0.64 s. At a lone site, those of the last 2 s now [wait and succeed](pause-of-a-second-at-a-lone-site.md). A caller that closes before it is accepted is no longer logged.
 
 **Tests.** `SimSwapTrapsTest.afterALongPauseItWaitsForNewLinks` and `LinksTest.dialsThatWereGivenUpDuringAPauseGetNoHandshake` failed without the fix. `aLoneSiteAuthenticatesThreeSecondsAfterALongPause` bounds the cost.
-`alsoIfThoseTakeOverThreeSeconds` and `aLoneSiteAuthenticatesASecondAfterALongPause` are expected to fail.
+`alsoIfThoseTakeOverThreeSeconds` and `aLoneSiteAuthenticatesJustAfterALongPause` are expected to fail.

@@ -1,6 +1,6 @@
-# At a lone site, a node's pause of about a second fails a separate agent's AIRs
+# At a lone site, a node's pause of about a second failed a separate agent's AIRs
 
-**Open.** No fix was tried. No answer is wrong.
+**Fixed.** No answer was wrong.
 
 **Found by** an independent tester of our fixes to keys, a model, on real processes.
 
@@ -8,6 +8,8 @@
 
 **Cause.** The agent runs on, so the pause counts against the call's 1.5 s. The node then [asks for 0.64 s](old-keys-after-a-pause.md) whether keys have changed, and the agent gives up first.
 
-**Why it stays.** A node that answered sooner could use replaced keys. A longer deadline would do, but the timers of cancels and of new links are derived from that one.
+**Fix.** A node that answered sooner could use replaced keys, and the timers of cancels and of new links are derived from the deadline. So an AIR alone gets a lease more: if it runs out of time at a lone node that is heard, the agent asks once again.
 
-**Tests.** `SimSwapTrapsTest.anAirOutlastsALoneNodesPauseOfOverASecond` is expected to fail. `itOutlastsAShorterOne` bounds it.
+**Cost.** The node may serve both attempts. They are for one MME, and so take no further IND.
+
+**Tests.** `SimSwapTrapsTest.anAirOutlastsALoneNodesPauseOfOverASecond` failed before.

@@ -34,7 +34,7 @@ public abstract class Call {
   /** A bit for each site that has said NOT_HERE since the last wait. */
   int declinedSites;
 
-  /** Whether a PUR that no site could place is going round them for the second time. */
+  /** Whether a PUR that no site could place, or an AIR that ran out of time, has begun anew. */
   boolean secondRound;
 
   long startedNanos;

@@ -4,6 +4,7 @@ import io.kestrel.codec.Decoder;
 import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.PeerReport;
 import io.kestrel.protocol.Refusal;
+import io.kestrel.protocol.Request;
 import io.kestrel.protocol.Timings;
 import io.kestrel.protocol.ToAgent;
 import io.kestrel.protocol.ToNode;
@@ -145,13 +146,32 @@ final class Dispatcher {
     }
     Call late;
     while ((late = calls.oldest()) != null && nowNanos - late.deadlineNanos >= 0) {
-      if (late.shard != null) {
-        endAttempt(late, late.shard);
-        late.abandoned = true;
-      }
-      finish(late, late.honest(BUSY));
+      expire(late, nowNanos);
     }
     order.forgetBefore(late);
+  }
+
+  private void expire(Call call, long nowNanos) {
+    ShardLink shard = call.shard;
+    if (shard != null) {
+      endAttempt(call, shard);
+      call.abandoned = true;
+    }
+    if (shard != null && !call.secondRound && mayBeAskingForKeys(shard, call)) {
+      calls.remove(call);
+      call.secondRound = true;
+      call.arrivedNanos += timings.keyLeaseNanos();
+      start(call, nowNanos);
+    } else {
+      finish(call, call.honest(BUSY));
+    }
+  }
+
+  /** After a pause, a lone node holds AIRs for a lease. Vectors are as good that much later. */
+  private boolean mayBeAskingForKeys(ShardLink shard, Call call) {
+    return call.request instanceof Request.Authenticate
+        && shard.isUsable()
+        && replicas.isCutOff(call.partition, shard.link.peer().site());
   }
 
   void close() {

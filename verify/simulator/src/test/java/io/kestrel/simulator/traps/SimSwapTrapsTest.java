@@ -96,9 +96,18 @@ class SimSwapTrapsTest {
       value = "journal/bugs/old-keys-after-a-long-pause.md",
       withExceptions = AssertionError.class)
   @FailsOnlyWith("\\[the AIR].*but was: REFUSED")
+  void aLoneSiteAuthenticatesJustAfterALongPause() {
+    authenticateAfterALongPause(100);
+  }
+
+  @Test
   void aLoneSiteAuthenticatesASecondAfterALongPause() {
+    authenticateAfterALongPause(1000);
+  }
+
+  private static void authenticateAfterALongPause(int laterMillis) {
     tell(s -> {
-      pauseAloneAndRun(s, 1000);
+      pauseAloneAndRun(s, laterMillis);
       Reply air = s.await(s.first.fetch(Story.ALICE, C, 1));
       assertThat(air.outcome()).as("the AIR").isEqualTo(Outcome.SUCCESS);
     });
@@ -127,12 +136,9 @@ class SimSwapTrapsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/pause-of-a-second-at-a-lone-site.md",
-      withExceptions = AssertionError.class)
-  @FailsOnlyWith("\\[the AIR].*but was: REFUSED")
   void anAirOutlastsALoneNodesPauseOfOverASecond() {
     tell(s -> assertThat(fetchAloneInAPause(s, 1200)).as("the AIR").isEqualTo(Outcome.SUCCESS));
+    tell(s -> assertThat(fetchAloneInAPause(s, 1450)).as("the AIR").isEqualTo(Outcome.SUCCESS));
   }
 
   @Test
