@@ -128,11 +128,14 @@ final class Messages {
 
   /** What an answer, or the lack of one, says of a request's fate. */
   static Outcome outcome(@Nullable Message answer) {
-    Result result = answer == null ? Result.UNABLE_TO_DELIVER : Result.of(answer);
+    if (answer == null) {
+      return Outcome.IN_DOUBT;
+    }
+    Result result = Result.of(answer);
     if (result.isSuccess() || result.equals(Result.ABSENT_USER)) {
       return Outcome.SUCCESS;
     }
-    if (result.equals(Result.TOO_BUSY) || result.equals(Result.AUTHENTICATION_DATA_UNAVAILABLE)) {
+    if (result.equals(Result.TOO_BUSY) || result.equals(answer.command().overloadResult())) {
       return Outcome.REFUSED;
     }
     if (result.equals(Result.USER_UNKNOWN)) {
