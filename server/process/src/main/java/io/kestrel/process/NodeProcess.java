@@ -46,6 +46,7 @@ final class NodeProcess implements Service {
   private static final Logger LOG = LoggerFactory.getLogger(Shard.class);
 
   private static final long MEASURE_SECONDS = 2;
+  private static final long SMALL_READ_MILLIS = 500;
 
   private final Configuration started;
   private final DataFolder data;
@@ -99,7 +100,10 @@ final class NodeProcess implements Service {
       reactors.add(new Reactor("shard-" + index, this::onShardFailure).paced());
       replays.add(replay(index, reactors.get(index), founding));
     }
-    // Meanwhile the shards read their disks.
+    // A small node needs no warm-up, and soon knows that it is one. Others read on meanwhile.
+    CompletableFuture.allOf(replays.toArray(CompletableFuture[]::new))
+        .completeOnTimeout(null, SMALL_READ_MILLIS, TimeUnit.MILLISECONDS)
+        .join();
     WarmUp.run(
         configuration.witnessDir().resolve("warm-up"),
         BufferedDrbg::new,
