@@ -1,14 +1,20 @@
 # With one slow disk, a few ULRs take seconds
 
-**Open.** It was reproduced, and no fix was tried.
+**Fixed,** from level 7 on.
 
 **Found by** the [measurement of a slow disk](../../docs/performance.md#a-slow-disk): a few ULRs in 200,000 took up to 3.2 s with their repeats.
 
-**How it shows.** In the simulator, a follower's flushes begin to take 2 s while one phone goes back and forth between two MMEs through that site. In 9 of 12 runs one of eight ULRs failed, and the longest took about 1 s. With the slow disk at the owner, none failed.
+**How it showed.** In the simulator, a follower's flushes begin to take 2 s while one phone goes back and forth between two MMEs through that site. In 9 of 12 runs one of eight ULRs failed, and the longest took about 1 s. With the slow disk at the owner, none failed.
 
-**Likely cause,** from the code and not confirmed. One second is how long a returning phone waits for its own cancel. The site whose disk has just hung still counts as serving, and is given that cancel to send, but applies no entry until its flush ends.
+**Cause.** One second is how long a returning phone waits for its own cancel. The site whose disk has just hung still counts as serving, and is given that cancel to send, but applies no entry until its flush ends.
 
 **Test.** `UnservedTest.aPhoneThatChangesMmeAsOneDiskHangsIsServed` is expected to fail.
 
-**State.** No fix was tried, since we found no small one that is sound. Another site may not take the cancel over, or let the ULR pass: the slow site sends its copy when the flush ends, and would cancel the phone that has returned.
-One is left to try. A stalled follower could apply what the other two have committed without waiting for its own disk, but checkpoints and restarts now rely on every applied entry being on it.
+**Fix.** Another site may not take the cancel over by itself: the slow site would send its copy when the flush ends, and cancel the phone that has returned. But the slow site can still propose entries, which needs no disk.
+So it *disowns* its copies of the entries that it has yet to apply, and the log ends those as never written. It cannot name the copies, so it names a range of entries.
+
+The range ends at what the owner has called committed. A later run of the replica applies those before it is first current, and so sends none either. Up to the end of its own log would be unsound, since a new owner can overwrite that.
+
+**A design that was dropped.** A stalled follower could apply what the other two have committed. But checkpoints and restarts rely on every applied entry being on its disk.
+
+**Tests.** `UnservedTest.aPhoneThatChangesMmeAsOneDiskHangsIsServed`, and `norIsItCancelledWhenThatFlushEnds` with the planted bug `disowned-copy-is-sent`.

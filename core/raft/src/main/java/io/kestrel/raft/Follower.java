@@ -19,6 +19,7 @@ final class Follower implements Standing {
 
   private long acceptedIndex;
   private long acceptedNanos;
+  private long ownerCommitIndex;
   private long everywhereIndex;
   private long unanimousIndex;
   private long trimIndex;
@@ -48,6 +49,10 @@ final class Follower implements Standing {
     return inStep;
   }
 
+  long ownerCommitIndex() {
+    return ownerCommitIndex;
+  }
+
   long everywhereIndex() {
     return everywhereIndex;
   }
@@ -58,6 +63,7 @@ final class Follower implements Standing {
 
   void onAppend(Message.AppendEntries append) {
     ownerClock.observe(append.ownerNanos(), env.nowNanos());
+    ownerCommitIndex = append.commitIndex();
     everywhereIndex = append.everywhereIndex();
     unanimousIndex = append.unanimousIndex();
     trimIndex = append.trimIndex();

@@ -428,6 +428,11 @@ public final class Replica<R> {
         && (!follower.isInStep() || hardState.uncountedSite() == peers.self);
   }
 
+  /** What another site has called committed as the owner, whether or not this disk has it; or 0. */
+  public long ownerCommitIndex() {
+    return standings.current() instanceof Follower follower ? follower.ownerCommitIndex() : 0;
+  }
+
   /** Every site that is in touch with the owner has the entries up to here. */
   public long everywhereIndex() {
     return switch (standings.current()) {

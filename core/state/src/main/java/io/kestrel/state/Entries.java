@@ -74,6 +74,10 @@ public final class Entries {
         level.require(Level.V7);
         yield out.putByte(62).putLong(cover.waiver());
       }
+      case Command.Disown(int site, long afterIndex, long lastIndex) -> {
+        level.require(Level.V7);
+        yield out.putByte(70).putByte(site).putLong(afterIndex).putLong(lastIndex);
+      }
       case Command.Sweep _ -> out.putByte(7);
       case Command.BeginMove move -> out.putByte(8).putByte(move.site());
       case Command.EndMove move -> out.putByte(9).putByte(move.site());
@@ -122,6 +126,7 @@ public final class Entries {
               readIssuers(in, level));
       case 61 -> new Command.Walk(in.getLong(), in.getByte(), in.getLong());
       case 62 -> new Command.CoverWaiver(in.getLong());
+      case 70 -> new Command.Disown(in.getByte(), in.getLong(), in.getLong());
       default -> readEarlier(tag, in);
     };
   }

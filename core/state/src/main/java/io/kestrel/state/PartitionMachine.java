@@ -94,6 +94,8 @@ public final class PartitionMachine implements StateMachine<Answer> {
         state.notices.settle(entry, settle.batch());
         state.eps.registrations.detachUnheeded(entry);
       }
+      case Command.Disown disown ->
+          state.notices.disown(entry, disown.afterIndex(), disown.lastIndex());
       case Command.EndDebts debts ->
           debts.notices().forEach(one -> state.notices.remove(one.imsi(), one.id()));
       case Command.RaiseOffset raise -> {

@@ -1,5 +1,6 @@
 package io.kestrel.node.notice;
 
+import io.kestrel.codec.Level;
 import io.kestrel.node.context.Context;
 import io.kestrel.node.context.Stat;
 import io.kestrel.node.link.Agents;
@@ -9,6 +10,7 @@ import io.kestrel.protocol.Digits;
 import io.kestrel.protocol.Notice;
 import io.kestrel.protocol.Readiness;
 import io.kestrel.protocol.ServingNode;
+import io.kestrel.state.entry.Command;
 import io.kestrel.state.entry.Settlement;
 import io.kestrel.state.notice.Carrier;
 import io.kestrel.state.notice.NoticeTable;
@@ -68,6 +70,11 @@ public final class Deliveries implements OwedNotices.Listener {
 
   private boolean leaving;
 
+  /** It sends no copy of the entries up to here that it has yet to apply. */
+  private long disownedIndex;
+
+  private long disownedNanos;
+
   public Deliveries(int partition, Context context, Agents agents, Backlog backlog) {
     this.partition = partition;
     this.context = context;
@@ -81,6 +88,7 @@ public final class Deliveries implements OwedNotices.Listener {
     log = partitionLog;
     settler = new Settler(context, partitionLog);
     offeredNanos = context.nowNanos() - context.timings.answerNanos();
+    disownedNanos = offeredNanos;
     onReplaced();
   }
 
@@ -95,6 +103,9 @@ public final class Deliveries implements OwedNotices.Listener {
     leaving = announced == Readiness.GONE;
     if (announced == Readiness.SERVING || log().isOwner()) {
       offeredNanos = context.nowNanos();
+    }
+    if (announced == Readiness.ISOLATED) {
+      disown();
     }
     rests.poll(context.nowNanos(), rested);
     steadyNanos += Math.clamp(context.nanosSince(tickedNanos), 0, MAX_STEP_NANOS);
@@ -143,7 +154,10 @@ public final class Deliveries implements OwedNotices.Listener {
     }
     // The entry was not yet committed when the replica was last known to be current.
     long leftNanos = context.timings.answerNanos() - log.stalenessNanos();
-    if (route == null || !route.isUsable() || leftNanos <= 0) {
+    if (route == null
+        || !route.isUsable()
+        || leftNanos <= 0
+        || log.appliedIndex() <= disownedIndex) {
       onEnded(table.id(row), CopyOutcome.UNWRITTEN);
       return;
     }
@@ -295,6 +309,24 @@ public final class Deliveries implements OwedNotices.Listener {
   private void probe(Agents.Route route, int row) {
     long deadlineNanos = context.nowNanos() + context.timings.answerNanos();
     route.deliver(partition, NO_COPY, deadlineNanos, NOBODY, table().target(row), CANCEL);
+  }
+
+  /**
+   * The copies that wait behind a stalled disk would hold returning phones back. Only committed
+   * entries are named: a later run applies those before it is first current, and so sends none.
+   */
+  private void disown() {
+    long afterIndex = Math.max(disownedIndex, log().appliedIndex());
+    if (log().ownerCommitIndex() > afterIndex
+        && log().wasEverCurrent()
+        && context.level().atLeast(Level.V7)
+        && context.nanosSince(offeredNanos) < context.timings.electionNanos()
+        && context.nanosSince(disownedNanos) >= context.timings.roundTripNanos()) {
+      disownedIndex = log().ownerCommitIndex();
+      disownedNanos = context.nowNanos();
+      var command = new Command.Disown(context.site(), afterIndex, disownedIndex);
+      log().submit(command, disownedNanos, _ -> {});
+    }
   }
 
   /** The owner goes on giving us copies until it has heard that we are leaving. */

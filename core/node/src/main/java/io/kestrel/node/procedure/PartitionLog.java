@@ -84,6 +84,10 @@ public final class PartitionLog {
     return replica.appliedIndex();
   }
 
+  public long ownerCommitIndex() {
+    return replica.ownerCommitIndex();
+  }
+
   /** Every site that is in touch has the entries up to here. */
   public long everywhereIndex() {
     return replica.everywhereIndex();

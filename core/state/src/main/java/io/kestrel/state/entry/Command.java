@@ -96,6 +96,17 @@ public sealed interface Command {
     }
   }
 
+  /**
+   * A site that cannot apply these committed entries in time will send none of their copies. From
+   * level 7 on.
+   */
+  record Disown(int site, long afterIndex, long lastIndex) implements Command {
+    @Override
+    public boolean needsDurableCommit() {
+      return false;
+    }
+  }
+
   /** These notices were answered. Only logs of formats 1 to 4 have it. */
   record EndDebts(List<Answered> notices) implements Command {
     /** One subscriber's notice. */

@@ -363,6 +363,18 @@ public final class OwedNotices {
     }
   }
 
+  /** Ends the copies that these entries gave to this one's site, which never writes them. */
+  public void disown(Applying entry, long afterIndex, long lastIndex) {
+    for (long id = copies.firstId(); id < copies.endId(); id++) {
+      if (copies.row(id) != NONE
+          && Carrier.site(copies.carrier(id)) == entry.site()
+          && copies.index(id) > afterIndex
+          && copies.index(id) <= lastIndex) {
+        end(id, CopyOutcome.UNWRITTEN, entry);
+      }
+    }
+  }
+
   /** Ends the copies whose time is up. */
   public void beginEntry(Applying entry) {
     while (hasCopyUpTo(entry.quietIndex())) {

@@ -73,6 +73,7 @@ class ReplicaAgreementTest {
     boolean isNew =
         (command instanceof Command.Call(_, Request.Change change) && change.level() == Level.V7)
             || command instanceof Command.CoverWaiver
+            || command instanceof Command.Disown
             || command instanceof Command.Call(int _, Maintenance.EndDoubt _);
     Level level = lags && !isNew ? Level.V6 : Level.V7;
     byte[] entry = Logged.proposal(command, level);

@@ -47,10 +47,6 @@ class UnservedTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a returning phone waits in vain: journal/bugs/slow-disk-holds-a-ulr.md",
-      withExceptions = AssertionError.class)
-  @FailsOnlyWith("\\[the return]")
   void aPhoneThatChangesMmeAsOneDiskHangsIsServed() {
     tell(s -> {
       s.succeed(s.first.register(ALICE, B));
@@ -58,6 +54,19 @@ class UnservedTest {
       s.node(B).setSlow(2000 * MS);
       assertThat(s.await(s.second.register(ALICE, B)).succeeded()).isTrue();
       assertThat(s.await(s.first.register(ALICE, B)).succeeded()).as("the return").isTrue();
+    });
+  }
+
+  @Test
+  void norIsItCancelledWhenThatFlushEnds() {
+    tell(s -> {
+      s.succeed(s.first.register(ALICE, B));
+      s.runUpTo(300);
+      s.node(B).setSlow(1000 * MS);
+      s.succeed(s.second.register(ALICE, A));
+      s.node(B).setSlow(0);
+      s.succeed(s.first.register(ALICE, A));
+      s.assertServedOnlyBy(s.first);
     });
   }
 }
