@@ -62,3 +62,6 @@ The runs before had 256 partitions for the stalls. A node with 8 partitions was 
 In the run that ended at 248 ms the siblings were late too. The eviction began 9 s later than usual, and they had ended it 50 s after that.
 
 Four nodes were drained and restarted in turn beside a dead site, and no request failed.
+
+**What failed.** Each DPR first waited for the last peer to close. A node that was frozen for 300 ms of every 330 then needed a second for each, and failed AIRs for all 45 s of the run.
+DPRs now keep to the clock, and in the same run failures ended after 15 s. Such a node counts as silent, so it hands nothing over. Its partitions are served by the other sites, and are rebuilt only once it is stopped.

@@ -2,7 +2,6 @@ package io.kestrel.agent.peers;
 
 import java.util.Collection;
 import java.util.function.Predicate;
-import org.jspecify.annotations.Nullable;
 
 /** Sends the peers of a slow or drained node to their other agents, one at a time. */
 final class Dismissals {
@@ -11,11 +10,13 @@ final class Dismissals {
   /** The other agents hear of it in this time, so that two never leave a peer to each other. */
   private static final long NOTICE_NANOS = 1_000_000_000;
 
+  private static final long GAP_NANOS = 50_000_000;
+
   private Predicate<String> mayGo = _ -> false;
   private boolean on;
   private boolean due;
   private long sinceNanos;
-  private @Nullable PeerLink leaving;
+  private long lastNanos;
 
   void observe(boolean dismisses, Predicate<String> mayGo, long nowNanos) {
     this.mayGo = mayGo;
@@ -28,16 +29,16 @@ final class Dismissals {
     return due && mayGo.test(host);
   }
 
-  void proceed(Collection<PeerLink> links) {
-    if (due && (leaving == null || leaving.isGone())) {
-      leaving =
-          links.stream()
-              .filter(one -> one.isOpen() && keepsOut(one.host()))
-              .findFirst()
-              .orElse(null);
-      if (leaving != null) {
-        leaving.peer().disconnect(REASON);
-      }
+  /** It keeps to the clock, since a crawling node would take a second to see each peer off. */
+  void proceed(Collection<PeerLink> links, long nowNanos) {
+    long turns = Math.floorDiv(nowNanos, GAP_NANOS) - Math.floorDiv(lastNanos, GAP_NANOS);
+    lastNanos = nowNanos;
+    if (due) {
+      links.stream()
+          .filter(link -> link.isOpen() && keepsOut(link.host()))
+          .limit(turns)
+          .toList()
+          .forEach(link -> link.peer().disconnect(REASON));
     }
   }
 }

@@ -105,7 +105,7 @@ public final class Peers {
   /** Call it at each poll. The routes' targets stay, since the peers that are left need them. */
   public void dismiss(boolean on, Predicate<String> hasAnotherAgent) {
     dismissals.observe(on, hasAnotherAgent.and(host -> !isRouteTarget(host)), nowNanos());
-    dismissals.proceed(links);
+    dismissals.proceed(links, nowNanos());
   }
 
   public void reconfigure(AgentSettings settings) {

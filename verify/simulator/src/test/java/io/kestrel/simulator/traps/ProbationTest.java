@@ -188,6 +188,25 @@ class ProbationTest {
   }
 
   @Test
+  void aNodeThatCrawlsTooSlowlyToBeHeardStillSendsItsMmesAway() {
+    Story.tellOfHosts(
+        2,
+        QUICK,
+        s -> {
+          List<Host> machine =
+              s.cluster.hosts(A).stream().filter(host -> host.id() == s.node(A).id()).toList();
+          for (int i = 0; i < 30; i++) {
+            machine.forEach(Host::pause);
+            s.run(300);
+            machine.forEach(Host::resume);
+            s.run(30);
+          }
+          assertThat(peersOf(s, A)).isZero();
+          s.succeed(s.first.authenticate(ALICE, A, 1));
+        });
+  }
+
+  @Test
   void anMmeKeepsItsLastAgent() {
     Story.tellOfHosts(
         2,
