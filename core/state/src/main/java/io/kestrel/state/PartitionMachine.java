@@ -100,7 +100,7 @@ public final class PartitionMachine implements StateMachine<Answer> {
           debts.notices().forEach(one -> state.notices.remove(one.imsi(), one.id()));
       case Command.RaiseOffset raise -> {
         int row = state.subscribers.findOrAdd(raise.imsi());
-        state.subscribers.raiseOffset(row, state.epochs.offsetFor(raise.seq()));
+        state.subscribers.raiseOffset(entry, row, state.epochs.offsetFor(raise.seq()));
         state.subscribers.journal.touch(entry, row);
       }
       case Command.ReportEpoch report -> state.epochs.report(report);

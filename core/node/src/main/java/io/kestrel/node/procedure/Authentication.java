@@ -1,6 +1,7 @@
 package io.kestrel.node.procedure;
 
 import io.kestrel.aka.Sqn;
+import io.kestrel.node.context.BackupFollower;
 import io.kestrel.node.context.Context;
 import io.kestrel.node.context.Stat;
 import io.kestrel.node.lane.Lane;
@@ -55,6 +56,9 @@ public final class Authentication {
   /** The calls that wait for the log or the disk. One that is no longer here has been answered. */
   private final Set<Call> waiting = new LinkedHashSet<>();
 
+  /** Those whose card waits for the {@link BackupFollower}. */
+  private final Queue<Call> farAhead = new ArrayDeque<>();
+
   private final Queue<Step> heldSteps = new ArrayDeque<>();
 
   public Authentication(
@@ -105,6 +109,14 @@ public final class Authentication {
       waiting.clear();
       calls.forEach(call -> call.reply.accept(Refusal.NOT_HERE.answer()));
     }
+    for (int left = farAhead.size(); left > 0; left--) {
+      Call call = farAhead.remove();
+      if (context.follower.awaits(call.request.imsi())) {
+        farAhead.add(call);
+      } else if (waiting.remove(call)) {
+        retry(call);
+      }
+    }
     while (!heldSteps.isEmpty() && isDue(heldSteps.element())) {
       Step step = heldSteps.remove();
       if (waiting.contains(step.call)) {
@@ -127,6 +139,8 @@ public final class Authentication {
       await(call, () -> askOwner(call));
     } else if (state.eps.profileOf(row).apns().isEmpty()) {
       call.reply.accept(Refusal.NO_EPS_SUBSCRIPTION.answer());
+    } else if (context.follower.awaits(call.request.imsi())) {
+      await(call, () -> farAhead.add(call));
     } else if (lane.isOpen()) {
       issue(call, state, row);
     } else {
