@@ -12,12 +12,15 @@ import io.kestrel.agent.watch.AgentMetrics;
 import io.kestrel.aka.Vector;
 import io.kestrel.client.Window;
 import io.kestrel.codec.Link;
+import io.kestrel.diameter.Application;
 import io.kestrel.diameter.Avp;
 import io.kestrel.diameter.Command;
 import io.kestrel.diameter.Message;
 import io.kestrel.diameter.MessageWriter;
 import io.kestrel.diameter.Result;
 import io.kestrel.protocol.Answer;
+import io.kestrel.protocol.ImsAnswer;
+import io.kestrel.protocol.ImsRequest;
 import io.kestrel.protocol.Readiness;
 import io.kestrel.protocol.Refusal;
 import io.kestrel.protocol.Request;
@@ -56,7 +59,10 @@ class OverloadTest {
 
   private static final int MAX_IN_FLIGHT = Limits.DEFAULT.maxInFlight() / 10;
 
-  private final Rig rig = new Rig(settings(Rig.ANYONE));
+  private final Rig rig =
+      new Rig(
+          settings(
+              PeerRule.of(Rig.ANYONE.host(), Role.MME, Role.SMS_CENTRE, Role.RELAY, Role.CSCF)));
   private final TreeMap<Long, List<ToAgent.Reply>> committing = new TreeMap<>();
   private final Map<String, Integer> tally = new HashMap<>();
   private final List<TestPeer> mmes =
@@ -448,6 +454,30 @@ class OverloadTest {
     run(1000, load);
     assertThat(List.of(total("AIR 2001"), total("ULR 2001"), total("SRR e5001")))
         .allMatch(served -> served > 50 * CAPACITY_PER_MS);
+  }
+
+  @Test
+  void callsAreRoutedThroughAStormOfAttaches() {
+    rig.announceLevel7();
+    TestPeer icscf = rig.accept("icscf");
+    icscf.write(icscf.cer().putApplication(Application.CX));
+    Runnable load =
+        () -> {
+          repeat(20, () -> mme(0).write(mme(0).air(imsi())));
+          repeat(2, () -> mme(1).write(mme(1).ulr(imsi())));
+          repeat(
+              3,
+              () ->
+                  icscf.write(
+                      icscf
+                          .request(Command.LOCATION_INFO)
+                          .putText(Avp.PUBLIC_IDENTITY, "sip:" + imsi() + "@ims")));
+          read(icscf);
+        };
+    run(3000, load);
+    run(1000, load);
+    assertThat(total("LIR 2001")).as("%s", tally).isGreaterThan(2900);
+    assertThat(total("ULR 2001")).isGreaterThan(1900);
   }
 
   @Test
@@ -969,6 +999,8 @@ class OverloadTest {
       replyAfter(vectorNanos, VECTOR);
     } else if (rig.calls.element().request() instanceof Request.RouteSms) {
       rig.reply(Refusal.USER_UNKNOWN.answer());
+    } else if (rig.calls.element().request() instanceof ImsRequest) {
+      replyAfter(commitNanos, ImsAnswer.Outcome.SUCCESS.answer());
     } else if (passesDone.merge(rig.calls.element().id(), 1, Integer::sum) < ulrPasses) {
       rig.calls.add(rig.calls.remove());
     } else {

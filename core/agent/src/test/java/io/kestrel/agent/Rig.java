@@ -33,6 +33,7 @@ import io.kestrel.protocol.ToNode;
 import io.kestrel.protocol.Topology;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
 
@@ -44,6 +45,8 @@ final class Rig implements Link {
   static final String IMSI = "001010000000001";
   static final Timings TIMINGS = Timings.DEFAULT;
   static final PeerRule ANYONE = PeerRule.of("*." + REALM, Role.MME, Role.SMS_CENTRE, Role.RELAY);
+
+  private static final byte[] LEVEL_7 = {-1, 7};
 
   final Agent agent;
   final ArrayDeque<ToNode.Call> calls = new ArrayDeque<>();
@@ -162,6 +165,10 @@ final class Rig implements Link {
     return told.stream().filter(kind::isInstance).map(kind::cast).toList();
   }
 
+  void announceLevel7() {
+    agent.onMessage(this, new Decoder(LEVEL_7));
+  }
+
   void tell(ToAgent message) {
     tell(this, message);
   }
@@ -210,7 +217,11 @@ final class Rig implements Link {
 
   @Override
   public void send(Encodable message) {
-    ToNode decoded = ToNode.decode(new Decoder(Encoder.bytesOf(message)));
+    byte[] bytes = Encoder.bytesOf(message);
+    if (Arrays.equals(bytes, LEVEL_7)) {
+      return;
+    }
+    ToNode decoded = ToNode.decode(new Decoder(bytes));
     if (decoded instanceof ToNode.Call call) {
       calls.add(call);
     } else if (!(decoded instanceof ToNode.Heartbeat)) {

@@ -23,6 +23,10 @@ public interface Handler extends RequestFields.Body {
     AUTHENTICATION,
     /** It begins something else, and may be repeated freely. */
     QUERY,
+    /**
+     * It may be repeated freely too, but a call or a registration that is under way waits for it.
+     */
+    ROUTING,
     /** It reports a change, so that an earlier copy may have made one. */
     UPDATE
   }

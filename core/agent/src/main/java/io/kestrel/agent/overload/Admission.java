@@ -62,7 +62,11 @@ public final class Admission {
     reconfigure(limits);
     room = new Room(window.size());
     for (RequestClass kind :
-        List.of(RequestClass.AUTHENTICATION, RequestClass.UPDATE, RequestClass.QUERY)) {
+        List.of(
+            RequestClass.AUTHENTICATION,
+            RequestClass.UPDATE,
+            RequestClass.QUERY,
+            RequestClass.ROUTING)) {
       gates.add(new Gate(kind, room, timings, limits, waiters));
     }
   }

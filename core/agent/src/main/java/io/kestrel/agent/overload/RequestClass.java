@@ -9,6 +9,11 @@ enum RequestClass {
   /** An attach has no more of these than of AIRs, so one that has begun is not held back. */
   UPDATE(10, 5, 800),
   QUERY(1, 1, 200),
+  /**
+   * A registration in the IMS has more of these than its attach has AIRs. Its MAR is a query, and
+   * so is shed first.
+   */
+  ROUTING(5, 1, 400),
   /** Each route has a gate of this kind, and shares with no other. */
   RELAYED(0, 1, 1600);
 
@@ -32,6 +37,7 @@ enum RequestClass {
     return switch (work) {
       case AUTHENTICATION -> AUTHENTICATION;
       case QUERY -> QUERY;
+      case ROUTING -> ROUTING;
       case UPDATE -> UPDATE;
     };
   }

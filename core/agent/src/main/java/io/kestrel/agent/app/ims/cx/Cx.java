@@ -41,7 +41,7 @@ public final class Cx extends ImsApp {
         SCSCF_RESTORATION | PCSCF_RESTORATION,
         new Served(
             Command.USER_AUTHORIZATION,
-            Handler.Work.QUERY,
+            Handler.Work.ROUTING,
             Avp.USER_NAME,
             Avp.PUBLIC_IDENTITY,
             Avp.VISITED_NETWORK_IDENTIFIER),
@@ -60,7 +60,7 @@ public final class Cx extends ImsApp {
             Avp.SERVER_NAME,
             Avp.SERVER_ASSIGNMENT_TYPE,
             Avp.USER_DATA_ALREADY_AVAILABLE),
-        new Served(Command.LOCATION_INFO, Handler.Work.QUERY, Avp.PUBLIC_IDENTITY));
+        new Served(Command.LOCATION_INFO, Handler.Work.ROUTING, Avp.PUBLIC_IDENTITY));
     mmes = new MmeRequests(peers);
   }
 

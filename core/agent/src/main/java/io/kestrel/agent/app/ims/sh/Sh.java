@@ -28,7 +28,7 @@ public final class Sh extends ImsApp {
         Role.APPLICATION_SERVER,
         NoticeApplication.SH,
         NOTIF_EFF,
-        new Served(Command.USER_DATA, Handler.Work.QUERY, Avp.USER_IDENTITY, Avp.DATA_REFERENCE),
+        new Served(Command.USER_DATA, Handler.Work.ROUTING, Avp.USER_IDENTITY, Avp.DATA_REFERENCE),
         new Served(
             Command.PROFILE_UPDATE,
             Handler.Work.UPDATE,
