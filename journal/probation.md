@@ -21,6 +21,13 @@ A node judges itself, so one that is slow only in its network interface is not f
 CPU time cannot tell, since every thread then used 87% of its core. A node now also says how much of its time goes into turns of 2 ms with 16 calls or more. One with half is no yardstick, and takes no share.
 Those two limits are reasoned from a turn of about 1.2 ms ÷ (1 − load), and were not tuned. As a second guard, an eviction ends if the site then refuses requests.
 
+**On real machines,** with 200 million subscribers, a host with 45 to 60% of its time stolen was evicted unasked. But two healthy cases were too.
+
+- At twelve times the peak, two nodes stood out for the load itself. They were evicted in the lull that followed, since their siblings were then idle, and the next load failed requests. Now every condition must hold for all the seconds before a step, and a sibling that was busy has no room for 30 s. The partitions wait 7 s behind the peers, where it was 3, so that a node can show that it only had too many of those.
+- An idle node took 50 million subscribers back, was late for that work, and was evicted again, twice. A node that copies partitions now takes no step. So a real fault goes unnoticed meanwhile.
+
+Counting only the time in which the thread is off its core would mend both at once. But a guest may book stolen time as the thread's own, which would hide the very case that matters.
+
 ## Who decides
 
 No promise rests on the verdict: an eviction is a drain that nobody typed. So there is no vote, and nothing on disk. A restart forgets the relapses, which suits a repaired host.
@@ -58,7 +65,7 @@ One run each of `hss lab slow`, at 2% of the peak and 100,000 subscribers. The w
 | The same, with 256 partitions in place of 32, on busier cores | | | 182 | 141 and 248 |
 | Site a 300 ms away, measured at the worse other site | 102 | 317 | 106 | 77 |
 
-The runs before had 256 partitions for the stalls. A node with 8 partitions was empty 12 s after its stalls began. One with 64 on one shard needed about 11 s for the hand-overs alone.
+The runs before had 256 partitions for the stalls. With the partitions 3 s behind the peers, a node with 8 of them was empty 12 s after its stalls began. One with 64 on one shard needed about 11 s for the hand-overs alone.
 In the run that ended at 248 ms the siblings were late too. The eviction began 9 s later than usual, and they had ended it 50 s after that.
 
 Four nodes were drained and restarted in turn beside a dead site, and no request failed.

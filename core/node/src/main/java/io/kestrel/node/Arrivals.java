@@ -153,6 +153,7 @@ final class Arrivals {
     if (loader == null) {
       return;
     }
+    shard.health.onCopying();
     loader.accept(new Decoder(chunk.bytes()));
     if (chunk.step() == Step.LAST_CHUNK) {
       loader.install();

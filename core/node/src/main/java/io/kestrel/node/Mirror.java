@@ -123,6 +123,7 @@ final class Mirror {
   }
 
   private void sendChunks(PartitionImage source) {
+    shard.health.onCopying();
     for (int i = 0; i < CHUNKS_PER_TICK && source.hasNext() && target.isWritable(); i++) {
       byte[] chunk = Encoder.bytesOf(source::next);
       send(source.hasNext() ? Step.CHUNK : Step.LAST_CHUNK, chunk);

@@ -67,6 +67,7 @@ final class PartitionEnvironment extends GroupCommit.Writer implements Environme
 
   @Override
   public void requestCheckpoint() {
+    shard.health.onCopying(); // A whole state has arrived.
     shard.checkpoints.request(partition);
   }
 

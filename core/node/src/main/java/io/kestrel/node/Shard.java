@@ -226,8 +226,7 @@ public final class Shard implements Core {
     calls.serve();
     services.applies.run();
     if (services.health.onTurn(context.nanosSince(turnNanos))) {
-      services.health.endWindow(
-          tableBytes(), services.roomBytes.getAsLong(), services.agents.isSiteOverloaded());
+      endWindow();
     }
     turnNanos = context.nowNanos();
     if (context.nanosSince(tickNanos) >= Timings.TICK_NANOS) {
@@ -293,6 +292,14 @@ public final class Shard implements Core {
       onStopped = null;
       services.log.afterFlush(stopped);
     }
+  }
+
+  private void endWindow() {
+    if (services.transfers.areUnderWay()) {
+      services.health.onCopying();
+    }
+    services.health.endWindow(
+        tableBytes(), services.roomBytes.getAsLong(), services.agents.isSiteOverloaded());
   }
 
   private long tableBytes() {

@@ -95,6 +95,10 @@ public final class Transfers {
     }
   }
 
+  public boolean areUnderWay() {
+    return open > 0;
+  }
+
   boolean hasRoomFor(int site, @Nullable Endpoint receiver) {
     List<SnapshotSender> senders = ways.get(site).senders;
     return senders.isEmpty()

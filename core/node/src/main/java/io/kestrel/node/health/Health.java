@@ -62,6 +62,11 @@ public final class Health {
     return turns.windowNanos() >= windowNanos;
   }
 
+  /** This shard is sending or receiving a whole partition, which makes long turns. */
+  public void onCopying() {
+    turns.onCopying();
+  }
+
   public void endWindow(long tableBytes, long roomBytes, boolean siteIsOverloaded) {
     turns.endWindow();
     List<Long> roundTrips = neighbours.takeLeastRoundTrips();
@@ -72,6 +77,7 @@ public final class Health {
         new Condition(
             turns.late.percent(),
             turns.busy.percent(),
+            turns.includeCopying(),
             tableBytes,
             roomBytes,
             roundTrips,

@@ -26,7 +26,12 @@ final class Judge {
   // stands out for one or two when all turn slow together.
   private static final int OWNERSHIP_WINDOWS = 3;
   private static final int PEERS_WINDOWS = FRESH_WINDOWS + 2;
-  private static final int PARTITIONS_WINDOWS = 8;
+
+  /** By then, a node that only had too many peers has shown that it is well. */
+  private static final int PARTITIONS_WINDOWS = 12;
+
+  /** A load that has kept a sibling busy may come back. */
+  private static final int LULL_WINDOWS = 30;
 
   /** Taking the work over can itself make a sibling late for a moment. */
   private static final int STRAINED_WINDOWS = 4;
@@ -42,10 +47,11 @@ final class Judge {
 
   private int farWindows;
   private int slowWindows;
-  private int evictedWindows;
+  private int sparedWindows;
+  private boolean emptied;
   private int strainedWindows;
 
-  /** After an eviction that the site could not bear, no other is tried for so long. */
+  /** No eviction is tried for so long, after a load or an eviction that the site found hard. */
   private int restWindows;
 
   Judge(Context context, Predicate<Endpoint> isDrained, Reports reports) {
@@ -55,7 +61,8 @@ final class Judge {
   }
 
   void onWindow(Condition own, boolean siteIsOverloaded) {
-    boolean standsOut = standsOut(own);
+    // A node that takes its partitions back would be evicted for that very work.
+    boolean standsOut = standsOut(own) && (!own.copying() || relief() != Relief.NONE);
     farWindows = isDistant(own) && !isSlow(own) ? farWindows + 1 : 0;
     slowWindows = standsOut ? slowWindows + 1 : 0;
     strainedWindows = isASiblingStrained(own, siteIsOverloaded) ? strainedWindows + 1 : 0;
@@ -63,24 +70,28 @@ final class Judge {
     watch(slow, slowWindows, Stat.PROBATIONS_AS_SLOW);
     eviction.onWindow(standsOut);
     restWindows = Math.max(0, restWindows - 1);
-    boolean spared = standsOut && canBeSpared(own);
+    if (reports.ofNodes(this::isSibling).anyMatch(Judge::isBusy)) {
+      restWindows = Math.max(restWindows, LULL_WINDOWS);
+    }
+    boolean spared = standsOut && !own.copying() && restWindows == 0 && canBeSpared(own);
+    sparedWindows = spared ? sparedWindows + 1 : 0;
     if (!eviction.isOn()) {
-      evictedWindows = 0;
-      if (spared && slowWindows >= PEERS_WINDOWS && restWindows == 0) {
+      emptied = false;
+      if (sparedWindows >= PEERS_WINDOWS) {
         eviction.begin();
         context.count(Stat.EVICTIONS);
       }
     } else if (hasLostASibling() || strainedWindows >= STRAINED_WINDOWS) {
       eviction.end();
       restWindows = eviction.termWindows();
-    } else if (spared) {
-      evictedWindows++;
+    } else if (sparedWindows >= PARTITIONS_WINDOWS) {
+      emptied = true;
     }
   }
 
   Relief relief() {
     if (eviction.isOn()) {
-      return PEERS_WINDOWS + evictedWindows < PARTITIONS_WINDOWS ? Relief.PEERS : Relief.PARTITIONS;
+      return emptied ? Relief.PARTITIONS : Relief.PEERS;
     }
     return slow.isOn() ? Relief.OWNERSHIP : Relief.NONE;
   }
@@ -138,16 +149,22 @@ final class Judge {
     return able > 0 && able == siblings.size();
   }
 
+  private boolean isSibling(Endpoint node) {
+    return node.site() == context.site();
+  }
+
   private boolean hasLostASibling() {
     return reports.siblings().isEmpty()
         || reports.siblings().stream()
             .anyMatch(node -> isDrained.test(node) || reports.of(node).isEmpty());
   }
 
-  /** A node that is still slow helps a slow sibling only if requests are being refused. */
+  /** A node that is still slow helps a strained sibling only if requests are being refused. */
   private boolean isASiblingStrained(Condition own, boolean siteIsOverloaded) {
     return (siteIsOverloaded || !isSlow(own))
-        && reports.ofNodes(node -> node.site() == context.site()).anyMatch(Judge::isSlow);
+        && reports
+            .ofNodes(this::isSibling)
+            .anyMatch(one -> (isSlow(one) || isBusy(one)) && (siteIsOverloaded || !one.copying()));
   }
 
   /** Such a node could not take on more. The busiest of them is late with no fault of its own. */

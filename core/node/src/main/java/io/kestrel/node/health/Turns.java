@@ -13,9 +13,11 @@ final class Turns {
   private static final long BUSY_NANOS = 2_000_000;
   private static final int BUSY_CALLS = 16;
 
-  /** A share of the time. It is the median of five windows, so one pause counts for nothing. */
+  private static final int WINDOWS = 5;
+
+  /** A share of the time. It is the median of the last windows, so one pause counts for nothing. */
   static final class Share {
-    private final int[] percents = new int[5];
+    private final int[] percents = new int[WINDOWS];
     private int oldest;
     private long nanos;
 
@@ -36,6 +38,7 @@ final class Turns {
   final Share busy = new Share();
   private long windowNanos;
   private long callsBefore;
+  private int copyingWindows;
 
   void add(long turnNanos, long totalCalls) {
     windowNanos += turnNanos;
@@ -48,7 +51,17 @@ final class Turns {
     return windowNanos;
   }
 
+  void onCopying() {
+    copyingWindows = WINDOWS + 1;
+  }
+
+  /** Whether the copying of a partition may be in the shares. */
+  boolean includeCopying() {
+    return copyingWindows > 0;
+  }
+
   void endWindow() {
+    copyingWindows = Math.max(0, copyingWindows - 1);
     late.endWindow(windowNanos);
     busy.endWindow(windowNanos);
     windowNanos = 0;

@@ -291,6 +291,7 @@ public sealed interface ToShard extends Encodable {
    *
    * @param latePercent the share of the time in which its next turn was overdue
    * @param busyPercent the share that it spent in long turns with many calls
+   * @param copying whether it sent or received a whole partition in that time
    * @param roomBytes the tables for which it has memory and disk left
    * @param roundTripNanos by site, the shortest
    * @param far whether it gives up ownership for its site's distance
@@ -298,6 +299,7 @@ public sealed interface ToShard extends Encodable {
   record Condition(
       int latePercent,
       int busyPercent,
+      boolean copying,
       long tableBytes,
       long roomBytes,
       List<Long> roundTripNanos,
@@ -310,6 +312,7 @@ public sealed interface ToShard extends Encodable {
       return new Condition(
           in.getByte(),
           in.getByte(),
+          in.getBoolean(),
           in.getLong(),
           in.getLong(),
           List.of(in.getLong(), in.getLong(), in.getLong()),
@@ -322,6 +325,7 @@ public sealed interface ToShard extends Encodable {
       return new Condition(
           Math.max(latePercent, shard.latePercent),
           Math.max(busyPercent, shard.busyPercent),
+          copying || shard.copying,
           tableBytes + shard.tableBytes,
           roomBytes + Math.min(shard.roomBytes, Long.MAX_VALUE - roomBytes),
           roundTripNanos,
@@ -331,7 +335,7 @@ public sealed interface ToShard extends Encodable {
 
     public Condition with(Relief given, boolean isFar) {
       return new Condition(
-          latePercent, busyPercent, tableBytes, roomBytes, roundTripNanos, given, isFar);
+          latePercent, busyPercent, copying, tableBytes, roomBytes, roundTripNanos, given, isFar);
     }
 
     @Override
@@ -339,6 +343,7 @@ public sealed interface ToShard extends Encodable {
       out.putByte(45)
           .putByte(latePercent)
           .putByte(busyPercent)
+          .putBoolean(copying)
           .putLong(tableBytes)
           .putLong(roomBytes);
       roundTripNanos.forEach(out::putLong);

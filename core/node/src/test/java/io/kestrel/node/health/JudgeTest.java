@@ -39,18 +39,32 @@ class JudgeTest {
   @Test
   void aBusySiblingHasNoRoom() {
     assertThat(play(20, STALLED, BUSY, IDLE, false)).isEqualTo(Relief.OWNERSHIP);
-    assertThat(play(4, STALLED, EASY, IDLE, false)).isEqualTo(Relief.PARTITIONS);
+    assertThat(play(30, STALLED, EASY, IDLE, false)).as("in a lull").isEqualTo(Relief.OWNERSHIP);
+    assertThat(play(12, STALLED, EASY, IDLE, false)).isEqualTo(Relief.PARTITIONS);
   }
 
   @Test
   void anEvictionThatOverloadsTheSiteEndsAndIsTriedEverMoreRarely() {
-    play(8, STALLED, EASY, EASY, false);
+    play(12, STALLED, EASY, EASY, false);
     for (int rest : List.of(30, 60, 120)) {
       assertThat(play(10, STALLED, FULL, EASY, false)).isEqualTo(Relief.PARTITIONS);
       assertThat(play(4, STALLED, FULL, EASY, true)).isEqualTo(Relief.OWNERSHIP);
       assertThat(play(rest - 1, STALLED, EASY, EASY, false)).isEqualTo(Relief.OWNERSHIP);
-      play(4, STALLED, EASY, EASY, false);
+      play(13, STALLED, EASY, EASY, false);
     }
+  }
+
+  @Test
+  void aNodeThatRecoversWithoutItsPeersKeepsItsPartitions() {
+    assertThat(play(10, FULL, EASY, EASY, false)).isEqualTo(Relief.PEERS);
+    assertThat(play(20, IDLE, EASY, EASY, false)).isEqualTo(Relief.PEERS);
+    assertThat(play(4, IDLE, BUSY, EASY, false)).isEqualTo(Relief.NONE);
+  }
+
+  @Test
+  void aNodeThatIsLateForItsOwnCopyingGivesNothingUp() {
+    var copying = new Condition(40, 0, true, 0, 1, IDLE.roundTripNanos(), Relief.NONE, false);
+    assertThat(play(60, copying, IDLE, IDLE, false)).isEqualTo(Relief.NONE);
   }
 
   private Relief play(
@@ -74,6 +88,13 @@ class JudgeTest {
       turns.endWindow();
     }
     return new Condition(
-        turns.late.percent(), turns.busy.percent(), 0, 1, List.of(0L, 0L, 0L), Relief.NONE, false);
+        turns.late.percent(),
+        turns.busy.percent(),
+        false,
+        0,
+        1,
+        List.of(0L, 0L, 0L),
+        Relief.NONE,
+        false);
   }
 }

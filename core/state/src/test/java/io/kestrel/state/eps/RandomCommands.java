@@ -75,7 +75,8 @@ final class RandomCommands {
   }
 
   private Command ofALane() {
-    return switch (random.nextInt(9)) {
+    return switch (random.nextInt(10)) {
+      case 9 -> new Command.Disown(site(), random.nextInt(100), random.nextInt(10_000));
       case 8 -> new Command.Call(site(), new Request.NoteDenial(imsi(), oneOf(MMES), visit()));
       case 6 -> new Command.CoverWaiver(state.epochs.coveredWaiver + random.nextInt(2));
       case 7 ->

@@ -26,7 +26,7 @@ public final class Campaign {
   private static final Duration DETOUR = Duration.ofMillis(240);
 
   /** A stalled node begins to give up its partitions after about this long. */
-  private static final Duration EVICTION = Duration.ofSeconds(10);
+  private static final Duration EVICTION = Duration.ofSeconds(14);
 
   private final Lab lab;
   private final Faults faults;

@@ -74,7 +74,7 @@ final class LostNodes {
       case 7, 8, 9 -> empty(node, 0, world.random().nextLong(nanos), node::setDrained);
       case 10, 11, 12 -> {
         long burstNanos = world.roughly(5 * MS, 100 * MS);
-        long noticedNanos = Math.max(3 * tuning.settleNanos(), 2 * SECOND);
+        long noticedNanos = Math.max(9 * tuning.settleNanos() / 2, 3 * SECOND);
         empty(node, noticedNanos, nanos, on -> node.setStalls(on ? burstNanos : 0));
       }
       case 4 -> separate(cluster.hosts().stream().filter(_ -> world.chance(0.5)).toList(), nanos);

@@ -145,8 +145,8 @@ class ProbationTest {
           evict(s, s.node(A));
           s.node(A).setStalls(0);
           sibling(s, A).setStalls(20 * MS);
+          serveUntil(s, () -> isEmpty(sibling(s, A)));
           serveUntil(s, () -> evictions(s) == 2);
-          assertThat(isEmpty(sibling(s, A))).isTrue();
         });
   }
 
@@ -203,6 +203,24 @@ class ProbationTest {
           }
           assertThat(peersOf(s, A)).isZero();
           s.succeed(s.first.authenticate(ALICE, A, 1));
+        });
+  }
+
+  @Test
+  void aNodeThatIsLateWhileItTakesItsPartitionBackIsExcused() {
+    tell(
+        2,
+        QUICK,
+        s -> {
+          s.node(A).setDrained(true);
+          s.run(10_000);
+          s.node(A).setStalls(20 * MS);
+          s.run(3000);
+          s.node(A).setDrained(false);
+          s.run(2000);
+          s.node(A).setStalls(0);
+          s.run(10_000);
+          assertThat(s.cluster.total("probations_as_slow_total")).isZero();
         });
   }
 
