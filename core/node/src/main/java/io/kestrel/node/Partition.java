@@ -22,7 +22,6 @@ import io.kestrel.node.procedure.Procedures;
 import io.kestrel.node.procedure.Timeline;
 import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.Maintenance;
-import io.kestrel.protocol.Operation;
 import io.kestrel.protocol.Provision;
 import io.kestrel.protocol.Readiness;
 import io.kestrel.protocol.Refusal;
@@ -485,14 +484,14 @@ final class Partition implements Checkpoints.Subject {
    * versions.
    */
   private boolean needsACover(Request request) {
-    return request.operation() == Operation.GET_SURCHARGE
+    return (request instanceof Maintenance.GetSurcharge get && get.fresh())
         || ((request instanceof Provision.Put || request instanceof Provision.Delete)
             && !log.state().level().atLeast(Level.V7));
   }
 
   private static boolean restsOnClaims(Request request) {
-    return request.operation() == Operation.FIND_NUMBER
-        || request.operation() == Operation.CLAIM_NUMBER;
+    return (request instanceof Request.FindNumber find && find.fresh())
+        || request instanceof Provision.ClaimNumber;
   }
 
   /** Whether changes may have been lost, and the agents have yet to hear so. */

@@ -12,7 +12,7 @@ final class Applier<R> {
   private static final long LAG_FACTOR = 4;
 
   /** The data of many more would be out of the cache again by its turn. */
-  private static final long MOST_EXPECTED = 64;
+  private static final long MOST_EXPECTED = 32;
 
   final StateMachine<R> machine;
   private final Environment env;
@@ -67,8 +67,24 @@ final class Applier<R> {
     }
   }
 
+  /**
+   * Applies what {@link #expectCommitted} has told of, and asks for a further round if more is
+   * left.
+   */
+  void applyExpected() {
+    long lastIndex = appliedIndex + MOST_EXPECTED;
+    applyUpTo(lastIndex);
+    if (appliedIndex == lastIndex && hasWork()) {
+      env.requestApply();
+    }
+  }
+
   void applyCommitted() {
-    while (hasWork()) {
+    applyUpTo(Long.MAX_VALUE);
+  }
+
+  private void applyUpTo(long lastIndex) {
+    while (appliedIndex < lastIndex && hasWork()) {
       Entry entry = hardState.log.get(appliedIndex + 1);
       if (entry.durableCommit() && appliedIndex >= hardState.durableCommitIndex()) {
         env.requestFlush();

@@ -210,9 +210,12 @@ public final class Replica<R> {
     queries.expectConfirmed(hardState.settledIndex());
   }
 
-  /** Applies what is committed. The replicas of a shard do so together, once a turn. */
+  /**
+   * Applies some of what is committed, and asks to be called again for the rest. The replicas of a
+   * shard do so together, once a turn.
+   */
   public void apply() {
-    applier.applyCommitted();
+    applier.applyExpected();
     serveWaiting();
   }
 
