@@ -3,7 +3,7 @@
 ## Problem
 
 Sixteen nodes should carry at least 80% of sixteen times one node's rate, and two sites of 32 cores should carry ten times
-the peak within a round trip + 40 ms. The figures are in `docs/performance.md`.
+the peak within a round trip + 40 ms.
 
 ## What was tried
 
@@ -34,7 +34,7 @@ the peak within a round trip + 40 ms. The figures are in `docs/performance.md`.
 
 ## On trunks
 
-Commit `1d93396`, with [trunks](trunks.md). The 200 million subscribers ran on `cc57da8`. The curve is in `docs/performance.md`. No run with many nodes on one machine came first: that machine had no cores free.
+Commit `1d93396`, with [trunks](trunks.md). The 200 million subscribers ran on `cc57da8`. The curve is at the end. No run with many nodes on one machine came first: that machine had no cores free.
 
 **Sixteen nodes carry 20 times the peak with no failure, but not on time.** Two carry 4 on time, so a node's own limit is about 2, and sixteen reach 1.25 each.
 
@@ -51,3 +51,24 @@ just after the node's return, while that generator ran 0.4 s late. Neither kind 
 
 The second run is incomplete through a mistake in our script, which kept to the clock while starved generators fell behind. It killed the 16 nodes under one generator, which then reported 17,150 missing cancels: its last ULRs were in the second of
 the kill, and nothing ran afterwards. The two highest rates are void for that reason. The clusters of 2 and 8 were not founded, since a late node started after site c had been stopped.
+
+### The curve
+
+Each node has 2 shards and half a million subscribers, on a 6-core machine that also runs a generator with 12 MMEs (`hss load --home`). One site is dead. Each rate ran for 20 s, and is given in times the peak. Two figures are two runs.
+
+| Nodes a site | Highest rate with 99% on time | Highest with no failed request | On time at that rate | A node's packets a second |
+|---|---|---|---|---|
+| 1, with no hop inside a site | 1.25; 2 | 2.5, the highest tried | 74%; 97% | 2,000 |
+| 2 | 4 | 5, the highest tried | 93% | 5,000 |
+| 4 | 2; 3 | 8; 10, the highest tried | 83%; 80% | 8,000 |
+| 8 | None: 74% at 2 | 12 | 73% | 10,000 |
+| 16 | None: 73%; 83% at 4 | 20 | 57%; 73% | 12,500 |
+
+The goal for 16 nodes is 99% on time at 80% of eight times what two carry, which is 25.6, and it is missed. A bare echo among 16 machines, at 12,000 packets a second, had a p50 of 3 to 7 ms and a p99 of 13 to 24, and an attach makes two such trips.
+Every run of 8 or 16 had a machine whose host withheld about two of its six cores, and each node serves a share of every agent's requests. The second run of 16 failed requests at 8, 12 and 16 times the peak.
+
+| With three sites of 16 nodes | Result |
+|---|---|
+| One node is killed at 12 times the peak, and started 18 s later | No AIR or SRR failed. Of 21 million ULRs, 54 did, within 15 s of the kill. |
+| 200 million subscribers | Loaded in 114 s. A node had 3.3 GiB resident and 2.4 GiB on disk. |
+| Those at 20 times the peak for 90 s, with one node killed and started again | 53% on time. Of 45 million ULRs, 3,251 failed, and no other request. |
