@@ -117,5 +117,5 @@ The goal is 30 s for 10 million, with four nodes and at the peak. That was not r
 
 ## What it does not mend
 
-A rebuilt partition [has no table of INDs](bugs/rebuild-loses-the-table-of-inds.md) until the old node returns, and [a merged one](bugs/merged-table-meets-an-empty-disk.md) does not outlast an empty disk.
-Both need a second copy of the table. A dormant copy that is fed for good would be that, and the standby too.
+After a reboot, a rebuilt partition [lacks a table of INDs](bugs/rebuild-loses-the-table-of-inds.md) until the old node returns, and [a merged one](bugs/merged-table-meets-an-empty-disk.md) does not outlast an empty disk and a reboot.
+Both need a second copy of the table, which a [standby](standbys.md) has.

@@ -1,6 +1,6 @@
 # A move that became a rebuild spoiled held vectors
 
-**Fixed** for every vector that the old node has issued since it last recovered, and for the others from the moment that it runs again. **Open** for a vector that is held across a reboot and then a rebuild. No SQN repeats, and a spoiled vector costs one resynchronisation.
+**Fixed** for every vector that the old node has issued since it last recovered, and for the others from the moment that it runs again. **Open** for a vector that is held across a reboot and then a rebuild, unless a [standby](../standbys.md) has the table. No SQN repeats, and a spoiled vector costs one resynchronisation.
 
 **Found by** the simulator, at seed 75, when another fix had changed the schedule. It came in with the [rebuild beside a dead node](no-rebuild-beside-a-dead-node.md), and was never released.
 

@@ -101,6 +101,14 @@ class ClusterConfigTest {
   }
 
   @Test
+  void standbysAreOffUnlessAskedForAndNeedRebuilds() {
+    assertThat(parse(EXAMPLE).standbys()).isFalse();
+    assertThat(parse("standbys: true\n" + EXAMPLE).standbys()).isTrue();
+    assertThatThrownBy(() -> parse("standbys: true\nrebuildAfterSeconds: 0\n" + EXAMPLE))
+        .hasMessageContaining("standbys: none would ever be used");
+  }
+
+  @Test
   void aSuccessorKeepsThePartitionsAndTheShards() {
     ClusterConfig first = parse(EXAMPLE);
     assertThatThrownBy(() ->

@@ -10,6 +10,7 @@ import static io.kestrel.simulator.traps.Story.ALICE;
 import static io.kestrel.simulator.traps.Story.B;
 import static io.kestrel.simulator.traps.Story.C;
 import static io.kestrel.simulator.traps.Story.tell;
+import static io.kestrel.simulator.world.World.MS;
 import static io.kestrel.simulator.world.World.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -178,6 +179,22 @@ class StandbyTest {
           s.run(12_000);
           assertThat(promotions(s)).isOne();
           assertThat(s.succeed(s.query(B)).value()).isEqualTo(registered);
+        });
+  }
+
+  @Test
+  void aSlowNodeHandsOverToItsStandbyAndNoRequestFails() {
+    Story.tellOfHosts(
+        2,
+        STANDBYS,
+        s -> {
+          suspendC(s);
+          s.node(A).setStalls(20 * MS);
+          HandOverTest.serveUntil(s, () -> HandOverTest.isEmpty(s.node(A)));
+          s.node(A).setStalls(0);
+          s.run(25_000);
+          HandOverTest.serveUntil(s, () -> HandOverTest.isEmpty(sibling(s, A)));
+          assertThat(promotions(s)).isZero();
         });
   }
 
