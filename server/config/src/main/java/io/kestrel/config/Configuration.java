@@ -84,7 +84,7 @@ public record Configuration(ProcessConfig process, ClusterConfig cluster, Member
 
   /** A node's 32-byte keys, read now. The first encrypts, and all decrypt. */
   public List<byte[]> masterKeys() {
-    return process.masterKeys().stream().map(Secrets::masterKey).toList();
+    return process.masterKeys().stream().map(MasterKey::read).toList();
   }
 
   /** An agent's tokens, read now. */
@@ -128,11 +128,11 @@ public record Configuration(ProcessConfig process, ClusterConfig cluster, Member
       throw yaml.error("/masterKeys", "list the master key file that 'hss init' made");
     }
     for (int i = 0; i < process.masterKeys().size(); i++) {
-      Path key = process.masterKeys().get(i);
-      if (isInDataDir(key)) {
+      MasterKey key = process.masterKeys().get(i);
+      if (key.files().anyMatch(this::isInDataDir)) {
         throw yaml.error("/masterKeys/" + i, "move the key out of dataDir, whose data it protects");
       }
-      at(yaml, "/masterKeys/" + i, () -> Secrets.masterKey(key));
+      at(yaml, "/masterKeys/" + i, key::read);
     }
   }
 

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param dataDir a node's logs and snapshots, and an agent's audit log
  * @param witnessDir a node's folder in memory, which outlives the process but not the machine
  * @param tls for links between processes
- * @param masterKeys a node's key files: the first encrypts, and all decrypt
+ * @param masterKeys a node's keys: the first encrypts, and all decrypt
  * @param backupKey the public key to which an agent encrypts backups
  * @param restoring set while an agent of a cluster that was founded for a restore admits no peer
  * @param via by site name, a host to dial in place of that site's nodes, on their own ports
@@ -25,7 +25,7 @@ public record ProcessConfig(
     Path dataDir,
     @Nullable Path witnessDir,
     Tls tls,
-    @Default("[]") List<Path> masterKeys,
+    @Default("[]") List<MasterKey> masterKeys,
     @Default("[]") List<TokenFile> adminTokens,
     @Nullable Path backupKey,
     @Nullable Boolean restoring,
@@ -56,7 +56,7 @@ public record ProcessConfig(
   /** The cluster file and every key, token and certificate that this file names. */
   public List<Path> files() {
     List<Path> files = new ArrayList<>(List.of(cluster));
-    files.addAll(masterKeys);
+    masterKeys.stream().flatMap(MasterKey::files).forEach(files::add);
     adminTokens.forEach(token -> files.add(token.file()));
     Stream.ofNullable(backupKey).forEach(files::add);
     Stream.of(tls, adminTls, diameterTls)

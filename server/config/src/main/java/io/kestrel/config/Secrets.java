@@ -23,9 +23,12 @@ public final class Secrets {
   }
 
   public static byte[] masterKey(Path file) {
-    String text = read(file);
+    return masterKey(read(file), file.toString());
+  }
+
+  static byte[] masterKey(String text, String source) {
     if (!text.matches("\\p{XDigit}{" + 2 * KEY_BYTES + "}")) {
-      throw new ConfigException(file + " is no master key, which is 64 hex digits on one line");
+      throw new ConfigException(source + " is no master key, which is 64 hex digits on one line");
     }
     return HexFormat.of().parseHex(text);
   }

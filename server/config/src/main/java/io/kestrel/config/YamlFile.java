@@ -178,6 +178,9 @@ public final class YamlFile {
         if (node.get(i).isNull()) {
           throw error(pointer + "/" + i, "this entry is empty; fill it in or remove it");
         }
+        if (list.getActualTypeArguments()[0] == MasterKey.class && node.get(i).isTextual()) {
+          ((ArrayNode) node).set(i, MAPPER.createObjectNode().<JsonNode>set("file", node.get(i)));
+        }
         complete(node.get(i), list.getActualTypeArguments()[0], pointer + "/" + i);
       }
     } else if (type == Address.class

@@ -123,7 +123,7 @@ class EarlierReleaseTest {
     unzip(files.resolve("data.zip"), folder.root().resolve("data"));
     Path nodeFile = folder.root().resolve("deployment/hosts/127.0.0.1/a-node1.yaml");
     Files.write(
-        ProcessConfig.read(nodeFile).masterKeys().getFirst(),
+        ProcessConfig.read(nodeFile).masterKeys().getFirst().file(),
         Files.readAllBytes(files.resolve("master.key")));
     return folder;
   }

@@ -2,6 +2,7 @@ package io.kestrel.config.setup;
 
 import io.kestrel.config.ClusterConfig;
 import io.kestrel.config.ConfigException;
+import io.kestrel.config.MasterKey;
 import io.kestrel.config.Member;
 import io.kestrel.config.ProcessConfig;
 import io.kestrel.config.ProcessConfig.Access;
@@ -237,6 +238,12 @@ public final class Deployment {
   /** Puts a new master key first in every node's list. The old ones stay, to read older files. */
   public Path addMasterKey() throws IOException {
     List<Member> nodes = cluster().members().stream().filter(Member::isNode).toList();
+    if (secretsOf(nodes)
+        .flatMap(secrets -> secrets.masterKeys().stream())
+        .anyMatch(key -> key.file() == null)) {
+      throw new ConfigException(
+          "the nodes get a master key from a command; make the new key in your key service, and put its command first in masterKeys");
+    }
     Path key = newMasterKey();
     for (Member node : nodes) {
       handOut(node, authority, List.of(key));
@@ -269,7 +276,7 @@ public final class Deployment {
 
   private void add(Member member, ClusterConfig cluster, List<Member> known, Layout layout)
       throws IOException, GeneralSecurityException {
-    List<Path> masterKeys =
+    List<MasterKey> masterKeys =
         member.isNode() ? handOut(member, nodeSecrets(known)).masterKeys() : List.of();
     handOut(member, authority, List.of(CA));
     ProcessConfig.Tls own = issue(member, cluster);
@@ -359,7 +366,9 @@ public final class Deployment {
         .map(SecretFiles::ofNode)
         .filter(named -> !named.masterKeys().isEmpty())
         .findFirst()
-        .orElse(new SecretFiles(authority, masterKeys(), List.of(), null));
+        .orElse(
+            new SecretFiles(
+                authority, masterKeys().stream().map(MasterKey::in).toList(), List.of(), null));
   }
 
   /** The same for an agent. One that the cluster file has just dropped counts too. */

@@ -1,5 +1,6 @@
 package io.kestrel.config.setup;
 
+import io.kestrel.config.MasterKey;
 import io.kestrel.config.ProcessConfig;
 import io.kestrel.config.ProcessConfig.TokenFile;
 import java.nio.file.Path;
@@ -10,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The shared secrets that a process file names. Relative paths are in {@code folder}. */
 record SecretFiles(
-    Path folder, List<Path> masterKeys, List<TokenFile> tokens, @Nullable Path backupKey) {
+    Path folder, List<MasterKey> masterKeys, List<TokenFile> tokens, @Nullable Path backupKey) {
 
   static SecretFiles namedIn(Path processFile) {
     Path file = processFile.toAbsolutePath().normalize();
@@ -20,7 +21,9 @@ record SecretFiles(
     Path backupKey = process.backupKey();
     return new SecretFiles(
         folder,
-        process.masterKeys().stream().map(local).toList(),
+        process.masterKeys().stream()
+            .map(key -> key.files().map(local).map(MasterKey::in).findAny().orElse(key))
+            .toList(),
         process.adminTokens().stream()
             .map(token -> new TokenFile(token.name(), token.role(), local.apply(token.file())))
             .toList(),
@@ -30,7 +33,9 @@ record SecretFiles(
   /** Files outside the folder are the operator's to provide. */
   List<Path> inFolder() {
     return Stream.of(
-            masterKeys.stream(), tokens.stream().map(TokenFile::file), Stream.ofNullable(backupKey))
+            masterKeys.stream().flatMap(MasterKey::files),
+            tokens.stream().map(TokenFile::file),
+            Stream.ofNullable(backupKey))
         .flatMap(files -> files)
         .filter(file -> !file.isAbsolute())
         .toList();

@@ -9,6 +9,7 @@ import io.kestrel.codec.Endpoint;
 import io.kestrel.config.Address;
 import io.kestrel.config.ClusterConfig;
 import io.kestrel.config.Configuration;
+import io.kestrel.config.MasterKey;
 import io.kestrel.config.Member;
 import io.kestrel.config.ProcessConfig;
 import io.kestrel.config.ProcessConfig.Access;
@@ -295,7 +296,9 @@ class DeploymentTest {
     update();
     Path added = dir.resolve("out/hosts/192.0.2.12");
     assertThat(added.resolve(retired)).doesNotExist();
-    assertThat(ProcessConfig.read(added.resolve("a-node2.yaml")).masterKeys())
+    assertThat(
+            ProcessConfig.read(added.resolve("a-node2.yaml")).masterKeys().stream()
+                .map(MasterKey::file))
         .containsExactly(added.resolve(key));
   }
 
@@ -307,7 +310,9 @@ class DeploymentTest {
         clusterFile, Files.readString(clusterFile).replace("192.0.2.", "198.51.100."));
     update();
     Path moved = dir.resolve("out/hosts/198.51.100.11");
-    assertThat(ProcessConfig.read(moved.resolve("a-node1.yaml")).masterKeys())
+    assertThat(
+            ProcessConfig.read(moved.resolve("a-node1.yaml")).masterKeys().stream()
+                .map(MasterKey::file))
         .containsExactly(moved.resolve(key));
   }
 
@@ -343,7 +348,9 @@ class DeploymentTest {
     }
     edit("a-node1.yaml", key.toString(), "master-1.key");
     assertThat(deployment.addMasterKey().getFileName().toString()).startsWith("master-2-");
-    assertThat(node().process().masterKeys()).hasSize(2).endsWith(host.resolve("master-1.key"));
+    assertThat(node().process().masterKeys().stream().map(MasterKey::file))
+        .hasSize(2)
+        .endsWith(host.resolve("master-1.key"));
   }
 
   @Test
@@ -424,7 +431,7 @@ class DeploymentTest {
   }
 
   private Path masterKey() {
-    return node().process().masterKeys().getFirst();
+    return node().process().masterKeys().getFirst().file();
   }
 
   private Configuration node() {
