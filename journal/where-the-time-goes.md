@@ -62,6 +62,16 @@ Those figures add up to more than the whole. All the changes together, against t
 
 The three pairs give 0.92, 0.93 and 0.93. Under 1% of the time was stolen. The generator's lateness was not recorded.
 
+The checked benchmark also ran alternately with free turns, without the last two changes. It had one core a site, 64 partitions and 500,000 subscribers. Up to 7% was stolen, so it ranks little.
+
+| % on time, at this multiple of the peak for four cores | Old | New |
+|---|---|---|
+| 8 | 83, 93, 99 | 81, 94, 96 |
+| 9.6 | 17, 36, 94 | 74, 90, 96 |
+| 11.2 | Not reached, 11, 53 | 6, 35, 57 |
+
+No run had a wrong answer, and none failed a request at those rates. At 13.2 times one new run failed 1,472. At 15.6 times the third pair failed 72,682 and 66,970.
+
 ### What is fetched does not stay
 
 We had taken a fetched line to be safe until a megabyte had passed through the cache. But rows that were fetched for 200 entries were missed again half a millisecond later, as were the records of 400 calls.
