@@ -21,10 +21,13 @@ A node judges itself, so one that is slow only in its network interface is not f
 CPU time cannot tell, since every thread then used 87% of its core. A node now also says how much of its time goes into turns of 2 ms with 16 calls or more. One with half is no yardstick, and takes no share.
 Those two limits are reasoned from a turn of about 1.2 ms ÷ (1 − load), and were not tuned. As a second guard, an eviction ends if the site then refuses requests.
 
-**On real machines,** with 200 million subscribers, a host with 45 to 60% of its time stolen was evicted unasked. But two healthy cases were too.
+**On real machines,** with 200 million subscribers, a host with 45 to 60% of its time stolen was evicted unasked. But so were healthy ones, in three cases.
 
 - At twelve times the peak, two nodes stood out for the load itself. They were evicted in the lull that followed, since their siblings were then idle, and the next load failed requests. Now every condition must hold for all the seconds before a step, and a sibling that was busy has no room for 30 s. The partitions wait 7 s behind the peers, where it was 3, so that a node can show that it only had too many of those.
 - An idle node took 50 million subscribers back, was late for that work, and was evicted again, twice. A node that copies partitions now takes no step. So a real fault goes unnoticed meanwhile.
+- The only source of a rebuild was late for sending, and was evicted in the middle of it. 4.3 million AIRs failed in that run. Nobody is now evicted while any node copies.
+
+These three changes were not run on real machines.
 
 Counting only the time in which the thread is off its core would mend both at once. But a guest may book stolen time as the thread's own, which would hide the very case that matters.
 
@@ -72,3 +75,12 @@ Four nodes were drained and restarted in turn beside a dead site, and no request
 
 **What failed.** Each DPR first waited for the last peer to close. A node that was frozen for 300 ms of every 330 then needed a second for each, and failed AIRs for all 45 s of the run.
 DPRs now keep to the clock, and in the same run failures ended after 15 s. Such a node counts as silent, so it hands nothing over. Its partitions are served by the other sites, and are rebuilt only once it is stopped.
+
+An overload of 2.2 times the capacity, at two sites of two nodes, put nobody on probation.
+
+## At the peak
+
+One run with 40 million subscribers, four nodes on eight cores a site, and one site dead. The hypervisor took about 8% of the time, and the three changes from real machines were not yet made.
+
+The alarm named the right node for bursts of 10 and of 50 ms. With the second, 64 to 94% of attaches were within 100 ms until the eviction had ended, after 28 s. Then 96 to 100% were in 12 of 15 samples, and 66 to 83% in the rest.
+Three nodes were then restarted in turn, in 37 s each. No sample showed a failed request. The fourth was 25 to 40 s overdue when a time limit ended the run, so there is no verdict. It may have been evicted for taking its partitions back.

@@ -1,6 +1,6 @@
 # With one slow disk, a few ULRs take seconds
 
-**Fixed,** from level 7 on.
+**Partly fixed,** from level 7 on. The simulator's case passes, but real processes still show the wait.
 
 **Found by** the [measurement of a slow disk](../../docs/performance.md#a-slow-disk): a few ULRs in 200,000 took up to 3.2 s with their repeats.
 
@@ -18,3 +18,6 @@ The range ends at what the owner has called committed. A later run of the replic
 **A design that was dropped.** A stalled follower could apply what the other two have committed. But checkpoints and restarts rely on every applied entry being on its disk.
 
 **Tests.** `UnservedTest.aPhoneThatChangesMmeAsOneDiskHangsIsServed`, and `norIsItCancelledWhenThatFlushEnds` with the planted bug `disowned-copy-is-sent`.
+
+**What is left.** In two runs of the measurement with this fix, 5 and 3 of 212,000 transmissions got 3004, and the longest ULRs took 2.9 and 2.6 s. None failed. Both runs had a late generator.
+The likely cause lies in the partitions that the slow site owned. It has resigned there, and sends nothing until the new term is on its disk: neither a disowning nor the evidence on copies that it had sent.

@@ -73,7 +73,7 @@ final class Judge {
     if (reports.ofNodes(this::isSibling).anyMatch(Judge::isBusy)) {
       restWindows = Math.max(restWindows, LULL_WINDOWS);
     }
-    boolean spared = standsOut && !own.copying() && restWindows == 0 && canBeSpared(own);
+    boolean spared = standsOut && !isAnyCopying(own) && restWindows == 0 && canBeSpared(own);
     sparedWindows = spared ? sparedWindows + 1 : 0;
     if (!eviction.isOn()) {
       emptied = false;
@@ -147,6 +147,11 @@ final class Judge {
             .filter(one -> one.roomBytes() > own.tableBytes() / siblings.size())
             .count();
     return able > 0 && able == siblings.size();
+  }
+
+  /** A rebuild beside a dead site has one source, which must stay where it is. */
+  private boolean isAnyCopying(Condition own) {
+    return own.copying() || reports.ofNodes(_ -> true).anyMatch(Condition::copying);
   }
 
   private boolean isSibling(Endpoint node) {

@@ -67,6 +67,12 @@ class JudgeTest {
     assertThat(play(60, copying, IDLE, IDLE, false)).isEqualTo(Relief.NONE);
   }
 
+  @Test
+  void nobodyIsEvictedWhileAnotherSiteRebuilds() {
+    var copying = new Condition(0, 0, true, 0, 1, IDLE.roundTripNanos(), Relief.NONE, false);
+    assertThat(play(60, STALLED, IDLE, copying, false)).isEqualTo(Relief.OWNERSHIP);
+  }
+
   private Relief play(
       int windows, Condition own, Condition sibling, Condition elsewhere, boolean overloaded) {
     reports.reconfigure(topology);
