@@ -183,8 +183,9 @@ final class EntryLog {
     }
   }
 
-  private void keepAsSpare(Page page) {
-    if (spares.size() < MOST_SPARES && page.bytes.array().length <= 2 * USUAL_PAGE_BYTES) {
+  /** Pages of the IMS's entries are several times the usual size, and are worth keeping too. */
+private void keepAsSpare(Page page) {
+    if (spares.size() < MOST_SPARES && page.bytes.array().length <= Shelf.MAX_BYTES) {
       spares.add(page);
     }
   }

@@ -1,5 +1,7 @@
 package io.kestrel.agent.app.ims.cx;
 
+import java.util.ArrayList;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import io.kestrel.diameter.Avp;
 import io.kestrel.diameter.MessageWriter;
 import io.kestrel.protocol.ImsIdentities;
@@ -9,10 +11,12 @@ import java.util.List;
 
 /** Writes a profile into an SAA or a PPR. */
 final class UserData {
-  private UserData() {}
+  private static final byte[] END = "</ServiceProfile></IMSSubscription>".getBytes(UTF_8);
+
+private UserData() {}
 
   static void put(MessageWriter out, ImsProfile profile) {
-    out.putText(Avp.CX_USER_DATA, xmlOf(profile));
+    putXml(out, profile);
     ImsService service = profile.service();
     if (!service.eventFunctions().isEmpty() || !service.collectionFunctions().isEmpty()) {
       out.beginGroup(Avp.CHARGING_INFORMATION);
@@ -30,10 +34,22 @@ final class UserData {
     }
   }
 
+  /** The filter criteria are most of it, so they pass through no longer string. */
+  private static void putXml(MessageWriter out, ImsProfile profile) {
+    List<byte[]> pieces = new ArrayList<>();
+    pieces.add(startOf(profile.identities()).getBytes(UTF_8));
+    profile.service().filterCriteria().forEach(each -> pieces.add(each.getBytes(UTF_8)));
+    pieces.add(END);
+    int at = out.reserveOctets(Avp.CX_USER_DATA, pieces.stream().mapToInt(each -> each.length).sum());
+    for (byte[] piece : pieces) {
+      System.arraycopy(piece, 0, out.array(), at, piece.length);
+      at += piece.length;
+    }
+  }
+
   /** TS 29.228 annex E. Identities have only digits and domain names, which need no escapes. */
-  private static String xmlOf(ImsProfile profile) {
-    ImsIdentities identities = profile.identities();
-    var xml = new StringBuilder("<?xml version=\"1.0\" encoding=\"UTF-8\"?><IMSSubscription>");
+  private static String startOf(ImsIdentities identities) { var xml = new StringBuilder(640);
+xml.append("<?xml version=\"1.0\" encoding=\"UTF-8\"?><IMSSubscription>");
     xml.append("<PrivateID>")
         .append(identities.privateIdentity())
         .append("</PrivateID><ServiceProfile>");
@@ -45,8 +61,7 @@ final class UserData {
           .append(identity)
           .append("</Identity></PublicIdentity>");
     }
-    profile.service().filterCriteria().forEach(xml::append);
-    return xml.append("</ServiceProfile></IMSSubscription>").toString();
+    return xml.toString();
   }
 
   private static void putFunctions(

@@ -21,9 +21,10 @@ import org.jspecify.annotations.Nullable;
  */
 final class ShData {
   private static final String DECLARATION = "<?xml version=\"1.0\" encoding=\"UTF-8\"?>";
-  private static final String EXTENSION = "Extension";
+  private static final int USUAL_CHARS = 256;
+private static final String EXTENSION = "Extension";
 
-  private final StringBuilder xml = new StringBuilder(256).append(DECLARATION);
+  private final StringBuilder xml = new StringBuilder(USUAL_CHARS).append(DECLARATION);
   private final Set<Reference> wanted;
 
   private ShData(Set<Reference> wanted) {
@@ -64,6 +65,7 @@ final class ShData {
 
   private void stored(ImsData data) {
     for (RepositoryData document : data.documents()) {
+xml.ensureCapacity(xml.length() + USUAL_CHARS + document.plainBytes());
       group(
           "RepositoryData",
           () -> {
