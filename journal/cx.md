@@ -36,13 +36,13 @@ The first draft owed an RTR by the state alone. That failed on paper: A is repla
 
 Three of the first 150 seeds failed, and all three faults were the harness's.
 
-- We took 5005 for a refusal without effect. A SAR had been seen, and got 5005 1.6 s after it was sent. An agent repeats a write whose answer is lost, and another S-CSCF's MAR can come between the two. Only 3004 promises that nothing happened.
+- We took 5005 for a refusal without effect. A SAR had been seen, and got 5005 1.6 s after it was sent. An agent repeats a write whose answer is lost, and another S-CSCF's MAR can come between the two. We blamed the harness, and were wrong: [the repeats were at fault](sh.md#writes-that-an-agent-repeats).
 - Cx traffic ran on while the run waited for recoveries, unlike all other traffic. With 3 or 5 retained entries, a follower did not catch up in 30 s of it.
 
 ## Filter criteria
 
 They are XML text, checked against a schema when they are stored. A JSON form would have been a second language for what every vendor documents as XML. Peers send no XML on Cx.
 
-## Not done
+## Since then
 
-`CxHandler` and `CxCommand` repeat about 25 lines of the two other applications' plumbing. Identities are strings from the socket to the log, and Cx has not been tuned.
+[Sh](sh.md) has the plumbing that the two now share, restoration, and the speed of both.

@@ -184,7 +184,7 @@ final class EntryLog {
   }
 
   /** Pages of the IMS's entries are several times the usual size, and are worth keeping too. */
-private void keepAsSpare(Page page) {
+  private void keepAsSpare(Page page) {
     if (spares.size() < MOST_SPARES && page.bytes.array().length <= Shelf.MAX_BYTES) {
       spares.add(page);
     }

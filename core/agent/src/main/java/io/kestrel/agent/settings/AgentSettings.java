@@ -137,7 +137,8 @@ public record AgentSettings(
   public boolean servesRealm(String name) {
     return realm.equals(name)
         || realm.equalsIgnoreCase(name)
-        || otherRealms.contains(name) || otherRealms.stream().anyMatch(name::equalsIgnoreCase);
+        || otherRealms.contains(name)
+        || otherRealms.stream().anyMatch(name::equalsIgnoreCase);
   }
 
   private static @Nullable PeerRule ruleFor(List<PeerRule> rules, String host) {

@@ -192,7 +192,11 @@ final class CxHandler extends ImsHandler {
   /** It is stored, and shown to operators, so it must hold no control character. */
   private static String uri(AvpReader avps) {
     String text = text(avps);
-    for (int i = 0; i < text.length(); i++) { if (text.charAt(i) <= ' ' || text.charAt(i) > '~') { throw avps.failure(Result.INVALID_AVP_VALUE); } }
+    for (int i = 0; i < text.length(); i++) {
+      if (text.charAt(i) <= ' ' || text.charAt(i) > '~') {
+        throw avps.failure(Result.INVALID_AVP_VALUE);
+      }
+    }
     return text;
   }
 }

@@ -1,19 +1,20 @@
 package io.kestrel.agent.app.ims.cx;
 
-import java.util.ArrayList;
 import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.kestrel.diameter.Avp;
 import io.kestrel.diameter.MessageWriter;
 import io.kestrel.protocol.ImsIdentities;
 import io.kestrel.protocol.ImsProfile;
 import io.kestrel.protocol.ImsService;
+import java.util.ArrayList;
 import java.util.List;
 
 /** Writes a profile into an SAA or a PPR. */
 final class UserData {
   private static final byte[] END = "</ServiceProfile></IMSSubscription>".getBytes(UTF_8);
 
-private UserData() {}
+  private UserData() {}
 
   static void put(MessageWriter out, ImsProfile profile) {
     putXml(out, profile);
@@ -40,7 +41,8 @@ private UserData() {}
     pieces.add(startOf(profile.identities()).getBytes(UTF_8));
     profile.service().filterCriteria().forEach(each -> pieces.add(each.getBytes(UTF_8)));
     pieces.add(END);
-    int at = out.reserveOctets(Avp.CX_USER_DATA, pieces.stream().mapToInt(each -> each.length).sum());
+    int at =
+        out.reserveOctets(Avp.CX_USER_DATA, pieces.stream().mapToInt(each -> each.length).sum());
     for (byte[] piece : pieces) {
       System.arraycopy(piece, 0, out.array(), at, piece.length);
       at += piece.length;
@@ -48,8 +50,9 @@ private UserData() {}
   }
 
   /** TS 29.228 annex E. Identities have only digits and domain names, which need no escapes. */
-  private static String startOf(ImsIdentities identities) { var xml = new StringBuilder(640);
-xml.append("<?xml version=\"1.0\" encoding=\"UTF-8\"?><IMSSubscription>");
+  private static String startOf(ImsIdentities identities) {
+    var xml = new StringBuilder(640);
+    xml.append("<?xml version=\"1.0\" encoding=\"UTF-8\"?><IMSSubscription>");
     xml.append("<PrivateID>")
         .append(identities.privateIdentity())
         .append("</PrivateID><ServiceProfile>");

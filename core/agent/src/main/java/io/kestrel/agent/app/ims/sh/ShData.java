@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 final class ShData {
   private static final String DECLARATION = "<?xml version=\"1.0\" encoding=\"UTF-8\"?>";
   private static final int USUAL_CHARS = 256;
-private static final String EXTENSION = "Extension";
+  private static final String EXTENSION = "Extension";
 
   private final StringBuilder xml = new StringBuilder(USUAL_CHARS).append(DECLARATION);
   private final Set<Reference> wanted;
@@ -65,7 +65,7 @@ private static final String EXTENSION = "Extension";
 
   private void stored(ImsData data) {
     for (RepositoryData document : data.documents()) {
-xml.ensureCapacity(xml.length() + USUAL_CHARS + document.plainBytes());
+      xml.ensureCapacity(xml.length() + USUAL_CHARS + document.plainBytes());
       group(
           "RepositoryData",
           () -> {

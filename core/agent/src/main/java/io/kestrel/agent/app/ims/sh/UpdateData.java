@@ -89,8 +89,10 @@ final class UpdateData {
 
   /** The element leaves its surroundings, so it must itself declare the prefixes that it uses. */
   private String withNamespaces() {
-    if (namespaces.isEmpty()) { return serviceData; }
-var element = new StringBuilder(serviceData);
+    if (namespaces.isEmpty()) {
+      return serviceData;
+    }
+    var element = new StringBuilder(serviceData);
     String tag = serviceData.substring(0, serviceData.indexOf('>'));
     namespaces.forEach((prefix, uri) -> {
       if (serviceData.contains(prefix + ":") && !tag.contains("xmlns:" + prefix + "=")) {
