@@ -46,3 +46,8 @@ That makes it rare, but a rival can still fill the disk while the log holds giga
 The first version passed in the simulator, whose writes always succeed, and stayed full on a 40 MB tmpfs. The logs had spent the snapshots' pieces before they stood still, and
 the least log of 64 MiB a shard had left most partitions without a first snapshot. Snapshots now get half of the 32 too, and the room overrules both that minimum and the segments' size.
 On the same tmpfs, at 3,000 ULRs a second, the node then used 23 MB after 90 s. When `cat /dev/zero` took the rest, it was full for a quarter of a second. That machine was starved, and 45 ULRs failed in the run; we did not trace them.
+
+## When a checkpoint fills it
+
+Two snapshots do not fit the disk of one story in `FullDiskTest`, which began to fail after unrelated changes. The idle node wrote 60 segments a second, without end: each checkpoint made the disk full, and each change between full and free began a round of checkpoints.
+A round now begins only if it can gain something. That is, as the disk fills, if the log has grown since the last, and as it gets room, if a record was dropped.

@@ -55,6 +55,8 @@ final class Partitions implements Replay {
   private final Decoder record = new Decoder();
   private final Rota rota = new Rota();
   private boolean full;
+  private long renewedBatch = -1;
+  private long renewedDroppedRecords;
   private boolean discarded;
   private boolean keyChanged;
 
@@ -156,10 +158,15 @@ final class Partitions implements Replay {
     arrivals.tick();
     standbys.tick();
     // Only checkpoints can free what the log holds, and only they make up for the records that a
-    // full disk has dropped.
+    // full disk has dropped. Their own files can fill the disk, so a needless round would never
+    // end.
     if (full != shard.log.isFull()) {
       full = !full;
-      renewFiles();
+      if (full
+          ? shard.log.lastNumber() > renewedBatch
+          : shard.log.droppedRecords() > renewedDroppedRecords) {
+        renewFiles();
+      }
     }
     if ((full || keyChanged || hasAsideExpired()) && needsNothingAside()) {
       keyChanged = false;
@@ -214,6 +221,8 @@ final class Partitions implements Replay {
   private void renewFiles() {
     store.endSegment();
     RecordKind.FILLER.write(0, NOTHING, shard.log);
+    renewedBatch = shard.log.lastNumber();
+    renewedDroppedRecords = shard.log.droppedRecords();
     shard.log.afterFlush(checkpoints::rewriteAll);
   }
 

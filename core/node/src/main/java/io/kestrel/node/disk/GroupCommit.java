@@ -59,6 +59,7 @@ public final class GroupCommit {
   private long lastFlushNanos;
   private long meanFlushNanos;
   private long totalBytes;
+  private long droppedRecords;
 
   public GroupCommit(Context context, Store store, BooleanSupplier othersFlushQuickly) {
     this.context = context;
@@ -88,6 +89,15 @@ public final class GroupCommit {
   /** False while the disk is full or long stalled, so that what can be lost should be. */
   public boolean hasRoom() {
     return open.records.size() < MAX_WRITE_BEHIND_BYTES && !isFull();
+  }
+
+  /** A record was left out for lack of room, so only a checkpoint can store what it said. */
+  public void onDropped() {
+    droppedRecords++;
+  }
+
+  public long droppedRecords() {
+    return droppedRecords;
   }
 
   /** Whether only a reserve is left, which is for the lanes' epochs. */

@@ -108,6 +108,7 @@ public final class SlotRing implements LaneDisk {
     if (log.hasRoom()) {
       disk.keep(record);
     } else {
+      log.onDropped();
       droppedBatch = log.sealedNumber();
     }
   }
