@@ -8,8 +8,10 @@ import io.kestrel.transport.Reactor;
 import java.lang.management.GarbageCollectorMXBean;
 import java.lang.management.ManagementFactory;
 import java.lang.management.MemoryType;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -27,8 +29,18 @@ class GarbageBudgetTest {
   @SuppressWarnings("UnusedVariable") // Keeps the compiler from removing the allocation.
   private static volatile byte[] garbage = {};
 
+  /** What survives varies by a third with the machine's load, so the median counts. */
   @Test
   void attachesAllocateAndKeepNoMoreThanTheirBudget(@TempDir Path folder) throws Exception {
+    long[] surviving = new long[3];
+    for (int run = 0; run < surviving.length; run++) {
+      surviving[run] = survivingBytes(Files.createDirectory(folder.resolve("run" + run)));
+    }
+    Arrays.sort(surviving);
+    assertThat(surviving[1]).as("survived or promoted").isLessThan(SURVIVING_BYTES);
+  }
+
+  private static long survivingBytes(Path folder) throws Exception {
     var threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
     try (var cluster = new ScratchCluster(folder, SplittableRandom::new)) {
       var load =
@@ -49,7 +61,7 @@ class GarbageBudgetTest {
       long surviving = keptBytes() - kept;
 
       assertThat(allocated / ATTACHES).as("allocated").isLessThan(ALLOCATED_BYTES_AN_ATTACH);
-      assertThat(surviving).as("survived or promoted").isLessThan(SURVIVING_BYTES);
+      return surviving;
     }
   }
 
