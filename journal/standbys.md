@@ -26,6 +26,24 @@ The price is that every crash beside a dead site costs 17 epochs, where a restar
 
 A start deletes its standbys, and a broken link makes them afresh. Going on from where they were would need the sender to keep its old records.
 
+## In the lab
+
+Two nodes a site had a million subscribers and 9,500 requests a second, beside a dead site. Everything shared 3 cores, and each figure is one run.
+
+| | Without | With |
+|---|---|---|
+| Attaches on time again: a crash, a silent host | 15.8 s, 15.9 s | 3.4 s, 5.1 s |
+| Failed ULRs | 15,198 and 15,226 | 2,020 and 1,467 |
+| A site's memory | 1,793 and 1,814 MiB | 2,119 and 2,127 MiB |
+| A site's disk, mostly log at this size | 414 and 419 MiB | 532 and 597 MiB |
+| CPU for a request, before the crash | 193 µs | 202 µs |
+| Attaches on time before the crash | 97.3% | 94.3% |
+
+Memory grew by 335 bytes a subscriber. In the second pair the cores were too crowded for the generator, so its 130 and 175 µs rank nothing.
+The failed ULRs are those of 1.2 to 1.6 s, and later ones wait and succeed. But the goal of 3 s is missed if it means on time. A silent host's own MMEs wait 3 s before they turn elsewhere.
+
+With 40 million, four nodes a site and the peak, a rebuild without standbys took 23 s, on a host that stole a third of the time. That run has yet to be made with them.
+
 ## What the simulator found
 
 A hand-over among three live sites never ended while both others were drained, since they take ownership only for a move. It is now left to one.
