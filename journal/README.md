@@ -20,6 +20,8 @@ Each file records one design decision: the problem, the options with their numbe
 - [A node's restart, and a site's return](return.md)
 - [The pace of a rebuild](rebuild-pace.md)
 - [A site that rebuilds a lost node](self-healing.md)
+- [Standbys inside a site](standbys.md)
+- [A slow node or a far site gives up its work](probation.md)
 - [Links that lose packets](lossy-links.md)
 - [A full disk](full-disk.md)
 
@@ -36,6 +38,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [Reports of failed texts, and who is alerted](reports-and-alerts.md)
 - [S6a and S6c, read against the standards' text](reading-s6a.md)
 - [Cx](cx.md)
+- [Sh and restoration](sh.md)
 
 ## Diameter peers
 
@@ -61,6 +64,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [The request path, rebuilt](request-path.md)
 - [The unit of the log, and a ULR's cost in the shard](log-unit.md)
 - [The cost of a request, from socket to shard and back](cost-of-a-call.md)
+- [Where a request's time goes](where-the-time-goes.md)
 - [The order of a turn, and its pace](order-of-a-turn.md)
 - [Threads, and pacing their turns](threading-and-pacing.md)
 - [Tuning for the storm](tuning.md)
@@ -70,11 +74,13 @@ Each file records one design decision: the problem, the options with their numbe
 - [The garbage collector](garbage-collectors.md)
 - [The heap's size, and what filled its old generation](heap.md)
 - [Trunks](trunks.md)
+- [Packets for each process](packets.md)
 - [Bytes for a ULR](bytes-for-a-ulr.md)
 - [Narrower rows](row-layout.md)
 - [The log, the witness and the tables](storage.md)
 - [Our table against RocksDB](table-against-rocksdb.md)
 - [Scaling to 16 nodes a site](scaling.md)
+- [Four nodes a site, and 200 million subscribers](two-hundred-million.md)
 
 ## Provisioning and backups
 
@@ -87,6 +93,9 @@ Each file records one design decision: the problem, the options with their numbe
 - [What an import may take on trust](import-proof.md)
 - [How far a restore jumps, and who can read a backup](restore.md)
 - [A backup from the last site](local-backup.md)
+- [A backup of one moment, across 256 logs](backup-cut.md)
+- [The change feed](change-feed.md)
+- [Continuous backup, and a restore to a time](continuous-backup.md)
 
 ## The code, and upgrades
 
