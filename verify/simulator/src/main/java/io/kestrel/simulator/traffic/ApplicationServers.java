@@ -5,6 +5,7 @@ import io.kestrel.check.Outcome;
 import io.kestrel.check.Procedure;
 import io.kestrel.check.ShMessages;
 import io.kestrel.diameter.Application;
+import io.kestrel.diameter.Avp;
 import io.kestrel.diameter.Command;
 import io.kestrel.diameter.Message;
 import io.kestrel.diameter.MessageWriter;
@@ -14,6 +15,7 @@ import io.kestrel.simulator.cluster.Cluster;
 import io.kestrel.simulator.world.World;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Objects;
 
 /**
  * Two application servers. One writes each subscriber's repository data, and the other subscribes
@@ -80,6 +82,34 @@ public final class ApplicationServers {
         0,
         site,
         ShMessages.snr(Messages.begin(Command.SUBSCRIBE_NOTIFICATIONS, LISTENER, ++serial), user));
+  }
+
+  /** The checker follows neither this nor the next. */
+  public Reply writeStnSr(int user, int site, int number) {
+    String xml =
+        "<Sh-Data><Sh-IMS-Data>%s<STN-SR>%d</STN-SR>%s</Sh-IMS-Data></Sh-Data>"
+            .formatted("<Extension>".repeat(4), number, "</Extension>".repeat(4));
+    MessageWriter pur = Messages.begin(Command.PROFILE_UPDATE, WRITER, ++serial);
+    return writer.send(
+        site, ShMessages.udr(pur, user, ShMessages.STN_SR).putText(Avp.SH_USER_DATA, xml));
+  }
+
+  public Reply readStnSr(int user, int site) {
+    MessageWriter udr =
+        ShMessages.udr(
+            Messages.begin(Command.USER_DATA, WRITER, ++serial), user, ShMessages.STN_SR);
+    Reply reply = new Reply();
+    Objects.requireNonNull(writer.legTo(site))
+        .request(
+            udr.end().toBytes(),
+            Mme.PATIENT_NANOS,
+            answer ->
+                reply.end(
+                    Messages.outcome(answer),
+                    answer == null
+                        ? 0
+                        : ShMessages.numberAfter("<STN-SR>", ShMessages.dataIn(answer))));
+    return reply;
   }
 
   private Reply ask(Procedure procedure, int user, int written, int site, MessageWriter request) {

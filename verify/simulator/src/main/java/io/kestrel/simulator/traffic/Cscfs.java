@@ -123,7 +123,7 @@ public final class Cscfs {
             true,
             0,
             Profile.DEFAULT.apns(),
-            Attributes.NONE.with(Attribute.IMS, SERVICE));
+            Attributes.NONE.with(Attribute.IMS, SERVICE).with(Attribute.STN_SR, "1"));
     return operator.call(
         site, new Provision.PutProfile(partitionOf(user), List.of(service, profile)));
   }

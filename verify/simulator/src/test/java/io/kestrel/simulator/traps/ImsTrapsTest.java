@@ -178,6 +178,21 @@ class ImsTrapsTest {
   }
 
   @Test
+  void anStnSrThatStuckOnItsWayYieldsToOneThatOutlivesADisk() {
+    tell((story, cscfs) -> {
+      List.of(A, B, C).forEach(site -> story.stall(story.agent(C), story.node(site)));
+      Reply straggler = cscfs.servers.writeStnSr(USER, C, 2);
+      story.run(900);
+      story.succeed(cscfs.servers.writeStnSr(USER, A, 3));
+      story.heal();
+      story.await(straggler);
+      story.wipe(B);
+      story.heal();
+      assertThat(story.succeed(cscfs.servers.readStnSr(USER, B)).value()).isEqualTo(3);
+    });
+  }
+
+  @Test
   void aBarReachesAnScscfThatWasAwayThroughARestart() {
     tell((story, cscfs) -> {
       cscfs.port(0).setAway(true);
