@@ -66,6 +66,7 @@ One run each of `hss lab slow`, at 2% of the peak and 100,000 subscribers. The w
 | One of four nodes stalled in bursts of 10 ms, beside a dead site | 152 | 186 | 109 | 136 |
 | In bursts of 50 ms | 152 | 305 | 109 | 116 |
 | The same, with 256 partitions in place of 32, on busier cores | | | 182 | 141 and 248 |
+| The same, with 96 partitions and the final rules, from 25 s on | | | 127 | 128 and 124 |
 | Site a 300 ms away, measured at the worse other site | 102 | 317 | 106 | 77 |
 
 The runs before had 256 partitions for the stalls. With the partitions 3 s behind the peers, a node with 8 of them was empty 12 s after its stalls began. One with 64 on one shard needed about 11 s for the hand-overs alone.
