@@ -17,6 +17,7 @@ import io.kestrel.interop.rig.Phone;
 import io.kestrel.interop.rig.RawPeer;
 import io.kestrel.interop.rig.Request;
 import io.kestrel.interop.rig.TestLab;
+import io.kestrel.lab.LabShape;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
@@ -113,8 +114,11 @@ class AgentTest extends LabTest {
             .with("Visited-PLMN-Id", Request.hex("130014"));
     OtpPeer mme = peerOfAnyNetwork("merged", "b");
     assertThat(mme.ask(attach).result()).isEqualTo("3003");
-    closedLater(() -> lab.configure("{otherRealms: [], homePlmns: []}"));
-    lab.configure("{otherRealms: [merged.example], homePlmns: ['310410']}");
+    closedLater(
+        () -> lab.configure("{otherRealms: [%s], homePlmns: []}".formatted(LabShape.IMS_DOMAIN)));
+    lab.configure(
+        "{otherRealms: [%s, merged.example], homePlmns: ['310410']}"
+            .formatted(LabShape.IMS_DOMAIN));
     TestLab.await("the new realm", () -> !mme.askOnce(attach).result().equals("3003"));
     mme.get(attach);
     assertThat(mme.ask(attach.with("Visited-PLMN-Id", Request.hex("130024"))).result())

@@ -120,11 +120,14 @@ class RegistrationTest extends LabTest {
     Avps answer =
         peer("features", "a").get(ulr(lab.provision()).with("Supported-Features", offered));
     assertThat(answer.numbers("Supported-Features/Feature-List-ID")).containsExactly(1L, 2L);
-    // TS 29.272 7.3.10. List 1: barring of all APNs, originated SMS, partial purge.
-    // List 2: SMS in MME, removal of the MSISDN, NR and unlicensed spectrum as secondary RAT.
+    // TS 29.272 7.3.10. List 1: barring of all APNs, originated SMS, T-ADS, location, partial
+    // purge.
+    // List 2: SMS in MME, P-CSCF restoration, removal of the MSISDN,
+    // NR and unlicensed spectrum as secondary RAT.
     assertThat(answer.numbers("Supported-Features/Feature-List"))
         .containsExactly(
-            0x3ff | 1L << 21 | 1L << 29, 1 | 3L << 20 | 1L << 23 | 1L << 27 | 1L << 28);
+            0x3ff | 1L << 21 | 3L << 27 | 1L << 29,
+            1 | 1L << 16 | 3L << 20 | 1L << 23 | 1L << 27 | 1L << 28);
   }
 
   @Test
