@@ -234,6 +234,13 @@ class Admin:
         self._recorder.note("http", start, site, method, imsi, body, status, text)
         return status
 
+    async def request(self, site: int, line: str, body: Mapping[str, object] | None = None) -> tuple[int, str]:
+        """Any call, as in `GET /v1/status`."""
+        start = self._recorder.now()
+        status, text = await self._try(site, line, body)
+        self._recorder.note("api", start, site, line, body, status, text)
+        return status, text
+
     async def put_profile(self, site: int, name: str, downlink: int) -> bool:
         start, body = self._recorder.now(), {"downlinkBitsPerSecond": downlink, "apns": [{"name": "internet"}]}
         status, text = await self._try(site, f"PUT /v1/profiles/{name}", body)

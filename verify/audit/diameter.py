@@ -35,6 +35,11 @@ CX, UAR, SAR, LIR, MAR, RTR = 16777216, 300, 301, 302, 303, 304
 VISITED_NETWORK, PUBLIC_IDENTITY, SERVER_NAME, NUMBER_OF_ITEMS, SCHEME = 600, 601, 602, 607, 608
 AUTHENTICATE, AUTHORIZATION, AUTH_DATA_ITEM, ASSIGNMENT_TYPE, DATA_AVAILABLE = 609, 610, 612, 614, 624
 REGISTRATION, DEREGISTRATION, NOT_REGISTERED = 1, 5, -5003
+AUTHORIZATION_TYPE, SCSCF_RESTORATION, PATH, CONTACT, RESTORATION = 623, 639, 640, 641, 649
+UNREGISTERED_USER, WRONG_ASSIGNMENT = 3, -5007
+SH, UDR, SH_PUR, SNR, PNR, OUT_OF_SYNC = 16777217, 306, 307, 308, 309, -5105
+USER_IDENTITY, USER_DATA, DATA_REFERENCE, SERVICE_INDICATION, SUBSCRIPTION_TYPE = 700, 702, 703, 704, 705
+TERMINAL, IMEI = 1401, 1402
 FIRST_3GPP_CODE = 600
 SINGLE_ATTEMPT, MEMORY_FULL_FLAG = 4, 4
 DELIVERY_CAUSES = "full", "absent", "delivered"
@@ -128,7 +133,7 @@ def origin(host: str) -> bytes:
 def capabilities(host: str) -> bytes:
     body = origin(host) + avp(HOST_IP_ADDRESS, bytes([0, 1, 127, 0, 0, 1])) + avp(VENDOR_ID, 0)
     body += avp(PRODUCT_NAME, "audit") + avp(SUPPORTED_VENDOR_ID, VENDOR)
-    for application in (CX,) if host.endswith(IMS_DOMAIN) else (S6A, S6C):
+    for application in (CX, SH) if host.endswith(IMS_DOMAIN) else (S6A, S6C):
         body += avp(VENDOR_APPLICATION_ID, avp(VENDOR_ID, VENDOR) + avp(AUTH_APPLICATION_ID, application))
     return encode(REQUEST, CER, 0, 0, 0, body)
 
@@ -136,7 +141,8 @@ def capabilities(host: str) -> bytes:
 def request(host: str, command: int, hop: int, end: int, body: bytes, copy: bool) -> bytes:
     common = avp(SESSION_ID, f"{host};{end}") + avp(AUTH_SESSION_STATE, 1) + origin(host)
     flags = REQUEST | PROXIABLE | (RETRANSMITTED if copy else 0)
-    application = S6C if command in (SRR, RDR) else CX if UAR <= command <= RTR else S6A
+    ims = CX if command <= RTR else SH
+    application = S6C if command in (SRR, RDR) else ims if UAR <= command <= PNR else S6A
     return encode(flags, command, application, hop, end, common + avp(DESTINATION_REALM, REALM) + body)
 
 
@@ -159,8 +165,8 @@ def air(imsi: str, count: int, resynchronisation: bytes = b"") -> bytes:
     return avp(USER_NAME, imsi) + avp(VISITED_PLMN_ID, PLMN) + avp(REQUESTED_EUTRAN, wanted)
 
 
-def ulr(imsi: str, mme_number: str) -> bytes:
-    attach = avp(RAT_TYPE, 1004) + avp(ULR_FLAGS, 0x22) + avp(VISITED_PLMN_ID, PLMN)
+def ulr(imsi: str, mme_number: str, plmn: bytes = PLMN) -> bytes:
+    attach = avp(RAT_TYPE, 1004) + avp(ULR_FLAGS, 0x22) + avp(VISITED_PLMN_ID, plmn)
     return avp(USER_NAME, imsi) + attach + avp(MME_NUMBER, tbcd(mme_number)) + avp(SMS_REGISTER_REQUEST, 0)
 
 

@@ -106,7 +106,7 @@ def _carry(site: str, ports: dict[int, str], orders: Connection, seed: int) -> N
     asyncio.run(_Proxy(seed).serve(site, ports, orders))
 
 
-def _shard_ports(cluster_file: str) -> dict[int, str]:
+def shard_ports(cluster_file: str) -> dict[int, str]:
     """With the site of each. The last 16 are spare, for a node that joins; weather passes those by."""
     ports: dict[int, str] = {}
     for site, text in zip(
@@ -125,7 +125,7 @@ def _point_at(lab: Path, old: str, new: str) -> None:
 @contextlib.contextmanager
 def in_front_of(lab: Path, seed: int) -> Iterator[list[Connection]]:
     """Processes that start meanwhile dial through it. Send each of these pipes a `Forecast`."""
-    ports, pipes, processes = _shard_ports((lab / "cluster.yaml").read_text()), [], []
+    ports, pipes, processes = shard_ports((lab / "cluster.yaml").read_text()), [], []
     try:
         for site in SITES:
             ours, theirs = multiprocessing.Pipe()

@@ -1,6 +1,7 @@
 """What the checks found."""
 
 from collections import Counter, defaultdict
+from collections.abc import Mapping
 
 from .issues import Issue
 
@@ -68,13 +69,13 @@ class Verdicts:
     def _case(self, evidence: tuple[object, ...]) -> str:
         return "\n      ".join([self.run, *map(str, evidence)])
 
-    def report(self) -> str:
+    def report(self, promises: Mapping[str, str] = PROMISES | IMS_PROMISES) -> str:
         lines = list(self.notes)
         lines += [f"excused {count}: {reason}" for reason, count in self.excused.items()]
         for issue, cases in self.known.items():
             lines.append(f"KNOWN ISSUE, expected to fail: {issue.words} (journal/{issue.journal}): {len(cases)} cases")
             lines += [f"    {case}" for case in cases]
-        for name, promise in (PROMISES | IMS_PROMISES).items():
+        for name, promise in promises.items():
             cases = self.broken.get(name, [])
             word = "BROKEN" if cases else "held" if self.checked[name] else "untested"
             lines.append(f"{word:9}{promise}: {len(cases)} violations in {self.checked[name]} checks")

@@ -1,0 +1,52 @@
+"""Which requests may fail in each step."""
+
+from collections import Counter
+
+from ... import diameter as d
+from ...checks.verdicts import Verdicts
+from ..customers import PHONES
+from .log import Exchange, Log, index_of
+
+FAILURES = 0, d.BUSY, d.UNKNOWN_FATE, d.SHED, d.NO_VECTOR
+# A request of a step's last second may meet the next step's fault.
+MARGIN_SECONDS = 1
+# The log learns of an RTR before it leaves, and of its answer afterwards.
+RTA_SECONDS = 0.3
+
+
+def check(log: Log, verdicts: Verdicts) -> None:
+    for _, command, status, said in log.notes["command"]:
+        names_open_swaps = "repeat the swap" in said and "Restored in" in said
+        verdicts.hold("commands", status == names_open_swaps, command, said)
+    for end, start, name, promised in log.notes["step"]:
+        during = [each for each in log.exchanges if start <= each.sent < end]
+        failed = Counter(each.result for each in during if each.result in FAILURES)
+        verdicts.notes.append(f"{start:6.1f}..{end:5.1f} {name}: {len(during)} requests, failed {dict(failed)}")
+        during = [each for each in during if each.sent < end - MARGIN_SECONDS]
+        for each in during if promised.get("harmless") else ():
+            if each.result == d.SHED and _meets_its_rtr(each, log):
+                verdicts.excused["an S-CSCF was refused while an RTR was on its way to it"] += 1
+            else:
+                verdicts.hold("harmless", each.result not in FAILURES, name, each)
+        airs = [each for each in during if each.request.command == d.AIR and each.index in PHONES]
+        for each in (each for each in airs if each.agent in promised.get("serves_all", ())):
+            verdicts.hold("split", each.result == d.SUCCESS, name, each)
+        for agent in promised.get("serves_its_own", ()):
+            _check_own_share([each for each in airs if each.agent == agent], verdicts)
+
+
+def _meets_its_rtr(each: Exchange, log: Log) -> bool:
+    return each.request.command in (d.MAR, d.SAR) and any(
+        (notice.command, index_of(notice)) == (d.RTR, each.index)
+        and notice.text(d.DESTINATION_HOST) == each.request.text(d.ORIGIN_HOST)
+        for time, notice in log.notices
+        if each.sent - RTA_SECONDS < time < each.answered + RTA_SECONDS
+    )
+
+
+def _check_own_share(airs: list[Exchange], verdicts: Verdicts) -> None:
+    """One of two nodes has about half of the phones, and must serve each of those every time."""
+    served = {each.index for each in airs if each.result == d.SUCCESS}
+    verdicts.hold("split", 4 * len(served) > len({each.index for each in airs}), "too few are served", *airs[:3])
+    for each in (each for each in airs if each.index in served):
+        verdicts.hold("split", each.result == d.SUCCESS, each)

@@ -1,0 +1,206 @@
+"""Each check of the drills catches a doctored record."""
+
+import json
+import unittest
+from datetime import UTC, datetime
+
+from . import diameter as d
+from . import sim
+from .drills import customers as c
+from .drills.checks import PROMISES, judge
+
+PHONE, EDITED, MOVER, DOCUMENT, CONTACT = c.PHONES[0], c.EDITED[0], c.MOVERS[0], c.DOCUMENTS[0], c.CONTACTS[0]
+OLD, NEW = c.SWAPPED[0], c.FIRST_NEW
+OUTAGE_FLAWS = {
+    "repeated SQN": "unique_sqn",
+    "spoiled vector": "fresh",
+    "refused AIR": "split",
+    "silent node": "split",
+    "failed UDR": "harmless",
+    "failed command": "commands",
+    "lost write": "latest",
+    "stale device": "latest",
+    "stale UDA": "latest",
+    "stored despite 5105": "latest",
+    "lost contact": "latest",
+    "unknown number": "latest",
+    "two winners": "one_pur",
+    "stale PNR": "notified",
+    "no cap": "agreement",
+    "no refusal": "agreement",
+    "no IDR": "renegotiated",
+    "no CLR": "renegotiated",
+    "old refusal": "last_refusal",
+    "swapped lines": "feed_order",
+    "missing step": "feed_events",
+    "gap while behind": "feed_state",
+    "key": "feed_secrets",
+}
+DISASTER_FLAWS = {
+    "short jump": "past_the_loss",
+    "too old": "restored",
+    "too new": "restored",
+    "no plan": "whole_swaps",
+    "old SIM in service": "whole_swaps",
+}
+
+
+class Record:
+    def __init__(self, flaw):
+        self.flaw, self.time = flaw, 0
+        self.events = [["drill", 0, 0], ["open", 0, 0, "mme", 0], ["open", 0, 1, "mme", 1]]
+
+    def unless(self, flaw, right, wrong):
+        return wrong if flaw == self.flaw else right
+
+    def note(self, kind, *fields):
+        self.time += 10
+        self.events.append([kind, self.time, *fields])
+
+    def clock(self):
+        return datetime.fromtimestamp(self.time + 1, UTC).isoformat()
+
+    def ask(self, command, body, result=d.SUCCESS, more=b"", agent=0):
+        request = d.request("mme", command, self.time, self.time, body, False)
+        self.note("sent", agent, request.hex())
+        experimental = d.avp(d.EXPERIMENTAL_RESULT, d.avp(d.EXPERIMENTAL_RESULT_CODE, abs(result)))
+        more += d.avp(d.RESULT_CODE, result) if result > 0 else experimental
+        self.note("received", agent, d.encode(0, command, d.S6A, d.Message(request).hop, 0, more).hex())
+
+    def tell(self, command, body):
+        self.note("received", 0, d.request("hss", command, 0, 0, body, False).hex())
+
+    def call(self, line, body=None, shown=None):
+        self.note("api", self.time + 1, 0, line, body, 200, json.dumps(shown or {}))
+
+    def show(self, index, **shown):
+        self.call(f"GET {c.path_of(index)}", shown=shown)
+
+    def put(self, rate):
+        self.call(f"PUT {c.path_of(EDITED)}", {c.RATE: rate})
+
+    def line(self, kind, **fields):
+        self.note("line", "billing", json.dumps({"type": kind, **fields}))
+
+    def fetch(self, sqn):
+        vector = sim.milenage_of(c.KEY_SEED, sim.imsi_of(PHONE)).vector(self.time.to_bytes(16), sqn)
+        group = d.avp(d.EUTRAN_VECTOR, b"".join(map(d.avp, (d.RAND, d.XRES, d.AUTN, d.KASME), vector)))
+        self.ask(d.AIR, d.air(sim.imsi_of(PHONE), 1), more=d.avp(d.AUTHENTICATION_INFO, group))
+        return vector
+
+    def visit(self, index, network, result=d.SUCCESS, cap=9):
+        body = d.ulr(sim.imsi_of(index), "1", c.PLMNS[network]) + d.avp(d.TERMINAL, d.avp(d.IMEI, "7"))
+        self.ask(d.ULR, body, result, rates(cap))
+
+    def read_swaps_back(self):
+        self.show(OLD, **self.unless("old SIM in service", {"status": "swapped", "swappedTo": sim.imsi_of(NEW)}, {}))
+        self.show(NEW, msisdn=sim.msisdn_of(OLD), **self.unless("no plan", {c.RATE: c.SWAPPED_RATE}, {}))
+        for number in c.SWAPPED[1:]:
+            self.show(number, msisdn=sim.msisdn_of(number), **{c.RATE: c.SWAPPED_RATE})
+
+    def swap(self):
+        self.note("successor", OLD, NEW)
+        self.call(f"POST {c.path_of(OLD)}:swap", {"to": sim.imsi_of(NEW)})
+        self.ask(d.SRR, d.srr(sim.msisdn_of(OLD)), self.unless("unknown number", d.ABSENT, d.USER_UNKNOWN))
+
+
+def rates(downlink):
+    return d.avp(d.SUBSCRIPTION_DATA, d.avp(d.AMBR, d.avp(d.DOWNLINK, downlink)))
+
+
+def authenticate(r):
+    for vector in reversed([r.fetch(32), r.fetch(r.unless("spoiled vector", 65, 64))]):
+        r.note("challenge", "mme", sim.imsi_of(PHONE), vector.rand.hex(), vector.autn.hex())
+    r.fetch(r.unless("repeated SQN", 96, 32))
+    for agent, flaw in enumerate(("refused AIR", "silent node")):
+        r.ask(d.AIR, d.air(sim.imsi_of(PHONE), 1), r.unless(flaw, d.SUCCESS, d.NO_VECTOR), agent=agent)
+    r.note("step", 0, "split", {"serves_all": [0], "serves_its_own": [1]})
+    r.note("command", "node drain", r.unless("failed command", 0, 1), "")
+
+
+def follow(r):
+    r.line("cursor", completeAt=r.clock())
+    for rate in 1, 2:
+        r.put(rate)
+        subscriber = {c.RATE: r.unless("missing step", rate, 2)} | r.unless("key", {}, {"k": "00" * 16})
+        r.line(
+            "subscriber", imsi=sim.imsi_of(EDITED), index=r.unless("swapped lines", 1, 3 - rate), subscriber=subscriber
+        )
+    r.line("cursor", completeAt=r.clock())
+    r.put(3)
+    r.line("behind")
+    if r.flaw != "gap while behind":
+        r.line("subscriber", imsi=sim.imsi_of(EDITED), index=3, subscriber={c.RATE: 3})
+    r.line("cursor", completeAt=r.clock())
+    r.show(EDITED, **{c.RATE: r.unless("lost write", 3, 2)})
+
+
+def use_the_ims(r):
+    named, imsi = c.repository(DOCUMENT), sim.imsi_of(CONTACT)
+    r.ask(d.SNR, named)
+    r.ask(d.SH_PUR, named + c.document(0, 1), r.unless("two winners", d.OUT_OF_SYNC, d.SUCCESS))
+    r.ask(d.SH_PUR, named + c.document(0, 2), r.unless("stored despite 5105", d.SUCCESS, d.OUT_OF_SYNC))
+    r.ask(d.UDR, named, r.unless("failed UDR", d.SUCCESS, d.SHED), r.unless("stale UDA", c.document(0, 2), b""))
+    r.note("step", r.time - 10, "calm", {"harmless": True})
+    r.tell(d.PNR, named + c.document(0, r.unless("stale PNR", 2, 1)))
+    r.ask(d.SAR, d.sar(imsi, "one", d.REGISTRATION) + c.contact(imsi, 5))
+    stored = r.unless("lost contact", c.contact(imsi, 5), b"")
+    r.ask(d.SAR, d.sar(imsi, "one", d.UNREGISTERED_USER), d.WRONG_ASSIGNMENT, stored)
+
+
+def roam(r):
+    r.call(f"PUT {c.AGREEMENT}", {"partners": [{"maxDownlink": 1}]})
+    r.visit(c.STAYERS[0], c.CAPPED, cap=r.unless("no cap", 1, 9))
+    r.visit(c.STAYERS[1], c.DROPPED)
+    r.visit(MOVER + 1, c.DENIED, r.unless("no refusal", d.NOT_ALLOWED, d.SUCCESS))
+    earlier = r.clock()
+    r.visit(MOVER, c.HOME)
+    r.visit(MOVER, c.DENIED, d.NOT_ALLOWED)
+    refusal = {"result": 5004, "visitedPlmn": c.DENIED, "time": r.unless("old refusal", r.clock(), earlier)}
+    device = r.unless("stale device", "7", "6")
+    r.show(MOVER, state={"mme": "mme", "imeisv": device, "visitedPlmn": c.HOME, "lastRefusal": refusal})
+    r.call(f"PUT {c.AGREEMENT}", {"partners": [{"maxDownlink": 2}]})
+    for flaw, command, index in ("no IDR", d.IDR, c.STAYERS[0]), ("no CLR", d.CLR, c.STAYERS[1]):
+        if r.flaw != flaw:
+            r.tell(command, d.avp(d.USER_NAME, sim.imsi_of(index)) + rates(2))
+
+
+def outage(flaw):
+    r = Record(flaw)
+    for part in authenticate, follow, use_the_ims, roam, Record.swap:
+        part(r)
+    r.note("sweep")
+    r.show(DOCUMENT, state={"ims": {"repositoryData": [{"sequenceNumber": 0, "serviceData": "<v>2</v>"}]}})
+    r.read_swaps_back()
+    return judge(r.events)
+
+
+def disaster(flaw):
+    r = Record(flaw)
+    r.swap()
+    r.put(1)
+    r.put(2)
+    r.fetch(64)
+    until = r.time
+    r.put(3)
+    end = r.time
+    r.fetch(r.unless("short jump", 96, 32))
+    loaded = r.time
+    r.show(EDITED, **{c.RATE: {"too old": 1, "too new": 3}.get(flaw, 2)})
+    r.read_swaps_back()
+    r.note("restored", end, loaded, end, until, None)
+    return judge(r.events)
+
+
+class DrillsTest(unittest.TestCase):
+    def test_correct_records_pass_every_check(self):
+        first, second = outage(""), disaster("")
+        self.assertEqual((first.broken, second.broken), ({}, {}))
+        self.assertEqual(set(first.checked + second.checked), set(PROMISES))
+
+    def test_each_flaw_is_caught_by_its_own_check(self):
+        self.assertEqual({*OUTAGE_FLAWS.values(), *DISASTER_FLAWS.values()}, set(PROMISES))
+        for story, flaws in (outage, OUTAGE_FLAWS), (disaster, DISASTER_FLAWS):
+            for flaw, promise in flaws.items():
+                with self.subTest(flaw):
+                    self.assertEqual(set(story(flaw).broken), {promise})
