@@ -65,3 +65,8 @@ A new agent before 0.7.0's nodes made a backup, an export and an audit of 200,00
 ## Smaller pieces
 
 The servers now [compile in smaller pieces](slow-nodes.md). In one run of the same lab, 1.2% of attaches were then late during two exports, nearly all in the first. With pages of 1,000 rows in place of 2,000, one more run had 0.5%, and 1.1% at the agent's site.
+
+## Beside the storm
+
+One core a site carried a quarter of the storm, with three million subscribers. In two runs, 8 and 7% of attaches were late during a process's first export, 4 and 2% during its second, and under 1% with none. None failed.
+We suspected the command, which shared its cores with the delay proxy, so the second run gave it idle time alone. That did not cure it. The node's collections came every 2 s in place of every 12, and took 6 to 38 ms. That is the next thing to try.

@@ -70,7 +70,10 @@ The code stays 4181 once all sites are full. 5012 has the same effect on the pho
 ## On real processes
 
 With three million phones, the last attached after 31, 39 and 30 s, and [none waited 12 minutes](../docs/performance.md#the-comeback).
-One run of 40 million, on a host that stole 16% of the time, attached only 13 million in the first round, and the last after 1,532 s. Its best second would have allowed two rounds. It was not traced.
+One run of 40 million, on a host that stole 16% of the time, attached only 13 million in the first round, and the last after 1,532 s. Its best second would have allowed two rounds.
+
+A second run, with [cheaper refusals](refusals-in-runs.md), met a host that stole 41%. It could attach 367,000 phones a second, and attached 245,000 beside 3 to 4 million refusals. That is the two thirds that refusals leave at eleven times the capacity.
+A round lasts about 55 s, so each attached 13.5 million, and 13 million were left for a third. Only 174 of 27 million ULRs failed, so no work was lost. Two rounds need about 365,000 a second, or a capacity of 500,000.
 
 ## The price
 

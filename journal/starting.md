@@ -25,7 +25,8 @@ The short ones also drop ZGC, which cannot use it, and the optimising compiler. 
 ## The warm-up's length
 
 A restarted node gets its whole share at once, so a large one keeps its 5 s, most of which pass while it reads its disk. Load follows subscribers, so a node that has read its disk stops after 0.1 ms for each of them.
-One with none may be about to copy millions, and keeps the 5 s. At 10,000 subscribers the second is spent before the first scratch attach, on certificates and TLS.
+One with none may be about to copy millions, and keeps the 5 s. At 10,000 subscribers the second was spent before the first scratch attach, on certificates and TLS.
+So a node now gives its disk half a second, and skips a warm-up of under 1.5 s. On six cores, its restart went from 2.9, 3.5 and 3.3 s to 2.6, 2.4 and 2.4 s, though not in alternating runs. A node that reads for longer begins its warm-up that half second later.
 
 ## Results
 

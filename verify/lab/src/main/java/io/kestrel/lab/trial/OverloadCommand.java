@@ -36,6 +36,7 @@ import picocli.CommandLine.Option;
     })
 public final class OverloadCommand implements Callable<Integer> {
   private static final Duration CALM = Duration.ofSeconds(10);
+  private static final double STEADY_SHARE = 0.9;
 
   /**
    * One overload and the calm after it, whose phases' names end in the suffix. A lab's speed
@@ -206,6 +207,11 @@ public final class OverloadCommand implements Callable<Integer> {
         100 * attaches.getAverage() / capacity.attaches(),
         overload.of(Kind.ATTACH).count() / overload.phase().seconds() / capacity.attaches(),
         100 * attaches.getMin() / capacity.attaches());
+    double served = overload.servedEachSecond(report, Trial.REQUESTS).getAverage();
+    double least = Math.min(round.before().requests(), round.after().requests());
+    if (served > capacity.requests() || least < STEADY_SHARE * capacity.requests()) {
+      out.println(overload.name() + ": the lab's speed changed, so these shares are rough");
+    }
     printAttaches(overload, "heavy_mmes", overload.of(Kind.ATTACH), out);
     printAttaches(overload, "light_mmes", overload.of(Adversary.LIGHT_MMES, Kind.ATTACH), out);
     out.printf("%s quorums lost=%s%n", overload.name(), round.lostQuorums());
