@@ -53,6 +53,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [What an agent refuses in an overload](admission.md)
 - [Wait first, refuse later](gates.md)
 - [One window, and cheap refusals](window.md)
+- [Refusing in runs, and only once](refusals-in-runs.md)
 - [An overload that fed on the compiler](slow-nodes.md)
 - [Bulk reads yield to attaches](bulk-reads.md)
 - [Timing the return of every phone](comeback.md)

@@ -35,6 +35,7 @@ public final class BackupWriter {
 
   private final DataOutputStream out;
   private final BackupCipher envelope;
+  private final Level level;
 
   /** Each is written once, and then named by its number. Number 0 is no MME. */
   private final Map<ServingNode, Integer> nodes = new HashMap<>();
@@ -43,6 +44,7 @@ public final class BackupWriter {
   public BackupWriter(OutputStream out, PublicKey recipient, Instant taken, Level level)
       throws IOException {
     this.out = new DataOutputStream(out);
+    this.level = level;
     try {
       envelope = BackupCipher.create(recipient, taken, level);
     } catch (GeneralSecurityException e) {
@@ -71,8 +73,11 @@ public final class BackupWriter {
     write(frame.putAll(existing, frame::put));
   }
 
-  /** A phone that was purged counts as registered nowhere. */
+  /** A phone that was purged counts as registered nowhere. Format 3 holds no registrations. */
   public void writeRegistrations(List<FeedEvent.Location> phones) throws IOException {
+    if (!level.atLeast(Level.V7)) {
+      return;
+    }
     List<ServingNode> added = new ArrayList<>();
     var rows = new Encoder();
     for (FeedEvent.Location phone : phones) {

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.kestrel.codec.Level;
 import io.kestrel.protocol.Digits;
+import io.kestrel.protocol.FeedEvent;
 import io.kestrel.protocol.Profile;
 import io.kestrel.protocol.StaticAddress;
 import io.kestrel.protocol.Subscriber;
@@ -82,6 +83,17 @@ class BackupFormatTest {
     assertThat(new String(bytes, ISO_8859_1)).doesNotContain("0123456789abcdef");
     assertThatThrownBy(() -> assertHoldsTheSample(bytes, newPair().getPrivate()))
         .hasMessageContaining("another key");
+  }
+
+  @Test
+  void aFileThatTheLastReleaseMustReadHasNoRegistrations() throws Exception {
+    var bytes = new ByteArrayOutputStream();
+    var recipient =
+        KeyPairGenerator.getInstance(BackupKeys.ALGORITHM).generateKeyPair().getPublic();
+    var writer = new BackupWriter(bytes, recipient, Instant.EPOCH, Level.V6);
+    int headerBytes = bytes.size();
+    writer.writeRegistrations(List.of(new FeedEvent.Location(1, List.of(), false, 0, 0)));
+    assertThat(bytes.size()).isEqualTo(headerBytes);
   }
 
   @Test
