@@ -29,6 +29,19 @@ rewritten.
 Writing ahead halves the median and slightly worsens the one sync in 128 that extends the file. It is
 used for the log, except after batches of 64 KiB or more, where it would only double the bytes.
 
+Later we asked what reused segments or direct I/O would add. Each way had three alternating runs of 1,200 appends of 12,000 bytes, in microseconds:
+
+| | CPU time | Mean wait | p99 |
+|---|---|---|---|
+| plain append | 204 to 230 | 637 to 719 | 1,936 to 2,454 |
+| **256 KiB of zeros written ahead** | 85 to 89 | 260 to 297 | 1,219 to 1,716 |
+| 1 MiB of them | 79 to 92 | 255 to 299 | 1,843 to 2,179 |
+| a file that was written whole beforehand, as a reused one is | 71 to 83 | 231 to 292 | 888 to 1,288 |
+| `O_DIRECT`, with zeros ahead | 60 to 78 | 227 to 250 | 1,034 to 1,084 |
+| `O_DIRECT`, into a written file | 68 to 72 | 280 to 316 | 1,331 to 2,346 |
+
+The zeros already have most of the gain. A fifth of the log's CPU time would be under 2% of a node's, and the disk's 0.3 ms is little of the 1.3 to 2 ms that a busy shard waits. Neither was built.
+
 ## Frames
 
 With 8 KiB frames, a cold JVM read 984 MiB of cached snapshots at 1,184 and 788 MB/s on one thread,

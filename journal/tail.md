@@ -122,3 +122,48 @@ All but the last were single runs of two labs side by side, on 16 cores each. Th
 | A cold start straight into eight times, with 23% stolen | 5, and a million requests failed in 21 s | Not run. The compiler was done after 4 s. |
 
 Data on tmpfs took the median ULR from 99 to 85 ms in one such pair, with 2% stolen, so the flush may be worth more work. Reused log segments and a shelf that is touched beforehand remain unbuilt.
+
+### No debt of the features
+
+Commit 55d29626 ran alternately with 7856bddf, the last before Cx and care's state, and with 0.7.0. Each had its own lab of 40 million, and 10 s at each rate. The rows are in order.
+
+| Build | On time at 6, 8 and 10 times, % | Stolen, % | Failed at 10 times |
+|---|---|---|---|
+| Before | 97.4, 82, 9 | 0.3, 0.2, 0.2 | 0 |
+| After | 78, 64, 10 | 3, 0.3, 21 | 210,236 |
+| 0.7.0 | 85, 48, 0 | 2, 12, 24 | 5,413,999 |
+| Before | 99.7, 0.4, 0 | 0, 5, 3 | 1,214,975 |
+| After | 100.00, 85, 52 | 0, 0.1, 0 | 0 |
+
+None failed a request at eight times, so we put the earlier failures down to the host. These runs could not show a loss of 3%, and both builds have tariffs.
+
+### Switching within a run
+
+Whole runs rank little, so we changed settings in running nodes (`experiments/switches`). Each second had each trial on or off at random, and a robust regression gave its effect.
+The figures are the change in a ULR's median wait beyond the round trip, and in an attach's at p99, in %. All runs had 96 partitions.
+
+| Trial | Seven times, 12 million, 0.1% stolen | Eight times, 40 million, 0.1% | The storm, 40 million, 31% |
+|---|---|---|---|
+| The waits themselves, ms | 14, 39 | 20, 65 | 20, 63 |
+| Standard error | 2, 5 | 4, 14 | 12, 12 |
+| Shards pinned to cores | 0, +15 | | −13, −21 |
+| A scheduler's slice of 0.1 ms for the log's threads | −4, −9 | +3, −1 | −21, −28 |
+| One of 0.5 ms for the shards | | | −10, −9 |
+| The snapshots' threads as batch work at nice 5 | +1, −6 | −6, −20 | +33, +33 |
+| Turns 1.5, 2.5 and 1 ms apart, in place of 0.5 | +7, −3 | +18, −18 | +3, 0 |
+| Writes to other sites 0.3 and 2 ms apart, in place of 1 | −4, +4 | +3, −11 | |
+| Flushes 1, 3.5 and 2 ms apart, in place of 1 or 2 | +4, +4 | +2, −2 | −16, −12 |
+| A snapshot synced every 4 MiB, in place of 0.5 | −1, −4 | | |
+| [Checkpoints at their old pace](checkpoint-pace.md) | | +21, +37 | |
+
+We had expected the pacers to hold milliseconds. They hold half of one at most: what a shorter gap saves, its CPU time takes back. Only the checkpoints' pace was changed.
+The log's short slice may be worth a few percent, but needs a raw system call and a recent kernel. A first such run was overloaded throughout, and showed nothing.
+[Reused segments](storage.md#sync-time) gain little, and sending an entry before its flush was not tried.
+
+**One thread is the tail.** At eight times, a site's four threads had turns of 11.5, 6.2, 7.4 and 7.5 ms, weighted by time. In another run they had 2.8, 8.6, 3.7 and 5.3.
+Connections are dealt out in turn, whatever their traffic. Every thread takes 80 to 89% of a core, so the busiest gets hardly more than the others. The longer naps above were meant to leave it more, and cost the median as much as they may have given the tail.
+
+### Eight times
+
+With [96 partitions](partition-count.md), the slower checkpoints and a cheaper request, commit 58b11004 [held eight times for ten minutes](../docs/performance.md#highest-rate). Its host was quiet, and 0.7.0 had 86% on time there.
+Ten times needs a fifth less time for a request. Of a node's four cores, the shards now take 3.56, the log's threads 0.30 and the snapshots' 0.07. A fifth of the shards' time is spent on sockets.
