@@ -70,6 +70,8 @@ Each file records one design decision: the problem, the options with their numbe
 - [Threads, and pacing their turns](threading-and-pacing.md)
 - [Tuning for the storm](tuning.md)
 - [The slowest attaches](tail.md)
+- [How many partitions a new cluster has](partition-count.md)
+- [The pace of checkpoints in a surge](checkpoint-pace.md)
 - [Warming a node up](warm-up.md)
 - [Starting quickly](starting.md)
 - [The garbage collector](garbage-collectors.md)
