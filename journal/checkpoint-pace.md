@@ -14,7 +14,7 @@ With 40 million subscribers at eight times, the snapshots' threads took 16 to 22
 | Counting only part of a surge's bytes | A start counts them all, with the same result. |
 | **A limit on the checkpoints' speed, until the log is as long as the state** | Chosen. It keeps nothing that a start would lose. |
 
-Only the last was built. The limit is 8 MB a second for a shard, which is what the storm needs on four. So up to the storm the log is as short as before. After a surge the checkpoints go on until it is again.
+Only the last was built. The limit is 8 MB a second for a shard, which is just what the storm needs on four. So up to the storm the log is about as short as before. After a surge the checkpoints go on until it is again.
 
 An import is exempt, since we expect new rows to replay more slowly than registrations, and a restart often follows one. A shard tells an import by the growth of its state.
 
