@@ -9,7 +9,6 @@ import io.kestrel.protocol.Feed.Scope;
 import io.kestrel.protocol.FeedEvent;
 import io.kestrel.protocol.FeedEvent.Kind;
 import io.kestrel.protocol.FeedPosition;
-import io.kestrel.protocol.ImsData;
 import io.kestrel.protocol.Item;
 import io.kestrel.protocol.Provision;
 import io.kestrel.protocol.Selection;
@@ -28,7 +27,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.SplittableRandom;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -216,11 +214,7 @@ class FeedPageTest {
 
     void putRecord(Map<Object, Object> into, Subscriber subscriber, long boundSeq) {
       long offset = scope == Scope.BACKUP ? subscriber.seq() - boundSeq : 0;
-      // A backup follows what application servers write, and not each change of S-CSCF.
-      ImsData ims = Objects.requireNonNullElse(subscriber.imsData(), ImsData.NONE);
-      into.put(
-          subscriber.imsi(),
-          List.of(subscriber.withImsData(ims.ofNumber()).fingerprint(), ims.stnSr(), offset));
+      into.put(subscriber.imsi(), List.of(subscriber.fingerprint(), offset));
     }
 
     void putPlace(Map<Object, Object> into, long imsi, String mme, boolean purged, long device) {
