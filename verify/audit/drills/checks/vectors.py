@@ -34,13 +34,16 @@ def check(log: Log, verdicts: Verdicts) -> None:
             if before and after:
                 verdicts.hold("past_the_loss", max(before) < min(after), restore[:5], index, max(before), min(after))
     cards: defaultdict[int, sim.Card] = defaultdict(sim.Card)
+    touched: defaultdict[int, float] = defaultdict(float)
     for time, *fields in sorted(log.notes["challenge"] + log.notes["advance"], key=lambda note: note[0]):
         match fields:
             case [imsi, seq]:
                 cards[int(imsi[5:])].advance(seq)
+                touched[int(imsi[5:])] = time
             case [mme, _, rand, _]:
                 sqn, each = by_rand[rand]
                 refusal = cards[each.index].challenge(sqn)
                 resynchronises = d.RESYNCHRONIZATION_INFO in each.request.group(d.REQUESTED_EUTRAN)
-                if each.index in PHONES or each.index in JUMPERS and resynchronises and time - each.answered < 0.005:
+                if each.index in PHONES or each.index in JUMPERS and resynchronises and touched[each.index] <= each.sent:
                     verdicts.hold("fresh", not refusal, time, mme, refusal, divmod(sqn, sim.SLOTS), each)
+                touched[each.index] = time
