@@ -122,4 +122,5 @@ Each file records one design decision: the problem, the options with their numbe
 - [One independent try for each fix](relatives-of-the-fixes.md)
 - [The audit of level 7](audit-of-level-7.md)
 - [The audit of lost nodes and swaps](audit-of-healing-and-swaps.md)
+- [The audit of backups, the feed and Sh](audit-of-backups-feed-and-sh.md)
 - [The time that the tests take](test-time.md)

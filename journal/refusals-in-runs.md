@@ -74,5 +74,7 @@ In one profile of each at 2.2 times, the methods that changed had under 2% of th
 After an overload of 10 s, service was normal only 1.5 to 4.0 s later, since [a wave's backlog](comeback.md#the-price) drains first. Serving the newest first would end that at once.
 But the old requests then expire in place of filling the next gap. In the model (`ChosenNewestFirst`), 90 s of work took 1,527 s and not 807. We kept the order.
 
+## The cost without an overload
+
 Three more pairs of `1a8821cd` and its parent ran at twice the peak on one core a site. They had 67, 93 and 86% on time, against 84, 94 and 79%, and the same CPU time. In each pair the host stole over 1%, so they too rank little.
 The ten minutes at eight times the peak include this change.

@@ -47,7 +47,7 @@ Each partition kept its last 512 forgotten ULRs in a `LinkedHashMap<Long, Long>`
 
 We first meant to test allocation alone. It would have missed this bug, which allocates 3% more.
 
-The test later failed once on crowded cores, with 2.33 MB. In two runs each, that code had 1.5 and 1.9 MB, and `55d29626` had 1.8 and 2.2. So the test now judges the median of three runs, by the same budget. We did not find what varies.
+The test later failed once on crowded cores, with 2.33 MB. In two runs each, that code had 1.5 and 1.9 MB, and `55d29626` had 1.8 and 2.2. So the test now judges the median of three runs, by the same budget. We did not find what varies. With a boxed map planted again, the median was 2.9 MB, and the test failed.
 
 ## The suspension
 

@@ -26,14 +26,14 @@ The cluster stood for 37 minutes. Each run was made once. Waits are the worst ge
 | 3 times, and 333,000 attaches a second: 200 s | None | 88% | 94 / 151 | 0 | |
 | The next 200 s | None | 81% | 96 / 1,802 | 0.14% | a-node4, at 25% steal, was evicted for 20 s. All failures came then. |
 | The last 200 s | None | 56% | 113 / 11,600 | 11% | a-node4 was killed, and its disk deleted. Its own generator is left out. |
-| 15 times, and those attaches | None | 27% | 214 / 2,605 | 17% | Three of the eight agents refused nothing. |
+| 15 times, and those attaches | None | 27% | 214 / 2,605 | 17% | Three of the eight generators had no failed attach. |
 | Three times that | None | 0% | 6,717 / 9,437 | 67% | 550,000 to 610,000 attaches ended well each second. The generators ran up to 7 s late. |
 
 ## The answer
 
 They carry 950,000 requests a second with an attach p99 of about 150 ms, and complete 1.7 million at most. That leaves each request 18 µs of the 32 shards' cores, of which they used 14. One node a site with 200 MMEs needs about 9.
 
-- **The slowest agent refuses first.** At the goal's rate one machine refused 71% of its attaches, while three refused none. Its shards had also used the most CPU at every lower rate. Nothing moves MMEs from a full node to a sibling with room.
+- **The slowest agent refuses first.** At the goal's rate one machine failed 71% of its attaches, while three failed none. Its shards had also used the most CPU at every lower rate. Nothing moves MMEs from a full node to a sibling with room.
 - **A node's threads are uneven.** Two nodes had shards at 87% and 61% of a core. Three trunks of calls lie on four threads, and connections are [dealt blindly](packets.md#uneven-threads).
 - **Sockets are a third of the work.** In one profile at 10 times, sends to MMEs took 18.5% of a node's CPU, the poll and the reads 10%, and the trunks' writes 5%. On loopback, a send also pays for the generator's side.
 
