@@ -6,6 +6,7 @@ import io.kestrel.aka.Sqn;
 import io.kestrel.aka.Vector;
 import io.kestrel.codec.Endpoint;
 import io.kestrel.codec.MalformedException;
+import io.kestrel.protocol.AccessToken;
 import io.kestrel.protocol.Digits;
 import io.kestrel.protocol.Feed;
 import io.kestrel.protocol.ImsData;
@@ -97,6 +98,8 @@ public final class CallBounds {
         within("a surcharge", least.totalSeqs(), 0, Sqn.MAX_SEQ);
         within("a surcharge", least.seqs(), 0, least.totalSeqs());
       }
+      case Maintenance.ReplaceTokens replace ->
+          within("a count of tokens", replace.next().tokens().size(), 0, AccessToken.MAX_TOKENS);
       case Request.EnforceBar _,
           Request.NoteDenial _,
           Request.RegisteredElsewhere _,
@@ -123,6 +126,7 @@ public final class CallBounds {
           Maintenance.EndSuspicion _,
           Maintenance.GetMmes _,
           Maintenance.GetCancels _,
+          Maintenance.GetTokens _,
           Maintenance.EndSurcharge _,
           Maintenance.EndDoubt _,
           Maintenance.GetSurcharge _ -> {}

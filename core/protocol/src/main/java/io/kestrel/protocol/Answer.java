@@ -74,6 +74,18 @@ public sealed interface Answer extends Encodable {
     }
   }
 
+  /**
+   * The cluster's tokens.
+   *
+   * @param stalenessNanos how long before the call the list is known to have been current
+   */
+  record Tokens(TokenList list, long stalenessNanos) implements Answer {
+    @Override
+    public void encode(Encoder out) {
+      out.putByte(86).put(list).putLong(stalenessNanos);
+    }
+  }
+
   record Registered(Subscription subscription) implements Answer {
 
     @Override
@@ -398,6 +410,7 @@ public sealed interface Answer extends Encodable {
               in.getAll(Endpoint::decode),
               Level.of((int) in.getAdded(Status.LEVEL, Level.V6.number())),
               in.getAdded(Status.RUNNING, list -> list.getAll(Running::decode), List.of()));
+      case 86 -> new Tokens(TokenList.decode(in), in.getLong());
       case 14 -> new Forgotten(in.getInt());
       case 30 -> new Mmes(in.getAll(Host::decode));
       case 55 -> new Cancels(in.getAll(Uncancelled::decode), in.getInt());

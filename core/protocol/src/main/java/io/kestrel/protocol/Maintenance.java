@@ -383,6 +383,58 @@ public sealed interface Maintenance extends Request {
     }
   }
 
+  /** Answered with {@link Answer.Tokens}. From level 7 on. */
+  record GetTokens(boolean fresh) implements Maintenance, Partitioned {
+    @Override
+    public int partition() {
+      return AccessToken.PARTITION;
+    }
+
+    @Override
+    public Operation operation() {
+      return fresh ? Operation.GET_TOKENS : Operation.GET_TOKENS_LOCALLY;
+    }
+
+    static GetTokens decode(Decoder in) {
+      return new GetTokens(in.getBoolean());
+    }
+
+    @Override
+    public void encode(Encoder out) {
+      operation().begin(out).putBoolean(fresh);
+    }
+  }
+
+  /**
+   * Answered with {@link Answer.Done}, or refused as a conflict unless its version is the next. So
+   * no late or repeated call brings a revoked token back.
+   */
+  record ReplaceTokens(TokenList next) implements Maintenance, Partitioned, CommonChange {
+    @Override
+    public int partition() {
+      return AccessToken.PARTITION;
+    }
+
+    @Override
+    public Operation operation() {
+      return Operation.REPLACE_TOKENS;
+    }
+
+    @Override
+    public Level level() {
+      return Level.V7;
+    }
+
+    static ReplaceTokens decode(Decoder in) {
+      return new ReplaceTokens(TokenList.decode(in));
+    }
+
+    @Override
+    public void encode(Encoder out) {
+      operation().begin(out).put(next);
+    }
+  }
+
   /** Answered with {@link Answer.Surcharged}. */
   record GetSurcharge(int partition, boolean fresh) implements Maintenance, Partitioned {
     private static final int FRESH = 1;

@@ -108,6 +108,11 @@ public enum Operation {
   GET_SURCHARGE_LOCALLY(
       62, LOCAL_READ, HARMLESS, TOLD_AT_ONCE, PLAIN, Maintenance.GetSurcharge::decode),
 
+  // The admin API's tokens
+  GET_TOKENS(86, READ, HARMLESS, TOLD_AT_ONCE, PLAIN, Maintenance.GetTokens::decode),
+  GET_TOKENS_LOCALLY(86, LOCAL_READ, HARMLESS, TOLD_AT_ONCE, PLAIN, Maintenance.GetTokens::decode),
+  REPLACE_TOKENS(87, WRITE, HARMLESS, TOLD_AT_ONCE, PLAIN, Maintenance.ReplaceTokens::decode),
+
   // The cluster
   DRAIN(17, WRITE, APPLIES_AGAIN, TOLD_ONCE_IT_EXPIRES, PLAIN, Maintenance.Drain::decode),
   DRAIN_NODE(120, WRITE, HARMLESS, TOLD_AT_ONCE, PLAIN, Maintenance.DrainNode::decode),

@@ -57,6 +57,8 @@ public sealed interface Request extends Encodable
           Maintenance.EndSurcharge,
           Maintenance.EndDoubt,
           Maintenance.GetSurcharge,
+          Maintenance.GetTokens,
+          Maintenance.ReplaceTokens,
           Maintenance.GetCancels,
           Maintenance.GetMmes {
     int partition();
@@ -73,6 +75,7 @@ public sealed interface Request extends Encodable
   /** A change to what all applications share. */
   sealed interface CommonChange extends Change
       permits Provision.ClaimNumber,
+          Maintenance.ReplaceTokens,
           Maintenance.EndDoubt,
           Maintenance.Drain,
           Maintenance.RaiseSurcharge,

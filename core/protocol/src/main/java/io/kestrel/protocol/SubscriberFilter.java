@@ -11,6 +11,7 @@ import java.util.List;
  * @param barred one or none
  * @param status one or none
  * @param mmeKey the host key of the registered MME
+ * @param imsis those that the caller may see
  */
 public record SubscriberFilter(
     String profile,
@@ -19,12 +20,14 @@ public record SubscriberFilter(
     long mmeKey,
     long imsiPrefix,
     long numberPrefix,
-    long iccid)
+    long iccid,
+    List<ImsiRange> imsis)
     implements Encodable {
-  public static final SubscriberFilter ALL = ofIccid(Iccid.NONE);
+  public static final SubscriberFilter ALL = ofIccid(Iccid.NONE, List.of());
 
-  public static SubscriberFilter ofIccid(long iccid) {
-    return new SubscriberFilter("", List.of(), List.of(), 0, Digits.NONE, Digits.NONE, iccid);
+  public static SubscriberFilter ofIccid(long iccid, List<ImsiRange> imsis) {
+    return new SubscriberFilter(
+        "", List.of(), List.of(), 0, Digits.NONE, Digits.NONE, iccid, imsis);
   }
 
   static SubscriberFilter decode(Decoder in) {
@@ -35,7 +38,8 @@ public record SubscriberFilter(
         in.getLong(),
         in.getLong(),
         in.getLong(),
-        in.getLong());
+        in.getLong(),
+        in.getAll(ImsiRange::decode));
   }
 
   @Override
@@ -46,6 +50,7 @@ public record SubscriberFilter(
         .putLong(mmeKey)
         .putLong(imsiPrefix)
         .putLong(numberPrefix)
-        .putLong(iccid);
+        .putLong(iccid)
+        .putAll(imsis, out::put);
   }
 }

@@ -6,8 +6,10 @@ import io.kestrel.codec.Level;
 import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.Maintenance;
 import io.kestrel.protocol.Provision;
+import io.kestrel.protocol.Refusal;
 import io.kestrel.protocol.Request;
 import io.kestrel.protocol.Surcharge;
+import io.kestrel.protocol.TokenList;
 import org.jspecify.annotations.Nullable;
 
 /** The changes that belong to no application: what they do, and their bytes in the log. */
@@ -22,6 +24,12 @@ final class CommonChanges {
       case Maintenance.RaiseSurcharge raise ->
           state.epochs.raiseSurcharge(raise.least(), raise.liftsStored());
       case Maintenance.EndDoubt end -> state.numbers.endDoubt(end.mark());
+      case Maintenance.ReplaceTokens(TokenList next) -> {
+        if (next.version() != state.tokens.version() + 1) {
+          return Refusal.CONFLICT.answer();
+        }
+        state.tokens = next;
+      }
       case Maintenance.EndSurcharge _ -> state.epochs.endSurcharge();
       case Maintenance.Drain drain ->
           state.drainedSites =
@@ -51,6 +59,10 @@ final class CommonChanges {
         level.require(Level.V7);
         yield out.putByte(85).putShort(end.partition()).putLong(end.mark());
       }
+      case Maintenance.ReplaceTokens(TokenList next) -> {
+        level.require(Level.V7);
+        yield out.putByte(87).put(next);
+      }
       case Maintenance.EndSurcharge end -> out.putByte(61).putShort(end.partition());
     };
   }
@@ -64,6 +76,7 @@ final class CommonChanges {
           new Maintenance.RaiseSurcharge(in.getShort(), Surcharge.decode(in), in.getBoolean());
       case 61 -> new Maintenance.EndSurcharge(in.getShort());
       case 85 -> new Maintenance.EndDoubt(in.getShort(), in.getLong());
+      case 87 -> new Maintenance.ReplaceTokens(TokenList.decode(in));
       default -> null;
     };
   }

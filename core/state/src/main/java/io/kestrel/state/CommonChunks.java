@@ -5,6 +5,7 @@ import io.kestrel.codec.Encodable;
 import io.kestrel.codec.Level;
 import io.kestrel.codec.MalformedException;
 import io.kestrel.protocol.StaticAddress;
+import io.kestrel.protocol.TokenList;
 import io.kestrel.state.notice.Owed;
 import io.kestrel.state.notice.SavedNotices;
 import io.kestrel.state.part.Chunks;
@@ -34,6 +35,7 @@ final class CommonChunks {
   private static final int LEVEL = 22;
   private static final int DOUBT = 35;
   private static final int ISSUERS = 46;
+  private static final int TOKENS = 103;
 
   private static final int LAST_WRITES = 23;
 
@@ -63,6 +65,9 @@ final class CommonChunks {
     chunks.add(KEYS_INDEX, out -> out.putLong(state.keysIndex));
     if (state.numbers.doubt() != 0) {
       chunks.add(DOUBT, out -> out.putLong(state.numbers.doubt()));
+    }
+    if (state.tokens.version() != 0) {
+      chunks.add(TOKENS, state.tokens::encode);
     }
     Parts.of(state).forEach(part -> part.save(chunks));
     chunks.addAll(NOTICES, state.notices.saved.all());
@@ -102,6 +107,7 @@ final class CommonChunks {
       case FORGOTTEN -> state.notices.forgottenIndex = in.getLong();
       case KEYS_INDEX -> state.keysIndex = in.getLong();
       case DOUBT -> state.numbers.beginDoubt(in.getLong());
+      case TOKENS -> state.tokens = TokenList.decode(in);
       case SIZES -> {
         state.subscribers.index.reserve(in.getInt());
         state.numbers.index.reserve(in.getInt());

@@ -5,6 +5,7 @@ import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.Notice;
 import io.kestrel.protocol.Provision;
 import io.kestrel.protocol.SubscriberState;
+import io.kestrel.protocol.TokenList;
 import io.kestrel.state.entry.Applying;
 import io.kestrel.state.entry.Command;
 import io.kestrel.state.eps.EpsPart;
@@ -33,6 +34,7 @@ public final class PartitionState {
   int drainedSites;
   int movingSite = NO_SITE;
   long keysIndex;
+  TokenList tokens = TokenList.NONE;
 
   PartitionState(ShardTables tables, OwedNotices.Listener listener) {
     subscribers = new SubscriberTable(tables.memory, tables.raises);
@@ -93,6 +95,10 @@ public final class PartitionState {
   /** The last entry that deleted a subscriber or wrote keys over a stored one's, or 0. */
   public long keysIndex() {
     return keysIndex;
+  }
+
+  public TokenList tokens() {
+    return tokens;
   }
 
   public long bytes() {

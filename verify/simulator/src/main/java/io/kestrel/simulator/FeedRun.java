@@ -118,9 +118,15 @@ public final class FeedRun {
   }
 
   private static BiConsumer<NodeClient, Consumer<Answer>> call(Feed.Read read) {
+    return onceFinalized((client, done) -> client.call(read, client.nowNanos(), done));
+  }
+
+  /** Before level 7 the call is refused, as the API would refuse it. */
+  static BiConsumer<NodeClient, Consumer<Answer>> onceFinalized(
+      BiConsumer<NodeClient, Consumer<Answer>> call) {
     return (client, done) -> {
       if (client.level().atLeast(Level.V7)) {
-        client.call(read, client.nowNanos(), done);
+        call.accept(client, done);
       } else {
         done.accept(Refusal.BUSY.answer());
       }

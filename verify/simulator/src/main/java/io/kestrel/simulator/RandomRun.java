@@ -56,6 +56,9 @@ public record RandomRun(
   /** One in so many has two readers of the change feed. */
   private static final int FEED_EVERY = 6;
 
+  /** One in so many creates, shows and revokes tokens of the admin API. */
+  private static final int TOKENS_EVERY = 11;
+
   public static RandomRun of(long seed, World.@Nullable Trace trace) {
     World world = new World(seed, trace);
     Cluster cluster = new Cluster(world, shape(world, seed % HEALING_EVERY == 0));
@@ -73,6 +76,7 @@ public record RandomRun(
           new Simulation(world, cluster, history, clients),
           seed % RELAY_EVERY == 0,
           seed % IMS_EVERY == 0 && seed % UPGRADE_EVERY != 0,
+          seed % TOKENS_EVERY == 0,
           seed % FEED_EVERY == 0
               ? List.of(Feed.Scope.REGISTRATIONS, Feed.Scope.BACKUP)
               : List.of());
@@ -87,7 +91,7 @@ public record RandomRun(
   }
 
   private static void play(
-      Simulation simulation, boolean relays, boolean ims, List<Feed.Scope> feeds) {
+      Simulation simulation, boolean relays, boolean ims, boolean rights, List<Feed.Scope> feeds) {
     World world = simulation.world();
     Clients clients = simulation.clients();
     long farAhead = world.chance(0.2) ? world.roughly(Sqn.DELTA, 3 * Sqn.DELTA) : 0;
@@ -114,15 +118,19 @@ public record RandomRun(
     volte.ifPresent(VolteRun::play);
     List<FeedRun> readers =
         feeds.stream().map(scope -> new FeedRun(simulation, scope).play()).toList();
+    Optional<TokenRun> tokens = rights ? Optional.of(new TokenRun(simulation)) : Optional.empty();
+    tokens.ifPresent(TokenRun::play);
     Runnable stop =
         () -> {
           traffic.forEach(Mix::stop);
           volte.ifPresent(VolteRun::stop);
+          tokens.ifPresent(TokenRun::stop);
         };
     try {
       endure(simulation, nemesis, stop);
       relayed.ifPresent(gx -> finish(simulation, gx));
       simulation.require("every command ends", mistaken::isIdle);
+      tokens.ifPresent(TokenRun::finish);
       readers.forEach(FeedRun::finish);
       volte.ifPresent(VolteRun::finish);
       simulation.finish();

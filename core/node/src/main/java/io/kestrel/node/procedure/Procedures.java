@@ -97,6 +97,12 @@ public final class Procedures {
               () ->
                   new Answer.Surcharged(
                       log.state().epochs.surcharge(), get.fresh() ? 0 : log.stalenessNanos()));
+      case Maintenance.GetTokens(boolean fresh) ->
+          read(
+              fresh,
+              arrivedNanos,
+              reply,
+              () -> new Answer.Tokens(log.state().tokens(), fresh ? 0 : log.stalenessNanos()));
       case Provision.GetItems get ->
           read(
               get.fresh(),

@@ -67,6 +67,7 @@ public final class Searches {
         && (filter.barred().isEmpty() || filter.barred().contains(table.has(row, Flag.BARRED)))
         && (filter.status().isEmpty() || filter.status().contains(SimStatus.of(plan.own())))
         && begins(table.imsi(row), filter.imsiPrefix())
+        && (filter.imsis().isEmpty() || ImsiRange.anyHas(filter.imsis(), table.imsi(row)))
         && begins(table.msisdn(row), filter.numberPrefix())
         && (filter.mmeKey() == 0 || isAt(row, filter.mmeKey()));
   }

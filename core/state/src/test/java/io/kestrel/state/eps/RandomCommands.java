@@ -2,6 +2,7 @@ package io.kestrel.state.eps;
 
 import io.kestrel.codec.Level;
 import io.kestrel.protocol.Absence;
+import io.kestrel.protocol.AccessToken;
 import io.kestrel.protocol.Agreement;
 import io.kestrel.protocol.Apn;
 import io.kestrel.protocol.Attribute;
@@ -30,6 +31,7 @@ import io.kestrel.protocol.StaticAddress;
 import io.kestrel.protocol.Subscriber;
 import io.kestrel.protocol.Surcharge;
 import io.kestrel.protocol.TariffFeatures;
+import io.kestrel.protocol.TokenList;
 import io.kestrel.protocol.Visit;
 import io.kestrel.protocol.WriteDate;
 import io.kestrel.raft.Overlap;
@@ -75,7 +77,8 @@ final class RandomCommands {
   }
 
   private Command ofALane() {
-    return switch (random.nextInt(10)) {
+    return switch (random.nextInt(11)) {
+      case 10 -> new Command.Call(site(), new Maintenance.ReplaceTokens(tokens()));
       case 9 -> new Command.Disown(site(), random.nextInt(100), random.nextInt(10_000));
       case 8 -> new Command.Call(site(), new Request.NoteDenial(imsi(), oneOf(MMES), visit()));
       case 6 -> new Command.CoverWaiver(state.epochs.coveredWaiver + random.nextInt(2));
@@ -90,6 +93,18 @@ final class RandomCommands {
       case 4 -> new Command.BeginMove(site());
       default -> new Command.EndMove(site());
     };
+  }
+
+  private TokenList tokens() {
+    var token =
+        new AccessToken(
+            "crm",
+            "hash" + random.nextInt(),
+            oneOf(List.of(AccessToken.Role.values())),
+            List.of(ImsiRange.of("00101", "00101")),
+            random.nextLong(),
+            "admin");
+    return new TokenList(state.tokens().version() + random.nextInt(3), List.of(token));
   }
 
   private Overlap overlap() {

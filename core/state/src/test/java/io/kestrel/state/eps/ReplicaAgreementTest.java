@@ -112,6 +112,7 @@ class ReplicaAgreementTest {
         fieldsOf(state.epochs),
         state.notices.lastId,
         state.numbers.doubt(),
+        state.tokens(),
         IntStream.range(0, state.subscribers.size())
             .mapToObj(row ->
                 state.ims.queries.registration(row) + " " + state.ims.assignments.lastSeq(row))

@@ -85,7 +85,7 @@ public final class SearchRoutes {
                 0,
                 0,
                 Provision.Scan.MAX_ROWS,
-                SubscriberFilter.ofIccid(iccid(http.pathParam("iccid"))))
+                SubscriberFilter.ofIccid(iccid(http.pathParam("iccid")), List.of()))
             .stream()
             .flatMap(matches -> matches.subscribers().stream())
             .map(state -> Digits.unpack(state.subscriber().imsi()))
@@ -143,7 +143,8 @@ public final class SearchRoutes {
         given(http, "mme").map(Hashes::hostKey).orElse(0L),
         prefix(http, "prefix"),
         prefix(http, "numberPrefix"),
-        given(http, "iccid").map(SearchRoutes::iccid).orElse(Iccid.NONE));
+        given(http, "iccid").map(SearchRoutes::iccid).orElse(Iccid.NONE),
+        List.of());
   }
 
   private static long iccid(String text) {
