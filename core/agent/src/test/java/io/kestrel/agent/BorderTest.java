@@ -28,6 +28,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Roaming partners' relays and HSSes. We are 001/01, and 208/01 and 262/02 are partners. */
 class BorderTest {
@@ -284,6 +285,35 @@ class BorderTest {
             .putText(Avp.DESTINATION_HOST, centre.host)
             .putTbcd(Avp.MSISDN, "336"));
     assertThat(centre.inbox).hasSize(realm.equals(FRENCH) ? 0 : 1);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Nothing ties a number to a partner's realm",
+      withExceptions = AssertionError.class)
+  void andOnlyOfItsOwnNumbers() {
+    TestPeer centre = open("smsc." + OURS);
+    TestPeer hss = open("hub.hss.example");
+    hss.originRealm = GERMAN;
+    hss.write(
+        hss.request(Command.ALERT_SERVICE_CENTRE)
+            .putText(Avp.DESTINATION_HOST, centre.host)
+            .putTbcd(Avp.MSISDN, "33600000001"));
+    assertThat(centre.inbox).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A name that is unlisted and names no network belongs to nobody",
+      withExceptions = AssertionError.class)
+  void aPartnersRelayCannotUseTheNameOfAHostBehindAnother() {
+    TestPeer first = open("dra.example");
+    TestPeer second = open(LISTED);
+    for (TestPeer relay : List.of(first, second)) {
+      relay.originHost = "unlisted.example";
+      relay.write(relay.request(Command.PURGE_UE, IMSI));
+    }
+    assertThat(second.inbox).map(Result::of).containsExactly(Result.AUTHORIZATION_REJECTED);
   }
 
   private boolean cancels(String name, String realm, String imsi) {

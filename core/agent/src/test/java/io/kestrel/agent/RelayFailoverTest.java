@@ -18,6 +18,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** RFC 6733 5.5.4. */
 class RelayFailoverTest {
@@ -57,6 +58,18 @@ class RelayFailoverTest {
 
     mme.write(mme.ulr(IMSI));
     assertThat(second.read().isRetransmitted()).as("one that was never sent").isFalse();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Only a closed connection fails its requests over",
+      withExceptions = AssertionError.class)
+  void soDoesOneAtAPeerThatHangs() {
+    rig.open(FIRST);
+    TestPeer second = rig.open(SECOND);
+    mme.write(mme.ulr(IMSI));
+    rig.advance(9000 * MS);
+    assertThat(second.inbox).extracting(Message::command).contains(Command.UPDATE_LOCATION);
   }
 
   @Test

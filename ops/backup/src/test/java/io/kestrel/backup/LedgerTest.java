@@ -13,6 +13,7 @@ import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A ledger as editors save it, and as a torn write or copy leaves it. */
 class LedgerTest {
@@ -105,6 +106,13 @@ class LedgerTest {
   @Test
   void soIsOneToWhichAnEditorHasAddedABreak() throws IOException {
     assertEveryCutIsRefused(write(List.of(BACKUP, line("a", JUMP, JUMP, 20 * JUMP))).strip(), "\n");
+  }
+
+  @Test
+  @ExpectedToFail(value = "Lines of 0.7.0 have no checksum", withExceptions = AssertionError.class)
+  void soIsSuchALineOf070() throws IOException {
+    assertEveryCutIsRefused(
+        as070(write(List.of(BACKUP, line("a", JUMP, JUMP, 20 * JUMP)))).strip(), "\n");
   }
 
   @Test

@@ -14,7 +14,6 @@ import io.kestrel.check.TestSubscribers;
 import io.kestrel.protocol.Item;
 import io.kestrel.protocol.Profile;
 import io.kestrel.protocol.Surcharge;
-import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -26,7 +25,6 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -56,11 +54,11 @@ class ContinuousBackupTest {
     try (var lab = OperatedLab.ofNodes(work.resolve("lab"), SUBSCRIBERS);
         var api = new AdminClient(lab.admin(1), lab.token())) {
       api.put(far, card(far, 0));
-      follow(lab);
+      follower = lab.follow(folder());
       lab.play(2, SUBSCRIBERS).get();
       stopFollower();
       api.putProfile(ProfileSpec.of(Profile.DEFAULT).toNamed("late"));
-      follow(lab);
+      follower = lab.follow(folder());
       lab.ok("lab kill a");
       OperatedLab.await(
           "two sites serve", () -> !api.status().owners().contains(0) && api.isReady());
@@ -116,7 +114,7 @@ class ContinuousBackupTest {
   void aThousandDeletedSubscribersComeBackAndNothingElseChanges() throws Exception {
     try (var lab = OperatedLab.ofNodes(work.resolve("lab"), SUBSCRIBERS);
         AdminClient api = lab.api()) {
-      follow(lab, "--full-every", "4s");
+      follower = lab.follow(folder(), "--full-every", "4s");
       List<SubscriberView> atFirst = all(api);
       Instant mistake = Instant.now();
       List<String> imsis = IntStream.range(0, 1000).mapToObj(TestSubscribers::imsi).toList();
@@ -147,13 +145,6 @@ class ContinuousBackupTest {
       Run load = lab.play(1, imsis.size()).get();
       assertThat(load.exitCode()).as(load.output()).isZero();
     }
-  }
-
-  private void follow(OperatedLab lab, Object... options) throws IOException {
-    Object[] arguments =
-        Stream.concat(Stream.of(folder(), "--dir", lab.dir), Stream.of(options)).toArray();
-    follower = Run.started("backup --follow", arguments);
-    assertThat(follower.inputReader().lines().anyMatch("following"::equals)).isTrue();
   }
 
   private static List<SubscriberView> all(AdminClient api) {

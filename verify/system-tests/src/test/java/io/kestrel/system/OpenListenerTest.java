@@ -6,6 +6,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A cluster file that admits its peers from any address, without saying so. */
 class OpenListenerTest {
@@ -29,8 +30,7 @@ class OpenListenerTest {
       lab.ok("lab start c");
       assertThat(lab.run(FINALIZE).output()).contains("nothing was finalized", REMEDY);
 
-      assertThat(reload(file, open.replaceAll("( +)roles:", "$1addresses: [127.0.0.0/8]\n$0")))
-          .contains("Reloaded");
+      assertThat(reload(file, withAddresses(open))).contains("Reloaded");
       OperatedLab.await("it is finalized", () -> lab.run(FINALIZE).exitCode() == 0);
       Run load = lab.play(1, 90).get();
       assertThat(load.exitCode()).as(load.output()).isZero();
@@ -41,6 +41,29 @@ class OpenListenerTest {
       assertThat(Files.readAllLines(dir.resolve("logs/c-node1.log")))
           .anyMatch(line -> line.startsWith("hss: ") && line.contains(REMEDY));
     }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Only the agent that is asked reads its file",
+      withExceptions = AssertionError.class)
+  void anOlderCopyAtAnotherAgentStopsTheFinalizingToo() throws Exception {
+    EarlierReleaseTest.layOutWithData(dir, Path.of("src/test/fixtures/0.7.0"));
+    Path file = dir.resolve("deployment/hosts/127.0.0.1/cluster.yaml");
+    try (var lab = OperatedLab.ofNodes(dir, 0)) {
+      String open = Files.readString(file).replace("\ndiameter:\n", AGENT);
+      reload(file, withAddresses(open));
+      Files.writeString(file.resolveSibling("older.yaml"), open);
+      Path node = file.resolveSibling("c-node1.yaml");
+      lab.ok("lab kill c");
+      Files.writeString(node, Files.readString(node).replace("cluster.yaml", "older.yaml"));
+      lab.ok("lab start c");
+      assertThat(lab.run(FINALIZE).output()).contains("nothing was finalized", REMEDY);
+    }
+  }
+
+  private static String withAddresses(String open) {
+    return open.replaceAll("( +)roles:", "$1addresses: [127.0.0.0/8]\n$0");
   }
 
   /** Returns what site a logs meanwhile. */

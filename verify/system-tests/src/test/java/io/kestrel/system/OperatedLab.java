@@ -145,6 +145,15 @@ final class OperatedLab implements AutoCloseable {
     return load;
   }
 
+  /** Starts a continuous backup, and waits until it could be restored. */
+  Process follow(Path folder, Object... options) throws IOException {
+    Object[] arguments =
+        Stream.concat(Stream.of(folder, "--dir", dir), Stream.of(options)).toArray();
+    Process follower = Run.started("backup --follow", arguments);
+    assertThat(follower.inputReader().lines().anyMatch("following"::equals)).isTrue();
+    return follower;
+  }
+
   static void await(String what, Callable<Boolean> condition) throws Exception {
     for (Instant deadline = Instant.now().plusSeconds(60); !condition.call(); Thread.sleep(100)) {
       assertThat(Instant.now()).as("waiting until " + what).isBefore(deadline);

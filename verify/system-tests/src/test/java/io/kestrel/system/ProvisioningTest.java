@@ -30,6 +30,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.MethodOrderer;
@@ -40,6 +41,7 @@ import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What provisioning must not lose, spend or get wrong by default, on a lab of real processes. */
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
@@ -66,6 +68,28 @@ class ProvisioningTest {
     api.close();
     atB.close();
     lab.close();
+  }
+
+  @Test
+  @ExpectedToFail(value = "No partition knows all addresses", withExceptions = AssertionError.class)
+  void aStaticAddressHasOneHolder() {
+    Function<String, SubscriberWrite> row =
+        imsi ->
+            new SubscriberWrite(
+                imsi, "", K, null, K, null, null, null, null, Map.of("internet", "10.9.8.7"), null);
+    String first = "001017400000001";
+    String second = "001017400000002";
+    api.put(first, row.apply(first));
+    try {
+      assertThatThrownBy(
+              () -> {
+                api.put(second, row.apply(second));
+                api.delete(second);
+              })
+          .hasMessageContaining("10.9.8.7");
+    } finally {
+      api.delete(first);
+    }
   }
 
   @Test

@@ -15,12 +15,14 @@ import io.kestrel.client.NumberedCall;
 import io.kestrel.client.Provisioning;
 import io.kestrel.node.Tuning;
 import io.kestrel.protocol.Answer;
+import io.kestrel.protocol.Provision;
 import io.kestrel.protocol.Refusal;
 import io.kestrel.protocol.Request;
 import io.kestrel.protocol.Subscriber;
 import io.kestrel.simulator.cluster.NodeHost;
 import io.kestrel.simulator.world.Disk;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -31,6 +33,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Half of the partitions lose their last changes, and a number's is seldom its subscriber's. */
 class LostNumbersTest {
@@ -86,6 +89,26 @@ class LostNumbersTest {
           s.agent(B).start();
           s.run(300);
           probe(s, numbers);
+          awaitMending(s, numbers);
+        });
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Each partition loses changes of its own",
+      withExceptions = AssertionError.class)
+  @FailsOnlyWith("\\[the stored numbers]")
+  void noTwoSubscribersAreLeftWithOneNumber() {
+    Story.tellOfPartitions(
+        PARTITIONS,
+        Tuning.DEFAULT,
+        s -> {
+          Map<Integer, Integer> numbers = lose(s, Loss.WAIVER_BESIDE_AN_EMPTY_DISK);
+          s.run(15_000);
+          assertThat(readLocally(s, B, numbers.keySet()))
+              .map(answer -> ((Answer.Found) answer).state().subscriber().msisdn())
+              .as("the stored numbers")
+              .doesNotHaveDuplicates();
           awaitMending(s, numbers);
         });
   }
@@ -226,6 +249,16 @@ class LostNumbersTest {
             done.accept(answer);
           }
         }.start(client.nowNanos());
+  }
+
+  static List<Answer> readLocally(Story s, int site, Collection<Integer> subscribers) {
+    return all(
+        s,
+        site,
+        subscribers.stream()
+            .map(subscriber -> new Provision.Get(packedImsi(subscriber), false))
+            .<Call>map(get -> (client, done) -> client.call(get, client.nowNanos(), done))
+            .toList());
   }
 
   static List<Answer> all(Story s, int site, List<Call> calls) {

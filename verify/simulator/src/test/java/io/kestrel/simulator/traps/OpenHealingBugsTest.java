@@ -1,0 +1,116 @@
+package io.kestrel.simulator.traps;
+
+import static io.kestrel.simulator.traps.LostNodeTest.QUICK;
+import static io.kestrel.simulator.traps.LostNodeTest.sibling;
+import static io.kestrel.simulator.traps.LostNodeTest.standIn;
+import static io.kestrel.simulator.traps.LostNodeTest.suspendC;
+import static io.kestrel.simulator.traps.Story.A;
+import static io.kestrel.simulator.traps.Story.ALICE;
+import static io.kestrel.simulator.traps.Story.B;
+import static io.kestrel.simulator.traps.Story.tell;
+import static io.kestrel.simulator.world.World.MS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kestrel.simulator.cluster.NodeHost;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** The known issues of lost and slow nodes. */
+class OpenHealingBugsTest {
+
+  @Test
+  @ExpectedToFail(
+      value = "The silent node could be rebuilding from the lost one",
+      withExceptions = AssertionError.class)
+  @FailsOnlyWith("\\[rebuilds]")
+  void aNodeIsRebuiltBesideADeadSiteWhileOneOfTheThirdIsSilent() {
+    tell(
+        3,
+        QUICK,
+        s -> {
+          suspendC(s);
+          sibling(s, B).kill();
+          s.node(A).kill();
+          assertRebuilt(s);
+        });
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "No running node knows that the remaining site was up to date",
+      withExceptions = AssertionError.class)
+  @FailsOnlyWith("\\[rebuilds]")
+  void soItIsAfterAllItsSiblingsHaveRestarted() {
+    tell(
+        2,
+        QUICK,
+        s -> {
+          suspendC(s);
+          s.node(A).kill();
+          sibling(s, A).restart();
+          assertRebuilt(s);
+        });
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A move needs its source to answer in time",
+      withExceptions = AssertionError.class)
+  @FailsOnlyWith("\\[its replicas]")
+  void aNodeWithLongStallsHandsItsPartitionsOver() {
+    tell(
+        2,
+        QUICK,
+        s -> {
+          suspendC(s);
+          s.node(A).setStalls(1500 * MS);
+          s.run(30_000);
+          assertThat(s.node(A).status().getFirst().replicas()).as("its replicas").isEmpty();
+        });
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A site is far only if both of its links are long",
+      withExceptions = AssertionError.class)
+  @FailsOnlyWith("\\[the wait]")
+  void ownershipAvoidsOneLongLink() {
+    tell(s -> {
+      s.network.setQueue(A, B, 120 * MS);
+      s.network.setQueue(B, A, 120 * MS);
+      s.run(20_000);
+      assertThat(s.millisOf(s.first.register(ALICE, B))).as("the wait").isLessThan(150);
+    });
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "It keeps its half of the INDs without the end of its table",
+      withExceptions = AssertionError.class)
+  @FailsOnlyWith("\\[the held vector]")
+  void aHeldVectorOutlastsAStandInsPowerCut() {
+    tell(
+        2,
+        QUICK,
+        s -> {
+          Card card = new Card(s, 1).put(0);
+          s.node(A).kill();
+          s.run(10_500);
+          NodeHost standIn = standIn(s, A);
+          long held = card.fetchAs(10, A, 1).getFirst();
+          standIn.losePower();
+          standIn.start();
+          s.run(3000);
+          for (long mme = 11; mme < 15; mme++) {
+            assertThat(card.fetchAs(mme, A, 1)).hasSize(1).allMatch(card::accepts);
+          }
+          assertThat(card.accepts(held)).as("the held vector").isTrue();
+          card.delete();
+        });
+  }
+
+  private static void assertRebuilt(Story s) {
+    s.run(20_000);
+    assertThat(s.cluster.total("replicas_rebuilt_total")).as("rebuilds").isPositive();
+  }
+}

@@ -1,0 +1,138 @@
+package io.kestrel.simulator.traps;
+
+import static io.kestrel.check.TestSubscribers.packedImsi;
+import static io.kestrel.check.TestSubscribers.packedMsisdn;
+import static io.kestrel.simulator.traps.LostNodeTest.sibling;
+import static io.kestrel.simulator.traps.LostNumbersTest.all;
+import static io.kestrel.simulator.traps.LostNumbersTest.delete;
+import static io.kestrel.simulator.traps.LostNumbersTest.put;
+import static io.kestrel.simulator.traps.LostNumbersTest.readLocally;
+import static io.kestrel.simulator.traps.NumberMovesInASwapTest.stock;
+import static io.kestrel.simulator.traps.NumberMovesInASwapTest.swap;
+import static io.kestrel.simulator.traps.Story.A;
+import static io.kestrel.simulator.traps.Story.ALICE;
+import static io.kestrel.simulator.traps.Story.B;
+import static io.kestrel.simulator.traps.Story.C;
+import static io.kestrel.simulator.traps.Story.tell;
+import static io.kestrel.simulator.world.World.MS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kestrel.client.Round;
+import io.kestrel.node.Tuning;
+import io.kestrel.protocol.Answer;
+import io.kestrel.protocol.Feed;
+import io.kestrel.protocol.FeedPosition;
+import io.kestrel.protocol.Timings;
+import io.kestrel.simulator.traps.LostNumbersTest.Call;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** The known issues of writes and backups that need faults. */
+class OpenProvisioningBugsTest {
+
+  /** The checker does not watch subscribers from here on. */
+  private static final int SIM = 500;
+
+  @Test
+  @ExpectedToFail(
+      value = "A site that is alone can run no round: journal/backup-cut.md",
+      withExceptions = AssertionError.class)
+  @FailsOnlyWith("\\[the numbers of both SIMs]")
+  void aLoneSiteHoldsNoHalfOfASwap() {
+    Story.tellOfPartitions(
+        4,
+        Tuning.DEFAULT,
+        s -> {
+          int old =
+              IntStream.iterate(SIM, sim -> sim + 1)
+                  .filter(sim -> isOnTheFirstNode(s, sim) && !isOnTheFirstNode(s, sim + 1))
+                  .findFirst()
+                  .orElseThrow();
+          all(s, A, List.of(put(old, SIM), stock(old + 1)));
+          s.run(500);
+          s.cutOff(sibling(s, C));
+          s.run(2000);
+          assertThat(all(s, A, List.of(swap(s, old)))).containsExactly(Answer.DONE);
+          s.run(500);
+          s.network.isolate(C);
+          s.network.rejoin();
+          s.run(5000);
+          assertThat(readLocally(s, C, List.of(old, old + 1)))
+              .map(answer -> ((Answer.Found) answer).state().subscriber().msisdn())
+              .as("the numbers of both SIMs")
+              .contains(packedMsisdn(SIM));
+          s.heal();
+          all(s, A, List.of(delete(old), delete(old + 1)));
+        });
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "It cannot tell its disk from an old copy",
+      withExceptions = AssertionError.class)
+  @FailsOnlyWith("\\[its copy]")
+  void aLastSiteThatHasRebootedCanBeRead() {
+    tell(s -> {
+      s.network.isolate(C);
+      s.run(2000);
+      assertThat(readLocally(s, C, List.of(ALICE))).allMatch(Answer.Found.class::isInstance);
+      s.reboot(C);
+      s.run(5000);
+      assertThat(readLocally(s, C, List.of(ALICE)))
+          .as("its copy")
+          .allMatch(Answer.Found.class::isInstance);
+    });
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Only a quick round is known to hold no half of a swap: journal/backup-cut.md",
+      withExceptions = AssertionError.class)
+  @FailsOnlyWith("\\[the round is whole]")
+  void aBackupEndsBehindSlowLinksWhileRowsChange() {
+    tell(s -> {
+      slowDown(s, B);
+      List<FeedPosition> before = read(s, Round.now(1)).next();
+      all(s, A, List.of(put(SIM, SIM)));
+      assertThat(read(s, before).whole()).as("the round is whole").isTrue();
+      all(s, A, List.of(delete(SIM)));
+      s.network.setDetour(B, 0);
+    });
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A write that is half a second old yields: journal/audit-of-level-7.md",
+      withExceptions = AssertionError.class)
+  @FailsOnlyWith("\\[the racing writes]")
+  void racingWritesTakeTurnsBehindSlowLinks() {
+    tell(s -> {
+      all(s, A, List.of(put(SIM, SIM)));
+      slowDown(s, B);
+      assertThat(all(s, B, List.of(put(SIM, SIM + 1), put(SIM, SIM + 2))))
+          .as("the racing writes")
+          .allMatch(Answer.Stored.class::isInstance);
+      all(s, A, List.of(delete(SIM)));
+      s.network.setDetour(B, 0);
+    });
+  }
+
+  private static void slowDown(Story s, int site) {
+    s.network.setDetour(site, 250 * MS);
+    s.run(8000);
+  }
+
+  private static Round read(Story s, List<FeedPosition> positions) {
+    long beganNanos = s.world.nowNanos();
+    Feed.Read read = Round.reads(positions).getFirst();
+    Call call = (client, done) -> client.call(read, client.nowNanos(), done);
+    var changes = (Feed.Changes) all(s, B, List.of(call)).getFirst();
+    return Round.of(List.of(changes), s.world.nowNanos() - beganNanos, Timings.DEFAULT);
+  }
+
+  private static boolean isOnTheFirstNode(Story s, int sim) {
+    return s.cluster.holder(C, s.cluster.topology().partitionOf(packedImsi(sim))).equals(s.node(C));
+  }
+}

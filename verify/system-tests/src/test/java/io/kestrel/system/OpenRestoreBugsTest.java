@@ -1,0 +1,78 @@
+package io.kestrel.system;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kestrel.api.AdminClient;
+import io.kestrel.api.SubscriberView;
+import io.kestrel.backup.RestoreRule;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInstance;
+import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** The known issues of a restore from a folder. */
+@TestInstance(TestInstance.Lifecycle.PER_CLASS)
+class OpenRestoreBugsTest {
+  private static final int SUBSCRIBERS = 90;
+
+  private List<SubscriberView.State> lost;
+  private List<SubscriberView.State> restored;
+  private long jumpOfTheFile;
+
+  @BeforeAll
+  void loseAndRestore(@TempDir Path work) throws Exception {
+    Path folder = work.resolve("backups");
+    Path file = work.resolve("single.backup");
+    Path key = work.resolve("lab/deployment/authority/backup.key");
+    try (var lab = OperatedLab.ofNodes(work.resolve("lab"), SUBSCRIBERS)) {
+      lab.ok("backup", file);
+      lab.ok("load --air 0 --ulr 50 --srr 0 --mmes 6 --threads 1 --warm-up 0 --seconds 2");
+      // Three of those MMEs have left, so their cancels stay owed.
+      lab.play(2, SUBSCRIBERS).get();
+      assertThat(states(lab)).anyMatch(state -> !state.noticesOwed().isEmpty());
+      lab.follow(folder).destroyForcibly().waitFor();
+      lab.play(2, SUBSCRIBERS).get();
+      lost = states(lab);
+    }
+    try (var lab = OperatedLab.ofNodes(work.resolve("new"), 0)) {
+      lab.closeForRestore();
+      lab.ok("restore --key", key, folder);
+      restored = states(lab);
+    }
+    String plan = Run.hss("restore --dry-run --key", key, file).output();
+    jumpOfTheFile = Long.parseLong(plan.replaceAll("(?s).*SEQ jump: (\\d+).*", "$1"));
+  }
+
+  @Test
+  @ExpectedToFail(value = "A backup holds only cut-offs", withExceptions = AssertionError.class)
+  void theCancelsOfReplacedMmesAreStillOwed() {
+    assertThat(restored).anyMatch(state -> !state.noticesOwed().isEmpty());
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Nothing shows a move after its end",
+      withExceptions = AssertionError.class)
+  void noPhoneHasAFormerMme() {
+    for (int i = 0; i < SUBSCRIBERS; i++) {
+      assertThat(restored.get(i).mme()).isIn(null, lost.get(i).mme());
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The file's ledger lacks that restore",
+      withExceptions = AssertionError.class)
+  void aLaterRestoreFromASingleFileJumpsPastIt() {
+    assertThat(jumpOfTheFile).isGreaterThanOrEqualTo(2 * RestoreRule.STEP);
+  }
+
+  private static List<SubscriberView.State> states(OperatedLab lab) throws Exception {
+    try (AdminClient api = lab.api()) {
+      return api.list(null, SUBSCRIBERS).subscribers().stream().map(SubscriberView::state).toList();
+    }
+  }
+}
