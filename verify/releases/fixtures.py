@@ -1,5 +1,6 @@
 """Writes this release's files for EarlierReleaseTest, and prints the row that the test needs."""
 
+import json
 import shutil
 import subprocess
 import sys
@@ -13,14 +14,32 @@ from .lab import CHECKOUT, GOLD, THIS_RELEASE, Lab
 
 FIXTURES = CHECKOUT / "verify/system-tests/src/test/fixtures"
 LOAD = "load --mmes 3 --threads 1 --warm-up 0"
+SHOWN = ["catalogue", *(f"subscribers/{imsi_of(index)}" for index in range(98))]
 IGNORES_ITS_BAR, OWED_A_CANCEL, DELETED, CHANGED = map(imsi_of, (2, 3, 98, 99))
 
 
+def use_every_record(lab: Lab, name: str, first: int) -> None:
+    """Stores one of each kind that level 7 has brought, on three subscribers from the first on."""
+    traveller, old, new = (f"subscribers/{imsi_of(first + offset)}" for offset in range(3))
+    partner = {"plmns": ["20801"], "apns": ["internet"], "maxDownlink": 50_000_000}
+    lab.api(f"roaming/{name}", "PUT", {"default": "deny", "partners": [partner]})
+    lab.api(f"apns/{name}", "PUT", {"gateway": "192.0.2.17", "chargingCharacteristics": "0400"})
+    lab.api(f"ims/{name}", "PUT", {"domain": "ims.example.org", "offlineCharging": ["aaa://cdf.example.org"]})
+    lab.api(f"profiles/{name}", "PUT", {"roaming": name, "ims": name, "deniedRats": ["geran"], "rfsp": 7})
+    document = {"serviceIndication": name, "serviceData": "<ServiceData><simservs/></ServiceData>"}
+    own = {"profile": name, "extraApns": [name], "ims": {"stnSr": "4478", "repositoryData": [document]}}
+    lab.api(traveller, "PATCH", own)
+    lab.api(new, "PATCH", {"msisdn": "", "status": "stock", "iccid": f"89001010000000000{first}"})
+    lab.api(f"{old}:swap", "POST", {"to": imsi_of(first + 2)})
+    lab.hss(f"{LOAD} --subscribers 90 --air 100 --ulr 50 --srr 20 --seconds 2 --adversary ims --ims-rate 100")
+
+
 def live(lab: Lab) -> None:
-    lab.hss("lab up --partitions 8 --shards 1 --subscribers 100")
     lab.api("profiles/gold", "PUT", GOLD)
+    use_every_record(lab, "snapshot", 90)
     lab.hss(f"{LOAD} --subscribers 90 --air 200 --ulr 100 --srr 20 --seconds 5")
     lab.write_snapshots()
+    use_every_record(lab, "logged", 93)
     lab.api(f"subscribers/{CHANGED}", "PATCH", {"profile": "gold", "barred": True, "msisdn": "4477"})
     lab.api(f"subscribers/{DELETED}", "DELETE")
     lab.api(f"subscribers/{IGNORES_ITS_BAR}", "PATCH", {"barred": True})
@@ -30,7 +49,8 @@ def live(lab: Lab) -> None:
 
 
 def write(lab: Lab, out: Path) -> None:
-    out.mkdir()
+    shown = {path: lab.api(path) for path in SHOWN}
+    (out / "shown.json").write_text(json.dumps(shown) + "\n")
     lab.hss("backup", out / "subscribers.backup")
     lab.hss("lab down")
     authority, data = lab.deployment / "authority", lab.folder / "data"
@@ -50,7 +70,9 @@ def main() -> None:
         if out.exists():
             sys.exit(f"{out} exists. Raise the version first, or name another folder.")
         try:
-            live(lab)
+            lab.hss("lab up --partitions 8 --shards 1 --subscribers 100")
+            with lab.followed(Path(work, "files/continuous")):
+                live(lab)
             states = [lab.api(f"subscribers/{imsi_of(0)}", site=site)["state"] for site in range(3)]
             write(lab, Path(work, "files"))
         finally:

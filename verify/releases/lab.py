@@ -8,7 +8,8 @@ import signal
 import subprocess
 import time
 import urllib.request
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
 from pathlib import Path
 from typing import Any
 
@@ -49,6 +50,18 @@ class Lab:
         except RuntimeError as error:
             return str(error)
         return ""
+
+    @contextmanager
+    def followed(self, folder: Path) -> Iterator[None]:
+        """The continuous backup in that folder has all that happens meanwhile."""
+        with subprocess.Popen(self.command("backup --follow", folder), stdout=subprocess.PIPE, text=True) as follower:
+            try:
+                if "following\n" not in (follower.stdout or ()):
+                    raise RuntimeError("the follower has ended")
+                yield
+                time.sleep(5)  # It may trail by so much.
+            finally:
+                follower.terminate()
 
     def finalize(self) -> None:
         self.hss("cluster finalize")

@@ -3,6 +3,8 @@ package io.kestrel.system;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
 import io.kestrel.api.AdminClient;
 import io.kestrel.api.SubscriberView;
 import io.kestrel.config.ProcessConfig;
@@ -14,7 +16,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.security.MessageDigest;
+import java.util.ArrayList;
 import java.util.HexFormat;
+import java.util.List;
+import java.util.Set;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
@@ -43,6 +48,8 @@ class EarlierReleaseTest {
   private static final String CANCELLED = "001010000000003";
   private static final String DELETED = "001010000000098";
   private static final String CHANGED = "001010000000099";
+  private static final String SHOWN = "shown.json";
+  private static final Set<String> RAISED_BY_A_START = Set.of("sqn", "nextSeq");
 
   private final Path files;
   private final long highestSeqIssued;
@@ -73,11 +80,20 @@ class EarlierReleaseTest {
         assertThat(api.get(CHANGED))
             .extracting(SubscriberView::msisdn, SubscriberView::profile, SubscriberView::barred)
             .containsExactly("4477", "gold", true);
+        if (isOfLevel7()) {
+          new ObjectMapper()
+              .readTree(Files.readString(files.resolve(SHOWN)))
+              .forEachEntry((path, shown) ->
+                  assertStillShown(
+                      path, shown, api.call("GET", "/v1/" + path, null, JsonNode.class)));
+        }
       }
       assertThat(lab.ok("subscriber show +4477")).contains(CHANGED);
       assertThat(lab.ok("profile list")).containsPattern("gold .* internet, ims");
-      assertThat(lab.run("status").output()).contains("Feature level: 6", "ALARM NOT_FINALIZED");
-      assertThat(lab.run("cluster finalize --without d").output()).contains("such as a-node1");
+      if (!isOfLevel7()) {
+        assertThat(lab.run("status").output()).contains("Feature level: 6", "ALARM NOT_FINALIZED");
+        assertThat(lab.run("cluster finalize --without d").output()).contains("such as a-node1");
+      }
       Future<Run> playing = lab.play(1, 90);
       for (int repeat = 0; repeat < 2; repeat++) {
         assertThat(lab.ok("cluster finalize")).isEqualTo("The cluster is at level 7.");
@@ -115,6 +131,45 @@ class EarlierReleaseTest {
             "true",
             HexFormat.of().formatHex(keys, 0, 16),
             HexFormat.of().formatHex(keys, 16, 32));
+    if (isOfLevel7()) {
+      Path followed = work.resolve("followed.csv");
+      Run.hss("export --clear-keys --key", key, "--backup", files.resolve("continuous"), followed);
+      assertThat(withoutSqns(followed)).hasSameElementsAs(withoutSqns(cards));
+    }
+  }
+
+  private boolean isOfLevel7() {
+    return Files.exists(files.resolve(SHOWN));
+  }
+
+  /** A later release may show more. */
+  private static void assertStillShown(String path, JsonNode shown, JsonNode now) {
+    if (shown.isValueNode()) {
+      assertThat(now).as(path).isEqualTo(shown);
+    } else if (shown.isArray()) {
+      assertThat(now.size()).as(path).isEqualTo(shown.size());
+      for (int i = 0; i < shown.size(); i++) {
+        assertStillShown(path + "/" + i, shown.get(i), now.get(i));
+      }
+    } else {
+      shown.forEachEntry((name, value) -> {
+        if (RAISED_BY_A_START.contains(name)) {
+          assertThat(now.path(name).asLong()).as(path).isGreaterThanOrEqualTo(value.asLong());
+        } else {
+          assertStillShown(path + "/" + name, value, now.path(name));
+        }
+      });
+    }
+  }
+
+  private static List<List<String>> withoutSqns(Path cards) throws IOException {
+    List<List<String>> rows =
+        Files.readAllLines(cards).stream()
+            .<List<String>>map(row -> new ArrayList<>(List.of(row.split(",", -1))))
+            .toList();
+    int column = rows.getFirst().indexOf("sqn");
+    rows.forEach(row -> row.remove(column));
+    return rows;
   }
 
   /** A lab that has yet to start, on the data folders among a release's files. */
