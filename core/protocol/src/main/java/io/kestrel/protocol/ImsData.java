@@ -10,14 +10,33 @@ import org.jspecify.annotations.Nullable;
  * What the IMS has written about a subscriber, as backups and SIM swaps carry it.
  *
  * @param stnSr the one that replaces the profile's, or {@link Digits#NONE}
+ * @param extent what a write of it replaces
  */
 public record ImsData(
     @Nullable ImsRegistration registration,
     long stnSr,
     List<RepositoryData> documents,
-    List<ShSubscription> subscriptions)
+    List<ShSubscription> subscriptions,
+    Extent extent)
     implements Encodable {
   public static final ImsData NONE = new ImsData(null, Digits.NONE, List.of(), List.of());
+
+  private static final Extent[] EXTENTS = Extent.values();
+
+  /** Only a restore or a swap replaces all. An operator writes each document as a PUR does. */
+  public enum Extent {
+    ALL,
+    ITS_DOCUMENTS,
+    ITS_DOCUMENTS_AND_STN_SR
+  }
+
+  public ImsData(
+      @Nullable ImsRegistration registration,
+      long stnSr,
+      List<RepositoryData> documents,
+      List<ShSubscription> subscriptions) {
+    this(registration, stnSr, documents, subscriptions, Extent.ALL);
+  }
 
   /** Whether a profile could hold this number as its STN-SR, as it must for the MME. */
   public static boolean isStnSr(long number) {
@@ -34,12 +53,17 @@ public record ImsData(
     return new ImsData(null, Digits.NONE, documents, subscriptions);
   }
 
+  public ImsData replacingAll() {
+    return new ImsData(registration, stnSr, documents, subscriptions);
+  }
+
   public static ImsData decode(Decoder in) {
     return new ImsData(
         in.getBoolean() ? ImsRegistration.decode(in) : null,
         in.getLong(),
         in.getAll(RepositoryData::decode),
-        in.getAll(ShSubscription::decode));
+        in.getAll(ShSubscription::decode),
+        in.getEnum(EXTENTS));
   }
 
   @Override
@@ -47,6 +71,7 @@ public record ImsData(
     out.putOptional(registration)
         .putLong(stnSr)
         .putAll(documents, out::put)
-        .putAll(subscriptions, out::put);
+        .putAll(subscriptions, out::put)
+        .putEnum(extent);
   }
 }

@@ -36,11 +36,9 @@ final class Parts {
         yield state.eps.apply(entry, items);
       }
       case Provision.Put put ->
-          state.ims.repository.provision(
-              entry, put.key(), put.subscriber().imsData(), () -> state.eps.apply(entry, put));
+          state.ims.repository.put(entry, put.subscriber(), () -> state.eps.apply(entry, put));
       case Provision.Delete delete ->
-          state.ims.repository.provision(
-              entry, delete.key(), null, () -> state.eps.apply(entry, delete));
+          state.ims.repository.provision(entry, delete.key(), () -> state.eps.apply(entry, delete));
       case Request.EpsChange eps -> state.eps.apply(entry, eps);
       case ImsRequest.ImsChange ims -> state.ims.apply(entry, ims);
     };

@@ -27,7 +27,7 @@ public record ImsDataSpec(
     @Nullable Registration registration) {
   private static final String HOST = "[!-~]{1,255}";
 
-  /** {@code serviceData} is that element of TS 29.328, with its tags. */
+  /** {@code serviceData} is that element of TS 29.328, with its tags. Empty, it deletes. */
   public record Document(
       @Nullable String serviceIndication,
       @Nullable Integer sequenceNumber,
@@ -37,10 +37,11 @@ public record ImsDataSpec(
     }
 
     RepositoryData toData() {
-      return RepositoryData.of(
-          requireNonNullElse(serviceIndication, ""),
-          requireNonNullElse(sequenceNumber, 0),
-          requireNonNullElse(serviceData, "").strip());
+      String indication = requireNonNullElse(serviceIndication, "");
+      int number = requireNonNullElse(sequenceNumber, 0);
+      return "".equals(serviceData)
+          ? RepositoryData.empty(indication, number)
+          : RepositoryData.of(indication, number, requireNonNullElse(serviceData, "").strip());
     }
   }
 
@@ -126,10 +127,14 @@ public record ImsDataSpec(
           "there are over " + ShSubscription.MAX + " subscriptions");
       long number = stnSr == null ? Digits.NONE : Digits.pack(stnSr.replaceFirst("^\\+", ""));
       require(
-          stnSr == null || (number != Digits.NONE && ImsData.isStnSr(number)),
+          stnSr == null || stnSr.isEmpty() || (number != Digits.NONE && ImsData.isStnSr(number)),
           "stnSr must be an international number");
       return new ImsData(
-          registration == null ? null : registration.toData(), number, documents, wishes);
+          registration == null ? null : registration.toData(),
+          number,
+          documents,
+          wishes,
+          stnSr == null ? ImsData.Extent.ITS_DOCUMENTS : ImsData.Extent.ITS_DOCUMENTS_AND_STN_SR);
     } catch (IllegalArgumentException | DateTimeParseException e) {
       throw ApiException.invalid("ims: " + e.getMessage());
     }

@@ -2,6 +2,7 @@ package io.kestrel.interop;
 
 import static io.kestrel.lab.LabShape.IMS_DOMAIN;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.kestrel.diameter.Command;
@@ -237,9 +238,39 @@ class ShTest extends LabTest {
         "c",
         "PATCH",
         phone.path(),
-        "ims: {repositoryData: [{serviceIndication: mmtel, serviceData: '<ServiceData>ours</ServiceData>'}]}");
+        "ims: {repositoryData: [{serviceIndication: mmtel, sequenceNumber: 1, serviceData: '<ServiceData>ours</ServiceData>'}]}");
     assertThat(at(awaitPnr(second, "ours"), NUMBER)).isEqualTo("1");
     assertResult(pur(1, "from a stale copy"), "E5105");
+  }
+
+  @Test
+  void theOperatorUndoesNothingThatAServerHasWritten() throws Exception {
+    first.get(pur(0, "read by the operator"));
+    first.get(pur(1, "written since"));
+    JsonNode written = stored();
+    for (String stale :
+        List.of(
+            "serviceData: '<ServiceData/>'",
+            "serviceData: '<ServiceData/>', sequenceNumber: 1",
+            "serviceData: '', sequenceNumber: 1")) {
+      assertThatThrownBy(() -> writeDocument("barred: true,", "mmtel", stale))
+          .hasMessageContaining("lacks its next sequenceNumber");
+    }
+    assertThat(lab.admin("c", "GET", phone.path(), "").get("barred").asBoolean()).isFalse();
+
+    String large = "serviceData: '<ServiceData>" + "x".repeat(25_000) + "</ServiceData>'";
+    writeDocument("", "other", large);
+    writeDocument("", "other", large);
+    assertThatThrownBy(() -> writeDocument("", "third", large)).hasMessageContaining("40000 bytes");
+    writeDocument("", "other", "serviceData: '', sequenceNumber: 1");
+    assertThat(stored()).isEqualTo(written);
+
+    lab.admin("c", "PATCH", phone.path(), "ims: {stnSr: '4477'}");
+    assertThat(stored().get("repositoryData")).isEqualTo(written.get("repositoryData"));
+    writeDocument("", "mmtel", "serviceData: '<ServiceData/>', sequenceNumber: 2");
+    assertThat(stored().get("stnSr").asText()).isEqualTo("4477");
+    lab.admin("c", "PATCH", phone.path(), "ims: {stnSr: ''}");
+    assertThat(stored().has("stnSr")).isFalse();
   }
 
   @Test
@@ -264,6 +295,16 @@ class ShTest extends LabTest {
   @Test
   void anMmeMayNotAsk() throws Exception {
     assertThat(peer(own(), "a").askOnce(udr(17)).result()).isEqualTo("5003");
+  }
+
+  private void writeDocument(String otherFields, String indication, String fields)
+      throws IOException {
+    lab.admin(
+        "c",
+        "PATCH",
+        phone.path(),
+        "{%s ims: {repositoryData: [{serviceIndication: %s, %s}]}}"
+            .formatted(otherFields, indication, fields));
   }
 
   private JsonNode stored() throws IOException {

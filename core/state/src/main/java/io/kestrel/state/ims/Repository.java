@@ -4,6 +4,7 @@ import io.kestrel.codec.Decoder;
 import io.kestrel.codec.Encoder;
 import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.Digits;
+import io.kestrel.protocol.ImsAnswer.Outcome;
 import io.kestrel.protocol.ImsData;
 import io.kestrel.protocol.ImsRegistration;
 import io.kestrel.protocol.ImsRegistration.State;
@@ -12,6 +13,7 @@ import io.kestrel.protocol.RepositoryData;
 import io.kestrel.protocol.ShSubscription;
 import io.kestrel.protocol.ShSubscription.Data;
 import io.kestrel.protocol.SimStatus;
+import io.kestrel.protocol.Subscriber;
 import io.kestrel.state.entry.Applying;
 import io.kestrel.state.ims.ShSubscriptions.Held;
 import io.kestrel.state.ims.ShSubscriptions.Subject;
@@ -43,9 +45,41 @@ public final class Repository {
     documents = new Blobs(FIRST_CHUNK, memory);
   }
 
-  /** Applies an operator's put or deletion, and then what that means here. */
-  public Answer provision(
-      Applying entry, long imsi, @Nullable ImsData given, Supplier<Answer> write) {
+  /** Applies an operator's put, unless it would undo what a server has written. */
+  public Answer put(Applying entry, Subscriber wanted, Supplier<Answer> write) {
+    ImsData given = wanted.imsData();
+    if (given == null) {
+      return provision(entry, wanted.imsi(), write);
+    }
+    int row = state.subscribers.find(wanted.imsi());
+    boolean existed = row != SubscriberTable.NO_ROW;
+    List<RepositoryData> stored =
+        existed && state.subscribers.msisdn(row) == wanted.msisdn() ? of(row) : List.of();
+    boolean replacesAll = given.extent() == ImsData.Extent.ALL;
+    List<RepositoryData> all = new ArrayList<>(replacesAll ? List.of() : stored);
+    for (RepositoryData document : given.documents()) {
+      RepositoryData former = find(stored, document.serviceIndication());
+      RepositoryData next = over(former, document);
+      if (!replacesAll && !next.equals(former) && !next.equals(document)) {
+        return Outcome.OUT_OF_SYNC.answer();
+      }
+      all.remove(former);
+      if (!next.isEmpty()) {
+        all.add(next);
+      }
+    }
+    if (!RepositoryData.fit(all)) {
+      return Outcome.TOO_MUCH_DATA.answer();
+    }
+    Answer answer = provision(entry, wanted.imsi(), write);
+    if (answer instanceof Answer.Stored) {
+      adopt(entry, state.subscribers.find(wanted.imsi()), given, all, existed);
+    }
+    return answer;
+  }
+
+  /** Applies an operator's put or deletion, and ends what belonged to a number that has gone. */
+  public Answer provision(Applying entry, long imsi, Supplier<Answer> write) {
     int row = state.subscribers.find(imsi);
     boolean existed = row != SubscriberTable.NO_ROW;
     long number = existed ? state.subscribers.msisdn(row) : Digits.NONE;
@@ -56,9 +90,6 @@ public final class Repository {
     }
     if (deleted) {
       state.eps.setStnSr(entry, row, Digits.NONE);
-    }
-    if (given != null && answer instanceof Answer.Stored) {
-      adopt(entry, state.subscribers.find(imsi), given, existed);
     }
     return answer;
   }
@@ -155,7 +186,8 @@ public final class Repository {
   }
 
   /** A restore creates its subscribers, and so does not send every server a PNR for each. */
-  private void adopt(Applying entry, int row, ImsData given, boolean tells) {
+  private void adopt(
+      Applying entry, int row, ImsData given, List<RepositoryData> next, boolean tells) {
     long number = state.subscribers.msisdn(row);
     List<Held> all = state.subscriptions.of(row);
     for (ShSubscription wish : given.subscriptions()) {
@@ -166,17 +198,23 @@ public final class Repository {
       }
     }
     state.subscriptions.set(row, all);
-    List<RepositoryData> stored = of(row);
-    store(row, given.documents().stream().map(each -> over(stored, each)).toList(), _ -> tells);
-    state.eps.setStnSr(entry, row, given.stnSr());
+    store(
+        row,
+        next,
+        held ->
+            tells
+                && (given.extent() == ImsData.Extent.ALL
+                    || find(given.documents(), held.subject().serviceIndication()) != null));
+    if (given.extent() != ImsData.Extent.ITS_DOCUMENTS) {
+      state.eps.setStnSr(entry, row, given.stnSr());
+    }
     if (given.registration() != null) {
       state.assignments.restore(entry, row, given.registration());
     }
   }
 
   /** A server that has read the stored document must not be able to write over a different one. */
-  private static RepositoryData over(List<RepositoryData> all, RepositoryData given) {
-    RepositoryData stored = find(all, given.serviceIndication());
+  private static RepositoryData over(@Nullable RepositoryData stored, RepositoryData given) {
     if (stored == null) {
       return given;
     }

@@ -3,7 +3,9 @@ package io.kestrel.admin.cluster;
 import io.kestrel.api.ApiException;
 import io.kestrel.api.RowErrors;
 import io.kestrel.protocol.Answer;
+import io.kestrel.protocol.ImsAnswer;
 import io.kestrel.protocol.Refusal;
+import io.kestrel.protocol.RepositoryData;
 import java.util.List;
 
 /** What a node's refusal means to a user of the API. */
@@ -46,6 +48,14 @@ public final class Refusals {
   public static ApiException explain(Answer answer) {
     if (answer instanceof Answer.Claim holder) {
       return new ApiException(ApiException.CONFLICT, RowErrors.numberTaken(holder.imsi()));
+    }
+    if (answer instanceof Answer.Ims ims) {
+      return new ApiException(
+          ApiException.CONFLICT,
+          ims.outcome() == ImsAnswer.Outcome.TOO_MUCH_DATA
+              ? "not stored: with those that it has, the subscriber would have over %d documents or %d bytes of repository data"
+                  .formatted(RepositoryData.MAX_DOCUMENTS, RepositoryData.MAX_BYTES)
+              : "not stored: a document differs from the stored one, and lacks its next sequenceNumber: read state.ims again, and add 1 to the number of each document that you change");
     }
     Refusal reason =
         answer instanceof Answer.Missing

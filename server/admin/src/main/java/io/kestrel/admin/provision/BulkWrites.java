@@ -14,6 +14,7 @@ import io.kestrel.client.Provisioning;
 import io.kestrel.codec.Level;
 import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.Digits;
+import io.kestrel.protocol.ImsData;
 import io.kestrel.protocol.Item;
 import io.kestrel.protocol.Plan;
 import io.kestrel.protocol.Provision;
@@ -60,7 +61,9 @@ final class BulkWrites {
    * {@link Answer.Found} that it was there with other keys.
    */
   BulkLoad.Operation of(SubscriberWrite row, Subscriber subscriber) {
-    return new RowWrite(row, subscriber);
+    ImsData ims = subscriber.imsData();
+    return new RowWrite(
+        row, verbatim && ims != null ? subscriber.withImsData(ims.replacingAll()) : subscriber);
   }
 
   static boolean hasOtherKeys(Subscriber wanted, Subscriber stored) {

@@ -626,14 +626,14 @@ components:
         repositoryData:
           type: array
           maxItems: 16
-          description: A write replaces them all
+          description: A write changes only those that it names
           items:
             type: object
             properties:
               serviceIndication: {type: string}
-              sequenceNumber: {type: integer, description: "For a new document, 0 by default. A changed one gets its next"}
-              serviceData: {type: string, description: "The ServiceData element with its tags. All may have 40,000 bytes together"}
-        stnSr: {type: string, description: "It replaces the profile's"}
+              sequenceNumber: {type: integer, description: "For a new document, 0 by default. A change needs the stored one's next, or the write gets 409"}
+              serviceData: {type: string, description: "The ServiceData element with its tags, or empty to delete the document. All may have 40,000 bytes together"}
+        stnSr: {type: string, description: "It replaces the profile's. Empty, it gives that back"}
         subscriptions:
           type: array
           maxItems: 32
