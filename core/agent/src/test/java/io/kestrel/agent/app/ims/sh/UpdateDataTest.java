@@ -5,9 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
 import io.kestrel.protocol.RepositoryData;
-import io.kestrel.protocol.Xml;
+import java.io.StringReader;
 import java.util.List;
 import java.util.SplittableRandom;
+import javax.xml.stream.XMLInputFactory;
+import javax.xml.stream.XMLStreamException;
+import javax.xml.stream.XMLStreamReader;
 import org.junit.jupiter.api.Test;
 
 class UpdateDataTest {
@@ -28,6 +31,9 @@ class UpdateDataTest {
         List.of(
             "<!DOCTYPE Sh-Data [<!ENTITY e 'text'>]>" + around("<ServiceData/>"),
             around("<ServiceData>&e;</ServiceData>"),
+            around("<ServiceData>\uffff</ServiceData>"),
+            around("<ServiceData>text \1 ]]></ServiceData>"),
+            around("<ServiceData><undeclared:a/></ServiceData>"),
             around("<!-- <ServiceData/> -->"),
             around("<x:ServiceData>text</x:ServiceData>"),
             around("<Servicedata>text</Servicedata>"),
@@ -41,7 +47,7 @@ class UpdateDataTest {
   }
 
   @Test
-  void damagedInputIsRefusedOrGivesWellFormedData() {
+  void damagedInputIsRefusedOrGivesWellFormedData() throws XMLStreamException {
     var random = new SplittableRandom(1);
     byte[] sound =
         ("<?xml version='1.0'?><!--DOCTYPE a [<!ENTITY e 'x'>]-->" + around(DATA)).getBytes(UTF_8);
@@ -63,7 +69,13 @@ class UpdateDataTest {
       } catch (IllegalArgumentException refused) {
         continue;
       }
-      Xml.read("<Sh-Data>" + data.element() + "</Sh-Data>", _ -> {});
+      // The JDK's parser judges ours.
+      XMLStreamReader judge =
+          XMLInputFactory.newDefaultFactory()
+              .createXMLStreamReader(new StringReader("<Sh-Data>" + data.element() + "</Sh-Data>"));
+      while (judge.hasNext()) {
+        judge.next();
+      }
       assertThat(data.isEmpty()).isFalse();
       taken++;
     }
