@@ -109,7 +109,7 @@ final class Forwarder {
       case WAIT -> link.begin();
       case REFUSE -> {
         peers.metrics().count(AgentMetrics.Event.SHED);
-        rejections.reject(link, envelope, request.command(), relay.undeliverable);
+        rejections.reject(link, envelope, request.command(), relay.shed);
       }
     }
     return true;

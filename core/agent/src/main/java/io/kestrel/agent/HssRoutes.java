@@ -77,7 +77,7 @@ final class HssRoutes {
             transactions.next().envelope,
             request.command(),
             link.fields().subscriber(),
-            relay.undeliverable);
+            relay.shed);
       }
     }
   }

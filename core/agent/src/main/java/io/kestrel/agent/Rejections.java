@@ -26,7 +26,7 @@ final class Rejections {
     }
     // We do not know this answer's grammar, so it takes that of an error (RFC 6733 7.1.5).
     envelope.beginAnswer(out, fault.result()).markError().putEncoded(origin);
-    fault.putFailedAvp(out);
+    fault.putDetails(out);
     link.connection().send(envelope.endAnswer(out));
     link.metrics().record(command, fault.result(), 0);
   }

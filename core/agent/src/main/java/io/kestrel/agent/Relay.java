@@ -38,7 +38,8 @@ final class Relay {
   /** The request itself may be what ends each connection. */
   private static final int MAX_RESENDS = 2;
 
-  final DiameterException undeliverable = new DiameterException(Result.UNABLE_TO_DELIVER);
+  final DiameterException shed = DiameterException.shed(Result.UNABLE_TO_DELIVER);
+  private final DiameterException undeliverable = new DiameterException(Result.UNABLE_TO_DELIVER);
 
   private final MessageWriter out = new MessageWriter();
   private final Message view = new Message();
@@ -305,7 +306,7 @@ final class Relay {
     if (relayed.refusal != null) {
       pass(relayed, relayed.refusal);
     } else if (withheld && relayed.sender != null && relayed.resends == MAX_RESENDS) {
-      fail(relayed, new DiameterException(Result.base(relayed.sender.rule().busyCode())));
+      fail(relayed, DiameterException.shed(Result.base(relayed.sender.rule().busyCode())));
     } else {
       fail(relayed, undeliverable);
     }

@@ -1,8 +1,11 @@
 package io.kestrel.agent;
 
+import static java.util.Objects.requireNonNullElse;
+
 import io.kestrel.agent.app.Asked;
 import io.kestrel.agent.app.Handler;
 import io.kestrel.agent.messages.RequestFields;
+import io.kestrel.agent.messages.Results;
 import io.kestrel.agent.overload.Arrival;
 import io.kestrel.agent.peers.Origin;
 import io.kestrel.agent.peers.PeerLink;
@@ -13,6 +16,7 @@ import io.kestrel.diameter.Avp;
 import io.kestrel.diameter.Command;
 import io.kestrel.diameter.Envelope;
 import io.kestrel.diameter.Message;
+import io.kestrel.diameter.Reason;
 import io.kestrel.diameter.Result;
 import io.kestrel.protocol.Age;
 import io.kestrel.protocol.Answer;
@@ -147,6 +151,8 @@ final class Transaction extends Call implements Handler.Caller {
 
   @Override
   public void refuse(Refusal reason) {
+    refusedAs = reason;
+    timedOut = false;
     transactions.finish(this, reason.answer());
   }
 
@@ -182,6 +188,23 @@ final class Transaction extends Call implements Handler.Caller {
     return answer instanceof Answer.Refused(Refusal reason)
         ? asked.resultOf(reason, busy(origin.rule(), asked.work(), retransmitted), fateUnknown())
         : asked.resultOf(answer);
+  }
+
+  /** Why the request has failed with this answer, or with none. */
+  Reason reasonOf(@Nullable Answer answer) {
+    if (!(answer instanceof Answer.Refused(Refusal told))) {
+      return answer == null ? Reason.UNCONFIRMED : Reason.INTERNAL_ERROR;
+    }
+    Reason reason =
+        timedOut ? Reason.TIMEOUT : Results.reasonOf(requireNonNullElse(refusedAs, told));
+    boolean yielded = reason == Reason.OLD_COPY || reason == Reason.STRAGGLER;
+    return yielded && age.isHeldUp() ? Reason.HELD_UP : reason;
+  }
+
+  /** The node's answer has come too late to be passed on. */
+  Answer timeOut() {
+    timedOut = true;
+    return Refusal.FATE_UNKNOWN.answer();
   }
 
   Result fateUnknown() {

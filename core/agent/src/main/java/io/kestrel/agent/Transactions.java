@@ -19,6 +19,7 @@ import io.kestrel.diameter.DiameterException;
 import io.kestrel.diameter.Envelope;
 import io.kestrel.diameter.Message;
 import io.kestrel.diameter.MessageWriter;
+import io.kestrel.diameter.Reason;
 import io.kestrel.diameter.Result;
 import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.Digits;
@@ -140,7 +141,7 @@ final class Transactions {
     if (envelope.offersDoic()) {
       Admission.putFeatures(out);
     }
-    fault.putFailedAvp(out);
+    fault.putDetails(out);
     link.connection().send(envelope.endAnswer(out));
     link.metrics().record(command, fault.result(), 0);
     peers.traces().offer(subscriber, link.host(), false, out.array(), 0);
@@ -177,6 +178,7 @@ final class Transactions {
 
       @Override
       protected void onResult(Answer answer) {
+        transaction.failAs(this);
         finish(transaction, answer);
       }
     }.start(transaction.arrivedNanos);
@@ -221,9 +223,12 @@ final class Transactions {
         && nowNanos - original.arrivedNanos >= timings.answerNanos()) {
       // It might arrive after its entry is quiet, and so behind a final cancel.
       peers.metrics().count(AgentMetrics.Event.ANSWER_TOO_LATE);
-      answer = Refusal.FATE_UNKNOWN.answer();
+      answer = original.timeOut();
     }
     for (Transaction next = original; next != null; next = next.retry) {
+      if (next.retry != null) {
+        next.retry.failAs(original);
+      }
       if (!isRelayed(original, next, answer)) {
         write(next, next.resultOf(answer), answer);
       }
@@ -271,6 +276,9 @@ final class Transactions {
     }
     if (answer != null && !result.isProtocolError()) {
       transaction.asked.putBody(out, answer);
+    }
+    if (Reason.isDueFor(result)) {
+      transaction.reasonOf(answer).put(out);
     }
     transaction.envelope.endAnswer(out);
     if (answer instanceof Answer.Registered) {

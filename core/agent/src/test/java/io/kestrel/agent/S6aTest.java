@@ -16,6 +16,7 @@ import io.kestrel.diameter.Avp;
 import io.kestrel.diameter.Command;
 import io.kestrel.diameter.Message;
 import io.kestrel.diameter.MessageWriter;
+import io.kestrel.diameter.Reason;
 import io.kestrel.diameter.Result;
 import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.Apn;
@@ -108,6 +109,41 @@ class S6aTest {
     rig.advance(600 * MS); // The answer waits until the ULR could no longer displace a newer one.
     assertThat(mme.result().code()).isEqualTo(3002);
     assertThat(resultOf(mme.ulr(IMSI).markRetransmitted(), Refusal.BUSY).code()).isEqualTo(3002);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "BUSY, node_busy",
+    "FATE_UNKNOWN, unconfirmed",
+    "STRAGGLER, straggler",
+    "OLD_COPY, old_copy",
+    "NOTICE_IN_FLIGHT, notice_in_flight",
+    "KEYS_MISSING, internal_error",
+    "USER_UNKNOWN, ''"
+  })
+  void aResultWithSeveralCausesNamesItsOwn(Refusal refusal, String reason) {
+    mme.write(mme.ulr(IMSI));
+    rig.reply(refusal.answer());
+    rig.advance(600 * MS);
+    assertThat(Reason.textIn(mme.read())).isEqualTo(reason);
+  }
+
+  @Test
+  void theAgentsOwnCausesAreNamedAndNoneOutlastsItsRequest() {
+    mme.write(mme.air(IMSI));
+    rig.advance(1700 * MS);
+    mme.inbox.removeIf(Message::isRequest); // Watchdogs.
+    assertThat(Reason.textIn(mme.read())).isEqualTo("timeout");
+    rig.calls.clear();
+    mme.write(mme.air(IMSI));
+    rig.reply(Refusal.VECTORS_UNAVAILABLE.answer());
+    assertThat(Reason.textIn(mme.read())).isEqualTo("no_safe_vector");
+    mme.write(mme.ulr(IMSI, 0x00f110, 1004, 0));
+    assertThat(Reason.textIn(mme.read())).isEqualTo("unsupported");
+    rig.agent.onClose(rig);
+    mme.write(mme.air(IMSI));
+    rig.advance(300 * MS);
+    assertThat(Reason.textIn(mme.read())).isEqualTo("no_node");
   }
 
   @Test

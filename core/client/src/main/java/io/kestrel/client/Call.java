@@ -65,6 +65,11 @@ public abstract class Call {
   /** Whether it is in a queue, which may hold it even once its deadline has answered it. */
   boolean queued;
 
+  /** The node's own word, which {@link #honest} may have withdrawn. NOT_HERE if none took it. */
+  protected @Nullable Refusal refusedAs;
+
+  protected boolean timedOut;
+
   static Call answering(Consumer<Answer> done) {
     return new Call() {
       @Override
@@ -98,7 +103,15 @@ public abstract class Call {
     waitedNanos = 0;
     abandoned = false;
     answered = false;
+    refusedAs = null;
+    timedOut = false;
     return this;
+  }
+
+  /** Takes the cause of failure from a call that was made in this one's place. */
+  public final void failAs(Call other) {
+    refusedAs = other.refusedAs;
+    timedOut = other.timedOut;
   }
 
   final void carry(Request next) {

@@ -92,6 +92,9 @@ final class Dispatcher {
         || !order.passes(call, answer)) {
       attempt(call, nowNanos);
     } else {
+      if (answer instanceof Answer.Refused(Refusal reason)) {
+        call.refusedAs = reason;
+      }
       conclude(call, answer, nowNanos);
     }
   }
@@ -138,7 +141,9 @@ final class Dispatcher {
       retryWaiting(nowNanos);
     }
     for (int left = refused.size(); left > 0; left--) {
-      conclude(dequeue(refused), BUSY, nowNanos);
+      Call call = dequeue(refused);
+      call.refusedAs = Refusal.NOT_HERE;
+      conclude(call, BUSY, nowNanos);
     }
     while (!held.isEmpty() && nowNanos - held.element().untilNanos >= 0) {
       Held due = held.remove();
@@ -163,6 +168,7 @@ final class Dispatcher {
       call.arrivedNanos += timings.keyLeaseNanos();
       start(call, nowNanos);
     } else {
+      call.timedOut |= call.refusedAs == null;
       finish(call, call.honest(BUSY));
     }
   }
@@ -229,6 +235,7 @@ final class Dispatcher {
       shard.link.send(new ToNode.Call(call.attemptId(), arrivedNanos, call.request));
     } else {
       // A full link is overload. Spilling it to another site would only spread that.
+      call.timedOut = stale;
       enqueue(refused, call);
     }
   }

@@ -6,16 +6,27 @@ public final class DiameterException extends RuntimeException {
 
   private final transient Result result;
   private final byte[] failedAvp;
+  private final boolean hasReason;
 
   public DiameterException(Result result) {
     this(result, new byte[0]);
   }
 
   DiameterException(Result result, byte[] failedAvp) {
+    this(result, failedAvp, Reason.isDueFor(result));
+  }
+
+  private DiameterException(Result result, byte[] failedAvp, boolean hasReason) {
     // No stack trace: a peer can cause these at will.
     super(result.toString(), null, false, false);
     this.result = result;
     this.failedAvp = failedAvp;
+    this.hasReason = hasReason;
+  }
+
+  /** For a request that an overload leaves no room to relay. */
+  public static DiameterException shed(Result result) {
+    return new DiameterException(result, new byte[0], false);
   }
 
   public static DiameterException missing(Avp avp) {
@@ -34,8 +45,13 @@ public final class DiameterException extends RuntimeException {
     return result;
   }
 
-  /** Adds Failed-AVP, if an AVP is at fault and the answer has room for it. */
-  public void putFailedAvp(MessageWriter out) {
+  /**
+   * Adds any {@link Reason}, and Failed-AVP if an AVP is at fault and the answer has room for it.
+   */
+  public void putDetails(MessageWriter out) {
+    if (hasReason) {
+      (result.isProtocolError() ? Reason.UNDELIVERABLE : Reason.UNSUPPORTED).put(out);
+    }
     if (failedAvp.length > 0 && out.length() + failedAvp.length < Message.MAX_BYTES / 2) {
       out.beginGroup(Avp.FAILED_AVP).putEncoded(failedAvp).endGroup();
     }

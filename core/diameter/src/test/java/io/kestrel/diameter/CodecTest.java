@@ -67,7 +67,7 @@ class CodecTest {
               DiameterException.class,
               fault -> {
                 MessageWriter out = new MessageWriter();
-                fault.putFailedAvp(out);
+                fault.putDetails(out);
                 assertThat(fault.result()).isEqualTo(Result.INVALID_AVP_LENGTH);
                 assertThat(HEX.formatHex(out.toBytes()))
                     .isEqualTo("00000117400000140000010c4000000c00000000");

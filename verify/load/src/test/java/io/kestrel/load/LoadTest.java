@@ -135,7 +135,8 @@ class LoadTest {
             Bug.STALE_QUERY, Promise.LATEST_REGISTRATION,
             Bug.BUSY_TAKES_EFFECT, Promise.BUSY_HAS_NO_EFFECT,
             Bug.CANCELS_THE_WINNER, Promise.REGISTERED_IS_NOT_CANCELLED,
-            Bug.WRONG_NUMBER, Promise.RIGHT_ANSWER);
+            Bug.WRONG_NUMBER, Promise.RIGHT_ANSWER,
+            Bug.SRR_FAILS_INSIDE, Promise.RIGHT_ANSWER);
     try (var runs = Executors.newFixedThreadPool(4)) {
       Map<Bug, Future<List<Promise>>> found =
           expected.keySet().stream()

@@ -11,6 +11,7 @@ import io.kestrel.diameter.Command;
 import io.kestrel.diameter.Envelope;
 import io.kestrel.diameter.Message;
 import io.kestrel.diameter.MessageWriter;
+import io.kestrel.diameter.Reason;
 import io.kestrel.diameter.Result;
 import io.kestrel.diameter.peer.Connection;
 import io.kestrel.diameter.peer.LocalNode;
@@ -50,7 +51,8 @@ final class ModelHss implements AutoCloseable {
     STALE_QUERY,
     BUSY_TAKES_EFFECT,
     CANCELS_THE_WINNER,
-    WRONG_NUMBER
+    WRONG_NUMBER,
+    SRR_FAILS_INSIDE
   }
 
   final AtomicInteger retransmissions = new AtomicInteger();
@@ -208,6 +210,10 @@ final class ModelHss implements AutoCloseable {
     }
 
     private void route(Envelope envelope, int subscriber) {
+      if (bug == Bug.SRR_FAILS_INSIDE) {
+        Reason.INTERNAL_ERROR.put(envelope.beginAnswer(out, Result.UNABLE_TO_COMPLY));
+        return;
+      }
       Session mme = serving[subscriber];
       if (mme == null || bug == Bug.STALE_QUERY && mme.site != site) {
         envelope.beginAnswer(out, Result.ABSENT_USER);

@@ -1,5 +1,6 @@
 package io.kestrel.agent.messages;
 
+import io.kestrel.diameter.Reason;
 import io.kestrel.diameter.Result;
 import io.kestrel.protocol.Refusal;
 
@@ -21,6 +22,23 @@ public final class Results {
       case WAITING_LIST_FULL -> Result.MWD_LIST_FULL;
       case APN_NOT_SUBSCRIBED, CONFLICT, UNKNOWN_PROFILE, KEYS_MISSING, NO_ROOM_FOR_PLAN ->
           Result.UNABLE_TO_COMPLY;
+    };
+  }
+
+  /** For a refusal whose result {@linkplain Reason#isDueFor does not say why}. */
+  public static Reason reasonOf(Refusal refusal) {
+    return switch (refusal) {
+      case BUSY -> Reason.NODE_BUSY;
+      case NOT_HERE -> Reason.NO_NODE;
+      case VECTORS_UNAVAILABLE -> Reason.NO_SAFE_VECTOR;
+      case NOTICE_IN_FLIGHT -> Reason.NOTICE_IN_FLIGHT;
+      case STRAGGLER -> Reason.STRAGGLER;
+      case OLD_COPY -> Reason.OLD_COPY;
+      case CONFLICT -> Reason.OTHER_SCSCF;
+      case APN_NOT_SUBSCRIBED -> Reason.APN_NOT_SUBSCRIBED;
+      case UNKNOWN_PROFILE, KEYS_MISSING, NO_ROOM_FOR_PLAN -> Reason.INTERNAL_ERROR;
+      // The others have results of their own, unless an earlier attempt may have taken effect.
+      default -> Reason.UNCONFIRMED;
     };
   }
 }

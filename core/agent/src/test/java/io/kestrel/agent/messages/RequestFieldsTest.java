@@ -73,7 +73,7 @@ class RequestFieldsTest implements RequestFields.Body {
       fields.requireValid();
     } catch (DiameterException fault) {
       var failed = new MessageWriter();
-      fault.putFailedAvp(failed);
+      fault.putDetails(failed);
       return List.of(fault.result(), Arrays.toString(failed.toBytes()));
     }
     sound++;

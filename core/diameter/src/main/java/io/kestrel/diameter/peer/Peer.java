@@ -394,7 +394,7 @@ public final class Peer implements Connection.Listener {
       }
     }
     if (fault != null) {
-      fault.putFailedAvp(out);
+      fault.putDetails(out);
     }
     envelope.endAnswer(out);
     send();

@@ -2,6 +2,7 @@ package io.kestrel.load.peer;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.kestrel.check.Refusals;
 import io.kestrel.diameter.Application;
 import io.kestrel.diameter.Avp;
 import io.kestrel.diameter.AvpReader;
@@ -162,7 +163,7 @@ public final class Client {
     }
     if (result.equals(Result.TOO_BUSY)
         || result.equals(Result.UNABLE_TO_DELIVER)
-        || result.equals(network.busy())) {
+        || (result.equals(network.busy()) && Refusals.isPassing(answer))) {
       onFailed(transaction, result);
     } else {
       transaction.onAnswer(answer, result);

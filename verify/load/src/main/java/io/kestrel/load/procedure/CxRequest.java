@@ -5,6 +5,7 @@ import io.kestrel.check.Event;
 import io.kestrel.check.Freshness;
 import io.kestrel.check.Outcome;
 import io.kestrel.check.Procedure;
+import io.kestrel.check.Refusals;
 import io.kestrel.check.Sims;
 import io.kestrel.diameter.Command;
 import io.kestrel.diameter.DiameterException;
@@ -19,6 +20,7 @@ import java.util.function.Consumer;
 public final class CxRequest extends Exchange {
   private final Command command;
   private final Consumer<MessageWriter> body;
+  private boolean hasAuts;
   private byte[] vector = {};
   private long sqn = Sims.FORGED;
 
@@ -60,14 +62,17 @@ public final class CxRequest extends Exchange {
     }
 
     public CxRequest mar(Client scscf, int subscriber, byte[] auts) {
-      return new CxRequest(
-          pool,
-          scscf,
-          subscriber,
-          Kind.MAR,
-          Procedure.CHALLENGE_IN_IMS,
-          Command.MULTIMEDIA_AUTH,
-          out -> cx.mar(out, subscriber, scscf.number(), auts));
+      var mar =
+          new CxRequest(
+              pool,
+              scscf,
+              subscriber,
+              Kind.MAR,
+              Procedure.CHALLENGE_IN_IMS,
+              Command.MULTIMEDIA_AUTH,
+              out -> cx.mar(out, subscriber, scscf.number(), auts));
+      mar.hasAuts = auts.length > 0;
+      return mar;
     }
 
     public CxRequest sar(Client scscf, int subscriber, int type) {
@@ -134,13 +139,13 @@ public final class CxRequest extends Exchange {
 
   /** A CSCF gets 5012 both when nothing has happened and when that is not known. */
   @Override
-  void fail(Outcome outcome, int value) {
-    if (value == CxMessages.ALREADY_REGISTERED.code()) {
-      super.fail(isInDoubt() ? Outcome.IN_DOUBT : Outcome.REFUSED, value);
-    } else if (value == Result.UNABLE_TO_COMPLY.code()) {
-      super.fail(Outcome.IN_DOUBT, value);
-    } else {
-      super.fail(outcome == Outcome.USER_UNKNOWN ? Outcome.WRONG : outcome, value);
+  Outcome outcomeOf(Message answer, Result failure) {
+    if (failure.equals(CxMessages.ALREADY_REGISTERED)) {
+      return isInDoubt() ? Outcome.IN_DOUBT : Outcome.REFUSED;
     }
+    return failure.equals(Result.UNABLE_TO_COMPLY)
+            && (Refusals.isPassing(answer) || (hasAuts && Refusals.namesOtherScscf(answer)))
+        ? Outcome.IN_DOUBT
+        : Outcome.WRONG;
   }
 }

@@ -2,6 +2,7 @@ package io.kestrel.load.procedure;
 
 import io.kestrel.check.Outcome;
 import io.kestrel.check.Procedure;
+import io.kestrel.check.Refusals;
 import io.kestrel.diameter.DiameterException;
 import io.kestrel.diameter.Message;
 import io.kestrel.diameter.Result;
@@ -123,7 +124,7 @@ public abstract class Exchange extends Transaction {
     Result found = isSuccess(result) ? checked(answer, result) : result;
     ledger.result(kind, name(found));
     if (!isSuccess(found)) {
-      endCall(outcomeOf(found), found.code());
+      endCall(outcomeOf(answer, found), found.code());
     }
     finish(isSuccess(found));
   }
@@ -137,13 +138,13 @@ public abstract class Exchange extends Transaction {
     }
   }
 
-  private Outcome outcomeOf(Result failure) {
+  Outcome outcomeOf(Message answer, Result failure) {
     if (failure.equals(Result.USER_UNKNOWN)) {
       // An earlier transmission may have changed a subscriber that has been deleted since.
       boolean changes = procedure == Procedure.REGISTER || procedure == Procedure.PURGE;
       return changes && isInDoubt() ? Outcome.IN_DOUBT : Outcome.USER_UNKNOWN;
     }
-    return failure.equals(command().overloadResult()) ? Outcome.IN_DOUBT : Outcome.WRONG;
+    return Refusals.isBusy(answer, failure) ? Outcome.IN_DOUBT : Outcome.WRONG;
   }
 
   /** Ends the call in the history. */

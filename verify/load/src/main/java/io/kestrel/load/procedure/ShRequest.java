@@ -3,6 +3,7 @@ package io.kestrel.load.procedure;
 import io.kestrel.check.Event;
 import io.kestrel.check.Outcome;
 import io.kestrel.check.Procedure;
+import io.kestrel.check.Refusals;
 import io.kestrel.check.ShMessages;
 import io.kestrel.diameter.Avp;
 import io.kestrel.diameter.Command;
@@ -136,12 +137,13 @@ public final class ShRequest extends Exchange {
 
   /** The lab's servers are also CSCFs, and so get 5012 whether or not anything has happened. */
   @Override
-  void fail(Outcome outcome, int code) {
-    if (code == ShMessages.OUT_OF_SYNC.code()) {
-      super.fail(Outcome.REFUSED, code);
-    } else {
-      super.fail(code == Result.UNABLE_TO_COMPLY.code() ? Outcome.IN_DOUBT : outcome, code);
+  Outcome outcomeOf(Message answer, Result failure) {
+    if (failure.equals(ShMessages.OUT_OF_SYNC)) {
+      return Outcome.REFUSED;
     }
+    return failure.equals(Result.UNABLE_TO_COMPLY) && Refusals.isPassing(answer)
+        ? Outcome.IN_DOUBT
+        : super.outcomeOf(answer, failure);
   }
 
   /** Every simulated MME supports voice. */

@@ -6,6 +6,7 @@ import io.kestrel.check.Freshness;
 import io.kestrel.check.Outcome;
 import io.kestrel.check.Procedure;
 import io.kestrel.check.Range;
+import io.kestrel.check.Refusals;
 import io.kestrel.check.Sims;
 import io.kestrel.check.TestSubscribers;
 import io.kestrel.diameter.Application;
@@ -225,6 +226,7 @@ public final class Cscfs {
         user,
         site,
         mar,
+        auts.length > 0,
         (call, answer, reply) -> {
           byte[] vector = CxMessages.vectorIn(answer);
           long sqn = sims.verifyUtran(user, vector, 0);
@@ -249,6 +251,17 @@ public final class Cscfs {
 
   private Reply ask(
       Procedure procedure, int scscf, int user, int site, MessageWriter request, Reader reader) {
+    return ask(procedure, scscf, user, site, request, false, reader);
+  }
+
+  private Reply ask(
+      Procedure procedure,
+      int scscf,
+      int user,
+      int site,
+      MessageWriter request,
+      boolean hasAuts,
+      Reader reader) {
     Leg leg = port(scscf).legTo(site);
     if (leg == null) {
       return Reply.unsent();
@@ -259,7 +272,7 @@ public final class Cscfs {
         request.end().toBytes(),
         Mme.PATIENT_NANOS,
         answer -> {
-          Outcome outcome = outcomeOf(procedure, answer);
+          Outcome outcome = outcomeOf(procedure, hasAuts, answer);
           if (answer != null && outcome == Outcome.SUCCESS) {
             reader.read(call, answer, reply);
           } else {
@@ -274,7 +287,7 @@ public final class Cscfs {
    * These peers get 3004 and 3002, so 5012 only refuses the AUTS of a replaced S-CSCF. Like 5003
    * and 5005, it says that nothing has happened.
    */
-  private static Outcome outcomeOf(Procedure procedure, @Nullable Message answer) {
+  private static Outcome outcomeOf(Procedure procedure, boolean hasAuts, @Nullable Message answer) {
     Result result = answer == null ? Result.NONE : Result.of(answer);
     if (result.equals(
         procedure == Procedure.QUERY_SCSCF
@@ -284,7 +297,10 @@ public final class Cscfs {
     }
     return result.equals(CxMessages.ALREADY_REGISTERED)
             || result.equals(Result.AUTHORIZATION_REJECTED)
-            || (result.equals(Result.UNABLE_TO_COMPLY) && procedure == Procedure.CHALLENGE_IN_IMS)
+            || (hasAuts
+                && answer != null
+                && result.equals(Result.UNABLE_TO_COMPLY)
+                && Refusals.namesOtherScscf(answer))
         ? Outcome.REFUSED
         : Messages.outcome(answer);
   }

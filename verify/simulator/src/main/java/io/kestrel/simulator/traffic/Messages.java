@@ -5,6 +5,7 @@ import static io.kestrel.simulator.cluster.AgentHost.REALM;
 import io.kestrel.aka.Vector;
 import io.kestrel.check.Event;
 import io.kestrel.check.Outcome;
+import io.kestrel.check.Refusals;
 import io.kestrel.check.TestSubscribers;
 import io.kestrel.diameter.Avp;
 import io.kestrel.diameter.AvpReader;
@@ -135,7 +136,7 @@ final class Messages {
     if (result.isSuccess() || result.equals(Result.ABSENT_USER)) {
       return Outcome.SUCCESS;
     }
-    if (result.equals(Result.TOO_BUSY) || result.equals(answer.command().overloadResult())) {
+    if (Refusals.isBusy(answer, result)) {
       return Outcome.REFUSED;
     }
     if (result.equals(Result.USER_UNKNOWN)) {
