@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import io.kestrel.aka.Sqn;
 import io.kestrel.protocol.Digits;
+import io.kestrel.protocol.ImsiRange;
 import io.kestrel.protocol.Item;
 import io.kestrel.protocol.Syntax;
 import java.nio.ByteBuffer;
@@ -28,6 +29,13 @@ public final class Fields {
       throw ApiException.invalid("imsi must be 6 to 15 digits");
     }
     return imsi;
+  }
+
+  public static ImsiRange imsiPrefix(@Nullable String text) {
+    if (text == null || !text.matches("[0-9]{5,15}")) {
+      throw ApiException.invalid("a prefix is an MCC, an MNC and any further digits of an IMSI");
+    }
+    return ImsiRange.of(text, text);
   }
 
   public static long msisdn(String text) {

@@ -232,6 +232,11 @@ public record SubscriberWrite(
     return this;
   }
 
+  public boolean setsOnlyTheBar() {
+    return equals(
+        new SubscriberWrite(imsi, null, null, null, null, null, null, null, barred, null, null));
+  }
+
   /** For a PUT or a PATCH. */
   public SubscriberWrite single() {
     if (line != null) {

@@ -18,6 +18,7 @@ import io.kestrel.operator.RoamingCommand;
 import io.kestrel.operator.SiteCommand;
 import io.kestrel.operator.StatusCommand;
 import io.kestrel.operator.SubscriberCommand;
+import io.kestrel.operator.TokenCommand;
 import io.kestrel.operator.TraceCommand;
 import io.kestrel.operator.cluster.ClusterCommand;
 import io.kestrel.operator.cluster.DrainNodeCommand;
@@ -53,6 +54,7 @@ public final class Hss {
           AgentCommand.class,
           StatusCommand.class,
           PeersCommand.class,
+          TokenCommand.class,
           SubscriberCommand.class,
           ProfileCommand.class,
           ApnCommand.class,

@@ -12,6 +12,7 @@ import io.javalin.util.JavalinBindException;
 import io.kestrel.admin.access.AuditLog;
 import io.kestrel.admin.access.Token;
 import io.kestrel.admin.access.TokenCheck;
+import io.kestrel.admin.access.TokenRoutes;
 import io.kestrel.admin.cluster.AgentThread;
 import io.kestrel.admin.cluster.Caller;
 import io.kestrel.admin.cluster.Cluster;
@@ -22,6 +23,8 @@ import io.kestrel.admin.watch.PeerWatch;
 import io.kestrel.admin.watch.Pulse;
 import io.kestrel.api.Json;
 import io.kestrel.client.NodeClient;
+import io.kestrel.client.TokenChanges;
+import io.kestrel.client.TokenWatch;
 import io.kestrel.protocol.Topology;
 import java.io.IOException;
 import java.net.BindException;
@@ -70,7 +73,7 @@ public final class AdminServer implements AutoCloseable {
       throws IOException {
     cluster =
         new Cluster(reactor, client, settings.siteNames(), settings.site(), settings.topology());
-    gate = new TokenCheck(settings.tokens());
+    gate = new TokenCheck(settings.tokens(), cluster, new TokenWatch(client));
     audit = new AuditLog(settings.auditLog());
     var threads = agents.stream().map(thread -> thread.agent().metrics()).toList();
     var counts = new AgentCounts(threads);
@@ -81,13 +84,15 @@ public final class AdminServer implements AutoCloseable {
     var routes = new Routes(http, cluster);
     routes.guard(gate, audit);
     var contract = new Contract();
-    http.beforeMatched("/v1/*", request -> audit.begin(request, contract.mayChange(request)));
+    http.beforeMatched(contract::authorize);
+    http.beforeMatched("/v1/*", request -> contract.beginAudit(request, audit));
     http.beforeMatched(contract::admit);
     http.beforeMatched("/v1/*", AdminServer::refuseAbandoned);
     routes.watch(
         metrics, counts, peers, new Pulse(agents.stream().map(AgentThread::executor).toList()));
     routes.provision();
-    routes.follow(gate);
+    routes.follow();
+    routes.grant(new TokenRoutes(cluster, gate, new TokenChanges(client)));
     backupKey = new AtomicReference<>(settings.backupKey());
     routes.operate(agents, backupKey::get);
     // Left to itself, Javalin answers every HEAD with 200, as if ready or as if the record existed.

@@ -1,5 +1,6 @@
 package io.kestrel.admin;
 
+import io.kestrel.admin.access.AuditPlace;
 import io.kestrel.admin.access.Token;
 import io.kestrel.protocol.Topology;
 import java.net.InetSocketAddress;
@@ -12,7 +13,6 @@ import javax.net.ssl.SSLContext;
  * What the admin server needs to know.
  *
  * @param site the agent's own, as an index into the names
- * @param auditLog a file that is appended to
  * @param backupKey the public key that backups are encrypted to, read at each backup
  */
 public record AdminSettings(
@@ -22,5 +22,5 @@ public record AdminSettings(
     List<String> siteNames,
     int site,
     Topology topology,
-    Path auditLog,
+    AuditPlace auditLog,
     Optional<Path> backupKey) {}

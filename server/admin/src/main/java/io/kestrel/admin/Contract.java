@@ -8,7 +8,9 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.dataformat.yaml.YAMLMapper;
 import io.javalin.http.Context;
 import io.javalin.http.Header;
+import io.kestrel.admin.access.AuditLog;
 import io.kestrel.admin.access.QueryParameters;
+import io.kestrel.admin.access.Rights;
 import io.kestrel.admin.access.TokenCheck;
 import io.kestrel.admin.provision.Bodies;
 import io.kestrel.admin.provision.Condition;
@@ -60,8 +62,22 @@ final class Contract {
     }
   }
 
-  boolean mayChange(Context http) {
-    return !entryOf(http).path("x-changes-nothing").asBoolean();
+  void authorize(Context http) {
+    if (http.endpointHandlerPath().startsWith("/v1/")) {
+      Rights.require(http, entryOf(http));
+    }
+  }
+
+  /** Any other read gets one line, as it ends. */
+  void beginAudit(Context http, AuditLog audit) {
+    JsonNode call = entryOf(http);
+    if (!TokenCheck.isRead(http)) {
+      audit.begin(http, !call.path("x-changes-nothing").asBoolean());
+    } else if (call.path("x-streams").asBoolean()) {
+      audit.begin(http, false);
+    } else if (call.path("x-polled").asBoolean()) {
+      AuditLog.notePolled(http);
+    }
   }
 
   private JsonNode entryOf(Context http) {

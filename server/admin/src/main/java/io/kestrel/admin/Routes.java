@@ -6,6 +6,7 @@ import io.javalin.http.HttpResponseException;
 import io.javalin.http.HttpStatus;
 import io.kestrel.admin.access.AuditLog;
 import io.kestrel.admin.access.TokenCheck;
+import io.kestrel.admin.access.TokenRoutes;
 import io.kestrel.admin.cluster.AgentThread;
 import io.kestrel.admin.cluster.Cluster;
 import io.kestrel.admin.feed.FeedRoute;
@@ -22,6 +23,7 @@ import io.kestrel.admin.operate.NodeRoutes;
 import io.kestrel.admin.operate.SiteRoutes;
 import io.kestrel.admin.operate.SurchargeRoutes;
 import io.kestrel.admin.operate.WaiveRoute;
+import io.kestrel.admin.provision.Bodies;
 import io.kestrel.admin.provision.BulkRoute;
 import io.kestrel.admin.provision.CatalogueRoutes;
 import io.kestrel.admin.provision.CheckRoute;
@@ -43,6 +45,7 @@ import io.kestrel.api.ChangeLines;
 import io.kestrel.api.ItemSpec;
 import io.kestrel.api.LocatedPhones;
 import io.kestrel.api.Rewritten;
+import io.kestrel.api.TokenSpec;
 import io.kestrel.protocol.Item;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -105,7 +108,6 @@ final class Routes {
                 .result(metrics.scrape(peers.complete(Survey.take(cluster).status()))));
     http.get("/v1/status", request -> request.json(peers.complete(Survey.take(cluster).status())));
     http.get("/v1/peers", request -> request.json(peers.peers()));
-    http.get("/v1/token", TokenCheck::describe);
     http.get("/v1/traffic", request -> request.json(counts.traffic()));
   }
 
@@ -152,8 +154,15 @@ final class Routes {
     http.delete("/v1/profiles/{name}/apns/{apn}", profiles::deleteApn);
   }
 
-  void follow(TokenCheck gate) {
-    http.get(ChangeLines.PATH, new FeedRoute(cluster, gate::admit)::get);
+  void follow() {
+    http.get(ChangeLines.PATH, new FeedRoute(cluster)::get);
+  }
+
+  void grant(TokenRoutes tokens) {
+    http.get("/v1/token", TokenRoutes::describe);
+    http.get(TokenSpec.PATH, tokens::list);
+    http.post(TokenSpec.PATH, request -> tokens.create(request, Bodies.parse(request, TokenSpec.class)));
+    http.delete(TokenSpec.PATH + "/{name}", tokens::revoke);
   }
 
   void operate(List<AgentThread> threads, Supplier<Optional<Path>> backupKey) {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.dataformat.yaml.YAMLMapper;
+import io.kestrel.admin.access.AuditPlace;
 import io.kestrel.admin.access.Token;
 import io.kestrel.admin.cluster.AgentThread;
 import io.kestrel.agent.Agent;
@@ -66,7 +67,7 @@ class AdminServerTest {
             List.of("a", "b", "c"),
             0,
             TOPOLOGY,
-            folder.resolve("audit.log"),
+            new AuditPlace(folder.resolve("audit.log"), 1 << 30, 1),
             Optional.empty()),
         reactor,
         client,

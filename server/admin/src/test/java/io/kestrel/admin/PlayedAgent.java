@@ -1,5 +1,6 @@
 package io.kestrel.admin;
 
+import io.kestrel.admin.access.AuditPlace;
 import io.kestrel.admin.access.Token;
 import io.kestrel.api.AdminClient;
 import io.kestrel.client.NodeClient;
@@ -50,7 +51,7 @@ final class PlayedAgent implements AutoCloseable {
             List.of("a", "b", "c"),
             0,
             client.topology(),
-            auditLog,
+            new AuditPlace(auditLog, 1 << 30, 1),
             Optional.empty());
     server = new AdminServer(settings, reactor, client, List.of());
     port = server.port();

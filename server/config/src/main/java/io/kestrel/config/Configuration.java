@@ -6,6 +6,7 @@ import io.kestrel.codec.Endpoint;
 import io.kestrel.config.ProcessConfig.Access;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.cert.X509Certificate;
 import java.time.Instant;
@@ -143,6 +144,14 @@ public record Configuration(ProcessConfig process, ClusterConfig cluster, Member
     for (int i = 0; i < process.adminTokens().size(); i++) {
       Path token = process.adminTokens().get(i).file();
       at(yaml, "/adminTokens/" + i + "/file", () -> Secrets.token(token));
+    }
+    Path audit = process.auditLogOrDefault().file();
+    if (audit != null && (Files.isDirectory(audit) || !Files.isDirectory(audit.resolveSibling("")))) {
+      throw yaml.error("/auditLog/file", "name a file in a folder that exists");
+    }
+    // Logback would read these as part of its pattern for the rotated files.
+    if (process.auditFile().toString().matches(".*[%\\\\].*")) {
+      throw yaml.error("/auditLog/file", "give the audit log a path without % and \\");
     }
     Path backupKey = process.backupKey();
     if (backupKey != null) {

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The file of one process: where its own things are. {@link Configuration} checks it.
  *
- * @param dataDir a node's logs and snapshots, and an agent's audit log
+ * @param dataDir a node's logs and snapshots, and an agent's audit log unless that has a place
  * @param witnessDir a node's folder in memory, which outlives the process but not the machine
  * @param tls for links between processes
  * @param masterKeys a node's keys: the first encrypts, and all decrypt
@@ -27,6 +27,7 @@ public record ProcessConfig(
     Tls tls,
     @Default("[]") List<MasterKey> masterKeys,
     @Default("[]") List<TokenFile> adminTokens,
+    @Nullable AuditLog auditLog,
     @Nullable Path backupKey,
     @Nullable Boolean restoring,
     @Nullable Tls adminTls,
@@ -47,6 +48,31 @@ public record ProcessConfig(
   public enum Access {
     READ_ONLY,
     READ_WRITE
+  }
+
+  /** The file is rotated at {@code megabytes}, and so many {@code oldFiles} stay. */
+  public record AuditLog(
+      @Nullable Path file,
+      @Default("" + AuditLog.MEGABYTES) int megabytes,
+      @Default("" + AuditLog.MAX_OLD_FILES) int oldFiles) {
+    private static final int MEGABYTES = 100;
+
+    /** Logback keeps no more. */
+    private static final int MAX_OLD_FILES = 20;
+
+    public AuditLog {
+      InvalidSetting.requireRange("megabytes", megabytes, 1, 1_000_000);
+      InvalidSetting.requireRange("oldFiles", oldFiles, 1, MAX_OLD_FILES);
+    }
+  }
+
+  public AuditLog auditLogOrDefault() {
+    return Objects.requireNonNullElse(
+        auditLog, new AuditLog(null, AuditLog.MEGABYTES, AuditLog.MAX_OLD_FILES));
+  }
+
+  public Path auditFile() {
+    return Objects.requireNonNullElse(auditLogOrDefault().file, dataDir.resolve("audit.log"));
   }
 
   public boolean awaitsRestore() {

@@ -2,6 +2,7 @@ package io.kestrel.process;
 
 import io.kestrel.admin.AdminServer;
 import io.kestrel.admin.AdminSettings;
+import io.kestrel.admin.access.AuditPlace;
 import io.kestrel.admin.access.Token;
 import io.kestrel.admin.cluster.AgentThread;
 import io.kestrel.admin.cluster.Roster;
@@ -36,11 +37,13 @@ final class AdminEndpoint implements Closeable {
   private static final Duration POLL = Duration.ofMillis(50);
 
   private final Reactor reactor = new Reactor("admin");
+  private final Configuration started;
   private final NodeClient client;
   private final AdminServer server;
 
   AdminEndpoint(Configuration configuration, ClusterLinks links, Threads<Agent> agents)
       throws IOException {
+    started = configuration;
     ClusterConfig cluster = configuration.cluster();
     int site = configuration.self().site();
     // It announces no Diameter connection, so no notice comes to it.
@@ -57,7 +60,7 @@ final class AdminEndpoint implements Closeable {
             cluster.siteNames(),
             site,
             cluster.topology(),
-            configuration.process().dataDir().resolve("audit.log"),
+            auditPlace(configuration),
             Optional.ofNullable(configuration.process().backupKey()));
     List<AgentThread> threads = new ArrayList<>();
     agents.forEach((thread, agent) -> threads.add(new AgentThread(agent, thread)));
@@ -95,6 +98,7 @@ final class AdminEndpoint implements Closeable {
 
   /** Reads all that a reload needs, and returns the step that applies it. */
   Runnable prepareReload(Configuration next) throws IOException {
+    Restarts.refuseChange("auditLog", started, next, AdminEndpoint::auditPlace);
     List<Token> tokens = tokens(next);
     Optional<SSLContext> tls = tls(next);
     Topology topology = next.cluster().topology();
@@ -124,6 +128,12 @@ final class AdminEndpoint implements Closeable {
   public void close() throws IOException {
     server.close();
     reactor.close();
+  }
+
+  private static AuditPlace auditPlace(Configuration configuration) {
+    ProcessConfig.AuditLog log = configuration.process().auditLogOrDefault();
+    return new AuditPlace(
+        configuration.process().auditFile(), log.megabytes() * 1_000_000L, log.oldFiles());
   }
 
   private static Roster roster(Configuration configuration) {

@@ -132,6 +132,29 @@ class ConsoleTest {
   }
 
   @Test
+  void aTenantsCareDeskCanOnlyFindAndBar() throws Exception {
+    String token = lab.ok("token create desk --role care --expires 1h --imsi-prefix", imsi(77));
+    try {
+      browser.press("#sign-out");
+      browser.await("#sign-in", "Sign in");
+      browser.enter("#token", token);
+      browser.await("#holder", "desk: care");
+      find(api.get(imsi(77)).msisdn(), imsi(77));
+      assertThat(browser.text("#save, #delete, #new, #sites, #of-catalogue")).isEmpty();
+      browser.press("#bar");
+      browser.await("#bar", "Lift the bar");
+      browser.photograph("console-care");
+      assertThat(api.get(imsi(77)).barred()).isTrue();
+      browser.press("#bar");
+      browser.await("#bar", "Bar");
+      browser.enter("#query", imsi(78));
+      browser.await("#outcome", "No subscriber has");
+    } finally {
+      browser.run("sessionStorage.setItem('token', '" + lab.token() + "')");
+    }
+  }
+
+  @Test
   void findAndTheFormReadANumberAlike() throws Exception {
     browser.enter("#query", "<b>bold</b>");
     browser.await("#outcome", "<b>bold</b> is neither");

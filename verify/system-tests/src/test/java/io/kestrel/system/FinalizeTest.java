@@ -15,6 +15,7 @@ import org.junit.jupiter.api.io.TempDir;
 @Timeout(value = 4, unit = TimeUnit.MINUTES, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class FinalizeTest {
   private static final String NEW_FEATURE = "/v1/cancels?prefix=00101";
+  private static final String NEW_TOKEN = "token create noc --role monitor --expires 1h";
 
   @Test
   void aSiteThatIsDownMustBeNamedAndTakesTheLevelWhenItReturns(@TempDir Path work)
@@ -32,15 +33,20 @@ class FinalizeTest {
       }
       assertThatThrownBy(() -> api.call("GET", NEW_FEATURE, null, JsonNode.class))
           .hasMessageContaining("hss cluster finalize");
+      assertThat(lab.run(NEW_TOKEN).output()).contains("hss cluster finalize");
 
       assertThat(lab.ok("cluster finalize --without c")).contains("level 7", "Not heard: c-node1");
       assertThat(api.call("GET", NEW_FEATURE, null, JsonNode.class).has("owed")).isTrue();
+      String token = lab.ok(NEW_TOKEN);
 
       lab.ok("lab start c");
       OperatedLab.await(
           "site c serves",
           () -> api.status().sites().getLast().state() == ClusterStatus.State.SERVING);
       assertThat(lab.ok("cluster finalize")).isEqualTo("The cluster is at level 7.");
+      try (var atC = new AdminClient(lab.admin(2), token)) {
+        assertThat(atC.status().sites()).hasSize(3);
+      }
       assertThat(lab.ok("audit")).contains(" 0 differ");
     }
   }

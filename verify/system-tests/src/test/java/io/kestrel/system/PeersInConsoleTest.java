@@ -68,7 +68,7 @@ class PeersInConsoleTest {
       try (var _ = connect(lab, 2, "one.pcrf.example", ApplicationIds.parse("gx"))) {
         browser.await("#routes", "one.pcrf.example\tup at c");
         browser.await("#routes", "two.pcrf.example\tdown");
-        browser.await("#read-only", "read-only");
+        browser.await("#holder", "read-only");
         browser.enter("#query", "00999000000001");
         browser.await("#identity", IMSI);
         assertThat(browser.text("#save, #delete, #new")).isEmpty();

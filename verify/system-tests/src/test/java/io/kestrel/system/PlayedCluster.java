@@ -2,6 +2,7 @@ package io.kestrel.system;
 
 import io.kestrel.admin.AdminServer;
 import io.kestrel.admin.AdminSettings;
+import io.kestrel.admin.access.AuditPlace;
 import io.kestrel.admin.access.Token;
 import io.kestrel.client.NodeClient;
 import io.kestrel.codec.Decoder;
@@ -95,7 +96,7 @@ final class PlayedCluster implements AutoCloseable {
             List.of("a", "b", "c"),
             0,
             TOPOLOGY,
-            folder.resolve("audit.log"),
+            new AuditPlace(folder.resolve("audit.log"), 1 << 30, 1),
             backupKey);
     server = new AdminServer(settings, reactor, client, List.of());
   }

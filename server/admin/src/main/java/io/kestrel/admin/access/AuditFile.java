@@ -30,8 +30,8 @@ final class AuditFile implements AutoCloseable {
   /** Room for the outcomes of all the writes that can be under way when the disk hangs. */
   private static final int MAX_QUEUED_LINES = 200_000;
 
+  private final AuditPlace place;
   private final Path path;
-  private final OutputStream file;
   private final AtomicLong lost = new AtomicLong();
   private final ThreadPoolExecutor writer =
       new ThreadPoolExecutor(
@@ -45,16 +45,35 @@ final class AuditFile implements AutoCloseable {
   /** The last line that somebody stopped waiting for. */
   private volatile Future<Boolean> overdue = CompletableFuture.completedFuture(true);
 
-  AuditFile(Path path) throws IOException {
+  private volatile OutputStream file;
+
+  /** What the file may still take. */
+  private long roomBytes;
+
+  AuditFile(AuditPlace place) throws IOException {
+    this.place = place;
+    path = place.file();
+    file = open(path);
+    dropTornLine();
+  }
+
+  private static OutputStream open(Path path) throws IOException {
     // It holds IMSIs and numbers.
     Files.newByteChannel(
             path,
             Set.of(StandardOpenOption.CREATE, StandardOpenOption.APPEND),
             PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")))
         .close();
-    this.path = path;
-    dropTornLine();
-    file = new FileOutputStream(path.toFile(), true);
+    return new FileOutputStream(path.toFile(), true);
+  }
+
+  /** For a line that no change rests on. While the disk hangs, it leaves the queue to the others. */
+  void appendOrLose(byte[] line) {
+    if (overdue.isDone()) {
+      append(line);
+    } else {
+      lose("its disk hangs");
+    }
   }
 
   /** For a line that must come before its change. While the disk hangs, it is not even queued. */
@@ -86,13 +105,37 @@ final class AuditFile implements AutoCloseable {
   }
 
   private boolean write(byte[] line) {
+    if (roomBytes <= 0) {
+      rotateIfFull();
+    }
     try {
       file.write(line);
+      roomBytes -= line.length;
       return true;
     } catch (IOException e) {
       lose(String.valueOf(e.getMessage()));
       dropTornLine();
       return false;
+    }
+  }
+
+  /** The file has the last word on its size, since another program may have shortened it. */
+  private void rotateIfFull() {
+    roomBytes = place.fileBytes() - path.toFile().length();
+    if (roomBytes > 0 && Files.exists(path)) {
+      return;
+    }
+    // Even an attempt that fails drops the oldest file, so the next must wait as long.
+    roomBytes = place.fileBytes();
+    try {
+      if (Files.exists(path)) {
+        place.rotate();
+      }
+      OutputStream full = file;
+      file = open(path);
+      full.close();
+    } catch (IOException | RuntimeException e) {
+      LOG.error("Cannot rotate the audit log: {}", e.getMessage());
     }
   }
 
@@ -120,7 +163,7 @@ final class AuditFile implements AutoCloseable {
   @Override
   public void close() throws IOException {
     writer.shutdown();
-    try (file) {
+    try (var _ = file) {
       if (!writer.awaitTermination(PATIENCE_MILLIS, MILLISECONDS)) {
         lose("its disk hangs");
       }

@@ -3,10 +3,10 @@ package io.kestrel.admin.access;
 import static java.util.Objects.requireNonNull;
 
 import io.javalin.http.Context;
+import io.javalin.http.HttpStatus;
 import io.kestrel.api.ApiException;
 import io.kestrel.api.Json;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.time.Instant;
 import java.util.Arrays;
 import java.util.HexFormat;
@@ -16,8 +16,9 @@ import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Lines of JSON for each change that a token's holder asked for, served or not. A change is sent
- * only once the file announces it, since the process may not live to write its outcome.
+ * Lines of JSON for each change and look-up that a token's holder asked for, served or not, and for
+ * failed logins. A change is sent only once the file announces it, since the process may not live
+ * to write its outcome.
  */
 public final class AuditLog implements AutoCloseable {
   /** The status of a line that announces a request or a write. */
@@ -27,14 +28,23 @@ public final class AuditLog implements AutoCloseable {
 
   private static final String DETAIL = "auditDetail";
   private static final String TRAIL = "auditTrail";
+  private static final String EXPIRED = "auditExpired";
+  private static final String POLLED = "auditPolled";
+
+  /** Of a path or a query. Anybody can send a far longer one. */
+  private static final int MAX_TEXT_CHARS = 400;
+
+  /** The name of a token that has expired, and how many failed logins before this got no line. */
+  record FailedLogin(@Nullable String expired, long unlisted) {}
 
   record Entry(
       String time,
       String request,
-      String token,
+      @Nullable String token,
       String from,
       String method,
       String path,
+      @Nullable String query,
       int status,
       @Nullable Object detail) {}
 
@@ -45,16 +55,17 @@ public final class AuditLog implements AutoCloseable {
   public final class Trail {
     private final String request =
         HexFormat.of().toHexDigits(ThreadLocalRandom.current().nextLong());
-    private final String holder;
+    private final @Nullable String holder;
     private final String from;
     private final String method;
     private final String path;
+    private volatile @Nullable String query;
 
     private Trail(Context http) {
-      holder = requireNonNull(TokenCheck.holder(http));
+      holder = Holder.ifAny(http) instanceof Holder known ? known.name() : null;
       from = http.ip();
       method = http.method().name();
-      path = http.path();
+      path = shortened(http.path());
     }
 
     /** Returns whether the file has the entry. If not, the change must not be sent. */
@@ -68,7 +79,7 @@ public final class AuditLog implements AutoCloseable {
 
     private byte[] line(int status, @Nullable Object detail) {
       String now = Instant.now().toString();
-      byte[] json = Json.bytes(new Entry(now, request, holder, from, method, path, status, detail));
+      byte[] json = Json.bytes(new Entry(now, request, holder, from, method, path, query, status, detail));
       byte[] line = Arrays.copyOf(json, json.length + 1);
       line[json.length] = '\n';
       return line;
@@ -77,9 +88,19 @@ public final class AuditLog implements AutoCloseable {
 
   private final AuditFile file;
   private final Set<Trail> open = ConcurrentHashMap.newKeySet();
+  private final FailedLogins failedLogins = new FailedLogins();
 
-  public AuditLog(Path path) throws IOException {
-    file = new AuditFile(path);
+  public AuditLog(AuditPlace place) throws IOException {
+    file = new AuditFile(place);
+  }
+
+  static void noteExpired(Context http, Holder holder) {
+    http.attribute(EXPIRED, holder.name());
+  }
+
+  /** For a read that programs repeat all day, and that shows no subscriber. It gets no line. */
+  public static void notePolled(Context http) {
+    http.attribute(POLLED, true);
   }
 
   /** Adds a value, which must hold no key, to the request's entry. */
@@ -109,23 +130,44 @@ public final class AuditLog implements AutoCloseable {
    *     when a disk fails.
    */
   public void begin(Context http, boolean changes) {
-    if (!TokenCheck.isRead(http)) {
-      var trail = new Trail(http);
-      http.attribute(TRAIL, trail);
-      if (!trail.announce(null) && changes) {
-        throw unwritable();
-      }
-      open.add(trail);
+    var trail = new Trail(http);
+    http.attribute(TRAIL, trail);
+    if (!trail.announce(null) && changes) {
+      throw unwritable();
     }
+    open.add(trail);
   }
 
   public void record(Context http) {
     Trail begun = http.attribute(TRAIL);
-    if (TokenCheck.holder(http) != null
-        && !TokenCheck.isRead(http)
-        && (begun == null || open.remove(begun))) {
-      (begun == null ? new Trail(http) : begun).add(http.statusCode(), http.attribute(DETAIL));
+    if (Holder.ifAny(http) == null) {
+      failedLogins
+          .add(System.nanoTime())
+          .ifPresent(unlisted -> addOnlyLine(http, new FailedLogin(http.attribute(EXPIRED), unlisted)));
+    } else if (begun != null) {
+      if (open.remove(begun)) {
+        begun.add(http.statusCode(), http.attribute(DETAIL));
+      }
+    } else if (http.attribute(POLLED) == null) {
+      addOnlyLine(http, http.attribute(DETAIL));
     }
+  }
+
+  private void addOnlyLine(Context http, @Nullable Object detail) {
+    var trail = new Trail(http);
+    // A query that was refused may hold anything, even a secret.
+    if (http.statusCode() == HttpStatus.OK.getCode() && http.queryString() instanceof String query) {
+      trail.query = shortened(query);
+    }
+    file.appendOrLose(trail.line(http.statusCode(), detail));
+  }
+
+  private static String shortened(String text) {
+    return text.length() > MAX_TEXT_CHARS ? text.substring(0, MAX_TEXT_CHARS) + "..." : text;
+  }
+
+  public long failedLogins() {
+    return failedLogins.total();
   }
 
   private static ApiException unwritable() {

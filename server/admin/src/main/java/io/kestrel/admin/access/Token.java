@@ -1,7 +1,7 @@
 package io.kestrel.admin.access;
 
 /**
- * A bearer token.
+ * A bearer token in one of the agent's own files.
  *
  * @param name who holds it, for the audit log
  */

@@ -5,73 +5,103 @@ import static java.util.Objects.requireNonNullElse;
 
 import io.javalin.http.Context;
 import io.javalin.http.HandlerType;
+import io.kestrel.admin.cluster.Cluster;
 import io.kestrel.api.ApiException;
+import io.kestrel.client.TokenWatch;
+import io.kestrel.protocol.Answer;
 import java.security.MessageDigest;
+import java.time.Instant;
 import java.util.List;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
+import java.util.Optional;
 
-/** Admits requests by their token. Only a GET is open to a read-only one. */
+/** Finds each request's {@link Holder}, among the tokens in files and those of the cluster. */
 public final class TokenCheck {
+  /** A request that goes on is checked at most this often. */
+  static final long REPEAT_NANOS = 100_000_000;
+
   private static final String SCHEME = "Bearer ";
-  private static final String HOLDER = "holder";
+  private static final String ADMISSION = "admission";
 
-  private static final String MAY_WRITE = "mayWrite";
+  private record Admission(TokenCheck by, long nanos) {}
 
-  private volatile List<Token> tokens;
+  private final Cluster cluster;
+  private final TokenWatch watch;
+  private volatile List<Token> inFiles;
 
-  public TokenCheck(List<Token> tokens) {
-    this.tokens = tokens;
+  public TokenCheck(List<Token> inFiles, Cluster cluster, TokenWatch watch) {
+    this.inFiles = inFiles;
+    this.cluster = cluster;
+    this.watch = watch;
   }
 
-  public void replaceTokens(List<Token> tokens) {
-    this.tokens = tokens;
+  public void replaceTokens(List<Token> inFiles) {
+    this.inFiles = inFiles;
   }
 
   public void admit(Context http) {
-    Token token = find(requireNonNullElse(http.header("Authorization"), ""));
-    if (token == null) {
-      http.header("WWW-Authenticate", "Bearer");
-      throw new ApiException(ApiException.UNAUTHORIZED, "a valid bearer token is needed");
+    long beganNanos = System.nanoTime();
+    String header = requireNonNullElse(http.header("Authorization"), "");
+    String secret =
+        header.regionMatches(true, 0, SCHEME, 0, SCHEME.length())
+            ? header.substring(SCHEME.length())
+            : "";
+    Holder holder =
+        inFile(secret)
+            .or(() -> inCluster(secret))
+            .orElseThrow(() -> unauthorized(http, "a valid bearer token is needed"));
+    if (System.currentTimeMillis() >= holder.expiresMillis()) {
+      AuditLog.noteExpired(http, holder);
+      throw unauthorized(
+          http, "this token expired at " + Instant.ofEpochMilli(holder.expiresMillis()));
     }
-    http.attribute(HOLDER, token.name());
-    http.attribute(MAY_WRITE, token.mayWrite());
-    if (!isRead(http)) {
-      requireWriter(http);
-    }
+    holder.attachTo(http);
+    http.attribute(ADMISSION, new Admission(this, beganNanos));
   }
 
-  public static void requireWriter(Context http) {
-    if (!Boolean.TRUE.equals(http.attribute(MAY_WRITE))) {
-      throw new ApiException(ApiException.FORBIDDEN, "this token is read-only");
+  /** For a request that can outlive its token. It throws as {@link #admit} does. */
+  public static void repeat(Context http) {
+    Admission last = http.attribute(ADMISSION);
+    if (last != null && System.nanoTime() - last.nanos >= REPEAT_NANOS) {
+      last.by.admit(http);
     }
-  }
-
-  /** Tells the caller what its own token allows. */
-  public static void describe(Context http) {
-    http.json(Map.of(MAY_WRITE, Boolean.TRUE.equals(http.attribute(MAY_WRITE))));
   }
 
   public static boolean isRead(Context http) {
     return http.method() == HandlerType.GET || http.method() == HandlerType.HEAD;
   }
 
-  static @Nullable String holder(Context http) {
-    return http.attribute(HOLDER);
+  boolean hasInFile(String name) {
+    return inFiles.stream().anyMatch(token -> token.name().equals(name));
   }
 
-  private @Nullable Token find(String header) {
-    if (!header.regionMatches(true, 0, SCHEME, 0, SCHEME.length())) {
-      return null;
-    }
-    byte[] offered = header.substring(SCHEME.length()).getBytes(UTF_8);
+  private Optional<Holder> inFile(String secret) {
+    byte[] offered = secret.getBytes(UTF_8);
     Token found = null;
-    for (Token token : tokens) {
+    for (Token token : inFiles) {
       // The time that this takes depends on the length of its first argument alone.
       if (MessageDigest.isEqual(offered, token.secret().getBytes(UTF_8))) {
         found = token;
       }
     }
-    return found;
+    return Optional.ofNullable(found).map(Holder::of);
+  }
+
+  private Optional<Holder> inCluster(String secret) {
+    if (!secret.startsWith(TokenSecrets.PREFIX)) {
+      return Optional.empty();
+    }
+    String hash = TokenSecrets.hash(secret);
+    if (cluster.runAll(List.of(done -> watch.check(hash, done))).getFirst()
+        instanceof Answer.Tokens copy) {
+      return copy.list().withHash(hash).map(Holder::of);
+    }
+    throw new ApiException(
+        ApiException.UNAVAILABLE,
+        "no node in reach has this token, and the owner cannot be asked: use another site, or a token in a file");
+  }
+
+  private static ApiException unauthorized(Context http, String reason) {
+    http.header("WWW-Authenticate", "Bearer");
+    return new ApiException(ApiException.UNAUTHORIZED, reason);
   }
 }

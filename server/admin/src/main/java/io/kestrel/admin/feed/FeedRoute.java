@@ -3,6 +3,7 @@ package io.kestrel.admin.feed;
 import io.javalin.http.Context;
 import io.javalin.http.HandlerType;
 import io.kestrel.admin.access.QueryParameters;
+import io.kestrel.admin.access.TokenCheck;
 import io.kestrel.admin.cluster.Cluster;
 import io.kestrel.api.ApiException;
 import io.kestrel.api.ChangeLines;
@@ -14,20 +15,16 @@ import java.io.UncheckedIOException;
 import java.util.Collections;
 import java.util.Locale;
 import java.util.concurrent.Semaphore;
-import java.util.function.Consumer;
 
 /** {@code GET /v1/changes}. */
 public final class FeedRoute {
   private static final int MAX_READERS = 16;
 
   private final Cluster cluster;
-  private final Consumer<Context> tokenCheck;
   private final Semaphore readers = new Semaphore(MAX_READERS);
 
-  /** A stream can outlive its token, so {@code tokenCheck} runs in each round. */
-  public FeedRoute(Cluster cluster, Consumer<Context> tokenCheck) {
+  public FeedRoute(Cluster cluster) {
     this.cluster = cluster;
-    this.tokenCheck = tokenCheck;
   }
 
   public void get(Context http) throws IOException {
@@ -55,7 +52,7 @@ public final class FeedRoute {
     var lines = new ChangeLines(http.res().getOutputStream());
     try {
       new FeedStream(cluster, from, lines)
-          .run(QueryParameters.isTrue(http, "follow"), () -> tokenCheck.accept(http));
+          .run(QueryParameters.isTrue(http, "follow"), () -> TokenCheck.repeat(http));
     } catch (ApiException e) {
       if (!http.res().isCommitted()) {
         http.res().resetBuffer();

@@ -75,11 +75,14 @@ final class FeedStream implements FeedReader.Listener {
     }
   }
 
-  /** Unless it follows, it ends once the reader is current. */
-  void run(boolean follows, Runnable beforeRound) {
+  /**
+   * Unless it follows, it ends once the reader is current.
+   *
+   * @param beforeWriting throws if the reader may not have what has just been read
+   */
+  void run(boolean follows, Runnable beforeWriting) {
     long watchedNanos = System.nanoTime() - WATCH_NANOS;
     while (true) {
-      beforeRound.run();
       long beganNanos = System.nanoTime();
       if (beganNanos - watchedNanos >= WATCH_NANOS) {
         watchedNanos = beganNanos;
@@ -87,7 +90,7 @@ final class FeedStream implements FeedReader.Listener {
           cluster.tellEverySite(new Feed.Watch(partition, scope));
         }
       }
-      boolean more = round();
+      boolean more = round(beforeWriting);
       if (!saidCurrent && completeMillis() != 0) {
         saidCurrent = true;
         saidBehind = false;
@@ -131,7 +134,7 @@ final class FeedStream implements FeedReader.Listener {
   }
 
   /** Returns whether a partition has more already. */
-  private boolean round() {
+  private boolean round(Runnable beforeWriting) {
     boolean more = false;
     Deque<Feed.Read> due = new ArrayDeque<>(reader.reads());
     Deque<CompletableFuture<Reply>> open = new ArrayDeque<>();
@@ -139,7 +142,9 @@ final class FeedStream implements FeedReader.Listener {
       while (!due.isEmpty() && open.size() < PARTITIONS_AT_ONCE) {
         open.add(ask(due.remove()));
       }
-      more |= take(open.remove().join());
+      Reply reply = open.remove().join();
+      beforeWriting.run();
+      more |= take(reply);
       if (System.nanoTime() - cursorNanos >= CURSOR_NANOS) {
         writeCursor();
       }

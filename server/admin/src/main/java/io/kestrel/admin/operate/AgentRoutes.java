@@ -2,6 +2,7 @@ package io.kestrel.admin.operate;
 
 import io.javalin.http.Context;
 import io.kestrel.admin.access.QueryParameters;
+import io.kestrel.admin.access.TokenCheck;
 import io.kestrel.admin.cluster.AgentThread;
 import io.kestrel.admin.cluster.Cluster;
 import io.kestrel.admin.cluster.Roster;
@@ -40,7 +41,7 @@ public final class AgentRoutes {
   }
 
   public void resetScope(Context http) {
-    List<ImsiRange> named = rangesOf(prefixes(http));
+    List<ImsiRange> named = rangesOf(http.queryParams("prefix"));
     Roster roster = cluster.roster();
     http.json(
         new ResetScope(
@@ -54,13 +55,13 @@ public final class AgentRoutes {
 
   public void reset(Context http) throws InterruptedException {
     Duration gap = Duration.ofMillis(QueryParameters.number(http, "gapMillis", 1000));
-    List<String> prefixes = prefixes(http);
+    List<String> prefixes = http.queryParams("prefix");
+    List<ImsiRange> named = rangesOf(prefixes);
     boolean release = "true".equals(http.queryParam("release"));
     acquire(resets, "a Reset is already under way at this agent");
     try {
       var cancels = new CancelRoutes(cluster);
       List<Host> known = cancels.knownMmes();
-      List<ImsiRange> named = rangesOf(prefixes);
       var round = new ResetRound(threads, prefixes, gap);
       // Before any RSR: the ULR that follows one would locate a phone that is to be cancelled.
       cancels.suspect(round.expected(known), named, routedRanges());
@@ -83,23 +84,15 @@ public final class AgentRoutes {
   }
 
   public void cancels(Context http) {
-    List<ImsiRange> named = rangesOf(prefixes(http));
+    List<ImsiRange> named = rangesOf(http.queryParams("prefix"));
     if (named.isEmpty()) {
       throw ApiException.invalid("give at least one prefix");
     }
     http.json(new CancelRoutes(cluster).list(named, routedRanges()));
   }
 
-  private static List<String> prefixes(Context http) {
-    List<String> prefixes = http.queryParams("prefix");
-    if (!prefixes.stream().allMatch(prefix -> prefix.matches("[0-9]{5,15}"))) {
-      throw ApiException.invalid("a prefix is an MCC, an MNC and any further digits of an IMSI");
-    }
-    return prefixes;
-  }
-
   private static List<ImsiRange> rangesOf(List<String> prefixes) {
-    return prefixes.stream().map(each -> ImsiRange.of(each, each)).toList();
+    return prefixes.stream().map(Fields::imsiPrefix).toList();
   }
 
   /** The routes on which the agents of a Reset must agree. */
@@ -151,6 +144,7 @@ public final class AgentRoutes {
                         }));
       }
       Thread.sleep(duration);
+      TokenCheck.repeat(http);
       http.json(new Trace(List.copyOf(messages)));
     } finally {
       traces.release();

@@ -1,6 +1,7 @@
 package io.kestrel.admin.operate;
 
 import io.javalin.http.Context;
+import io.kestrel.admin.access.Holder;
 import io.kestrel.admin.cluster.Cluster;
 import io.kestrel.admin.cluster.Refusals;
 import io.kestrel.admin.cluster.SqnMark;
@@ -32,7 +33,7 @@ public final class CopiesRoutes {
     long msisdn = Fields.msisdn(http.pathParam("msisdn"));
     List<Answer> claims = cluster.askEverySite(new Request.FindNumber(msisdn, false));
     for (Answer answer : claims) {
-      if (answer instanceof Answer.Claim claim && claim.imsi() != Digits.NONE) {
+      if (answer instanceof Answer.Claim claim && claim.imsi() != Digits.NONE && Holder.of(http).sees(claim.imsi())) {
         List<Answer> copies = copiesOf(claim.imsi());
         // A claim outlives its use, so the record has the last word.
         if (copies.stream()

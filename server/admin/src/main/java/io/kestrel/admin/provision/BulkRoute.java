@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import io.javalin.http.Context;
 import io.kestrel.admin.access.AuditLog;
+import io.kestrel.admin.access.TokenCheck;
 import io.kestrel.admin.cluster.Caller;
 import io.kestrel.admin.cluster.Cluster;
 import io.kestrel.api.ApiException;
@@ -91,7 +92,7 @@ public final class BulkRoute {
     var lead = new Lead(WINDOW_ROWS, lastLead.getAndSet(null), System.nanoTime());
     var load = new BulkLoad(cluster.reactor(), lead, slow, PATIENCE, stopped);
     try {
-      feed(load, body, existing, writes);
+      feed(http, load, body, existing, writes);
       return load.finish();
     } finally {
       // A load that breaks off still has rows under way.
@@ -100,13 +101,14 @@ public final class BulkRoute {
     }
   }
 
-  private static void feed(BulkLoad load, InputStream body, Existing existing, BulkWrites writes)
+  private static void feed(Context http, BulkLoad load, InputStream body, Existing existing, BulkWrites writes)
       throws IOException {
     Lines.read(
         body,
         new Lines.Listener() {
           @Override
           public void onLine(long number, byte[] bytes, int offset, int length) {
+            TokenCheck.repeat(http);
             long line = number;
             SubscriberWrite row;
             Subscriber subscriber;

@@ -1,6 +1,7 @@
 package io.kestrel.admin.provision;
 
 import io.javalin.http.Context;
+import io.kestrel.admin.access.Holder;
 import io.kestrel.admin.access.QueryParameters;
 import io.kestrel.admin.cluster.Caller;
 import io.kestrel.admin.cluster.Cluster;
@@ -85,7 +86,7 @@ public final class SearchRoutes {
                 0,
                 0,
                 Provision.Scan.MAX_ROWS,
-                SubscriberFilter.ofIccid(iccid(http.pathParam("iccid")), List.of()))
+                SubscriberFilter.ofIccid(iccid(http.pathParam("iccid")), Holder.of(http).imsis()))
             .stream()
             .flatMap(matches -> matches.subscribers().stream())
             .map(state -> Digits.unpack(state.subscriber().imsi()))
@@ -144,7 +145,7 @@ public final class SearchRoutes {
         prefix(http, "prefix"),
         prefix(http, "numberPrefix"),
         given(http, "iccid").map(SearchRoutes::iccid).orElse(Iccid.NONE),
-        List.of());
+        Holder.of(http).imsis());
   }
 
   private static long iccid(String text) {

@@ -6,6 +6,7 @@ import io.javalin.http.Context;
 import io.javalin.http.HandlerType;
 import io.javalin.http.HttpStatus;
 import io.kestrel.admin.access.AuditLog;
+import io.kestrel.admin.access.Holder;
 import io.kestrel.admin.cluster.Caller;
 import io.kestrel.admin.cluster.Cluster;
 import io.kestrel.admin.cluster.Refusals;
@@ -18,6 +19,7 @@ import io.kestrel.api.SubscriberWrite;
 import io.kestrel.api.Tombstone;
 import io.kestrel.api.Written;
 import io.kestrel.client.Provisioning;
+import io.kestrel.protocol.AccessToken;
 import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.Digits;
 import io.kestrel.protocol.Item;
@@ -55,7 +57,7 @@ public final class SubscriberRoutes {
     long msisdn = Fields.msisdn(http.pathParam("msisdn"));
     long imsi = cluster.ask(new Request.FindNumber(msisdn, true), Answer.Claim.class).imsi();
     // A claim outlives its use, so the record has the last word.
-    SubscriberState state = imsi == Digits.NONE ? null : read(imsi);
+    SubscriberState state = imsi == Digits.NONE || !Holder.of(http).sees(imsi) ? null : read(imsi);
     if (state == null || state.subscriber().msisdn() != msisdn) {
       cluster.requireSoundNumbers();
       throw Refusals.explain(Refusal.USER_UNKNOWN.answer());
@@ -71,6 +73,9 @@ public final class SubscriberRoutes {
 
   public void patch(Context http) {
     SubscriberWrite changes = Bodies.parseWithoutNulls(http, SubscriberWrite.class).single();
+    if (Holder.of(http).is(AccessToken.Role.CARE) && !changes.setsOnlyTheBar()) {
+      throw Holder.of(http).mayNot("change any field but barred");
+    }
     answer(
         http,
         onStored(
@@ -171,6 +176,9 @@ public final class SubscriberRoutes {
   /** Checks a write against the record that was read, and returns the step that makes it. */
   private Supplier<Answer> plan(
       Context http, SubscriberWrite body, Subscriber wanted, @Nullable SubscriberState stored) {
+    if (wanted.successor() != Digits.NONE) {
+      Holder.of(http).requireOwn(wanted.successor()); // The end of a swap writes to it.
+    }
     Subscriber subscriber = stored == null ? wanted : withoutShownSqn(body, wanted, stored);
     check(subscriber, stored == null ? null : stored.subscriber());
     return () -> replace(http, subscriber, stored);
@@ -211,6 +219,7 @@ public final class SubscriberRoutes {
   }
 
   private static void answer(Context http, Answer answer) {
+    Holder.of(http).hideStranger(answer);
     Answer.Stored stored = Refusals.expect(answer, Answer.Stored.class);
     http.status(stored.created() ? HttpStatus.CREATED : HttpStatus.OK)
         .json(new Written(Digits.unpack(imsi(http)), stored.version(), stored.created()));
@@ -228,6 +237,7 @@ public final class SubscriberRoutes {
   }
 
   private void show(Context http, SubscriberState state) {
+    AuditLog.note(http, Map.of("imsi", Digits.unpack(state.subscriber().imsi())));
     tag(http, ETags.of(state)).json(cluster.sqnMark().view(state));
   }
 

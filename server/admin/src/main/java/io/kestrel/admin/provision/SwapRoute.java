@@ -2,6 +2,7 @@ package io.kestrel.admin.provision;
 
 import io.javalin.http.Context;
 import io.kestrel.admin.access.AuditLog;
+import io.kestrel.admin.access.Holder;
 import io.kestrel.admin.cluster.Caller;
 import io.kestrel.admin.cluster.Cluster;
 import io.kestrel.admin.cluster.Refusals;
@@ -28,6 +29,7 @@ public final class SwapRoute {
     long from = Fields.imsi(http.pathParam("imsi"));
     Swap body = Bodies.parse(http, Swap.class);
     long to = Fields.within("to", () -> Fields.imsi(body.to()));
+    Holder.of(http).requireOwn(to);
     if (to == from) {
       throw ApiException.invalid("to must be another IMSI: for new keys alone, change k and opc");
     }
@@ -45,6 +47,7 @@ public final class SwapRoute {
       throw new ApiException(
           ApiException.UNAVAILABLE, "the swap may have begun, and has not ended: send it again");
     }
+    Holder.of(http).hideStranger(answer);
     Refusals.expect(answer, Answer.Done.class);
     http.json(Map.of("swapped", Digits.unpack(from), "to", Digits.unpack(to)));
   }

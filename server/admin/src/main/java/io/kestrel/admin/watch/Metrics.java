@@ -22,6 +22,7 @@ public final class Metrics implements AutoCloseable {
   public Metrics(AgentCounts counts, AuditLog audit) {
     registry.getPrometheusRegistry().register(counts);
     registry.more().counter("hss_audit_entries_lost", Tags.empty(), audit, AuditLog::lost);
+    registry.more().counter("hss_failed_logins", Tags.empty(), audit, AuditLog::failedLogins);
     collector.bindTo(registry);
     new JvmMemoryMetrics().bindTo(registry);
     new ProcessorMetrics().bindTo(registry);

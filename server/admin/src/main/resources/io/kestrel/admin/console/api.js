@@ -1,6 +1,7 @@
 // @ts-check
 
 export const UNAUTHORIZED = 401;
+export const FORBIDDEN = 403;
 export const NOT_FOUND = 404;
 export const PRECONDITION_FAILED = 412;
 export const UNAVAILABLE = 503;

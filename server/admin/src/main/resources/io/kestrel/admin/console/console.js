@@ -27,7 +27,7 @@ function showTrouble(message) {
 /** @param {boolean} signedIn */
 function showSignedIn(signedIn) {
   byId("sign-in").hidden = signedIn;
-  byId("sign-out").hidden = /** @type {HTMLElement} */ (document.querySelector("main")).hidden = !signedIn;
+  byId("sign-out").hidden = byId("holder").hidden = /** @type {HTMLElement} */ (document.querySelector("main")).hidden = !signedIn;
 }
 
 function showSilence() {
@@ -38,21 +38,29 @@ function showSilence() {
   polls = [];
 }
 
+/** @param {number} millis */
+async function pollCluster(millis) {
+  const [status, traffic, { peers }] = await Promise.all(["status", "traffic", "peers"].map((path) => call(path)));
+  const last = polls.at(-1);
+  showCluster(status, last?.status, (millis - (last?.millis ?? NaN)) / 1000);
+  showOwners(status.owners);
+  if (last) {
+    const seconds = (millis - polls[0].millis) / 1000;
+    showTraffic(traffic, polls[0].traffic, seconds, peers);
+    showRoutes(status.routes, polls[0].status.routes, seconds);
+  }
+  polls = [...polls, { status, traffic, millis }].slice(-TRAFFIC_POLLS);
+}
+
 async function poll() {
   const millis = performance.now();
   const silence = setTimeout(showSilence, SILENCE_MILLIS);
   try {
-    const [status, traffic, { peers }, token] = await Promise.all(["status", "traffic", "peers", "token"].map((path) => call(path)));
-    showRights(token.mayWrite);
-    const last = polls.at(-1);
-    showCluster(status, last?.status, (millis - (last?.millis ?? NaN)) / 1000);
-    showOwners(status.owners);
-    if (last) {
-      const seconds = (millis - polls[0].millis) / 1000;
-      showTraffic(traffic, polls[0].traffic, seconds, peers);
-      showRoutes(status.routes, polls[0].status.routes, seconds);
+    const token = await call("token");
+    showRights(token);
+    if (token.imsiPrefixes.length === 0) {
+      await pollCluster(performance.now());
     }
-    polls = [...polls, { status, traffic, millis }].slice(-TRAFFIC_POLLS);
     document.body.classList.remove("stale");
     showTrouble("");
     showSignedIn(true);

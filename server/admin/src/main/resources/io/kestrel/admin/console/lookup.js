@@ -1,5 +1,5 @@
 // @ts-check
-import { call, callTagged, hasStatus, NOT_FOUND, UNAVAILABLE } from "./api.js";
+import { call, callTagged, FORBIDDEN, hasStatus, NOT_FOUND, UNAVAILABLE } from "./api.js";
 
 /**
  * @typedef {{mme?: string, registeredForSms: boolean, purged: boolean, nextSeq: number, scscf?: string, imsState?: string,
@@ -34,10 +34,11 @@ export async function lookUp(typed) {
     try {
       return await read(path);
     } catch (error) {
-      if (!hasStatus(error, NOT_FOUND, UNAVAILABLE)) {
+      // A tenant's number is no IMSI of that tenant.
+      if (!hasStatus(error, FORBIDDEN, NOT_FOUND, UNAVAILABLE)) {
         throw error;
       }
-      certain &&= hasStatus(error, NOT_FOUND);
+      certain &&= !hasStatus(error, UNAVAILABLE);
     }
   }
   throw new Error(

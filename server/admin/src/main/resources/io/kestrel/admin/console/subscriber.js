@@ -25,10 +25,12 @@ let doubted = "";
 /** Whether the owner is being asked to confirm what is shown. */
 let confirming = false;
 
-/** @param {boolean} mayWrite */
-export function showRights(mayWrite) {
+/** Offers only what the token may do. @param {{name: string, role: string, imsiPrefixes: string[], mayWrite: boolean}} token */
+export function showRights({ name, role, imsiPrefixes, mayWrite }) {
+  document.body.dataset.role = role;
   document.body.classList.toggle("read-only", !mayWrite);
-  byId("read-only").hidden = mayWrite;
+  document.body.classList.toggle("tenant", imsiPrefixes.length > 0);
+  byId("holder").textContent = `${name}: ${[role, ...imsiPrefixes].join(", ")}`;
   markUnconfirmed(shown?.confirmed === false);
 }
 
@@ -77,7 +79,8 @@ function showDeleted(text, tone) {
 
 /** @param {boolean} unconfirmed */
 function markUnconfirmed(unconfirmed) {
-  /** @type {HTMLFieldSetElement} */ (byId("changes")).disabled = unconfirmed || !byId("read-only").hidden;
+  /** @type {HTMLFieldSetElement} */ (byId("changes")).disabled = unconfirmed || document.body.classList.contains("read-only");
+  /** @type {HTMLButtonElement} */ (byId("bar")).disabled = unconfirmed;
   byId("unconfirmed").hidden = !unconfirmed;
 }
 
@@ -88,6 +91,7 @@ export function startSubscriberPanel() {
   on("edit", "submit", () => (shown ? save(shown) : add()));
   on("filter", "submit", listMatches);
   on("stock", "click", () => shown && toggleStock(shown));
+  on("bar", "click", () => shown && patch(shown, { barred: !shown.subscriber.barred }));
   on("swap", "click", () => shown && swap(shown));
   on("delete", "click", () => shown && remove(shown));
 }
@@ -203,14 +207,19 @@ async function remove({ subscriber: { imsi, msisdn }, etag }) {
 }
 
 /** @param {Found} found */
-async function toggleStock({ subscriber: { imsi, status }, etag }) {
+async function toggleStock(found) {
+  const { imsi, status } = found.subscriber;
   if (status || confirm(`Put ${imsi} into stock? Its phone is cut off.`)) {
-    const body = JSON.stringify({ status: status ? "active" : "stock" });
-    await act(imsi, async () => {
-      await call(`subscribers/${imsi}`, { method: "PATCH", headers: { "If-Match": etag }, body });
-      await reopen(imsi, `Saved ${imsi} at two sites.`);
-    });
+    await patch(found, { status: status ? "active" : "stock" });
   }
+}
+
+/** @param {Found} found @param {{status?: string, barred?: boolean}} changes */
+async function patch({ subscriber: { imsi }, etag }, changes) {
+  await act(imsi, async () => {
+    await call(`subscribers/${imsi}`, { method: "PATCH", headers: { "If-Match": etag }, body: JSON.stringify(changes) });
+    await reopen(imsi, `Saved ${imsi} at two sites.`);
+  });
 }
 
 /** @param {Found} found */
@@ -315,6 +324,7 @@ function show({ found, profiles }) {
   /** @type {HTMLFieldSetElement} */ (byId("card")).disabled = byId("card").hidden = !!found;
   byId("copies").hidden = byId("delete").hidden = !found;
   showCare(found?.subscriber);
+  byId("bar").textContent = found?.subscriber.barred ? "Lift the bar" : "Bar";
   byId("stock").hidden = !found;
   byId("stock").textContent = found?.subscriber.status ? "Activate" : "Put into stock";
   byId("swap").hidden = !found || ["stock", "swapped"].includes(found.subscriber.status ?? "");

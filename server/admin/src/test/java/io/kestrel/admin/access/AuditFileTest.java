@@ -5,13 +5,40 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.io.RandomAccessFile;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A pipe that nobody reads stands for a hung disk, once it is full. */
 class AuditFileTest {
+  @ParameterizedTest
+  @ValueSource(strings = {"plain", "logs (old)", "${a} {b}, c"})
+  void itKeepsTheLatestLinesInOrderInPrivateFiles(String name, @TempDir Path work) throws IOException {
+    Path folder = Files.createDirectory(work.resolve(name));
+    var place = new AuditPlace(folder.resolve("audit.log"), 50, 2);
+    for (int start = 1000; start < 1105; start += 35) {
+      try (var file = new AuditFile(place)) {
+        for (int line = start; line < start + 35; line++) {
+          assertThat(file.tryAppend((line + "\n").getBytes(UTF_8))).isTrue();
+        }
+      }
+    }
+    List<String> kept = new ArrayList<>();
+    for (String each : List.of("audit.log.2", "audit.log.1", "audit.log")) {
+      kept.addAll(Files.readAllLines(folder.resolve(each)));
+      assertThat(Files.getPosixFilePermissions(folder.resolve(each))).hasSize(2);
+    }
+    assertThat(kept).isEqualTo(IntStream.range(1080, 1105).mapToObj(Integer::toString).toList());
+    assertThat(folder.toFile().list()).hasSize(3);
+  }
+
   @Test
   @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
   void noLineIsLostWhileTheDiskHangs(@TempDir Path folder) throws Exception {
@@ -21,7 +48,7 @@ class AuditFileTest {
     }
     byte[] line = ("x".repeat(199) + "\n").getBytes(UTF_8);
     try (var _ = new RandomAccessFile(log.toFile(), "rw");
-        var file = new AuditFile(log)) {
+        var file = new AuditFile(new AuditPlace(log, 1 << 30, 1))) {
       for (int i = 0; i < 60_000; i++) {
         file.append(line);
       }

@@ -5,6 +5,7 @@ import static io.kestrel.codec.Endpoint.Role.NODE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.admin.access.AuditLog;
+import io.kestrel.admin.access.AuditPlace;
 import io.kestrel.api.ClusterStatus;
 import io.kestrel.api.ClusterStatus.Alarm;
 import io.kestrel.api.ClusterStatus.SiteLink;
@@ -63,7 +64,7 @@ class SurveyTest {
     String link = "hss_link_up{from=\"b\",to=\"c\"}";
     String counter = "hss_shard_vectors_total{node=\"1\",shard=\"0\",site=\"a\"}";
     var report = new Answer.Status(List.of(), List.of(new Counter("vectors_total", 7)), List.of(B));
-    try (var audit = new AuditLog(folder.resolve("audit.log"));
+    try (var audit = new AuditLog(new AuditPlace(folder.resolve("audit.log"), 1 << 30, 1));
         var metrics = new Metrics(new AgentCounts(List.of()), audit)) {
       assertThat(metrics.scrape(seenFromA(Map.of(A, report, B, hearing(List.of(A, C)))).status()))
           .contains(link + " 1", counter + " 7");

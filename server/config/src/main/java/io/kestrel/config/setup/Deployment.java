@@ -295,6 +295,7 @@ public final class Deployment {
             own,
             masterKeys,
             List.of(),
+            former.map(ProcessConfig::readAsWritten).map(ProcessConfig::auditLog).orElse(null),
             null,
             null,
             carry(member, former, ProcessConfig::adminTls),

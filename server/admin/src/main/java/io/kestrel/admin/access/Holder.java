@@ -1,0 +1,76 @@
+package io.kestrel.admin.access;
+
+import static java.util.Objects.requireNonNull;
+
+import io.javalin.http.Context;
+import io.kestrel.api.ApiException;
+import io.kestrel.protocol.AccessToken;
+import io.kestrel.protocol.Answer;
+import io.kestrel.protocol.Digits;
+import io.kestrel.protocol.ImsiRange;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Whose token a request has.
+ *
+ * @param role as openapi.yaml names it
+ * @param imsis those of a tenant; none stands for all
+ */
+public record Holder(String name, String role, List<ImsiRange> imsis, long expiresMillis) {
+  static final long NEVER = Long.MAX_VALUE;
+  private static final String ATTRIBUTE = "holder";
+
+  /** That of a request which has been admitted. */
+  public static Holder of(Context http) {
+    return requireNonNull(ifAny(http));
+  }
+
+  static Holder of(Token inFile) {
+    String role = inFile.mayWrite() ? AccessToken.Role.OPERATOR.word() : "read-only";
+    return new Holder(inFile.name(), role, List.of(), NEVER);
+  }
+
+  static Holder of(AccessToken token) {
+    return new Holder(token.name(), token.role().word(), token.imsis(), token.expiresMillis());
+  }
+
+  static @Nullable Holder ifAny(Context http) {
+    return http.attribute(ATTRIBUTE);
+  }
+
+  void attachTo(Context http) {
+    http.attribute(ATTRIBUTE, this);
+  }
+
+  public boolean is(AccessToken.Role other) {
+    return role.equals(other.word());
+  }
+
+  public boolean isTenant() {
+    return !imsis.isEmpty();
+  }
+
+  public boolean sees(long imsi) {
+    return !isTenant() || ImsiRange.anyHas(imsis, imsi);
+  }
+
+  public void requireOwn(long imsi) {
+    if (!sees(imsi)) {
+      throw new ApiException(
+          ApiException.FORBIDDEN, Digits.unpack(imsi) + " is outside this token's IMSI prefixes");
+    }
+  }
+
+  /** For the answer to a write: a tenant must not learn which stranger has a number. */
+  public void hideStranger(Answer answer) {
+    if (answer instanceof Answer.Claim taken && !sees(taken.imsi())) {
+      throw new ApiException(ApiException.CONFLICT, "the msisdn belongs to another subscriber");
+    }
+  }
+
+  public ApiException mayNot(String what) {
+    return new ApiException(
+        ApiException.FORBIDDEN, "this token's role is " + role + ", which may not " + what);
+  }
+}

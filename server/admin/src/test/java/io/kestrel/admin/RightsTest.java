@@ -1,0 +1,289 @@
+package io.kestrel.admin;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.kestrel.admin.access.Token;
+import io.kestrel.api.AdminClient;
+import io.kestrel.api.SubscriberWrite;
+import io.kestrel.api.TokenSpec;
+import io.kestrel.client.NodeClient;
+import io.kestrel.codec.Encoder;
+import io.kestrel.codec.Level;
+import io.kestrel.protocol.AccessToken;
+import io.kestrel.protocol.Answer;
+import io.kestrel.protocol.Item;
+import io.kestrel.protocol.Maintenance;
+import io.kestrel.protocol.Provision;
+import io.kestrel.protocol.Request;
+import io.kestrel.protocol.TokenList;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.Socket;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpRequest.BodyPublishers;
+import java.net.http.HttpResponse.BodyHandlers;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+@Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class RightsTest {
+  private static final String LATE = "2999-01-01T00:00:00Z";
+  private static final String OWN = "001010000000001";
+  private static final String FOREIGN = "001020000000001";
+  private static final String KEY = "11".repeat(16);
+
+  /**
+   * Who may make each call, apart from what openapi.yaml says: Monitor, Care, Provisioning, Backup,
+   * Operator, a Read-only file, and in lower case a tenant.
+   */
+  private static final String TABLE =
+      """
+      MCPBORcp GET token
+      MCPBOR   GET status peers traffic
+      CPORcp   GET subscribers subscribers:count iccids/{iccid} profiles
+      CPORcp   GET subscribers/{imsi} subscribers/{imsi}/sites numbers/{msisdn} numbers/{msisdn}/sites
+      CPOR     GET partitions/{partition}/subscribers subscribers:rewritten changes
+      CPOR     GET catalogue profiles/{name} apns apns/{name} ims ims/{name} roaming roaming/{name}
+      CPOcp    PATCH subscribers/{imsi}
+      CPOcp    POST subscribers/{imsi}/cancel
+      CPO      POST subscribers/{imsi}/trace
+      POp      PUT,DELETE subscribers/{imsi}
+      POp      POST subscribers/{imsi}:swap
+      PO       POST subscribers:bulk subscribers:check
+      PO       PUT,DELETE profiles/{name} profiles/{name}/apns/{apn} apns/{name} ims/{name} roaming/{name}
+      PO       PUT catalogue
+      POR      GET surcharge surcharge/partitions
+      BO       POST backup
+      BO       GET,DELETE backup/cursor
+      BO       GET backup/changes
+      OR       GET audit/{partition} cancels reset
+      O        GET,POST tokens
+      O        DELETE tokens/{name} peers/{host}/notices
+      O        PUT,DELETE sites/{site}/drain nodes/{node}/drain
+      O        PUT subscribers/{imsi}/tombstone
+      O        POST,DELETE surcharge unlocated
+      O        POST sites/{site}/waive cluster/finalize partitions/{partition}/claims reset
+      O        POST unlocated/registrations unlocated/cancels
+      """;
+
+  private final NodeClient client = PlayedAgent.clientOf(1);
+  private volatile TokenList stored = TokenList.NONE;
+  private final PlayedNode node =
+      new PlayedNode(client) {
+        @Override
+        Answer serve(Request request) {
+          return switch (request) {
+            case Maintenance.GetTokens _ -> new Answer.Tokens(stored, 0);
+            case Maintenance.ReplaceTokens(TokenList next) -> {
+              stored = next;
+              yield Answer.DONE;
+            }
+            case Provision.DateWrite _ -> new Answer.Dated(0);
+            default -> super.serve(request);
+          };
+        }
+      };
+
+  @AutoClose private final HttpClient http = HttpClient.newHttpClient();
+  @AutoClose private PlayedAgent agent;
+
+  @BeforeEach
+  void start(@TempDir Path folder) throws IOException {
+    client.raiseLevel(Level.V7);
+    agent = new PlayedAgent(client, node, folder);
+  }
+
+  /** An unknown parameter stops each call that is allowed just behind the check, with 400. */
+  @Test
+  void everyRouteIsOpenToItsRolesAlone() throws Exception {
+    Map<String, String> allowed = new HashMap<>();
+    for (String line : TABLE.lines().toList()) {
+      List<String> words = List.of(line.split(" +", -1));
+      for (String method : words.get(1).split(",", -1)) {
+        words.stream().skip(2).forEach(path -> allowed.put(method + " /v1/" + path, words.get(0)));
+      }
+    }
+    assertThat(agent.server.routes())
+        .filteredOn(route -> !route.matches("GET /(healthz|readyz|metrics)"))
+        .containsExactlyInAnyOrderElementsOf(allowed.keySet());
+    agent.server.reconfigure(
+        client.topology(),
+        List.of(new Token("crm", PlayedAgent.TOKEN, true), new Token("noc", "reader", false)),
+        Optional.empty());
+    Map<String, String> letters =
+        Map.of(
+            create("m", "monitor"), "M",
+            create("c", "care"), "C",
+            create("p", "provisioning"), "P",
+            create("b", "backup"), "B",
+            create("o", "operator"), "O",
+            create("tc", "care", "00101"), "c",
+            create("tp", "provisioning", "00109", "00101"), "p",
+            PlayedAgent.TOKEN, "O",
+            "reader", "R");
+    for (var route : allowed.entrySet()) {
+      String[] call = route.getKey().replaceAll("\\{(?!imsi)\\w+}", "1").split(" ", -1);
+      for (var token : letters.entrySet()) {
+        for (String imsi : List.of(OWN, FOREIGN)) {
+          String path = call[1].replace("{imsi}", imsi) + "?unknown=1";
+          boolean open =
+              route.getValue().contains(token.getValue())
+                  && !(path.contains(FOREIGN) && token.getValue().matches("[cp]"));
+          for (String method : call[0].equals("GET") ? List.of("GET", "HEAD") : List.of(call[0])) {
+            assertThat(status(token.getKey(), method, path, ""))
+                .as("%s %s by %s", method, path, token.getValue())
+                .isEqualTo(open ? 400 : 403);
+          }
+        }
+      }
+    }
+  }
+
+  @Test
+  void careChangesOnlyTheBarAndOnlyAnOperatorWritesVerbatim() throws Exception {
+    String care = create("desk", "care");
+    String path = AdminClient.subscriberPath(OWN);
+    assertThat(status(care, "PATCH", path, "{'barred':true}")).isEqualTo(200);
+    for (String field :
+        List.of(
+            "'msisdn':'4477'",
+            "'k':'%1$s','opc':'%1$s'".formatted(KEY),
+            "'sqn':1",
+            "'profile':'gold'",
+            "'status':'stock'",
+            "'ims':{'stnSr':'4477'}")) {
+      assertThat(status(care, "PATCH", path, "{'barred':true," + field + "}")).isEqualTo(403);
+    }
+    assertThat(status(create("p", "provisioning"), "POST", "/v1/subscribers:bulk?verbatim=true", ""))
+        .isEqualTo(403);
+  }
+
+  @Test
+  void aTokenThatIsBadlyAskedForIsNotCreated() throws Exception {
+    create("taken", "care");
+    Map.of(
+            new TokenSpec("a b", "care", LATE, null), "name must",
+            new TokenSpec("x", "root", LATE, null), "role must",
+            new TokenSpec("x", "care", null, null), "expires must",
+            new TokenSpec("x", "care", "2020-01-01T00:00:00Z", null), "in the past",
+            new TokenSpec("x", "care", LATE, List.of()), "number of imsiPrefixes",
+            new TokenSpec("x", "care", LATE, Collections.singletonList(null)), "a prefix is",
+            new TokenSpec("x", "operator", LATE, List.of("00101")), "only the roles",
+            new TokenSpec("taken", "care", LATE, null), "this name already",
+            new TokenSpec("crm", "care", LATE, null), "in a file")
+        .forEach((spec, why) ->
+            assertThatThrownBy(() -> create(agent.api, spec)).hasMessageContaining(why));
+    assertThat(stored.tokens()).hasSize(1);
+  }
+
+  @Test
+  void theLongestListFitsOneMessage() {
+    String name = "n".repeat(63);
+    List<String> prefixes =
+        IntStream.range(0, AccessToken.MAX_PREFIXES).mapToObj(at -> "00101" + at).toList();
+    AccessToken token = new TokenSpec(name, "care", LATE, prefixes).toToken("h".repeat(64), name);
+    stored = new TokenList(1, Collections.nCopies(AccessToken.MAX_TOKENS, token));
+    assertThat(Encoder.bytesOf(stored).length).isLessThan(Item.MAX_BYTES);
+    assertThatThrownBy(() -> create("more", "care")).hasMessageContaining("revoke some");
+  }
+
+  @Test
+  void aTokenExpiresAndCreatesNoneThatOutlivesIt() throws Exception {
+    Instant end = Instant.now().plusSeconds(5);
+    String brief = create(agent.api, new TokenSpec("brief", "operator", end.toString(), null));
+    try (AdminClient api = as(brief)) {
+      assertThatThrownBy(() -> create(api, new TokenSpec("heir", "operator", LATE, null)))
+          .hasMessageContaining("cannot outlive");
+    }
+    Thread.sleep(Duration.between(Instant.now(), end).plusMillis(10));
+    assertThat(status(brief, "GET", "/v1/token", "")).isEqualTo(401);
+    assertThat(Files.readAllLines(agent.auditLog).getLast()).contains("\"expired\":\"brief\"");
+  }
+
+  @Test
+  void aRevocationEndsALoadAndARequestWhoseBodyIsLate() throws Exception {
+    String secret = create("loader", "provisioning");
+    try (AdminClient api = as(secret);
+        var slow = new Socket(InetAddress.getLoopbackAddress(), agent.port)) {
+      String head = "PATCH %s HTTP/1.1\r\nHost: x\r\nAuthorization: Bearer %s\r\nContent-Length: 15\r\n\r\n{";
+      slow.getOutputStream().write(head.formatted(AdminClient.subscriberPath(OWN), secret).getBytes(UTF_8));
+      while (!Files.readString(agent.auditLog).contains("PATCH")) {
+        Thread.sleep(10);
+      }
+      var revoked = new AtomicBoolean();
+      var rows =
+          IntStream.range(0, 200_000)
+              .mapToObj(at -> {
+                if (at % 100 == 0 && !revoked.get() && node.served.stream().anyMatch(Provision.Put.class::isInstance)) {
+                  agent.api.call("DELETE", TokenSpec.PATH + "/loader", null, JsonNode.class);
+                  revoked.set(true);
+                }
+                return SubscriberWrite.of("00103%010d".formatted(at), "", KEY, KEY, "8000", 0);
+              });
+      assertThatThrownBy(() -> api.bulk(rows.iterator()))
+          .hasMessageContaining("valid bearer token");
+      slow.getOutputStream().write("\"barred\":true}".getBytes(UTF_8));
+      assertThat(new String(slow.getInputStream().readNBytes(12), UTF_8)).endsWith("401");
+    }
+  }
+
+  @Test
+  void lookUpsAndAFewFailedLoginsAreAuditedWithoutSecrets() throws Exception {
+    String care = create("desk", "care");
+    assertThat(stored.toString()).doesNotContain(care.substring(4));
+    int before = Files.readAllLines(agent.auditLog).size();
+    assertThat(status(care, "GET", "/v1/traffic", "")).isEqualTo(200);
+    assertThat(status(care, "GET", AdminClient.subscriberPath(OWN), "")).isEqualTo(200);
+    assertThat(status(care, "GET", "/v1/tokens?token=" + care, "")).isEqualTo(403);
+    for (int i = 0; i < 200; i++) {
+      assertThat(status(care + "0", "GET", "/v1/" + "x".repeat(4000), "")).isEqualTo(401);
+    }
+    List<String> lines = Files.readAllLines(agent.auditLog);
+    assertThat(lines.get(before)).contains("\"token\":\"desk\"", OWN, "\"status\":200");
+    assertThat(lines.get(before + 1)).contains("\"token\":\"desk\"", "\"status\":403");
+    assertThat(lines.subList(before + 2, lines.size()))
+        .hasSize(20)
+        .allMatch(line -> line.contains("\"status\":401") && line.length() < 700);
+    assertThat(lines).noneMatch(line -> line.contains(care));
+  }
+
+  private String create(String name, String role, String... prefixes) {
+    return create(
+        agent.api, new TokenSpec(name, role, LATE, prefixes.length == 0 ? null : List.of(prefixes)));
+  }
+
+  private static String create(AdminClient api, TokenSpec spec) {
+    return api.call("POST", TokenSpec.PATH, spec, TokenSpec.View.class).secret();
+  }
+
+  private AdminClient as(String secret) {
+    return new AdminClient(URI.create("http://127.0.0.1:" + agent.port), secret);
+  }
+
+  private int status(String secret, String method, String path, String body) throws Exception {
+    var request =
+        HttpRequest.newBuilder(URI.create("http://127.0.0.1:" + agent.port + path))
+            .header("Authorization", "Bearer " + secret)
+            .method(method, BodyPublishers.ofString(body.replace('\'', '"')));
+    return http.send(request.build(), BodyHandlers.discarding()).statusCode();
+  }
+}
