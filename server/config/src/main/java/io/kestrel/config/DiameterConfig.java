@@ -2,7 +2,6 @@ package io.kestrel.config;
 
 import static java.util.Objects.requireNonNullElse;
 
-import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonValue;
 import io.kestrel.agent.settings.AddressRange;
 import io.kestrel.agent.settings.AgentSettings;
@@ -196,9 +195,9 @@ public record DiameterConfig(
   }
 
   /** See {@link Route.Target}. A plain name has no priority but its place in the list. */
+  @ShortForm("host")
   public record TargetEntry(
       String host, @Default("1") @Nullable Integer priority, @Default("1") int weight) {
-    @JsonCreator(mode = JsonCreator.Mode.DELEGATING)
     public static TargetEntry named(String host) {
       return new TargetEntry(host, null, 1);
     }

@@ -8,6 +8,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Where a node gets a master key: from a file, or from a command that prints it. */
+@ShortForm("file")
 public record MasterKey(@Nullable Path file, @Default("[]") List<String> command) {
   public MasterKey {
     if ((file == null) == command.isEmpty()) {

@@ -178,10 +178,16 @@ public final class YamlFile {
         if (node.get(i).isNull()) {
           throw error(pointer + "/" + i, "this entry is empty; fill it in or remove it");
         }
-        if (list.getActualTypeArguments()[0] == MasterKey.class && node.get(i).isTextual()) {
-          ((ArrayNode) node).set(i, MAPPER.createObjectNode().<JsonNode>set("file", node.get(i)));
+        Type entry = list.getActualTypeArguments()[0];
+        if (node.get(i).isTextual()
+            && entry instanceof Class<?> record
+            && record.getAnnotation(ShortForm.class) instanceof ShortForm form) {
+          ObjectNode full = MAPPER.createObjectNode().set(form.value(), node.get(i));
+          ((ArrayNode) node).set(i, full);
+          completeRecord(full, record.getRecordComponents(), pointer + "/" + i, true);
+        } else {
+          complete(node.get(i), entry, pointer + "/" + i);
         }
-        complete(node.get(i), list.getActualTypeArguments()[0], pointer + "/" + i);
       }
     } else if (type == Address.class
         || (type instanceof ParameterizedType one
@@ -190,10 +196,8 @@ public final class YamlFile {
       if (node.isObject()) {
         checkAddress(node, pointer);
       }
-    } else if (type instanceof Class<?> record
-        && record.isRecord()
-        && !(type == DiameterConfig.TargetEntry.class && node.isTextual())) {
-      completeRecord(node, record.getRecordComponents(), pointer);
+    } else if (type instanceof Class<?> record && record.isRecord()) {
+      completeRecord(node, record.getRecordComponents(), pointer, false);
     }
   }
 
@@ -206,7 +210,7 @@ public final class YamlFile {
     }
   }
 
-  private void completeRecord(JsonNode node, RecordComponent[] components, String pointer)
+  private void completeRecord(JsonNode node, RecordComponent[] components, String pointer, boolean wasShort)
       throws JsonProcessingException {
     List<String> names = Arrays.stream(components).map(RecordComponent::getName).toList();
     if (!(node instanceof ObjectNode object)) {
@@ -222,13 +226,14 @@ public final class YamlFile {
       String name = component.getName();
       if (!object.hasNonNull(name)) {
         Default fallback = component.getAnnotation(Default.class);
-        if (fallback != null) {
-          object.set(name, MAPPER.readTree(fallback.value()));
-        } else if (component.getAnnotatedType().isAnnotationPresent(Nullable.class)) {
+        if ((fallback == null || wasShort)
+            && component.getAnnotatedType().isAnnotationPresent(Nullable.class)) {
           continue;
-        } else {
+        }
+        if (fallback == null) {
           throw error(pointer, "add the setting '" + name + "'");
         }
+        object.set(name, MAPPER.readTree(fallback.value()));
       }
       complete(object.get(name), component.getGenericType(), pointer + "/" + name);
     }
