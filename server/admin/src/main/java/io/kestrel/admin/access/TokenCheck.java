@@ -39,7 +39,6 @@ public final class TokenCheck {
   }
 
   public void admit(Context http) {
-    long beganNanos = System.nanoTime();
     String header = requireNonNullElse(http.header("Authorization"), "");
     String secret =
         header.regionMatches(true, 0, SCHEME, 0, SCHEME.length())
@@ -55,7 +54,7 @@ public final class TokenCheck {
           http, "this token expired at " + Instant.ofEpochMilli(holder.expiresMillis()));
     }
     holder.attachTo(http);
-    http.attribute(ADMISSION, new Admission(this, beganNanos));
+    http.attribute(ADMISSION, new Admission(this, System.nanoTime()));
   }
 
   /** For a request that can outlive its token. It throws as {@link #admit} does. */

@@ -19,7 +19,7 @@ import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 
-/** Which tokens a site takes beside a split, a takeover, an old disk and a late call. */
+/** Which tokens a site takes beside a split, a takeover and a late call. */
 class TokenTrapsTest {
   private enum Verdict {
     TAKEN,
