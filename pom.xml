@@ -53,6 +53,7 @@
     <argLine>--add-exports java.base/jdk.internal.misc=ALL-UNNAMED --add-exports java.base/sun.nio.ch=ALL-UNNAMED --enable-native-access=ALL-UNNAMED ${test.jvm}</argLine>
     <!-- Test classes run side by side, in a JVM for every four cores. -->
     <forkCount>0.25C</forkCount>
+    <logback.version>1.6.8</logback.version>
   </properties>
 
   <dependencyManagement>
@@ -126,7 +127,12 @@
       <dependency>
         <groupId>ch.qos.logback</groupId>
         <artifactId>logback-classic</artifactId>
-        <version>1.6.8</version>
+        <version>${logback.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>ch.qos.logback</groupId>
+        <artifactId>logback-core</artifactId>
+        <version>${logback.version}</version>
       </dependency>
       <dependency>
         <groupId>org.bouncycastle</groupId>

@@ -45,7 +45,6 @@
     <dependency>
       <groupId>ch.qos.logback</groupId>
       <artifactId>logback-core</artifactId>
-      <version>1.6.8</version>
     </dependency>
     <dependency>
       <groupId>org.slf4j</groupId>

@@ -4,7 +4,9 @@ info:
   version: "1"
   description: >
     Any agent at any site serves it. A 2xx answer to a change means that two sites have it on disk.
-    A 503 may be retried. No answer holds a key. A read-only token may use GET alone.
+    A 503 may be retried. No answer holds a key.
+    A call is open only to the roles in its x-roles, and to a token with IMSI prefixes only if it has x-tenants.
+    A read-write token in a file is an operator. A call with x-polled gets no line in the audit log, and one with x-streams gets one as it begins.
     The agent holds each request to this file. A query parameter, condition, body or field that is not listed gets 400.
 security: [{token: []}]
 paths:
@@ -19,30 +21,63 @@ paths:
     get: {summary: Metrics for Prometheus, security: [], responses: {"200": {description: The text format}}}
   /v1/status:
     get:
+      x-roles: [monitor, care, provisioning, backup, operator, read-only]
+      x-polled: true
       summary: Sites, links, ownership, routes and alarms
       responses:
         "200": {description: Done, content: {application/json: {schema: {$ref: "#/components/schemas/Status"}}}}
         default: {$ref: "#/components/responses/Error"}
   /v1/peers:
     get:
+      x-roles: [monitor, care, provisioning, backup, operator, read-only]
+      x-polled: true
       summary: The Diameter peers of every agent in reach, and those that have gone in the last day
       responses:
         "200": {description: Done, content: {application/json: {schema: {type: object}}}}
         default: {$ref: "#/components/responses/Error"}
   /v1/token:
     get:
-      summary: Whether the caller's token may make changes
+      x-roles: [monitor, care, provisioning, backup, operator, read-only]
+      x-tenants: true
+      x-polled: true
+      summary: The caller's own token
       responses:
-        "200": {description: Done, content: {application/json: {schema: {type: object, properties: {mayWrite: {type: boolean}}}}}}
+        "200": {description: "name, role, expires, imsiPrefixes, and mayWrite for the roles provisioning and operator", content: {application/json: {schema: {type: object}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/tokens:
+    get:
+      x-roles: [operator]
+      summary: List the cluster's tokens, without their secrets
+      responses:
+        "200": {description: Done, content: {application/json: {schema: {type: object, properties: {tokens: {type: array, items: {$ref: "#/components/schemas/Token"}}}}}}}
+        default: {$ref: "#/components/responses/Error"}
+    post:
+      x-roles: [operator]
+      summary: Create a token. Only this answer has its secret. If the answer is lost, revoke the name and create it again
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/Token"}}}}
+      responses:
+        "201": {description: Created, content: {application/json: {schema: {$ref: "#/components/schemas/Token"}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/tokens/{name}:
+    parameters: [{$ref: "#/components/parameters/name"}]
+    delete:
+      x-roles: [operator]
+      summary: Revoke a token. From the answer on, only a site that is cut off takes it
+      responses:
+        "200": {description: Done}
         default: {$ref: "#/components/responses/Error"}
   /v1/traffic:
     get:
+      x-roles: [monitor, care, provisioning, backup, operator, read-only]
+      x-polled: true
       summary: This agent's counts and waits, by command and by peer
       responses:
         "200": {description: Done, content: {application/json: {schema: {type: object}}}}
         default: {$ref: "#/components/responses/Error"}
   /v1/subscribers:
     get:
+      x-roles: [care, provisioning, operator, read-only]
+      x-tenants: true
       summary: List subscribers, a page at a time. A site that is cut off answers 503, unless local is true
       parameters:
         - {$ref: "#/components/parameters/local"}
@@ -60,6 +95,8 @@ paths:
         default: {$ref: "#/components/responses/Error"}
   /v1/subscribers:count:
     get:
+      x-roles: [care, provisioning, operator, read-only]
+      x-tenants: true
       summary: Count the subscribers that pass all the filters
       parameters:
         - {$ref: "#/components/parameters/local"}
@@ -76,6 +113,8 @@ paths:
   /v1/iccids/{iccid}:
     parameters: [{name: iccid, in: path, required: true, schema: {type: string}}]
     get:
+      x-roles: [care, provisioning, operator, read-only]
+      x-tenants: true
       summary: Find the subscriber of a card. If it has several, the answer is 409
       responses:
         "200": {description: Done, content: {application/json: {schema: {$ref: "#/components/schemas/Subscriber"}}}}
@@ -83,6 +122,8 @@ paths:
   /v1/subscribers/{imsi}:swap:
     parameters: [{$ref: "#/components/parameters/imsi"}]
     post:
+      x-roles: [provisioning, operator]
+      x-tenants: true
       summary: Move the number, plan, bar and addresses to an IMSI that is stored without a number, and cancel this SIM. It can be repeated
       requestBody: {required: true, content: {application/json: {schema: {type: object, required: [to], properties: {to: {type: string}}}}}}
       responses:
@@ -91,6 +132,7 @@ paths:
   /v1/partitions/{partition}/subscribers:
     parameters: [{$ref: "#/components/parameters/partition"}]
     get:
+      x-roles: [care, provisioning, operator, read-only]
       summary: List one partition's subscribers, so that several can be read at once
       parameters:
         - {$ref: "#/components/parameters/local"}
@@ -101,6 +143,7 @@ paths:
         default: {$ref: "#/components/responses/Error"}
   /v1/subscribers:rewritten:
     get:
+      x-roles: [care, provisioning, operator, read-only]
       summary: >-
         For an export, the subscribers that have changed since a cursor. Take one before listing, and afterwards
         ask with each new cursor until the answer is whole. The last row of each IMSI then holds no half of a SIM swap
@@ -111,6 +154,7 @@ paths:
         default: {$ref: "#/components/responses/Error"}
   /v1/subscribers:bulk:
     post:
+      x-roles: [provisioning, operator]
       summary: Write a stream of subscribers, one JSON object a line, each with its imsi
       parameters:
         - {name: existing, in: query, schema: {type: string, enum: [replace, merge, keep, raise], default: merge}}
@@ -123,6 +167,7 @@ paths:
         default: {$ref: "#/components/responses/Error"}
   /v1/subscribers:check:
     post:
+      x-roles: [provisioning, operator]
       x-changes-nothing: true
       summary: For each of up to 10,000 lines of a bulk load, the stored subscriber, whether the keys differ, and who has the number
       requestBody:
@@ -134,11 +179,15 @@ paths:
   /v1/subscribers/{imsi}:
     parameters: [{$ref: "#/components/parameters/imsi"}]
     get:
+      x-roles: [care, provisioning, operator, read-only]
+      x-tenants: true
       summary: Read a subscriber. The ETag is a keyed hash of its version and its record
       responses:
         "200": {description: Done, content: {application/json: {schema: {$ref: "#/components/schemas/Subscriber"}}}}
         default: {$ref: "#/components/responses/Error"}
     put:
+      x-roles: [provisioning, operator]
+      x-tenants: true
       summary: Create or replace a subscriber. Absent keys are kept; other absent fields get defaults
       parameters:
         - {$ref: "#/components/parameters/ifMatch"}
@@ -151,7 +200,9 @@ paths:
         "201": {description: Created, content: {application/json: {schema: {$ref: "#/components/schemas/Written"}}}}
         default: {$ref: "#/components/responses/Error"}
     patch:
-      summary: Change the given fields, to bar, swap the SIM or change the number. A null field is refused.
+      x-roles: [care, provisioning, operator]
+      x-tenants: true
+      summary: Change the given fields, to bar, swap the SIM or change the number. A null field is refused. The role care may give only barred.
       parameters:
         - {$ref: "#/components/parameters/ifMatch"}
       requestBody:
@@ -161,6 +212,8 @@ paths:
         "200": {description: Done, content: {application/json: {schema: {$ref: "#/components/schemas/Written"}}}}
         default: {$ref: "#/components/responses/Error"}
     delete:
+      x-roles: [provisioning, operator]
+      x-tenants: true
       summary: Delete a subscriber. Its SQN is remembered
       parameters:
         - {$ref: "#/components/parameters/ifMatch"}
@@ -170,6 +223,8 @@ paths:
   /v1/subscribers/{imsi}/sites:
     parameters: [{$ref: "#/components/parameters/imsi"}]
     get:
+      x-roles: [care, provisioning, operator, read-only]
+      x-tenants: true
       summary: The subscriber's owner, and each site's copy
       responses:
         "200": {description: Done, content: {application/json: {schema: {type: object}}}}
@@ -177,6 +232,7 @@ paths:
   /v1/subscribers/{imsi}/trace:
     parameters: [{$ref: "#/components/parameters/imsi"}]
     post:
+      x-roles: [care, provisioning, operator]
       x-changes-nothing: true
       summary: Record the subscriber's Diameter messages at this agent, masked, and answer at the end
       parameters:
@@ -187,6 +243,8 @@ paths:
   /v1/numbers/{msisdn}:
     parameters: [{$ref: "#/components/parameters/msisdn"}]
     get:
+      x-roles: [care, provisioning, operator, read-only]
+      x-tenants: true
       summary: Find the subscriber who has a number
       responses:
         "200": {description: Done, content: {application/json: {schema: {$ref: "#/components/schemas/Subscriber"}}}}
@@ -194,12 +252,16 @@ paths:
   /v1/numbers/{msisdn}/sites:
     parameters: [{$ref: "#/components/parameters/msisdn"}]
     get:
+      x-roles: [care, provisioning, operator, read-only]
+      x-tenants: true
       summary: Each site's copy of the subscriber who has a number there. A site that is cut off answers too
       responses:
         "200": {description: Done, content: {application/json: {schema: {type: object}}}}
         default: {$ref: "#/components/responses/Error"}
   /v1/profiles:
     get:
+      x-roles: [care, provisioning, operator, read-only]
+      x-tenants: true
       summary: List the profiles
       responses:
         "200": {description: Done, content: {application/json: {schema: {$ref: "#/components/schemas/Catalogue"}}}}
@@ -207,11 +269,13 @@ paths:
   /v1/profiles/{name}:
     parameters: [{$ref: "#/components/parameters/name"}]
     get:
+      x-roles: [care, provisioning, operator, read-only]
       summary: Read a profile
       responses:
         "200": {description: Done, content: {application/json: {schema: {$ref: "#/components/schemas/Profile"}}}}
         default: {$ref: "#/components/responses/Error"}
     put:
+      x-roles: [provisioning, operator]
       summary: Create or replace a profile in every partition
       parameters:
         - {$ref: "#/components/parameters/verbatim"}
@@ -224,6 +288,7 @@ paths:
         "200": {description: Done, content: {application/json: {schema: {$ref: "#/components/schemas/Profile"}}}}
         default: {$ref: "#/components/responses/Error"}
     delete:
+      x-roles: [provisioning, operator]
       summary: Delete a profile that nobody has
       parameters:
         - {$ref: "#/components/parameters/ifMatch"}
@@ -233,6 +298,7 @@ paths:
   /v1/profiles/{name}/apns/{apn}:
     parameters: [{$ref: "#/components/parameters/name"}, {$ref: "#/components/parameters/apn"}]
     put:
+      x-roles: [provisioning, operator]
       summary: Add or replace an APN
       parameters:
         - {$ref: "#/components/parameters/ifMatch"}
@@ -243,6 +309,7 @@ paths:
         "200": {description: Done, content: {application/json: {schema: {$ref: "#/components/schemas/Profile"}}}}
         default: {$ref: "#/components/responses/Error"}
     delete:
+      x-roles: [provisioning, operator]
       summary: Remove an APN. If the profile has none of that name, the answer is 404
       parameters:
         - {$ref: "#/components/parameters/ifMatch"}
@@ -251,6 +318,7 @@ paths:
         default: {$ref: "#/components/responses/Error"}
   /v1/apns:
     get:
+      x-roles: [care, provisioning, operator, read-only]
       summary: List the APNs that profiles and subscribers can add by name
       responses:
         "200": {description: Done, content: {application/json: {schema: {$ref: "#/components/schemas/Catalogue"}}}}
@@ -258,11 +326,13 @@ paths:
   /v1/apns/{name}:
     parameters: [{$ref: "#/components/parameters/name"}]
     get:
+      x-roles: [care, provisioning, operator, read-only]
       summary: Read an APN of the catalogue
       responses:
         "200": {description: Done, content: {application/json: {schema: {$ref: "#/components/schemas/Apn"}}}}
         default: {$ref: "#/components/responses/Error"}
     put:
+      x-roles: [provisioning, operator]
       summary: Create or replace an APN of the catalogue in every partition
       parameters:
         - {$ref: "#/components/parameters/ifMatch"}
@@ -274,6 +344,7 @@ paths:
         "200": {description: Done, content: {application/json: {schema: {$ref: "#/components/schemas/Apn"}}}}
         default: {$ref: "#/components/responses/Error"}
     delete:
+      x-roles: [provisioning, operator]
       summary: Delete an APN of the catalogue that no profile or subscriber names
       parameters:
         - {$ref: "#/components/parameters/ifMatch"}
@@ -282,6 +353,7 @@ paths:
         default: {$ref: "#/components/responses/Error"}
   /v1/ims:
     get:
+      x-roles: [care, provisioning, operator, read-only]
       summary: List the IMS services
       responses:
         "200": {description: Done, content: {application/json: {schema: {$ref: "#/components/schemas/Catalogue"}}}}
@@ -289,11 +361,13 @@ paths:
   /v1/ims/{name}:
     parameters: [{$ref: "#/components/parameters/name"}]
     get:
+      x-roles: [care, provisioning, operator, read-only]
       summary: Read an IMS service
       responses:
         "200": {description: Done, content: {application/json: {schema: {$ref: "#/components/schemas/ImsService"}}}}
         default: {$ref: "#/components/responses/Error"}
     put:
+      x-roles: [provisioning, operator]
       summary: Create or replace an IMS service in every partition
       parameters:
         - {$ref: "#/components/parameters/ifMatch"}
@@ -305,6 +379,7 @@ paths:
         "200": {description: Done, content: {application/json: {schema: {$ref: "#/components/schemas/ImsService"}}}}
         default: {$ref: "#/components/responses/Error"}
     delete:
+      x-roles: [provisioning, operator]
       summary: Delete an IMS service that no profile names
       parameters:
         - {$ref: "#/components/parameters/ifMatch"}
@@ -313,6 +388,7 @@ paths:
         default: {$ref: "#/components/responses/Error"}
   /v1/roaming:
     get:
+      x-roles: [care, provisioning, operator, read-only]
       summary: List the roaming agreements
       responses:
         "200": {description: Done, content: {application/json: {schema: {$ref: "#/components/schemas/Catalogue"}}}}
@@ -320,11 +396,13 @@ paths:
   /v1/roaming/{name}:
     parameters: [{$ref: "#/components/parameters/name"}]
     get:
+      x-roles: [care, provisioning, operator, read-only]
       summary: Read a roaming agreement
       responses:
         "200": {description: Done, content: {application/json: {schema: {$ref: "#/components/schemas/Agreement"}}}}
         default: {$ref: "#/components/responses/Error"}
     put:
+      x-roles: [provisioning, operator]
       summary: Create or replace a roaming agreement in every partition
       parameters:
         - {$ref: "#/components/parameters/ifMatch"}
@@ -336,6 +414,7 @@ paths:
         "200": {description: Done, content: {application/json: {schema: {$ref: "#/components/schemas/Agreement"}}}}
         default: {$ref: "#/components/responses/Error"}
     delete:
+      x-roles: [provisioning, operator]
       summary: Delete a roaming agreement that no profile or subscriber names
       parameters:
         - {$ref: "#/components/parameters/ifMatch"}
@@ -344,11 +423,13 @@ paths:
         default: {$ref: "#/components/responses/Error"}
   /v1/catalogue:
     get:
+      x-roles: [care, provisioning, operator, read-only]
       summary: Read the whole catalogue
       responses:
         "200": {description: Done, content: {application/json: {schema: {$ref: "#/components/schemas/Catalogue"}}}}
         default: {$ref: "#/components/responses/Error"}
     put:
+      x-roles: [provisioning, operator]
       summary: Check many items, and then create or replace them. Others stay. After a 503, some may be stored
       parameters:
         - {$ref: "#/components/parameters/verbatim"}
@@ -361,11 +442,13 @@ paths:
   /v1/sites/{site}/drain:
     parameters: [{$ref: "#/components/parameters/site"}]
     put:
+      x-roles: [operator]
       summary: Move ownership away from a site
       responses:
         "200": {description: Done}
         default: {$ref: "#/components/responses/Error"}
     delete:
+      x-roles: [operator]
       summary: Let ownership return
       responses:
         "200": {description: Done}
@@ -374,12 +457,14 @@ paths:
     parameters:
       - {name: node, in: path, required: true, description: "A node, such as a-node2", schema: {type: string}}
     put:
+      x-roles: [operator]
       summary: Have a node give its partitions to the other nodes of its site, until its next start
       description: It answers at once, with the node's `site` and its number as `node`. The status shows when its shards have no replicas left.
       responses:
         "200": {description: Done}
         default: {$ref: "#/components/responses/Error"}
     delete:
+      x-roles: [operator]
       summary: Let the partitions return
       responses:
         "200": {description: Done}
@@ -387,6 +472,7 @@ paths:
   /v1/sites/{site}/waive:
     parameters: [{$ref: "#/components/parameters/site"}]
     post:
+      x-roles: [operator]
       summary: Let the partitions that wait for a site's silent nodes or lost disks go on without them
       description: For silent nodes, both other sites must agree. 409 means that nothing was done, and 503 that the outcome is partly unknown. The answer counts the `partitions`, and those `ofSilentNodes`. Until an upgrade from 0.7.0 is finalized, `mendsNumbers` is false, and the caller must POST each partition's claims.
       parameters:
@@ -397,6 +483,7 @@ paths:
         default: {$ref: "#/components/responses/Error"}
   /v1/cluster/finalize:
     post:
+      x-roles: [operator]
       summary: End an upgrade by raising the feature level. No host can be rolled back afterwards
       description: 409 means that nothing was done, and names what is in the way. After 503 the level may be rising, so repeat the call. The answer has the `level`, and the processes that are `absent`.
       parameters:
@@ -407,6 +494,7 @@ paths:
   /v1/partitions/{partition}/claims:
     parameters: [{$ref: "#/components/parameters/partition"}]
     post:
+      x-roles: [operator]
       summary: Have the numbers of a partition's subscribers lead to them again, after changes were lost
       description: The answer counts those `checked` and `restored`. `shared` lists each `msisdn` that both its `holder` and an `other` IMSI have.
       responses:
@@ -416,6 +504,7 @@ paths:
     parameters:
       - {name: host, in: path, required: true, description: The peer's Origin-Host, schema: {type: string}}
     delete:
+      x-roles: [operator]
       summary: Drop the notices that are owed to a peer that is gone for good
       description: The answer has the number `dropped`, which is a lower bound unless `exact` is true.
       parameters:
@@ -426,12 +515,14 @@ paths:
   /v1/audit/{partition}:
     parameters: [{$ref: "#/components/parameters/partition"}]
     get:
+      x-roles: [operator, read-only]
       summary: Compare the three sites' copies of a partition, and list its static addresses with their faults
       responses:
         "200": {description: Done, content: {application/json: {schema: {type: object}}}}
         default: {$ref: "#/components/responses/Error"}
   /v1/backup:
     post:
+      x-roles: [backup, operator]
       x-changes-nothing: true
       summary: Stream a backup, encrypted to the agent's backup key
       description: A local one is dated when its copy was last known to be current. The header Hss-Copy-Age says how many seconds ago that was.
@@ -444,6 +535,8 @@ paths:
   /v1/subscribers/{imsi}/cancel:
     parameters: [{$ref: "#/components/parameters/imsi"}]
     post:
+      x-roles: [care, provisioning, operator]
+      x-tenants: true
       summary: Detach the phone, and list the MMEs that are being told
       responses:
         "200": {description: Done, content: {application/json: {schema: {$ref: "#/components/schemas/MmeList"}}}}
@@ -451,6 +544,7 @@ paths:
   /v1/subscribers/{imsi}/tombstone:
     parameters: [{$ref: "#/components/parameters/imsi"}]
     put:
+      x-roles: [operator]
       summary: Leave the IMSI deleted, with this SQN used, as a restore does. With verbatim=true, any SQN is taken.
       parameters:
         - {$ref: "#/components/parameters/verbatim"}
@@ -460,18 +554,21 @@ paths:
         default: {$ref: "#/components/responses/Error"}
   /v1/unlocated:
     post:
+      x-roles: [operator]
       summary: Add MMEs that may serve subscribers who have not registered here
       requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/MmeList"}}}}
       responses:
         "200": {description: Done, content: {application/json: {schema: {$ref: "#/components/schemas/MmeList"}}}}
         default: {$ref: "#/components/responses/Error"}
     delete:
+      x-roles: [operator]
       summary: Declare that every attached phone has registered here
       responses:
         "200": {description: Done, content: {application/json: {schema: {$ref: "#/components/schemas/MmeList"}}}}
         default: {$ref: "#/components/responses/Error"}
   /v1/unlocated/registrations:
     post:
+      x-roles: [operator]
       summary: For a restore, give phones that have not registered here the MME that the lost cluster last knew
       requestBody:
         required: true
@@ -482,6 +579,7 @@ paths:
         default: {$ref: "#/components/responses/Error"}
   /v1/unlocated/cancels:
     post:
+      x-roles: [operator]
       summary: Owe one MME a cancel for each of these subscribers that has not registered here, as a restore does
       requestBody:
         required: true
@@ -498,17 +596,21 @@ paths:
         default: {$ref: "#/components/responses/Error"}
   /v1/backup/cursor:
     get:
+      x-roles: [backup, operator]
       summary: The cluster's id, and the cursor that a continuous backup takes before a full one. It needs a read-write token
       responses:
         "200": {description: "cluster and cursor", content: {application/json: {schema: {type: object}}}}
         default: {$ref: "#/components/responses/Error"}
     delete:
+      x-roles: [backup, operator]
       summary: Say that no continuous backup follows any more, which ends its alarms
       responses:
         "200": {description: Done, content: {application/json: {schema: {type: object}}}}
         default: {$ref: "#/components/responses/Error"}
   /v1/backup/changes:
     get:
+      x-roles: [backup, operator]
+      x-polled: true
       summary: >-
         The next piece of a continuous backup, encrypted as a backup is. The call tells the cluster that all
         before the cursor is on the follower's disk, so it needs a read-write token. After 409, take a full backup
@@ -520,29 +622,35 @@ paths:
         default: {$ref: "#/components/responses/Error"}
   /v1/surcharge:
     get:
+      x-roles: [provisioning, operator, read-only]
       summary: The SEQs that are added to every written sqn, since a restore or a waiver
       responses:
         "200": {description: The highest of any partition, content: {application/json: {schema: {$ref: "#/components/schemas/Surcharge"}}}}
         default: {$ref: "#/components/responses/Error"}
     post:
+      x-roles: [operator]
       summary: Raise the surcharge to at least this, as a restore does
       requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/Surcharge"}}}}
       responses:
         "200": {description: The highest of any partition, content: {application/json: {schema: {$ref: "#/components/schemas/Surcharge"}}}}
         default: {$ref: "#/components/responses/Error"}
     delete:
+      x-roles: [operator]
       summary: Declare that no subscriber or sqn that a restore or a waiver lost will be written again
       responses:
         "200": {description: The highest of any partition, content: {application/json: {schema: {$ref: "#/components/schemas/Surcharge"}}}}
         default: {$ref: "#/components/responses/Error"}
   /v1/surcharge/partitions:
     get:
+      x-roles: [provisioning, operator, read-only]
       summary: Each partition's surcharge. A restore or a waiver raises the totalSeqs of those that it touches
       responses:
         "200": {description: In the order of the partitions, content: {application/json: {schema: {type: array, items: {$ref: "#/components/schemas/Surcharge"}}}}}
         default: {$ref: "#/components/responses/Error"}
   /v1/changes:
     get:
+      x-roles: [care, provisioning, operator, read-only]
+      x-streams: true
       summary: The change feed, in order for each subscriber and at least once
       parameters:
         - {name: cursor, in: query, description: "From a line of any site, or 'now'. Without one, the whole state comes first", schema: {type: string}}
@@ -553,6 +661,7 @@ paths:
         default: {$ref: "#/components/responses/Error"}
   /v1/cancels:
     get:
+      x-roles: [operator, read-only]
       summary: The cancels and bars of these IMSIs that their MMEs have yet to accept, at most 4,096 for each partition
       parameters:
         - {name: prefix, in: query, required: true, schema: {type: array, items: {type: string}}}
@@ -561,6 +670,7 @@ paths:
         default: {$ref: "#/components/responses/Error"}
   /v1/reset:
     get:
+      x-roles: [operator, read-only]
       summary: This agent's name, those of all agents, and its routes to another HSS that overlap the prefixes
       parameters:
         - {name: gapMillis, in: query, description: "Only checked, so that the query of a POST can be tried first", schema: {type: integer, minimum: 1, maximum: 600000}}
@@ -569,6 +679,7 @@ paths:
         "200": {description: Done, content: {application/json: {schema: {type: object}}}}
         default: {$ref: "#/components/responses/Error"}
     post:
+      x-roles: [operator]
       summary: Send a Reset to each MME that this agent can reach, and answer at the end
       parameters:
         - {name: release, in: query, description: "Drop the registrations of routed ranges. Give it only if every agent has those routes", schema: {type: boolean}}
@@ -600,12 +711,22 @@ components:
   responses:
     Error:
       description: >
-        400 bad input, 401 no valid token, 403 a read-only token, 404 not found, 409 a conflict such
+        400 bad input, 401 no valid token, 403 beyond the token's rights, 404 not found, 409 a conflict such
         as a number that is taken, 412 a failed condition, 503 try again.
       headers:
         Hss-Refusal: {description: "The status again. A failure without it is not the agent's, and leaves a change in doubt", schema: {type: integer}}
       content: {application/json: {schema: {type: object, properties: {error: {type: string}}}}}
   schemas:
+    Token:
+      type: object
+      required: [name, role, expires]
+      properties:
+        name: {type: string}
+        role: {type: string, enum: [monitor, care, provisioning, backup, operator]}
+        expires: {type: string, format: date-time, description: No later than the expiry of the caller's token}
+        imsiPrefixes: {type: array, maxItems: 16, items: {type: string, pattern: "^[0-9]{5,15}$"}, description: "For care and provisioning. Leave it out for all subscribers"}
+        createdBy: {type: string, readOnly: true}
+        secret: {type: string, readOnly: true}
     Surcharge:
       type: object
       required: [seqs, totalSeqs]
