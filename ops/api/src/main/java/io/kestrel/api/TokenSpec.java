@@ -91,7 +91,8 @@ public record TokenSpec(
     try {
       return OffsetDateTime.parse(requireNonNullElse(expires, "")).toInstant().toEpochMilli();
     } catch (DateTimeException | ArithmeticException _) {
-      throw ApiException.invalid("expires must be a time with its zone, as in 2030-01-31T00:00:00Z");
+      throw ApiException.invalid(
+          "expires must be a time with its zone, as in 2030-01-31T00:00:00Z");
     }
   }
 }

@@ -27,7 +27,11 @@ import picocli.CommandLine.Parameters;
 @Command(
     name = "token",
     description = "Creates, lists and revokes the tokens that every site takes.",
-    subcommands = {TokenCommand.Create.class, TokenCommand.ListAll.class, TokenCommand.Revoke.class})
+    subcommands = {
+      TokenCommand.Create.class,
+      TokenCommand.ListAll.class,
+      TokenCommand.Revoke.class
+    })
 public final class TokenCommand {
   private TokenCommand() {}
 
@@ -82,7 +86,8 @@ public final class TokenCommand {
     private String create(AdminClient api) {
       String expires = Instant.now().plus(life).truncatedTo(ChronoUnit.SECONDS).toString();
       var wanted = new TokenSpec(name, role, expires, prefixes);
-      return requireNonNull(api.call("POST", TokenSpec.PATH, wanted, TokenSpec.View.class).secret());
+      return requireNonNull(
+          api.call("POST", TokenSpec.PATH, wanted, TokenSpec.View.class).secret());
     }
   }
 
@@ -120,7 +125,9 @@ public final class TokenCommand {
       before.sites().stream()
           .filter(site -> site.state() != ClusterStatus.State.SERVING)
           .forEach(site ->
-              warn("Site %s does not serve. If it is cut off, it takes the token for reads until it is back.".formatted(site.name())));
+              warn(
+                  "Site %s does not serve. If it is cut off, it takes the token for reads until it is back."
+                      .formatted(site.name())));
     }
   }
 }

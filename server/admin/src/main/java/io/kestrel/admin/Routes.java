@@ -161,7 +161,8 @@ final class Routes {
   void grant(TokenRoutes tokens) {
     http.get("/v1/token", TokenRoutes::describe);
     http.get(TokenSpec.PATH, tokens::list);
-    http.post(TokenSpec.PATH, request -> tokens.create(request, Bodies.parse(request, TokenSpec.class)));
+    http.post(
+        TokenSpec.PATH, request -> tokens.create(request, Bodies.parse(request, TokenSpec.class)));
     http.delete(TokenSpec.PATH + "/{name}", tokens::revoke);
   }
 

@@ -267,7 +267,8 @@ class AbandonedWritesTest {
   }
 
   private boolean isAnswered() throws IOException {
-    return Files.readString(agent.auditLog).matches("(?s).*\"status\":[2-5].*");
+    return Files.readAllLines(agent.auditLog).stream()
+        .anyMatch(line -> !line.contains("\"GET\"") && line.matches(".*\"status\":[2-5].*"));
   }
 
   private Socket send(String method, String path, String body) throws IOException {

@@ -131,15 +131,24 @@ class RightsTest {
         Optional.empty());
     Map<String, String> letters =
         Map.of(
-            create("m", "monitor"), "M",
-            create("c", "care"), "C",
-            create("p", "provisioning"), "P",
-            create("b", "backup"), "B",
-            create("o", "operator"), "O",
-            create("tc", "care", "00101"), "c",
-            create("tp", "provisioning", "00109", "00101"), "p",
-            PlayedAgent.TOKEN, "O",
-            "reader", "R");
+            create("m", "monitor"),
+            "M",
+            create("c", "care"),
+            "C",
+            create("p", "provisioning"),
+            "P",
+            create("b", "backup"),
+            "B",
+            create("o", "operator"),
+            "O",
+            create("tc", "care", "00101"),
+            "c",
+            create("tp", "provisioning", "00109", "00101"),
+            "p",
+            PlayedAgent.TOKEN,
+            "O",
+            "reader",
+            "R");
     for (var route : allowed.entrySet()) {
       String[] call = route.getKey().replaceAll("\\{(?!imsi)\\w+}", "1").split(" ", -1);
       for (var token : letters.entrySet()) {
@@ -173,7 +182,8 @@ class RightsTest {
             "'ims':{'stnSr':'4477'}")) {
       assertThat(status(care, "PATCH", path, "{'barred':true," + field + "}")).isEqualTo(403);
     }
-    assertThat(status(create("p", "provisioning"), "POST", "/v1/subscribers:bulk?verbatim=true", ""))
+    assertThat(
+            status(create("p", "provisioning"), "POST", "/v1/subscribers:bulk?verbatim=true", ""))
         .isEqualTo(403);
   }
 
@@ -224,8 +234,10 @@ class RightsTest {
     String secret = create("loader", "provisioning");
     try (AdminClient api = as(secret);
         var slow = new Socket(InetAddress.getLoopbackAddress(), agent.port)) {
-      String head = "PATCH %s HTTP/1.1\r\nHost: x\r\nAuthorization: Bearer %s\r\nContent-Length: 15\r\n\r\n{";
-      slow.getOutputStream().write(head.formatted(AdminClient.subscriberPath(OWN), secret).getBytes(UTF_8));
+      String head =
+          "PATCH %s HTTP/1.1\r\nHost: x\r\nAuthorization: Bearer %s\r\nContent-Length: 15\r\n\r\n{";
+      slow.getOutputStream()
+          .write(head.formatted(AdminClient.subscriberPath(OWN), secret).getBytes(UTF_8));
       while (!Files.readString(agent.auditLog).contains("PATCH")) {
         Thread.sleep(10);
       }
@@ -233,7 +245,9 @@ class RightsTest {
       var rows =
           IntStream.range(0, 200_000)
               .mapToObj(at -> {
-                if (at % 100 == 0 && !revoked.get() && node.served.stream().anyMatch(Provision.Put.class::isInstance)) {
+                if (at % 100 == 0
+                    && !revoked.get()
+                    && node.served.stream().anyMatch(Provision.Put.class::isInstance)) {
                   agent.api.call("DELETE", TokenSpec.PATH + "/loader", null, JsonNode.class);
                   revoked.set(true);
                 }
@@ -268,7 +282,8 @@ class RightsTest {
 
   private String create(String name, String role, String... prefixes) {
     return create(
-        agent.api, new TokenSpec(name, role, LATE, prefixes.length == 0 ? null : List.of(prefixes)));
+        agent.api,
+        new TokenSpec(name, role, LATE, prefixes.length == 0 ? null : List.of(prefixes)));
   }
 
   private static String create(AdminClient api, TokenSpec spec) {

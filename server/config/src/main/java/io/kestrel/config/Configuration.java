@@ -146,7 +146,8 @@ public record Configuration(ProcessConfig process, ClusterConfig cluster, Member
       at(yaml, "/adminTokens/" + i + "/file", () -> Secrets.token(token));
     }
     Path audit = process.auditLogOrDefault().file();
-    if (audit != null && (Files.isDirectory(audit) || !Files.isDirectory(audit.resolveSibling("")))) {
+    if (audit != null
+        && (Files.isDirectory(audit) || !Files.isDirectory(audit.resolveSibling("")))) {
       throw yaml.error("/auditLog/file", "name a file in a folder that exists");
     }
     // Logback would read these as part of its pattern for the rotated files.

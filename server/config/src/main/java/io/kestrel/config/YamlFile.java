@@ -210,7 +210,8 @@ public final class YamlFile {
     }
   }
 
-  private void completeRecord(JsonNode node, RecordComponent[] components, String pointer, boolean wasShort)
+  private void completeRecord(
+      JsonNode node, RecordComponent[] components, String pointer, boolean wasShort)
       throws JsonProcessingException {
     List<String> names = Arrays.stream(components).map(RecordComponent::getName).toList();
     if (!(node instanceof ObjectNode object)) {

@@ -56,8 +56,11 @@ class TokensTest {
       }
       for (String query : List.of("prefix=00105", "numberPrefix=4477005", "iccid=" + ICCID)) {
         assertThat(call(admin, "GET", "subscribers?" + query, null)).contains(FOREIGN);
-        assertThat(call(tenant, "GET", "subscribers?local=true&" + query, null)).contains("[]").doesNotContain(FOREIGN);
-        assertThat(call(tenant, "GET", "subscribers:count?" + query, null)).isEqualTo("{\"count\":0}");
+        assertThat(call(tenant, "GET", "subscribers?local=true&" + query, null))
+            .contains("[]")
+            .doesNotContain(FOREIGN);
+        assertThat(call(tenant, "GET", "subscribers:count?" + query, null))
+            .isEqualTo("{\"count\":0}");
       }
       assertThat(tenant.list(null, 100).subscribers())
           .extracting(SubscriberView::imsi)
@@ -87,7 +90,10 @@ class TokensTest {
     succeed(care, "subscriber set 001010000000001 --barred true");
     succeed(care, "subscriber show +999000000001");
     succeed(care, "export", list);
-    Path cards = Files.writeString(work.resolve("cards.csv"), "imsi,k,opc,sqn\n001060000000001,%1$s,%1$s,0\n".formatted(KEY));
+    Path cards =
+        Files.writeString(
+            work.resolve("cards.csv"),
+            "imsi,k,opc,sqn\n001060000000001,%1$s,%1$s,0\n".formatted(KEY));
     succeed(create("crm", "provisioning"), "import --sqn-base decimal", cards);
     succeed(create("vault", "backup"), "backup", work.resolve("full.backup"));
     assertThat(Run.hss("site drain a", with(care)).output()).contains("role is care");
@@ -114,7 +120,8 @@ class TokensTest {
             .doesNotContain("001010000000002");
         assertThat(each.waitFor()).isOne();
       }
-      lab.ok("restore --overwrite --key", lab.dir.resolve("deployment/authority/backup.key"), backup);
+      lab.ok(
+          "restore --overwrite --key", lab.dir.resolve("deployment/authority/backup.key"), backup);
       assertThat(call(revoked, "GET", "token", null)).startsWith("401");
       assertThat(lab.ok("token list")).doesNotContain("billing");
     } finally {

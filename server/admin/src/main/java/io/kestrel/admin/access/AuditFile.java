@@ -67,7 +67,9 @@ final class AuditFile implements AutoCloseable {
     return new FileOutputStream(path.toFile(), true);
   }
 
-  /** For a line that no change rests on. While the disk hangs, it leaves the queue to the others. */
+  /**
+   * For a line that no change rests on. While the disk hangs, it leaves the queue to the others.
+   */
   void appendOrLose(byte[] line) {
     if (overdue.isDone()) {
       append(line);

@@ -79,7 +79,8 @@ public final class AuditLog implements AutoCloseable {
 
     private byte[] line(int status, @Nullable Object detail) {
       String now = Instant.now().toString();
-      byte[] json = Json.bytes(new Entry(now, request, holder, from, method, path, query, status, detail));
+      byte[] json =
+          Json.bytes(new Entry(now, request, holder, from, method, path, query, status, detail));
       byte[] line = Arrays.copyOf(json, json.length + 1);
       line[json.length] = '\n';
       return line;
@@ -143,7 +144,8 @@ public final class AuditLog implements AutoCloseable {
     if (Holder.ifAny(http) == null) {
       failedLogins
           .add(System.nanoTime())
-          .ifPresent(unlisted -> addOnlyLine(http, new FailedLogin(http.attribute(EXPIRED), unlisted)));
+          .ifPresent(
+              unlisted -> addOnlyLine(http, new FailedLogin(http.attribute(EXPIRED), unlisted)));
     } else if (begun != null) {
       if (open.remove(begun)) {
         begun.add(http.statusCode(), http.attribute(DETAIL));
@@ -156,7 +158,8 @@ public final class AuditLog implements AutoCloseable {
   private void addOnlyLine(Context http, @Nullable Object detail) {
     var trail = new Trail(http);
     // A query that was refused may hold anything, even a secret.
-    if (http.statusCode() == HttpStatus.OK.getCode() && http.queryString() instanceof String query) {
+    if (http.statusCode() == HttpStatus.OK.getCode()
+        && http.queryString() instanceof String query) {
       trail.query = shortened(query);
     }
     file.appendOrLose(trail.line(http.statusCode(), detail));

@@ -33,7 +33,9 @@ public final class CopiesRoutes {
     long msisdn = Fields.msisdn(http.pathParam("msisdn"));
     List<Answer> claims = cluster.askEverySite(new Request.FindNumber(msisdn, false));
     for (Answer answer : claims) {
-      if (answer instanceof Answer.Claim claim && claim.imsi() != Digits.NONE && Holder.of(http).sees(claim.imsi())) {
+      if (answer instanceof Answer.Claim claim
+          && claim.imsi() != Digits.NONE
+          && Holder.of(http).sees(claim.imsi())) {
         List<Answer> copies = copiesOf(claim.imsi());
         // A claim outlives its use, so the record has the last word.
         if (copies.stream()

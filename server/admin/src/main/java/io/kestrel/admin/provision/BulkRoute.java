@@ -101,7 +101,8 @@ public final class BulkRoute {
     }
   }
 
-  private static void feed(Context http, BulkLoad load, InputStream body, Existing existing, BulkWrites writes)
+  private static void feed(
+      Context http, BulkLoad load, InputStream body, Existing existing, BulkWrites writes)
       throws IOException {
     Lines.read(
         body,

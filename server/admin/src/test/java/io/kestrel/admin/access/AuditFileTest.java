@@ -20,7 +20,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 class AuditFileTest {
   @ParameterizedTest
   @ValueSource(strings = {"plain", "logs (old)", "${a} {b}, c"})
-  void itKeepsTheLatestLinesInOrderInPrivateFiles(String name, @TempDir Path work) throws IOException {
+  void itKeepsTheLatestLinesInOrderInPrivateFiles(String name, @TempDir Path work)
+      throws IOException {
     Path folder = Files.createDirectory(work.resolve(name));
     var place = new AuditPlace(folder.resolve("audit.log"), 50, 2);
     for (int start = 1000; start < 1105; start += 35) {
