@@ -1,10 +1,12 @@
 package io.kestrel.admin.provision;
 
+import io.javalin.http.ContentType;
 import io.javalin.http.Context;
 import io.kestrel.admin.access.QueryParameters;
 import io.kestrel.admin.cluster.Cluster;
 import io.kestrel.admin.cluster.Refusals;
 import io.kestrel.admin.cluster.SqnMark;
+import io.kestrel.api.Json;
 import io.kestrel.api.SubscriberPage;
 import io.kestrel.api.SubscriberView;
 import io.kestrel.codec.Encoder;
@@ -51,22 +53,27 @@ public final class ListRoute {
     SqnMark mark = source.sqnMark();
     List<SubscriberView> found = new ArrayList<>();
     int bytes = 0;
-    while (at.partition() < endPartition && found.size() < limit && bytes < FULL_LIST_BYTES) {
-      List<Provision.Scan> scans = plan(source, at, endPartition, limit - found.size());
-      List<Answer> answers = source.askAll(scans);
+    // Within one partition the first scan usually fills the page, so it needs no plan.
+    boolean planned = endPartition - firstPartition > 1 || limit > Provision.Scan.MAX_ROWS;
+    for (; at.partition() < endPartition && found.size() < limit && bytes < FULL_LIST_BYTES; planned = true) {
+      List<Provision.Scan> scans = planned ? plan(source, at, endPartition, limit - found.size()) : List.of(at.scan(limit, true));
+      List<Answer> answers = planned ? source.askAll(scans) : List.of(source.askInTurn(scans.getFirst()).get());
       for (int i = 0; i < scans.size(); i++) {
         Provision.Scan scan = scans.get(i);
         if (!scan.equals(at.scan(scan.rows(), true)) || scan.rows() > limit - found.size()) {
           break; // The rows have changed since the plan was made.
         }
         Answer.Page page = Refusals.expect(answers.get(i), Answer.Page.class);
-        source.restAfter(at.partition(), page);
+        if (planned) {
+          source.restAfter(at.partition(), page);
+        }
         page.subscribers().forEach(state -> found.add(mark.view(state)));
-        bytes += Encoder.bytesOf(page).length;
+        bytes += found.size() < limit ? Encoder.bytesOf(page).length : 0;
         at = at.next(page.nextRow());
       }
     }
-    http.json(new SubscriberPage(found, at.cursor(endPartition)));
+    // Javalin's own way goes through a string, which makes several times the garbage.
+    http.contentType(ContentType.APPLICATION_JSON).result(Json.bytes(new SubscriberPage(found, at.cursor(endPartition))));
   }
 
   private static List<Provision.Scan> plan(
