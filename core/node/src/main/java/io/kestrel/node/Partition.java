@@ -264,6 +264,11 @@ final class Partition implements Checkpoints.Subject {
     return phase == Phase.RECOVERING;
   }
 
+  /** Whether it is being sent what it missed before its start. */
+  boolean isCatchingUp() {
+    return replica.isBehind() && !log.wasEverCurrent();
+  }
+
   long nanosSinceStart() {
     return context.nanosSince(startNanos);
   }
@@ -375,6 +380,11 @@ final class Partition implements Checkpoints.Subject {
   @Override
   public long bytes() {
     return log.state().bytes() + lane.bytes();
+  }
+
+  @Override
+  public int subscribers() {
+    return log.state().subscribers.size();
   }
 
   @Override

@@ -35,6 +35,12 @@ final class Partitions implements Replay {
   /** Files that are set aside stay for this many times to settle: 27 hours. */
   private static final int ASIDE_SETTLES = 1 << 15;
 
+  /**
+   * A replay applies entries once it has read this much for each partition. A batch has only a few
+   * of each, too few to repay bringing that partition into the processor's cache.
+   */
+  private static final int RUN_BYTES = 16 << 10;
+
   private static final Encodable NOTHING = _ -> {};
 
   private final Checkpoints checkpoints;
@@ -54,6 +60,7 @@ final class Partitions implements Replay {
 
   private final Decoder record = new Decoder();
   private final Rota rota = new Rota();
+  private long unappliedBytes;
   private boolean full;
   private long renewedBatch = -1;
   private long renewedDroppedRecords;
@@ -101,6 +108,7 @@ final class Partitions implements Replay {
         .getOrDefault(number - 1, List.of())
         .forEach(partition -> partition.setMark(before));
     shard.log.onReplayed(records.remaining());
+    unappliedBytes += records.remaining();
     while (records.remaining() > 0) {
       int id = records.getSized(record).getShort();
       Partition partition = byId[id];
@@ -108,7 +116,10 @@ final class Partitions implements Replay {
         replay(id, partition, before);
       }
     }
-    shard.applies.run();
+    if (unappliedBytes >= (long) RUN_BYTES * hosted.size()) {
+      unappliedBytes = 0;
+      shard.applies.run();
+    }
   }
 
   @Override

@@ -65,6 +65,7 @@ public final class Shard implements Core {
     partitions = new Partitions(services, store);
     calls = new Calls(services, partitions);
     opened = store.open(partitions);
+    services.applies.run();
     services.level.raise(store.level());
     opened.damage().forEach(log);
     if (store.hasAside()) {
@@ -295,7 +296,7 @@ public final class Shard implements Core {
   }
 
   private void endWindow() {
-    if (services.transfers.areUnderWay()) {
+    if (services.transfers.areUnderWay() || partitions.all().stream().anyMatch(Partition::isCatchingUp)) {
       services.health.onCopying();
     }
     services.health.endWindow(

@@ -18,8 +18,10 @@ public record Plan(String profile, Attributes own) implements Encodable {
 
   /** The items that it names itself, the profile first. */
   public List<Item.Ref> references() {
-    return Stream.concat(Stream.of(Item.Kind.PROFILE.named(profile)), own.references().stream())
-        .toList();
+    List<Item.Ref> named = new ArrayList<>();
+    named.add(Item.Kind.PROFILE.named(profile));
+    named.addAll(own.references());
+    return named;
   }
 
   /**

@@ -99,15 +99,30 @@ public final class KeyIndex {
     if (!fits(rows.size(), slots)) {
       reserve(rows.size(), 2L * rows.size());
     }
-    while (indexedRows < rows.size()) {
-      int end = Math.min(rows.size(), indexedRows + FETCHED_SLOTS);
+    if (rows.size() - indexedRows >= FETCHED_SLOTS) {
+      addInBatches();
+    }
+    for (; indexedRows < rows.size(); indexedRows++) {
+      insert(hash(keyOf(indexedRows)), indexedRows);
+    }
+  }
+
+  /** Only the misses of a very short loop overlap, so fetching the slots has one of its own. */
+  private void addInBatches() {
+    long[] hashes = new long[FETCHED_SLOTS];
+    long[] addresses = new long[FETCHED_SLOTS];
+    while (rows.size() - indexedRows >= FETCHED_SLOTS) {
+      for (int i = 0; i < FETCHED_SLOTS; i++) {
+        hashes[i] = hash(keyOf(indexedRows + i));
+        addresses[i] = firstAddress(hashes[i]);
+      }
       int sum = 0;
-      for (int row = indexedRows + 1; row < end; row++) {
-        sum += memory.getByte(firstAddress(hash(keyOf(row))));
+      for (long address : addresses) {
+        sum += memory.getByte(address);
       }
       fetched = sum;
-      for (; indexedRows < end; indexedRows++) {
-        insert(keyOf(indexedRows), indexedRows);
+      for (long hash : hashes) {
+        insert(hash, indexedRows++);
       }
     }
   }
@@ -155,8 +170,7 @@ public final class KeyIndex {
     return memory.getLong(rows.start(row)) & keyMask;
   }
 
-  private void insert(long key, int row) {
-    long hash = hash(key);
+  private void insert(long hash, int row) {
     int slot = firstSlot(hash);
     while (memory.getInt(address(slot)) != 0) {
       slot = next(slot);

@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Checkpoints {
   /** A longer log makes a start slower, and a shorter one makes more writing. */
-  private static final int STATE_PER_LOG = 3;
+  private static final int STATE_PER_LOG = 5;
 
   /** The same on a disk with little room. */
   private static final int MOST_STATE_PER_LOG = 16;
@@ -35,8 +35,11 @@ public final class Checkpoints {
   /** A checkpoint goes on at one byte in this many nanoseconds while the log stands still. */
   private static final long NANOS_PER_BYTE = 200;
 
-  /** The pace during a surge. It keeps up with the storm on four shards. */
+  /** The pace during a surge. It nearly keeps up with the storm on four shards. */
   private static final long SURGE_NANOS_PER_BYTE = 125;
+
+  /** A new subscriber takes about a quarter of this in the log. */
+  private static final long IMPORT_BYTES_EACH = 1024;
 
   private static final long HUNG_NANOS = 5_000_000_000L;
   private static final long MEASURE_NANOS = 200_000_000;
@@ -51,6 +54,8 @@ public final class Checkpoints {
     Mark mark();
 
     long bytes();
+
+    int subscribers();
 
     boolean isClosed();
 
@@ -89,11 +94,12 @@ public final class Checkpoints {
   private long rewriteBeforeBatch = -1;
 
   private long stateBytes;
+  private long subscribers;
   private int measuredSubjects = -1;
   private long measuredNanos;
   private long measuredLogBytes;
 
-  /** Whether the log is mostly new subscribers, which a start replays slowly. */
+  /** Whether much of the log is new subscribers. An import can wait, so it is no surge. */
   private boolean importing;
 
   // As of the last tick.
@@ -189,15 +195,17 @@ public final class Checkpoints {
   private void measureState() {
     measuredSubjects = subjects.size();
     measuredNanos = context.nowNanos();
-    long earlierBytes = stateBytes;
+    long earlierSubscribers = subscribers;
+    subscribers = 0;
     stateBytes = 0;
     long largestBytes = 0;
     for (Subject subject : subjects) {
       long bytes = subject.bytes();
       stateBytes += bytes;
+      subscribers += subject.subscribers();
       largestBytes = Math.max(largestBytes, bytes);
     }
-    importing = stateBytes - earlierBytes > (log.totalBytes() - measuredLogBytes) / 4;
+    importing = (subscribers - earlierSubscribers) * IMPORT_BYTES_EACH > log.totalBytes() - measuredLogBytes;
     measuredLogBytes = log.totalBytes();
     store.holdRoom(largestBytes + largestBytes / 4);
   }
@@ -276,7 +284,7 @@ public final class Checkpoints {
     return current.awaited
         || !requested.isEmpty()
         || log.isFull()
-        || logBytes - longestLogBytes > usualLogBytes / 4;
+        || logBytes - (importing ? usualLogBytes : longestLogBytes) > usualLogBytes / 4;
   }
 
   private void onInstalled(Job done) {

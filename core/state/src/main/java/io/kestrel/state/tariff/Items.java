@@ -44,7 +44,12 @@ public final class Items {
   }
 
   public boolean areOpen(List<Item.Ref> refs) {
-    return refs.stream().allMatch(ref -> placeOf(ref) >= 0 && !closed.contains(ref));
+    for (Item.Ref ref : refs) {
+      if (placeOf(ref) < 0 || closed.contains(ref)) {
+        return false;
+      }
+    }
+    return true;
   }
 
   /** The profiles that name such an item. */
