@@ -20,6 +20,7 @@ import io.kestrel.protocol.Maintenance;
 import io.kestrel.simulator.cluster.Host;
 import io.kestrel.simulator.cluster.NodeHost;
 import io.kestrel.simulator.traffic.Mme;
+import io.kestrel.node.Tuning;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
@@ -85,6 +86,26 @@ class ProbationTest {
           s.run(12_000);
           s.cluster.nodes().forEach(node -> node.setStalls(0));
           s.run(5000);
+          assertThat(s.cluster.total("probations_as_slow_total")).isZero();
+        });
+  }
+
+  @Test
+  void norDoesANodeThatIsCatchingUpAfterItsStart() {
+    var narrow = new Tuning(QUICK.windowSeqs(), QUICK.ceilingEpochs(), 10_000, 8, QUICK.minLogBytes(), QUICK.maxLogBytes(), QUICK.settleNanos(), 600 * SECOND);
+    tell(
+        1,
+        narrow,
+        s -> {
+          s.node(C).kill();
+          for (int round = 0; round < 400; round++) {
+            s.succeed(s.first.register(ALICE, A));
+          }
+          s.node(C).restart();
+          s.node(C).setStalls(20 * MS);
+          await(s, s.cluster::isServing);
+          s.node(C).setStalls(0);
+          s.run(9000);
           assertThat(s.cluster.total("probations_as_slow_total")).isZero();
         });
   }

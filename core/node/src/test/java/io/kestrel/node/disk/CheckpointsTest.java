@@ -1,0 +1,113 @@
+package io.kestrel.node.disk;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kestrel.codec.Decoder;
+import io.kestrel.codec.Encoder;
+import io.kestrel.codec.Endpoint;
+import io.kestrel.node.context.Context;
+import io.kestrel.protocol.Timings;
+import io.kestrel.raft.StateMachine;
+import io.kestrel.store.Keyring;
+import io.kestrel.store.Replay;
+import io.kestrel.store.Store;
+import io.kestrel.store.Witness;
+import io.kestrel.store.file.DiskFolder;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Iterator;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The log grows faster than one chunk of a checkpoint in each turn can make up for. */
+class CheckpointsTest {
+  private static final byte[] CHUNK = new byte[1000];
+  private static final int PARTITIONS = 8;
+  private static final int CHUNKS_EACH = 100;
+  private static final long STATE_BYTES = (long) PARTITIONS * CHUNKS_EACH * CHUNK.length;
+
+  @TempDir Path folder;
+
+  @Test
+  void anImportLeavesAShortLog() throws IOException {
+    assertThat(logBytesAfterTurnsThatAdd(4)).isLessThan(STATE_BYTES / 3);
+  }
+
+  @Test
+  void aSurgeLengthensIt() throws IOException {
+    assertThat(logBytesAfterTurnsThatAdd(0)).isBetween(STATE_BYTES / 2, STATE_BYTES * 9 / 8);
+  }
+
+  private long logBytesAfterTurnsThatAdd(int subscribers) throws IOException {
+    var random = new SplittableRandom(1);
+    var context = new Context(new Endpoint(Endpoint.Role.NODE, 0, 1, 0), Timings.DEFAULT, random);
+    var keys = new Keyring(new byte[Keyring.KEY_BYTES], List.of());
+    List<Table> tables = IntStream.range(0, PARTITIONS).mapToObj(Table::new).toList();
+    try (var disk = new DiskFolder(folder)) {
+      var store =
+          new Store(disk, new Blank(), keys, random, Runnable::run, Runnable::run, Runnable::run);
+      var log = new GroupCommit(context, store, () -> true);
+      log.start(store.open(new Blank()).lastBatch());
+      var checkpoints = new Checkpoints(context, store, log, 1, Long.MAX_VALUE, tables);
+      for (int turn = 0; turn < 600; turn++) {
+        context.setTime(turn * Timings.TICK_NANOS);
+        log.records().putRaw(CHUNK, 0, CHUNK.length);
+        tables.get(turn % PARTITIONS).subscribers += subscribers;
+        checkpoints.tick();
+        log.endTurn();
+        checkpoints.endTurn();
+      }
+      return log.totalBytes()
+          - tables.stream().mapToLong(table -> table.mark.logBytes()).min().orElseThrow();
+    }
+  }
+
+  private static final class Table implements Checkpoints.Subject, StateMachine.Source {
+    final int id;
+    Checkpoints.Mark mark = new Checkpoints.Mark(0, 0);
+    int subscribers;
+    int chunksLeft;
+
+    Table(int id) {
+      this.id = id;
+    }
+
+    @Override public int id() { return id; }
+
+    @Override public Checkpoints.Mark mark() { return mark; }
+
+    @Override public long bytes() { return STATE_BYTES / PARTITIONS; }
+
+    @Override public int subscribers() { return subscribers; }
+
+    @Override public boolean isClosed() { return false; }
+
+    @Override public StateMachine.Source checkpoint() { chunksLeft = CHUNKS_EACH; return this; }
+
+    @Override public void onCheckpointed(Checkpoints.Mark newMark) { mark = newMark; }
+
+    @Override public boolean hasNext() { return chunksLeft > 0; }
+
+    @Override public void next(Encoder out) { chunksLeft--; out.putRaw(CHUNK, 0, CHUNK.length); }
+
+    @Override public void close() {}
+  }
+
+  /** The disk is new, and is never opened again. */
+  private static final class Blank implements Witness, Replay {
+    @Override public long note(int index) { return 0; }
+
+    @Override public void setNote(int index, long value) {}
+
+    @Override public long get(Slot slot) { return 0; }
+
+    @Override public void set(Slot slot, long value) {}
+
+    @Override public void snapshot(int partition, long position, Iterator<Decoder> chunks) {}
+
+    @Override public void batch(long number, Decoder records) {}
+  }
+}
