@@ -82,6 +82,14 @@ class LargeRowsTest {
     assertThat(mostBytesInATurn).isLessThan(1 << 20);
   }
 
+  @Test
+  void aPartitionsListGoesOnWhereItsFirstScanEnds() {
+    SubscriberPage page = agent.api.listPartition(1, false, null, 100);
+    assertThat(page.subscribers().stream().map(each -> Digits.pack(each.imsi())))
+        .isEqualTo(IntStream.range(0, 100).mapToObj(n -> FIRST + ROWS + n).toList());
+    assertThat(page.next()).isEqualTo("1-100");
+  }
+
   /** In the second partition, a fresh page ends elsewhere than the one that it was planned by. */
   private static Answer page(Provision.Scan scan) {
     int fitting = scan.fresh() && scan.partition() == 1 ? 23 : 24;
