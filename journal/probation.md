@@ -25,6 +25,7 @@ Those two limits are reasoned from a turn of about 1.2 ms ÷ (1 − load), and w
 
 - At twelve times the peak, two nodes stood out for the load itself. They were evicted in the lull that followed, since their siblings were then idle, and the next load failed requests. Now every condition must hold for all the seconds before a step, and a sibling that was busy has no room for 30 s. The partitions wait 7 s behind the peers, where it was 3, so that a node can show that it only had too many of those.
 - An idle node took 50 million subscribers back, was late for that work, and was evicted again, twice. A node that copies partitions now takes no step. So a real fault goes unnoticed meanwhile.
+- A restarted node with 40 million subscribers was late while it applied what it had missed, and was on probation 2.5 s after it opened. That catch-up now counts as copying. Being behind at any later time does not, since a slow node may always be.
 - The only source of a rebuild was late for sending, and was evicted in the middle of it. 4.3 million AIRs failed in that run. Nobody is now evicted while any node copies.
 
 These three changes were not run on real machines.

@@ -296,7 +296,8 @@ public final class Shard implements Core {
   }
 
   private void endWindow() {
-    if (services.transfers.areUnderWay() || partitions.all().stream().anyMatch(Partition::isCatchingUp)) {
+    if (services.transfers.areUnderWay()
+        || partitions.all().stream().anyMatch(Partition::isCatchingUp)) {
       services.health.onCopying();
     }
     services.health.endWindow(

@@ -6,7 +6,6 @@ import io.kestrel.codec.Encoder;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** What a subscriber is sold: a profile, and the attributes that the subscriber has of its own. */

@@ -205,7 +205,9 @@ public final class Checkpoints {
       subscribers += subject.subscribers();
       largestBytes = Math.max(largestBytes, bytes);
     }
-    importing = (subscribers - earlierSubscribers) * IMPORT_BYTES_EACH > log.totalBytes() - measuredLogBytes;
+    importing =
+        (subscribers - earlierSubscribers) * IMPORT_BYTES_EACH
+            > log.totalBytes() - measuredLogBytes;
     measuredLogBytes = log.totalBytes();
     store.holdRoom(largestBytes + largestBytes / 4);
   }

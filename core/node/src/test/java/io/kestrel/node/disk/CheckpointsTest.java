@@ -75,39 +75,79 @@ class CheckpointsTest {
       this.id = id;
     }
 
-    @Override public int id() { return id; }
+    @Override
+    public int id() {
+      return id;
+    }
 
-    @Override public Checkpoints.Mark mark() { return mark; }
+    @Override
+    public Checkpoints.Mark mark() {
+      return mark;
+    }
 
-    @Override public long bytes() { return STATE_BYTES / PARTITIONS; }
+    @Override
+    public long bytes() {
+      return STATE_BYTES / PARTITIONS;
+    }
 
-    @Override public int subscribers() { return subscribers; }
+    @Override
+    public int subscribers() {
+      return subscribers;
+    }
 
-    @Override public boolean isClosed() { return false; }
+    @Override
+    public boolean isClosed() {
+      return false;
+    }
 
-    @Override public StateMachine.Source checkpoint() { chunksLeft = CHUNKS_EACH; return this; }
+    @Override
+    public StateMachine.Source checkpoint() {
+      chunksLeft = CHUNKS_EACH;
+      return this;
+    }
 
-    @Override public void onCheckpointed(Checkpoints.Mark newMark) { mark = newMark; }
+    @Override
+    public void onCheckpointed(Checkpoints.Mark newMark) {
+      mark = newMark;
+    }
 
-    @Override public boolean hasNext() { return chunksLeft > 0; }
+    @Override
+    public boolean hasNext() {
+      return chunksLeft > 0;
+    }
 
-    @Override public void next(Encoder out) { chunksLeft--; out.putRaw(CHUNK, 0, CHUNK.length); }
+    @Override
+    public void next(Encoder out) {
+      chunksLeft--;
+      out.putRaw(CHUNK, 0, CHUNK.length);
+    }
 
-    @Override public void close() {}
+    @Override
+    public void close() {}
   }
 
   /** The disk is new, and is never opened again. */
   private static final class Blank implements Witness, Replay {
-    @Override public long note(int index) { return 0; }
+    @Override
+    public long note(int index) {
+      return 0;
+    }
 
-    @Override public void setNote(int index, long value) {}
+    @Override
+    public void setNote(int index, long value) {}
 
-    @Override public long get(Slot slot) { return 0; }
+    @Override
+    public long get(Slot slot) {
+      return 0;
+    }
 
-    @Override public void set(Slot slot, long value) {}
+    @Override
+    public void set(Slot slot, long value) {}
 
-    @Override public void snapshot(int partition, long position, Iterator<Decoder> chunks) {}
+    @Override
+    public void snapshot(int partition, long position, Iterator<Decoder> chunks) {}
 
-    @Override public void batch(long number, Decoder records) {}
+    @Override
+    public void batch(long number, Decoder records) {}
   }
 }

@@ -55,9 +55,15 @@ public final class ListRoute {
     int bytes = 0;
     // Within one partition the first scan usually fills the page, so it needs no plan.
     boolean planned = endPartition - firstPartition > 1 || limit > Provision.Scan.MAX_ROWS;
-    for (; at.partition() < endPartition && found.size() < limit && bytes < FULL_LIST_BYTES; planned = true) {
-      List<Provision.Scan> scans = planned ? plan(source, at, endPartition, limit - found.size()) : List.of(at.scan(limit, true));
-      List<Answer> answers = planned ? source.askAll(scans) : List.of(source.askInTurn(scans.getFirst()).get());
+    for (;
+        at.partition() < endPartition && found.size() < limit && bytes < FULL_LIST_BYTES;
+        planned = true) {
+      List<Provision.Scan> scans =
+          planned
+              ? plan(source, at, endPartition, limit - found.size())
+              : List.of(at.scan(limit, true));
+      List<Answer> answers =
+          planned ? source.askAll(scans) : List.of(source.askInTurn(scans.getFirst()).get());
       for (int i = 0; i < scans.size(); i++) {
         Provision.Scan scan = scans.get(i);
         if (!scan.equals(at.scan(scan.rows(), true)) || scan.rows() > limit - found.size()) {
@@ -73,7 +79,8 @@ public final class ListRoute {
       }
     }
     // Javalin's own way goes through a string, which makes several times the garbage.
-    http.contentType(ContentType.APPLICATION_JSON).result(Json.bytes(new SubscriberPage(found, at.cursor(endPartition))));
+    http.contentType(ContentType.APPLICATION_JSON)
+        .result(Json.bytes(new SubscriberPage(found, at.cursor(endPartition))));
   }
 
   private static List<Provision.Scan> plan(

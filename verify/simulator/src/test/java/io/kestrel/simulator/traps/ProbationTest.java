@@ -16,11 +16,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.codec.Level;
 import io.kestrel.codec.Release;
+import io.kestrel.node.Tuning;
 import io.kestrel.protocol.Maintenance;
 import io.kestrel.simulator.cluster.Host;
 import io.kestrel.simulator.cluster.NodeHost;
 import io.kestrel.simulator.traffic.Mme;
-import io.kestrel.node.Tuning;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
@@ -92,7 +92,16 @@ class ProbationTest {
 
   @Test
   void norDoesANodeThatIsCatchingUpAfterItsStart() {
-    var narrow = new Tuning(QUICK.windowSeqs(), QUICK.ceilingEpochs(), 10_000, 8, QUICK.minLogBytes(), QUICK.maxLogBytes(), QUICK.settleNanos(), 600 * SECOND);
+    var narrow =
+        new Tuning(
+            QUICK.windowSeqs(),
+            QUICK.ceilingEpochs(),
+            10_000,
+            8,
+            QUICK.minLogBytes(),
+            QUICK.maxLogBytes(),
+            QUICK.settleNanos(),
+            600 * SECOND);
     tell(
         1,
         narrow,
