@@ -3,6 +3,7 @@ package io.kestrel.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import picocli.CommandLine;
 
@@ -30,6 +31,11 @@ class HssTest {
 
   private static void assertHelp(CommandLine command) {
     assertThat(command.getUsageMessage()).as(command.getCommandName()).contains("--help");
+    // The help sorts the options, so none can refer to the one before it.
+    assertThat(command.getCommandSpec().options())
+        .flatMap(option -> List.of(option.description()))
+        .as(command.getCommandName())
+        .noneMatch(text -> text.startsWith("The same"));
     command.getSubcommands().values().forEach(HssTest::assertHelp);
   }
 }

@@ -48,7 +48,7 @@ public final class ApiOptions {
   @Option(
       names = "--dir",
       paramLabel = "LAB",
-      description = "A lab's folder, in place of those three.")
+      description = "A lab's folder, in place of --admin, --token-file and --ca.")
   @Nullable Path lab;
 
   /** Whether the options or the environment name a cluster. */

@@ -14,7 +14,7 @@ import picocli.CommandLine.Parameters;
 /** {@code hss catalogue}. */
 @Command(
     name = "catalogue",
-    description = "Exports and imports profiles, APNs and roaming agreements, all at once.",
+    description = "Exports and imports all profiles, APNs, roaming agreements and IMS services.",
     subcommands = {CatalogueCommand.Export.class, CatalogueCommand.Import.class})
 public final class CatalogueCommand {
   private CatalogueCommand() {}

@@ -193,9 +193,6 @@ public final class SubscriberCommand {
 
   /** The fields of a write. Keys come from a file, since other users can read a command line. */
   abstract static class Write extends ApiCommand {
-    @Parameters(paramLabel = "IMSI")
-    String imsi = "";
-
     @Option(names = "--msisdn", description = "The number, or '' for none.")
     @Nullable String msisdn;
 
@@ -236,13 +233,13 @@ public final class SubscriberCommand {
     @Option(
         names = "--roaming",
         paramLabel = "true|false|AGREEMENT",
-        description = "In place of the profile's. '' for the profile's.")
+        description = "Its own roaming rule, or '' for the profile's.")
     @Nullable String roaming;
 
-    @Option(names = "--uplink", paramLabel = "BIT/S", description = "The same, for the rate.")
+    @Option(names = "--uplink", paramLabel = "BIT/S", description = "Its own uplink rate, or '' for the profile's.")
     @Nullable String uplink;
 
-    @Option(names = "--downlink", paramLabel = "BIT/S", description = "The same.")
+    @Option(names = "--downlink", paramLabel = "BIT/S", description = "Its own downlink rate, or '' for the profile's.")
     @Nullable String downlink;
 
     @Option(
@@ -294,7 +291,7 @@ public final class SubscriberCommand {
       return given;
     }
 
-    void send(AdminClient api, String method, String... headers) throws IOException {
+    void send(AdminClient api, String method, String imsi, String... headers) throws IOException {
       Keys keys =
           keysFile == null
               ? new Keys(null, null, null)
@@ -334,9 +331,12 @@ public final class SubscriberCommand {
 
   @Command(name = "add", description = "Adds a subscriber that does not exist yet.")
   static final class Add extends Write {
+    @Parameters(paramLabel = "IMSI")
+    String imsi = "";
+
     @Override
     protected void run(AdminClient api) throws IOException {
-      send(api, "PUT", "If-None-Match", "*");
+      send(api, "PUT", imsi, "If-None-Match", "*");
     }
   }
 
@@ -344,11 +344,16 @@ public final class SubscriberCommand {
       name = "set",
       description = "Changes the given fields: the bar, the keys, the number or the plan.")
   static final class Change extends Write {
+    @Parameters(
+        paramLabel = "IMSI",
+        description = "An IMSI, an ICCID, or an MSISDN behind a plus sign.")
+    String who = "";
+
     @Mixin IfMatch condition = new IfMatch();
 
     @Override
     protected void run(AdminClient api) throws IOException {
-      send(api, "PATCH", condition.headers());
+      send(api, "PATCH", imsiOf(api, who), condition.headers());
     }
   }
 
@@ -363,7 +368,7 @@ public final class SubscriberCommand {
     @Parameters(
         index = "1",
         paramLabel = "NEW",
-        description = "The same, of a SIM that is stored without a number.")
+        description = "The IMSI or ICCID of a SIM that is stored without a number.")
     String to = "";
 
     @Override

@@ -342,6 +342,18 @@ class ProvisioningTest {
   }
 
   @Test
+  void aSubscriberCanBeBarredByItsNumber() {
+    String imsi = "001017400000001";
+    api.put(
+        imsi,
+        new SubscriberWrite(null, "447700974001", K, null, K, null, null, null, null, null, null));
+    assertThat(lab.ok("subscriber set +447700974001 --barred true")).contains("Changed " + imsi);
+    assertThat(api.get(imsi).barred()).isTrue();
+    api.delete(imsi);
+    assertThat(lab.run("subscriber set +447700974001 --barred true").exitCode()).isOne();
+  }
+
+  @Test
   void otherUsersCannotReadTheData() throws IOException {
     for (String name : List.of("a-agent1", "a-agent1/audit.log", "a-node1")) {
       assertThat(

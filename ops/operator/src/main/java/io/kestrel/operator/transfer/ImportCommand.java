@@ -109,7 +109,7 @@ public final class ImportCommand extends ApiCommand {
       names = "--seq-jump",
       paramLabel = "N",
       description =
-          "Add the jump that a restore printed to each row's SEQ, for subscribers that exist too.")
+          "Add N to each row's SEQ, to pass those that the old HSS has issued since its export. Subscribers that exist get it too.")
   long seqJump;
 
   @Option(
