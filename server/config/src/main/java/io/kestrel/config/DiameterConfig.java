@@ -14,6 +14,7 @@ import io.kestrel.agent.settings.Route;
 import io.kestrel.agent.settings.Screening;
 import io.kestrel.diameter.ApplicationIds;
 import io.kestrel.diameter.Result;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -67,6 +68,23 @@ public record DiameterConfig(
         homePlmns,
         limits,
         screening);
+  }
+
+  /** Describes each entry of the allow list that never counts, since the first match does. */
+  public List<String> hiddenPeers() {
+    List<PeerRule> rules = peers.stream().map(peer -> peer.toSetting(Screening.ENFORCE)).toList();
+    List<String> hidden = new ArrayList<>();
+    for (int i = 0; i < rules.size(); i++) {
+      String host = rules.get(i).host();
+      rules.subList(0, i).stream()
+          .filter(earlier -> earlier.matches(host))
+          .findFirst()
+          .ifPresent(earlier ->
+              hidden.add(
+                  "the peer entry '%s' has no effect, since '%s' matches first. Reorder or merge them."
+                      .formatted(host, earlier.host())));
+    }
+    return hidden;
   }
 
   private static PeerEntry entry(String host, List<String> plmns, Role... roles) {

@@ -80,6 +80,22 @@ class CommandLineTest {
   }
 
   @Test
+  void initWarnsOfAPeerThatAWildcardHides() throws Exception {
+    Path file = Files.copy(Path.of("../../packaging/cluster.yaml"), dir.resolve("cluster.yaml"));
+    Object[] files = {"--cluster", file, "--out", dir.resolve("out")};
+    String example = Files.readString(file);
+    String cscfs = "    - {host: '*.ims.example', roles: [cscf], addresses: [any]}\n";
+    String server = "    - {host: tas.IMS.example, roles: [application-server], addresses: [any]}\n";
+
+    Files.writeString(file, example + server + cscfs);
+    assertThat(hss("init", files).output()).contains("Founded").doesNotContain("Warning");
+    Files.writeString(file, example + cscfs + server);
+    Run hidden = hss("init", files);
+    assertThat(hidden.output()).contains("'tas.IMS.example' has no effect, since '*.ims.example'");
+    assertThat(hidden.exitCode()).isZero();
+  }
+
+  @Test
   void foundingForARestoreClosesTheLostClustersFolder() throws Exception {
     Path original = Path.of("../../packaging/cluster.yaml");
     Path file = Files.copy(original, dir.resolve("cluster.yaml"));

@@ -69,6 +69,7 @@ final class DeploymentOptions {
             System.err.println(
                 "Only an upgrade from 0.7.0 that is not finalized runs with this file, since "
                     + objection));
+    cluster().diameter().hiddenPeers().forEach(hidden -> System.err.println("Warning: " + hidden));
     adviseCopy();
   }
 
