@@ -236,10 +236,16 @@ public final class SubscriberCommand {
         description = "Its own roaming rule, or '' for the profile's.")
     @Nullable String roaming;
 
-    @Option(names = "--uplink", paramLabel = "BIT/S", description = "Its own uplink rate, or '' for the profile's.")
+    @Option(
+        names = "--uplink",
+        paramLabel = "BIT/S",
+        description = "Its own uplink rate, or '' for the profile's.")
     @Nullable String uplink;
 
-    @Option(names = "--downlink", paramLabel = "BIT/S", description = "Its own downlink rate, or '' for the profile's.")
+    @Option(
+        names = "--downlink",
+        paramLabel = "BIT/S",
+        description = "Its own downlink rate, or '' for the profile's.")
     @Nullable String downlink;
 
     @Option(

@@ -85,7 +85,8 @@ class CommandLineTest {
     Object[] files = {"--cluster", file, "--out", dir.resolve("out")};
     String example = Files.readString(file);
     String cscfs = "    - {host: '*.ims.example', roles: [cscf], addresses: [any]}\n";
-    String server = "    - {host: tas.IMS.example, roles: [application-server], addresses: [any]}\n";
+    String server =
+        "    - {host: tas.IMS.example, roles: [application-server], addresses: [any]}\n";
 
     Files.writeString(file, example + server + cscfs);
     assertThat(hss("init", files).output()).contains("Founded").doesNotContain("Warning");
