@@ -89,3 +89,9 @@ Three nodes were then restarted in turn, in 37 s each. No sample showed a failed
 
 A later run with the final rules (`1f916adf`) had 8 million subscribers, and four cores a site. It passed, with no failed request. [The manual](../docs/scaling.md#a-slow-node-or-a-far-site) has its waits.
 All four restarts ended, 27 s apart. Meanwhile the attaches' p99 was 303 ms, and their p99.9 was 1.6 s.
+
+## Just after a start
+
+In an audit on six crowded cores, half of 30 probations began within 15 s of a start, while the node loaded and compiled its code. One node was evicted 3.7 s after it had logged its start, since its shards had run before that. No AIR failed.
+
+We tried allowing no eviction in a node's first 10 s. `aNodeThatCrawlsTooSlowlyToBeHeardStillSendsItsMmesAway` then failed, and rightly: a node that restarts on a sick host would keep its MMEs for that long. A needless eviction only moves them, so we undid the change.
