@@ -28,6 +28,13 @@ caller reads it and passes it to the deleted SIM; a stranger takes it; the secon
 
 A swap's writes take longer than the half second after which a write yields to all others, its own included. So they share a writer's number, as a load's rows do.
 
+## Two calls at once
+
+Each call first drew that number at random. Two calls of one swap then yielded to each other, and 16 of 20 such pairs met a 503. The number now comes from the two IMSIs. Any other writer still makes a late call yield.
+
+That was enough for a SIM with a number, where the new record shows that step 2 is done. Without one, a call that had lost a race took step 1 again, which voided the other's step 4, and so on in turn.
+Now the loser watches for four pauses before it takes over. Our first version had any loser wait, and both waited if each had lost a different step. So the call whose mark stands goes on at once.
+
 ## The look-up
 
 An SRR guessed from the near directory, and after one miss asked the owner once. A swap that ended between that second answer and the record's made it "unknown".
@@ -49,4 +56,4 @@ gives its SIM up until it is restarted.
 
 ## Checks
 
-`NumberMovesInASwapTest` passes a number along nine SIMs beside SRRs, a rival, call-offs, restarts and cuts. Two planted bugs name it.
+`NumberMovesInASwapTest` passes a number along nine SIMs beside SRRs, a rival, call-offs, restarts and cuts. Two planted bugs name it. Its `twoCallsOfOneSwapBothSucceed` has 72 pairs.

@@ -2,6 +2,7 @@ package io.kestrel.client;
 
 import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.Digits;
+import io.kestrel.protocol.Hashes;
 import io.kestrel.protocol.Profile;
 import io.kestrel.protocol.Provision;
 import io.kestrel.protocol.Refusal;
@@ -10,7 +11,9 @@ import io.kestrel.protocol.SimStatus;
 import io.kestrel.protocol.Subscriber;
 import io.kestrel.protocol.SubscriberState;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 
 /**
  * Moves a subscriber's service to another SIM. The two and the number lie in three partitions, so
@@ -30,6 +33,9 @@ import java.util.function.Consumer;
 public final class SimSwap {
   private static final int MAX_RACES = 8;
 
+  /** The four steps take less time than this many pauses. */
+  private static final int PAUSES_OF_A_SWAP = 4;
+
   /** The default profile cannot be deleted, so a dead SIM keeps no other in use. */
   private static final Subscriber NO_SERVICE =
       new Subscriber(0, Digits.NONE, new byte[0], 0, 0, Profile.DEFAULT.name(), false, List.of());
@@ -40,11 +46,22 @@ public final class SimSwap {
   private final long newImsi;
   private String objection = "";
   private int races;
+  private int pausesLeft;
 
-  /** The writes must not yield to each other, so they need a {@link Writer#ofLoad}. */
-  public SimSwap(NodeClient client, Provisioning provisioning, long oldImsi, long newImsi) {
+  /** The old SIM's version after this call's last step 1. */
+  private int ownMark;
+
+  /** It goes on while it is {@code wanted}. {@code ageNanos} is the age of its request. */
+  public SimSwap(
+      NodeClient client,
+      BooleanSupplier wanted,
+      LongSupplier ageNanos,
+      long oldImsi,
+      long newImsi) {
     this.client = client;
-    this.provisioning = provisioning;
+    // All calls of one swap are one writer, so that none yields to another's steps or to its own.
+    int writer = (int) Hashes.mix(Hashes.mix(oldImsi) + newImsi);
+    provisioning = new Provisioning(client, wanted, Writer.ofLoad(client, ageNanos, writer));
     this.oldImsi = oldImsi;
     this.newImsi = newImsi;
   }
@@ -149,6 +166,9 @@ public final class SimSwap {
       refuse(unfit(to), done);
     } else if (to.msisdn() != Digits.NONE) {
       refuse(Digits.unpack(newImsi) + " has a number of its own", done);
+    } else if (begun && old.version() != ownMark && pausesLeft-- > 0) {
+      // Another call is at work. Taking step 1 again would void its step 4, and it would void ours.
+      client.afterSwapPause(() -> start(done));
     } else {
       provisioning.put(
           from.becoming(SimStatus.SWAPPING, newImsi),
@@ -161,6 +181,7 @@ public final class SimSwap {
 
   /** Since step 1, no application server can change the old SIM's repository data. */
   private void carry(Subscriber from, int marked, SubscriberState next, Consumer<Answer> done) {
+    ownMark = marked;
     read(
         new Provision.Get(oldImsi, true),
         done,
@@ -204,6 +225,7 @@ public final class SimSwap {
     if (++races > MAX_RACES) {
       done.accept(Refusal.BUSY.answer());
     } else {
+      pausesLeft = PAUSES_OF_A_SWAP;
       start(done);
     }
   }

@@ -204,18 +204,13 @@ public class Cluster {
 
   /** The same for a bulk load, which calls it as it begins. */
   public Provisioning provisioningOfLoad(Caller caller) {
-    Writer writer = writerOfMany(caller);
+    Writer writer = Writer.ofLoad(client, caller::ageNanos, ThreadLocalRandom.current().nextInt());
     reactor.execute(writer::askEveryPartition);
     return new Provisioning(client, caller::isWaiting, writer);
   }
 
   public SimSwap swap(Caller caller, long oldImsi, long newImsi) {
-    var steps = new Provisioning(client, caller::isWaiting, writerOfMany(caller));
-    return new SimSwap(client, steps, oldImsi, newImsi);
-  }
-
-  private Writer writerOfMany(Caller caller) {
-    return Writer.ofLoad(client, caller::ageNanos, ThreadLocalRandom.current().nextInt());
+    return new SimSwap(client, caller::isWaiting, caller::ageNanos, oldImsi, newImsi);
   }
 
   /** The monitor on which this agent's requests queue, so that one at most polls for the lease. */

@@ -12,7 +12,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.kestrel.check.TestSubscribers;
 import io.kestrel.client.Provisioning;
 import io.kestrel.client.SimSwap;
-import io.kestrel.client.Writer;
 import io.kestrel.node.Tuning;
 import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.Digits;
@@ -21,10 +20,13 @@ import io.kestrel.protocol.Refusal;
 import io.kestrel.protocol.SimStatus;
 import io.kestrel.protocol.Subscriber;
 import io.kestrel.simulator.traps.LostNumbersTest.Call;
+import io.kestrel.simulator.world.World;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A number passes along a row of SIMs, beside texts, a rival, second thoughts and faults. */
 class NumberMovesInASwapTest {
@@ -35,6 +37,30 @@ class NumberMovesInASwapTest {
   @Test
   void theNumberIsNeverUnknownOrTakenAndEndsAtOneSim() {
     Story.tellOfPartitions(4, Tuning.DEFAULT, s -> new Telling(s).play());
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, 1", "true, 200", "true, 2000", "false, 1", "false, 200", "false, 2000"})
+  void twoCallsOfOneSwapBothSucceed(boolean hasNumber, int withinMillis) {
+    Story.tellOfPartitions(
+        4,
+        Tuning.DEFAULT,
+        s -> {
+          Subscriber old = card(FIRST, hasNumber ? packedMsisdn(FIRST) : Digits.NONE);
+          Call add = (client, done) -> new Provisioning(client).put(old, Provisioning.ABSENT, done);
+          all(s, A, List.of(add, stock(FIRST + 1)));
+          List<Answer> answers = new ArrayList<>();
+          for (int call = 0; call < 2; call++) {
+            s.agent(s.world.random().nextInt(3)).administer(swap(FIRST), answers::add);
+            s.runUpTo(withinMillis);
+          }
+          s.world.runUntil(() -> answers.size() == 2, 5 * World.SECOND);
+          assertThat(answers).containsExactly(Answer.DONE, Answer.DONE);
+          assertThat(read(s, FIRST).status()).isEqualTo(SimStatus.SWAPPED);
+          assertThat(read(s, FIRST + 1).status()).isEqualTo(SimStatus.ACTIVE);
+          assertThat(read(s, FIRST + 1).msisdn()).isEqualTo(old.msisdn());
+          all(s, B, List.of(LostNumbersTest.delete(FIRST), LostNumbersTest.delete(FIRST + 1)));
+        });
   }
 
   private static final class Telling {
@@ -66,7 +92,7 @@ class NumberMovesInASwapTest {
           .noneMatch(Answer.Stored.class::isInstance)
           .anyMatch(Answer.Claim.class::isInstance);
       for (int sim = FIRST; sim <= LAST; sim++) {
-        Subscriber stored = read(sim);
+        Subscriber stored = read(s, sim);
         assertThat(stored.status()).isEqualTo(sim == LAST ? SimStatus.ACTIVE : SimStatus.SWAPPED);
         assertThat(stored.msisdn()).isEqualTo(sim == LAST ? packedMsisdn(FIRST) : Digits.NONE);
       }
@@ -88,7 +114,7 @@ class NumberMovesInASwapTest {
       } else if (choice < 12) {
         s.agent(site)
             .administer(
-                swap(s, from),
+                swap(from),
                 answer -> {
                   if (answer instanceof Answer.Done) {
                     holder = Math.max(holder, from + 1);
@@ -102,13 +128,13 @@ class NumberMovesInASwapTest {
         s.agent(site).administer(find(FIRST), texts::add);
       }
     }
+  }
 
-    private Subscriber read(int sim) {
-      Call get =
-          (client, done) ->
-              client.call(Provision.Get.beforeWrite(packedImsi(sim)), client.nowNanos(), done);
-      return ((Answer.Found) all(s, B, List.of(get)).getFirst()).state().subscriber();
-    }
+  private static Subscriber read(Story s, int sim) {
+    Call get =
+        (client, done) ->
+            client.call(Provision.Get.beforeWrite(packedImsi(sim)), client.nowNanos(), done);
+    return ((Answer.Found) all(s, B, List.of(get)).getFirst()).state().subscriber();
   }
 
   private static Call callOff(int sim) {
@@ -120,13 +146,16 @@ class NumberMovesInASwapTest {
                 done);
   }
 
-  static Call swap(Story s, int from) {
-    int number = s.world.random().nextInt();
+  static Call swap(int from) {
     return (client, done) -> {
       long beganNanos = client.nowNanos();
-      Writer writer = Writer.ofLoad(client, () -> client.nowNanos() - beganNanos, number);
-      var steps = new Provisioning(client, () -> true, writer);
-      new SimSwap(client, steps, packedImsi(from), packedImsi(from + 1)).start(done);
+      new SimSwap(
+              client,
+              () -> true,
+              () -> client.nowNanos() - beganNanos,
+              packedImsi(from),
+              packedImsi(from + 1))
+          .start(done);
     };
   }
 

@@ -54,7 +54,7 @@ class OpenProvisioningBugsTest {
           s.run(500);
           s.cutOff(sibling(s, C));
           s.run(2000);
-          assertThat(all(s, A, List.of(swap(s, old)))).containsExactly(Answer.DONE);
+          assertThat(all(s, A, List.of(swap(old)))).containsExactly(Answer.DONE);
           s.run(500);
           s.network.isolate(C);
           s.network.rejoin();

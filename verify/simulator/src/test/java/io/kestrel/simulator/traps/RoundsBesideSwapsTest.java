@@ -68,7 +68,7 @@ class RoundsBesideSwapsTest {
     private void swapOn() {
       s.agent(A)
           .administer(
-              NumberMovesInASwapTest.swap(s, holder),
+              NumberMovesInASwapTest.swap(holder),
               answer -> {
                 assertThat(answer).isEqualTo(Answer.DONE);
                 if (++holder < LAST) {
