@@ -15,6 +15,9 @@ A NOR that removes SMS, or an RDR for a failed text, cannot be dated in its entr
 **What is left.** An update still gets 3002 or 3004 if the registration that it would undo came after the peer's last answer, which is up to a second before the pause.
 It may have been sent before that registration, and [nothing shows whether it was](delayed-ulr-takes-the-phone-back.md). Its retransmission then meets the rule of 70 s.
 
+The kernel's times of arrival would not help. They say when a request had come, and the rule needs a time before which it had not been sent. Only an answer to a request of ours gives that, and a paused agent sends none.
+So take two runs in which the agent reads the same bytes at the same times. In one, a ULR left just after another MME's registration, and must stand. In the other it left before, was held on its way, and must yield.
+
 **Test.** `ShortAbsenceTest.aPauseOfAnAgentCostsNoPur`, `aPauseOfAnAgentCostsNoRemovalFromSms` and `aPauseOfAnAgentCostsNoReportOfAFailedText` failed without the fixes. Two more hold the refusals that must stay. `aPauseOfAnAgentCostsNoMove` is expected to fail.
 
 **State.** Fixed, but for a request that may overlap a registration. For that no fix is possible.

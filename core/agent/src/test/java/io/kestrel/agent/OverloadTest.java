@@ -199,7 +199,7 @@ class OverloadTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {1000, 2000})
+  @ValueSource(ints = {1000, 2000, 3000})
   void aStallOfOurOwnFailsNothingThatIsStillSafe(int stallMillis) {
     run(500, this::halfLoad);
     run(100, () -> {});
@@ -218,6 +218,25 @@ class OverloadTest {
     // A ULR that may have passed its deadline goes back, to be sent again.
     assertThat(total("ULR 3002") + total("ULR 3004"))
         .isEqualTo(stallMillis > 1500 ? stallMillis : 0);
+  }
+
+  @Test
+  void theBacklogOfAVeryLongStallIsShedAndDelaysNewAirsOnlyBriefly() {
+    run(500, this::halfLoad);
+    run(100, () -> {});
+    tally.clear();
+    long arrivedNanos = rig.nowNanos;
+    rig.nowNanos += 10_000 * MS;
+    rig.agent.setTime(rig.nowNanos);
+    repeat(
+        10_000,
+        () -> mmes.forEach(mme -> mme.write(mme.air(imsi()).end().toBytes(), arrivedNanos)));
+    carryOn(1000, this::halfLoad);
+    assertThat(total("AIR 3004")).isGreaterThan(30_000);
+    carryOn(1000, this::halfLoad);
+    tally.clear();
+    carryOn(1000, this::halfLoad);
+    assertNoFailure(4900);
   }
 
   @Test

@@ -21,6 +21,9 @@ public final class Gate {
   /** A backlog of more work than this would outlast its senders' patience. */
   private static final long BACKLOG_NANOS = 1_500_000_000;
 
+  /** No load makes a turn this long, so the thread has stood still. */
+  private static final long PAUSE_NANOS = 1_000_000_000;
+
   /** Only a backlog this old has shown the pace of the nodes. */
   private static final long PACED_NANOS = 500_000_000;
 
@@ -68,6 +71,8 @@ public final class Gate {
   private boolean late;
   private boolean lastResort;
   private long wavePlaces;
+  private long turnNanos;
+  private long resumedNanos;
   private long overloadStartNanos;
   private long promptNanos;
   private long periodStartNanos;
@@ -117,9 +122,20 @@ public final class Gate {
         && (kind == RequestClass.UPDATE ? room.isNearlyLeft() : room.isLeft());
   }
 
-  /** Whether a request may have spent its longest wait in our socket. */
+  /** Whether a request is refused because it may have spent its longest wait in our socket. */
   boolean isStale(Arrival arrival) {
-    return arrival.readNanos - arrival.arrivedNanos > patienceNanos;
+    return arrival.readNanos - arrival.arrivedNanos > patienceNanos
+        && !servesAnyAge(arrival.readNanos);
+  }
+
+  /**
+   * After our own pause, a socket's youngest requests look as old as its oldest. Vectors are as
+   * good late as early, so all AIRs are served unless that is an overload.
+   */
+  private boolean servesAnyAge(long nowNanos) {
+    return kind == RequestClass.AUTHENTICATION
+        && !overloaded
+        && (nowNanos - turnNanos > PAUSE_NANOS || nowNanos - resumedNanos < BACKLOG_NANOS);
   }
 
   /**
@@ -185,6 +201,8 @@ public final class Gate {
 
   /** Decides whether this is an overload, and refuses what has waited too long. */
   void review(long nowNanos) {
+    resumedNanos = Math.abs(nowNanos - turnNanos) > PAUSE_NANOS ? nowNanos : resumedNanos;
+    turnNanos = nowNanos;
     if (overloaded && nowNanos - periodStartNanos >= PERIOD_NANOS) {
       overloaded = refused * STARTED_PER_REFUSAL > started;
       beginPeriod(nowNanos);
