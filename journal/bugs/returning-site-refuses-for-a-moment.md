@@ -16,8 +16,14 @@ Nor did any in the two full campaigns before the fix, on a machine so busy that 
 **What lost.** Holding every request. That would delay each MME's move to another site for all of a split, so ULRs and the other changes are still refused at once. They have the promise's second.
 So has an SRR if the links need over 0.4 s, as TCP's back-off can.
 
-**Test.** `ReturningSiteTest.itServesAnSrrAtOnce` failed in all 12 tellings without the fix. `whileItIsAloneOnlyAnSrrWaitsForItsRefusal` holds the cost.
+**Test.** `ReturningSiteTest.itServesAnSrrAtOnce` failed in all 12 tellings without the fix. `whileItIsAloneAnSrrWaitsForItsRefusalAndAUlrDoesNot` holds the cost.
 
-**State.** Fixed for SRRs, and open for AIRs that need the log. Two later campaigns each had one such 4181, in the first 60 ms of that mark: for a subscriber who had just been created elsewhere,
-and for a card that another site had taken 4.8 million SEQs ahead. No fix was tried. Holding them like SRRs would keep every unknown IMSI at the AIRs' gate for 0.4 s, all through a split.
-`itAuthenticatesANewSimAtOnce` is expected to fail.
+**AIRs that need the log.** Two later campaigns each had a 4181 in the first 60 ms of that mark: for a subscriber who had just been created elsewhere,
+and for a card that another site had taken 4.8 million SEQs ahead. The agent cannot know such an AIR beforehand, so it asks first, and keeps one that a cut-off replica has refused.
+
+That costs the phone 0.4 s on top of its 10, and no move to another site, since an MME repeats no 4181. We had feared that unknown IMSIs would fill the AIRs' gate all through a split.
+So a thread keeps an AIR only while it keeps fewer than 256, where the gate has 40,000 places. A node counts such an AIR twice if it refuses it twice.
+
+`itAuthenticatesANewSimAtOnce` failed before. `itResynchronisesACardThatIsFarAheadAtOnce` has the other case, and `whileItIsAloneMostOfAFloodOfUnknownImsisIsRefusedAtOnce` the bound.
+
+**State.** Fixed.

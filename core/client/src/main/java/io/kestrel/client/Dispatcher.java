@@ -20,6 +20,10 @@ final class Dispatcher {
   static final int MAX_CALLS = 1 << 17;
 
   private static final long RETRY_NANOS = 10_000_000;
+
+  /** Few enough that unknown IMSIs at a lone site leave the other AIRs their places. */
+  private static final int MAX_WAITING_AIRS = 256;
+
   private static final Answer BUSY = Refusal.BUSY.answer();
 
   private record Held(long untilNanos, Call call, Answer answer) {}
@@ -39,6 +43,7 @@ final class Dispatcher {
       new PriorityQueue<>((one, other) -> Long.signum(one.untilNanos - other.untilNanos));
 
   private long lastRetryNanos;
+  private int waitingAirs;
   private boolean closed;
 
   Dispatcher(
@@ -94,9 +99,21 @@ final class Dispatcher {
     } else {
       if (answer instanceof Answer.Refused(Refusal reason)) {
         call.refusedAs = reason;
+        if (needsAnotherSite(call)
+            && waitingAirs < MAX_WAITING_AIRS
+            && waits(call, from, nowNanos)) {
+          putOff(call, nowNanos);
+          return;
+        }
       }
       conclude(call, answer, nowNanos);
     }
+  }
+
+  /** Whether it is an AIR that needs another site, as for a new subscriber or a card far ahead. */
+  private static boolean needsAnotherSite(Call call) {
+    return call.refusedAs == Refusal.VECTORS_UNAVAILABLE
+        && call.request instanceof Request.Authenticate;
   }
 
   /** Ends a call whatever its other attempts have said or will say. */
@@ -194,6 +211,7 @@ final class Dispatcher {
 
   private void retryWaiting(long nowNanos) {
     long elapsedNanos = nowNanos - lastRetryNanos;
+    waitingAirs = 0; // Those that go on waiting are counted again.
     for (int left = waiting.size(); left > 0; left--) {
       Call call = dequeue(waiting);
       if (!call.answered) {
@@ -217,6 +235,7 @@ final class Dispatcher {
     if (waiting.isEmpty()) {
       lastRetryNanos = nowNanos;
     }
+    waitingAirs += needsAnotherSite(call) ? 1 : 0;
     enqueue(waiting, call);
   }
 
@@ -245,7 +264,7 @@ final class Dispatcher {
       return call.waitedNanos < timings.suspectNanos();
     }
     // A replica that is cut off refuses at once, and learns only later that its links are back.
-    return call.operation().failover.awaitsLinks
+    return (call.operation().failover.awaitsLinks || needsAnotherSite(call))
         && call.target == null
         && nowNanos - call.arrivedNanos < timings.electionNanos()
         && replicas.isCutOff(call.partition, shard.link.peer().site());
