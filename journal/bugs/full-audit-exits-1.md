@@ -14,7 +14,11 @@ No SQN repeated, no vector was refused beyond the stated limits, nothing acknowl
 
 The logs do not give the reason of a single refusal, so each cause is inferred from the time, the result and the code. The last two rows have marks in the audit, which are narrower than these cases. They were not widened.
 
-**State.** Open.
+**State.** Open for the last two rows, whose notes say why. Each refusal now [names its reason](../reasons-of-refusals.md).
+
+**The original behind its retransmission** now succeeds, and its MME gets a CLR behind that ULA. The rule was there for an agent's own repeats: a ULR succeeds if a copy of it has taken effect since it arrived.
+It makes no difference who sent the copy, so one condition went. A ULR whose ids took effect before it came still gets 3002, since it may be a new request. So does one with the T flag.
+`StalledUlrsTest` has both cases, and `old-ids-are-acknowledged` is the planted bug.
 
 ## On a busy machine
 

@@ -24,6 +24,17 @@ The first version went by each request's last proposal. It missed two ULRs that 
 Both need a latest time of arrival in the entry and in an agent's repeat, which changes the formats of the log and the links. That was not tried.
 Yielding only to what came after the half second would serve the first row, but would let an older ULR replace a newer one in cases that are now refused.
 
+We looked for a proof of the overlap once more, since a wrong one would acknowledge a ULR and then name an older MME.
+
+| Evidence that the other ULR was answered after this one was sent | Why it fails |
+|---|---|
+| The other's entry is beyond what this replica held when the ULR came | A link that stalls hides entries that are long acknowledged. |
+| A current read, begun after the ULR came, ended before the other's entry | Sound, but the read waits on the same link as the ULR. |
+| The ULR's age, by the replica's clock and the owner's | What a query returns would rest on clocks. One that stood still for a moment would make a later ULR look earlier. |
+| Let it wait, and succeed once a further ULR has followed its entry | Sound, but only the audit's phones move several times a second. |
+
+The gain would be small, too: the phone is no longer at that MME, which would get a success and a CLR in place of a refusal.
+
 **Tests.** In `StalledUlrsTest`, `theLaterOneIsServed` failed in 7 tellings of 12 without the fix, and `soIsTheLaterOfTwoThatWaitForOneCla` in all with the first version. `theEarlierOneStillYieldsToALaterOneOfTheSameReplica` fails if the fix does not compare the times.
 `theLaterOneIsServedIfTheEarlierCameThroughAnotherSite` and `theEarlierOneIsServedAndThenCancelled` are expected to fail.
 

@@ -246,10 +246,12 @@ final class LocationUpdates {
       }
     }
 
-    /** Whether an attempt that its agent gave up took effect, and was then superseded. */
+    /**
+     * Whether a copy has taken effect since it arrived, and was then superseded. That is an attempt
+     * that its agent gave up, or its MME's retransmission.
+     */
     private boolean succeededEarlier() {
-      return request.isRepeated()
-          && !request.retransmitted()
+      return !request.retransmitted()
           && log.state()
               .eps
               .registrations

@@ -9,6 +9,7 @@ import static io.kestrel.simulator.world.World.MS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.check.Outcome;
+import io.kestrel.diameter.MessageWriter;
 import io.kestrel.simulator.traffic.Reply;
 import io.kestrel.simulator.traffic.Unchecked;
 import org.junit.jupiter.api.Test;
@@ -100,6 +101,36 @@ class StalledUlrsTest {
       release(s, 430);
       assertThat(s.await(earlier).outcome()).as("the earlier ULR").isEqualTo(Outcome.SUCCESS);
       s.assertServedOnlyBy(s.first);
+    });
+  }
+
+  @Test
+  void anOriginalThatComesAfterItsRetransmissionAndALaterUlrIsServedAndCancelled() {
+    tell(s -> {
+      s.succeed(s.first.register(ALICE, A));
+      s.run(1000);
+      MessageWriter ulr = Unchecked.ulr(s.first, ALICE);
+      Reply original = Unchecked.send(s.first.port(), B, ulr);
+      Reply copy = Unchecked.send(s.first.port(), A, ulr.markRetransmitted());
+      s.run(10);
+      s.succeed(s.second.register(ALICE, A));
+      s.succeed(copy);
+      assertThat(s.await(original).outcome()).as("the original").isEqualTo(Outcome.SUCCESS);
+      s.assertServedOnlyBy(s.second);
+      assertThat(s.cluster.total("updates_overtaken_total")).isOne();
+    });
+  }
+
+  /** It may be a new request, whose success would promise that texts go to its MME. */
+  @Test
+  void oneWithTheIdsOfAUlrThatWasSupersededBeforeItCameIsNotAcknowledged() {
+    tell(s -> {
+      s.succeed(s.first.register(ALICE, A));
+      MessageWriter ulr = Unchecked.ulr(s.first, ALICE);
+      s.succeed(Unchecked.send(s.first.port(), A, ulr));
+      s.succeed(s.second.register(ALICE, A));
+      s.run(500);
+      s.assertFails(Unchecked.send(s.first.port(), B, ulr));
     });
   }
 
