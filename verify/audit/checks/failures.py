@@ -18,7 +18,7 @@ COMMIT_NEWS = 0.1
 
 
 def check(history: History, verdicts: Verdicts) -> None:
-    calls = _first_transmissions(history)
+    calls = [call for call in history.calls if not call.copy]
     failed = [call for call in calls if _failed(call)]
     refused = Counter(call.status for call in history.http if _failed(call))
     verdicts.notes.append(f"{len(failed)} of {len(calls)} first transmissions failed: {_counts(failed)}")
@@ -82,13 +82,6 @@ def _needs_no_other_site(call: Call) -> bool:
 
 def _counts(failed: list[Call]) -> dict[str, int]:
     return dict(Counter(f"{d.NAMES[c.command]} {abs(c.result) or 'unanswered'}" for c in failed).most_common())
-
-
-def _first_transmissions(history: History) -> list[Call]:
-    """Without those that their own copy raced from the start, since either may then count as superseded."""
-    copied = {(c.host, c.end_to_end): c.sent for c in reversed(history.calls) if c.copy}
-    calls = (c for c in history.calls if not c.copy)
-    return [c for c in calls if copied.get((c.host, c.end_to_end), math.inf) > c.sent + 0.01]
 
 
 def _may_be_unknown_at_the_last_site(history: History, call: Call | Http, fault: Fault) -> bool:
