@@ -15,6 +15,24 @@ No audit could trace its refusals. The nodes count them by cause, but nothing ti
 
 An agent that has given up an attempt turns any later refusal into "fate unknown". That had hidden just the audit's cases, so the call keeps the node's own word. A 3002 with `straggler` is thus a repeat that yielded.
 
+## Cost
+
+Three alternating pairs ran with one core a site and a site dead. At twice the peak a request took 10.2 to 10.4 µs before, and 9.5 to 10.4 after. Up to 17% of the CPU time was stolen, so they rule out only a large cost.
+
+## What the drill's refusals were
+
+We ran `outages` with seed 3 again, on 3 cores, and counted by reason. It is another run, so it shows the kinds of the earlier ones only by likeness.
+
+| When and where | Refused | Reason |
+|---|---|---|
+| At healthy sites, after another was wiped | 2 ULRs, 14 SARs and 14 MARs | `notice_in_flight`: [a cancel of unknown fate](bugs/cancel-of-unknown-fate.md), or such an RTR |
+| At all sites, in the 12 s after all three had restarted | 7 ULRs | The same |
+| At one of those three, in 1.5 s as it came up | 152 requests, 4 of them AIRs | `node_busy`, `no_safe_vector` for MARs, and `no_node` for the AIRs. None was shed or timed out, which speaks against starvation: the site took peers before it had a second one. |
+| The same | 1 ULR | `straggler` |
+| At a site that was paused for over 7 s | 91 requests, none of them an AIR | [Shed](bugs/long-pause-refuses-young-requests.md), but for one `node_busy` |
+
+All others were at a site that was alone.
+
 ## The checkers
 
 | A 5012 to | Was a refusal | Now |
