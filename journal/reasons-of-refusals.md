@@ -27,7 +27,7 @@ We ran `outages` with seed 3 again, on 3 cores, and counted by reason. It is ano
 |---|---|---|
 | At healthy sites, after another was wiped | 2 ULRs, 14 SARs and 14 MARs | `notice_in_flight`: [a cancel of unknown fate](bugs/cancel-of-unknown-fate.md), or such an RTR |
 | At all sites, in the 12 s after all three had restarted | 7 ULRs | The same |
-| At one of those three, in 1.5 s as it came up | 152 requests, 4 of them AIRs | `node_busy`, `no_safe_vector` for MARs, and `no_node` for the AIRs. None was shed or timed out, which speaks against starvation: the site took peers before it had a second one. |
+| At one of those three, in 1.5 s as it came up | 152 requests, 4 of them AIRs | `node_busy`, `no_safe_vector` for MARs, and `no_node` for the AIRs. None was shed or timed out, which speaks against starvation. We infer that the site took peers before it had a second one. |
 | The same | 1 ULR | `straggler` |
 | At a site that was paused for over 7 s | 91 requests, none of them an AIR | [Shed](bugs/long-pause-refuses-young-requests.md), but for one `node_busy` |
 

@@ -72,7 +72,8 @@ public final class Gate {
   private boolean lastResort;
   private long wavePlaces;
   private long turnNanos;
-  private long resumedNanos;
+  private boolean hasTurned;
+  private long graceNanos;
   private long overloadStartNanos;
   private long promptNanos;
   private long periodStartNanos;
@@ -135,7 +136,11 @@ public final class Gate {
   private boolean servesAnyAge(long nowNanos) {
     return kind == RequestClass.AUTHENTICATION
         && !overloaded
-        && (nowNanos - turnNanos > PAUSE_NANOS || nowNanos - resumedNanos < BACKLOG_NANOS);
+        && (graceNanos > 0 || sinceLastTurn(nowNanos) > PAUSE_NANOS);
+  }
+
+  private long sinceLastTurn(long nowNanos) {
+    return hasTurned ? nowNanos - turnNanos : 0;
   }
 
   /**
@@ -201,7 +206,10 @@ public final class Gate {
 
   /** Decides whether this is an overload, and refuses what has waited too long. */
   void review(long nowNanos) {
-    resumedNanos = Math.abs(nowNanos - turnNanos) > PAUSE_NANOS ? nowNanos : resumedNanos;
+    long elapsedNanos = sinceLastTurn(nowNanos);
+    graceNanos =
+        elapsedNanos > PAUSE_NANOS ? BACKLOG_NANOS : Math.max(0, graceNanos - elapsedNanos);
+    hasTurned = true;
     turnNanos = nowNanos;
     if (overloaded && nowNanos - periodStartNanos >= PERIOD_NANOS) {
       overloaded = refused * STARTED_PER_REFUSAL > started;
