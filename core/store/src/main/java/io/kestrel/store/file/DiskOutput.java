@@ -10,6 +10,8 @@ import java.nio.channels.FileChannel;
  * the file nor allocates blocks need not wait for the file system's journal.
  */
 class DiskOutput implements Folder.Output {
+  private static final ByteBuffer ZEROS = ByteBuffer.allocateDirect(256 << 10);
+
   private final FileChannel channel;
   private final ByteBuffer zeros;
   private final Room room;
@@ -20,7 +22,7 @@ class DiskOutput implements Folder.Output {
   DiskOutput(FileChannel channel, int reserveBytes, Room room) {
     this.room = room;
     this.channel = channel;
-    zeros = ByteBuffer.allocate(reserveBytes);
+    zeros = ZEROS.slice(0, Math.min(reserveBytes, ZEROS.capacity()));
   }
 
   @Override

@@ -8,11 +8,11 @@ import io.kestrel.transport.Reactor;
 import java.lang.management.GarbageCollectorMXBean;
 import java.lang.management.ManagementFactory;
 import java.lang.management.MemoryType;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.Arrays;
 import java.util.SplittableRandom;
+import javax.management.JMException;
+import javax.management.ObjectName;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -26,21 +26,22 @@ class GarbageBudgetTest {
   private static final long ALLOCATED_BYTES_AN_ATTACH = 7800;
   private static final long SURVIVING_BYTES = 2_300_000;
 
+  /**
+   * Most surviving bytes are a few buffers, whose sizes follow the longest turn and the checkpoint
+   * that is under way. A pause pays for each object, and their number varies far less.
+   */
+  private static final long SURVIVING_OBJECTS = 15_000;
+
+  /** This count begins with a full collection, and the other makes none. */
+  private static final String LIVING = "-all=false";
+
+  private static final String ALL = "-all=true";
+
   @SuppressWarnings("UnusedVariable") // Keeps the compiler from removing the allocation.
   private static volatile byte[] garbage = {};
 
-  /** What survives varies by a third with the machine's load, so the median counts. */
   @Test
   void attachesAllocateAndKeepNoMoreThanTheirBudget(@TempDir Path folder) throws Exception {
-    long[] surviving = new long[3];
-    for (int run = 0; run < surviving.length; run++) {
-      surviving[run] = survivingBytes(Files.createDirectory(folder.resolve("run" + run)));
-    }
-    Arrays.sort(surviving);
-    assertThat(surviving[1]).as("survived or promoted").isLessThan(SURVIVING_BYTES);
-  }
-
-  private static long survivingBytes(Path folder) throws Exception {
     var threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
     try (var cluster = new ScratchCluster(folder, SplittableRandom::new)) {
       var load =
@@ -49,7 +50,8 @@ class GarbageBudgetTest {
       Reactor mmes = load.begin();
       assertThat(load.awaitAttaches(ATTACHES)).as("every table has its size").isTrue();
 
-      System.gc();
+      countObjects(LIVING); // The first call loads classes, whose objects stay.
+      long objects = countObjects(LIVING);
       long kept = keptBytes();
       long allocated = threads.getTotalThreadAllocatedBytes();
       assertThat(load.awaitAttaches(ATTACHES)).isTrue();
@@ -59,9 +61,11 @@ class GarbageBudgetTest {
       Thread.sleep(Duration.ofNanos(2 * Timings.DEFAULT.callNanos()));
       collectYoung();
       long surviving = keptBytes() - kept;
+      objects = countObjects(ALL) - objects;
 
       assertThat(allocated / ATTACHES).as("allocated").isLessThan(ALLOCATED_BYTES_AN_ATTACH);
-      return surviving;
+      assertThat(surviving).as("bytes survived or promoted").isLessThan(SURVIVING_BYTES);
+      assertThat(objects).as("objects survived or promoted").isLessThan(SURVIVING_OBJECTS);
     }
   }
 
@@ -71,6 +75,18 @@ class GarbageBudgetTest {
         .filter(pool -> pool.getType() == MemoryType.HEAP && !pool.getName().contains("Eden"))
         .mapToLong(pool -> pool.getUsage().getUsed())
         .sum();
+  }
+
+  private static long countObjects(String which) throws JMException {
+    var histogram =
+        (String)
+            ManagementFactory.getPlatformMBeanServer()
+                .invoke(
+                    new ObjectName("com.sun.management:type=DiagnosticCommand"),
+                    "gcClassHistogram",
+                    new Object[] {new String[] {which}},
+                    new String[] {String[].class.getName()});
+    return Long.parseLong(histogram.replaceFirst("(?s).*\\nTotal +(\\d+).*", "$1"));
   }
 
   private static void collectYoung() {
