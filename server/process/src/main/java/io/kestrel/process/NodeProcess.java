@@ -124,6 +124,11 @@ final class NodeProcess implements Service {
       agent = null;
       links.open();
     }
+
+    // Last, so that the node's other threads do not inherit it.
+    for (Reactor reactor : reactors) {
+      reactor.execute(() -> CoreShares.keepToShare(reactors.indexOf(reactor), reactors.size()));
+    }
   }
 
   @Override
@@ -273,7 +278,9 @@ final class NodeProcess implements Service {
   }
 
   private static Executor diskThread(String name) {
-    return Executors.newSingleThreadExecutor(Thread.ofPlatform().name(name).factory());
+    Executor thread = Executors.newSingleThreadExecutor(Thread.ofPlatform().name(name).factory());
+    thread.execute(() -> {}); // If a shard's job started it, it would be held to that one's cores.
+    return thread;
   }
 
   private Patience patience() {

@@ -42,6 +42,7 @@ public final class SctpSockets implements AutoCloseable {
   /** Every association has all these hosts. None, or a wildcard, means all of this machine's. */
   public SctpSockets(List<InetAddress> hosts) {
     this.hosts = List.copyOf(hosts);
+    thread.execute(() -> {}); // If a shard's dial started it, it would be held to that one's cores.
   }
 
   /** Binds, waits for that, and returns the port. */
