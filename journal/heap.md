@@ -39,4 +39,16 @@ A fixed `-Xmn` would also conflict with an operator's smaller `-Xmx`.
 
 With care's state and the changes that came with it, a node holds 217 to 222 bytes a subscriber. In ten minutes at five times the peak, the old generation grew by 0.2 MB a second, and the node by 66 MiB.
 
+| Of a node's 219 to 230 bytes a subscriber | Bytes | Basis |
+|---|---|---|
+| The tables of 0.7.0 | 158 | [Measured](row-layout.md) |
+| Care's device and last visit | 16 | The row's width |
+| `LastWrites` | 8 | The row's width |
+| The young generation | 12 | 450 MiB |
+| The old one | 3 or more | 119 MB live, and what is promoted |
+| Entries for an absent site | Up to 14 | 550 MB |
+| The JVM's code and classes, buffers, and pooled pages | 8 to 19 | What remains |
+
+Without the 24 bytes of level 7's fields, that is 195 to 206, against the goal of 200.
+
 The parallel collector grows that generation rather than collect it, so memory can still creep towards the heap's limit over hours of such load. No run was that long. A full collection that we forced took 83 ms.

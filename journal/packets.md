@@ -46,3 +46,5 @@ Connections are dealt to a node's threads in turn, before their traffic is known
 | Deal by the peer's past traffic | An MME's standby connection has none until the failover. |
 | Send a DPR, and deal the new connection to the coolest thread | A real MME then uses another site for 30 s. |
 | Hold a connection's requests until it is idle, and move its socket and its `Echo` | Not built. To the nodes it is an orderly reconnection. But a Reset or a question for Sh that comes in the gap would miss the MME, so it needs a place in the simulator first. We estimate 6 to 14% more capacity. |
+
+We later [shared the shards' turns instead](uneven-threads.md), which showed no gain.

@@ -47,7 +47,18 @@ Each partition kept its last 512 forgotten ULRs in a `LinkedHashMap<Long, Long>`
 
 We first meant to test allocation alone. It would have missed this bug, which allocates 3% more.
 
-The test later failed once on crowded cores, with 2.33 MB. In two runs each, that code had 1.5 and 1.9 MB, and `55d29626` had 1.8 and 2.2. So the test now judges the median of three runs, by the same budget. We did not find what varies. With a boxed map planted again, the median was 2.9 MB, and the test failed.
+The test later failed once on crowded cores, with 2.33 MB. In two runs each, that code had 1.5 and 1.9 MB, and `55d29626` had 1.8 and 2.2. For a while the test judged the median of three runs, which was looser.
+
+Heap dumps on both sides of the measurement then showed what survives. It was nearly all a few large arrays. Each open log segment had its own zeros, 0.8 MB together.
+What varied was the copies for a checkpoint that happened to be under way, and buffers that had grown to the longest turn's size.
+
+All files now share one buffer of zeros. The test judges a single run again, by the same 2.3 MB. It also counts objects, since a pause pays for each.
+
+| | Surviving, MB | Surviving objects |
+|---|---|---|
+| Boxed, planted again, one run | 2.9 | 41,600 |
+| Primitive, five runs | 0.8 to 1.9 | 2,300 to 6,000 |
+| Budget | 2.3 | 15,000 |
 
 ## The suspension
 
