@@ -16,7 +16,7 @@ groups:
       - alert: HssAlarm
         expr: max by (alarm) (hss_alarms{alarm="NOT_FINALIZED"}) > 0
         for: 24h
-        labels: {severity: warning}
+        labels: {severity: warning, alarm: NOT_FINALIZED}
         annotations: {summary: "{{ $labels.alarm }}: run 'hss status'"}
       - alert: HssBackupOld
         # A node that restarts has no age until it hears the follower.

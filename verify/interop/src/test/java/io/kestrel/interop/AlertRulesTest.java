@@ -114,6 +114,11 @@ class AlertRulesTest {
   }
 
   @Test
+  void theRulesPassPrometheusOwnCheck() throws Exception {
+    assertThat(Program.run("promtool check rules --lint-fatal", RULES)).contains("SUCCESS");
+  }
+
+  @Test
   void everyRuleHasAStory() throws Exception {
     Stream<String> lines = Files.readAllLines(RULES).stream();
     assertThat(STORIES)
