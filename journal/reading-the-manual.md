@@ -18,13 +18,13 @@ their files straight from `deployment/hosts/`. The pages were followed in the RE
 | Import | CSV, `--show`, `--update`, an encrypted vendor file, and exports from the cluster, a file and a folder |
 | Migration | A range here and back, against a mock of the old HSS |
 | Monitoring, runbook | Status, peers, audit, trace and `promtool`. Eleven alarms were raised, and a site was waived. |
-| Backup | A follower, undoing a mistake, `--local`, and a restore of the folder after all three sites were killed |
+| Backup | A follower, undoing a mistake, `--local`, and a restore of the folder after all three sites were killed. On a lab with separate agents: a single file with `--overwrite`, and a new backup key. |
 | Scaling | Adding, draining, removing and replacing a node by hand. On a lab: grow, shrink, the upgrade from 0.7.0, its rollback and finalizing. |
 | Rights | Tokens for care, backup and a tenant, what each may not do, and a revocation |
 | The lab | Its first example, splits and cuts, and `hss demo` |
 
-Not followed: systemd and separate hosts, separate agents, TLS for peers or the API, SCTP, PKCS #11, partners' relays and screening, the console, Grafana, Kamailio, srsRAN files,
-`--resume`, `--overwrite`, loading a single backup, a new backup key, standbys, lost and slow nodes, the upgrade from before 0.7.0, and the lab's benchmarks and chaos.
+Not followed: systemd and separate hosts, adding or removing a separate agent, TLS for peers or the API, SCTP, PKCS #11, partners' relays and screening, the console, Grafana, Kamailio, srsRAN files,
+`--resume`, standbys, lost and slow nodes, the upgrade from before 0.7.0, and the lab's benchmarks and chaos.
 freeDiameter took the manual's file and connected, but had no MME extension loaded, so it got 5010.
 
 ## What failed or misled
@@ -42,7 +42,7 @@ freeDiameter took the manual's file and connected, but had no MME extension load
 | Conformance denied three features that other pages describe. | Its rows |
 | The swap's example named a SIM that nothing had stored, and no page showed a CSV file or explained the columns of `hss status`. | Added |
 
-Left as they are: logs call `b-node1` `node-1-1`; a founding node logs "recovering from the other sites"; no command shows how far a move has got;
+Left as they are: logs call `b-node1` `node-1-1`, but its site "number 2"; a founding node logs "recovering from the other sites"; no command shows how far a move has got;
 `subscriber show` prints `Its own status: "swapped"`; and the `hss_` metrics have no help text.
 
 ## What lost the reader
@@ -54,8 +54,8 @@ Nearly every command worked at once. The trouble was in the prose, and of four k
 - **One word in two senses in one table.** In "Names none ... May name", the first is about a host's name, and the second about its Visited-PLMN-Id.
 - **The rule without its problem.** The surcharge, held-up requests and writes without an ETag each began with the mechanism. One example of what would go wrong made each plain.
 
-The rewrites of the ledger's jump, of dating by End-to-End ids and of the states in `hss status` were then checked against the code. Each had a mistake:
-the reader had counted *seconds* from the wrong moment, compared a sample with the wrong id, and left out `degraded`. The other rewrites rest on the old text and on the runs.
+The rewrites of the ledger's jump, of dating by End-to-End ids, of the states in `hss status` and of one log line in the runbook were then checked against the code. Each had a mistake:
+the reader had counted *seconds* from the wrong moment, compared a sample with the wrong id, left out `degraded`, and counted "site number N" from 0. That last one would have had an operator stop the wrong site. The other rewrites rest on the old text and on the runs.
 
 ## Length
 
