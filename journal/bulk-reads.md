@@ -70,3 +70,18 @@ The servers now [compile in smaller pieces](slow-nodes.md). In one run of the sa
 
 One core a site carried a quarter of the storm, with three million subscribers. In two runs, 8 and 7% of attaches were late during a process's first export, 4 and 2% during its second, and under 1% with none. None failed.
 We suspected the command, which shared its cores with the delay proxy, so the second run gave it idle time alone. That did not cure it. The node's collections came every 2 s in place of every 12, and took 6 to 38 ms. That is the next thing to try.
+
+## An export's garbage
+
+A list read each page twice, encoded it twice to learn its size, and rendered it through a string. Up to 16 pages also waited for their turn after they had been read, and outlived collections.
+A page of one partition now waits first, is read once, and is rendered straight into bytes. These are two exports of two million subscribers from an idle lab, on crowded cores. The files had the same IMSIs and numbers.
+
+| At the node that is asked | Before | Now |
+|---|---|---|
+| Collections | 26, 26 | 12, 11 |
+| Garbage for a row, KB | 4.9 | 2.2 |
+| CPU s, its idling included | 20.9, 15.7 | 21.9, 12.1 |
+| The export took, s | 49, 44 | 40, 30 |
+
+A process's first export is no cheaper. In a profile of the old code's first 30 s, the compilers took 2.7 s beside its own 3.4, and on one core no pace keeps them from the shard.
+The floor is a backup's cost, which was [a third of an export's](#where-the-time-goes). An export would have to read a binary stream without keys, which the API lacks.

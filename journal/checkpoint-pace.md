@@ -34,3 +34,6 @@ In whole runs at that rate, the snapshots' threads fell to 7 to 11% of a core.
 ## The price
 
 A surge that lasts for many minutes can triple the log, to about 7 GB. After ten minutes at eight times, a site had 13.9 GiB on disk, against 9.0 at five times before. A start in or soon after it replays that much. We did not time one.
+
+At [8 CPU seconds a GB](return.md#a-restart-of-17-s), it would add about 9 s on four cores. That trace also showed that the import's exemption was too weak, and made the usual log a fifth of the state. The storm now runs at the limit.
+An import is now told by its new subscribers, since a table that doubles in a surge must not hurry the checkpoints.

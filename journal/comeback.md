@@ -79,3 +79,6 @@ A round lasts about 55 s, so each attached 13.5 million, and 13 million were lef
 
 An overload of all sites that ends within 12 s leaves up to 2 s of AIRs waiting. By calculation, at half the capacity they keep others late for about 3 s more.
 In one run of slow nodes, new AIRs were still refused for about a second after the load had fallen.
+
+To be normal within 2 s at half the capacity, the backlog would have to be 1 s of AIRs and not 2. In the model, 90 s of work then take 1,528 s and not 807, and 170 s take 3,050 and not 2,318. With 1.5 s it loses almost nothing, but that still drains for 3 s.
+Serving new AIRs first, once fewer come than we can serve, would let old ones expire, and so cost their phones 10 s to spare others one. We kept the backlog, and miss that goal.

@@ -84,3 +84,50 @@ The first 18.8 had rows of 168 bytes and a log of imports, and the others rows o
 - **Packing pages.** On paper it saved a third of the bytes, for as much CPU as it spared. The rows were packed in memory instead.
 - **Tables in shared memory**, which would outlive a process. It would not help a reboot or an upgrade, the usual reasons for a start.
 - **Compiled code kept from the last run.** Java 25 cannot.
+
+## A restart of 17 s
+
+A restart under the storm took 16.8 s, where an earlier commit had taken 10.8 on another host. On a quiet host, two more runs took 17.6 and 17.5 s: 14 until the disk was read, 2.7 to link and catch up, and 0.7 for the lab to notice. The log had 3.2 to 3.4 GB.
+
+To trace it without three such sites, we linked the files of one shard with 10 million subscribers into all four folders of a node, and started that alone on four cores of a crowded machine. One profile, with 2.7 GB of the storm's log, had:
+
+| Step | CPU s |
+|---|---|
+| Replay the log, of which applying its entries is 15 | 21 |
+| The compilers, for 9,400 compilations, none of which stands out | 14.5 |
+| Load the snapshots: indexes 4, reading and decrypting 3, first touches 2.5 | 11.5 |
+| The warm-up's own threads | 3 |
+| The main thread | 2 |
+
+All four cores are busy throughout, so only less work helps. First touches took up to 20 s more where the host had to supply the memory.
+
+Wrong guesses:
+
+- **An import replays more slowly.** Both kinds of log cost 8 CPU seconds a GB. But an import's log was twice as long as it should be: a checkpoint writes one chunk in a turn, and an import's turns are long.
+- **OpenSSL would decrypt sooner.** On one core, the JDK's AES-GCM waits for seconds behind other compilations. On four it hardly does, and Debian's OpenSSL 3.0 managed only 1.8 GB/s.
+
+We did not run the earlier commit again, so its 10.8 s are still unexplained.
+
+| Change | By itself |
+|---|---|
+| The log is a fifth of the state and not a third, and an import hurries the checkpoints as soon as it is longer | 479 MB a shard after an import, from 1,070. The import took 124 s both times. By arithmetic, the storm's is 470 MB, from 680. |
+| A replay applies entries after 16 KiB a partition, not after each batch | 17.9 CPU s for the same log, from 21.3 |
+| An index fetches its slots in a loop of their own | 2.3 CPU s, from 4.1 |
+| No streams in the check of a new subscriber's profile | They were 4.6 CPU s of an import's replay. Not timed afterwards. |
+
+The middle rows compare single profiles, in which unchanged code was also up to 30% faster. In three alternating pairs on one log, the two together took the user time from 46.9, 51.4 and 43.2 s to 46.4, 44.1 and 45.7, which shows little.
+With all four, each build on the log of its own import, the disk was read after **11.6, 11.4 and 11.7 s, against 15.5, 16.9 and 15.1**, in alternating runs.
+
+The price is two thirds more checkpoints at the peak, by arithmetic. Beyond the storm, [their limit](checkpoint-pace.md) is as it was.
+
+**The goal of 10 s is out of reach on four cores.** With a log of only 215 MB in all, the quiet host still read until 9.3 s, and the catch-up comes after that. Without a warm-up, one start read until 12.2 s, where those around it took 16.8 to 18.5.
+But that moves the compilers' work to when the MMEs come home. What is left is compiled code that outlives a process, or more cores.
+
+## Who is late in a return
+
+In those two runs 97.4 and 99.1% were on time. The late ones came in the second in which the catch-up began (25 and 12%), the two after it, and the fourth second of the start (15 and 2%). Hardly any came once the MMEs were home.
+
+Each owner sends its whole window at once, which is about 115 MB in all. A healthy node's compiled code for a full socket is thrown away just then, and the lab's one proxy carries that burst beside the healthy sites' traffic.
+`experiments/catch-up/quarter-window.patch`, on commit 7a4032d1, sends committed entries a quarter of a window at a time. It has not been run at full size, so it is not in the product.
+
+After 45 s away, a site needed whole states. It served after 27.7 s, with 78% on time. The AIR p99 was 7 ms and the ULR p99 168, so the healthy nodes' threads were not what held them up. The lab's sites share one disk and that proxy, and we have not told those apart.

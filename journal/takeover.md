@@ -104,3 +104,11 @@ A kill and a silent cut were run at a fifth of the peak, with 100,000 subscriber
 so those runs do not time the takeover. No promise was broken, and no AIR or SRR failed for good at a healthy site. After the cut, the longest ULR at a healthy site took 461 ms.
 
 The sweep does not notice a carried change that is appended twice, in 1,200 seeds. `raft`'s `TakeoverTest` is what guards that.
+
+## The requests that move after a silent death
+
+At the storm's rate, with 40 million subscribers, one run had an attach p99 of 522 and 692 ms at the healthy sites, against a goal of 300. Its generator was 159 ms late. After a kill it is 142 to 152 ms.
+
+The dead site's MMEs time out together, and move 3 s of requests, which is 285,000. Two sites that can serve about 900,000 a second have 600,000 to spare, so by arithmetic the burst keeps them full for half a second, a twelfth of the time that is measured.
+Hosts take equal turns meanwhile, and a turn may take 50 ms, of which an attach needs several. To keep the healthy MMEs under 300 ms, retransmitted requests would have to give way to new ones, and leave the turns short.
+That was not built. On one core a site, a lab had such waits with no fault at all, and could not have shown a gain.
