@@ -67,7 +67,7 @@ final class CommonChunks {
       chunks.add(DOUBT, out -> out.putLong(state.numbers.doubt()));
     }
     if (state.tokens.version() != 0) {
-      chunks.add(TOKENS, state.tokens::encode);
+      chunks.add(TOKENS, state.tokens);
     }
     Parts.of(state).forEach(part -> part.save(chunks));
     chunks.addAll(NOTICES, state.notices.saved.all());
