@@ -157,9 +157,9 @@ public final class AuditLog implements AutoCloseable {
 
   private void addOnlyLine(Context http, @Nullable Object detail) {
     var trail = new Trail(http);
+    String query = http.queryString();
     // A query that was refused may hold anything, even a secret.
-    if (http.statusCode() == HttpStatus.OK.getCode()
-        && http.queryString() instanceof String query) {
+    if (http.statusCode() == HttpStatus.OK.getCode() && query != null) {
       trail.query = shortened(query);
     }
     file.appendOrLose(trail.line(http.statusCode(), detail));
