@@ -182,15 +182,24 @@ public sealed interface ImsRequest extends Request.Keyed {
     }
   }
 
-  /** SAR. Unless it wants the profile, that of its answer has only the identities. */
+  /**
+   * SAR. Unless it wants the profile, that of its answer has only the identities.
+   *
+   * @param connection the one that its answer takes, or 0 if that is not sure. The log has the route.
+   */
   record Assign(
       User user,
       Scscf scscf,
       boolean retransmitted,
       AssignmentType type,
       boolean wantsProfile,
-      Restoration restoration)
+      Restoration restoration,
+      long connection)
       implements ImsChange {
+    public Assign via(long other) {
+      return new Assign(user, scscf, retransmitted, type, wantsProfile, restoration, other);
+    }
+
     @Override
     public Operation operation() {
       return Operation.SAR;
@@ -203,7 +212,7 @@ public sealed interface ImsRequest extends Request.Keyed {
           in.getBoolean(),
           in.getEnum(AssignmentType.values()),
           in.getBoolean(),
-          Restoration.decode(in));
+          Restoration.decode(in), in.getLong());
     }
 
     @Override
@@ -215,7 +224,7 @@ public sealed interface ImsRequest extends Request.Keyed {
           .putBoolean(retransmitted)
           .putEnum(type)
           .putBoolean(wantsProfile)
-          .put(restoration);
+          .put(restoration).putLong(connection);
     }
   }
 

@@ -21,6 +21,9 @@ import org.jspecify.annotations.Nullable;
 public final class Assignments {
   private static final long MAX_SEQ = (1L << 43) - 1;
 
+  /** In place of the route of an SAA. */
+  private static final long NO_SAA = -1;
+
   private final ImsPart state;
 
   Assignments(ImsPart state) {
@@ -58,7 +61,7 @@ public final class Assignments {
     if (seq > MAX_SEQ) {
       return Refusal.VECTORS_UNAVAILABLE.answer();
     }
-    Refusal obstacle = take(entry, row, mar.scscf(), table.state(row), profile);
+    Refusal obstacle = take(entry, row, mar.scscf(), table.state(row), profile, NO_SAA);
     if (obstacle != null) {
       return obstacle.answer();
     }
@@ -142,7 +145,7 @@ public final class Assignments {
     if (profile != null
         && !state.isBarred(row)
         && state.table.changedIndex(row) == 0
-        && take(entry, row, saved.scscf(), saved.state(), profile) == null) {
+        && take(entry, row, saved.scscf(), saved.state(), profile, NO_SAA) == null) {
       state.table.noteKeys(row, state.subscribers.keysFingerprint(row));
     }
   }
@@ -180,7 +183,7 @@ public final class Assignments {
       state.scscfNotices.release(entry, row);
       return null;
     }
-    Refusal obstacle = take(entry, row, sar.scscf(), after, profile);
+    Refusal obstacle = take(entry, row, sar.scscf(), after, profile, sar.connection());
     if (obstacle != null) {
       return obstacle.answer();
     }
@@ -218,7 +221,7 @@ public final class Assignments {
 
   /** Gives the subscriber to the S-CSCF, or changes nothing and says why. */
   private @Nullable Refusal take(
-      Applying entry, int row, Scscf scscf, State next, ImsProfile profile) {
+      Applying entry, int row, Scscf scscf, State next, ImsProfile profile, long route) {
     if (!state.table.hasRoomFor(scscf, profile.service())) {
       return Refusal.BUSY;
     }
@@ -227,7 +230,15 @@ public final class Assignments {
     }
     ImsRegistration before = state.queries.registration(row);
     boolean hadProfile = state.scscfNotices.beforeAssignment(row, scscf);
+    // An RTR or a PPR needs no second copy if it follows all recent SAAs on their one route.
+    boolean stays = before != null && before.scscf().host().key() == scscf.host().key();
+    boolean answering = stays ? state.table.answerIndex(row) > entry.quietIndex() : hadProfile;
+    long anyWay = Carrier.of(Carrier.ANY_ROUTE, entry.site());
+    long earlier = stays && answering ? state.table.carrier(row) : anyWay;
+    long own = route == NO_SAA ? earlier : Carrier.of(route, entry.site());
     state.table.assign(row, entry, scscf, next, profile);
+    state.table.noteCarrier(
+        row, answering && own != earlier ? anyWay : own, answering || route != NO_SAA);
     state.table.noteProfile(row, hadProfile || next != State.AUTHENTICATING);
     state.table.noteService(row, state.serviceFingerprint(row));
     if (next != State.REGISTERED) {

@@ -32,9 +32,9 @@ final class ImsTable {
   private static final Column STATE = SCSCF.next(2);
   private static final Column SEQ = STATE.next(43);
 
-  // The last MAR or SAR: the site that took it, and its entry.
-  private static final Column SITE = SEQ.next(2);
-  private static final Column INDEX = SITE.next(44);
+  // The last MAR or SAR: whether an SAA may then have been on its way, and its entry.
+  private static final Column ANSWERING = SEQ.next(2);
+  private static final Column INDEX = ANSWERING.next(44);
 
   /** Whether an I-CSCF has since found the S-CSCF dead. */
   private static final Column REASSIGNING = INDEX.next(1);
@@ -46,6 +46,9 @@ final class ImsTable {
   private static final Column SERVICE = HAS_PROFILE.next(42);
   private static final Column KEYS = SERVICE.next(44);
 
+  /** The way of those SAAs. Without any, it names the site of the last MAR. */
+  private static final Column CARRIER = Column.at(KEYS.end() * Byte.SIZE, Long.SIZE);
+
   private static final ImsRegistration.State[] STATES = ImsRegistration.State.values();
 
   private final Rows rows;
@@ -56,7 +59,7 @@ final class ImsTable {
   private final List<ImsService.Domains> domains = new ArrayList<>();
 
   ImsTable(Memory memory) {
-    rows = new Rows(KEYS.end(), memory);
+    rows = new Rows(CARRIER.end(), memory);
   }
 
   int size() {
@@ -96,8 +99,18 @@ final class ImsTable {
     return get(row, SEQ);
   }
 
-  int site(int row) {
-    return (int) get(row, SITE);
+  long carrier(int row) {
+    return get(row, CARRIER);
+  }
+
+  /** No SAA is on its way once this entry is quiet. */
+  long answerIndex(int row) {
+    return get(row, ANSWERING) == 0 ? 0 : changedIndex(row);
+  }
+
+  void noteCarrier(int row, long carrier, boolean answering) {
+    rows.put(row, CARRIER, carrier);
+    rows.put(row, ANSWERING, answering ? 1 : 0);
   }
 
   long changedIndex(int row) {
@@ -124,7 +137,6 @@ final class ImsTable {
     }
     rows.put(row, SCSCF, id);
     rows.put(row, STATE, state.ordinal());
-    rows.put(row, SITE, entry.site());
     rows.put(row, MSISDN, profile.msisdn());
     rows.put(row, DOMAINS, domains.indexOf(profile.service().domains()));
   }
@@ -200,7 +212,7 @@ final class ImsTable {
   }
 
   long bytes() {
-    return (long) rows.size() * KEYS.end();
+    return (long) rows.size() * CARRIER.end();
   }
 
   void close() {

@@ -140,8 +140,8 @@ public final class ScscfNotices {
           kind,
           scscf.host(),
           table.topic(row),
-          table.site(row),
-          table.changedIndex(row));
+          table.carrier(row),
+          table.answerIndex(row));
     }
   }
 

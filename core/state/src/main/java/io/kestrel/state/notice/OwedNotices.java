@@ -244,11 +244,11 @@ public final class OwedNotices {
 
   /** Replaces what an S-CSCF or an application server was owed on this topic. */
   public void oweInIms(
-      long imsi, Owed.Kind kind, Host server, long topic, int site, long answerIndex) {
+      long imsi, Owed.Kind kind, Host server, long topic, long carrier, long answerIndex) {
     int row = table.find(imsi, server.key(), kind.application, topic);
     row = row == NONE ? table.add(imsi, server, topic) : row;
     table.setDebt(
-        row, kind, server, Carrier.of(Carrier.ANY_ROUTE, site), answerIndex, Withdrawn.NOTHING);
+        row, kind, server, carrier, answerIndex, Withdrawn.NOTHING);
     onDebt(row);
   }
 

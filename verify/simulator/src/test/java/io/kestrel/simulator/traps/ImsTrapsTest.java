@@ -69,6 +69,47 @@ class ImsTrapsTest {
   }
 
   @Test
+  void anRtrThatFollowsTheSaaIsSentOnce() {
+    tell((story, cscfs) -> {
+      story.succeed(cscfs.challenge(0, USER, C));
+      story.succeed(cscfs.register(0, USER, B));
+      story.succeed(cscfs.challenge(1, USER, A));
+      story.run(1000);
+      assertThat(cscfs.profileAt(0, USER)).isNull();
+      assertThat(story.replica(A).noticesOwed()).isZero();
+    });
+  }
+
+  @Test
+  void anRtrThatOvertakesAnSaaIsSentAgain() {
+    tell((story, cscfs) -> {
+      cscfs.port(0).sockets(C).forEach(socket -> socket.peer().setStalled(true));
+      Reply slow = cscfs.register(0, USER, C);
+      story.run(200);
+      story.succeed(cscfs.register(0, USER, B));
+      story.succeed(cscfs.challenge(1, USER, A));
+      story.run(300);
+
+      cscfs.port(0).sockets(C).forEach(socket -> socket.peer().setStalled(false));
+      story.succeed(slow);
+      assertThat(cscfs.profileAt(0, USER)).isNotNull();
+      story.run(20_000);
+      assertThat(cscfs.profileAt(0, USER)).isNull();
+    });
+  }
+
+  @Test
+  void anScscfThatReturnsAtOnceWaitsForItsRta() {
+    tell((story, cscfs) -> {
+      story.succeed(cscfs.challenge(1, USER, A));
+      story.succeed(cscfs.challenge(0, USER, C));
+      story.succeed(cscfs.register(0, USER, C));
+      story.run(15_000);
+      assertThat(cscfs.profileAt(0, USER)).isNotNull();
+    });
+  }
+
+  @Test
   void aMarThatStuckOnItsWayTakesNobodyBack() {
     tell((story, cscfs) -> {
       story.stall(story.agent(C), story.node(A));
