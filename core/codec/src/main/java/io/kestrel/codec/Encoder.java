@@ -97,6 +97,17 @@ public final class Encoder {
   }
 
   public Encoder putString(String value) {
+    int length = value.length();
+    int at = putInt(length).claim(length);
+    int bits = 0;
+    for (int i = 0; i < length; i++) {
+      bits |= value.charAt(i);
+      bytes[at + i] = (byte) value.charAt(i);
+    }
+    if (bits < 0x80) {
+      return this; // Nearly all are ASCII, and leave no garbage.
+    }
+    size = at - Integer.BYTES;
     return putBytes(value.getBytes(UTF_8));
   }
 

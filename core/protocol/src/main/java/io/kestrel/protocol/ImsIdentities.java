@@ -1,5 +1,6 @@
 package io.kestrel.protocol;
 
+import io.kestrel.codec.Recent;
 import io.kestrel.codec.Decoder;
 import io.kestrel.codec.Encodable;
 import io.kestrel.codec.Encoder;
@@ -11,6 +12,7 @@ import java.util.List;
  */
 public record ImsIdentities(long imsi, long msisdn, ImsService.Domains domains)
     implements Encodable {
+  private static final Recent<ImsService.Domains> DOMAINS = new Recent<>(ImsService.Domains::decode);
 
   public String privateIdentity() {
     return Digits.unpack(imsi) + "@" + domains.home();
@@ -50,11 +52,11 @@ public record ImsIdentities(long imsi, long msisdn, ImsService.Domains domains)
   }
 
   static ImsIdentities decode(Decoder in) {
-    return new ImsIdentities(in.getLong(), in.getLong(), ImsService.Domains.decode(in));
+    return new ImsIdentities(in.getLong(), in.getLong(), DOMAINS.get(in));
   }
 
   @Override
   public void encode(Encoder out) {
-    out.putLong(imsi).putLong(msisdn).put(domains);
+    DOMAINS.put(out.putLong(imsi).putLong(msisdn), domains);
   }
 }

@@ -1,5 +1,6 @@
 package io.kestrel.protocol;
 
+import io.kestrel.codec.Recent;
 import io.kestrel.codec.Decoder;
 import io.kestrel.codec.Encodable;
 import io.kestrel.codec.Encoder;
@@ -7,6 +8,7 @@ import io.kestrel.codec.MalformedException;
 
 /** What an S-CSCF is told of a subscriber. */
 public record ImsProfile(long imsi, long msisdn, ImsService service) implements Encodable {
+  private static final Recent<Item> SERVICES = new Recent<>(Item::decode);
 
   public ImsIdentities identities() {
     return new ImsIdentities(imsi, msisdn, service.domains());
@@ -20,7 +22,7 @@ public record ImsProfile(long imsi, long msisdn, ImsService service) implements 
   static ImsProfile decode(Decoder in) {
     long imsi = in.getLong();
     long msisdn = in.getLong();
-    if (Item.decode(in) instanceof ImsService service) {
+    if (SERVICES.get(in) instanceof ImsService service) {
       return new ImsProfile(imsi, msisdn, service);
     }
     throw new MalformedException("an IMS profile has another kind of item");
@@ -28,6 +30,6 @@ public record ImsProfile(long imsi, long msisdn, ImsService service) implements 
 
   @Override
   public void encode(Encoder out) {
-    out.putLong(imsi).putLong(msisdn).put(service);
+    SERVICES.put(out.putLong(imsi).putLong(msisdn), service);
   }
 }

@@ -67,6 +67,8 @@ public sealed interface ImsRequest extends Request.Keyed {
     AUTHENTICATION_TIMEOUT,
     DEREGISTRATION_TOO_MUCH_DATA;
 
+    private static final AssignmentType[] ALL = values();
+
     public boolean asksForProfile() {
       return compareTo(UNREGISTERED_USER) <= 0;
     }
@@ -210,7 +212,7 @@ public sealed interface ImsRequest extends Request.Keyed {
           User.decode(in),
           Scscf.decode(in),
           in.getBoolean(),
-          in.getEnum(AssignmentType.values()),
+          in.getEnum(AssignmentType.ALL),
           in.getBoolean(),
           Restoration.decode(in), in.getLong());
     }

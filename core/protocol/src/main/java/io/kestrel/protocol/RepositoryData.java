@@ -48,7 +48,7 @@ public record RepositoryData(
     try (var deflater = new Deflater()) {
       deflater.setInput(plain);
       deflater.finish();
-      byte[] room = new byte[2 * plain.length + 64];
+      byte[] room = new byte[plain.length + plain.length / 8 + 64];
       return new RepositoryData(
               serviceIndication,
               sequenceNumber,
@@ -90,9 +90,17 @@ public record RepositoryData(
   /** The ServiceData element, or an empty text. */
   public String element() {
     byte[] plain = new byte[plainBytes];
+    expandInto(plain, 0);
+    return new String(plain, UTF_8);
+  }
+
+  /** Writes the {@link #plainBytes} of that element. */
+  public void expandInto(byte[] target, int offset) {
     try (var inflater = new Inflater()) {
       inflater.setInput(deflated);
-      return new String(plain, 0, inflater.inflate(plain), UTF_8);
+      if (inflater.inflate(target, offset, plainBytes) < plainBytes) {
+        throw new DataFormatException("it is too short");
+      }
     } catch (DataFormatException e) {
       throw new MalformedException("repository data is damaged: " + e.getMessage());
     }

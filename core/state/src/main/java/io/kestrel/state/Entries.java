@@ -1,5 +1,6 @@
 package io.kestrel.state;
 
+import io.kestrel.state.ims.ImsPart;
 import io.kestrel.codec.Decoder;
 import io.kestrel.codec.Encoder;
 import io.kestrel.codec.Level;
@@ -140,6 +141,15 @@ public final class Entries {
     }
     in.skip(1);
     return in.getLong();
+  }
+
+  /** The same, if it is a call of the IMS. */
+  static long imsiInIms(Decoder in) {
+    if (in.getByte() < LEVEL_MARK || in.getByte() != 1) {
+      return Digits.NONE;
+    }
+    in.skip(1);
+    return ImsPart.imsiIn(in);
   }
 
   /** The tags that only logs of formats up to 5 have. */

@@ -53,6 +53,7 @@ public final class PartitionMachine implements StateMachine<Answer> {
   @Override
   public void expect(Decoder command) {
     EntryTimes.skip(command);
+    int start = command.position();
     long imsi = Entries.registeringImsi(command);
     if (imsi != Digits.NONE) {
       state.subscribers.expectUlr(imsi, tables.lookahead);
@@ -60,6 +61,12 @@ public final class PartitionMachine implements StateMachine<Answer> {
       if (expectedUlrs++ == 0) {
         state.eps.fetchMmes();
       }
+      return;
+    }
+    command.rewind(start);
+    imsi = Entries.imsiInIms(command);
+    if (imsi != Digits.NONE) {
+      state.ims.expect(imsi, tables.lookahead);
     }
   }
 

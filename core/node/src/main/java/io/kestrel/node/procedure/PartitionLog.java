@@ -168,6 +168,10 @@ public final class PartitionLog {
     state().subscribers.expectSrr(imsi, tables.lookahead);
   }
 
+  public void expectIms(long imsi) {
+    state().ims.expect(imsi, tables.lookahead);
+  }
+
   private Submission submission(Command command, long bornNanos, Consumer<Answer> done) {
     return new Submission(this, command.needsDurableCommit(), bornNanos) {
       @Override

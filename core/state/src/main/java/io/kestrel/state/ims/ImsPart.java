@@ -1,5 +1,8 @@
 package io.kestrel.state.ims;
 
+import io.kestrel.protocol.Profile;
+import io.kestrel.store.Lookahead;
+import io.kestrel.protocol.Digits;
 import io.kestrel.codec.Decoder;
 import io.kestrel.codec.Encoder;
 import io.kestrel.codec.Level;
@@ -58,6 +61,11 @@ public final class ImsPart implements Part<ImsRequest.ImsChange> {
 
   private final Items items;
 
+  // A request asks for its service several times, and most ask for the same.
+  private @Nullable Profile lastProfile;
+  private long lastDigest;
+  private @Nullable SharedItem lastService;
+
   public ImsPart(
       ShardTables tables,
       SubscriberTable subscribers,
@@ -93,6 +101,19 @@ public final class ImsPart implements Part<ImsRequest.ImsChange> {
       case 119 -> ImsRequest.Subscribe.decode(in);
       default -> null;
     };
+  }
+
+  /** The IMSI of an encoded MAR, SAR, PUR or SNR, and otherwise {@link Digits#NONE}. */
+  public static long imsiIn(Decoder in) {
+    return switch (in.getByte()) {
+      case 112, 113, 117, 119 -> in.getLong();
+      default -> Digits.NONE;
+    };
+  }
+
+  /** Adds the rows that every request reads. */
+  public void expect(long imsi, Lookahead lookahead) {
+    subscribers.expectIms(imsi, table.rows, lookahead);
   }
 
   @Override
@@ -234,10 +255,17 @@ public final class ImsPart implements Part<ImsRequest.ImsChange> {
     subscriptions.close();
   }
 
+  @SuppressWarnings("ReferenceEquality")
   private @Nullable SharedItem serviceOf(int row) {
     if (row == SubscriberTable.NO_ROW || !subscribers.has(row, SubscriberTable.Flag.PROVISIONED)) {
       return null;
     }
-    return items.find(Item.Kind.IMS.named(eps.profileOf(row).attributes().text(Attribute.IMS)));
+    Profile profile = eps.profileOf(row);
+    if (profile != lastProfile || items.digest() != lastDigest) {
+      lastProfile = profile;
+      lastDigest = items.digest();
+      lastService = items.find(Item.Kind.IMS.named(profile.attributes().text(Attribute.IMS)));
+    }
+    return lastService;
   }
 }

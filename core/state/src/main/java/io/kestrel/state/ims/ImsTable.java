@@ -51,7 +51,7 @@ final class ImsTable {
 
   private static final ImsRegistration.State[] STATES = ImsRegistration.State.values();
 
-  private final Rows rows;
+  final Rows rows;
   private final Catalogue<Scscf> scscfs =
       new Catalogue<>(MAX_SCSCFS, Scscf::fingerprint, same -> same, new PeerKeys());
 

@@ -123,10 +123,12 @@ public final class Repository {
   }
 
   static @Nullable RepositoryData find(List<RepositoryData> all, String serviceIndication) {
-    return all.stream()
-        .filter(each -> each.serviceIndication().equals(serviceIndication))
-        .findAny()
-        .orElse(null);
+    for (RepositoryData each : all) {
+      if (each.serviceIndication().equals(serviceIndication)) {
+        return each;
+      }
+    }
+    return null;
   }
 
   /** Replaces a subscriber's documents. The subscriptions to any that is gone end with its PNR. */

@@ -131,6 +131,10 @@ public final class SubscriberTable {
     lookahead.add(index, imsi, FIRST_WAITING.end(), null);
   }
 
+  public void expectIms(long imsi, Rows ims, Lookahead lookahead) {
+    lookahead.add(index, imsi, CARRIER, ims);
+  }
+
   public void expectUlr(long imsi, Lookahead lookahead) {
     lookahead.add(index, imsi, ROW_BYTES, visits);
   }

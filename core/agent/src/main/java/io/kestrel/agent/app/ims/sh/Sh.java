@@ -52,13 +52,14 @@ public final class Sh extends ImsApp {
   @Override
   public void write(Notice notice, long imsi, Outbox out) {
     var changed = (Notice.Changed) notice;
-    out.send(
+    MessageWriter pnr =
         out.begin(Command.PUSH_NOTIFICATION)
             .putApplication(Application.SH)
             .beginGroup(Avp.USER_IDENTITY)
             .putText(Avp.PUBLIC_IDENTITY, changed.publicIdentity())
-            .endGroup()
-            .putText(Avp.SH_USER_DATA, ShData.of(changed)));
+            .endGroup();
+    ShData.put(pnr, changed);
+    out.send(pnr);
   }
 
   @Override

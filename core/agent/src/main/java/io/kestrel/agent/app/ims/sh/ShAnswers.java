@@ -44,9 +44,8 @@ final class ShAnswers implements ImsHandler.AnswerBody {
         && (registration == null || registration.state() != ImsRegistration.State.REGISTERED)) {
       wanted.remove(Reference.IMS_PUBLIC_IDENTITY);
     }
-    String xml = wanted.isEmpty() ? "" : ShData.of(wanted, found, report);
-    if (!xml.isEmpty()) {
-      out.putText(Avp.SH_USER_DATA, xml);
+    if (!wanted.isEmpty()) {
+      ShData.put(out, wanted, found, report);
     }
     if (expirySeconds != ShSubscription.NEVER) {
       out.putInt32(Avp.EXPIRY_TIME, Times.timeOf(expirySeconds));

@@ -1,5 +1,10 @@
 package io.kestrel.agent.app.ims.sh;
 
+import io.kestrel.diameter.MessageWriter;
+import io.kestrel.diameter.Avp;
+import java.util.ArrayList;
+import java.util.List;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import io.kestrel.protocol.Digits;
 import io.kestrel.protocol.Host;
 import io.kestrel.protocol.ImsData;
@@ -21,34 +26,56 @@ import org.jspecify.annotations.Nullable;
  */
 final class ShData {
   private static final String DECLARATION = "<?xml version=\"1.0\" encoding=\"UTF-8\"?>";
-  private static final int USUAL_CHARS = 256;
+  private static final int USUAL_CHARS = 512;
   private static final String EXTENSION = "Extension";
 
   private final StringBuilder xml = new StringBuilder(USUAL_CHARS).append(DECLARATION);
   private final Set<Reference> wanted;
 
+  /** The documents are most of it, so they are expanded straight into the message. */
+  private record Gap(int at, RepositoryData document) {}
+
+  private final List<Gap> gaps = new ArrayList<>(0);
+
   private ShData(Set<Reference> wanted) {
     this.wanted = wanted;
   }
 
-  /** Empty if none of the data exists. */
-  static String of(Set<Reference> wanted, ShAnswer found, MmeReport report) {
-    var out = new ShData(wanted);
-    return out.document(() -> {
-      out.group("PublicIdentifiers", () -> out.identifiers(found.identities()));
-      out.stored(found.data());
-      out.extensions(3, () -> out.fromMme(found, report));
+  /** Writes no AVP if none of the data exists. */
+  static void put(MessageWriter out, Set<Reference> wanted, ShAnswer found, MmeReport report) {
+    var data = new ShData(wanted);
+    data.put(out, () -> {
+      data.group("PublicIdentifiers", () -> data.identifiers(found.identities()));
+      data.stored(found.data());
+      data.extensions(3, () -> data.fromMme(found, report));
     });
   }
 
-  static String of(Notice.Changed changed) {
-    var out = new ShData(EnumSet.of(Reference.valueOf(changed.data().name())));
-    return out.document(() -> out.stored(changed.now()));
+  static void put(MessageWriter out, Notice.Changed changed) {
+    var data = new ShData(EnumSet.of(Reference.valueOf(changed.data().name())));
+    data.put(out, () -> data.stored(changed.now()));
   }
 
-  private String document(Runnable content) {
+  /** All that precedes a gap is ASCII, so its place in the text is its place in the bytes. */
+  private void put(MessageWriter out, Runnable content) {
     group("Sh-Data", content);
-    return xml.length() == DECLARATION.length() ? "" : xml.toString();
+    if (xml.length() == DECLARATION.length()) {
+      return;
+    }
+    byte[] text = xml.toString().getBytes(UTF_8);
+    int bytes = text.length;
+    for (Gap gap : gaps) {
+      bytes += gap.document.plainBytes();
+    }
+    int shift = out.reserveOctets(Avp.SH_USER_DATA, bytes);
+    int from = 0;
+    for (Gap gap : gaps) {
+      System.arraycopy(text, from, out.array(), shift + from, gap.at - from);
+      gap.document.expandInto(out.array(), shift + gap.at);
+      shift += gap.document.plainBytes();
+      from = gap.at;
+    }
+    System.arraycopy(text, from, out.array(), shift + from, text.length - from);
   }
 
   /** The temporary identity is barred, and so is never shown. */
@@ -65,13 +92,12 @@ final class ShData {
 
   private void stored(ImsData data) {
     for (RepositoryData document : data.documents()) {
-      xml.ensureCapacity(xml.length() + USUAL_CHARS + document.plainBytes());
       group(
           "RepositoryData",
           () -> {
             leaf("ServiceIndication", document.serviceIndication());
             leaf("SequenceNumber", document.sequenceNumber());
-            xml.append(document.element());
+            gaps.add(new Gap(xml.length(), document));
           });
     }
     ImsRegistration registration = data.registration();

@@ -6,8 +6,7 @@ import io.kestrel.protocol.Digits;
 import io.kestrel.protocol.ImsData;
 import io.kestrel.protocol.RepositoryData;
 import io.kestrel.protocol.Xml;
-import java.nio.ByteBuffer;
-import java.nio.charset.CharacterCodingException;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
@@ -108,11 +107,10 @@ final class UpdateData {
 
   /** Without a byte-order mark, and without the NUL with which a program in C may end it. */
   private static String textOf(byte[] bytes) {
-    try {
-      String text = UTF_8.newDecoder().decode(ByteBuffer.wrap(bytes)).toString();
-      return text.substring(text.startsWith("\ufeff") ? 1 : 0).trim();
-    } catch (CharacterCodingException e) {
-      throw new IllegalArgumentException("the XML is not in UTF-8", e);
+    String text = new String(bytes, UTF_8);
+    if (text.indexOf('\ufffd') >= 0 && !Arrays.equals(bytes, text.getBytes(UTF_8))) {
+      throw new IllegalArgumentException("the XML is not in UTF-8");
     }
+    return text.substring(text.startsWith("\ufeff") ? 1 : 0).trim();
   }
 }
