@@ -1,9 +1,9 @@
 package io.kestrel.protocol;
 
-import io.kestrel.codec.Recent;
 import io.kestrel.codec.Decoder;
 import io.kestrel.codec.Encodable;
 import io.kestrel.codec.Encoder;
+import io.kestrel.codec.Recent;
 import java.util.List;
 
 /**
@@ -12,7 +12,8 @@ import java.util.List;
  */
 public record ImsIdentities(long imsi, long msisdn, ImsService.Domains domains)
     implements Encodable {
-  private static final Recent<ImsService.Domains> DOMAINS = new Recent<>(ImsService.Domains::decode);
+  private static final Recent<ImsService.Domains> DOMAINS =
+      new Recent<>(ImsService.Domains::decode);
 
   public String privateIdentity() {
     return Digits.unpack(imsi) + "@" + domains.home();

@@ -1,10 +1,10 @@
 package io.kestrel.protocol;
 
-import io.kestrel.codec.Recent;
 import io.kestrel.codec.Decoder;
 import io.kestrel.codec.Encodable;
 import io.kestrel.codec.Encoder;
 import io.kestrel.codec.MalformedException;
+import io.kestrel.codec.Recent;
 
 /** What an S-CSCF is told of a subscriber. */
 public record ImsProfile(long imsi, long msisdn, ImsService service) implements Encodable {

@@ -187,7 +187,8 @@ public sealed interface ImsRequest extends Request.Keyed {
   /**
    * SAR. Unless it wants the profile, that of its answer has only the identities.
    *
-   * @param connection the one that its answer takes, or 0 if that is not sure. The log has the route.
+   * @param connection the one that its answer takes, or 0 if that is not sure. The log has the
+   *     route.
    */
   record Assign(
       User user,
@@ -214,7 +215,8 @@ public sealed interface ImsRequest extends Request.Keyed {
           in.getBoolean(),
           in.getEnum(AssignmentType.ALL),
           in.getBoolean(),
-          Restoration.decode(in), in.getLong());
+          Restoration.decode(in),
+          in.getLong());
     }
 
     @Override
@@ -226,7 +228,8 @@ public sealed interface ImsRequest extends Request.Keyed {
           .putBoolean(retransmitted)
           .putEnum(type)
           .putBoolean(wantsProfile)
-          .put(restoration).putLong(connection);
+          .put(restoration)
+          .putLong(connection);
     }
   }
 

@@ -1,6 +1,5 @@
 package io.kestrel.state;
 
-import io.kestrel.state.ims.ImsPart;
 import io.kestrel.codec.Decoder;
 import io.kestrel.codec.Encoder;
 import io.kestrel.codec.Level;
@@ -11,6 +10,7 @@ import io.kestrel.raft.Overlap;
 import io.kestrel.state.entry.Command;
 import io.kestrel.state.entry.Settlement;
 import io.kestrel.state.eps.EpsChanges;
+import io.kestrel.state.ims.ImsPart;
 import io.kestrel.state.table.Issuers;
 import java.util.List;
 

@@ -64,7 +64,7 @@ final class Layout {
                   switch (adversary) {
                     case RACES -> RACING_MMES;
                     case LIGHT_MMES -> LIGHT_MMES;
-case IMS -> Math.clamp(options.imsRate / 2_800, LEAST_MMES, LIGHT_MMES);
+                    case IMS -> Math.clamp(options.imsRate / 2_800, LEAST_MMES, LIGHT_MMES);
                     default -> LEAST_MMES;
                   }),
               adversary == Adversary.PROVISIONING

@@ -13,6 +13,7 @@ import io.kestrel.protocol.PeerReport;
 import io.kestrel.protocol.Provision;
 import io.kestrel.protocol.Refusal;
 import io.kestrel.protocol.Request;
+import io.kestrel.protocol.Scscf;
 import io.kestrel.state.entry.Command;
 import java.util.ArrayList;
 import java.util.List;
@@ -114,11 +115,16 @@ public final class Procedures {
       case Provision.Put put ->
           provision(put, put.subscriber().keys().length > 0, arrivedNanos, reply);
       case Provision.Delete delete -> provision(delete, true, arrivedNanos, reply);
-      case ImsRequest.Query query ->
-          read(true, arrivedNanos, reply, () -> log.state().ims.queries.answer(query));
+      case ImsRequest.Query query -> query(query, arrivedNanos, reply);
       case ImsRequest.Challenge mar ->
-          imsAuthentication.serve(
-              mar, arrivedNanos, vector -> onceBackedUp(mar.key(), () -> reply.accept(vector)));
+          behindRtr(
+              mar.key(),
+              mar.scscf(),
+              arrivedNanos,
+              done -> imsAuthentication.serve(mar, arrivedNanos, done),
+              vector -> onceBackedUp(mar.key(), () -> reply.accept(vector)));
+      case ImsRequest.Assign sar ->
+          assign(sar.via(routes.applyAsLong(sar.connection())), arrivedNanos, reply);
       case Request.RegisteredElsewhere ulr -> depart(ulr, arrivedNanos, reply);
       case Request.NoteDenial note when !log.state().eps.activities.isNews(note) ->
           reply.accept(Answer.DONE);
@@ -159,6 +165,57 @@ public final class Procedures {
     } else {
       done.accept(Refusal.BUSY.answer());
     }
+  }
+
+  private void query(ImsRequest.Query query, long arrivedNanos, Consumer<Answer> reply) {
+    log.read(
+        arrivedNanos,
+        new Read(log) {
+          @Override
+          public void expect() {
+            log.expectIms(query.key());
+          }
+
+          @Override
+          protected void onResult(boolean current) {
+            reply.accept(current ? log.state().ims.queries.answer(query) : Refusal.BUSY.answer());
+          }
+        });
+  }
+
+  private void assign(ImsRequest.Assign sar, long arrivedNanos, Consumer<Answer> reply) {
+    if (sar.type() == ImsRequest.AssignmentType.RE_REGISTRATION) {
+      change(sar, arrivedNanos, reply); // It must not revive the registration that an RTR ends.
+    } else {
+      behindRtr(
+          sar.key(), sar.scscf(), arrivedNanos, done -> change(sar, arrivedNanos, done), reply);
+    }
+  }
+
+  /** An S-CSCF that takes a user back waits for the end of its RTR, as a ULR does for its CLA. */
+  private void behindRtr(
+      long imsi,
+      Scscf scscf,
+      long arrivedNanos,
+      Consumer<Consumer<Answer>> attempt,
+      Consumer<Answer> reply) {
+    attempt.accept(answer -> {
+      if (!Refusal.NOTICE_IN_FLIGHT.matches(answer)) {
+        reply.accept(answer);
+        return;
+      }
+      BooleanSupplier ended = () -> !log.state().notices.holdsBackScscf(imsi, scscf.host().key());
+      hold(
+          context.timings.blockedNanos() - context.nanosSince(arrivedNanos),
+          ended,
+          () -> {
+            if (ended.getAsBoolean()) {
+              attempt.accept(reply);
+            } else {
+              reply.accept(answer);
+            }
+          });
+    });
   }
 
   /** In a first migration none of these concerns us, and they need no entry. */

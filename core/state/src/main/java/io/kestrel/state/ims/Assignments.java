@@ -13,6 +13,7 @@ import io.kestrel.protocol.Scscf;
 import io.kestrel.protocol.ServingNode;
 import io.kestrel.protocol.TariffFeatures;
 import io.kestrel.state.entry.Applying;
+import io.kestrel.state.notice.Carrier;
 import io.kestrel.state.notice.Owed;
 import io.kestrel.state.table.SubscriberTable;
 import org.jspecify.annotations.Nullable;

@@ -1,12 +1,12 @@
 package io.kestrel.state.ims;
 
-import io.kestrel.state.notice.Carrier;
 import io.kestrel.codec.Decoder;
 import io.kestrel.codec.Encodable;
 import io.kestrel.codec.Encoder;
 import io.kestrel.protocol.Digits;
 import io.kestrel.protocol.Host;
 import io.kestrel.protocol.ShSubscription;
+import io.kestrel.state.notice.Carrier;
 import io.kestrel.state.notice.Owed;
 import io.kestrel.state.notice.OwedNotices;
 import io.kestrel.state.part.Chunks;
@@ -132,7 +132,13 @@ final class ShSubscriptions {
   /** For a subscription that is, or has been, stored. */
   void owe(long imsi, long msisdn, Held held) {
     long topic = (long) subjects.indexOf(held.subject) << Digits.BITS | msisdn;
-    notices.oweInIms(imsi, Owed.Kind.NOTIFICATION, held.server, topic, Carrier.of(Carrier.ANY_ROUTE, held.site), 0);
+    notices.oweInIms(
+        imsi,
+        Owed.Kind.NOTIFICATION,
+        held.server,
+        topic,
+        Carrier.of(Carrier.ANY_ROUTE, held.site),
+        0);
   }
 
   Subject subjectOf(Owed owed) {

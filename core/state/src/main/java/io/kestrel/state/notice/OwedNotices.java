@@ -247,8 +247,7 @@ public final class OwedNotices {
       long imsi, Owed.Kind kind, Host server, long topic, long carrier, long answerIndex) {
     int row = table.find(imsi, server.key(), kind.application, topic);
     row = row == NONE ? table.add(imsi, server, topic) : row;
-    table.setDebt(
-        row, kind, server, carrier, answerIndex, Withdrawn.NOTHING);
+    table.setDebt(row, kind, server, carrier, answerIndex, Withdrawn.NOTHING);
     onDebt(row);
   }
 

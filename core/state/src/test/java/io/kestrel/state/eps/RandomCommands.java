@@ -150,7 +150,13 @@ final class RandomCommands {
               user, scscf, rarely(), new byte[0], rarely() ? random.nextLong(1L << 30) : 0);
       case 4, 5 ->
           new ImsRequest.Assign(
-              user, scscf, rarely(), ImsRequest.AssignmentType.REGISTRATION, rarely(), restoration);
+              user,
+              scscf,
+              rarely(),
+              ImsRequest.AssignmentType.REGISTRATION,
+              rarely(),
+              restoration,
+              random.nextInt(4));
       default ->
           new ImsRequest.Assign(
               user,
@@ -158,7 +164,8 @@ final class RandomCommands {
               rarely(),
               oneOf(List.of(ImsRequest.AssignmentType.values())),
               rarely(),
-              restoration);
+              restoration,
+              2);
     };
   }
 
@@ -197,7 +204,11 @@ final class RandomCommands {
                   .withImsData(
                       hasTariffs() && rarely()
                           ? new ImsData(
-                              null, oneOf(NUMBERS), List.of(document()), List.of(subscription()))
+                              null,
+                              oneOf(NUMBERS),
+                              List.of(document()),
+                              List.of(subscription()),
+                              oneOf(List.of(ImsData.Extent.values())))
                           : null),
               state.eps.records.version(imsi),
               random.nextInt(4) == 0,

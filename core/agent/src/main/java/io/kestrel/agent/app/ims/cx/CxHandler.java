@@ -142,7 +142,8 @@ final class CxHandler extends ImsHandler {
     // A request that goes by its number can share its answer with a copy on another connection.
     long connection = common.has(Avp.USER_NAME) ? caller.mmeConnection() : 0;
     return user ->
-        new ImsRequest.Assign(user, scscf, retransmitted, type, wantsProfile, restoration, connection);
+        new ImsRequest.Assign(
+            user, scscf, retransmitted, type, wantsProfile, restoration, connection);
   }
 
   private Function<ImsRequest.User, Request> query() {

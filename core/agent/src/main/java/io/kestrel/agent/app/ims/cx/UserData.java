@@ -7,12 +7,16 @@ import io.kestrel.diameter.MessageWriter;
 import io.kestrel.protocol.ImsIdentities;
 import io.kestrel.protocol.ImsProfile;
 import io.kestrel.protocol.ImsService;
-import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Writes a profile into an SAA or a PPR. */
 final class UserData {
-  private static final byte[] END = "</ServiceProfile></IMSSubscription>".getBytes(UTF_8);
+  /** What follows the identities. */
+  private record End(List<String> criteria, byte[] xml) {}
+
+  /** Threads share it without a lock: it is immutable, and a miss only costs a copy. */
+  private static @Nullable End lastEnd;
 
   private UserData() {}
 
@@ -37,16 +41,19 @@ final class UserData {
 
   /** The filter criteria are most of it, so they pass through no longer string. */
   private static void putXml(MessageWriter out, ImsProfile profile) {
-    List<byte[]> pieces = new ArrayList<>();
-    pieces.add(startOf(profile.identities()).getBytes(UTF_8));
-    profile.service().filterCriteria().forEach(each -> pieces.add(each.getBytes(UTF_8)));
-    pieces.add(END);
-    int at =
-        out.reserveOctets(Avp.CX_USER_DATA, pieces.stream().mapToInt(each -> each.length).sum());
-    for (byte[] piece : pieces) {
-      System.arraycopy(piece, 0, out.array(), at, piece.length);
-      at += piece.length;
+    List<String> criteria = profile.service().filterCriteria();
+    End end = lastEnd;
+    if (end == null || !end.criteria.equals(criteria)) {
+      end =
+          new End(
+              criteria,
+              (String.join("", criteria) + "</ServiceProfile></IMSSubscription>").getBytes(UTF_8));
+      lastEnd = end;
     }
+    byte[] start = startOf(profile.identities()).getBytes(UTF_8);
+    int at = out.reserveOctets(Avp.CX_USER_DATA, start.length + end.xml.length);
+    System.arraycopy(start, 0, out.array(), at, start.length);
+    System.arraycopy(end.xml, 0, out.array(), at + start.length, end.xml.length);
   }
 
   /** TS 29.228 annex E. Identities have only digits and domain names, which need no escapes. */

@@ -1,10 +1,9 @@
 package io.kestrel.agent.app.ims.sh;
 
-import io.kestrel.diameter.MessageWriter;
-import io.kestrel.diameter.Avp;
-import java.util.ArrayList;
-import java.util.List;
 import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.kestrel.diameter.Avp;
+import io.kestrel.diameter.MessageWriter;
 import io.kestrel.protocol.Digits;
 import io.kestrel.protocol.Host;
 import io.kestrel.protocol.ImsData;
@@ -15,8 +14,10 @@ import io.kestrel.protocol.RepositoryData;
 import io.kestrel.protocol.ShAnswer;
 import io.kestrel.protocol.Xml;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Base64;
 import java.util.EnumSet;
+import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -44,11 +45,13 @@ final class ShData {
   /** Writes no AVP if none of the data exists. */
   static void put(MessageWriter out, Set<Reference> wanted, ShAnswer found, MmeReport report) {
     var data = new ShData(wanted);
-    data.put(out, () -> {
-      data.group("PublicIdentifiers", () -> data.identifiers(found.identities()));
-      data.stored(found.data());
-      data.extensions(3, () -> data.fromMme(found, report));
-    });
+    data.put(
+        out,
+        () -> {
+          data.group("PublicIdentifiers", () -> data.identifiers(found.identities()));
+          data.stored(found.data());
+          data.extensions(3, () -> data.fromMme(found, report));
+        });
   }
 
   static void put(MessageWriter out, Notice.Changed changed) {

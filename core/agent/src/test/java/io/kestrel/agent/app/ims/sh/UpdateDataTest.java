@@ -1,14 +1,11 @@
 package io.kestrel.agent.app.ims.sh;
 
-import javax.xml.stream.XMLStreamReader;
-import javax.xml.stream.XMLStreamException;
-import javax.xml.stream.XMLInputFactory;
-import java.io.StringReader;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
 import io.kestrel.protocol.RepositoryData;
+import java.io.StringReader;
 import java.util.List;
 import java.util.SplittableRandom;
 import javax.xml.stream.XMLInputFactory;
@@ -73,7 +70,9 @@ class UpdateDataTest {
         continue;
       }
       // The JDK's parser judges ours.
-      XMLStreamReader judge = XMLInputFactory.newDefaultFactory().createXMLStreamReader(new StringReader("<Sh-Data>" + data.element() + "</Sh-Data>"));
+      XMLStreamReader judge =
+          XMLInputFactory.newDefaultFactory()
+              .createXMLStreamReader(new StringReader("<Sh-Data>" + data.element() + "</Sh-Data>"));
       while (judge.hasNext()) {
         judge.next();
       }
