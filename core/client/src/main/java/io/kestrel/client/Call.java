@@ -4,6 +4,7 @@ import static io.kestrel.codec.Invariant.check;
 
 import io.kestrel.codec.Endpoint;
 import io.kestrel.protocol.Answer;
+import io.kestrel.protocol.ImsRequest;
 import io.kestrel.protocol.Maintenance;
 import io.kestrel.protocol.Operation;
 import io.kestrel.protocol.Refusal;
@@ -130,6 +131,8 @@ public abstract class Call {
     abandoned = true;
     if (request instanceof Request.UpdateLocation update) {
       carry(update.repeated());
+    } else if (request instanceof ImsRequest.Assign sar) {
+      carry(sar.via(0)); // Its answer will be held, so an RTR can overtake it.
     }
   }
 

@@ -33,23 +33,37 @@ public record ImsIdentities(long imsi, long msisdn, ImsService.Domains domains)
     return List.of("sip:" + number + "@" + domains.numbers(), "tel:" + number, temporaryIdentity());
   }
 
-  /** These two build no text, since every replica calls them for every request. */
-  public boolean isPrivateIdentity(String text) {
-    return spells(text, "", imsi, domains.home());
+  /** The key of a private identity, or of a temporary public one, in canonical form. */
+  public static long keyByImsi(long imsi, String identity) {
+    return Hashes.mix(imsi) + domainKey(identity);
   }
 
-  public boolean isPublicIdentity(String uri) {
-    return spells(uri, "sip:", imsi, domains.home())
-        || spells(uri, "tel:+", msisdn, "")
-        || spells(uri, "sip:+", msisdn, domains.numbers());
+  /** The same for a number's SIP or tel URI. */
+  public static long keyByNumber(long msisdn, String identity) {
+    return Hashes.mix(~msisdn) + domainKey(identity);
   }
 
-  private static boolean spells(String text, String prefix, long digits, String domain) {
-    int end = domain.isEmpty() ? text.length() : text.length() - domain.length() - 1;
-    return digits != Digits.NONE
-        && text.startsWith(prefix)
-        && Digits.pack(text, prefix.length(), end) == digits
-        && (domain.isEmpty() || (text.charAt(end) == '@' && text.endsWith(domain)));
+  public boolean isPrivateIdentity(long key) {
+    return key == Hashes.mix(imsi) + domains.homeKey();
+  }
+
+  public boolean isPublicIdentity(long key) {
+    long domain = key - Hashes.mix(~msisdn);
+    return isPrivateIdentity(key)
+        || (msisdn != Digits.NONE && (domain == 0 || domain == domains.numbersKey()));
+  }
+
+  /** FNV-1a of the text from the @ on, or 0 without one. The log holds it, so it never changes. */
+  static long domainKey(String identity) {
+    int start = identity.indexOf('@');
+    if (start < 0) {
+      return 0;
+    }
+    long hash = 0xcbf29ce484222325L;
+    for (int i = start; i < identity.length(); i++) {
+      hash = (hash ^ identity.charAt(i)) * 0x100000001b3L;
+    }
+    return hash;
   }
 
   static ImsIdentities decode(Decoder in) {

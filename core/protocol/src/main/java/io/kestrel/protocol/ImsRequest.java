@@ -33,15 +33,42 @@ public sealed interface ImsRequest extends Request.Keyed {
     }
   }
 
-  /** The identities that a request has, in canonical form. One that it lacks is empty. */
-  record User(long imsi, String privateIdentity, String publicIdentity) implements Encodable {
+  /** A MAR or a SAR. */
+  sealed interface FromScscf extends ImsChange {
+    /** In place of the S-CSCF of an abridged request. */
+    Scscf STORED = new Scscf("", new Host("", ""));
+
+    Scscf scscf();
+
+    /**
+     * 0 from an agent. Otherwise the request is abridged for the log: it leaves out what the
+     * subscriber's row has said since this entry, and holds only while that is the row's last.
+     */
+    long asOfIndex();
+
+    FromScscf by(Scscf sender, long index);
+  }
+
+  private static Scscf decodeSender(Decoder in, long asOfIndex) {
+    return asOfIndex == 0 ? Scscf.decode(in) : FromScscf.STORED;
+  }
+
+  private static Encoder begin(FromScscf request, Encoder out) {
+    request.operation().begin(out).put(request.user()).putVarLong(request.asOfIndex());
+    return request.asOfIndex() == 0 ? out.put(request.scscf()) : out;
+  }
+
+  /** The identities that a request has, by the keys of {@link ImsIdentities}. */
+  record User(long imsi, long privateKey, long publicKey) implements Encodable {
+    public static final long ABSENT = 0;
+
     static User decode(Decoder in) {
-      return new User(in.getLong(), in.getString(), in.getString());
+      return new User(in.getLong(), in.getLong(), in.getLong());
     }
 
     @Override
     public void encode(Encoder out) {
-      out.putLong(imsi).putString(privateIdentity).putString(publicIdentity);
+      out.putLong(imsi).putLong(privateKey).putLong(publicKey);
     }
   }
 
@@ -126,8 +153,13 @@ public sealed interface ImsRequest extends Request.Keyed {
    * @param leastSeq 0 from an agent. The shard sets it, if the AUTS shows a card that is ahead.
    */
   record Challenge(
-      User user, Scscf scscf, boolean retransmitted, byte[] resynchronisation, long leastSeq)
-      implements ImsChange {
+      User user,
+      long asOfIndex,
+      Scscf scscf,
+      boolean retransmitted,
+      byte[] resynchronisation,
+      long leastSeq)
+      implements FromScscf {
     /** All sites share it, since the log hands out its SEQs. */
     public static final int IND = 31;
 
@@ -136,7 +168,12 @@ public sealed interface ImsRequest extends Request.Keyed {
     }
 
     public Challenge from(long seq) {
-      return new Challenge(user, scscf, retransmitted, resynchronisation, seq);
+      return new Challenge(user, asOfIndex, scscf, retransmitted, resynchronisation, seq);
+    }
+
+    @Override
+    public Challenge by(Scscf sender, long index) {
+      return new Challenge(user, index, sender, retransmitted, resynchronisation, leastSeq);
     }
 
     @Override
@@ -145,19 +182,15 @@ public sealed interface ImsRequest extends Request.Keyed {
     }
 
     public static Challenge decode(Decoder in) {
+      User user = User.decode(in);
+      long index = in.getVarLong();
       return new Challenge(
-          User.decode(in), Scscf.decode(in), in.getBoolean(), in.getBytes(), in.getLong());
+          user, index, decodeSender(in, index), in.getBoolean(), in.getBytes(), in.getLong());
     }
 
     @Override
     public void encode(Encoder out) {
-      operation()
-          .begin(out)
-          .put(user)
-          .put(scscf)
-          .putBoolean(retransmitted)
-          .putBytes(resynchronisation)
-          .putLong(leastSeq);
+      begin(this, out).putBoolean(retransmitted).putBytes(resynchronisation).putLong(leastSeq);
     }
   }
 
@@ -192,15 +225,34 @@ public sealed interface ImsRequest extends Request.Keyed {
    */
   record Assign(
       User user,
+      long asOfIndex,
       Scscf scscf,
       boolean retransmitted,
       AssignmentType type,
       boolean wantsProfile,
       Restoration restoration,
       long connection)
-      implements ImsChange {
+      implements FromScscf {
     public Assign via(long other) {
-      return new Assign(user, scscf, retransmitted, type, wantsProfile, restoration, other);
+      return new Assign(
+          user, asOfIndex, scscf, retransmitted, type, wantsProfile, restoration, other);
+    }
+
+    @Override
+    public Assign by(Scscf sender, long index) {
+      return new Assign(
+          user, index, sender, retransmitted, type, wantsProfile, restoration, connection);
+    }
+
+    public Assign withoutRestorationInfo() {
+      var rest =
+          new Restoration(
+              restoration.supported,
+              restoration.multiple,
+              restoration.pcscf,
+              Restoration.NONE.info);
+      return new Assign(
+          user, asOfIndex, scscf, retransmitted, type, wantsProfile, rest, connection);
     }
 
     @Override
@@ -209,9 +261,12 @@ public sealed interface ImsRequest extends Request.Keyed {
     }
 
     public static Assign decode(Decoder in) {
+      User user = User.decode(in);
+      long index = in.getVarLong();
       return new Assign(
-          User.decode(in),
-          Scscf.decode(in),
+          user,
+          index,
+          decodeSender(in, index),
           in.getBoolean(),
           in.getEnum(AssignmentType.ALL),
           in.getBoolean(),
@@ -221,10 +276,7 @@ public sealed interface ImsRequest extends Request.Keyed {
 
     @Override
     public void encode(Encoder out) {
-      operation()
-          .begin(out)
-          .put(user)
-          .put(scscf)
+      begin(this, out)
           .putBoolean(retransmitted)
           .putEnum(type)
           .putBoolean(wantsProfile)
@@ -349,7 +401,7 @@ public sealed interface ImsRequest extends Request.Keyed {
   record Unassign(long imsi, long hostKey) implements ImsChange {
     @Override
     public User user() {
-      return new User(imsi, "", "");
+      return new User(imsi, User.ABSENT, User.ABSENT);
     }
 
     @Override

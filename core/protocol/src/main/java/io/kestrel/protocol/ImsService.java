@@ -32,7 +32,16 @@ public record ImsService(
    * @param home that of those which come from the IMSI
    * @param numbers that of the number's SIP URI
    */
-  public record Domains(String home, String numbers) implements Encodable {
+  public record Domains(String home, String numbers, long homeKey, long numbersKey)
+      implements Encodable {
+    public Domains(String home, String numbers) {
+      this(
+          home,
+          numbers,
+          ImsIdentities.domainKey("@" + home),
+          ImsIdentities.domainKey("@" + numbers));
+    }
+
     public static Domains decode(Decoder in) {
       return new Domains(in.getString(), in.getString());
     }

@@ -40,22 +40,29 @@ public record RepositoryData(
    * @throws IllegalArgumentException with the reason
    */
   public static RepositoryData of(String serviceIndication, int sequenceNumber, String element) {
+    try (var deflater = new Deflater()) {
+      return of(serviceIndication, sequenceNumber, element, deflater);
+    }
+  }
+
+  /** The same with the caller's deflater, since a new one takes 256 KB. */
+  public static RepositoryData of(
+      String serviceIndication, int sequenceNumber, String element, Deflater deflater) {
     if (!beginsElement(element, 0)) {
       throw new IllegalArgumentException("the data must be one " + ELEMENT + " element");
     }
     Xml.read(element, _ -> {});
     byte[] plain = element.getBytes(UTF_8);
-    try (var deflater = new Deflater()) {
-      deflater.setInput(plain);
-      deflater.finish();
-      byte[] room = new byte[plain.length + plain.length / 8 + 64];
-      return new RepositoryData(
-              serviceIndication,
-              sequenceNumber,
-              plain.length,
-              Arrays.copyOf(room, deflater.deflate(room)))
-          .checked();
-    }
+    deflater.reset();
+    deflater.setInput(plain);
+    deflater.finish();
+    byte[] room = new byte[plain.length + plain.length / 8 + 64];
+    return new RepositoryData(
+            serviceIndication,
+            sequenceNumber,
+            plain.length,
+            Arrays.copyOf(room, deflater.deflate(room)))
+        .checked();
   }
 
   /** The same without data. */

@@ -8,7 +8,6 @@ import io.kestrel.protocol.ImsAnswer;
 import io.kestrel.protocol.ImsRequest;
 import io.kestrel.protocol.Refusal;
 import io.kestrel.state.PartitionState;
-import io.kestrel.state.entry.Command;
 import io.kestrel.state.table.SubscriberTable;
 import java.util.function.Consumer;
 
@@ -76,8 +75,8 @@ final class ImsAuthentication {
       refuse(reply);
       return;
     }
-    log.submit(
-        new Command.Call(context.site(), mar),
+    log.submitAbridged(
+        mar,
         arrivedNanos,
         answer -> reply.accept(answer instanceof Answer.Done ? vectorFor(mar.key()) : answer));
   }

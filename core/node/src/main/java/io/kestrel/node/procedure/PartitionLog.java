@@ -4,12 +4,14 @@ import io.kestrel.codec.Encoder;
 import io.kestrel.codec.Level;
 import io.kestrel.node.context.Context;
 import io.kestrel.protocol.Answer;
+import io.kestrel.protocol.ImsRequest;
 import io.kestrel.protocol.Refusal;
 import io.kestrel.raft.Query;
 import io.kestrel.raft.Replica;
 import io.kestrel.state.PartitionMachine;
 import io.kestrel.state.PartitionState;
 import io.kestrel.state.entry.Command;
+import io.kestrel.state.ims.ImsPart;
 import io.kestrel.state.table.ShardTables;
 import java.util.function.Consumer;
 
@@ -166,6 +168,20 @@ public final class PartitionLog {
   /** Has what an SRR reads fetched with the rows of the next entries. */
   public void expectSrr(long imsi) {
     state().subscribers.expectSrr(imsi, tables.lookahead);
+  }
+
+  /** Most MARs and SARs repeat what is stored, which the log need not carry again. */
+  void submitAbridged(ImsRequest.FromScscf request, long bornNanos, Consumer<Answer> done) {
+    submit(
+        new Command.Call(context.site(), state().ims.abridge(request)),
+        bornNanos,
+        answer -> {
+          if (ImsPart.OUTDATED.matches(answer)) {
+            submit(new Command.Call(context.site(), request), bornNanos, done);
+          } else {
+            done.accept(answer);
+          }
+        });
   }
 
   public void expectIms(long imsi) {

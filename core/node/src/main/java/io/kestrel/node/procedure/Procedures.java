@@ -184,11 +184,18 @@ public final class Procedures {
   }
 
   private void assign(ImsRequest.Assign sar, long arrivedNanos, Consumer<Answer> reply) {
-    if (sar.type() == ImsRequest.AssignmentType.RE_REGISTRATION) {
-      change(sar, arrivedNanos, reply); // It must not revive the registration that an RTR ends.
+    if (!context.level().atLeast(sar.level())) {
+      reply.accept(Refusal.BUSY.answer());
+    } else if (sar.type() == ImsRequest.AssignmentType.RE_REGISTRATION) {
+      // It must not revive the registration that an RTR ends, so it does not wait.
+      log.submitAbridged(sar, arrivedNanos, reply);
     } else {
       behindRtr(
-          sar.key(), sar.scscf(), arrivedNanos, done -> change(sar, arrivedNanos, done), reply);
+          sar.key(),
+          sar.scscf(),
+          arrivedNanos,
+          done -> log.submitAbridged(sar, arrivedNanos, done),
+          reply);
     }
   }
 

@@ -16,6 +16,7 @@ import io.kestrel.protocol.Item;
 import io.kestrel.protocol.Profile;
 import io.kestrel.protocol.Refusal;
 import io.kestrel.protocol.Request;
+import io.kestrel.protocol.Scscf;
 import io.kestrel.protocol.ShSubscription;
 import io.kestrel.protocol.SimStatus;
 import io.kestrel.state.entry.Applying;
@@ -37,6 +38,11 @@ import org.jspecify.annotations.Nullable;
 
 /** What a partition holds for Cx and Sh, and the way from each change to its rule. */
 public final class ImsPart implements Part<ImsRequest.ImsChange> {
+  /**
+   * The refusal of an abridged request whose row has changed. Its proposer then sends all of it.
+   */
+  public static final Refusal OUTDATED = Refusal.NOT_SERVING_NODE;
+
   private static final int SWEEP_CHUNK = 63;
   private static final int FIRST_RESTORATION_CHUNK = 68;
 
@@ -122,6 +128,32 @@ public final class ImsPart implements Part<ImsRequest.ImsChange> {
     if (row != SubscriberTable.NO_ROW) {
       scscfNotices.review(entry, row); // A sweep may not have come by yet.
     }
+    if (change instanceof ImsRequest.FromScscf abridged && abridged.asOfIndex() != 0) {
+      Scscf stored = row == SubscriberTable.NO_ROW ? null : table.scscf(row);
+      return stored == null || table.changedIndex(row) != abridged.asOfIndex()
+          ? OUTDATED.answer()
+          : apply(entry, row, abridged.by(stored, 0));
+    }
+    return apply(entry, row, change);
+  }
+
+  /**
+   * The request without the S-CSCF's names, and a refresh's restoration data, if those are stored.
+   */
+  public ImsRequest.FromScscf abridge(ImsRequest.FromScscf request) {
+    int row = subscribers.find(request.key());
+    if (row == SubscriberTable.NO_ROW || !request.scscf().equals(table.scscf(row))) {
+      return request;
+    }
+    if (request instanceof ImsRequest.Assign sar
+        && sar.type() == ImsRequest.AssignmentType.RE_REGISTRATION
+        && restorationInfo.holds(row, sar.restoration().info())) {
+      request = sar.withoutRestorationInfo();
+    }
+    return request.by(ImsRequest.FromScscf.STORED, table.changedIndex(row));
+  }
+
+  private Answer apply(Applying entry, int row, ImsRequest.ImsChange change) {
     return switch (change) {
       case ImsRequest.Challenge mar ->
           forUser(mar.user(), (_, profile) -> assignments.challenge(entry, row, profile, mar));
@@ -178,11 +210,11 @@ public final class ImsPart implements Part<ImsRequest.ImsChange> {
       return Refusal.USER_UNKNOWN.answer();
     }
     ImsIdentities own = profile.identities();
-    boolean named = !user.privateIdentity().isEmpty();
-    if (named && !own.isPrivateIdentity(user.privateIdentity())) {
+    boolean named = user.privateKey() != ImsRequest.User.ABSENT;
+    if (named && !own.isPrivateIdentity(user.privateKey())) {
       return Refusal.USER_UNKNOWN.answer();
     }
-    if (!user.publicIdentity().isEmpty() && !own.isPublicIdentity(user.publicIdentity())) {
+    if (user.publicKey() != ImsRequest.User.ABSENT && !own.isPublicIdentity(user.publicKey())) {
       return named
           ? ImsAnswer.Outcome.IDENTITIES_DONT_MATCH.answer()
           : Refusal.USER_UNKNOWN.answer();

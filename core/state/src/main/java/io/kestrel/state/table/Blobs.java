@@ -49,6 +49,17 @@ public final class Blobs {
     return bytes;
   }
 
+  public boolean holds(long key, byte[] bytes) {
+    boolean same = heads.get(key, LENGTH) == bytes.length;
+    int block = (int) heads.get(key, FIRST);
+    for (int at = 0; same && block != END; at += DATA_BYTES, block = next(block)) {
+      int length = Math.min(DATA_BYTES, bytes.length - at);
+      blocks.getBytes(block - 1, DATA, piece, length);
+      same = Arrays.equals(piece, 0, length, bytes, at, at + length);
+    }
+    return same;
+  }
+
   public void put(long key, byte[] bytes) {
     int first = (int) heads.get(key, FIRST);
     int last = END;

@@ -112,7 +112,7 @@ final class RandomCommands {
   }
 
   private Request.Change ofIms(long imsi) {
-    var user = new ImsRequest.User(imsi, "", "");
+    var user = new ImsRequest.User(imsi, 0, 0);
     Host host = oneOf(hosts("scscf1", "scscf2"));
     var scscf = new Scscf("sip:" + host.name(), host);
     var restoration =
@@ -147,10 +147,11 @@ final class RandomCommands {
       case 1 -> new ImsRequest.Unassign(imsi, host.key());
       case 2, 3 ->
           new ImsRequest.Challenge(
-              user, scscf, rarely(), new byte[0], rarely() ? random.nextLong(1L << 30) : 0);
+              user, 0, scscf, rarely(), new byte[0], rarely() ? random.nextLong(1L << 30) : 0);
       case 4, 5 ->
           new ImsRequest.Assign(
               user,
+              0,
               scscf,
               rarely(),
               ImsRequest.AssignmentType.REGISTRATION,
@@ -160,6 +161,7 @@ final class RandomCommands {
       default ->
           new ImsRequest.Assign(
               user,
+              0,
               scscf,
               rarely(),
               oneOf(List.of(ImsRequest.AssignmentType.values())),

@@ -3,6 +3,7 @@ package io.kestrel.state.table;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.store.Memory;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.SplittableRandom;
@@ -22,6 +23,11 @@ class BlobsTest {
       expected.put(key, bytes);
       int other = random.nextInt(60);
       assertThat(blobs.get(other)).isEqualTo(expected.getOrDefault(other, new byte[0]));
+      byte[] similar = Arrays.copyOf(bytes, bytes.length + random.nextInt(4) / 3);
+      if (similar.length > 0) {
+        similar[random.nextInt(similar.length)] ^= (byte) random.nextInt(2);
+      }
+      assertThat(blobs.holds(key, similar)).isEqualTo(Arrays.equals(bytes, similar));
     }
     assertThat(blobs.bytes()).isLessThan(50 * (16 + 10 * 64));
   }

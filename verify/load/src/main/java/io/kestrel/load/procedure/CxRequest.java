@@ -78,6 +78,8 @@ public final class CxRequest extends Exchange {
     public CxRequest sar(Client scscf, int subscriber, int type) {
       Procedure procedure =
           type == CxMessages.USER_DEREGISTRATION ? Procedure.LEAVE_IMS : Procedure.REGISTER_IN_IMS;
+      // The second SAR of a registration changes the restoration data, and refreshes repeat that.
+      int mark = type == CxMessages.REGISTRATION ? subscriber : subscriber + 1;
       return new CxRequest(
           pool,
           scscf,
@@ -86,8 +88,7 @@ public final class CxRequest extends Exchange {
           procedure,
           Command.SERVER_ASSIGNMENT,
           out ->
-              CxMessages.putRestorationInfo(
-                  cx.sar(out, subscriber, scscf.number(), type), subscriber));
+              CxMessages.putRestorationInfo(cx.sar(out, subscriber, scscf.number(), type), mark));
     }
   }
 

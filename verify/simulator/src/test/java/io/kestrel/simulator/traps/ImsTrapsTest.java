@@ -110,6 +110,36 @@ class ImsTrapsTest {
   }
 
   @Test
+  void anAbridgedMarThatAnotherOvertakesIsSentAgainInFull() {
+    for (int site : List.of(A, B, C)) {
+      tell((story, cscfs) -> {
+        Reply rival = cscfs.challenge(1, USER, site);
+        story.run(5);
+        story.succeed(cscfs.challenge(0, USER, site));
+        story.succeed(rival);
+        assertThat(story.succeed(cscfs.query(USER, B)).value()).isZero();
+      });
+    }
+  }
+
+  @Test
+  void anRtrThatOvertakesAHeldSaaIsSentAgain() {
+    for (int site : List.of(A, B)) {
+      tell((story, cscfs) -> {
+        story.succeed(cscfs.deregister(0, USER, B));
+        story.stall(story.agent(C), story.node(C));
+        Reply repeated = cscfs.register(0, USER, C);
+        story.run(900);
+        story.succeed(cscfs.challenge(1, USER, site));
+        story.succeed(repeated);
+        assertThat(cscfs.profileAt(0, USER)).isNotNull();
+        story.run(20_000);
+        assertThat(cscfs.profileAt(0, USER)).isNull();
+      });
+    }
+  }
+
+  @Test
   void aMarThatStuckOnItsWayTakesNobodyBack() {
     tell((story, cscfs) -> {
       story.stall(story.agent(C), story.node(A));

@@ -15,6 +15,7 @@ import io.kestrel.diameter.MessageWriter;
 import io.kestrel.diameter.Result;
 import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.Digits;
+import io.kestrel.protocol.ImsIdentities;
 import io.kestrel.protocol.ImsRequest;
 import io.kestrel.protocol.Refusal;
 import io.kestrel.protocol.Request;
@@ -35,7 +36,7 @@ public abstract class ImsHandler implements Handler {
 
   private final ImsApp app;
   private Command command = Command.UNKNOWN;
-  private String privateIdentity = "";
+  private long privateKey;
   private PublicIdentity publicIdentity = PublicIdentity.ABSENT;
   private int features;
 
@@ -68,7 +69,7 @@ public abstract class ImsHandler implements Handler {
   @Override
   public final void open(Command command) {
     this.command = command;
-    privateIdentity = "";
+    privateKey = ImsRequest.User.ABSENT;
     publicIdentity = PublicIdentity.ABSENT;
     features = 0;
     clear();
@@ -77,8 +78,10 @@ public abstract class ImsHandler implements Handler {
   @Override
   public final long imsiIn(AvpReader userName) {
     userNameAsSent = text(userName);
-    privateIdentity = userNameAsSent.toLowerCase(Locale.ROOT);
-    return Digits.pack(privateIdentity, 0, privateIdentity.indexOf('@'));
+    String identity = userNameAsSent.toLowerCase(Locale.ROOT);
+    long imsi = Digits.pack(identity, 0, identity.indexOf('@'));
+    privateKey = ImsIdentities.keyByImsi(imsi, identity);
+    return imsi;
   }
 
   @Override
@@ -132,12 +135,13 @@ public abstract class ImsHandler implements Handler {
       return;
     }
     Function<ImsRequest.User, Request> request = request(caller);
-    String uri = publicIdentity.canonical();
+    long publicKey = publicIdentity.key();
     if (imsi() == Digits.NONE) {
       caller.askForHolder(
-          publicIdentity.msisdn(), imsi -> request.apply(new ImsRequest.User(imsi, "", uri)));
+          publicIdentity.msisdn(),
+          imsi -> request.apply(new ImsRequest.User(imsi, ImsRequest.User.ABSENT, publicKey)));
     } else {
-      caller.ask(request.apply(new ImsRequest.User(imsi(), privateIdentity, uri)));
+      caller.ask(request.apply(new ImsRequest.User(imsi(), privateKey, publicKey)));
     }
   }
 

@@ -1,6 +1,8 @@
 package io.kestrel.agent.app.ims;
 
 import io.kestrel.protocol.Digits;
+import io.kestrel.protocol.ImsIdentities;
+import io.kestrel.protocol.ImsRequest;
 import java.util.Locale;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -23,6 +25,15 @@ public record PublicIdentity(String canonical, long imsi, long msisdn) {
 
   static PublicIdentity ofNumber(long msisdn) {
     return new PublicIdentity("tel:+" + Digits.unpack(msisdn), Digits.NONE, msisdn);
+  }
+
+  long key() {
+    if (canonical.isEmpty()) {
+      return ImsRequest.User.ABSENT;
+    }
+    return imsi == Digits.NONE
+        ? ImsIdentities.keyByNumber(msisdn, canonical)
+        : ImsIdentities.keyByImsi(imsi, canonical);
   }
 
   static PublicIdentity parse(String uri) {

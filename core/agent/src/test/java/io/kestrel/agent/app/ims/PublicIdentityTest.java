@@ -3,6 +3,8 @@ package io.kestrel.agent.app.ims;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.protocol.Digits;
+import io.kestrel.protocol.ImsIdentities;
+import io.kestrel.protocol.ImsService;
 import java.util.List;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
@@ -17,6 +19,11 @@ class PublicIdentityTest {
             "sip:%2B9990001@IMS.example;user=phone",
             "sip:001010000000001@ims.example");
     String alphabet = "0123456789+-.();@:?%sip\n\u0130";
+    var own =
+        new ImsIdentities(
+            Digits.pack("001010000000001"),
+            Digits.pack("9990001"),
+            new ImsService.Domains("ims.example", "ims.example"));
     int named = 0;
     for (int i = 0; i < 20_000; i++) {
       var uri = new StringBuilder(sound.get(i % sound.size()));
@@ -35,6 +42,9 @@ class PublicIdentityTest {
           .as("%s", uri)
           .isEqualTo(identity.msisdn());
       assertThat(PublicIdentity.parse(uri + ";lr").imsi()).as("%s", uri).isEqualTo(identity.imsi());
+      assertThat(own.isPublicIdentity(identity.key()))
+          .as("%s", uri)
+          .isEqualTo(own.publicIdentities().contains(identity.canonical()));
       named += identity.msisdn() == Digits.pack("9990001") ? 1 : 0;
     }
     assertThat(named).isGreaterThan(3000);

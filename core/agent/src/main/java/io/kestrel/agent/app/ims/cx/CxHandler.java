@@ -123,7 +123,7 @@ final class CxHandler extends ImsHandler {
     boolean retransmitted = caller.isRetransmitted();
     if (command() == Command.MULTIMEDIA_AUTH) {
       byte[] auts = resynchronisation;
-      return user -> new ImsRequest.Challenge(user, scscf, retransmitted, auts, 0);
+      return user -> new ImsRequest.Challenge(user, 0, scscf, retransmitted, auts, 0);
     }
     if (command() != Command.SERVER_ASSIGNMENT) {
       return query();
@@ -143,7 +143,7 @@ final class CxHandler extends ImsHandler {
     long connection = common.has(Avp.USER_NAME) ? caller.mmeConnection() : 0;
     return user ->
         new ImsRequest.Assign(
-            user, scscf, retransmitted, type, wantsProfile, restoration, connection);
+            user, 0, scscf, retransmitted, type, wantsProfile, restoration, connection);
   }
 
   private Function<ImsRequest.User, Request> query() {

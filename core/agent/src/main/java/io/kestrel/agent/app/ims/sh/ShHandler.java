@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.zip.Deflater;
 import org.jspecify.annotations.Nullable;
 
 /** Takes one thread's Sh requests. */
@@ -53,6 +54,9 @@ final class ShHandler extends ImsHandler {
   private @Nullable RepositoryData document;
 
   private long stnSr;
+
+  /** Made for the first PUR, since most agents never get one. */
+  private @Nullable Deflater deflater;
 
   ShHandler(Sh app, RequestFields common, MmeRequests mmes) {
     super(app, common);
@@ -197,7 +201,8 @@ final class ShHandler extends ImsHandler {
         stnSr = update.stnSr();
         return;
       }
-      document = update.repositoryData();
+      deflater = deflater == null ? new Deflater() : deflater;
+      document = update.repositoryData(deflater);
     } catch (IllegalArgumentException _) {
       throw new DiameterException(NOT_RECOGNIZED);
     }

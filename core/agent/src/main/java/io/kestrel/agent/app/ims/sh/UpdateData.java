@@ -11,6 +11,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.zip.Deflater;
 import javax.xml.stream.XMLStreamReader;
 
 /**
@@ -44,7 +45,7 @@ final class UpdateData {
     Xml.read(xml, this::visit);
   }
 
-  RepositoryData repositoryData() {
+  RepositoryData repositoryData(Deflater deflater) {
     String indication = text(REPOSITORY + "ServiceIndication");
     int number = Integer.parseInt(text(REPOSITORY + "SequenceNumber"));
     // Data that was not found where it belongs must never pass for a deletion.
@@ -55,7 +56,7 @@ final class UpdateData {
       throw new IllegalArgumentException("RepositoryData has other elements than its three");
     }
     return found
-        ? RepositoryData.of(indication, number, withNamespaces())
+        ? RepositoryData.of(indication, number, withNamespaces(), deflater)
         : RepositoryData.empty(indication, number);
   }
 

@@ -8,12 +8,14 @@ import io.kestrel.protocol.RepositoryData;
 import java.io.StringReader;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.zip.Deflater;
 import javax.xml.stream.XMLInputFactory;
 import javax.xml.stream.XMLStreamException;
 import javax.xml.stream.XMLStreamReader;
 import org.junit.jupiter.api.Test;
 
 class UpdateDataTest {
+  private static final Deflater DEFLATER = new Deflater();
   private static final String DATA =
       "<ServiceData ><x:a b='&#10;'><![CDATA[</ServiceData>]]><!-- é --></x:a></ServiceData\n>";
 
@@ -65,7 +67,7 @@ class UpdateDataTest {
       }
       RepositoryData data;
       try {
-        data = new UpdateData(bytes).repositoryData();
+        data = new UpdateData(bytes).repositoryData(DEFLATER);
       } catch (IllegalArgumentException refused) {
         continue;
       }
@@ -83,7 +85,7 @@ class UpdateDataTest {
   }
 
   private static RepositoryData parse(String xml) {
-    return new UpdateData(xml.getBytes(UTF_8)).repositoryData();
+    return new UpdateData(xml.getBytes(UTF_8)).repositoryData(DEFLATER);
   }
 
   private static String around(String data) {
