@@ -62,7 +62,7 @@ final class ScratchCluster implements Closeable {
   private static final int MAX_IN_FLIGHT = 1024;
 
   private static final long SEGMENT_BYTES = 1 << 20;
-  private static final Topology TOPOLOGY =
+  static final Topology TOPOLOGY =
       new Topology(
           6,
           IntStream.range(0, Endpoint.SITES)
@@ -108,17 +108,14 @@ final class ScratchCluster implements Closeable {
   }
 
   /** Starts the shards and the agent, and returns the agent's Diameter address. */
-  InetSocketAddress start() throws IOException, GeneralSecurityException {
+  InetSocketAddress start(Role... roles) throws IOException, GeneralSecurityException {
     Authority.create(folder.resolve("ca.pem"), folder.resolve("ca-key.pem"));
     for (Endpoint shard : TOPOLOGY.endpoints()) {
       startShard(shard, true);
     }
     var self = new Endpoint(Endpoint.Role.AGENT, 0, 1, 0);
     var settings =
-        AgentSettings.of(
-                "hss." + REALM,
-                REALM,
-                List.of(PeerRule.of("*." + REALM, Role.MME, Role.SMS_CENTRE)))
+        AgentSettings.of("hss." + REALM, REALM, List.of(PeerRule.of("*." + REALM, roles)))
             .with(Limits.DEFAULT.withMaxInFlight(MAX_IN_FLIGHT));
     var agent =
         new Agent(

@@ -1,7 +1,10 @@
 package io.kestrel.process.warmup;
 
+import io.kestrel.agent.settings.Role;
 import io.kestrel.client.Provisioning;
 import io.kestrel.config.setup.FileTrees;
+import io.kestrel.diameter.peer.Connection;
+import io.kestrel.diameter.peer.Peer;
 import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.Profile;
 import io.kestrel.protocol.Subscriber;
@@ -18,6 +21,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntSupplier;
 import java.util.function.Supplier;
@@ -162,20 +166,25 @@ public final class WarmUp {
 
   /** Starts the cluster, stores the subscribers, and sets the MMEs going. Returns their thread. */
   Reactor begin() throws IOException, GeneralSecurityException {
-    InetSocketAddress agent = cluster.start();
+    return begin(
+        (connection, host) -> {
+          mmes.add(new ScratchMme(connection, host, random, attaches::incrementAndGet));
+          return mmes.getLast().peer;
+        },
+        Role.MME,
+        Role.SMS_CENTRE);
+  }
+
+  Reactor begin(BiFunction<Connection, String, Peer> peers, Role... roles)
+      throws IOException, GeneralSecurityException {
+    InetSocketAddress agent = cluster.start(roles);
     Reactor thread = cluster.startOperator();
     var sockets = new DiameterSockets(thread);
     thread.beforeSleep(this::provisionOnceServing);
     if (await(() -> provisioned.get() == SUBSCRIBERS)) {
       for (int i = 0; i < MMES; i++) {
         String host = "mme" + i + "." + ScratchCluster.REALM;
-        sockets.dial(
-            agent,
-            connection -> {
-              mmes.add(new ScratchMme(connection, host, random, attaches::incrementAndGet));
-              return mmes.getLast().peer;
-            },
-            cluster.failure::complete);
+        sockets.dial(agent, connection -> peers.apply(connection, host), cluster.failure::complete);
       }
     }
     return thread;

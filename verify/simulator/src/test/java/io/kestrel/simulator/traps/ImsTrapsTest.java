@@ -127,6 +127,7 @@ class ImsTrapsTest {
     for (int site : List.of(A, B)) {
       tell((story, cscfs) -> {
         story.succeed(cscfs.deregister(0, USER, B));
+        story.run(2000);
         story.stall(story.agent(C), story.node(C));
         Reply repeated = cscfs.register(0, USER, C);
         story.run(900);
