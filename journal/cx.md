@@ -28,9 +28,24 @@ An RTR must name the old identities, even after the subscriber and its service a
 
 ## RTRs
 
-They use the notices of S6a. A return to an S-CSCF whose RTR is on its way is refused, where a ULR waits: a phone changes its S-CSCF when one fails, so a quick return is rare. Unlike a cancel, an RTR is given up after three silences, since Kamailio never answers one for a user that it lacks.
+They use the notices of S6a. Unlike a cancel, an RTR is given up after three silences, since Kamailio never answers one for a user that it lacks.
 
 The first draft owed an RTR by the state alone. That failed on paper: A is replaced by B, B de-registers, A sends a MAR and its debt is dropped, and B replaces it again. A is then merely authenticating, gets no RTR, and keeps its first registration. The row now has a bit for "may hold a profile".
+
+### Repeats and returns
+
+At first an S-CSCF whose RTR was on its way was refused, where a ULR waits. We thought a quick return rare. We also kept no route for an SAA, so no copy was final within 12 s of a MAR or SAR.
+Each choice looked harmless alone. Together they sent an accepted RTR again 12.5 s later, and refused the S-CSCF meanwhile. Kamailio does not answer an RTR for a user that it lacks, so there the refusals would last for 12 s.
+
+| Option | Verdict |
+|---|---|
+| Take any accepted RTR as final | The SAA of a refresh on another connection can arrive after it, and the S-CSCF then keeps the user for good. |
+| Hold the first copy until the SAA is quiet | It sends one copy, but a bar would take 12 s. |
+| **Keep the SAA's route in the row, as for a ULA** | Chosen, at 8 bytes a subscriber. An MAA gives the S-CSCF nothing to keep, so a MAR on another connection does not spoil the route. |
+
+Two SAAs have no sure route, and their RTRs are still repeated: one that the agent holds back after a repeat, and one that a copy on another connection may share.
+
+A MAR or SAR that meets a live RTR now waits for its end. A refresh does not: it was sent for the registration that the RTR ends, and could follow the new SIM's MAR.
 
 ## What the simulator found
 

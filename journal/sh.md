@@ -17,6 +17,19 @@ Measured on 400,000 strings, without their index: 332 bytes take 400, 500 take 5
 
 The agent compresses, so the log is short and no replica depends on its zlib. The load's document shrinks from 1,900 to 304 bytes, but it repeats itself more than real ones will. We left out a preset dictionary: it would be frozen with the format, and we have no real documents to train it on.
 
+## An operator's write
+
+The API first used the put of a restore, which replaces all documents. An operator who set only the STN-SR deleted them all, and one who edited a document undid what a server had written since.
+
+| Option | Verdict |
+|---|---|
+| Have each PUR raise the subscriber's version | It protects only those who send If-Match, and fails their writes of other fields. |
+| Give the sequence number that was read | A write without a number could not be told from one that has read number 0. |
+| **The PUR's own rule, for each document that is named** | Chosen. 0 is never a next number, so a write without one can only create. A document that is stored as given passes, so a write can be sent again. |
+
+The rule is applied with the entry, since a PUR can come between an agent's read and its write. Restores and swaps still replace all.
+A document that a server has deleted since the read is created again if the write names it: an export must be able to create documents with their numbers.
+
 ## Keeping a peer's XML
 
 Serialising what a parser has read changes it. The ServiceData element is therefore cut out as text, and it and the rest are parsed apart. A comment that fools the cut gives a refusal, and never a wrong document.
