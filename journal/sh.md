@@ -82,4 +82,47 @@ The worst fault was no cost at all. Reads of the IMS shared the SRRs' sixteenth 
 
 The log's pages were sized for ULRs. A page of IMS entries outgrew the limit for spares, so each became garbage after living through a collection.
 
-Not tried: ids in place of the identities and the S-CSCF's names in the log, which are 250 bytes of a SAR; a cache of services in the agent; and fetching the rows of IMS entries ahead, as for ULRs.
+### A quiet host, and a second round
+
+The full size ran again with no time stolen. It served everything but 6 MARs, and 46% of attaches were on time. The shards' threads were full, and one node ran under the profiler.
+The storm alone is over 99.9% on time. A PUR took 155 us, and the 3% of requests that are PURs took 10% of those threads.
+
+The generator's mix matched the model within 3% for UAR, MAR, SAR, LIR and Sh as a whole. It was kinder than the model in four ways.
+
+| The generator | Now |
+|---|---|
+| The lab's service had no filter criteria, so an SAA had 1 KB in place of 5. | The benchmark gives it ten. |
+| One thread played 3 CSCFs and 3 servers, where each of several played 12 and 12. | Their number follows the rate. |
+| A registration's second SAR repeated the restoration data. | It changes it. |
+| Only 100,000 phones use the IMS, each every 3 s. Their rows stay nearer the cache, and a site lacks the tens of GB that all would bring. | Unchanged |
+
+The shares below are of one node's samples, at a quarter of the rates on one core a site. Each side is one run on a busy host, and the later has the first two of those corrections.
+
+| Change | Before | After |
+|---|---|---|
+| Woodstox in place of the JDK's parser, and fewer copies: reading PURs | 8.4% | 4.4% |
+| The parser alone, on a document of 1.9 KB | 44 us, 16.6 KB | 16 us, 2.6 KB |
+| Documents expanded into the message: Sh answers and PNRs | 3.0% | 2.3% |
+| Rows fetched ahead: answering queries, and applying IMS entries | 1.7%, 6.9% | 1.1%, 7.1%, and 0.6% more in the fetch |
+| Those, a cache of encoded services, and strings encoded in place: garbage of the node, S6a included | 194 MB/s | 116 MB/s |
+| Attaches on time | 50% | 55% |
+
+Fetching ahead showed no gain there. We kept it, since the few phones understate the misses.
+Woodstox accepts U+FFFE, U+FFFF and lone surrogates, which a comparison with the JDK on 100,000 damaged documents showed. We check for those ourselves.
+DEFLATE's fastest level took 16 us in place of 19 for 5% more bytes, and was left out.
+
+Two later changes were timed only together with those.
+
+- A thread keeps its deflater. That gained nothing in a loop, but at full size compressing took twice the share that it did on one core. We suspect the allocator.
+- MARs and SARs are abridged. Identities travel as two keys. The proposer leaves out an S-CSCF, and a refresh's restoration data, that its row already has, and names the row's last entry.
+  If another has come between, the entry changes nothing and is sent again in full. By arithmetic, the IMS's log falls from 34 to 15 MB a second.
+  A refresh could have been a read, but then it would not make a straggling MAR yield.
+
+| Full size, one run each, with at most 0.1% stolen | Attaches on time | AIR p50/p99, ms | SAR p50/p99, ms | Reading PURs | Applying IMS entries |
+|---|---|---|---|---|---|
+| Before, for 45 s, with one node under the profiler | 46.3% | 9.6/109 | 93/169 | 9.9% | 7.6% |
+| After, with the harder generator, for 16 s under the profiler | 84.8% | | | 4.4% | 6.1% |
+| The same without the profiler | 98.88% | 3.5/15 | 75/92 | | |
+
+We had expected less. So near capacity the profiler itself makes attaches late, and only the first two rows compare.
+The rest of the profile is flat. Not tried: larger blocks for restoration data, whose chain costs a miss for each 60 bytes, and a faster compressor.
