@@ -49,6 +49,6 @@ With care's state and the changes that came with it, a node holds 217 to 222 byt
 | Entries for an absent site | Up to 14 | 550 MB |
 | The JVM's code and classes, buffers, and pooled pages | 8 to 19 | What remains |
 
-Without the 24 bytes of level 7's fields, that is 195 to 206, against the goal of 200.
+Without the 24 bytes of level 7's fields, that is 195 to 206, against the goal of 200. In one later run the tables held 181 of 221 bytes.
 
 The parallel collector grows that generation rather than collect it, so memory can still creep towards the heap's limit over hours of such load. No run was that long. A full collection that we forced took 83 ms.

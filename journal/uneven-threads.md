@@ -66,6 +66,19 @@ Pinning thus gains most on a busy host, and little on a quiet one.
 
 A node divides the cores that it may use among its shards, and all may use the remainder. With fewer cores than shards nothing changes. The log's threads and the JVM's own run anywhere.
 
+## Whole runs
+
+Pinning then ran alternately with its base, 5f1b58dd, with 40 million subscribers. The rows are in order, and each cell has eight and ten times the peak. **The two quiet runs show neither a gain nor a loss.**
+
+| Build | On time, % | Stolen, % | Failed at ten times |
+|---|---|---|---|
+| Pinned | 99.61, 87.6 | 0.1, 0.1 | 0 |
+| Base | 44.8, 8.5 | 8.7, 17.7 | 774,000 |
+| Pinned | 88.8, 32.1 | 0.7, 0.5 | 39,000 |
+| Base | 99.58, 89.1 | 0.1, 0 | 0 |
+
+At ten times the generator wrote 1.2, 4.5, 4.3 and 1.1 ms late at p99. So we take the third run's host for slow too, though it stole little. In the storm all four had 100.00% on time, and an AIR p99 of 4 to 5 ms.
+
 ## What is left
 
 At ten times a request cost 8.4 µs, which is all that the cores have. We found no stage left to remove in a new profile, as in [the last](where-the-time-goes.md#what-is-left).
