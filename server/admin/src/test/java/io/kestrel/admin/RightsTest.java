@@ -235,9 +235,9 @@ class RightsTest {
     try (AdminClient api = as(secret);
         var slow = new Socket(InetAddress.getLoopbackAddress(), agent.port)) {
       String head =
-          "PATCH %s HTTP/1.1\r\nHost: x\r\nAuthorization: Bearer %s\r\nContent-Length: 15\r\n\r\n{";
-      slow.getOutputStream()
-          .write(head.formatted(AdminClient.subscriberPath(OWN), secret).getBytes(UTF_8));
+          "PATCH %s HTTP/1.1\r\nHost: x\r\nAuthorization: Bearer %s\r\nContent-Length: 15\r\n\r\n{"
+              .formatted(AdminClient.subscriberPath(OWN), secret);
+      slow.getOutputStream().write(head.getBytes(UTF_8));
       while (!Files.readString(agent.auditLog).contains("PATCH")) {
         Thread.sleep(10);
       }

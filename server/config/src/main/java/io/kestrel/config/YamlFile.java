@@ -181,7 +181,8 @@ public final class YamlFile {
         Type entry = list.getActualTypeArguments()[0];
         if (node.get(i).isTextual()
             && entry instanceof Class<?> record
-            && record.getAnnotation(ShortForm.class) instanceof ShortForm form) {
+            && record.isAnnotationPresent(ShortForm.class)) {
+          ShortForm form = record.getAnnotation(ShortForm.class);
           ObjectNode full = MAPPER.createObjectNode().set(form.value(), node.get(i));
           ((ArrayNode) node).set(i, full);
           completeRecord(full, record.getRecordComponents(), pointer + "/" + i, true);

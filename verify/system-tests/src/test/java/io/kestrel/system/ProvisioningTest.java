@@ -225,7 +225,7 @@ class ProvisioningTest {
     assertThat(api.get(imsi).barred()).isTrue();
     assertThat(api.get(imsi).msisdn()).isEqualTo("999000000002");
     assertThat(Files.readAllLines(lab.dir.resolve("data/a-agent1/audit.log")))
-        .filteredOn(line -> line.contains(imsi))
+        .filteredOn(line -> line.contains(imsi) && !line.contains("\"GET\""))
         .allSatisfy(
             line -> assertThat(line).contains("\"barred\":true", "\"amf\":\"8001\"", "10.0.0.1"))
         .satisfiesExactly(

@@ -62,7 +62,8 @@ public final class AuditLog implements AutoCloseable {
     private volatile @Nullable String query;
 
     private Trail(Context http) {
-      holder = Holder.ifAny(http) instanceof Holder known ? known.name() : null;
+      Holder known = Holder.ifAny(http);
+      holder = known == null ? null : known.name();
       from = http.ip();
       method = http.method().name();
       path = shortened(http.path());
