@@ -15,7 +15,7 @@ from .campaign import DECKS, kinds_named
 from .checks import ims, load
 from .checks.judge import judge
 from .history import History
-from .lab import HSS, Lab
+from .lab import HSS, Lab, load_words
 from .run import run
 
 LOAD_SUBSCRIBERS = 160_000
@@ -87,7 +87,7 @@ def _check(folder: Path, marks: Path | None) -> int:
     for log in map(record.load_log_of, record.records_in(folder)):
         if log.exists():
             verdicts.run = log.name
-            load.check(log, verdicts)
+            load.check(log.read_text(), verdicts)
     for path in filter(Path.exists, map(record.ims_record_of, record.records_in(folder))):
         verdicts.run = path.name
         ims.check(record.read(path), verdicts)
@@ -114,12 +114,6 @@ def _admin_beside(diameter: str) -> str:
     return f"http://{host}:{int(port) + 1}"
 
 
-def _load_words(lab: Path, subscribers: int, part: int, rate: int) -> list[str]:
-    """The background load and the flood each have half of the subscribers that the audit leaves."""
-    rates = f"--air {rate * 12 // 19} --ulr {rate * 5 // 19} --srr {rate * 2 // 19}"
-    return ["--dir", str(lab), *f"--subscribers {subscribers} --parts 2 --part {part} {rates}".split()]
-
-
 def _audit_a_lab(options: argparse.Namespace) -> int:
     options.kinds = kinds_named(options.faults or _names(options.agents), options.agents)
     lab, options.records = options.dir.resolve() / "lab", options.dir / "records"
@@ -134,8 +128,8 @@ def _audit_a_lab(options: argparse.Namespace) -> int:
     options.site = [",".join(site["diameter"]) for site in described["sites"]]
     options.admin = [",".join(map(_admin_beside, site["diameter"])) for site in described["sites"]]
     options.token, options.ca = described["adminToken"], None
-    words = [*_load_words(lab, options.first, 1, options.load), "--seconds", "3600", "--threads", "2"]
-    flood = _load_words(lab, options.first, 2, options.flood)
+    words = [*load_words(lab, options.first, 1, options.load), "--seconds", "3600", "--threads", "2"]
+    flood = load_words(lab, options.first, 2, options.flood)
     options.records.mkdir(exist_ok=True)
     log, background = record.load_log_of(record.next_record_in(options.records)), None
     subprocess.run([HSS, "lab", "down", "--dir", lab], check=True)  # So that it starts again through the proxy.

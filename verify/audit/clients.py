@@ -125,6 +125,9 @@ class Peer:
         self._connections: dict[str, Connection] = {}
 
     def answer(self, request: d.Message) -> bytes:
+        if request.number(d.IDR_FLAGS) & d.T_ADS_FLAG:
+            voice = d.avp(d.VOICE_SUPPORTED, 1) + d.avp(d.LAST_ACTIVITY, 4_000_000_000) + d.avp(d.RAT_TYPE, 1004)
+            return d.success(self.host, request, voice)
         return d.success(self.host, request, d.BARRING_FEATURE * (self.enforces_bars and request.command == d.IDR))
 
     async def stay_connected(self, site: int, address: str) -> None:

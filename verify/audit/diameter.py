@@ -34,12 +34,15 @@ IMS_DOMAIN = "ims.mnc001.mcc001.3gppnetwork.org"
 CX, UAR, SAR, LIR, MAR, RTR = 16777216, 300, 301, 302, 303, 304
 VISITED_NETWORK, PUBLIC_IDENTITY, SERVER_NAME, NUMBER_OF_ITEMS, SCHEME = 600, 601, 602, 607, 608
 AUTHENTICATE, AUTHORIZATION, AUTH_DATA_ITEM, ASSIGNMENT_TYPE, DATA_AVAILABLE = 609, 610, 612, 614, 624
-REGISTRATION, DEREGISTRATION, NOT_REGISTERED = 1, 5, -5003
+REGISTRATION, DEREGISTRATION, NOT_REGISTERED, ALREADY_REGISTERED = 1, 5, -5003, -5005
 AUTHORIZATION_TYPE, SCSCF_RESTORATION, PATH, CONTACT, RESTORATION = 623, 639, 640, 641, 649
 UNREGISTERED_USER, WRONG_ASSIGNMENT = 3, -5007
 SH, UDR, SH_PUR, SNR, PNR, OUT_OF_SYNC = 16777217, 306, 307, 308, 309, -5105
 USER_IDENTITY, USER_DATA, DATA_REFERENCE, SERVICE_INDICATION, SUBSCRIPTION_TYPE = 700, 702, 703, 704, 705
-TERMINAL, IMEI = 1401, 1402
+TERMINAL, IMEI, ERROR_MESSAGE = 1401, 1402, 281
+DEREGISTRATION_REASON, REASON_CODE, CHARGING_INFORMATION, PPR = 615, 616, 618, 305
+IDR_FLAGS, VOICE_SUPPORTED, LAST_ACTIVITY, T_ADS_FLAG = 1490, 1492, 1494, 2
+GX, RAR, CCR, CLASS, ROUTE_RECORD = 16777238, 258, 272, 25, 282
 FIRST_3GPP_CODE = 600
 SINGLE_ATTEMPT, MEMORY_FULL_FLAG = 4, 4
 DELIVERY_CAUSES = "full", "absent", "delivered"
@@ -64,7 +67,11 @@ def avp(code: int, value: bytes | str | int) -> bytes:
     return head + value + bytes(-len(value) % 4)
 
 
-BARRING_FEATURE = avp(SUPPORTED_FEATURES, avp(VENDOR_ID, VENDOR) + avp(FEATURE_LIST_ID, 1) + avp(FEATURE_LIST, 1))
+def features(bits: int) -> bytes:
+    return avp(SUPPORTED_FEATURES, avp(VENDOR_ID, VENDOR) + avp(FEATURE_LIST_ID, 1) + avp(FEATURE_LIST, bits))
+
+
+BARRING_FEATURE = features(1)
 CENTRE_ADDRESS, OTHER_CENTRE_ADDRESS = "99800000", "99800100"
 NOTIFICATIONS = {
     "present": avp(NOR_FLAGS, 1 << 8 | 1 << 6) + avp(ALERT_REASON, 0),
@@ -95,7 +102,8 @@ class Message:
         _, word, self.application, self.hop, self.end = struct.unpack_from(">5I", raw)
         self.flags: int = word >> 24
         self.command: int = word & 0xFFFFFF
-        self.avps = dict(members(raw[20:]))
+        self.body = raw[20:]
+        self.avps = dict(members(self.body))
 
     def text(self, code: int) -> str:
         return self.avps.get(code, b"").decode()
@@ -133,7 +141,7 @@ def origin(host: str) -> bytes:
 def capabilities(host: str) -> bytes:
     body = origin(host) + avp(HOST_IP_ADDRESS, bytes([0, 1, 127, 0, 0, 1])) + avp(VENDOR_ID, 0)
     body += avp(PRODUCT_NAME, "audit") + avp(SUPPORTED_VENDOR_ID, VENDOR)
-    for application in (CX, SH) if host.endswith(IMS_DOMAIN) else (S6A, S6C):
+    for application in (CX, SH) if host.endswith(IMS_DOMAIN) else (S6A, S6C) if host.endswith(REALM) else (GX,):
         body += avp(VENDOR_APPLICATION_ID, avp(VENDOR_ID, VENDOR) + avp(AUTH_APPLICATION_ID, application))
     return encode(REQUEST, CER, 0, 0, 0, body)
 
@@ -142,7 +150,7 @@ def request(host: str, command: int, hop: int, end: int, body: bytes, copy: bool
     common = avp(SESSION_ID, f"{host};{end}") + avp(AUTH_SESSION_STATE, 1) + origin(host)
     flags = REQUEST | PROXIABLE | (RETRANSMITTED if copy else 0)
     ims = CX if command <= RTR else SH
-    application = S6C if command in (SRR, RDR) else ims if UAR <= command <= PNR else S6A
+    application = S6C if command in (SRR, RDR) else GX if command < UAR else ims if command <= PNR else S6A
     return encode(flags, command, application, hop, end, common + avp(DESTINATION_REALM, REALM) + body)
 
 
@@ -151,7 +159,8 @@ def success(host: str, asked: Message, more: bytes) -> bytes:
 
 
 def answer(host: str, asked: Message, result: int, more: bytes = b"") -> bytes:
-    body = avp(RESULT_CODE, result) + origin(host) + more
+    experimental = avp(EXPERIMENTAL_RESULT, avp(VENDOR_ID, VENDOR) + avp(EXPERIMENTAL_RESULT_CODE, abs(result)))
+    body = (avp(RESULT_CODE, result) if result > 0 else experimental) + origin(host) + more
     if SESSION_ID in asked.avps:
         body = avp(SESSION_ID, asked.avps[SESSION_ID]) + avp(AUTH_SESSION_STATE, 1) + body
     flags = asked.flags & PROXIABLE | ERROR * (result // 1000 == 3)

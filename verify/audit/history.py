@@ -39,6 +39,7 @@ class Call:
     serving: str | None = None
     sqns: list[int] = field(default_factory=list)
     wrong: str = ""
+    reason: str = ""
     action: str = ""
     enforces: bool = False
     tried: str | None = None
@@ -55,7 +56,9 @@ class Call:
         name = d.NAMES[self.command] + "+T" * self.copy
         found = short(self.serving) if self.serving else self.sqns or ""
         when = f"{self.sent:.3f}..{self.answered:.3f} at {'abc'[self.site]}"
-        return f"{when} {name} {self.index} {short(self.host)} #{self.end_to_end:x}: {self.result} {found}"
+        return (
+            f"{when} {name} {self.index} {short(self.host)} #{self.end_to_end:x}: {self.result} {found or self.reason}"
+        )
 
 
 class Http(NamedTuple):
@@ -302,7 +305,7 @@ class History:
             elif message.command == d.ALR:
                 self.alerts[int(_msisdn(message)[3:])].setdefault(host, []).append(time)
         elif call := self._open.pop((connection, message.hop), None):
-            call.answered, call.result = time, message.result()
+            call.answered, call.result, call.reason = time, message.result(), message.text(d.ERROR_MESSAGE)
             if (message.command, message.end) != (call.command, call.end_to_end):
                 call.wrong = "the answer's header is not the request's"
             if call.command == d.SRR:

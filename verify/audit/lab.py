@@ -17,6 +17,12 @@ from .record import SITES
 HSS = Path(__file__).resolve().parents[2] / "bin" / "hss"
 
 
+def load_words(lab: Path, subscribers: int, part: int, rate: int) -> list[str]:
+    """The options of an `hss load` on one half of these subscribers."""
+    rates = f"--air {rate * 12 // 19} --ulr {rate * 5 // 19} --srr {rate * 2 // 19}"
+    return ["--dir", str(lab), *f"--subscribers {subscribers} --parts 2 --part {part} {rates}".split()]
+
+
 @dataclass
 class Lab:
     folder: Path

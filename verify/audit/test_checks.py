@@ -280,6 +280,8 @@ class Story:
         self.note("http", *held[2:])
 
     def overload(self) -> None:
+        if self.flaw == "5012 with no overload":
+            self.call(CENTRE, 1, d.SRR, d.srr(sim.msisdn_of(MOVER)), d.SHED)
         self.time += 2
         start = self.time
         for result in (
@@ -289,6 +291,7 @@ class Story:
         ):
             self.update(A, 1, LEDGER, result or d.SUCCESS)
         self.update(A, 1, LEDGER, d.BUSY)
+        self.call(CENTRE, 1, d.SRR, d.srr(sim.msisdn_of(MOVER)), d.SHED)
         second = "   1 s  AIR   1,000/s p99 1 ms  ULR     500/s p99 1 ms  SRR  0/s p99 1 ms  on time 1%  failed 1,000"
         self.note("flood", int(self.flaw == "flood found a violation"), second)
         self.note("fault", asdict(Fault("overload", start, self.time, start, stopped="c", overloaded=True)))
@@ -408,6 +411,7 @@ FLAWS = {
     "late write": {"late_writes"},
     "light sender refused": {"overload"},
     "doubt in overload": {"overload"},
+    "5012 with no overload": {"shed", "spared"},
     "flood found a violation": {"load"},
     "refused with no wait": {"calm"},
     "refused at a new MME": {"calm"},

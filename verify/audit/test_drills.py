@@ -8,6 +8,8 @@ from . import diameter as d
 from . import sim
 from .drills import customers as c
 from .drills.checks import PROMISES, judge
+from .drills.contracts import CHARGING, CONTRACTS, NEW_KEY_SEED, T_ADS
+from .drills.gx import SESSIONS
 
 PHONE, EDITED, MOVER, DOCUMENT, CONTACT = c.PHONES[0], c.EDITED[0], c.MOVERS[0], c.DOCUMENTS[0], c.CONTACTS[0]
 OLD, NEW = c.SWAPPED[0], c.FIRST_NEW
@@ -35,6 +37,30 @@ OUTAGE_FLAWS = {
     "missing step": "feed_events",
     "gap while behind": "feed_state",
     "key": "feed_secrets",
+    "old keys beside a split": "old_keys",
+    "old keys after a split": "old_keys",
+    "vector after a deletion": "old_keys",
+    "new keys repeat an SQN": "unique_sqn",
+    "refused change": "commands",
+    "SIM stays attached": "mme_told",
+    "former MME cancelled": "mme_told",
+    "number not inserted": "mme_told",
+    "no RTR": "scscf_told",
+    "wrong reason": "scscf_told",
+    "old service pushed": "scscf_told",
+    "former MME asked": "t_ads",
+    "voice unknown in a calm": "t_ads",
+    "AVP lost": "relayed_whole",
+    "two Route-Records": "relayed_whole",
+    "another host": "relayed_whole",
+    "repeat without the T flag": "relayed_once",
+    "four copies": "relayed_once",
+    "success of nobody": "relayed_back",
+    "never answered": "relayed_back",
+    "no failover": "failover",
+    "LIA in a split": "alone",
+    "the load's violation": "load",
+    "the load's end": "load",
 }
 DISASTER_FLAWS = {
     "short jump": "past_the_loss",
@@ -48,7 +74,7 @@ DISASTER_FLAWS = {
 class Record:
     def __init__(self, flaw):
         self.flaw, self.time = flaw, 0
-        self.events = [["drill", 0, 0], ["open", 0, 0, "mme", 0], ["open", 0, 1, "mme", 1]]
+        self.events = [["drill", 0, 0], ["open", 0, 0, "mme", 0], ["open", 0, 1, "mme", 1], ["open", 0, 2, "pcrf", 2]]
 
     def unless(self, flaw, right, wrong):
         return wrong if flaw == self.flaw else right
@@ -60,12 +86,13 @@ class Record:
     def clock(self):
         return datetime.fromtimestamp(self.time + 1, UTC).isoformat()
 
-    def ask(self, command, body, result=d.SUCCESS, more=b"", agent=0):
+    def ask(self, command, body, result=d.SUCCESS, more=b"", agent=0, meanwhile=lambda request: (), by="hss"):
         request = d.request("mme", command, self.time, self.time, body, False)
         self.note("sent", agent, request.hex())
-        experimental = d.avp(d.EXPERIMENTAL_RESULT, d.avp(d.EXPERIMENTAL_RESULT_CODE, abs(result)))
-        more += d.avp(d.RESULT_CODE, result) if result > 0 else experimental
-        self.note("received", agent, d.encode(0, command, d.S6A, d.Message(request).hop, 0, more).hex())
+        for message in meanwhile(request):
+            self.note("received", 2, message.hex())
+        if result:
+            self.note("received", agent, d.answer(by, d.Message(request), result, more).hex())
 
     def tell(self, command, body):
         self.note("received", 0, d.request("hss", command, 0, 0, body, False).hex())
@@ -82,10 +109,10 @@ class Record:
     def line(self, kind, **fields):
         self.note("line", "billing", json.dumps({"type": kind, **fields}))
 
-    def fetch(self, sqn):
-        vector = sim.milenage_of(c.KEY_SEED, sim.imsi_of(PHONE)).vector(self.time.to_bytes(16), sqn)
+    def fetch(self, sqn, index=PHONE, seed=c.KEY_SEED, agent=0):
+        vector = sim.milenage_of(seed, sim.imsi_of(index)).vector(self.time.to_bytes(16), sqn)
         group = d.avp(d.EUTRAN_VECTOR, b"".join(map(d.avp, (d.RAND, d.XRES, d.AUTN, d.KASME), vector)))
-        self.ask(d.AIR, d.air(sim.imsi_of(PHONE), 1), more=d.avp(d.AUTHENTICATION_INFO, group))
+        self.ask(d.AIR, d.air(sim.imsi_of(index), 1), more=d.avp(d.AUTHENTICATION_INFO, group), agent=agent)
         return vector
 
     def visit(self, index, network, result=d.SUCCESS, cap=9):
@@ -165,9 +192,65 @@ def roam(r):
             r.tell(command, d.avp(d.USER_NAME, sim.imsi_of(index)) + rates(2))
 
 
+def contract(r, index, change):
+    imsi, start = sim.imsi_of(index), r.time
+    r.fetch(32, index)
+    r.ask(d.ULR, d.ulr(imsi, "1"))
+    r.ask(d.SAR, d.sar(imsi, "mme", d.REGISTRATION))
+    question = to(index, r.unless("former MME asked", "mme", "former")) + d.avp(d.IDR_FLAGS, d.T_ADS_FLAG)
+    voice = d.avp(d.USER_DATA, "<IMSVoiceOverPSSessionSupport>" + r.unless("voice unknown in a calm", "1", "2"))
+    udr = c.user_of(index) + d.avp(d.DATA_REFERENCE, T_ADS)
+    r.ask(d.UDR, udr, more=voice, meanwhile=lambda _: [d.request("hss", d.IDR, 0, 0, question, False)])
+    r.note("step", start, "calm", {"harmless": True})
+    r.note("changed", r.time, index, change, r.unless("refused change", {}, {"error": "no"}))
+
+
+def to(index, host="mme"):
+    return d.avp(d.USER_NAME, sim.imsi_of(index)) + d.avp(d.DESTINATION_HOST, host)
+
+
+def change_contracts(r):
+    rekeyed, deleted, renumbered, upgraded = CONTRACTS[:4]
+    for index, change in (rekeyed, "keys"), (deleted, "deletion"), (renumbered, "number"), (upgraded, "service"):
+        contract(r, index, change)
+    cut = r.time
+    r.fetch(64, rekeyed, agent=r.unless("old keys beside a split", 0, 1))
+    r.ask(d.LIR, d.lir(sim.msisdn_of(rekeyed)), r.unless("LIA in a split", d.SHED, d.NOT_REGISTERED))
+    r.note("alone", r.time + 1, cut, cut, [0])
+    r.fetch(r.unless("new keys repeat an SQN", 96, 32), rekeyed, r.unless("old keys after a split", NEW_KEY_SEED, 1))
+    r.ask(d.AIR, d.air(sim.imsi_of(deleted), 1), d.USER_UNKNOWN)
+    if r.flaw == "vector after a deletion":
+        r.fetch(64, deleted)
+    r.tell(r.unless("SIM stays attached", d.CLR, d.IDR), to(rekeyed))
+    r.tell(d.CLR, to(deleted, r.unless("former MME cancelled", "mme", "former")))
+    r.tell(d.IDR, to(r.unless("number not inserted", renumbered, upgraded)))
+    for index, reason in (rekeyed, 0), (r.unless("no RTR", deleted, rekeyed), 0), (renumbered, 2):
+        why = d.avp(d.DEREGISTRATION_REASON, d.avp(d.REASON_CODE, r.unless("wrong reason", reason, 0)))
+        r.tell(d.RTR, to(index) + why)
+    r.tell(d.PPR, to(upgraded) + d.avp(d.CHARGING_INFORMATION, r.unless("old service pushed", CHARGING, "")))
+
+
+def relay(r):
+    def copies(request):
+        raw = request[: r.unless("AVP lost", None, -12)] + d.avp(d.ROUTE_RECORD, "mme") * r.unless(
+            "two Route-Records", 1, 2
+        )
+        repeat = raw[:4] + bytes([raw[4] | r.unless("repeat without the T flag", d.RETRANSMITTED, 0)]) + raw[5:]
+        return [raw] + [repeat] * r.unless("four copies", 2, 3)
+
+    start, named = r.time, to(SESSIONS[0], r.unless("another host", "pcrf", "other")) + d.avp(d.CLASS, 7)
+    r.ask(d.CCR, named, meanwhile=copies, by=r.unless("success of nobody", "pcrf", "hss"))
+    r.ask(d.RAR, to(SESSIONS[1]), r.unless("never answered", d.UNKNOWN_FATE, 0))
+    routed = d.avp(d.USER_NAME, sim.imsi_of(SESSIONS[2])) + d.avp(d.CLASS, 7)
+    r.ask(d.CCR, routed, r.unless("no failover", d.SUCCESS, d.UNKNOWN_FATE), meanwhile=copies, by="pcrf")
+    r.note("step", start, "a site's loss", {"relays": [0]})
+    second = "   1 s  AIR 1/s p99 1 ms  failed 0" + r.unless("the load's violation", "", "  VIOLATIONS 1")
+    r.note("load", r.flaw == "the load's end", second)
+
+
 def outage(flaw):
     r = Record(flaw)
-    for part in authenticate, follow, use_the_ims, roam, Record.swap:
+    for part in authenticate, follow, use_the_ims, roam, Record.swap, change_contracts, relay:
         part(r)
     r.note("sweep")
     r.show(DOCUMENT, state={"ims": {"repositoryData": [{"sequenceNumber": 0, "serviceData": "<v>2</v>"}]}})

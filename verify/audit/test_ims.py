@@ -9,7 +9,15 @@ from .checks.verdicts import IMS_PROMISES, Verdicts
 from .record import Event
 
 IMSI = sim.imsi_of(7)
-FLAWS = {"repeated SQN": "ims_sqn", "an MME's IND": "ims_sqn", "stale LIA": "latest_scscf", "no RTR": "terminations"}
+FLAWS = {
+    "repeated SQN": "ims_sqn",
+    "an MME's IND": "ims_sqn",
+    "stale LIA": "latest_scscf",
+    "stored despite 5005": "latest_scscf",
+    "5005 for the user's own S-CSCF": "ims_results",
+    "unknown user": "ims_results",
+    "no RTR": "terminations",
+}
 
 
 def vector(sqn: int) -> bytes:
@@ -19,15 +27,19 @@ def vector(sqn: int) -> bytes:
 
 def verdicts_on(flaw: str) -> Verdicts:
     events: list[Event] = [["ims", 0, 1]]
+    named = {"stale LIA": "sip:one", "stored despite 5005": "sip:three"}.get(flaw, "sip:two")
+    refusal = {"5005 for the user's own S-CSCF": d.ALREADY_REGISTERED, "unknown user": d.USER_UNKNOWN}.get(flaw, d.SHED)
     exchanges = [
-        (d.MAR, d.mar(IMSI, "one"), vector(63)),
-        (d.SAR, d.sar(IMSI, "one", d.REGISTRATION), b""),
-        (d.MAR, d.mar(IMSI, "two"), vector({"repeated SQN": 63, "an MME's IND": 96}.get(flaw, 95))),
-        (d.LIR, d.lir(sim.msisdn_of(7)), d.avp(d.SERVER_NAME, "sip:one" if flaw == "stale LIA" else "sip:two")),
+        (d.MAR, d.mar(IMSI, "one"), d.SUCCESS, vector(63)),
+        (d.SAR, d.sar(IMSI, "one", d.REGISTRATION), d.SUCCESS, b""),
+        (d.MAR, d.mar(IMSI, "two"), d.SUCCESS, vector({"repeated SQN": 63, "an MME's IND": 96}.get(flaw, 95))),
+        (d.SAR, d.sar(IMSI, "three", d.REGISTRATION), d.ALREADY_REGISTERED, b""),
+        (d.LIR, d.lir(sim.msisdn_of(7)), d.SUCCESS, d.avp(d.SERVER_NAME, named)),
+        (d.SAR, d.sar(IMSI, "two", d.REGISTRATION), refusal, b""),
     ]
-    for hop, (command, body, more) in enumerate(exchanges):
+    for hop, (command, body, result, more) in enumerate(exchanges):
         request = d.request("one", command, hop, hop, body, False)
-        answer = d.success("hss", d.Message(request), more)
+        answer = d.answer("hss", d.Message(request), result, more)
         events += [["sent", hop, 0, request.hex()], ["received", hop + 0.5, 0, answer.hex()]]
     if flaw != "no RTR":
         rtr = d.request("hss", d.RTR, 9, 9, d.uar(IMSI) + d.avp(d.DESTINATION_HOST, "one"), False)

@@ -14,10 +14,12 @@ from .verdicts import Verdicts
 IND = 31
 # An RTR may wait this long for a fault's end.
 TERMINATION_SECONDS = 120
+# A write that is in doubt undoes none that was sent this much later.
+STRAGGLER_SECONDS = 0.6
 
 
 def check(events: Iterable[Event], verdicts: Verdicts) -> None:
-    """Each subscriber has one request at a time."""
+    """Each subscriber has one request at a time. 5012 leaves a write in doubt, and 5005 has changed nothing."""
     key_seed, time = 0, 0.0
     asked: dict[tuple[int, int], tuple[float, d.Message]] = {}
     operations: defaultdict[int, list[Operation]] = defaultdict(list)
@@ -33,8 +35,16 @@ def check(events: Iterable[Event], verdicts: Verdicts) -> None:
             asked[fields[0], message.hop] = time, message
         elif message.flags & d.REQUEST and message.command == d.RTR:
             told[_index(message), f"sip:{message.text(d.DESTINATION_HOST)}"] = time
-        elif kind == "received" and not message.flags & d.REQUEST and _is_conclusive(message):
+        elif kind == "received" and not message.flags & d.REQUEST and message.result() != d.SHED:
             sent, request = asked.pop((fields[0], message.hop))
+            result = message.result()
+            served = abs(result) // 1000 == 2 or (request.command, result) == (d.LIR, d.NOT_REGISTERED)
+            displaced = (request.command, result) == (d.SAR, d.ALREADY_REGISTERED)
+            if displaced:
+                displaced = _may_have_another(request, operations[_index(request)], asked.values(), sent)
+            verdicts.hold("ims_results", served or displaced, sent, request.command, _index(request), result)
+            if not served:
+                continue
             operations[_index(request)].append(operation := _operation(sent, time, request, message))
             if request.number(d.ASSIGNMENT_TYPE) == d.REGISTRATION:
                 registrations.add(operation)
@@ -51,8 +61,15 @@ def check(events: Iterable[Event], verdicts: Verdicts) -> None:
                 verdicts.hold("terminations", told[index, old.value] > new.start, sim.imsi_of(index), old, new)
 
 
-def _is_conclusive(answer: d.Message) -> bool:
-    return abs(answer.result()) // 1000 == 2 or answer.result() == d.NOT_REGISTERED
+def _may_have_another(
+    sar: d.Message, operations: list[Operation], doubtful: Iterable[tuple[float, d.Message]], sent: float
+) -> bool:
+    """Whether another S-CSCF's write was the last before this SAR, or may have come after that."""
+    settled = max((each.start for each in operations if each.writes and each.end < sent), default=-math.inf)
+    names = {each.value for each in operations if each.writes and each.end >= settled}
+    recent = (request for time, request in doubtful if time > settled - STRAGGLER_SECONDS)
+    names |= {request.text(d.SERVER_NAME) for request in recent if _index(request) == _index(sar)}
+    return settled == -math.inf or bool(names - {sar.text(d.SERVER_NAME), "", None})
 
 
 def _index(request: d.Message) -> int:

@@ -1,7 +1,6 @@
 """What a lab's background `hss load` found. It is killed, so all that it tells is a running count each second."""
 
 import re
-from pathlib import Path
 
 from .verdicts import Verdicts
 
@@ -19,12 +18,11 @@ def served(output: str) -> int:
     return sum(_numbers(r"(?:AIR|ULR|SRR) +([\d,]+)/s p99", output))
 
 
-def check(log: Path, verdicts: Verdicts) -> None:
+def check(text: str, verdicts: Verdicts) -> None:
     """Each second is one check, which fails if the count has risen."""
-    found, text = 0, log.read_text()
-    failed = failures(text)
+    found, failed = 0, failures(text)
     verdicts.notes.append(
-        f"{log.name}: {sum(failed)} requests failed, in {sum(map(bool, failed))} of {len(failed)} seconds"
+        f"the background load: {sum(failed)} requests failed, in {sum(map(bool, failed))} of {len(failed)} seconds"
     )
     for line in text.splitlines():
         if match := re.search(r"VIOLATIONS (\d+)", line):

@@ -57,7 +57,12 @@ def _diameter_steps(calls: list[Call]) -> Iterator[Step]:
     for call in calls:
         original = originals.setdefault((call.host, call.end_to_end), call)
         unknown = call.result in (0, d.UNKNOWN_FATE)
-        if call.result == d.BUSY or unknown and call.action == "query":
+        if (
+            call.result == d.BUSY
+            or (call.command, call.result) == (d.SRR, d.SHED)
+            or unknown
+            and call.action == "query"
+        ):
             continue
         end, told = (math.inf, None) if unknown else (call.answered, (call.result, *call.told))
         latest = original.sent + original.unnoticed_delay

@@ -15,10 +15,12 @@ from .stage import Stage
 async def _play(options: argparse.Namespace, path: Path) -> None:
     path.parent.mkdir(parents=True)
     recorder = record.Recorder(path)
-    stage = Stage(path.parent, recorder, f"--shards 1 --base-port {options.base_port}", random.Random(options.seed))
+    shape = f"--shards 1 --base-port {options.base_port}"
+    stage = Stage(path.parent, recorder, shape, options.load, random.Random(options.seed))
     try:
         await DRILLS[options.drill](stage)
     finally:
+        await stage.load.stop()
         await stage.do("down")
         recorder.close()
 
@@ -28,6 +30,7 @@ def main() -> int:
     parser.add_argument("drill", choices=[*DRILLS, "check"])
     parser.add_argument("--dir", type=Path, required=True, help="a new folder for the lab and the record")
     parser.add_argument("--seed", type=int, default=1)
+    parser.add_argument("--load", type=int, default=0, help="requests a second from `hss load` beside the drill")
     parser.add_argument("--base-port", default="15000")
     options = parser.parse_args()
     path = options.dir.resolve() / "drill.jsonl.gz"

@@ -3,16 +3,14 @@
 import asyncio
 
 from ..clients import TIMEOUT_SECONDS
-from .customers import DOCUMENTS, EDITED, JUMPERS, LOADED
+from .customers import DOCUMENTS, EDITED, JUMPERS
 from .moat import Moat
 from .stage import Stage
-
-_SMALL = f"--subscribers {LOADED + 5000} --partitions 12"
 
 
 async def disasters(s: Stage) -> None:
     """All three sites are lost three times: with a follower, without one, and with one again."""
-    async with s.in_service(await s.found(_SMALL)) as customers:
+    async with s.in_service(await s.found(), restores=True) as customers:
         async with s.followed():
             await s.play(10, harmless=True)
             early = s.recorder.now()
@@ -46,14 +44,13 @@ async def disasters(s: Stage) -> None:
 
 async def decline(s: Stage) -> None:
     """Two disks are lost, then two sites, and then the last. The restore is interrupted, and later gone back on."""
-    async with s.in_service(await s.found(_SMALL)) as customers:
+    async with s.in_service(await s.found(), restores=True) as customers:
         async with s.followed():
             await s.play(6)
-            customers.paused = True  # Two lost disks may lose what is under way.
-            await asyncio.sleep(TIMEOUT_SECONDS)
+            await s.pause()  # Two lost disks may lose what is under way.
             await s.play(0, "wipe a", "wipe b", "up")
             customers.held.clear()
-            customers.paused = False
+            await s.resume()
             await s.play(s.rng.uniform(8, 12))
             customers.jumping = False  # A last site would give a far card its vectors after a second, with an alarm.
             await s.play(1.5)
@@ -70,19 +67,19 @@ async def decline(s: Stage) -> None:
             await s.play(8)
             before_the_mistake = s.recorder.now()
             await s.play(8)
-            customers.paused = True
-            await asyncio.sleep(TIMEOUT_SECONDS)
+            await s.pause()
             await s.restore(s.recorder.now(), before_the_mistake, overwrite=True)
-            customers.paused = False
+            await s.resume()
             await s.play(8)
 
 
 async def outages(s: Stage) -> None:
     """Each site in turn is lost in some way, and then partitions move."""
-    async with s.in_service(await s.found(_SMALL)) as customers:
+    async with s.in_service(await s.found()) as customers:
         await s.play(10, harmless=True)
         for harm in s.rng.sample(["kill {0}", "pause {0}", "split {0} {1},{2}", "wipe {0}", "reboot {0}"], 5):
-            await s.play(s.rng.uniform(3, 7), harm.format(*s.rng.sample("abc", 3)))
+            seconds, sites = s.rng.uniform(3, 7), s.rng.sample("abc", 3)
+            await s.play(seconds, harm.format(*sites), relays=customers.agents_at("".join(sites[1:])))
             await s.play(3, "up")
         customers.held.clear()  # No promise covers a second lost disk.
         await s.play(1, "wipe a", "kill b", "kill c")
@@ -93,7 +90,7 @@ async def outages(s: Stage) -> None:
 
 async def lost_nodes(s: Stage, options: str = "") -> None:
     """A node is down in a split; is cut off with its MME, and replaced; and is lost beside a dead site."""
-    admin = await s.found(f"{_SMALL} --nodes-per-site 2 {options}")
+    admin = await s.found(f"--nodes-per-site 2 {options}")
     await s.do("down")
     for file in s.lab.folder.rglob("cluster.yaml"):
         text = file.read_text().replace("suspendAfterSeconds: 60", "suspendAfterSeconds: 20")
@@ -108,6 +105,7 @@ async def lost_nodes(s: Stage, options: str = "") -> None:
             await s.play(6, serves_its_own=[2], serves_all=[0, 5])
             await s.play(8, "up")
             with s.step("b-node1 is cut off"):
+                cut = s.recorder.now()
                 moat.open.clear()
                 await s.await_alarm("STANDING_IN", True, 60)
                 await asyncio.sleep(6)
@@ -118,6 +116,7 @@ async def lost_nodes(s: Stage, options: str = "") -> None:
             await s.play(5, "heal")
             with s.step("b-node1 returns"):
                 moat.open.set()
+                s.recorder.note("alone", s.recorder.now(), cut, cut, [2])
                 await s.await_alarm("STANDING_IN", False, 90)
             await s.play(8)
             customers.held.clear()  # No promise covers a second rebuild.
@@ -136,7 +135,7 @@ async def standbys(s: Stage) -> None:
 
 async def slow_nodes(s: Stage) -> None:
     """A node is drained, and another stalls until it is evicted."""
-    async with s.in_service(await s.found(f"{_SMALL} --nodes-per-site 2")):
+    async with s.in_service(await s.found("--nodes-per-site 2")):
         await s.play(10, harmless=True)
         with s.step("a drain and its end", harmless=True):
             await s.operate("c", "node drain b-node2")

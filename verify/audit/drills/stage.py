@@ -12,23 +12,29 @@ from .. import sim
 from ..clients import TIMEOUT_SECONDS, Admin
 from ..lab import HSS, Lab
 from ..record import SITES, Recorder
-from . import readers
+from . import gx, readers
+from .background import Background
+from .contracts import Contracts
 from .customers import Customers
 
 
 class Stage:
-    def __init__(self, folder: Path, recorder: Recorder, shape: str, rng: random.Random) -> None:
+    def __init__(self, folder: Path, recorder: Recorder, shape: str, load: int, rng: random.Random) -> None:
         self.folder, self.recorder, self.shape, self.rng = folder, recorder, shape, rng
         self.lab = Lab(folder / "lab", [], [], None, set())
+        self.load = Background(self.lab.folder, recorder, load)
+        self._split: tuple[float, float, list[int]] | None = None
         self._unix_offset = time.time() - recorder.now()
         recorder.note("drill", self._unix_offset)
 
-    async def found(self, options: str) -> Admin:
-        await self.do(f"up {self.shape} {options}")
+    async def found(self, options: str = "", partitions: int = 12, empty: bool = False) -> Admin:
+        subscribers = 0 if empty else self.load.subscribers
+        await self.do(f"up {self.shape} --subscribers {subscribers} --partitions {partitions} {options}")
+        gx.admit(self.lab)
         return Admin(self.recorder, readers.admin_urls(self.lab), self.lab.described()["adminToken"], None)
 
     @contextlib.asynccontextmanager
-    async def in_service(self, admin: Admin) -> AsyncIterator[Customers]:
+    async def in_service(self, admin: Admin, restores: bool = False) -> AsyncIterator[Customers]:
         """At the end a partner is dropped as a site dies, and all is read back once the notices have had time."""
         addresses = [address for site in self.lab.described()["sites"] for address in site["diameter"]]
         customers = self.customers = Customers(self.recorder, admin, len(addresses), self.rng)
@@ -36,12 +42,15 @@ class Stage:
             peers = *customers.mmes, customers.centre, *customers.servers
             tasks = [group.create_task(peer.stay_connected(*agent)) for peer in peers for agent in enumerate(addresses)]
             await asyncio.sleep(2)
+            await self.load.start()
             await customers.prepare()
             tasks += [group.create_task(readers.follow(name, self.lab, customers)) for name in readers.READERS]
             tasks.append(group.create_task(customers.play()))
+            if not restores:  # Their checks know nothing of a cluster that goes back in time.
+                tasks += map(group.create_task, (Contracts(customers).play(), gx.play(self.lab, customers)))
             await self.play(4)  # The first requests meet code that is not compiled yet.
             yield customers
-            with self.step("the last site's loss"):
+            with self.step("the last site's loss", relays=customers.agents_at("ab")):
                 customers.paused = True
                 await customers.agree(dropping=True)
                 self.lab.crash("c")
@@ -61,7 +70,23 @@ class Stage:
 
     async def do(self, *commands: str) -> None:
         for command in commands:
-            await self.lab.do(*command.split())
+            start, words = self.recorder.now(), command.split()
+            await self.lab.do(*words)
+            if words[0] == "split":
+                self._split = start, self.recorder.now(), self.customers.agents_at(words[1])
+            elif words[0] in ("heal", "up") and self._split:
+                self.recorder.note("alone", start, *self._split)
+                self._split = None
+
+    async def pause(self) -> None:
+        """Returns once nothing is under way."""
+        await self.load.stop()
+        self.customers.paused = True
+        await asyncio.sleep(TIMEOUT_SECONDS)
+
+    async def resume(self) -> None:
+        await self.load.start()
+        self.customers.paused = False
 
     async def play(self, seconds: float, *commands: str, **promised: object) -> None:
         with self.step(", ".join(commands) or "no change", **promised):
@@ -108,8 +133,7 @@ class Stage:
         moment = self.recorder.now()
         for site in SITES:
             self.lab.crash(site)
-        self.customers.paused = True
-        await asyncio.sleep(TIMEOUT_SECONDS)
+        await self.pause()
         self.customers.held.clear()
         return moment
 
@@ -124,7 +148,7 @@ class Stage:
     async def found_anew(self, partitions: int) -> None:
         self._keep_key()
         await self.do("destroy")
-        self.customers.admin = await self.found(f"--subscribers 0 --partitions {partitions}")
+        self.customers.admin = await self.found(partitions=partitions, empty=True)
         self._mark_restoring(True)
         await self.await_alarm("RESTORING", True, 20)
 
@@ -133,7 +157,7 @@ class Stage:
         await self.await_alarm("RESTORING", False, 20)
         await asyncio.sleep(3)
         await self.customers.add_again(await self.customers.read_back(self.customers.created))
-        self.customers.paused = False
+        await self.resume()
 
     def _mark_restoring(self, restoring: bool) -> None:
         line = "restoring: true\n"

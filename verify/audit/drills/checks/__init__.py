@@ -4,7 +4,9 @@ from collections.abc import Iterable
 
 from ...checks.verdicts import Verdicts
 from ...record import Event
-from . import data, feed, roaming, service, sh, vectors
+from ..contracts import CONTRACTS
+from ..gx import SESSIONS
+from . import contracts, data, feed, gx, roaming, service, sh, vectors
 from .log import Log
 from .registers import Registers
 
@@ -24,6 +26,16 @@ PROMISES = {
     "feed_events": "each change comes at least once, unless the reader is told that it is behind",
     "feed_state": "a reader has the cluster's state as of completeAt",
     "feed_secrets": "the feed has no key or SQN",
+    "old_keys": "once new keys or a deletion are acknowledged, only a site that is cut off uses the old ones",
+    "mme_told": "new keys, a deletion, a swap or a bar cancels the MME, and a new number reaches it",
+    "scscf_told": "those end the registration in the IMS, and another service is pushed",
+    "t_ads": "T-ADS is the serving MME's answer",
+    "relayed_whole": "a relayed request reaches its host or its route's, and gains only one Route-Record",
+    "relayed_once": "it arrives three times at most, and each repeat has the T flag",
+    "relayed_back": "it gets its target's answer or 3002, unless its connection ends",
+    "failover": "a routed request succeeds while a target is in reach",
+    "alone": "a site or node that is cut off answers nothing but AIRs, on Cx and Sh too",
+    "load": "the background load finds no violation",
     "split": "every running node authenticates in a split",
     "harmless": "no request fails in a calm, a move or a drain",
     "commands": "each command works, and each alarm comes and goes",
@@ -32,9 +44,11 @@ PROMISES = {
 
 def judge(events: Iterable[Event]) -> Verdicts:
     log, verdicts = Log(events), Verdicts()
-    registers = Registers(log)
-    vectors.check(log, verdicts)
     service.check(log, verdicts)
+    contracts.check(log.split_off(CONTRACTS), verdicts)
+    gx.check(log.split_off(SESSIONS), verdicts)
+    vectors.check(log, verdicts)
+    registers = Registers(log)
     for part in data, sh, roaming, feed:
         part.check(log, registers, verdicts)
     return verdicts

@@ -1,7 +1,6 @@
 """What each reader of the change feed heard."""
 
 import json
-import math
 import re
 from collections import Counter
 from datetime import datetime

@@ -1,7 +1,9 @@
 """A drill's record, with each request beside its answer."""
 
+import copy
 import json
 import math
+import re
 from collections import defaultdict
 from collections.abc import Iterable
 from dataclasses import dataclass
@@ -11,6 +13,8 @@ from ... import diameter as d
 from ...record import Event
 
 _SILENCE = d.Message(bytes(20))
+# A process makes its links anew within this time of a repair.
+RELINK_SECONDS = 1
 
 
 def index_of(message: d.Message) -> int:
@@ -22,6 +26,7 @@ def index_of(message: d.Message) -> int:
 @dataclass
 class Exchange:
     sent: float
+    connection: int
     agent: int
     index: int
     request: d.Message
@@ -31,7 +36,8 @@ class Exchange:
 
     def __str__(self) -> str:
         when = f"{self.sent:.3f}..{self.answered:.3f} at agent {self.agent}"
-        return f"{when}: command {self.request.command} for {self.index} got {self.result}"
+        why = self.answer.text(d.ERROR_MESSAGE)
+        return f"{when}: command {self.request.command} for {self.index} got {self.result} {why}"
 
 
 class Call(NamedTuple):
@@ -42,6 +48,11 @@ class Call(NamedTuple):
     body: dict[str, Any]
     status: int
     text: str
+
+    @property
+    def index(self) -> int:
+        """Of the subscriber in its path, or -1."""
+        return int(imsi[0][5:]) if (imsi := re.search(r"\d{15}", self.line)) else -1
 
     @property
     def shown(self) -> dict[str, Any]:
@@ -63,31 +74,64 @@ class Restore(NamedTuple):
         return self.only is None or index in self.only
 
 
+class Isolation(NamedTuple):
+    """These agents were cut off between `start` and `sure`, and joined again between `until` and `healed`."""
+
+    healed: float
+    until: float
+    start: float
+    sure: float
+    agents: list[int]
+
+
 class Log:
     def __init__(self, events: Iterable[Event]) -> None:
         self.exchanges: list[Exchange] = []
         self.notices: list[tuple[float, d.Message]] = []
         self.notes: defaultdict[str, list[list[Any]]] = defaultdict(list)
         """The other events by kind, each with its time first."""
+        self.receivers: dict[d.Message, str] = {}
+        """The host that got each notice."""
+        hosts: dict[int, str] = {}
         agents: dict[int, int] = {}
         asked: dict[tuple[int, int], Exchange] = {}
         for kind, time, *fields in events:
             if kind == "open":
-                agents[fields[0]] = fields[2]
+                hosts[fields[0]], agents[fields[0]] = fields[1:]
             elif kind not in ("sent", "received"):
                 self.notes[kind].append([time, *fields])
             elif (message := d.Message(bytes.fromhex(fields[1]))).application:
                 key, asks = (fields[0], message.hop), message.flags & d.REQUEST
                 if asks and kind == "sent":
-                    asked[key] = Exchange(time, agents[fields[0]], index_of(message), message)
+                    asked[key] = Exchange(time, fields[0], agents[fields[0]], index_of(message), message)
                     self.exchanges.append(asked[key])
                 elif asks:
                     self.notices.append((time, message))
+                    self.receivers[message] = hosts[fields[0]]
                 elif kind == "received":
                     asked[key].answered, asked[key].result, asked[key].answer = time, message.result(), message
         self.calls = [Call(*fields) for fields in self.notes["api"]]
         self.restores = [Restore(*fields) for fields in self.notes["restored"]]
+        self.isolations = [Isolation(*fields) for fields in self.notes["alone"]]
         self.sweep: float = self.notes["sweep"][0][0] if self.notes["sweep"] else math.inf
+
+    def split_off(self, indexes: range) -> "Log":
+        """Moves the messages and calls of these subscribers into a log of their own."""
+        part = copy.copy(self)
+        for log, taken in (part, True), (self, False):
+            log.exchanges = [each for each in log.exchanges if (each.index in indexes) == taken]
+            log.notices = [each for each in log.notices if (index_of(each[1]) in indexes) == taken]
+            log.calls = [each for each in log.calls if (each.index in indexes) == taken]
+        return part
+
+    def promised_for(self, each: Exchange) -> dict[str, Any]:
+        """What the step promises in which it was answered, or else sent."""
+        time = each.answered if each.answered < math.inf else each.sent
+        return next((promised for end, start, _, promised in self.notes["step"] if start <= time < end), {})
+
+    def may_be_alone(self, each: Exchange) -> bool:
+        own = (cut for cut in self.isolations if each.agent in cut.agents)
+        return any(cut.start < each.answered and each.sent < cut.healed + RELINK_SECONDS for cut in own)
 
     def of(self, command: int) -> list[Exchange]:
         return [exchange for exchange in self.exchanges if exchange.request.command == command]

@@ -68,13 +68,12 @@ class Registers:
         self.operations[key].append(Operation(by.sent, by.answered, value, False))
 
     def _take_call(self, call: Call) -> None:
-        method, path = call.line.split()
-        index = int(imsi[0][5:]) if (imsi := re.search(r"\d{15}", path)) else -1
+        (method, path), index = call.line.split(), call.index
         outcome = call.sent, call.answered, call.status // 100 == 2
         if method == "GET":
             if path == AGREEMENT and call.shown:
                 self._read(CAP, str(max(each.get("maxDownlink", 0) for each in call.shown["partners"])), call)
-            elif imsi and call.status in (200, 404):
+            elif index >= 0 and call.status in (200, 404):
                 self._take_subscriber(index, call)
         elif call.status == -1 or call.status // 100 == 4:
             return

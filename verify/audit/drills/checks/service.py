@@ -3,6 +3,7 @@
 from collections import Counter
 
 from ... import diameter as d
+from ...checks import load
 from ...checks.verdicts import Verdicts
 from ..customers import PHONES
 from .log import Exchange, Log, index_of
@@ -18,6 +19,14 @@ def check(log: Log, verdicts: Verdicts) -> None:
     for _, command, status, said in log.notes["command"]:
         names_open_swaps = "repeat the swap" in said and "Restored in" in said
         verdicts.hold("commands", status == names_open_swaps, command, said)
+    for _, ended, output in log.notes["load"]:
+        verdicts.hold("load", not ended, "it ended by itself", output[-2000:])
+        load.check(output, verdicts)
+    for cut in log.isolations:
+        during = (each for each in log.exchanges if cut.sure < each.sent and each.answered < cut.until)
+        for each in (each for each in during if each.agent in cut.agents):
+            if each.request.command not in (d.AIR, d.CCR, d.RAR):
+                verdicts.hold("alone", each.result in FAILURES, cut, each)
     for end, start, name, promised in log.notes["step"]:
         during = [each for each in log.exchanges if start <= each.sent < end]
         failed = Counter(each.result for each in during if each.result in FAILURES)

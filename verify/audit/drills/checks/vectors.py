@@ -44,6 +44,11 @@ def check(log: Log, verdicts: Verdicts) -> None:
                 sqn, each = by_rand[rand]
                 refusal = cards[each.index].challenge(sqn)
                 resynchronises = d.RESYNCHRONIZATION_INFO in each.request.group(d.REQUESTED_EUTRAN)
-                if each.index in PHONES or each.index in JUMPERS and resynchronises and touched[each.index] <= each.sent:
+                if (
+                    each.index in PHONES
+                    or each.index in JUMPERS
+                    and resynchronises
+                    and touched[each.index] <= each.sent
+                ):
                     verdicts.hold("fresh", not refusal, time, mme, refusal, divmod(sqn, sim.SLOTS), each)
                 touched[each.index] = time
