@@ -226,38 +226,39 @@ class Admin:
 
     def __init__(self, recorder: Recorder, urls: list[str], token: str, ca: str | None) -> None:
         """Each site's URLs are one string, with commas between them."""
-        self._recorder, self._token = recorder, token
+        self._recorder, self.token = recorder, token
         self._urls = [[urlsplit(url) for url in site.split(",")] for site in urls]
         self._tls = ssl.create_default_context(cafile=ca)
 
     async def call(self, site: int, method: str, imsi: str, body: dict[str, object] | None = None) -> int:
         """A POST cancels. The HTTP status; 0 if there was no answer, and -1 if the connection was refused."""
         start, path = self._recorder.now(), f"/v1/subscribers/{imsi}" + "/cancel" * (method == "POST")
-        status, text = await self._try(site, f"{method} {path}", body)
+        status, text = await self.attempt(site, f"{method} {path}", body)
         self._recorder.note("http", start, site, method, imsi, body, status, text)
         return status
 
     async def request(self, site: int, line: str, body: Mapping[str, object] | None = None) -> tuple[int, str]:
         """Any call, as in `GET /v1/status`."""
         start = self._recorder.now()
-        status, text = await self._try(site, line, body)
+        status, text = await self.attempt(site, line, body)
         self._recorder.note("api", start, site, line, body, status, text)
         return status, text
 
     async def put_profile(self, site: int, name: str, downlink: int) -> bool:
         start, body = self._recorder.now(), {"downlinkBitsPerSecond": downlink, "apns": [{"name": "internet"}]}
-        status, text = await self._try(site, f"PUT /v1/profiles/{name}", body)
+        status, text = await self.attempt(site, f"PUT /v1/profiles/{name}", body)
         self._recorder.note("profile", start, site, name, downlink, status, text)
         return status // 100 == 2
 
     async def survey(self, site: int) -> None:
-        if "NUMBERS_IN_DOUBT" in (await self._try(site, "GET /v1/status", None))[1]:
+        if "NUMBERS_IN_DOUBT" in (await self.attempt(site, "GET /v1/status", None))[1]:
             self._recorder.note("doubt")
 
     async def finalize(self, site: int) -> None:
-        self._recorder.note("finalize", site, *await self._try(site, "POST /v1/cluster/finalize", None))
+        self._recorder.note("finalize", site, *await self.attempt(site, "POST /v1/cluster/finalize", None))
 
-    async def _try(self, site: int, request: str, body: Mapping[str, object] | None) -> tuple[int, str]:
+    async def attempt(self, site: int, request: str, body: Mapping[str, object] | None) -> tuple[int, str]:
+        """Unlike the others, it records nothing."""
         try:
             async with asyncio.timeout(TIMEOUT_SECONDS):
                 return await self._exchange(site, request, json.dumps(body) if body else "")
@@ -276,7 +277,7 @@ class Admin:
         tls, port = (self._tls, 443) if url.scheme == "https" else (None, 80)
         reader, writer = await asyncio.open_connection(url.hostname, url.port or port, ssl=tls)
         try:
-            head = f"{request} HTTP/1.1\r\nHost: {url.netloc}\r\nAuthorization: Bearer {self._token}\r\n"
+            head = f"{request} HTTP/1.1\r\nHost: {url.netloc}\r\nAuthorization: Bearer {self.token}\r\n"
             writer.write(f"{head}Content-Type: application/json\r\nContent-Length: {len(body)}\r\n\r\n{body}".encode())
             head = (await reader.readuntil(b"\r\n\r\n")).decode()
             length = re.search(r"content-length: *(\d+)", head, re.IGNORECASE)

@@ -10,6 +10,7 @@ from .drills import customers as c
 from .drills.checks import PROMISES, judge
 from .drills.contracts import CHARGING, CONTRACTS, NEW_KEY_SEED, T_ADS
 from .drills.gx import SESSIONS
+from .drills.tokens import FOREIGN, OWN, OWN_NEW
 
 PHONE, EDITED, MOVER, DOCUMENT, CONTACT = c.PHONES[0], c.EDITED[0], c.MOVERS[0], c.DOCUMENTS[0], c.CONTACTS[0]
 OLD, NEW = c.SWAPPED[0], c.FIRST_NEW
@@ -61,6 +62,20 @@ OUTAGE_FLAWS = {
     "LIA in a split": "alone",
     "the load's violation": "load",
     "the load's end": "load",
+    "new token unknown": "token_works",
+    "care adds a subscriber": "roles",
+    "care may not bar": "roles",
+    "tenant finds another's number": "roles",
+    "tenant lists another's subscriber": "roles",
+    "token outlives its day": "expiry",
+    "revoked token reads": "revocation",
+    "revoked token writes in a split": "revocation",
+    "feed goes on": "revocation",
+    "stored despite 403": "refused_write",
+    "change not logged": "audit_log",
+    "look-up not logged": "audit_log",
+    "failed login not logged": "audit_log",
+    "secret logged": "audit_log",
 }
 DISASTER_FLAWS = {
     "short jump": "past_the_loss",
@@ -248,9 +263,42 @@ def relay(r):
     r.note("load", r.flaw == "the load's end", second)
 
 
+def use_tokens(r):
+    logged, start, new = [], r.time, c.path_of(OWN_NEW[0])
+
+    def use(name, action, line, status, text="", agent=0, unlogged=None):
+        r.note("used", r.time + 1, name, agent, action, line, status, text)
+        method, path = line.split()
+        for each in {102, status} - {unlogged and unlogged.get(r.flaw)}:
+            logged.append(json.dumps({"token": name, "method": method, "path": path, "status": each}))
+
+    r.note("token", "desk", "care", 1e6, "secret1")
+    r.note("token", "mvno", "care-tenant", 100, "secret2")
+    use("desk", "read", "GET /d", r.unless("new token unknown", 200, 401), unlogged={"look-up not logged": 200})
+    use("desk", "bar", "PATCH /d", r.unless("care may not bar", 200, 403), unlogged={"change not logged": 102})
+    use("desk", "add", f"PUT {new}", r.unless("care adds a subscriber", 403, 201))
+    r.note("api", r.time, 0, f"GET {new}", None, r.unless("stored despite 403", 404, 200), "{}")
+    use("mvno", "find foreign", "GET /b", r.unless("tenant finds another's number", 404, 200))
+    listed = r.unless("tenant lists another's subscriber", OWN, FOREIGN)[0]
+    use("mvno", "list", "GET /c", 200, json.dumps({"imsi": sim.imsi_of(listed)}))
+    r.note("step", start, "calm", {"harmless": True})
+    r.note("revoking", "desk")
+    use("desk", "read", "GET /a", 401, unlogged={"failed login not logged": 401})
+    r.note("revoked", "desk")
+    cut = r.time
+    use("desk", "read", "GET /a", r.unless("revoked token reads", 503, 200))
+    use("desk", "read", "GET /a", 200, agent=1)
+    use("desk", "bar", "PATCH /a", r.unless("revoked token writes in a split", 503, 200), agent=1)
+    r.note("fed", "desk", r.unless("feed goes on", 1, 0))
+    r.note("alone", r.time, cut, cut, [1])
+    use("mvno", "read", "GET /a", r.unless("token outlives its day", 401, 200), agent=1)
+    r.note("audit_log", 0, "\n".join(logged[:-2]).replace("/c", r.unless("secret logged", "/c", '/c", "a": "secret2')))
+    r.note("audit_log", 1, "\n".join(logged))
+
+
 def outage(flaw):
     r = Record(flaw)
-    for part in authenticate, follow, use_the_ims, roam, Record.swap, change_contracts, relay:
+    for part in authenticate, follow, use_the_ims, roam, Record.swap, change_contracts, relay, use_tokens:
         part(r)
     r.note("sweep")
     r.show(DOCUMENT, state={"ims": {"repositoryData": [{"sequenceNumber": 0, "serviceData": "<v>2</v>"}]}})

@@ -179,7 +179,7 @@ class Customers:
 
     async def agree(self, dropping: bool = False, insisting: bool = True) -> None:
         partners = [{"plmns": [CAPPED], "maxDownlink": next(self._values)}, {"plmns": [DROPPED], "deny": dropping}]
-        await (self._insist if insisting else self._call)(f"PUT {AGREEMENT}", {"default": "deny", "partners": partners})
+        await (self.insist if insisting else self._call)(f"PUT {AGREEMENT}", {"default": "deny", "partners": partners})
 
     async def _renegotiate(self) -> None:
         while await self.turn(-1, 8):

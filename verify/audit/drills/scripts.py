@@ -6,6 +6,7 @@ from ..clients import TIMEOUT_SECONDS
 from .customers import DOCUMENTS, EDITED, JUMPERS
 from .moat import Moat
 from .stage import Stage
+from .tokens import Tokens, move_audit_logs
 
 
 async def disasters(s: Stage) -> None:
@@ -73,19 +74,37 @@ async def decline(s: Stage) -> None:
             await s.play(8)
 
 
+async def _lose_sites(s: Stage) -> None:
+    await s.play(10, harmless=True)
+    for harm in s.rng.sample(["kill {0}", "pause {0}", "split {0} {1},{2}", "wipe {0}", "reboot {0}"], 5):
+        seconds, sites = s.rng.uniform(3, 7), s.rng.sample("abc", 3)
+        await s.play(seconds, harm.format(*sites), relays=s.customers.agents_at("".join(sites[1:])))
+        await s.play(3, "up")
+    s.customers.held.clear()  # No promise covers a second lost disk.
+    await s.play(1, "wipe a", "kill b", "kill c")
+    await s.play(15, "up")
+
+
 async def outages(s: Stage) -> None:
     """Each site in turn is lost in some way, and then partitions move."""
-    async with s.in_service(await s.found()) as customers:
-        await s.play(10, harmless=True)
-        for harm in s.rng.sample(["kill {0}", "pause {0}", "split {0} {1},{2}", "wipe {0}", "reboot {0}"], 5):
-            seconds, sites = s.rng.uniform(3, 7), s.rng.sample("abc", 3)
-            await s.play(seconds, harm.format(*sites), relays=customers.agents_at("".join(sites[1:])))
-            await s.play(3, "up")
-        customers.held.clear()  # No promise covers a second lost disk.
-        await s.play(1, "wipe a", "kill b", "kill c")
-        await s.play(15, "up")
+    async with s.in_service(await s.found()):
+        await _lose_sites(s)
         await s.play(3, "grow b", harmless=True)
         await s.play(3, "shrink b", harmless=True)
+
+
+async def rights(s: Stage) -> None:
+    """Tokens are created, used and revoked through the same losses."""
+    admin = await s.found()
+    await s.do("down")
+    move_audit_logs(s.lab)
+    await s.do("up")
+    async with s.in_service(admin) as customers, asyncio.TaskGroup() as group:
+        tokens = Tokens(s.lab, customers)
+        playing = group.create_task(tokens.play())
+        await _lose_sites(s)
+        playing.cancel()
+        await tokens.read_back()
 
 
 async def lost_nodes(s: Stage, options: str = "") -> None:
@@ -154,4 +173,4 @@ async def slow_nodes(s: Stage) -> None:
         await s.play(8, harmless=True)
 
 
-DRILLS = {drill.__name__: drill for drill in (disasters, decline, outages, lost_nodes, standbys, slow_nodes)}
+DRILLS = {drill.__name__: drill for drill in (disasters, decline, outages, rights, lost_nodes, standbys, slow_nodes)}

@@ -6,7 +6,7 @@ from ...checks.verdicts import Verdicts
 from ...record import Event
 from ..contracts import CONTRACTS
 from ..gx import SESSIONS
-from . import contracts, data, feed, gx, roaming, service, sh, vectors
+from . import contracts, data, feed, gx, roaming, service, sh, tokens, vectors
 from .log import Log
 from .registers import Registers
 
@@ -34,6 +34,12 @@ PROMISES = {
     "relayed_once": "it arrives three times at most, and each repeat has the T flag",
     "relayed_back": "it gets its target's answer or 3002, unless its connection ends",
     "failover": "a routed request succeeds while a target is in reach",
+    "token_works": "a token works at every site, until it expires or is revoked",
+    "roles": "a token does what its role may and no more, and a tenant sees only its own subscribers",
+    "expiry": "an expired token gets 401",
+    "revocation": "a revoked token gets 401, and its feed ends, unless the site is cut off",
+    "refused_write": "a token that lacks the right stores nothing",
+    "audit_log": "the audit log has each change, look-up and refusal through kills and rotation, and no secret",
     "alone": "a site or node that is cut off answers nothing but AIRs, on Cx and Sh too",
     "load": "the background load finds no violation",
     "split": "every running node authenticates in a split",
@@ -46,6 +52,7 @@ def judge(events: Iterable[Event]) -> Verdicts:
     log, verdicts = Log(events), Verdicts()
     service.check(log, verdicts)
     contracts.check(log.split_off(CONTRACTS), verdicts)
+    tokens.check(log, verdicts)
     gx.check(log.split_off(SESSIONS), verdicts)
     vectors.check(log, verdicts)
     registers = Registers(log)

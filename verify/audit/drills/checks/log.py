@@ -7,7 +7,7 @@ import re
 from collections import defaultdict
 from collections.abc import Iterable
 from dataclasses import dataclass
-from typing import Any, NamedTuple
+from typing import Any, NamedTuple, Protocol
 
 from ... import diameter as d
 from ...record import Event
@@ -74,6 +74,15 @@ class Restore(NamedTuple):
         return self.only is None or index in self.only
 
 
+class Request(Protocol):
+    @property
+    def sent(self) -> float: ...
+    @property
+    def answered(self) -> float: ...
+    @property
+    def agent(self) -> int: ...
+
+
 class Isolation(NamedTuple):
     """These agents were cut off between `start` and `sure`, and joined again between `until` and `healed`."""
 
@@ -124,12 +133,12 @@ class Log:
             log.calls = [each for each in log.calls if (each.index in indexes) == taken]
         return part
 
-    def promised_for(self, each: Exchange) -> dict[str, Any]:
+    def promised_for(self, each: Request) -> dict[str, Any]:
         """What the step promises in which it was answered, or else sent."""
         time = each.answered if each.answered < math.inf else each.sent
         return next((promised for end, start, _, promised in self.notes["step"] if start <= time < end), {})
 
-    def may_be_alone(self, each: Exchange) -> bool:
+    def may_be_alone(self, each: Request) -> bool:
         own = (cut for cut in self.isolations if each.agent in cut.agents)
         return any(cut.start < each.answered and each.sent < cut.healed + RELINK_SECONDS for cut in own)
 
