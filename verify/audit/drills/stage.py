@@ -58,6 +58,7 @@ class Stage:
                 await customers.repeat_open_swaps()
                 self.recorder.note("sweep")
                 await customers.read_back(customers.known)
+            await asyncio.sleep(TIMEOUT_SECONDS)  # That step's last relayed requests get their answers.
             for task in tasks:
                 task.cancel()
 

@@ -71,7 +71,7 @@ class _Reader:
             case {"type": "item" | "catalogue"} if cap := re.search(r'"maxDownlink": (\d+)', json.dumps(line)):
                 values = {CAP: cap[1]}
         self._mirror |= values
-        self._heard |= values.items()
+        self._heard.update(values.items())
         if "imsi" in line:
             last = self._indexes.get(subject := (line["type"], line["imsi"]), 0)
             self._verdicts.hold("feed_order", line["index"] >= last, time, last, line)
