@@ -179,6 +179,14 @@ public final class Load implements AutoCloseable {
     return ask(worker -> worker.checker.violations()).stream().mapToLong(Long::longValue).sum();
   }
 
+  /** The first few violations of each promise that each thread has found so far, a line each. */
+  List<String> evidence() {
+    return ask(worker -> worker.checker.verdicts()).stream()
+        .flatMap(List::stream)
+        .flatMap(verdict -> verdict.evidence().stream().map(line -> verdict.promise() + " " + line))
+        .toList();
+  }
+
   /**
    * Stops the traffic, waits for its answers, asks every site where subscribers are, waits for the
    * last cancels, and judges. Repair the faults first: cancels cannot arrive without two sites.

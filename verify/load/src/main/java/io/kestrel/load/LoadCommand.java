@@ -1,5 +1,6 @@
 package io.kestrel.load;
 
+import java.util.HashSet;
 import io.kestrel.load.report.LoadReport;
 import io.kestrel.load.report.Shortfall;
 import io.kestrel.load.workload.Rates;
@@ -68,6 +69,8 @@ public final class LoadCommand implements Callable<Integer> {
   private @Nullable Path reportDir;
 
   @Mixin private LoadOptions options = new LoadOptions();
+
+  private final Set<String> printed = new HashSet<>();
 
   @Override
   public Integer call() throws IOException, InterruptedException {
@@ -139,6 +142,10 @@ public final class LoadCommand implements Callable<Integer> {
       Thread.sleep(Duration.ofSeconds(1));
       long violations = load.violations();
       err.println(load.progress() + (violations > 0 ? "  VIOLATIONS " + violations : ""));
+      // A run that is killed prints no verdict.
+      if (violations > 0) {
+        load.evidence().stream().filter(printed::add).forEach(err::println);
+      }
       err.flush();
     }
   }
