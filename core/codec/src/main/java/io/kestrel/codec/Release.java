@@ -6,7 +6,7 @@ package io.kestrel.codec;
  * @param level the highest that it knows
  */
 public record Release(String version, Level level) implements Encodable {
-  public static final Release CURRENT = new Release("0.8.0-dev", Level.LATEST);
+  public static final Release CURRENT = new Release("0.8.0", Level.LATEST);
 
   /** The only release that has links with this one and does not state its version. */
   public static final Release PREVIOUS = new Release("0.7.0", Level.V6);

@@ -1,6 +1,5 @@
 package io.kestrel.load;
 
-import java.util.HashSet;
 import io.kestrel.load.report.LoadReport;
 import io.kestrel.load.report.Shortfall;
 import io.kestrel.load.workload.Rates;
@@ -9,6 +8,7 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
