@@ -78,6 +78,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [The heap's size, and what filled its old generation](heap.md)
 - [Trunks](trunks.md)
 - [Packets for each process](packets.md)
+- [Uneven threads](uneven-threads.md)
 - [Bytes for a ULR](bytes-for-a-ulr.md)
 - [Narrower rows](row-layout.md)
 - [The log, the witness and the tables](storage.md)
@@ -99,6 +100,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [A backup of one moment, across 256 logs](backup-cut.md)
 - [The change feed](change-feed.md)
 - [Continuous backup, and a restore to a time](continuous-backup.md)
+- [Tokens, roles and the audit log](rights.md)
 
 ## The code, and upgrades
 
@@ -123,4 +125,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [The audit of level 7](audit-of-level-7.md)
 - [The audit of lost nodes and swaps](audit-of-healing-and-swaps.md)
 - [The audit of backups, the feed and Sh](audit-of-backups-feed-and-sh.md)
+- [The audit of new keys, rights and the relay](audit-of-keys-rights-and-the-relay.md)
+- [The reason of a refusal](reasons-of-refusals.md)
+- [Reading the manual as a newcomer](reading-the-manual.md)
 - [The time that the tests take](test-time.md)
