@@ -14,7 +14,7 @@ from .lab import CHECKOUT, GOLD, THIS_RELEASE, Lab
 
 FIXTURES = CHECKOUT / "verify/system-tests/src/test/fixtures"
 LOAD = "load --mmes 3 --threads 1 --warm-up 0"
-SHOWN = ["catalogue", *(f"subscribers/{imsi_of(index)}" for index in range(98))]
+SHOWN = ["catalogue", "tokens", *(f"subscribers/{imsi_of(index)}" for index in range(98))]
 IGNORES_ITS_BAR, OWED_A_CANCEL, DELETED, CHANGED = map(imsi_of, (2, 3, 98, 99))
 
 
@@ -26,6 +26,8 @@ def use_every_record(lab: Lab, name: str, first: int) -> None:
     lab.api(f"apns/{name}", "PUT", {"gateway": "192.0.2.17", "chargingCharacteristics": "0400"})
     lab.api(f"ims/{name}", "PUT", {"domain": "ims.example.org", "offlineCharging": ["aaa://cdf.example.org"]})
     lab.api(f"profiles/{name}", "PUT", {"roaming": name, "ims": name, "deniedRats": ["geran"], "rfsp": 7})
+    token = {"name": name, "role": "care", "expires": "2099-01-01T00:00:00Z", "imsiPrefixes": ["00101"]}
+    lab.api("tokens", "POST", token)
     document = {"serviceIndication": name, "serviceData": "<ServiceData><simservs/></ServiceData>"}
     own = {"profile": name, "extraApns": [name], "ims": {"stnSr": "4478", "repositoryData": [document]}}
     lab.api(traveller, "PATCH", own)

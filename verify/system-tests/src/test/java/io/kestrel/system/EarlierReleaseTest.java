@@ -39,7 +39,8 @@ import org.junit.jupiter.params.provider.CsvSource;
   "0.5.0, 52, mme-1, 001010000000002, 0",
   "0.6.0, 41, mme-0, 001010000000002, 0",
   "0.7.0-dev, 50, mme-2, 001010000000002, 1",
-  "0.7.0, 77, mme-2, 001010000000002, 1"
+  "0.7.0, 77, mme-2, 001010000000002, 1",
+  "0.8.0, 171, mme-2, 001010000000002, 1"
 })
 @Timeout(value = 4, unit = TimeUnit.MINUTES, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class EarlierReleaseTest {
