@@ -195,6 +195,7 @@ public final class Cscfs {
         user,
         site,
         CxMessages.putRestoration(sar),
+        Purpose.INHERITS,
         (call, answer, reply) -> {
           profiles.put(new Holding(scscf, user), chargingAddressIn(answer));
           succeed(call, reply, CxMessages.restorationMarkIn(answer));
@@ -226,7 +227,7 @@ public final class Cscfs {
         user,
         site,
         mar,
-        auts.length > 0,
+        auts.length > 0 ? Purpose.RESYNCHRONISES : Purpose.PLAIN,
         (call, answer, reply) -> {
           byte[] vector = CxMessages.vectorIn(answer);
           long sqn = sims.verifyUtran(user, vector, 0);
@@ -245,13 +246,19 @@ public final class Cscfs {
         });
   }
 
+  private enum Purpose {
+    PLAIN,
+    RESYNCHRONISES,
+    INHERITS
+  }
+
   private interface Reader {
     void read(long call, Message success, Reply reply);
   }
 
   private Reply ask(
       Procedure procedure, int scscf, int user, int site, MessageWriter request, Reader reader) {
-    return ask(procedure, scscf, user, site, request, false, reader);
+    return ask(procedure, scscf, user, site, request, Purpose.PLAIN, reader);
   }
 
   private Reply ask(
@@ -260,7 +267,7 @@ public final class Cscfs {
       int user,
       int site,
       MessageWriter request,
-      boolean hasAuts,
+      Purpose purpose,
       Reader reader) {
     Leg leg = port(scscf).legTo(site);
     if (leg == null) {
@@ -272,7 +279,7 @@ public final class Cscfs {
         request.end().toBytes(),
         Mme.PATIENT_NANOS,
         answer -> {
-          Outcome outcome = outcomeOf(procedure, hasAuts, answer);
+          Outcome outcome = outcomeOf(procedure, purpose, answer);
           if (answer != null && outcome == Outcome.SUCCESS) {
             reader.read(call, answer, reply);
           } else {
@@ -287,17 +294,15 @@ public final class Cscfs {
    * These peers get 3004 and 3002, so 5012 only refuses the AUTS of a replaced S-CSCF. Like 5003
    * and 5005, it says that nothing has happened.
    */
-  private static Outcome outcomeOf(Procedure procedure, boolean hasAuts, @Nullable Message answer) {
+  private static Outcome outcomeOf(Procedure procedure, Purpose purpose, @Nullable Message answer) {
     Result result = answer == null ? Result.NONE : Result.of(answer);
-    if (result.equals(
-        procedure == Procedure.QUERY_SCSCF
-            ? CxMessages.NOT_REGISTERED
-            : Result.ERROR_IN_ASSIGNMENT_TYPE)) {
+    if ((procedure == Procedure.QUERY_SCSCF && result.equals(CxMessages.NOT_REGISTERED))
+        || (purpose == Purpose.INHERITS && result.equals(Result.ERROR_IN_ASSIGNMENT_TYPE))) {
       return Outcome.SUCCESS;
     }
     return result.equals(CxMessages.ALREADY_REGISTERED)
             || result.equals(Result.AUTHORIZATION_REJECTED)
-            || (hasAuts
+            || (purpose == Purpose.RESYNCHRONISES
                 && answer != null
                 && result.equals(Result.UNABLE_TO_COMPLY)
                 && Refusals.namesOtherScscf(answer))

@@ -110,6 +110,19 @@ class ImsTrapsTest {
   }
 
   @Test
+  void soDoesOneWhoseSaasTookTwoConnections() {
+    tell((story, cscfs) -> {
+      story.succeed(cscfs.challenge(0, USER, C));
+      story.succeed(cscfs.register(0, USER, C));
+      story.succeed(cscfs.challenge(1, USER, A));
+      story.succeed(cscfs.register(1, USER, A));
+      story.run(2000);
+      story.succeed(cscfs.challenge(0, USER, C));
+      story.succeed(cscfs.register(0, USER, C));
+    });
+  }
+
+  @Test
   void anAbridgedMarThatAnotherOvertakesIsSentAgainInFull() {
     for (int site : List.of(A, B, C)) {
       tell((story, cscfs) -> {

@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Which tokens a site takes beside a split, a takeover and a late call. */
 class TokenTrapsTest {
@@ -49,6 +50,21 @@ class TokenTrapsTest {
       s.world.poll(s.cluster::isServing, 30 * TokenWatch.LEASE_NANOS);
       assertThat(show(s, C, old)).isEqualTo(Verdict.REFUSED);
       assertThat(show(s, C, late)).isEqualTo(Verdict.TAKEN);
+    });
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "It could only refuse all tokens: journal/rights.md",
+      withExceptions = AssertionError.class)
+  @FailsOnlyWith("\\[the revoked token]")
+  void aSiteThatIsCutOffTakesNoRevokedToken() {
+    Story.tell(s -> {
+      AccessToken token = create(s, A, "crm");
+      s.run(500);
+      s.network.isolate(C);
+      revoke(s, A, token);
+      assertThat(show(s, C, token)).as("the revoked token").isNotEqualTo(Verdict.TAKEN);
     });
   }
 
