@@ -36,7 +36,7 @@ probes, 11 lost retransmissions and 3 time-outs. The last kinds take 120 ms to o
 So the receiver now names a piece that later ones have passed, and the sender writes a copy on another connection. It keeps its last 2 MiB for that and needs no acknowledgements: what it no longer has, TCP still delivers.
 The copies added no measurable bytes. The wait before asking began as three quarters of a round trip. It is now a third, which brings the copy just behind TCP's quick repair, because p99 at 0.1% had no margin.
 
-[Performance](../docs/performance.md#lossy-links) has the final figures, of `a22d261`, by when a ULR also took fewer bytes. So the shorter wait's own gain is not known. With 20 ms of jitter it makes needless copies, about 6% of the bytes.
+[Another entry](earlier-releases.md#lossy-links) has the final figures, of `a22d261`, by when a ULR also took fewer bytes. So the shorter wait's own gain is not known. With 20 ms of jitter it makes needless copies, about 6% of the bytes.
 Beside those runs the old links were tried at 0.01%, and failed 55% of the attaches. The one cluster that failed requests at 1% had a generator 178 ms late, on a machine that lost two cores to its host; 39 elections were won there.
 
 ## The price

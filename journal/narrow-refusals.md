@@ -67,7 +67,7 @@ The wait is now 1.24 s, which leaves the ULR four round trips to commit within i
 
 ## Measured
 
-The [manual](../docs/performance.md#a-sites-death) has a site's death beside 0.6.0. Two kills at three times the peak show what dating does, though their builds and labs differ: without it 159 ordinary
+[Another entry](earlier-releases.md#a-sites-death) has a site's death beside 0.6.0. Two kills at three times the peak show what dating does, though their builds and labs differ: without it 159 ordinary
 ULRs from the dead site failed, and with it none.
 
 `experiments/cancel-order/measure.py` ran twice over TCP and in part over TLS, on 16 cores with a load average of about 100. No case had a reset or a wrong belief.

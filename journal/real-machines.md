@@ -565,7 +565,7 @@ did not run, and only 1,083 held vectors were checked. The second load would not
 
 ## The storm on trunks
 
-Commit `1d93396`. The figures are in `docs/performance.md`. The last storm here had 31% on time, and we did not know how much of that was ours.
+Commit `1d93396`. The figures are in [another entry](earlier-releases.md#real-machines). The last storm here had 31% on time, and we did not know how much of that was ours.
 
 | Step, each for about 20 s with 2 to 4 million subscribers | On time |
 |---|---|
@@ -591,7 +591,7 @@ the rate, and did not confirm it.
 
 ### Power loss, with the audit
 
-The plan of `docs/performance.md` ran on `cc57da8` and on `1d93396`, each with agents inside and separate. All 20 of the audit's checks that it tests held in all four runs. On `1d93396` the audit read back 38,000 acknowledged changes in each shape, and the load checked 168 million SQNs.
+The plan of [another entry](earlier-releases.md#real-machines) ran on `cc57da8` and on `1d93396`, each with agents inside and separate. All 20 of the audit's checks that it tests held in all four runs. On `1d93396` the audit read back 38,000 acknowledged changes in each shape, and the load checked 168 million SQNs.
 Registration elsewhere took at most 0.31 s when a site or a node lost power with a majority left.
 
 - **A reboot while a site is away failed AIRs on `1d93396`:** about 5,000 in the 3 s after the first such loss, in both shapes. The load saw none there on `cc57da8`. It was not traced.

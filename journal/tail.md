@@ -176,7 +176,7 @@ Connections are dealt out in turn, whatever their traffic. Every thread takes 80
 
 ### Eight times
 
-With [96 partitions](partition-count.md), the slower checkpoints and a cheaper request, commit 58b11004 [held eight times for ten minutes](../docs/performance.md#highest-rate). Its host was quiet, and 0.7.0 had 86% on time there.
+With [96 partitions](partition-count.md), the slower checkpoints and a cheaper request, commit 58b11004 [held eight times for ten minutes](earlier-releases.md#before-the-last-changes-of-080). Its host was quiet, and 0.7.0 had 86% on time there.
 Ten times needs a fifth less time for a request. Of a node's four cores, the shards now take 3.56, the log's threads 0.30 and the snapshots' 0.07. A fifth of the shards' time is spent on sockets.
 
 A site's return then took 16.8 s, where an earlier run had 10.8. Its log still held the end of the lab's import. A whole lab's first start after an import took 17 s both before and after these changes, which speaks against them as the cause.

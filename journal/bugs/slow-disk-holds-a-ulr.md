@@ -2,7 +2,7 @@
 
 **Partly fixed,** from level 7 on. The simulator's case passes, but real processes still show the wait.
 
-**Found by** the [measurement of a slow disk](../../docs/performance.md#a-slow-disk): a few ULRs in 200,000 took up to 3.2 s with their repeats.
+**Found by** the [measurement of a slow disk](../earlier-releases.md#a-slow-disk): a few ULRs in 200,000 took up to 3.2 s with their repeats.
 
 **How it showed.** In the simulator, a follower's flushes begin to take 2 s while one phone goes back and forth between two MMEs through that site. In 9 of 12 runs one of eight ULRs failed, and the longest took about 1 s. With the slow disk at the owner, none failed.
 
