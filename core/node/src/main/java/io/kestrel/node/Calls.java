@@ -94,7 +94,9 @@ final class Calls {
       reply.accept(Refusal.NOT_HERE.answer());
     } else if (context.nanosSince(arrivedNanos) > context.timings.callNanos()) {
       context.count(Stat.CALLS_EXPIRED);
-      reply.accept(Refusal.BUSY.answer());
+      // Our clock may have jumped. Another try of an AIR is harmless, so its agent judges the age.
+      boolean declines = request instanceof Request.Authenticate && !partition.isCutOff();
+      reply.accept((declines ? Refusal.NOT_HERE : Refusal.BUSY).answer());
     } else {
       partition.serve(request, arrivedNanos, reply);
     }

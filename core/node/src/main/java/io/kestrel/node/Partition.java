@@ -484,7 +484,7 @@ final class Partition implements Checkpoints.Subject {
         || (shard.log.isTooSlowToOwn() && replica.owner() == Replica.NO_OWNER);
   }
 
-  private boolean isCutOff() {
+  boolean isCutOff() {
     return context.listenedNanos() - inTouchNanos
         > context.timings.electionNanos() - context.timings.suspectNanos();
   }
