@@ -85,6 +85,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [Our table against RocksDB](table-against-rocksdb.md)
 - [Scaling to 16 nodes a site](scaling.md)
 - [Four nodes a site, and 200 million subscribers](two-hundred-million.md)
+- [Figures of earlier releases](earlier-releases.md)
 
 ## Provisioning and backups
 
