@@ -1,6 +1,27 @@
 # The full audit exits 1
 
-**Found by.** Both default campaigns on a5e13817: seed 1 with agents inside the nodes, and seed 2 with separate agents. They had 108 faults and 2.9 million first transmissions.
+**Found by.** Both default campaigns on 66ed0a41, in [the check of 0.8.0](../check-of-0.8.0.md). They had 120 faults and 3.1 million first transmissions, on 12 virtual cores each.
+
+No SQN repeated, no vector was refused beyond the stated limits, nothing acknowledged was lost, and no query named a replaced MME. The nine violations are failed or slow requests.
+
+| Violation | Inside | Separate | What the record shows | Cause |
+|---|---|---|---|---|
+| A PUT with a number had no answer in 3 s | 2 | 0 | Another site was starting, in `old_disk` and `reboots_beside_dead_site`. | Not traced |
+| The same in `mistaken_commands` | 0 | 2 | They claimed one number at two sites, 12 ms apart. | Not traced. They seem to block each other. |
+| A NOR got 3002 as its site grew | 1 | 0 | `unconfirmed`, after 0.22 s | Probably its partition's move |
+| A GET's connection was reset in a rolling restart | 0 | 1 | It was sent in the millisecond in which an agent of its site began to stop. | [A stop drops a call](stop-drops-api-calls.md) |
+| An SRR got 3004 in `loss_and_kill` | 0 | 2 | `node_busy`, both at one instant, within a second of the kill | Probably a takeover on lossy links |
+| A registration took 1.07 s there | 0 | 1 | Its first ULR got 3002 with `unconfirmed`. | The same |
+
+The audit's marks took 143 refusals after [a lost cancel](cancel-of-unknown-fate.md), and each run's [reboot at a lone site](reboot-at-a-lone-site.md).
+
+The upgrade from 0.7.0 had 90 failed requests. Of those, 90 are ULRs that got 3002 beside their own successful retransmission, as described below.
+
+**State.** Open. None of the nine has a test.
+
+## Before refusals named their reason
+
+Both default campaigns ran on a5e13817: seed 1 with agents inside the nodes, and seed 2 with separate agents. They had 108 faults and 2.9 million first transmissions.
 They ran side by side on 13 and 14 virtual cores of their own, which one sample showed 18 to 50% idle. Other work had the machine's last five.
 
 No SQN repeated, no vector was refused beyond the stated limits, nothing acknowledged was lost, and no query named a replaced MME. The seven violations are failed requests.
