@@ -22,7 +22,8 @@ Nothing polls. A replica already knows how long ago it was last current, for the
 and uses that answer until the copy's knowledge is a second old. A revocation waits that second out before it answers. A token that the copy lacks goes to the owner, so
 a new one works at once. One such round runs at a time, so a flood of wrong tokens costs two reads a round trip.
 
-A site that is cut off could refuse every token, or go by its copy. It goes by its copy: that is when operators need its status and its local backup, and it can store nothing.
+A site that is cut off could refuse every token, or go by its copy. It goes by its copy: that is when operators need its status and its local backup.
+We thought that it could store nothing. The drill then had a revoked token's PUT admitted there, and stored 2.2 s later as the links returned. So a change now needs the owner's word on its token. Only a waiver cannot wait for that.
 An unknown token gets 503 there, since a follower gives up at 401 but turns to another site at 503. An unconfirmed list is never cached.
 
 One run on a lab of three sites, 60 ms apart by round trip, on three crowded cores, with `curl`:

@@ -1,5 +1,6 @@
 package io.kestrel.admin.access;
 
+import java.util.regex.Pattern;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNullElse;
 
@@ -21,6 +22,10 @@ public final class TokenCheck {
 
   private static final String SCHEME = "Bearer ";
   private static final String ADMISSION = "admission";
+
+  /** The calls beside reads that a site must serve when it is the last one left. */
+  private static final Pattern NEEDS_NO_OWNER =
+      Pattern.compile("/v1/(backup|sites/[^/]+/waive|subscribers/[^/]+/trace)");
 
   private record Admission(TokenCheck by, long nanos) {}
 
@@ -46,7 +51,7 @@ public final class TokenCheck {
             : "";
     Holder holder =
         inFile(secret)
-            .or(() -> inCluster(secret))
+            .or(() -> inCluster(http, secret))
             .orElseThrow(() -> unauthorized(http, "a valid bearer token is needed"));
     if (System.currentTimeMillis() >= holder.expiresMillis()) {
       AuditLog.noteExpired(http, holder);
@@ -85,13 +90,21 @@ public final class TokenCheck {
     return Optional.ofNullable(found).map(Holder::of);
   }
 
-  private Optional<Holder> inCluster(String secret) {
+  private Optional<Holder> inCluster(Context http, String secret) {
     if (!secret.startsWith(TokenSecrets.PREFIX)) {
       return Optional.empty();
     }
     String hash = TokenSecrets.hash(secret);
     if (cluster.runAll(List.of(done -> watch.check(hash, done))).getFirst()
         instanceof Answer.Tokens copy) {
+      // The token may have been revoked, and the links may return in time for its write.
+      if (copy.stalenessNanos() == TokenWatch.UNCONFIRMED
+          && !isRead(http)
+          && !NEEDS_NO_OWNER.matcher(http.path()).matches()) {
+        throw new ApiException(
+            ApiException.UNAVAILABLE,
+            "nothing was changed, since the owner cannot be asked about this token: use another site, or a token in a file");
+      }
       return copy.list().withHash(hash).map(Holder::of);
     }
     throw new ApiException(
