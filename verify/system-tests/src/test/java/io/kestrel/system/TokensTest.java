@@ -130,6 +130,23 @@ class TokensTest {
     }
   }
 
+  @Test
+  void aSiteThatIsCutOffBeginsNoChangeForAToken() throws Exception {
+    Path token = create("night", "operator");
+    try (AdminClient api = as(token)) {
+      lab.ok("lab split a,c b");
+      // Any other refusal would come from a write that had begun.
+      OperatedLab.await(
+          "the token's lease has ended",
+          () -> call(api, "PATCH", "subscribers/001010000000003", Map.of("barred", true))
+              .contains("cannot be asked about this token"));
+      succeed(token, "backup --local", work.resolve("local.backup"));
+    } finally {
+      lab.ok("lab heal");
+      lab.ok("lab up");
+    }
+  }
+
   private static Path create(String name, String role) {
     Path file = work.resolve(name + ".token");
     lab.ok("token create " + name + " --expires 1h --role " + role + " --out", file);
