@@ -2,7 +2,7 @@
 
 A model that had written none of the product ran [the audit](../verify/audit/README.md): both campaigns, an upgrade from 0.7.0, and all seven drills. Each ran once, on 66ed0a41. None had the later fix 95ff3ba9.
 
-No SQN repeated, nothing acknowledged was lost, and no query named a replaced MME. **The drills found three kinds of wrong answer, and all are open.**
+No SQN repeated, nothing acknowledged was lost, and no query named a replaced MME. **The drills found three kinds of wrong answer, and all but [the write of a revoked token](rights.md) are open.**
 
 | Run | Cores | Diameter requests | Exit | Violations |
 |---|---|---|---|---|

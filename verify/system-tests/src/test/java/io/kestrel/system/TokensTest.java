@@ -138,8 +138,9 @@ class TokensTest {
       // Any other refusal would come from a write that had begun.
       OperatedLab.await(
           "the token's lease has ended",
-          () -> call(api, "PATCH", "subscribers/001010000000003", Map.of("barred", true))
-              .contains("cannot be asked about this token"));
+          () ->
+              call(api, "PATCH", "subscribers/001010000000003", Map.of("barred", true))
+                  .contains("cannot be asked about this token"));
       succeed(token, "backup --local", work.resolve("local.backup"));
     } finally {
       lab.ok("lab heal");

@@ -1,6 +1,5 @@
 package io.kestrel.admin.access;
 
-import java.util.regex.Pattern;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNullElse;
 
@@ -14,6 +13,7 @@ import java.security.MessageDigest;
 import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
+import java.util.regex.Pattern;
 
 /** Finds each request's {@link Holder}, among the tokens in files and those of the cluster. */
 public final class TokenCheck {
