@@ -71,7 +71,7 @@ time out and move 70,000 requests at once. **No AIR or SRR failed in any run,** 
 | Failed ULRs, first sent to a | | 76, 117, 91 | 54, 82, 37 | 750, 733 | 756, 759 |
 
 - The silent death misses its goal while the moved requests drain, and has only two runs.
-- The ULRs at healthy sites are [returns past a lost cancel](../docs/corner-cases.md#a-phone-that-returns-during-a-failure), which go on for 12 s. Those from a are [retransmissions](../docs/connecting.md#retransmissions).
+- The ULRs at healthy sites are [returns past a lost cancel](../docs/corner-cases.md#a-phone-that-returns-during-a-failure), which go on for 12 s. Those from a are [retransmissions](../docs/diameter.md#retransmissions).
   Most of the latter after a silent death are of racing phones, which had registered elsewhere meanwhile. More phones would have moved lately in a longer run.
 - One kill at the storm's rate (`--scale 3`) had `oneIdCounter` set. Registration resumed in 0.27 s, with an attach p99 of 282 ms at the healthy sites. There 17 ULRs failed, and from a only 51 of racing phones.
 

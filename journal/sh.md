@@ -126,3 +126,5 @@ Two later changes were timed only together with those.
 
 We had expected less. So near capacity the profiler itself makes attaches late, and only the first two rows compare.
 The rest of the profile is flat. Not tried: larger blocks for restoration data, whose chain costs a miss for each 60 bytes, and a faster compressor.
+
+Commit 44340756 then had only 75% on time for 30 s, with no profiler, 0.2% stolen and no failed request. It ran on another host, on a lab that had just carried ten minutes at eight times the peak, so most phones had an MME to cancel. We have not told those causes from the code.

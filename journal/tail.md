@@ -181,3 +181,5 @@ Ten times needs a fifth less time for a request. Of a node's four cores, the sha
 
 A site's return then took 16.8 s, where an earlier run had 10.8. Its log still held the end of the lab's import. A whole lab's first start after an import took 17 s both before and after these changes, which speaks against them as the cause.
 The builds did not alternate. One import of 4 million rows into an empty lab ran at 150,000 a second, and the command itself used 1.2 cores.
+
+Commit 44340756 did not repeat the ten minutes. It had 99.4 to 99.9% in three runs of 12 s on one host, and 92.7% for ten minutes on another, where 385,434 requests failed. Stolen time was 0.1%, so that figure does not show whether a host is fast enough. The two commits have yet to run alternately.
