@@ -13,13 +13,15 @@ public enum Level {
   V5(5),
   /** Release 0.7.0. */
   V6(6),
-  V7(7);
+  /** Release 0.8.0. */
+  V7(7),
+  V8(8);
 
   /** The lowest at which this release runs a cluster. */
   public static final Level OLDEST = V6;
 
   /** The highest that this release knows. */
-  public static final Level LATEST = V7;
+  public static final Level LATEST = V8;
 
   private static final Level[] ALL = values();
 

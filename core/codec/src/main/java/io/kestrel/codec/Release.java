@@ -6,10 +6,10 @@ package io.kestrel.codec;
  * @param level the highest that it knows
  */
 public record Release(String version, Level level) implements Encodable {
-  public static final Release CURRENT = new Release("0.8.0", Level.LATEST);
+  public static final Release CURRENT = new Release("0.8.1", Level.LATEST);
 
   /** The only release that has links with this one and does not state its version. */
-  public static final Release PREVIOUS = new Release("0.7.0", Level.V6);
+  public static final Release OLDEST = new Release("0.7.0", Level.V6);
 
   /** A later release knows this one's highest level too, and that is all that matters here. */
   public static Release of(String version, int level) {

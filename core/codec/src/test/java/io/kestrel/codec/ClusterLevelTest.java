@@ -13,10 +13,10 @@ class ClusterLevelTest {
 
   @Test
   void theLastReleaseHearsNothingAndLosesItsLinksWhenTheLevelRises() {
-    Peer before = open(Release.PREVIOUS);
+    Peer before = open(Release.OLDEST);
     assertThat(before.closed).isFalse();
     level.raise(Level.V7);
-    Peer after = open(Release.PREVIOUS);
+    Peer after = open(Release.OLDEST);
     assertThat(List.of(before, after)).allMatch(peer -> peer.closed && peer.sent.isEmpty());
   }
 

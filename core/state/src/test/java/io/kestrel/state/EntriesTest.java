@@ -51,7 +51,7 @@ class EntriesTest {
           new Maintenance.EndSuspicion(1));
 
   @ParameterizedTest
-  @EnumSource(names = {"V6", "V7"})
+  @EnumSource(names = {"V6", "V7", "V8"})
   void everyChangeComesBackFromTheLogAsItCameFromTheLink(Level level) {
     List<Request.Change> changes = new ArrayList<>(ONE_OF_EACH);
     changes.add(new Maintenance.RaiseSurcharge(1, new Surcharge(2, 3), true));

@@ -63,7 +63,7 @@ public record RandomRun(
     World world = new World(seed, trace);
     Cluster cluster = new Cluster(world, shape(world, seed % HEALING_EVERY == 0));
     if (seed % UPGRADE_EVERY == 0) {
-      cluster.hosts().forEach(host -> host.install(Release.PREVIOUS));
+      cluster.hosts().forEach(host -> host.install(Release.OLDEST));
     }
     int subscribers = world.chance(0.5) ? world.between(4, 8) : 16;
     History history = new History(world, subscribers, cluster.shape().tuning());

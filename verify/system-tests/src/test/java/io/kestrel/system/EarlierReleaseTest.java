@@ -97,10 +97,10 @@ class EarlierReleaseTest {
       }
       Future<Run> playing = lab.play(1, 90);
       for (int repeat = 0; repeat < 2; repeat++) {
-        assertThat(lab.ok("cluster finalize")).isEqualTo("The cluster is at level 7.");
+        assertThat(lab.ok("cluster finalize")).isEqualTo("The cluster is at level 8.");
       }
       assertThat(lab.run("status").output())
-          .contains("Feature level: 7")
+          .contains("Feature level: 8")
           .doesNotContain("NOT_FINALIZED");
       Run load = playing.get();
       assertThat(lab.ok("audit")).contains("Compared 99 ", " 0 differ");

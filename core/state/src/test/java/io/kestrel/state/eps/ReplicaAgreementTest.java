@@ -71,11 +71,11 @@ class ReplicaAgreementTest {
     // Once a partition has the level, a proposer may still lag.
     boolean lags = index <= ENTRIES / 3 || random.nextInt(8) == 0;
     boolean isNew =
-        (command instanceof Command.Call(_, Request.Change change) && change.level() == Level.V7)
+        (command instanceof Command.Call(_, Request.Change change) && change.level() != Level.V6)
             || command instanceof Command.CoverWaiver
             || command instanceof Command.Disown
             || command instanceof Command.Call(int _, Maintenance.EndDoubt _);
-    Level level = lags && !isNew ? Level.V6 : Level.V7;
+    Level level = lags && !isNew ? Level.V6 : Level.LATEST;
     byte[] entry = Logged.proposal(command, level);
     long arrival = Math.max(0, index - 1 - (random.nextBoolean() ? 0 : random.nextInt(10)));
     new EntryTimes(

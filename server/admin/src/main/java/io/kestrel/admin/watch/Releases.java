@@ -42,7 +42,7 @@ public final class Releases {
     agents.forEach(name -> members.put(name, name.substring(0, name.lastIndexOf('-'))));
     reports.forEach((shard, report) -> {
       if (report.running().isEmpty()) {
-        hear(new Running(shard, Release.PREVIOUS));
+        hear(new Running(shard, Release.OLDEST));
       }
       report.running().forEach(this::hear);
     });

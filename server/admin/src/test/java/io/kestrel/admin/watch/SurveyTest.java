@@ -140,7 +140,7 @@ class SurveyTest {
             List.of(
                 new Running(A, Release.CURRENT),
                 new Running(new Endpoint(AGENT, 0, 1, 2), Release.CURRENT),
-                new Running(new Endpoint(AGENT, 2, 1, 0), Release.PREVIOUS)));
+                new Running(new Endpoint(AGENT, 2, 1, 0), Release.OLDEST)));
     var old = new Answer.Status(List.of(), List.of(), List.of(A), Level.V6, List.of());
     ClusterStatus status = seenFromA(Map.of(A, upgraded, B, old)).status();
     assertThat(status.processes())

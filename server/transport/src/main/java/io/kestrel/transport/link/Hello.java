@@ -71,7 +71,7 @@ record Hello(
         in.remaining() > 0 ? in.getAll(TrunkPlan.Ends::decode) : List.of(),
         in.remaining() > 0 ? in.getInt() : 0,
         in.remaining() > 0 ? in.getInt() : 0,
-        in.remaining() > 0 ? in.getString() : Release.PREVIOUS.version());
+        in.remaining() > 0 ? in.getString() : Release.OLDEST.version());
   }
 
   @Override

@@ -416,7 +416,7 @@ class LinksTest {
     byte[] bytes =
         Encoder.bytesOf(new Hello(6, 6, LOOP, SHARD, 16, 0, true, 0, List.of(), 0, 0, ""));
     Hello old = Hello.decode(new Decoder(bytes, 0, bytes.length - Integer.BYTES));
-    assertThat(old.release()).isEqualTo(Release.PREVIOUS);
+    assertThat(old.release()).isEqualTo(Release.OLDEST);
     Hello.of(SHARD, LOOP, settings, Level.V6, 0, List.of()).requireMatch(old);
     assertThatThrownBy(
             () -> Hello.of(SHARD, LOOP, settings, Level.V7, 0, List.of()).requireMatch(old))

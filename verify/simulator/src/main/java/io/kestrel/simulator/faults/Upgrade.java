@@ -62,7 +62,7 @@ final class Upgrade {
       return;
     }
     if (behind.isEmpty() || world.chance(0.2)) {
-      install(Release.PREVIOUS, world.pick(cluster.hosts()), "rolled back");
+      install(Release.OLDEST, world.pick(cluster.hosts()), "rolled back");
     } else if (world.chance(0.4)) {
       cluster
           .hosts(world.pick(behind).site())

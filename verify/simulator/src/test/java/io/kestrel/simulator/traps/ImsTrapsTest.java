@@ -316,7 +316,7 @@ class ImsTrapsTest {
         new Cluster(
             world,
             new Shape(1, 1, 1, 1, 28 * World.MS, World.MS, Tuning.DEFAULT, 1 << 16, 1 << 20));
-    cluster.hosts().forEach(host -> host.install(Release.PREVIOUS));
+    cluster.hosts().forEach(host -> host.install(Release.OLDEST));
     var history = new History(world, 1, Tuning.DEFAULT);
     var clients = Clients.create(world, cluster, history, 1, 1, false);
     var simulation = new Simulation(world, cluster, history, clients);

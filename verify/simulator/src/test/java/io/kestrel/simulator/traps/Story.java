@@ -108,7 +108,7 @@ final class Story {
 
   /** The cluster begins on the last release. */
   static void tellOfAnUpgrade(int nodesPerSite, Tuning tuning, Consumer<Story> plot) {
-    tell(shape(1, nodesPerSite, tuning), ALICE + 1, TELLINGS, Release.PREVIOUS, plot);
+    tell(shape(1, nodesPerSite, tuning), ALICE + 1, TELLINGS, Release.OLDEST, plot);
   }
 
   private static void tell(Shape shape, int subscribers, Consumer<Story> plot) {
