@@ -18,6 +18,7 @@ import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.CopyOutcome;
 import io.kestrel.protocol.Host;
 import io.kestrel.protocol.Notice;
+import io.kestrel.protocol.NoticeApplication;
 import io.kestrel.protocol.Refusal;
 import io.kestrel.protocol.Request;
 import io.kestrel.protocol.ToAgent;
@@ -89,10 +90,13 @@ final class Notices {
   }
 
   /**
-   * Whether an update that another host has answered may wait for its MME's return. A bar may not,
-   * nor one that a proxy filters out, since a cancel may get through in its place.
+   * Whether a notice that another host has answered may wait for its peer's return. An update with
+   * a bar may not, nor one that a proxy filters out, since a cancel may get through in its place.
    */
-  private static boolean mayWait(Notice.Update update, Message answer) {
+  private static boolean mayWait(Notice notice, Message answer) {
+    if (!(notice instanceof Notice.Update update)) {
+      return notice.application() == NoticeApplication.CX;
+    }
     return !update.subscription().barred()
         && NoticeResults.outcome(answer.command(), Result.orNone(answer)) != CopyOutcome.REJECTED;
   }
@@ -155,7 +159,7 @@ final class Notices {
         } else {
           noteMiss();
         }
-        if (deliver.notice() instanceof Notice.Update update && mayWait(update, answer)) {
+        if (mayWait(deliver.notice(), answer)) {
           shard.send(deliver.ended(CopyOutcome.UNDELIVERED));
         }
       } else {

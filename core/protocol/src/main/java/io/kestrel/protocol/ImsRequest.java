@@ -29,7 +29,7 @@ public sealed interface ImsRequest extends Request.Keyed {
   sealed interface ImsChange extends ImsRequest, Request.Change {
     @Override
     default Level level() {
-      return Level.V7;
+      return user().namesRequest() ? Level.V8 : Level.V7;
     }
   }
 
@@ -58,17 +58,49 @@ public sealed interface ImsRequest extends Request.Keyed {
     return request.asOfIndex() == 0 ? out.put(request.scscf()) : out;
   }
 
-  /** The identities that a request has, by the keys of {@link ImsIdentities}. */
-  record User(long imsi, long privateKey, long publicKey) implements Encodable {
+  /**
+   * The identities that a request has: its user's, by the keys of {@link ImsIdentities}, and from
+   * level 8 on its own.
+   *
+   * @param requestKey the same in every copy, or {@link #ABSENT}
+   * @param mayBeACopy whether it has the T flag, or was held up on its way
+   */
+  record User(long imsi, long privateKey, long publicKey, long requestKey, boolean mayBeACopy)
+      implements Encodable {
     public static final long ABSENT = 0;
 
+    /** Above any IMSI. It says that the last two fields follow. */
+    private static final long NAMES_REQUEST = 1L << 62;
+
+    public User(long imsi, long privateKey, long publicKey) {
+      this(imsi, privateKey, publicKey, ABSENT, false);
+    }
+
+    public boolean namesRequest() {
+      return requestKey != ABSENT;
+    }
+
+    /** Reads no further than the IMSI. */
+    public static long imsiIn(Decoder in) {
+      return in.getLong() & ~NAMES_REQUEST;
+    }
+
     static User decode(Decoder in) {
-      return new User(in.getLong(), in.getLong(), in.getLong());
+      long first = in.getLong();
+      return (first & NAMES_REQUEST) == 0
+          ? new User(first, in.getLong(), in.getLong())
+          : new User(
+              first & ~NAMES_REQUEST, in.getLong(), in.getLong(), in.getLong(), in.getBoolean());
     }
 
     @Override
     public void encode(Encoder out) {
-      out.putLong(imsi).putLong(privateKey).putLong(publicKey);
+      out.putLong(namesRequest() ? imsi | NAMES_REQUEST : imsi)
+          .putLong(privateKey)
+          .putLong(publicKey);
+      if (namesRequest()) {
+        out.putLong(requestKey).putBoolean(mayBeACopy);
+      }
     }
   }
 

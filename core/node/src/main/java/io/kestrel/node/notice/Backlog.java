@@ -4,8 +4,8 @@ import io.kestrel.node.context.Context;
 import io.kestrel.node.link.Agents;
 import io.kestrel.state.notice.Owed;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
-import java.util.stream.Stream;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.agrona.collections.LongArrayQueue;
 import org.agrona.collections.LongHashSet;
@@ -37,6 +37,13 @@ public final class Backlog {
 
   private static final int MAX_SPARE_TURNS = 100;
 
+  /** Why a notice waits. */
+  enum Wait {
+    USUAL,
+    HELD,
+    IGNORED
+  }
+
   /** Notices that take turns. */
   private static final class Line {
     final LinkedHashMap<Deliveries, LongArrayQueue> ready = new LinkedHashMap<>();
@@ -55,6 +62,14 @@ public final class Backlog {
     /** Those that a route holds back. They reach no peer, so they must not take its turns. */
     final Line held = new Line();
 
+    /** Those that an S-CSCF has ignored. Most will never be answered, so the same goes for them. */
+    final Line ignored = new Line();
+
+    final List<Line> lines = List.of(usual, held, ignored);
+
+    /** The last of those was answered after all. */
+    boolean heeding;
+
     /** Its last copy was refused or not answered, so it gets only probes. */
     boolean failing;
 
@@ -64,8 +79,7 @@ public final class Backlog {
     Queue(long hostKey, Owed.Kind kind, long nowNanos) {
       this.kind = kind;
       this.hostKey = hostKey;
-      usual.claimedNanos = nowNanos - PROBE_NANOS;
-      held.claimedNanos = nowNanos - PROBE_NANOS;
+      lines.forEach(line -> line.claimedNanos = nowNanos - PROBE_NANOS);
       homeNanos = nowNanos - HOME_NANOS;
       absentNanos = nowNanos - RETURN_NANOS;
     }
@@ -91,7 +105,9 @@ public final class Backlog {
   public void tick() {
     for (var each = queues.values().iterator(); each.hasNext(); ) {
       Queue queue = each.next();
-      if (queue.usual.ready.isEmpty() && queue.held.ready.isEmpty()) {
+      if (queue.usual.ready.isEmpty()
+          && queue.held.ready.isEmpty()
+          && queue.ignored.ready.isEmpty()) {
         if (context.nanosSince(queue.usual.claimedNanos) > MEMORY_NANOS) {
           each.remove();
         }
@@ -104,15 +120,20 @@ public final class Backlog {
         boolean missed = way.hasMissed(queue.hostKey);
         serve(queue, queue.usual, missed || queue.failing);
         serve(queue, queue.held, missed);
+        serve(queue, queue.ignored, missed || !queue.heeding);
       }
     }
   }
 
-  void add(long hostKey, Owed.Kind kind, boolean held, Deliveries partition, long notice) {
+  void add(long hostKey, Owed.Kind kind, Wait wait, Deliveries partition, long notice) {
     Queue queue = queueFor(hostKey, kind);
-    LongArrayQueue notices =
-        (held ? queue.held : queue.usual)
-            .ready.computeIfAbsent(partition, _ -> new LongArrayQueue());
+    Line line =
+        switch (wait) {
+          case USUAL -> queue.usual;
+          case HELD -> queue.held;
+          case IGNORED -> queue.ignored;
+        };
+    LongArrayQueue notices = line.ready.computeIfAbsent(partition, _ -> new LongArrayQueue());
     // Nothing leaves while the peer is away, and each newer debt comes under a new name.
     if (notices.size() >= 2 * partition.size() + SLACK) {
       var kept = new LongHashSet();
@@ -129,7 +150,7 @@ public final class Backlog {
   /** How many names of notices it holds, outdated ones included. */
   public long size() {
     return queues.values().stream()
-        .flatMap(queue -> Stream.of(queue.usual, queue.held))
+        .flatMap(queue -> queue.lines.stream())
         .flatMap(line -> line.ready.values().stream())
         .mapToLong(LongArrayQueue::size)
         .sum();
@@ -137,8 +158,7 @@ public final class Backlog {
 
   void removeAll(Deliveries partition) {
     for (Queue queue : queues.values()) {
-      queue.usual.ready.remove(partition);
-      queue.held.ready.remove(partition);
+      queue.lines.forEach(line -> line.ready.remove(partition));
     }
   }
 
@@ -162,6 +182,11 @@ public final class Backlog {
     Queue queue = queueFor(hostKey, kind);
     queue.failing = false;
     queue.homeNanos = fromHome ? context.nowNanos() : queue.homeNanos;
+  }
+
+  /** A further copy of an ignored notice has ended. */
+  void onRepeated(long hostKey, Owed.Kind kind, boolean answered) {
+    queueFor(hostKey, kind).heeding = answered;
   }
 
   void onRefused() {

@@ -190,14 +190,23 @@ public final class Deliveries implements OwedNotices.Listener {
       int wear = table.wear(row) + (last == CopyOutcome.UNANSWERED ? ATTEMPTS_PER_ROUTE : 1);
       table.addFailure(row, awaited ? 0 : wear);
     }
+    boolean ignored = notices().scscfs.isIgnored(row);
     if (last == CopyOutcome.REFUSED || last == CopyOutcome.UNANSWERED) {
-      backlog.onFailed(table.target(row).key(), table.kind(row));
+      if (ignored) {
+        backlog.onRepeated(table.target(row).key(), table.kind(row), false);
+      } else if (last == CopyOutcome.REFUSED || !table.kind(row).isRtr()) {
+        // An RTR's silence may be about its user alone, and phones wait for the others.
+        backlog.onFailed(table.target(row).key(), table.kind(row));
+      }
       context.count(last == CopyOutcome.REFUSED ? Stat.NOTICES_REFUSED : Stat.NOTICES_UNANSWERED);
     }
     if (last == CopyOutcome.REFUSED) {
       backlog.onRefused();
     }
-    int level = Rests.level(last, failures, awaited);
+    int level =
+        ignored && last == CopyOutcome.UNANSWERED
+            ? Rests.levelOfIgnored(failures)
+            : Rests.level(last, failures, awaited);
     if (!table.kind(row).keepsOrder && last.endsDebt()) {
       lastAlerts.add(nameOf(row), level, steadyNanos);
     } else {
@@ -214,6 +223,9 @@ public final class Deliveries implements OwedNotices.Listener {
         table().target(row).key(),
         table().kind(row),
         Carrier.site(carrier) == Carrier.site(table().carrier(row)));
+    if (notices().scscfs.isIgnored(row)) {
+      backlog.onRepeated(table().target(row).key(), table().kind(row), true);
+    }
     if (outcome == CopyOutcome.REJECTED) {
       context.count(Stat.NOTICES_GIVEN_UP);
       backlog.onRefused();
@@ -338,8 +350,15 @@ public final class Deliveries implements OwedNotices.Listener {
   private void onRested(long notice) {
     if (stillWaits(notice)) {
       int row = rowOf(notice);
-      backlog.add(table().target(row).key(), table().kind(row), table().isHeld(row), this, notice);
+      backlog.add(table().target(row).key(), table().kind(row), waitOf(row), this, notice);
     }
+  }
+
+  private Backlog.Wait waitOf(int row) {
+    if (notices().scscfs.isIgnored(row)) {
+      return Backlog.Wait.IGNORED;
+    }
+    return table().isHeld(row) ? Backlog.Wait.HELD : Backlog.Wait.USUAL;
   }
 
   /** A row and part of its id. Queues hold these, and skip those that have moved on. */

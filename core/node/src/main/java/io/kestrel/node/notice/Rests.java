@@ -44,6 +44,11 @@ final class Rests {
     return Math.max(level, awaited ? 1 : 0);
   }
 
+  /** From half a minute up to four, since each copy can hold a SAR back. */
+  static int levelOfIgnored(int failures) {
+    return Math.clamp(failures + 4L, QUIET_LEVEL + 1, LAST_LEVEL);
+  }
+
   void add(long notice, int level, long nowNanos) {
     LongArrayQueue queue = queues[level];
     if (queue == null) {

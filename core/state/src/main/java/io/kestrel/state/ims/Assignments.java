@@ -1,5 +1,8 @@
 package io.kestrel.state.ims;
 
+import static io.kestrel.codec.Level.V8;
+import static io.kestrel.state.notice.ScscfDebts.NO_SAA;
+
 import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.ImsAnswer;
 import io.kestrel.protocol.ImsAnswer.Outcome;
@@ -21,9 +24,6 @@ import org.jspecify.annotations.Nullable;
 /** The rules by which an S-CSCF takes a subscriber, and gives it up. */
 public final class Assignments {
   private static final long MAX_SEQ = (1L << 43) - 1;
-
-  /** In place of the route of an SAA. */
-  private static final long NO_SAA = -1;
 
   private final ImsPart state;
 
@@ -113,10 +113,8 @@ public final class Assignments {
     if (refusal != null) {
       return refusal;
     }
-    byte[] info = sar.restoration().info();
-    if (sar.type() == AssignmentType.REGISTRATION
-        || (sar.type() == AssignmentType.RE_REGISTRATION && info.length > 0)) {
-      state.restorationInfo.put(row, info);
+    if (replacesRestorationInfo(sar)) {
+      state.restorationInfo.put(row, sar.restoration().info());
     }
     if (mme != null) {
       return ImsAnswer.restoringPcscf(profile, mme.host());
@@ -124,6 +122,30 @@ public final class Assignments {
     return sar.type().asksForProfile()
         ? ImsAnswer.of(sar.wantsProfile() ? profile : profile.bare())
         : Outcome.SUCCESS.answer();
+  }
+
+  /** Whether this S-CSCF has the subscriber, and no I-CSCF has given it up. */
+  boolean isSettledAt(int row, Scscf scscf) {
+    return scscf.equals(state.table.scscf(row)) && !state.table.isReassigning(row);
+  }
+
+  boolean changesNothing(int row, ImsRequest.Assign sar) {
+    if (sar.type() == AssignmentType.NO_ASSIGNMENT) {
+      return true;
+    }
+    State before = state.table.scscf(row) == null ? null : state.table.state(row);
+    if (before != null && !isSettledAt(row, sar.scscf())) {
+      return false;
+    }
+    return (before == State.REGISTERED && lacksTheRegistration(row, sar))
+        || (after(sar.type(), before) == before
+            && (!replacesRestorationInfo(sar)
+                || state.restorationInfo.holds(row, sar.restoration().info())));
+  }
+
+  private static boolean replacesRestorationInfo(ImsRequest.Assign sar) {
+    return sar.type() == AssignmentType.REGISTRATION
+        || (sar.type() == AssignmentType.RE_REGISTRATION && sar.restoration().info().length > 0);
   }
 
   /** Lets the next SAR come from another S-CSCF, if the query has succeeded. */
@@ -196,7 +218,14 @@ public final class Assignments {
 
   Answer unassign(Applying entry, int row, long hostKey) {
     Scscf stored = row == SubscriberTable.NO_ROW ? null : state.table.scscf(row);
-    if (stored != null && stored.host().key() == hostKey) {
+    if (stored != null
+        && stored.host().key() == hostKey
+        && (!entry.since(V8)
+            || state.notices.scscfs.confirmOrRepeatPush(
+                state.subscribers.imsi(row),
+                hostKey,
+                state.table.topic(row),
+                state.table.changedIndex(row)))) {
       state.scscfNotices.terminate(entry, row, Owed.Kind.SERVER_CHANGE);
     }
     return Answer.DONE;
@@ -226,11 +255,15 @@ public final class Assignments {
     if (!state.table.hasRoomFor(scscf, profile.service())) {
       return Refusal.BUSY;
     }
-    if (state.notices.holdsBackScscf(profile.imsi(), scscf.host().key())) {
+    if (state.scscfNotices.holdBack(entry, row, scscf, route)) {
       return Refusal.NOTICE_IN_FLIGHT;
     }
     ImsRegistration before = state.queries.registration(row);
-    boolean hadProfile = state.scscfNotices.beforeAssignment(row, scscf);
+    boolean outdated = entry.since(V8) && state.scscfNotices.hasMissedService(entry, row, scscf);
+    if (route == NO_SAA && entry.since(V8)) {
+      state.notices.scscfs.repeatIgnoredRtrs(entry, profile.imsi(), scscf.host().key());
+    }
+    boolean hadProfile = state.scscfNotices.beforeAssignment(entry, row, scscf);
     // An RTR or a PPR needs no second copy if it follows all recent SAAs on their one route.
     boolean stays = before != null && before.scscf().host().key() == scscf.host().key();
     boolean answering = stays ? state.table.answerIndex(row) > entry.quietIndex() : hadProfile;
@@ -244,6 +277,9 @@ public final class Assignments {
     state.table.noteService(row, state.serviceFingerprint(row));
     if (next != State.REGISTERED) {
       state.restorationInfo.remove(row);
+    }
+    if (outdated) {
+      state.scscfNotices.owe(entry, row, Owed.Kind.PUSH);
     }
     state.repository.onRegistration(entry, row, before);
     return null;

@@ -66,6 +66,7 @@ public final class ImsPart implements Part<ImsRequest.ImsChange> {
   final OwedNotices notices;
 
   private final Items items;
+  private final LateWrites lateWrites;
 
   // A request asks for its service several times, and most ask for the same.
   private @Nullable Profile lastProfile;
@@ -83,6 +84,7 @@ public final class ImsPart implements Part<ImsRequest.ImsChange> {
     subscriptions = new ShSubscriptions(notices, tables.memory);
     restorationInfo = new Blobs(FIRST_RESTORATION_CHUNK, tables.memory);
     table = new ImsTable(tables.memory);
+    lateWrites = new LateWrites(this, tables.memory);
     this.subscribers = subscribers;
     this.epochs = epochs;
     this.notices = notices;
@@ -91,7 +93,7 @@ public final class ImsPart implements Part<ImsRequest.ImsChange> {
   }
 
   public static Encoder write(ImsRequest.ImsChange change, Level level, Encoder out) {
-    level.require(Level.V7);
+    level.require(change.level());
     return out.put(change);
   }
 
@@ -112,7 +114,7 @@ public final class ImsPart implements Part<ImsRequest.ImsChange> {
   /** The IMSI of an encoded MAR, SAR, PUR or SNR, and otherwise {@link Digits#NONE}. */
   public static long imsiIn(Decoder in) {
     return switch (in.getByte()) {
-      case 112, 113, 117, 119 -> in.getLong();
+      case 112, 113, 117, 119 -> ImsRequest.User.imsiIn(in);
       default -> Digits.NONE;
     };
   }
@@ -154,6 +156,19 @@ public final class ImsPart implements Part<ImsRequest.ImsChange> {
   }
 
   private Answer apply(Applying entry, int row, ImsRequest.ImsChange change) {
+    if (row == SubscriberTable.NO_ROW || !change.user().namesRequest()) {
+      return applyRule(entry, row, change);
+    }
+    Refusal late = lateWrites.refusal(entry, row, change);
+    if (late != null) {
+      return late.answer();
+    }
+    Answer answer = applyRule(entry, row, change);
+    lateWrites.onApplied(entry, row, change, answer);
+    return answer;
+  }
+
+  private Answer applyRule(Applying entry, int row, ImsRequest.ImsChange change) {
     return switch (change) {
       case ImsRequest.Challenge mar ->
           forUser(mar.user(), (_, profile) -> assignments.challenge(entry, row, profile, mar));
@@ -254,6 +269,7 @@ public final class ImsPart implements Part<ImsRequest.ImsChange> {
     restorationInfo.save(chunks);
     repository.documents.save(chunks);
     subscriptions.save(chunks);
+    lateWrites.save(chunks);
   }
 
   @Override
@@ -265,7 +281,8 @@ public final class ImsPart implements Part<ImsRequest.ImsChange> {
     return table.load(kind, in)
         || restorationInfo.load(kind, in)
         || repository.documents.load(kind, in)
-        || subscriptions.load(kind, in);
+        || subscriptions.load(kind, in)
+        || lateWrites.load(kind, in);
   }
 
   @Override
@@ -276,7 +293,8 @@ public final class ImsPart implements Part<ImsRequest.ImsChange> {
     return table.bytes()
         + restorationInfo.bytes()
         + repository.documents.bytes()
-        + subscriptions.bytes();
+        + subscriptions.bytes()
+        + lateWrites.bytes();
   }
 
   @Override
@@ -285,6 +303,7 @@ public final class ImsPart implements Part<ImsRequest.ImsChange> {
     restorationInfo.close();
     repository.documents.close();
     subscriptions.close();
+    lateWrites.close();
   }
 
   @SuppressWarnings("ReferenceEquality")

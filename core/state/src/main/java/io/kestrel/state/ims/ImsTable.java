@@ -117,6 +117,10 @@ final class ImsTable {
     return get(row, INDEX);
   }
 
+  boolean wasAssignedBy(int row, Applying entry) {
+    return changedIndex(row) == entry.index() && get(row, SCSCF) != Catalogue.NONE;
+  }
+
   boolean hasRoomFor(Scscf scscf, ImsService service) {
     return scscfs.hasRoomFor(scscf)
         && (domains.size() <= DOMAINS.max() || domains.contains(service.domains()));
@@ -171,6 +175,16 @@ final class ImsTable {
 
   void noteService(int row, long fingerprint) {
     rows.put(row, SERVICE, fingerprint & SERVICE.max());
+  }
+
+  /** The low bits of its fingerprint. */
+  long knownService(int row) {
+    return get(row, SERVICE);
+  }
+
+  /** Whether it serves any subscriber, or has lately. */
+  boolean knows(Scscf scscf) {
+    return scscfs.known(scscf.fingerprint()) != null;
   }
 
   boolean knowsService(int row, long fingerprint) {

@@ -1,5 +1,7 @@
 package io.kestrel.state.ims;
 
+import static io.kestrel.codec.Level.V8;
+
 import io.kestrel.codec.Decoder;
 import io.kestrel.codec.Encoder;
 import io.kestrel.protocol.Answer;
@@ -83,10 +85,18 @@ public final class Repository {
     int row = state.subscribers.find(imsi);
     boolean existed = row != SubscriberTable.NO_ROW;
     long number = existed ? state.subscribers.msisdn(row) : Digits.NONE;
+    long keys = existed ? state.subscribers.keysFingerprint(row) : 0;
     Answer answer = write.get();
     boolean deleted = existed && state.subscribers.find(imsi) != row;
     if (deleted || (existed && state.subscribers.msisdn(row) != number)) {
       drop(row, number);
+    }
+    if (existed && entry.since(V8)) {
+      if (deleted || state.subscribers.keysFingerprint(row) != keys) {
+        state.scscfNotices.revoke(entry, row, Owed.Kind.TERMINATION);
+      } else if (state.subscribers.msisdn(row) != number) {
+        state.scscfNotices.revoke(entry, row, Owed.Kind.SERVER_CHANGE);
+      }
     }
     if (deleted) {
       state.eps.setStnSr(entry, row, Digits.NONE);
@@ -193,8 +203,7 @@ public final class Repository {
     long number = state.subscribers.msisdn(row);
     List<Held> all = state.subscriptions.of(row);
     for (ShSubscription wish : given.subscriptions()) {
-      var held =
-          new Held(Subject.of(wish, number), wish.server(), entry.site(), wish.expirySeconds());
+      Held held = Held.of(wish, number, entry.site());
       if (all.stream().noneMatch(held::isSameAs)) {
         all.add(held);
       }

@@ -1,5 +1,7 @@
 package io.kestrel.state.ims;
 
+import static io.kestrel.codec.Level.V8;
+
 import io.kestrel.codec.Decoder;
 import io.kestrel.codec.Encoder;
 import io.kestrel.protocol.ImsIdentities;
@@ -10,7 +12,11 @@ import io.kestrel.protocol.Notice;
 import io.kestrel.protocol.Notice.Termination.Reason;
 import io.kestrel.protocol.Scscf;
 import io.kestrel.state.entry.Applying;
+import io.kestrel.state.notice.Carrier;
 import io.kestrel.state.notice.Owed;
+import io.kestrel.state.notice.ScscfDebts;
+import io.kestrel.state.notice.Withdrawn;
+import java.util.List;
 
 /**
  * Owes the RTRs and PPRs that keep each S-CSCF current (TS 29.228 6.1.3 and 6.2.2). It compares
@@ -47,11 +53,33 @@ public final class ScscfNotices {
       terminate(entry, row, Owed.Kind.SERVER_CHANGE); // No PPR may change the default identity.
     } else if (!table.knowsService(row, state.serviceFingerprint(row))) {
       table.noteService(row, state.serviceFingerprint(row));
-      owe(row, Owed.Kind.PUSH);
+      owe(entry, row, Owed.Kind.PUSH);
     } else {
       return false;
     }
     return true;
+  }
+
+  /**
+   * The subscriber has lost its keys or its number. Whatever its state, any S-CSCF that has had it
+   * may still hold the old SIM's contact, and must drop that before it takes the subscriber again.
+   */
+  void revoke(Applying entry, int row, Owed.Kind why) {
+    if (state.table.scscf(row) != null) {
+      terminate(entry, row, why);
+    }
+    for (Owed owed : state.notices.of(state.subscribers.imsi(row))) {
+      if (owed.kind() == Owed.Kind.REPLACEMENT) {
+        state.notices.oweInIms(
+            owed.imsi(),
+            why,
+            owed.target(),
+            owed.topic(),
+            owed.carrier(),
+            owed.answerIndex(),
+            Withdrawn.NOTHING);
+      }
+    }
   }
 
   /** Call it after a change to the catalogue. */
@@ -87,21 +115,52 @@ public final class ScscfNotices {
         : new Notice.Termination(known, Reason.SERVER_CHANGE);
   }
 
+  /** Whether an RTR keeps the S-CSCF from taking the subscriber now. If so, that is hurried. */
+  boolean holdBack(Applying entry, int row, Scscf scscf, long route) {
+    long imsi = state.subscribers.imsi(row);
+    if (!entry.since(V8)) {
+      return state.notices.holdsBackScscf(imsi, scscf.host().key());
+    }
+    long carrier = route == ScscfDebts.NO_SAA ? route : Carrier.of(route, entry.site());
+    boolean held = state.notices.scscfs.holdsBack(imsi, scscf.host().key(), carrier);
+    for (Owed owed : debtsTo(entry, row, scscf)) {
+      if (state.notices.scscfs.holdsBack(imsi, owed.target().key(), carrier)) {
+        state.notices.scscfs.await(entry, imsi, owed.target().key());
+        held = true;
+      }
+    }
+    return held;
+  }
+
+  /**
+   * Whether the S-CSCF may still hold a profile that it was to drop, and that has changed since.
+   */
+  boolean hasMissedService(Applying entry, int row, Scscf scscf) {
+    for (Owed owed : debtsTo(entry, row, scscf)) {
+      if (owed.kind().isRtr() && !owed.withdrawn().isService(state.serviceFingerprint(row))) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   /**
    * TS 29.228 8.1.1. An S-CSCF that has the subscriber back must not hear that it was replaced.
    * Returns whether it may hold a profile already.
    */
-  boolean beforeAssignment(int row, Scscf next) {
+  boolean beforeAssignment(Applying entry, int row, Scscf next) {
     Scscf stored = state.table.scscf(row);
-    if (stored != null && stored.host().key() == next.host().key()) {
+    if (stored != null
+        && (stored.host().key() == next.host().key()
+            || (entry.since(V8) && stored.hasNameOf(next)))) {
       return state.table.mayHaveProfile(row);
     }
-    owe(row, Owed.Kind.REPLACEMENT);
-    return forgive(row, next);
+    owe(entry, row, Owed.Kind.REPLACEMENT);
+    return forgive(entry, row, next);
   }
 
   void terminate(Applying entry, int row, Owed.Kind why) {
-    owe(row, why);
+    owe(entry, row, why);
     clear(entry, row);
   }
 
@@ -109,7 +168,7 @@ public final class ScscfNotices {
   void release(Applying entry, int row) {
     Scscf stored = state.table.scscf(row);
     if (stored != null) {
-      forgive(row, stored);
+      forgive(entry, row, stored);
     }
     clear(entry, row);
   }
@@ -131,7 +190,7 @@ public final class ScscfNotices {
   }
 
   /** An S-CSCF that only has a vector holds nothing that a notice could change. */
-  private void owe(int row, Owed.Kind kind) {
+  void owe(Applying entry, int row, Owed.Kind kind) {
     ImsTable table = state.table;
     Scscf scscf = table.scscf(row);
     if (scscf != null && table.mayHaveProfile(row)) {
@@ -141,19 +200,38 @@ public final class ScscfNotices {
           scscf.host(),
           table.topic(row),
           table.carrier(row),
-          table.answerIndex(row));
+          table.answerIndex(row),
+          entry.since(V8) && kind.isRtr() ? knownService(row) : Withdrawn.NOTHING);
     }
   }
 
+  private Withdrawn knownService(int row) {
+    return state.notices.of(state.subscribers.imsi(row)).stream()
+            .anyMatch(owed -> owed.kind() == Owed.Kind.PUSH)
+        ? Withdrawn.NOTHING
+        : Withdrawn.service(state.table.knownService(row));
+  }
+
   /** Returns whether anything was owed. */
-  private boolean forgive(int row, Scscf scscf) {
-    boolean wasOwed = false;
-    for (Owed owed : state.notices.of(state.subscribers.imsi(row))) {
-      if (owed.kind().isForScscf() && owed.target().key() == scscf.host().key()) {
-        state.notices.remove(owed.imsi(), owed.id());
-        wasOwed = true;
-      }
+  private boolean forgive(Applying entry, int row, Scscf scscf) {
+    List<Owed> debts = debtsTo(entry, row, scscf);
+    for (Owed owed : debts) {
+      state.notices.remove(owed.imsi(), owed.id());
     }
-    return wasOwed;
+    return !debts.isEmpty();
+  }
+
+  /** One S-CSCF may have several Diameter hosts. */
+  private List<Owed> debtsTo(Applying entry, int row, Scscf scscf) {
+    List<Owed> all = state.notices.of(state.subscribers.imsi(row));
+    return all.isEmpty()
+        ? all
+        : all.stream()
+            .filter(owed -> owed.kind().isForScscf())
+            .filter(owed ->
+                owed.target().key() == scscf.host().key()
+                    || (entry.since(V8)
+                        && state.table.knows(new Scscf(scscf.name(), owed.target()))))
+            .toList();
   }
 }

@@ -15,7 +15,6 @@ import io.kestrel.protocol.ShSubscription;
 import io.kestrel.protocol.ShSubscription.Data;
 import io.kestrel.state.entry.Applying;
 import io.kestrel.state.ims.ShSubscriptions.Held;
-import io.kestrel.state.ims.ShSubscriptions.Subject;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -92,18 +91,26 @@ final class ShRules {
     return Outcome.SUCCESS.answer();
   }
 
+  boolean changesNothing(int row, ImsRequest.Subscribe snr) {
+    List<Held> all = state.subscriptions.of(row);
+    for (ShSubscription wish : snr.subscriptions()) {
+      Held stored = Held.of(wish, state.subscribers.msisdn(row), 0).findIn(all);
+      if (snr.ends()
+          ? stored != null
+          : stored == null || stored.expirySeconds() != wish.expirySeconds()) {
+        return false;
+      }
+    }
+    return true;
+  }
+
   /** SNR (6.1.3.1). */
   Answer subscribe(Applying entry, int row, ImsProfile profile, ImsRequest.Subscribe snr) {
     List<Held> all = current(row, snr.wallSeconds());
     List<RepositoryData> documents = state.repository.of(row);
     List<RepositoryData> named = new ArrayList<>();
     for (ShSubscription wish : snr.subscriptions()) {
-      var held =
-          new Held(
-              Subject.of(wish, profile.msisdn()),
-              wish.server(),
-              entry.site(),
-              wish.expirySeconds());
+      Held held = Held.of(wish, profile.msisdn(), entry.site());
       all.removeIf(held::isSameAs);
       if (snr.ends()) {
         continue;

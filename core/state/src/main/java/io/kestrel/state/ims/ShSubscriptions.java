@@ -9,6 +9,7 @@ import io.kestrel.protocol.ShSubscription;
 import io.kestrel.state.notice.Carrier;
 import io.kestrel.state.notice.Owed;
 import io.kestrel.state.notice.OwedNotices;
+import io.kestrel.state.notice.Withdrawn;
 import io.kestrel.state.part.Chunks;
 import io.kestrel.state.table.Catalogue;
 import io.kestrel.state.table.PeerKeys;
@@ -17,6 +18,7 @@ import io.kestrel.store.Column;
 import io.kestrel.store.Memory;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Which application servers want to hear of what, and the PNRs that they are owed. A subscriber's
@@ -67,6 +69,14 @@ final class ShSubscriptions {
 
   /** One subscription. Its PNRs go by the site first. */
   record Held(Subject subject, Host server, int site, long expirySeconds) {
+    static Held of(ShSubscription wish, long msisdn, int site) {
+      return new Held(Subject.of(wish, msisdn), wish.server(), site, wish.expirySeconds());
+    }
+
+    @Nullable Held findIn(List<Held> all) {
+      return all.stream().filter(this::isSameAs).findAny().orElse(null);
+    }
+
     boolean isSameAs(Held other) {
       return server.key() == other.server.key() && subject.equals(other.subject);
     }
@@ -138,7 +148,8 @@ final class ShSubscriptions {
         held.server,
         topic,
         Carrier.of(Carrier.ANY_ROUTE, held.site),
-        0);
+        0,
+        Withdrawn.NOTHING);
   }
 
   Subject subjectOf(Owed owed) {

@@ -23,6 +23,9 @@ final class LiveCopies {
   /** Its MME has registered the subscriber anew since, so its end says nothing against that. */
   static final int FOLLOWED = 1 << 5;
 
+  /** Its S-CSCF has asked for the subscriber meanwhile, and so is alive. */
+  static final int CALLED_FOR = 1 << 6;
+
   private static final int CARRIER = 0;
   private static final int INDEX = 1;
   private static final int ROW_AND_FLAGS = 2;

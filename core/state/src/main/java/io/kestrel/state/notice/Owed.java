@@ -63,6 +63,10 @@ public record Owed(
       return application == NoticeApplication.CX;
     }
 
+    public boolean isRtr() {
+      return isForScscf() && this != PUSH;
+    }
+
     /** Whether it counts the copies that have failed, and so has a {@link Withdrawn}. */
     boolean countsSilences() {
       return this == UPDATE || isForScscf();

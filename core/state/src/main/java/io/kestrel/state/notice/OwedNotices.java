@@ -73,6 +73,7 @@ public final class OwedNotices {
 
   public final NoticeTable table;
   public final SavedNotices saved;
+  public final ScscfDebts scscfs;
 
   /** The IMSIs whose updates are to give way in this entry. */
   public final LongArrayQueue unheeded = new LongArrayQueue();
@@ -94,6 +95,7 @@ public final class OwedNotices {
     lookahead = tables.lookahead;
     table = new NoticeTable(tables.memory);
     saved = new SavedNotices(table, copies, tables);
+    scscfs = new ScscfDebts(this, table, copies);
   }
 
   /** The notices that are owed, or of which a copy may still arrive. */
@@ -244,29 +246,22 @@ public final class OwedNotices {
 
   /** Replaces what an S-CSCF or an application server was owed on this topic. */
   public void oweInIms(
-      long imsi, Owed.Kind kind, Host server, long topic, long carrier, long answerIndex) {
+      long imsi,
+      Owed.Kind kind,
+      Host server,
+      long topic,
+      long carrier,
+      long answerIndex,
+      Withdrawn gone) {
     int row = table.find(imsi, server.key(), kind.application, topic);
     row = row == NONE ? table.add(imsi, server, topic) : row;
-    table.setDebt(row, kind, server, carrier, answerIndex, Withdrawn.NOTHING);
+    table.setDebt(row, kind, server, carrier, answerIndex, gone);
     onDebt(row);
   }
 
-  /**
-   * Whether the S-CSCF must not take the subscriber yet: an RTR may be on its way to it, or it
-   * still has to drop a registration that the operator has ended.
-   */
+  /** As {@link ScscfDebts#holdsBack}, whichever way the answer takes. */
   public boolean holdsBackScscf(long imsi, long hostKey) {
-    for (int row = table.first(imsi); row != NONE; row = table.after(row)) {
-      Owed.Kind kind = table.kind(row);
-      if (kind.isForScscf()
-          && kind != Owed.Kind.PUSH
-          && table.target(row).key() == hostKey
-          && (isLive(row)
-              || (kind != Owed.Kind.REPLACEMENT && table.silences(row) < MAX_SILENCES))) {
-        return true;
-      }
-    }
-    return false;
+    return scscfs.holdsBack(imsi, hostKey, Carrier.of(Carrier.ANY_ROUTE, 0));
   }
 
   public int availableUntil(Owed alert) {
@@ -503,7 +498,7 @@ public final class OwedNotices {
       countAnswer(row, outcome, entry);
     }
     if (!outdated && table.kind(row).isForScscf() && table.isOwed(row)) {
-      judgeScscf(row, outcome);
+      scscfs.judge(row, outcome, flags, entry);
     }
     if (!table.isOwed(row) || (outcome.endsDebt() && (flags & LiveCopies.FINAL) != 0)) {
       table.remove(row);
@@ -523,20 +518,6 @@ public final class OwedNotices {
     }
   }
 
-  /**
-   * Kamailio answers no PPR, and no RTR for a user that it does not have. So silence ends a debt in
-   * time, and at once if an earlier copy was answered.
-   */
-  private void judgeScscf(int row, CopyOutcome outcome) {
-    if (outcome.endsDebt()) {
-      table.setSilences(row, MAX_SILENCES);
-    } else if (outcome == CopyOutcome.UNANSWERED && table.silences(row) + 1 >= MAX_SILENCES) {
-      table.clearDebt(row);
-    } else if (outcome == CopyOutcome.UNANSWERED) {
-      table.setSilences(row, table.silences(row) + 1);
-    }
-  }
-
   private void judgeUpdate(int row, CopyOutcome outcome, boolean isFinal) {
     if (outcome != CopyOutcome.UNWRITTEN && outcome != CopyOutcome.HELD) {
       table.setSilences(row, outcome == CopyOutcome.UNANSWERED ? table.silences(row) + 1 : 0);
@@ -546,7 +527,19 @@ public final class OwedNotices {
     }
   }
 
-  private boolean isLive(int row) {
+  /**
+   * Has a copy go out now, unless one is live. The notice must not depend on the rest of the entry.
+   */
+  void callFor(int row, Applying entry) {
+    if (!isLive(row) && entry.servingSites() != 0) {
+      due.removeInt(row);
+      authorise(row, firstCarrier(row, entry), entry, LiveCopies.CALLED_FOR);
+    } else if (isLive(row)) {
+      copies.setFlags(table.id(row), copies.flags(table.id(row)) | LiveCopies.CALLED_FOR);
+    }
+  }
+
+  boolean isLive(int row) {
     return copies.row(table.id(row)) == row;
   }
 }

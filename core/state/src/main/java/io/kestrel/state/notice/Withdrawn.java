@@ -56,6 +56,15 @@ public record Withdrawn(int flags, List<Integer> contexts, int silences) impleme
         .and(new Withdrawn(bans ? ROAMING : 0, List.of()));
   }
 
+  /** What an RTR takes from an S-CSCF: its profile, of the service with this fingerprint. */
+  public static Withdrawn service(long fingerprint) {
+    return new Withdrawn(0, List.of((int) fingerprint));
+  }
+
+  public boolean isService(long fingerprint) {
+    return contexts.contains((int) fingerprint);
+  }
+
   public Withdrawn and(Withdrawn more) {
     return new Withdrawn(
         flags | more.flags,

@@ -112,7 +112,7 @@ final class RandomCommands {
   }
 
   private Request.Change ofIms(long imsi) {
-    var user = new ImsRequest.User(imsi, 0, 0);
+    var user = new ImsRequest.User(imsi, 0, 0, (long) random.nextInt(20) << 40, rarely());
     Host host = oneOf(hosts("scscf1", "scscf2"));
     var scscf = new Scscf("sip:" + host.name(), host);
     var restoration =

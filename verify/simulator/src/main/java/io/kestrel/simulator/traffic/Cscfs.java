@@ -41,6 +41,7 @@ public final class Cscfs {
 
   private static final String SERVICE = "volte";
   private static final int OPERATOR = -1;
+  private static final long NEVER_NANOS = Long.MAX_VALUE / 4;
   private static final byte[] NO_AUTS = {};
   private static final CxMessages CX = new CxMessages(AgentHost.IMS_DOMAIN);
 
@@ -83,9 +84,20 @@ public final class Cscfs {
     return ports.stream().allMatch(Port::isConnected) && servers.isConnected();
   }
 
-  /** From now on it obeys RTRs and PPRs, but no answer counts as its own. */
-  public void silence(int scscf) {
-    port(scscf).setAnswersAs("nobody." + CX.domain());
+  /** It ignores RTRs and PPRs, or heeds them again. */
+  public void setDeaf(int scscf, boolean deaf) {
+    port(scscf)
+        .setDelays(message ->
+            deaf && message.isRequest() && message.command().isFromHss() ? NEVER_NANOS : 0);
+  }
+
+  /** A relay answers its RTRs and PPRs with 3002, or passes them on again. */
+  public void setUnreachable(int scscf, boolean unreachable) {
+    port(scscf).setAnswersAs(unreachable ? "relay." + CX.domain() : null);
+    port(scscf)
+        .serve(
+            host(scscf),
+            request -> unreachable ? Result.UNABLE_TO_DELIVER : onRequest(scscf, request));
   }
 
   public Sims sims() {

@@ -20,6 +20,7 @@ import io.kestrel.simulator.traffic.Reply;
 import io.kestrel.simulator.world.World;
 import java.util.List;
 import java.util.function.BiConsumer;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** Orders of events that break a plausible Cx or Sh. */
@@ -295,17 +296,65 @@ class ImsTrapsTest {
   }
 
   @Test
-  void anRtrThatIsNeverAnsweredIsGivenUp() {
+  void anRtrThatIsNeverAnsweredHoldsItsUserBackOnlyForAWhile() {
     tell((story, cscfs) -> {
-      cscfs.silence(0);
+      cscfs.setDeaf(0, true);
       story.succeed(cscfs.put(USER, A, true));
       story.succeed(cscfs.put(USER, A, false));
-
       story.run(20_000);
       story.assertFails(cscfs.challenge(0, USER, B));
       story.run(40_000);
-      assertThat(story.replica(A).noticesOwed()).isZero();
+
+      assertThat(story.replica(A).noticesOwed()).isOne();
       story.succeed(cscfs.challenge(0, USER, B));
+      story.succeed(cscfs.register(0, USER, B));
+      story.run(15_000);
+      assertThat(story.replica(A).noticesOwed()).isZero();
+      cscfs.setDeaf(0, false);
+    });
+  }
+
+  @Test
+  void thatWhileDoesNotGrowWithTheBatch() {
+    tell((story, cscfs) -> {
+      List<Integer> batch = IntStream.range(800, 950).boxed().toList();
+      batch.forEach(user -> story.succeed(cscfs.put(user, A, false)));
+      batch.forEach(user -> story.succeed(cscfs.register(0, user, B)));
+      cscfs.setDeaf(0, true);
+      for (boolean barred : List.of(true, false)) {
+        batch.stream().map(user -> cscfs.put(user, A, barred)).toList().forEach(story::succeed);
+      }
+      story.run(55_000);
+
+      batch.stream().map(user -> cscfs.register(0, user, B)).toList().forEach(story::succeed);
+      cscfs.setDeaf(0, false);
+      batch.forEach(user -> story.succeed(cscfs.delete(user, A)));
+    });
+  }
+
+  @Test
+  void aBarReachesAnScscfThatWasDeafForMinutes() {
+    tell((story, cscfs) -> {
+      cscfs.setDeaf(0, true);
+      story.succeed(cscfs.put(USER, A, true));
+      story.run(120_000);
+      cscfs.setDeaf(0, false);
+      story.run(60_000);
+
+      assertThat(cscfs.profileAt(0, USER)).isNull();
+    });
+  }
+
+  @Test
+  void aBarReachesAnScscfSoonAfterItsRelayDoes() {
+    tell((story, cscfs) -> {
+      cscfs.setUnreachable(0, true);
+      story.succeed(cscfs.put(USER, A, true));
+      story.run(100_000);
+      cscfs.setUnreachable(0, false);
+      story.run(25_000);
+
+      assertThat(cscfs.profileAt(0, USER)).isNull();
     });
   }
 

@@ -136,12 +136,18 @@ public abstract class ImsHandler implements Handler {
     }
     Function<ImsRequest.User, Request> request = request(caller);
     long publicKey = publicIdentity.key();
+    long requestKey =
+        caller.level().atLeast(Level.V8) ? caller.requestKey() | 1 : ImsRequest.User.ABSENT;
+    boolean copy = caller.isRetransmitted();
     if (imsi() == Digits.NONE) {
       caller.askForHolder(
           publicIdentity.msisdn(),
-          imsi -> request.apply(new ImsRequest.User(imsi, ImsRequest.User.ABSENT, publicKey)));
+          imsi ->
+              request.apply(
+                  new ImsRequest.User(imsi, ImsRequest.User.ABSENT, publicKey, requestKey, copy)));
     } else {
-      caller.ask(request.apply(new ImsRequest.User(imsi(), privateKey, publicKey)));
+      caller.ask(
+          request.apply(new ImsRequest.User(imsi(), privateKey, publicKey, requestKey, copy)));
     }
   }
 

@@ -1,0 +1,61 @@
+package io.kestrel.state.ims;
+
+import io.kestrel.state.entry.Applying;
+import io.kestrel.store.Column;
+import io.kestrel.store.Memory;
+import io.kestrel.store.Rows;
+
+/** One application's last writes to each subscriber, by rows. They outlast a deletion. */
+final class RecentWrites {
+  private static final int KEY_BITS = 36;
+
+  /** The entry of the last. */
+  private static final Column INDEX = Column.at(0, 44);
+
+  // Parts of their request keys.
+  private static final Column LAST = INDEX.next(KEY_BITS);
+  private static final Column SECOND = LAST.next(KEY_BITS);
+  private static final Column THIRD = SECOND.next(KEY_BITS);
+
+  final Rows rows;
+
+  RecentWrites(Memory memory) {
+    rows = new Rows(THIRD.end(), memory);
+  }
+
+  long index(int row) {
+    return row < rows.size() ? rows.get(row, INDEX) : 0;
+  }
+
+  boolean has(Applying entry, int row, long requestKey) {
+    long key = partOf(requestKey);
+    return isRecent(entry, row)
+        && (rows.get(row, LAST) == key
+            || rows.get(row, SECOND) == key
+            || rows.get(row, THIRD) == key);
+  }
+
+  void add(Applying entry, int row, long requestKey) {
+    rows.growTo(row + 1);
+    if (!has(entry, row, requestKey)) {
+      boolean recent = isRecent(entry, row);
+      rows.put(row, THIRD, recent ? rows.get(row, SECOND) : 0);
+      rows.put(row, SECOND, recent ? rows.get(row, LAST) : 0);
+      rows.put(row, LAST, partOf(requestKey));
+    }
+    rows.put(row, INDEX, entry.index());
+  }
+
+  long bytes() {
+    return (long) rows.size() * THIRD.end();
+  }
+
+  /** RFC 6733 3: a sender may use an End-to-End id again after 4 minutes. */
+  private boolean isRecent(Applying entry, int row) {
+    return index(row) > Math.max(0, entry.expiredIndex());
+  }
+
+  private static long partOf(long requestKey) {
+    return requestKey >>> Long.SIZE - KEY_BITS;
+  }
+}

@@ -1,0 +1,116 @@
+package io.kestrel.state.notice;
+
+import static io.kestrel.codec.Level.V8;
+import static io.kestrel.state.notice.NoticeTable.NONE;
+
+import io.kestrel.protocol.CopyOutcome;
+import io.kestrel.protocol.NoticeApplication;
+import io.kestrel.state.entry.Applying;
+
+/**
+ * The rules of {@link OwedNotices} that only RTRs and PPRs have. Each is owed until its S-CSCF has
+ * answered. But Kamailio answers no PPR, and no RTR for a user that it lacks. So after three
+ * silences a notice counts as ignored: it is repeated seldom, and holds no phone back.
+ */
+public final class ScscfDebts {
+  /** In place of the carrier of an answer that registers nobody, and so may overtake an RTR. */
+  public static final long NO_SAA = -1;
+
+  private static final int MAX_SILENCES = 3;
+
+  // In place of a count of silences.
+  private static final int ANSWERED = MAX_SILENCES;
+  private static final int IGNORED = MAX_SILENCES + 1;
+
+  private final OwedNotices notices;
+  private final NoticeTable table;
+  private final LiveCopies copies;
+
+  ScscfDebts(OwedNotices notices, NoticeTable table, LiveCopies copies) {
+    this.notices = notices;
+    this.table = table;
+    this.copies = copies;
+  }
+
+  public boolean isIgnored(int row) {
+    return table.kind(row).isForScscf() && table.isOwed(row) && table.silences(row) == IGNORED;
+  }
+
+  /**
+   * Whether the S-CSCF must not take the subscriber yet: its answer by this carrier could overtake
+   * an RTR, or it still has to drop a registration that the operator has ended.
+   */
+  public boolean holdsBack(long imsi, long hostKey, long carrier) {
+    for (int row = table.first(imsi); row != NONE; row = table.after(row)) {
+      if (isRtr(row, hostKey) && holdsBack(row, carrier)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** A request is held back, so its RTRs wait for no turn in a backlog. */
+  public void await(Applying entry, long imsi, long hostKey) {
+    for (int row = table.first(imsi); row != NONE; row = table.after(row)) {
+      if (isRtr(row, hostKey) && table.isOwed(row)) {
+        notices.callFor(row, entry);
+      }
+    }
+  }
+
+  /** The S-CSCF may only have been deaf. So an RTR that its MAR is about to end goes once more. */
+  public void repeatIgnoredRtrs(Applying entry, long imsi, long hostKey) {
+    for (int row = table.first(imsi); row != NONE; row = table.after(row)) {
+      if (isRtr(row, hostKey) && table.kind(row) != Owed.Kind.REPLACEMENT && isIgnored(row)) {
+        notices.callFor(row, entry);
+      }
+    }
+  }
+
+  /**
+   * Whether the PPR that is under way has followed all SAAs up to that of this entry. If not, its
+   * answer may be about an earlier registration, and it is sent again.
+   */
+  public boolean confirmOrRepeatPush(long imsi, long hostKey, long topic, long assignedIndex) {
+    int row = table.find(imsi, hostKey, NoticeApplication.CX, topic);
+    if (row == NONE || !notices.isLive(row)) {
+      return false;
+    }
+    long id = table.id(row);
+    if (copies.index(id) <= assignedIndex) {
+      copies.setFlags(id, copies.flags(id) & ~LiveCopies.FINAL);
+    }
+    return (copies.flags(id) & LiveCopies.FINAL) != 0;
+  }
+
+  /** A copy with these flags has ended. */
+  void judge(int row, CopyOutcome outcome, int flags, Applying entry) {
+    // A relay's answer says that the S-CSCF is away, unless that has asked for the user meanwhile.
+    boolean away =
+        entry.since(V8)
+            && (flags & (LiveCopies.UNDELIVERED | LiveCopies.CALLED_FOR)) == LiveCopies.UNDELIVERED;
+    if (outcome.endsDebt()) {
+      table.setSilences(row, ANSWERED);
+    } else if (outcome == CopyOutcome.UNANSWERED && !away) {
+      int silences = table.silences(row) + 1;
+      table.setSilences(row, silences < MAX_SILENCES ? silences : IGNORED);
+      if (silences >= MAX_SILENCES && !entry.since(V8)) {
+        table.clearDebt(row);
+      }
+    }
+  }
+
+  private boolean holdsBack(int row, long carrier) {
+    if (table.isOwed(row) && !isIgnored(row)) {
+      return notices.isLive(row)
+          || (table.kind(row) != Owed.Kind.REPLACEMENT && table.silences(row) < MAX_SILENCES);
+    }
+    return notices.isLive(row)
+        && carrier != NO_SAA
+        && !Carrier.keepOrder(copies.carrier(table.id(row)), carrier);
+  }
+
+  private boolean isRtr(int row, long hostKey) {
+    return table.kind(row).isRtr() && table.target(row).key() == hostKey;
+  }
+}

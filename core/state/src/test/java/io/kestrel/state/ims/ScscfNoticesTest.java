@@ -1,0 +1,164 @@
+package io.kestrel.state.ims;
+
+import static io.kestrel.protocol.ImsRequest.AssignmentType.REGISTRATION;
+import static io.kestrel.protocol.ImsRequest.AssignmentType.RE_REGISTRATION;
+import static io.kestrel.state.ims.OneUser.FIRST;
+import static io.kestrel.state.ims.OneUser.IMSI;
+import static io.kestrel.state.ims.OneUser.NUMBER;
+import static io.kestrel.state.ims.OneUser.SECOND;
+import static io.kestrel.state.ims.OneUser.subscriber;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kestrel.protocol.CopyOutcome;
+import io.kestrel.protocol.ImsRequest;
+import io.kestrel.protocol.ImsRequest.AssignmentType;
+import io.kestrel.protocol.Refusal;
+import io.kestrel.protocol.Scscf;
+import io.kestrel.state.entry.Command;
+import io.kestrel.state.notice.Owed;
+import io.kestrel.state.notice.Owed.Kind;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class ScscfNoticesTest {
+  private static final Scscf SECOND_BLADE = new Scscf(FIRST.name(), SECOND.host());
+
+  private final OneUser user = new OneUser();
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void newKeysReachTheScscfOfAnUnregisteredUser(boolean wasRegistered) {
+    if (wasRegistered) {
+      user.register(FIRST);
+    }
+    user.succeed(user.sar(FIRST, AssignmentType.UNREGISTERED_USER, ""));
+    writeNewKeys();
+
+    assertOwed(Kind.TERMINATION);
+    assertThat(user.scscf()).isNull();
+  }
+
+  @Test
+  void newKeysReachAnScscfThatHasYetToHearOfItsReplacement() {
+    user.register(FIRST);
+    user.succeed(user.mar(SECOND));
+    user.answer(CopyOutcome.UNWRITTEN);
+    writeNewKeys();
+    user.answer(CopyOutcome.UNWRITTEN);
+
+    assertHeldBack(user.mar(FIRST));
+  }
+
+  @Test
+  void aRelaysAnswerIsNoSilence() {
+    user.register(FIRST);
+    writeNewKeys();
+    failOften(CopyOutcome.UNDELIVERED);
+
+    assertOwed(Kind.TERMINATION);
+    assertHeldBack(user.mar(FIRST));
+  }
+
+  @Test
+  void unlessTheScscfKeepsAskingForTheUser() {
+    user.register(FIRST);
+    writeNewKeys();
+    for (int attempt = 0; attempt < 3; attempt++) {
+      assertHeldBack(user.mar(FIRST));
+      user.answer(CopyOutcome.UNDELIVERED);
+    }
+
+    user.register(FIRST);
+  }
+
+  @Test
+  void anIgnoredRtrStaysOwedAndPrecedesTheNextRegistration() {
+    user.register(FIRST);
+    writeNewKeys();
+    failOften(CopyOutcome.UNANSWERED);
+    assertOwed(Kind.TERMINATION);
+
+    user.succeed(user.mar(FIRST));
+    assertHeldBack(user.sar(FIRST, REGISTRATION, "").via(OneUser.ROUTE + 2));
+    user.succeed(user.sar(FIRST, REGISTRATION, ""));
+    assertOwed();
+  }
+
+  @Test
+  void anIgnoredPprStaysOwed() {
+    user.register(FIRST);
+    changeService();
+    failOften(CopyOutcome.UNANSWERED);
+
+    assertOwed(Kind.PUSH);
+  }
+
+  @Test
+  void aRequestThatIsHeldBackHasItsRtrSentAtOnce() {
+    user.register(FIRST);
+    writeNewKeys();
+    user.answer(CopyOutcome.UNANSWERED);
+
+    assertHeldBack(user.mar(FIRST));
+    assertThat(user.state().notices.hasCopyUpTo(Long.MAX_VALUE)).isTrue();
+  }
+
+  @Test
+  void anScscfIsNotReplacedByItsOwnSecondHost() {
+    user.register(FIRST);
+    user.succeed(user.sar(SECOND_BLADE, RE_REGISTRATION, ""));
+
+    assertOwed();
+  }
+
+  @Test
+  void thatHostWaitsForTheRtrOfTheFirst() {
+    user.register(FIRST);
+    writeNewKeys();
+
+    assertHeldBack(user.mar(SECOND_BLADE));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anScscfThatGetsAUserBackHearsOfAChangeThatItHasMissed(boolean changed) {
+    user.register(FIRST);
+    user.succeed(user.mar(SECOND));
+    user.answer(CopyOutcome.UNWRITTEN);
+    if (changed) {
+      changeService();
+    }
+    user.reload();
+    user.succeed(user.mar(FIRST));
+
+    assertThat(user.owed())
+        .filteredOn(owed -> owed.target().equals(FIRST.host()))
+        .hasSize(changed ? 1 : 0)
+        .allMatch(owed -> owed.kind() == Kind.PUSH);
+  }
+
+  private void changeService() {
+    user.putService("aaa://second");
+    user.apply(new Command.Sweep());
+  }
+
+  private void writeNewKeys() {
+    user.put(subscriber(IMSI, NUMBER, 1, false));
+  }
+
+  private void failOften(CopyOutcome outcome) {
+    for (int copy = 0; copy < 20; copy++) {
+      user.answer(outcome);
+    }
+    user.reload();
+  }
+
+  private void assertOwed(Kind... kinds) {
+    assertThat(user.owed()).extracting(Owed::kind).containsExactly(kinds);
+  }
+
+  private void assertHeldBack(ImsRequest.FromScscf request) {
+    assertThat(user.call(request)).isEqualTo(Refusal.NOTICE_IN_FLIGHT.answer());
+  }
+}
