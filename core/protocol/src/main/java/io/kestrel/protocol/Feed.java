@@ -69,6 +69,7 @@ public sealed interface Feed extends Request.Partitioned {
    * @param scannedRows how many rows it took a look at
    * @param nowNanos by the clock of the events' times
    * @param boundSeq that of a subscriber with offset 0; every bound rises with it
+   * @param surcharge none from a node of release 0.8.0
    */
   record Changes(
       FeedPosition next,
@@ -79,9 +80,12 @@ public sealed interface Feed extends Request.Partitioned {
       long nowNanos,
       long boundSeq,
       long catalogueDigest,
-      byte[] records)
+      byte[] records,
+      Surcharge surcharge)
       implements Answer.OfFeed {
     static final int TAG = 90;
+    private static final int SURCHARGE = 1;
+    private static final int TOTAL_SURCHARGE = 2;
 
     /** Decodes them, which is no work for a thread that serves Diameter. */
     public List<FeedEvent.Dated> events() {
@@ -103,7 +107,8 @@ public sealed interface Feed extends Request.Partitioned {
           in.getLong(),
           in.getLong(),
           in.getLong(),
-          in.getBytes());
+          in.getBytes(),
+          new Surcharge(in.getAdded(SURCHARGE, 0), in.getAdded(TOTAL_SURCHARGE, 0)));
     }
 
     @Override
@@ -111,6 +116,8 @@ public sealed interface Feed extends Request.Partitioned {
       out.putByte(TAG).put(next).putBoolean(more).putBoolean(reset).putBoolean(missed);
       out.putInt(scannedRows).putLong(nowNanos).putLong(boundSeq).putLong(catalogueDigest);
       out.putBytes(records);
+      out.putAdded(SURCHARGE, surcharge.seqs(), 0)
+          .putAdded(TOTAL_SURCHARGE, surcharge.totalSeqs(), 0);
     }
   }
 }

@@ -11,6 +11,14 @@ public final class Hashes {
     return z ^ z >>> 31;
   }
 
+  public static long of(byte[] bytes) {
+    long hash = bytes.length;
+    for (byte next : bytes) {
+      hash = mix(hash + next);
+    }
+    return hash;
+  }
+
   /** The key of a DiameterIdentity, which is compared without case. It is never 0. */
   public static long hostKey(String host) {
     long hash = 0;

@@ -150,9 +150,15 @@ public final class AdminClient implements AutoCloseable {
    */
   public int putCatalogue(Object catalogue, boolean verbatim) {
     String path = CatalogueSpec.PATH + "?" + ServiceRules.VERBATIM + "=" + verbatim;
-    return read("PUT", open("PUT", path, Json.bytes(catalogue), NO_TIMEOUT), JsonNode.class)
-        .path("stored")
-        .asInt();
+    int stored = 0;
+    for (ObjectNode body :
+        CatalogueSpec.inBodies(Json.MAPPER.valueToTree(catalogue), CatalogueSpec.MAX_BODY_BYTES)) {
+      stored +=
+          read("PUT", open("PUT", path, Json.bytes(body), NO_TIMEOUT), JsonNode.class)
+              .path("stored")
+              .asInt();
+    }
+    return stored;
   }
 
   /** As {@link #bulk(Iterator)}, for a backup's rows, which {@link ServiceRules} do not judge. */

@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.SequencedMap;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Items of any kinds in one JSON object, which has a list for each kind. */
@@ -23,6 +24,11 @@ public record CatalogueSpec(SequencedMap<Item.Ref, ItemSpec> specs) {
    */
   public static final String INCOMPLETE = "incomplete";
 
+  public static final int MAX_BODY_BYTES = 32 << 20;
+
+  private static final Comparator<Item.Kind> NAMED_FIRST =
+      Comparator.comparing(kind -> kind == Item.Kind.PROFILE);
+
   public static Map<String, Object> show(List<Item.Kind> kinds, Collection<? extends Item> items) {
     Map<String, Object> lists = new LinkedHashMap<>();
     kinds.forEach(kind ->
@@ -30,6 +36,29 @@ public record CatalogueSpec(SequencedMap<Item.Ref, ItemSpec> specs) {
             ItemSpec.collectionOf(kind),
             items.stream().filter(item -> item.kind() == kind).map(ItemSpec::of).toList()));
     return lists;
+  }
+
+  /** The lists in as few bodies as an agent takes, with the profiles after what they name. */
+  static List<ObjectNode> inBodies(ObjectNode lists, int maxBytes) {
+    if (Json.bytes(lists).length <= maxBytes) {
+      return List.of(lists);
+    }
+    parse(lists.deepCopy()); // Nothing is stored of a file that is malformed.
+    List<ObjectNode> bodies = new ArrayList<>();
+    int left = 0;
+    for (Item.Kind kind : Stream.of(Item.Kind.values()).sorted(NAMED_FIRST).toList()) {
+      String key = ItemSpec.collectionOf(kind);
+      for (JsonNode item : lists.path(key)) {
+        int bytes = Json.bytes(Map.of(key, List.of(item))).length;
+        if (bytes > left) {
+          bodies.add(lists.objectNode());
+          left = maxBytes;
+        }
+        bodies.getLast().withArrayProperty(key).add(item);
+        left -= bytes;
+      }
+    }
+    return bodies;
   }
 
   public static CatalogueSpec parse(ObjectNode lists) {
@@ -71,9 +100,7 @@ public record CatalogueSpec(SequencedMap<Item.Ref, ItemSpec> specs) {
     List<List<Item>> batches = new ArrayList<>();
     int left = 0;
     for (Item item :
-        items.stream()
-            .sorted(Comparator.comparing(each -> each.kind() == Item.Kind.PROFILE))
-            .toList()) {
+        items.stream().sorted(Comparator.comparing(Item::kind, NAMED_FIRST)).toList()) {
       if (left <= 0) {
         batches.add(new ArrayList<>());
         left = bytes;

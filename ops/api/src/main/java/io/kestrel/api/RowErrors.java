@@ -8,6 +8,7 @@ import java.util.Arrays;
 /** Why a well-formed write is refused, in the same words from the cluster and from a dry run. */
 public final class RowErrors {
   public static final String UNKNOWN_PROFILE = "no such profile";
+  public static final String NUMBER_TAKEN = "the msisdn belongs to ";
   public static final String KEYS_MISSING = "a new subscriber needs k, and op or opc";
 
   private RowErrors() {}
@@ -21,7 +22,7 @@ public final class RowErrors {
   }
 
   public static String numberTaken(long holderImsi) {
-    return "the msisdn belongs to " + Digits.unpack(holderImsi);
+    return NUMBER_TAKEN + Digits.unpack(holderImsi);
   }
 
   public static String otherKeys(long imsi) {

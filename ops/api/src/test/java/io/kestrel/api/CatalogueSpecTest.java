@@ -44,6 +44,21 @@ class CatalogueSpecTest {
     assertThat(shown).contains("\"accessRestrictions\":64", "[\"a\",\"b\"]", "0A00");
   }
 
+  @Test
+  void aCatalogueThatFitsNoBodyGoesInSeveralWithItsProfilesLast() {
+    ObjectNode all =
+        Json.MAPPER.valueToTree(CatalogueSpec.show(List.of(Item.Kind.values()), parse(EVERYTHING)));
+    int maxBytes = Json.bytes(all).length * 3 / 4;
+
+    List<ObjectNode> bodies = CatalogueSpec.inBodies(all, maxBytes);
+
+    assertThat(bodies).allMatch(body -> Json.bytes(body).length <= maxBytes);
+    assertThat(bodies.getFirst().has("profiles")).isFalse();
+    assertThat(bodies)
+        .flatMap(body -> CatalogueSpec.parse(body).toItems(_ -> null))
+        .containsExactlyInAnyOrderElementsOf(parse(EVERYTHING));
+  }
+
   @ParameterizedTest
   @CsvSource(
       delimiter = '|',

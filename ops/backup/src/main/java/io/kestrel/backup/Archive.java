@@ -14,6 +14,7 @@ import java.time.format.DateTimeFormatter;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.function.Consumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -53,17 +54,25 @@ public final class Archive {
     return channel;
   }
 
-  /** Oldest first. */
+  /** Those that have their full backup, oldest first. */
   public List<Span> spans() throws IOException {
+    return withOrphans(_ -> {}).stream().filter(span -> Files.exists(span.backup())).toList();
+  }
+
+  /** The same, and those of which only the changes are left. */
+  List<Span> withOrphans(Consumer<String> damage) throws IOException {
     List<Span> spans = new ArrayList<>();
     for (Name name : names()) {
       var span = new Span(folder.resolve(name.stem), name.number, name.cluster);
-      if (name.kind.equals("backup")) {
-        requireFile(span.changes());
+      if (name.kind.equals("backup")
+          || (name.kind.equals("changes")
+              && !spans.contains(span)
+              && Files.size(name.file) > ChangesFile.HEAD_BYTES)) {
+        if (Files.notExists(span.backup())) {
+          damage.accept(span.backup() + " is missing");
+        }
         requireHeir(spans, span.cluster(), name.file + " is of another cluster");
         spans.add(span);
-      } else if (name.kind.equals("changes") && Files.size(name.file) > ChangesFile.HEAD_BYTES) {
-        requireFile(span.backup());
       }
     }
     return spans;
@@ -149,12 +158,6 @@ public final class Archive {
 
   private List<Name> notesFrom(int number) throws IOException {
     return names().stream().filter(at -> at.kind.equals("restore") && at.number >= number).toList();
-  }
-
-  private static void requireFile(Path file) throws IOException {
-    if (Files.notExists(file)) {
-      throw new IOException(file + " is missing");
-    }
   }
 
   private int nextNumber() throws IOException {

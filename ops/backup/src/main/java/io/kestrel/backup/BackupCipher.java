@@ -43,15 +43,14 @@ final class BackupCipher {
     REWRITTEN,
     REGISTRATIONS,
     CATALOGUE,
-    POINT
+    POINT,
+    /** Since format 5. */
+    BASELINES
   }
 
-  private static final byte[] MAGIC = "KHSSBACK".getBytes(US_ASCII);
+  static final byte[] MAGIC = "KHSSBACK".getBytes(US_ASCII);
 
-  /** Format 4 has what came with level 7. Until then, a backup stays one that 0.7.0 reads. */
-  private static final short VERSION = 4;
-
-  private static final short VERSION_AT_LEVEL_6 = 3;
+  private static final short VERSION = 5;
   private static final int TIME_OFFSET = 10;
   private static final int CAPSULE_OFFSET = 18;
   private static final int HEADER_BYTES = 50;
@@ -73,11 +72,16 @@ final class BackupCipher {
     return new BackupCipher(
         ByteBuffer.allocate(HEADER_BYTES)
             .put(MAGIC)
-            .putShort(level.atLeast(Level.V7) ? VERSION : VERSION_AT_LEVEL_6)
+            .putShort(versionAt(level))
             .putLong(taken.getEpochSecond())
             .put(capsule.encapsulation())
             .array(),
         capsule.key());
+  }
+
+  /** Until an upgrade is finalized, a backup stays one that the earlier release reads. */
+  private static short versionAt(Level level) {
+    return level.atLeast(Level.V8) ? VERSION : (short) (level.atLeast(Level.V7) ? 4 : 3);
   }
 
   static byte[] readHeader(InputStream in) throws IOException {

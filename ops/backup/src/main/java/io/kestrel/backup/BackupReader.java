@@ -29,6 +29,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import javax.crypto.Cipher;
 import org.agrona.collections.Long2ObjectHashMap;
+import org.agrona.collections.LongHashSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -58,9 +59,17 @@ public final class BackupReader implements Iterator<BackupReader.Entry> {
   private final Map<Item.Ref, Item> items = new TreeMap<>();
   private final Deque<Entry> entries = new ArrayDeque<>();
   private final Long2ObjectHashMap<Set<Host>> uncancelled = new Long2ObjectHashMap<>();
+
+  /** Those of the last frame of rows. */
+  private final LongHashSet barred = new LongHashSet();
+
+  /** The IMSIs whose debt may be a bar, which a ULR does not settle. */
+  private final LongHashSet owedBars = new LongHashSet();
+
   private List<Host> mmes = List.of();
   private Surcharge surcharge = Surcharge.NONE;
   private @Nullable Point point;
+  private @Nullable Baselines baselines;
   private Part part;
 
   public BackupReader(InputStream in, PrivateKey key) throws IOException {
@@ -111,6 +120,11 @@ public final class BackupReader implements Iterator<BackupReader.Entry> {
     return surcharge;
   }
 
+  /** Those that hold for the entry which was read last. Null before the first, and in format 4. */
+  public @Nullable Baselines baselines() {
+    return baselines;
+  }
+
   /** The cut-offs that were owed, by MME. Complete once every entry has been read. */
   public List<Uncancelled> uncancelled() {
     Map<Host, List<Long>> byMme = new LinkedHashMap<>();
@@ -159,11 +173,16 @@ public final class BackupReader implements Iterator<BackupReader.Entry> {
         frame.getAll(Item.Ref::decode).forEach(deletedItems::remove);
       }
       case POINT -> point = Point.decode(frame);
+      case BASELINES -> {
+        baselines = Baselines.decode(frame);
+        surcharge = baselines.highest();
+      }
       case END -> part.ended = true;
     }
   }
 
   private void readRows(Decoder frame, boolean rewritten) {
+    barred.clear();
     frame.getAll(Subscriber::decode).forEach(row -> add(new Entry(row, false, rewritten)));
     frame.getAll(Subscriber::decode).forEach(row -> add(new Entry(row, true, rewritten)));
   }
@@ -171,11 +190,18 @@ public final class BackupReader implements Iterator<BackupReader.Entry> {
   private void add(Entry entry) {
     entries.add(entry);
     uncancelled.remove(entry.subscriber.imsi());
+    owedBars.remove(entry.subscriber.imsi());
+    if (entry.subscriber.barred()) {
+      barred.add(entry.subscriber.imsi());
+    }
   }
 
   private void owe(Uncancelled debts) {
     for (long imsi : debts.imsis()) {
       uncancelled.computeIfAbsent(imsi, _ -> new HashSet<>()).add(debts.mme());
+      if (barred.contains(imsi)) {
+        owedBars.add(imsi);
+      }
     }
   }
 
@@ -184,7 +210,13 @@ public final class BackupReader implements Iterator<BackupReader.Entry> {
     while (frame.remaining() > 0) {
       long imsi = frame.getLong();
       int number = (int) frame.getVarLong();
-      registrations.accept(imsi, number == 0 ? null : part.nodes.get(number - 1));
+      ServingNode mme = number == 0 ? null : part.nodes.get(number - 1);
+      registrations.accept(imsi, mme);
+      Set<Host> owed = uncancelled.get(imsi);
+      // No MME is owed the withdrawal of a phone that it serves. Release 0.8.0 left that unsaid.
+      if (mme != null && owed != null && !owedBars.contains(imsi)) {
+        owed.removeIf(host -> host.key() == mme.host().key());
+      }
     }
   }
 

@@ -96,6 +96,13 @@ public final class BackupWriter {
     write(frame.putAll(added, frame::put).putRaw(rows.array(), 0, rows.size()));
   }
 
+  /** They hold for the rows that follow, also in later pieces. Format 4 has none. */
+  public void writeBaselines(Baselines baselines) throws IOException {
+    if (level.atLeast(Level.V8)) {
+      write(new Encoder().putEnum(BackupCipher.Kind.BASELINES).put(baselines));
+    }
+  }
+
   public void writePoint(Point point) throws IOException {
     write(new Encoder().putEnum(BackupCipher.Kind.POINT).put(point));
   }

@@ -74,6 +74,27 @@ public final class ChangesFile implements Closeable {
     Files.write(file, new Head(HEAD_BYTES, false).bytes(), CREATE, TRUNCATE_EXISTING, SYNC);
   }
 
+  /** The first place from this one on at which a piece seems to begin, or else beyond any end. */
+  static long seekPiece(Path file, long from) throws IOException {
+    long magic = ByteBuffer.wrap(BackupCipher.MAGIC).getLong();
+    try (InputStream in = readFrom(file, from + Integer.BYTES)) {
+      long lastBytes = 0;
+      long count = 0;
+      for (int next; (next = in.read()) >= 0; ) {
+        lastBytes = lastBytes << Byte.SIZE | next;
+        count++;
+        if (lastBytes == magic) {
+          return from + count - Long.BYTES;
+        }
+      }
+      return Long.MAX_VALUE;
+    }
+  }
+
+  private static InputStream readFrom(Path file, long at) throws IOException {
+    return new BufferedInputStream(Channels.newInputStream(FileChannel.open(file).position(at)));
+  }
+
   public long end() {
     return end;
   }
@@ -108,10 +129,7 @@ public final class ChangesFile implements Closeable {
     private long at;
 
     Pieces(Path file, long from, long to) throws IOException {
-      in =
-          new DataInputStream(
-              new BufferedInputStream(
-                  Channels.newInputStream(FileChannel.open(file).position(from))));
+      in = new DataInputStream(readFrom(file, from));
       at = from;
       this.to = to;
     }

@@ -2,11 +2,14 @@ package io.kestrel.backup;
 
 import io.kestrel.backup.RestoreRule.Restore;
 import java.io.IOException;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -17,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param bounds the rest in which an IMSI, or a higher bound for it, may be found
  * @param liftSeqs how far a bound may have risen with its partition, without being written again
  * @param latest leads to the last registrations
+ * @param began when the last full backup did
  * @param end the archive knows nothing later
  * @param restores those that no later full backup knows of
  */
@@ -26,16 +30,25 @@ public record Choice(
     List<Source> bounds,
     long liftSeqs,
     Source latest,
+    Instant began,
     Instant end,
     List<Restore> restores) {
   /** A time that lies further than this behind a point is in a gap. */
   private static final Duration MAX_GAP = Duration.ofSeconds(5);
 
-  /** With no time, it takes the last point. {@code damage} may throw, or accept a loss. */
+  /**
+   * With no time, it takes the last point. {@code damage} may throw, or accept a loss.
+   *
+   * @param unsound the full backups that are known to be damaged
+   */
   public static Choice of(
-      Archive archive, PrivateKeys keys, @Nullable Instant until, Consumer<String> damage)
+      Archive archive,
+      PrivateKeys keys,
+      @Nullable Instant until,
+      Set<Path> unsound,
+      Consumer<String> damage)
       throws IOException {
-    List<Span> spans = archive.spans();
+    List<Span> spans = archive.withOrphans(damage);
     if (spans.isEmpty()) {
       throw new IOException(
           archive
@@ -45,10 +58,17 @@ public record Choice(
       damage.accept("the backup that follows " + spans.getLast().backup() + " is missing");
     }
     var search = new Search(until == null ? Instant.MAX : until);
+    // Only a sound successor has the bounds of a span that it continues.
+    boolean nextIsSound = false;
     for (Span span : spans.reversed()) {
-      boolean hasOwnBounds = span.equals(spans.getLast()) || !span.isContinued();
-      if (hasOwnBounds || (search.data == null && !span.began().isAfter(search.until))) {
-        search.add(span, span.marks(keys, damage), hasOwnBounds);
+      boolean hasOwnBounds = !nextIsSound || !span.isContinued();
+      nextIsSound = !unsound.contains(span.backup()) && opens(span, damage);
+      if (!nextIsSound) {
+        search.addOrphan(span, span.marks(keys, false, damage));
+      } else if (hasOwnBounds || (search.data == null && !span.began().isAfter(search.until))) {
+        Span.Marks marks = span.marks(keys, true, damage);
+        search.add(span, marks, hasOwnBounds);
+        nextIsSound = !marks.damaged();
       } else if (search.data == null) {
         search.later = span.began();
       }
@@ -61,10 +81,23 @@ public record Choice(
         search.data,
         search.time,
         search.bounds,
-        search.liftSeqs,
+        search.liftSeqs + search.orphansLiftSeqs,
         Objects.requireNonNull(search.latest),
+        Objects.requireNonNull(search.newest).began(),
         search.end,
-        archive.restoresFrom(spans.getLast().number()));
+        archive.restoresFrom(search.newest.number()));
+  }
+
+  private static boolean opens(Span span, Consumer<String> damage) {
+    try {
+      span.began();
+      return true;
+    } catch (NoSuchFileException _) {
+      return false;
+    } catch (IOException e) {
+      damage.accept(span.backup() + ": " + e.getMessage());
+      return false;
+    }
   }
 
   /** Takes the spans from the newest back. */
@@ -77,31 +110,65 @@ public record Choice(
     private Instant time = Instant.MIN;
     private Instant end = Instant.MIN;
     private long liftSeqs;
+    private long orphansLiftSeqs;
+    private @Nullable Span newest;
 
     Search(Instant until) {
       this.until = until;
     }
 
-    void add(Span span, List<Span.Mark> marks, boolean hasOwnBounds) throws IOException {
-      long last = marks.isEmpty() ? ChangesFile.HEAD_BYTES : marks.getLast().end();
-      var all = new Source(span.backup(), span.changes(), ChangesFile.HEAD_BYTES, last);
+    /** The rows that its pieces lack come from the span before, so the two lifts add up. */
+    void addOrphan(Span span, Span.Marks found) {
+      orphansLiftSeqs +=
+          Math.max(addBounds(span, found.unbroken()), addBounds(span, found.strays()));
+    }
+
+    void add(Span span, Span.Marks found, boolean hasOwnBounds) throws IOException {
+      List<Span.Mark> marks = found.unbroken();
+      Source all = marks.isEmpty() ? Source.ofFile(span.backup()) : upTo(span, marks.getLast());
       if (latest == null) {
+        newest = span;
         latest = all;
         end = marks.isEmpty() ? span.began() : marks.getLast().point().time();
       }
-      Source rest = all;
       Span.Mark chosen = data == null ? choose(marks) : null;
+      List<Span.Mark> rest = List.of();
       if (chosen != null) {
         time = chosen.point().time();
-        data = new Source(span.backup(), span.changes(), all.from(), chosen.end());
-        rest = new Source(null, span.changes(), chosen.end(), last);
+        data = upTo(span, chosen);
+        rest = marks.subList(marks.indexOf(chosen) + 1, marks.size());
+      } else if (data == null && found.damaged() && until.equals(Instant.MAX)) {
+        time = span.began();
+        data = Source.ofFile(span.backup());
+        rest = marks;
+      } else if (hasOwnBounds) {
+        bounds.add(all);
       }
       if (hasOwnBounds) {
-        marks.forEach(mark -> liftSeqs = Math.max(liftSeqs, mark.point().liftSeqs()));
-        if (rest.bytes() > 0) {
-          bounds.add(rest);
+        addBounds(span, rest);
+        liftSeqs = Math.max(liftSeqs, Math.max(liftOf(marks), addBounds(span, found.strays())));
+      }
+    }
+
+    /** Adds each run of adjoining pieces, and returns their lift. */
+    private long addBounds(Span span, List<Span.Mark> marks) {
+      int first = 0;
+      for (int next = 1; next <= marks.size(); next++) {
+        long to = marks.get(next - 1).end();
+        if (next == marks.size() || marks.get(next).start() != to) {
+          bounds.add(new Source(null, span.changes(), marks.get(first).start(), to));
+          first = next;
         }
       }
+      return liftOf(marks);
+    }
+
+    private static long liftOf(List<Span.Mark> marks) {
+      return marks.stream().mapToLong(mark -> mark.point().liftSeqs()).reduce(0, Math::max);
+    }
+
+    private static Source upTo(Span span, Span.Mark last) {
+      return new Source(span.backup(), span.changes(), ChangesFile.HEAD_BYTES, last.end());
     }
 
     private Span.@Nullable Mark choose(List<Span.Mark> marks) {

@@ -69,17 +69,27 @@ public final class RestoreRule {
   private RestoreRule() {}
 
   /**
-   * The jump above an archive's highest bounds. It passes what may have been issued since its end,
+   * The jump above an archive's total surcharge. It passes what may have been issued since its end,
    * and since each restore that it has only a note of.
    *
    * @param surcharge the archive's
+   * @param ledger the restores that the ledger of single files lists
    */
-  public static long jump(Choice archive, Surcharge surcharge, Instant now) {
+  public static long jump(Choice archive, Surcharge surcharge, Instant now, List<Restore> ledger) {
     requireClock(now, archive.end());
     long reached = growth(archive.end(), now);
-    for (Restore restore : archive.restores()) {
-      long lead = Math.max(restore.jump, restore.surcharge.totalSeqs() - surcharge.totalSeqs());
-      reached = Math.max(reached, lead + growth(restore.time, now));
+    for (Restore note : archive.restores()) {
+      long lead = Math.max(0, note.surcharge.totalSeqs() - surcharge.totalSeqs());
+      reached = Math.max(reached, lead + growth(note.time, now));
+    }
+    for (Restore line : ledger) {
+      Instant latest = line.isMissingFrom(surcharge) ? line.time.plus(CLOCK_SLACK) : line.time;
+      if (latest.isAfter(archive.began()) && !archive.restores().contains(line)) {
+        // Its file may be later than the archive's end, and so have higher rows.
+        long lead = Math.max(line.jump, line.surcharge.totalSeqs() - surcharge.totalSeqs());
+        reached =
+            Math.max(reached, lead + Math.max(growth(line.time, now), growth(archive.end(), now)));
+      }
     }
     return reached + STEP;
   }

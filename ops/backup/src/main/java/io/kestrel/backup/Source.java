@@ -5,6 +5,8 @@ import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Iterator;
+import java.util.List;
+import java.util.Objects;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -26,6 +28,23 @@ public record Source(@Nullable Path backup, Path changes, long from, long to) {
 
   public long bytes() throws IOException {
     return (backup == null ? 0 : Files.size(backup)) + to - from;
+  }
+
+  /** What holds for the full backup's rows. Before format 5, one surcharge follows them all. */
+  public Baselines firstBaselines(PrivateKeys keys) throws IOException {
+    return ofFile(Objects.requireNonNull(backup))
+        .read(
+            keys,
+            UnaryOperator.identity(),
+            (_, _) -> {},
+            reader -> {
+              Baselines stated = reader.baselines();
+              if (stated != null) {
+                return stated;
+              }
+              reader.forEachRemaining(_ -> {});
+              return Baselines.ofSurcharges(List.of(reader.surcharge()));
+            });
   }
 
   /** Each part's bytes pass through {@code watch}. */

@@ -23,8 +23,16 @@ import java.util.regex.Pattern;
  * @param stem the path of its files, without their endings
  */
 public record Span(Path stem, int number, String cluster) {
-  /** A piece's point, and where that piece ends. */
-  record Mark(Point point, long end) {}
+  /** A sound piece's point, and where that piece lies. */
+  record Mark(Point point, long start, long end) {}
+
+  /**
+   * What a file of changes has.
+   *
+   * @param unbroken the pieces before any damage
+   * @param strays the sound ones behind that, which lead to no state but still have their bounds
+   */
+  record Marks(List<Mark> unbroken, List<Mark> strays, boolean damaged) {}
 
   public Path backup() {
     return Path.of(stem + ".backup");
@@ -60,7 +68,7 @@ public record Span(Path stem, int number, String cluster) {
 
   /** Where a follower may go on, unless the file of changes lacks what came before that. */
   public Optional<String> savedCursor() throws IOException {
-    if (Files.notExists(cursor())) {
+    if (Files.notExists(cursor()) || head().isEmpty()) {
       return Optional.empty();
     }
     Matcher saved =
@@ -72,37 +80,69 @@ public record Span(Path stem, int number, String cluster) {
         : Optional.empty();
   }
 
-  boolean isContinued() throws IOException {
-    return ChangesFile.Head.of(changes()).continued();
+  boolean isContinued() {
+    return head().filter(ChangesFile.Head::continued).isPresent();
   }
 
-  /** Verifies each piece. The first that is unsound ends the list, unless {@code damage} throws. */
-  List<Mark> marks(PrivateKeys keys, Consumer<String> damage) throws IOException {
-    List<Mark> marks = new ArrayList<>();
-    LongFunction<String> labels = labels();
-    long at = ChangesFile.HEAD_BYTES;
-    long end = ChangesFile.Head.of(changes()).end();
-    try (var pieces = new ChangesFile.Pieces(changes(), at, end)) {
-      for (; pieces.hasNext(); at = pieces.at()) {
-        var piece = new BackupReader(List.of(pieces.next()).iterator(), keys, (_, _) -> {});
-        piece.forEachRemaining(_ -> {});
-        Point point = piece.point();
-        if (point == null || !point.label().equals(labels.apply(at))) {
-          throw new IOException("the piece belongs to another backup, or to another place");
-        }
-        marks.add(new Mark(point, pieces.at()));
-      }
-    } catch (IOException | UncheckedIOException e) {
-      Throwable cause = e instanceof UncheckedIOException wrapper ? wrapper.getCause() : e;
-      damage.accept(
-          "%s at byte %d%s: %s"
-              .formatted(
-                  changes(),
-                  at,
-                  marks.isEmpty() ? "" : ", after " + marks.getLast().point.time(),
-                  Objects.requireNonNull(cause).getMessage()));
+  /** Verifies each piece, and tells {@code damage} of the first fault. */
+  Marks marks(PrivateKeys keys, boolean hasBackup, Consumer<String> damage) throws IOException {
+    List<Mark> unbroken = new ArrayList<>();
+    List<Mark> strays = new ArrayList<>();
+    if (Files.notExists(changes())) {
+      damage.accept(changes() + " is missing");
+      return new Marks(unbroken, strays, true);
     }
-    return marks;
+    Optional<ChangesFile.Head> head = head();
+    if (head.isEmpty()) {
+      damage.accept(changes() + " is no file of changes, or its start is damaged");
+    }
+    long end = head.isEmpty() ? Files.size(changes()) : head.get().end();
+    LongFunction<String> labels = hasBackup ? labels() : at -> "-" + at;
+    boolean broken = false;
+    for (long at = ChangesFile.HEAD_BYTES; at < end; ) {
+      long lastStart = at;
+      try (var pieces = new ChangesFile.Pieces(changes(), at, end)) {
+        for (; pieces.hasNext(); at = pieces.at()) {
+          Point point = pointOf(pieces.next(), keys, labels.apply(at));
+          (broken ? strays : unbroken).add(new Mark(point, at, pieces.at()));
+          lastStart = at;
+        }
+      } catch (IOException | UncheckedIOException e) {
+        Throwable cause = e instanceof UncheckedIOException wrapper ? wrapper.getCause() : e;
+        if (!broken) {
+          damage.accept(
+              "%s at byte %d%s: %s"
+                  .formatted(
+                      changes(),
+                      at,
+                      unbroken.isEmpty() ? "" : ", after " + unbroken.getLast().point.time(),
+                      Objects.requireNonNull(cause).getMessage()));
+        }
+        broken = true;
+        // Nothing seals a length, so even that of the last sound piece may be too great.
+        at = ChangesFile.seekPiece(changes(), lastStart + 1);
+      }
+    }
+    return new Marks(unbroken, strays, broken || head.isEmpty());
+  }
+
+  private static Point pointOf(InputStream sealed, PrivateKeys keys, String label)
+      throws IOException {
+    var piece = new BackupReader(List.of(sealed).iterator(), keys, (_, _) -> {});
+    piece.forEachRemaining(_ -> {});
+    Point point = piece.point();
+    if (point == null || !point.label().endsWith(label)) {
+      throw new IOException("the piece belongs to another backup, or to another place");
+    }
+    return point;
+  }
+
+  private Optional<ChangesFile.Head> head() {
+    try {
+      return Optional.of(ChangesFile.Head.of(changes()));
+    } catch (IOException _) {
+      return Optional.empty();
+    }
   }
 
   private byte[] header() throws IOException {

@@ -63,9 +63,6 @@ class OpenRestoreBugsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The file's ledger lacks that restore",
-      withExceptions = AssertionError.class)
   void aLaterRestoreFromASingleFileJumpsPastIt() {
     assertThat(jumpOfTheFile).isGreaterThanOrEqualTo(2 * RestoreRule.STEP);
   }

@@ -85,7 +85,8 @@ public final class FeedPage {
         nowNanos,
         state.epochs.boundFor(0),
         state.items.digest(),
-        out.toBytes());
+        out.toBytes(),
+        state.epochs.surcharge());
   }
 
   private boolean hasEventsAfter(long index) {

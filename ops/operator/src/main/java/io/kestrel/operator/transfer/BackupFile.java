@@ -1,9 +1,12 @@
 package io.kestrel.operator.transfer;
 
+import static java.util.Objects.requireNonNullElse;
+
 import io.kestrel.api.ApiException;
 import io.kestrel.backup.Archive;
 import io.kestrel.backup.BackupKeys;
 import io.kestrel.backup.BackupReader;
+import io.kestrel.backup.Baselines;
 import io.kestrel.backup.Choice;
 import io.kestrel.backup.HighestSeqs;
 import io.kestrel.backup.LastRows;
@@ -19,6 +22,7 @@ import io.kestrel.protocol.Subscriber;
 import io.kestrel.protocol.Surcharge;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.PrivateKey;
@@ -32,6 +36,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.LongPredicate;
 import java.util.stream.Stream;
@@ -52,30 +57,75 @@ final class BackupFile {
         throw new ApiException(ApiException.CONFLICT, damage);
       };
 
+  /** A source that has been read, and the baselines at its two ends. */
+  private record Verified(BackupReader reader, Baselines first, Baselines last) {}
+
+  private static final class DamagedBackup extends IOException {
+    private static final long serialVersionUID = 1;
+
+    private final transient @Nullable Path file;
+
+    DamagedBackup(@Nullable Path file, IOException cause) {
+      super(file + ": " + cause.getMessage(), cause);
+      this.file = file;
+    }
+  }
+
   private final PrivateKeys keys;
   private final @Nullable Choice choice;
   private final Source data;
   private final LongPredicate wanted;
   private final LastRows lastRows = new LastRows();
-  private final HighestSeqs highestSeqs = new HighestSeqs();
+  private final RestoredSeqs seqs = new RestoredSeqs();
   private final Set<String> lackedProfiles = new TreeSet<>();
   private final Set<Plan> plans = new HashSet<>();
   private final BackupReader facts;
-  private Surcharge surcharge;
+  private final Verified verified;
+  private boolean keepsMarks;
   private long highestSeq;
   private long subscribers;
   private long deleted;
 
-  /** Everything, as it was last. */
+  /** Everything as it was last, for an export: its cluster knows the bounds if they come back. */
   static BackupFile of(Path path, List<Path> keyFiles) throws IOException {
-    return new BackupFile(path, keyFiles, null, _ -> true, REFUSE_DAMAGE);
+    BackupFile backup = of(path, keyFiles, null, _ -> true, REFUSE_DAMAGE);
+    backup.keepsMarks = true;
+    return backup;
   }
 
-  BackupFile(
+  /** {@code damage} hears of each fault in a folder once, and may throw or accept it. */
+  static BackupFile of(
       Path path,
       List<Path> keyFiles,
       @Nullable Instant until,
       LongPredicate wanted,
+      Consumer<String> damage)
+      throws IOException {
+    Set<String> told = new HashSet<>();
+    Consumer<String> once =
+        fault -> {
+          if (told.add(fault)) {
+            damage.accept(fault);
+          }
+        };
+    for (Set<Path> unsound = new HashSet<>(); ; ) {
+      try {
+        return new BackupFile(path, keyFiles, until, wanted, unsound, once);
+      } catch (DamagedBackup e) {
+        if (!Files.isDirectory(path) || e.file == null || !unsound.add(e.file)) {
+          throw e;
+        }
+        once.accept(String.valueOf(e.getMessage()));
+      }
+    }
+  }
+
+  private BackupFile(
+      Path path,
+      List<Path> keyFiles,
+      @Nullable Instant until,
+      LongPredicate wanted,
+      Set<Path> unsound,
       Consumer<String> damage)
       throws IOException {
     List<PrivateKey> parsed = new ArrayList<>();
@@ -84,12 +134,23 @@ final class BackupFile {
     }
     keys = new PrivateKeys(parsed);
     this.wanted = wanted;
-    choice = Files.isDirectory(path) ? Choice.of(new Archive(path), keys, until, damage) : null;
+    choice =
+        Files.isDirectory(path) ? Choice.of(new Archive(path), keys, until, unsound, damage) : null;
     data = choice == null ? Source.ofFile(path) : choice.data();
-    facts = verify(data, row -> lastRows.add(row.subscriber().imsi(), row.rewritten()));
-    surcharge = facts.surcharge();
+    verified =
+        verify(data, null, (row, _) -> lastRows.add(row.subscriber().imsi(), row.rewritten()));
+    facts = verified.reader;
+    seqs.addEnd(verified.last, facts.surcharge(), true);
+    // Pieces state their baselines only when those change.
+    Map<Path, Baselines> reached = new HashMap<>(Map.of(data.changes(), verified.last));
     for (Source rest : choice == null ? List.<Source>of() : choice.bounds()) {
-      surcharge = surcharge.max(verify(rest, row -> highestSeqs.add(row.subscriber())).surcharge());
+      Verified read =
+          verify(
+              rest,
+              rest.backup() == null ? reached.getOrDefault(rest.changes(), verified.first) : null,
+              (row, at) -> seqs.highest.add(row.subscriber().imsi(), at.netSeq(row.subscriber())));
+      reached.put(rest.changes(), read.last);
+      seqs.addEnd(read.last, read.reader.surcharge(), reached.size() == 1);
     }
     forEach("Count", this::count);
     plans.forEach(plan -> lackedProfiles.add(plan.profile()));
@@ -107,7 +168,12 @@ final class BackupFile {
   }
 
   Surcharge surcharge() {
-    return surcharge;
+    return seqs.surcharge();
+  }
+
+  /** The SEQ to write for one of its rows into a cluster that has these surcharges. */
+  long seqToWrite(Subscriber row, Baselines cluster) {
+    return seqs.toWrite(row, cluster);
   }
 
   /** The catalogue is read a moment after the rows, so an item that is gone may still be needed. */
@@ -162,13 +228,20 @@ final class BackupFile {
             reading.read(
                 Stream.concat(
                     wantedOf(reader)
-                        .filter(row -> counts.test(row.subscriber().imsi()))
-                        .map(row ->
-                            entry(
-                                row.subscriber(),
-                                highestSeqs.take(row.subscriber()),
-                                row.deleted())),
-                    highestSeqs.untaken().map(row -> entry(row, row.seq(), true)))));
+                        .<BackupReader.Entry>mapMulti((row, next) -> {
+                          long imsi = row.subscriber().imsi();
+                          Baselines at = requireNonNullElse(reader.baselines(), verified.first);
+                          long netSeq = at.netSeq(row.subscriber());
+                          if (counts.test(imsi)) {
+                            long lifted = seqs.highest.take(imsi, netSeq) + liftSince(at, imsi);
+                            next.accept(entry(row.subscriber(), lifted, row.deleted()));
+                          } else {
+                            seqs.highest.add(imsi, netSeq);
+                          }
+                        }),
+                    Stream.of(seqs.highest)
+                        .flatMap(HighestSeqs::untaken)
+                        .map(row -> entry(row, row.seq() + liftSeqs(), true)))));
   }
 
   void forEach(String task, Consumer<BackupReader.Entry> action) throws IOException {
@@ -200,32 +273,60 @@ final class BackupFile {
     return mmes;
   }
 
+  /** Every reading up to a folder's end, if its data is of an earlier time. */
+  void forEachLatest(Consumer<BackupReader.Entry> action) throws IOException {
+    if (choice != null && !choice.latest().equals(data)) {
+      verify(choice.latest(), verified.first, (row, _) -> action.accept(row));
+    }
+  }
+
   static <T> Stream<T> stream(Iterator<T> items) {
     return Stream.generate(() -> items).takeWhile(Iterator::hasNext).map(Iterator::next);
   }
 
-  private BackupReader.Entry entry(Subscriber row, long seq, boolean isDeleted) {
-    long liftSeqs = choice == null ? 0 : choice.liftSeqs();
-    return new BackupReader.Entry(row.withSeq(seq + liftSeqs), isDeleted, false);
+  private BackupReader.Entry entry(Subscriber row, long netSeq, boolean isDeleted) {
+    return new BackupReader.Entry(row.withSeq(seqs.boundOf(row.imsi(), netSeq)), isDeleted, false);
+  }
+
+  private long liftSeqs() {
+    return choice == null ? 0 : choice.liftSeqs();
+  }
+
+  /**
+   * An export rises only with the row's own partition, and by whole steps of the cluster's mark.
+   */
+  private long liftSince(Baselines reading, long imsi) {
+    long boundSeq = reading.of(imsi).boundSeq();
+    return keepsMarks && boundSeq != 0
+        ? (verified.last.of(imsi).boundSeq() - boundSeq) / Baselines.MARK_SEQS * Baselines.MARK_SEQS
+        : liftSeqs();
   }
 
   private Stream<BackupReader.Entry> wantedOf(BackupReader reader) {
     return stream(reader).filter(row -> wanted.test(row.subscriber().imsi()));
   }
 
-  private BackupReader verify(Source source, Consumer<BackupReader.Entry> rows) throws IOException {
+  /** {@code before} holds for its first rows, unless it has a full backup. */
+  private Verified verify(
+      Source source, @Nullable Baselines before, BiConsumer<BackupReader.Entry, Baselines> rows)
+      throws IOException {
     try {
+      Baselines first = before == null ? source.firstBaselines(keys) : before;
       return pass(
           source,
           "Verify",
           (_, _) -> {},
           reader -> {
-            wantedOf(reader).forEach(rows);
-            return reader;
+            wantedOf(reader)
+                .forEach(row -> rows.accept(row, requireNonNullElse(reader.baselines(), first)));
+            return new Verified(reader, first, requireNonNullElse(reader.baselines(), first));
           });
     } catch (UncheckedIOException e) {
-      throw new IOException(
-          source.backup() + ": " + Objects.requireNonNull(e.getCause()).getMessage(), e);
+      throw new DamagedBackup(source.backup(), Objects.requireNonNull(e.getCause()));
+    } catch (FileSystemException e) {
+      throw e;
+    } catch (IOException e) {
+      throw new DamagedBackup(source.backup(), e);
     }
   }
 

@@ -10,6 +10,8 @@ import picocli.CommandLine.Option;
 
 /** Where backups and restores are written down, and what a cluster is called there. */
 final class LedgerOption {
+  static final String NAME = "restores.ledger";
+
   @Option(
       names = "--ledger",
       paramLabel = "FILE",
@@ -18,7 +20,7 @@ final class LedgerOption {
   @Nullable Path file;
 
   Path fileFor(Path backup) {
-    return requireNonNullElse(file, backup.resolveSibling("restores.ledger"));
+    return requireNonNullElse(file, backup.resolveSibling(NAME));
   }
 
   static String masterKeyId(ClusterStatus status) {

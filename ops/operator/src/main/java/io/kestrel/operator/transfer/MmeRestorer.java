@@ -15,6 +15,7 @@ import java.util.Map;
 import java.util.function.Consumer;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
+import org.agrona.collections.Long2ObjectHashMap;
 import org.agrona.collections.LongArrayList;
 
 /** Tells a new cluster what the lost one knew of its MMEs. */
@@ -37,10 +38,9 @@ final class MmeRestorer {
 
   void run() throws IOException {
     Map<ServingNode, LongArrayList> phones = new HashMap<>();
-    backup
-        .registrations()
-        .forEachLong(
-            (imsi, mme) -> phones.computeIfAbsent(mme, _ -> new LongArrayList()).addLong(imsi));
+    Long2ObjectHashMap<ServingNode> registrations = backup.registrations();
+    registrations.forEachLong(
+        (imsi, mme) -> phones.computeIfAbsent(mme, _ -> new LongArrayList()).addLong(imsi));
     suspect(
         Stream.of(
                 backup.facts().mmes().stream(),
@@ -49,7 +49,8 @@ final class MmeRestorer {
             .flatMap(hosts -> hosts)
             .distinct()
             .toList());
-    renewCancels();
+    renewCancels(backup.facts().uncancelled());
+    renewCancels(ServiceLosses.of(backup, registrations));
     phones.entrySet().stream()
         .flatMap(at -> batches(at.getValue()).map(some -> LocatedPhones.of(at.getKey(), some)))
         .gather(
@@ -71,8 +72,8 @@ final class MmeRestorer {
   }
 
   /** If an MME has had its cancel since the backup, a rightful SIM only attaches once more. */
-  private void renewCancels() {
-    for (Uncancelled owed : backup.facts().uncancelled()) {
+  private void renewCancels(List<Uncancelled> debts) {
+    for (Uncancelled owed : debts) {
       batches(owed.imsis())
           .forEach(some ->
               api.call("POST", OwedCancels.PATH, OwedCancels.of(owed.mme(), some), JsonNode.class));

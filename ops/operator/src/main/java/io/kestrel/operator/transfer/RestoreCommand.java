@@ -31,6 +31,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.agrona.collections.LongHashSet;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -75,7 +76,7 @@ public final class RestoreCommand extends ApiCommand {
 
   @Option(
       names = "--accept-damage",
-      description = "Use a folder's changes up to the first that is damaged or missing.")
+      description = "Use a folder up to the first part that is damaged or missing.")
   boolean acceptDamage;
 
   @Option(
@@ -107,7 +108,7 @@ public final class RestoreCommand extends ApiCommand {
     }
     BackupFile backup = open();
     if (only == null) {
-      plan(backup);
+      plan(backup, Surcharge.NONE);
       objectionToLedger(backup).ifPresent(this::warn);
     }
     if (connection.isGiven() && (only != null || until != null || overwrite)) {
@@ -133,17 +134,24 @@ public final class RestoreCommand extends ApiCommand {
     checkCluster(api.list(null, 1).subscribers().isEmpty(), restoring, masterKeyId);
     BackupFile backup = open();
     objectionToLedger(backup).ifPresent(RestoreCommand::refuse);
-    Restore restore = plan(backup);
     // This changes nothing. A line for a restore that may not write would tax every later one.
-    api.call("POST", "/v1/surcharge", Surcharge.NONE, Surcharge.class);
-    Ledger record = isFolder() ? new Archive(file).newNote(idOf(api), restore.time()) : ledger();
-    record.append(restore, masterKeyId);
+    Restore restore =
+        plan(backup, api.call("POST", "/v1/surcharge", Surcharge.NONE, Surcharge.class));
+    List<Ledger> records = new ArrayList<>(ledgers());
+    if (isFolder()) {
+      records.add(new Archive(file).newNote(idOf(api), restore.time()));
+    }
+    for (Ledger record : records) {
+      record.append(restore, masterKeyId);
+    }
     if (!new Restorer(api, backup, restore.jump(), this::warn).run()) {
       fail();
     }
-    record.appendEnd(restore, masterKeyId);
     if (restoring) {
       new MmeRestorer(api, backup, this::warn).run();
+    }
+    for (Ledger record : records) {
+      record.appendEnd(restore, masterKeyId);
     }
     say(
         "Restored in %.1f s. ".formatted((System.nanoTime() - began) / 1e9)
@@ -217,9 +225,6 @@ public final class RestoreCommand extends ApiCommand {
     if (until != null && !isFolder()) {
       throw ApiException.invalid("--until needs the folder of 'hss backup --follow'");
     }
-    if (ledger.file != null && isFolder()) {
-      throw ApiException.invalid("a folder notes its own restores, and takes no --ledger");
-    }
     if (only != null && extraJump != null) {
       throw ApiException.invalid("--only makes no jump, and takes no --extra-jump");
     }
@@ -227,8 +232,8 @@ public final class RestoreCommand extends ApiCommand {
 
   private BackupFile open() throws IOException {
     LongHashSet listed = only == null ? new LongHashSet() : ImsiList.read(only);
-    var backup =
-        new BackupFile(
+    BackupFile backup =
+        BackupFile.of(
             file,
             keyFiles,
             until == null ? null : timeOf(until),
@@ -250,7 +255,9 @@ public final class RestoreCommand extends ApiCommand {
           damage
               + ". Check the key, use another copy, or give up the later changes with --accept-damage");
     }
-    warn(damage + ". The changes after that are lost.");
+    warn(
+        damage
+            + ". The changes after that are lost. If the damaged part raised a card far, pass that with --extra-jump.");
   }
 
   private static Instant timeOf(String text) {
@@ -276,13 +283,17 @@ public final class RestoreCommand extends ApiCommand {
         : Optional.empty();
   }
 
-  private Restore plan(BackupFile backup) throws IOException {
+  private Restore plan(BackupFile backup, Surcharge ofCluster) throws IOException {
     Instant now = Instant.now().truncatedTo(ChronoUnit.SECONDS);
     Choice choice = backup.choice();
-    List<Restore> earlier = choice == null ? ledger().restores() : choice.restores();
+    List<Restore> listed = new ArrayList<>();
+    for (Ledger each : ledgers()) {
+      listed.addAll(each.restores());
+    }
+    List<Restore> earlier = choice == null ? listed : choice.restores();
     long jump =
         choice != null
-            ? RestoreRule.jump(choice, backup.surcharge(), now)
+            ? RestoreRule.jump(choice, backup.surcharge(), now, listed)
             : RestoreRule.jump(
                 backup.facts().id(),
                 backup.facts().taken(),
@@ -291,6 +302,7 @@ public final class RestoreCommand extends ApiCommand {
                 now,
                 ledger().lines());
     jump += Fields.inRange("--extra-jump", requireNonNullElse(extraJump, 0L), 0, 16 * Sqn.DELTA);
+    jump = Math.max(jump, ofCluster.totalSeqs() - backup.surcharge().totalSeqs());
     if (!backup.lackedProfiles().isEmpty()) {
       warn(
           "The backup lacks the profiles %s, which were deleted while it ran. Their subscribers get 'default'."
@@ -312,6 +324,20 @@ public final class RestoreCommand extends ApiCommand {
           "New SIMs will resynchronise as they attach, until you end the surcharge: see docs/backup.md.");
     }
     return new Restore(now, backup.facts().id(), jump, backup.surcharge().plus(jump));
+  }
+
+  /**
+   * A folder has notes of its own, but shares the ledger of any single files in it or beside it.
+   */
+  private List<Ledger> ledgers() {
+    if (!isFolder() || ledger.file != null) {
+      return List.of(ledger());
+    }
+    Path folder = file.toAbsolutePath().normalize();
+    return Stream.of(ledger.fileFor(folder), folder.resolve(LedgerOption.NAME))
+        .filter(Files::exists)
+        .map(Ledger::new)
+        .toList();
   }
 
   private Ledger ledger() {

@@ -2,14 +2,17 @@ package io.kestrel.operator.transfer;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.kestrel.api.AdminClient;
+import io.kestrel.api.ApiException;
 import io.kestrel.api.BulkResult;
 import io.kestrel.api.CatalogueSpec;
 import io.kestrel.api.ClusterStatus;
 import io.kestrel.api.Fields;
+import io.kestrel.api.RowErrors;
 import io.kestrel.api.ServiceRules;
 import io.kestrel.api.SubscriberWrite;
 import io.kestrel.api.Tombstone;
 import io.kestrel.backup.BackupReader;
+import io.kestrel.backup.Baselines;
 import io.kestrel.codec.Level;
 import io.kestrel.protocol.Digits;
 import io.kestrel.protocol.ImsData;
@@ -35,6 +38,7 @@ import org.jspecify.annotations.Nullable;
 /** Puts a backup's contents into a cluster, through the ordinary provisioning API. */
 final class Restorer {
   private static final int DELETES_AT_ONCE = 512;
+  private static final int TRIES_OF_A_ROW = 4;
 
   private final AdminClient api;
   private final BackupFile backup;
@@ -45,6 +49,7 @@ final class Restorer {
   private final @Nullable ImsData noImsData;
 
   private volatile boolean whole = true;
+  private Baselines surcharges = new Baselines(List.of());
 
   /** By the new SIM, the old SIM of each swap that was under way. */
   private final Long2ObjectHashMap<Subscriber> openSwaps = new Long2ObjectHashMap<>();
@@ -72,16 +77,54 @@ final class Restorer {
     if (!items.isEmpty()) {
       api.putCatalogue(CatalogueSpec.show(List.of(Item.Kind.values()), items), true);
     }
+    surcharges = readSurcharges();
     if (backup.deleted() > 0) {
       // First, since one that has been added again may hold a number.
       restoreTombstones();
     }
-    var refused = new LongHashSet();
-    send("Restore", rows -> rows.map(this::toWrite), error -> refused.add(error.line()));
+    LongHashSet refused = load();
     if (!refused.isEmpty()) {
       retry(refused);
     }
+    if (!readSurcharges().equals(surcharges)) {
+      throw new ApiException(
+          ApiException.CONFLICT,
+          "the surcharge changed during the restore, so SQNs could repeat: run it again, with --overwrite or the same --only");
+    }
     return whole;
+  }
+
+  private Baselines readSurcharges() {
+    return Baselines.ofSurcharges(
+        List.of(api.call("GET", "/v1/surcharge/partitions", null, Surcharge[].class)));
+  }
+
+  /**
+   * Returns the rows whose numbers are taken. Any other that is refused, as for a write that has
+   * overtaken the load, is sent again as it is.
+   */
+  private LongHashSet load() throws IOException {
+    var numberless = new LongHashSet();
+    var failed = new Long2ObjectHashMap<String>();
+    Consumer<BulkResult.LineError> sort =
+        error -> {
+          if (error.error().startsWith(RowErrors.NUMBER_TAKEN)) {
+            numberless.add(error.line());
+          } else {
+            failed.put(error.line(), error.error());
+          }
+        };
+    send("Restore", rows -> rows.map(this::toWrite), sort);
+    for (int tries = 1; tries < TRIES_OF_A_ROW && !failed.isEmpty(); tries++) {
+      send(
+          "Repeat",
+          rows ->
+              rows.filter(row -> failed.remove(row.imsi()) != null)
+                  .map(row -> raised(row, row.msisdn())),
+          sort);
+    }
+    failed.forEachLong((imsi, error) -> warn(imsi, "is not restored: " + error));
+    return numberless;
   }
 
   private void restoreTombstones() throws IOException {
@@ -210,9 +253,8 @@ final class Restorer {
         s.imsi());
   }
 
-  /** The cluster adds its surcharge, which is now the backup's and the jump. */
   private long seqToWrite(Subscriber s) {
-    return Math.max(0, s.seq() - backup.surcharge().seqs());
+    return backup.seqToWrite(s, surcharges);
   }
 
   private JsonNode putTombstone(Subscriber deleted) {

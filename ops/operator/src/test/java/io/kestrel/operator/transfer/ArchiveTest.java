@@ -3,55 +3,23 @@ package io.kestrel.operator.transfer;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.kestrel.backup.Archive;
-import io.kestrel.backup.BackupKeys;
-import io.kestrel.backup.BackupWriter;
-import io.kestrel.backup.ChangesFile;
 import io.kestrel.backup.Ledger;
-import io.kestrel.backup.Point;
 import io.kestrel.backup.RestoreRule;
 import io.kestrel.backup.Span;
-import io.kestrel.codec.Level;
 import io.kestrel.protocol.Digits;
-import io.kestrel.protocol.Subscriber;
 import io.kestrel.protocol.Surcharge;
-import java.io.ByteArrayOutputStream;
-import java.io.IOException;
-import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
-import java.nio.file.attribute.FileTime;
-import java.security.KeyPair;
-import java.security.KeyPairGenerator;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Base64;
 import java.util.List;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 
 /** Folders as a follower writes them, and what a restore takes from them. */
-class ArchiveTest {
-  private static final Instant NOON = Instant.parse("2027-01-01T12:00:00Z");
-  private static final String FIRST = "0000000a";
-  private static final String SECOND = "0000000b";
-
-  @TempDir Path folder;
-  @TempDir Path safe;
-  private final List<Path> keyFiles = new ArrayList<>();
-  private Archive archive;
-  private KeyPair keys;
-
-  @BeforeEach
-  void begin() throws Exception {
-    archive = new Archive(folder);
-    changeKeys();
-  }
-
+class ArchiveTest extends WrittenFolder {
   @Test
   void dataIsOfTheChosenTimeButEveryImsiGetsItsHighestBound() throws Exception {
     Span first = full(FIRST, 0, row(1, 10, false), row(2, 20, false));
@@ -115,10 +83,11 @@ class ArchiveTest {
     piece(span, 2, true, 0, row(1, 10, true));
     byte[] sound = Files.readAllBytes(changesOf(span));
     Files.write(changesOf(span), Arrays.copyOf(sound, sound.length - 1));
-    List<String> damage = new ArrayList<>();
-    var backup = new BackupFile(folder, keyFiles, null, _ -> true, damage::add);
+    List<String> faults = new ArrayList<>();
+    damage = faults::add;
+    BackupFile backup = read(null);
     assertThat(backup.choice().end()).isEqualTo(NOON.plusSeconds(1));
-    assertThat(damage).singleElement().asString().contains("cut short");
+    assertThat(faults).singleElement().asString().contains("cut short");
     assertThat(span.savedCursor()).isEmpty();
   }
 
@@ -211,68 +180,15 @@ class ArchiveTest {
     assertThatThrownBy(() -> ImsiList.read(list)).hasMessageContaining("list.csv:2");
   }
 
-  private List<String> rows(Instant until) throws IOException {
-    List<String> rows = new ArrayList<>();
-    new BackupFile(folder, keyFiles, until, _ -> true, BackupFile.REFUSE_DAMAGE)
-        .forEach(
-            "Read",
-            entry -> {
-              Subscriber row = entry.subscriber();
-              String state = entry.deleted() ? " deleted" : row.barred() ? " barred" : "";
-              rows.add(row.imsi() + state + " at " + row.seq());
-            });
-    return rows;
-  }
+  @Test
+  void aRestoreFromASingleFileCountsAsANoteDoes() throws Exception {
+    piece(full(FIRST, 0), 1, true, 0);
+    BackupFile backup = read(null);
+    Instant now = NOON.plusSeconds(1);
+    var ofFile =
+        new RestoreRule.Restore(now, "id", RestoreRule.STEP, Surcharge.NONE.plus(RestoreRule.STEP));
 
-  private long jump(int second) throws IOException {
-    BackupFile backup = BackupFile.of(folder, keyFiles);
-    return RestoreRule.jump(backup.choice(), backup.surcharge(), NOON.plusSeconds(second));
-  }
-
-  private Span full(String cluster, int second, Subscriber... rows) throws IOException {
-    Instant time = NOON.plusSeconds(second);
-    Span span = archive.begin(cluster, time);
-    try (OutputStream out = Files.newOutputStream(span.backup())) {
-      var backup = new BackupWriter(out, keys.getPublic(), time, Level.LATEST);
-      backup.writeSubscribers(List.of(rows), List.of());
-      backup.finish();
-    }
-    Files.setLastModifiedTime(span.backup(), FileTime.from(time));
-    return span;
-  }
-
-  private void piece(Span span, int second, boolean whole, long liftSeqs, Subscriber... rows)
-      throws IOException {
-    Instant time = NOON.plusSeconds(second);
-    try (ChangesFile changes = span.openChanges()) {
-      var bytes = new ByteArrayOutputStream();
-      var piece = new BackupWriter(bytes, keys.getPublic(), time, Level.LATEST);
-      piece.rewriteSubscribers(List.of(rows), List.of());
-      piece.writePoint(new Point(span.labels().apply(changes.end()), time, whole, liftSeqs));
-      piece.finish();
-      changes.append(bytes.toByteArray());
-      span.saveCursor("second" + second, changes.end());
-    }
-  }
-
-  private void changeKeys() throws Exception {
-    keys = KeyPairGenerator.getInstance(BackupKeys.ALGORITHM).generateKeyPair();
-    String text = Base64.getEncoder().encodeToString(keys.getPrivate().getEncoded());
-    keyFiles.add(Files.writeString(Files.createTempFile(safe, "backup", ".key"), text));
-  }
-
-  private static void markContinued(Span span) throws IOException {
-    try (ChangesFile changes = span.openChanges()) {
-      changes.markContinued();
-    }
-  }
-
-  private static Path changesOf(Span span) {
-    return Path.of(span.stem() + ".changes");
-  }
-
-  private static Subscriber row(long imsi, long seq, boolean barred) {
-    return new Subscriber(
-        imsi, Digits.NONE, new byte[Subscriber.KEYS_BYTES], 0, seq, "default", barred, List.of());
+    assertThat(RestoreRule.jump(backup.choice(), backup.surcharge(), now, List.of(ofFile)))
+        .isEqualTo(2 * RestoreRule.STEP);
   }
 }

@@ -1,6 +1,7 @@
 package io.kestrel.admin.cluster;
 
 import io.kestrel.api.ApiException;
+import io.kestrel.backup.Baselines;
 import io.kestrel.client.Round;
 import io.kestrel.codec.Decoder;
 import io.kestrel.codec.Encodable;
@@ -19,6 +20,7 @@ import org.jspecify.annotations.Nullable;
 public final class Rounds {
   private final Cluster cluster;
   private List<FeedPosition> positions;
+  private Baselines baselines = new Baselines(List.of());
 
   private Rounds(Cluster cluster, List<FeedPosition> positions) {
     this.cluster = cluster;
@@ -56,7 +58,13 @@ public final class Rounds {
       throw lost();
     }
     positions = round.next();
+    baselines = Baselines.ofAnswers(round.answers());
     return round;
+  }
+
+  /** Those of the last round. */
+  public Baselines baselines() {
+    return baselines;
   }
 
   public String cursor() {

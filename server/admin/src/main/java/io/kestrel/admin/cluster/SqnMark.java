@@ -3,6 +3,7 @@ package io.kestrel.admin.cluster;
 import io.kestrel.aka.Sqn;
 import io.kestrel.api.Fields;
 import io.kestrel.api.SubscriberView;
+import io.kestrel.backup.Baselines;
 import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.Digits;
 import io.kestrel.protocol.Hashes;
@@ -22,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * each cluster draws its own mark, which a rebuilt or restored one does not inherit.
  */
 public record SqnMark(long bits) {
-  private static final long SEQS = 1 << 16;
+  private static final long SEQS = Baselines.MARK_SEQS;
 
   /** Every bound lies 17 epochs or more above 0, so none is ever shown below this. */
   private static final long LEAST_SHOWN = 5 * SEQS;

@@ -11,6 +11,7 @@ import io.kestrel.api.AdminClient;
 import io.kestrel.api.ApiException;
 import io.kestrel.backup.BackupKeys;
 import io.kestrel.backup.BackupWriter;
+import io.kestrel.backup.Baselines;
 import io.kestrel.codec.Level;
 import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.Host;
@@ -68,6 +69,10 @@ public final class BackupRoute {
               began,
               cluster.level());
       Optional<Rounds> rounds = roundsFromNow(local);
+      backup.writeBaselines(
+          rounds
+              .map(Rounds::baselines)
+              .orElseGet(() -> Baselines.ofSurcharges(new SurchargeRoutes(source).each())));
       var scan =
           new BackupScan(
               source::askAll,

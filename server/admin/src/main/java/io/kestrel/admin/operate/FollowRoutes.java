@@ -43,16 +43,24 @@ public final class FollowRoutes {
    * @param firstBounds each partition's when the full backup began
    * @param catalogue a hash of the partitions' digests
    * @param wholeMillis the time of the last piece at which a restore may stop
+   * @param baselines a hash of the last that a piece has stated, or 0
    */
   private record Cursor(
-      List<FeedPosition> positions, List<Long> firstBounds, long catalogue, long wholeMillis)
+      List<FeedPosition> positions,
+      List<Long> firstBounds,
+      long catalogue,
+      long wholeMillis,
+      long baselines)
       implements Encodable {
+    private static final int BASELINES = 1;
+
     static Cursor decode(Decoder in) {
       return new Cursor(
           in.getAll(FeedPosition::decode),
           in.getAll(Decoder::getVarLong),
           in.getLong(),
-          in.getLong());
+          in.getLong(),
+          in.getAdded(BASELINES, 0));
     }
 
     @Override
@@ -60,7 +68,8 @@ public final class FollowRoutes {
       out.putAll(positions, out::put)
           .putAll(firstBounds, out::putVarLong)
           .putLong(catalogue)
-          .putLong(wholeMillis);
+          .putLong(wholeMillis)
+          .putAdded(BASELINES, baselines, 0);
     }
   }
 
@@ -74,7 +83,7 @@ public final class FollowRoutes {
 
   public void start(Context http) {
     Round now = Rounds.from(cluster, null).next();
-    var cursor = new Cursor(now.next(), boundsOf(now), 0, System.currentTimeMillis());
+    var cursor = new Cursor(now.next(), boundsOf(now), 0, System.currentTimeMillis(), 0);
     http.json(new BackupPiece.Start(SqnMark.idOf(cluster), Rounds.text(cursor)));
   }
 
@@ -92,7 +101,12 @@ public final class FollowRoutes {
 
     Round round = rounds.next();
     var sealed = new ByteArrayOutputStream();
-    var piece = new BackupWriter(sealed, key, Instant.now(), Level.V7);
+    Level level = cluster.level();
+    var piece = new BackupWriter(sealed, key, Instant.now(), level);
+    long baselines = level.atLeast(Level.V8) ? Hashes.of(Encoder.bytesOf(rounds.baselines())) : 0;
+    if (baselines != from.baselines) {
+      piece.writeBaselines(rounds.baselines());
+    }
     var scan =
         new BackupScan(
             cluster::askAll,
@@ -114,7 +128,8 @@ public final class FollowRoutes {
             round.next(),
             from.firstBounds,
             catalogue,
-            round.whole() ? now.toEpochMilli() : from.wholeMillis);
+            round.whole() ? now.toEpochMilli() : from.wholeMillis,
+            baselines);
     http.json(new BackupPiece(sealed.toByteArray(), Rounds.text(next), round.whole()));
   }
 

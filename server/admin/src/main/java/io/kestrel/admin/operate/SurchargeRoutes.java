@@ -59,7 +59,7 @@ public final class SurchargeRoutes {
     return each().stream().reduce(Surcharge.NONE, Surcharge::max);
   }
 
-  private List<Surcharge> each() {
+  List<Surcharge> each() {
     return cluster.askEveryPartition(Maintenance.GetSurcharge::new).stream()
         .map(answer -> Refusals.expect(answer, Answer.Surcharged.class).surcharge())
         .toList();

@@ -18,8 +18,6 @@ import java.util.Map;
 
 /** Many items of the catalogue at once. */
 public final class CatalogueRoutes {
-  private static final int MAX_BODY_BYTES = 32 << 20;
-
   /** A shard applies this much for each of its partitions, between attaches. */
   private static final int CALL_BYTES = 8 << 10;
 
@@ -39,7 +37,8 @@ public final class CatalogueRoutes {
 
   /** Creates or replaces the items, once all have been checked. Others stay. */
   public void put(Context http) {
-    CatalogueSpec spec = CatalogueSpec.parse(Bodies.parse(http, ObjectNode.class, MAX_BODY_BYTES));
+    CatalogueSpec spec =
+        CatalogueSpec.parse(Bodies.parse(http, ObjectNode.class, CatalogueSpec.MAX_BODY_BYTES));
     int stored = CatalogueLease.hold(cluster, lease -> store(lease, http, spec));
     http.json(Map.of("stored", stored));
   }

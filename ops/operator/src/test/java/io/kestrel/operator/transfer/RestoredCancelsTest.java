@@ -1,0 +1,89 @@
+package io.kestrel.operator.transfer;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kestrel.backup.Span;
+import io.kestrel.protocol.Digits;
+import io.kestrel.protocol.FeedEvent;
+import io.kestrel.protocol.Host;
+import io.kestrel.protocol.Profile;
+import io.kestrel.protocol.ServingNode;
+import io.kestrel.protocol.SimStatus;
+import io.kestrel.protocol.Subscriber;
+import io.kestrel.protocol.Uncancelled;
+import java.io.IOException;
+import java.time.Instant;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+/** A restore cancels exactly the SIMs that it takes service from. */
+class RestoredCancelsTest extends WrittenFolder {
+  private static final Host MME = new Host("mme1", "realm");
+
+  @Test
+  void aLaterRegistrationSettlesACutOffButNoBar() throws IOException {
+    Span span = full(FIRST, 0);
+    piece(
+        span,
+        1,
+        true,
+        0,
+        part -> {
+          part.rewriteSubscribers(
+              List.of(row(1, 0, false), row(2, 0, true), row(3, 0, false)), List.of());
+          part.writeUncancelled(List.of(new Uncancelled(MME, List.of(1L, 2L, 3L))));
+        });
+    piece(span, 2, true, 0, part -> part.writeRegistrations(attached(1, 2)));
+
+    assertThat(read(null).facts().uncancelled())
+        .flatMap(Uncancelled::imsis)
+        .containsExactlyInAnyOrder(2L, 3L);
+  }
+
+  @Test
+  void anEarlierTimeTakesServiceFromSimsThatGotItLater() throws IOException {
+    Subscriber inStock =
+        row(4, 0, false).becoming(SimStatus.STOCK, Digits.NONE).withKeys(row(4, 0, false).keys());
+    byte[] otherKeys = new byte[Subscriber.KEYS_BYTES];
+    otherKeys[0] = 1;
+    Span span =
+        full(
+            FIRST,
+            0,
+            row(1, 0, false),
+            row(2, 0, true),
+            inStock,
+            row(5, 0, false),
+            row(6, 0, false));
+    piece(span, 1, true, 0, part -> part.writeItems(List.of(Profile.DEFAULT)));
+    piece(
+        span,
+        2,
+        true,
+        0,
+        row(1, 0, false).withKeys(otherKeys),
+        row(2, 0, false),
+        row(3, 0, false),
+        row(4, 0, false),
+        row(5, 99, true));
+    piece(span, 3, true, 0, part -> part.writeRegistrations(attached(1, 2, 3, 4, 5, 6)));
+
+    assertThat(losers(NOON.plusSeconds(1))).containsExactlyInAnyOrder(1L, 2L, 3L, 4L);
+    assertThat(losers(null)).isEmpty();
+  }
+
+  private List<Long> losers(Instant until) throws IOException {
+    BackupFile backup = read(until);
+    return ServiceLosses.of(backup, backup.registrations()).stream()
+        .flatMap(owed -> owed.imsis().stream())
+        .toList();
+  }
+
+  private static List<FeedEvent.Location> attached(long... imsis) {
+    return LongStream.of(imsis)
+        .mapToObj(imsi ->
+            new FeedEvent.Location(imsi, List.of(new ServingNode(MME, Digits.NONE)), false, 0, 0))
+        .toList();
+  }
+}

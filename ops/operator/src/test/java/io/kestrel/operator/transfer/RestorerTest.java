@@ -1,0 +1,99 @@
+package io.kestrel.operator.transfer;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpServer;
+import io.kestrel.api.AdminClient;
+import io.kestrel.api.BulkResult;
+import io.kestrel.api.Json;
+import io.kestrel.protocol.Digits;
+import io.kestrel.protocol.Profile;
+import io.kestrel.protocol.Subscriber;
+import io.kestrel.protocol.Surcharge;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** What a restore sends to a played agent. */
+class RestorerTest extends WrittenFolder {
+  private static final long IMSI = Digits.pack("001010000000001");
+
+  private final List<String> loads = new CopyOnWriteArrayList<>();
+  private final Queue<BulkResult.LineError> refusals = new ConcurrentLinkedQueue<>();
+  private volatile boolean endsTheSurcharge;
+
+  @Test
+  void aRowThatAWriteHasOvertakenIsSentAgainWithItsNumber() throws IOException {
+    refusals.add(new BulkResult.LineError(IMSI, "a later write has overtaken it"));
+
+    assertThat(restore()).isTrue();
+    assertThat(loads).hasSize(2).allMatch(load -> load.contains("447700900123"));
+  }
+
+  @Test
+  void aRefusalThatNamesNoRowFailsTheRestore() throws IOException {
+    refusals.add(new BulkResult.LineError(1, "the line is too long"));
+
+    assertThat(restore()).isFalse();
+  }
+
+  @Test
+  void soDoesTheEndOfTheSurchargeOnWhichItsRowsCounted() {
+    endsTheSurcharge = true;
+
+    assertThatThrownBy(this::restore).hasMessageContaining("the surcharge changed");
+  }
+
+  private boolean restore() throws IOException {
+    var row =
+        new Subscriber(
+            IMSI,
+            Digits.pack("447700900123"),
+            new byte[Subscriber.KEYS_BYTES],
+            0,
+            0,
+            "default",
+            false,
+            List.of());
+    piece(full(FIRST, 0, row), 1, true, 0, part -> part.writeItems(List.of(Profile.DEFAULT)));
+    var agent =
+        HttpServer.create(
+            new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0, "/", this::serve);
+    agent.start();
+    try (var api =
+        new AdminClient(URI.create("http://127.0.0.1:" + agent.getAddress().getPort()), "token")) {
+      return new Restorer(api, read(null), 0, _ -> {}).write(List.of());
+    } finally {
+      agent.stop(0);
+    }
+  }
+
+  private void serve(HttpExchange call) throws IOException {
+    Object answer =
+        switch (call.getRequestURI().getPath()) {
+          case "/v1/surcharge/partitions" ->
+              List.of(new Surcharge(endsTheSurcharge && !loads.isEmpty() ? 0 : 9, 9));
+          case "/v1/subscribers:bulk" -> {
+            loads.add(new String(call.getRequestBody().readAllBytes(), UTF_8));
+            List<BulkResult.LineError> errors = Stream.ofNullable(refusals.poll()).toList();
+            yield new BulkResult(0, 0, 0, errors.size(), errors);
+          }
+          default -> Map.of();
+        };
+    try (call) {
+      call.sendResponseHeaders(200, 0);
+      call.getResponseBody().write(Json.bytes(answer));
+    }
+  }
+}
