@@ -1,5 +1,7 @@
 # A SIM swap across three partitions
 
+This is the design of 0.8.0. [A later entry](swap-is-all-or-nothing.md) replaces its rules for other writes and for two calls.
+
 ## Problem
 
 The old SIM, the new SIM and the number's claim hash to three logs. By the earlier manual, an operator took the number from one and gave it to the other. Between

@@ -32,6 +32,7 @@ final class Mender {
   private final NodeClient client;
   private final ReplicaMap replicas;
   private final Consumer<String> log;
+  private final AbandonedSwaps swaps;
   private @Nullable Round round;
   private long dueNanos;
 
@@ -39,15 +40,15 @@ final class Mender {
     this.client = client;
     this.replicas = replicas;
     this.log = log;
+    swaps = new AbandonedSwaps(client);
   }
 
   /** One round serves all partitions, so only the first that is in doubt can start it. */
   void onAsked(int partition) {
-    if (round != null) {
-      return;
-    }
     List<Maintenance.EndDoubt> doubts = replicas.doubts();
-    if (!doubts.isEmpty() && doubts.getFirst().partition() == partition) {
+    if (doubts.stream().noneMatch(doubt -> doubt.partition() == partition)) {
+      swaps.finishIn(partition);
+    } else if (round == null && doubts.getFirst().partition() == partition) {
       round = new Round(doubts);
       dueNanos = client.nowNanos();
     }

@@ -88,14 +88,21 @@ public final class Provisioning {
     writer.date(imsi, _ -> {}, _ -> {});
   }
 
-  /** A {@link #put} on what was read, of a number whose claim a {@link SimSwap} holds. */
-  void putUnclaimed(Subscriber subscriber, SubscriberState read, Consumer<Answer> done) {
-    new Put(subscriber, asRead(read), done) {
-      @Override
-      void writeOn(int version) {
-        onClaimed(version);
-      }
-    }.begin();
+  /** A step of a {@link SimSwap}, which keeps the number that was read. */
+  void putOn(SubscriberState read, Subscriber subscriber, Consumer<Answer> done) {
+    if (!wanted.getAsBoolean()) {
+      done.accept(Refusal.BUSY.answer());
+      return;
+    }
+    boolean away = client.isRoutedAway(subscriber.imsi());
+    writer.date(
+        subscriber.imsi(),
+        date ->
+            client.call(
+                new Provision.Put(subscriber, read.version(), away, date.over(read.subscriber())),
+                client.nowNanos(),
+                done),
+        done);
   }
 
   /**
@@ -124,6 +131,15 @@ public final class Provisioning {
       @Override
       void onClaimed(int version) {
         done.accept(Answer.DONE);
+      }
+
+      @Override
+      void meet(OpenSwap swap, SubscriberState stored) {
+        if (stored.subscriber().status() == SimStatus.SWAPPING) {
+          writeOn(stored.version());
+        } else {
+          super.meet(swap, stored);
+        }
       }
 
       @Override
@@ -162,7 +178,7 @@ public final class Provisioning {
   private abstract class Write {
     private final long imsi;
     private final Condition condition;
-    private final Consumer<Answer> done;
+    private Consumer<Answer> done;
     private int races;
     WriteDate date = writer.undated();
     long storedMsisdn = Digits.NONE;
@@ -175,8 +191,27 @@ public final class Provisioning {
 
     abstract void writeOn(int version);
 
-    boolean keepsSwapOf(Subscriber stored) {
-      return false;
+    /** A write that finds its SIM in a swap comes after that swap. */
+    void meet(OpenSwap swap, SubscriberState stored) {
+      follow(swap, () -> read(true));
+    }
+
+    final void follow(OpenSwap swap, Runnable then) {
+      swap.settle(_ -> giveUp(Refusal.BUSY.answer()), () -> afterRace(then));
+    }
+
+    /** The write is acknowledged only once the swap has taken it to the new SIM. */
+    final void travelWith(OpenSwap swap) {
+      Consumer<Answer> caller = done;
+      done =
+          answer -> {
+            if (answer instanceof Answer.Stored) {
+              swap.settle(
+                  _ -> caller.accept(Refusal.FATE_UNKNOWN.answer()), () -> caller.accept(answer));
+            } else {
+              caller.accept(answer);
+            }
+          };
     }
 
     final void begin() {
@@ -240,44 +275,22 @@ public final class Provisioning {
       } else if (!wanted.getAsBoolean()) {
         giveUp(Refusal.BUSY.answer());
       } else {
+        OpenSwap swap = stored == null ? null : OpenSwap.of(client, stored.subscriber());
+        if (swap != null) {
+          writer.onSwapMet(imsi);
+        }
         writer.date(
             imsi,
             dated -> {
               date = dated.over(stored == null ? null : stored.subscriber());
-              if (stored != null && stored.subscriber().status() == SimStatus.SWAPPING) {
-                writeOverSwap(stored.subscriber(), version);
+              if (stored != null && swap != null) {
+                meet(swap, stored);
               } else {
                 writeOn(version);
               }
             },
             this::giveUp);
       }
-    }
-
-    private void writeOverSwap(Subscriber stored, int version) {
-      storedMsisdn = Digits.NONE; // Its claim may have passed on.
-      if (keepsSwapOf(stored)) {
-        writeOn(version);
-        return;
-      }
-      // The successor may have got the service just now.
-      Runnable end = () -> client.afterSwapPause(() -> writeOn(version));
-      if (stored.msisdn() == Digits.NONE) {
-        end.run();
-        return;
-      }
-      SimSwap.settle(
-          client,
-          stored,
-          answer -> {
-            if (answer instanceof Answer.Done) {
-              end.run();
-            } else if (Refusal.CONFLICT.matches(answer)) {
-              afterRace(() -> read(true));
-            } else {
-              giveUp(answer);
-            }
-          });
     }
   }
 
@@ -301,10 +314,50 @@ public final class Provisioning {
     }
 
     @Override
-    boolean keepsSwapOf(Subscriber stored) {
-      return subscriber.status() == SimStatus.SWAPPING
-          && subscriber.successor() == stored.successor()
-          && subscriber.msisdn() == stored.msisdn();
+    void meet(OpenSwap swap, SubscriberState stored) {
+      Subscriber old = stored.subscriber();
+      if (old.status() != SimStatus.SWAPPING) {
+        super.meet(swap, stored);
+      } else if (subscriber.status() == SimStatus.SWAPPING) {
+        swap.read(this::giveUp, sims -> join(swap, stored, swap.isReserved(sims.next())));
+      } else {
+        follow(
+            swap,
+            () -> {
+              if (subscriber.status() == SimStatus.ACTIVE) {
+                swap.read(this::giveUp, sims -> callOff(swap, sims));
+              } else {
+                read(true);
+              }
+            });
+      }
+    }
+
+    /** For a write that leaves the old SIM in its swap. */
+    private void join(OpenSwap swap, SubscriberState stored, boolean reserved) {
+      Subscriber old = stored.subscriber();
+      if (reserved
+          && subscriber.successor() == old.successor()
+          && subscriber.msisdn() == old.msisdn()
+          && subscriber.imsData() == null) {
+        travelWith(swap);
+        onClaimed(stored.version());
+      } else if (!reserved && subscriber.keys().length > 0) {
+        // A restore or an import puts back a whole record. Its claim may have passed on.
+        storedMsisdn = Digits.NONE;
+        writeOn(stored.version());
+      } else {
+        super.meet(swap, stored);
+      }
+    }
+
+    /** Whoever wanted the old SIM to keep its service must hear that it has not. */
+    private void callOff(OpenSwap swap, OpenSwap.Sims settled) {
+      if (swap.hasReached(SimStatus.SWAPPED, settled.old())) {
+        giveUp(Refusal.SWAPPED.answer());
+      } else {
+        read(true);
+      }
     }
 
     /** Nobody can take a number from a record that has it. Only a waiver can lose its claim. */

@@ -2,205 +2,165 @@ package io.kestrel.client;
 
 import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.Digits;
-import io.kestrel.protocol.Hashes;
-import io.kestrel.protocol.Profile;
-import io.kestrel.protocol.Provision;
 import io.kestrel.protocol.Refusal;
-import io.kestrel.protocol.Request;
 import io.kestrel.protocol.SimStatus;
 import io.kestrel.protocol.Subscriber;
 import io.kestrel.protocol.SubscriberState;
-import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Moves a subscriber's service to another SIM. The two and the number lie in three partitions, so
- * it takes four steps, and a repeat goes on where the last one stopped.
+ * One call to move a subscriber's service to another SIM. The two and the number lie in three
+ * partitions, so it takes steps.
  *
  * <ol>
- *   <li>The old SIM becomes SWAPPING. That cancels it, but it still answers for the number.
- *   <li>The new SIM gets the service, on a version that was read before step 1.
- *   <li>The number's claim passes to the new SIM.
- *   <li>The old SIM becomes SWAPPED, and gives the number up.
+ *   <li>The new SIM is reserved for the old one. Nothing shows that, and any write can release it.
+ *   <li>The old SIM becomes SWAPPING, on a version that was read before step 1.
  * </ol>
  *
- * <p>So the claim always leads to a record that has the number, and nobody can take it. Steps 2 and
- * 4, and the answer, each follow a pause, so that a backup's {@link Round} holds no step without
- * those before it.
+ * <p>Step 2 decides. The rest is an {@link OpenSwap}, which belongs to no caller.
  */
 public final class SimSwap {
   private static final int MAX_RACES = 8;
 
-  /** The four steps take less time than this many pauses. */
-  private static final int PAUSES_OF_A_SWAP = 4;
-
-  /** The default profile cannot be deleted, so a dead SIM keeps no other in use. */
-  private static final Subscriber NO_SERVICE =
-      new Subscriber(0, Digits.NONE, new byte[0], 0, 0, Profile.DEFAULT.name(), false, List.of());
+  /** Step 2, the swap's end, and a write that removes their traces. */
+  private static final int VERSIONS_THAT_HIDE_A_SWAP = 3;
 
   private final NodeClient client;
   private final Provisioning provisioning;
+  private final Provisioning.Condition condition;
   private final long oldImsi;
   private final long newImsi;
+  private final OpenSwap open;
   private String objection = "";
   private int races;
-  private int pausesLeft;
+  private boolean gaveWay;
 
-  /** The old SIM's version after this call's last step 1. */
-  private int ownMark;
+  /** The new SIM as this call first found it. */
+  private @Nullable Subscriber chosen;
 
-  /** It goes on while it is {@code wanted}. {@code ageNanos} is the age of its request. */
+  /** The old SIM's version on which this call has sent step 2, or 0. */
+  private int decidedOn;
+
+  /**
+   * It begins only while it is {@code wanted}, and if the old SIM meets the {@code condition}.
+   * {@code ageNanos} is the age of its request.
+   */
   public SimSwap(
       NodeClient client,
       BooleanSupplier wanted,
       LongSupplier ageNanos,
+      Provisioning.Condition condition,
       long oldImsi,
       long newImsi) {
     this.client = client;
-    // All calls of one swap are one writer, so that none yields to another's steps or to its own.
-    int writer = (int) Hashes.mix(Hashes.mix(oldImsi) + newImsi);
-    provisioning = new Provisioning(client, wanted, Writer.ofLoad(client, ageNanos, writer));
+    provisioning = new Provisioning(client, wanted, Writer.ofSwap(client, ageNanos));
+    this.condition = condition;
     this.oldImsi = oldImsi;
     this.newImsi = newImsi;
+    open = new OpenSwap(client, oldImsi, newImsi);
   }
 
   /**
    * The answer is {@link Answer.Done}; or USER_UNKNOWN or CONFLICT, with an {@link #objection}; or
-   * what a put was refused with, and the swap may then have begun.
+   * what a put was refused with. Only after a transient refusal may the swap have happened.
    */
   public void start(Consumer<Answer> done) {
+    provisioning.expectWrite(oldImsi);
     provisioning.expectWrite(newImsi);
-    read(oldImsi, done, old -> read(newImsi, done, next -> onRead(old, next, done)));
+    read(done);
   }
 
+  /** Empty if it is the caller's condition that does not hold. */
   public String objection() {
     return objection;
   }
 
-  /**
-   * Comes before any write that takes a SIM out of its swap. Step 2 either has happened, and then
-   * so does step 3, or is made void. CONFLICT means that another writer came between.
-   */
-  static void settle(NodeClient client, Subscriber swapping, Consumer<Answer> done) {
-    call(
-        client,
-        new Request.FindNumber(swapping.msisdn(), true),
-        found -> {
-          if (found instanceof Answer.Claim claim) {
-            settle(client, swapping, claim, done);
-          } else {
-            done.accept(found);
-          }
-        });
+  private void read(Consumer<Answer> done) {
+    open.read(done, sims -> onRead(sims, done));
   }
 
-  /** The claim is read first, so that it passes only if nobody has renewed it since step 2. */
-  private static void settle(
-      NodeClient client, Subscriber swapping, Answer.Claim claim, Consumer<Answer> done) {
-    long successor = swapping.successor();
-    call(
-        client,
-        new Provision.Disown(successor, swapping.msisdn()),
-        disowned -> {
-          if (!Refusal.CONFLICT.matches(disowned)) {
-            done.accept(disowned);
-          } else if (claim.imsi() == successor) {
-            done.accept(Answer.DONE);
-          } else {
-            call(
-                client,
-                new Provision.ClaimNumber(swapping.msisdn(), successor, claim.version()),
-                passed ->
-                    done.accept(
-                        switch (passed) {
-                          case Answer.Claim now when now.imsi() == successor -> Answer.DONE;
-                          case Answer.Claim _ -> Refusal.CONFLICT.answer();
-                          default -> passed;
-                        }));
-          }
-        });
-  }
-
-  private void read(long imsi, Consumer<Answer> done, Consumer<SubscriberState> next) {
-    read(Provision.Get.beforeWrite(imsi), done, next);
-  }
-
-  private void read(Provision.Get get, Consumer<Answer> done, Consumer<SubscriberState> next) {
-    call(
-        client,
-        get,
-        answer -> {
-          switch (answer) {
-            case Answer.Found found -> next.accept(found.state());
-            case Answer.Missing _ -> {
-              objection = "no such subscriber: " + Digits.unpack(get.imsi());
-              done.accept(Refusal.USER_UNKNOWN.answer());
-            }
-            default -> done.accept(answer);
-          }
-        });
-  }
-
-  private void onRead(SubscriberState old, SubscriberState next, Consumer<Answer> done) {
-    Subscriber from = old.subscriber();
-    Subscriber to = next.subscriber();
-    boolean begun = from.status() == SimStatus.SWAPPING && from.successor() == newImsi;
-    if (from.status() == SimStatus.SWAPPED && from.successor() == newImsi) {
-      if (to.status() == SimStatus.STOCK) {
-        // A backup may have read the new SIM before the swap, and the old one after it.
-        refuse(unfit(from) + ", which is in stock: set its status, number and plan yourself", done);
-      } else {
-        end(done);
-      }
-    } else if (from.status() != SimStatus.ACTIVE && !begun) {
-      refuse(unfit(from), done);
-    } else if (to.msisdn() != Digits.NONE && to.msisdn() == from.msisdn()) {
-      if (begun) {
-        retire(from, old.version(), done);
-      } else {
-        again(done); // Another call of this swap ran between the two reads.
-      }
-    } else if (to.status() == SimStatus.SWAPPING || to.status() == SimStatus.SWAPPED) {
-      refuse(unfit(to), done);
-    } else if (to.msisdn() != Digits.NONE) {
-      refuse(Digits.unpack(newImsi) + " has a number of its own", done);
-    } else if (begun && old.version() != ownMark && pausesLeft-- > 0) {
-      // Another call is at work. Taking step 1 again would void its step 4, and it would void ours.
-      client.afterSwapPause(() -> start(done));
+  private void onRead(OpenSwap.Sims sims, Consumer<Answer> done) {
+    SubscriberState old = sims.old();
+    SubscriberState next = sims.next();
+    if (open.hasReached(SimStatus.SWAPPING, old)) {
+      open.settle(done, () -> onSettled(done));
+    } else if (open.hasReached(SimStatus.SWAPPED, old) && decidedOn != 0) {
+      end(done);
+    } else if (old == null || next == null) {
+      String imsi = Digits.unpack(old == null ? oldImsi : newImsi);
+      refuse(sims, Refusal.USER_UNKNOWN, "no such subscriber: " + imsi, done);
+    } else if (!open.hasReached(SimStatus.SWAPPED, old)) {
+      judge(sims, old, next, done);
+    } else if (next.subscriber().status() == SimStatus.STOCK) {
+      // A backup may have read the new SIM before the swap, and the old one after it.
+      String advice = ", which is in stock: set its status, number and plan yourself";
+      refuse(sims, Refusal.CONFLICT, unfit(old.subscriber()) + advice, done);
     } else {
-      provisioning.put(
-          from.becoming(SimStatus.SWAPPING, newImsi),
-          Provisioning.asRead(old),
-          step(
-              done,
-              marked -> client.afterSwapPause(() -> carry(from, marked.version(), next, done))));
+      end(done);
     }
   }
 
-  /** Since step 1, no application server can change the old SIM's repository data. */
-  private void carry(Subscriber from, int marked, SubscriberState next, Consumer<Answer> done) {
-    ownMark = marked;
-    read(
-        new Provision.Get(oldImsi, true),
-        done,
-        old ->
-            activate(old.ims().isEmpty() ? from : from.withImsData(old.ims()), marked, next, done));
+  private void judge(
+      OpenSwap.Sims sims, SubscriberState old, SubscriberState next, Consumer<Answer> done) {
+    String why = objectionTo(old, next);
+    OpenSwap earlier = OpenSwap.of(client, old.subscriber());
+    if (earlier == null && next.subscriber().reservedFor() != oldImsi) {
+      earlier = OpenSwap.of(client, next.subscriber());
+    }
+    if (!why.isEmpty() || !condition.holdsFor(old)) {
+      refuse(sims, Refusal.CONFLICT, why, done);
+    } else if (earlier == null) {
+      decide(old, next, done);
+    } else if (gaveWay) {
+      earlier.settle(done, () -> client.afterSwapPause(() -> again(done)));
+    } else {
+      // Its caller may be about to decide it. Otherwise each would release the other's SIM.
+      gaveWay = true;
+      client.afterSwapPause(() -> read(done));
+    }
   }
 
-  private void activate(Subscriber from, int marked, SubscriberState next, Consumer<Answer> done) {
-    provisioning.putUnclaimed(
-        next.subscriber().withServiceOf(from).becoming(SimStatus.ACTIVE, Digits.NONE),
-        next,
-        step(done, _ -> retire(from, marked, done)));
+  private String objectionTo(SubscriberState old, SubscriberState next) {
+    Subscriber from = old.subscriber();
+    Subscriber to = next.subscriber();
+    chosen = chosen == null ? to : chosen;
+    if (from.status() != SimStatus.ACTIVE) {
+      return unfit(from);
+    } else if (to.status() == SimStatus.SWAPPING || to.status() == SimStatus.SWAPPED) {
+      return unfit(to);
+    } else if (to.msisdn() != Digits.NONE) {
+      return Digits.unpack(newImsi) + " has a number of its own";
+    } else if (!to.hasServiceOf(chosen)) {
+      return Digits.unpack(newImsi) + " has just been given another service";
+    } else if (OpenSwap.hasTakenImsData(old, next) && !old.ims().ofNumber().isEmpty()) {
+      return Digits.unpack(newImsi) + " has repository data of its own: put it into stock first";
+    }
+    return "";
   }
 
-  private void retire(Subscriber from, int marked, Consumer<Answer> done) {
-    provisioning.put(
-        from.withServiceOf(NO_SERVICE).becoming(SimStatus.SWAPPED, newImsi),
-        stored -> stored != null && stored.version() == marked,
-        step(done, _ -> end(done)));
+  /** It renews a reservation that it finds, which voids a release that is under way. */
+  private void decide(SubscriberState old, SubscriberState next, Consumer<Answer> done) {
+    Subscriber to = next.subscriber();
+    Runnable mark =
+        () -> {
+          decidedOn = old.version();
+          provisioning.putOn(
+              old,
+              old.subscriber().becoming(SimStatus.SWAPPING, newImsi),
+              step(done, () -> open.settle(done, () -> onSettled(done))));
+        };
+    provisioning.putOn(next, to.becoming(to.status(), oldImsi), step(done, mark));
+  }
+
+  private void onSettled(Consumer<Answer> done) {
+    if (open.hasMovedTheService()) {
+      end(done);
+    } else {
+      again(done);
+    }
   }
 
   /** The caller's next write, such as a swap of the new SIM, is one more step. */
@@ -208,12 +168,11 @@ public final class SimSwap {
     client.afterSwapPause(() -> done.accept(Answer.DONE));
   }
 
-  private Consumer<Answer> step(Consumer<Answer> done, Consumer<Answer.Stored> next) {
+  private Consumer<Answer> step(Consumer<Answer> done, Runnable next) {
     return answer -> {
-      if (answer instanceof Answer.Stored stored) {
-        next.accept(stored);
-      } else if (Refusal.CONFLICT.matches(answer)
-          || (answer instanceof Answer.Claim holder && holder.imsi() == newImsi)) {
+      if (answer instanceof Answer.Stored) {
+        next.run();
+      } else if (Refusal.CONFLICT.matches(answer)) {
         again(done);
       } else {
         done.accept(answer);
@@ -225,27 +184,30 @@ public final class SimSwap {
     if (++races > MAX_RACES) {
       done.accept(Refusal.BUSY.answer());
     } else {
-      pausesLeft = PAUSES_OF_A_SWAP;
-      start(done);
+      read(done);
     }
   }
 
-  private void refuse(String why, Consumer<Answer> done) {
+  private void refuse(OpenSwap.Sims sims, Refusal refusal, String why, Consumer<Answer> done) {
     objection = why;
-    done.accept(Refusal.CONFLICT.answer());
+    if (open.hasMovedTheService()) {
+      end(done);
+    } else if (decidedOn != 0 && sims.oldVersion() - decidedOn >= VERSIONS_THAT_HIDE_A_SWAP) {
+      done.accept(Refusal.FATE_UNKNOWN.answer());
+    } else if (decidedOn != 0 && open.isReserved(sims.next())) {
+      open.settle(done, () -> onSettled(done));
+    } else {
+      done.accept(refusal.answer());
+    }
   }
 
   private static String unfit(Subscriber sim) {
     String successor = Digits.unpack(sim.successor());
     return Digits.unpack(sim.imsi())
         + switch (sim.status()) {
-          case SWAPPING -> " is being swapped to " + successor + ": repeat that swap first";
+          case SWAPPING -> " is being swapped to " + successor;
           case SWAPPED -> " has been swapped to " + successor;
           case STOCK, ACTIVE -> " is in stock, and has no service to move";
         };
-  }
-
-  private static void call(NodeClient client, Request request, Consumer<Answer> next) {
-    client.call(request, client.nowNanos(), next);
   }
 }

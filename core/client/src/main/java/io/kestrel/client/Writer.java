@@ -27,6 +27,7 @@ public final class Writer {
   private long datedAgeNanos;
 
   private long lastVersion = UNKNOWN;
+  private boolean followsSwap;
 
   private Writer(NodeClient client, LongSupplier requestAgeNanos, int number) {
     this.client = client;
@@ -43,8 +44,12 @@ public final class Writer {
 
   /** For a bulk load, whose rows all arrive when it begins, and do not yield to each other. */
   public static Writer ofLoad(NodeClient client, LongSupplier ageNanos, int random) {
-    return new Writer(
-        client, ageNanos, 1 + Math.floorMod(random, (1 << WriteDate.WRITER_BITS) - 1));
+    return new Writer(client, ageNanos, 1 + Math.floorMod(random, WriteDate.SWAP - 1));
+  }
+
+  /** Swaps do not yield to each other: the status of their SIMs puts them in order. */
+  static Writer ofSwap(NodeClient client, LongSupplier ageNanos) {
+    return new Writer(client, ageNanos, WriteDate.SWAP);
   }
 
   /** Replicas can date only the last minute, so a load asks them all as it begins. */
@@ -70,13 +75,21 @@ public final class Writer {
     lastVersion = Math.max(lastVersion, version); // A near copy may be behind an earlier read.
   }
 
+  /** A single write that finds a swap in time waits for its steps, and does not yield to them. */
+  void onSwapMet(long imsi) {
+    if (isPrompt() && client.level().atLeast(Level.V8)) {
+      followsSwap = true;
+      ask(client.topology().partitionOf(imsi), _ -> {}, _ -> {});
+    }
+  }
+
   /** Dates a write whose version has just been read. */
   void date(long imsi, Consumer<WriteDate> dated, Consumer<Answer> refused) {
     int partition = client.topology().partitionOf(imsi);
     if (!isDating() || isPrompt()) {
       dated.accept(undated());
     } else if (indexes[partition] != UNKNOWN) {
-      dated.accept(new WriteDate(indexes[partition], number));
+      dated.accept(dateIn(partition));
     } else {
       ask(partition, dated, refused);
     }
@@ -89,11 +102,15 @@ public final class Writer {
         answer -> {
           if (answer instanceof Answer.Dated(long index)) {
             indexes[partition] = Math.max(indexes[partition], index);
-            dated.accept(new WriteDate(indexes[partition], number));
+            dated.accept(dateIn(partition));
           } else {
             refused.accept(answer);
           }
         });
+  }
+
+  private WriteDate dateIn(int partition) {
+    return new WriteDate(indexes[partition], followsSwap ? WriteDate.AFTER_SWAP : number);
   }
 
   private boolean isDating() {

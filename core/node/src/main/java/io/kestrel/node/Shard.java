@@ -43,6 +43,7 @@ public final class Shard implements Core {
   private final Store store;
   private final Partitions partitions;
   private final Calls calls;
+  private final SwapWatch swaps = new SwapWatch();
   private final Opened opened;
   private Supplier<List<Counter>> processCounters = List::of;
   private boolean started;
@@ -314,6 +315,11 @@ public final class Shard implements Core {
         .mapToInt(Partition::id)
         .min()
         .ifPresent(id -> services.agents.sendToOneProcess(new ToAgent.Mend(id)));
+    for (Partition partition : partitions.all()) {
+      if (swaps.isOverdue(partition, context.nowNanos())) {
+        services.agents.sendToOneProcess(new ToAgent.Mend(partition.id()));
+      }
+    }
   }
 
   private void fromAgent(Link link, ToNode message) {

@@ -50,7 +50,7 @@ public record ImsData(
 
   /** The part that belongs to the number, and not to the SIM. */
   public ImsData ofNumber() {
-    return new ImsData(null, Digits.NONE, documents, subscriptions);
+    return new ImsData(null, stnSr, documents, subscriptions);
   }
 
   public ImsData replacingAll() {

@@ -36,7 +36,9 @@ public enum Refusal {
   /** As {@link #FATE_UNKNOWN}, for a copy of a ULR that may be older than the registration. */
   OLD_COPY,
   /** The partition's subscribers have too many different plans. It came with level 7. */
-  NO_ROOM_FOR_PLAN;
+  NO_ROOM_FOR_PLAN,
+  /** A write came too late to call a SIM swap off. No node sends it. */
+  SWAPPED;
 
   /** Whether it is what the subscription says to a ULR. */
   public boolean deniesService() {

@@ -76,15 +76,41 @@ public record Subscriber(
 
   /** The IMSI to which it was swapped, or {@link Digits#NONE}. */
   public long successor() {
+    return hasBeenReplaced() ? otherSim() : Digits.NONE;
+  }
+
+  /**
+   * The old SIM of the swap that has reserved this one, or {@link Digits#NONE}. It is kept where an
+   * old SIM has its successor.
+   */
+  public long reservedFor() {
+    return hasBeenReplaced() ? Digits.NONE : otherSim();
+  }
+
+  /** As users and backups get it: a reservation never leaves the cluster. */
+  public Subscriber unreserved() {
+    if (reservedFor() == Digits.NONE) {
+      return this;
+    }
+    Attributes shown = attributes.without(Attribute.SWAPPED_TO);
+    return new Subscriber(
+        imsi, msisdn, keys, amf, seq, profile, barred, staticAddresses, shown, imsData);
+  }
+
+  private boolean hasBeenReplaced() {
+    return status() == SimStatus.SWAPPING || status() == SimStatus.SWAPPED;
+  }
+
+  private long otherSim() {
     return Digits.pack(attributes.text(Attribute.SWAPPED_TO));
   }
 
   /** A write that keeps the keys and the SEQ, and gives the SIM this status. */
-  public Subscriber becoming(SimStatus status, long successor) {
+  public Subscriber becoming(SimStatus status, long otherSim) {
     Attributes marked =
         attributes
             .with(Attribute.STATUS, status.value())
-            .with(Attribute.SWAPPED_TO, Digits.unpack(successor));
+            .with(Attribute.SWAPPED_TO, Digits.unpack(otherSim));
     return new Subscriber(
         imsi, msisdn, new byte[0], amf, 0, profile, barred, staticAddresses, marked, imsData);
   }

@@ -21,6 +21,12 @@ public record WriteDate(long index, int writer, long basis) {
   public static final int NOBODY = 0;
   public static final int WRITER_BITS = 20;
 
+  /** The writer of every step of a SIM swap. */
+  public static final int SWAP = (1 << WRITER_BITS) - 1;
+
+  /** As {@link #NOBODY}, but it does not yield to a {@link #SWAP}. It needs level 8. */
+  public static final int AFTER_SWAP = SWAP + 1;
+
   /** That of a write which yields to nothing. */
   public static final WriteDate PROMPT = new WriteDate(Long.MAX_VALUE, NOBODY);
 

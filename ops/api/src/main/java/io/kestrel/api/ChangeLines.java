@@ -143,7 +143,8 @@ public final class ChangeLines {
     text("profile", subscriber.profile());
     json.writeBooleanField("barred", subscriber.barred());
     json.writePOJOField("staticAddresses", SubscriberView.addressesOf(subscriber));
-    for (Map.Entry<String, ?> own : JsonAttributes.of(subscriber.attributes()).entrySet()) {
+    for (Map.Entry<String, ?> own :
+        JsonAttributes.of(subscriber.unreserved().attributes()).entrySet()) {
       json.writePOJOField(own.getKey(), own.getValue());
     }
     json.writeEndObject();

@@ -75,6 +75,19 @@ public final class ServiceRules {
             : stored.status() != SimStatus.SWAPPING || stored.successor() != wanted.successor())) {
       throw ApiException.invalid("status becomes swapping only by a swap");
     }
+    // Its sender has not heard of the swap, and means the customer.
+    if (stored != null
+        && stored.status() == SimStatus.SWAPPED
+        && wanted.status() == SimStatus.SWAPPED
+        && (wanted.msisdn() != stored.msisdn()
+            || !wanted.plan().equals(stored.plan())
+            || !wanted.staticAddresses().equals(stored.staticAddresses())
+            || (wanted.imsData() != null && !wanted.imsData().ofNumber().isEmpty()))) {
+      throw new ApiException(
+          ApiException.CONFLICT,
+          "this SIM has been swapped to %s, which has its service: change that one"
+              .formatted(Digits.unpack(stored.successor())));
+    }
   }
 
   public static void checkSeq(long usedSeq) {

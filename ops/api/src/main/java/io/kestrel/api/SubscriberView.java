@@ -75,7 +75,7 @@ public record SubscriberView(
         subscriber.profile(),
         subscriber.barred(),
         addressesOf(subscriber),
-        JsonAttributes.of(subscriber.attributes()),
+        JsonAttributes.of(subscriber.unreserved().attributes()),
         state.version(),
         new State(
             mme == null ? null : mme.host().name(),

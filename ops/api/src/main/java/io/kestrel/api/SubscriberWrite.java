@@ -153,7 +153,7 @@ public record SubscriberWrite(
             SubscriberView.addressesOf(subscriber),
             line)
         .with(
-            JsonAttributes.of(subscriber.attributes()),
+            JsonAttributes.of(subscriber.unreserved().attributes()),
             subscriber.imsData() == null ? null : ImsDataSpec.of(subscriber.imsData()));
   }
 

@@ -368,7 +368,10 @@ public final class SubscriberCommand {
       description =
           "Moves the number, plan, bar and addresses to another SIM, and cancels the old one.")
   static final class SwapSim extends ApiCommand {
-    @Parameters(index = "0", paramLabel = "OLD", description = "An IMSI or an ICCID.")
+    @Parameters(
+        index = "0",
+        paramLabel = "OLD",
+        description = "An IMSI, an ICCID, or an MSISDN behind a plus sign.")
     String from = "";
 
     @Parameters(
@@ -381,6 +384,10 @@ public final class SubscriberCommand {
     protected void run(AdminClient api) {
       String old = imsiOf(api, from);
       var swap = new Swap(imsiOf(api, to));
+      if (from.startsWith("+") && old.equals(swap.to())) {
+        say(old + " has " + from + " already"); // The cluster takes any step that is left.
+        return;
+      }
       api.call("POST", AdminClient.subscriberPath(old) + ":swap", swap, JsonNode.class);
       say("Swapped " + old + " to " + swap.to());
     }

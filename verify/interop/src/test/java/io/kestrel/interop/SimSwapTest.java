@@ -70,6 +70,17 @@ class SimSwapTest extends LabTest {
   }
 
   @Test
+  void aSwappedSimTakesABarButNoTariff() throws Exception {
+    Phone old = lab.provision();
+    Phone next = lab.provision(STOCK);
+    swap(old, next);
+    assertThatThrownBy(() -> lab.admin("b", "PATCH", old.path(), "{downlinkBitsPerSecond: 9000}"))
+        .hasMessageContaining("has been swapped to " + next.imsi());
+    lab.admin("b", "PATCH", old.path(), "{barred: true}");
+    assertThat(get(next.path()).has("swappedTo")).isFalse();
+  }
+
+  @Test
   void listsAreFilteredAndCounted() throws Exception {
     Phone first = lab.provision("msisdn: '3377001', barred: true, iccid: '8933000000000000001'");
     Phone second = lab.provision("msisdn: '3377002', iccid: '8933000000000000001'");

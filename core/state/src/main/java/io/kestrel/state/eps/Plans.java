@@ -10,6 +10,7 @@ import io.kestrel.protocol.Attributes;
 import io.kestrel.protocol.Item;
 import io.kestrel.protocol.Plan;
 import io.kestrel.protocol.Profile;
+import io.kestrel.protocol.SimStatus;
 import io.kestrel.state.entry.Applying;
 import io.kestrel.state.notice.Withdrawn;
 import io.kestrel.state.table.ShardTables;
@@ -81,6 +82,7 @@ final class Plans {
 
   private final Object2IntHashMap<Plan> ids = new Object2IntHashMap<>(NONE);
   private final BitSet taken = new BitSet();
+  private final BitSet swapping = new BitSet();
   private final List<Slot> changed = new ArrayList<>();
 
   /** The next row of the sweep, or {@link #NONE}. It goes round, so no edit sets it back. */
@@ -118,6 +120,11 @@ final class Plans {
       }
     }
     return false;
+  }
+
+  /** From level 7 on, which has the statuses, a plan that nobody has is dropped. */
+  boolean anyIsSwapping() {
+    return !swapping.isEmpty();
   }
 
   boolean hasRoomFor(Plan plan) {
@@ -165,6 +172,7 @@ final class Plans {
     int id = ids.removeKey(plan);
     if (id != NONE) {
       taken.clear(id);
+      swapping.clear(id);
       Arrays.fill(byId, id, id + 1, null);
       slots.remove(id).change = null;
     }
@@ -296,6 +304,7 @@ final class Plans {
     byId[id] = slot;
     ids.put(slot.plan, id);
     taken.set(id);
+    swapping.set(id, SimStatus.of(plan.own()) == SimStatus.SWAPPING);
     return slot;
   }
 }

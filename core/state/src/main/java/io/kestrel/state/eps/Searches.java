@@ -57,6 +57,10 @@ public final class Searches {
     return new Answer.Matches(count, found, end == size ? -1 : end);
   }
 
+  public boolean anyIsSwapping() {
+    return state.plans.anyIsSwapping();
+  }
+
   private boolean matches(int row, SubscriberFilter filter) {
     SubscriberTable table = state.subscribers;
     if (!table.has(row, Flag.PROVISIONED)) {

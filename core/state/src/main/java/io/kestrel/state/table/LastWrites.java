@@ -32,14 +32,16 @@ public final class LastWrites {
 
   /** Whether another writer has written the row since this date. */
   public boolean hasOvertaken(int row, WriteDate date) {
+    int friend = date.writer() == WriteDate.AFTER_SWAP ? WriteDate.SWAP : date.writer();
     return index(row) > date.index()
-        && (date.writer() == WriteDate.NOBODY || date.writer() != rows.get(row, WRITER));
+        && (friend == WriteDate.NOBODY || friend != rows.get(row, WRITER));
   }
 
   /** A write that was overtaken keeps no writer, so that its load's next row still yields. */
   public void note(int row, long index, WriteDate date) {
     rows.growTo(row + 1);
-    rows.put(row, WRITER, hasOvertaken(row, date) ? WriteDate.NOBODY : date.writer());
+    boolean nameless = date.writer() == WriteDate.AFTER_SWAP || hasOvertaken(row, date);
+    rows.put(row, WRITER, nameless ? WriteDate.NOBODY : date.writer());
     rows.put(row, INDEX, index);
   }
 }

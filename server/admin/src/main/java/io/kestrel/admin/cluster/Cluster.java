@@ -209,8 +209,8 @@ public class Cluster {
     return new Provisioning(client, caller::isWaiting, writer);
   }
 
-  public SimSwap swap(Caller caller, long oldImsi, long newImsi) {
-    return new SimSwap(client, caller::isWaiting, caller::ageNanos, oldImsi, newImsi);
+  public SimSwap swap(Caller caller, Provisioning.Condition condition, long oldImsi, long newImsi) {
+    return new SimSwap(client, caller::isWaiting, caller::ageNanos, condition, oldImsi, newImsi);
   }
 
   /** The monitor on which this agent's requests queue, so that one at most polls for the lease. */

@@ -69,6 +69,10 @@ public final class Refusals {
               "the subscriber already exists, or has changed since it was read");
       case UNKNOWN_PROFILE -> ApiException.invalid(RowErrors.UNKNOWN_PROFILE);
       case KEYS_MISSING -> ApiException.invalid(RowErrors.KEYS_MISSING);
+      case SWAPPED ->
+          new ApiException(
+              ApiException.CONFLICT,
+              "not stored, since a swap has moved the service to the new SIM, and cannot be called off");
       case NO_ROOM_FOR_PLAN ->
           new ApiException(
               ApiException.CONFLICT,

@@ -14,7 +14,6 @@ import io.kestrel.protocol.Provision;
 import io.kestrel.protocol.Request;
 import io.kestrel.protocol.Selection;
 import io.kestrel.protocol.Subscriber;
-import io.kestrel.protocol.SubscriberState;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -109,7 +108,7 @@ final class BackupScan {
   }
 
   private List<Subscriber> marked(Answer.Page page) {
-    return page.subscribers().stream().map(SubscriberState::subscriber).map(mark).toList();
+    return page.subscribers().stream().map(row -> row.subscriber().unreserved()).map(mark).toList();
   }
 
   private void copyMmes(Answer.Page page, List<FeedEvent.Location> moves) throws IOException {

@@ -35,12 +35,15 @@ public final class SwapRoute {
     }
     cluster.require(Level.V7, "A SIM swap");
     AuditLog.announce(http, body);
-    SimSwap swap = cluster.swap(new Caller(http), from, to);
+    Condition condition = Condition.of(http);
+    SimSwap swap =
+        cluster.swap(
+            new Caller(http), old -> old != null && condition.holdsFor(ETags.of(old)), from, to);
     Answer answer = cluster.repeatAll(List.of(swap::start)).getFirst();
     if (Refusal.USER_UNKNOWN.matches(answer)) {
       throw new ApiException(ApiException.NOT_FOUND, swap.objection());
     }
-    if (Refusal.CONFLICT.matches(answer)) {
+    if (Refusal.CONFLICT.matches(answer) && !swap.objection().isEmpty()) {
       throw new ApiException(ApiException.CONFLICT, swap.objection());
     }
     if (Refusals.isTransient(answer) || Refusal.STRAGGLER.matches(answer)) {

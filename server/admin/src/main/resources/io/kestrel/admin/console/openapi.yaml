@@ -125,6 +125,8 @@ paths:
       x-roles: [provisioning, operator]
       x-tenants: true
       summary: Move the number, plan, bar and addresses to an IMSI that is stored without a number, and cancel this SIM. It can be repeated
+      parameters:
+        - {$ref: "#/components/parameters/ifMatch"}
       requestBody: {required: true, content: {application/json: {schema: {type: object, required: [to], properties: {to: {type: string}}}}}}
       responses:
         "200": {description: Done, content: {application/json: {schema: {type: object, properties: {swapped: {type: string}, to: {type: string}}}}}}

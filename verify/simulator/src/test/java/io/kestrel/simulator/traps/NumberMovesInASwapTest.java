@@ -147,14 +147,19 @@ class NumberMovesInASwapTest {
   }
 
   static Call swap(int from) {
+    return swap(from, from + 1);
+  }
+
+  static Call swap(int from, int to) {
     return (client, done) -> {
       long beganNanos = client.nowNanos();
       new SimSwap(
               client,
               () -> true,
               () -> client.nowNanos() - beganNanos,
+              Provisioning.ALWAYS,
               packedImsi(from),
-              packedImsi(from + 1))
+              packedImsi(to))
           .start(done);
     };
   }

@@ -1,0 +1,280 @@
+package io.kestrel.client;
+
+import io.kestrel.protocol.Answer;
+import io.kestrel.protocol.Digits;
+import io.kestrel.protocol.Profile;
+import io.kestrel.protocol.Provision;
+import io.kestrel.protocol.Refusal;
+import io.kestrel.protocol.Request;
+import io.kestrel.protocol.SimStatus;
+import io.kestrel.protocol.Subscriber;
+import io.kestrel.protocol.SubscriberState;
+import io.kestrel.protocol.WriteDate;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Takes a {@link SimSwap} to its end from what its two records show. Its caller does that, and so
+ * does every write that meets one of the records, and {@link AbandonedSwaps}, even all at once.
+ *
+ * <ol start=3>
+ *   <li>The new SIM gets the service.
+ *   <li>The number's claim passes to it.
+ *   <li>The old SIM becomes SWAPPED, on the version that step 3 copied.
+ *   <li>The reservation ends.
+ * </ol>
+ *
+ * <p>Nothing else writes a reserved SIM, so step 3 can be taken again, and it is if the old SIM has
+ * changed. The claim always leads to a record that has the number. Steps 3 and 5 each follow a
+ * pause, so that a backup's {@link Round} holds no step without those before it.
+ */
+final class OpenSwap {
+  private static final int MAX_READINGS = 32;
+
+  /** The default profile cannot be deleted, so a dead SIM keeps no other in use. */
+  private static final Subscriber NO_SERVICE =
+      new Subscriber(0, Digits.NONE, new byte[0], 0, 0, Profile.DEFAULT.name(), false, List.of());
+
+  /** A SIM that is not stored is null, but has a version. */
+  record Sims(@Nullable SubscriberState old, int oldVersion, @Nullable SubscriberState next) {}
+
+  private final NodeClient client;
+  private final long oldImsi;
+  private final long newImsi;
+  private boolean moved;
+
+  OpenSwap(NodeClient client, long oldImsi, long newImsi) {
+    this.client = client;
+    this.oldImsi = oldImsi;
+    this.newImsi = newImsi;
+  }
+
+  /** Null unless a swap holds this SIM. */
+  static @Nullable OpenSwap of(NodeClient client, Subscriber sim) {
+    if (sim.status() == SimStatus.SWAPPING) {
+      return new OpenSwap(client, sim.imsi(), sim.successor());
+    }
+    return sim.reservedFor() == Digits.NONE
+        ? null
+        : new OpenSwap(client, sim.reservedFor(), sim.imsi());
+  }
+
+  /** From then on servers write to the new SIM, so its repository data is not copied again. */
+  static boolean hasTakenImsData(SubscriberState old, SubscriberState next) {
+    Subscriber to = next.subscriber();
+    return to.status() == SimStatus.ACTIVE
+        && to.msisdn() == old.subscriber().msisdn()
+        && (to.msisdn() != Digits.NONE || !next.ims().ofNumber().isEmpty());
+  }
+
+  boolean hasReached(SimStatus status, @Nullable SubscriberState old) {
+    return old != null
+        && old.subscriber().status() == status
+        && old.subscriber().successor() == newImsi;
+  }
+
+  boolean isReserved(@Nullable SubscriberState next) {
+    return next != null && next.subscriber().reservedFor() == oldImsi;
+  }
+
+  /** Whether this object has seen that itself. */
+  boolean hasMovedTheService() {
+    return moved;
+  }
+
+  /** The new SIM is read first, so that a write on its version rests on no older reading. */
+  void read(Consumer<Answer> failed, Consumer<Sims> then) {
+    get(
+        newImsi,
+        failed,
+        next ->
+            get(
+                oldImsi,
+                failed,
+                old -> then.accept(new Sims(stateIn(old), versionIn(old), stateIn(next)))));
+  }
+
+  /** Finishes the swap if it was decided, and otherwise makes sure that it never will be. */
+  void settle(Consumer<Answer> failed, Runnable then) {
+    new Settling(failed, then).next();
+  }
+
+  private final class Settling {
+    private final Consumer<Answer> failed;
+    private Runnable then;
+    private int readings;
+    private boolean rested;
+
+    Settling(Consumer<Answer> failed, Runnable then) {
+      this.failed = failed;
+      this.then = then;
+    }
+
+    void next() {
+      if (++readings > MAX_READINGS) {
+        failed.accept(Refusal.BUSY.answer());
+      } else {
+        read(failed, sims -> onRead(sims.old(), sims.next()));
+      }
+    }
+
+    private void onRead(@Nullable SubscriberState old, @Nullable SubscriberState next) {
+      if (old == null || !hasReached(SimStatus.SWAPPING, old)) {
+        release(old, next);
+      } else if (next == null || !isReserved(next)) {
+        settleUnreserved(old, next);
+      } else if (rested || hasNumberOf(old, next)) {
+        copy(old, next);
+      } else {
+        rested = true;
+        client.afterSwapPause(this::next);
+      }
+    }
+
+    private void release(@Nullable SubscriberState old, @Nullable SubscriberState next) {
+      if (next == null || !isReserved(next)) {
+        then.run();
+      } else if (old != null && old.subscriber().status() == SimStatus.ACTIVE) {
+        voidWritesOn(old, () -> unreserve(next, then));
+      } else {
+        unreserve(next, then);
+      }
+    }
+
+    private void copy(SubscriberState old, SubscriberState next) {
+      Subscriber from =
+          lacksImsData(old, next) ? old.subscriber().withImsData(old.ims()) : old.subscriber();
+      put(
+          next,
+          next.subscriber().withServiceOf(from).becoming(SimStatus.ACTIVE, oldImsi),
+          refused -> {
+            if (isTransient(refused) || hasNumberOf(old, next)) {
+              failed.accept(Refusal.FATE_UNKNOWN.answer());
+            } else {
+              // Its partition cannot take the service. Without the reservation, all is undone.
+              then = () -> failed.accept(refused);
+              unreserve(next, this::next);
+            }
+          },
+          () -> retire(old));
+    }
+
+    /** Such a swap comes from a backup, an import or release 0.8.0, or is being undone. */
+    private void settleUnreserved(SubscriberState old, @Nullable SubscriberState next) {
+      Subscriber active = old.subscriber().becoming(SimStatus.ACTIVE, Digits.NONE);
+      Runnable undo = () -> put(old, active, failed, this::next);
+      if (next == null || oldImsi == newImsi) {
+        undo.run();
+      } else if (hasNumberOf(old, next)
+          || (next.subscriber().hasServiceOf(active) && !lacksImsData(old, next))) {
+        retire(old);
+      } else {
+        voidWritesOn(next, undo);
+      }
+    }
+
+    private void retire(SubscriberState old) {
+      moved = true;
+      Subscriber dead =
+          old.subscriber().withServiceOf(NO_SERVICE).becoming(SimStatus.SWAPPED, newImsi);
+      Runnable end = () -> client.afterSwapPause(() -> put(old, dead, failed, this::next));
+      if (old.subscriber().msisdn() == Digits.NONE) {
+        end.run();
+      } else {
+        askForClaim(
+            new Request.FindNumber(old.subscriber().msisdn(), true),
+            end,
+            claim -> passClaim(old, claim, end));
+      }
+    }
+
+    /** The swap must still be open after the claim was read, or a later one may have moved it. */
+    private void passClaim(SubscriberState old, Answer.Claim claim, Runnable passed) {
+      var pass = new Provision.ClaimNumber(old.subscriber().msisdn(), newImsi, claim.version());
+      get(
+          oldImsi,
+          failed,
+          now -> {
+            if (versionIn(now) == old.version()) {
+              askForClaim(pass, passed, _ -> next());
+            } else {
+              next();
+            }
+          });
+    }
+
+    private void askForClaim(Request request, Runnable passed, Consumer<Answer.Claim> otherwise) {
+      call(
+          request,
+          answer -> {
+            switch (answer) {
+              case Answer.Claim claim when claim.imsi() == newImsi -> passed.run();
+              case Answer.Claim claim -> otherwise.accept(claim);
+              default -> failed.accept(answer);
+            }
+          });
+    }
+
+    private void unreserve(SubscriberState sim, Runnable stored) {
+      put(sim, sim.subscriber().unreserved(), failed, stored);
+    }
+
+    private void voidWritesOn(SubscriberState sim, Runnable stored) {
+      put(sim, sim.subscriber(), failed, stored);
+    }
+
+    /** A step has no caller who could have given it up, so only its version guards it. */
+    private void put(
+        SubscriberState read, Subscriber wanted, Consumer<Answer> refused, Runnable stored) {
+      call(
+          new Provision.Put(
+              wanted.withKeys(new byte[0]).withSeq(0),
+              read.version(),
+              client.isRoutedAway(wanted.imsi()),
+              new WriteDate(WriteDate.PROMPT.index(), WriteDate.SWAP).over(read.subscriber())),
+          answer -> {
+            if (answer instanceof Answer.Stored) {
+              stored.run();
+            } else if (Refusal.CONFLICT.matches(answer)) {
+              next();
+            } else {
+              refused.accept(answer);
+            }
+          });
+    }
+  }
+
+  private static boolean lacksImsData(SubscriberState old, SubscriberState next) {
+    return !old.ims().ofNumber().isEmpty() && !hasTakenImsData(old, next);
+  }
+
+  private static boolean hasNumberOf(SubscriberState old, SubscriberState next) {
+    long msisdn = old.subscriber().msisdn();
+    return msisdn != Digits.NONE && msisdn == next.subscriber().msisdn();
+  }
+
+  private static boolean isTransient(Answer answer) {
+    return Refusal.BUSY.matches(answer) || Refusal.FATE_UNKNOWN.matches(answer);
+  }
+
+  private static @Nullable SubscriberState stateIn(Answer got) {
+    return got instanceof Answer.Found found ? found.state() : null;
+  }
+
+  private static int versionIn(Answer got) {
+    return got instanceof Answer.Found found
+        ? found.state().version()
+        : ((Answer.Missing) got).version();
+  }
+
+  private void get(long imsi, Consumer<Answer> failed, Consumer<Answer> got) {
+    call(
+        new Provision.Get(imsi, true),
+        answer -> (answer instanceof Answer.Refused ? failed : got).accept(answer));
+  }
+
+  private void call(Request request, Consumer<Answer> next) {
+    client.call(request, client.nowNanos(), next);
+  }
+}

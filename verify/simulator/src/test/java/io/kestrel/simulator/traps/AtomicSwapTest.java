@@ -1,0 +1,360 @@
+package io.kestrel.simulator.traps;
+
+import static io.kestrel.check.TestSubscribers.packedImsi;
+import static io.kestrel.check.TestSubscribers.packedMsisdn;
+import static io.kestrel.simulator.traps.LostNumbersTest.all;
+import static io.kestrel.simulator.traps.LostNumbersTest.delete;
+import static io.kestrel.simulator.traps.NumberMovesInASwapTest.stock;
+import static io.kestrel.simulator.traps.NumberMovesInASwapTest.swap;
+import static io.kestrel.simulator.traps.Story.A;
+import static io.kestrel.simulator.traps.Story.B;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kestrel.check.TestSubscribers;
+import io.kestrel.client.NodeClient;
+import io.kestrel.client.Provisioning;
+import io.kestrel.node.Tuning;
+import io.kestrel.protocol.Answer;
+import io.kestrel.protocol.Attribute;
+import io.kestrel.protocol.Attributes;
+import io.kestrel.protocol.CatalogueApn;
+import io.kestrel.protocol.Digits;
+import io.kestrel.protocol.ImsData;
+import io.kestrel.protocol.Profile;
+import io.kestrel.protocol.Provision;
+import io.kestrel.protocol.Refusal;
+import io.kestrel.protocol.Request;
+import io.kestrel.protocol.SimStatus;
+import io.kestrel.protocol.Subscriber;
+import io.kestrel.protocol.SubscriberState;
+import io.kestrel.simulator.traps.LostNumbersTest.Call;
+import io.kestrel.simulator.traps.SwapModel.Act;
+import io.kestrel.simulator.traps.SwapModel.Sim;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A SIM swap is all or nothing, whatever else is written meanwhile. */
+class AtomicSwapTest {
+  // Two customers, and two SIMs in stock.
+  private static final int OLD = 500;
+  private static final int NEW = 501;
+  private static final int RIVAL = 502;
+  private static final int SPARE = 503;
+  private static final int ROUNDS = 12;
+  private static final int ACTS = 6;
+  private static final int UNTIL_THE_CLUSTER_FINISHES_MILLIS = 13_000;
+
+  @ParameterizedTest
+  @CsvSource({"true, false", "false, false", "true, true", "false, true"})
+  void everyOutcomeIsThatOfSomeOrder(boolean hasNumbers, boolean agentsDie) {
+    tell(s -> {
+      for (int round = 0; round < (agentsDie ? ROUNDS / 3 : ROUNDS); round++) {
+        add(s, hasNumbers);
+        new Race(s).run(agentsDie);
+        clear(s);
+      }
+    });
+  }
+
+  @ParameterizedTest
+  @CsvSource({"500, true", "500, false", "501, true", "501, false"})
+  void aBarOfEitherSimHoldsAtTheNewOneWhenItIsAnswered(int sim, boolean hasNumbers) {
+    tell(s -> {
+      List<Answer> swapped = begin(s, hasNumbers);
+      s.runUpTo(1000);
+      assertThat(all(s, B, List.of(bar(sim)))).allMatch(Answer.Stored.class::isInstance);
+      assertThat(read(s, NEW).subscriber().barred()).isTrue();
+      s.run(3000);
+      assertThat(swapped).containsExactly(Answer.DONE);
+      assertThat(all(s, B, List.of(swap(OLD)))).containsExactly(Answer.DONE);
+      assertThat(read(s, NEW).subscriber().barred()).isTrue();
+    });
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void theClusterFinishesAnAbandonedSwap(boolean hasNumbers) {
+    tell(s -> {
+      begin(s, hasNumbers);
+      s.runUpTo(1500);
+      s.agent(A).kill();
+      s.run(UNTIL_THE_CLUSTER_FINISHES_MILLIS);
+      assertThat(read(s, OLD).subscriber().status()).isEqualTo(SimStatus.SWAPPED);
+      assertThat(read(s, NEW).subscriber().hasServiceOf(customer(OLD, hasNumbers))).isTrue();
+    });
+  }
+
+  @Test
+  void aSwapThatTheNewSimsPartitionRefusesIsUndone() {
+    tell(s -> {
+      add(s, true);
+      int partition = s.cluster.topology().partitionOf(packedImsi(OLD));
+      int far = s.cluster.topology().partitionOf(packedImsi(NEW)) == partition ? SPARE : NEW;
+      var apn = new CatalogueApn(Profile.DEFAULT.apns().getFirst());
+      all(s, A, List.of(call(new Provision.PutProfile(partition, apn))));
+      all(
+          s,
+          A,
+          List.of(
+              edit(
+                  OLD,
+                  sim ->
+                      with(sim, false, sim.attributes().with(Attribute.EXTRA_APNS, apn.name())))));
+      Map<Long, Sim> before = sims(s);
+      assertThat(all(s, A, List.of(swap(OLD, far)))).allMatch(Refusal.UNKNOWN_PROFILE::matches);
+      assertThat(sims(s)).isEqualTo(before);
+      clear(s);
+      all(s, A, List.of(call(new Provision.DeleteProfile(partition, apn.ref(), false))));
+    });
+  }
+
+  @Test
+  void aWrittenStnSrMovesAndNoLaterOneIsAcknowledgedInVain() {
+    tell(s -> {
+      add(s, true);
+      long first = Digits.pack("4477001");
+      long second = Digits.pack("4477002");
+      all(s, A, List.of(setStnSr(first)));
+      s.agent(A).administer(swap(OLD), _ -> {});
+      s.runUpTo(1500);
+      boolean stored = all(s, B, List.of(setStnSr(second))).getFirst() instanceof Answer.Stored;
+      s.run(3000);
+      assertThat(all(s, A, List.of(swap(OLD)))).containsExactly(Answer.DONE);
+      assertThat(read(s, NEW).ims().stnSr()).isEqualTo(stored ? second : first);
+    });
+  }
+
+  /** A swap, and other calls at any of its steps. */
+  private static final class Race {
+    private final Story s;
+    private final List<Act> acts = new ArrayList<>();
+    private int answers;
+
+    Race(Story s) {
+      this.s = s;
+    }
+
+    void run(boolean agentsDie) {
+      Map<Long, Sim> before = sims(s);
+      sendSwap(OLD, NEW);
+      int gapMillis = List.of(30, 200, 700).get(s.world.random().nextInt(3));
+      for (int act = 1; act < ACTS; act++) {
+        s.runUpTo(gapMillis);
+        sendAny(1000L * act);
+        if (agentsDie && s.world.random().nextInt(3) == 0) {
+          s.agent(s.world.random().nextInt(3)).restart();
+        }
+      }
+      assertThat(s.world.runUntil(() -> answers == ACTS, 30_000_000_000L)).isTrue();
+      if (acts.stream().anyMatch(act -> act.endedNanos() == Act.NEVER)) {
+        s.run(UNTIL_THE_CLUSTER_FINISHES_MILLIS);
+      }
+      Map<Long, Sim> after = sims(s);
+      assertThat(SwapModel.explains(acts, before, after)).as("%s end in %s", acts, after).isTrue();
+      after.forEach((imsi, sim) -> {
+        if (sim.msisdn() != Digits.NONE) {
+          Answer claim =
+              all(s, B, List.of(call(new Request.FindNumber(sim.msisdn(), true)))).getFirst();
+          assertThat(((Answer.Claim) claim).imsi())
+              .as("the SIM that gets the texts")
+              .isEqualTo(imsi);
+        }
+      });
+    }
+
+    private void sendAny(long rate) {
+      int sim = s.world.random().nextBoolean() ? OLD : NEW;
+      switch (s.world.random().nextInt(9)) {
+        case 0 -> sendSwap(OLD, NEW);
+        case 1 -> sendSwap(RIVAL, NEW);
+        case 2 -> sendSwap(sim, SPARE);
+        case 3 -> sendSwap(RIVAL, sim);
+        case 4 -> send("delete " + sim, delete(sim), SwapModel.delete(packedImsi(sim)));
+        case 5, 6 ->
+            send(
+                "bar " + sim,
+                bar(sim),
+                SwapModel.edit(
+                    packedImsi(sim),
+                    was ->
+                        new Sim(was.status(), was.successor(), was.msisdn(), true, was.ownRate())));
+        default ->
+            send(
+                "give " + sim + " " + rate,
+                edit(
+                    sim,
+                    was ->
+                        with(
+                            was, was.barred(), was.attributes().with(Attribute.UPLINK, "" + rate))),
+                SwapModel.edit(
+                    packedImsi(sim),
+                    was ->
+                        new Sim(was.status(), was.successor(), was.msisdn(), was.barred(), rate)));
+      }
+    }
+
+    private void sendSwap(int from, int to) {
+      send(
+          "swap " + from + " " + to,
+          swap(from, to),
+          SwapModel.swap(packedImsi(from), packedImsi(to)));
+    }
+
+    private void send(String name, Call call, SwapModel.Effect effect) {
+      long beganNanos = s.world.nowNanos();
+      s.agent(s.world.random().nextInt(3))
+          .administer(
+              call,
+              answer -> {
+                answers++;
+                if (answer instanceof Answer.Done || answer instanceof Answer.Stored) {
+                  acts.add(new Act(name, effect, beganNanos, s.world.nowNanos()));
+                } else if (Refusal.BUSY.matches(answer) || Refusal.FATE_UNKNOWN.matches(answer)) {
+                  acts.add(new Act(name, effect, beganNanos, Act.NEVER));
+                }
+              });
+    }
+  }
+
+  private static void tell(Consumer<Story> plot) {
+    Story.tellOfPartitions(4, Tuning.DEFAULT, plot.andThen(AtomicSwapTest::clear));
+  }
+
+  /** Runs a swap until it has been decided. */
+  private static List<Answer> begin(Story s, boolean hasNumbers) {
+    add(s, hasNumbers);
+    List<Answer> answers = new ArrayList<>();
+    s.agent(A).administer(swap(OLD), answers::add);
+    while (read(s, OLD).subscriber().status() == SimStatus.ACTIVE) {
+      assertThat(answers).isEmpty();
+    }
+    return answers;
+  }
+
+  private static void add(Story s, boolean hasNumbers) {
+    List<Call> calls = new ArrayList<>(List.of(stock(NEW), stock(SPARE)));
+    for (int sim : List.of(OLD, RIVAL)) {
+      calls.add((client, done) ->
+          new Provisioning(client).put(customer(sim, hasNumbers), Provisioning.ABSENT, done));
+    }
+    assertThat(all(s, A, calls)).allMatch(Answer.Stored.class::isInstance);
+  }
+
+  private static void clear(Story s) {
+    all(s, B, IntStream.rangeClosed(OLD, SPARE).mapToObj(LostNumbersTest::delete).toList());
+  }
+
+  private static Subscriber customer(int sim, boolean hasNumber) {
+    return new Subscriber(
+        packedImsi(sim),
+        hasNumber ? packedMsisdn(sim) : Digits.NONE,
+        new TestSubscribers(1).keys(sim),
+        TestSubscribers.AMF,
+        0,
+        "default",
+        false,
+        List.of(),
+        Attributes.NONE.with(Attribute.UPLINK, sim + "000"));
+  }
+
+  private static Map<Long, Sim> sims(Story s) {
+    Map<Long, Sim> sims = new HashMap<>();
+    for (Answer answer :
+        all(s, B, IntStream.rangeClosed(OLD, SPARE).mapToObj(AtomicSwapTest::get).toList())) {
+      if (answer instanceof Answer.Found(SubscriberState state)) {
+        Subscriber sim = state.subscriber();
+        long rate = sim.attributes().number(Attribute.UPLINK, 0);
+        sims.put(
+            sim.imsi(), new Sim(sim.status(), sim.successor(), sim.msisdn(), sim.barred(), rate));
+      }
+    }
+    return sims;
+  }
+
+  private static SubscriberState read(Story s, int sim) {
+    return ((Answer.Found) all(s, B, List.of(get(sim))).getFirst()).state();
+  }
+
+  private static Call get(int sim) {
+    return call(new Provision.Get(packedImsi(sim), true));
+  }
+
+  private static Call call(Request request) {
+    return (client, done) -> client.call(request, client.nowNanos(), done);
+  }
+
+  private static Call bar(int sim) {
+    return edit(sim, was -> with(was, true, was.attributes()));
+  }
+
+  /** A write with an ETag. */
+  private static Call setStnSr(long stnSr) {
+    var data =
+        new ImsData(null, stnSr, List.of(), List.of(), ImsData.Extent.ITS_DOCUMENTS_AND_STN_SR);
+    return (client, done) ->
+        writeOver(
+            client,
+            new Provisioning(client),
+            OLD,
+            was -> with(was, false, was.attributes()).withImsData(data),
+            done);
+  }
+
+  /** As the API makes a PATCH. */
+  private static Call edit(int sim, UnaryOperator<Subscriber> change) {
+    return (client, done) -> insist(client, new Provisioning(client), sim, change, done);
+  }
+
+  private static void insist(
+      NodeClient client,
+      Provisioning writes,
+      int sim,
+      UnaryOperator<Subscriber> change,
+      Consumer<Answer> done) {
+    writeOver(
+        client,
+        writes,
+        sim,
+        change,
+        answer -> {
+          if (Refusal.CONFLICT.matches(answer)) {
+            insist(client, writes, sim, change, done);
+          } else {
+            done.accept(answer);
+          }
+        });
+  }
+
+  private static void writeOver(
+      NodeClient client,
+      Provisioning writes,
+      int sim,
+      UnaryOperator<Subscriber> change,
+      Consumer<Answer> done) {
+    get(sim)
+        .accept(
+            client,
+            answer -> {
+              if (answer instanceof Answer.Found(SubscriberState read)) {
+                writes.put(
+                    change.apply(read.subscriber().unreserved()), Provisioning.asRead(read), done);
+              } else {
+                done.accept(answer);
+              }
+            });
+  }
+
+  private static Subscriber with(Subscriber sim, boolean barred, Attributes own) {
+    return new Subscriber(
+        sim.imsi(), sim.msisdn(), new byte[0], sim.amf(), 0, sim.profile(), barred, List.of(), own);
+  }
+}
