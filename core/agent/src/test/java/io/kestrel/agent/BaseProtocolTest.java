@@ -26,6 +26,19 @@ class BaseProtocolTest {
   private final Rig rig = new Rig();
 
   @Test
+  void aPeerThatComesAndGoesBetweenTwoPollsCountsAsGone() {
+    rig.advance(100 * Rig.MS);
+    TestPeer brief = rig.open("brief");
+    brief.agent.onClose();
+    rig.advance(100 * Rig.MS);
+    rig.advance(100 * Rig.MS);
+    assertThat(rig.agent.metrics().sightings().all())
+        .filteredOn(seen -> seen.host().equals(brief.host))
+        .singleElement()
+        .matches(seen -> seen.agents().isEmpty());
+  }
+
+  @Test
   void unknownApplicationsBeforeOursDoNoHarm() {
     TestPeer peer = rig.accept("MME1.EPC.example");
     peer.write(peer.cer().putInt32(Avp.AUTH_APPLICATION_ID, 4).putApplication(Application.S6A));

@@ -1,5 +1,6 @@
 package io.kestrel.system;
 
+import java.nio.file.StandardCopyOption;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.config.Address;
@@ -82,7 +83,9 @@ class PeersInConsoleTest {
   }
 
   private static void edit(Path file, String text, String replacement) throws IOException {
-    Files.writeString(file, Files.readString(file).replace(text, replacement));
+    Path draft = Files.createTempFile(file.getParent(), "draft", "");
+    Files.writeString(draft, Files.readString(file).replace(text, replacement));
+    Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
   }
 
   private static Socket connect(OperatedLab lab, int site, String host, int application)

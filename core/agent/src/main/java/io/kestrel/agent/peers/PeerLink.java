@@ -390,6 +390,7 @@ public final class PeerLink implements Peer.Handler {
     adopt(remote);
     connection.limitDelivery(peers.client().timings().deliveryNanos());
     peers.log().add("Peer " + remote.host() + " is up");
+    peers.onOpen(this);
   }
 
   @Override

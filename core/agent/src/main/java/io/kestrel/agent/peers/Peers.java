@@ -1,5 +1,6 @@
 package io.kestrel.agent.peers;
 
+import java.util.ArrayList;
 import io.kestrel.agent.app.Applications;
 import io.kestrel.agent.app.DiameterApp;
 import io.kestrel.agent.settings.AgentSettings;
@@ -39,6 +40,7 @@ public final class Peers {
   private final SequencedSet<PeerLink> callers = new LinkedHashSet<>();
 
   private final Set<PeerLink> admitted = new HashSet<>();
+  private final List<PeerLink> unreported = new ArrayList<>();
 
   private final Ways ways = new Ways();
   private final CutOff cutOff = new CutOff();
@@ -92,8 +94,17 @@ public final class Peers {
     return ways;
   }
 
+  /** The open connections, and those that have come and gone since the last call. */
   public List<AgentMetrics.OpenPeer> describe() {
-    return open().stream().map(PeerLink::describe).toList();
+    unreported.removeIf(PeerLink::isOpen);
+    List<AgentMetrics.OpenPeer> seen =
+        Stream.concat(open().stream(), unreported.stream()).map(PeerLink::describe).toList();
+    unreported.clear();
+    return seen;
+  }
+
+  void onOpen(PeerLink link) {
+    unreported.add(link);
   }
 
   public void poll() {
