@@ -288,6 +288,14 @@ public enum Avp {
     this.exceptions = Arrays.stream(exceptions).mapToInt(each -> 1 << each.ordinal()).sum();
   }
 
+  public boolean isOctetString() {
+    return type == Type.OCTETS;
+  }
+
+  public boolean isGrouped() {
+    return type == Type.GROUPED;
+  }
+
   int flagsIn(Application application) {
     return (exceptions >> application.ordinal() & 1) == 0 ? flags : flags ^ MANDATORY_FLAG;
   }

@@ -15,23 +15,9 @@ import java.util.function.LongSupplier;
 public final class Traces {
   private static final int MAX_TRACES = 8;
   private static final int MAX_MESSAGES = 10_000;
-  private static final EnumSet<Avp> SECRETS =
-      EnumSet.of(
-          Avp.RAND,
-          Avp.XRES,
-          Avp.AUTN,
-          Avp.KASME,
-          Avp.CONFIDENTIALITY_KEY,
-          Avp.INTEGRITY_KEY,
-          Avp.RE_SYNCHRONIZATION_INFO);
-  private static final EnumSet<Avp> HOLD_SECRETS =
-      EnumSet.of(
-          Avp.AUTHENTICATION_INFO,
-          Avp.E_UTRAN_VECTOR,
-          Avp.UTRAN_VECTOR,
-          Avp.REQUESTED_EUTRAN_AUTHENTICATION_INFO,
-          Avp.REQUESTED_UTRAN_GERAN_AUTHENTICATION_INFO,
-          Avp.FAILED_AVP);
+  /** Every secret is an OctetString, as is any AVP that we do not know. Only these are shown. */
+  private static final EnumSet<Avp> HARMLESS_OCTETS =
+      EnumSet.of(Avp.CLASS, Avp.PROXY_STATE, Avp.MIP6_HOME_LINK_PREFIX, Avp.VISITED_NETWORK_IDENTIFIER, Avp.CX_USER_DATA, Avp.MSISDN, Avp.SH_USER_DATA, Avp.SERVICE_INDICATION, Avp.VISITED_PLMN_ID, Avp.STN_SR, Avp.REGIONAL_SUBSCRIPTION_ZONE_CODE, Avp.MEID, Avp.TS_CODE, Avp.SGSN_NUMBER, Avp.E_UTRAN_CELL_GLOBAL_IDENTITY, Avp.TRACKING_AREA_IDENTITY, Avp.MME_NUMBER_FOR_MT_SMS, Avp.RESET_ID, Avp.EDRX_CYCLE_LENGTH_VALUE, Avp.LMSI, Avp.MSC_NUMBER, Avp.SC_ADDRESS, Avp.SM_RP_SMEA);
 
   /** One whole message, to or from a peer. */
   public record Traced(long wallMillis, String peer, boolean inbound, byte[] message) {}
@@ -97,9 +83,9 @@ public final class Traces {
     try {
       while (avps.next()) {
         int dataEnd = avps.dataOffset() + avps.dataLength();
-        if (SECRETS.contains(avps.avp())) {
+        if (avps.avp().isOctetString() && !HARMLESS_OCTETS.contains(avps.avp())) {
           Arrays.fill(avps.array(), avps.dataOffset(), dataEnd, (byte) 0);
-        } else if (HOLD_SECRETS.contains(avps.avp())) {
+        } else if (avps.avp().isGrouped()) {
           mask(avps.group(), avps.dataOffset(), dataEnd);
         }
       }
