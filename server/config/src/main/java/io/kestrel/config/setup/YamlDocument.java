@@ -1,5 +1,13 @@
 package io.kestrel.config.setup;
 
+import org.yaml.snakeyaml.comments.CommentType;
+import java.util.ArrayList;
+import org.yaml.snakeyaml.nodes.CollectionNode;
+import org.yaml.snakeyaml.error.YAMLException;
+import org.yaml.snakeyaml.comments.CommentLine;
+import org.jspecify.annotations.Nullable;
+import java.util.stream.Stream;
+import io.kestrel.config.ConfigException;
 import io.kestrel.config.YamlFile;
 import java.io.StringReader;
 import java.io.StringWriter;
@@ -27,7 +35,11 @@ final class YamlDocument {
     style.setIndicatorIndent(2);
     style.setIndentWithIndicator(true);
     yaml = new Yaml(new LoaderOptions().setProcessComments(true), style);
-    root = yaml.compose(new StringReader(text));
+    try {
+      root = yaml.compose(new StringReader(text));
+    } catch (ClassCastException _) {
+      throw unwritable(); // That is how it fails on a comment just behind an opening bracket.
+    }
   }
 
   /** The entries of the list at a path of names and indexes, to be changed in place. */
@@ -81,10 +93,67 @@ final class YamlDocument {
     return yaml.represent(value);
   }
 
+  /** Throws rather than give a text that would not be read back as this document. */
   String text() {
+    unfoldAroundComments(root);
     var text = new StringWriter();
-    yaml.serialize(root, text);
-    return text.toString();
+    try {
+      yaml.serialize(root, text);
+      if (content(new Yaml().compose(new StringReader(text.toString()))).equals(content(root))) {
+        return text.toString();
+      }
+      throw unwritable();
+    } catch (YAMLException _) {
+      throw unwritable();
+    }
+  }
+
+  /**
+   * SnakeYAML misplaces a comment before or inside brackets, so such a value gets a line for each
+   * entry. Returns whether the node has any comment.
+   */
+  private static boolean unfoldAroundComments(Node node) {
+    boolean commented = !orNone(node.getBlockComments()).isEmpty();
+    for (Node child : children(node)) {
+      commented |= unfoldAroundComments(child);
+    }
+    if (commented && node instanceof CollectionNode<?> collection) {
+      collection.setFlowStyle(DumperOptions.FlowStyle.BLOCK);
+      List<CommentLine> above = new ArrayList<>(orNone(node.getBlockComments()));
+      for (CommentLine behind : orNone(node.getInLineComments())) {
+        above.add(new CommentLine(null, null, behind.getValue(), CommentType.BLOCK));
+      }
+      node.setBlockComments(above);
+      node.setInLineComments(List.of());
+    }
+    return commented || !orNone(node.getInLineComments()).isEmpty();
+  }
+
+  private static List<CommentLine> orNone(@Nullable List<CommentLine> comments) {
+    return Objects.requireNonNullElse(comments, List.of());
+  }
+
+  /** SnakeYAML's own message would blame a line of a text that the operator has never seen. */
+  private static ConfigException unwritable() {
+    return new ConfigException(
+        "a YAML file cannot be rewritten with its comments, and is unchanged; put each comment on a line of its own, above a setting");
+  }
+
+  private static Object content(Node node) {
+    return node instanceof ScalarNode scalar
+        ? scalar.getValue()
+        : List.of(node.getNodeId(), children(node).stream().map(YamlDocument::content).toList());
+  }
+
+  private static List<Node> children(Node node) {
+    return switch (node) {
+      case SequenceNode list -> list.getValue();
+      case MappingNode _ ->
+          settings(node).stream()
+              .flatMap(setting -> Stream.of(setting.getKeyNode(), setting.getValueNode()))
+              .toList();
+      default -> List.of();
+    };
   }
 
   private static List<NodeTuple> settings(Node mapping) {

@@ -45,6 +45,24 @@ class DeploymentTest {
   }
 
   @Test
+  void aCommentAboveAnyLineSurvivesANewMasterKey() throws Exception {
+    deployment = new Deployment(dir.resolve("fresh"));
+    Files.writeString(clusterFile, Files.readString(EXAMPLE));
+    update();
+    Path file = deployment.processFile(deployment.cluster().members().getFirst());
+    ProcessConfig before = ProcessConfig.read(file);
+    List<String> lines = Files.readAllLines(file);
+    Files.write(
+        file, lines.stream().map(line -> line.replaceFirst("^ *", "$0# mine\n$0")).toList());
+
+    deployment.addMasterKey();
+
+    assertThat(ProcessConfig.read(file).masterKeys()).hasSize(2);
+    assertThat(ProcessConfig.read(file).adminTokens()).hasSize(2).isEqualTo(before.adminTokens());
+    assertThat(Files.readAllLines(file)).filteredOn(line -> line.endsWith("# mine")).hasSameSizeAs(lines);
+  }
+
+  @Test
   void eachProcessLoadsWithItsSecrets() {
     assertThat(node().masterKeys()).singleElement().satisfies(key -> assertThat(key).hasSize(32));
     assertThat(node().addressOf(new Endpoint(NODE, 1, 1, 2))).isEqualTo(new Address("gate", 7402));
