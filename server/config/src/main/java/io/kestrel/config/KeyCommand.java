@@ -1,5 +1,6 @@
 package io.kestrel.config;
 
+import java.io.InputStream;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import java.io.IOException;
@@ -36,7 +37,9 @@ final class KeyCommand {
         if (process.exitValue() != 0) {
           throw new ConfigException(program + " failed with status " + process.exitValue());
         }
-        String output = new String(process.getInputStream().readNBytes(MOST_BYTES), US_ASCII);
+        // All of it is in the pipe by now, which a helper of the command may keep open for good.
+        InputStream pipe = process.getInputStream();
+        String output = new String(pipe.readNBytes(Math.min(pipe.available(), MOST_BYTES)), US_ASCII);
         return Secrets.masterKey(output.strip(), "the output of " + program);
       } finally {
         process.descendants().forEach(ProcessHandle::destroyForcibly);

@@ -1,5 +1,6 @@
 package io.kestrel.config;
 
+import org.junit.jupiter.api.Timeout;
 import static io.kestrel.codec.Endpoint.Role.NODE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -37,6 +38,16 @@ class KeyCommandTest {
     key = keys().getFirst();
     keyFile =
         Files.move(ProcessConfig.read(nodeFile).masterKeys().getFirst().file(), dir.resolve("key"));
+  }
+
+  @Test
+  @Timeout(value = 20, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void aHelperThatKeepsTheOutputOpenHoldsNothingUp() {
+    // The JDK closes the pipe if it sees the exit before we read, so one try would rarely hang.
+    for (int i = 0; i < 100; i++) {
+      var command = List.of("sh", "-c", "sleep 25 2>&- & cat " + keyFile);
+      assertThat(KeyCommand.run(command, Duration.ofSeconds(15))).isEqualTo(key);
+    }
   }
 
   @Test
