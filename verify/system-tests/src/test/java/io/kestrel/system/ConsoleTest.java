@@ -155,6 +155,35 @@ class ConsoleTest {
   }
 
   @Test
+  void thePageForgetsWhatARevokedTokenHasSeen() throws Exception {
+    String token = lab.ok("token create leaving --role care --expires 1h");
+    try {
+      browser.press("#sign-out");
+      browser.await("#sign-in", "Sign in");
+      browser.enter("#token", token);
+      browser.await("#holder", "leaving: care");
+      find(imsi(76), imsi(76));
+      lab.ok("token revoke leaving");
+      browser.await("#trouble", "not valid");
+      assertThat(browser.run("return document.body.textContent")).doesNotContain(imsi(76));
+      assertThat(browser.run("return document.querySelector('#query').value")).isEmpty();
+    } finally {
+      browser.run("sessionStorage.setItem('token', '" + lab.token() + "')");
+    }
+  }
+
+  @Test
+  void aTokenThatCannotBeJudgedCanBeReplaced() throws Exception {
+    browser.intercept(
+        """
+        async (call, send) => Response.json(
+          {error: 'the owner cannot be asked'}, {status: 503, headers: {'Hss-Refusal': '503'}})
+        """);
+    browser.await("#trouble", "the owner cannot be asked");
+    assertThat(browser.text("#sign-out")).isNotEmpty();
+  }
+
+  @Test
   void findAndTheFormReadANumberAlike() throws Exception {
     browser.enter("#query", "<b>bold</b>");
     browser.await("#outcome", "<b>bold</b> is neither");

@@ -1,5 +1,5 @@
 // @ts-check
-import { call, hasStatus, UNAUTHORIZED } from "./api.js";
+import { call, hasStatus, UNAUTHORIZED, UNAVAILABLE } from "./api.js";
 import { startCataloguePanel } from "./catalogue.js";
 import { showCluster } from "./cluster.js";
 import { byId } from "./dom.js";
@@ -28,6 +28,13 @@ function showTrouble(message) {
 function showSignedIn(signedIn) {
   byId("sign-in").hidden = signedIn;
   byId("sign-out").hidden = byId("holder").hidden = /** @type {HTMLElement} */ (document.querySelector("main")).hidden = !signedIn;
+}
+
+/** Only a new page is sure to hold nothing that the token has seen. @param {string} why */
+function signOut(why) {
+  sessionStorage.removeItem("token");
+  sessionStorage.setItem("signedOut", why);
+  location.reload();
 }
 
 function showSilence() {
@@ -66,13 +73,14 @@ async function poll() {
     showSignedIn(true);
   } catch (error) {
     if (hasStatus(error, UNAUTHORIZED)) {
-      sessionStorage.removeItem("token");
-      document.body.classList.remove("stale");
-      showTrouble("That token is not valid.");
-      showSignedIn(false);
+      signOut("That token is not valid.");
       return;
     }
     showSilence();
+    if (hasStatus(error, UNAVAILABLE)) {
+      showTrouble(`What is shown is old. This agent says: ${/** @type {Error} */ (error).message}.`);
+    }
+    byId("sign-out").hidden = false;
   } finally {
     clearTimeout(silence);
   }
@@ -87,14 +95,13 @@ byId("sign-in").addEventListener("submit", (event) => {
   byId("sign-in").hidden = true;
   poll();
 });
-byId("sign-out").addEventListener("click", () => {
-  sessionStorage.removeItem("token");
-  location.reload();
-});
+byId("sign-out").addEventListener("click", () => signOut(""));
 startSubscriberPanel();
 startCataloguePanel();
 if (sessionStorage.getItem("token")) {
   poll();
 } else {
+  showTrouble(sessionStorage.getItem("signedOut") ?? "");
+  sessionStorage.removeItem("signedOut");
   showSignedIn(false);
 }
