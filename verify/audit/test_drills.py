@@ -69,6 +69,7 @@ OUTAGE_FLAWS = {
     "tenant lists another's subscriber": "roles",
     "token outlives its day": "expiry",
     "revoked token reads": "revocation",
+    "revoked token reads in a split": "revocation",
     "revoked token writes in a split": "revocation",
     "feed goes on": "revocation",
     "stored despite 403": "refused_write",
@@ -287,9 +288,9 @@ def use_tokens(r):
     r.note("revoked", "desk")
     cut = r.time
     use("desk", "read", "GET /a", r.unless("revoked token reads", 503, 200))
-    use("desk", "read", "GET /a", 200, agent=1)
+    use("desk", "read", "GET /a", r.unless("revoked token reads in a split", 503, 200), agent=1)
     use("desk", "bar", "PATCH /a", r.unless("revoked token writes in a split", 503, 200), agent=1)
-    r.note("fed", "desk", r.unless("feed goes on", 1, 0))
+    r.note("fed", r.unless("feed goes on", "mvno", "desk"), 1)
     r.note("alone", r.time, cut, cut, [1])
     use("mvno", "read", "GET /a", r.unless("token outlives its day", 401, 200), agent=1)
     r.note("audit_log", 0, "\n".join(logged[:-2]).replace("/c", r.unless("secret logged", "/c", '/c", "a": "secret2')))

@@ -57,8 +57,6 @@ def check(log: Log, verdicts: Verdicts) -> None:
             continue
         if is_expired:
             verdicts.hold("expiry", use.status == 401, expiries[use.name], use)
-        elif is_revoked and use.status != 401 and log.may_be_alone(use) and (method == "GET" or use.status == 403):
-            verdicts.excused["a site that was cut off took a revoked token, and stored nothing"] += 1
         elif is_revoked:
             verdicts.hold("revocation", use.status == 401, revoked[use.name], use)
         elif use.status == 401:
@@ -71,7 +69,7 @@ def check(log: Log, verdicts: Verdicts) -> None:
     for time, name, agent in log.notes["fed"]:
         late = time > revoked.get(name, math.inf) + READ_SECONDS
         use = Use(time, time, name, agent, "follow", "GET /v1/changes", 200, "")
-        verdicts.hold("revocation", not late or log.may_be_alone(use), revoked.get(name), use)
+        verdicts.hold("revocation", not late, revoked.get(name), use)
     if log.notes["audit_log"]:
         _check_audit_logs(log, uses, verdicts)
 

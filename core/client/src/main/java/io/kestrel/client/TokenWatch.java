@@ -1,27 +1,22 @@
 package io.kestrel.client;
 
-import io.kestrel.codec.Endpoint;
 import io.kestrel.codec.Level;
 import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.Maintenance;
 import io.kestrel.protocol.Refusal;
 import io.kestrel.protocol.TokenList;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.function.Consumer;
 
 /**
  * Finds the list by which an agent judges a token. The nearest copy will do if it was current
- * within the lease and has the token. Otherwise the owner is asked and, if none answers, the newest
- * copy in reach counts. One such round runs at a time, however many tokens are shown.
+ * within the lease and has the token. Otherwise only the owner can tell. One such round runs at a
+ * time, however many tokens are shown.
  */
 public final class TokenWatch {
-  /** No agent that reaches an owner takes a token for longer than this after its revocation. */
+  /** No agent takes a token for longer than this after its revocation. */
   public static final long LEASE_NANOS = 1_000_000_000;
-
-  /** The staleness of a list that no owner has confirmed. */
-  public static final long UNCONFIRMED = Long.MAX_VALUE;
 
   private record Check(String hash, Consumer<Answer> done) {
     boolean passes(TokenList list) {
@@ -66,7 +61,7 @@ public final class TokenWatch {
     }
     round.addAll(nextRound);
     nextRound.clear();
-    ask(false, () -> ask(true, this::askEverySite));
+    ask(false, () -> ask(true, () -> endRound(Refusal.BUSY.answer())));
   }
 
   private void ask(boolean fresh, Runnable otherwise) {
@@ -90,29 +85,10 @@ public final class TokenWatch {
         && round.stream().allMatch(check -> check.passes(copy.list()));
   }
 
-  private void askEverySite() {
-    List<TokenList> copies = new ArrayList<>();
-    for (int site = 0; site < Endpoint.SITES; site++) {
-      client.callSite(
-          site,
-          new Maintenance.GetTokens(false),
-          answer -> {
-            copies.add(answer instanceof Answer.Tokens copy ? copy.list() : TokenList.NONE);
-            if (copies.size() == Endpoint.SITES) {
-              copies.sort(Comparator.comparingLong(TokenList::version));
-              endRound(new Answer.Tokens(copies.getLast(), UNCONFIRMED));
-            }
-          });
-    }
-  }
-
-  private void endRound(Answer.Tokens copy) {
+  private void endRound(Answer answer) {
     List<Check> ended = List.copyOf(round);
     round.clear();
-    for (Check check : ended) {
-      boolean tells = copy.stalenessNanos() != UNCONFIRMED || check.passes(copy.list());
-      check.done.accept(tells ? copy : Refusal.BUSY.answer());
-    }
+    ended.forEach(check -> check.done.accept(answer));
     beginRound();
   }
 }

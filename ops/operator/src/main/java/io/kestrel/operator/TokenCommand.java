@@ -6,7 +6,6 @@ import static java.util.Objects.requireNonNull;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.kestrel.api.AdminClient;
 import io.kestrel.api.ApiException;
-import io.kestrel.api.ClusterStatus;
 import io.kestrel.api.Fields;
 import io.kestrel.api.TokenSpec;
 import io.kestrel.config.setup.PrivateFile;
@@ -119,15 +118,8 @@ public final class TokenCommand {
     @Override
     protected void run(AdminClient api) {
       String path = TokenSpec.PATH + "/" + Fields.name("a token's name", name);
-      ClusterStatus before = api.status(); // The token may be the caller's own.
       api.call("DELETE", path, null, JsonNode.class);
       say("Revoked " + name + ".");
-      before.sites().stream()
-          .filter(site -> site.state() != ClusterStatus.State.SERVING)
-          .forEach(site ->
-              warn(
-                  "Site %s does not serve. If it is cut off, it takes the token for reads until it is back."
-                      .formatted(site.name())));
     }
   }
 }

@@ -10,6 +10,7 @@ import io.kestrel.api.AdminClient;
 import io.kestrel.api.SubscriberWrite;
 import io.kestrel.api.TokenSpec;
 import io.kestrel.client.NodeClient;
+import io.kestrel.client.TokenWatch;
 import io.kestrel.codec.Encoder;
 import io.kestrel.codec.Level;
 import io.kestrel.protocol.AccessToken;
@@ -37,6 +38,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
@@ -258,6 +260,51 @@ class RightsTest {
       slow.getOutputStream().write("\"barred\":true}".getBytes(UTF_8));
       assertThat(new String(slow.getInputStream().readNBytes(12), UTF_8)).endsWith("401");
     }
+  }
+
+  @Test
+  void aRevocationStopsTheRowsThatALoadHasAlreadyRead() throws Exception {
+    String secret = create("loader", "provisioning");
+    node.afterAnswer =
+        request -> {
+          if (request instanceof Provision.Put && !stored.tokens().isEmpty()) {
+            revokeAllAndOutlastTheLease();
+          }
+        };
+    // Rows for one IMSI go one by one.
+    String rows = "{'imsi':'%s','barred':true}\n".formatted(OWN).repeat(20);
+
+    assertThat(status(secret, "POST", "/v1/subscribers:bulk", rows)).isEqualTo(401);
+    assertThat(node.served).filteredOn(Provision.Put.class::isInstance).hasSize(1);
+  }
+
+  @Test
+  void aCheckReadsNothingForRowsThatComeAfterARevocation() throws Exception {
+    String secret = create("checker", "provisioning");
+    String row = "{\"imsi\":\"%s\"}".formatted(OWN);
+    try (var slow = new Socket(InetAddress.getLoopbackAddress(), agent.port)) {
+      String head =
+          "POST /v1/subscribers:check HTTP/1.1\r\nHost: x\r\nAuthorization: Bearer %s\r\nContent-Length: %d\r\n\r\n\n"
+              .formatted(secret, row.length() + 1);
+      slow.getOutputStream().write(head.getBytes(UTF_8));
+      while (!Files.readString(agent.auditLog).contains("subscribers:check")) {
+        Thread.sleep(10);
+      }
+      agent.api.call("DELETE", TokenSpec.PATH + "/checker", null, JsonNode.class);
+      slow.getOutputStream().write(row.getBytes(UTF_8));
+
+      assertThat(new String(slow.getInputStream().readNBytes(12), UTF_8)).endsWith("401");
+    }
+  }
+
+  /** On the client's thread, which stands still meanwhile. */
+  private void revokeAllAndOutlastTheLease() {
+    stored = new TokenList(stored.version() + 1, List.of());
+    long untilNanos = System.nanoTime() + TokenWatch.LEASE_NANOS;
+    while (System.nanoTime() - untilNanos < 0) {
+      LockSupport.parkNanos(1_000_000);
+    }
+    client.setTime(client.nowNanos() + TokenWatch.LEASE_NANOS);
   }
 
   @Test

@@ -1,9 +1,9 @@
 package io.kestrel.config;
 
-import java.io.InputStream;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import java.io.IOException;
+import java.io.InputStream;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -39,7 +39,8 @@ final class KeyCommand {
         }
         // All of it is in the pipe by now, which a helper of the command may keep open for good.
         InputStream pipe = process.getInputStream();
-        String output = new String(pipe.readNBytes(Math.min(pipe.available(), MOST_BYTES)), US_ASCII);
+        String output =
+            new String(pipe.readNBytes(Math.min(pipe.available(), MOST_BYTES)), US_ASCII);
         return Secrets.masterKey(output.strip(), "the output of " + program);
       } finally {
         process.descendants().forEach(ProcessHandle::destroyForcibly);

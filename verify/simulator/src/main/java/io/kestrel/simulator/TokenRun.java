@@ -112,8 +112,7 @@ final class TokenRun {
         site,
         (client, done) -> watches.computeIfAbsent(client, TokenWatch::new).check(hash, done),
         answer -> {
-          if (answer instanceof Answer.Tokens copy
-              && copy.stalenessNanos() != TokenWatch.UNCONFIRMED) {
+          if (answer instanceof Answer.Tokens copy) {
             boolean taken = copy.list().withHash(hash).isPresent();
             if (taken ? revoked : !life.revoking) {
               throw new Violation(

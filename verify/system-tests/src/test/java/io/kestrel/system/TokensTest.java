@@ -131,7 +131,7 @@ class TokensTest {
   }
 
   @Test
-  void aSiteThatIsCutOffBeginsNoChangeForAToken() throws Exception {
+  void aSiteThatIsCutOffTakesOnlyTokensInFiles() throws Exception {
     Path token = create("night", "operator");
     try (AdminClient api = as(token)) {
       lab.ok("lab split a,c b");
@@ -141,7 +141,9 @@ class TokensTest {
           () ->
               call(api, "PATCH", "subscribers/001010000000003", Map.of("barred", true))
                   .contains("cannot be asked about this token"));
-      succeed(token, "backup --local", work.resolve("local.backup"));
+      assertThat(call(api, "GET", "subscribers?local=true", null)).startsWith("503");
+      Path inFile = Files.writeString(Files.createTempFile(work, "token", ""), lab.token());
+      succeed(inFile, "backup --local", work.resolve("local.backup"));
     } finally {
       lab.ok("lab heal");
       lab.ok("lab up");

@@ -1,6 +1,5 @@
 package io.kestrel.agent.peers;
 
-import java.util.ArrayList;
 import io.kestrel.agent.app.Applications;
 import io.kestrel.agent.app.DiameterApp;
 import io.kestrel.agent.settings.AgentSettings;
@@ -13,6 +12,7 @@ import io.kestrel.diameter.Message;
 import io.kestrel.diameter.peer.Connection;
 import io.kestrel.diameter.peer.LocalNode;
 import io.kestrel.diameter.peer.Peer;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;

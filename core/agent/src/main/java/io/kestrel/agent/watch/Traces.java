@@ -15,9 +15,33 @@ import java.util.function.LongSupplier;
 public final class Traces {
   private static final int MAX_TRACES = 8;
   private static final int MAX_MESSAGES = 10_000;
+
   /** Every secret is an OctetString, as is any AVP that we do not know. Only these are shown. */
   private static final EnumSet<Avp> HARMLESS_OCTETS =
-      EnumSet.of(Avp.CLASS, Avp.PROXY_STATE, Avp.MIP6_HOME_LINK_PREFIX, Avp.VISITED_NETWORK_IDENTIFIER, Avp.CX_USER_DATA, Avp.MSISDN, Avp.SH_USER_DATA, Avp.SERVICE_INDICATION, Avp.VISITED_PLMN_ID, Avp.STN_SR, Avp.REGIONAL_SUBSCRIPTION_ZONE_CODE, Avp.MEID, Avp.TS_CODE, Avp.SGSN_NUMBER, Avp.E_UTRAN_CELL_GLOBAL_IDENTITY, Avp.TRACKING_AREA_IDENTITY, Avp.MME_NUMBER_FOR_MT_SMS, Avp.RESET_ID, Avp.EDRX_CYCLE_LENGTH_VALUE, Avp.LMSI, Avp.MSC_NUMBER, Avp.SC_ADDRESS, Avp.SM_RP_SMEA);
+      EnumSet.of(
+          Avp.CLASS,
+          Avp.PROXY_STATE,
+          Avp.MIP6_HOME_LINK_PREFIX,
+          Avp.VISITED_NETWORK_IDENTIFIER,
+          Avp.CX_USER_DATA,
+          Avp.MSISDN,
+          Avp.SH_USER_DATA,
+          Avp.SERVICE_INDICATION,
+          Avp.VISITED_PLMN_ID,
+          Avp.STN_SR,
+          Avp.REGIONAL_SUBSCRIPTION_ZONE_CODE,
+          Avp.MEID,
+          Avp.TS_CODE,
+          Avp.SGSN_NUMBER,
+          Avp.E_UTRAN_CELL_GLOBAL_IDENTITY,
+          Avp.TRACKING_AREA_IDENTITY,
+          Avp.MME_NUMBER_FOR_MT_SMS,
+          Avp.RESET_ID,
+          Avp.EDRX_CYCLE_LENGTH_VALUE,
+          Avp.LMSI,
+          Avp.MSC_NUMBER,
+          Avp.SC_ADDRESS,
+          Avp.SM_RP_SMEA);
 
   /** One whole message, to or from a peer. */
   public record Traced(long wallMillis, String peer, boolean inbound, byte[] message) {}

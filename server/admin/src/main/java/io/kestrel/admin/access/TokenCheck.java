@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNullElse;
 import io.javalin.http.Context;
 import io.javalin.http.HandlerType;
 import io.kestrel.admin.cluster.Cluster;
+import io.kestrel.admin.cluster.Permit;
 import io.kestrel.api.ApiException;
 import io.kestrel.client.TokenWatch;
 import io.kestrel.protocol.Answer;
@@ -13,7 +14,9 @@ import java.security.MessageDigest;
 import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
-import java.util.regex.Pattern;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
 
 /** Finds each request's {@link Holder}, among the tokens in files and those of the cluster. */
 public final class TokenCheck {
@@ -21,13 +24,95 @@ public final class TokenCheck {
   static final long REPEAT_NANOS = 100_000_000;
 
   private static final String SCHEME = "Bearer ";
-  private static final String ADMISSION = "admission";
 
-  /** The calls beside reads that a site must serve when it is the last one left. */
-  private static final Pattern NEEDS_NO_OWNER =
-      Pattern.compile("/v1/(backup|sites/[^/]+/waive|subscribers/[^/]+/trace)");
+  /** A request with its token, which is judged by its secret each time. */
+  private final class Admission implements Permit {
+    private final Context http;
+    private final String secret;
 
-  private record Admission(TokenCheck by, long nanos) {}
+    /** When the last check that passed began. */
+    private volatile long passedNanos;
+
+    Admission(Context http, String secret) {
+      this.http = http;
+      this.secret = secret;
+    }
+
+    @Override
+    public void require() {
+      if (isDue()) {
+        var _ = holder();
+      }
+    }
+
+    @Override
+    public void confirm(Consumer<Boolean> holds) {
+      if (isDue()) {
+        judge(Runnable::run, verdict -> holds.accept(verdict instanceof Verdict.Valid));
+      } else {
+        holds.accept(true);
+      }
+    }
+
+    Holder holder() {
+      var verdict = new CompletableFuture<Verdict>();
+      judge(cluster.reactor(), verdict::complete);
+      return switch (verdict.join()) {
+        case Verdict.Valid(Holder holder) -> holder;
+        case Verdict.Expired(Holder holder) -> {
+          AuditLog.noteExpired(http, holder);
+          throw unauthorized(
+              "this token expired at " + Instant.ofEpochMilli(holder.expiresMillis()));
+        }
+        case Verdict.Unknown _ -> throw unauthorized("a valid bearer token is needed");
+        case Verdict.Unconfirmed _ ->
+            throw new ApiException(
+                ApiException.UNAVAILABLE,
+                "the owner cannot be asked about this token: use another site, or a token in a file");
+      };
+    }
+
+    private boolean isDue() {
+      return System.nanoTime() - passedNanos >= REPEAT_NANOS;
+    }
+
+    private void judge(Executor reactor, Consumer<Verdict> done) {
+      long beganNanos = System.nanoTime();
+      lookUp(
+          secret,
+          reactor,
+          verdict -> {
+            if (verdict instanceof Verdict.Valid) {
+              passedNanos = beganNanos;
+            }
+            done.accept(verdict);
+          });
+    }
+
+    private ApiException unauthorized(String reason) {
+      http.header("WWW-Authenticate", "Bearer");
+      return new ApiException(ApiException.UNAUTHORIZED, reason);
+    }
+  }
+
+  private sealed interface Verdict {
+    record Valid(Holder holder) implements Verdict {}
+
+    record Expired(Holder holder) implements Verdict {}
+
+    record Unknown() implements Verdict {}
+
+    record Unconfirmed() implements Verdict {}
+
+    static Verdict on(Optional<Holder> holder) {
+      if (holder.isEmpty()) {
+        return new Unknown();
+      }
+      return System.currentTimeMillis() < holder.get().expiresMillis()
+          ? new Valid(holder.get())
+          : new Expired(holder.get());
+    }
+  }
 
   private final Cluster cluster;
   private final TokenWatch watch;
@@ -49,25 +134,9 @@ public final class TokenCheck {
         header.regionMatches(true, 0, SCHEME, 0, SCHEME.length())
             ? header.substring(SCHEME.length())
             : "";
-    Holder holder =
-        inFile(secret)
-            .or(() -> inCluster(http, secret))
-            .orElseThrow(() -> unauthorized(http, "a valid bearer token is needed"));
-    if (System.currentTimeMillis() >= holder.expiresMillis()) {
-      AuditLog.noteExpired(http, holder);
-      throw unauthorized(
-          http, "this token expired at " + Instant.ofEpochMilli(holder.expiresMillis()));
-    }
-    holder.attachTo(http);
-    http.attribute(ADMISSION, new Admission(this, System.nanoTime()));
-  }
-
-  /** For a request that can outlive its token. It throws as {@link #admit} does. */
-  public static void repeat(Context http) {
-    Admission last = http.attribute(ADMISSION);
-    if (last != null && System.nanoTime() - last.nanos >= REPEAT_NANOS) {
-      last.by.admit(http);
-    }
+    var admission = new Admission(http, secret);
+    admission.holder().attachTo(http);
+    admission.attachTo(http);
   }
 
   public static boolean isRead(Context http) {
@@ -90,30 +159,20 @@ public final class TokenCheck {
     return Optional.ofNullable(found).map(Holder::of);
   }
 
-  private Optional<Holder> inCluster(Context http, String secret) {
-    if (!secret.startsWith(TokenSecrets.PREFIX)) {
-      return Optional.empty();
+  /** A token in a file needs neither a node nor the reactor. */
+  private void lookUp(String secret, Executor reactor, Consumer<Verdict> done) {
+    Optional<Holder> inFile = inFile(secret);
+    if (inFile.isPresent() || !secret.startsWith(TokenSecrets.PREFIX)) {
+      done.accept(Verdict.on(inFile));
+      return;
     }
     String hash = TokenSecrets.hash(secret);
-    if (cluster.runAll(List.of(done -> watch.check(hash, done))).getFirst()
-        instanceof Answer.Tokens copy) {
-      // The token may have been revoked, and the links may return in time for its write.
-      if (copy.stalenessNanos() == TokenWatch.UNCONFIRMED
-          && !isRead(http)
-          && !NEEDS_NO_OWNER.matcher(http.path()).matches()) {
-        throw new ApiException(
-            ApiException.UNAVAILABLE,
-            "nothing was changed, since the owner cannot be asked about this token: use another site, or a token in a file");
-      }
-      return copy.list().withHash(hash).map(Holder::of);
-    }
-    throw new ApiException(
-        ApiException.UNAVAILABLE,
-        "no node in reach has this token, and the owner cannot be asked: use another site, or a token in a file");
-  }
-
-  private static ApiException unauthorized(Context http, String reason) {
-    http.header("WWW-Authenticate", "Bearer");
-    return new ApiException(ApiException.UNAUTHORIZED, reason);
+    Consumer<Answer> judge =
+        answer ->
+            done.accept(
+                answer instanceof Answer.Tokens copy
+                    ? Verdict.on(copy.list().withHash(hash).map(Holder::of))
+                    : new Verdict.Unconfirmed());
+    reactor.execute(() -> watch.check(hash, judge));
   }
 }

@@ -88,7 +88,7 @@ public final class TokenRoutes {
     http.status(HttpStatus.CREATED).json(TokenSpec.View.of(token, secret));
   }
 
-  /** It answers once no agent that reaches an owner takes the token. */
+  /** It answers once no agent takes the token. */
   public void revoke(Context http) throws InterruptedException {
     String name = Fields.name("name", http.pathParam("name"));
     AccessToken token = read().named(name).orElse(null);

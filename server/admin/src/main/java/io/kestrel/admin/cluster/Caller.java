@@ -38,9 +38,11 @@ public final class Caller {
   private final SocketChannel channel;
   private final int descriptor;
   private final long arrivedNanos;
+  private final Permit permit;
   private volatile boolean dismissed;
 
   public Caller(Context http) {
+    permit = Permit.of(http);
     Request request = Request.getBaseRequest(http.req());
     arrivedNanos = request.getBeginNanoTime();
     EndPoint endPoint = request.getHttpChannel().getEndPoint();
@@ -68,6 +70,7 @@ public final class Caller {
 
   /** For a request that has changed nothing yet. */
   public void require() {
+    permit.require();
     if (!isWaiting()) {
       throw new ApiException(
           ApiException.UNAVAILABLE,
@@ -75,15 +78,27 @@ public final class Caller {
     }
   }
 
-  /** The operation, but BUSY once nobody waits for it. */
+  /** The operation, but BUSY once nobody waits for it, or unless its token still holds. */
   public Cluster.Operation whileWaiting(Cluster.Operation operation) {
-    return done -> {
+    return whilePermitted(done -> {
       if (isWaiting()) {
         operation.start(done);
       } else {
         done.accept(Refusal.BUSY.answer());
       }
-    };
+    });
+  }
+
+  /** The same for one that asks {@link #isWaiting} itself. */
+  public Cluster.Operation whilePermitted(Cluster.Operation operation) {
+    return done ->
+        permit.confirm(holds -> {
+          if (holds) {
+            operation.start(done);
+          } else {
+            done.accept(Refusal.BUSY.answer());
+          }
+        });
   }
 
   /** Its answer is settled, though work for it is still under way. */

@@ -3,8 +3,8 @@ package io.kestrel.admin.feed;
 import io.javalin.http.Context;
 import io.javalin.http.HandlerType;
 import io.kestrel.admin.access.QueryParameters;
-import io.kestrel.admin.access.TokenCheck;
 import io.kestrel.admin.cluster.Cluster;
+import io.kestrel.admin.cluster.Permit;
 import io.kestrel.api.ApiException;
 import io.kestrel.api.ChangeLines;
 import io.kestrel.codec.Level;
@@ -52,7 +52,7 @@ public final class FeedRoute {
     var lines = new ChangeLines(http.res().getOutputStream());
     try {
       new FeedStream(cluster, from, lines)
-          .run(QueryParameters.isTrue(http, "follow"), () -> TokenCheck.repeat(http));
+          .run(QueryParameters.isTrue(http, "follow"), Permit.of(http)::require);
     } catch (ApiException e) {
       if (!http.res().isCommitted()) {
         http.res().resetBuffer();

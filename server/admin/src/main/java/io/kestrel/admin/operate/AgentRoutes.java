@@ -2,9 +2,9 @@ package io.kestrel.admin.operate;
 
 import io.javalin.http.Context;
 import io.kestrel.admin.access.QueryParameters;
-import io.kestrel.admin.access.TokenCheck;
 import io.kestrel.admin.cluster.AgentThread;
 import io.kestrel.admin.cluster.Cluster;
+import io.kestrel.admin.cluster.Permit;
 import io.kestrel.admin.cluster.Roster;
 import io.kestrel.api.ApiException;
 import io.kestrel.api.Fields;
@@ -144,7 +144,7 @@ public final class AgentRoutes {
                         }));
       }
       Thread.sleep(duration);
-      TokenCheck.repeat(http);
+      Permit.of(http).require();
       http.json(new Trace(List.copyOf(messages)));
     } finally {
       traces.release();

@@ -2,7 +2,7 @@ package io.kestrel.admin.provision;
 
 import io.javalin.http.Context;
 import io.javalin.http.HttpStatus;
-import io.kestrel.admin.access.TokenCheck;
+import io.kestrel.admin.cluster.Permit;
 import io.kestrel.api.ApiException;
 import io.kestrel.api.Json;
 import java.io.IOException;
@@ -51,7 +51,7 @@ public final class Bodies {
         throw new ApiException(
             HttpStatus.CONTENT_TOO_LARGE.getCode(), "a body can have " + maxBytes + " bytes");
       }
-      TokenCheck.repeat(http); // A body can take any time.
+      Permit.requireIfAny(http); // A body can take any time.
       return bytes;
     } catch (IOException e) {
       throw ApiException.invalid("the body broke off");

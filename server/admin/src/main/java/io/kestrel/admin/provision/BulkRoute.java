@@ -4,9 +4,9 @@ import static java.util.Objects.requireNonNullElse;
 
 import io.javalin.http.Context;
 import io.kestrel.admin.access.AuditLog;
-import io.kestrel.admin.access.TokenCheck;
 import io.kestrel.admin.cluster.Caller;
 import io.kestrel.admin.cluster.Cluster;
+import io.kestrel.admin.cluster.Permit;
 import io.kestrel.api.ApiException;
 import io.kestrel.api.BulkResult;
 import io.kestrel.api.Existing;
@@ -87,7 +87,9 @@ public final class BulkRoute {
     BooleanSupplier stopped =
         () -> {
           body.fill();
-          return cluster.isClosed() || !caller.isWaiting();
+          boolean over = cluster.isClosed() || !caller.isWaiting();
+          Permit.of(http).require();
+          return over;
         };
     var lead = new Lead(WINDOW_ROWS, lastLead.getAndSet(null), System.nanoTime());
     var load = new BulkLoad(cluster.reactor(), lead, slow, PATIENCE, stopped);
@@ -106,10 +108,10 @@ public final class BulkRoute {
       throws IOException {
     Lines.read(
         body,
+        Permit.of(http)::require,
         new Lines.Listener() {
           @Override
           public void onLine(long number, byte[] bytes, int offset, int length) {
-            TokenCheck.repeat(http);
             long line = number;
             SubscriberWrite row;
             Subscriber subscriber;

@@ -31,6 +31,7 @@ import org.jspecify.annotations.Nullable;
 /** The writes that the lines of one bulk load stand for. They run on the reactor's thread. */
 final class BulkWrites {
   private final Cluster cluster;
+  private final Caller caller;
   private final Provisioning provisioning;
   private final Existing existing;
   private final SqnMark mark;
@@ -47,6 +48,7 @@ final class BulkWrites {
   BulkWrites(
       Cluster cluster, Caller caller, Existing existing, boolean verbatim, AuditLog.Trail audit) {
     this.cluster = cluster;
+    this.caller = caller;
     this.provisioning = cluster.provisioningOfLoad(caller);
     this.existing = existing;
     this.verbatim = verbatim;
@@ -260,14 +262,17 @@ final class BulkWrites {
           return;
         }
       }
-      write.start(answer -> {
-        if (Refusal.FATE_UNKNOWN.matches(answer)) {
-          audit.add(ApiException.UNAVAILABLE, Change.to(wanted));
-        } else if (notable && answer instanceof Answer.Stored(_, boolean created)) {
-          audit.add((created ? HttpStatus.CREATED : HttpStatus.OK).getCode(), Change.to(wanted));
-        }
-        done.accept(answer);
-      });
+      caller
+          .whilePermitted(write)
+          .start(answer -> {
+            if (Refusal.FATE_UNKNOWN.matches(answer)) {
+              audit.add(ApiException.UNAVAILABLE, Change.to(wanted));
+            } else if (notable && answer instanceof Answer.Stored(_, boolean created)) {
+              audit.add(
+                  (created ? HttpStatus.CREATED : HttpStatus.OK).getCode(), Change.to(wanted));
+            }
+            done.accept(answer);
+          });
     }
   }
 

@@ -3,6 +3,7 @@ package io.kestrel.admin.provision;
 import io.javalin.http.Context;
 import io.javalin.http.HttpStatus;
 import io.kestrel.admin.cluster.Cluster;
+import io.kestrel.admin.cluster.Permit;
 import io.kestrel.admin.cluster.Refusals;
 import io.kestrel.api.ApiException;
 import io.kestrel.api.Fields;
@@ -79,6 +80,7 @@ public final class CheckRoute {
     List<Subscriber> rows = new ArrayList<>();
     Lines.read(
         http.bodyInputStream(),
+        Permit.of(http)::require,
         new Lines.Listener() {
           @Override
           public void onLine(long number, byte[] bytes, int offset, int length) {

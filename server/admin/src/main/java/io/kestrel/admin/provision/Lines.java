@@ -15,8 +15,12 @@ final class Lines {
 
   private Lines() {}
 
-  /** Blank lines are counted, but not passed on. */
-  static void read(InputStream in, Listener listener) throws IOException {
+  /**
+   * Blank lines are counted, but not passed on.
+   *
+   * @param afterWait runs after each read, which can take any time
+   */
+  static void read(InputStream in, Runnable afterWait, Listener listener) throws IOException {
     byte[] buffer = new byte[MAX_LINE_BYTES];
     long number = 1;
     boolean tooLong = false;
@@ -24,6 +28,7 @@ final class Lines {
     for (boolean more = true; more; ) {
       int scanned = end;
       int count = in.read(buffer, end, buffer.length - end);
+      afterWait.run();
       more = count >= 0;
       if (more) {
         end += count;

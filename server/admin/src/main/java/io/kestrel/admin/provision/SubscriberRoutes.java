@@ -103,7 +103,8 @@ public final class SubscriberRoutes {
     }
     AuditLog.announce(http, tombstone);
     Provisioning provisioning = provisioning(http);
-    Cluster.Operation bury = done -> provisioning.bury(imsi, seq, done);
+    Cluster.Operation bury =
+        new Caller(http).whilePermitted(done -> provisioning.bury(imsi, seq, done));
     Refusals.expect(cluster.repeatAll(List.of(bury)).getFirst(), Answer.Done.class);
     http.json(Map.of("deleted", Digits.unpack(imsi)));
   }
@@ -111,7 +112,8 @@ public final class SubscriberRoutes {
   private Answer delete(Context http, Provisioning.Condition condition) {
     long imsi = imsi(http);
     Provisioning provisioning = provisioning(http);
-    return cluster.run(done -> provisioning.delete(imsi, condition, done));
+    return cluster.run(
+        new Caller(http).whilePermitted(done -> provisioning.delete(imsi, condition, done)));
   }
 
   /**
@@ -199,7 +201,8 @@ public final class SubscriberRoutes {
   private Answer write(Context http, Subscriber subscriber, Provisioning.Condition condition) {
     AuditLog.announce(http, Change.to(subscriber));
     Provisioning provisioning = provisioning(http);
-    Cluster.Operation put = done -> provisioning.put(subscriber, condition, done);
+    Cluster.Operation put =
+        new Caller(http).whilePermitted(done -> provisioning.put(subscriber, condition, done));
     Answer answer = cluster.run(put);
     while (Refusal.UNKNOWN_PROFILE.matches(answer)) {
       for (Item.Ref item : subscriber.plan().references()) {

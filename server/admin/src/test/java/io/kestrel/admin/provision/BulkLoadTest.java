@@ -192,6 +192,7 @@ class BulkLoadTest {
     Lines.read(
         new ByteArrayInputStream(
             ("a\n\r\n" + "x".repeat(3 * Lines.MAX_LINE_BYTES + 1) + "\nb").getBytes(UTF_8)),
+        () -> {},
         new Lines.Listener() {
           @Override
           public void onLine(long number, byte[] bytes, int offset, int length) {

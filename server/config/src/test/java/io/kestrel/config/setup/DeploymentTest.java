@@ -59,7 +59,9 @@ class DeploymentTest {
 
     assertThat(ProcessConfig.read(file).masterKeys()).hasSize(2);
     assertThat(ProcessConfig.read(file).adminTokens()).hasSize(2).isEqualTo(before.adminTokens());
-    assertThat(Files.readAllLines(file)).filteredOn(line -> line.endsWith("# mine")).hasSameSizeAs(lines);
+    assertThat(Files.readAllLines(file))
+        .filteredOn(line -> line.endsWith("# mine"))
+        .hasSameSizeAs(lines);
   }
 
   @Test

@@ -1,11 +1,11 @@
 package io.kestrel.config.setup;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.ArrayList;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.yaml.snakeyaml.Yaml;
@@ -37,7 +37,8 @@ class YamlDocumentTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"# mine\n%s", "  # mine\n%s", "%s # mine", "# mine\n%s # too", "\n# mine\n\n%s"})
+  @ValueSource(
+      strings = {"# mine\n%s", "  # mine\n%s", "%s # mine", "# mine\n%s # too", "\n# mine\n\n%s"})
   void aCommentAtAnyLineIsKeptAndChangesNoSetting(String form) {
     List<String> clean = FILE.lines().toList();
     for (int at = 0; at < clean.size(); at++) {

@@ -18,7 +18,6 @@ import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Which tokens a site takes beside a split, a takeover and a late call. */
 class TokenTrapsTest {
@@ -31,7 +30,7 @@ class TokenTrapsTest {
   private final IdentityHashMap<NodeClient, TokenWatch> watches = new IdentityHashMap<>();
 
   @Test
-  void aSiteThatIsCutOffGoesByItsCopyUntilItIsBack() {
+  void aSiteThatIsCutOffTakesNoTokenUntilItIsBack() {
     Story.tell(s -> {
       AccessToken old = create(s, A, "old");
       assertThat(show(s, C, old)).isEqualTo(Verdict.TAKEN);
@@ -40,31 +39,16 @@ class TokenTrapsTest {
       revoke(s, A, old);
       AccessToken late = create(s, B, "late");
       assertThat(show(s, B, old)).isEqualTo(Verdict.REFUSED);
-      assertThat(show(s, C, old)).isEqualTo(Verdict.TAKEN);
+      assertThat(show(s, C, old)).isEqualTo(Verdict.CANNOT_TELL);
       assertThat(show(s, C, late)).isEqualTo(Verdict.CANNOT_TELL);
       s.agent(C).restart();
       s.restart(C);
       s.run(1000);
-      assertThat(show(s, C, old)).as("after a restart").isEqualTo(Verdict.TAKEN);
+      assertThat(show(s, C, old)).as("after a restart").isEqualTo(Verdict.CANNOT_TELL);
       s.network.heal();
       s.world.poll(s.cluster::isServing, 30 * TokenWatch.LEASE_NANOS);
       assertThat(show(s, C, old)).isEqualTo(Verdict.REFUSED);
       assertThat(show(s, C, late)).isEqualTo(Verdict.TAKEN);
-    });
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "It could only refuse all tokens: journal/rights.md",
-      withExceptions = AssertionError.class)
-  @FailsOnlyWith("\\[the revoked token]")
-  void aSiteThatIsCutOffTakesNoRevokedToken() {
-    Story.tell(s -> {
-      AccessToken token = create(s, A, "crm");
-      s.run(500);
-      s.network.isolate(C);
-      revoke(s, A, token);
-      assertThat(show(s, C, token)).as("the revoked token").isNotEqualTo(Verdict.TAKEN);
     });
   }
 
