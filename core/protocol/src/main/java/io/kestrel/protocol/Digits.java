@@ -1,5 +1,9 @@
 package io.kestrel.protocol;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.UUID;
+
 /**
  * An IMSI or E.164 number packed into a long: the digits behind a leading 1, so that leading zeros
  * count.
@@ -34,6 +38,12 @@ public final class Digits {
       packed = packed * 10 + digit;
     }
     return packed;
+  }
+
+  /** A key of the number directory for a thing that is no number: no digits pack to it. */
+  public static long keyOf(String name) {
+    long hash = UUID.nameUUIDFromBytes(name.getBytes(UTF_8)).getLeastSignificantBits();
+    return 200_000_000_000_000L + Math.floorMod(hash, 800_000_000_000_000L);
   }
 
   /** The digits, or an empty string for {@link #NONE}. */

@@ -17,6 +17,7 @@ import io.kestrel.admin.cluster.AgentThread;
 import io.kestrel.admin.cluster.Caller;
 import io.kestrel.admin.cluster.Cluster;
 import io.kestrel.admin.cluster.Roster;
+import io.kestrel.admin.provision.CatalogueWatch;
 import io.kestrel.admin.watch.AgentCounts;
 import io.kestrel.admin.watch.Metrics;
 import io.kestrel.admin.watch.PeerWatch;
@@ -128,6 +129,11 @@ public final class AdminServer implements AutoCloseable {
         throw new IllegalStateException("the admin API cannot use its new certificate", e);
       }
     }
+  }
+
+  /** From now on, this agent also mends changes of the catalogue that broke off. */
+  public void watchCatalogue() {
+    Thread.ofVirtual().name("catalogue").start(new CatalogueWatch(cluster));
   }
 
   /** It counts from the next backup. */

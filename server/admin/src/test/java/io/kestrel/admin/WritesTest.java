@@ -3,6 +3,8 @@ package io.kestrel.admin;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.contentOf;
 
+import io.kestrel.admin.cluster.Cluster;
+import io.kestrel.admin.provision.CatalogueWatch;
 import io.kestrel.client.NodeClient;
 import io.kestrel.codec.Level;
 import io.kestrel.protocol.Digits;
@@ -168,6 +170,67 @@ class WritesTest {
     assertThat(node.profiles).noneMatch(copies -> copies.get("gold").roaming());
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "PUT, {'roaming': false}, " + GOLD + ", {}",
+    "DELETE, '', " + GOLD + ", {}",
+    "GET, '', catalogue, {'profiles': [{'name': 'gold'}]}"
+  })
+  void anItemsETagDoesNotComeBackWithItsContent(
+      String method, String body, String pathBack, String bodyBack) {
+    finalizeUpgrade();
+    String etag = etagOf(send("PUT", GOLD, "{}"));
+    assertThat(status("PUT", "profiles/silver", "{}")).isEqualTo(200);
+    assertThat(etagOf(send("GET", GOLD, ""))).isEqualTo(etag);
+    assertThat(status(method, GOLD, body)).isEqualTo(200);
+    assertThat(status("PUT", pathBack, bodyBack)).isEqualTo(200);
+    assertThat(status("PUT", GOLD, "{'roaming': false}", "If-Match", etag)).isEqualTo(412);
+    assertThat(status("DELETE", GOLD, "", "If-Match", etag)).isEqualTo(412);
+    assertThat(status("DELETE", GOLD, "", "If-Match", etagOf(send("GET", GOLD, ""))))
+        .isEqualTo(200);
+  }
+
+  @ParameterizedTest
+  @CsvSource({GOLD + ", {}", "catalogue, {'profiles': [{'name': 'gold'}]}"})
+  void aChangeOfTheCatalogueThatWasHeldUpYields(String path, String body) throws Exception {
+    finalizeUpgrade();
+    long beganNanos = System.nanoTime();
+    assertThat(status("PUT", GOLD, "{'roaming': false}")).isEqualTo(200);
+    long tookNanos = System.nanoTime() - beganNanos;
+    agent.paused = true;
+    var held = send("PUT", path, body);
+    agent.awaitCall();
+    // It cannot tell that the other change was not made in this time.
+    Thread.sleep(Duration.ofNanos(2 * client.timings().callNanos() + tookNanos));
+    agent.paused = false;
+    assertThat(held.join().body()).contains("was held up");
+    assertThat(node.profiles).noneMatch(copies -> copies.get("gold").roaming());
+  }
+
+  @Test
+  void anAgentMendsAChangeThatBrokeOff() {
+    assertThat(status("PUT", "profiles/default", "{'roaming': false}")).isEqualTo(200);
+    node.profiles.getLast().put("default", Profile.DEFAULT);
+    var watch = new CatalogueWatch(cluster());
+    watch.look();
+    watch.look();
+    assertThat(node.profiles).noneMatch(copies -> copies.get("default").roaming());
+  }
+
+  @Test
+  void aSwapHeedsTheOldSimsETag() {
+    finalizeUpgrade();
+    assertThat(status("PUT", "subscribers/" + OTHER_IMSI, "{'status': 'stock'}")).isEqualTo(201);
+    String shown = etagOf(send("GET", ALICE, ""));
+    assertThat(status("PATCH", ALICE, "{'msisdn': '4477'}")).isEqualTo(200);
+    String to = "{'to': '" + OTHER_IMSI + "'}";
+    assertThat(status("POST", ALICE + ":swap", to, "If-Match", shown)).isEqualTo(412);
+    String current = etagOf(send("GET", ALICE, ""));
+    for (int call = 0; call < 2; call++) {
+      assertThat(status("POST", ALICE + ":swap", to, "If-Match", current)).isEqualTo(200);
+    }
+  }
+
   @Test
   void aProfileInUseIsDeletedNowhere() {
     assertThat(status("PUT", GOLD, "{}")).isEqualTo(200);
@@ -320,6 +383,14 @@ class WritesTest {
     node.beforeChange = () -> logged.complete(contentOf(agent.auditLog.toFile()));
     assertThat(status(method, path, body.replace(';', ','))).isEqualTo(200);
     assertThat(logged.join()).contains(named);
+  }
+
+  private Cluster cluster() {
+    return new Cluster(agent.reactor, client, List.of("a", "b", "c"), 0, TOPOLOGY);
+  }
+
+  private void finalizeUpgrade() {
+    cluster().raiseLevel(Level.LATEST);
   }
 
   private boolean isListening() {

@@ -94,6 +94,7 @@ final class AdminEndpoint implements Closeable {
 
   void onOpened() {
     server.setStarting(false);
+    server.watchCatalogue();
   }
 
   /** Reads all that a reload needs, and returns the step that applies it. */

@@ -57,6 +57,11 @@ final class CatalogueLease implements AutoCloseable {
     }
   }
 
+  /** It changes whenever the lease is taken, renewed or given back. */
+  static Answer.Claim claimOf(Cluster cluster) {
+    return cluster.ask(new Request.FindNumber(KEY, true), Answer.Claim.class);
+  }
+
   private static CatalogueLease take(Cluster cluster) {
     // The directory keeps it in the place of an IMSI.
     long self = ThreadLocalRandom.current().nextLong(1, 1L << Digits.BITS);

@@ -37,13 +37,15 @@ public final class CatalogueRoutes {
 
   /** Creates or replaces the items, once all have been checked. Others stay. */
   public void put(Context http) {
+    var versions = new ItemVersions(cluster, new Caller(http), ItemVersions.WHOLE);
     CatalogueSpec spec =
         CatalogueSpec.parse(Bodies.parse(http, ObjectNode.class, CatalogueSpec.MAX_BODY_BYTES));
-    int stored = CatalogueLease.hold(cluster, lease -> store(lease, http, spec));
+    int stored = CatalogueLease.hold(cluster, lease -> store(lease, versions, http, spec));
     http.json(Map.of("stored", stored));
   }
 
-  private int store(CatalogueLease lease, Context http, CatalogueSpec spec) {
+  private int store(CatalogueLease lease, ItemVersions versions, Context http, CatalogueSpec spec) {
+    versions.yieldTo(ItemVersions.read(cluster, ItemVersions.WHOLE));
     CatalogueCopies before = lease.readAll();
     List<Item> items = spec.toItems(before.items()::get);
     long growth = 0;
@@ -70,6 +72,7 @@ public final class CatalogueRoutes {
       new Caller(http).require();
       ItemCopies.write(lease, batch, lease.partitions());
     }
+    versions.renew(lease, items.stream().map(Item::ref).toList());
     return items.size();
   }
 

@@ -48,6 +48,10 @@ public record Condition(@Nullable String match, boolean absent) {
     }
   }
 
+  boolean namesAnETag() {
+    return match != null && !match.equals(ANY);
+  }
+
   boolean isEmpty() {
     return match == null && !absent;
   }

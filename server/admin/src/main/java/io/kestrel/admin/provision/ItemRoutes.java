@@ -7,7 +7,6 @@ import io.kestrel.admin.cluster.Cluster;
 import io.kestrel.admin.cluster.Refusals;
 import io.kestrel.api.ApiException;
 import io.kestrel.api.ApnSpec;
-import io.kestrel.api.Fields;
 import io.kestrel.api.ItemSpec;
 import io.kestrel.api.ProfileSpec;
 import io.kestrel.api.ServiceRules;
@@ -30,6 +29,8 @@ public final class ItemRoutes {
   /** An agreement can have hundreds of partners. */
   private static final int MAX_AGREEMENT_BYTES = 1 << 20;
 
+  private record Versioned(Item item, long version) {}
+
   private final Cluster cluster;
   private final Item.Kind kind;
 
@@ -39,10 +40,12 @@ public final class ItemRoutes {
   }
 
   public void get(Context http) {
-    show(http, existing(ItemCopies.read(cluster, ref(http))));
+    Item item = existing(ItemCopies.read(cluster, ref(http)));
+    show(http, new Versioned(item, ItemVersions.read(cluster, item.ref())));
   }
 
   public void put(Context http) {
+    ItemVersions versions = onArrival(http);
     ItemSpec spec =
         Bodies.parse(
             http,
@@ -51,11 +54,11 @@ public final class ItemRoutes {
     if (spec.name() != null && !ItemSpec.named(kind, spec.name()).equals(ref(http))) {
       throw ApiException.invalid("name differs from the one in the path");
     }
-    show(http, change(http, (lease, copies) -> store(lease, copies, http, spec)));
+    show(http, change(http, versions, (lease, copies) -> store(lease, copies, http, spec)));
   }
 
   public void delete(Context http) {
-    http.json(Map.of("deleted", change(http, this::delete).name()));
+    http.json(Map.of("deleted", change(http, onArrival(http), this::delete).item.name()));
   }
 
   private Item delete(CatalogueLease lease, ItemCopies copies) {
@@ -75,29 +78,41 @@ public final class ItemRoutes {
   }
 
   public void putApn(Context http) {
+    ItemVersions versions = onArrival(http);
     ApnSpec apn = Bodies.parse(http, ApnSpec.class);
     if (apn.name() != null && !apn.name().equals(http.pathParam("apn"))) {
       throw ApiException.invalid("name differs from the one in the path");
     }
-    replaceApn(http, List.of(apn.named(http.pathParam("apn"))));
+    replaceApn(http, versions, List.of(apn.named(http.pathParam("apn"))));
   }
 
   public void deleteApn(Context http) {
-    replaceApn(http, List.of());
+    replaceApn(http, onArrival(http), List.of());
+  }
+
+  private ItemVersions onArrival(Context http) {
+    return new ItemVersions(cluster, new Caller(http), ref(http));
   }
 
   /** Reads the item that the path names, and changes it if the request's condition holds. */
-  private Item change(Context http, BiFunction<CatalogueLease, ItemCopies, Item> change) {
+  private Versioned change(
+      Context http, ItemVersions versions, BiFunction<CatalogueLease, ItemCopies, Item> change) {
     Item.Ref ref = ref(http);
     Condition condition = Condition.of(http);
     return CatalogueLease.hold(
         cluster,
         lease -> {
+          long version = ItemVersions.read(cluster, ref);
+          if (!condition.namesAnETag()) {
+            versions.yieldTo(version);
+          }
           ItemCopies copies = ItemCopies.read(lease, ref);
-          if (!condition.holdsFor(copies.first().map(Fields::fingerprint).orElse(null))) {
+          if (!condition.holdsFor(
+              copies.first().map(item -> ItemVersions.etagOf(item, version)).orElse(null))) {
             // This may repeat a change that broke off, and its caller takes 412 for "done".
             if (!copies.agree()) {
               ItemCopies.converge(lease, ref);
+              versions.renew(lease, List.of(ref));
             }
             throw new ApiException(
                 ApiException.PRECONDITION_FAILED,
@@ -107,20 +122,21 @@ public final class ItemRoutes {
           }
           // Any later change waits for the lease. One that has begun is finished.
           new Caller(http).require();
-          return change.apply(lease, copies);
+          return new Versioned(change.apply(lease, copies), versions.renew(lease, List.of(ref)));
         });
   }
 
   /** Puts one APN or none in the place of the one that the path names, or else at the end. */
-  private void replaceApn(Context http, List<ApnSpec> replacement) {
+  private void replaceApn(Context http, ItemVersions versions, List<ApnSpec> replacement) {
     if (Condition.of(http).absent()) {
       throw ApiException.invalid(
           "an APN takes no If-None-Match: give its profile's ETag in If-Match");
     }
     Predicate<ApnSpec> named = apn -> http.pathParam("apn").equalsIgnoreCase(apn.name());
-    Item changed =
+    Versioned changed =
         change(
             http,
+            versions,
             (lease, copies) -> {
               var profile = (Profile) existing(copies);
               List<ApnSpec> apns =
@@ -192,8 +208,9 @@ public final class ItemRoutes {
         .orElseThrow(() -> new ApiException(ApiException.NOT_FOUND, "no such " + kind.noun));
   }
 
-  private static void show(Context http, Item item) {
-    http.header("ETag", "\"" + Fields.fingerprint(item) + "\"").json(ItemSpec.of(item));
+  private static void show(Context http, Versioned stored) {
+    http.header("ETag", "\"" + ItemVersions.etagOf(stored.item, stored.version) + "\"")
+        .json(ItemSpec.of(stored.item));
   }
 
   private Item.Ref ref(Context http) {
