@@ -39,3 +39,5 @@ A new SIM that attached where we did not hear of it, and then moves here, is ref
 
 - A CLR to the second MME before its ULR counts. The first still hands the context out, so the old SIM's next attempt looks like the new SIM's, which pays with a broken attach.
 - An AIR since the swap as the condition. An MME may fetch vectors and not use them, and a site answers an AIR with no word to the others, so the proof is lost with that site.
+
+**Later,** [that refusal was built after all](replaced-sim-attaches-elsewhere.md).

@@ -67,6 +67,10 @@ public final class ResetCommand extends EveryAgentCommand {
       return;
     }
     if (finish) {
+      if (!prefixes.isEmpty()) {
+        throw ApiException.invalid(
+            "--finish is for every range, and takes no --prefix: run it once the phones of all ranges have registered");
+      }
       api.call("DELETE", "/v1/unlocated", null, MmeList.class);
       say("A subscriber that has not registered now counts as attached nowhere.");
       return;

@@ -64,6 +64,17 @@ class ResetCommandTest extends LabTest {
     assertThat(elsewhere.path("agents")).hasSize(3).contains(elsewhere.path("agent"));
   }
 
+  @Test
+  void aFinishForOneRangeIsRefused() {
+    var text = new StringWriter();
+    var out = new PrintWriter(text);
+    var reset = new CommandLine(new ResetCommand()).setOut(out).setErr(out);
+    String dir = lab.lab().folder().root().toString();
+
+    assertThat(reset.execute("--finish", "--prefix", "001015", "--dir", dir)).isNotZero();
+    assertThat(text.toString()).contains("takes no --prefix");
+  }
+
   private JsonNode scopeAtB(String prefix) throws IOException {
     return lab.admin("b", "GET", "/v1/reset?prefix=" + prefix, "");
   }

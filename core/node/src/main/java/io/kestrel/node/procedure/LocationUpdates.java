@@ -1,5 +1,6 @@
 package io.kestrel.node.procedure;
 
+import io.kestrel.codec.Level;
 import io.kestrel.node.context.Context;
 import io.kestrel.node.context.Stat;
 import io.kestrel.protocol.Age;
@@ -188,9 +189,9 @@ final class LocationUpdates {
     }
 
     boolean isBlocked() {
-      return log.state()
-          .notices
-          .blocks(request.imsi(), request.mme().host().key(), route, context.site());
+      PartitionState state = log.state();
+      return state.notices.blocks(request.imsi(), request.mme().host().key(), route, context.site())
+          || (state.level().atLeast(Level.V8) && state.eps.registrations.mayBringOldSim(request));
     }
 
     @Override

@@ -118,9 +118,12 @@ public final class Registrations {
    * hand a revoked SIM's context out. A new SIM would have had to attach first.
    */
   private boolean movesOldSim(Request.UpdateLocation request) {
-    if (!request.isNoAttach()
-        || !state.notices.insistsOnWithdrawalElsewhere(
-            request.imsi(), request.mme().host().key())) {
+    return request.isNoAttach() && mayBringOldSim(request);
+  }
+
+  /** The same for any ULR, since an attach can use that context too. From level 8 on, it waits. */
+  public boolean mayBringOldSim(Request.UpdateLocation request) {
+    if (!state.notices.insistsOnWithdrawalElsewhere(request.imsi(), request.mme().host().key())) {
       return false;
     }
     // Where we have lost track, the new SIM may have attached unseen.
@@ -149,7 +152,7 @@ public final class Registrations {
       state.notices.await(request, entry.site(), entry);
       return Refusal.NOTICE_IN_FLIGHT.answer();
     }
-    if (movesOldSim(request)) {
+    if (entry.since(Level.V8) ? mayBringOldSim(request) : movesOldSim(request)) {
       return Refusal.NOTICE_IN_FLIGHT.answer();
     }
     long carrier = Carrier.of(request.connection(), entry.site());

@@ -137,7 +137,7 @@ public final class Rollbacks {
   }
 
   private void loseTrack(int row, Applying entry) {
-    state.unlocated.acquit(row);
+    state.unlocated.acquit(row, entry);
     drop(state.subscribers.imsi(row), owed -> owed.kind() == Owed.Kind.WITHDRAWAL);
     if (state.registrations.hasRegistered(row)) {
       state.registrations.erase(row, entry.index());

@@ -1,6 +1,7 @@
 package io.kestrel.state.eps;
 
 import static io.kestrel.codec.Level.V6;
+import static io.kestrel.codec.Level.V8;
 
 import io.kestrel.codec.Decoder;
 import io.kestrel.codec.Encoder;
@@ -130,7 +131,8 @@ final class Unlocated {
   private Answer cancelUnheard(Applying entry, Maintenance.Suspect reset) {
     for (int row = unheard.nextSetBit(0); row >= 0; row = unheard.nextSetBit(row + 1)) {
       if (takesOver(reset, row)) {
-        if (state.registrations.hasRegistered(row) || !(revoked.get(row) || isOutOfService(row))) {
+        if (state.registrations.hasRegistered(row)
+            || !(revoked.get(row) || isOutOfService(row) || isRestricted(row, entry))) {
           revoked.clear(row);
           unheard.clear(row);
         } else if (!cancelEverywhere(row, entry)) {
@@ -161,6 +163,15 @@ final class Unlocated {
 
   private boolean isOutOfService(int row) {
     return state.subscribers.has(row, Flag.BARRED) || !state.subscribers.has(row, Flag.PROVISIONED);
+  }
+
+  /**
+   * Whether a cut-off that is no bar may still hold. A swapped SIM, or one in stock, has no APN.
+   */
+  private boolean isRestricted(int row, Applying entry) {
+    return entry.since(V8)
+        && (state.profileOf(row).apns().isEmpty()
+            || !state.profileOf(row).roamingRule().equals("true"));
   }
 
   /** A registration that was acknowledged stays, so its own MME is not told. */
@@ -228,11 +239,12 @@ final class Unlocated {
   }
 
   /** Another HSS has this row, so its phone may be served rightly until its range returns. */
-  void acquit(int row) {
-    cutOff.clear(row);
-    if (isOutOfService(row)) {
+  void acquit(int row, Applying entry) {
+    if (isOutOfService(row)
+        || (isRestricted(row, entry) && !state.registrations.withdrawalsOwed(row).isEmpty())) {
       unheard.set(row);
     }
+    cutOff.clear(row);
     onCopied(row, true);
   }
 

@@ -24,7 +24,6 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A revoked SIM's ULR is held back until its MME has accepted the cancel. */
 class InsistentCancelTest {
@@ -109,9 +108,6 @@ class InsistentCancelTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "it looks like the new SIM's attach: journal/bugs/reset-comes-before-a-cancel.md",
-      withExceptions = AssertionError.class)
   void theOldSimDoesNotEscapeToAnotherMme() {
     phones.add(1);
     phones.register(1, FIRST, 0);
@@ -177,7 +173,9 @@ class InsistentCancelTest {
   void aRefusedUlrIsRememberedHoweverManyOthersWere() {
     phones.add(1);
     phones.register(1, FIRST, 0);
+    phones.register(1, SECOND, 0);
     writeNewKeys();
+    phones.call(new Maintenance.Forget(0, SECOND.key()));
     phones.register(1, SECOND, 0);
     for (int other = 0; other < DeniedRequests.CAPACITY; other++) {
       phones.call(request(2 + other, FIRST, 0).repeated());

@@ -15,6 +15,7 @@ import io.kestrel.protocol.ImsiRange;
 import io.kestrel.protocol.Maintenance;
 import io.kestrel.protocol.Notice;
 import io.kestrel.protocol.PeerReport;
+import io.kestrel.protocol.Profile;
 import io.kestrel.protocol.Provision;
 import io.kestrel.protocol.Refusal;
 import io.kestrel.protocol.Request;
@@ -27,6 +28,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A phone that we have lost track of is cut off at every MME that may have it. */
@@ -383,6 +385,38 @@ class UnlocatedTest {
     phones.reload();
     assertThat(phones.call(new Maintenance.ShareHsses(List.of(SECOND))))
         .isEqualTo(new Answer.Mmes(List.of(FIRST, SECOND)));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aResetCancelsASimThatHasLostItsApnsOrItsRoaming(boolean keepsApns) {
+    phones.call(
+        new Provision.PutProfile(
+            0,
+            new Profile(
+                "less",
+                1,
+                1,
+                0,
+                !keepsApns,
+                true,
+                0,
+                keepsApns ? Profile.DEFAULT.apns() : List.of())));
+    for (int phone : List.of(10, 11)) {
+      phones.add(phone);
+      phones.put(phone, "less", false);
+    }
+    phones.add(11);
+    suspect(RANGE, FIRST);
+
+    assertThat(phones.targets(10)).containsExactly(FIRST);
+    assertThat(phones.targets(11)).as("one that has it back").isEmpty();
+
+    phones.call(new Maintenance.Release(0, RANGE, RANGE));
+    suspect(RANGE, FIRST);
+    assertThat(phones.targets(10))
+        .as("after a rollback has dropped that cancel")
+        .containsExactly(FIRST);
   }
 
   private void assertHeldBack(int phone, Host host) {

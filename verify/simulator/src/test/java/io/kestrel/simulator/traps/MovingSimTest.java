@@ -34,19 +34,22 @@ class MovingSimTest {
   }
 
   @Test
-  void theNewSimAttachesThereAndMovesOn() {
+  void theNewSimAttachesThereOnceTheCancelIsAccepted() {
     swap((s, _) -> {
       Mme third = s.clients.mmes().getFirst();
       Unchecked.answerFor(third, Card.INDEX, Result.SUCCESS);
       s.succeed(third.register(ALICE, A));
+      s.assertFails(send(s.second, Unchecked.ulr(s.second, Card.INDEX)));
+      Unchecked.answerFor(s.first, Card.INDEX, Result.SUCCESS);
+      s.run(5000);
       s.succeed(send(s.second, Unchecked.ulr(s.second, Card.INDEX)));
       s.succeed(send(third, Unchecked.move(third, Card.INDEX)));
     });
   }
 
   @Test
-  void anMmeThatMarksNoAttachRegistersTheNewSim() {
-    swap((s, _) -> s.succeed(send(s.second, Unchecked.move(s.second, Card.INDEX))));
+  void norCanTheOldSimMoveToAnMmeThatMarksNoAttach() {
+    swap((s, _) -> s.assertFails(send(s.second, Unchecked.move(s.second, Card.INDEX))));
   }
 
   @Test
