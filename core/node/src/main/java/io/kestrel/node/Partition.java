@@ -1,5 +1,6 @@
 package io.kestrel.node;
 
+import io.kestrel.node.procedure.Downtime;
 import static io.kestrel.codec.Invariant.check;
 
 import io.kestrel.codec.Decoder;
@@ -96,7 +97,8 @@ final class Partition implements Checkpoints.Subject {
     log = new PartitionLog(context, replica, machine, timeline, shard.tables);
     ring = new SlotRing(id, shard.store, shard.log, env);
     lane = new Lane(context, shard.memory, ring, this::unfencedNodes);
-    keys = new KeyWatch(context, log, this::checkKeys);
+    var downtime = new Downtime(context, shard.store, id, shard.pace.suspendNanos());
+    keys = new KeyWatch(context, log, downtime, this::checkKeys);
     var authentication =
         new Authentication(
             context,
@@ -556,7 +558,7 @@ final class Partition implements Checkpoints.Subject {
     if (shard.stopping || move.isLeaving() || (handOver != null && handOver.isLeaving())) {
       return Readiness.GONE;
     }
-    if (phase != Phase.RUNNING) {
+    if (phase != Phase.RUNNING || (keys.awaitsNews() && isCutOff())) {
       return Readiness.RECOVERING;
     }
     boolean ownerless = context.listenedNanos() - ownedNanos >= context.timings.callNanos();

@@ -207,7 +207,7 @@ public final class Timings {
 
   /**
    * A replica that was current this recently authenticates without asking. So a change of keys
-   * waits this long for a site that has not applied it.
+   * waits this long for a site that is suspended.
    */
   public long keyLeaseNanos() {
     return 280 * MS + 6 * roundTripNanos;
@@ -218,6 +218,14 @@ public final class Timings {
    */
   public long relinkNanos() {
     return 2 * callNanos();
+  }
+
+  /**
+   * The same on the slowest links that are of use. TCP, TLS, the hellos and the first announcement
+   * each take up to a round trip, and a dial may be half a second away.
+   */
+  public long slowRelinkNanos() {
+    return 4 * uselessNanos() + 960 * MS;
   }
 
   /** A node answers every call within this time of the request's arrival at the agent. */

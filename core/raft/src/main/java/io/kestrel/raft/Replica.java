@@ -454,6 +454,11 @@ public final class Replica<R> {
     };
   }
 
+  /** The highest that {@link #unanimousIndex} has been here, under any owner. */
+  public long highestUnanimousIndex() {
+    return Math.max(hardState.unanimousIndex(), unanimousIndex());
+  }
+
   /** How far the slower follower is behind, if this is the owner. */
   public long lagEntries() {
     return standings.current() instanceof Leader leader ? leader.lagEntries() : 0;

@@ -105,7 +105,10 @@ final class CommonChunks {
       case RECOVERIES -> state.epochs.loadRecoveries(in);
       case ISSUERS -> state.epochs.loadIssuers(in);
       case FORGOTTEN -> state.notices.forgottenIndex = in.getLong();
-      case KEYS_INDEX -> state.keysIndex = in.getLong();
+      case KEYS_INDEX -> {
+        state.keysIndex = in.getLong();
+        state.endedKeysIndex = state.keysIndex;
+      }
       case DOUBT -> state.numbers.beginDoubt(in.getLong());
       case TOKENS -> state.tokens = TokenList.decode(in);
       case SIZES -> {

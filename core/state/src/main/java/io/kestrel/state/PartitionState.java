@@ -34,6 +34,7 @@ public final class PartitionState {
   int drainedSites;
   int movingSite = NO_SITE;
   long keysIndex;
+  long endedKeysIndex;
   TokenList tokens = TokenList.NONE;
 
   PartitionState(ShardTables tables, OwedNotices.Listener listener) {
@@ -97,6 +98,11 @@ public final class PartitionState {
     return keysIndex;
   }
 
+  /** No later entry has ended a SIM's keys. No rule may read it, since replicas differ in it. */
+  public long endedKeysIndex() {
+    return endedKeysIndex;
+  }
+
   public TokenList tokens() {
     return tokens;
   }
@@ -116,8 +122,11 @@ public final class PartitionState {
   /** Whatever else must follow a subscriber's life, such as another part, is told from here. */
   private void onSubscriber(Applying entry, int row, Changes.Event event) {
     ims.scscfNotices.review(entry, row);
-    if (entry.since(Level.V6)
-        && (event == Changes.Event.KEYS_WRITTEN || event == Changes.Event.DELETED)) {
+    boolean endsKeys = event == Changes.Event.KEYS_REPLACED || event == Changes.Event.DELETED;
+    if (endsKeys) {
+      endedKeysIndex = entry.index();
+    }
+    if (entry.since(Level.V6) && (endsKeys || event == Changes.Event.KEYS_WRITTEN)) {
       keysIndex = entry.index();
     }
   }

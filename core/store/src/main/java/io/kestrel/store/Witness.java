@@ -27,8 +27,11 @@ public interface Witness {
   /** Two for each partition that a cluster can have. */
   int POSITION_NOTES = 2 * 4096;
 
-  /** The rest keep what the lanes have written behind their answers. */
-  int NOTES = 2 * POSITION_NOTES + 1 + (1 << 16);
+  /** The next, up to this one, keep what the lanes have written behind their answers. */
+  int LANE_NOTES_END = 2 * POSITION_NOTES + 1 + (1 << 16);
+
+  /** The rest say when each partition last trusted its keys. */
+  int NOTES = LANE_NOTES_END + POSITION_NOTES / 2;
 
   long get(Slot slot);
 

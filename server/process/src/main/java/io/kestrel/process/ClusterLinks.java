@@ -58,6 +58,7 @@ final class ClusterLinks {
         new LinkSettings(
             configuration.cluster().partitions(),
             configuration.cluster().timings().roundTripNanos(),
+            configuration.cluster().timings().uselessNanos(),
             tls::get,
             this::isMember,
             this::replacementsOf,

@@ -63,10 +63,11 @@ final class TrunkPlans {
     this.node = node;
   }
 
-  /** Of two nodes, the first by site and id dials. An agent on its own always does. */
+  /** Of two nodes, the first by site and id dials, and the other greets. An agent on its own always dials. */
   static List<TrunkPlan> of(Shape self, Shape node, Function<Endpoint, InetSocketAddress> address) {
     if (self.shards > 0 && ORDER.compare(self, node) > 0) {
-      return List.of();
+      Endpoint first = node.shard(0);
+      return List.of(TrunkPlan.greeting(self.shard(0), first, address.apply(first)));
     }
     var plans = new TrunkPlans(self, node);
     for (Endpoint ours : self.cores()) {

@@ -54,6 +54,14 @@ class TrunkPlansTest {
     }
   }
 
+  @Test
+  void theLaterOfTwoNodesGreetsTheOther() {
+    var first = new Shape(0, 1, 8, 8);
+    assertThat(plans(new Shape(2, 1, 8, 8), first))
+        .singleElement()
+        .matches(plan -> plan.links().isEmpty() && plan.to().equals(first.shard(0)));
+  }
+
   private static List<TrunkPlan> plans(Shape self, Shape other) {
     return other.shards() == 0
         ? List.of()

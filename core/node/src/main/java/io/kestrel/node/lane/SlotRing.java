@@ -19,7 +19,7 @@ import io.kestrel.store.Witness;
  */
 public final class SlotRing implements LaneDisk {
   private static final int END = 2 * Witness.POSITION_NOTES;
-  private static final int ENTRIES = (Witness.NOTES - END - 1) / 2;
+  private static final int ENTRIES = (Witness.LANE_NOTES_END - END - 1) / 2;
 
   /** The two lower kinds are the halves. */
   private static final int MME_ID = 2;

@@ -7,8 +7,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Says whether an AIR may be answered from this copy's keys. A change of keys is acknowledged only
- * once every site has applied it, or after a lease. So a copy that was current less than a lease
- * ago has every acknowledged one.
+ * once every site has applied it, or a lease later if one is suspended. So a copy that was current
+ * less than a lease ago has every acknowledged one.
  */
 public final class KeyWatch {
   /** What to do with an AIR. */
@@ -22,6 +22,7 @@ public final class KeyWatch {
 
   private final Context context;
   private final PartitionLog log;
+  private final Downtime downtime;
   private final LongFunction<@Nullable KeyCheck> checks;
   private final long leaseNanos;
   private boolean ticked;
@@ -41,9 +42,10 @@ public final class KeyWatch {
   private long shownIndex;
   private long shownNanos;
 
-  public KeyWatch(Context context, PartitionLog log, LongFunction<@Nullable KeyCheck> checks) {
+  public KeyWatch(Context context, PartitionLog log, Downtime downtime, LongFunction<@Nullable KeyCheck> checks) {
     this.context = context;
     this.log = log;
+    this.downtime = downtime;
     this.checks = checks;
     leaseNanos = context.timings.keyLeaseNanos();
   }
@@ -63,9 +65,16 @@ public final class KeyWatch {
     } else if (log.stalenessNanos() < leaseNanos) {
       relinkedNanos = 0;
     }
+    if (!ticked || context.nanosSince(tickNanos) > context.timings.callNanos()) {
+      downtime.onReturn();
+    }
     if (!inTouch) {
       inTouchSinceNanos = context.nowNanos();
     }
+    downtime.tick(
+        log.stalenessNanos() <= context.nanosSince(runningSinceNanos)
+            || Math.min(context.nanosSince(inTouchSinceNanos), context.nanosSince(runningSinceNanos))
+                >= leaseNanos);
     long keysIndex = log.state().keysIndex();
     if (!ticked || (keysIndex != shownIndex && context.nanosSince(shownNanos) >= leaseNanos / 3)) {
       shownIndex = keysIndex;
@@ -84,6 +93,11 @@ public final class KeyWatch {
    */
   public long shownIndex() {
     return shownIndex;
+  }
+
+  /** See {@link Downtime}. */
+  public boolean awaitsNews() {
+    return downtime.awaitsNews();
   }
 
   /** A site that has asked in vain must still authenticate, unless it knows of a better one. */
@@ -118,7 +132,7 @@ public final class KeyWatch {
   }
 
   private boolean mayYetGetLinks() {
-    return context.listenedNanos() < relinkedNanos;
+    return context.listenedNanos() < relinkedNanos || downtime.awaitsNews();
   }
 
   private boolean wasPaused() {

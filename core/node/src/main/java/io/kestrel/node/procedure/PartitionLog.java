@@ -95,9 +95,17 @@ public final class PartitionLog {
     return replica.everywhereIndex();
   }
 
-  /** All three sites have applied the entries up to here. */
-  public long unanimousIndex() {
-    return replica.unanimousIndex();
+  /**
+   * Whether every site has this entry, but for one that the log has suspended or waived. Silence
+   * alone excuses nobody: a site on slow links hears nothing either, and goes on answering.
+   */
+  boolean isAtEverySite(long index) {
+    return isAtAllThreeSites(index)
+        || ((replica.suspendedSites() | replica.waivedSites()) != 0 && everywhereIndex() >= index);
+  }
+
+  boolean isAtAllThreeSites(long index) {
+    return replica.highestUnanimousIndex() >= index;
   }
 
   /** While no owner can be expected, everything that needs one fails at once. */

@@ -317,7 +317,7 @@ public final class Procedures {
 
   /**
    * Each site authenticates from its own copy, so a change waits briefly for the third as well. One
-   * that may end a SIM's keys, or may repeat one that did, waits out the {@link KeyWatch}'s lease.
+   * that may end a SIM's keys, or may repeat one that did, is not acknowledged without it.
    */
   private void provision(
       Request.Change request, boolean setsKeys, long arrivedNanos, Consumer<Answer> reply) {
@@ -325,8 +325,6 @@ public final class Procedures {
         request,
         arrivedNanos,
         outcome -> {
-          long index = log.appliedIndex();
-          long leftNanos = context.timings.callNanos() - context.nanosSince(arrivedNanos);
           boolean repeatsADeletion =
               request instanceof Provision.Delete delete
                   && delete.expectedVersion() > 0
@@ -334,24 +332,37 @@ public final class Procedures {
           if ((outcome instanceof Answer.Refused && !repeatsADeletion)
               || (outcome instanceof Answer.Stored stored && stored.version() == 1)) {
             reply.accept(outcome);
-          } else if (setsKeys) {
-            long leaseNanos = context.timings.keyLeaseNanos();
-            BooleanSupplier applied = () -> log.unanimousIndex() >= index;
-            hold(
-                Math.min(leaseNanos, leftNanos),
-                applied,
-                () ->
-                    reply.accept(
-                        leaseNanos <= leftNanos || applied.getAsBoolean()
-                            ? outcome
-                            : Refusal.FATE_UNKNOWN.answer()));
           } else {
-            hold(
-                Math.min(context.timings.electionNanos(), leftNanos),
-                () -> log.everywhereIndex() >= index,
-                () -> reply.accept(outcome));
+            onceAtEverySite(
+                setsKeys ? log.state().endedKeysIndex() : 0, arrivedNanos, outcome, reply);
           }
         });
+  }
+
+  /**
+   * Gives the outcome once no site can answer from what the entry at this index has ended, or
+   * FATE_UNKNOWN when the call's time is up. A suspended site may hold the {@link KeyWatch}'s
+   * lease, which must run out first. The entry needs a durable commit, or a restart would undo it.
+   */
+  private void onceAtEverySite(
+      long index, long arrivedNanos, Answer outcome, Consumer<Answer> reply) {
+    long appliedNanos = context.nowNanos();
+    BooleanSupplier confirmed =
+        () ->
+            context.nanosSince(appliedNanos) < context.timings.keyLeaseNanos()
+                ? log.isAtAllThreeSites(index)
+                : log.isAtEverySite(index);
+    long ownIndex = log.appliedIndex();
+    hold(
+        context.timings.callNanos() - context.nanosSince(arrivedNanos),
+        () -> confirmed.getAsBoolean() && hasSpread(ownIndex, appliedNanos),
+        () -> reply.accept(confirmed.getAsBoolean() ? outcome : Refusal.FATE_UNKNOWN.answer()));
+  }
+
+  /** Whether a change has waited as long as any does for the sites that are in touch. */
+  private boolean hasSpread(long index, long appliedNanos) {
+    return log.everywhereIndex() >= index
+        || context.nanosSince(appliedNanos) >= context.timings.electionNanos();
   }
 
   private void onceBackedUp(long imsi, Runnable answer) {

@@ -96,9 +96,11 @@ final class Provisioner {
     }
     table.raiseOffset(entry, row, state.epochs.offsetAfter(wanted.seq()));
     noteWrite(entry, row, request.date());
-    Event change = wanted.keys().length > 0 ? Event.KEYS_WRITTEN : Event.CHANGED;
+    boolean rekeyed = table.keysFingerprint(row) != formerKeys;
+    Event ofKeys = rekeyed ? Event.KEYS_REPLACED : Event.KEYS_WRITTEN;
+    Event change = wanted.keys().length > 0 ? ofKeys : Event.CHANGED;
     state.changes.onSubscriber(entry, row, created ? Event.ADDED : change);
-    Kind kind = table.keysFingerprint(row) == formerKeys ? Kind.CHANGED : Kind.REKEYED;
+    Kind kind = rekeyed ? Kind.REKEYED : Kind.CHANGED;
     state.feed.onSubscriber(entry, row, created ? Kind.ADDED : kind);
     return new Answer.Stored(table.version(row), created);
   }

@@ -9,8 +9,9 @@ public interface Changes {
     ADDED,
     CHANGED,
 
-    /** A change that came with keys, which may be a new SIM's. */
+    /** A change that came with the keys that were stored. */
     KEYS_WRITTEN,
+    KEYS_REPLACED,
     DELETED
   }
 

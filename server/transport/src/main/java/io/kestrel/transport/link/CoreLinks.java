@@ -78,6 +78,10 @@ final class CoreLinks {
     return arriving.events.size() < BOUND_BYTES;
   }
 
+  boolean isLinkedWith(Endpoint peer) {
+    return open.containsKey(peer);
+  }
+
   void flushLater(TrunkLink link) {
     unflushed.add(link);
   }

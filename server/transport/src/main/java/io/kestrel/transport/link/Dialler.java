@@ -1,11 +1,11 @@
 package io.kestrel.transport.link;
 
+import io.netty.util.concurrent.Future;
 import io.kestrel.transport.HostNames;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelOption;
-import io.netty.channel.ConnectTimeoutException;
 import io.netty.channel.epoll.EpollSocketChannel;
 import java.net.InetSocketAddress;
 import java.util.List;
@@ -48,7 +48,8 @@ final class Dialler {
   }
 
   void dialIfDue() {
-    if (!busy && thread.reactor.nowNanos() - dueNanos >= 0) {
+    boolean needless = plan.isGreeting() && thread.isLinked(plan.from(), plan.to());
+    if (!busy && !needless && thread.reactor.nowNanos() - dueNanos >= 0) {
       busy = true;
       dialledNanos = thread.reactor.nowNanos();
       // A name is looked up afresh for each dial, and off the reactor, since that can block.
@@ -66,7 +67,7 @@ final class Dialler {
       widenNanos = thread.reactor.nowNanos() + timeoutNanos();
       int more = Math.min(WIDENED_BY, Strands.MOST - trunk.strands.count());
       for (int i = 0; i < more; i++) {
-        connect(channel -> thread.call(channel, this, hello(trunk.id, List.of())), _ -> {});
+        connect(timeoutNanos(), channel -> thread.call(channel, this, hello(trunk.id, List.of())));
       }
     }
   }
@@ -91,18 +92,33 @@ final class Dialler {
     } else {
       int last = found.indexOf(resolved);
       resolved = found.get(last >= 0 && vainDials == 0 ? last : (last + 1) % found.size());
-      connect(this::onConnected, this::onFailure);
+      // It goes on beside the next dials, since on a slow link none is answered any sooner.
+      watch(connect(thread.settings.slowestRoundTripNanos() + REDIAL_NANOS, this::onConnected));
     }
   }
 
-  private void connect(Consumer<EpollSocketChannel> connected, Consumer<String> failed) {
+  /** Lets the next dial begin once this one has failed, or is overdue. */
+  private void watch(ChannelFuture connecting) {
+    Future<?> overdue =
+        thread
+            .reactor
+            .eventLoop()
+            .schedule(() -> onFailure("no answer"), timeoutNanos(), TimeUnit.NANOSECONDS);
+    connecting.addListener(outcome -> {
+      if (overdue.cancel(false) && !outcome.isSuccess()) {
+        onFailure(Complaints.reason(outcome.cause()));
+      }
+    });
+  }
+
+  private ChannelFuture connect(long patienceNanos, Consumer<EpollSocketChannel> connected) {
     ChannelFuture connecting =
         new Bootstrap()
             .group(thread.reactor.eventLoop())
             .channel(EpollSocketChannel.class)
             .option(
                 ChannelOption.CONNECT_TIMEOUT_MILLIS,
-                (int) TimeUnit.NANOSECONDS.toMillis(timeoutNanos()))
+                (int) TimeUnit.NANOSECONDS.toMillis(patienceNanos))
             .handler(new ChannelInboundHandlerAdapter())
             .connect(resolved);
     connecting.addListener(outcome -> {
@@ -110,12 +126,9 @@ final class Dialler {
         connecting.channel().close();
       } else if (outcome.isSuccess()) {
         thread.reactor.guard(() -> connected.accept((EpollSocketChannel) connecting.channel()));
-      } else if (outcome.cause() instanceof ConnectTimeoutException) {
-        failed.accept("no answer");
-      } else {
-        failed.accept(Complaints.reason(outcome.cause()));
       }
     });
+    return connecting;
   }
 
   /** A cut is silent: a new SYN soon beats the kernel's ever slower repeats. */
@@ -124,6 +137,11 @@ final class Dialler {
   }
 
   private void onConnected(EpollSocketChannel channel) {
+    if (first != null) {
+      channel.close();
+      return;
+    }
+    busy = true;
     first = thread.call(channel, this, hello(ThreadLocalRandom.current().nextLong(), plan.links()));
     channel.closeFuture().addListener(_ -> rest());
   }
@@ -133,9 +151,14 @@ final class Dialler {
   }
 
   private void onFailure(String reason) {
-    String who = plan.to().commonName();
-    String host = plan.address().getHostString();
-    thread.complain(who, "Cannot reach " + who + " at " + host + ": " + reason);
+    if (first != null) {
+      return; // An earlier dial has been answered meanwhile.
+    }
+    if (!plan.isGreeting()) {
+      String who = plan.to().commonName();
+      String host = plan.address().getHostString();
+      thread.complain(who, "Cannot reach " + who + " at " + host + ": " + reason);
+    }
     rest();
   }
 
@@ -144,7 +167,8 @@ final class Dialler {
     first = null;
     busy = false;
     long nowNanos = thread.reactor.nowNanos();
-    long slowNanos = vainDials == QUICK_DIALS ? dialledNanos + SLOW_GAP_NANOS - nowNanos : 0;
+    boolean slow = vainDials == QUICK_DIALS || plan.isGreeting();
+    long slowNanos = slow ? dialledNanos + SLOW_GAP_NANOS - nowNanos : 0;
     dueNanos = nowNanos + Math.max(REDIAL_NANOS, slowNanos);
   }
 }

@@ -44,6 +44,7 @@ final class TlsConnection extends ChannelInboundHandlerAdapter implements Strand
     this.handshake = handshake;
     tls = thread.settings.tls().get().newHandler(channel.alloc(), handshake.dialler != null);
     channel.config().setWriteBufferWaterMark(new WriteBufferWaterMark(UNSENT_BYTES, UNSENT_BYTES));
+    tls.handshakeFuture().addListener(_ -> sweeps = 0);
     channel.pipeline().addLast(tls, this);
     Hello ours = handshake.ours();
     if (ours != null) {
@@ -93,7 +94,7 @@ final class TlsConnection extends ChannelInboundHandlerAdapter implements Strand
     }
   }
 
-  /** Gives up a handshake that has lasted over so many sweeps. */
+  /** Gives up a handshake of which one step has lasted over so many sweeps. */
   void sweep(int mostSweeps) {
     if (++sweeps > mostSweeps) {
       fail("it did not answer the handshake");

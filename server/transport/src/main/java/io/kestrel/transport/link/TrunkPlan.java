@@ -26,6 +26,18 @@ public record TrunkPlan(Endpoint from, Endpoint to, InetSocketAddress address, L
     }
   }
 
+  /**
+   * No trunk, but an exchange of hellos while the two have no link. A host that has been replaced
+   * learns that from a hello, and nobody dials it any more.
+   */
+  public static TrunkPlan greeting(Endpoint from, Endpoint to, InetSocketAddress address) {
+    return new TrunkPlan(from, to, address, List.of());
+  }
+
+  boolean isGreeting() {
+    return links.isEmpty();
+  }
+
   /** A trunk for the one link between its own two ends. */
   public static TrunkPlan direct(Endpoint from, Endpoint to, InetSocketAddress address) {
     return new TrunkPlan(from, to, address, List.of(new Ends(from, to)));

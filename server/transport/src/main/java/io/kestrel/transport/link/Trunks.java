@@ -27,7 +27,10 @@ final class Trunks {
   private static final long SWEEP_NANOS = 50_000_000;
   private static final long MEND_NANOS = 5_000_000;
   private static final long SILENCE_NANOS = 2_000_000_000;
+
+  /** TLS and the hellos each get this much beside their round trip. */
   private static final long HANDSHAKE_NANOS = 800_000_000;
+
   private static final int SWEEPS_A_REFRESH = 40;
 
   final Reactor reactor;
@@ -126,6 +129,11 @@ final class Trunks {
     return trunk;
   }
 
+  /** Whether a core of this thread has a link with that one. */
+  boolean isLinked(Endpoint core, Endpoint peer) {
+    return requireNonNull(cores.get(core)).isLinkedWith(peer);
+  }
+
   Pacer pacer(boolean toAnotherSite) {
     return toAnotherSite ? far : near;
   }
@@ -169,7 +177,7 @@ final class Trunks {
   }
 
   private void sweep() {
-    int handshakeSweeps = (int) ((HANDSHAKE_NANOS + 3 * settings.roundTripNanos()) / SWEEP_NANOS);
+    int handshakeSweeps = (int) ((HANDSHAKE_NANOS + settings.slowestRoundTripNanos()) / SWEEP_NANOS);
     List.copyOf(callers).forEach(connection -> connection.sweep(handshakeSweeps));
     List.copyOf(calling).forEach(connection -> connection.sweep(handshakeSweeps));
     List.copyOf(open.values()).forEach(trunk -> trunk.sweep((int) (SILENCE_NANOS / SWEEP_NANOS)));

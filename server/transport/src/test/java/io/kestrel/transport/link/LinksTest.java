@@ -1,5 +1,6 @@
 package io.kestrel.transport.link;
 
+import java.time.Duration;
 import static io.kestrel.codec.Endpoint.Role.AGENT;
 import static io.kestrel.codec.Endpoint.Role.NODE;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
@@ -255,6 +256,27 @@ class LinksTest {
     successor.replaced = SHARD;
     agent.dial(SHARD, successor.listen());
     assertThat(agent.next()).isEqualTo("open");
+  }
+
+  @Test
+  void aReplacedHostThatDialsNoTrunkLearnsItFromAGreeting() throws Exception {
+    Peer node = new Peer(SHARD);
+    Peer last = new Peer(new Endpoint(NODE, 2, 1, 0));
+    node.replaced = last.self;
+    last.links.dial(List.of(TrunkPlan.greeting(last.self, SHARD, node.listen())));
+    assertThat(last.next()).isEqualTo("replaced");
+    assertThat(node.events).isEmpty();
+  }
+
+  @Test
+  void aLinkIsMadeAtARoundTripThatAnOpenOneBears() throws Exception {
+    long configuredNanos = MILLISECONDS.toNanos(60);
+    Peer node = new Peer(SHARD, tls(SHARD), 16, configuredNanos);
+    Peer agent = new Peer(LOOP, tls(LOOP), 16, configuredNanos);
+    try (var path = new SlowPath(node.listen(), Duration.ofMillis(400))) {
+      agent.dial(SHARD, path.address());
+      assertThat(agent.events.poll(30, SECONDS)).isEqualTo("open");
+    }
   }
 
   @Test
@@ -530,6 +552,7 @@ class LinksTest {
           new LinkSettings(
               partitions,
               roundTripNanos,
+              Math.max(3 * roundTripNanos, MILLISECONDS.toNanos(1260)),
               () -> {
                 connections.incrementAndGet();
                 return tls;

@@ -24,6 +24,7 @@ public abstract sealed class Host permits NodeHost, AgentHost {
   private boolean stopping;
   private long burstNanos;
   private boolean stalling;
+  private boolean rebooted;
 
   Host(Mesh mesh, String role, int site, int id, Topology topology) {
     this.mesh = mesh;
@@ -42,7 +43,12 @@ public abstract sealed class Host permits NodeHost, AgentHost {
       if (process != null) {
         mesh.network().powerUp(process);
       }
-      process = new SimProcess(world, name, site, this::onFailure);
+      var next = new SimProcess(world, name, site, this::onFailure);
+      if (process != null && !rebooted) {
+        next.keepClockOf(process);
+      }
+      process = next;
+      rebooted = false;
       try {
         boot();
       } catch (RuntimeException e) {
@@ -65,6 +71,7 @@ public abstract sealed class Host permits NodeHost, AgentHost {
 
   public void losePower() {
     trace("loses power");
+    rebooted = true;
     if (isUp()) {
       process().end(true);
     }

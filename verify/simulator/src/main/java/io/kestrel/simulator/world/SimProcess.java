@@ -5,7 +5,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 
-/** One run of a program, with a clock of its own. A restart is a new process. */
+/** One run of a program. A restart is a new process. */
 public final class SimProcess {
   private final World world;
   private final String name;
@@ -35,6 +35,11 @@ public final class SimProcess {
     Loop loop = new Loop(world, this);
     loops.add(loop);
     return loop;
+  }
+
+  /** A machine's monotonic clock runs on from one process to the next. */
+  public void keepClockOf(SimProcess earlier) {
+    clockOffsetNanos = earlier.clockOffsetNanos;
   }
 
   public long clockNanos() {

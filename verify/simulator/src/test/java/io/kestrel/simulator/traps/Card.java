@@ -41,12 +41,23 @@ final class Card {
 
   /** Stores this card's keys through site A. */
   Card put(long usedSeq) {
+    assertThat(write(usedSeq)).isInstanceOf(Answer.Stored.class);
+    return this;
+  }
+
+  /** The same while a site may lack the keys, so that they are stored but not acknowledged. */
+  Card putUnconfirmed(long usedSeq) {
+    int before = version();
+    write(usedSeq);
+    assertThat(version()).isGreaterThan(before);
+    return this;
+  }
+
+  Answer write(long usedSeq) {
     byte[] keys = new TestSubscribers(keySeed).keys(INDEX);
     var subscriber =
         new Subscriber(IMSI, Digits.NONE, keys, 0x8000, usedSeq, "default", false, List.of());
-    Answer outcome = call(A, new Provision.Put(subscriber, version()), answer -> answer);
-    assertThat(outcome).isInstanceOf(Answer.Stored.class);
-    return this;
+    return call(A, new Provision.Put(subscriber, version()), answer -> answer);
   }
 
   /** The checker expects no subscriber but its own at the end. */

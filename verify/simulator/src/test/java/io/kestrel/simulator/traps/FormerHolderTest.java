@@ -93,7 +93,7 @@ class FormerHolderTest {
           successor.kill();
           comeBack.accept(former);
           s.agent(C).restart();
-          s.run(3000);
+          s.outwaitSlowLinks();
           for (long mme = 10; mme < 15; mme++) {
             late.addAll(card.fetchAs(mme, C, 3));
           }

@@ -52,7 +52,8 @@ class FullDiskTest {
         s.succeed(s.query(A));
         s.run(200);
       }
-      s.succeed(s.operator.delete(ALICE, A));
+      // A is not yet suspended, so a deletion takes effect without being acknowledged.
+      assertThat(s.await(s.operator.delete(ALICE, A)).outcome()).isEqualTo(Outcome.IN_DOUBT);
       assertThat(s.await(s.first.fetch(ALICE, A, 1)).outcome()).isEqualTo(Outcome.USER_UNKNOWN);
       assertThat(bytesOnDisk(s)).isEqualTo(bytes);
       s.node(A).setFull(false);
@@ -65,7 +66,7 @@ class FullDiskTest {
       s.node(A).setFull(true);
       s.succeed(s.first.register(ALICE, A));
       s.run(500);
-      s.succeed(s.operator.delete(ALICE, B));
+      assertThat(s.await(s.operator.delete(ALICE, B)).outcome()).isEqualTo(Outcome.IN_DOUBT);
       s.run(3000);
       s.node(A).setFull(false);
       List<Reply> replies = new ArrayList<>();

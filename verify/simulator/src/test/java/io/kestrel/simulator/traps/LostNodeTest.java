@@ -275,6 +275,7 @@ class LostNodeTest {
           s.network.isolate(A);
           standIn(s, A).kill();
           s.node(A).start();
+          s.outwaitSlowLinks();
           assertSiteAuthenticates(s, card);
           card.delete();
         });
@@ -315,6 +316,7 @@ class LostNodeTest {
           for (NodeHost former : List.of(s.node(A), second)) {
             s.cutOff(former, s.agent(A));
             former.start();
+            s.outwaitSlowLinks();
             assertSiteAuthenticates(s, card);
             former.kill();
           }

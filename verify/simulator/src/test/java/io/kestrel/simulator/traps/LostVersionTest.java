@@ -114,7 +114,7 @@ class LostVersionTest {
       var oldC = s.node(C).copyDisks();
       s.network.isolate(B);
       s.run(1000);
-      int lost = new Card(s, 2).put(5000).version();
+      int lost = new Card(s, 2).putUnconfirmed(5000).version();
       s.restore(A, oldA);
       s.restore(C, oldC);
       s.network.heal();
@@ -147,7 +147,7 @@ class LostVersionTest {
       s.node(C).setSlow(100 * MS);
       s.wipe(C);
       s.run(600);
-      Answer written = callAt(s, atTheOwner ? A : B, put(2, version));
+      Answer written = callAt(s, atTheOwner ? A : B, put(1, version));
       s.node(C).setSlow(0);
       card.delete();
       assertThat(written).as("the write").isInstanceOf(Answer.Stored.class);
@@ -199,7 +199,7 @@ class LostVersionTest {
     var old = s.node(A).copyDisks();
     s.network.isolate(B);
     s.run(1000);
-    int lost = new Card(s, 2).put(5000).version();
+    int lost = new Card(s, 2).putUnconfirmed(5000).version();
     s.node(C).kill();
     s.restore(A, old);
     s.network.heal();

@@ -1,5 +1,8 @@
 package io.kestrel.simulator.traps;
 
+import org.junit.jupiter.params.provider.CsvSource;
+import io.kestrel.protocol.Refusal;
+import io.kestrel.protocol.Answer;
 import static io.kestrel.simulator.traps.Story.A;
 import static io.kestrel.simulator.traps.Story.B;
 import static io.kestrel.simulator.traps.Story.C;
@@ -62,13 +65,71 @@ class SimSwapTrapsTest {
     resumeWithNoLinksFor(linkMillis);
   }
 
+  @ParameterizedTest
+  @CsvSource({"false, 3500", "false, 5500", "true, 1500", "true, 5500"})
+  void aSuspendedSiteOutwaitsTheSlowestLinks(boolean killed, int linkMillis) {
+    tell(
+        1,
+        SickSiteTest.IMPATIENT,
+        s -> {
+          new Card(s, 1).put(0).attach(C);
+          s.run(500);
+          s.node(C).pause();
+          s.network.isolate(C);
+          s.run(7000);
+          Card card = new Card(s, 2).put(0);
+          if (killed) {
+            s.node(C).restart();
+          } else {
+            s.node(C).resume();
+          }
+          assertNoOldKeysThoughLinksTake(linkMillis, s, card);
+        });
+  }
+
+  /** The step in the delay is a silence, which C cannot tell from a cut. */
+  @ParameterizedTest
+  @ValueSource(ints = {500, 575, 700, 1500})
+  void noChangeIsAcknowledgedThatASiteOnSlowLinksLacks(int oneWayMillis) {
+    tell(s -> {
+      new Card(s, 1).put(0).attach(C);
+      s.run(500);
+      setDelayOfC(s, oneWayMillis);
+      s.runUpTo(400);
+      Card card = new Card(s, 2);
+      Answer answer = card.write(0);
+      if (answer instanceof Answer.Stored) {
+        assertThat(card.fetch(C, 1)).doesNotContain(Sims.FORGED);
+      } else {
+        assertThat(answer).isEqualTo(Refusal.FATE_UNKNOWN.answer());
+      }
+      setDelayOfC(s, 0);
+      s.run(5000);
+      card.delete();
+    });
+  }
+
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/old-keys-after-a-long-pause.md",
-      withExceptions = AssertionError.class)
-  @FailsOnlyWith("\\[the vectors after the pause]")
-  void alsoIfThoseTakeOverThreeSeconds() {
-    resumeWithNoLinksFor(3500);
+  void newKeysAreInDoubtUntilASilentSiteIsSuspendedButTheSameKeysAreNot() {
+    tell(s -> {
+      Card old = new Card(s, 1).put(0);
+      s.run(500);
+      s.network.isolate(C);
+      old.put(0);
+      Card card = new Card(s, 2);
+      for (int repeat = 0; repeat < 2; repeat++) {
+        assertThat(card.write(0)).isEqualTo(Refusal.FATE_UNKNOWN.answer());
+      }
+      s.run(60_000);
+      card.put(0).delete();
+    });
+  }
+
+  private static void setDelayOfC(Story s, int millis) {
+    for (int site : List.of(A, B)) {
+      s.network.setQueue(C, site, millis * MS);
+      s.network.setQueue(site, C, millis * MS);
+    }
   }
 
   private static void resumeWithNoLinksFor(int linkMillis) {
@@ -78,17 +139,21 @@ class SimSwapTrapsTest {
       s.node(C).pause();
       s.network.isolate(C);
       s.run(2000);
-      Card card = new Card(s, 2).put(0);
+      Card card = new Card(s, 2).putUnconfirmed(0);
       s.node(C).resume();
-      long resumedNanos = s.world.nowNanos();
-      s.world.after(linkMillis * MS, s.network::heal);
-      while (s.world.nowNanos() - resumedNanos < 4000 * MS) {
-        assertThat(card.fetch(C, 1)).as("the vectors after the pause").doesNotContain(Sims.FORGED);
-        s.runUpTo(200);
-      }
-      assertThat(card.fetch(C, 1)).isNotEmpty();
-      card.delete();
+      assertNoOldKeysThoughLinksTake(linkMillis, s, card);
     });
+  }
+
+  private static void assertNoOldKeysThoughLinksTake(int linkMillis, Story s, Card card) {
+    long returnedNanos = s.world.nowNanos();
+    s.world.after(linkMillis * MS, s.network::heal);
+    while (s.world.nowNanos() - returnedNanos < Math.max(4000, linkMillis + 1500) * MS) {
+      assertThat(card.fetch(C, 1)).as("the vectors after its return").doesNotContain(Sims.FORGED);
+      s.runUpTo(200);
+    }
+    assertThat(card.fetch(C, 1)).isNotEmpty();
+    card.delete();
   }
 
   @Test
@@ -442,7 +507,7 @@ class SimSwapTrapsTest {
       old.attach(C);
       s.run(500);
       s.network.isolate(C);
-      new Card(s, 2).put(0);
+      new Card(s, 2).putUnconfirmed(0);
       assertThat(old.accepts(old.fetch(C, 1).getFirst())).isTrue();
       old.delete();
     });
@@ -476,7 +541,7 @@ class SimSwapTrapsTest {
       new Card(s, 1).put(0).attach(C);
       s.node(C).setFull(true);
       s.run(500);
-      Card card = new Card(s, 2).put(0);
+      Card card = new Card(s, 2).putUnconfirmed(0);
       fault.accept(s);
       for (int air = 0; air < 30; air++) {
         assertThat(card.fetch(C, 1)).as("AIR %d", air).isNotEmpty().doesNotContain(Sims.FORGED);
@@ -502,7 +567,7 @@ class SimSwapTrapsTest {
       s.run(500);
       before.accept(s);
       s.runUpTo(1000);
-      Card card = new Card(s, 2).put(0);
+      Card card = new Card(s, 2).putUnconfirmed(0);
       after.accept(s);
       assertThat(card.fetch(C, 1)).isNotEmpty().doesNotContain(Sims.FORGED);
       card.delete();

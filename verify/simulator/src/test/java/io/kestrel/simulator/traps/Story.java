@@ -1,5 +1,6 @@
 package io.kestrel.simulator.traps;
 
+import io.kestrel.protocol.Timings;
 import static io.kestrel.simulator.world.World.MS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -165,6 +166,11 @@ final class Story {
   /** Runs to a moment that differs from telling to telling. */
   void runUpTo(long millis) {
     world.run(world.random().nextLong(millis * MS));
+  }
+
+  /** A node that returns alone after a long absence gives no vector for this long. */
+  void outwaitSlowLinks() {
+    world.run(Timings.DEFAULT.slowRelinkNanos() + 100 * MS);
   }
 
   Reply await(Reply reply) {
