@@ -42,4 +42,4 @@ The repair removes the evidence, so the witness keeps the verdict until the lane
 **Two old images have no fix, by this proof.** Two sites boot from old images, and the third had missed what came after those. Every disk and memory is then as after a power cut at the two, at the moment of the images.
 Passing what they may have committed would add 2^24 at each such power cut, and 16 of those would take idle cards out of range, where 960 reboots are promised.
 A node that had stayed up and heard one of them since could tell, by [its last batch](memory-image-repeats-sqns.md). That is compared only for a disk that its witness vouches for.
-The same goes for two logs that have each lost only their end, or have damage only in their last batch: a power cut just before that write leaves the same.
+Two logs that have each lost only their end looked the same, until [the receipt](damaged-log-end-passes-for-a-torn-write.md).

@@ -52,6 +52,10 @@ final class Partition implements Checkpoints.Subject {
   final Deliveries deliveries;
 
   boolean appliesSoon;
+
+  /** It lacks what its site had stored, so the disk is old unless the replica has a successor. */
+  boolean seemsOld;
+
   @Nullable HandOver handOver;
 
   /** Feeds its standby, or the target of its hand-over. */
@@ -572,6 +576,10 @@ final class Partition implements Checkpoints.Subject {
     context.level().require(state.level());
     lane.coverRows(state.subscribers.size());
     sharesItsHalf = state.epochs.sharesItsHalf(context.site());
+    if (seemsOld && replica.generation() != 0) {
+      seemsOld = false;
+      shard.damage.onOldDisk();
+    }
     if (isRecovering() && lane.isOpen()) {
       enter(Phase.RUNNING);
       context.count(Stat.RECOVERIES_FINISHED);

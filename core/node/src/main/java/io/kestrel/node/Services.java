@@ -48,6 +48,7 @@ final class Services {
   final Absentees absentees;
   final Placement placement;
   final Health health;
+  final DiskDamage damage;
   final List<Partition> hosted = new ArrayList<>();
 
   /** Those, and the {@link Arrivals} that the disk must keep. */
@@ -96,6 +97,7 @@ final class Services {
             context, neighbours, tuning.patience(), tuning.suspendNanos(), tuning.settleNanos());
     placement = new Placement(context, settings.topology(), neighbours, absentees, hosted);
     health = new Health(context, neighbours, tuning.settleNanos(), say);
+    damage = new DiskDamage(context, hosted);
     health.reconfigure(settings.topology());
   }
 

@@ -140,6 +140,11 @@ public final class Shard implements Core {
     counters.add(
         new Counter(
             "replicas_in_doubt", partitions.all().stream().filter(Partition::isInDoubt).count()));
+    counters.add(new Counter("disk_damaged_lately", services.damage.wasFoundLately() ? 1 : 0));
+    counters.add(
+        new Counter(
+            "replicas_after_loss",
+            partitions.all().stream().filter(p -> p.log.state().epochs.hasUnwaivedLoss).count()));
     counters.addAll(partitions.counters());
     counters.addAll(services.health.counters());
     counters.addAll(processCounters.get());
@@ -255,6 +260,10 @@ public final class Shard implements Core {
       services.neighbours.lineage.onVouchedStart(store.diskId(), opened.lastBatch());
     }
     partitions.start(opened.vouched(), !opened.damage().isEmpty());
+    // A folder that the operator has emptied leaves nothing to set aside.
+    if (!opened.damage().isEmpty() && store.hasAside()) {
+      services.damage.raiseAlarm();
+    }
     if (!opened.vouched()) {
       // From here on it is each replica's recovery note that says what cannot be trusted.
       services.log.afterFlush(() -> {

@@ -41,6 +41,9 @@ final class CommonChunks {
 
   private static final int ALERTS = 26;
 
+  // From level 8 on.
+  private static final int UNWAIVED_LOSS = 140;
+
   private CommonChunks() {}
 
   static void save(PartitionState state, Chunks chunks) {
@@ -63,6 +66,9 @@ final class CommonChunks {
     chunks.add(RECOVERIES, state.epochs::saveRecoveries);
     chunks.add(FORGOTTEN, out -> out.putLong(state.notices.forgottenIndex));
     chunks.add(KEYS_INDEX, out -> out.putLong(state.keysIndex));
+    if (state.epochs.hasUnwaivedLoss) {
+      chunks.add(UNWAIVED_LOSS, _ -> {});
+    }
     if (state.numbers.doubt() != 0) {
       chunks.add(DOUBT, out -> out.putLong(state.numbers.doubt()));
     }
@@ -103,6 +109,7 @@ final class CommonChunks {
       }
       case WAIVER -> state.epochs.coveredWaiver = in.getLong();
       case RECOVERIES -> state.epochs.loadRecoveries(in);
+      case UNWAIVED_LOSS -> state.epochs.hasUnwaivedLoss = true;
       case ISSUERS -> state.epochs.loadIssuers(in);
       case FORGOTTEN -> state.notices.forgottenIndex = in.getLong();
       case KEYS_INDEX -> {

@@ -114,7 +114,7 @@ public final class PartitionMachine implements StateMachine<Answer> {
       case Command.CoverWaiver cover ->
           coverLoss(NO_ID, () -> state.epochs.coverWaiver(cover.waiver()));
       case Command.RecoverLane lane -> {
-        coverLoss(lane.id(), () -> state.epochs.recover(lane));
+        coverLoss(lane.id(), () -> state.epochs.recover(entry, lane));
         endMove(lane.site());
       }
       case Command.Sweep _ -> state.sweep(entry);

@@ -60,5 +60,8 @@ public interface Folder {
     void append(byte[] bytes, int length) throws IOException;
 
     void sync() throws IOException;
+
+    /** Durably replaces the file's first bytes. They fit a sector, which no power cut tears. */
+    void overwrite(byte[] bytes) throws IOException;
   }
 }

@@ -4,7 +4,8 @@ package io.kestrel.store;
 enum Kind {
   IDENTITY("identity-"),
   SEGMENT("log-"),
-  SNAPSHOT("snapshot-");
+  SNAPSHOT("snapshot-"),
+  RECEIPT("receipt-");
 
   private final String prefix;
 

@@ -29,12 +29,16 @@ final class Log {
   /** Once the store is open, only the log's thread touches this. */
   private @Nullable RecordWriter writer;
 
+  /** Likewise. */
+  private final Receipt receipt;
+
   Log(Folder folder, Witness witness, Keyring keys, RandomGenerator random, long segmentBytes) {
     this.folder = folder;
     this.witness = witness;
     this.keys = keys;
     this.random = random;
     this.segmentBytes = segmentBytes;
+    receipt = new Receipt(folder);
   }
 
   /**
@@ -49,6 +53,11 @@ final class Log {
     segments.add(segment);
     witness.set(Slot.LAST_BATCH, lastBatch);
     witness.set(Slot.TRUNCATED, truncated());
+  }
+
+  /** Has the next start expect the batches up to this one. */
+  void expect(long batch) throws IOException {
+    receipt.write(level, batch);
   }
 
   long lastBatch() {
@@ -93,12 +102,17 @@ final class Log {
     boolean outdated = last.keyId() != keys.currentId() || last.version() != level.number();
     StoredFile segment = full || outdated ? nextSegment(lastBatch) : null;
     long number = lastBatch + 1;
+    Level written = level;
     worker.submit(
         () -> {
+          if (last.version() < Receipt.SINCE.number()) {
+            receipt.write(written, number - 1); // Before the first segment that demands one.
+          }
           RecordWriter out = segment == null ? Objects.requireNonNull(writer) : switchTo(segment);
           out.write(records, length);
           out.sync();
           witness.set(Slot.LAST_BATCH, number);
+          receipt.write(written, number);
         },
         () -> {
           if (segment != null) {

@@ -46,6 +46,10 @@ final class RecordWriter {
 
   /** Durably gives the file its name. */
   void install() throws IOException {
+    install(folder, name, file);
+  }
+
+  static void install(Folder folder, String name, Folder.Output file) throws IOException {
     file.sync();
     folder.rename(name + TEMPORARY, name);
     folder.syncNames();

@@ -12,6 +12,8 @@ import java.util.stream.Stream;
 
 /** Reads a folder, replays what is valid, and judges it by the witness. It changes nothing. */
 final class Scan {
+  private static final String FOUND_EARLIER = "the last start found damage";
+
   private final Folder folder;
   private final Keyring keys;
   private final List<String> names;
@@ -21,6 +23,7 @@ final class Scan {
   private final List<StoredFile> snapshots;
   private int version = Level.OLDEST.number();
   private long lastValid;
+  private long lastSynced;
   private Tail tail = Tail.END;
 
   /** Reads every header, so that a wrong key or version is found before anything is replayed. */
@@ -31,6 +34,7 @@ final class Scan {
     identity = Identity.read(folder);
     segments = find(Kind.SEGMENT);
     snapshots = find(Kind.SNAPSHOT);
+    readReceipt();
     for (int i = 1; i < segments.size(); i++) {
       if (header(i).previousId() != header(i - 1).id()) {
         cutAfter(i - 1);
@@ -54,6 +58,11 @@ final class Scan {
         cutAfter(i);
       }
     }
+    if (lastSynced == Receipt.DAMAGED) {
+      damage.add(FOUND_EARLIER);
+    } else if (lastValid < lastSynced) {
+      damage.add("the log is damaged: it ends at batch " + lastValid + " of " + lastSynced);
+    }
   }
 
   /** Also notes as damage whatever the witness knows to be missing. */
@@ -67,7 +76,7 @@ final class Scan {
     }
     if (id == Witness.DAMAGED) {
       if (damage.isEmpty()) {
-        damage.add("the last start found damage");
+        damage.add(FOUND_EARLIER);
       }
       return false;
     }
@@ -132,6 +141,20 @@ final class Scan {
 
   private static boolean isOurs(String name) {
     return Kind.isEncrypted(name.replace(RecordWriter.TEMPORARY, ""));
+  }
+
+  private void readReceipt() throws IOException {
+    if (names.contains(Receipt.NAME)) {
+      try {
+        Header receipt = Header.read(folder, Receipt.NAME);
+        lastSynced = receipt.position();
+        version = Math.max(version, receipt.version());
+      } catch (DamagedException e) {
+        damage.add(e.getMessage());
+      }
+    } else if (level().atLeast(Receipt.SINCE)) {
+      damage.add(Receipt.NAME + " is missing");
+    }
   }
 
   private List<StoredFile> find(Kind kind) throws IOException {

@@ -208,6 +208,10 @@ public final class Store {
   }
 
   private void repair(Scan scan) throws IOException {
+    boolean damaged = !scan.damage().isEmpty();
+    if (damaged) {
+      log.expect(Receipt.DAMAGED);
+    }
     for (String name : scan.rejected()) {
       folder.delete(name);
     }
@@ -221,6 +225,9 @@ public final class Store {
         witness.set(Slot.ID, 0);
         throw e;
       }
+    }
+    if (!damaged) {
+      log.expect(scan.lastValid());
     }
     long position = scan.lastValid();
     for (StoredFile snapshot : scan.snapshots()) {

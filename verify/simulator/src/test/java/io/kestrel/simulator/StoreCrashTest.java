@@ -1,5 +1,6 @@
 package io.kestrel.simulator;
 
+import io.kestrel.codec.Level;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.codec.Decoder;
@@ -71,6 +72,9 @@ class StoreCrashTest {
       store.vouch(() -> vouched = true);
     }
     for (int step = 0; step < 100; step++) {
+      if (acknowledged >= 10) {
+        store.raise(Level.LATEST);
+      }
       byte[] next = new Encoder().putLong(acknowledged + 1).toBytes();
       store.append(next, next.length, () -> acknowledged++);
       if (world.chance(0.2)) {

@@ -1,5 +1,7 @@
 package io.kestrel.state.table;
 
+import io.kestrel.state.entry.Applying;
+import io.kestrel.codec.Level;
 import static io.kestrel.codec.Endpoint.SITES;
 
 import io.kestrel.codec.Decoder;
@@ -43,6 +45,9 @@ public final class Epochs {
 
   private long epoch;
   private Surcharge surcharge = Surcharge.NONE;
+
+  /** Two disks may have lost changes with no waiver, and the surcharge has not been ended since. */
+  public boolean hasUnwaivedLoss;
 
   /** A waived site commits nothing more, so one jump covers it however many recoveries follow. */
   public long coveredWaiver;
@@ -110,10 +115,10 @@ public final class Epochs {
   }
 
   /** A copy of the site's last recovery spends no more of the cards' range. */
-  public void recover(Command.RecoverLane lane) {
+  public void recover(Applying entry, Command.RecoverLane lane) {
     boolean named = lane.id() != Command.RecoverLane.NO_ID;
     if (named) {
-      coverLoss(lane.waiver(), lane.overlap());
+      coverLoss(entry, lane.waiver(), lane.overlap());
       recoveredGenerations[lane.site()] =
           Math.max(
               recoveredGenerations[lane.site()], lane.overlap().generations().get(lane.site()));
@@ -141,7 +146,7 @@ public final class Epochs {
   }
 
   /** Two lost disks count as a waiver. Recoveries that overlap jump once between them. */
-  private void coverLoss(long waiver, Overlap overlap) {
+  private void coverLoss(Applying entry, long waiver, Overlap overlap) {
     int[] sites =
         IntStream.range(0, SITES).filter(s -> overlap.generations().get(s) != 0).toArray();
     if (isNew(waiver)) {
@@ -151,6 +156,7 @@ public final class Epochs {
     } else if (isFounded()
         && Arrays.stream(sites).noneMatch(s -> isCovered(s, overlap.generations().get(s)))) {
       passLostHistory();
+      hasUnwaivedLoss |= entry.since(Level.V8);
     }
     Arrays.stream(sites).forEach(s -> coveredGenerations[s] = overlap.generations().get(s));
   }
@@ -181,6 +187,7 @@ public final class Epochs {
 
   public void endSurcharge() {
     surcharge = surcharge.ended();
+    hasUnwaivedLoss = false;
   }
 
   /** What format 6 added. */

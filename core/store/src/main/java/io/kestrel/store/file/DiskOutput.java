@@ -49,6 +49,12 @@ class DiskOutput implements Folder.Output {
   }
 
   @Override
+  public void overwrite(byte[] bytes) throws IOException {
+    write(ByteBuffer.wrap(bytes), 0);
+    force();
+  }
+
+  @Override
   public void close() throws IOException {
     channel.close();
   }

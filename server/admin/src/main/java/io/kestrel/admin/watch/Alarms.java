@@ -42,6 +42,7 @@ final class Alarms {
     NO_OWNER("Restore a link between any two sites, or start a site that is down."),
     RECOVERING("Let this finish before any maintenance at another site."),
     RECOVERY_BLOCKED("The runbook says what a waiver would lose in each case."),
+    CHANGES_LOST("Repeat the latest provisioning, and follow the runbook's other steps."),
     NUMBERS_IN_DOUBT("Wait until it ends, and then run `hss subscriber mend-numbers`."),
     REPLICATION_LAG("Check its disks, its CPU and the links' bandwidth, and slow any import."),
     NOTICE_BACKLOG(
@@ -50,6 +51,7 @@ final class Alarms {
     PEER_DOWN(
         "Run `hss peers`, and look for the reason in the agents' logs. For an MME that is gone for good, run `hss forget`."),
     EPOCHS_LOW("Stop whatever restarts its nodes, and restore a link."),
+    DISK_DAMAGED("Read the start of their logs, and check the devices."),
     DISK_STALLED("Check the devices, and run `hss site drain SITE` for a repair."),
     DISK_FILLING("Make room or enlarge them. Delete nothing in a node's data folder."),
     DISK_FULL("Make room or enlarge them. Delete nothing in a node's data folder."),
@@ -117,6 +119,11 @@ final class Alarms {
     alarms.checkBlockages(survey, sites);
     alarms.checkBackup(sites);
     survey.releases().level().ifPresent(level -> alarms.checkLevel(level, survey.releases()));
+    alarms.raiseIf(
+        anyShardHas(sites, "replicas_after_loss"),
+        Kind.CHANGES_LOST,
+        "",
+        "a disk lost data while a second site was recovering, so what only those two had may be gone");
     alarms.raiseIf(
         anyShardHas(sites, "replicas_in_doubt"),
         Kind.NUMBERS_IN_DOUBT,
@@ -240,6 +247,7 @@ final class Alarms {
         "its nodes hear none of its agents, so it serves no peer");
     checkPlacement(site);
     checkProbation(site);
+    raiseFor(site, Kind.DISK_DAMAGED, "disk_damaged_lately", "have found their data damaged or old");
     List<Integer> filling = nodesWhere(site, Alarms::isFilling);
     raiseIf(
         !filling.isEmpty(),

@@ -1,5 +1,6 @@
 package io.kestrel.simulator.world;
 
+import org.jspecify.annotations.Nullable;
 import static io.kestrel.simulator.world.World.MICROSECOND;
 
 import io.kestrel.store.Folder;
@@ -135,6 +136,29 @@ public final class Disk implements Folder, Witness {
     }
   }
 
+  /** Zeroes, flips or cuts off the end of the newest segment, or deletes that. */
+  public void damageLogEnd() {
+    Map<String, byte[]> damaged = copy().files;
+    list().stream()
+        .filter(name -> name.matches("log-\\d+"))
+        .max(String::compareTo)
+        .ifPresent(name -> damaged.computeIfPresent(name, (_, bytes) -> withDamagedEnd(bytes)));
+    restore(new Copy(damaged));
+  }
+
+  private byte @Nullable [] withDamagedEnd(byte[] bytes) {
+    int from = Math.max(0, bytes.length - (int) world.roughly(1, 4096));
+    return switch (world.between(0, 3)) {
+      case 0 -> Arrays.copyOf(Arrays.copyOf(bytes, from), bytes.length);
+      case 1 -> Arrays.copyOf(bytes, from);
+      case 2 -> {
+        bytes[from] ^= 1;
+        yield bytes;
+      }
+      default -> null;
+    };
+  }
+
   /** Each job takes about this much longer. */
   public void setSlow(long nanos) {
     slowNanos = nanos;
@@ -198,6 +222,15 @@ public final class Disk implements Folder, Witness {
       @Override
       public void sync() {
         syncFile(file);
+      }
+
+      @Override
+      public void overwrite(byte[] bytes) throws IOException {
+        step();
+        if (failing) {
+          throw new IOException("Input/output error");
+        }
+        System.arraycopy(bytes, 0, file.bytes, 0, bytes.length);
       }
 
       @Override

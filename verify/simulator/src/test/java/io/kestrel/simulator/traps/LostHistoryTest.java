@@ -1,5 +1,7 @@
 package io.kestrel.simulator.traps;
 
+import io.kestrel.protocol.Counter;
+import io.kestrel.check.TestSubscribers;
 import static io.kestrel.simulator.traps.Story.A;
 import static io.kestrel.simulator.traps.Story.B;
 import static io.kestrel.simulator.traps.Story.C;
@@ -142,6 +144,58 @@ class LostHistoryTest {
       s.restore(C, damagedSince(oldC, s.node(C).copyDisks()));
       requireLostAndPassed(s, card, before);
     });
+  }
+
+  @Test
+  void soDoTwoThatHaveLostTheirEndsAndThatIsReported() {
+    tell(s -> {
+      s.run(500);
+      s.network.isolate(B);
+      s.run(1000);
+      var oldA = s.node(A).copyDisks();
+      var oldC = s.node(C).copyDisks();
+      Card card = new Card(s, 1);
+      List<Long> before = card.put(5000).fetch(A, 3);
+      s.node(A).losePower();
+      s.node(C).losePower();
+      s.restore(A, withLogOf(oldA, s.node(A).copyDisks()));
+      s.restore(C, withLogOf(oldC, s.node(C).copyDisks()));
+      requireLostAndPassed(s, card, before);
+      assertThat(s.cluster.total("disk_damaged_lately")).isEqualTo(2);
+
+      s.wipe(B);
+      s.heal();
+      assertThat(s.node(B).status().getFirst().counters())
+          .contains(new Counter("replicas_after_loss", 1));
+      endSurcharge(s);
+      s.run(500);
+      assertThat(s.cluster.total("replicas_after_loss")).isZero();
+    });
+  }
+
+  /** Only the other partition has changed between the images and B's loss. */
+  @Test
+  void aDiskThatOnePartitionShowsToBeOldIsOldForAll() {
+    Story.tellOfOneDisk(
+        2,
+        s -> {
+          int quiet = s.cluster.topology().partitionOf(TestSubscribers.packedImsi(Card.INDEX));
+          s.run(8000);
+          var oldA = s.node(A).copyDisks();
+          var oldC = s.node(C).copyDisks();
+          s.succeed(s.operator.call(A, new Maintenance.EndSurcharge(1 - quiet)));
+          s.run(500);
+          s.network.isolate(B);
+          s.run(1000);
+          Card card = new Card(s, 1);
+          List<Long> before = card.put(5000).fetch(A, 3);
+          s.node(A).losePower();
+          s.node(C).losePower();
+          s.restore(A, oldA);
+          s.restore(C, oldC);
+          requireLostAndPassed(s, card, before);
+          assertThat(s.cluster.total("replicas_after_loss")).isEqualTo(6);
+        });
   }
 
   @Test
@@ -293,6 +347,14 @@ class LostHistoryTest {
     s.run(3000);
     ending.accept(s);
     requireLostAndPassed(s, card, before);
+  }
+
+  private static List<Disk.Copy> withLogOf(List<Disk.Copy> old, List<Disk.Copy> now) {
+    now.getFirst()
+        .files()
+        .replaceAll((name, bytes) ->
+            name.startsWith("log-") ? old.getFirst().files().getOrDefault(name, bytes) : bytes);
+    return now;
   }
 
   /** Flips a bit where each file has first changed. */

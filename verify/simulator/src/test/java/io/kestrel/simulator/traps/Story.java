@@ -92,6 +92,11 @@ final class Story {
     tell(shape(partitions, 2, tuning), ALICE + 1, plot);
   }
 
+  /** One shard at each site has them all. */
+  static void tellOfOneDisk(int partitions, Consumer<Story> plot) {
+    tell(shape(partitions, 1, Tuning.DEFAULT), ALICE + 1, plot);
+  }
+
   /** Each node has two shards and an agent of its own, which makes a telling long. */
   static void tellOfHosts(int perSite, Tuning tuning, Consumer<Story> plot) {
     var shape = new Shape(1, perSite, 2, perSite, 28 * MS, MS, tuning, 1 << 16, 1 << 20);
