@@ -1,6 +1,5 @@
 package io.kestrel.node;
 
-import io.kestrel.node.procedure.Downtime;
 import static io.kestrel.codec.Invariant.check;
 
 import io.kestrel.codec.Decoder;
@@ -17,6 +16,7 @@ import io.kestrel.node.link.ToShard;
 import io.kestrel.node.notice.Deliveries;
 import io.kestrel.node.procedure.Authentication;
 import io.kestrel.node.procedure.Chore;
+import io.kestrel.node.procedure.Downtime;
 import io.kestrel.node.procedure.KeyWatch;
 import io.kestrel.node.procedure.PartitionLog;
 import io.kestrel.node.procedure.Procedures;

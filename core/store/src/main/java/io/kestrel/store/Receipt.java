@@ -12,7 +12,9 @@ final class Receipt {
   static final Level SINCE = Level.V8;
   static final String NAME = Kind.RECEIPT.fileName(0);
 
-  /** Stands for the batch from a repair until the next, which has the owner's note of the damage. */
+  /**
+   * Stands for the batch from a repair until the next, which has the owner's note of the damage.
+   */
   static final long DAMAGED = Long.MAX_VALUE;
 
   private final Folder folder;

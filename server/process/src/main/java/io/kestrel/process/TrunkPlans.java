@@ -63,7 +63,10 @@ final class TrunkPlans {
     this.node = node;
   }
 
-  /** Of two nodes, the first by site and id dials, and the other greets. An agent on its own always dials. */
+  /**
+   * Of two nodes, the first by site and id dials, and the other greets. An agent on its own always
+   * dials.
+   */
   static List<TrunkPlan> of(Shape self, Shape node, Function<Endpoint, InetSocketAddress> address) {
     if (self.shards > 0 && ORDER.compare(self, node) > 0) {
       Endpoint first = node.shard(0);

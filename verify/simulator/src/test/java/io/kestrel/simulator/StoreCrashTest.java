@@ -1,10 +1,10 @@
 package io.kestrel.simulator;
 
-import io.kestrel.codec.Level;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.codec.Decoder;
 import io.kestrel.codec.Encoder;
+import io.kestrel.codec.Level;
 import io.kestrel.simulator.world.Disk;
 import io.kestrel.simulator.world.World;
 import io.kestrel.store.Keyring;

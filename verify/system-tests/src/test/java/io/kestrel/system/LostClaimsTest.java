@@ -81,7 +81,8 @@ class LostClaimsTest {
 
     byNumber.values().stream()
         .filter(holders -> holders.size() > 1)
-        .forEach(holders -> api.delete(holders.getFirst().imsi()));
+        .map(List::getFirst)
+        .forEach(one -> write("PATCH", one.imsi(), Map.of("msisdn", one.msisdn() + "9")));
     lab.ok("subscriber mend-numbers");
     assertThat(subscribers()).allMatch(one -> holderOf(one.msisdn()).equals(one.imsi()));
   }

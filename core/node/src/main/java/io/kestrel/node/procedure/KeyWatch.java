@@ -42,7 +42,11 @@ public final class KeyWatch {
   private long shownIndex;
   private long shownNanos;
 
-  public KeyWatch(Context context, PartitionLog log, Downtime downtime, LongFunction<@Nullable KeyCheck> checks) {
+  public KeyWatch(
+      Context context,
+      PartitionLog log,
+      Downtime downtime,
+      LongFunction<@Nullable KeyCheck> checks) {
     this.context = context;
     this.log = log;
     this.downtime = downtime;
@@ -73,7 +77,8 @@ public final class KeyWatch {
     }
     downtime.tick(
         log.stalenessNanos() <= context.nanosSince(runningSinceNanos)
-            || Math.min(context.nanosSince(inTouchSinceNanos), context.nanosSince(runningSinceNanos))
+            || Math.min(
+                    context.nanosSince(inTouchSinceNanos), context.nanosSince(runningSinceNanos))
                 >= leaseNanos);
     long keysIndex = log.state().keysIndex();
     if (!ticked || (keysIndex != shownIndex && context.nanosSince(shownNanos) >= leaseNanos / 3)) {

@@ -1,13 +1,13 @@
 package io.kestrel.state.table;
 
-import io.kestrel.state.entry.Applying;
-import io.kestrel.codec.Level;
 import static io.kestrel.codec.Endpoint.SITES;
 
 import io.kestrel.codec.Decoder;
 import io.kestrel.codec.Encoder;
+import io.kestrel.codec.Level;
 import io.kestrel.protocol.Surcharge;
 import io.kestrel.raft.Overlap;
+import io.kestrel.state.entry.Applying;
 import io.kestrel.state.entry.Command;
 import java.util.Arrays;
 import java.util.stream.IntStream;

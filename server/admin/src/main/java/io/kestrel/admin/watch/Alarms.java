@@ -247,7 +247,8 @@ final class Alarms {
         "its nodes hear none of its agents, so it serves no peer");
     checkPlacement(site);
     checkProbation(site);
-    raiseFor(site, Kind.DISK_DAMAGED, "disk_damaged_lately", "have found their data damaged or old");
+    raiseFor(
+        site, Kind.DISK_DAMAGED, "disk_damaged_lately", "have found their data damaged or old");
     List<Integer> filling = nodesWhere(site, Alarms::isFilling);
     raiseIf(
         !filling.isEmpty(),

@@ -33,7 +33,15 @@ public record LinkSettings(
       Supplier<LinkTls> tls,
       Predicate<Endpoint> isMember,
       Complaints complaints) {
-    this(partitions, roundTripNanos, 2 * roundTripNanos, tls, isMember, _ -> 0, () -> {}, complaints);
+    this(
+        partitions,
+        roundTripNanos,
+        2 * roundTripNanos,
+        tls,
+        isMember,
+        _ -> 0,
+        () -> {},
+        complaints);
   }
 
   /** Whether the sender runs on a host that has been replaced, and so may have a stale disk. */

@@ -177,7 +177,8 @@ final class Trunks {
   }
 
   private void sweep() {
-    int handshakeSweeps = (int) ((HANDSHAKE_NANOS + settings.slowestRoundTripNanos()) / SWEEP_NANOS);
+    int handshakeSweeps =
+        (int) ((HANDSHAKE_NANOS + settings.slowestRoundTripNanos()) / SWEEP_NANOS);
     List.copyOf(callers).forEach(connection -> connection.sweep(handshakeSweeps));
     List.copyOf(calling).forEach(connection -> connection.sweep(handshakeSweeps));
     List.copyOf(open.values()).forEach(trunk -> trunk.sweep((int) (SILENCE_NANOS / SWEEP_NANOS)));

@@ -1,6 +1,5 @@
 package io.kestrel.transport.link;
 
-import java.time.Duration;
 import static io.kestrel.codec.Endpoint.Role.AGENT;
 import static io.kestrel.codec.Endpoint.Role.NODE;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
@@ -26,6 +25,7 @@ import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;

@@ -1,6 +1,5 @@
 package io.kestrel.simulator.world;
 
-import org.jspecify.annotations.Nullable;
 import static io.kestrel.simulator.world.World.MICROSECOND;
 
 import io.kestrel.store.Folder;
@@ -15,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A store's folder, and the witness in the same machine's memory. It promises no more than POSIX:

@@ -1,7 +1,5 @@
 package io.kestrel.simulator.traps;
 
-import io.kestrel.protocol.Counter;
-import io.kestrel.check.TestSubscribers;
 import static io.kestrel.simulator.traps.Story.A;
 import static io.kestrel.simulator.traps.Story.B;
 import static io.kestrel.simulator.traps.Story.C;
@@ -10,6 +8,8 @@ import static io.kestrel.simulator.world.World.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.aka.Sqn;
+import io.kestrel.check.TestSubscribers;
+import io.kestrel.protocol.Counter;
 import io.kestrel.protocol.Maintenance;
 import io.kestrel.protocol.Surcharge;
 import io.kestrel.simulator.cluster.NodeHost;

@@ -1,8 +1,5 @@
 package io.kestrel.simulator.traps;
 
-import org.junit.jupiter.params.provider.CsvSource;
-import io.kestrel.protocol.Refusal;
-import io.kestrel.protocol.Answer;
 import static io.kestrel.simulator.traps.Story.A;
 import static io.kestrel.simulator.traps.Story.B;
 import static io.kestrel.simulator.traps.Story.C;
@@ -12,12 +9,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.check.Outcome;
 import io.kestrel.check.Sims;
+import io.kestrel.protocol.Answer;
+import io.kestrel.protocol.Refusal;
 import io.kestrel.simulator.traffic.Reply;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 

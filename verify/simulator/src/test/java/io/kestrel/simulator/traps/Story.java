@@ -1,6 +1,5 @@
 package io.kestrel.simulator.traps;
 
-import io.kestrel.protocol.Timings;
 import static io.kestrel.simulator.world.World.MS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -9,6 +8,7 @@ import io.kestrel.codec.Release;
 import io.kestrel.node.Tuning;
 import io.kestrel.protocol.Feed;
 import io.kestrel.protocol.ReplicaStatus;
+import io.kestrel.protocol.Timings;
 import io.kestrel.simulator.FeedRun;
 import io.kestrel.simulator.Simulation;
 import io.kestrel.simulator.cluster.AgentHost;
