@@ -1,5 +1,6 @@
 package io.kestrel.node;
 
+import java.util.function.BooleanSupplier;
 import io.kestrel.codec.Endpoint;
 import io.kestrel.codec.Release;
 import io.kestrel.protocol.Timings;
@@ -8,18 +9,27 @@ import io.kestrel.protocol.Topology;
 /**
  * What a shard is told when it starts.
  *
- * @param founding whether the operator is creating the cluster; harmless on a node that has data
+ * @param creating whether the operator is still creating the cluster. Any later, a replica that begins empty would found its partition again
  * @param release a new cluster starts at its level
  */
 public record ShardSettings(
     Endpoint self,
     Topology topology,
     Timings timings,
-    boolean founding,
+    BooleanSupplier creating,
     Tuning tuning,
     Release release) {
   public ShardSettings(
       Endpoint self, Topology topology, Timings timings, boolean founding, Tuning tuning) {
     this(self, topology, timings, founding, tuning, Release.CURRENT);
+  }
+
+  public ShardSettings(
+      Endpoint self, Topology topology, Timings timings, boolean founding, Tuning tuning, Release release) {
+    this(self, topology, timings, () -> founding, tuning, release);
+  }
+
+  boolean founding() {
+    return creating.getAsBoolean();
   }
 }

@@ -1,5 +1,6 @@
 package io.kestrel.process;
 
+import io.kestrel.codec.Release;
 import io.kestrel.config.ClusterConfig;
 import io.kestrel.config.ConfigException;
 import io.kestrel.config.Configuration;
@@ -66,6 +67,7 @@ final class NodeProcess implements Service {
 
   private final AtomicInteger subscribersRead = new AtomicInteger();
 
+  private volatile boolean founding;
   private volatile Keyring currentKey;
   private volatile Instant certificateExpiry;
 
@@ -91,14 +93,14 @@ final class NodeProcess implements Service {
     if (create) {
       data.beginFounding();
     }
-    boolean founding = data.isFounding();
+    founding = data.isFounding();
     awaitTurnToStart(configuration.witnessDir().resolve("starts"));
     vitals = new Vitals(configuration.process().dataDir(), folders);
     List<Reactor> reactors = new ArrayList<>();
     List<CompletableFuture<Shard>> replays = new ArrayList<>();
     for (int index = 0; index < node.shards(); index++) {
       reactors.add(new Reactor("shard-" + index, this::onShardFailure).paced());
-      replays.add(replay(index, reactors.get(index), founding));
+      replays.add(replay(index, reactors.get(index)));
     }
     // A small node needs no warm-up, and soon knows that it is one. Others read on meanwhile.
     CompletableFuture.allOf(replays.toArray(CompletableFuture[]::new))
@@ -215,6 +217,7 @@ final class NodeProcess implements Service {
             .filter(shard -> shard.process() == self.id())
             .count();
     if (founded.size() >= placedHere) {
+      founding = false;
       data.endFounding();
     }
     shards.tell(shard ->
@@ -223,7 +226,7 @@ final class NodeProcess implements Service {
             .forEach(replica -> founded.add(replica.partition())));
   }
 
-  private CompletableFuture<Shard> replay(int index, Reactor reactor, boolean founding)
+  private CompletableFuture<Shard> replay(int index, Reactor reactor)
       throws IOException {
     Folder folder = data.folder(index);
     folders.add(folder);
@@ -242,10 +245,11 @@ final class NodeProcess implements Service {
             started.self().endpoint(index),
             started.cluster().topology(),
             started.cluster().timings(),
-            founding,
+            () -> founding,
             Tuning.DEFAULT
                 .ofPartitions(started.cluster().partitions())
-                .waiting(started.cluster().suspendAfter().toNanos(), patience()));
+                .waiting(started.cluster().suspendAfter().toNanos(), patience()),
+            Release.CURRENT);
     return CompletableFuture.supplyAsync(
         () -> {
           var core = new Shard(settings, store, new BufferedDrbg(), LOG::info);

@@ -45,6 +45,22 @@ class DeploymentTest {
   }
 
   @Test
+  void anOutdatedFileDropsNoNodeAndLetsNoReplacedHostBackIn() throws Exception {
+    String first = Files.readString(clusterFile);
+    var editor = new ClusterEditor(clusterFile);
+    editor.add(0, new ClusterConfig.Node(2, "192.0.2.12", 7400, 4, false, null));
+    update();
+    String second = Files.readString(clusterFile);
+    editor.move(editor.node("a-node2"), "192.0.2.13");
+    update();
+
+    Files.writeString(clusterFile, first);
+    assertThatThrownBy(this::update).hasMessageContaining("lacks a-node2");
+    Files.writeString(clusterFile, second);
+    assertThatThrownBy(this::update).hasMessageContaining("before a-node2 was replaced");
+  }
+
+  @Test
   void aCommentAboveAnyLineSurvivesANewMasterKey() throws Exception {
     deployment = new Deployment(dir.resolve("fresh"));
     Files.writeString(clusterFile, Files.readString(EXAMPLE));
@@ -254,6 +270,7 @@ class DeploymentTest {
     update();
     editor.markLeaving(editor.node("a-node2"));
     assertThat(ClusterConfig.read(clusterFile).node(0, 2).leaving()).isTrue();
+    update();
     editor.remove(editor.node("a-node2"));
     update();
     deployment.clearDeparted();
