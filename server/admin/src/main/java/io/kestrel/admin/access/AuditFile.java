@@ -1,5 +1,9 @@
 package io.kestrel.admin.access;
 
+import java.nio.file.attribute.BasicFileAttributes;
+import java.nio.file.NoSuchFileException;
+import org.jspecify.annotations.Nullable;
+import java.util.Objects;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.io.FileOutputStream;
@@ -46,6 +50,7 @@ final class AuditFile implements AutoCloseable {
   private volatile Future<Boolean> overdue = CompletableFuture.completedFuture(true);
 
   private volatile OutputStream file;
+  private @Nullable Object fileKey;
 
   /** What the file may still take. */
   private long roomBytes;
@@ -54,6 +59,7 @@ final class AuditFile implements AutoCloseable {
     this.place = place;
     path = place.file();
     file = open(path);
+    fileKey = keyAtPath();
     dropTornLine();
   }
 
@@ -111,6 +117,13 @@ final class AuditFile implements AutoCloseable {
       rotateIfFull();
     }
     try {
+      // A rotation, ours or another program's, has taken the file away.
+      if (!Objects.equals(fileKey, keyAtPath())) {
+        OutputStream former = file;
+        file = open(path);
+        fileKey = keyAtPath();
+        former.close();
+      }
       file.write(line);
       roomBytes -= line.length;
       return true;
@@ -121,22 +134,25 @@ final class AuditFile implements AutoCloseable {
     }
   }
 
+  private @Nullable Object keyAtPath() throws IOException {
+    try {
+      return Files.readAttributes(path, BasicFileAttributes.class).fileKey();
+    } catch (NoSuchFileException _) {
+      return null;
+    }
+  }
+
   /** The file has the last word on its size, since another program may have shortened it. */
   private void rotateIfFull() {
     roomBytes = place.fileBytes() - path.toFile().length();
-    if (roomBytes > 0 && Files.exists(path)) {
+    if (roomBytes > 0) {
       return;
     }
     // Even an attempt that fails drops the oldest file, so the next must wait as long.
     roomBytes = place.fileBytes();
     try {
-      if (Files.exists(path)) {
-        place.rotate();
-      }
-      OutputStream full = file;
-      file = open(path);
-      full.close();
-    } catch (IOException | RuntimeException e) {
+      place.rotate();
+    } catch (RuntimeException e) {
       LOG.error("Cannot rotate the audit log: {}", e.getMessage());
     }
   }
@@ -168,6 +184,7 @@ final class AuditFile implements AutoCloseable {
     try (var _ = file) {
       if (!writer.awaitTermination(PATIENCE_MILLIS, MILLISECONDS)) {
         lose("its disk hangs");
+        lost.addAndGet(writer.shutdownNow().size());
       }
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();

@@ -41,6 +41,22 @@ class AuditFileTest {
   }
 
   @Test
+  void aLogThatIsTakenAwayOrReplacedLosesNoLaterLine(@TempDir Path folder) throws IOException {
+    Path log = folder.resolve("audit.log");
+    try (var file = new AuditFile(new AuditPlace(log, 1000, 1))) {
+      file.append("first\n".getBytes(UTF_8));
+      Files.delete(log);
+      file.append("second\n".getBytes(UTF_8));
+      assertThat(log).hasContent("second");
+
+      Files.delete(log);
+      Files.createFile(log);
+      file.append("third\n".getBytes(UTF_8));
+      assertThat(log).hasContent("third");
+    }
+  }
+
+  @Test
   @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
   void noLineIsLostWhileTheDiskHangs(@TempDir Path folder) throws Exception {
     Path log = folder.resolve("audit.log");
