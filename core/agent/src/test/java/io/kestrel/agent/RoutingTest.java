@@ -132,6 +132,14 @@ class RoutingTest {
   }
 
   @Test
+  void aCertificateWithoutADnsNamePassesForNoHost() {
+    TestPeer peer = rig.accept("smsc");
+    peer.tls = true;
+    peer.write(peer.cer().putApplication(Application.S6C));
+    assertThat(peer.result().code()).isEqualTo(3010);
+  }
+
+  @Test
   void aPeerThatLeavesTheAllowListIsClosed() {
     rig.agent.reconfigure(Rig.settings(RULES.subList(0, 2), List.of(), List.of()));
     assertThat(mme.closed).isTrue();

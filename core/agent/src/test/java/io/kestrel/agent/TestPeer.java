@@ -25,6 +25,7 @@ final class TestPeer implements Connection {
   String destinationRealm = Rig.REALM;
   List<String> certified = List.of();
   List<byte[]> addresses = List.of();
+  boolean tls;
   boolean writable = true;
   boolean behind;
   boolean delivers = true;
@@ -148,6 +149,11 @@ final class TestPeer implements Connection {
   @Override
   public List<byte[]> remoteAddresses() {
     return addresses;
+  }
+
+  @Override
+  public boolean isTls() {
+    return tls || !certified.isEmpty();
   }
 
   @Override

@@ -526,7 +526,7 @@ public final class PeerLink implements Peer.Handler {
     if (!rule.allows(connection.remoteAddresses())) {
       return "its entry lacks an address of the connection with " + connection.remoteAddress();
     }
-    if (certified.isEmpty()) {
+    if (!connection.isTls()) {
       return rule.requireTls() ? "it must use TLS, with a certificate for its name" : "";
     }
     return certified.stream().anyMatch(host::equalsIgnoreCase)
