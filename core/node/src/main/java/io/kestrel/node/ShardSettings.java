@@ -1,15 +1,16 @@
 package io.kestrel.node;
 
-import java.util.function.BooleanSupplier;
 import io.kestrel.codec.Endpoint;
 import io.kestrel.codec.Release;
 import io.kestrel.protocol.Timings;
 import io.kestrel.protocol.Topology;
+import java.util.function.BooleanSupplier;
 
 /**
  * What a shard is told when it starts.
  *
- * @param creating whether the operator is still creating the cluster. Any later, a replica that begins empty would found its partition again
+ * @param creating whether the operator is still creating the cluster. Any later, a replica that
+ *     begins empty would found its partition again
  * @param release a new cluster starts at its level
  */
 public record ShardSettings(
@@ -25,7 +26,12 @@ public record ShardSettings(
   }
 
   public ShardSettings(
-      Endpoint self, Topology topology, Timings timings, boolean founding, Tuning tuning, Release release) {
+      Endpoint self,
+      Topology topology,
+      Timings timings,
+      boolean founding,
+      Tuning tuning,
+      Release release) {
     this(self, topology, timings, () -> founding, tuning, release);
   }
 

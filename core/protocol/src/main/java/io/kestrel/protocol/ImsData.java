@@ -53,6 +53,15 @@ public record ImsData(
     return new ImsData(null, stnSr, documents, subscriptions);
   }
 
+  /** With each subscription in the name of this number. Without one, there are none. */
+  public ImsData forNumber(long msisdn) {
+    List<ShSubscription> own =
+        msisdn == Digits.NONE
+            ? List.of()
+            : subscriptions.stream().map(each -> each.forNumber(msisdn)).toList();
+    return new ImsData(registration, stnSr, documents, own, extent);
+  }
+
   public ImsData replacingAll() {
     return new ImsData(registration, stnSr, documents, subscriptions);
   }

@@ -26,6 +26,21 @@ public record ShSubscription(
     SCSCF_NAME
   }
 
+  /** The identity of this number that has the URI's scheme and domain, whoever the URI names. */
+  public static String identityOf(long msisdn, String uri) {
+    int domain = uri.indexOf('@');
+    return uri.substring(0, uri.indexOf(':') + 1)
+        + "+"
+        + Digits.unpack(msisdn)
+        // No domain has a plus sign, and 0.8.0 wrote the number behind each.
+        + (domain < 0 ? "" : uri.substring(domain).split("\\+", -1)[0]);
+  }
+
+  public ShSubscription forNumber(long msisdn) {
+    return new ShSubscription(
+        server, identityOf(msisdn, publicIdentity), data, serviceIndication, expirySeconds);
+  }
+
   public static ShSubscription decode(Decoder in) {
     return new ShSubscription(
         Host.decode(in),

@@ -5,6 +5,7 @@ import io.kestrel.protocol.Apn;
 import io.kestrel.protocol.Attribute;
 import io.kestrel.protocol.CatalogueApn;
 import io.kestrel.protocol.Digits;
+import io.kestrel.protocol.ImsData;
 import io.kestrel.protocol.Item;
 import io.kestrel.protocol.Profile;
 import io.kestrel.protocol.SimStatus;
@@ -53,6 +54,12 @@ public final class ServiceRules {
           "msisdn begins with 0, so it is not in international form: begin with the country code");
     }
     checkSwap(wanted, stored);
+    ImsData ims = wanted.imsData();
+    if (ims != null
+        && !ims.forNumber(wanted.msisdn()).subscriptions().equals(ims.subscriptions())) {
+      throw ApiException.invalid(
+          "ims: publicIdentity must be tel:+NUMBER or sip:+NUMBER@DOMAIN, with the subscriber's own msisdn");
+    }
     boolean unchanged =
         stored != null
             && stored.soldPlan().equals(wanted.soldPlan())

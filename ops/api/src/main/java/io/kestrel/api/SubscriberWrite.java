@@ -154,7 +154,9 @@ public record SubscriberWrite(
             line)
         .with(
             JsonAttributes.of(subscriber.unreserved().attributes()),
-            subscriber.imsData() == null ? null : ImsDataSpec.of(subscriber.imsData()));
+            subscriber.imsData() == null
+                ? null
+                : ImsDataSpec.of(subscriber.imsData().forNumber(subscriber.msisdn())));
   }
 
   /** The service of a stored subscriber, which an answer may hold. */

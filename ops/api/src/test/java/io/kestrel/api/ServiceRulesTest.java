@@ -1,12 +1,16 @@
 package io.kestrel.api;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.kestrel.protocol.Digits;
+import io.kestrel.protocol.ImsData;
 import io.kestrel.protocol.Profile;
+import io.kestrel.protocol.ShSubscription;
 import io.kestrel.protocol.Subscriber;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -22,6 +26,39 @@ class ServiceRulesTest {
 
   private static <T> T parse(String json, Class<T> type) {
     return Json.parse(json.replace('\'', '"').getBytes(UTF_8), type);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "4477, tel:+4477++++",
+    "4477, tel:+4488",
+    "4477, tel:+44771",
+    "4477, sip:+4488@ims.example",
+    "'', tel:+4488"
+  })
+  void aSubscriptionIsForTheSubscribersOwnNumber(String number, String identity) {
+    assertThatThrownBy(() -> ServiceRules.check(subscribed(number, identity), null, _ -> PROFILE))
+        .hasMessageContaining("publicIdentity");
+  }
+
+  @Test
+  void aBackupsForeignIdentityIsRestoredAsTheSubscribersOwn() {
+    Subscriber sound = subscribed("4477", "tel:+4477");
+    ShSubscription own = sound.imsData().subscriptions().getFirst();
+    var swollen =
+        new ShSubscription(
+            own.server(), "tel:" + "+4477".repeat(100), own.data(), "", own.expirySeconds());
+    Subscriber backedUp = sound.withImsData(new ImsData(null, 0, List.of(), List.of(swollen)));
+
+    Subscriber restored = SubscriberWrite.of(backedUp, null).toSubscriber(sound.imsi());
+
+    assertThat(restored.imsData().subscriptions()).containsExactly(own);
+  }
+
+  private static Subscriber subscribed(String number, String identity) {
+    return subscriber(
+        "{'msisdn': '%s', 'ims': {'subscriptions': [{'host': 'as', 'realm': 'ims', 'publicIdentity': '%s', 'data': 'scscf-name'}]}}"
+            .formatted(number, identity));
   }
 
   @Test

@@ -226,8 +226,7 @@ final class NodeProcess implements Service {
             .forEach(replica -> founded.add(replica.partition())));
   }
 
-  private CompletableFuture<Shard> replay(int index, Reactor reactor)
-      throws IOException {
+  private CompletableFuture<Shard> replay(int index, Reactor reactor) throws IOException {
     Folder folder = data.folder(index);
     folders.add(folder);
     Store store =

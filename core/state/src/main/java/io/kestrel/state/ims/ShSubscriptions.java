@@ -54,7 +54,7 @@ final class ShSubscriptions {
     }
 
     String identity(long msisdn) {
-      return uri.replace("+", "+" + Digits.unpack(msisdn));
+      return ShSubscription.identityOf(msisdn, uri);
     }
 
     static Subject decode(Decoder in) {

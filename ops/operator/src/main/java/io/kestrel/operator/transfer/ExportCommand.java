@@ -168,7 +168,8 @@ public final class ExportCommand extends ApiCommand {
                         Json.bytes(
                             new ImsRow(
                                 Digits.unpack(subscriber.imsi()),
-                                ImsDataSpec.of(subscriber.imsData()))));
+                                ImsDataSpec.of(
+                                    subscriber.imsData().forNumber(subscriber.msisdn())))));
                 target.out().write('\n');
                 written++;
               }

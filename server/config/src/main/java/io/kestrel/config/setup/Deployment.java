@@ -263,7 +263,10 @@ public final class Deployment {
       if (next.member(node.name()).isEmpty()) {
         if (!was.leaving()) {
           throw new ConfigException(
-              "this cluster file lacks " + node.name() + ", which was never marked as leaving" + advice);
+              "this cluster file lacks "
+                  + node.name()
+                  + ", which was never marked as leaving"
+                  + advice);
         }
       } else if (next.node(node.site(), node.id()).replacements() < was.replacements()) {
         throw new ConfigException(
