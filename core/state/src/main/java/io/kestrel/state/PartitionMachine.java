@@ -74,6 +74,7 @@ public final class PartitionMachine implements StateMachine<Answer> {
   public Answer apply(long index, Decoder in) {
     expectedUlrs = 0;
     Command command = begin(index, in);
+    state.subscribers.beginEntry(entry);
     state.notices.beginEntry(entry);
     state.eps.registrations.detachUnheeded(entry);
     dating.learn(entry, command);

@@ -1,5 +1,6 @@
 package io.kestrel.state.eps;
 
+import io.kestrel.protocol.ServingNode;
 import io.kestrel.codec.Encoder;
 import io.kestrel.protocol.Digits;
 import io.kestrel.protocol.FeedEvent.Kind;
@@ -56,8 +57,9 @@ final class FeedEvents {
   void putLocation(Encoder out, int row) {
     Activities seen = state.activities;
     boolean purged = state.subscribers.has(row, Flag.PURGED);
+    ServingNode mme = state.registrations.mme(row);
     FeedRecord.putLocation(
-        out, state.registrations.mme(row), purged, seen.device(row), seen.visit(row));
+        out, mme == null ? null : state.records.shown(row, mme), purged, seen.device(row), seen.visit(row));
   }
 
   private void record(long index, int row, Kind kind, long formerDevice) {

@@ -1,5 +1,6 @@
 package io.kestrel.state.eps;
 
+import org.agrona.collections.IntHashSet;
 import io.kestrel.codec.Encodable;
 import io.kestrel.codec.Encoder;
 import io.kestrel.protocol.Answer;
@@ -35,6 +36,10 @@ public final class FeedPage {
   private final long nowNanos;
   private final IntFunction<Answer.Page> backupOf;
   private final Encoder out = new Encoder(0);
+
+  /** A backup gets each row as it is now, so once is enough. */
+  private final IntHashSet copied = new IntHashSet();
+
   private boolean missed;
   private int scannedRows;
 
@@ -196,7 +201,9 @@ public final class FeedPage {
 
   private void addSubscriber(int row, long index) {
     if (scope == Scope.BACKUP) {
+      if (copied.add(row)) {
       add(index, Kind.ROW, table.imsi(row), backupOf.apply(row));
+}
     } else {
       Kind kind = table.has(row, Flag.PROVISIONED) ? Kind.CHANGED : Kind.DELETED;
       add(index, kind, table.imsi(row), body -> state.feed.putSubscriber(body, row));

@@ -246,7 +246,7 @@ public final class Records {
         withNotices ? state.activities.of(row) : Activity.NONE);
   }
 
-  private ServingNode shown(int row, ServingNode mme) {
+  ServingNode shown(int row, ServingNode mme) {
     return state.smsRegistrations.isConfirmed(row, mme) ? mme : mme.withSmsNumber(Digits.NONE);
   }
 

@@ -1,5 +1,6 @@
 package io.kestrel.state.notice;
 
+import java.util.function.LongConsumer;
 import io.kestrel.protocol.Digits;
 import io.kestrel.protocol.Hashes;
 import io.kestrel.protocol.Host;
@@ -73,8 +74,15 @@ public final class NoticeTable {
   private int freeRows;
   private int size;
 
+  private LongConsumer cutOffs = _ -> {};
+
   NoticeTable(Memory memory) {
     rows = new Rows(ROW_BYTES, memory);
+  }
+
+  /** The listener gets the IMSI of each withdrawal or update that begins or ends to be owed. */
+  public void watchCutOffs(LongConsumer listener) {
+    cutOffs = listener;
   }
 
   /** No row has this number, or a higher one. */
@@ -264,6 +272,7 @@ public final class NoticeTable {
     rows.putLong(row, ANSWER_INDEX, answerIndex);
     rows.putShort(row, KIND, kind.ordinal() | OWED | (insistent ? INSISTENT : 0));
     rows.putShort(row, FAILURES, 0);
+    onDebtChanged(row);
     if (kind.countsSilences()) {
       withdrawn.put(row, gone);
     }
@@ -298,7 +307,15 @@ public final class NoticeTable {
     }
   }
 
+  private void onDebtChanged(int row) {
+    Owed.Kind kind = kind(row);
+    if ((kind == Owed.Kind.WITHDRAWAL || kind == Owed.Kind.UPDATE) && isOwed(row)) {
+      cutOffs.accept(imsi(row));
+    }
+  }
+
   void clearDebt(int row) {
+    onDebtChanged(row);
     if (kind(row).countsSilences()) {
       withdrawn.remove(row);
     } else if (kind(row) == Owed.Kind.ALERT) {

@@ -121,13 +121,18 @@ public final class Journal {
    * {@link LastWrites} cannot serve for that, since late writes yield to it.
    */
   public void touch(Applying entry, int row) {
-    if (entry.since(Level.V7)) {
+    touch(entry, row, Level.V7);
+  }
+
+  /** The ring is this replica's own, but only entries of that level may leave a mark. */
+  void touch(Applying entry, int row, Level first) {
+    if (entry.since(first)) {
       touches.growTo(row / ROWS_A_MARK + 1);
       touches.putLong(row / ROWS_A_MARK, 0, entry.index());
-      Encoder out = begin(registrations, entry.index(), Kind.ROW, imsis.applyAsLong(row));
-      if (out != null) {
-        registrations.add(entry.index(), out);
-      }
+    }
+    Encoder out = begin(registrations, entry.index(), Kind.ROW, imsis.applyAsLong(row));
+    if (out != null) {
+      registrations.add(entry.index(), out);
     }
   }
 

@@ -1,5 +1,7 @@
 package io.kestrel.state.table;
 
+import io.kestrel.codec.Level;
+import org.jspecify.annotations.Nullable;
 import io.kestrel.codec.Decoder;
 import io.kestrel.protocol.Absence;
 import io.kestrel.protocol.Digits;
@@ -97,6 +99,9 @@ public final class SubscriberTable {
 
   private final Raises raises;
 
+  /** Null while a snapshot is being loaded. */
+  private @Nullable Applying applying;
+
   /** Hears how far an entry has moved a window that may have been in use. */
   public interface Raises {
     void onRaise(long imsi, long seqs, long index);
@@ -110,6 +115,32 @@ public final class SubscriberTable {
     lastWrites = new LastWrites(memory);
     journal = new Journal(memory, this::imsi);
     visits = new Rows(2 * Long.BYTES, memory);
+  }
+
+  public void beginEntry(Applying entry) {
+    applying = entry;
+  }
+
+  /** Another table has changed what a backup holds of this IMSI, which may have no row. */
+  public void onChanged(long imsi) {
+    int row = applying == null ? NO_ROW : index.find(imsi);
+    if (row != NO_ROW) {
+      touch(row);
+    }
+  }
+
+  /** Tables call it as they change a row, so that no rule has to remember the backup. */
+  public void touch(int row) {
+    if (applying != null) {
+      journal.touch(applying, row, Level.V8);
+    }
+  }
+
+  /** One that this entry has stamped, as a ULR does, reaches the backup by its own event. */
+  private void onRegistrationChanged(int row) {
+    if (applying != null && registeredIndex(row) != applying.index()) {
+      touch(row);
+    }
   }
 
   public int size() {
@@ -249,6 +280,7 @@ public final class SubscriberTable {
 
   public void setMme(int row, int id) {
     rows.put(row, MME, id);
+    onRegistrationChanged(row);
   }
 
   public int missingFeatures(int row) {
@@ -280,6 +312,7 @@ public final class SubscriberTable {
 
   public void setSmsDenied(int row, boolean denied) {
     rows.put(row, SMS_DENIED, denied ? 1 : 0);
+    onRegistrationChanged(row);
   }
 
   /** The {@link Absence} that was last reported: MNRR (TS 23.040 3.2.6). A new row has none. */

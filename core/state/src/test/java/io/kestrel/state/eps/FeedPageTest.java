@@ -1,9 +1,12 @@
 package io.kestrel.state.eps;
 
+import io.kestrel.protocol.Uncancelled;
+import java.util.HashSet;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.codec.Decoder;
 import io.kestrel.protocol.Digits;
+import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.Feed;
 import io.kestrel.protocol.Feed.Scope;
 import io.kestrel.protocol.FeedEvent;
@@ -173,12 +176,14 @@ class FeedPageTest {
           return now.imsi();
         }
         case FeedEvent.Location now -> {
-          putPlace(known, now.imsi(), nameOf(now.mme()), now.purged(), now.device());
+          putNode(known, now.imsi(), now.mme(), now.purged());
           return now.imsi();
         }
         case FeedEvent.Row row -> {
-          row.page().subscribers().forEach(one -> putRecord(known, one.subscriber(), boundSeq));
-          return row.page().subscribers().isEmpty() ? delete(row.imsi()) : row.imsi();
+          delete(row.imsi());
+          known.remove("debts of " + row.imsi());
+          putPage(known, row.page(), boundSeq);
+          return row.imsi();
         }
         case FeedEvent.ItemStored(Item item) -> known.put(item.ref(), item);
         case FeedEvent.ItemDeleted(Item.Ref item) -> known.remove(item);
@@ -199,6 +204,10 @@ class FeedPageTest {
     Map<Object, Object> truthOf(PartitionState state) {
       Map<Object, Object> truth = new HashMap<>();
       var all = new Provision.Scan(0, 0, Provision.Scan.MAX_ROWS, true, scope == Scope.BACKUP);
+      if (scope == Scope.BACKUP) {
+        putPage(truth, state.eps.records.scan(all, _ -> 0), state.epochs.boundFor(0));
+        return truth;
+      }
       for (SubscriberState one : state.eps.records.scan(all, _ -> 0).subscribers()) {
         putRecord(truth, one.subscriber(), state.epochs.boundFor(0));
         if (scope != Scope.PROVISIONING) {
@@ -206,10 +215,26 @@ class FeedPageTest {
           putPlace(truth, one.subscriber().imsi(), mme, one.purged(), one.activity().device());
         }
       }
-      if (scope != Scope.BACKUP) {
-        putItems(truth, state);
-      }
+      putItems(truth, state);
       return truth;
+    }
+
+    /** All that a backup holds of these rows. */
+    void putPage(Map<Object, Object> into, Answer.Page page, long boundSeq) {
+      for (SubscriberState one : page.subscribers()) {
+        putRecord(into, one.subscriber(), boundSeq);
+        putNode(into, one.subscriber().imsi(), one.servingNode(), one.purged());
+      }
+      page.deleted().forEach(one -> into.put(one.imsi(), one.seq() - boundSeq));
+      Map<String, Set<Long>> debts = new HashMap<>();
+      for (Uncancelled owed : page.uncancelled()) {
+        owed.imsis().forEach(imsi -> debts.computeIfAbsent("debts of " + imsi, _ -> new HashSet<>()).add(owed.mme().key()));
+      }
+      into.putAll(debts);
+    }
+
+    void putNode(Map<Object, Object> into, long imsi, List<ServingNode> mme, boolean purged) {
+      into.compute("MME of " + imsi, (_, _) -> mme.isEmpty() ? null : List.of(mme, purged));
     }
 
     void putRecord(Map<Object, Object> into, Subscriber subscriber, long boundSeq) {

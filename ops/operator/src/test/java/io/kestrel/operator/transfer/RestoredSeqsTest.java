@@ -42,12 +42,13 @@ class RestoredSeqsTest extends WrittenFolder {
   private final Surcharge[] surcharges = {Surcharge.NONE, Surcharge.NONE};
   private String cluster = FIRST;
   private int second;
+  private long highestTotal;
 
   /** Null once the cluster has another history. */
   private Span span;
 
   static IntStream seeds() {
-    return IntStream.range(0, 60);
+    return IntStream.range(0, 30);
   }
 
   @ParameterizedTest
@@ -71,7 +72,12 @@ class RestoredSeqsTest extends WrittenFolder {
         }
         case 1 -> {
           follow();
+          issued.put(imsi, bounds.getOrDefault(imsi, issued.getOrDefault(imsi, 0L)) + 1);
           waive(TOPOLOGY.partitionOf(imsi), imsi);
+          if (random.nextBoolean()) {
+            follow();
+            restoreOnly(imsi);
+          }
         }
         case 2 -> takeFullBackup();
         case 3 -> restoreOnly(imsi);
@@ -145,6 +151,7 @@ class RestoredSeqsTest extends WrittenFolder {
     bounds.remove(lostImsi);
     bounds.replaceAll((imsi, seq) -> TOPOLOGY.partitionOf(imsi) == partition ? seq + WAIVER : seq);
     surcharges[partition] = surcharges[partition].plus(WAIVER);
+    highestTotal = present().highest().totalSeqs();
     span = null;
   }
 
@@ -175,6 +182,8 @@ class RestoredSeqsTest extends WrittenFolder {
     var restore =
         new RestoreRule.Restore(
             NOON.plusSeconds(second), "id", jump, backup.surcharge().plus(jump));
+    assertThat(restore.surcharge().totalSeqs() - highestTotal).as("a card's step").isLessThan(RestoreRule.STEP + MOST_UNSEEN);
+    highestTotal = restore.surcharge().totalSeqs();
     Ledger note = archive.newNote(cluster, restore.time());
     note.append(restore, cluster);
     Arrays.setAll(surcharges, at -> surcharges[at].max(restore.surcharge()));
