@@ -51,20 +51,78 @@ public sealed interface Maintenance extends Request {
    *
    * @param indexes the last entry of each partition; none if no backup follows any more
    * @param ageNanos of the last state to which it can be restored
+   * @param follower as in {@link Cover}, or 0 for one that the logs do not name
    */
-  record BackedUp(List<Long> indexes, long ageNanos) implements Maintenance {
+  record BackedUp(List<Long> indexes, long ageNanos, int follower) implements Maintenance {
+    private static final int FOLLOWER = 1;
+
     @Override
     public Operation operation() {
       return Operation.BACKED_UP;
     }
 
     static BackedUp decode(Decoder in) {
-      return new BackedUp(in.getAll(Decoder::getVarLong), in.getLong());
+      return new BackedUp(in.getAll(Decoder::getVarLong), in.getLong(), (int) in.getAdded(FOLLOWER, 0));
     }
 
     @Override
     public void encode(Encoder out) {
-      operation().begin(out).putAll(indexes, out::putVarLong).putLong(ageNanos);
+      operation().begin(out).putAll(indexes, out::putVarLong).putLong(ageNanos).putAdded(FOLLOWER, follower, 0);
+    }
+  }
+
+  /**
+   * Logs how far a continuous backup has stored a partition. From level 8 on. Answered with {@link
+   * Answer.Done}, or refused as a conflict if too many others follow.
+   *
+   * @param follower the id of its folder, which is positive
+   */
+  record Cover(int partition, int follower, FeedPosition stored) implements Maintenance, Partitioned, CommonChange {
+    public static final int MAX_FOLLOWERS = 64;
+
+    @Override
+    public Operation operation() {
+      return Operation.COVER;
+    }
+
+    @Override
+    public Level level() {
+      return Level.V8;
+    }
+
+    static Cover decode(Decoder in) {
+      return new Cover(in.getShort(), in.getInt(), FeedPosition.decode(in));
+    }
+
+    @Override
+    public void encode(Encoder out) {
+      operation().begin(out).putShort(partition).putInt(follower).put(stored);
+    }
+  }
+
+  /** Undoes a follower's {@link Cover}, or with 0 everyone's. Answered with {@link Answer.Done}. */
+  record EndCover(int partition, int follower) implements Maintenance, Partitioned, CommonChange {
+    public boolean names(int other) {
+      return follower == 0 || follower == other;
+    }
+
+    @Override
+    public Operation operation() {
+      return Operation.END_COVER;
+    }
+
+    @Override
+    public Level level() {
+      return Level.V8;
+    }
+
+    static EndCover decode(Decoder in) {
+      return new EndCover(in.getShort(), in.getInt());
+    }
+
+    @Override
+    public void encode(Encoder out) {
+      operation().begin(out).putShort(partition).putInt(follower);
     }
   }
 

@@ -55,6 +55,8 @@ public sealed interface Request extends Encodable
           Maintenance.EndSuspicion,
           Maintenance.RaiseSurcharge,
           Maintenance.EndSurcharge,
+          Maintenance.Cover,
+          Maintenance.EndCover,
           Maintenance.EndDoubt,
           Maintenance.GetSurcharge,
           Maintenance.GetTokens,
@@ -76,6 +78,8 @@ public sealed interface Request extends Encodable
   sealed interface CommonChange extends Change
       permits Provision.ClaimNumber,
           Maintenance.ReplaceTokens,
+          Maintenance.Cover,
+          Maintenance.EndCover,
           Maintenance.EndDoubt,
           Maintenance.Drain,
           Maintenance.RaiseSurcharge,

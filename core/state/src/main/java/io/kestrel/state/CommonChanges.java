@@ -1,5 +1,6 @@
 package io.kestrel.state;
 
+import io.kestrel.protocol.FeedPosition;
 import io.kestrel.codec.Decoder;
 import io.kestrel.codec.Encoder;
 import io.kestrel.codec.Level;
@@ -23,6 +24,10 @@ final class CommonChanges {
       }
       case Maintenance.RaiseSurcharge raise ->
           state.epochs.raiseSurcharge(raise.least(), raise.liftsStored());
+      case Maintenance.Cover report -> {
+        return state.subscribers.coverage.cover(report);
+      }
+      case Maintenance.EndCover end -> state.subscribers.coverage.end(end);
       case Maintenance.EndDoubt end -> state.numbers.endDoubt(end.mark());
       case Maintenance.ReplaceTokens(TokenList next) -> {
         if (next.version() != state.tokens.version() + 1) {
@@ -55,6 +60,14 @@ final class CommonChanges {
               .putShort(raise.partition())
               .put(raise.least())
               .putBoolean(raise.liftsStored());
+      case Maintenance.Cover(int partition, int follower, FeedPosition stored) -> {
+        level.require(Level.V8);
+        yield out.putByte(97).putShort(partition).putInt(follower).put(stored);
+      }
+      case Maintenance.EndCover(int partition, int follower) -> {
+        level.require(Level.V8);
+        yield out.putByte(98).putShort(partition).putInt(follower);
+      }
       case Maintenance.EndDoubt end -> {
         level.require(Level.V7);
         yield out.putByte(85).putShort(end.partition()).putLong(end.mark());
@@ -77,6 +90,8 @@ final class CommonChanges {
       case 61 -> new Maintenance.EndSurcharge(in.getShort());
       case 85 -> new Maintenance.EndDoubt(in.getShort(), in.getLong());
       case 87 -> new Maintenance.ReplaceTokens(TokenList.decode(in));
+      case 97 -> new Maintenance.Cover(in.getShort(), in.getInt(), FeedPosition.decode(in));
+      case 98 -> new Maintenance.EndCover(in.getShort(), in.getInt());
       default -> null;
     };
   }

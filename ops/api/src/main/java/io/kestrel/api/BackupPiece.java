@@ -9,6 +9,9 @@ package io.kestrel.api;
 public record BackupPiece(byte[] sealed, String cursor, boolean whole) {
   public static final String PATH = "/v1/backup/changes";
 
+  /** The header with the id of the caller's folder. An agent of release 0.8.0 ignores it. */
+  public static final String FOLLOWER = "Hss-Follower";
+
   /** What a follower needs before it takes a full backup. */
   public record Start(String cluster, String cursor) {
     public static final String PATH = "/v1/backup/cursor";

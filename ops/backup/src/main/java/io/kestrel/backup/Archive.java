@@ -1,5 +1,6 @@
 package io.kestrel.backup;
 
+import java.util.concurrent.ThreadLocalRandom;
 import io.kestrel.backup.RestoreRule.Restore;
 import java.io.Closeable;
 import java.io.IOException;
@@ -52,6 +53,16 @@ public final class Archive {
       }
     }
     return channel;
+  }
+
+  /** The number by which a cluster knows this folder's follower. Call it under the lock. */
+  public String followerId() throws IOException {
+    Path file = folder.resolve("follower");
+    if (Files.notExists(file) || Files.size(file) == 0) {
+      int drawn = ThreadLocalRandom.current().nextInt(100_000_000, 1_000_000_000);
+      Files.writeString(file, drawn + "\n", StandardOpenOption.CREATE, StandardOpenOption.SYNC);
+    }
+    return Files.readString(file).strip();
   }
 
   /** Those that have their full backup, oldest first. */

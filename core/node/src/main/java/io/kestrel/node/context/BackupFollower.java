@@ -1,5 +1,7 @@
 package io.kestrel.node.context;
 
+import io.kestrel.state.table.Coverage;
+import static io.kestrel.state.table.Coverage.FAR_SEQS;
 import io.kestrel.protocol.Counter;
 import io.kestrel.protocol.Maintenance;
 import io.kestrel.protocol.Topology;
@@ -14,15 +16,13 @@ import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What a shard has heard of a continuous backup since it started, and the cards that wait for it. A
- * restore passes only SEQs near those that the backup has, so a card that was raised far gets no
- * vector until the backup has that too.
+ * What a shard has heard of continuous backups since it started.
+ *
+ * <p>The logs name each follower, and their {@link Coverage} holds its cards back. That leaves out a
+ * cluster at level 7, and a follower of release 0.8.0. For those, this holds a far card for a second.
  */
 public final class BackupFollower {
   public static final long PATIENCE_NANOS = 1_000_000_000;
-
-  /** Above a resynchronisation's usual lead. With a waiver, it still fits a restore's 2^25. */
-  private static final long FAR_SEQS = 3 << 22;
 
   /** Each edit of a restored subscriber raises it a little, which is not worth remembering. */
   private static final long TRIFLING_SEQS = 1 << 20;
@@ -36,7 +36,10 @@ public final class BackupFollower {
   /** By partition, the last far raise whose card has stopped waiting. */
   private final Map<Integer, Long> overdue = new HashMap<>();
 
-  /** Null while no backup follows. */
+  /** By the id of a follower that the logs name, the time of the last state that it has. */
+  private final Map<Integer, Long> storedNanos = new HashMap<>();
+
+  /** Null while no other backup follows. */
   private @Nullable Topology topology;
 
   private long currentNanos;
@@ -47,14 +50,21 @@ public final class BackupFollower {
 
   public void onReport(Maintenance.BackedUp report, Topology ofCluster) {
     List<Long> indexes = report.indexes();
-    if (indexes.size() != ofCluster.partitions()) {
+    // While it takes a full backup, a follower reports for two sets of files.
+    long reportedNanos = clock.getAsLong() - report.ageNanos();
+    boolean ends = indexes.size() != ofCluster.partitions();
+    // A follower that has just got a name is taken for the one that had none.
+    if (ends || (report.follower() != 0 && !storedNanos.containsKey(report.follower()))) {
       topology = null;
       raises.clear();
       overdue.clear();
+    }
+    if (report.follower() != 0) {
+      storedNanos.merge(report.follower(), reportedNanos, (was, now) -> now - was > 0 ? now : was);
+    }
+    if (ends || report.follower() != 0) {
       return;
     }
-    // While it takes a full backup, a follower reports for two sets of files.
-    long reportedNanos = clock.getAsLong() - report.ageNanos();
     if (topology == null || reportedNanos - currentNanos > 0) {
       currentNanos = reportedNanos;
     }
@@ -84,14 +94,29 @@ public final class BackupFollower {
     }
   }
 
-  Stream<Counter> counters() {
-    return topology == null
-        ? Stream.empty()
-        : Stream.of(
-            new Counter(
-                "backup_age_seconds",
-                TimeUnit.NANOSECONDS.toSeconds(clock.getAsLong() - currentNanos)),
-            new Counter("replicas_beyond_backup", overdue.size()));
+  /** {@code logged} has that of each replica. */
+  public List<Counter> counters(List<Coverage> logged) {
+    List<Integer> named = logged.stream().flatMap(each -> each.followers().stream()).distinct().toList();
+    if (topology == null && named.isEmpty()) {
+      return List.of();
+    }
+    int oldest = 0;
+    long ageNanos = topology == null ? -1 : clock.getAsLong() - currentNanos;
+    for (int follower : named) {
+      Long stored = storedNanos.get(follower);
+      long ownNanos = stored == null ? Long.MAX_VALUE : clock.getAsLong() - stored;
+      if (ownNanos > ageNanos) {
+        oldest = follower;
+        ageNanos = ownNanos;
+      }
+    }
+    long beyond = ageNanos > PATIENCE_NANOS ? logged.stream().filter(Coverage::hasFarCards).count() : 0;
+    return List.of(
+        ageNanos == Long.MAX_VALUE
+            ? new Counter("backup_unheard", 1)
+            : new Counter("backup_age_seconds", TimeUnit.NANOSECONDS.toSeconds(ageNanos)),
+        new Counter("backup_follower_id", oldest),
+        new Counter("replicas_beyond_backup", overdue.size() + beyond));
   }
 
   private boolean expire(long imsi, Raise raise) {

@@ -87,11 +87,9 @@ public final class Context {
   }
 
   public List<Counter> counters() {
-    return Stream.of(
+    return Stream.concat(
             Arrays.stream(Stat.values()).map(stat -> total(stat, stats)),
-            Arrays.stream(Environment.Event.values()).map(event -> total(event, events)),
-            follower.counters())
-        .flatMap(some -> some)
+            Arrays.stream(Environment.Event.values()).map(event -> total(event, events)))
         .toList();
   }
 

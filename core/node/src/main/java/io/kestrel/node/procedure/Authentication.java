@@ -93,6 +93,13 @@ public final class Authentication {
     return anotherSiteRuns.getAsBoolean() && !log.state().epochs.isNew(waiver.getAsLong());
   }
 
+  /** Whether a restore from a continuous backup could repeat the card's next SQNs. */
+  boolean awaitsBackup(long imsi) {
+    SubscriberTable table = log.state().subscribers;
+    return context.follower.awaits(imsi)
+        || (table.coverage.hasFarCards() && table.coverage.isFar(table.find(imsi)));
+  }
+
   /** Leaves an AIR to another site. The lane opens all the same, since a split may follow. */
   void sendOn(Consumer<Answer> reply) {
     if (!lane.isOpen()) {
@@ -111,10 +118,14 @@ public final class Authentication {
     }
     for (int left = farAhead.size(); left > 0; left--) {
       Call call = farAhead.remove();
-      if (context.follower.awaits(call.request.imsi())) {
+      if (!awaitsBackup(call.request.imsi())) {
+        if (waiting.remove(call)) {
+          retry(call);
+        }
+      } else if (context.nanosSince(call.arrivedNanos) <= BackupFollower.PATIENCE_NANOS) {
         farAhead.add(call);
       } else if (waiting.remove(call)) {
-        retry(call);
+        refuse(call);
       }
     }
     while (!heldSteps.isEmpty() && isDue(heldSteps.element())) {
@@ -139,7 +150,7 @@ public final class Authentication {
       await(call, () -> askOwner(call));
     } else if (state.eps.profileOf(row).apns().isEmpty()) {
       call.reply.accept(Refusal.NO_EPS_SUBSCRIPTION.answer());
-    } else if (context.follower.awaits(call.request.imsi())) {
+    } else if (awaitsBackup(call.request.imsi())) {
       await(call, () -> farAhead.add(call));
     } else if (lane.isOpen()) {
       issue(call, state, row);

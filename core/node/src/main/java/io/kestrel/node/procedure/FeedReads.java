@@ -1,5 +1,7 @@
 package io.kestrel.node.procedure;
 
+import io.kestrel.state.table.SubscriberTable;
+import io.kestrel.protocol.Maintenance;
 import io.kestrel.codec.Level;
 import io.kestrel.node.context.Context;
 import io.kestrel.protocol.Answer;
@@ -44,6 +46,14 @@ final class FeedReads implements Journal.Clock {
             nowNanos(),
             row -> scan.apply(new Provision.Scan(read.partition(), row, 1, true, true)))
         .build(log.replica.foundingId());
+  }
+
+  /** An index of a history that was lost says nothing of this one's entries. */
+  boolean isNews(Maintenance.Cover report) {
+    SubscriberTable table = log.state().subscribers;
+    return report.stored().history() == table.journal.history(log.replica.foundingId())
+        && report.stored().index() <= log.appliedIndex()
+        && table.coverage.isNews(report);
   }
 
   @Override

@@ -122,12 +122,13 @@ public final class Procedures {
               mar.scscf(),
               arrivedNanos,
               done -> imsAuthentication.serve(mar, arrivedNanos, done),
-              vector -> onceBackedUp(mar.key(), () -> reply.accept(vector)));
+              vector -> onceBackedUp(mar.key(), vector, reply));
       case ImsRequest.Assign sar ->
           assign(sar.via(routes.applyAsLong(sar.connection())), arrivedNanos, reply);
       case Request.RegisteredElsewhere ulr -> depart(ulr, arrivedNanos, reply);
       case Request.NoteDenial note when !log.state().eps.activities.isNews(note) ->
           reply.accept(Answer.DONE);
+      case Maintenance.Cover report -> cover(report, arrivedNanos, reply);
       case Request.Change change -> change(change, arrivedNanos, reply);
       case Maintenance.GetStatus _,
           Maintenance.BackedUp _,
@@ -365,11 +366,32 @@ public final class Procedures {
         || context.nanosSince(appliedNanos) >= context.timings.electionNanos();
   }
 
-  private void onceBackedUp(long imsi, Runnable answer) {
-    if (context.follower.awaits(imsi)) {
-      hold(BackupFollower.PATIENCE_NANOS, () -> !context.follower.awaits(imsi), answer);
+  /** Only a current copy can tell that a new follower's position is of this history. */
+  private void cover(Maintenance.Cover report, long arrivedNanos, Consumer<Answer> reply) {
+    if (!log.state().subscribers.coverage.isNews(report)) {
+      reply.accept(Answer.DONE);
+      return;
+    }
+    log.query(
+        arrivedNanos,
+        current -> {
+          if (current && feed.isNews(report)) {
+            change(report, arrivedNanos, reply);
+          } else {
+            reply.accept(current ? Answer.DONE : Refusal.BUSY.answer());
+          }
+        });
+  }
+
+  private void onceBackedUp(long imsi, Answer vector, Consumer<Answer> reply) {
+    BooleanSupplier covered = () -> !authentication.awaitsBackup(imsi);
+    if (covered.getAsBoolean()) {
+      reply.accept(vector);
     } else {
-      answer.run();
+      hold(
+          BackupFollower.PATIENCE_NANOS,
+          covered,
+          () -> reply.accept(covered.getAsBoolean() ? vector : Refusal.VECTORS_UNAVAILABLE.answer()));
     }
   }
 

@@ -31,6 +31,8 @@ public sealed interface Command {
           || request instanceof Provision.PutProfile
           || request instanceof Provision.DeleteProfile
           || request instanceof ImsRequest.Challenge // It may raise an offset.
+          || request instanceof Maintenance.Cover
+          || request instanceof Maintenance.EndCover
           || request instanceof Maintenance.RaiseSurcharge;
     }
   }

@@ -217,6 +217,7 @@ public final class EpsPart implements Part<Request.EpsChange>, EpsAccess {
       chunks.addRows(StnSrs.CHUNK, stnSrs.table.rows);
       activities.save(chunks);
       subscribers.journal.save(chunks);
+      subscribers.coverage.save(chunks);
     }
   }
 
@@ -246,7 +247,7 @@ public final class EpsPart implements Part<Request.EpsChange>, EpsAccess {
       default -> {
         return cards.load(kind, in)
             || activities.load(kind, in)
-            || subscribers.journal.load(kind, in);
+            || subscribers.journal.load(kind, in) || subscribers.coverage.load(kind, in);
       }
     }
     return true;
@@ -290,6 +291,7 @@ public final class EpsPart implements Part<Request.EpsChange>, EpsAccess {
     stnSrs.table.close();
     activities.close();
     subscribers.journal.close();
+    subscribers.coverage.close();
     plans.wideIds.close();
   }
 

@@ -64,7 +64,7 @@ public final class FeedPage {
 
   /** {@code foundingId} tells this cluster's log from another's. */
   public Feed.Changes build(long foundingId) {
-    int history = (int) Hashes.mix(foundingId + journal.lossMark()) | 1;
+    int history = journal.history(foundingId);
     FeedPosition from = read.from();
     if (from.history() == FeedPosition.NO_HISTORY) {
       from = new FeedPosition(history, from.equals(FeedPosition.NOW) ? appliedIndex : from.index());

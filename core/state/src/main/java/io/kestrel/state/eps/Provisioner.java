@@ -1,5 +1,6 @@
 package io.kestrel.state.eps;
 
+import io.kestrel.protocol.ImsData;
 import static io.kestrel.codec.Level.V5;
 import static io.kestrel.codec.Level.V6;
 import static io.kestrel.codec.Level.V7;
@@ -94,7 +95,9 @@ final class Provisioner {
     if (request.routedAway()) {
       state.unlocated.onCopied(row, created);
     }
-    table.raiseOffset(entry, row, state.epochs.offsetAfter(wanted.seq()));
+    // Only a restore raises a SEQ while it replaces all of the IMS's data.
+    boolean restores = wanted.imsData() != null && wanted.imsData().extent() == ImsData.Extent.ALL;
+    raise(entry, row, wanted.seq(), restores);
     noteWrite(entry, row, request.date());
     boolean rekeyed = table.keysFingerprint(row) != formerKeys;
     Event ofKeys = rekeyed ? Event.KEYS_REPLACED : Event.KEYS_WRITTEN;
@@ -157,8 +160,14 @@ final class Provisioner {
     } else {
       table.raiseVersion(row);
     }
-    table.raiseOffset(row, state.epochs.offsetAfter(request.usedSeq()));
+    raise(entry, row, request.usedSeq(), true);
     return Answer.DONE;
+  }
+
+  /** A restore's jump is in its note, so it holds no card back while a follower is away. */
+  private void raise(Applying entry, int row, long usedSeq, boolean restores) {
+    long jumpSeqs = restores ? state.epochs.surcharge().totalSeqs() : 0;
+    state.subscribers.raiseOffset(entry, row, state.epochs.offsetAfter(usedSeq), jumpSeqs);
   }
 
   private Answer remove(Applying entry, Provision.Delete request) {

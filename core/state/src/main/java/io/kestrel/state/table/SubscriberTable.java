@@ -85,6 +85,7 @@ public final class SubscriberTable {
   public final Extras extras;
   public final LastWrites lastWrites;
   public final Journal journal;
+  public final Coverage coverage;
 
   /**
    * Two longs for each row, which a ULR writes. They lie apart, so that no AIR or SRR fetches them.
@@ -114,6 +115,7 @@ public final class SubscriberTable {
     extras = new Extras(memory);
     lastWrites = new LastWrites(memory);
     journal = new Journal(memory, this::imsi);
+    coverage = new Coverage(memory);
     visits = new Rows(2 * Long.BYTES, memory);
   }
 
@@ -208,8 +210,15 @@ public final class SubscriberTable {
 
   /** For a raise that can be of any size. */
   public void raiseOffset(Applying entry, int row, long offset) {
+    raiseOffset(entry, row, offset, 0);
+  }
+
+  /** A later restore passes {@code jumpSeqs} of it even if no follower stores the row. */
+  public void raiseOffset(Applying entry, int row, long offset, long jumpSeqs) {
     if (hasOffset(row)) {
-      raises.onRaise(imsi(row), offset - offset(row), entry.index());
+      long seqs = offset - offset(row) - jumpSeqs;
+      raises.onRaise(imsi(row), seqs, entry.index());
+      coverage.onRaise(row, seqs, entry.index());
     }
     raiseOffset(row, offset);
   }

@@ -1,5 +1,6 @@
 package io.kestrel.state.eps;
 
+import io.kestrel.protocol.FeedPosition;
 import io.kestrel.codec.Level;
 import io.kestrel.protocol.Absence;
 import io.kestrel.protocol.AccessToken;
@@ -242,6 +243,12 @@ final class RandomCommands {
       case 9 -> new Maintenance.ShareHsses(someOf(hosts("old1", "old2")));
       case 10 -> new Maintenance.Drain(0, site(), random.nextBoolean());
       case 11 -> new Maintenance.EndSurcharge(0);
+      case 14 ->
+          !state.level().atLeast(Level.V8)
+              ? new Provision.PutProfile(0, profile())
+              : rarely()
+                  ? new Maintenance.EndCover(0, random.nextInt(3))
+                  : new Maintenance.Cover(0, random.nextInt(1, 3), new FeedPosition(1, random.nextInt(600)));
       case 13 ->
           hasTariffs()
               ? new Maintenance.Locate(

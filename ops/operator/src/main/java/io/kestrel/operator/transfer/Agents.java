@@ -1,5 +1,6 @@
 package io.kestrel.operator.transfer;
 
+import io.kestrel.api.BackupPiece;
 import io.kestrel.api.AdminClient;
 import io.kestrel.api.ApiException;
 import java.time.Duration;
@@ -19,10 +20,12 @@ final class Agents {
   private static final Duration PAUSE = Duration.ofSeconds(1);
 
   private final List<AdminClient> all;
+  private final String followerId;
   private final Consumer<String> warnings;
   private volatile int chosen;
 
-  Agents(List<AdminClient> all, Consumer<String> warnings) {
+  Agents(List<AdminClient> all, String followerId, Consumer<String> warnings) {
+    this.followerId = followerId;
     this.all = all;
     this.warnings = warnings;
   }
@@ -41,7 +44,7 @@ final class Agents {
   <T> T get(String path, Class<T> type) throws InterruptedException {
     for (int failures = 0; ; failures++) {
       AdminClient agent = current();
-      var call = new FutureTask<>(() -> agent.call("GET", path, null, type));
+      var call = new FutureTask<>(() -> agent.call("GET", path, null, type, BackupPiece.FOLLOWER, followerId));
       Thread.startVirtualThread(call);
       String reason;
       try {

@@ -84,13 +84,13 @@ public final class BackupCommand extends ApiCommand {
     if (Files.isRegularFile(file)) {
       throw ApiException.invalid("--follow needs a folder, and " + file + " is a file");
     }
-    var agents = new Agents(connection.openAll(others), this::warn);
+    List<AdminClient> agents = connection.openAll(others);
     Folders.createPrivate(file);
     var archive = new Archive(file);
     try (var _ = archive.lock()) {
       new Follower(
               archive,
-              agents,
+              new Agents(agents, archive.followerId(), this::warn),
               Objects.requireNonNullElse(fullEvery, Duration.ofDays(1)),
               Objects.requireNonNullElse(keep, Duration.ofDays(7)),
               this::warn)

@@ -1,5 +1,6 @@
 package io.kestrel.admin.operate;
 
+import io.kestrel.admin.cluster.Caller;
 import io.javalin.http.Context;
 import io.kestrel.admin.cluster.Cluster;
 import io.kestrel.admin.cluster.Rounds;
@@ -44,15 +45,17 @@ public final class FollowRoutes {
    * @param catalogue a hash of the partitions' digests
    * @param wholeMillis the time of the last piece at which a restore may stop
    * @param baselines a hash of the last that a piece has stated, or 0
+   * @param follower the id that the logs have been given, or 0
    */
   private record Cursor(
       List<FeedPosition> positions,
       List<Long> firstBounds,
       long catalogue,
       long wholeMillis,
-      long baselines)
+      long baselines, int follower)
       implements Encodable {
     private static final int BASELINES = 1;
+    private static final int FOLLOWER = 2;
 
     static Cursor decode(Decoder in) {
       return new Cursor(
@@ -60,7 +63,7 @@ public final class FollowRoutes {
           in.getAll(Decoder::getVarLong),
           in.getLong(),
           in.getLong(),
-          in.getAdded(BASELINES, 0));
+          in.getAdded(BASELINES, 0), (int) in.getAdded(FOLLOWER, 0));
     }
 
     @Override
@@ -69,21 +72,23 @@ public final class FollowRoutes {
           .putAll(firstBounds, out::putVarLong)
           .putLong(catalogue)
           .putLong(wholeMillis)
-          .putAdded(BASELINES, baselines, 0);
+          .putAdded(BASELINES, baselines, 0).putAdded(FOLLOWER, follower, 0);
     }
   }
 
   private final Cluster cluster;
+  private final FollowerReports reports;
   private final Supplier<Optional<Path>> publicKey;
 
   public FollowRoutes(Cluster cluster, Supplier<Optional<Path>> publicKey) {
     this.cluster = cluster;
+    reports = new FollowerReports(cluster);
     this.publicKey = publicKey;
   }
 
   public void start(Context http) {
     Round now = Rounds.from(cluster, null).next();
-    var cursor = new Cursor(now.next(), boundsOf(now), 0, System.currentTimeMillis(), 0);
+    var cursor = new Cursor(now.next(), boundsOf(now), 0, System.currentTimeMillis(), 0, 0);
     http.json(new BackupPiece.Start(SqnMark.idOf(cluster), Rounds.text(cursor)));
   }
 
@@ -96,7 +101,11 @@ public final class FollowRoutes {
     }
     Rounds rounds = Rounds.at(cluster, from.positions);
     long ageMillis = Math.clamp(System.currentTimeMillis() - from.wholeMillis, 0, MAX_AGE_MILLIS);
-    report(from.positions.stream().map(FeedPosition::index).toList(), ageMillis);
+    int follower = reports.idOf(http.header(BackupPiece.FOLLOWER));
+    if (follower != from.follower) {
+      reports.enrol(follower, from.positions);
+    }
+    reports.report(follower, from.positions, ageMillis);
     Thread.sleep(Math.max(0, PERIOD_MILLIS - ageMillis));
 
     Round round = rounds.next();
@@ -129,26 +138,14 @@ public final class FollowRoutes {
             from.firstBounds,
             catalogue,
             round.whole() ? now.toEpochMilli() : from.wholeMillis,
-            baselines);
+            baselines, follower);
     http.json(new BackupPiece(sealed.toByteArray(), Rounds.text(next), round.whole()));
   }
 
   public void end(Context http) {
     cluster.require(Level.V7, "A continuous backup");
-    cluster.runAll(toEveryShard(new Maintenance.BackedUp(List.of(), 0)));
+    reports.end(new Caller(http), reports.idOf(http.queryParam("follower")));
     http.json(Map.of("following", false));
-  }
-
-  /** It waits for no answer, so that no slow shard holds the backup up. */
-  private void report(List<Long> indexes, long ageMillis) {
-    var report = new Maintenance.BackedUp(indexes, TimeUnit.MILLISECONDS.toNanos(ageMillis));
-    cluster.reactor().execute(() -> toEveryShard(report).forEach(call -> call.start(_ -> {})));
-  }
-
-  private List<Cluster.Operation> toEveryShard(Request request) {
-    return cluster.topology().endpoints().stream()
-        .map(shard -> cluster.callShard(shard, request))
-        .toList();
   }
 
   private static List<Long> boundsOf(Round round) {

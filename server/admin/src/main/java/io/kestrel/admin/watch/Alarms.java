@@ -1,5 +1,6 @@
 package io.kestrel.admin.watch;
 
+import java.util.Comparator;
 import static io.kestrel.protocol.ReplicaStatus.RESTART_EPOCHS;
 
 import io.kestrel.api.ClusterStatus;
@@ -157,18 +158,23 @@ final class Alarms {
 
   private void checkBackup(List<Site> sites) {
     // A shard that is cut off hears no follower, so the youngest report counts.
-    long ageSeconds =
-        sites.stream()
-            .flatMap(site -> site.shards().stream())
-            .map(shard -> shard.counters().get("backup_age_seconds"))
-            .filter(Objects::nonNull)
-            .min(Long::compare)
-            .orElse(0L);
-    raiseIf(
-        ageSeconds > MAX_BACKUP_AGE_SECONDS,
-        Kind.BACKUP_BEHIND,
-        "",
-        "the continuous backup is " + ageSeconds + " s old");
+    // One that has not heard a follower since its start has no age, and comes last.
+    sites.stream()
+        .flatMap(site -> site.shards().stream())
+        .map(shard -> shard.counters())
+        .filter(counters -> counters.containsKey("replicas_beyond_backup"))
+        .min(Comparator.comparing(counters -> counters.getOrDefault("backup_age_seconds", Long.MAX_VALUE)))
+        .ifPresent(counters -> {
+          Long ageSeconds = counters.get("backup_age_seconds");
+          long follower = counters.getOrDefault("backup_follower_id", 0L);
+          raiseIf(
+              ageSeconds == null || ageSeconds > MAX_BACKUP_AGE_SECONDS,
+              Kind.BACKUP_BEHIND,
+              "",
+              "the continuous backup"
+                  + (follower == 0 ? "" : " of follower " + follower)
+                  + (ageSeconds == null ? " has not been heard since the nodes started" : " is " + ageSeconds + " s old"));
+        });
     raiseIf(
         anyShardHas(sites, "replicas_beyond_backup"),
         Kind.SQNS_BEYOND_BACKUP,

@@ -1,5 +1,11 @@
 package io.kestrel.simulator.traps;
 
+import io.kestrel.check.TestSubscribers;
+import io.kestrel.protocol.ImsData;
+import io.kestrel.protocol.Provision;
+import io.kestrel.protocol.Digits;
+import io.kestrel.protocol.Subscriber;
+import io.kestrel.protocol.Surcharge;
 import static io.kestrel.simulator.traps.Story.A;
 import static io.kestrel.simulator.traps.Story.B;
 import static io.kestrel.simulator.traps.Story.C;
@@ -25,7 +31,7 @@ class FarRaiseTest {
   void everyVectorLiesWithinTheJumpOfWhatTheFollowerHas() {
     Story.tell(s -> {
       Card card = new Card(s, 1).put(0);
-      var follower = new Follower(s);
+      var follower = new Follower(s, 1);
       long seq = 0;
       for (int site : List.of(A, B, C)) {
         s.runUpTo(500);
@@ -40,10 +46,10 @@ class FarRaiseTest {
   }
 
   @Test
-  void aFollowerThatHasStoppedHoldsACardUpForASecond() {
+  void aFollowerWithoutANameThatHasStoppedHoldsACardUpForASecond() {
     Story.tell(s -> {
       Card card = new Card(s, 1).put(0);
-      var follower = new Follower(s);
+      var follower = new Follower(s, 0);
       follower.running = false;
       s.run(1000);
       card.put(2 * RESTORE_JUMP);
@@ -61,24 +67,111 @@ class FarRaiseTest {
     });
   }
 
+  @Test
+  void aCardBeyondAStoppedFollowerGetsNoVectorEvenAfterRestarts() {
+    Story.tell(s -> {
+      Card card = new Card(s, 1).put(0);
+      var follower = new Follower(s, 1).stop();
+      card.put(2 * RESTORE_JUMP);
+      for (int site : List.of(A, B, C)) {
+        s.restart(site);
+        s.run(10_000);
+      }
+
+      assertThat(counter(s, "backup_unheard")).isPositive();
+      assertHeldFor(follower, card);
+    });
+  }
+
+  @Test
+  void smallRaisesAddUp() {
+    Story.tell(s -> {
+      Card card = new Card(s, 1).put(0);
+      var follower = new Follower(s, 1).stop();
+      for (long seq = 1_000_000; seq < 14_000_000; seq += 1_000_000) {
+        assertThat(card.fetch(B, 1)).hasSize(1);
+        card.put(seq);
+        s.run(1500);
+      }
+
+      assertHeldFor(follower, card);
+    });
+  }
+
+  @Test
+  void aLiveFollowerDoesNotSpeakForOneThatHasStopped() {
+    Story.tell(s -> {
+      Card card = new Card(s, 1).put(0);
+      var live = new Follower(s, 1);
+      new Follower(s, 2).stop();
+      card.put(2 * RESTORE_JUMP);
+      s.run(5000);
+
+      assertThat(card.fetch(B, 1)).isEmpty();
+      assertThat(counter(s, "backup_age_seconds")).isGreaterThan(4);
+      s.succeed(s.operator.call(A, new Maintenance.EndCover(0, 2)));
+      live.assertCovers(card.fetch(B, 1));
+      live.stop();
+      card.delete();
+    });
+  }
+
+  @Test
+  void aRestoreBesideAStoppedFollowerHoldsNobodyUp() {
+    Story.tell(s -> {
+      Card card = new Card(s, 1).put(0);
+      new Follower(s, 1).stop();
+      s.succeed(s.operator.call(A, new Maintenance.RaiseSurcharge(0, Surcharge.NONE.plus(RESTORE_JUMP), false)));
+      var row = new Subscriber(TestSubscribers.packedImsi(Card.INDEX), Digits.NONE, new byte[0], 0x8000, 0, "default", false, List.of());
+      s.operator.call(A, new Provision.Put(row.withImsData(ImsData.NONE), card.version()));
+      s.run(2000);
+
+      assertThat(card.fetch(B, 1)).singleElement().matches(sqn -> Sqn.seq(sqn) > RESTORE_JUMP);
+      card.delete();
+    });
+  }
+
+  private static void assertHeldFor(Follower stopped, Card card) {
+    assertThat(card.fetch(B, 1)).isEmpty();
+    assertThat(beyondTheBackup(stopped.s)).isOne();
+    stopped.running = true;
+    stopped.poll();
+    stopped.s.run(2000);
+    stopped.assertCovers(card.fetch(B, 1));
+    stopped.stop();
+    card.delete();
+  }
+
   private static long beyondTheBackup(Story s) {
+    return counter(s, "replicas_beyond_backup");
+  }
+
+  private static long counter(Story s, String name) {
     return s.node(B).status().stream()
         .flatMap(shard -> shard.counters().stream())
-        .filter(counter -> counter.name().equals("replicas_beyond_backup"))
+        .filter(counter -> counter.name().equals(name))
         .mapToLong(counter -> counter.value())
         .sum();
   }
 
   private static final class Follower {
     private final Story s;
+    private final int id;
     private FeedPosition position = FeedPosition.START;
     private long boundSeq;
     private boolean running = true;
 
-    Follower(Story s) {
+    Follower(Story s, int id) {
+      this.id = id;
       this.s = s;
       poll();
       s.run(1000);
+    }
+
+    Follower stop() {
+      running = false;
+      s.run(1000);
+      return this;
     }
 
     void assertCovers(List<Long> sqns) {
@@ -99,7 +192,7 @@ class FarRaiseTest {
         boundSeq = Math.max(boundSeq, row.subscriber().seq());
       }
       position = round.next().getFirst();
-      var report = new Maintenance.BackedUp(List.of(position.index()), 0);
+      var report = new Maintenance.BackedUp(List.of(position.index()), 0, id);
       s.agent(A)
           .administer(
               (client, done) -> {
@@ -107,6 +200,9 @@ class FarRaiseTest {
                     .topology()
                     .endpoints()
                     .forEach(shard -> client.callShard(shard, report, _ -> {}));
+if (id != 0) {
+client.call(new Maintenance.Cover(0, id, position), client.nowNanos(), _ -> {});
+}
                 done.accept(Answer.DONE);
               },
               _ -> s.world.after(500 * MILLI, this::poll));

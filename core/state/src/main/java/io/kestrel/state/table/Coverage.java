@@ -1,0 +1,148 @@
+package io.kestrel.state.table;
+
+import io.kestrel.codec.Decoder;
+import io.kestrel.protocol.Answer;
+import io.kestrel.protocol.Maintenance;
+import io.kestrel.protocol.Refusal;
+import io.kestrel.state.part.Chunks;
+import io.kestrel.store.Column;
+import io.kestrel.store.Memory;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The continuous backups that follow a partition, and the raises of SEQs that any of them lacks. A
+ * restore passes only SEQs near those that its backup has, so a card that is far beyond them gets
+ * no vector. See journal/what-a-backup-covers.md.
+ */
+public final class Coverage {
+  /** Above a resynchronisation's usual lead. With a waiver, it still fits a restore's 2^25. */
+  public static final long FAR_SEQS = 3 << 22;
+
+  // The kinds of its chunks.
+  private static final int FOLLOWERS = 92;
+  private static final int RAISES = 93;
+
+  // A row's last raise, and the sum since it was last covered, which stops just above FAR_SEQS.
+  private static final Column INDEX = SparseTable.KEY.next(48);
+  private static final Column SEQS = INDEX.next(24);
+
+  private final Memory memory;
+
+  /** By its id, the last entry that each follower is known to have stored. */
+  private final NavigableMap<Integer, Long> followers = new TreeMap<>();
+
+  /** Null while every follower has every raise. */
+  private @Nullable SparseTable raises;
+
+  private long raiseIndex;
+  private long farIndex;
+  private long coveredIndex = Long.MAX_VALUE;
+
+  Coverage(Memory memory) {
+    this.memory = memory;
+  }
+
+  public Set<Integer> followers() {
+    return followers.keySet();
+  }
+
+  public boolean hasFarCards() {
+    return farIndex > coveredIndex;
+  }
+
+  public boolean isFar(int row) {
+    return hasFarCards() && uncoveredSeqs(row) > FAR_SEQS;
+  }
+
+  /** Whether it is worth an entry. So an idle cluster writes none. */
+  public boolean isNews(Maintenance.Cover report) {
+    Long known = followers.get(report.follower());
+    return known == null || known < Math.min(raiseIndex, report.stored().index());
+  }
+
+  public Answer cover(Maintenance.Cover report) {
+    if (followers.size() == Maintenance.Cover.MAX_FOLLOWERS && !followers.containsKey(report.follower())) {
+      return Refusal.CONFLICT.answer();
+    }
+    followers.merge(report.follower(), report.stored().index(), Math::max);
+    onFollowersChanged();
+    return Answer.DONE;
+  }
+
+  public void end(Maintenance.EndCover end) {
+    followers.keySet().removeIf(end::names);
+    onFollowersChanged();
+  }
+
+  void onRaise(int row, long seqs, long index) {
+    if (seqs <= 0 || followers.isEmpty()) {
+      return;
+    }
+    long sum = Math.min(uncoveredSeqs(row) + seqs, FAR_SEQS + 1);
+    openRaises().put(row, INDEX, index);
+    openRaises().put(row, SEQS, sum);
+    raiseIndex = index;
+    if (sum > FAR_SEQS) {
+      farIndex = index;
+    }
+  }
+
+  public void save(Chunks chunks) {
+    if (!followers.isEmpty()) {
+      chunks.add(
+          FOLLOWERS,
+          out ->
+              out.putLong(raiseIndex)
+                  .putLong(farIndex)
+                  .putAll(followers.entrySet(), one -> out.putInt(one.getKey()).putLong(one.getValue())));
+    }
+    if (raises != null) {
+      chunks.addRows(RAISES, raises.rows);
+    }
+  }
+
+  /** Returns false if the kind of chunk is another's. */
+  public boolean load(int kind, Decoder in) {
+    if (kind == FOLLOWERS) {
+      raiseIndex = in.getLong();
+      farIndex = in.getLong();
+      in.getAll(one -> Map.entry(one.getInt(), one.getLong()))
+          .forEach(one -> followers.put(one.getKey(), one.getValue()));
+      onFollowersChanged();
+    } else if (kind == RAISES) {
+      openRaises().load(in);
+    }
+    return kind == FOLLOWERS || kind == RAISES;
+  }
+
+  public void close() {
+    if (raises != null) {
+      raises.close();
+      raises = null;
+    }
+  }
+
+  private long uncoveredSeqs(int row) {
+    return raises != null && raises.get(row, INDEX) > coveredIndex ? raises.get(row, SEQS) : 0;
+  }
+
+  private SparseTable openRaises() {
+    if (raises == null) {
+      raises = new SparseTable(SEQS, memory);
+    }
+    return raises;
+  }
+
+  private void onFollowersChanged() {
+    coveredIndex = followers.values().stream().reduce(Long.MAX_VALUE, Math::min);
+    if (raiseIndex <= coveredIndex) {
+      raiseIndex = 0;
+      farIndex = 0;
+      close();
+    }
+  }
+}
