@@ -496,11 +496,12 @@ final class Partition implements Checkpoints.Subject {
   }
 
   /**
-   * The surcharge is how callers learn that history was lost. Before level 7, writes rest on lifted
+   * The surcharge and the feed are how callers learn that history was lost. Before level 7, writes rest on lifted
    * versions.
    */
   private boolean needsACover(Request request) {
     return (request instanceof Maintenance.GetSurcharge get && get.fresh())
+        || request instanceof Feed.Read
         || ((request instanceof Provision.Put || request instanceof Provision.Delete)
             && !log.state().level().atLeast(Level.V7));
   }

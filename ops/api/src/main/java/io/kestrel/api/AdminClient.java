@@ -61,8 +61,13 @@ public final class AdminClient implements AutoCloseable {
   }
 
   public AdminClient(URI base, String token, Optional<SSLContext> tls) {
+    this(base, token, tls, CALL_TIMEOUT);
+  }
+
+  /** Even a call with no limit ends once the agent has been silent for {@code patience}. */
+  AdminClient(URI base, String token, Optional<SSLContext> tls, Duration patience) {
     this.base = checked(base);
-    http = new Connections(tls, Map.of("Authorization", "Bearer " + token));
+    http = new Connections(tls, Map.of("Authorization", "Bearer " + token), base.resolve("/healthz"), patience);
   }
 
   /**

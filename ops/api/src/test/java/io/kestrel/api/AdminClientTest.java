@@ -1,5 +1,7 @@
 package io.kestrel.api;
 
+import java.time.Duration;
+import java.util.Optional;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -132,6 +134,25 @@ class AdminClientTest {
         assertThatThrownBy(load::get)
             .hasMessageContaining("the proxy answered 403")
             .hasMessageNotContaining("may or may not");
+      }
+    }
+  }
+
+  /** The kernel of a paused agent still takes connections. */
+  @Test
+  @Timeout(60)
+  void callsWithoutALimitEndWhenTheirAgentFallsSilent() throws Exception {
+    var row = SubscriberWrite.of("001010000000001", "", "", "", "8000", 0);
+    try (var agent = new ServerSocket(0, 9, InetAddress.getLoopbackAddress());
+        var api = new AdminClient(URI.create("http://127.0.0.1:" + agent.getLocalPort()), "token", Optional.empty(), Duration.ofSeconds(2))) {
+      var backup = new FutureTask<>(() -> api.download("POST", "/v1/backup", null).readAllBytes());
+      Thread.startVirtualThread(backup);
+      try (Socket caller = agent.accept()) {
+        headOf(caller);
+        send(caller, "HTTP/1.1 200 OK\r\nContent-Length: 9\r\n\r\nKHSS");
+
+        assertThatThrownBy(() -> api.bulk(Stream.generate(() -> row).iterator())).hasMessageContaining("silent for 2 s");
+        assertThatThrownBy(backup::get).hasMessageContaining("silent for 2 s");
       }
     }
   }

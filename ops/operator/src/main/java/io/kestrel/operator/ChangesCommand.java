@@ -1,5 +1,7 @@
 package io.kestrel.operator;
 
+import static java.nio.file.StandardOpenOption.WRITE;
+import java.nio.channels.FileChannel;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static java.nio.file.StandardOpenOption.CREATE;
@@ -30,6 +32,11 @@ public final class ChangesCommand extends EveryAgentCommand {
   private static final String ERROR_LINE = ChangeLines.startOf(ChangeLines.ERROR);
   private static final int PRINT_BYTES = 32 << 10;
   private static final Duration RETRY_PAUSE = Duration.ofSeconds(1);
+
+  /** After this long, "now" is no longer the moment at which the command was started. */
+  private static final Duration NOW_LASTS = Duration.ofSeconds(1);
+
+  private static final Path OUTPUT = Path.of("/dev/stdout");
 
   enum Include {
     DEVICES,
@@ -77,7 +84,12 @@ public final class ChangesCommand extends EveryAgentCommand {
   }
 
   private void readFromAny(List<AdminClient> agents) throws IOException, InterruptedException {
+    long beganNanos = System.nanoTime();
     for (int at = 0; ; at = (at + 1) % agents.size()) {
+      if (cursor.equals(ChangeLines.NOW) && System.nanoTime() - beganNanos > NOW_LASTS.toNanos()) {
+        warn("hss: no agent has told what changed since the start, so the whole state follows");
+        cursor = "";
+      }
       try {
         run(agents.get(at));
         return;
@@ -129,9 +141,16 @@ public final class ChangesCommand extends EveryAgentCommand {
    * Each write ends with a line, so the next run can append to the output of one that was killed.
    */
   private void print() throws IOException {
+    long before = Files.isRegularFile(OUTPUT) ? Files.size(OUTPUT) : -1;
     unprinted.writeTo(System.out);
     unprinted.reset();
     if (System.out.checkError()) {
+      if (before >= 0) {
+        // A full disk takes a part of a line. These lines lie behind the cursor, so they come again.
+        try (var file = FileChannel.open(OUTPUT, WRITE)) {
+          file.truncate(before);
+        }
+      }
       throw new IOException("the output takes no more lines");
     }
   }

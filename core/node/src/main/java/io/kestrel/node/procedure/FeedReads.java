@@ -38,6 +38,9 @@ final class FeedReads implements Journal.Clock {
     if (!(request instanceof Feed.Read read)) {
       return Answer.DONE;
     }
+    if (log.state().epochs.isNew(log.replica.waiver())) {
+      return Refusal.BUSY.answer(); // Changes may be lost, and the history has no new name yet.
+    }
     return new FeedPage(
             log.state().eps,
             read,

@@ -1,5 +1,6 @@
 package io.kestrel.api.http;
 
+import java.time.Duration;
 import java.net.URI;
 import java.util.Map;
 import java.util.Optional;
@@ -37,11 +38,16 @@ public final class Connections implements AutoCloseable {
   /** Well below a server's or proxy's idle timeout, so that no request meets its close. */
   private static final TimeValue MAX_IDLE = TimeValue.ofSeconds(10);
 
+  private static final int KEEP_ALIVE_SECONDS = 20;
+
   private final CloseableHttpAsyncClient http;
   private final Map<String, String> commonHeaders;
   private final Set<Exchange> open = ConcurrentHashMap.newKeySet();
 
-  public Connections(Optional<SSLContext> tls, Map<String, String> commonHeaders) {
+  private final Thread watch;
+
+  /** Calls end once a GET of {@code probe} has had no answer for {@code patience}. */
+  public Connections(Optional<SSLContext> tls, Map<String, String> commonHeaders, URI probe, Duration patience) {
     this.commonHeaders = commonHeaders;
     var pool =
         PoolingAsyncClientConnectionManagerBuilder.create()
@@ -57,6 +63,11 @@ public final class Connections implements AutoCloseable {
             .setIOReactorConfig(
                 IOReactorConfig.custom()
                     .setIoThreadCount(1)
+                    // These find a connection that a host has forgotten, as by a reboot.
+                    .setSoKeepAlive(true)
+                    .setTcpKeepIdle(KEEP_ALIVE_SECONDS)
+                    .setTcpKeepInterval(KEEP_ALIVE_SECONDS)
+                    .setTcpKeepCount(3)
                     .setSoLinger(TimeValue.ZERO_MILLISECONDS)
                     .build())
             .setHttp1Config(
@@ -75,6 +86,7 @@ public final class Connections implements AutoCloseable {
             .addExecInterceptorLast("connected", Exchange::onConnected)
             .build();
     http.start();
+    watch = Thread.startVirtualThread(new SilenceWatch(open, () -> send("GET", probe, null), patience));
   }
 
   /** Begins a request. Headers come as name, value. */
@@ -113,6 +125,7 @@ public final class Connections implements AutoCloseable {
   /** Also ends the requests that are under way. */
   @Override
   public void close() {
+    watch.interrupt();
     open.forEach(Exchange::close);
     http.close(CloseMode.IMMEDIATE);
     // One may have begun meanwhile.

@@ -1,5 +1,6 @@
 package io.kestrel.api.http;
 
+import java.util.concurrent.atomic.AtomicBoolean;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.io.IOException;
@@ -48,6 +49,7 @@ public final class Exchange extends InputStream {
   /** Succeeds once the whole answer has arrived. */
   private final CompletableFuture<Boolean> arrived = new CompletableFuture<>();
 
+  private final AtomicBoolean heard = new AtomicBoolean();
   private final SharedInputBuffer answer = new SharedInputBuffer(BUFFER_BYTES);
   private final @Nullable AsyncEntityProducer body;
   private final Consumer<Exchange> onClose;
@@ -129,6 +131,16 @@ public final class Exchange extends InputStream {
     onClose.accept(this);
   }
 
+  /** Whether any of the answer has come since this was last asked. */
+  boolean hasHeardAnew() {
+    return heard.getAndSet(false);
+  }
+
+  void abort(IOException cause) {
+    fail(cause);
+    close();
+  }
+
   private void fail(Exception cause) {
     connection.completeExceptionally(cause);
     status.completeExceptionally(cause);
@@ -188,6 +200,7 @@ public final class Exchange extends InputStream {
 
     @Override
     public void consume(ByteBuffer bytes) {
+      heard.set(true);
       answer.fill(bytes);
     }
 

@@ -51,15 +51,15 @@ final class Follower {
   void run(Runnable onFollowing) throws IOException, InterruptedException {
     Trail trail = resume();
     if (trail == null || !isCaughtUp(trail)) {
-      trail = begin();
+      trail = begin(null);
     }
     onFollowing.run();
     while (true) {
-      archive.prune(Instant.now().minus(keep));
+      prune();
       trail
           .awaitEnd(Duration.between(Instant.now(), trail.span.began().plus(fullEvery)))
           .ifPresent(this::explain);
-      Trail next = begin();
+      Trail next = begin(trail);
       trail.handOver();
       trail = next;
     }
@@ -75,11 +75,24 @@ final class Follower {
     return last.savedCursor().map(cursor -> new Trail(last, cursor, agents)).orElse(null);
   }
 
-  private Trail begin() throws IOException, InterruptedException {
+  private void prune() throws IOException {
+    archive.prune(Instant.now().minus(keep));
+  }
+
+  /** Throws if it has failed, so that a follower which stores no changes ends. */
+  private static void check(@Nullable Trail running) throws IOException, InterruptedException {
+    if (running != null) {
+      running.awaitEnd(Duration.ZERO);
+    }
+  }
+
+  private Trail begin(@Nullable Trail running) throws IOException, InterruptedException {
     while (true) {
+      check(running);
+      prune();
       BackupPiece.Start start = start();
       Span span = archive.begin(start.cluster(), Instant.now());
-      if (download(span)) {
+      if (download(span, running)) {
         var trail = new Trail(span, start.cursor(), agents);
         if (isCaughtUp(trail)) {
           return trail;
@@ -93,11 +106,12 @@ final class Follower {
     }
   }
 
-  private boolean download(Span span) throws IOException, InterruptedException {
+  private boolean download(Span span, @Nullable Trail running) throws IOException, InterruptedException {
     try (var backup = PrivateFile.createNew(span.backup())) {
       try (Exchange in = agents.current().download("POST", "/v1/backup", null)) {
         for (byte[] some = readOn(in); some.length > 0; some = readOn(in)) {
           backup.out().write(some);
+          check(running);
         }
       } catch (IOException e) {
         warnings.accept(String.valueOf(e.getMessage()));

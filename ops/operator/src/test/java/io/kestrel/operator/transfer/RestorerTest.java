@@ -67,20 +67,13 @@ class RestorerTest extends WrittenFolder {
             false,
             List.of());
     piece(full(FIRST, 0, row), 1, true, 0, part -> part.writeItems(List.of(Profile.DEFAULT)));
-    var agent =
-        HttpServer.create(
-            new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0, "/", this::serve);
-    agent.start();
-    try (var api =
-        new AdminClient(URI.create("http://127.0.0.1:" + agent.getAddress().getPort()), "token")) {
-      return new Restorer(api, read(null), 0, _ -> {}).write(List.of());
-    } finally {
-      agent.stop(0);
+    try (var agent = new PlayedAgent(this::serve)) {
+      return new Restorer(agent.api, read(null), 0, _ -> {}).write(List.of());
     }
   }
 
-  private void serve(HttpExchange call) throws IOException {
-    Object answer =
+  private Object serve(HttpExchange call) throws IOException {
+    return
         switch (call.getRequestURI().getPath()) {
           case "/v1/surcharge/partitions" ->
               List.of(new Surcharge(endsTheSurcharge && !loads.isEmpty() ? 0 : 9, 9));
@@ -91,9 +84,5 @@ class RestorerTest extends WrittenFolder {
           }
           default -> Map.of();
         };
-    try (call) {
-      call.sendResponseHeaders(200, 0);
-      call.getResponseBody().write(Json.bytes(answer));
-    }
   }
 }

@@ -161,6 +161,9 @@ final class FeedStream implements FeedReader.Listener {
 
   private boolean take(Reply reply) {
     if (!(reply.answer instanceof Feed.Changes changes)) {
+      if (reply.read.from().equals(FeedPosition.NOW)) {
+        throw unreadable(reply.read); // Asked again, it would begin later, and leave a gap.
+      }
       return false;
     }
     int partition = reply.read.partition();
@@ -195,12 +198,15 @@ final class FeedStream implements FeedReader.Listener {
     }
     for (Feed.Read read : reader.reads()) {
       if (answeredNanos[read.partition()] - nanos < 0) {
-        throw new ApiException(
-            ApiException.UNAVAILABLE,
-            "partition %d cannot be read from this site now: go on at another, or later"
-                .formatted(read.partition()));
+        throw unreadable(read);
       }
     }
+  }
+
+  private static ApiException unreadable(Feed.Read read) {
+    return new ApiException(
+        ApiException.UNAVAILABLE,
+        "partition %d cannot be read from this site now: go on at another, or later".formatted(read.partition()));
   }
 
   private List<Item> catalogue() {

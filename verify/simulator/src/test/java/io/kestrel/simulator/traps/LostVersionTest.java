@@ -1,5 +1,6 @@
 package io.kestrel.simulator.traps;
 
+import io.kestrel.protocol.FeedPosition;
 import static io.kestrel.simulator.traps.Story.A;
 import static io.kestrel.simulator.traps.Story.B;
 import static io.kestrel.simulator.traps.Story.C;
@@ -89,16 +90,27 @@ class LostVersionTest {
       Card card = new Card(s, 1).put(5000);
       loseAChangeAndWaive(s);
       restartAOnceBOwns(s);
-      Answer answer;
-      int attempts = 0;
-      do {
-        answer = callAtB(s, new Maintenance.GetSurcharge(0));
-        s.run(1);
-      } while (answer instanceof Answer.Refused && ++attempts < 5000);
+      Answer answer = firstAnswerAtB(s, new Maintenance.GetSurcharge(0));
       s.run(5000);
       s.wipe(C);
       card.delete();
       assertThat(((Answer.Surcharged) answer).surcharge().totalSeqs()).isPositive();
+    });
+  }
+
+  @Test
+  void soDoesTheFeed() {
+    tell(s -> {
+      Card card = new Card(s, 1).put(5000);
+      var first = (Feed.Changes) callAtB(s, new Feed.Read(0, Feed.Scope.PROVISIONING, FeedPosition.NOW));
+      loseAChangeAndWaive(s);
+      restartAOnceBOwns(s);
+
+      Answer answer = firstAnswerAtB(s, new Feed.Read(0, Feed.Scope.PROVISIONING, first.next()));
+      s.run(5000);
+      s.wipe(C);
+      card.delete();
+      assertThat(((Feed.Changes) answer).reset()).as("it says that changes were lost").isTrue();
     });
   }
 
@@ -220,6 +232,16 @@ class LostVersionTest {
     byte[] keys = new TestSubscribers(keySeed).keys(INDEX);
     return new Provision.Put(
         new Subscriber(IMSI, Digits.NONE, keys, 0x8000, 0, "default", false, List.of()), version);
+  }
+
+  private static Answer firstAnswerAtB(Story s, Request request) {
+    Answer answer;
+    int attempts = 0;
+    do {
+      answer = callAtB(s, request);
+      s.run(1);
+    } while (answer instanceof Answer.Refused && ++attempts < 5000);
+    return answer;
   }
 
   private static Answer callAtB(Story s, Request request) {
