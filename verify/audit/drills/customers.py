@@ -140,8 +140,6 @@ class Customers:
                 return
             auts = vector.rand + milenage.auts(vector.rand, card.highest_sqn)
             held.clear()
-            if index in JUMPERS and not self.jumping:  # No restore allows for a far card that no follower has seen.
-                return
 
     async def _phone(self, index: int) -> None:
         while await self.turn(-1, 0.6):

@@ -53,8 +53,6 @@ async def decline(s: Stage) -> None:
             customers.held.clear()
             await s.resume()
             await s.play(s.rng.uniform(8, 12))
-            customers.jumping = False  # A last site would give a far card its vectors after a second, with an alarm.
-            await s.play(1.5)
             end = s.recorder.now()
             s.lab.crash("a")
             s.lab.crash("b")

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import json
 import random
 import time
 from collections.abc import AsyncIterator, Iterator
@@ -30,6 +31,9 @@ class Stage:
     async def found(self, options: str = "", partitions: int = 12, empty: bool = False) -> Admin:
         subscribers = 0 if empty else self.load.subscribers
         await self.do(f"up {self.shape} --subscribers {subscribers} --partitions {partitions} {options}")
+        if empty:  # A restore brings them back, and `hss load` goes by this count.
+            described = self.lab.described() | {"subscribers": self.load.subscribers}
+            (self.lab.folder / "lab.json").write_text(json.dumps(described))
         gx.admit(self.lab)
         return Admin(self.recorder, readers.admin_urls(self.lab), self.lab.described()["adminToken"], None)
 
@@ -125,7 +129,6 @@ class Stage:
             self.customers.jumping = True
             yield
         finally:
-            self.customers.jumping = False
             with contextlib.suppress(ProcessLookupError):
                 follower.kill()
             await follower.wait()

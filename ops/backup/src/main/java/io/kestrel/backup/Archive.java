@@ -15,6 +15,7 @@ import java.time.format.DateTimeFormatter;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -29,6 +30,8 @@ public final class Archive {
       Pattern.compile("(([0-9]{6})-[0-9]{8}T[0-9]{6}Z-([0-9a-f]+))\\.(backup|changes|restore)");
   private static final DateTimeFormatter TIME =
       DateTimeFormatter.ofPattern("uuuuMMdd'T'HHmmss'Z'").withZone(ZoneOffset.UTC);
+
+  private static final String FOLLOWER = "follower";
 
   private record Name(Path file, String stem, int number, String cluster, String kind) {}
 
@@ -55,14 +58,19 @@ public final class Archive {
     return channel;
   }
 
-  /** The number by which a cluster knows this folder's follower. Call it under the lock. */
-  public String followerId() throws IOException {
-    Path file = folder.resolve("follower");
-    if (Files.notExists(file) || Files.size(file) == 0) {
+  /** The number by which a cluster knows this folder's follower. Release 0.8.0 gave none. */
+  public Optional<String> followerId() throws IOException {
+    Path file = folder.resolve(FOLLOWER);
+    return Optional.of(Files.exists(file) ? Files.readString(file).strip() : "").filter(id -> !id.isEmpty());
+  }
+
+  /** The same, which is drawn if need be. Call it under the lock. */
+  public String nameFollower() throws IOException {
+    if (followerId().isEmpty()) {
       int drawn = ThreadLocalRandom.current().nextInt(100_000_000, 1_000_000_000);
-      Files.writeString(file, drawn + "\n", StandardOpenOption.CREATE, StandardOpenOption.SYNC);
+      Files.writeString(folder.resolve(FOLLOWER), drawn + "\n", StandardOpenOption.CREATE, StandardOpenOption.SYNC);
     }
-    return Files.readString(file).strip();
+    return followerId().orElseThrow();
   }
 
   /** Those that have their full backup, oldest first. */

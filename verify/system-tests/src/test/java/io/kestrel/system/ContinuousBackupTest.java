@@ -106,6 +106,9 @@ class ContinuousBackupTest {
         assertThat(api.get(far).state().ims().stnSr()).isEqualTo("4477");
         assertThat(api.catalogue()).extracting(Item::name).contains("late");
         before = List.copyOf(restored.values());
+        assertThat(api.status().shards())
+            .as("the new cluster knows the folder's follower")
+            .allMatch(shard -> shard.counters().containsKey("backup_follower_id"));
       }
     }
   }

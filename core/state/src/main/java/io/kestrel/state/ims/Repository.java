@@ -1,5 +1,6 @@
 package io.kestrel.state.ims;
 
+import io.kestrel.codec.Level;
 import static io.kestrel.codec.Level.V8;
 
 import io.kestrel.codec.Decoder;
@@ -201,9 +202,11 @@ public final class Repository {
   private void adopt(
       Applying entry, int row, ImsData given, List<RepositoryData> next, boolean tells) {
     long number = state.subscribers.msisdn(row);
+    List<Held> wished = new ArrayList<>();
     List<Held> all = state.subscriptions.of(row);
     for (ShSubscription wish : given.subscriptions()) {
       Held held = Held.of(wish, number, entry.site());
+      wished.add(held);
       if (all.stream().noneMatch(held::isSameAs)) {
         all.add(held);
       }
@@ -216,6 +219,12 @@ public final class Repository {
             tells
                 && (given.extent() == ImsData.Extent.ALL
                     || find(given.documents(), held.subject().serviceIndication()) != null));
+    if (given.extent() == ImsData.Extent.ALL && entry.since(Level.V8)) {
+      // Only now, so that a server which has subscribed since hears of the change.
+      List<Held> kept = state.subscriptions.of(row);
+      kept.removeIf(held -> wished.stream().noneMatch(held::isSameAs));
+      state.subscriptions.set(row, kept);
+    }
     if (given.extent() != ImsData.Extent.ITS_DOCUMENTS) {
       state.eps.setStnSr(entry, row, given.stnSr());
     }

@@ -90,7 +90,7 @@ public final class BackupCommand extends ApiCommand {
     try (var _ = archive.lock()) {
       new Follower(
               archive,
-              new Agents(agents, archive.followerId(), this::warn),
+              new Agents(agents, archive.nameFollower(), this::warn),
               Objects.requireNonNullElse(fullEvery, Duration.ofDays(1)),
               Objects.requireNonNullElse(keep, Duration.ofDays(7)),
               this::warn)

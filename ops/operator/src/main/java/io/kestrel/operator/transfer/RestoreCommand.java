@@ -139,7 +139,7 @@ public final class RestoreCommand extends ApiCommand {
         plan(backup, api.call("POST", "/v1/surcharge", Surcharge.NONE, Surcharge.class));
     List<Ledger> records = new ArrayList<>(ledgers());
     if (isFolder()) {
-      records.add(new Archive(file).newNote(idOf(api), restore.time()));
+      records.add(new Archive(file).newNote(startOf(api).cluster(), restore.time()));
     }
     for (Ledger record : records) {
       record.append(restore, masterKeyId);
@@ -149,6 +149,9 @@ public final class RestoreCommand extends ApiCommand {
     }
     if (restoring) {
       new MmeRestorer(api, backup, this::warn).run();
+      if (isFolder()) {
+        new Archive(file).followerId().ifPresent(id -> enrol(api, id));
+      }
     }
     for (Ledger record : records) {
       record.appendEnd(restore, masterKeyId);
@@ -194,7 +197,7 @@ public final class RestoreCommand extends ApiCommand {
   /** No SEQ falls in a cluster, not even by a deletion, so its own rows need no jump. */
   private void restoreSome(AdminClient api, String masterKeyId) throws IOException {
     if (isFolder()) {
-      new Archive(file).admit(idOf(api));
+      new Archive(file).admit(startOf(api).cluster());
     } else if (!ledger().listsCluster(masterKeyId)) {
       refuse(
           "--only needs the cluster that was backed up, and "
@@ -269,8 +272,14 @@ public final class RestoreCommand extends ApiCommand {
     }
   }
 
-  private static String idOf(AdminClient api) {
-    return api.call("GET", BackupPiece.Start.PATH, null, BackupPiece.Start.class).cluster();
+  /** The folder can be restored again, so from now on no card may pass what that would cover. */
+  private static void enrol(AdminClient api, String followerId) {
+    String path = BackupPiece.PATH + "?cursor=" + startOf(api).cursor();
+    api.call("GET", path, null, BackupPiece.class, BackupPiece.FOLLOWER, followerId);
+  }
+
+  private static BackupPiece.Start startOf(AdminClient api) {
+    return api.call("GET", BackupPiece.Start.PATH, null, BackupPiece.Start.class);
   }
 
   private boolean isFolder() {
