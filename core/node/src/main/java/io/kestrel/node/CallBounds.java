@@ -61,7 +61,8 @@ public final class CallBounds {
       case PeerReport.ReportDelivery rdr -> digits(rdr.centre().address());
       case Maintenance.BackedUp report ->
           within("an age", report.ageNanos(), 0, Long.MAX_VALUE / 2);
-      case Maintenance.Cover report -> require("a follower", report.follower() > 0 && report.stored().isSound());
+      case Maintenance.Cover report ->
+          require("a follower", report.follower() > 0 && report.stored().isSound());
       case Maintenance.Locate locate -> {
         digits(locate.mme().smsNumber());
         locate.imsis().forEach(CallBounds::digits);

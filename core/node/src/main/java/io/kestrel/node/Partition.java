@@ -22,6 +22,7 @@ import io.kestrel.node.procedure.PartitionLog;
 import io.kestrel.node.procedure.Procedures;
 import io.kestrel.node.procedure.Timeline;
 import io.kestrel.protocol.Answer;
+import io.kestrel.protocol.Feed;
 import io.kestrel.protocol.Maintenance;
 import io.kestrel.protocol.Provision;
 import io.kestrel.protocol.Readiness;
@@ -496,8 +497,8 @@ final class Partition implements Checkpoints.Subject {
   }
 
   /**
-   * The surcharge and the feed are how callers learn that history was lost. Before level 7, writes rest on lifted
-   * versions.
+   * The surcharge and the feed are how callers learn that history was lost. Before level 7, writes
+   * rest on lifted versions.
    */
   private boolean needsACover(Request request) {
     return (request instanceof Maintenance.GetSurcharge get && get.fresh())

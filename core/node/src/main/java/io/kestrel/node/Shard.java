@@ -147,7 +147,9 @@ public final class Shard implements Core {
             partitions.all().stream().filter(p -> p.log.state().epochs.hasUnwaivedLoss).count()));
     counters.addAll(partitions.counters());
     counters.addAll(services.health.counters());
-    counters.addAll(context.follower.counters(partitions.all().stream().map(p -> p.log.state().subscribers.coverage).toList()));
+    counters.addAll(
+        context.follower.counters(
+            partitions.all().stream().map(p -> p.log.state().subscribers.coverage).toList()));
     counters.addAll(processCounters.get());
     counters.add(
         new Counter(

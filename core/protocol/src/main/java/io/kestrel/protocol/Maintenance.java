@@ -62,12 +62,17 @@ public sealed interface Maintenance extends Request {
     }
 
     static BackedUp decode(Decoder in) {
-      return new BackedUp(in.getAll(Decoder::getVarLong), in.getLong(), (int) in.getAdded(FOLLOWER, 0));
+      return new BackedUp(
+          in.getAll(Decoder::getVarLong), in.getLong(), (int) in.getAdded(FOLLOWER, 0));
     }
 
     @Override
     public void encode(Encoder out) {
-      operation().begin(out).putAll(indexes, out::putVarLong).putLong(ageNanos).putAdded(FOLLOWER, follower, 0);
+      operation()
+          .begin(out)
+          .putAll(indexes, out::putVarLong)
+          .putLong(ageNanos)
+          .putAdded(FOLLOWER, follower, 0);
     }
   }
 
@@ -77,7 +82,8 @@ public sealed interface Maintenance extends Request {
    *
    * @param follower the id of its folder, which is positive
    */
-  record Cover(int partition, int follower, FeedPosition stored) implements Maintenance, Partitioned, CommonChange {
+  record Cover(int partition, int follower, FeedPosition stored)
+      implements Maintenance, Partitioned, CommonChange {
     public static final int MAX_FOLLOWERS = 64;
 
     @Override

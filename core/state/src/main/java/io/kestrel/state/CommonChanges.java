@@ -1,10 +1,10 @@
 package io.kestrel.state;
 
-import io.kestrel.protocol.FeedPosition;
 import io.kestrel.codec.Decoder;
 import io.kestrel.codec.Encoder;
 import io.kestrel.codec.Level;
 import io.kestrel.protocol.Answer;
+import io.kestrel.protocol.FeedPosition;
 import io.kestrel.protocol.Maintenance;
 import io.kestrel.protocol.Provision;
 import io.kestrel.protocol.Refusal;

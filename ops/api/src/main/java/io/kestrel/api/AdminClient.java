@@ -67,7 +67,9 @@ public final class AdminClient implements AutoCloseable {
   /** Even a call with no limit ends once the agent has been silent for {@code patience}. */
   AdminClient(URI base, String token, Optional<SSLContext> tls, Duration patience) {
     this.base = checked(base);
-    http = new Connections(tls, Map.of("Authorization", "Bearer " + token), base.resolve("/healthz"), patience);
+    http =
+        new Connections(
+            tls, Map.of("Authorization", "Bearer " + token), base.resolve("/healthz"), patience);
   }
 
   /**

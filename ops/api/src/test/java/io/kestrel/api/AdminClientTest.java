@@ -1,7 +1,5 @@
 package io.kestrel.api;
 
-import java.time.Duration;
-import java.util.Optional;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -16,8 +14,10 @@ import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.net.URI;
+import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
@@ -144,14 +144,20 @@ class AdminClientTest {
   void callsWithoutALimitEndWhenTheirAgentFallsSilent() throws Exception {
     var row = SubscriberWrite.of("001010000000001", "", "", "", "8000", 0);
     try (var agent = new ServerSocket(0, 9, InetAddress.getLoopbackAddress());
-        var api = new AdminClient(URI.create("http://127.0.0.1:" + agent.getLocalPort()), "token", Optional.empty(), Duration.ofSeconds(2))) {
+        var api =
+            new AdminClient(
+                URI.create("http://127.0.0.1:" + agent.getLocalPort()),
+                "token",
+                Optional.empty(),
+                Duration.ofSeconds(2))) {
       var backup = new FutureTask<>(() -> api.download("POST", "/v1/backup", null).readAllBytes());
       Thread.startVirtualThread(backup);
       try (Socket caller = agent.accept()) {
         headOf(caller);
         send(caller, "HTTP/1.1 200 OK\r\nContent-Length: 9\r\n\r\nKHSS");
 
-        assertThatThrownBy(() -> api.bulk(Stream.generate(() -> row).iterator())).hasMessageContaining("silent for 2 s");
+        assertThatThrownBy(() -> api.bulk(Stream.generate(() -> row).iterator()))
+            .hasMessageContaining("silent for 2 s");
         assertThatThrownBy(backup::get).hasMessageContaining("silent for 2 s");
       }
     }

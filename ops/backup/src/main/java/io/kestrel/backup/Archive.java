@@ -1,6 +1,5 @@
 package io.kestrel.backup;
 
-import java.util.concurrent.ThreadLocalRandom;
 import io.kestrel.backup.RestoreRule.Restore;
 import java.io.Closeable;
 import java.io.IOException;
@@ -16,6 +15,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -61,14 +61,19 @@ public final class Archive {
   /** The number by which a cluster knows this folder's follower. Release 0.8.0 gave none. */
   public Optional<String> followerId() throws IOException {
     Path file = folder.resolve(FOLLOWER);
-    return Optional.of(Files.exists(file) ? Files.readString(file).strip() : "").filter(id -> !id.isEmpty());
+    return Optional.of(Files.exists(file) ? Files.readString(file).strip() : "")
+        .filter(id -> !id.isEmpty());
   }
 
   /** The same, which is drawn if need be. Call it under the lock. */
   public String nameFollower() throws IOException {
     if (followerId().isEmpty()) {
       int drawn = ThreadLocalRandom.current().nextInt(100_000_000, 1_000_000_000);
-      Files.writeString(folder.resolve(FOLLOWER), drawn + "\n", StandardOpenOption.CREATE, StandardOpenOption.SYNC);
+      Files.writeString(
+          folder.resolve(FOLLOWER),
+          drawn + "\n",
+          StandardOpenOption.CREATE,
+          StandardOpenOption.SYNC);
     }
     return followerId().orElseThrow();
   }

@@ -1,12 +1,11 @@
 package io.kestrel.operator;
 
-import static java.nio.file.StandardOpenOption.WRITE;
-import java.nio.channels.FileChannel;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.SYNC;
 import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
+import static java.nio.file.StandardOpenOption.WRITE;
 
 import io.kestrel.api.AdminClient;
 import io.kestrel.api.ApiException;
@@ -15,6 +14,7 @@ import io.kestrel.api.Json;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.net.URLEncoder;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -146,7 +146,8 @@ public final class ChangesCommand extends EveryAgentCommand {
     unprinted.reset();
     if (System.out.checkError()) {
       if (before >= 0) {
-        // A full disk takes a part of a line. These lines lie behind the cursor, so they come again.
+        // A full disk takes a part of a line. These lines lie behind the cursor, so they come
+        // again.
         try (var file = FileChannel.open(OUTPUT, WRITE)) {
           file.truncate(before);
         }

@@ -1,7 +1,8 @@
 package io.kestrel.system;
 
-import static org.assertj.core.api.Assertions.assertThat;
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
@@ -32,7 +33,9 @@ class ChangesCommandTest {
 
   @BeforeEach
   void startAgent() throws IOException {
-    agent = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0, "/", this::serve);
+    agent =
+        HttpServer.create(
+            new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0, "/", this::serve);
     agent.start();
     url = "http://127.0.0.1:" + agent.getAddress().getPort();
     token = Files.writeString(Files.createTempFile(work, "admin", ".token"), "0".repeat(64));
@@ -47,7 +50,14 @@ class ChangesCommandTest {
   void afterASilentFirstAgentItDoesNotAskForALaterNow() {
     ignoresTheFirstCall = true;
 
-    Run run = Run.hss("changes --from-now --admin", url, "--also", url.replace("127.0.0.1", "localhost"), "--token-file", token);
+    Run run =
+        Run.hss(
+            "changes --from-now --admin",
+            url,
+            "--also",
+            url.replace("127.0.0.1", "localhost"),
+            "--token-file",
+            token);
 
     assertThat(run.exitCode()).isZero();
     assertThat(queries).containsExactly("follow=false&cursor=now", "follow=false&cursor=");
@@ -56,10 +66,20 @@ class ChangesCommandTest {
   @Test
   void anOutputThatFillsUpIsLeftWithWholeLines() throws Exception {
     Path output = Files.writeString(work.resolve("changes.jsonl"), EVENT);
-    String script = "ulimit -f 1001; exec \"$0\" changes --admin \"$1\" --token-file \"$2\" >> \"$3\"";
+    String script =
+        "ulimit -f 1001; exec \"$0\" changes --admin \"$1\" --token-file \"$2\" >> \"$3\"";
     Run.launched("--version"); // What a first start writes must not meet the limit.
 
-    Run run = Run.of(List.of("sh", "-c", script, System.getProperty("hss.launcher"), url, token.toString(), output.toString()));
+    Run run =
+        Run.of(
+            List.of(
+                "sh",
+                "-c",
+                script,
+                System.getProperty("hss.launcher"),
+                url,
+                token.toString(),
+                output.toString()));
 
     assertThat(run.output()).contains("the output takes no more lines");
     assertThat(Files.size(output) % EVENT.length()).isZero();

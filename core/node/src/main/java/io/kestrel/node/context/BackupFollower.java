@@ -1,25 +1,26 @@
 package io.kestrel.node.context;
 
-import io.kestrel.state.table.Coverage;
 import static io.kestrel.state.table.Coverage.FAR_SEQS;
+
 import io.kestrel.protocol.Counter;
 import io.kestrel.protocol.Maintenance;
 import io.kestrel.protocol.Topology;
+import io.kestrel.state.table.Coverage;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
-import java.util.stream.Stream;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
  * What a shard has heard of continuous backups since it started.
  *
- * <p>The logs name each follower, and their {@link Coverage} holds its cards back. That leaves out a
- * cluster at level 7, and a follower of release 0.8.0. For those, this holds a far card for a second.
+ * <p>The logs name each follower, and their {@link Coverage} holds its cards back. That leaves out
+ * a cluster at level 7, and a follower of release 0.8.0. For those, this holds a far card for a
+ * second.
  */
 public final class BackupFollower {
   public static final long PATIENCE_NANOS = 1_000_000_000;
@@ -96,7 +97,8 @@ public final class BackupFollower {
 
   /** {@code logged} has that of each replica. */
   public List<Counter> counters(List<Coverage> logged) {
-    List<Integer> named = logged.stream().flatMap(each -> each.followers().stream()).distinct().toList();
+    List<Integer> named =
+        logged.stream().flatMap(each -> each.followers().stream()).distinct().toList();
     if (topology == null && named.isEmpty()) {
       return List.of();
     }
@@ -110,7 +112,8 @@ public final class BackupFollower {
         ageNanos = ownNanos;
       }
     }
-    long beyond = ageNanos > PATIENCE_NANOS ? logged.stream().filter(Coverage::hasFarCards).count() : 0;
+    long beyond =
+        ageNanos > PATIENCE_NANOS ? logged.stream().filter(Coverage::hasFarCards).count() : 0;
     return List.of(
         ageNanos == Long.MAX_VALUE
             ? new Counter("backup_unheard", 1)

@@ -1,15 +1,15 @@
 package io.kestrel.node.procedure;
 
-import io.kestrel.state.table.SubscriberTable;
-import io.kestrel.protocol.Maintenance;
 import io.kestrel.codec.Level;
 import io.kestrel.node.context.Context;
 import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.Feed;
+import io.kestrel.protocol.Maintenance;
 import io.kestrel.protocol.Provision;
 import io.kestrel.protocol.Refusal;
 import io.kestrel.state.eps.FeedPage;
 import io.kestrel.state.table.Journal;
+import io.kestrel.state.table.SubscriberTable;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 

@@ -391,7 +391,8 @@ public final class Procedures {
       hold(
           BackupFollower.PATIENCE_NANOS,
           covered,
-          () -> reply.accept(covered.getAsBoolean() ? vector : Refusal.VECTORS_UNAVAILABLE.answer()));
+          () ->
+              reply.accept(covered.getAsBoolean() ? vector : Refusal.VECTORS_UNAVAILABLE.answer()));
     }
   }
 

@@ -247,7 +247,8 @@ public final class EpsPart implements Part<Request.EpsChange>, EpsAccess {
       default -> {
         return cards.load(kind, in)
             || activities.load(kind, in)
-            || subscribers.journal.load(kind, in) || subscribers.coverage.load(kind, in);
+            || subscribers.journal.load(kind, in)
+            || subscribers.coverage.load(kind, in);
       }
     }
     return true;

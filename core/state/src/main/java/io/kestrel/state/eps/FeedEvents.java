@@ -1,10 +1,10 @@
 package io.kestrel.state.eps;
 
-import io.kestrel.protocol.ServingNode;
 import io.kestrel.codec.Encoder;
 import io.kestrel.protocol.Digits;
 import io.kestrel.protocol.FeedEvent.Kind;
 import io.kestrel.protocol.FeedRecord;
+import io.kestrel.protocol.ServingNode;
 import io.kestrel.state.entry.Applying;
 import io.kestrel.state.table.Journal;
 import io.kestrel.state.table.SubscriberTable.Flag;
@@ -59,7 +59,11 @@ final class FeedEvents {
     boolean purged = state.subscribers.has(row, Flag.PURGED);
     ServingNode mme = state.registrations.mme(row);
     FeedRecord.putLocation(
-        out, mme == null ? null : state.records.shown(row, mme), purged, seen.device(row), seen.visit(row));
+        out,
+        mme == null ? null : state.records.shown(row, mme),
+        purged,
+        seen.device(row),
+        seen.visit(row));
   }
 
   private void record(long index, int row, Kind kind, long formerDevice) {

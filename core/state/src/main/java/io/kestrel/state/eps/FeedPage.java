@@ -1,6 +1,5 @@
 package io.kestrel.state.eps;
 
-import org.agrona.collections.IntHashSet;
 import io.kestrel.codec.Encodable;
 import io.kestrel.codec.Encoder;
 import io.kestrel.protocol.Answer;
@@ -10,12 +9,12 @@ import io.kestrel.protocol.Feed.Scope;
 import io.kestrel.protocol.FeedEvent.Kind;
 import io.kestrel.protocol.FeedPosition;
 import io.kestrel.protocol.FeedRecord;
-import io.kestrel.protocol.Hashes;
 import io.kestrel.state.table.Journal;
 import io.kestrel.state.table.SubscriberTable;
 import io.kestrel.state.table.SubscriberTable.Flag;
 import io.kestrel.store.RecordRing;
 import java.util.function.IntFunction;
+import org.agrona.collections.IntHashSet;
 import org.agrona.collections.LongHashSet;
 
 /**
@@ -202,8 +201,8 @@ public final class FeedPage {
   private void addSubscriber(int row, long index) {
     if (scope == Scope.BACKUP) {
       if (copied.add(row)) {
-      add(index, Kind.ROW, table.imsi(row), backupOf.apply(row));
-}
+        add(index, Kind.ROW, table.imsi(row), backupOf.apply(row));
+      }
     } else {
       Kind kind = table.has(row, Flag.PROVISIONED) ? Kind.CHANGED : Kind.DELETED;
       add(index, kind, table.imsi(row), body -> state.feed.putSubscriber(body, row));

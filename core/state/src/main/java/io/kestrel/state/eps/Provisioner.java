@@ -1,6 +1,5 @@
 package io.kestrel.state.eps;
 
-import io.kestrel.protocol.ImsData;
 import static io.kestrel.codec.Level.V5;
 import static io.kestrel.codec.Level.V6;
 import static io.kestrel.codec.Level.V7;
@@ -9,6 +8,7 @@ import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.Digits;
 import io.kestrel.protocol.FeedEvent.Kind;
 import io.kestrel.protocol.Host;
+import io.kestrel.protocol.ImsData;
 import io.kestrel.protocol.Maintenance;
 import io.kestrel.protocol.Plan;
 import io.kestrel.protocol.Profile;
@@ -166,7 +166,8 @@ final class Provisioner {
 
   /** A restore's jump is in its note, so it holds no card back while a follower is away. */
   private void raise(Applying entry, int row, long usedSeq, boolean restores) {
-    long jumpSeqs = restores ? state.epochs.surcharge().totalSeqs() : 0;
+    long toSurcharge = Math.max(0, state.epochs.offsetAfter(0) - state.subscribers.offset(row));
+    long jumpSeqs = restores ? state.epochs.surcharge().totalSeqs() : toSurcharge;
     state.subscribers.raiseOffset(entry, row, state.epochs.offsetAfter(usedSeq), jumpSeqs);
   }
 

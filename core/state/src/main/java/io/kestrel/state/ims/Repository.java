@@ -1,10 +1,10 @@
 package io.kestrel.state.ims;
 
-import io.kestrel.codec.Level;
 import static io.kestrel.codec.Level.V8;
 
 import io.kestrel.codec.Decoder;
 import io.kestrel.codec.Encoder;
+import io.kestrel.codec.Level;
 import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.Digits;
 import io.kestrel.protocol.ImsAnswer.Outcome;

@@ -1,6 +1,5 @@
 package io.kestrel.state.notice;
 
-import java.util.function.LongConsumer;
 import io.kestrel.protocol.Digits;
 import io.kestrel.protocol.Hashes;
 import io.kestrel.protocol.Host;
@@ -13,6 +12,7 @@ import io.kestrel.store.Memory;
 import io.kestrel.store.Rows;
 import java.util.Arrays;
 import java.util.Objects;
+import java.util.function.LongConsumer;
 import org.agrona.collections.Int2IntHashMap;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;

@@ -65,7 +65,8 @@ public final class Coverage {
   }
 
   public Answer cover(Maintenance.Cover report) {
-    if (followers.size() == Maintenance.Cover.MAX_FOLLOWERS && !followers.containsKey(report.follower())) {
+    if (followers.size() == Maintenance.Cover.MAX_FOLLOWERS
+        && !followers.containsKey(report.follower())) {
       return Refusal.CONFLICT.answer();
     }
     followers.merge(report.follower(), report.stored().index(), Math::max);
@@ -98,7 +99,9 @@ public final class Coverage {
           out ->
               out.putLong(raiseIndex)
                   .putLong(farIndex)
-                  .putAll(followers.entrySet(), one -> out.putInt(one.getKey()).putLong(one.getValue())));
+                  .putAll(
+                      followers.entrySet(),
+                      one -> out.putInt(one.getKey()).putLong(one.getValue())));
     }
     if (raises != null) {
       chunks.addRows(RAISES, raises.rows);

@@ -152,7 +152,9 @@ public final class Journal {
     lossMark = Hashes.mix(lossMark + name);
   }
 
-  /** Names the log in which indexes count. {@code foundingId} tells one cluster's from another's. */
+  /**
+   * Names the log in which indexes count. {@code foundingId} tells one cluster's from another's.
+   */
   public int history(long foundingId) {
     return (int) Hashes.mix(foundingId + lossMark) | 1;
   }

@@ -1,8 +1,7 @@
 package io.kestrel.state.table;
 
-import io.kestrel.codec.Level;
-import org.jspecify.annotations.Nullable;
 import io.kestrel.codec.Decoder;
+import io.kestrel.codec.Level;
 import io.kestrel.protocol.Absence;
 import io.kestrel.protocol.Digits;
 import io.kestrel.protocol.Hashes;
@@ -17,6 +16,7 @@ import io.kestrel.store.Rows;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The subscribers of a partition, off the heap. A row is never removed or moved, so it has one

@@ -1,12 +1,10 @@
 package io.kestrel.state.eps;
 
-import io.kestrel.protocol.Uncancelled;
-import java.util.HashSet;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.codec.Decoder;
-import io.kestrel.protocol.Digits;
 import io.kestrel.protocol.Answer;
+import io.kestrel.protocol.Digits;
 import io.kestrel.protocol.Feed;
 import io.kestrel.protocol.Feed.Scope;
 import io.kestrel.protocol.FeedEvent;
@@ -18,6 +16,7 @@ import io.kestrel.protocol.Selection;
 import io.kestrel.protocol.ServingNode;
 import io.kestrel.protocol.Subscriber;
 import io.kestrel.protocol.SubscriberState;
+import io.kestrel.protocol.Uncancelled;
 import io.kestrel.state.Logged;
 import io.kestrel.state.PartitionMachine;
 import io.kestrel.state.PartitionState;
@@ -27,6 +26,7 @@ import io.kestrel.state.table.Journal;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -228,7 +228,11 @@ class FeedPageTest {
       page.deleted().forEach(one -> into.put(one.imsi(), one.seq() - boundSeq));
       Map<String, Set<Long>> debts = new HashMap<>();
       for (Uncancelled owed : page.uncancelled()) {
-        owed.imsis().forEach(imsi -> debts.computeIfAbsent("debts of " + imsi, _ -> new HashSet<>()).add(owed.mme().key()));
+        owed.imsis()
+            .forEach(imsi ->
+                debts
+                    .computeIfAbsent("debts of " + imsi, _ -> new HashSet<>())
+                    .add(owed.mme().key()));
       }
       into.putAll(debts);
     }

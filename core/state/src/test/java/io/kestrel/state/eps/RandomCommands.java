@@ -1,6 +1,5 @@
 package io.kestrel.state.eps;
 
-import io.kestrel.protocol.FeedPosition;
 import io.kestrel.codec.Level;
 import io.kestrel.protocol.Absence;
 import io.kestrel.protocol.AccessToken;
@@ -11,6 +10,7 @@ import io.kestrel.protocol.Attributes;
 import io.kestrel.protocol.CatalogueApn;
 import io.kestrel.protocol.CopyOutcome;
 import io.kestrel.protocol.Digits;
+import io.kestrel.protocol.FeedPosition;
 import io.kestrel.protocol.Hashes;
 import io.kestrel.protocol.Host;
 import io.kestrel.protocol.ImsData;
@@ -248,7 +248,8 @@ final class RandomCommands {
               ? new Provision.PutProfile(0, profile())
               : rarely()
                   ? new Maintenance.EndCover(0, random.nextInt(3))
-                  : new Maintenance.Cover(0, random.nextInt(1, 3), new FeedPosition(1, random.nextInt(600)));
+                  : new Maintenance.Cover(
+                      0, random.nextInt(1, 3), new FeedPosition(1, random.nextInt(600)));
       case 13 ->
           hasTariffs()
               ? new Maintenance.Locate(

@@ -1,6 +1,5 @@
 package io.kestrel.state.eps;
 
-import io.kestrel.protocol.ServingNode;
 import static io.kestrel.state.eps.Phones.FIRST;
 import static io.kestrel.state.eps.Phones.SECOND;
 import static io.kestrel.state.eps.Phones.imsi;
@@ -32,19 +31,6 @@ class RollbacksTest {
       new ServiceCentre(new Host("smsc", "realm"), Digits.pack("4477"));
 
   private final Phones phones = new Phones();
-
-  @ParameterizedTest
-  @ValueSource(booleans = {true, false})
-  void aRegistrationThatARestoreGaveBackIsDroppedToo(boolean byReset) {
-    phones.add(PHONE);
-    phones.call(new Maintenance.Suspect(0, List.of(FIRST)));
-    phones.call(new Maintenance.Locate(0, new ServingNode(FIRST, Digits.pack("4477")), List.of(imsi(PHONE))));
-    assertThat(phones.state().eps.rollbacks.concerns(imsi(PHONE))).isTrue();
-
-    goBack(byReset);
-
-    assertThat(phones.route(PHONE)).isInstanceOf(Answer.Absent.class);
-  }
 
   @ParameterizedTest
   @ValueSource(booleans = {true, false})

@@ -1,7 +1,7 @@
 package io.kestrel.api.http;
 
-import java.time.Duration;
 import java.net.URI;
+import java.time.Duration;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -47,7 +47,8 @@ public final class Connections implements AutoCloseable {
   private final Thread watch;
 
   /** Calls end once a GET of {@code probe} has had no answer for {@code patience}. */
-  public Connections(Optional<SSLContext> tls, Map<String, String> commonHeaders, URI probe, Duration patience) {
+  public Connections(
+      Optional<SSLContext> tls, Map<String, String> commonHeaders, URI probe, Duration patience) {
     this.commonHeaders = commonHeaders;
     var pool =
         PoolingAsyncClientConnectionManagerBuilder.create()
@@ -86,7 +87,8 @@ public final class Connections implements AutoCloseable {
             .addExecInterceptorLast("connected", Exchange::onConnected)
             .build();
     http.start();
-    watch = Thread.startVirtualThread(new SilenceWatch(open, () -> send("GET", probe, null), patience));
+    watch =
+        Thread.startVirtualThread(new SilenceWatch(open, () -> send("GET", probe, null), patience));
   }
 
   /** Begins a request. Headers come as name, value. */

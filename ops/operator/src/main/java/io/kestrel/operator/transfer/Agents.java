@@ -1,8 +1,8 @@
 package io.kestrel.operator.transfer;
 
-import io.kestrel.api.BackupPiece;
 import io.kestrel.api.AdminClient;
 import io.kestrel.api.ApiException;
+import io.kestrel.api.BackupPiece;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.ExecutionException;
@@ -44,7 +44,9 @@ final class Agents {
   <T> T get(String path, Class<T> type) throws InterruptedException {
     for (int failures = 0; ; failures++) {
       AdminClient agent = current();
-      var call = new FutureTask<>(() -> agent.call("GET", path, null, type, BackupPiece.FOLLOWER, followerId));
+      var call =
+          new FutureTask<>(
+              () -> agent.call("GET", path, null, type, BackupPiece.FOLLOWER, followerId));
       Thread.startVirtualThread(call);
       String reason;
       try {

@@ -106,7 +106,8 @@ final class Follower {
     }
   }
 
-  private boolean download(Span span, @Nullable Trail running) throws IOException, InterruptedException {
+  private boolean download(Span span, @Nullable Trail running)
+      throws IOException, InterruptedException {
     try (var backup = PrivateFile.createNew(span.backup())) {
       try (Exchange in = agents.current().download("POST", "/v1/backup", null)) {
         for (byte[] some = readOn(in); some.length > 0; some = readOn(in)) {

@@ -1,6 +1,7 @@
 package io.kestrel.operator.transfer;
 
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import com.sun.net.httpserver.HttpExchange;
 import io.kestrel.api.BackupPiece;
 import io.kestrel.backup.Span;
@@ -23,9 +24,16 @@ class FollowerTest extends WrittenFolder {
     span = full(FIRST, 0);
     piece(span, 1, true, 0);
     try (var agent = new PlayedAgent(this::serve)) {
-      var follower = new Follower(archive, new Agents(List.of(agent.api), "1", _ -> {}), Duration.ofDays(-99_999), Duration.ZERO, _ -> {});
+      var follower =
+          new Follower(
+              archive,
+              new Agents(List.of(agent.api), "1", _ -> {}),
+              Duration.ofDays(-99_999),
+              Duration.ZERO,
+              _ -> {});
 
-      assertThatThrownBy(() -> follower.run(() -> {})).hasMessageContaining("cannot append to " + span.stem());
+      assertThatThrownBy(() -> follower.run(() -> {}))
+          .hasMessageContaining("cannot append to " + span.stem());
     }
   }
 

@@ -19,13 +19,18 @@ final class PlayedAgent implements AutoCloseable {
   private final HttpServer server;
 
   PlayedAgent(Answers answers) throws IOException {
-    server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0, "/", call -> {
-      try (call) {
-        byte[] answer = Json.bytes(answers.to(call));
-        call.sendResponseHeaders(200, 0);
-        call.getResponseBody().write(answer);
-      }
-    });
+    server =
+        HttpServer.create(
+            new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
+            0,
+            "/",
+            call -> {
+              try (call) {
+                byte[] answer = Json.bytes(answers.to(call));
+                call.sendResponseHeaders(200, 0);
+                call.getResponseBody().write(answer);
+              }
+            });
     server.start();
     api = new AdminClient(URI.create("http://127.0.0.1:" + server.getAddress().getPort()), "token");
   }

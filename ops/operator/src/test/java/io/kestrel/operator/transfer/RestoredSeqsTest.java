@@ -182,7 +182,9 @@ class RestoredSeqsTest extends WrittenFolder {
     var restore =
         new RestoreRule.Restore(
             NOON.plusSeconds(second), "id", jump, backup.surcharge().plus(jump));
-    assertThat(restore.surcharge().totalSeqs() - highestTotal).as("a card's step").isLessThan(RestoreRule.STEP + MOST_UNSEEN);
+    assertThat(restore.surcharge().totalSeqs() - highestTotal)
+        .as("a card's step")
+        .isLessThan(RestoreRule.STEP + MOST_UNSEEN);
     highestTotal = restore.surcharge().totalSeqs();
     Ledger note = archive.newNote(cluster, restore.time());
     note.append(restore, cluster);

@@ -5,18 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.sun.net.httpserver.HttpExchange;
-import com.sun.net.httpserver.HttpServer;
-import io.kestrel.api.AdminClient;
 import io.kestrel.api.BulkResult;
-import io.kestrel.api.Json;
 import io.kestrel.protocol.Digits;
 import io.kestrel.protocol.Profile;
 import io.kestrel.protocol.Subscriber;
 import io.kestrel.protocol.Surcharge;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.InetSocketAddress;
-import java.net.URI;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
@@ -73,16 +67,15 @@ class RestorerTest extends WrittenFolder {
   }
 
   private Object serve(HttpExchange call) throws IOException {
-    return
-        switch (call.getRequestURI().getPath()) {
-          case "/v1/surcharge/partitions" ->
-              List.of(new Surcharge(endsTheSurcharge && !loads.isEmpty() ? 0 : 9, 9));
-          case "/v1/subscribers:bulk" -> {
-            loads.add(new String(call.getRequestBody().readAllBytes(), UTF_8));
-            List<BulkResult.LineError> errors = Stream.ofNullable(refusals.poll()).toList();
-            yield new BulkResult(0, 0, 0, errors.size(), errors);
-          }
-          default -> Map.of();
-        };
+    return switch (call.getRequestURI().getPath()) {
+      case "/v1/surcharge/partitions" ->
+          List.of(new Surcharge(endsTheSurcharge && !loads.isEmpty() ? 0 : 9, 9));
+      case "/v1/subscribers:bulk" -> {
+        loads.add(new String(call.getRequestBody().readAllBytes(), UTF_8));
+        List<BulkResult.LineError> errors = Stream.ofNullable(refusals.poll()).toList();
+        yield new BulkResult(0, 0, 0, errors.size(), errors);
+      }
+      default -> Map.of();
+    };
   }
 }

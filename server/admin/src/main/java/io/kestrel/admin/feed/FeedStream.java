@@ -206,7 +206,8 @@ final class FeedStream implements FeedReader.Listener {
   private static ApiException unreadable(Feed.Read read) {
     return new ApiException(
         ApiException.UNAVAILABLE,
-        "partition %d cannot be read from this site now: go on at another, or later".formatted(read.partition()));
+        "partition %d cannot be read from this site now: go on at another, or later"
+            .formatted(read.partition()));
   }
 
   private List<Item> catalogue() {

@@ -1,7 +1,7 @@
 package io.kestrel.admin.operate;
 
-import io.kestrel.admin.cluster.Caller;
 import io.javalin.http.Context;
+import io.kestrel.admin.cluster.Caller;
 import io.kestrel.admin.cluster.Cluster;
 import io.kestrel.admin.cluster.Rounds;
 import io.kestrel.admin.cluster.SqnMark;
@@ -16,8 +16,6 @@ import io.kestrel.codec.Level;
 import io.kestrel.protocol.Feed;
 import io.kestrel.protocol.FeedPosition;
 import io.kestrel.protocol.Hashes;
-import io.kestrel.protocol.Maintenance;
-import io.kestrel.protocol.Request;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -52,7 +50,8 @@ public final class FollowRoutes {
       List<Long> firstBounds,
       long catalogue,
       long wholeMillis,
-      long baselines, int follower)
+      long baselines,
+      int follower)
       implements Encodable {
     private static final int BASELINES = 1;
     private static final int FOLLOWER = 2;
@@ -63,7 +62,8 @@ public final class FollowRoutes {
           in.getAll(Decoder::getVarLong),
           in.getLong(),
           in.getLong(),
-          in.getAdded(BASELINES, 0), (int) in.getAdded(FOLLOWER, 0));
+          in.getAdded(BASELINES, 0),
+          (int) in.getAdded(FOLLOWER, 0));
     }
 
     @Override
@@ -72,7 +72,8 @@ public final class FollowRoutes {
           .putAll(firstBounds, out::putVarLong)
           .putLong(catalogue)
           .putLong(wholeMillis)
-          .putAdded(BASELINES, baselines, 0).putAdded(FOLLOWER, follower, 0);
+          .putAdded(BASELINES, baselines, 0)
+          .putAdded(FOLLOWER, follower, 0);
     }
   }
 
@@ -138,7 +139,8 @@ public final class FollowRoutes {
             from.firstBounds,
             catalogue,
             round.whole() ? now.toEpochMilli() : from.wholeMillis,
-            baselines, follower);
+            baselines,
+            follower);
     http.json(new BackupPiece(sealed.toByteArray(), Rounds.text(next), round.whole()));
   }
 

@@ -28,7 +28,8 @@ final class FollowerReports {
   /** The id by which the logs know a follower, or 0 if they cannot. */
   int idOf(@Nullable String text) {
     if (text != null && !text.matches("[1-9][0-9]{0,8}")) {
-      throw ApiException.invalid("a follower's id is the number in the file 'follower' of its folder");
+      throw ApiException.invalid(
+          "a follower's id is the number in the file 'follower' of its folder");
     }
     return text != null && cluster.level().atLeast(Level.V8) ? Integer.parseInt(text) : 0;
   }
@@ -48,7 +49,8 @@ final class FollowerReports {
   /** It waits for no answer, so that no slow shard or full disk holds the backup up. */
   void report(int follower, List<FeedPosition> stored, long ageMillis) {
     List<Long> indexes = stored.stream().map(FeedPosition::index).toList();
-    var report = new Maintenance.BackedUp(indexes, TimeUnit.MILLISECONDS.toNanos(ageMillis), follower);
+    var report =
+        new Maintenance.BackedUp(indexes, TimeUnit.MILLISECONDS.toNanos(ageMillis), follower);
     List<Cluster.Operation> calls = new ArrayList<>(toEveryShard(report));
     covers(follower, stored).forEach(cover -> calls.add(cluster.call(cover)));
     cluster.reactor().execute(() -> calls.forEach(call -> call.start(_ -> {})));

@@ -1,6 +1,5 @@
 package io.kestrel.admin.watch;
 
-import java.util.Comparator;
 import static io.kestrel.protocol.ReplicaStatus.RESTART_EPOCHS;
 
 import io.kestrel.api.ClusterStatus;
@@ -15,6 +14,7 @@ import io.kestrel.protocol.Relief;
 import io.kestrel.protocol.ReplicaStatus;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
@@ -163,7 +163,9 @@ final class Alarms {
         .flatMap(site -> site.shards().stream())
         .map(shard -> shard.counters())
         .filter(counters -> counters.containsKey("replicas_beyond_backup"))
-        .min(Comparator.comparing(counters -> counters.getOrDefault("backup_age_seconds", Long.MAX_VALUE)))
+        .min(
+            Comparator.comparing(
+                counters -> counters.getOrDefault("backup_age_seconds", Long.MAX_VALUE)))
         .ifPresent(counters -> {
           Long ageSeconds = counters.get("backup_age_seconds");
           long follower = counters.getOrDefault("backup_follower_id", 0L);
@@ -173,7 +175,9 @@ final class Alarms {
               "",
               "the continuous backup"
                   + (follower == 0 ? "" : " of follower " + follower)
-                  + (ageSeconds == null ? " has not been heard since the nodes started" : " is " + ageSeconds + " s old"));
+                  + (ageSeconds == null
+                      ? " has not been heard since the nodes started"
+                      : " is " + ageSeconds + " s old"));
         });
     raiseIf(
         anyShardHas(sites, "replicas_beyond_backup"),

@@ -605,7 +605,9 @@ paths:
         default: {$ref: "#/components/responses/Error"}
     delete:
       x-roles: [backup, operator]
-      summary: Say that no continuous backup follows any more, which ends its alarms
+      summary: Say that a continuous backup follows no more, which ends its alarms and frees the cards that wait for it
+      parameters:
+        - {name: follower, in: query, description: "The number in its folder's file 'follower'. Without it, all are ended", schema: {type: string}}
       responses:
         "200": {description: Done, content: {application/json: {schema: {type: object}}}}
         default: {$ref: "#/components/responses/Error"}
@@ -618,6 +620,7 @@ paths:
         before the cursor is on the follower's disk, so it needs a read-write token. After 409, take a full backup
       parameters:
         - {name: cursor, in: query, required: true, schema: {type: string}}
+        - {name: Hss-Follower, in: header, description: "The number of the caller's folder", schema: {type: string}}
         - {name: label, in: query, description: Sealed into the piece, schema: {type: string}}
       responses:
         "200": {description: "sealed (base64), cursor and whole", content: {application/json: {schema: {type: object}}}}

@@ -1,23 +1,23 @@
 package io.kestrel.simulator.traps;
 
-import io.kestrel.check.TestSubscribers;
-import io.kestrel.protocol.ImsData;
-import io.kestrel.protocol.Provision;
-import io.kestrel.protocol.Digits;
-import io.kestrel.protocol.Subscriber;
-import io.kestrel.protocol.Surcharge;
 import static io.kestrel.simulator.traps.Story.A;
 import static io.kestrel.simulator.traps.Story.B;
 import static io.kestrel.simulator.traps.Story.C;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.aka.Sqn;
+import io.kestrel.check.TestSubscribers;
 import io.kestrel.client.Round;
 import io.kestrel.protocol.Answer;
+import io.kestrel.protocol.Digits;
 import io.kestrel.protocol.Feed;
 import io.kestrel.protocol.FeedPosition;
+import io.kestrel.protocol.ImsData;
 import io.kestrel.protocol.Maintenance;
+import io.kestrel.protocol.Provision;
+import io.kestrel.protocol.Subscriber;
 import io.kestrel.protocol.SubscriberState;
+import io.kestrel.protocol.Surcharge;
 import io.kestrel.protocol.Timings;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -121,8 +121,19 @@ class FarRaiseTest {
     Story.tell(s -> {
       Card card = new Card(s, 1).put(0);
       new Follower(s, 1).stop();
-      s.succeed(s.operator.call(A, new Maintenance.RaiseSurcharge(0, Surcharge.NONE.plus(RESTORE_JUMP), false)));
-      var row = new Subscriber(TestSubscribers.packedImsi(Card.INDEX), Digits.NONE, new byte[0], 0x8000, 0, "default", false, List.of());
+      s.succeed(
+          s.operator.call(
+              A, new Maintenance.RaiseSurcharge(0, Surcharge.NONE.plus(RESTORE_JUMP), false)));
+      var row =
+          new Subscriber(
+              TestSubscribers.packedImsi(Card.INDEX),
+              Digits.NONE,
+              new byte[0],
+              0x8000,
+              0,
+              "default",
+              false,
+              List.of());
       s.operator.call(A, new Provision.Put(row.withImsData(ImsData.NONE), card.version()));
       s.run(2000);
 
@@ -200,9 +211,9 @@ class FarRaiseTest {
                     .topology()
                     .endpoints()
                     .forEach(shard -> client.callShard(shard, report, _ -> {}));
-if (id != 0) {
-client.call(new Maintenance.Cover(0, id, position), client.nowNanos(), _ -> {});
-}
+                if (id != 0) {
+                  client.call(new Maintenance.Cover(0, id, position), client.nowNanos(), _ -> {});
+                }
                 done.accept(Answer.DONE);
               },
               _ -> s.world.after(500 * MILLI, this::poll));

@@ -1,6 +1,5 @@
 package io.kestrel.simulator.traps;
 
-import io.kestrel.protocol.FeedPosition;
 import static io.kestrel.simulator.traps.Story.A;
 import static io.kestrel.simulator.traps.Story.B;
 import static io.kestrel.simulator.traps.Story.C;
@@ -13,6 +12,7 @@ import io.kestrel.check.TestSubscribers;
 import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.Digits;
 import io.kestrel.protocol.Feed;
+import io.kestrel.protocol.FeedPosition;
 import io.kestrel.protocol.Maintenance;
 import io.kestrel.protocol.Provision;
 import io.kestrel.protocol.Readiness;
@@ -102,7 +102,8 @@ class LostVersionTest {
   void soDoesTheFeed() {
     tell(s -> {
       Card card = new Card(s, 1).put(5000);
-      var first = (Feed.Changes) callAtB(s, new Feed.Read(0, Feed.Scope.PROVISIONING, FeedPosition.NOW));
+      var first =
+          (Feed.Changes) callAtB(s, new Feed.Read(0, Feed.Scope.PROVISIONING, FeedPosition.NOW));
       loseAChangeAndWaive(s);
       restartAOnceBOwns(s);
 
