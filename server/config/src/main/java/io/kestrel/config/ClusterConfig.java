@@ -380,6 +380,22 @@ public record ClusterConfig(
         }
       }
     }
+    earlier.members().stream().filter(Member::isNode).forEach(node -> checkKeeps(node, earlier));
+  }
+
+  /** A node that is dropped while it has partitions can form a majority of its own. */
+  private void checkKeeps(Member node, ClusterConfig earlier) {
+    String advice = "; start from the last one, which is authority/cluster.yaml in the deployment";
+    Node was = earlier.node(node.site(), node.id());
+    if (member(node.name()).isEmpty()) {
+      if (!was.leaving()) {
+        throw new ConfigException(
+            "this cluster file lacks " + node.name() + ", which was not marked as leaving" + advice);
+      }
+    } else if (node(node.site(), node.id()).replacements() < was.replacements()) {
+      throw new ConfigException(
+          "this cluster file is from before " + node.name() + " was replaced" + advice);
+    }
   }
 
   static void requireHost(String path, @Nullable String host) {

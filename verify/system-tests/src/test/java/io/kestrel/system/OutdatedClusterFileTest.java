@@ -1,5 +1,10 @@
 package io.kestrel.system;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
+import java.io.IOException;
+import java.util.regex.Pattern;
+import io.kestrel.lab.LabShape;
+import io.kestrel.config.setup.ClusterEditor;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.api.AdminClient;
@@ -30,7 +35,17 @@ class OutdatedClusterFileTest {
       }
       deployment.cluster().siteNames().forEach(site -> lab.ok("lab kill", site + "-node2"));
 
-      Files.move(outdated, file, StandardCopyOption.ATOMIC_MOVE);
+      Path grown = Files.copy(file, work.resolve("grown.yaml"));
+
+      replace(file, outdated);
+      awaitLogs(lab, "which was not marked as leaving");
+      var editor = new ClusterEditor(grown);
+      for (String site : deployment.cluster().siteNames()) {
+        editor.markLeaving(editor.node(site + "-node2"));
+      }
+      replace(file, grown);
+      awaitLogs(lab, "not marked as leaving.*Reloaded");
+      replace(file, outdated);
       OperatedLab.await("the file is in force", () -> api.status().processes().size() == 3);
 
       Set<Integer> statuses = new HashSet<>();
@@ -39,6 +54,38 @@ class OutdatedClusterFileTest {
         statuses.add(statusOf(api, "00101%010d".formatted(i % 16)));
       }
       assertThat(statuses).contains(503).doesNotContain(404);
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A start has no earlier file: journal/bugs/outdated-file-makes-two-majorities.md",
+      withExceptions = StartedAnyway.class)
+  void noNodeStartsFromAFileThatLacksItsSibling(@TempDir Path work) throws Exception {
+    try (var lab = OperatedLab.ofTwoNodesASite(work.resolve("lab"), 1)) {
+      var deployment = new Deployment(lab.dir.resolve("deployment"));
+      Member first = deployment.cluster().members().getFirst();
+      lab.ok("lab kill a-node1");
+      var editor = new ClusterEditor(deployment.hostFolder(first).resolve("cluster.yaml"));
+      editor.remove(editor.node("a-node2"));
+
+      if (lab.run("lab start a-node1").exitCode() == 0) {
+        throw new StartedAnyway();
+      }
+    }
+  }
+
+  private static final class StartedAnyway extends Exception {}
+
+  private static void replace(Path file, Path by) throws IOException {
+    Files.move(Files.copy(by, by.resolveSibling("draft")), file, StandardCopyOption.ATOMIC_MOVE);
+  }
+
+  private static void awaitLogs(OperatedLab lab, String regex) throws Exception {
+    Pattern pattern = Pattern.compile(regex, Pattern.DOTALL);
+    for (String site : LabShape.SITES) {
+      Path log = lab.dir.resolve("logs/" + site + "-node1.log");
+      OperatedLab.await(log + " has " + regex, () -> pattern.matcher(Files.readString(log)).find());
     }
   }
 

@@ -92,7 +92,6 @@ public final class Deployment {
     List<Member> known = new ArrayList<>(cluster.members());
     if (isFounded()) {
       cluster.checkSuccessorOf(cluster());
-      refuseOutdated(cluster, cluster());
       known.addAll(cluster().members());
       PrivateFiles.write(authority.resolve(CLUSTER), text);
     } else {
@@ -253,26 +252,6 @@ public final class Deployment {
       PrivateFiles.write(processFile(node), document.text());
     }
     return authority.resolve(key);
-  }
-
-  /** The commands edit the cluster file, so a copy from elsewhere may lack what they did. */
-  private void refuseOutdated(ClusterConfig next, ClusterConfig last) {
-    String advice = "; start from the last one, " + authority.resolve(CLUSTER);
-    for (Member node : last.members().stream().filter(Member::isNode).toList()) {
-      ClusterConfig.Node was = last.node(node.site(), node.id());
-      if (next.member(node.name()).isEmpty()) {
-        if (!was.leaving()) {
-          throw new ConfigException(
-              "this cluster file lacks "
-                  + node.name()
-                  + ", which was never marked as leaving"
-                  + advice);
-        }
-      } else if (next.node(node.site(), node.id()).replacements() < was.replacements()) {
-        throw new ConfigException(
-            "this cluster file is from before " + node.name() + " was replaced" + advice);
-      }
-    }
   }
 
   private void found(String clusterText, KeyPair backup, boolean restoring)
