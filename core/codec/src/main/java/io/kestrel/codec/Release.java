@@ -8,6 +8,8 @@ package io.kestrel.codec;
 public record Release(String version, Level level) implements Encodable {
   public static final Release CURRENT = new Release("0.8.1", Level.LATEST);
 
+  public static final Release PREVIOUS = new Release("0.8.0", Level.V7);
+
   /** The only release that has links with this one and does not state its version. */
   public static final Release OLDEST = new Release("0.7.0", Level.V6);
 

@@ -390,7 +390,10 @@ public record ClusterConfig(
     if (member(node.name()).isEmpty()) {
       if (!was.leaving()) {
         throw new ConfigException(
-            "this cluster file lacks " + node.name() + ", which was not marked as leaving" + advice);
+            "this cluster file lacks "
+                + node.name()
+                + ", which was not marked as leaving"
+                + advice);
       }
     } else if (node(node.site(), node.id()).replacements() < was.replacements()) {
       throw new ConfigException(

@@ -64,6 +64,8 @@ public record RandomRun(
     Cluster cluster = new Cluster(world, shape(world, seed % HEALING_EVERY == 0));
     if (seed % UPGRADE_EVERY == 0) {
       cluster.hosts().forEach(host -> host.install(Release.OLDEST));
+    } else if (seed % (2 * UPGRADE_EVERY) == 2) {
+      cluster.hosts().forEach(host -> host.install(Release.PREVIOUS));
     }
     int subscribers = world.chance(0.5) ? world.between(4, 8) : 16;
     History history = new History(world, subscribers, cluster.shape().tuning());

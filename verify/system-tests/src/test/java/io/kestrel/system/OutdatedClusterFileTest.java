@@ -1,24 +1,24 @@
 package io.kestrel.system;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
-import java.io.IOException;
-import java.util.regex.Pattern;
-import io.kestrel.lab.LabShape;
-import io.kestrel.config.setup.ClusterEditor;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.api.AdminClient;
 import io.kestrel.api.ApiException;
 import io.kestrel.config.Member;
+import io.kestrel.config.setup.ClusterEditor;
 import io.kestrel.config.setup.Deployment;
+import io.kestrel.lab.LabShape;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.time.Instant;
 import java.util.HashSet;
 import java.util.Set;
+import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The nodes that founded a cluster, and have run ever since, get its first file back. */
 class OutdatedClusterFileTest {

@@ -148,8 +148,8 @@ final class Station {
       if (!closed) {
         byte[] bytes = new Encoder().put(message).putAdded(UNKNOWN_FIELD, peer.site(), 0).toBytes();
         Invariant.check(bytes.length <= MAX_MESSAGE_BYTES, "a message fits a link");
-        if (peerRelease.level() == Level.V6) {
-          EarlierReader.check(self, peer, bytes);
+        if (peerRelease.level() != Level.LATEST) {
+          EarlierReader.check(self, peer, peerRelease, bytes);
         }
         splits.onSent(message);
         mesh.world().traceMessage(() -> socket + " " + message);

@@ -40,7 +40,7 @@ public final class Nemesis {
     ambush = new Ambush(world, cluster, hosts, data);
     var lone = new LoneSite(world, cluster, outages, network, hosts, data);
     var overloads = new Overloads(world, cluster, clients, outages);
-    boolean old = cluster.nodes().getFirst().release().equals(Release.OLDEST);
+    boolean old = !cluster.nodes().getFirst().release().equals(Release.CURRENT);
     upgrade = old ? new Upgrade(world, cluster, outages, hosts) : null;
     boolean losesNodes = cluster.shape().losesNodes();
     share = world.pick(List.of(0.15, 0.3, 0.7));

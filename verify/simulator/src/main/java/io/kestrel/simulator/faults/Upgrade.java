@@ -17,9 +17,9 @@ import java.util.List;
 import java.util.stream.Stream;
 
 /**
- * Takes a cluster that the last release founded to this one, during the other faults. The operator
- * upgrades hosts, rolls some back, and in most runs finalizes. He may do that too early, past the
- * API's checks, which shuts the other hosts out until they are upgraded.
+ * Takes a cluster that an earlier release founded to this one, during the other faults. The
+ * operator upgrades hosts, rolls some back, and in most runs finalizes. He may do that too early,
+ * past the API's checks, which shuts the other hosts out until they are upgraded.
  */
 final class Upgrade {
   private static final long WATCH_NANOS = 100 * MS;
@@ -28,6 +28,7 @@ final class Upgrade {
   private final Cluster cluster;
   private final Outages outages;
   private final HostFaults hosts;
+  private final Release earlier;
   private final long meanGapNanos;
   private final boolean finalizes;
   private boolean ordered;
@@ -37,6 +38,7 @@ final class Upgrade {
     this.cluster = cluster;
     this.outages = outages;
     this.hosts = hosts;
+    earlier = cluster.nodes().getFirst().release();
     meanGapNanos = world.roughly(100 * MS, 1000 * MS);
     finalizes = world.chance(0.7);
     next();
@@ -62,7 +64,7 @@ final class Upgrade {
       return;
     }
     if (behind.isEmpty() || world.chance(0.2)) {
-      install(Release.OLDEST, world.pick(cluster.hosts()), "rolled back");
+      install(earlier, world.pick(cluster.hosts()), "rolled back");
     } else if (world.chance(0.4)) {
       cluster
           .hosts(world.pick(behind).site())
@@ -123,7 +125,8 @@ final class Upgrade {
     for (NodeHost node : cluster.nodes()) {
       if ((!ordered || !node.release().equals(Release.CURRENT))
           && levelsOf(node).contains(Level.LATEST)) {
-        throw new Violation("LEVEL " + node + " has something that release 0.7.0 cannot read");
+        throw new Violation(
+            "LEVEL " + node + " has something that " + earlier.version() + " cannot read");
       }
     }
     world.after(WATCH_NANOS, this::watch);
