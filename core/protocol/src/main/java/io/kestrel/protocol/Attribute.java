@@ -53,7 +53,7 @@ public enum Attribute {
           .withdrawnBy(0)
           .needing(TariffFeatures.REGIONAL_SUBSCRIPTION),
       Scope.PROFILE),
-  /** Nothing withdraws it but the next ULA. */
+  /** No DSR withdraws it, so its loss has the phone attach again. */
   RFSP(
       6,
       "rfsp",

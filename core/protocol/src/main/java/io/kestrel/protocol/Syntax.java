@@ -280,6 +280,16 @@ public record Syntax(
     out.endGroup().putInt32(Avp.PDN_GW_ALLOCATION_TYPE, STATIC_ALLOCATION);
   }
 
+  /** The RAT-Types for which a profile has no eDRX. */
+  public static List<Integer> radiosWithoutEdrx(Profile profile) {
+    List<String> given = profile.attributes().list(Attribute.EDRX);
+    return EDRX_RAT_TYPES.entrySet().stream()
+        .filter(radio -> given.stream().noneMatch(each -> each.startsWith(radio.getKey() + "=")))
+        .map(Map.Entry::getValue)
+        .sorted()
+        .toList();
+  }
+
   private static void putEdrx(MessageWriter out, Avp avp, String element) {
     String[] parts = element.split("=", 2);
     out.beginGroup(avp)

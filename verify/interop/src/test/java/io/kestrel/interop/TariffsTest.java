@@ -86,12 +86,24 @@ class TariffsTest extends LabTest {
     assertThat(apns.get(2).text("SCEF-ID")).isEqualTo("scef.example.org");
     assertThat(apns.get(2).text("SCEF-Realm")).isEqualTo("example.org");
 
-    lab.admin("c", "PUT", "/v1/profiles/every-field", "{}");
+    lab.admin("c", "PUT", "/v1/profiles/every-field", "rfsp: 1");
     assertThat(mme.await("DSR").number("DSR-Flags"))
         .isEqualTo(1 | 1 << 2 | 1 << 3 | 1 << 4 | 1 << 10 | 1 << 24 | 1 << 30);
     Avps left = mme.await("IDR").one("Subscription-Data");
     assertThat(left.number("MPS-Priority")).isZero();
     assertThat(left.number("Subscriber-Status")).isZero();
+  }
+
+  @Test
+  void theEdrxOfOneRadioIsWithdrawn() throws Exception {
+    lab.admin("a", "PUT", "/v1/profiles/sleepy", "edrx: {nb-iot: 9, wb-eutran: 2}");
+    OtpPeer mme = peer("sleepy", "b");
+    mme.get(ulr(lab.provision("profile: sleepy")));
+    lab.admin("a", "PUT", "/v1/profiles/sleepy", "edrx: {nb-iot: 9}");
+
+    Avps dsr = mme.await("DSR");
+    assertThat(dsr.number("DSR-Flags")).isEqualTo(1 << 30);
+    assertThat(dsr.numbers("eDRX-Related-RAT/RAT-Type")).contains(1004L).doesNotContain(1005L);
   }
 
   @Test

@@ -95,6 +95,11 @@ public final class Activities {
     return Answer.DONE;
   }
 
+  /** False if the last ULR came before level 7. */
+  boolean hasVisit(int row) {
+    return row < visits.size() && visits.getLong(row, VISIT) != Visit.NONE;
+  }
+
   long device(int row) {
     return row < visits.size() ? visits.getLong(row, DEVICE) : Digits.NONE;
   }

@@ -15,6 +15,7 @@ import io.kestrel.protocol.Refusal;
 import io.kestrel.protocol.Request;
 import io.kestrel.protocol.ServingNode;
 import io.kestrel.protocol.Subscription;
+import io.kestrel.protocol.TariffFeatures;
 import io.kestrel.state.entry.Applying;
 import io.kestrel.state.entry.Command;
 import io.kestrel.state.notice.Carrier;
@@ -386,6 +387,8 @@ public final class Registrations {
     Profile profile = state.records.told(row).profile();
     boolean mayRoam = profile.roaming() && !Roaming.isInUnknownNetwork(state, row, mme);
     if (profile.apns().isEmpty()
+        || change.needsNewAttach(profile)
+        || (entry.since(Level.V8) && needsUnknownFeatures(row, mme))
         || (!mayRoam && Roaming.isAbroad(state, row, mme.host(), change, entry))
         || (state.subscribers.has(row, Flag.BARRED) && state.subscribers.ignoresBars(row))) {
       withdraw(row, entry);
@@ -393,6 +396,14 @@ public final class Registrations {
       owe(row, entry, Owed.Kind.UPDATE, mme.host(), dropUpdate(row).and(withdrawn));
     }
     return true;
+  }
+
+  /** A ULR from before level 7 has left no features, so only a new one says what the MME takes. */
+  private boolean needsUnknownFeatures(int row, ServingNode mme) {
+    return mme.features() == TariffFeatures.NONE
+        && state.tariffOf(row).features() != TariffFeatures.NONE
+        && hasRegistered(row)
+        && !state.activities.hasVisit(row);
   }
 
   /** Whether a ULR of the subscriber is remembered. An empty place has the key 0. */

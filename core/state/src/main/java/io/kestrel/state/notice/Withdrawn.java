@@ -1,6 +1,7 @@
 package io.kestrel.state.notice;
 
 import static io.kestrel.codec.Level.V6;
+import static io.kestrel.codec.Level.V8;
 
 import io.kestrel.codec.Decoder;
 import io.kestrel.codec.Encodable;
@@ -9,6 +10,7 @@ import io.kestrel.protocol.Apn;
 import io.kestrel.protocol.Attribute;
 import io.kestrel.protocol.Notice;
 import io.kestrel.protocol.Profile;
+import io.kestrel.protocol.Syntax;
 import io.kestrel.state.entry.Applying;
 import java.util.List;
 import java.util.function.Predicate;
@@ -29,8 +31,10 @@ public record Withdrawn(int flags, List<Integer> contexts, int silences) impleme
   public static final int MSISDN = 1 << 23;
   static final int CONTEXTS = 1 << 3;
 
-  /** Our own flag, which no MME gets. */
+  // Our own flags, which no MME gets.
   private static final int ROAMING = 1 << SILENCES_SHIFT - 1;
+  private static final int RFSP = 1 << 25;
+  private static final int EDRX_OF_A_RADIO = 1 << 22;
 
   /**
    * The withdrawal of eDRX lies among the count's bits, so it is stored in a flag that we never
@@ -53,7 +57,19 @@ public record Withdrawn(int flags, List<Integer> contexts, int silences) impleme
     boolean bans = entry.since(V6) && before.roaming() && !after.roaming();
     return new Withdrawn(heldIn(before), before.apns().stream().map(Apn::contextId).toList())
         .absentFrom(after, after.sms(), true)
-        .and(new Withdrawn(bans ? ROAMING : 0, List.of()));
+        .and(
+            new Withdrawn(
+                (bans ? ROAMING : 0) | (entry.since(V8) ? partsLost(before, after) : 0),
+                List.of()));
+  }
+
+  private static int partsLost(Profile before, Profile after) {
+    boolean rfsp =
+        before.attributes().has(Attribute.RFSP) && !after.attributes().has(Attribute.RFSP);
+    boolean edrx =
+        before.attributes().has(Attribute.EDRX)
+            && !Syntax.radiosWithoutEdrx(before).containsAll(Syntax.radiosWithoutEdrx(after));
+    return (rfsp ? RFSP : 0) | (edrx ? EDRX_OF_A_RADIO : 0);
   }
 
   /** What an RTR takes from an S-CSCF: its profile, of the service with this fingerprint. */
@@ -85,6 +101,11 @@ public record Withdrawn(int flags, List<Integer> contexts, int silences) impleme
     return (flags & ROAMING) != 0;
   }
 
+  /** Whether the MME holds something that the profile lacks, and that no DSR can withdraw. */
+  public boolean needsNewAttach(Profile now) {
+    return (flags & RFSP) != 0 && !now.attributes().has(Attribute.RFSP);
+  }
+
   public boolean hasSms() {
     return (flags & SMS) != 0;
   }
@@ -100,7 +121,9 @@ public record Withdrawn(int flags, List<Integer> contexts, int silences) impleme
             .filter(id -> profile.apns().stream().noneMatch(apn -> apn.contextId() == id))
             .toList();
     int stillGone = OF_PROFILE & ~heldIn(profile) | (hasSms ? 0 : SMS) | (hasMsisdn ? 0 : MSISDN);
-    return new Withdrawn(flags & stillGone | (gone.isEmpty() ? 0 : CONTEXTS), gone);
+    boolean edrx = (flags & EDRX_OF_A_RADIO) != 0 && !Syntax.radiosWithoutEdrx(profile).isEmpty();
+    return new Withdrawn(
+        (flags & stillGone) | (edrx ? EDRX : 0) | (gone.isEmpty() ? 0 : CONTEXTS), gone);
   }
 
   private static int heldIn(Profile profile) {

@@ -43,6 +43,7 @@ import io.kestrel.protocol.Request;
 import io.kestrel.protocol.ServingNode;
 import io.kestrel.protocol.Subscriber;
 import io.kestrel.protocol.TariffFeatures;
+import io.kestrel.protocol.Visit;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -228,6 +229,31 @@ class TariffsTest {
     }
   }
 
+  @Test
+  void aPhoneThatAttachedBeforeLevel7AttachesAgainForAFieldThatNeedsAFeature() {
+    phones.level = Level.V6;
+    List.of(0, 1).forEach(phones::add);
+    attach(0, HOME, TariffFeatures.NONE);
+    phones.level = Level.LATEST;
+    attach(1, HOME, TariffFeatures.NONE);
+    sell(of(ZONE_CODES, "00AB"));
+    sweep();
+
+    assertThat(phones.notices(0)).containsExactly(new Notice.Cancel(true, true));
+    assertThat(phones.notices(1)).singleElement().isInstanceOf(Notice.Update.class);
+  }
+
+  @Test
+  void aPhoneThatLosesItsRfspAttachesAgain() {
+    sell(of(Attribute.RFSP, "7"));
+    phones.add(0);
+    attach(0, HOME, TariffFeatures.ALL);
+    sell(Attributes.NONE);
+    sweep();
+
+    assertThat(phones.notices(0)).containsExactly(new Notice.Cancel(true, true));
+  }
+
   private static Attributes of(Attribute attribute, String value) {
     return Attributes.NONE.with(attribute, value);
   }
@@ -272,7 +298,11 @@ class TariffsTest {
             2,
             false,
             0,
-            plmn.isEmpty() ? 0 : Request.UpdateLocation.ROAMING));
+            plmn.isEmpty() ? 0 : Request.UpdateLocation.ROAMING,
+            Digits.NONE,
+            phones.level == Level.V6
+                ? Visit.NONE
+                : Visit.of(1_800_000_000_000L, Digits.pack("00101"), 1004)));
   }
 
   private Profile told(int phone) {

@@ -2,10 +2,14 @@ package io.kestrel.agent.app.s6a;
 
 import io.kestrel.agent.app.DiameterApp.Outbox;
 import io.kestrel.agent.messages.DigitAvps;
+import io.kestrel.codec.Decoder;
 import io.kestrel.diameter.Avp;
 import io.kestrel.diameter.Command;
 import io.kestrel.diameter.MessageWriter;
+import io.kestrel.protocol.Attribute;
 import io.kestrel.protocol.Notice;
+import io.kestrel.protocol.Profile;
+import io.kestrel.protocol.Syntax;
 
 /** Writes the requests that an MME is owed. */
 final class S6aNotices {
@@ -50,7 +54,19 @@ final class S6aNotices {
     if (update.withdrawsSms()) {
       dsr.putEncoded(SubscriptionEncoder.smsCodes(update.subscription()));
     }
+    if ((update.withdrawn() & Attribute.EDRX.dsrFlag()) != 0) {
+      putRadios(dsr, Profile.decode(new Decoder(update.subscription().profile())));
+    }
     out.send(dsr);
+  }
+
+  /** TS 29.272 7.3.25: without this list, the MME deletes the eDRX of every radio. */
+  private static void putRadios(MessageWriter dsr, Profile now) {
+    if (now.attributes().has(Attribute.EDRX)) {
+      dsr.beginGroup(Avp.EDRX_RELATED_RAT);
+      Syntax.radiosWithoutEdrx(now).forEach(radio -> dsr.putInt32(Avp.RAT_TYPE, radio));
+      dsr.endGroup();
+    }
   }
 
   private static MessageWriter begin(Outbox out, Command command, long imsi) {
