@@ -12,6 +12,11 @@
   <dependencies>
     <dependency>
       <groupId>io.kestrel</groupId>
+      <artifactId>kestrel-aka</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.kestrel</groupId>
       <artifactId>kestrel-codec</artifactId>
       <version>${project.version}</version>
     </dependency>

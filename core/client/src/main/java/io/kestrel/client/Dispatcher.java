@@ -2,6 +2,7 @@ package io.kestrel.client;
 
 import io.kestrel.codec.Decoder;
 import io.kestrel.protocol.Answer;
+import io.kestrel.protocol.CallBounds;
 import io.kestrel.protocol.PeerReport;
 import io.kestrel.protocol.Refusal;
 import io.kestrel.protocol.Request;
@@ -59,7 +60,10 @@ final class Dispatcher {
     call.deadlineNanos = nowNanos + timings.callNanos() + 2 * timings.roundTripNanos();
     call.passedAtStart = order.passed();
     calls.add(call);
-    if (closed || calls.size() > MAX_CALLS) {
+    if (!CallBounds.hold(call.request)) {
+      // It would close the link under every other call, or stop a node that shares our process.
+      held.add(new Held(nowNanos, call, Refusal.OUT_OF_BOUNDS.answer()));
+    } else if (closed || calls.size() > MAX_CALLS) {
       enqueue(refused, call);
     } else {
       attempt(call, nowNanos);

@@ -39,6 +39,16 @@ class NodeClientTest {
   private final List<Answer> answers = new ArrayList<>();
 
   @Test
+  void aCallThatANodeWouldRejectFailsAloneAndIsNeverSent() {
+    call(new Provision.Disown(-1, 7));
+    call(WRITE);
+    rig.run(10);
+
+    assertThat(home.calls).extracting(ToNode.Call::request).containsExactly(WRITE);
+    assertThat(answers).singleElement().asString().contains("OUT_OF_BOUNDS");
+  }
+
+  @Test
   void aSilentHomeIsLeftWithTheSameArrivalAndItsLateReplyIgnored() {
     long arrivedNanos = rig.nowNanos;
     call(WRITE);

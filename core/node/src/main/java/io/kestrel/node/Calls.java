@@ -6,6 +6,7 @@ import io.kestrel.node.context.Stat;
 import io.kestrel.node.link.Neighbour;
 import io.kestrel.node.link.ToShard;
 import io.kestrel.protocol.Answer;
+import io.kestrel.protocol.CallBounds;
 import io.kestrel.protocol.Refusal;
 import io.kestrel.protocol.Request;
 import io.kestrel.protocol.ToAgent;

@@ -10,6 +10,7 @@ import io.kestrel.node.context.Stat;
 import io.kestrel.node.link.Neighbour;
 import io.kestrel.node.link.ToShard;
 import io.kestrel.protocol.Answer;
+import io.kestrel.protocol.CallBounds;
 import io.kestrel.protocol.Counter;
 import io.kestrel.protocol.Maintenance;
 import io.kestrel.protocol.Relief;

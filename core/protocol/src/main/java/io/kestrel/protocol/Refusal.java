@@ -38,7 +38,9 @@ public enum Refusal {
   /** The partition's subscribers have too many different plans. It came with level 7. */
   NO_ROOM_FOR_PLAN,
   /** A write came too late to call a SIM swap off. No node sends it. */
-  SWAPPED;
+  SWAPPED,
+  /** The call is beyond {@link CallBounds}. No node sends it. */
+  OUT_OF_BOUNDS;
 
   /** Whether it is what the subscription says to a ULR. */
   public boolean deniesService() {

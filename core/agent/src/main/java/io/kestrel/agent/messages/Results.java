@@ -20,7 +20,13 @@ public final class Results {
       case SMS_NOT_SUBSCRIBED -> Result.SERVICE_NOT_SUBSCRIBED;
       case BARRED -> Result.SERVICE_BARRED;
       case WAITING_LIST_FULL -> Result.MWD_LIST_FULL;
-      case APN_NOT_SUBSCRIBED, CONFLICT, SWAPPED, UNKNOWN_PROFILE, KEYS_MISSING, NO_ROOM_FOR_PLAN ->
+      case APN_NOT_SUBSCRIBED,
+          CONFLICT,
+          SWAPPED,
+          UNKNOWN_PROFILE,
+          KEYS_MISSING,
+          NO_ROOM_FOR_PLAN,
+          OUT_OF_BOUNDS ->
           Result.UNABLE_TO_COMPLY;
     };
   }
@@ -36,7 +42,7 @@ public final class Results {
       case OLD_COPY -> Reason.OLD_COPY;
       case CONFLICT -> Reason.OTHER_SCSCF;
       case APN_NOT_SUBSCRIBED -> Reason.APN_NOT_SUBSCRIBED;
-      case UNKNOWN_PROFILE, KEYS_MISSING, NO_ROOM_FOR_PLAN -> Reason.INTERNAL_ERROR;
+      case UNKNOWN_PROFILE, KEYS_MISSING, NO_ROOM_FOR_PLAN, OUT_OF_BOUNDS -> Reason.INTERNAL_ERROR;
       // The others have results of their own, unless an earlier attempt may have taken effect.
       default -> Reason.UNCONFIRMED;
     };

@@ -73,6 +73,7 @@ public final class Refusals {
           new ApiException(
               ApiException.CONFLICT,
               "not stored, since a swap has moved the service to the new SIM, and cannot be called off");
+      case OUT_OF_BOUNDS -> ApiException.invalid("a value is beyond what the nodes can store");
       case NO_ROOM_FOR_PLAN ->
           new ApiException(
               ApiException.CONFLICT,

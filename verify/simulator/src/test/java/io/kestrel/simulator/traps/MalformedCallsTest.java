@@ -4,31 +4,36 @@ import static io.kestrel.simulator.world.World.MS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.kestrel.client.NodeClient;
 import io.kestrel.codec.Decoder;
 import io.kestrel.codec.Encoder;
 import io.kestrel.codec.MalformedException;
-import io.kestrel.node.CallBounds;
 import io.kestrel.node.Tuning;
 import io.kestrel.protocol.Answer;
+import io.kestrel.protocol.CallBounds;
 import io.kestrel.protocol.Digits;
 import io.kestrel.protocol.Host;
 import io.kestrel.protocol.Maintenance;
 import io.kestrel.protocol.PeerReport;
 import io.kestrel.protocol.Profile;
 import io.kestrel.protocol.Provision;
+import io.kestrel.protocol.Refusal;
 import io.kestrel.protocol.Request;
 import io.kestrel.protocol.StaticAddress;
 import io.kestrel.protocol.Subscriber;
 import io.kestrel.protocol.Surcharge;
+import io.kestrel.protocol.ToNode;
 import io.kestrel.simulator.cluster.Cluster;
 import io.kestrel.simulator.cluster.Shape;
 import io.kestrel.simulator.world.World;
+import java.lang.reflect.Method;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junit.platform.commons.support.ReflectionSupport;
 
 /** Calls that a faulty agent might make. Any exception in a node fails a simulation. */
 class MalformedCallsTest {
@@ -45,7 +50,18 @@ class MalformedCallsTest {
   @Test
   void tooManyVectorsMakeACallMalformed() {
     start(1);
-    assertThatThrownBy(() -> ask(new Request.Authenticate(IMSI, 1, 1, 11, 0, new byte[0])))
+    var air = new Request.Authenticate(IMSI, 1, 1, 11, 0, new byte[0]);
+    assertThat(ask(air)).isEqualTo(Refusal.OUT_OF_BOUNDS.answer());
+
+    // An agent that is not sound sends it past its own check.
+    Method send =
+        ReflectionSupport.findMethod(NodeClient.class, "broadcast", ToNode.class).orElseThrow();
+    cluster
+        .firstAgent(0)
+        .administer(
+            (client, _) -> ReflectionSupport.invokeMethod(send, client, new ToNode.Call(1, 0, air)),
+            _ -> {});
+    assertThatThrownBy(() -> world.run(500 * MS))
         .satisfies(e ->
             assertThat(e.getCause() == null ? e : e.getCause())
                 .isInstanceOf(MalformedException.class));

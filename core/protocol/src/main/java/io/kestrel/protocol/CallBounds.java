@@ -1,4 +1,4 @@
-package io.kestrel.node;
+package io.kestrel.protocol;
 
 import static io.kestrel.protocol.Request.Authenticate.MAX_VECTORS;
 
@@ -6,28 +6,24 @@ import io.kestrel.aka.Sqn;
 import io.kestrel.aka.Vector;
 import io.kestrel.codec.Endpoint;
 import io.kestrel.codec.MalformedException;
-import io.kestrel.protocol.AccessToken;
-import io.kestrel.protocol.Digits;
-import io.kestrel.protocol.Feed;
-import io.kestrel.protocol.ImsData;
-import io.kestrel.protocol.ImsRequest;
-import io.kestrel.protocol.Maintenance;
-import io.kestrel.protocol.PeerReport;
-import io.kestrel.protocol.Provision;
-import io.kestrel.protocol.RepositoryData;
-import io.kestrel.protocol.Request;
-import io.kestrel.protocol.ShSubscription;
-import io.kestrel.protocol.StaticAddress;
-import io.kestrel.protocol.Subscriber;
-import io.kestrel.protocol.Surcharge;
 import java.net.InetAddress;
 
 /**
- * Refuses a call that no sound agent makes, before it can reach a table or the log. An entry that
- * stopped one replica would stop all three, and again at each start.
+ * The limits of a call. An agent sends none that is beyond them, and a node refuses one before it
+ * can reach a table or the log. An entry that stopped one replica would stop all three, and again
+ * at each start.
  */
 public final class CallBounds {
   private CallBounds() {}
+
+  public static boolean hold(Request request) {
+    try {
+      check(request);
+      return true;
+    } catch (MalformedException _) {
+      return false;
+    }
+  }
 
   /** Throws {@link MalformedException}, which closes the caller's trunk. */
   public static void check(Request request) {
