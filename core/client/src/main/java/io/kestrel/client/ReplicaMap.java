@@ -62,7 +62,11 @@ final class ReplicaMap {
     boolean current =
         hosting.generation() == replica.generation
             && (previous == from || hosting.readiness().compareTo(Readiness.ISOLATED) >= 0);
-    if (higher || current) {
+    // A successor that was never filled gives way to its predecessor.
+    boolean returned =
+        replica.readiness.compareTo(Readiness.ISOLATED) < 0
+            && hosting.readiness() == Readiness.SERVING;
+    if (higher || current || returned) {
       replica.generation = hosting.generation();
       replica.readiness = hosting.readiness();
       replica.cutOff = hosting.cutOff();

@@ -34,7 +34,7 @@ final class Applies {
       while (count < batch.length && lookahead.keys() < ENOUGH_ROWS && !due.isEmpty()) {
         Partition partition = due.remove();
         partition.appliesSoon = false;
-        if (!partition.isClosed()) {
+        if (!partition.hasStopped()) {
           partition.replica.expect();
           batch[count++] = partition;
         }

@@ -194,15 +194,13 @@ final class Arrivals {
     if (arrival.loader != null || shard.neighbours.servesAt(shard.context.site(), id)) {
       discard(id);
     } else if (arrival.isHeir() && shard.placement.hasDataOnNoSibling(id)) {
-      wake(arrival.partition).start(false); // It recovers, as an old disk does.
+      wake(arrival.partition).rouse(); // It recovers, as an old disk does.
     }
   }
 
   private Partition wake(Partition partition) {
     arrivals.remove(partition.id());
     shard.stored.remove(partition);
-    partition.dormancy = Dormancy.AWAKE;
-    RecordKind.WAKE.write(partition.id(), _ -> {}, shard.log);
     host.accept(partition);
     return partition;
   }

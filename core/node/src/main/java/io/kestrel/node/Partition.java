@@ -32,6 +32,7 @@ import io.kestrel.protocol.Request;
 import io.kestrel.protocol.ToAgent;
 import io.kestrel.raft.Generation;
 import io.kestrel.raft.Hearing;
+import io.kestrel.raft.Position;
 import io.kestrel.raft.Replica;
 import io.kestrel.raft.StateMachine;
 import io.kestrel.state.PartitionMachine;
@@ -79,6 +80,7 @@ final class Partition implements Checkpoints.Subject {
   private Checkpoints.Mark mark;
   private ToShard.Hosting announced;
   private boolean sharesItsHalf;
+  private boolean waived;
   private boolean announcedCutOff;
   private long announcedDoubt;
   private long startNanos;
@@ -134,12 +136,15 @@ final class Partition implements Checkpoints.Subject {
       case LANE -> lane.replay(record);
       case WAKE -> dormancy = Dormancy.AWAKE;
       case INHERIT -> dormancy = Dormancy.HEIR;
+      case RETIRE -> dormancy = Dormancy.RETIRED;
+      case ROUSE -> dormancy = Dormancy.WAKING;
       case FILLER -> {}
     }
     return true;
   }
 
   void start(boolean vouched) {
+    shard.placement.waking.set(id, dormancy == Dormancy.WAKING);
     replica.start(vouched);
     if (replica.isRecovering()) {
       ring.begin(lane);
@@ -151,16 +156,54 @@ final class Partition implements Checkpoints.Subject {
 
   /** Goes on where the sender of a {@link HandOver} has stopped. */
   void resume() {
+    wake();
     replica.resume();
     ring.begin(lane);
     run();
   }
 
-  /** Starts from a standby. The disk that had the rest is lost, and the rules for that apply. */
+  /**
+   * Starts from a standby or a retiree. Another disk had the rest, so this counts as a lost one.
+   */
   void promote() {
     lane.setDamaged(true);
     replica.forgetGeneration();
+    rouse();
+  }
+
+  /** Starts a dormant copy, which recovers as an old disk does. */
+  void rouse() {
+    dormancy = Dormancy.WAKING;
+    (storedDormancy() == dormancy ? RecordKind.ROUSE : RecordKind.WAKE)
+        .write(id, _ -> {}, shard.log);
     start(false);
+  }
+
+  boolean isDormant() {
+    return dormancy != Dormancy.AWAKE && dormancy != Dormancy.WAKING;
+  }
+
+  /** A waiver stops the node that had the replica, and none that merely had a dormant copy. */
+  void onWaived() {
+    if (replica.lastIndex() > 0 && dormancy != Dormancy.WAKING) {
+      throw SupersededException.byWaiver(id);
+    }
+    waived = true;
+    enter(Phase.SUPERSEDED);
+  }
+
+  boolean isWaived() {
+    return waived;
+  }
+
+  private void wake() {
+    dormancy = Dormancy.AWAKE;
+    shard.placement.waking.clear(id);
+    RecordKind.WAKE.write(id, _ -> {}, shard.log);
+  }
+
+  private Dormancy storedDormancy() {
+    return isDormant() || context.level().atLeast(Level.V8) ? dormancy : Dormancy.AWAKE;
   }
 
   void setMirror(@Nullable Mirror next) {
@@ -223,6 +266,9 @@ final class Partition implements Checkpoints.Subject {
     }
     if (handOver != null && !proceed(handOver)) {
       return;
+    }
+    if (dormancy == Dormancy.WAKING && replica.generation() != 0) {
+      wake();
     }
     replica.tick();
     timeline.tick(replica.appliedIndex(), servingSites());
@@ -349,13 +395,32 @@ final class Partition implements Checkpoints.Subject {
         state.level());
   }
 
-  void close() {
-    enter(Phase.CLOSED);
+  /** An heir may have records that no disk has flushed. */
+  StoredLog storedLog() {
+    Position committed = dormancy == Dormancy.HEIR ? new Position(0, 0) : replica.settled();
+    return new StoredLog(
+        id, committed, new Position(replica.lastTerm(), replica.lastIndex()), context.level());
+  }
+
+  /** Ends all its work, and keeps its state. */
+  void retire() {
+    enter(Phase.RETIRED);
     setMirror(null);
     deliveries.close();
     log.setRefusing(true);
     replica.close();
     procedures.close();
+  }
+
+  boolean hasStopped() {
+    return phase.compareTo(Phase.RETIRED) >= 0;
+  }
+
+  void close() {
+    if (!hasStopped()) {
+      retire();
+    }
+    enter(Phase.CLOSED);
     lane.close();
     machine.close();
   }
@@ -401,7 +466,7 @@ final class Partition implements Checkpoints.Subject {
 
   @Override
   public StateMachine.Source checkpoint() {
-    return new PartitionImage(this, dormancy);
+    return new PartitionImage(this, storedDormancy());
   }
 
   /** Whether it may read a peer's message. */

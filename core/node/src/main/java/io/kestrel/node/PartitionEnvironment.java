@@ -49,7 +49,7 @@ final class PartitionEnvironment extends GroupCommit.Writer implements Environme
     append(RecordKind.LANE, record);
 
     shard.log.afterFlush(() -> {
-      if (!partition.isClosed()) {
+      if (!partition.hasStopped()) {
         durable.run();
       }
     });
@@ -83,14 +83,14 @@ final class PartitionEnvironment extends GroupCommit.Writer implements Environme
 
   @Override
   protected void onSeal() {
-    if (!partition.isClosed()) {
+    if (!partition.hasStopped()) {
       partition.replica.onSeal();
     }
   }
 
   @Override
   protected void onFlushed() {
-    if (!partition.isClosed()) {
+    if (!partition.hasStopped()) {
       partition.replica.onFlushed();
     }
   }
@@ -187,6 +187,17 @@ final class PartitionEnvironment extends GroupCommit.Writer implements Environme
   }
 
   @Override
+  public boolean hasBestLogOfSite() {
+    return !level().atLeast(Level.V8)
+        || shard.placement.isAheadOnNoSibling(partition.id(), partition.replica.stored());
+  }
+
+  @Override
+  public boolean isWaking() {
+    return partition.dormancy == Dormancy.WAKING;
+  }
+
+  @Override
   public Level level() {
     return shard.context.level();
   }
@@ -264,10 +275,7 @@ final class PartitionEnvironment extends GroupCommit.Writer implements Environme
 
   @Override
   public void onWaived() {
-    if (partition.replica.lastIndex() > 0) {
-      throw SupersededException.byWaiver(partition.id());
-    }
-    partition.enter(Phase.SUPERSEDED);
+    partition.onWaived();
   }
 
   @Override
@@ -281,7 +289,7 @@ final class PartitionEnvironment extends GroupCommit.Writer implements Environme
   }
 
   private void append(RecordKind kind, Encodable record) {
-    if (!partition.isClosed()) {
+    if (!partition.hasStopped()) {
       kind.write(partition.id(), record, shard.log);
       if (partition.mirror != null) {
         partition.mirror.onRecord(kind, record);

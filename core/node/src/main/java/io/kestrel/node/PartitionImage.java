@@ -22,6 +22,17 @@ final class PartitionImage implements StateMachine.Source {
     head = out.putInt(laneRows.chunks()).putAdded(DORMANT, dormancy.ordinal(), 0).toBytes();
   }
 
+  /** Makes a new partition what another would be after a restart. */
+  static void copy(Partition from, Partition to) {
+    var image = new PartitionImage(from, from.dormancy);
+    var loader = new Loader(to);
+    while (image.hasNext()) {
+      loader.accept(new Decoder(Encoder.bytesOf(image::next)));
+    }
+    image.close();
+    loader.install();
+  }
+
   /** Fills a new partition from the chunks of a checkpoint. */
   static final class Loader {
     private final Partition partition;

@@ -43,6 +43,8 @@ final class Partitions implements Replay {
 
   private static final Encodable NOTHING = _ -> {};
 
+  final Retirees retirees;
+
   private final Checkpoints checkpoints;
   private final Services shard;
   private final Store store;
@@ -81,6 +83,7 @@ final class Partitions implements Replay {
     lastOffers = new LastOffers(shard);
     arrivals = new Arrivals(shard, this::add);
     standbys = new Standbys(shard);
+    retirees = new Retirees(shard);
   }
 
   @Nullable Partition get(int id) {
@@ -132,9 +135,13 @@ final class Partitions implements Replay {
     if (damaged && !vouched) {
       hosted.forEach(partition -> partition.lane.setDamaged(true));
     }
-    for (Partition copy : hosted.stream().filter(one -> one.dormancy != Dormancy.AWAKE).toList()) {
+    for (Partition copy : hosted.stream().filter(Partition::isDormant).toList()) {
       forget(copy);
-      arrivals.keep(copy);
+      if (copy.dormancy == Dormancy.RETIRED) {
+        retirees.add(copy);
+      } else {
+        arrivals.keep(copy);
+      }
     }
     hosted.forEach(partition -> partition.start(vouched));
     leftovers.stream().forEach(store::deleteSnapshot);
@@ -147,11 +154,11 @@ final class Partitions implements Replay {
         shard.stopping || shard.log.isStalled() || shard.neighbours.haveStirred());
     for (int i = hosted.size() - 1; i >= 0; i--) {
       Partition partition = hosted.get(i);
-      if (partition.isSuperseded() || isReplacedWhileApart(partition)) {
-        stopIfWaived(partition);
-        lastOffers.add(partition.move.unsentOffer());
-        drop(partition);
-        shard.log.afterFlush(partition.move::bequeath);
+      if (partition.isSuperseded()
+          || isReplacedWhileApart(partition)
+          || retirees.isOutdone(partition)
+          || (partition.move.isStranded() && retirees.takes(partition))) {
+        giveWay(partition);
       } else if (partition.handOver != null && partition.handOver.isDone()) {
         drop(partition);
         shard.log.afterFlush(partition.handOver::onDropped);
@@ -165,6 +172,7 @@ final class Partitions implements Replay {
         partition.replica.witness();
       }
     }
+    retirees.tick();
     lastOffers.tick();
     arrivals.tick();
     standbys.tick();
@@ -200,7 +208,9 @@ final class Partitions implements Replay {
                 .count();
     withoutRoom = 0;
     for (int id = 0; id < byId.length; id++) {
-      if (byId[id] == null && shard.placement.isHere(id) && !shard.stopping) {
+      if (retirees.has(id)) {
+        bringBackIfVacant(id);
+      } else if (isMissing(id)) {
         Neighbour holder = shard.placement.siblingWith(id);
         if (shard.placement.isVacant(id)) {
           fill(id);
@@ -216,6 +226,7 @@ final class Partitions implements Replay {
     return List.of(
         new Counter("replicas_standing_in", hosted.stream().filter(Partition::standsIn).count()),
         new Counter("replicas_withheld", hosted.stream().filter(this::isWithheld).count()),
+        new Counter("replicas_retired", retirees.size()),
         new Counter("drained", shard.placement.drained ? 1 : 0),
         new Counter("replicas_without_standby", standbys.missing()),
         new Counter("standby_bytes", arrivals.bytes()),
@@ -265,7 +276,7 @@ final class Partitions implements Replay {
 
   void onRelease(ToShard.Release release, long generation) {
     int id = release.partition();
-    if (byId[id] == null && shard.placement.isHere(id) && !shard.stopping) {
+    if (isMissing(id)) {
       Partition partition = create(id);
       partition.move.releasedGeneration = generation;
       partition.move.releasedAsReported = release.reported();
@@ -281,9 +292,28 @@ final class Partitions implements Replay {
     return shard.absentees.isOnProbation(shard.placement.homeOf(partition.id()));
   }
 
+  private boolean isMissing(int id) {
+    return byId[id] == null && !retirees.has(id) && shard.placement.isHere(id) && !shard.stopping;
+  }
+
+  private void bringBackIfVacant(int id) {
+    if (!shard.stopping
+        && shard.placement.isPlacedInReach(id)
+        && shard.placement.isVacant(id)
+        && !retirees.isDueElsewhere(id)) {
+      Partition partition = retirees.bringBack(id);
+      if (partition != null) {
+        add(partition);
+        partition.promote();
+      }
+    }
+  }
+
   private void fill(int id) {
     Endpoint home = shard.placement.homeOf(id);
-    if (arrivals.isDue(id) || !(arrivals.hasStandby(id) || hasRoomFor(id))) {
+    if (arrivals.isDue(id)
+        || retirees.isDueElsewhere(id)
+        || !(arrivals.hasStandby(id) || hasRoomFor(id))) {
       return;
     }
     boolean away = !home.equals(shard.context.self);
@@ -302,7 +332,7 @@ final class Partitions implements Replay {
   }
 
   private boolean mayKeepACopy(int id) {
-    return id < byId.length && byId[id] == null && fits(id);
+    return id < byId.length && byId[id] == null && !retirees.has(id) && fits(id);
   }
 
   private boolean hasRoomFor(int id) {
@@ -358,10 +388,9 @@ final class Partitions implements Replay {
   private void stopIfWaived(Partition partition) {
     Neighbour successor = shard.placement.siblingWith(partition.id());
     if (successor != null
-        && partition.replica.lastIndex() > 0
         && Generation.isWaivedBetween(
             partition.replica.storedGeneration(), successor.generation(partition.id()))) {
-      throw SupersededException.byWaiver(partition.id());
+      partition.onWaived();
     }
   }
 
@@ -417,6 +446,23 @@ final class Partitions implements Replay {
     return partition;
   }
 
+  private void giveWay(Partition partition) {
+    stopIfWaived(partition);
+    boolean retires = retirees.takes(partition);
+    if (retires && partition.replica.isInstalling()) {
+      return;
+    }
+    lastOffers.add(partition.move.unsentOffer());
+    if (retires) {
+      forget(partition);
+      retirees.add(partition);
+      announceGone(partition);
+    } else {
+      drop(partition);
+    }
+    shard.log.afterFlush(partition.move::bequeath);
+  }
+
   private void drop(Partition partition) {
     shard.context.count(Stat.REPLICAS_DROPPED);
     boolean hasNoHeir = partition.isSuperseded() && shard.placement.isOnNoSibling(partition.id());
@@ -428,6 +474,10 @@ final class Partitions implements Replay {
     }
     remove(partition);
     shard.erase(partition.id());
+    announceGone(partition);
+  }
+
+  private void announceGone(Partition partition) {
     shard.neighbours.broadcast(new ToShard.Dropped(partition.id()));
     shard.agents.broadcast(
         new ToAgent.Hosting(partition.id(), partition.announced().generation(), Readiness.GONE));
@@ -446,6 +496,7 @@ final class Partitions implements Replay {
 
   private void forget(Partition partition) {
     shard.stored.remove(partition);
+    shard.placement.waking.clear(partition.id());
     byId[partition.id()] = null;
     hosted.remove(partition);
   }

@@ -8,7 +8,9 @@ enum Phase {
   /** Its disk cannot be trusted, until it has caught up and its lane has a new epoch. */
   RECOVERING,
   RUNNING,
-  /** Another replica has its place at this site. It is dropped at the next tick. */
+  /** Another replica has its place at this site. It retires at the next tick. */
   SUPERSEDED,
+  /** Only its state is left, for checkpoints and for a return. */
+  RETIRED,
   CLOSED
 }

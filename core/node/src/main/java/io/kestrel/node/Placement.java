@@ -10,7 +10,9 @@ import io.kestrel.node.link.Neighbours;
 import io.kestrel.node.link.Presence;
 import io.kestrel.node.link.ToShard;
 import io.kestrel.protocol.Topology;
+import io.kestrel.raft.Position;
 import io.kestrel.state.table.Issuers;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Predicate;
@@ -25,6 +27,9 @@ import org.jspecify.annotations.Nullable;
 final class Placement {
   /** The operator has told this node to give its partitions away. A restart ends that. */
   boolean drained;
+
+  /** A copy that has woken keeps its partition here until the other sites have granted it. */
+  final BitSet waking = new BitSet();
 
   private final Context context;
   private final Endpoint self;
@@ -107,7 +112,9 @@ final class Placement {
   /** The shard that should have the partition now. */
   Endpoint shardOf(int partition) {
     Endpoint home = homeOf(partition);
-    if (isPresent(home) && !isDrained(home)) {
+    if (waking.get(partition)) {
+      return self;
+    } else if (isPresent(home) && !isDrained(home)) {
       return home;
     } else if (isWilling(self) && standsIn(partition)) {
       return self;
@@ -183,6 +190,19 @@ final class Placement {
   boolean hasDataOnNoSibling(int partition) {
     Neighbour holder = siblingWith(partition);
     return (holder == null || holder.hasAnEmptyReplica(partition)) && haveAllListed();
+  }
+
+  /** Whether every other shard of this site has just answered, and none has more of the log. */
+  boolean isAheadOnNoSibling(int partition, Position ours) {
+    return others.get(self.site()).stream().allMatch(this::hasJustListed)
+        && knowsEveryNode()
+        && neighbours.siblings().stream().noneMatch(one -> one.mayBeAheadOf(partition, ours));
+  }
+
+  /** Whether the shard that should have the partition is this one, or has just answered. */
+  boolean isPlacedInReach(int partition) {
+    Endpoint shard = shardOf(partition);
+    return shard.equals(self) || hasJustListed(shard);
   }
 
   private boolean haveAllListed() {

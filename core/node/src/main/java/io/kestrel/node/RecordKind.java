@@ -17,7 +17,11 @@ enum RecordKind {
   /** A copy that was handed over is now the site's replica. From level 7 on. */
   WAKE,
   /** A standby has every record, and becomes an heir. From level 7 on. */
-  INHERIT;
+  INHERIT,
+  /** A superseded replica stays as a dormant copy. From level 8 on. */
+  RETIRE,
+  /** A dormant copy begins to ask for the replica's place. From level 8 on. */
+  ROUSE;
 
   private static final RecordKind[] ALL = values();
 

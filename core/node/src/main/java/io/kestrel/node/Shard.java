@@ -118,6 +118,14 @@ public final class Shard implements Core {
     onStopped = stopped;
   }
 
+  /** Every copy that the site may count on, dormant or not. */
+  public List<StoredLog> storedLogs() {
+    return services.stored.stream()
+        .filter(copy -> copy.dormancy != Dormancy.STANDBY)
+        .map(Partition::storedLog)
+        .toList();
+  }
+
   /** The replicas and counters, as {@link Maintenance.GetStatus} gives them. */
   public Answer.Status status() {
     List<Counter> counters = new ArrayList<>(context.counters());
@@ -192,6 +200,9 @@ public final class Shard implements Core {
       Endpoint self = services.settings.self();
       if (link.peer().site() == self.site() && link.peer().process() != self.process()) {
         services.neighbours.latestHosts.tell(services.neighbours.at(link));
+      }
+      if (link.peer().site() == self.site()) {
+        partitions.retirees.tell(services.neighbours.at(link));
       }
       link.send(new ToShard.Listed());
     }
@@ -424,6 +435,7 @@ public final class Shard implements Core {
           ToShard.KeysChecked _,
           ToShard.Hosting _,
           ToShard.Dropped _,
+          ToShard.Holds _,
           ToShard.Listed _,
           ToShard.Missed _,
           ToShard.Seen _,

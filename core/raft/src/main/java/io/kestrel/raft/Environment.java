@@ -82,6 +82,12 @@ public interface Environment {
   /** Whether this replica takes the place of one on a node that is silent or cannot write. */
   boolean displacesAbsentNode();
 
+  /** Whether every other shard of this site has just answered, and none has a log beyond ours. */
+  boolean hasBestLogOfSite();
+
+  /** Whether this was a dormant copy, and has yet to be granted its site's place. */
+  boolean isWaking();
+
   Level level();
 
   /** Whether a generation that is taken now is that of a stand-in. */
@@ -116,8 +122,8 @@ public interface Environment {
 
   /**
    * The other two sites have gone on without this replica, which may hold the only copy of an
-   * acknowledged change. Unless its log is empty, the process must stop and leave its disk as it
-   * is.
+   * acknowledged change. Unless its log is empty or it {@link #isWaking}, the process must stop and
+   * leave its disk as it is.
    */
   void onWaived();
 

@@ -39,6 +39,11 @@ public final class Generation {
     return generation - (1L << 32);
   }
 
+  /** Whether a recovery lies between the two, and not merely a new name. */
+  static boolean isOfALaterLife(long generation, long other) {
+    return generation >>> 32 > other >>> 32;
+  }
+
   /** Whether it has been away from the partition's home. All three disks thus record that. */
   public static boolean isOfAStandIn(long generation) {
     return Integer.toUnsignedLong((int) generation) >= FIRST_OF_STAND_INS;

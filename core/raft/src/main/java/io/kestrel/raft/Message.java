@@ -195,8 +195,10 @@ public sealed interface Message extends Encodable {
       int excusedSite,
       long lastChangeIndex,
       long unanimousIndex,
-      Doubt doubt)
+      Doubt doubt,
+      Shortfall shortfall)
       implements Message {
+    private static final int SHORTFALL = 1;
 
     @Override
     public void encode(Encoder out) {
@@ -206,7 +208,8 @@ public sealed interface Message extends Encodable {
           .putInt(excusedSite)
           .putLong(lastChangeIndex)
           .putLong(unanimousIndex)
-          .putEnum(doubt);
+          .putEnum(doubt)
+          .putAdded(SHORTFALL, shortfall.ordinal(), 0);
     }
   }
 
@@ -344,7 +347,9 @@ public sealed interface Message extends Encodable {
               in.getInt(),
               in.getLong(),
               in.getLong(),
-              in.getEnum(Doubt.values()));
+              in.getEnum(Doubt.values()),
+              in.getAdded(
+                  Report.SHORTFALL, field -> field.getEnum(Shortfall.values()), Shortfall.NONE));
       case 14 -> new Outdated();
       case 15 -> new Resigned();
       case 16 -> new Generations(in.getAll(Decoder::getLong));

@@ -13,7 +13,12 @@ public record Position(long term, long index) implements Encodable {
     return term != other.term ? term > other.term : index >= other.index;
   }
 
-  static Position decode(Decoder in) {
+  /** Whether this log may have a committed entry that the other, of the same cluster, lacks. */
+  public boolean isAheadOf(Position other) {
+    return !Founding.areApart(term, other.term) && !other.reaches(this);
+  }
+
+  public static Position decode(Decoder in) {
     return new Position(in.getLong(), in.getLong());
   }
 

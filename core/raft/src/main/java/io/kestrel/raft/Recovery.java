@@ -30,9 +30,7 @@ final class Recovery {
   private final IntConsumer onNewGeneration;
   private final Message.@Nullable Report[] reports = new Message.Report[SITES];
   private final long[] replacedGenerations = new long[SITES];
-
-  /** Where each peer's log ended when it was found to be outlived. A reboot keeps that. */
-  private final @Nullable Position[] outlived = new Position[SITES];
+  private final Sources sources;
 
   /** The worst that each peer has reported. */
   private final Doubt[] doubts = {Doubt.NONE, Doubt.NONE, Doubt.NONE};
@@ -48,7 +46,13 @@ final class Recovery {
   private boolean asking;
   private boolean pastUnseenTries;
   private boolean pastAbsentNode;
-  private boolean hasOperatorsWord;
+
+  /** Whether even a generation below our own may be that of a replica that runs. */
+  private boolean isCopy;
+
+  /** A bit for each site that has reported in this run. */
+  private int heardSites;
+
   private long highestTerm;
   private long askNanos;
 
@@ -59,6 +63,12 @@ final class Recovery {
     this.hardState = hardState;
     this.peers = peers;
     this.onNewGeneration = onNewGeneration;
+    sources = new Sources(env, hardState, peers, reports, this::isExcused);
+  }
+
+  void forgetGeneration() {
+    isCopy = true;
+    hardState.setGeneration(peers.self, Generation.before(hardState.generation(peers.self)));
   }
 
   void begin() {
@@ -94,6 +104,7 @@ final class Recovery {
       }
     }
     return !asking
+        && !sources.mayLackChanges()
         && (bequest == null || !hardState.hasRecoveryNote() || last.reaches(bequest.last()));
   }
 
@@ -108,18 +119,23 @@ final class Recovery {
         awaited |= 1 << site;
       }
     }
-    return awaited == 0 && lacksAVoucher() ? 1 << peers.self : awaited;
+    boolean needsAWord =
+        asking
+            ? awaited == 0 && (sources.lacksAVoucher() || sources.mayLackChanges())
+            : sources.mayLackChanges();
+    return needsAWord ? 1 << peers.self : awaited;
   }
 
   /** The operator accepts that the one remaining source may lack changes. */
   void acceptSource() {
-    hasOperatorsWord = true;
+    sources.accept();
   }
 
   /** The same as a waiver of our own lost disk, whose step has the log pass what that had. */
   void waiveLostDisk() {
     env.count(Environment.Event.LOST_DISK_WAIVED);
     acceptSource();
+    asking = true;
     pastUnseenTries = true;
     long own = hardState.generation(peers.self);
     Arrays.fill(replacedGenerations, own);
@@ -178,7 +194,8 @@ final class Recovery {
         hardState.excusedSite(),
         hardState.suspension.lastChangeIndex(),
         hardState.unanimousIndex(),
-        ownDoubt());
+        ownDoubt(),
+        sources.shortfall(third));
   }
 
   void onReport(Envelope envelope, Message.Report report) {
@@ -197,7 +214,12 @@ final class Recovery {
     if (showsOldDisk(report)) {
       env.onOldDisk();
     }
-    if (isStale(site, report) || isOutlived(envelope, report)) {
+    if (env.isWaking() && (heardSites & 1 << site) == 0 && knowsALaterWaiver(report)) {
+      env.onWaived(); // Its log may have been given up while it slept.
+      return;
+    }
+    heardSites |= 1 << site;
+    if (sources.isStale(site, report) || sources.isOutlived(envelope, report)) {
       env.onStaleSource(site);
       return;
     }
@@ -221,7 +243,9 @@ final class Recovery {
         && !taken.contains(known)
         && hardState.log.lastIndex() > 0) {
       env.onWaived();
-    } else if (known > inheritedGeneration && !taken.contains(known) && !env.mayReplace(known)) {
+    } else if ((isCopy || known > inheritedGeneration)
+        && !taken.contains(known)
+        && !env.mayReplace(known)) {
       env.onSuperseded(known);
     } else if (env.mayHaveMoved() && hardState.log.lastIndex() == 0) {
       env.onSuperseded(known); // It has nothing to lose, and would hold up the copy that has.
@@ -241,6 +265,9 @@ final class Recovery {
   /** Stores a peer's generation if it is later, and forgets what its former self said. */
   void learn(int site, long generation) {
     if (generation > hardState.generation(site)) {
+      if (!asking && Generation.isWaivedBetween(hardState.generation(site), generation)) {
+        sources.accept(); // One waiver is enough for a partition.
+      }
       hardState.setGeneration(site, generation);
       if (asking) {
         forgetReports(); // Its former self may have named a founding that no disk has any more.
@@ -273,54 +300,11 @@ final class Recovery {
             && other.generations().get(site) == hardState.generation(site));
   }
 
-  /**
-   * A replica that has the third site suspended holds all that we have committed. One that does not
-   * was replaced, waived or put back, and only our lost disk may have known. It does no harm while
-   * another log has what it lacks.
-   */
-  private boolean isStale(int site, Message.Report report) {
-    Position witnessed = env.witnessed();
-    Message.Report other = reports[peers.third(site)];
-    return report.excusedSite() == peers.third(site)
-        && !Founding.areApart(report.last().term(), witnessed.term())
-        && !report.last().reaches(witnessed)
-        && !hardState.log.last().reaches(witnessed)
-        && (other == null || !other.last().reaches(witnessed));
-  }
-
-  /** The same for a new machine, whose siblings may remember the successor's generation. */
-  private boolean isOutlived(Envelope envelope, Message.Report report) {
-    int site = envelope.from();
-    long seen = env.seenGeneration(site);
-    Message.Report other = reports[peers.third(site)];
-    if (report.excusedSite() != peers.third(site)
-        || (hardState.log.lastIndex() > 0 && env.doubt() != Doubt.LOST)
-        || (other != null && other.generations().get(site) >= seen)) {
-      return false;
-    }
-    if (envelope.fromGeneration() < seen) {
-      outlived[site] = report.last();
-    }
-    return report.last().equals(outlived[site]);
-  }
-
-  /**
-   * Whether one peer is the only source, and nothing at our site remembers the time before the disk
-   * was lost. Only such a memory lets {@link #isStale} or {@link #isOutlived} find an old copy out.
-   */
-  private boolean lacksAVoucher() {
-    return asking
-        && !hasOperatorsWord
-        && env.doubt() == Doubt.LOST
-        && env.witnessed().index() == 0
-        && env.seenGeneration(peers.self) == 0
-        && peers.sites.stream().anyMatch(this::addsNothing);
-  }
-
-  /** A suspended site has missed what the other two did, even if it now reports. */
-  private boolean addsNothing(int site) {
-    Message.Report other = reports[peers.third(site)];
-    return reports[site] == null || (other != null && other.excusedSite() == site);
+  private boolean knowsALaterWaiver(Message.Report report) {
+    return IntStream.range(0, SITES)
+        .anyMatch(site ->
+            Generation.waivedPart(report.generations().get(site))
+                > Generation.waivedPart(hardState.generation(site)));
   }
 
   /** A reboot takes the witness, but not what the other sites saw this one store. */
@@ -387,11 +371,14 @@ final class Recovery {
       return;
     }
     asking = false;
+    sources.onAgreed();
     long term = Math.max(highestTerm, hardState.term());
     if (bequest != null) {
       term = Math.max(term, bequest.term());
     }
-    hardState.vote(waived && term != 0 ? term + WAIVED_TERMS : term, HardState.FORGOTTEN);
+    hardState.vote(
+        (waived || sources.areAccepted()) && term != 0 ? term + WAIVED_TERMS : term,
+        HardState.FORGOTTEN);
   }
 
   private void takeGenerationAbove(long generation) {

@@ -160,7 +160,7 @@ public final class Replica<R> {
    * it at once, but it must first wait for {@link Environment#mayReplace}, as an empty disk does.
    */
   public void forgetGeneration() {
-    hardState.setGeneration(peers.self, Generation.before(hardState.generation(peers.self)));
+    recovery.forgetGeneration();
   }
 
   public void propose(Proposal<R> proposal) {
@@ -226,6 +226,9 @@ public final class Replica<R> {
     hardState.noteUnanimous(unanimousIndex());
     if (waiver.isOrdered()) {
       waiver.propose(awaitedSites());
+      if (recovery.isAsking()) {
+        standings.leave(); // The waiver of a lost disk has it ask again.
+      }
     }
     departure.rollCall.tick();
     snapshotReceiver.tick();
@@ -414,6 +417,21 @@ public final class Replica<R> {
   /** The term of that entry. */
   public long lastTerm() {
     return hardState.log.last().term();
+  }
+
+  /** Where the log on disk ends. This replica has acknowledged nothing beyond that. */
+  public Position stored() {
+    return hardState.log.positionAt(hardState.durableIndex());
+  }
+
+  /** The last entry there that is known to be committed. */
+  public Position settled() {
+    return hardState.log.positionAt(hardState.settledIndex());
+  }
+
+  /** Whether an owner's state is on its way to disk, where it will replace the log. */
+  public boolean isInstalling() {
+    return snapshotReceiver.isComplete();
   }
 
   public long appliedIndex() {

@@ -400,6 +400,16 @@ final class Trio {
     }
 
     @Override
+    public boolean hasBestLogOfSite() {
+      return true;
+    }
+
+    @Override
+    public boolean isWaking() {
+      return false;
+    }
+
+    @Override
     public Doubt doubt() {
       return beganEmpty ? Doubt.LOST : Doubt.MAY_BE_OLD;
     }

@@ -42,13 +42,13 @@ record Salvage(World world, Cluster cluster, int site) {
     waived.forEach(partition -> require(partition, after.get(partition) >= before.get(partition)));
   }
 
-  /** How far each partition gets from the site's own disks. */
+  /** How far each partition gets from the site's own disks, even if a sibling has had its node stop. */
   private List<Long> readDisks() {
     cluster.network().isolate(site);
     cluster.nodes(site).forEach(Host::restart);
     world.run(SECOND);
     return partitions()
-        .mapToObj(p -> replica(p).map(ReplicaStatus::appliedIndex).orElse(0L))
+        .mapToObj(p -> cluster.holder(site, p).storedLogs().stream().filter(log -> log.partition() == p).mapToLong(log -> log.committed().index()).max().orElse(0))
         .toList();
   }
 

@@ -149,6 +149,11 @@ public final class Checkpoints {
     }
   }
 
+  /** Whether a partition's checkpoint is under way. Closing it now would delete that file. */
+  public boolean isWriting(Subject subject) {
+    return job != null && job.subject.equals(subject);
+  }
+
   /** Whether the log has reached its limit, so that whatever can wait should. */
   public boolean isLogTooLong() {
     return logBytes - longestLogBytes > Math.max(usualLogBytes / 2, MIN_EXCESS_BYTES);

@@ -7,9 +7,14 @@ import io.kestrel.codec.Link;
 import io.kestrel.codec.MalformedException;
 import io.kestrel.protocol.Contact;
 import io.kestrel.raft.Envelope;
+import io.kestrel.raft.Position;
 import java.util.ArrayDeque;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Queue;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Another shard at the far end of an open link, and what it has said that it hosts. */
@@ -35,6 +40,11 @@ public final class Neighbour {
   final Echoes echoes = new Echoes();
   ToShard.Roster roster = new ToShard.Roster(List.of(), List.of());
   final LastEnvelopes received;
+
+  /** By partition, as {@link ToShard.Holds} has told us, and as we have told it. */
+  final Map<Integer, Position> logs = new HashMap<>();
+
+  private Map<Integer, Position> toldLogs = Map.of();
   private final Outgoing outgoing;
   private final Queue<KeyCheck> keyChecks = new ArrayDeque<>();
 
@@ -120,6 +130,37 @@ public final class Neighbour {
   public boolean hasAnEmptyReplica(int partition) {
     ToShard.Hosting hosting = hosted[partition];
     return hosting != null && hosting.generation() == 0 && hosting.keysIndex() == 0;
+  }
+
+  /** Sends what has changed since the last call. */
+  public void tellLogs(Map<Integer, Position> ours) {
+    if (!ours.equals(toldLogs)) {
+      Stream.concat(toldLogs.keySet().stream(), ours.keySet().stream())
+          .distinct()
+          .filter(partition -> !Objects.equals(ours.get(partition), toldLogs.get(partition)))
+          .forEach(partition -> send(new ToShard.Holds(partition, ours.get(partition))));
+      toldLogs = ours;
+    }
+  }
+
+  /** Whether it has a replica, or one that has retired. */
+  public boolean hasACopy(int partition) {
+    return hosted[partition] != null || (!logs.isEmpty() && logs.containsKey(partition));
+  }
+
+  /** Whether it has a copy that is not known to end at this position, or before it. */
+  public boolean mayBeAheadOf(int partition, Position ours) {
+    Position theirs = logs.get(partition);
+    return theirs == null ? hosted[partition] != null : theirs.isAheadOf(ours);
+  }
+
+  /** Where its log ends, if it has said so, and is in reach with a disk that works. */
+  public @Nullable Position usableLog(int partition) {
+    return canWrite && contact.isGood() ? logs.get(partition) : null;
+  }
+
+  public ToShard.@Nullable Hosting hosting(int partition) {
+    return hosted[partition];
   }
 
   /** The generation of its replica, or -1 if it has none. */

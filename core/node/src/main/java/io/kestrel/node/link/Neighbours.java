@@ -13,6 +13,7 @@ import io.kestrel.protocol.Timings;
 import io.kestrel.raft.Envelope;
 import io.kestrel.raft.Hearing;
 import io.kestrel.raft.Message;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashMap;
@@ -34,6 +35,7 @@ public final class Neighbours {
   private final int partitions;
   private final Map<Link, Neighbour> neighbours = new LinkedHashMap<>();
   private final Map<Endpoint, Neighbour> byEndpoint = new HashMap<>();
+  private final List<Neighbour> siblings = new ArrayList<>();
 
   /** By site, then partition: the shard that has the highest generation. */
   private final @Nullable Neighbour[] hosts;
@@ -60,10 +62,14 @@ public final class Neighbours {
     neighbour.heartbeatNanos = context.nowNanos() - context.timings.heartbeatNanos();
     neighbours.put(link, neighbour);
     byEndpoint.put(link.peer(), neighbour);
+    if (link.peer().site() == context.site()) {
+      siblings.add(neighbour);
+    }
     remind(neighbour);
   }
 
   public void onClose(Link link) {
+    siblings.remove(neighbours.get(link));
     byEndpoint.remove(link.peer(), neighbours.remove(link));
     gatherRosters();
     for (int partition = 0; partition < partitions; partition++) {
@@ -108,6 +114,7 @@ public final class Neighbours {
       }
       case ToShard.Seen seen -> latestHosts.onSeen(seen);
       case ToShard.Missed missed -> from.missed = missed;
+      case ToShard.Holds holds -> from.logs.compute(holds.partition(), (_, _) -> holds.last());
       case ToShard.Listed _ -> from.listed = true;
       case ToShard.Roster roster -> {
         from.roster = roster;
@@ -383,6 +390,11 @@ public final class Neighbours {
 
   public Collection<Neighbour> all() {
     return neighbours.values();
+  }
+
+  /** The other shards of this site. */
+  public List<Neighbour> siblings() {
+    return siblings;
   }
 
   public List<Endpoint> reachable() {

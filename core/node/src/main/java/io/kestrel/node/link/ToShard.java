@@ -11,7 +11,9 @@ import io.kestrel.protocol.Request;
 import io.kestrel.protocol.ToAgent;
 import io.kestrel.raft.Bequest;
 import io.kestrel.raft.Envelope;
+import io.kestrel.raft.Position;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** What shards say to each other. */
 public sealed interface ToShard extends Encodable {
@@ -351,6 +353,21 @@ public sealed interface ToShard extends Encodable {
     }
   }
 
+  /**
+   * Where the log on the sender's disk ends, for a sibling. From level 8 on.
+   *
+   * @param last null takes it back
+   */
+  record Holds(int partition, @Nullable Position last) implements ToShard {
+    @Override
+    public void encode(Encoder out) {
+      out.putByte(32).putShort(partition).putBoolean(last != null);
+      if (last != null) {
+        out.put(last);
+      }
+    }
+  }
+
   /** Tag 0 is {@link LastEnvelopes}' own. */
   static ToShard decode(int tag, Decoder in) {
     return switch (tag) {
@@ -388,6 +405,7 @@ public sealed interface ToShard extends Encodable {
       case 30 -> new Missed(in.getBoolean(), in.getBoolean(), in.getAll(Missed.Node::decode));
       case 31 ->
           new Handed(in.getShort(), in.getLong(), in.getEnum(Handed.Step.values()), in.getBytes());
+      case 32 -> new Holds(in.getShort(), in.getBoolean() ? Position.decode(in) : null);
       case 45 -> Condition.decode(in);
       default -> throw MalformedException.unknown("ToShard", tag);
     };

@@ -229,9 +229,9 @@ final class Alarms {
           Kind.RECOVERY_BLOCKED,
           name,
           unvouched
-              + " partitions have lost their disk, and cannot tell whether the one site that they"
-              + " can copy is up to date: make sure that it runs the hosts and disks that served"
-              + " last, and run "
+              + " partitions have lost their disk or cannot trust it, and the logs in reach may"
+              + " lack acknowledged changes: start every silent node, and make sure that each site"
+              + " runs the hosts and disks that served last; if they still wait, run "
               + command);
     }
   }

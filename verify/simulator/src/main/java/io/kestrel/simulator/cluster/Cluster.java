@@ -179,7 +179,12 @@ public final class Cluster {
   public boolean isServing() {
     return hosts().stream().allMatch(Host::isWorking)
         && agents.stream().allMatch(AgentHost::isReady)
-        && IntStream.range(0, SITES).allMatch(s -> allReplicas(s, r -> r == Readiness.SERVING));
+        && IntStream.range(0, SITES).allMatch(this::serves);
+  }
+
+  /** Whether each of the site's replicas serves in its place. */
+  public boolean serves(int site) {
+    return allReplicas(site, r -> r == Readiness.SERVING);
   }
 
   /** Whether the sites have applied the same entries, and no notice is owed. */

@@ -4,6 +4,7 @@ import io.kestrel.codec.Endpoint;
 import io.kestrel.codec.Invariant;
 import io.kestrel.node.Shard;
 import io.kestrel.node.ShardSettings;
+import io.kestrel.node.StoredLog;
 import io.kestrel.node.SupersededException;
 import io.kestrel.node.link.OldImageException;
 import io.kestrel.protocol.Answer;
@@ -38,6 +39,7 @@ public final class NodeHost extends Host {
   private final List<Running> shards = new ArrayList<>();
   private final List<byte[]> keys = new ArrayList<>(List.of(new byte[Keyring.KEY_BYTES]));
   private final Keyring keyring = new Keyring(keys.getLast(), List.of());
+  private List<StoredLog> earlierLogs = List.of();
   private boolean founding;
   private boolean replaced;
   private boolean mayBeWaived;
@@ -178,6 +180,7 @@ public final class NodeHost extends Host {
 
   @Override
   void boot() {
+    earlierLogs = storedLogs();
     shards.clear();
     stores.clear();
     stoppedAsWaived = false;
@@ -251,6 +254,13 @@ public final class NodeHost extends Host {
   /** The status of its latest process, even if that has ended. */
   public List<Answer.Status> lastStatus() {
     return shards.stream().map(running -> running.shard.status()).toList();
+  }
+
+  /** What its latest process to have read the disks had on them. */
+  public List<StoredLog> storedLogs() {
+    return shards.size() < disks.size()
+        ? earlierLogs
+        : shards.stream().flatMap(running -> running.shard.storedLogs().stream()).toList();
   }
 
   /** With the usual patience no run lasts until a node is given up, so a fault has that rebuild. */

@@ -81,7 +81,6 @@ final class DataFaults {
         copies.isEmpty() ? _ -> node.wipe() : _ -> node.restoreDisks(copies));
   }
 
-  /** A partition that moves is copied from the other sites, so a move counts as a loss. */
   void addOrRemoveNode() {
     if (!outages.mayRiskData() || unaware > 0) {
       return;
@@ -131,7 +130,7 @@ final class DataFaults {
 
   private void spoil(Backup backup, boolean emptied, long downNanos, Consumer<Backup> how) {
     NodeHost node = backup.node;
-    if (outages.mayRiskData() && cluster.nodes().contains(node)) {
+    if (outages.mayLoseADisk() && cluster.nodes().contains(node)) {
       outages.spoilData(node.site(), emptied);
       outages.disturb(node.site(), downNanos, () -> hosts.bringUp(node));
       if (world.chance(0.3)) {

@@ -75,7 +75,8 @@ final class HostFaults {
   }
 
   void pause(Host host) {
-    outages.disturb(host.site(), outages.drawNanos(), host::resume);
+    long nanos = world.chance(0.3) ? outages.drawNearATimer() : outages.drawNanos();
+    outages.disturb(host.site(), nanos, host::resume);
     host.pause();
   }
 

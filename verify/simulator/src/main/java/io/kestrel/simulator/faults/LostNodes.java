@@ -33,6 +33,7 @@ final class LostNodes {
     this.hosts = hosts;
     this.data = data;
     tuning = cluster.shape().tuning();
+    cluster.onRebuild(this::ambush);
   }
 
   void begin() {
@@ -44,7 +45,7 @@ final class LostNodes {
     long leadNanos = urgent ? tuning.suspendNanos() + world.roughly(100 * MS, 2 * SECOND) : 0;
     long nanos =
         (urgent ? tuning.patience().urgentNanos() : tuning.patience().usualNanos())
-            + world.roughly(300 * MS, 10 * SECOND);
+            + world.roughly(100 * MS, 10 * SECOND);
     if (urgent) {
       List<Host> away = List.copyOf(cluster.nodes((site + world.between(1, 2)) % SITES));
       long beyondNanos = world.random().nextLong(-SECOND, 4 * SECOND);
@@ -54,6 +55,16 @@ final class LostNodes {
     outages.injectAfter(leadNanos, () -> silence(pick(site), nanos));
     outages.injectAfter(
         leadNanos + world.random().nextLong(nanos / 2, 2 * nanos), () -> underWay = false);
+  }
+
+  /** Another site loses a machine before the stand-in is whole. */
+  private void ambush(NodeHost standIn) {
+    if (world.chance(0.3)) {
+      int site = (standIn.site() + world.between(1, 2)) % SITES;
+      outages.injectAfter(
+          world.random().nextLong(600 * MS),
+          () -> data.loseMachine(pick(site), outages.drawNanos()));
+    }
   }
 
   private NodeHost pick(int site) {
@@ -96,7 +107,6 @@ final class LostNodes {
     cause.accept(true);
     long endNanos = world.nowNanos() + leadNanos + nanos;
     outages.repairAfter(leadNanos + nanos, () -> cause.accept(false));
-    // With three sites it is a move. A hand-over beside a lost disk is scripted.
     outages.moveData(
         node.site(), () -> world.nowNanos() > endNanos + SECOND && !cluster.hasProbation());
     for (int left = world.between(0, 2); left > 0; left--) {

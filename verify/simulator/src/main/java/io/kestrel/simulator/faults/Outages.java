@@ -4,6 +4,8 @@ import static io.kestrel.codec.Endpoint.SITES;
 import static io.kestrel.simulator.world.World.MS;
 
 import io.kestrel.check.Fault;
+import io.kestrel.node.Tuning;
+import io.kestrel.protocol.Timings;
 import io.kestrel.simulator.cluster.Cluster;
 import io.kestrel.simulator.cluster.Host;
 import io.kestrel.simulator.traffic.History;
@@ -11,6 +13,8 @@ import io.kestrel.simulator.world.World;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * The faults in force: when each ends, which sites must be serving, and whether a site may lose its
@@ -22,6 +26,8 @@ final class Outages {
   /** Time for a site's processes to find each other again. */
   private static final long GRACE_NANOS = 600 * MS;
 
+  final LogWatch logs;
+
   private final World world;
   private final Cluster cluster;
   private final History history;
@@ -29,21 +35,48 @@ final class Outages {
   private final int[] disturbances = new int[SITES];
   private final long[] calmSinceNanos = new long[SITES];
   private final boolean[] serving = {true, true, true};
-  private int dataRisks;
+  private final int[] losses = new int[SITES];
+
+  /** Rebuilds and moves under way, by site. They lose nothing. */
+  private final int[] displacements = new int[SITES];
+
   private boolean healed;
+  private long healedNanos;
 
   Outages(World world, Cluster cluster, History history) {
     this.world = world;
     this.cluster = cluster;
     this.history = history;
-    // A node that is given up counts as a lost disk, until it has its partitions back.
-    cluster.onRebuild(node -> riskData(node.site(), () -> isAtHome(node.site()), () -> {}));
+    cluster.onRebuild(
+        node -> await(displacements, node.site(), () -> isAtHome(node.site()), () -> {}));
+    logs = new LogWatch(world, cluster, site -> losses[site] > 0);
+    logs.watch();
     watch();
   }
 
   /** Short faults race with the protocol, and long ones outlast its timers. */
   long drawNanos() {
     return world.chance(0.3) ? world.roughly(MS, 300 * MS) : world.roughly(300 * MS, 4000 * MS);
+  }
+
+  /** A fault of this length ends just as the others act on it. */
+  long drawNearATimer() {
+    Timings timings = Timings.DEFAULT;
+    Tuning tuning = cluster.shape().tuning();
+    List<Long> timers =
+        Stream.of(
+                timings.lostNanos(),
+                timings.suspectNanos(),
+                timings.electionNanos(),
+                timings.keyLeaseNanos(),
+                timings.callNanos(),
+                timings.relinkNanos(),
+                tuning.suspendNanos(),
+                tuning.patience().urgentNanos(),
+                tuning.patience().usualNanos())
+            .filter(nanos -> nanos <= 5000 * MS)
+            .toList();
+    return world.pick(timers) + world.random().nextLong(-50 * MS, 400 * MS);
   }
 
   /** Runs the repair after a time, or when everything is healed. */
@@ -73,20 +106,32 @@ final class Outages {
         });
   }
 
+  boolean mayLoseADisk() {
+    return IntStream.of(losses).sum() == 0;
+  }
+
+  /** An operator waives, moves or removes nothing while a site is short of a replica. */
   boolean mayRiskData() {
-    return dataRisks == 0;
+    return mayLoseADisk() && IntStream.of(displacements).sum() == 0;
+  }
+
+  /** The alarm asks for that only once every node that may hold more has been heard. */
+  boolean mayWaiveALostDisk() {
+    return IntStream.of(displacements).sum() == 0
+        || (healed && world.nowNanos() - healedNanos > 5 * GRACE_NANOS);
   }
 
   /** Lets a stopped node lose data, and no other site until this one has recovered. */
   void spoilData(int site, boolean emptied) {
     history.slots().onDiskLost(site, emptied);
-    riskData(site, () -> true, () -> {});
+    await(losses, site, () -> displacements[site] == 0, () -> {});
   }
 
   /** Lets a running site drop replicas and copy them afresh, at any time until it is safe. */
   void dropData(int site, boolean waived, BooleanSupplier safe, Runnable afterwards) {
     Runnable end = history.slots().beginRebuild(site, waived);
-    riskData(
+    await(
+        waived ? losses : displacements,
         site,
         safe,
         () -> {
@@ -117,13 +162,14 @@ final class Outages {
 
   void repairAll() {
     healed = true;
+    healedNanos = world.nowNanos();
     while (!repairs.isEmpty()) {
       repairs.removeFirst().run();
     }
   }
 
-  private void riskData(int site, BooleanSupplier safe, Runnable afterwards) {
-    dataRisks++;
+  private void await(int[] counts, int site, BooleanSupplier safe, Runnable afterwards) {
+    counts[site]++;
     history.mark(Fault.DISTURBED, site);
     serving[site] = false;
     disturbances[site]++;
@@ -132,12 +178,13 @@ final class Outages {
         () -> {
           afterwards.run();
           disturbances[site]--;
-          dataRisks--;
+          counts[site]--;
         });
   }
 
   private boolean isAtHome(int site) {
     return cluster.nodes(site).stream().allMatch(Host::isWorking)
+        && cluster.serves(site)
         && cluster.nodes(site).stream()
                 .flatMap(node -> node.status().stream())
                 .mapToInt(shard -> shard.replicas().size())

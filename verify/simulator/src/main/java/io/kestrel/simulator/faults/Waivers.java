@@ -186,6 +186,7 @@ final class Waivers {
       world.trace(() -> "two sites have lost data");
       cluster.tally().add("fault: waiver as a second loss", 1);
       forfeited = true;
+      outages.logs.stop();
       throw new Forfeit(order.site);
     }
     if (leftNanos > 0) {
@@ -215,7 +216,8 @@ final class Waivers {
   /** The alarm asks for this when nothing vouches for the one site that a lost disk can copy. */
   private void waiveLostDisks() {
     IntStream.range(0, SITES)
-        .filter(site -> !forfeited && cluster.awaitsItsLostDisk(site))
+        .filter(
+            site -> !forfeited && outages.mayWaiveALostDisk() && cluster.awaitsItsLostDisk(site))
         .forEach(site -> {
           world.trace(() -> "the lost disks of site " + site + " are to be waived");
           cluster.nodes(site).forEach(NodeHost::expectWaiver);

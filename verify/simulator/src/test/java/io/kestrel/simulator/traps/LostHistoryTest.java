@@ -88,21 +88,33 @@ class LostHistoryTest {
         });
   }
 
-  @Test
-  void twoDisksThatAreCaughtOutOfDateCountAsAWaiverEvenAfterRestarts() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void twoDisksThatAWitnessCatchesOutOfDateWaitForAWaiverEvenAfterRestarts(boolean oneWitness) {
     tell(s -> {
       s.run(500);
-      var old = s.node(C).copyDisks();
-      loseACard(
-          s,
-          true,
-          _ -> {
-            s.restart(A);
-            s.network.isolate(C);
-            s.restore(C, old);
-            s.run(500);
-            s.restart(C);
-          });
+      var oldA = s.node(A).copyDisks();
+      var oldC = s.node(C).copyDisks();
+      s.network.isolate(B);
+      s.run(1000);
+      Card card = new Card(s, 1);
+      List<Long> before = card.put(5000).fetch(A, 3);
+      s.run(50);
+      s.network.isolate(C);
+      s.restore(A, oldA);
+      if (oneWitness) {
+        s.node(C).losePower();
+      }
+      s.restore(C, oldC);
+      s.run(500);
+      s.restart(A);
+      s.restart(C);
+      s.network.heal();
+      s.run(3000);
+      s.assertFails(s.query(B));
+      assertThat(s.cluster.awaitsItsLostDisk(A)).as("the alarm").isTrue();
+      s.waiveAnyLostDisk(A);
+      requireLostAndPassed(s, card, before);
     });
   }
 
@@ -207,7 +219,8 @@ class LostHistoryTest {
       s.run(1000);
       List<Long> sqns = new ArrayList<>(card.resynchronise(A, 1));
       assertThat(sqns).isNotEmpty();
-      s.node(C).kill();
+      s.node(C).losePower();
+      s.node(A).losePower();
       s.wipe(A);
       s.wipe(C);
       s.network.heal();
@@ -341,7 +354,8 @@ class LostHistoryTest {
     s.run(1000);
     Card card = new Card(s, 1);
     List<Long> before = card.put(5000).fetch(A, 3);
-    s.node(C).kill();
+    s.node(C).losePower();
+    s.node(A).losePower();
     s.restore(A, disks);
     s.network.heal();
     s.run(3000);

@@ -155,6 +155,7 @@ class LostNumbersTest {
     s.cluster.nodes(B).forEach(NodeHost::start);
     s.run(2000);
     if (loss == Loss.TWO_EMPTY_DISKS) {
+      s.node(C).losePower();
       s.wipe(C);
       s.cluster.nodes(C).forEach(NodeHost::start);
     } else {

@@ -130,6 +130,7 @@ class LostVersionTest {
       int lost = new Card(s, 2).putUnconfirmed(5000).version();
       s.restore(A, oldA);
       s.restore(C, oldC);
+      s.waiveLostDisksOnAlarm(A);
       s.network.heal();
       if (throughTheThird) {
         s.network.cut(A, B);

@@ -45,7 +45,7 @@ class OldFilesTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void aCopyThatIsDroppedWithoutItsOwnReleaseIsSetAside(boolean oldDisk) {
+  void anOldCopyIsKeptUntilItsSuccessorIsHeardToHaveItsLog(boolean heard) {
     tell(s -> {
       NodeHost leaving = s.node(C);
       var beforeMove = leaving.copyDisks();
@@ -54,14 +54,16 @@ class OldFilesTest {
       s.cluster.hosts().forEach(host -> host.reconfigure(s.cluster.topology()));
       added.start();
       s.run(3000);
-      if (oldDisk) {
-        leaving.losePower();
-        leaving.restoreDisks(beforeMove);
-        leaving.start();
-        s.run(3000);
+      if (!heard) {
+        added.kill();
       }
-      assertThat(s.cluster.total("replicas_dropped_total")).isPositive();
-      assertThat(files(leaving, "aside-").isEmpty()).isNotEqualTo(oldDisk);
+      leaving.losePower();
+      leaving.restoreDisks(beforeMove);
+      leaving.start();
+      s.run(3000);
+      leaving.restart();
+      s.run(300);
+      assertThat(leaving.storedLogs()).hasSize(heard ? 0 : 1);
     });
   }
 

@@ -28,7 +28,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /** A sibling keeps a copy of each replica, which counts for nothing until it has recovered. */
 class StandbyTest {
-  private static final Tuning STANDBYS =
+  static final Tuning STANDBYS =
       LostNodeTest.QUICK.waiting(
           6 * SECOND, LostNodeTest.QUICK.patience().withStandbys(Timings.DEFAULT));
 

@@ -222,6 +222,14 @@ final class Story {
     operator.waive(site, site, shard -> shard.site() == site);
   }
 
+  /** The operator does what the alarm asks, whenever the site waits for that. */
+  void waiveLostDisksOnAlarm(int site) {
+    if (cluster.awaitsItsLostDisk(site)) {
+      waiveAnyLostDisk(site);
+    }
+    world.after(500 * MS, () -> waiveLostDisksOnAlarm(site));
+  }
+
   void reboot(int site) {
     node(site).losePower();
     node(site).start();

@@ -1,0 +1,171 @@
+package io.kestrel.node;
+
+import io.kestrel.codec.Endpoint;
+import io.kestrel.codec.Level;
+import io.kestrel.node.context.Stat;
+import io.kestrel.node.link.Neighbour;
+import io.kestrel.node.link.ToShard;
+import io.kestrel.protocol.Readiness;
+import io.kestrel.raft.Position;
+import io.kestrel.raft.Replica;
+import java.util.Comparator;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The rule that a site drops no log until another of its disks has that log. A superseded replica
+ * retires: it stays on disk, but neither votes nor issues. Shards that have the same partition tell
+ * each other where their logs end, and while no other site can fill a replica, the best log takes
+ * its place. See journal/given-up-is-not-lost.md.
+ */
+final class Retirees {
+  /** Decides between equal logs. */
+  private static final Comparator<Endpoint> ORDER =
+      Comparator.comparingInt(Endpoint::process).thenComparingInt(Endpoint::thread);
+
+  /** A return copies the partition in memory, so a tick begins no more after this much. */
+  private static final long RETURN_BYTES_PER_TICK = 16 << 20;
+
+  private final Services shard;
+  private final Map<Integer, Partition> retirees = new TreeMap<>();
+  private long returnedBytes;
+
+  Retirees(Services shard) {
+    this.shard = shard;
+  }
+
+  boolean takes(Partition superseded) {
+    return shard.context.level().atLeast(Level.V8)
+        && superseded.replica.lastIndex() > 0
+        && !superseded.isWaived();
+  }
+
+  void add(Partition partition) {
+    if (partition.dormancy != Dormancy.RETIRED) {
+      partition.dormancy = Dormancy.RETIRED;
+      RecordKind.RETIRE.write(partition.id(), _ -> {}, shard.log);
+    }
+    partition.retire();
+    retirees.put(partition.id(), partition);
+    shard.stored.add(partition);
+    shard.neighbours.latestHosts.onSeen(
+        new ToShard.Seen(
+            shard.context.site(), partition.id(), partition.replica.storedGeneration()));
+    tellSiblings();
+  }
+
+  boolean has(int id) {
+    return retirees.containsKey(id);
+  }
+
+  int size() {
+    return retirees.size();
+  }
+
+  void tick() {
+    returnedBytes = 0;
+    retirees.values().removeIf(this::dropIfSucceeded);
+    tellSiblings();
+  }
+
+  /** Names the end of each retired log, and of each other that the sibling has a copy of. */
+  void tell(Neighbour sibling) {
+    if (!shard.context.level().atLeast(Level.V8)) {
+      return;
+    }
+    Map<Integer, Position> logs = new TreeMap<>();
+    retirees.forEach((id, retiree) -> logs.put(id, retiree.replica.stored()));
+    for (Partition partition : shard.hosted) {
+      if (sibling.hasACopy(partition.id())) {
+        logs.put(partition.id(), partition.replica.stored());
+      }
+    }
+    sibling.tellLogs(logs);
+  }
+
+  /**
+   * Whether a replica must make room for a sibling's. Both other sites hold a released log, and in
+   * a split the one that can authenticate stays.
+   */
+  boolean isOutdone(Partition partition) {
+    if (partition.replica.owner() != Replica.NO_OWNER
+        || partition.move.releasedGeneration > 0
+        || (!partition.isRecovering() && partition.isCutOff())) {
+      return false;
+    }
+    for (Neighbour sibling : shard.neighbours.siblings()) {
+      Position theirs = sibling.usableLog(partition.id());
+      if (theirs != null && theirs.isAheadOf(partition.replica.stored())) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Whether a vacant place is left to a sibling's log. */
+  boolean isDueElsewhere(int id) {
+    Partition own = retirees.get(id);
+    return shard.neighbours.siblings().stream().anyMatch(sibling -> precedes(sibling, id, own));
+  }
+
+  /** A copy of the retiree that can start, or null if that must wait. */
+  @Nullable Partition bringBack(int id) {
+    Partition retiree = retirees.get(id);
+    if (retiree == null
+        || shard.checkpoints.isWriting(retiree)
+        || returnedBytes > RETURN_BYTES_PER_TICK) {
+      return null;
+    }
+    shard.context.count(Stat.RETIREES_RETURNED);
+    returnedBytes += retiree.bytes();
+    var copy = new Partition(id, shard, retiree.mark());
+    PartitionImage.copy(retiree, copy);
+    retirees.remove(id);
+    close(retiree);
+    return copy;
+  }
+
+  private boolean precedes(Neighbour sibling, int id, @Nullable Partition own) {
+    Position theirs = sibling.usableLog(id);
+    if (theirs == null || own == null) {
+      return theirs != null;
+    }
+    return ORDER.compare(sibling.endpoint(), shard.context.self) < 0
+        ? !own.replica.stored().isAheadOf(theirs)
+        : theirs.isAheadOf(own.replica.stored());
+  }
+
+  private boolean dropIfSucceeded(Partition retiree) {
+    int id = retiree.id();
+    Neighbour successor = shard.placement.siblingWith(id);
+    ToShard.Hosting hosting = successor == null ? null : successor.hosting(id);
+    Position theirs = successor == null ? null : successor.usableLog(id);
+    if (hosting == null || theirs == null || hosting.readiness() == Readiness.RECOVERING) {
+      return false;
+    }
+    boolean ahead = retiree.replica.stored().isAheadOf(theirs);
+    boolean wentOn =
+        hosting.readiness() == Readiness.SERVING
+            && hosting.generation() > retiree.replica.storedGeneration();
+    if (ahead && !wentOn) {
+      return false;
+    }
+    if (ahead || hosting.waiver() > retiree.replica.waiver()) {
+      shard.store.setAside(); // It may be the last to have what the cluster has given up.
+    }
+    shard.context.count(Stat.REPLICAS_DROPPED);
+    close(retiree);
+    shard.erase(id);
+    return true;
+  }
+
+  private void close(Partition retiree) {
+    retiree.close();
+    shard.stored.remove(retiree);
+  }
+
+  private void tellSiblings() {
+    shard.neighbours.siblings().forEach(this::tell);
+  }
+}

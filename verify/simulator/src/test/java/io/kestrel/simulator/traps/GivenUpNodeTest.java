@@ -1,0 +1,185 @@
+package io.kestrel.simulator.traps;
+
+import static io.kestrel.simulator.traps.LostNodeTest.QUICK;
+import static io.kestrel.simulator.traps.LostNodeTest.loseForGood;
+import static io.kestrel.simulator.traps.LostNodeTest.sibling;
+import static io.kestrel.simulator.traps.LostNodeTest.suspendC;
+import static io.kestrel.simulator.traps.StandbyTest.STANDBYS;
+import static io.kestrel.simulator.traps.Story.A;
+import static io.kestrel.simulator.traps.Story.ALICE;
+import static io.kestrel.simulator.traps.Story.B;
+import static io.kestrel.simulator.traps.Story.C;
+import static io.kestrel.simulator.traps.Story.tell;
+import static io.kestrel.simulator.world.World.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kestrel.simulator.cluster.Host;
+import io.kestrel.simulator.world.Disk;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A node that is given up is no lost disk. Beside a dead site, the other may still lose one. */
+class GivenUpNodeTest {
+  @ParameterizedTest
+  @CsvSource({"2, false", "2, true", "3, false", "3, true"})
+  void oneThatWakesDuringItsRebuildKeepsItsCopy(int nodes, boolean standbys) {
+    tell(
+        nodes,
+        standbys ? STANDBYS : QUICK,
+        s -> {
+          moveBesideDeadC(s);
+          s.node(A).pause();
+          awaitGrant(s);
+          s.node(A).resume();
+          s.runUpTo(250);
+          replaceMachine(s, B);
+          s.run(3000);
+          s.assertRegisteredAt(s.second);
+        });
+  }
+
+  @Test
+  void itKeepsThatCopyThroughAPowerCut() {
+    tell(
+        2,
+        QUICK,
+        s -> {
+          moveBesideDeadC(s);
+          s.node(A).kill();
+          awaitGrant(s);
+          sibling(s, A).losePower();
+          s.node(A).start();
+          s.run(1000);
+          replaceMachine(s, B);
+          s.reboot(A);
+          s.assertRegisteredAt(s.second);
+        });
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void whileItIsAwayTwoEmptyDisksDoNotFollowTheSuspendedSite(boolean granted) {
+    tell(
+        2,
+        QUICK,
+        s -> {
+          moveBesideDeadC(s);
+          s.node(A).kill();
+          awaitCount(s, "replicas_rebuilt_total");
+          if (granted) {
+            awaitGrant(s);
+            s.runUpTo(90);
+          }
+          replaceMachine(s, B);
+          s.cluster.nodes(C).forEach(Host::start);
+          assertWaits(s);
+        });
+  }
+
+  /** Its sibling has either forgotten the stand-in, or never heard its generation. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anEmptyDiskDoesNotCopyItWhileItsStandInIsDown(boolean forgotten) {
+    tell(
+        2,
+        QUICK,
+        s -> {
+          s.succeed(s.first.register(ALICE, B));
+          suspendC(s);
+          s.node(A).kill();
+          awaitGrant(s);
+          s.cutOff(sibling(s, B));
+          s.run(3000);
+          s.succeed(s.second.register(ALICE, B));
+          sibling(s, A).losePower();
+          s.run(3000);
+          s.network.rejoin();
+          if (forgotten) {
+            sibling(s, B).restart();
+          }
+          s.run(1500);
+          replaceMachine(s, B);
+          s.node(A).start();
+          assertWaits(s);
+        });
+  }
+
+  @Test
+  void norDoesAnOldImageThatASiblingKnowsBetterThan() {
+    tell(
+        2,
+        QUICK,
+        s -> {
+          suspendC(s);
+          s.succeed(s.first.register(ALICE, B));
+          List<Disk.Copy> image = s.node(B).copyDisks();
+          s.node(A).kill();
+          s.run(6000);
+          s.succeed(s.second.register(ALICE, B));
+          sibling(s, A).kill();
+          s.node(B).losePower();
+          s.restore(B, image);
+          s.run(1000);
+          s.node(A).start();
+          s.run(4000);
+          s.assertFails(s.query(B));
+          s.assertRegisteredAt(s.second);
+        });
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aWaiverDoesNotStopTheNodeWithTheStandby(boolean restarts) {
+    tell(
+        2,
+        STANDBYS,
+        s -> {
+          s.succeed(s.first.register(ALICE, A));
+          s.run(1000);
+          loseForGood(s.node(C));
+          s.reboot(A);
+          s.run(2000);
+          s.operator.waive(A, C, _ -> true);
+          awaitCount(s, "replicas_rebuilt_total");
+          if (restarts) {
+            s.runUpTo(50);
+            sibling(s, C).restart();
+          }
+          s.run(15_000);
+          assertThat(sibling(s, C).isUp()).isTrue();
+          s.seqFrom(C);
+        });
+  }
+
+  private static void moveBesideDeadC(Story s) {
+    s.succeed(s.first.register(ALICE, B));
+    suspendC(s);
+    s.succeed(s.second.register(ALICE, B));
+    s.run(500);
+  }
+
+  /** Site b has stored the stand-in's generation, and has sent it nothing yet. */
+  private static void awaitGrant(Story s) {
+    awaitCount(s, "recovery_from_one_site_total");
+  }
+
+  private static void awaitCount(Story s, String counter) {
+    s.world.poll(() -> s.cluster.total(counter) > 0, 15 * SECOND);
+    assertThat(s.cluster.total(counter)).as(counter).isPositive();
+  }
+
+  private static void replaceMachine(Story s, int site) {
+    s.node(site).losePower();
+    s.wipe(site);
+  }
+
+  private static void assertWaits(Story s) {
+    s.run(4000);
+    s.assertFails(s.query(B));
+    assertThat(s.replica(B).awaitedSites()).as("the alarm").isPositive();
+    s.assertRegisteredAt(s.second);
+  }
+}
