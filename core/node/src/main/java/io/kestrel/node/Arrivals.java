@@ -71,9 +71,12 @@ final class Arrivals {
         && (arrival.sender != null || shard.placement.isOnNoSibling(partition));
   }
 
+  /**
+   * An heir that is not {@link #isDue due} is one too. Its sender may have dropped the original.
+   */
   boolean hasStandby(int partition) {
     Arrival arrival = arrivals.get(partition);
-    return arrival != null && !arrival.isHeir() && arrival.isStored();
+    return arrival != null && arrival.isStored();
   }
 
   /** Call it in place of a rebuild, if it {@link #hasStandby has a standby}. */

@@ -52,14 +52,15 @@ final class HandOver {
 
   /**
    * With three sites, a change of the cluster file is left to a move. So is the case that both
-   * others are drained, since they take ownership only for a move.
+   * others are drained, since they take ownership only for a move. That needs a link to each.
    */
   private static boolean isCalledFor(Partition partition, Services shard) {
     int drainedOthers = partition.log.state().drainedSites() & ~(1 << shard.context.site());
     return shard.neighbours.soleSource(partition.id()) != null
         || (Integer.bitCount(drainedOthers) < 2
-            && shard.neighbours.otherSitesServe(partition.id())
-            && (shard.placement.drained || partition.standsIn()));
+            && (shard.neighbours.reachesOneThroughTheOther(partition.id())
+                || (shard.neighbours.otherSitesServe(partition.id())
+                    && (shard.placement.drained || partition.standsIn()))));
   }
 
   boolean isLeaving() {

@@ -52,6 +52,9 @@ final class Move {
   private boolean everWanted;
   private long wantedNanos;
 
+  /** When both other sites last served, in listening time. */
+  private long possibleNanos;
+
   /** A successor may start at any moment, so the lane issues nothing until the move has ended. */
   private boolean mayBeReleased;
 
@@ -80,6 +83,7 @@ final class Move {
   /** A replica that restarts in mid-move may have been released already, and must not serve. */
   void start() {
     stageNanos = shard.context.nowNanos() - shard.context.timings.electionNanos();
+    possibleNanos = shard.context.listenedNanos();
     leaving = mayHaveLeft(replica.isRecovering());
     mayBeReleased = leaving;
     if (leaving) {
@@ -169,19 +173,28 @@ final class Move {
     if (takenOver && stage != Stage.RELEASED) {
       offerTable();
     }
-    confirmOnceAlone();
-    if (mayTakePartAgain(asked, placedHere)) {
+    boolean calledOff = isStalled(movingSite == site) || placedHere;
+    confirmOnceAlone(calledOff);
+    if (mayTakePartAgain(asked, calledOff)) {
       enter(Stage.TAKING_PART);
     }
     if (wanted && movingSite == PartitionState.NO_SITE) {
       chore.submit(new Command.BeginMove(site));
     } else if (movingSite == site
-        && placedHere
+        && calledOff
         && !recovering
         && !replica.isConfirmingGeneration()
         && shard.placement.isOnNoSibling(partition)) {
       chore.submit(new Command.EndMove(site));
     }
+  }
+
+  /** A move needs both other sites. Without one, it makes way for a {@link HandOver}. */
+  private boolean isStalled(boolean begun) {
+    if (!begun || othersServe()) {
+      possibleNanos = shard.context.listenedNanos();
+    }
+    return shard.context.listenedNanos() - possibleNanos > shard.context.timings.callNanos();
   }
 
   /** A successor that began while this node was down, or could not write, had no release. */
@@ -204,12 +217,9 @@ final class Move {
    * A successor that gave up may have left its generation at one site. Once the move has ended,
    * that would be taken for a second process.
    */
-  private void confirmOnceAlone() {
+  private void confirmOnceAlone(boolean calledOff) {
     // Not while the move is on: a release that is on its way names the present generation.
-    boolean alone =
-        mayBeReleased
-            && shard.placement.isHere(partition)
-            && shard.placement.isOnNoSibling(partition);
+    boolean alone = mayBeReleased && calledOff && shard.placement.isOnNoSibling(partition);
     if (alone && !wasAlone) {
       replica.confirmGeneration();
     }
@@ -217,12 +227,12 @@ final class Move {
   }
 
   /** A successor would fence it, and leave whatever it had acknowledged meanwhile on one disk. */
-  private boolean mayTakePartAgain(boolean asked, boolean placedHere) {
+  private boolean mayTakePartAgain(boolean asked, boolean calledOff) {
     return switch (stage) {
       case TAKING_PART -> false;
       case CHECKING ->
           !asked || shard.context.nanosSince(stageNanos) > shard.context.timings.callNanos();
-      case RELEASED -> placedHere && shard.placement.isOnNoSibling(partition);
+      case RELEASED -> calledOff && shard.placement.isOnNoSibling(partition);
       case RESTARTED -> shard.placement.isOnNoSibling(partition);
     };
   }

@@ -116,7 +116,7 @@ final class Placement {
       return self;
     } else if (isPresent(home) && !isDrained(home)) {
       return home;
-    } else if (isWilling(self) && standsIn(partition)) {
+    } else if (isWilling(self) && hosts(partition, Partition::standsIn)) {
       return self;
     }
     return isDrained(home) || isGivenUp(home, partition) ? standInFor(partition) : home;
@@ -254,10 +254,10 @@ final class Placement {
     return staying.contains(shard) && !isDrained(shard);
   }
 
-  private boolean standsIn(int partition) {
+  private boolean hosts(int partition, Predicate<Partition> such) {
     for (Partition one : hosted) {
       if (one.id() == partition) {
-        return one.standsIn();
+        return such.test(one);
       }
     }
     return false;
@@ -265,6 +265,9 @@ final class Placement {
 
   /** A replica stays where it is. */
   private Endpoint standInFor(int partition) {
+    if (isWilling(self) && hosts(partition, _ -> true)) {
+      return self;
+    }
     Neighbour holder = siblingWith(partition);
     if (holder != null && isWilling(holder.endpoint())) {
       return holder.endpoint();

@@ -35,6 +35,16 @@ final class RollCall {
 
   /** It puts the question of a {@link Departure}, which only our present generation may ask. */
   void tick() {
+    int excused = hardState.excusedSite();
+    if (excused != HardState.NOBODY
+        && awaitedSites == 1 << excused
+        && !hardState.hasRecoveryNote()) {
+      // No successor can go on without the site that has answered. This passes its unseen tries.
+      awaitedSites = 0;
+      hardState.setGeneration(
+          peers.self, Generation.pastUnseenTries(hardState.generation(peers.self)));
+      peers.sendToBoth(new Message.Outdated());
+    }
     if (isOpen() && env.nowNanos() - askedNanos >= pace.heartbeatNanos()) {
       askedNanos = env.nowNanos();
       for (int site : peers.sites) {

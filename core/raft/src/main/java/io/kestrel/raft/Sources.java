@@ -146,7 +146,8 @@ final class Sources {
 
   private boolean fallShortOfTheWitness() {
     Position witnessed = env.witnessed();
-    return (!agreed || isAnyLogKnown()) && !Founding.areApart(witnessed.term(), hardState.term())
+    return (!agreed || isAnyLogKnown())
+        && !Founding.areApart(witnessed.term(), hardState.term())
         && logs().allMatch(witnessed::isAheadOf);
   }
 

@@ -42,13 +42,20 @@ record Salvage(World world, Cluster cluster, int site) {
     waived.forEach(partition -> require(partition, after.get(partition) >= before.get(partition)));
   }
 
-  /** How far each partition gets from the site's own disks, even if a sibling has had its node stop. */
+  /**
+   * How far each partition gets from the site's own disks, even if a sibling has had its node stop.
+   */
   private List<Long> readDisks() {
     cluster.network().isolate(site);
     cluster.nodes(site).forEach(Host::restart);
     world.run(SECOND);
     return partitions()
-        .mapToObj(p -> cluster.holder(site, p).storedLogs().stream().filter(log -> log.partition() == p).mapToLong(log -> log.committed().index()).max().orElse(0))
+        .mapToObj(p ->
+            cluster.holder(site, p).storedLogs().stream()
+                .filter(log -> log.partition() == p)
+                .mapToLong(log -> log.committed().index())
+                .max()
+                .orElse(0))
         .toList();
   }
 

@@ -262,9 +262,36 @@ public final class Neighbours {
     return host != null && (!host.canWrite || host.generation(partition) == 0) && isGood(host);
   }
 
-  /** Whether both other sites are reached, and say that they have suspended ours. */
+  /**
+   * Whether the other sites have suspended ours. One that serves speaks for one that is out of
+   * reach, since a readmission needs both.
+   */
   public boolean haveSuspendedUs(int partition) {
-    return hasSuspendedUs(otherSite(1), partition) && hasSuspendedUs(otherSite(2), partition);
+    for (int step = 1; step < SITES; step++) {
+      int site = otherSite(step);
+      int third = otherSite(SITES - step);
+      if (hasSuspendedUs(site, partition)
+          && (reaches(third, partition)
+              ? hasSuspendedUs(third, partition)
+              : servesAt(site, partition))) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Whether one site is out of our reach, but near the other, which serves. */
+  public boolean reachesOneThroughTheOther(int partition) {
+    for (int step = 1; step < SITES; step++) {
+      int site = otherSite(step);
+      int third = otherSite(SITES - step);
+      if (servesAt(site, partition)
+          && saysIsNear(host(site, partition), third)
+          && !reachesAnyAt(third)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** The replica that runs with the third site suspended, and so holds every change. */
@@ -488,6 +515,10 @@ public final class Neighbours {
     Neighbour host = host(site, partition);
     ToShard.Hosting hosting = host == null ? null : host.hosted[partition];
     return hosting != null && hosting.suspendedSites() == 1 << context.site() && isGood(host);
+  }
+
+  private boolean reachesAnyAt(int site) {
+    return reachable().stream().anyMatch(shard -> shard.site() == site);
   }
 
   private boolean flushesQuickly(int site) {

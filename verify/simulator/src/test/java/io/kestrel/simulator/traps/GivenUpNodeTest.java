@@ -154,6 +154,22 @@ class GivenUpNodeTest {
         });
   }
 
+  @Test
+  void anHeirIsKeptIfItsSenderIsGivenUpInTheLastInstantOfAHandOver() {
+    tell(
+        2,
+        QUICK,
+        s -> {
+          moveBesideDeadC(s);
+          s.node(A).setDrained(true);
+          s.world.runUntil(() -> s.node(A).storedLogs().isEmpty(), 5 * SECOND);
+          s.cutOff(s.node(A));
+          awaitCount(s, "replicas_rebuilt_total");
+          assertThat(sibling(s, A).storedLogs()).anyMatch(log -> log.last().index() > 0);
+          s.node(A).setDrained(false);
+        });
+  }
+
   private static void moveBesideDeadC(Story s) {
     s.succeed(s.first.register(ALICE, B));
     suspendC(s);

@@ -1,0 +1,102 @@
+package io.kestrel.simulator.traps;
+
+import static io.kestrel.simulator.traps.HandOverTest.isEmpty;
+import static io.kestrel.simulator.traps.LostNodeTest.QUICK;
+import static io.kestrel.simulator.traps.Story.A;
+import static io.kestrel.simulator.traps.Story.ALICE;
+import static io.kestrel.simulator.traps.Story.C;
+import static io.kestrel.simulator.traps.Story.tell;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kestrel.simulator.cluster.Host;
+import io.kestrel.simulator.cluster.NodeHost;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Every move, drain and rebuild ends while two sites can serve. */
+class StuckHealingTest {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aMoveEndsThoughASiteDiesInIt(boolean restarts) {
+    tell(
+        2,
+        QUICK,
+        s -> {
+          NodeHost leaving = s.node(A);
+          remove(s, leaving);
+          s.runUpTo(700);
+          s.cluster.nodes(C).forEach(Host::kill);
+          if (restarts) {
+            s.runUpTo(3000);
+            leaving.restart();
+          }
+          s.run(12_000);
+          assertThat(isEmpty(leaving)).as("it has left").isTrue();
+          s.succeed(s.first.register(ALICE, A));
+          s.seqFrom(A);
+        });
+  }
+
+  @Test
+  void aReplicaWhoseNewHomeHasFailedRecoversWhereItIs() {
+    tell(
+        2,
+        QUICK,
+        s -> {
+          NodeHost holder = s.node(A);
+          s.cluster.addNode(A);
+          while (s.node(A).equals(holder)) {
+            s.cluster.remove(s.cluster.nodes(A).getLast());
+            s.cluster.addNode(A);
+          }
+          s.cluster.hosts().forEach(host -> host.reconfigure(s.cluster.topology()));
+          s.run(10_000);
+          holder.losePower();
+          holder.start();
+          s.run(14_000);
+          s.seqFrom(A);
+        });
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aNodeIsDrainedOrRemovedWithOneLinkDown(boolean removed) {
+    tell(
+        2,
+        QUICK,
+        s -> {
+          NodeHost leaving = s.node(A);
+          s.network.cut(A, C);
+          s.run(1000);
+          if (removed) {
+            remove(s, leaving);
+          } else {
+            leaving.setDrained(true);
+          }
+          s.run(4000);
+          assertThat(isEmpty(leaving)).as("it has left").isTrue();
+          s.seqFrom(A);
+          leaving.setDrained(false);
+        });
+  }
+
+  @Test
+  void aLostNodeIsRebuiltWithOneLinkDown() {
+    tell(
+        2,
+        QUICK,
+        s -> {
+          s.network.cut(A, C);
+          s.run(1000);
+          s.node(A).kill();
+          s.run(12_000);
+          s.seqFrom(A);
+        });
+  }
+
+  private static void remove(Story s, NodeHost node) {
+    s.cluster.markLeaving(node);
+    s.cluster.hosts().forEach(host -> host.reconfigure(s.cluster.topology()));
+  }
+}
