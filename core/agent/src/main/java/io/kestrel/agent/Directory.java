@@ -15,6 +15,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.agrona.collections.Long2ObjectHashMap;
 
@@ -28,13 +29,16 @@ final class Directory {
   private final Map<Endpoint, Heard> heard = new HashMap<>();
   private final Long2ObjectHashMap<List<AgentLinks.Way>> ways = new Long2ObjectHashMap<>();
   private final Endpoint self;
+  private final Consumer<AgentLinks.Way> onTelling;
   private Map<Endpoint, AgentLinks.Way> inReach = Map.of();
   private Map<Endpoint, List<AgentMetrics.OpenPeer>> peers = Map.of();
   private Listing own = Listing.EMPTY;
   private long toldNanos;
   private boolean stale;
 
-  Directory(Endpoint self) {
+  /** {@code onTelling} gets each way just before a listing takes it. */
+  Directory(Endpoint self, Consumer<AgentLinks.Way> onTelling) {
+    this.onTelling = onTelling;
     this.self = self;
   }
 
@@ -90,7 +94,7 @@ final class Directory {
 
   private void tell(Collection<AgentLinks.Way> others) {
     byte[] parcel = new Encoder().putEnum(OtherAgents.Parcel.LISTING).put(own).toBytes();
-    others.forEach(way -> way.send(parcel, false));
+    others.forEach(onTelling.andThen(way -> way.send(parcel, false)));
   }
 
   private void refresh() {

@@ -91,6 +91,7 @@ final class Forwarder {
         arrival)) {
       case SERVE -> {
         Relayed relayed = relay.prepare(Relayed.Purpose.APPLICATION, link, request, namesUs);
+        relay.onHeard(link, origin);
         relayed.itinerary.open(
             request.applicationId(), heading.destinationRealmKey(), heading.offersDoic());
         if (namesOther) {

@@ -5,7 +5,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 
-/** Which relays to try first for another HSS's request to a host. All threads share it. */
+/** Which relays to try first for a request that names a host. All threads share it. */
 final class LastRelays {
   private static final int MAX_HOSTS = 4096;
 

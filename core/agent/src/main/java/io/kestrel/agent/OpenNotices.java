@@ -1,5 +1,6 @@
 package io.kestrel.agent;
 
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -10,6 +11,9 @@ import java.util.Map;
  * follow a ULA which that HSS sent later, for the same phone and MME.
  */
 final class OpenNotices {
+  private record HeldUla(long subject, Runnable goOn) {}
+
+  private final ArrayDeque<HeldUla> held = new ArrayDeque<>();
   private final Map<Long, List<Relayed>> bySubject = new HashMap<>();
 
   void add(Relayed notice) {
@@ -21,9 +25,29 @@ final class OpenNotices {
         notice.subject, (_, open) -> open.remove(notice) && open.isEmpty() ? null : open);
   }
 
-  void onUla(long subject) {
-    if (!bySubject.isEmpty()) {
-      bySubject.getOrDefault(subject, List.of()).forEach(notice -> notice.resends = 0);
+  boolean has(long subject) {
+    return !bySubject.isEmpty() && bySubject.containsKey(subject);
+  }
+
+  /** Runs {@code goOn} once no other agent can still send one of the subject's notices. */
+  void onUla(long subject, Runnable goOn) {
+    of(subject).forEach(notice -> notice.overtaken = true);
+    held.add(new HeldUla(subject, goOn));
+    releaseUlas();
+  }
+
+  void releaseUlas() {
+    for (int left = held.size(); left > 0 && !held.isEmpty(); left--) {
+      HeldUla ula = held.remove();
+      if (of(ula.subject).stream().anyMatch(notice -> notice.inTransit)) {
+        held.add(ula);
+      } else {
+        ula.goOn.run();
+      }
     }
+  }
+
+  private List<Relayed> of(long subject) {
+    return bySubject.getOrDefault(subject, List.of());
   }
 }

@@ -8,19 +8,25 @@ import io.kestrel.client.NodeClient;
 import io.kestrel.codec.Decoder;
 import io.kestrel.codec.Encoder;
 import io.kestrel.codec.Endpoint;
+import io.kestrel.codec.Level;
 import io.kestrel.codec.MalformedException;
 import io.kestrel.diameter.Message;
 import io.kestrel.protocol.Hashes;
+import io.kestrel.protocol.Timings;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
 import org.agrona.collections.Long2ObjectHashMap;
+import org.agrona.collections.LongHashSet;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Gives a request to the agent of another process that holds its next hop's connection, and takes
  * such requests from them. The agent that a request came to first chooses the host, and fails over.
+ *
+ * <p>The other agent sends a request only until its deadline, and the first tries no other way
+ * before then unless it hears the outcome. So no copy leaves us behind a later attempt.
  */
 final class OtherAgents implements AgentLinks.Listener {
   /**
@@ -30,11 +36,21 @@ final class OtherAgents implements AgentLinks.Listener {
 
   private static final long SWEEP_NANOS = 1_000_000_000;
 
+  /** The time for a way, besides its round trips. It outlasts the pause that a way survives. */
+  private static final long TRANSIT_NANOS = 520_000_000;
+
+  /** What each request that may be queued ahead adds to that. */
+  private static final long QUEUE_NANOS = 200_000;
+
   /** The first byte of each. */
   enum Parcel {
     LISTING,
+    /** It has no deadline, so it is sent only below level 8. */
     REQUEST,
-    OUTCOME
+    OUTCOME,
+    /** From level 8, as are those below. */
+    CLOCK,
+    TIMED_REQUEST
   }
 
   private static final Parcel[] PARCELS = Parcel.values();
@@ -45,11 +61,22 @@ final class OtherAgents implements AgentLinks.Listener {
   /**
    * A request that another agent has. {@code attempt} stands for that thread and what it was asked.
    */
-  private record Away(long id, Relayed relayed, AgentLinks.Way way, long attempt, long sentNanos) {}
+  private record Away(
+      long id,
+      Relayed relayed,
+      AgentLinks.Way way,
+      long attempt,
+      long sentNanos,
+      long deadlineNanos) {}
+
+  /** Those whose way has gone before their deadline. */
+  private final LongHashSet stranded = new LongHashSet();
 
   private final Long2ObjectHashMap<Away> away = new Long2ObjectHashMap<>();
   private final Encoder out = new Encoder();
   private final Message view = new Message();
+  private final AgentClocks clocks = new AgentClocks();
+  private final NodeClient client;
   private final Peers peers;
   private final Relay relay;
   private final Directory directory;
@@ -60,7 +87,8 @@ final class OtherAgents implements AgentLinks.Listener {
   OtherAgents(Endpoint self, NodeClient client, Peers peers, Relay relay) {
     this.peers = peers;
     this.relay = relay;
-    directory = new Directory(self);
+    this.client = client;
+    directory = new Directory(self, this::tellTime);
     links = new AgentLinks(self, this);
     client.linkAgents(links);
   }
@@ -77,9 +105,14 @@ final class OtherAgents implements AgentLinks.Listener {
                   | (long) agent.process() << 20
                   | agent.thread() * 2L
                   | (relayed.lastResort ? 1 : 0));
-      if (!relayed.failedHops.contains(attempt) && way.takesNewWork()) {
-        way.send(parcelOf(++lastId, kind, relayed).toBytes(), true);
-        away.put(lastId, new Away(lastId, relayed, way, attempt, peers.nowNanos()));
+      // One that has already waited out a silent way does not wait out another.
+      boolean worthTrying = way.isGood() || relayed.resends == Relay.MAX_RESENDS;
+      if (worthTrying && !relayed.failedHops.contains(attempt) && way.takesNewWork()) {
+        var request =
+            new Away(++lastId, relayed, way, attempt, peers.nowNanos(), deadlineOf(relayed, agent));
+        way.send(parcelOf(request, kind).toBytes(), true);
+        away.put(request.id, request);
+        relayed.inTransit = true;
         return true;
       }
     }
@@ -102,21 +135,25 @@ final class OtherAgents implements AgentLinks.Listener {
     long nowNanos = peers.nowNanos();
     directory.publish(new Listing(open, peers.ways().codes(), dismisses), nowNanos);
     directory.onWays(links.best());
+    endStranded();
     if (Math.abs(nowNanos - sweptNanos) >= SWEEP_NANOS) {
       sweptNanos = nowNanos;
+      away.values().forEach(request -> request.relayed.inTransit = !hasExpired(request));
       endAll(request -> nowNanos - request.sentNanos > PATIENCE_NANOS, Relayed.Fate.SILENT);
     }
   }
 
   @Override
   public void onParcel(AgentLinks.Way way, Decoder parcel, boolean returned) {
-    switch (parcel.getEnum(PARCELS)) {
+    Parcel type = parcel.getEnum(PARCELS);
+    switch (type) {
+      case CLOCK -> clocks.onReading(way.agent(), parcel, peers.nowNanos());
       case LISTING -> directory.onListing(way.agent(), parcel);
-      case REQUEST -> {
+      case REQUEST, TIMED_REQUEST -> {
         if (returned) {
           onOutcome(parcel.getLong(), Relayed.Fate.UNSENT, parcel);
         } else {
-          onRequest(way, parcel.getLong(), parcel);
+          onRequest(way, type, parcel.getLong(), parcel);
         }
       }
       case OUTCOME -> onOutcome(parcel.getLong(), parcel.getEnum(FATES), parcel);
@@ -126,21 +163,63 @@ final class OtherAgents implements AgentLinks.Listener {
   @Override
   public void onLost(AgentLinks.Way way) {
     directory.onWays(links.best());
-    endAll(request -> request.way.equals(way), Relayed.Fate.LOST);
+    away.values().stream()
+        .filter(request -> request.way.equals(way))
+        .forEach(request -> stranded.add(request.id));
+    endStranded();
   }
 
-  private Encoder parcelOf(long id, Ways.Kind kind, Relayed relayed) {
+  private void endStranded() {
+    if (!stranded.isEmpty()) {
+      endAll(request -> stranded.contains(request.id) && hasExpired(request), Relayed.Fate.LOST);
+    }
+  }
+
+  private boolean hasExpired(Away request) {
+    return peers.nowNanos() - request.deadlineNanos >= 0;
+  }
+
+  private void tellTime(AgentLinks.Way way) {
+    if (client.level().atLeast(Level.V8)) {
+      Encoder parcel = new Encoder().putEnum(Parcel.CLOCK);
+      clocks.putReading(parcel, peers.nowNanos());
+      way.send(parcel.toBytes(), false);
+    }
+  }
+
+  /** A last resort gets the time of the slowest link that is of use. */
+  private long deadlineOf(Relayed relayed, Endpoint agent) {
+    long nowNanos = peers.nowNanos();
+    if (!clocks.knows(agent)) {
+      return nowNanos; // It cannot be told, so there is nothing to wait for.
+    }
+    Timings timings = client.timings();
+    long wayNanos =
+        TRANSIT_NANOS
+            + (relayed.lastResort ? timings.uselessNanos() : 2 * timings.roundTripNanos())
+            + away.size() * QUEUE_NANOS;
+    return nowNanos + Math.min(wayNanos, relayed.deadlineNanos - nowNanos);
+  }
+
+  private Encoder parcelOf(Away request, Ways.Kind kind) {
+    Relayed relayed = request.relayed;
+    boolean timed = clocks.knows(request.way.agent());
     out.clear();
-    out.putEnum(Parcel.REQUEST).putLong(id).putEnum(kind).putEnum(relayed.purpose);
+    out.putEnum(timed ? Parcel.TIMED_REQUEST : Parcel.REQUEST);
+    out.putLong(request.id).putEnum(kind).putEnum(relayed.purpose);
     out.putString(relayed.host)
         .putLong(relayed.hostKey)
         .putLong(relayed.senderKey)
         .putLong(relayed.subject);
     out.putBoolean(relayed.detour).putBoolean(relayed.lastResort);
+    if (timed) {
+      clocks.putDeadline(out, request.way.agent(), request.deadlineNanos);
+      out.putLong(relayed.failOverNanos);
+    }
     return out.putRaw(relayed.request.array(), 0, relayed.request.length());
   }
 
-  private void onRequest(AgentLinks.Way way, long id, Decoder parcel) {
+  private void onRequest(AgentLinks.Way way, Parcel type, long id, Decoder parcel) {
     Ways.Kind kind = parcel.getEnum(KINDS);
     Relayed relayed = relay.open(parcel.getEnum(PURPOSES));
     relayed.host = parcel.getString();
@@ -149,6 +228,10 @@ final class OtherAgents implements AgentLinks.Listener {
     relayed.subject = parcel.getLong();
     relayed.detour = parcel.getBoolean();
     relayed.lastResort = parcel.getBoolean();
+    if (type == Parcel.TIMED_REQUEST) {
+      relayed.deadlineNanos = clocks.getDeadline(parcel, peers.nowNanos());
+      relayed.failOverNanos = parcel.getLong();
+    }
     Message request = messageIn(parcel);
     relayed.request.beginLike(request, 0).putAvpsOf(request).end();
     relayed.asker = (fate, answer) -> report(way, id, fate, answer);
@@ -167,20 +250,32 @@ final class OtherAgents implements AgentLinks.Listener {
   /** One that we have given up is no longer listed. */
   private void onOutcome(long id, Relayed.Fate fate, Decoder parcel) {
     Message answer = fate == Relayed.Fate.ANSWERED ? messageIn(parcel) : null;
-    Away request = away.remove(id);
+    Away request = away.get(id);
     if (request != null) {
       if (answer == null) {
         request.relayed.failedHops.add(request.attempt);
       }
-      relay.finish(request.relayed, fate, answer);
+      end(request, fate, answer);
+      relay.releaseUlas();
     }
   }
 
   private void endAll(Predicate<Away> over, Relayed.Fate fate) {
     for (Away request :
         away.values().stream().filter(over).sorted(Comparator.comparingLong(Away::id)).toList()) {
-      away.remove(request.id);
-      relay.finish(request.relayed, fate, null);
+      end(request, fate, null);
+    }
+    relay.releaseUlas();
+  }
+
+  private void end(Away request, Relayed.Fate fate, @Nullable Message answer) {
+    away.remove(request.id);
+    stranded.remove(request.id);
+    request.relayed.inTransit = false;
+    if (fate == Relayed.Fate.UNSENT) {
+      relay.offerAgain(request.relayed);
+    } else {
+      relay.finish(request.relayed, fate, answer);
     }
   }
 

@@ -4,12 +4,14 @@ import io.kestrel.agent.border.HomeNetworks;
 import io.kestrel.agent.border.RealmRights;
 import io.kestrel.agent.messages.DigitAvps;
 import io.kestrel.agent.messages.RequestFields;
+import io.kestrel.agent.overload.Arrival;
 import io.kestrel.agent.peers.Origin;
 import io.kestrel.agent.peers.PeerLink;
 import io.kestrel.agent.peers.Peers;
 import io.kestrel.agent.settings.AgentSettings;
 import io.kestrel.agent.settings.Role;
 import io.kestrel.agent.settings.Route;
+import io.kestrel.agent.watch.AgentMetrics;
 import io.kestrel.client.NodeClient;
 import io.kestrel.diameter.Avp;
 import io.kestrel.diameter.AvpReader;
@@ -56,7 +58,7 @@ final class OtherHss {
   }
 
   /** Relays the CLR, IDR, DSR, RSR or ALR whose fields the link holds, or throws. */
-  void forward(PeerLink link, Message request) {
+  void forward(PeerLink link, Message request, Arrival arrival) {
     RequestFields fields = link.fields();
     if (!link.has(Role.HSS) || fields.destinationHost().isEmpty()) {
       throw new DiameterException(Result.COMMAND_UNSUPPORTED);
@@ -88,9 +90,14 @@ final class OtherHss {
                       fields.originRealm()));
       throw new DiameterException(Result.AUTHORIZATION_REJECTED);
     }
+    if (!link.isWithinOwnRate(arrival)) {
+      peers.metrics().count(AgentMetrics.Event.SHED);
+      throw relay.shed;
+    }
     boolean mayBeOurs = fields.imsi() != Digits.NONE && !route.isByImsi();
     Relayed relayed = hssRoutes.prepare(link, Router.proxiable(request));
-
+    relayed.deadlineNanos -=
+        peers.nowNanos() - arrival.arrivedNanos(); // No gate has checked its age.
     if (mayBeOurs) {
       forwardUnlessHeld(relayed, fields.imsi());
     } else {

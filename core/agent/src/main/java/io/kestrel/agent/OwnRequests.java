@@ -59,6 +59,7 @@ final class OwnRequests implements PeerRequests {
     Message request = new Message().wrap(out.end().array(), 0);
     Relayed relayed = relay.open(Relayed.Purpose.FROM_HSS);
     relayed.request.beginLike(request, 0).putAvpsOf(request).end();
+    relayed.deadlineNanos = waiting.deadlineNanos;
     relayed.asker =
         (_, answer) -> waiting.end(answer != null && isFrom(host, answer) ? answer : null);
     relayed.itinerary.open(request.applicationId(), Hashes.hostKey(host.realm()), false);

@@ -1,7 +1,10 @@
 package io.kestrel.agent;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
 import io.kestrel.agent.messages.RelayedAnswer;
 import io.kestrel.agent.overload.Gate;
+import io.kestrel.agent.peers.Origin;
 import io.kestrel.agent.peers.PeerLink;
 import io.kestrel.agent.peers.Peers;
 import io.kestrel.agent.peers.Ways;
@@ -12,12 +15,12 @@ import io.kestrel.agent.watch.AgentMetrics;
 import io.kestrel.diameter.Application;
 import io.kestrel.diameter.Avp;
 import io.kestrel.diameter.AvpReader;
+import io.kestrel.diameter.Command;
 import io.kestrel.diameter.DiameterException;
 import io.kestrel.diameter.Envelope;
 import io.kestrel.diameter.Message;
 import io.kestrel.diameter.MessageWriter;
 import io.kestrel.diameter.Result;
-import io.kestrel.protocol.Digits;
 import io.kestrel.protocol.Hashes;
 import java.util.ArrayDeque;
 import java.util.List;
@@ -36,7 +39,12 @@ final class Relay {
   private static final int MAX_SPARE_BYTES = 2 << 10;
 
   /** The request itself may be what ends each connection. */
-  private static final int MAX_RESENDS = 2;
+  static final int MAX_RESENDS = 2;
+
+  private static final long LIFE_NANOS = 10_000_000_000L;
+
+  /** How long a request waits at a target that says nothing at all, if its route has another. */
+  private static final long FAIL_OVER_NANOS = 4_000_000_000L;
 
   final DiameterException shed = DiameterException.shed(Result.UNABLE_TO_DELIVER);
   private final DiameterException undeliverable = new DiameterException(Result.UNABLE_TO_DELIVER);
@@ -81,6 +89,11 @@ final class Relay {
     relayed.wayHome = null;
     relayed.lastResort = false;
     relayed.resends = MAX_RESENDS;
+    relayed.subject = 0;
+    relayed.mayHaveActed = false;
+    relayed.overtaken = false;
+    relayed.deadlineNanos = peers.nowNanos() + LIFE_NANOS;
+    relayed.failOverNanos = Long.MAX_VALUE;
     relayed.failedHops.clear();
     return relayed;
   }
@@ -95,6 +108,12 @@ final class Relay {
     relayed.sender = link;
     relayed.senderKey = link.peerHost().key();
     relayed.senderHopByHopId = request.hopByHopId();
+    relayed.mayHaveActed = request.isRetransmitted();
+    if (request.command() == Command.UPDATE_LOCATION
+        || request.command() == Command.CANCEL_LOCATION) {
+      // A late one would undo a newer registration.
+      relayed.deadlineNanos = peers.nowNanos() + peers.client().timings().answerNanos();
+    }
     MessageWriter copy = relayed.request.beginLike(request, 0);
     if (namesUs) {
       putAllBut(copy, request, avp -> avp == Avp.DESTINATION_HOST);
@@ -130,20 +149,27 @@ final class Relay {
     MessageWriter request = relayed.request;
     view.wrap(request.array(), 0);
     List<PeerLink> ways = peers.ways().all(kind, relayed.hostKey);
-    for (int i = 0; i < ways.size(); i++) {
-      PeerLink link = ways.get(i);
-      if (fits(link, kind, relayed)) {
-        relayed.nextHop = link;
-        relayed.nextHopsNotices = notices;
-        link.connection().send(request.setHopByHopId(link.nextHopByHopId()));
-        link.await(view, Digits.NONE, relayed);
-        return true;
-      }
+    PeerLink link = isInTime(relayed) ? choose(ways, kind, relayed) : null;
+    if (link == null) {
+      return false;
     }
-    return false;
+    relayed.nextHop = link;
+    relayed.nextHopsNotices = notices;
+    link.connection().send(request.setHopByHopId(link.nextHopByHopId()));
+    link.carry(view, relayed.failOverNanos, relayed);
+    return true;
   }
 
-  /** Notes how a relay has fared with an HSS's request. It runs on the relay's thread. */
+  /** Notes by which relay a host's request has come. */
+  void onHeard(PeerLink link, Origin origin) {
+    if (link.isRelay()) {
+      lastRelays.get().onHeard(origin.hostKey(), link.peerHost().key());
+    }
+  }
+
+  /**
+   * Notes how a relay has fared with a request for a host behind it. It runs on the relay's thread.
+   */
   void onTried(PeerLink relay, long hostKey, @Nullable Message answer) {
     if (answer != null && relay.senderOf(answer) == hostKey) {
       lastRelays.get().onHeard(hostKey, relay.peerHost().key());
@@ -165,9 +191,7 @@ final class Relay {
       release(relayed);
       return;
     }
-    if (fate != Relayed.Fate.UNSENT) {
-      relayed.refusal = null; // Busy would say that nothing has happened.
-    }
+    relayed.mayHaveActed |= fate == Relayed.Fate.LOST || fate == Relayed.Fate.SILENT;
     switch (fate) {
       case ANSWERED -> onAnswer(relayed, Objects.requireNonNull(answer));
       case UNSENT -> {
@@ -180,9 +204,27 @@ final class Relay {
       }
       case SILENT -> {
         relayed.itinerary.onSilence(peers.nowNanos());
-        giveUp(relayed);
+        if (relayed.itinerary.isHostRouted()) {
+          giveUp(relayed);
+        } else {
+          resend(relayed);
+        }
       }
     }
+  }
+
+  /** Another agent could not send it. The next may have a way to the same host. */
+  void offerAgain(Relayed relayed) {
+    if (mayGoOn(relayed)) {
+      carrier.accept(relayed);
+    } else {
+      finish(relayed, Relayed.Fate.UNSENT, null);
+    }
+  }
+
+  /** Call it when requests have ceased to be {@linkplain Relayed#inTransit in transit}. */
+  void releaseUlas() {
+    notices.releaseUlas();
   }
 
   void pass(Relayed relayed, Message answer) {
@@ -210,22 +252,52 @@ final class Relay {
     release(relayed);
   }
 
+  /** The oldest sound way that fits the request in view or, as a last resort, any that fits. */
+  private @Nullable PeerLink choose(List<PeerLink> ways, Ways.Kind kind, Relayed relayed) {
+    PeerLink fallback = null;
+    for (int i = 0; i < ways.size(); i++) {
+      PeerLink link = ways.get(i);
+      if (fits(link, kind, relayed)) {
+        if (isSound(link, kind, relayed)) {
+          return link;
+        }
+        fallback = fallback == null && relayed.lastResort ? link : fallback;
+      }
+    }
+    return fallback;
+  }
+
+  private boolean isSound(PeerLink link, Ways.Kind kind, Relayed relayed) {
+    return link.connection().isWritable()
+        && !link.carriage().isHung(peers.nowNanos())
+        && (kind == Ways.Kind.OWN
+            || lastRelays.get().of(relayed.hostKey).favours(link.peerHost().key()));
+  }
+
+  /** RFC 6733 6.1.7. The last Route-Record names the peer that gave us the request. */
+  private boolean hasCrossed(String peer) {
+    for (AvpReader avps = view.avps(); avps.find(Avp.ROUTE_RECORD); ) {
+      if (avps.dataLength() == peer.length()
+          && peer.equalsIgnoreCase(
+              new String(avps.array(), avps.dataOffset(), peer.length(), ISO_8859_1))) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   private boolean fits(PeerLink link, Ways.Kind kind, Relayed relayed) {
-    long peerKey = link.peerHost().key();
+    if (!link.carriage().hasRoom()
+        || hasCrossed(link.host())
+        || (kind != Ways.Kind.OWN && relayed.failedHops.contains(link.peerHost().key()))) {
+      return false;
+    }
     Application application = view.command().application();
     return switch (relayed.purpose) {
-      case TO_HSS -> link.has(Role.HSS) && link.takes(application, relayed.lastResort);
-      case FROM_HSS ->
-          link.takes(application)
-              && link.mayDeliver(relayed.host, application)
-              && !relayed.failedHops.contains(peerKey)
-              && (kind != Ways.Kind.ANY_RELAY || peerKey != relayed.senderKey)
-              && (kind == Ways.Kind.OWN
-                  || relayed.lastResort
-                  || lastRelays.get().of(relayed.hostKey).favours(peerKey));
+      case TO_HSS -> link.has(Role.HSS) && link.takes(application, true);
+      case FROM_HSS -> link.takes(application) && link.mayDeliver(relayed.host, application);
       case APPLICATION ->
-          link.takesRelayed(view.applicationId(), relayed.lastResort)
-              && peerKey != relayed.senderKey
+          link.takesRelayed(view.applicationId(), true)
               && (!relayed.detour
                   || (link.mayPassOn()
                       && (!link.isScreened()
@@ -236,6 +308,10 @@ final class Relay {
   }
 
   private void advance(Relayed relayed) {
+    if (!mayGoOn(relayed)) {
+      giveUp(relayed);
+      return;
+    }
     Itinerary itinerary = relayed.itinerary;
     while (!itinerary.advance(peers.nowNanos())) {
       if (relayed.lastResort) {
@@ -248,7 +324,19 @@ final class Relay {
     relayed.host = itinerary.host();
     relayed.hostKey = itinerary.hostKey();
     relayed.detour = relayed.purpose == Relayed.Purpose.APPLICATION && itinerary.isDetour();
+    relayed.failOverNanos =
+        itinerary.hasSpareTarget()
+            ? Math.min(FAIL_OVER_NANOS, (relayed.deadlineNanos - peers.nowNanos()) * 3 / 4)
+            : Long.MAX_VALUE;
     carrier.accept(relayed);
+  }
+
+  private boolean mayGoOn(Relayed relayed) {
+    return !relayed.overtaken && isInTime(relayed);
+  }
+
+  private boolean isInTime(Relayed relayed) {
+    return peers.nowNanos() - relayed.deadlineNanos < 0;
   }
 
   /** RFC 6733 5.5.4. */
@@ -267,6 +355,7 @@ final class Relay {
     long nowNanos = peers.nowNanos();
     if (!seen.read(answer)) {
       itinerary.onRefusal(true, nowNanos);
+      relayed.mayHaveActed = true;
       giveUp(relayed);
       return;
     }
@@ -277,9 +366,14 @@ final class Relay {
       itinerary.onAnswer(nowNanos);
     } else {
       itinerary.onRefusal(seen.isBusy(), nowNanos);
-      if (relayed.purpose == Relayed.Purpose.APPLICATION && !itinerary.isHostRouted()) {
+      relayed.mayHaveActed |= !seen.isBusy();
+      if (!itinerary.isHostRouted() || (itinerary.isDetour() && !seen.isBusy())) {
         relayed.refusal = new Message().wrap(answer.copy(), 0);
         resend(relayed);
+        return;
+      }
+      if (!isTrue(answer, relayed)) {
+        giveUp(relayed);
         return;
       }
     }
@@ -303,13 +397,18 @@ final class Relay {
 
   private void giveUp(Relayed relayed) {
     boolean withheld = relayed.itinerary.giveUp();
-    if (relayed.refusal != null) {
+    if (relayed.refusal != null && isTrue(relayed.refusal, relayed)) {
       pass(relayed, relayed.refusal);
-    } else if (withheld && relayed.sender != null && relayed.resends == MAX_RESENDS) {
+    } else if (withheld && relayed.sender != null && !relayed.mayHaveActed) {
       fail(relayed, DiameterException.shed(Result.base(relayed.sender.rule().busyCode())));
     } else {
       fail(relayed, undeliverable);
     }
+  }
+
+  /** Busy says that nothing has happened. */
+  private static boolean isTrue(Message refusal, Relayed relayed) {
+    return !relayed.mayHaveActed || !Result.orNone(refusal).equals(Result.TOO_BUSY);
   }
 
   /** Counts it until its release, and returns whether it may go. */

@@ -81,6 +81,18 @@ final class Relayed implements Consumer<@Nullable Message>, RelayListener.Exit {
 
   int resends;
 
+  /** It leaves by no connection after this time. */
+  long deadlineNanos;
+
+  /** Whether an attempt, of ours or of its sender, may have been executed. */
+  boolean mayHaveActed;
+
+  /** Whether its HSS has since sent a ULA that no copy of it may follow. */
+  boolean overtaken;
+
+  /** Whether another agent has it, and may yet send it. */
+  boolean inTransit;
+
   /** Stands for the phone and the MME, if it is a ULR or another HSS's request. */
   long subject;
 
@@ -91,8 +103,11 @@ final class Relayed implements Consumer<@Nullable Message>, RelayListener.Exit {
   /** Whether the host must be a relay, since the request names another. */
   boolean detour;
 
-  /** Whether it may join a long queue or, if an HSS sent it, take any relay. */
+  /** Whether it may join a long queue, or take a way that has been failing. */
   boolean lastResort;
+
+  /** How long it waits for a peer that says nothing at all. */
+  long failOverNanos;
 
   PeerLink nextHop;
   OpenNotices nextHopsNotices;
@@ -116,21 +131,23 @@ final class Relayed implements Consumer<@Nullable Message>, RelayListener.Exit {
   /** Takes its answer, or null if none will come. */
   @Override
   public void accept(@Nullable Message answer) {
-    boolean byRelay = isFromHss() && nextHop.peerHost().key() != hostKey;
+    nextHop.carriage().end(request.length());
+    boolean byRelay = nextHop.peerHost().key() != hostKey;
     if (byRelay) {
       home.onTried(nextHop, hostKey, answer);
     }
     if (answer == null) {
       end(nextHop.isGone() ? Fate.LOST : Fate.SILENT, null);
-    } else if (byRelay && NoticeResults.isUndelivered(Result.orNone(answer))) {
+    } else if (byRelay
+        && NoticeResults.isUndelivered(Result.orNone(answer))
+        && (isFromHss() || nextHop.senderOf(answer) != hostKey)) {
       // Another relay may still have a way to the host.
       failedHops.add(nextHop.peerHost().key());
       end(Fate.LOST, null);
-    } else if (nextHop.sequence().isEmpty()) {
-      takeHome(answer);
+    } else if (nextHop.sequence().isEmpty() && !mayOvertakeANotice(answer)) {
+      end(Fate.ANSWERED, answer);
     } else {
-      Message kept = new Message().wrap(answer.copy(), 0);
-      nextHop.sequence().add(() -> takeHome(kept));
+      takeHomeInOrder(new Message().wrap(answer.copy(), 0));
     }
   }
 
@@ -153,10 +170,19 @@ final class Relayed implements Consumer<@Nullable Message>, RelayListener.Exit {
     }
   }
 
-  private void takeHome(Message answer) {
-    if (answer.command() == Command.UPDATE_LOCATION && Result.orNone(answer).isSuccess()) {
-      nextHopsNotices.onUla(subject);
-    }
-    end(Fate.ANSWERED, answer);
+  private boolean mayOvertakeANotice(Message answer) {
+    return nextHopsNotices.has(subject) && registers(answer);
+  }
+
+  /** A ULA, and all that its HSS sends later, waits for the notices that went ahead of it. */
+  private void takeHomeInOrder(Message answer) {
+    Consumer<Runnable> turn = nextHop.sequence().reserve();
+    Consumer<Runnable> place = nextHop.sequence().reserve();
+    Runnable goOn = () -> place.accept(() -> end(Fate.ANSWERED, answer));
+    turn.accept(registers(answer) ? () -> nextHopsNotices.onUla(subject, goOn) : goOn);
+  }
+
+  private static boolean registers(Message answer) {
+    return answer.command() == Command.UPDATE_LOCATION && Result.orNone(answer).isSuccess();
   }
 }

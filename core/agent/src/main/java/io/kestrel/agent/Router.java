@@ -95,7 +95,7 @@ final class Router {
     RequestFields fields = link.fields();
     Forwarder.refuseLoop(fields.routeRecords(), settings);
     if (request.command().isFromHss()) {
-      otherHss.forward(link, request);
+      otherHss.forward(link, request, arrival);
       return;
     }
     int route =

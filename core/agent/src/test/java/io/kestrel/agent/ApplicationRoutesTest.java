@@ -33,6 +33,7 @@ class ApplicationRoutesTest {
   private static final List<PeerRule> RULES =
       List.of(
           new Entry("dra.pcc.example", Role.RELAY).applications(List.of(GX)).rule(),
+          new Entry("dra2.pcc.example", Role.RELAY).applications(List.of(GX)).rule(),
           new Entry("*.pcc.example").applications(List.of(GX)).rule(),
           Rig.ANYONE);
   private static final Route SHARED =
@@ -126,6 +127,21 @@ class ApplicationRoutesTest {
     rig.agent.reconfigure(settings(route("*", false, target("one", 1, 1), target("dra", 2, 1))));
     gateway.write(ccr().putText(Avp.DESTINATION_HOST, "unheard.example"));
     assertThat(at(relay.read(), Avp.DESTINATION_HOST).text()).isEqualTo("unheard.example");
+  }
+
+  @Test
+  void aHostIsSoughtBehindTheRelayThatLastCarriedItAndThenBehindTheOthers() {
+    List<TestPeer> relays = List.of(open("dra"), open("dra2"));
+    for (TestPeer relay : relays) {
+      relay.originHost = "far.elsewhere.example";
+      relay.write(request(relay, GX).putText(Avp.DESTINATION_HOST, spare.host));
+      relay.originHost = relay.host;
+    }
+    one.write(request(one, GX).putText(Avp.DESTINATION_HOST, "far.elsewhere.example"));
+    assertThat(relays.getFirst().inbox).isEmpty();
+    TestPeer last = relays.getLast();
+    last.write(last.answer(last.read(), Result.UNABLE_TO_DELIVER));
+    assertThat(relays.getFirst().inbox).singleElement().matches(Message::isRetransmitted);
   }
 
   @Test

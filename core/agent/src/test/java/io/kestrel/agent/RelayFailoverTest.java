@@ -12,13 +12,14 @@ import io.kestrel.agent.settings.Route;
 import io.kestrel.diameter.Avp;
 import io.kestrel.diameter.Command;
 import io.kestrel.diameter.Message;
+import io.kestrel.diameter.MessageWriter;
 import io.kestrel.diameter.Result;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** RFC 6733 5.5.4. */
 class RelayFailoverTest {
@@ -61,15 +62,115 @@ class RelayFailoverTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Only a closed connection fails its requests over",
-      withExceptions = AssertionError.class)
   void soDoesOneAtAPeerThatHangs() {
     rig.open(FIRST);
     TestPeer second = rig.open(SECOND);
     mme.write(mme.ulr(IMSI));
     rig.advance(9000 * MS);
     assertThat(second.inbox).extracting(Message::command).contains(Command.UPDATE_LOCATION);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {3002, 3004})
+  void soDoesOneThatItsTargetRefuses(int code) {
+    TestPeer first = rig.open(FIRST);
+    TestPeer second = rig.open(SECOND);
+    mme.write(mme.air(IMSI));
+    first.write(first.answer(first.read(), Result.base(code)));
+    assertThat(second.inbox).singleElement().matches(Message::isRetransmitted);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, 3002", "3002, 3002", "3004, 3004"})
+  void itIsCalledBusyOnlyIfNoAttemptCanHaveTakenEffect(int firstResult, int told) {
+    TestPeer first = rig.open(FIRST);
+    TestPeer second = rig.open(SECOND);
+    mme.write(mme.ulr(IMSI));
+    if (firstResult == 0) {
+      first.agent.onClose();
+    } else {
+      first.write(first.answer(first.read(), Result.base(firstResult)));
+    }
+    second.write(second.answer(second.read(), Result.TOO_BUSY));
+    assertThat(mme.result()).isEqualTo(Result.base(told));
+  }
+
+  @Test
+  void itsSendersOwnEarlierAttemptCountsToo() {
+    TestPeer first = rig.open(FIRST);
+    mme.write(mme.ulr(IMSI).putText(Avp.DESTINATION_HOST, FIRST).markRetransmitted());
+    first.write(first.answer(first.read(), Result.TOO_BUSY));
+    assertThat(mme.result()).isEqualTo(Result.UNABLE_TO_DELIVER);
+  }
+
+  @Test
+  void aUlrIsNotSentAgainAfterAPauseOfOurs() {
+    TestPeer first = rig.open(FIRST);
+    TestPeer second = rig.open(SECOND);
+    mme.write(mme.ulr(IMSI));
+    rig.agent.setTime(rig.nowNanos + 3000 * MS);
+    first.agent.onClose();
+    assertThat(second.inbox).isEmpty();
+    assertThat(mme.result()).isEqualTo(Result.UNABLE_TO_DELIVER);
+  }
+
+  @Test
+  void aCancelThatHasWaitedInOurSocketIsNotPassedOn() {
+    TestPeer first = rig.open(FIRST);
+    first.write(cancel(first).end().toBytes(), rig.nowNanos - 3000 * MS);
+    assertThat(mme.inbox).isEmpty();
+    assertThat(first.result()).isEqualTo(Result.UNABLE_TO_DELIVER);
+  }
+
+  @Test
+  void aCancelAvoidsAConnectionForAsLongAsThatHangs() {
+    TestPeer first = rig.open(FIRST);
+    TestPeer newer = rig.open("mme1");
+    first.write(cancel(first));
+    rig.advance(2100 * MS);
+    first.write(cancel(first));
+    assertThat(newer.inbox).extracting(Message::command).contains(Command.CANCEL_LOCATION);
+
+    mme.write(mme.answer(mme.inbox.getLast(), Result.SUCCESS));
+    rig.advance(100 * MS);
+    first.write(cancel(first));
+    assertThat(mme.inbox.getLast().command()).isEqualTo(Command.CANCEL_LOCATION);
+  }
+
+  @Test
+  void aRequestGoesToNoPeerThatItHasCrossed() {
+    TestPeer first = rig.open(FIRST);
+    TestPeer second = rig.open(SECOND);
+    mme.write(mme.air(IMSI).putText(Avp.ROUTE_RECORD, "FIRST.old.example"));
+    assertThat(List.of(first.inbox.size(), second.inbox.size())).containsExactly(0, 1);
+  }
+
+  @Test
+  void norBackToItsSender() {
+    rig.agent.reconfigure(
+        Rig.settings(
+            List.of(PeerRule.of("*.old.example", Role.HSS, Role.MME)),
+            List.of(),
+            SETTINGS.routes()));
+    TestPeer first = rig.open(FIRST);
+    TestPeer second = rig.open(SECOND);
+    first.write(first.air(IMSI));
+    assertThat(List.of(first.inbox.size(), second.inbox.size())).containsExactly(0, 1);
+  }
+
+  @Test
+  void aPeerIsReadForAsLongAsItOwesAnswers() {
+    TestPeer first = rig.open(FIRST);
+    mme.write(mme.air(IMSI));
+    mme.write(mme.air(IMSI));
+    first.write(first.answer(first.read(), Result.SUCCESS));
+    assertThat(first.isKeptRead).isTrue();
+    first.write(first.answer(first.read(), Result.SUCCESS));
+    assertThat(first.isKeptRead).isFalse();
+  }
+
+  private MessageWriter cancel(TestPeer hss) {
+    return hss.request(Command.CANCEL_LOCATION, IMSI).putText(Avp.DESTINATION_HOST, mme.host);
   }
 
   @Test
@@ -108,7 +209,12 @@ class RelayFailoverTest {
     TestPeer second = rig.open(SECOND);
     TestPeer leaving = rig.open("mme2");
     mme.write(mme.ulr(IMSI));
-    rig.advance(10_100 * MS);
+    for (int i = 0; i < 101; i++) {
+      rig.advance(100 * MS);
+      if (first.inbox.getLast().command() == Command.DEVICE_WATCHDOG) {
+        first.write(first.answer(first.inbox.removeLast(), Result.SUCCESS));
+      }
+    }
     assertThat(Result.of(mme.inbox.getLast())).isEqualTo(Result.UNABLE_TO_DELIVER);
 
     leaving.write(leaving.ulr(IMSI));

@@ -28,6 +28,7 @@ final class TestPeer implements Connection {
   boolean tls;
   boolean writable = true;
   boolean behind;
+  boolean isKeptRead;
   boolean delivers = true;
   boolean closed;
   int lastId;
@@ -175,6 +176,11 @@ final class TestPeer implements Connection {
   @Override
   public boolean hasDelivered(long position) {
     return delivers;
+  }
+
+  @Override
+  public void keepReading(boolean on) {
+    isKeptRead = on;
   }
 
   @Override

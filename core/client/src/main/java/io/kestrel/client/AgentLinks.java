@@ -52,6 +52,11 @@ public final class AgentLinks {
       return agent;
     }
 
+    /** False while it is silent, and so about to be given up. */
+    public boolean isGood() {
+      return good;
+    }
+
     public boolean takesNewWork() {
       return queues.hasRoom(shard.link, true);
     }

@@ -32,13 +32,13 @@ public final class RealmRights {
     int best =
         settings.routes().stream().mapToInt(each -> claim(each, imsi, settings)).max().orElse(0);
     if (best > 0) {
-      return claim(route, imsi, settings) == best;
+      return claim(route, imsi, settings) >= best;
     }
     String last = lastRealms.get(Plmn.head(imsi, 6));
     if (last != null) {
       return last.equalsIgnoreCase(route.realm());
     }
-    return saysNothing(route, settings) || Plmn.isOfAny(imsi, spellings(route));
+    return mayHaveUnnamed(route, imsi, settings) || Plmn.isOfAny(imsi, spellings(route));
   }
 
   /** An MME resets the phones of the HSS that an RSR names (TS 29.272 5.2.4.1.2). */
@@ -60,6 +60,7 @@ public final class RealmRights {
     int named =
         Plmn.isOfRealm(imsi, route.realm()) ? 2 * spellings(route).getFirst().length() + 1 : 0;
     return route.via().stream()
+        .filter(hss -> !isHub(hss, route, settings))
         .flatMap(hss -> ruleOf(hss, settings).plmns().stream())
         .filter(plmn -> !plmn.equals(PeerRule.ANY_PLMN) && Plmn.isOf(imsi, plmn))
         .mapToInt(plmn -> 2 * plmn.length())
@@ -71,11 +72,22 @@ public final class RealmRights {
     return network == Plmn.NO_NETWORK ? List.of() : Plmn.spellings(network);
   }
 
-  private static boolean saysNothing(Route route, AgentSettings settings) {
-    return Plmn.networkIn(route.realm()) == Plmn.NO_NETWORK
-        && route.via().stream()
+  /** A peer that leads to other realms too lists the networks of all, and not whose each is. */
+  private static boolean isHub(String peer, Route route, AgentSettings settings) {
+    return settings.routes().stream()
+        .filter(each -> !each.isByImsi() && each.leadsTo(peer))
+        .anyMatch(each -> each.isDefault() || !each.realm().equalsIgnoreCase(route.realm()));
+  }
+
+  /** Whether the realm names no network, and no list rules the IMSI out. */
+  private static boolean mayHaveUnnamed(Route route, long imsi, AgentSettings settings) {
+    List<String> listed =
+        route.via().stream()
             .flatMap(hss -> ruleOf(hss, settings).plmns().stream())
-            .allMatch(PeerRule.ANY_PLMN::equals);
+            .filter(plmn -> !plmn.equals(PeerRule.ANY_PLMN))
+            .toList();
+    return Plmn.networkIn(route.realm()) == Plmn.NO_NETWORK
+        && (listed.isEmpty() || Plmn.isOfAny(imsi, listed));
   }
 
   private static PeerRule ruleOf(String hss, AgentSettings settings) {

@@ -33,7 +33,7 @@ public final class Sender {
   }
 
   /** Counts a request, unless it is beyond the rate. A rate of 0 is no limit. */
-  boolean isWithin(int perSecond, Arrival arrival) {
+  public boolean isWithin(int perSecond, Arrival arrival) {
     if (perSecond == 0) {
       return true;
     }

@@ -2,6 +2,8 @@ package io.kestrel.agent.peers;
 
 import io.kestrel.diameter.Command;
 import io.kestrel.diameter.Message;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.ObjLongConsumer;
@@ -17,6 +19,10 @@ final class AwaitedAnswers {
   static final class Awaited {
     long subscriber;
     long sentNanos;
+
+    /** It ends early if its peer has said nothing at all for this long. */
+    long failOverNanos = Long.MAX_VALUE;
+
     private int hopByHopId;
     private Command command = Command.DEVICE_WATCHDOG;
     private @Nullable Consumer<@Nullable Message> done;
@@ -43,7 +49,7 @@ final class AwaitedAnswers {
     return open >= MAX_OPEN;
   }
 
-  void add(Message request, long subscriber, long nowNanos, Consumer<@Nullable Message> done) {
+  Awaited add(Message request, long subscriber, long nowNanos, Consumer<@Nullable Message> done) {
     Awaited awaited = new Awaited();
     awaited.hopByHopId = request.hopByHopId();
     awaited.command = request.command();
@@ -62,6 +68,7 @@ final class AwaitedAnswers {
         index(each);
       }
     }
+    return awaited;
   }
 
   /** The request that this answers, if there is one. Others are dropped (RFC 6733 section 3). */
@@ -100,6 +107,20 @@ final class AwaitedAnswers {
     while (longestWaitNanos(nowNanos) > PATIENCE_NANOS) {
       silent.accept(head.newer.command, longestWaitNanos(nowNanos));
       end(head.newer, null);
+    }
+  }
+
+  /** Ends the requests that have waited long enough for a silent peer (RFC 6733 5.5.4). */
+  void failOver(long silenceNanos, long nowNanos, ObjLongConsumer<Command> silent) {
+    List<Awaited> due = new ArrayList<>();
+    for (Awaited each = head.newer; !each.equals(head); each = each.newer) {
+      if (Math.min(silenceNanos, nowNanos - each.sentNanos) > each.failOverNanos) {
+        due.add(each);
+      }
+    }
+    for (Awaited each : due) {
+      silent.accept(each.command, nowNanos - each.sentNanos);
+      end(each, null);
     }
   }
 

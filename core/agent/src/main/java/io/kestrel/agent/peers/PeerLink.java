@@ -5,6 +5,7 @@ import io.kestrel.agent.app.Handler;
 import io.kestrel.agent.border.Screen;
 import io.kestrel.agent.messages.Heading;
 import io.kestrel.agent.messages.RequestFields;
+import io.kestrel.agent.overload.Arrival;
 import io.kestrel.agent.settings.DialledPeer;
 import io.kestrel.agent.settings.PeerRule;
 import io.kestrel.agent.settings.Role;
@@ -22,6 +23,7 @@ import io.kestrel.diameter.Result;
 import io.kestrel.diameter.peer.Connection;
 import io.kestrel.diameter.peer.Peer;
 import io.kestrel.diameter.peer.RemoteNode;
+import io.kestrel.protocol.Digits;
 import io.kestrel.protocol.Hashes;
 import io.kestrel.protocol.Host;
 import java.util.List;
@@ -42,6 +44,7 @@ public final class PeerLink implements Peer.Handler {
   private final Connection connection;
   private final Peer peer;
   private final DeliveryWatch delivery;
+  private final Carriage carriage;
   private final @Nullable DialledPeer dialled;
   private final String expectedHost;
   private final RelayRecord relayRecord;
@@ -97,6 +100,7 @@ public final class PeerLink implements Peer.Handler {
     relayRecord = new RelayRecord(peers.client(), id);
     peer = new Peer(connection, peers.localNode(), this, peers::nowNanos, random);
     delivery = new DeliveryWatch(connection, peers.nowNanos());
+    carriage = new Carriage(connection);
     refusalLoggedNanos = peers.nowNanos() - REFUSAL_LINE_NANOS;
   }
 
@@ -184,6 +188,11 @@ public final class PeerLink implements Peer.Handler {
   /** The same for an application that the peer {@link #relays}. */
   public Origin authorise(Heading request, int application) {
     return origins.of(request, application, opened().origin);
+  }
+
+  /** Counts a request against the rate of the peer's own entry, unless it is beyond that. */
+  public boolean isWithinOwnRate(Arrival arrival) {
+    return opened().origin.sender().isWithin(rule().maxRequestsPerSecond(), arrival);
   }
 
   /** Whether a relayed request for a host behind this peer may leave by it. */
@@ -333,6 +342,16 @@ public final class PeerLink implements Peer.Handler {
     awaited.add(request, subscriber, peers.nowNanos(), done);
   }
 
+  /** The same for a relayed one, which also ends once the peer has been silent for this long. */
+  public void carry(Message request, long failOverNanos, Consumer<@Nullable Message> done) {
+    carriage.begin(request.length(), peers.nowNanos(), peer.echoNanos());
+    awaited.add(request, Digits.NONE, peers.nowNanos(), done).failOverNanos = failOverNanos;
+  }
+
+  public Carriage carriage() {
+    return carriage;
+  }
+
   /** The MMEs here: those that have spoken S6a, and the peer if it may and has relayed nothing. */
   public List<Host> mmes() {
     boolean direct =
@@ -395,6 +414,7 @@ public final class PeerLink implements Peer.Handler {
 
   @Override
   public void onMessage(Message message, long arrivedNanos) {
+    carriage.onMessage();
     if (message.isRequest()) {
       if (isHeldUp()) {
         peers.metrics().count(AgentMetrics.Event.HELD_UP);
@@ -481,10 +501,17 @@ public final class PeerLink implements Peer.Handler {
     if (probeMillis > 0) {
       peer.probe(probeMillis * 1_000_000L);
     }
-    awaited.expire(
-        peers.nowNanos(),
-        (command, waitNanos) -> metrics().record(command, Result.NONE, waitNanos));
+    carriage.onEcho(peer.echoNanos());
+    long silenceNanos = carriage.silenceNanos(peers.nowNanos());
+    if (silenceNanos > AwaitedAnswers.SLOW_NANOS) {
+      awaited.failOver(silenceNanos, peers.nowNanos(), this::onUnanswered);
+    }
+    awaited.expire(peers.nowNanos(), this::onUnanswered);
     watchDelivery();
+  }
+
+  private void onUnanswered(Command command, long waitNanos) {
+    metrics().record(command, Result.NONE, waitNanos);
   }
 
   /** The log counts on every ULA and notice to have arrived, or to be dropped, when it is quiet. */

@@ -260,7 +260,7 @@ public final class Peers {
     return inHand;
   }
 
-  NodeClient client() {
+  public NodeClient client() {
     return client;
   }
 

@@ -11,6 +11,7 @@ public final class Sequence {
   }
 
   private final ArrayDeque<Place> places = new ArrayDeque<>();
+  private boolean running;
 
   public boolean isEmpty() {
     return places.isEmpty();
@@ -31,10 +32,15 @@ public final class Sequence {
   }
 
   private void runDue() {
+    if (running) {
+      return; // A step has filled a later place, which the loop below will reach.
+    }
+    running = true;
     Runnable step;
     while (!places.isEmpty() && (step = places.getFirst().step) != null) {
       places.removeFirst();
       step.run();
     }
+    running = false;
   }
 }

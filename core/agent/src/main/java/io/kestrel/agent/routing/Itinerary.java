@@ -123,6 +123,11 @@ public final class Itinerary {
     return named != null && !named.equals(hop);
   }
 
+  /** Whether the route has another target that could serve it, and has yet to be tried. */
+  public boolean hasSpareTarget() {
+    return named == null && (~(tried | barred) & (1L << slots.length) - 1) != 0;
+  }
+
   public void onUnsent() {
     hop().end(bytes);
   }
@@ -133,8 +138,10 @@ public final class Itinerary {
     tried = bitOf(hop());
   }
 
+  /** The host is not asked again. */
   public void onSilence(long nowNanos) {
     end(false);
+    barred |= bitOf(hop());
     hop().onWait(nowNanos - sentNanos);
   }
 

@@ -65,6 +65,12 @@ public interface Connection {
   /** Has the connection end when a message has waited this long, even if this process is paused. */
   default void limitDelivery(long nanos) {}
 
+  /**
+   * While this is on, the peer is read however long our queue to it is. A peer that owes us answers
+   * may read no more until we have taken them.
+   */
+  default void keepReading(boolean on) {}
+
   /** False while the queue is long: hold back whatever can wait or be dropped. */
   boolean isWritable();
 

@@ -58,6 +58,7 @@ final class BridgedConnection extends SimpleChannelInboundHandler<ByteBuf> imple
   private final String remoteAddress;
   private volatile @Nullable String fault;
   private volatile boolean closing;
+  private volatile boolean keepsReading;
 
   // These belong to the reactor.
   private @Nullable Listener listener;
@@ -162,6 +163,14 @@ final class BridgedConnection extends SimpleChannelInboundHandler<ByteBuf> imple
   }
 
   @Override
+  public void keepReading(boolean on) {
+    keepsReading = on;
+    if (!channel.isWritable()) {
+      onChannelThread(this::decideReading);
+    }
+  }
+
+  @Override
   public boolean isWritable() {
     return channel.isWritable();
   }
@@ -244,7 +253,9 @@ final class BridgedConnection extends SimpleChannelInboundHandler<ByteBuf> imple
    * that dialled reads even while its queue is long, or two of us could wait for each other.
    */
   private void decideReading() {
-    channel.config().setAutoRead(untakenBatches == 0 && (channel.isWritable() || !accepted));
+    channel
+        .config()
+        .setAutoRead(untakenBatches == 0 && (channel.isWritable() || !accepted || keepsReading));
   }
 
   private void onChannelThread(Step step) {

@@ -64,6 +64,7 @@ final class SocketConnection implements Connection {
   private long limitNanos = Long.MAX_VALUE;
   private boolean plain;
   private boolean heard;
+  private boolean keepsReading;
   private boolean awaitsEndOfTurn;
   private boolean closing;
   private long closeByNanos;
@@ -156,6 +157,12 @@ final class SocketConnection implements Connection {
   }
 
   @Override
+  public void keepReading(boolean on) {
+    keepsReading = on;
+    decideReading();
+  }
+
+  @Override
   public boolean isWritable() {
     return channel.isWritable() && gatheredBytes < LONG_QUEUE.high();
   }
@@ -200,6 +207,23 @@ final class SocketConnection implements Connection {
     }
     awaitsEndOfTurn = closing && channel.isOpen();
     return awaitsEndOfTurn;
+  }
+
+  /**
+   * A peer that does not read its answers is not read either. The side that dialled reads on, or
+   * two of us could wait for each other.
+   */
+  private void decideReading() {
+    boolean reads = !accepted || keepsReading || channel.isWritable();
+    if (reads != channel.config().isAutoRead() && channel.isOpen()) {
+      long nowNanos = System.nanoTime();
+      if (reads) {
+        arrivals.onBacklog(nowNanos);
+      } else {
+        arrivals.onRead(false, reactor.lastPollNanos(), nowNanos);
+      }
+      channel.config().setAutoRead(reads);
+    }
   }
 
   private void awaitEndOfTurn() {
@@ -308,21 +332,9 @@ final class SocketConnection implements Connection {
       }
     }
 
-    /**
-     * A peer that does not read its answers is not read either. The side that dialled reads on, or
-     * two of us could wait for each other.
-     */
     @Override
     public void channelWritabilityChanged(ChannelHandlerContext context) {
-      if (accepted) {
-        long nowNanos = System.nanoTime();
-        if (channel.isWritable()) {
-          arrivals.onBacklog(nowNanos);
-        } else {
-          arrivals.onRead(false, reactor.lastPollNanos(), nowNanos);
-        }
-        channel.config().setAutoRead(channel.isWritable());
-      }
+      decideReading();
     }
   }
 

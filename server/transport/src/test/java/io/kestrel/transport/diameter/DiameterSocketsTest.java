@@ -281,6 +281,20 @@ class DiameterSocketsTest {
   }
 
   @Test
+  void aPeerThatOwesAnswersIsReadThoughOurQueueToItIsLong() throws Exception {
+    try (Socket peer = connect(listener.address())) {
+      Echo server = accepted.take();
+      reactor.execute(() -> {
+        server.connection.keepReading(true);
+        IntStream.range(0, 1000).forEach(id -> server.connection.send(raw(message(id, 8000))));
+      });
+      read(peer);
+      write(peer, message(1, 0));
+      assertThat(server.arrivals.poll(20, TimeUnit.SECONDS)).isNotNull();
+    }
+  }
+
+  @Test
   void closingDeliversWhatWasSent() throws Exception {
     try (Socket peer = connect(listener.address())) {
       Echo server = accepted.take();

@@ -192,6 +192,87 @@ class RoutingTrapsTest {
         });
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {300, 900, 3000})
+  void anAgentThatWakesSendsNoCancelBehindALaterUla(int pauseMillis) {
+    tell(s -> {
+      s.cluster.agents().forEach(agent -> agent.routeAway("001019", "001019"));
+      String name = "far." + AgentHost.REALM;
+      List<String> heard = new ArrayList<>();
+      s6aPort(s, name, B)
+          .serve(
+              name,
+              _ -> {
+                heard.add("CLR");
+                return Result.SUCCESS;
+              });
+      Port old = s6aPort(s, AgentHost.OLD_HSS, C);
+      old.serve(AgentHost.OLD_HSS, _ -> Result.SUCCESS);
+      s.run(500);
+      s.agent(B).pause();
+      s.world.after(pauseMillis * MS, s.agent(B)::resume);
+      old.send(C, request(Command.CANCEL_LOCATION, AgentHost.OLD_HSS, name));
+      s.run(10);
+      Port other = s6aPort(s, name, C);
+      s.run(220);
+      Reply update =
+          other.send(
+              C,
+              request(Command.UPDATE_LOCATION, name, AgentHost.OLD_HSS)
+                  .putInt24(Avp.VISITED_PLMN_ID, 0x00f110));
+      update.then(_ -> heard.add("ULA"));
+      s.succeed(update);
+      s.run(4000);
+      assertThat(heard).endsWith("ULA");
+    });
+  }
+
+  @Test
+  void anAgentThatWakesSendsNoUlrThatItsSenderHasGivenUp() {
+    tell(s -> {
+      s.cluster.agents().forEach(agent -> agent.routeAway("001019", "001019"));
+      String name = "far." + AgentHost.REALM;
+      List<String> heard = new ArrayList<>();
+      s6aPort(s, AgentHost.OLD_HSS, B)
+          .serve(
+              AgentHost.OLD_HSS,
+              _ -> {
+                heard.add("ULR");
+                return Result.SUCCESS;
+              });
+      Port mme = s6aPort(s, name, A);
+      s.run(500);
+      s.agent(B).pause();
+      mme.send(
+              A,
+              request(Command.UPDATE_LOCATION, name, AgentHost.OLD_HSS)
+                  .putInt24(Avp.VISITED_PLMN_ID, 0x00f110))
+          .then(_ -> heard.add("refusal"));
+      s.run(1200);
+      s.agent(B).resume();
+      s.run(1000);
+      assertThat(heard).containsExactly("refusal");
+    });
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {B, C})
+  void everyAgentThatHasAHostIsAsked(int withS6a) {
+    tell(s -> {
+      s.cluster.agents().forEach(agent -> agent.routeAway("001019", "001019"));
+      String name = "far." + AgentHost.REALM;
+      s6aPort(s, name, withS6a).serve(name, _ -> Result.SUCCESS);
+      var _ = new Port(s.world, name, Application.S6C.id(), List.of(s.agent(B + C - withS6a)));
+      Port old = s6aPort(s, AgentHost.OLD_HSS, A);
+      s.run(500);
+      s.succeed(old.send(A, request(Command.CANCEL_LOCATION, AgentHost.OLD_HSS, name)));
+    });
+  }
+
+  private static Port s6aPort(Story s, String host, int site) {
+    return new Port(s.world, host, Application.S6A.id(), List.of(s.agent(site)));
+  }
+
   private static MessageWriter request(Command command, String from, String to) {
     return new MessageWriter()
         .beginRequest(command, 0, 1)
