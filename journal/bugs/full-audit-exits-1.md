@@ -7,7 +7,7 @@ No SQN repeated, no vector was refused beyond the stated limits, nothing acknowl
 | Violation | Inside | Separate | What the record shows | Cause |
 |---|---|---|---|---|
 | A PUT with a number had no answer in 3 s | 2 | 0 | Another site was starting, in `old_disk` and `reboots_beside_dead_site`. | Not traced |
-| The same in `mistaken_commands` | 0 | 2 | They claimed one number at two sites, 12 ms apart. | Not traced. They seem to block each other. |
+| The same in `mistaken_commands` | 0 | 2 | They claimed one number at two sites, 12 ms apart. | Not traced. They seemed to block each other, but 3,600 such races in the simulator all ended within 2 s. A pause for the higher IMSI was tried, and dropped for lack of a case. |
 | A NOR got 3002 as its site grew | 1 | 0 | `unconfirmed`, after 0.22 s | Probably its partition's move |
 | A GET's connection was reset in a rolling restart | 0 | 1 | It was sent in the millisecond in which an agent of its site began to stop. | [A stop drops a call](stop-drops-api-calls.md) |
 | An SRR got 3004 in `loss_and_kill` | 0 | 2 | `node_busy`, both at one instant, within a second of the kill | Probably a takeover on lossy links |

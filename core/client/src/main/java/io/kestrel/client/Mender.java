@@ -119,7 +119,7 @@ final class Mender {
             }
             page.subscribers().stream()
                 .map(SubscriberState::subscriber)
-                .filter(each -> each.msisdn() != Digits.NONE)
+                .filter(each -> !each.claimedKeys().isEmpty())
                 .forEach(unchecked::add);
             if (page.nextRow() >= 0) {
               scans.add(scanOf(scan.partition(), page.nextRow()));
@@ -135,18 +135,49 @@ final class Mender {
           answer -> {
             openChecks--;
             if (answer instanceof Answer.Claim holder) {
-              log.accept(
-                  "+%s belongs to both %s, which gets its texts, and %s: change one's number"
-                      .formatted(
-                          Digits.unpack(stored.msisdn()),
-                          Digits.unpack(holder.imsi()),
-                          Digits.unpack(stored.imsi())));
+              part(stored, holder.imsi());
             } else if (answer instanceof Answer.Done) {
               restored++;
             } else if (!Refusal.CONFLICT.matches(answer)) {
               tryLater(unchecked, stored);
             }
           });
+    }
+
+    /**
+     * Of two holders, one whose partition has lost nothing got the number by an acknowledged write,
+     * so the other had given it up.
+     */
+    private void part(Subscriber stored, long claimant) {
+      String number = "+" + Digits.unpack(stored.msisdn());
+      if (isDoubted(claimant) == isDoubted(stored.imsi())) {
+        log.accept(
+            "%s belongs to both %s, which gets its texts, and %s: change one's number"
+                .formatted(number, Digits.unpack(claimant), Digits.unpack(stored.imsi())));
+        return;
+      }
+      long former = isDoubted(claimant) ? claimant : stored.imsi();
+      openChecks++;
+      new Provisioning(client)
+          .takeNumberFrom(
+              former,
+              stored.msisdn(),
+              answer -> {
+                openChecks--;
+                if (answer instanceof Answer.Stored) {
+                  log.accept(
+                      "%s had given up %s in a change that was lost, and now has no number"
+                          .formatted(Digits.unpack(former), number));
+                }
+                if (!Refusal.SWAPPED.matches(answer)) {
+                  tryLater(unchecked, stored);
+                }
+              });
+    }
+
+    private boolean isDoubted(long imsi) {
+      int partition = client.topology().partitionOf(imsi);
+      return doubts.stream().anyMatch(doubt -> doubt.partition() == partition);
     }
 
     private void end(Maintenance.EndDoubt end) {

@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <ol start=3>
  *   <li>The new SIM gets the service.
- *   <li>The number's claim passes to it.
+ *   <li>The claims of the number and the addresses pass to it.
  *   <li>The old SIM becomes SWAPPED, on the version that step 3 copied.
  *   <li>The reservation ends.
  * </ol>
@@ -178,20 +178,26 @@ final class OpenSwap {
       moved = true;
       Subscriber dead =
           old.subscriber().withServiceOf(NO_SERVICE).becoming(SimStatus.SWAPPED, newImsi);
-      Runnable end = () -> client.afterSwapPause(() -> put(old, dead, failed, this::next));
-      if (old.subscriber().msisdn() == Digits.NONE) {
-        end.run();
-      } else {
-        askForClaim(
-            new Request.FindNumber(old.subscriber().msisdn(), true),
-            end,
-            claim -> passClaim(old, claim, end));
+      passClaims(
+          old,
+          old.subscriber().claimedKeys(),
+          () -> client.afterSwapPause(() -> put(old, dead, failed, this::next)));
+    }
+
+    private void passClaims(SubscriberState old, List<Long> keys, Runnable passed) {
+      if (keys.isEmpty()) {
+        passed.run();
+        return;
       }
+      long key = keys.getFirst();
+      Runnable rest = () -> passClaims(old, keys.subList(1, keys.size()), passed);
+      askForClaim(
+          new Request.FindNumber(key, true), rest, claim -> passClaim(old, key, claim, rest));
     }
 
     /** The swap must still be open after the claim was read, or a later one may have moved it. */
-    private void passClaim(SubscriberState old, Answer.Claim claim, Runnable passed) {
-      var pass = new Provision.ClaimNumber(old.subscriber().msisdn(), newImsi, claim.version());
+    private void passClaim(SubscriberState old, long key, Answer.Claim claim, Runnable passed) {
+      var pass = new Provision.ClaimNumber(key, newImsi, claim.version());
       get(
           oldImsi,
           failed,

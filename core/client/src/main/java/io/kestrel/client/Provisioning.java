@@ -6,16 +6,19 @@ import io.kestrel.protocol.Provision;
 import io.kestrel.protocol.Refusal;
 import io.kestrel.protocol.Request;
 import io.kestrel.protocol.SimStatus;
+import io.kestrel.protocol.StaticAddress;
 import io.kestrel.protocol.Subscriber;
 import io.kestrel.protocol.SubscriberState;
 import io.kestrel.protocol.WriteDate;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Writes subscribers so that a number never belongs to two of them.
+ * Writes subscribers so that a number or a static address never belongs to two of them.
  *
  * <p>A write reads the record's version, then claims the number, then puts on that version. To take
  * a claim over, it first raises the claimant's version, which voids any put that rests on the old
@@ -40,6 +43,7 @@ public final class Provisioning {
   private final NodeClient client;
   private final BooleanSupplier wanted;
   private final Writer writer;
+  private boolean sharesAddresses;
 
   /** Holds while nothing has been written since this was read, even if history was lost. */
   public static Condition asRead(@Nullable SubscriberState read) {
@@ -64,6 +68,12 @@ public final class Provisioning {
     this.writer = writer;
     this.client = client;
     this.wanted = wanted;
+  }
+
+  /** For a restore, which must put back two holders of one address too. */
+  public Provisioning sharingAddresses() {
+    sharesAddresses = true;
+    return this;
   }
 
   /**
@@ -106,11 +116,25 @@ public final class Provisioning {
   }
 
   /**
-   * Has a stored subscriber's number lead to it, and leaves the record alone. The answer is {@link
-   * Answer.Done} if it had to be claimed; CONFLICT if there was nothing to mend; the {@link
-   * Answer.Claim} of another subscriber who has it too; or a transient refusal.
+   * Has a stored subscriber's number and addresses lead to it, and leaves the record alone. The
+   * answer is {@link Answer.Done} if the number had to be claimed; CONFLICT if there was nothing to
+   * mend; the {@link Answer.Claim} of another subscriber who has it too; or a transient refusal.
    */
   public static void mendNumber(NodeClient client, Subscriber stored, Consumer<Answer> done) {
+    Consumer<Answer> next =
+        claimed -> {
+          if (!(claimed instanceof Answer.Done)) {
+            done.accept(claimed);
+          } else if (stored.msisdn() == Digits.NONE) {
+            done.accept(Refusal.CONFLICT.answer());
+          } else {
+            checkNumber(client, stored, done);
+          }
+        };
+    new AddressClaims(client, stored.imsi(), true, next).claim(stored.staticAddresses());
+  }
+
+  private static void checkNumber(NodeClient client, Subscriber stored, Consumer<Answer> done) {
     client.call(
         new Request.FindNumber(stored.msisdn(), true),
         client.nowNanos(),
@@ -121,6 +145,23 @@ public final class Provisioning {
             done.accept(Refusal.CONFLICT.answer());
           } else {
             new Provisioning(client).reclaim(stored, done);
+          }
+        });
+  }
+
+  /** SWAPPED means that it was left alone, since a swap is about to do the same. */
+  void takeNumberFrom(long imsi, long msisdn, Consumer<Answer> done) {
+    client.call(
+        Provision.Get.beforeWrite(imsi),
+        client.nowNanos(),
+        answer -> {
+          if (!(answer instanceof Answer.Found(SubscriberState read))
+              || read.subscriber().msisdn() != msisdn) {
+            done.accept(answer);
+          } else if (OpenSwap.of(client, read.subscriber()) != null) {
+            done.accept(Refusal.SWAPPED.answer());
+          } else {
+            put(read.subscriber().withoutNumber(), asRead(read), done);
           }
         });
   }
@@ -182,6 +223,7 @@ public final class Provisioning {
     private int races;
     WriteDate date = writer.undated();
     long storedMsisdn = Digits.NONE;
+    List<StaticAddress> storedAddresses = List.of();
 
     Write(long imsi, Condition condition, Consumer<Answer> done) {
       this.imsi = imsi;
@@ -264,6 +306,7 @@ public final class Provisioning {
     }
 
     private void onRead(int version, @Nullable SubscriberState stored, boolean fresh) {
+      storedAddresses = stored == null ? List.of() : stored.subscriber().staticAddresses();
       boolean holds = condition.holdsFor(stored);
       if (!holds && !fresh) {
         read(true);
@@ -374,7 +417,19 @@ public final class Provisioning {
     }
 
     void onClaimed(int version) {
-      commit(new Provision.Put(subscriber, version, client.isRoutedAway(subscriber.imsi()), date));
+      var put =
+          new Provision.Put(subscriber, version, client.isRoutedAway(subscriber.imsi()), date);
+      Consumer<Answer> next =
+          claimed -> {
+            if (claimed instanceof Answer.Done) {
+              commit(put);
+            } else {
+              giveUp(claimed);
+            }
+          };
+      List<StaticAddress> added = new ArrayList<>(subscriber.staticAddresses());
+      added.removeAll(storedAddresses);
+      new AddressClaims(client, subscriber.imsi(), sharesAddresses, next).claim(added);
     }
 
     final void claim(int takeOverVersion, int version) {
@@ -399,8 +454,25 @@ public final class Provisioning {
           answer -> {
             if (answer instanceof Answer.Done) {
               claim(rival.version(), version);
+            } else if (!Refusal.CONFLICT.matches(answer)) {
+              giveUp(answer);
+            } else if (subscriber.msisdn() == storedMsisdn) {
+              giveUpIfCurrent(rival, version);
             } else {
-              giveUp(Refusal.CONFLICT.matches(answer) ? rival : answer);
+              giveUp(rival);
+            }
+          });
+    }
+
+    /** The number came from the record, so the refusal holds only if that was not stale. */
+    private void giveUpIfCurrent(Answer.Claim rival, int version) {
+      call(
+          Provision.Get.beforeWrite(subscriber.imsi()),
+          answer -> {
+            if (answer instanceof Answer.Found found && found.state().version() == version) {
+              giveUp(rival);
+            } else {
+              afterRace(() -> read(true));
             }
           });
     }

@@ -102,6 +102,16 @@ class ProvisioningTest {
   }
 
   @Test
+  void noNumberIsRefusedThatOnlyAStaleCopyHas() {
+    world.put(1, 100, ALWAYS);
+    world.put(1, 101, ALWAYS);
+    world.put(2, 100, ALWAYS);
+    world.put(2, 100, ALWAYS);
+    world.lags = () -> true;
+    assertThat(world.put(1, 100, asRead(100, 1))).isEqualTo(CONFLICT.answer());
+  }
+
+  @Test
   void aWriteSaysWhetherItsImsiIsRoutedAway() {
     world.rig.client.routeAway(imsi -> imsi == 1);
     world.provisioning.putLikelyNew(subscriber(1, 0), world.answers::add);

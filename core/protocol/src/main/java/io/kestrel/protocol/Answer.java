@@ -162,8 +162,15 @@ public sealed interface Answer extends Encodable {
     }
   }
 
-  /** A directory entry. A number that was never claimed has IMSI NONE and version 0. */
-  record Claim(long imsi, int version) implements Answer {
+  /**
+   * A directory entry. A number that was never claimed has IMSI NONE and version 0.
+   *
+   * @param address what it stands for, if that is no number. Only the asking agent knows that.
+   */
+  record Claim(long imsi, int version, @Nullable StaticAddress address) implements Answer {
+    public Claim(long imsi, int version) {
+      this(imsi, version, null);
+    }
 
     @Override
     public void encode(Encoder out) {

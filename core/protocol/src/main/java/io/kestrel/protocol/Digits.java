@@ -17,6 +17,10 @@ public final class Digits {
   /** A packed number fits this many bits. */
   public static final int BITS = 51;
 
+  // These lie between the numbers of 14 digits and those of 15.
+  private static final long FIRST_KEY = 200_000_000_000_000L;
+  private static final long KEYS = 800_000_000_000_000L;
+
   private Digits() {}
 
   /** Packs 1 to 15 digits. Any other text gives {@link #NONE}. */
@@ -43,7 +47,12 @@ public final class Digits {
   /** A key of the number directory for a thing that is no number: no digits pack to it. */
   public static long keyOf(String name) {
     long hash = UUID.nameUUIDFromBytes(name.getBytes(UTF_8)).getLeastSignificantBits();
-    return 200_000_000_000_000L + Math.floorMod(hash, 800_000_000_000_000L);
+    return FIRST_KEY + Math.floorMod(hash, KEYS);
+  }
+
+  /** Whether it comes from {@link #keyOf}. */
+  public static boolean isKey(long value) {
+    return value >= FIRST_KEY && value < FIRST_KEY + KEYS;
   }
 
   /** The digits, or an empty string for {@link #NONE}. */

@@ -4,6 +4,9 @@ import io.kestrel.codec.Decoder;
 import io.kestrel.codec.Encodable;
 import io.kestrel.codec.Encoder;
 import java.net.InetAddress;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.Locale;
 
 /** A subscriber's fixed IPv4 or IPv6 address, as a literal, on one APN. */
 public record StaticAddress(String apn, String address) implements Encodable {
@@ -24,6 +27,21 @@ public record StaticAddress(String apn, String address) implements Encodable {
 
   public boolean isIpv6() {
     return address.indexOf(':') >= 0;
+  }
+
+  /**
+   * What no other phone on the APN may have, from the highest bit down: an IPv4 address, or the 64
+   * bits of an IPv6 prefix (TS 23.401 5.3.1.2.2).
+   */
+  public long prefix() {
+    byte[] bytes = InetAddress.ofLiteral(address).getAddress();
+    return ByteBuffer.wrap(Arrays.copyOf(bytes, Long.BYTES)).getLong();
+  }
+
+  /** That of its claim in the number directory. */
+  public long key() {
+    return Digits.keyOf(
+        (isIpv6() ? "IPV6 " : "IPV4 ") + apn.toLowerCase(Locale.ROOT) + " " + prefix());
   }
 
   public static StaticAddress decode(Decoder in) {

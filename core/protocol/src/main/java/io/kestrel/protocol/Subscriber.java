@@ -7,6 +7,7 @@ import io.kestrel.codec.Level;
 import java.security.MessageDigest;
 import java.util.List;
 import java.util.UUID;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -130,9 +131,25 @@ public record Subscriber(
         other.imsData == null ? null : other.imsData.ofNumber());
   }
 
+  /** The keys in the number directory of what nobody else may have: its number and addresses. */
+  public List<Long> claimedKeys() {
+    List<Long> number = msisdn == Digits.NONE ? List.of() : List.of(msisdn);
+    return staticAddresses.isEmpty()
+        ? number
+        : Stream.concat(number.stream(), staticAddresses.stream().map(StaticAddress::key))
+            .distinct()
+            .toList();
+  }
+
   /** The lowest level that can hold it. */
   public Level level() {
     return attributes.isEmpty() && imsData == null ? Level.V6 : Level.V7;
+  }
+
+  /** A write that keeps the keys and the SEQ. */
+  public Subscriber withoutNumber() {
+    return new Subscriber(
+        imsi, Digits.NONE, new byte[0], amf, 0, profile, barred, staticAddresses, attributes);
   }
 
   public Subscriber withSeq(long newSeq) {

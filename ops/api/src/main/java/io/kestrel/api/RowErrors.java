@@ -3,6 +3,7 @@ package io.kestrel.api;
 import io.kestrel.protocol.Attribute;
 import io.kestrel.protocol.Digits;
 import io.kestrel.protocol.Item;
+import io.kestrel.protocol.StaticAddress;
 import java.util.Arrays;
 
 /** Why a well-formed write is refused, in the same words from the cluster and from a dry run. */
@@ -23,6 +24,11 @@ public final class RowErrors {
 
   public static String numberTaken(long holderImsi) {
     return NUMBER_TAKEN + Digits.unpack(holderImsi);
+  }
+
+  public static String addressTaken(StaticAddress fixed, long holderImsi) {
+    return "the static address %s on APN %s belongs to %s"
+        .formatted(fixed.address(), fixed.apn(), Digits.unpack(holderImsi));
   }
 
   public static String otherKeys(long imsi) {

@@ -9,14 +9,20 @@ import org.jspecify.annotations.Nullable;
  * @param stored the subscriber with the row's IMSI, without keys
  * @param otherKeys whether the row has keys, and they are not the stored ones
  * @param numberHolder the IMSI that has the row's number
+ * @param addressHolders the other subscribers that have its static addresses, if any do
  */
 public record RowStanding(
-    @Nullable SubscriberWrite stored, boolean otherKeys, @Nullable String numberHolder) {
+    @Nullable SubscriberWrite stored,
+    boolean otherKeys,
+    @Nullable String numberHolder,
+    @Nullable List<AddressHolder> addressHolders) {
   public static final String PATH = "/v1/subscribers:check";
   public static final int MAX_ROWS = 10_000;
 
   /** That of every row in an empty cluster. */
-  public static final RowStanding NEW = new RowStanding(null, false, null);
+  public static final RowStanding NEW = new RowStanding(null, false, null, null);
+
+  public record AddressHolder(String apn, String address, String imsi) {}
 
   /** One for each row, in order. */
   public record OfRows(List<RowStanding> rows) {}

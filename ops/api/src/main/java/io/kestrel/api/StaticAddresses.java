@@ -3,9 +3,6 @@ package io.kestrel.api;
 import io.kestrel.protocol.Apn;
 import io.kestrel.protocol.Profile;
 import io.kestrel.protocol.StaticAddress;
-import java.net.InetAddress;
-import java.nio.ByteBuffer;
-import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
@@ -21,7 +18,7 @@ public final class StaticAddresses {
 
     boolean holds(StaticAddress fixed) {
       return fixed.isIpv6() == first.isIpv6()
-          && Long.numberOfLeadingZeros(prefixOf(fixed) ^ prefixOf(first)) >= bits;
+          && Long.numberOfLeadingZeros(fixed.prefix() ^ first.prefix()) >= bits;
     }
   }
 
@@ -39,15 +36,6 @@ public final class StaticAddresses {
           new Block("ff00::", 8, "multicast"));
 
   private StaticAddresses() {}
-
-  /**
-   * What no other phone on the APN may have, from the highest bit down: an IPv4 address, or the 64
-   * bits of an IPv6 prefix (TS 23.401 5.3.1.2.2).
-   */
-  public static long prefixOf(StaticAddress fixed) {
-    byte[] bytes = InetAddress.ofLiteral(fixed.address()).getAddress();
-    return ByteBuffer.wrap(Arrays.copyOf(bytes, Long.BYTES)).getLong();
-  }
 
   /** Why the address cannot serve. A null profile is one that is not known. */
   public static Optional<String> faultOf(StaticAddress fixed, @Nullable Profile profile) {

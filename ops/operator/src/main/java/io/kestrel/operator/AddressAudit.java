@@ -4,7 +4,6 @@ import io.kestrel.api.AdminClient;
 import io.kestrel.api.ApiException;
 import io.kestrel.api.AuditResult;
 import io.kestrel.api.Fields;
-import io.kestrel.api.StaticAddresses;
 import io.kestrel.protocol.Digits;
 import io.kestrel.protocol.StaticAddress;
 import java.util.ArrayList;
@@ -52,7 +51,7 @@ final class AddressAudit {
       long holder =
           holders
               .computeIfAbsent(Network.of(fixed), _ -> new Long2LongHashMap(Digits.NONE))
-              .put(StaticAddresses.prefixOf(fixed), Fields.imsi(each.imsi()));
+              .put(fixed.prefix(), Fields.imsi(each.imsi()));
       String other = Digits.unpack(holder);
       // Partitions are read at different times, so an address that moves is seen twice. Asking
       // takes a round trip, which only those that are named are worth.
@@ -91,9 +90,7 @@ final class AddressAudit {
       return Stream.ofNullable(api.get(imsi).staticAddresses().get(fixed.apn()))
           .flatMap(both -> Stream.of(both.split(",", -1)))
           .map(address -> new StaticAddress(fixed.apn(), address))
-          .anyMatch(now ->
-              now.isIpv6() == fixed.isIpv6()
-                  && StaticAddresses.prefixOf(now) == StaticAddresses.prefixOf(fixed));
+          .anyMatch(now -> now.isIpv6() == fixed.isIpv6() && now.prefix() == fixed.prefix());
     } catch (ApiException e) {
       if (e.status() == ApiException.NOT_FOUND) {
         return false;

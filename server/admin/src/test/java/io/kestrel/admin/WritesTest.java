@@ -13,6 +13,7 @@ import io.kestrel.protocol.Profile;
 import io.kestrel.protocol.Provision;
 import io.kestrel.protocol.Refusal;
 import io.kestrel.protocol.Selection;
+import io.kestrel.protocol.SimStatus;
 import io.kestrel.protocol.Subscriber;
 import io.kestrel.protocol.Topology;
 import java.io.IOException;
@@ -215,6 +216,19 @@ class WritesTest {
     watch.look();
     watch.look();
     assertThat(node.profiles).noneMatch(copies -> copies.get("default").roaming());
+  }
+
+  @ParameterizedTest
+  @CsvSource({"PUT, " + ALICE, "POST, " + BULK + "?existing=replace"})
+  void aSimIsNotActivatedByLeavingItsStatusOut(String method, String path) {
+    finalizeUpgrade();
+    for (String status : List.of("swapped", "stock")) {
+      assertThat(status("PATCH", ALICE, "{'status': '" + status + "'}")).isEqualTo(200);
+      assertThat(send(method, path, row(IMSI, "'amf': '8000'")).join().body())
+          .contains("give its status");
+    }
+    send(method, path, row(IMSI, "'msisdn': '4477'")).join();
+    assertThat(stored().status()).isEqualTo(SimStatus.ACTIVE);
   }
 
   @Test

@@ -149,13 +149,23 @@ class OperatorTest {
         .contains("multicast")
         .doesNotContain("lacks");
     for (String command : List.of("import --dry-run", "import")) {
-      assertThat(lab.run(command, file).output()).contains("multicast", "profile default lacks");
+      assertThat(lab.run(command, file).output())
+          .contains(
+              "multicast",
+              "profile default lacks",
+              "belongs to 001017300000001",
+              "belongs to 001017300000003");
     }
-    Map<String, String> unsent = Map.of("other", "10.45.0.7");
+    Map<String, Map<String, String>> restored =
+        Map.of(
+            "001017300000002", Map.of("internet", "10.45.0.7"),
+            "001017300000004", Map.of("internet", "2001:DB8:0::4"),
+            "001017300000005", Map.of("other", "10.45.0.7"));
     api.restore(
-        List.of(
+        restored.entrySet().stream()
+            .map(row ->
                 new SubscriberWrite(
-                    "001017300000005", null, K, null, OPC, null, null, null, null, unsent, null))
+                    row.getKey(), null, K, null, OPC, null, null, null, null, row.getValue(), null))
             .iterator());
     Run audit = lab.run("audit");
     api.delete("001017300000001");

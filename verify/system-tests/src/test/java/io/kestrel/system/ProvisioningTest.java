@@ -41,7 +41,6 @@ import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What provisioning must not lose, spend or get wrong by default, on a lab of real processes. */
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
@@ -71,8 +70,7 @@ class ProvisioningTest {
   }
 
   @Test
-  @ExpectedToFail(value = "No partition knows all addresses", withExceptions = AssertionError.class)
-  void aStaticAddressHasOneHolder() {
+  void aStaticAddressHasOneHolder() throws IOException {
     Function<String, SubscriberWrite> row =
         imsi ->
             new SubscriberWrite(
@@ -87,6 +85,15 @@ class ProvisioningTest {
                 api.delete(second);
               })
           .hasMessageContaining("10.9.8.7");
+      String card = "ue,mil,%s," + K + ",opc," + K + ",8000,000000000000,9,%s\n";
+      Path file = work.resolve("addresses.csv");
+      Files.writeString(file, card.formatted(second, "10.9.8.7"));
+      for (String command : List.of("import --dry-run", "import")) {
+        assertThat(lab.run(command + " --format srsran", file).output())
+            .contains("belongs to " + first);
+      }
+      assertThat(api.restore(List.of(row.apply(second)).iterator()).failed()).isZero();
+      api.delete(second);
     } finally {
       api.delete(first);
     }
@@ -152,6 +159,7 @@ class ProvisioningTest {
         .extracting(SubscriberView::amf, SubscriberView::profile, SubscriberView::staticAddresses)
         .containsExactly("9000", "home", addresses);
     assertThat(api.get(imsi).sqn()).as("the bound, after its export came back").isEqualTo(sqn);
+    api.delete(imsi); // The next case needs its addresses.
   }
 
   @Test

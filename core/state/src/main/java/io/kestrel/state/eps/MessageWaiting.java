@@ -228,7 +228,7 @@ public final class MessageWaiting {
    * is asked to try again, once that has had time to be stored.
    */
   void onNumberTaken(int row, Applying entry, long msisdn) {
-    if (!entry.since(V6)) {
+    if (!entry.since(V6) || Digits.isKey(msisdn)) {
       return;
     }
     Set<ServiceCentre> centres = new LinkedHashSet<>(lists.of(row));

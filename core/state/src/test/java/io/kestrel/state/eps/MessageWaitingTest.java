@@ -20,6 +20,7 @@ import io.kestrel.protocol.Provision;
 import io.kestrel.protocol.Refusal;
 import io.kestrel.protocol.Request;
 import io.kestrel.protocol.ServiceCentre;
+import io.kestrel.protocol.StaticAddress;
 import io.kestrel.protocol.Subscriber;
 import io.kestrel.state.notice.Owed;
 import io.kestrel.state.table.SubscriberTable;
@@ -243,6 +244,13 @@ class MessageWaitingTest {
     assertThat(phone.state().notices.saved.all())
         .map(phone.state().eps.records::notice)
         .containsExactly(new Notice.Alert(NUMBER, CENTRE.address()));
+  }
+
+  @Test
+  void nobodyIsAlertedWhenAStaticAddressGoesToAnotherSubscriber() {
+    askToWait(CENTRE);
+    phone.call(new Provision.Disown(IMSI, new StaticAddress("internet", "10.0.0.1").key()));
+    assertThat(phone.state().notices.saved.all()).isEmpty();
   }
 
   @Test

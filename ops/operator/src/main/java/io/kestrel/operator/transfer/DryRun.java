@@ -119,6 +119,7 @@ final class DryRun {
     return new RowStanding(
         new SubscriberWrite(null, null, null, null, null, null, null, null, null, null, null),
         false,
+        null,
         null);
   }
 

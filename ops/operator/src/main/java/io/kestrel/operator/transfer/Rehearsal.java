@@ -117,6 +117,11 @@ final class Rehearsal {
     if (holder != Digits.NONE && holder != wanted.imsi()) {
       throw ApiException.invalid(RowErrors.numberTaken(holder));
     }
+    for (StaticAddress fixed : wanted.staticAddresses()) {
+      if (before == null || !before.staticAddresses().contains(fixed)) {
+        requireFree(fixed, wanted.imsi(), standing);
+      }
+    }
     for (Item.Ref item : wanted.plan().references()) {
       if (!knows(item)) {
         throw ApiException.invalid(RowErrors.lacks(item));
@@ -126,11 +131,9 @@ final class Rehearsal {
       throw ApiException.invalid(RowErrors.KEYS_MISSING);
     }
     if (before != null) {
-      holders.remove(before.msisdn());
+      before.claimedKeys().forEach(key -> holders.remove(key.longValue()));
     }
-    if (wanted.msisdn() != Digits.NONE) {
-      holders.put(wanted.msisdn(), wanted.imsi());
-    }
+    wanted.claimedKeys().forEach(key -> holders.put(key.longValue(), wanted.imsi()));
     written.put(
         wanted.imsi(),
         new Written(
@@ -138,6 +141,20 @@ final class Rehearsal {
             hashOfKeys(wanted),
             plans.computeIfAbsent(wanted.plan(), first -> first),
             List.copyOf(wanted.staticAddresses())));
+  }
+
+  private void requireFree(StaticAddress fixed, long imsi, RowStanding standing) {
+    String inCluster =
+        Stream.ofNullable(standing.addressHolders())
+            .flatMap(List::stream)
+            .filter(other -> fixed.equals(new StaticAddress(other.apn(), other.address())))
+            .map(RowStanding.AddressHolder::imsi)
+            .findFirst()
+            .orElse(null);
+    long holder = holderOf(fixed.key(), inCluster);
+    if (holder != Digits.NONE && holder != imsi) {
+      throw ApiException.invalid(RowErrors.addressTaken(fixed, holder));
+    }
   }
 
   /** The cluster's word on a subscriber holds until a row has written that subscriber. */

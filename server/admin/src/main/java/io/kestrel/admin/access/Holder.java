@@ -65,7 +65,10 @@ public record Holder(String name, String role, List<ImsiRange> imsis, long expir
   /** For the answer to a write: a tenant must not learn which stranger has a number. */
   public void hideStranger(Answer answer) {
     if (answer instanceof Answer.Claim taken && !sees(taken.imsi())) {
-      throw new ApiException(ApiException.CONFLICT, "the msisdn belongs to another subscriber");
+      throw new ApiException(
+          ApiException.CONFLICT,
+          (taken.address() == null ? "the msisdn" : "a static address")
+              + " belongs to another subscriber");
     }
   }
 

@@ -70,7 +70,7 @@ public class Cluster {
     return new Cluster(reactor, client, siteNames, site, topology) {
       @Override
       public Operation call(Request request) {
-        return done -> client.callSite(site, unconfirmed(request), done);
+        return callOwnSite(unconfirmed(request));
       }
 
       // A lone site could draw no mark, and any mark gives a true bound.
@@ -268,6 +268,10 @@ public class Cluster {
         done.accept(Refusal.BUSY.answer());
       }
     };
+  }
+
+  public Operation callOwnSite(Request request) {
+    return done -> client.callSite(site, request, done);
   }
 
   public Operation callShard(Endpoint shard, Request request) {

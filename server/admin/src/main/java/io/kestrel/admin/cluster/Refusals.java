@@ -47,7 +47,11 @@ public final class Refusals {
   /** The error for any answer but the one that was wanted. */
   public static ApiException explain(Answer answer) {
     if (answer instanceof Answer.Claim holder) {
-      return new ApiException(ApiException.CONFLICT, RowErrors.numberTaken(holder.imsi()));
+      return new ApiException(
+          ApiException.CONFLICT,
+          holder.address() == null
+              ? RowErrors.numberTaken(holder.imsi())
+              : RowErrors.addressTaken(holder.address(), holder.imsi()));
     }
     if (answer instanceof Answer.Ims ims) {
       return new ApiException(

@@ -16,8 +16,9 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * Claims the numbers of one partition's subscribers again, and lists those that two have. It is for
- * a loss that no node can see, since they mend the numbers after any other by themselves.
+ * Claims the numbers and addresses of one partition's subscribers again, and lists those that two
+ * have. It is for a loss that no node can see, since they mend the numbers after any other by
+ * themselves.
  */
 public final class ClaimsRoute {
   private final Cluster cluster;
@@ -42,7 +43,7 @@ public final class ClaimsRoute {
       List<Subscriber> numbered =
           page.subscribers().stream()
               .map(SubscriberState::subscriber)
-              .filter(each -> each.msisdn() != Digits.NONE)
+              .filter(each -> !each.claimedKeys().isEmpty())
               .toList();
       List<Answer> answers = cluster.repeatAll(numbered.stream().map(cluster::mendNumber).toList());
       for (int i = 0; i < answers.size(); i++) {
@@ -57,7 +58,7 @@ public final class ClaimsRoute {
           restored++;
         }
       }
-      checked += numbered.size();
+      checked += numbered.stream().filter(each -> each.msisdn() != Digits.NONE).count();
       row = page.nextRow();
     }
     http.json(new NumberClaims(checked, restored, shared));

@@ -31,7 +31,14 @@ public final class CopiesRoutes {
 
   public void byNumber(Context http) {
     long msisdn = Fields.msisdn(http.pathParam("msisdn"));
-    List<Answer> claims = cluster.askEverySite(new Request.FindNumber(msisdn, false));
+    byClaims(http, msisdn, claimsOf(msisdn));
+  }
+
+  private List<Answer> claimsOf(long msisdn) {
+    return cluster.askEverySite(new Request.FindNumber(msisdn, false));
+  }
+
+  private void byClaims(Context http, long msisdn, List<Answer> claims) {
     for (Answer answer : claims) {
       if (answer instanceof Answer.Claim claim
           && claim.imsi() != Digits.NONE
@@ -46,6 +53,12 @@ public final class CopiesRoutes {
           return;
         }
       }
+    }
+    List<Answer> later = claimsOf(msisdn);
+    if (later.stream()
+        .anyMatch(claim -> claim instanceof Answer.Claim && !claims.contains(claim))) {
+      byClaims(http, msisdn, later); // It has moved, as in a swap.
+      return;
     }
     throw claims.stream().allMatch(Refusals::isTransient)
         ? Refusals.explain(claims.getFirst())

@@ -7,7 +7,6 @@ import io.kestrel.api.ApiException;
 import io.kestrel.api.BulkResult;
 import io.kestrel.api.RowErrors;
 import io.kestrel.protocol.Answer;
-import io.kestrel.protocol.Digits;
 import io.kestrel.protocol.Refusal;
 import io.kestrel.protocol.Subscriber;
 import io.kestrel.protocol.SubscriberState;
@@ -35,7 +34,7 @@ import org.jspecify.annotations.Nullable;
  * <p>A row waits for the earlier rows that name its IMSI or its number. It may also need a number
  * that an earlier row gives up without naming it, so a conflict is final only if every earlier
  * update had been stored before the row was sent. For the same reason, a row that frees a number
- * waits for the earlier rows that name it.
+ * waits for the earlier rows that name it. A static address counts as a number.
  */
 final class BulkLoad {
   private static final int BATCH_ROWS = 128;
@@ -64,7 +63,7 @@ final class BulkLoad {
     void refuseOrRepeat(Supplier<Optional<String>> reason);
   }
 
-  private record Write(long imsi, long msisdn, Operation operation) {}
+  private record Write(long imsi, List<Long> numbers, Operation operation) {}
 
   private final class Row implements Turn {
     final long place = admitted++;
@@ -73,8 +72,8 @@ final class BulkLoad {
     final List<Row> followers = new ArrayList<>(0);
     final List<Runnable> afterwards = new ArrayList<>(0);
 
-    /** The row before that names the same number, until this one is settled. */
-    @Nullable Row sameNumber;
+    /** For each of its numbers, the row before that names it too, until this one is settled. */
+    final List<@Nullable Row> sameNumber = new ArrayList<>(1);
 
     int awaitedRows;
     long sentTurn;
@@ -166,11 +165,12 @@ final class BulkLoad {
   }
 
   void add(long line, Subscriber subscriber, Operation operation) {
-    Row row = admit(new Row(line, new Write(subscriber.imsi(), subscriber.msisdn(), operation)));
+    List<Long> numbers = subscriber.claimedKeys();
+    Row row = admit(new Row(line, new Write(subscriber.imsi(), numbers, operation)));
     follow(lastByImsi.put(subscriber.imsi(), row), row);
-    if (subscriber.msisdn() != Digits.NONE) {
-      row.sameNumber = lastByNumber.put(subscriber.msisdn(), row);
-      follow(row.sameNumber, row);
+    for (long number : numbers) {
+      row.sameNumber.add(lastByNumber.put(number, row));
+      follow(row.sameNumber.getLast(), row);
     }
     if (row.awaitedRows == 0) {
       send(row);
@@ -278,7 +278,10 @@ final class BulkLoad {
   private void onFreeing(Row row, long msisdn, Runnable next) {
     Row earlier = lastByNumber.get(msisdn);
     while (earlier != null && earlier.place >= row.place) {
-      earlier = earlier.sameNumber;
+      earlier =
+          earlier.settled
+              ? null
+              : earlier.sameNumber.get(requireNonNull(earlier.write).numbers().indexOf(msisdn));
     }
     if (earlier == null || earlier.settled) {
       reactor.execute(next);
@@ -294,11 +297,13 @@ final class BulkLoad {
 
   private void release(Row row) {
     row.settled = true;
-    row.sameNumber = null;
+    row.sameNumber.clear();
     row.afterwards.forEach(reactor::execute);
     Write write = requireNonNull(row.write);
     lastByImsi.remove(write.imsi(), row);
-    lastByNumber.remove(write.msisdn(), row);
+    for (long number : write.numbers()) {
+      lastByNumber.remove(number, row);
+    }
     for (Row follower : row.followers) {
       if (--follower.awaitedRows == 0) {
         send(follower);

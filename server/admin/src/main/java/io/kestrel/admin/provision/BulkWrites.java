@@ -13,7 +13,6 @@ import io.kestrel.api.SubscriberWrite;
 import io.kestrel.client.Provisioning;
 import io.kestrel.codec.Level;
 import io.kestrel.protocol.Answer;
-import io.kestrel.protocol.Digits;
 import io.kestrel.protocol.ImsData;
 import io.kestrel.protocol.Item;
 import io.kestrel.protocol.Plan;
@@ -22,6 +21,7 @@ import io.kestrel.protocol.Refusal;
 import io.kestrel.protocol.Selection;
 import io.kestrel.protocol.Subscriber;
 import io.kestrel.protocol.SubscriberState;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
@@ -49,7 +49,8 @@ final class BulkWrites {
       Cluster cluster, Caller caller, Existing existing, boolean verbatim, AuditLog.Trail audit) {
     this.cluster = cluster;
     this.caller = caller;
-    this.provisioning = cluster.provisioningOfLoad(caller);
+    Provisioning ofLoad = cluster.provisioningOfLoad(caller);
+    this.provisioning = verbatim ? ofLoad.sharingAddresses() : ofLoad;
     this.existing = existing;
     this.verbatim = verbatim;
     this.mark = cluster.sqnMark();
@@ -195,12 +196,13 @@ final class BulkWrites {
                   noted,
                   turn,
                   logged -> provisioning.put(wanted, Provisioning.asRead(before), logged));
-      long held = before == null ? Digits.NONE : before.subscriber().msisdn();
-      if (held == Digits.NONE || held == wanted.msisdn()) {
-        write.run();
-      } else {
-        turn.beforeFreeing(held, write);
+      for (long held : before == null ? List.<Long>of() : before.subscriber().claimedKeys()) {
+        if (!wanted.claimedKeys().contains(held)) {
+          Runnable next = write;
+          write = () -> turn.beforeFreeing(held, next);
+        }
       }
+      write.run();
     }
 
     private boolean isAllowed(Subscriber wanted, @Nullable Subscriber stored, BulkLoad.Turn turn) {
@@ -212,6 +214,9 @@ final class BulkWrites {
           row.ifStored().check(wanted, stored);
         }
         if (!verbatim) {
+          if (stored != null) {
+            WriteIntent.checkStatus(row, wanted, stored);
+          }
           boolean unread = profileReads.get() == readsOnArrival;
           Map<Item.Ref, Item> known = catalogue;
           ServiceRules.check(wanted, stored, known::get);

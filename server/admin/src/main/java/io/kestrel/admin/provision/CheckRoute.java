@@ -13,14 +13,14 @@ import io.kestrel.api.SubscriberWrite;
 import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.Digits;
 import io.kestrel.protocol.Provision;
-import io.kestrel.protocol.Request;
+import io.kestrel.protocol.StaticAddress;
 import io.kestrel.protocol.Subscriber;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Tells a dry run what a bulk load's rows would meet. It changes nothing. */
 public final class CheckRoute {
@@ -38,32 +38,27 @@ public final class CheckRoute {
   /** One request at a time, which leaves room for changes among the client's calls. */
   private synchronized List<RowStanding> standings(List<Subscriber> rows) {
     cluster.requireSoundNumbers();
-    List<Request.FindNumber> finds =
-        rows.stream()
-            .filter(row -> row.msisdn() != Digits.NONE)
-            .map(row -> new Request.FindNumber(row.msisdn(), true))
-            .toList();
-    List<Long> claimants =
-        cluster.askAll(finds).stream()
-            .map(answer -> Refusals.expect(answer, Answer.Claim.class).imsi())
-            .filter(imsi -> imsi != Digits.NONE)
-            .toList();
+    List<Long> keys = rows.stream().flatMap(row -> row.claimedKeys().stream()).distinct().toList();
+    Map<Long, String> holders = new HashMap<>();
+    Map<Long, Subscriber> byImsi = new HashMap<>();
+    Claimants.of(cluster, keys, Provision.Get::beforeWrite)
+        .forEach((key, holder) -> {
+          holders.put(key, Digits.unpack(holder.subscriber().imsi()));
+          byImsi.put(holder.subscriber().imsi(), holder.subscriber());
+        });
     List<Provision.Get> gets =
-        Stream.concat(rows.stream().map(Subscriber::imsi), claimants.stream())
+        rows.stream()
+            .map(Subscriber::imsi)
+            .filter(imsi -> !byImsi.containsKey(imsi))
             .distinct()
             .map(Provision.Get::beforeWrite)
             .toList();
-    Map<Long, Subscriber> byImsi = new HashMap<>();
-    // A claim outlives its use, so the records have the last word.
-    Map<Long, String> holders = new HashMap<>();
     for (Answer answer : cluster.askAll(gets)) {
       if (!(answer instanceof Answer.Missing)) {
         Subscriber stored = Refusals.expect(answer, Answer.Found.class).state().subscriber();
         byImsi.put(stored.imsi(), stored);
-        holders.put(stored.msisdn(), Digits.unpack(stored.imsi()));
       }
     }
-    holders.remove(Digits.NONE);
     List<RowStanding> standings = new ArrayList<>();
     for (Subscriber row : rows) {
       Subscriber stored = byImsi.get(row.imsi());
@@ -71,9 +66,22 @@ public final class CheckRoute {
           new RowStanding(
               stored == null ? null : SubscriberWrite.withoutSecrets(stored),
               stored != null && BulkWrites.hasOtherKeys(row, stored),
-              holders.get(row.msisdn())));
+              holders.get(row.msisdn()),
+              addressHolders(row, holders)));
     }
     return standings;
+  }
+
+  private static @Nullable List<RowStanding.AddressHolder> addressHolders(
+      Subscriber row, Map<Long, String> holders) {
+    List<RowStanding.AddressHolder> others = new ArrayList<>();
+    for (StaticAddress fixed : row.staticAddresses()) {
+      String imsi = holders.get(fixed.key());
+      if (imsi != null && Digits.pack(imsi) != row.imsi()) {
+        others.add(new RowStanding.AddressHolder(fixed.apn(), fixed.address(), imsi));
+      }
+    }
+    return others.isEmpty() ? null : others;
   }
 
   private static List<Subscriber> rowsOf(Context http) throws IOException {

@@ -22,6 +22,7 @@ import io.kestrel.protocol.Provision;
 import io.kestrel.protocol.SimStatus;
 import io.kestrel.protocol.SubscriberFilter;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -48,13 +49,13 @@ public final class SearchRoutes {
     int limit = QueryParameters.number(http, "limit", 100);
     int end = cluster.topology().partitions();
     Place at = Place.start(http, 0, end);
-    Cluster source = source(http, at.partition());
+    var source = new Source(http, at.partition());
     List<SubscriberView> found = new ArrayList<>();
     long beganNanos = System.nanoTime();
     int bytes = 0;
     do {
-      Answer.Matches matches = step(source, at, limit - found.size(), filter);
-      matches.subscribers().forEach(state -> found.add(source.sqnMark().view(state)));
+      Answer.Matches matches = source.step(at, limit - found.size(), filter);
+      matches.subscribers().forEach(state -> found.add(source.copies.sqnMark().view(state)));
       bytes += Encoder.bytesOf(matches).length;
       at = at.next(matches.nextRow());
     } while (at.partition() < end
@@ -66,12 +67,12 @@ public final class SearchRoutes {
 
   public void count(Context http) {
     SubscriberFilter filter = filter(http);
-    Cluster source = source(http, 0);
+    var source = new Source(http, 0);
     var caller = new Caller(http);
     long count = 0;
     for (var at = new Place(0, 0); at.partition() < cluster.topology().partitions(); ) {
       caller.require();
-      Answer.Matches matches = step(source, at, 0, filter);
+      Answer.Matches matches = source.step(at, 0, filter);
       count += matches.count();
       at = at.next(matches.nextRow());
     }
@@ -81,13 +82,13 @@ public final class SearchRoutes {
   /** The one IMSI of the card in the path. Each partition has an index of its own cards. */
   public long imsiOfCard(Context http) {
     cluster.require(Level.V7, "A search");
+    var filter = SubscriberFilter.ofIccid(iccid(http.pathParam("iccid")), Holder.of(http).imsis());
     List<String> imsis =
-        askOwners(
-                0,
-                0,
-                Provision.Scan.MAX_ROWS,
-                SubscriberFilter.ofIccid(iccid(http.pathParam("iccid")), Holder.of(http).imsis()))
+        cluster
+            .askEveryPartition(partition ->
+                new Provision.Search(partition, 0, Provision.Scan.MAX_ROWS, true, filter))
             .stream()
+            .map(answer -> Refusals.expect(answer, Answer.Matches.class))
             .flatMap(matches -> matches.subscribers().stream())
             .map(state -> Digits.unpack(state.subscriber().imsi()))
             .toList();
@@ -102,37 +103,50 @@ public final class SearchRoutes {
     return Digits.pack(imsis.getFirst());
   }
 
-  /** One round trip brings all the near copies up to date, and the steps then need none. */
-  private Cluster source(Context http, int firstPartition) {
-    cluster.require(Level.V7, "A search");
-    if (QueryParameters.isTrue(http, "local")) {
-      return cluster.ownCopy();
+  /**
+   * One round trip shows which of this site's copies are up to date, and steps in those need none.
+   * Every other step is confirmed by its owner.
+   */
+  private final class Source {
+    final Cluster copies;
+    private final boolean local;
+    private final BitSet current = new BitSet();
+
+    Source(Context http, int firstPartition) {
+      cluster.require(Level.V7, "A search");
+      local = QueryParameters.isTrue(http, "local");
+      copies = local ? cluster.ownCopy() : cluster;
+      List<Answer> answers =
+          cluster.runAll(
+              IntStream.range(firstPartition, local ? 0 : cluster.topology().partitions())
+                  .mapToObj(at ->
+                      new Provision.Search(at, Integer.MAX_VALUE, 0, true, SubscriberFilter.ALL))
+                  .map(cluster::callOwnSite)
+                  .toList());
+      for (int i = 0; i < answers.size(); i++) {
+        current.set(firstPartition + i, answers.get(i) instanceof Answer.Matches);
+      }
     }
-    askOwners(firstPartition, Integer.MAX_VALUE, 0, SubscriberFilter.ALL);
-    return cluster;
-  }
 
-  private List<Answer.Matches> askOwners(
-      int firstPartition, int row, int most, SubscriberFilter filter) {
-    return cluster
-        .askAll(
-            IntStream.range(firstPartition, cluster.topology().partitions())
-                .mapToObj(partition -> new Provision.Search(partition, row, most, true, filter))
-                .toList())
-        .stream()
-        .map(answer -> Refusals.expect(answer, Answer.Matches.class))
-        .toList();
-  }
-
-  private static Answer.Matches step(Cluster source, Place at, int most, SubscriberFilter filter) {
-    Answer.Matches matches =
-        source.ask(
-            new Provision.Search(at.partition(), at.row(), most, false, filter),
-            Answer.Matches.class);
-    source.restAfter(
-        at.partition(),
-        matches.nextRow() < 0 ? matches.subscribers().size() : Provision.Scan.MAX_ROWS);
-    return matches;
+    Answer.Matches step(Place at, int most, SubscriberFilter filter) {
+      var near = new Provision.Search(at.partition(), at.row(), most, false, filter);
+      Answer.Matches matches;
+      if (current.get(at.partition())
+          && cluster.runAll(List.of(cluster.callOwnSite(near))).getFirst()
+              instanceof Answer.Matches found) {
+        matches = found;
+      } else {
+        current.clear(at.partition());
+        matches =
+            copies.ask(
+                new Provision.Search(at.partition(), at.row(), most, !local, filter),
+                Answer.Matches.class);
+      }
+      copies.restAfter(
+          at.partition(),
+          matches.nextRow() < 0 ? matches.subscribers().size() : Provision.Scan.MAX_ROWS);
+      return matches;
+    }
   }
 
   private static SubscriberFilter filter(Context http) {

@@ -25,7 +25,6 @@ import io.kestrel.protocol.Digits;
 import io.kestrel.protocol.Item;
 import io.kestrel.protocol.Provision;
 import io.kestrel.protocol.Refusal;
-import io.kestrel.protocol.Request;
 import io.kestrel.protocol.Subscriber;
 import io.kestrel.protocol.SubscriberState;
 import java.time.Duration;
@@ -55,10 +54,9 @@ public final class SubscriberRoutes {
 
   public void getByNumber(Context http) {
     long msisdn = Fields.msisdn(http.pathParam("msisdn"));
-    long imsi = cluster.ask(new Request.FindNumber(msisdn, true), Answer.Claim.class).imsi();
-    // A claim outlives its use, so the record has the last word.
-    SubscriberState state = imsi == Digits.NONE || !Holder.of(http).sees(imsi) ? null : read(imsi);
-    if (state == null || state.subscriber().msisdn() != msisdn) {
+    SubscriberState state =
+        Claimants.of(cluster, List.of(msisdn), imsi -> new Provision.Get(imsi, true)).get(msisdn);
+    if (state == null || !Holder.of(http).sees(state.subscriber().imsi())) {
       cluster.requireSoundNumbers();
       throw Refusals.explain(Refusal.USER_UNKNOWN.answer());
     }
@@ -180,6 +178,10 @@ public final class SubscriberRoutes {
       Context http, SubscriberWrite body, Subscriber wanted, @Nullable SubscriberState stored) {
     if (wanted.successor() != Digits.NONE) {
       Holder.of(http).requireOwn(wanted.successor()); // The end of a swap writes to it.
+    }
+    if (stored != null) {
+      WriteIntent.checkStatus(body, wanted, stored.subscriber());
+      WriteIntent.checkState(body, stored.ims());
     }
     Subscriber subscriber = stored == null ? wanted : withoutShownSqn(body, wanted, stored);
     check(subscriber, stored == null ? null : stored.subscriber());

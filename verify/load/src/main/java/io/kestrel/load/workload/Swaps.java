@@ -1,5 +1,6 @@
 package io.kestrel.load.workload;
 
+import com.fasterxml.jackson.databind.node.TextNode;
 import io.kestrel.api.AdminClient;
 import io.kestrel.api.Swap;
 import io.kestrel.check.Outcome;
@@ -11,6 +12,7 @@ import io.kestrel.load.procedure.Exchange.Done;
 import io.kestrel.load.procedure.Pool;
 import io.kestrel.load.procedure.RoutingQuery;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Executor;
 
 /** Swaps one number back and forth between two SIMs, while SMS centres ask whose it is. */
@@ -110,7 +112,9 @@ final class Swaps {
     } else {
       int sim = next == Step.GIVE ? holder : other;
       String msisdn = next == Step.GIVE ? TestSubscribers.msisdn(number) : "";
-      api.put(TestSubscribers.imsi(sim), Provisioning.card(rule, sim, msisdn));
+      api.put(
+          TestSubscribers.imsi(sim),
+          Provisioning.card(rule, sim, msisdn).with(Map.of("status", TextNode.valueOf("active"))));
     }
     return DONE;
   }

@@ -165,6 +165,7 @@ public final class Operator {
         site,
         (client, done) ->
             new Provisioning(client, () -> true, Writer.single(client, ageNanos))
+                .sharingAddresses()
                 .put(subscriber(customer, line, 0), Provisioning.ALWAYS, done));
   }
 

@@ -27,6 +27,7 @@ import io.kestrel.protocol.Request;
 import io.kestrel.protocol.SimStatus;
 import io.kestrel.protocol.Subscriber;
 import io.kestrel.protocol.SubscriberState;
+import io.kestrel.protocol.Timings;
 import io.kestrel.simulator.traps.LostNumbersTest.Call;
 import io.kestrel.simulator.traps.SwapModel.Act;
 import io.kestrel.simulator.traps.SwapModel.Sim;
@@ -131,6 +132,31 @@ class AtomicSwapTest {
       assertThat(all(s, A, List.of(swap(OLD)))).containsExactly(Answer.DONE);
       assertThat(read(s, NEW).ims().stnSr()).isEqualTo(stored ? second : first);
     });
+  }
+
+  @Test
+  void noRoundOfABackupFitsBetweenTheDecisionAndTheCopy() {
+    tell(s -> {
+      add(s, true);
+      s.agent(A).administer(swap(OLD), _ -> {});
+      long decidedNanos = nanosOnceItIs(s, OLD, SimStatus.SWAPPING);
+      assertThat(nanosOnceItIs(s, NEW, SimStatus.ACTIVE) - decidedNanos)
+          .isGreaterThan(Timings.DEFAULT.roundNanos());
+    });
+  }
+
+  private static long nanosOnceItIs(Story s, int sim, SimStatus status) {
+    for (int millis = 0;
+        ((Answer.Found) LostNumbersTest.readLocally(s, A, List.of(sim)).getFirst())
+                .state()
+                .subscriber()
+                .status()
+            != status;
+        millis++) {
+      assertThat(millis).isLessThan(3000);
+      s.run(1);
+    }
+    return s.world.nowNanos();
   }
 
   /** A swap, and other calls at any of its steps. */

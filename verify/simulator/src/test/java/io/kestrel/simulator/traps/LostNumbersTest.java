@@ -15,6 +15,7 @@ import io.kestrel.client.NumberedCall;
 import io.kestrel.client.Provisioning;
 import io.kestrel.node.Tuning;
 import io.kestrel.protocol.Answer;
+import io.kestrel.protocol.Digits;
 import io.kestrel.protocol.Provision;
 import io.kestrel.protocol.Refusal;
 import io.kestrel.protocol.Request;
@@ -33,7 +34,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Half of the partitions lose their last changes, and a number's is seldom its subscriber's. */
 class LostNumbersTest {
@@ -94,10 +94,6 @@ class LostNumbersTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Each partition loses changes of its own",
-      withExceptions = AssertionError.class)
-  @FailsOnlyWith("\\[the stored numbers]")
   void noTwoSubscribersAreLeftWithOneNumber() {
     Story.tellOfPartitions(
         PARTITIONS,
@@ -107,6 +103,7 @@ class LostNumbersTest {
           s.run(15_000);
           assertThat(readLocally(s, B, numbers.keySet()))
               .map(answer -> ((Answer.Found) answer).state().subscriber().msisdn())
+              .filteredOn(msisdn -> msisdn != Digits.NONE)
               .as("the stored numbers")
               .doesNotHaveDuplicates();
           awaitMending(s, numbers);

@@ -1,0 +1,13 @@
+# Two subscribers had one static address, or one number
+
+**Found by:** The project's own known issues.
+
+**How it showed:** A write did not check that an address was free. After a waiver, a number stayed with both its former holder and its next.
+
+**Cause:** No partition knows all addresses. And each partition loses changes of its own.
+
+**Fix:** An address is claimed in the number directory, under a hash of its APN and prefix, and a swap passes the claim on. Our first version disowned the former claimant just as for a number, which alerted its waiting centres for the hash, and dropped them. A random run of the simulator caught that. The exception needs level 8. A restore may still store two holders, and `hss subscriber mend-numbers` claims what an earlier release stored. The mender takes a number from the holder whose partition lost changes, if the other's lost none. If both did, nothing shows which is right, and taking a number deletes repository data. So that pair is still left to the operator.
+
+**Test:** `OneHolderTest`, `ProvisioningTest.aStaticAddressHasOneHolder`, and `LostNumbersTest.noTwoSubscribersAreLeftWithOneNumber`.
+
+**Cost:** A round trip and a row of the directory for each new address. Two subscribers that trade addresses need a write between that frees one. Unlike a number, an address is not refused while claims are being mended.

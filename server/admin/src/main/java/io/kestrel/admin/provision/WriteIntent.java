@@ -1,0 +1,52 @@
+package io.kestrel.admin.provision;
+
+import io.kestrel.api.ApiException;
+import io.kestrel.api.ImsDataSpec;
+import io.kestrel.api.SubscriberWrite;
+import io.kestrel.protocol.Attribute;
+import io.kestrel.protocol.Digits;
+import io.kestrel.protocol.ImsData;
+import io.kestrel.protocol.RepositoryData;
+import io.kestrel.protocol.SimStatus;
+import io.kestrel.protocol.Subscriber;
+import java.util.Objects;
+
+/** Refuses a write that would not do to the stored record what its sender means. */
+final class WriteIntent {
+  private WriteIntent() {}
+
+  /** Only a sale, which gives a SIM in stock a number, activates it without saying so. */
+  static void checkStatus(SubscriberWrite body, Subscriber wanted, Subscriber stored) {
+    boolean sells =
+        stored.status() == SimStatus.STOCK
+            && wanted.msisdn() != Digits.NONE
+            && wanted.msisdn() != stored.msisdn();
+    if (wanted.status() != stored.status()
+        && !sells
+        && !body.attributes().containsKey(Attribute.STATUS.field)) {
+      throw new ApiException(
+          ApiException.CONFLICT,
+          "this would activate a SIM that is in stock or swapped: give its status");
+    }
+  }
+
+  /** A document that was only shown has an earlier number than the stored one, or its content. */
+  static void checkState(SubscriberWrite body, ImsData stored) {
+    ImsDataSpec shown = body.state() == null ? null : body.state().ims();
+    if (shown == null || shown.repositoryData() == null || body.ims() != null) {
+      return;
+    }
+    for (ImsDataSpec.Document given : shown.repositoryData()) {
+      if (stored.documents().stream().anyMatch(document -> isEditOf(document, given))) {
+        throw ApiException.invalid("state is read-only: to change a document, give it under ims");
+      }
+    }
+  }
+
+  private static boolean isEditOf(RepositoryData stored, ImsDataSpec.Document given) {
+    return stored.serviceIndication().equals(given.serviceIndication())
+        && !stored.element().equals(given.serviceData())
+        && (Objects.equals(given.sequenceNumber(), stored.sequenceNumber())
+            || Objects.equals(given.sequenceNumber(), stored.nextSequenceNumber()));
+  }
+}
