@@ -1,5 +1,6 @@
 package io.kestrel.load;
 
+import io.kestrel.check.Verdict;
 import io.kestrel.check.Event;
 import io.kestrel.check.Fault;
 import io.kestrel.load.measure.Timeline;
@@ -160,9 +161,20 @@ public final class Load implements AutoCloseable {
     tell(worker -> worker.pool.add(new Event.Marked(worker.pool.nowNanos(), fault, site)));
   }
 
-  /** A line about the last whole second. */
+  /** A line about the last whole second, with all violations so far by their promises. */
   public String progress() {
-    return timeline.last().map(TextReport::line).orElse("starting");
+    String line = timeline.last().map(TextReport::line).orElse("starting");
+    List<Verdict> broken =
+        Verdict.merge(ask(worker -> worker.checker.verdicts())).stream()
+            .filter(verdict -> verdict.violations() > 0)
+            .toList();
+    return broken.isEmpty()
+        ? line
+        : "%s  VIOLATIONS %s %s"
+            .formatted(
+                line,
+                broken.stream().mapToLong(Verdict::violations).sum(),
+                broken.stream().map(each -> each.promise() + " " + each.violations()).toList());
   }
 
   /** The whole seconds so far. */

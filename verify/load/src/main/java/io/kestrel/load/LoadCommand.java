@@ -140,10 +140,9 @@ public final class LoadCommand implements Callable<Integer> {
     PrintWriter err = spec.commandLine().getErr();
     for (int i = 0; i < phaseSeconds; i++) {
       Thread.sleep(Duration.ofSeconds(1));
-      long violations = load.violations();
-      err.println(load.progress() + (violations > 0 ? "  VIOLATIONS " + violations : ""));
+      err.println(load.progress());
       // A run that is killed prints no verdict.
-      if (violations > 0) {
+      if (load.violations() > 0) {
         load.evidence().stream().filter(printed::add).forEach(err::println);
       }
       err.flush();

@@ -210,6 +210,8 @@ class LoadTest {
       hss.busy = Result.UNABLE_TO_COMPLY;
       load.setRates(RATES);
       waitUntil(() -> load.violations() > 0, Duration.ofSeconds(30));
+      waitUntil(() -> load.progress().contains(broken.name()), Duration.ofSeconds(30));
+      assertThat(load.progress()).containsPattern("VIOLATIONS \\d+ \\[.*" + broken + " \\d+");
       assertThat(load.finish(Duration.ofSeconds(2)).verdicts())
           .anyMatch(verdict -> verdict.promise() == broken && verdict.violations() > 0);
     }

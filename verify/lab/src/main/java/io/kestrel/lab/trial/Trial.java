@@ -189,8 +189,7 @@ public final class Trial {
   }
 
   public String progress() {
-    long violations = load.violations();
-    return load.progress() + (violations > 0 ? "  VIOLATIONS " + violations : "");
+    return load.progress();
   }
 
   private void sampleStarvation(String nextPhase) {
