@@ -1,5 +1,6 @@
 package io.kestrel.node;
 
+import java.util.stream.IntStream;
 import io.kestrel.codec.Level;
 import io.kestrel.node.lane.Lane;
 import io.kestrel.node.link.Neighbour;
@@ -11,7 +12,6 @@ import io.kestrel.raft.Bequest;
 import io.kestrel.raft.Replica;
 import io.kestrel.state.PartitionState;
 import io.kestrel.state.entry.Command;
-import io.kestrel.state.table.Issuers;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -39,7 +39,7 @@ final class Move {
   /** Whether the log knew every epoch of that generation's lane. */
   boolean releasedAsReported;
 
-  /** The node that had it, as {@link Issuers}. */
+  /** The id of the node that had it. */
   int releasedBy;
 
   private final int partition;
@@ -101,8 +101,8 @@ final class Move {
   }
 
   /** A replica that was released issues no more, even if it never hears of its successor. */
-  int unfencedNodes() {
-    return shard.placement.unfencedNodes(partition) & ~(followsAReportedLane() ? releasedBy : 0);
+  IntStream unfencedNodes() {
+    return shard.placement.unfencedNodes(partition).filter(id -> id != releasedBy || !followsAReportedLane());
   }
 
   void onWant(Neighbour sibling) {

@@ -611,7 +611,7 @@ final class Partition implements Checkpoints.Subject {
         && shard.neighbours.anotherSiteServes(id);
   }
 
-  private int unfencedNodes() {
+  private IntStream unfencedNodes() {
     return move.unfencedNodes();
   }
 
@@ -641,6 +641,7 @@ final class Partition implements Checkpoints.Subject {
   private void doChores() {
     PartitionState state = log.state();
     context.level().require(state.level());
+    lane.tick(state.epochs);
     lane.coverRows(state.subscribers.size());
     sharesItsHalf = state.epochs.sharesItsHalf(context.site());
     if (seemsOld && replica.generation() != 0) {

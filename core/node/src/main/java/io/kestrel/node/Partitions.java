@@ -13,7 +13,6 @@ import io.kestrel.protocol.Counter;
 import io.kestrel.protocol.Readiness;
 import io.kestrel.protocol.ToAgent;
 import io.kestrel.raft.Generation;
-import io.kestrel.state.table.Issuers;
 import io.kestrel.store.Replay;
 import io.kestrel.store.Store;
 import java.util.ArrayList;
@@ -281,7 +280,7 @@ final class Partitions implements Replay {
       partition.move.releasedGeneration = generation;
       partition.move.releasedAsReported = release.reported();
       Neighbour holder = shard.placement.siblingWith(id);
-      partition.move.releasedBy = holder == null ? 0 : Issuers.node(holder.endpoint().process());
+      partition.move.releasedBy = holder == null ? 0 : holder.endpoint().process();
       // These records reach the disk no later than the generation that fences their source.
       partition.lane.takeOver(release.laneRecords());
       partition.start(false);

@@ -11,7 +11,6 @@ import io.kestrel.node.link.Presence;
 import io.kestrel.node.link.ToShard;
 import io.kestrel.protocol.Topology;
 import io.kestrel.raft.Position;
-import io.kestrel.state.table.Issuers;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
@@ -123,17 +122,16 @@ final class Placement {
   }
 
   /**
-   * The other nodes of this site, as {@link Issuers}, that may have the partition. One that no
+   * The ids of the other nodes of this site that may have the partition. One that no
    * cluster file names any more is the operator's to stop.
    */
-  int unfencedNodes(int partition) {
+  IntStream unfencedNodes(int partition) {
     return Stream.concat(
             others.get(self.site()).stream()
                 .filter(shard -> siblingWith(partition) != null || !hasJustListed(shard))
                 .map(Endpoint::process),
             neighbours.namedNodes().stream().filter(id -> !ownNodeIds.contains(id)))
-        .mapToInt(Issuers::node)
-        .reduce(0, (one, other) -> one | other);
+        .mapToInt(Integer::intValue);
   }
 
   /** How long ago the last moment is that all other shards of a site have answered. */

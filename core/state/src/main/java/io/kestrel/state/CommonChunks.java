@@ -79,7 +79,7 @@ final class CommonChunks {
     chunks.addAll(NOTICES, state.notices.saved.all());
     chunks.addAll(COPIES, state.notices.saved.copies());
     if (state.level.atLeast(Level.V7)) {
-      chunks.add(ISSUERS, state.epochs::saveIssuers);
+      chunks.add(ISSUERS, out -> state.epochs.saveIssuers(out, state.level));
       chunks.addAll(ALERTS, state.notices.saved.alerts());
     }
     chunks.addAll(
@@ -110,7 +110,7 @@ final class CommonChunks {
       case WAIVER -> state.epochs.coveredWaiver = in.getLong();
       case RECOVERIES -> state.epochs.loadRecoveries(in);
       case UNWAIVED_LOSS -> state.epochs.hasUnwaivedLoss = true;
-      case ISSUERS -> state.epochs.loadIssuers(in);
+      case ISSUERS -> state.epochs.loadIssuers(in, state.level);
       case FORGOTTEN -> state.notices.forgottenIndex = in.getLong();
       case KEYS_INDEX -> {
         state.keysIndex = in.getLong();

@@ -54,13 +54,11 @@ public final class Entries {
       case Command.Walk walk ->
           out.putByte(61).putLong(walk.imsi()).putByte(walk.vectors()).putLong(walk.waiver());
       case Command.ReportEpoch report ->
-          writeIssuers(
-              report.issuers(),
-              level,
+          report.issuers().encode(
               out.putByte(5)
                   .putByte(report.site())
                   .putLong(report.epoch())
-                  .putInt(report.restarts()));
+                  .putInt(report.restarts()), level);
       case Command.RecoverLane lane -> {
         level.require(lane.released() ? Level.V7 : Level.V6);
         out.putByte(lane.released() ? 63 : 60)
@@ -69,7 +67,7 @@ public final class Entries {
             .putLong(lane.waiver())
             .putLong(lane.id())
             .put(lane.overlap());
-        yield writeIssuers(lane.issuers(), level, out);
+        yield lane.issuers().encode(out, level);
       }
       case Command.CoverWaiver cover -> {
         level.require(Level.V7);
@@ -97,7 +95,7 @@ public final class Entries {
       case 1 -> new Command.Call(in.getByte(), Parts.read(in, level));
       case 3 -> new Command.RaiseOffset(in.getLong(), in.getLong());
       case 5 ->
-          new Command.ReportEpoch(in.getByte(), in.getLong(), in.getInt(), readIssuers(in, level));
+          new Command.ReportEpoch(in.getByte(), in.getLong(), in.getInt(), Issuers.decode(in, level));
       case 7 -> new Command.Sweep();
       case 8 -> new Command.BeginMove(in.getByte());
       case 9 -> new Command.EndMove(in.getByte());
@@ -124,7 +122,7 @@ public final class Entries {
               in.getLong(),
               Overlap.decode(in),
               tag == 63,
-              readIssuers(in, level));
+              Issuers.decode(in, level));
       case 61 -> new Command.Walk(in.getLong(), in.getByte(), in.getLong());
       case 62 -> new Command.CoverWaiver(in.getLong());
       case 70 -> new Command.Disown(in.getByte(), in.getLong(), in.getLong());
@@ -169,14 +167,6 @@ public final class Entries {
               Command.RecoverLane.NO_ID);
       default -> throw MalformedException.unknown("Command", tag);
     };
-  }
-
-  private static Encoder writeIssuers(long issuers, Level level, Encoder out) {
-    return level.atLeast(Level.V7) ? out.putLong(issuers) : out;
-  }
-
-  private static long readIssuers(Decoder in, Level level) {
-    return level.atLeast(Level.V7) ? in.getLong() : Issuers.UNKNOWN;
   }
 
   private static Command.EndDebts.Answered readAnswered(Decoder in) {

@@ -59,9 +59,12 @@ public record RandomRun(
   /** One in so many creates, shows and revokes tokens of the admin API. */
   private static final int TOKENS_EVERY = 11;
 
+  /** One in so many has node ids 32 apart, slow links, and damage at the ends of logs. */
+  private static final int ROUGH_EVERY = 4;
+
   public static RandomRun of(long seed, World.@Nullable Trace trace) {
     World world = new World(seed, trace);
-    Cluster cluster = new Cluster(world, shape(world, seed % HEALING_EVERY == 0));
+    Cluster cluster = new Cluster(world, shape(world, seed % HEALING_EVERY == 0, seed % ROUGH_EVERY == 1));
     if (seed % UPGRADE_EVERY == 0) {
       cluster.hosts().forEach(host -> host.install(Release.OLDEST));
     } else if (seed % (2 * UPGRADE_EVERY) == 2) {
@@ -181,7 +184,7 @@ public record RandomRun(
     }
   }
 
-  private static Shape shape(World world, boolean healing) {
+  private static Shape shape(World world, boolean healing, boolean rough) {
     return new Shape(
         world.pick(List.of(1, 1, 2, 2, 3, 4)),
         healing ? world.between(2, 4) : world.chance(0.3) ? 2 : 1,
@@ -191,6 +194,7 @@ public record RandomRun(
         world.roughly(1, 2 * MS),
         healing ? Tunings.drawImpatient(world) : Tunings.draw(world),
         world.roughly(300, 1 << 16),
-        world.chance(0.2) ? 8 << 10 : 1 << 20);
+        world.chance(0.2) ? 8 << 10 : 1 << 20,
+        rough ? 32 : 1);
   }
 }

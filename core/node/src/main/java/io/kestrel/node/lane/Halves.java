@@ -4,7 +4,8 @@ import io.kestrel.codec.Level;
 import io.kestrel.node.context.Context;
 import io.kestrel.state.table.Epochs;
 import io.kestrel.state.table.Issuers;
-import java.util.function.IntSupplier;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
 
 /**
  * Keeps a lane off the half of the INDs that a former holder of its replica may still be using.
@@ -13,31 +14,48 @@ import java.util.function.IntSupplier;
  */
 final class Halves {
   private final Context context;
-  private final IntSupplier unfencedNodes;
-  private final int self;
+  private final Supplier<IntStream> unfencedNodes;
 
-  Halves(Context context, IntSupplier unfencedNodes) {
+  Halves(Context context, Supplier<IntStream> unfencedNodes) {
     this.context = context;
     this.unfencedNodes = unfencedNodes;
-    self = Issuers.node(context.self.process());
   }
 
   /** The next count. A table that may lack slots changes halves, unless only its own is free. */
   int next(int restarts, boolean tableIsWhole, Epochs epochs) {
-    long rivals = rivals(epochs);
-    boolean confined = Issuers.on(restarts + 1, rivals) != 0 && Issuers.on(restarts, rivals) == 0;
-    return restarts + (tableIsWhole || confined ? 2 : 1);
+    return restarts + (tableIsWhole || isConfined(restarts, epochs) ? 2 : 1);
+  }
+
+  /** Whether only the half of this count is free. */
+  boolean isConfined(int restarts, Epochs epochs) {
+    Issuers rivals = isAlone(restarts, epochs) ? Issuers.UNKNOWN : rivals(epochs);
+    return !rivals.on(restarts + 1).isEmpty() && rivals.on(restarts).isEmpty();
   }
 
   /** What the log should say while this lane has that count. */
-  long issuers(int restarts, Epochs epochs) {
+  Issuers issuers(int restarts, Epochs epochs) {
+    if (isAlone(restarts, epochs)) {
+      return epochs.issuers(context.site());
+    }
     return context.level().atLeast(Level.V7)
-        ? Issuers.with(self, restarts, rivals(epochs))
+        ? rivals(epochs).with(ownName(), restarts)
         : Issuers.UNKNOWN;
   }
 
-  private long rivals(Epochs epochs) {
-    long others = Issuers.only(~self, epochs.issuers(context.site()));
-    return others == 0 ? 0 : Issuers.only(unfencedNodes.getAsInt(), others);
+  /** The usual case, in which a tick must make no garbage. */
+  private boolean isAlone(int restarts, Epochs epochs) {
+    return epochs.issuers(context.site()).isJust(ownName(), restarts);
+  }
+
+  private int ownName() {
+    return Issuers.nameOf(context.self.process(), context.level());
+  }
+
+  private Issuers rivals(Epochs epochs) {
+    return epochs
+        .issuers(context.site())
+        .only(name ->
+            !Issuers.mayName(name, context.self.process())
+                && unfencedNodes.get().anyMatch(id -> Issuers.mayName(name, id)));
   }
 }

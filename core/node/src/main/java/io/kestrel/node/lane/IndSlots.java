@@ -59,19 +59,20 @@ final class IndSlots {
   }
 
   /**
-   * Adds the entries of an earlier table, as the least recently used, where their slots are free.
+   * Joins another table's half with ours. The older one's entries follow as the least recently
+   * used, where their slots are free.
    */
-  void merge(LaneRecord.Slots former, Long2LongHashMap formerHostKeys) {
-    boolean changed = false;
-    for (int place = 0; place < HALF_SLOTS && former.entry(place) != 0; place++) {
-      int entry = former.entry(place);
-      long hostKey = formerHostKeys.get(entry >>> SLOT_BITS);
-      if (hostKey != 0) { // A damaged disk may have lost the name.
-        changed |= append(former.row(), former.half(), idOf(hostKey), slotOf(entry));
-      }
+  void merge(LaneRecord.Slots other, Long2LongHashMap otherHostKeys, boolean isNewer) {
+    int row = other.row();
+    int half = other.half();
+    LaneRecord.Slots own = recordOf(row, half);
+    if (isNewer) {
+      replay(new LaneRecord.Slots(row, half, 0, 0));
     }
-    if (changed) {
-      disk.writeBehind(recordOf(former.row(), former.half()));
+    appendAll(other, otherHostKeys);
+    appendAll(own, hostKeys);
+    if (!recordOf(row, half).equals(own)) {
+      disk.writeBehind(recordOf(row, half));
     }
   }
 
@@ -127,21 +128,30 @@ final class IndSlots {
     return id;
   }
 
-  /** Returns false if the MME has a slot already, or the slot an MME. */
-  private boolean append(int row, int half, int id, int slot) {
+  private void appendAll(LaneRecord.Slots entries, Long2LongHashMap names) {
+    for (int place = 0; place < HALF_SLOTS && entries.entry(place) != 0; place++) {
+      int entry = entries.entry(place);
+      long hostKey = names.get(entry >>> SLOT_BITS);
+      if (hostKey != 0) { // A damaged disk may have lost the name.
+        append(entries.row(), entries.half(), idOf(hostKey), slotOf(entry));
+      }
+    }
+  }
+
+  /** Does nothing if the MME has a slot already, or the slot an MME. */
+  private void append(int row, int half, int id, int slot) {
     for (int at = baseOf(half); at < baseOf(half + 1); at += Short.BYTES) {
       int entry = rows.getShort(row, at);
       if (entry == 0) {
         rows.putShort(row, at, id << SLOT_BITS | slot);
-        return true;
+        return;
       } else if (entry >>> SLOT_BITS == id || slotOf(entry) == slot) {
         break;
       }
     }
-    return false;
   }
 
-  private LaneRecord.Slots recordOf(int row, int half) {
+  LaneRecord.Slots recordOf(int row, int half) {
     int base = baseOf(half);
     return new LaneRecord.Slots(
         row, half, rows.getLong(row, base), rows.getShort(row, base + Long.BYTES));

@@ -20,7 +20,8 @@ import io.kestrel.store.Rows;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.function.IntSupplier;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.agrona.collections.Long2LongHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -72,6 +73,7 @@ public final class Lane {
 
   private boolean damaged;
   private boolean slotsLost;
+  private boolean confined;
 
   /** What a predecessor has offered, and its count of restarts. */
   private byte[] offered = {};
@@ -89,8 +91,8 @@ public final class Lane {
   /** The count that the recovery asks for. It selects the half of the INDs. */
   private int wantedRestarts;
 
-  /** {@code unfencedNodes} are the other nodes that may have this replica, as {@link Issuers}. */
-  public Lane(Context context, Memory memory, LaneDisk disk, IntSupplier unfencedNodes) {
+  /** {@code unfencedNodes} are the ids of the other nodes that may have this replica. */
+  public Lane(Context context, Memory memory, LaneDisk disk, Supplier<IntStream> unfencedNodes) {
     halves = new Halves(context, unfencedNodes);
     this.context = context;
     this.disk = disk;
@@ -125,11 +127,11 @@ public final class Lane {
   public @Nullable Command report(Epochs epochs) {
     int site = context.site();
     int restarts = durable.restarts();
-    long issuers = halves.issuers(restarts, epochs);
+    Issuers issuers = halves.issuers(restarts, epochs);
     boolean ahead =
         durable.epoch() > epochs.epoch()
             || restarts > epochs.restarts(site)
-            || (!isNew() && restarts == epochs.restarts(site) && issuers != epochs.issuers(site));
+            || (!isNew() && restarts == epochs.restarts(site) && !issuers.equals(epochs.issuers(site)));
     return ahead ? new Command.ReportEpoch(site, durable.epoch(), restarts, issuers) : null;
   }
 
@@ -202,7 +204,7 @@ public final class Lane {
     boolean tableLost = written.restarts() == 0 && formerRestarts > 0;
     restarts += (wrongHalf ? 1 : 0) + (tableLost ? EMPTY_DISK_RESTARTS : 0);
     write(new LaneRecord.Epoch(epochs.epoch(), restarts));
-    mergeIfLost(offered, offeredRestarts);
+    merge(offered, offeredRestarts);
     offered = new byte[0];
   }
 
@@ -241,7 +243,7 @@ public final class Lane {
   /** Takes the {@link #handOver} of a predecessor that could not release the partition. */
   public void offer(byte[] records, int restarts) {
     if (!isNew()) {
-      mergeIfLost(records, restarts);
+      merge(records, restarts);
     } else if (restarts >= offeredRestarts) {
       offered = records;
       offeredRestarts = restarts;
@@ -294,9 +296,25 @@ public final class Lane {
         "a SEQ is new, and inside a window that is on disk");
     coverRows(row + 1);
     rows.put(row, LAST_SEQ, firstSeq + count - 1);
-    int half = durable.restarts() & 1;
-    boolean fromTop = (durable.restarts() & EMPTY_DISK_RESTARTS) != 0;
-    return context.site() * 2 * IndSlots.HALF_SLOTS + slots.take(row, half, fromTop, hostKey);
+    return context.site() * 2 * IndSlots.HALF_SLOTS + takeSlot(row, hostKey);
+  }
+
+  public void tick(Epochs epochs) {
+    confined = halves.isConfined(durable.restarts(), epochs);
+  }
+
+  /**
+   * Whether a slot should be on disk before its vector leaves. After a power cut this lane could
+   * not change halves, and would give a forgotten slot to another MME.
+   */
+  public boolean storesSlotsFirst() {
+    return confined && disk.isQuick();
+  }
+
+  /** Takes the slot that {@link #issue} will give, and calls back once that is on disk. */
+  public void storeSlot(int row, long hostKey, Runnable then) {
+    coverRows(row + 1);
+    disk.write(slots.recordOf(row, takeSlot(row, hostKey) / IndSlots.HALF_SLOTS), then);
   }
 
   /** Adds all that a subscriber's AIR reads. */
@@ -370,15 +388,27 @@ public final class Lane {
     rows.close();
   }
 
+  private int takeSlot(int row, long hostKey) {
+    int half = durable.restarts() & 1;
+    boolean fromTop = (durable.restarts() & EMPTY_DISK_RESTARTS) != 0;
+    return slots.take(row, half, fromTop, hostKey);
+  }
+
   private int lastRestarts(Epochs epochs) {
     return Math.max(written.restarts(), epochs.restarts(context.site()));
   }
 
-  /** Only the table that this one began without says who may hold its free slots. */
-  private void mergeIfLost(byte[] records, int restarts) {
-    if (written.restarts() / EMPTY_DISK_RESTARTS != restarts / EMPTY_DISK_RESTARTS + 1) {
+  /** Takes in the table that this one began without, or that it began as a copy of. */
+  private void merge(byte[] records, int restarts) {
+    int tablesSince = written.restarts() / EMPTY_DISK_RESTARTS - restarts / EMPTY_DISK_RESTARTS;
+    if (tablesSince != 0 && tablesSince != 1) {
       return;
     }
+    // That lane has gone on with its half, unless this one has issued there since.
+    boolean wentOn =
+        restarts % EMPTY_DISK_RESTARTS != 0
+            && ((restarts - written.restarts()) % 2 != 0
+                || (damaged && restarts >= written.restarts()));
     var formerHostKeys = new Long2LongHashMap(0);
     for (Decoder in = new Decoder(records); in.remaining() > 0; ) {
       LaneRecord record = LaneRecord.decode(in);
@@ -386,7 +416,7 @@ public final class Lane {
         formerHostKeys.put(mme.id(), mme.hostKey());
       } else if (record instanceof LaneRecord.Slots former) {
         coverRows(former.row() + 1);
-        slots.merge(former, formerHostKeys);
+        slots.merge(former, formerHostKeys, wentOn && former.half() == restarts % 2);
       }
     }
   }

@@ -9,6 +9,11 @@ public interface LaneDisk {
     keep(record);
   }
 
+  /** Whether an AIR can afford to wait for a write. */
+  default boolean isQuick() {
+    return true;
+  }
+
   /** Writes a record, which is on disk no later than any that follows. */
   void keep(Encodable record);
 

@@ -90,6 +90,11 @@ public final class SlotRing implements LaneDisk {
   }
 
   @Override
+  public boolean isQuick() {
+    return log.canWrite() && !log.isSlow();
+  }
+
+  @Override
   public void keep(Encodable record) {
     disk.keep(record);
   }

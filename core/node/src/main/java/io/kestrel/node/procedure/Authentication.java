@@ -35,7 +35,7 @@ public final class Authentication {
   private static final long MAX_SHORT_LEAD_SEQS = 1 << 12;
 
   private record Call(
-      Request.Authenticate request, long arrivedNanos, Consumer<Answer> reply, int tries) {
+      Request.Authenticate request, long arrivedNanos, Consumer<Answer> reply, int tries, boolean hasStoredSlot) {
     int vectors() {
       return vectorsOf(request);
     }
@@ -78,7 +78,7 @@ public final class Authentication {
   }
 
   void serve(Request.Authenticate request, long arrivedNanos, Consumer<Answer> reply) {
-    attempt(new Call(request, arrivedNanos, reply, 1));
+    attempt(new Call(request, arrivedNanos, reply, 1, false));
   }
 
   VectorMaker maker() {
@@ -152,11 +152,24 @@ public final class Authentication {
       call.reply.accept(Refusal.NO_EPS_SUBSCRIPTION.answer());
     } else if (awaitsBackup(call.request.imsi())) {
       await(call, () -> farAhead.add(call));
+    } else if (lane.isOpen() && lane.storesSlotsFirst() && !call.hasStoredSlot && mayWait()) {
+      await(call, () -> lane.storeSlot(row, call.request.hostKey(), () -> onSlotStored(call)));
     } else if (lane.isOpen()) {
       issue(call, state, row);
     } else {
       lane.beginOpening(state.epochs); // Even if this call goes elsewhere: a split may follow.
       awaitEpoch(call, done -> lane.open(state.epochs, done));
+    }
+  }
+
+  /** In a split, no other site could take the AIR if the disk hung. */
+  private boolean mayWait() {
+    return log.stalenessNanos() < context.timings.keyLeaseNanos();
+  }
+
+  private void onSlotStored(Call call) {
+    if (waiting.remove(call)) {
+      attempt(new Call(call.request, call.arrivedNanos, call.reply, call.tries, true));
     }
   }
 
@@ -356,7 +369,7 @@ public final class Authentication {
     if (call.tries == MAX_TRIES) {
       refuse(call);
     } else {
-      attempt(new Call(call.request, call.arrivedNanos, call.reply, call.tries + 1));
+      attempt(new Call(call.request, call.arrivedNanos, call.reply, call.tries + 1, call.hasStoredSlot));
     }
   }
 

@@ -97,7 +97,7 @@ class IndSlotsTest implements LaneDisk {
       formerHostKeys.put(id, 100 + id);
       first |= id < 5 ? (long) (id << 3 | 5 - id) << 16 * (id - 1) : 0;
     }
-    slots.merge(new LaneRecord.Slots(0, 0, first, 5 << 3), formerHostKeys);
+    slots.merge(new LaneRecord.Slots(0, 0, first, 5 << 3), formerHostKeys, false);
 
     slots = restart();
     assertThat(slots.take(0, 0, false, 106)).as("the slot that MME 102 has left").isEqualTo(3);

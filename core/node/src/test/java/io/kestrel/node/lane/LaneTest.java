@@ -1,5 +1,6 @@
 package io.kestrel.node.lane;
 
+import java.util.stream.IntStream;
 import static io.kestrel.codec.Endpoint.Role.NODE;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -21,7 +22,7 @@ class LaneTest implements LaneDisk {
           new Context(new Endpoint(NODE, 0, 1, 0), Timings.DEFAULT, new SplittableRandom(1)),
           new Memory(),
           this,
-          () -> 0);
+          IntStream::empty);
 
   @Override
   public void writeBehind(Encodable record) {

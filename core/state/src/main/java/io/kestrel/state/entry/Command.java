@@ -1,5 +1,6 @@
 package io.kestrel.state.entry;
 
+import io.kestrel.state.table.Issuers;
 import io.kestrel.protocol.ImsRequest;
 import io.kestrel.protocol.Maintenance;
 import io.kestrel.protocol.Provision;
@@ -133,9 +134,9 @@ public sealed interface Command {
   record CoverWaiver(long waiver) implements Command {}
 
   /** A lane has taken an epoch by itself. */
-  record ReportEpoch(int site, long epoch, int restarts, long issuers) implements Command {
+  record ReportEpoch(int site, long epoch, int restarts, Issuers issuers) implements Command {
     public ReportEpoch(int site, long epoch, int restarts) {
-      this(site, epoch, restarts, 0);
+      this(site, epoch, restarts, Issuers.UNKNOWN);
     }
   }
 
@@ -143,10 +144,10 @@ public sealed interface Command {
    * A lane that may have forgotten its epoch starts above the ceiling.
    *
    * @param released it follows a lane whose epochs the log knows, so the next one is enough
-   * @param issuers who may then be using each half of the site's INDs, or 0 before level 7
+   * @param issuers who may then be using each half of the site's INDs
    */
   record RecoverLane(
-      int site, int restarts, long waiver, long id, Overlap overlap, boolean released, long issuers)
+      int site, int restarts, long waiver, long id, Overlap overlap, boolean released, Issuers issuers)
       implements Command {
     /** Before format 6, each copy of a recovery counted. */
     public static final long NO_ID = 0;
@@ -161,7 +162,7 @@ public sealed interface Command {
     }
 
     public RecoverLane(int site, int restarts, long waiver, long id, Overlap overlap) {
-      this(site, restarts, waiver, id, overlap, false, 0);
+      this(site, restarts, waiver, id, overlap, false, Issuers.UNKNOWN);
     }
   }
 

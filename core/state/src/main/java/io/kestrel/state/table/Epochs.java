@@ -32,7 +32,7 @@ public final class Epochs {
 
   private final Rules rules;
   private final int[] restarts = new int[SITES];
-  private final long[] issuers = new long[SITES];
+  private final Issuers[] issuers = {Issuers.UNKNOWN, Issuers.UNKNOWN, Issuers.UNKNOWN};
 
   /** The id of each site's last recovery. */
   private final long[] recoveries = new long[SITES];
@@ -73,14 +73,13 @@ public final class Epochs {
     return restarts[site];
   }
 
-  /** See {@link Issuers}. */
-  public long issuers(int site) {
+  public Issuers issuers(int site) {
     return issuers[site];
   }
 
   /** Whether a node that has lost the replica may still be using the INDs of the site's lane. */
   public boolean sharesItsHalf(int site) {
-    return Integer.bitCount(Issuers.on(restarts[site], issuers[site])) > 1;
+    return issuers[site].on(restarts[site]).size() > 1;
   }
 
   public boolean hasRecovered(int site, long recoveryId) {
@@ -131,7 +130,7 @@ public final class Epochs {
       epoch = (lane.released() ? epoch : ceiling()) + 1;
       int last = Math.max(restarts[lane.site()], lane.restarts());
       // A lane that names the issuers gets the half that it has chosen, whatever came between.
-      boolean otherHalf = lane.issuers() != Issuers.UNKNOWN && (last - lane.restarts()) % 2 != 0;
+      boolean otherHalf = !lane.issuers().equals(Issuers.UNKNOWN) && (last - lane.restarts()) % 2 != 0;
       restarts[lane.site()] = last + (otherHalf ? 2 : 1);
       issuers[lane.site()] = lane.issuers();
     }
@@ -205,12 +204,12 @@ public final class Epochs {
     Arrays.setAll(recoveredGenerations, _ -> in.getLong());
   }
 
-  public void saveIssuers(Encoder out) {
-    Arrays.stream(issuers).forEach(out::putLong);
+  public void saveIssuers(Encoder out, Level level) {
+    Arrays.stream(issuers).forEach(site -> site.encode(out, level));
   }
 
-  public void loadIssuers(Decoder in) {
-    Arrays.setAll(issuers, _ -> in.getLong());
+  public void loadIssuers(Decoder in, Level level) {
+    Arrays.setAll(issuers, _ -> Issuers.decode(in, level));
   }
 
   public void save(Encoder out) {

@@ -25,7 +25,7 @@ public final class Cluster {
   private final List<NodeHost> nodes = new ArrayList<>();
   private final List<AgentHost> agents = new ArrayList<>();
   private Topology topology;
-  private int lastNodeId;
+  private int lastNode;
   private Consumer<NodeHost> onNodeEnd = _ -> {};
   private Consumer<NodeHost> onRebuild = _ -> {};
 
@@ -35,10 +35,10 @@ public final class Cluster {
     List<Topology.Node> wanted = new ArrayList<>();
     for (int site = 0; site < SITES; site++) {
       for (int id = 1; id <= shape.nodesPerSite(); id++) {
-        wanted.add(new Topology.Node(site, id, shape.shardsPerNode(), false));
+        wanted.add(new Topology.Node(site, shape.nodeId(id), shape.shardsPerNode(), false));
       }
     }
-    lastNodeId = shape.nodesPerSite();
+    lastNode = shape.nodesPerSite();
     topology = new Topology(shape.partitions(), wanted);
     wanted.forEach(node -> nodes.add(newNode(node.site(), node.id(), true)));
     for (int site = 0; site < SITES; site++) {
@@ -101,7 +101,7 @@ public final class Cluster {
 
   /** Adds a node to the cluster file. No other host knows until it is reconfigured. */
   public NodeHost addNode(int site) {
-    var added = new Topology.Node(site, ++lastNodeId, mesh.shape().shardsPerNode(), false);
+    var added = new Topology.Node(site, mesh.shape().nodeId(++lastNode), mesh.shape().shardsPerNode(), false);
     edit(Stream.concat(topology.nodes().stream(), Stream.of(added)));
     nodes.add(newNode(site, added.id(), false));
     return nodes.getLast();

@@ -18,7 +18,31 @@ public record Shape(
     long jitterNanos,
     Tuning tuning,
     long segmentBytes,
-    long linkBytes) {
+    long linkBytes,
+    int nodeIdStep) {
+  public Shape(
+      int partitions,
+      int nodesPerSite,
+      int shardsPerNode,
+      int agentsPerSite,
+      long oneWayNanos,
+      long jitterNanos,
+      Tuning tuning,
+      long segmentBytes,
+      long linkBytes) {
+    this(partitions, nodesPerSite, shardsPerNode, agentsPerSite, oneWayNanos, jitterNanos, tuning, segmentBytes, linkBytes, 1);
+  }
+
+  /** The id of a site's first, second or later node. */
+  int nodeId(int number) {
+    return 1 + (number - 1) * nodeIdStep;
+  }
+
+  /** Whether its run also has slow links, and damage at the ends of logs. */
+  public boolean isRough() {
+    return nodeIdStep > 1;
+  }
+
   /** Whether its sites give a node up within a run's length. */
   public boolean losesNodes() {
     return !tuning.patience().equals(Patience.DEFAULT);

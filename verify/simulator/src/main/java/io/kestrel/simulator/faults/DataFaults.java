@@ -72,6 +72,16 @@ final class DataFaults {
         });
   }
 
+  void damageLogEnd() {
+    spoil(
+        false,
+        backup -> {
+          backup.node.losePower();
+          world.trace(() -> backup.node + " has the end of a log damaged");
+          world.pick(backup.node.disks()).damageLogEnd();
+        });
+  }
+
   /** Gives a node these files, or none, and starts it again at once. */
   void replaceDisks(NodeHost node, List<Disk.Copy> copies) {
     spoil(

@@ -86,6 +86,11 @@ public final class Nemesis {
     if (history.jumps().areExpected()) {
       mix.addAll(Collections.nCopies(1 + mix.size() / 4, new Kind("clock jump", hosts::jumpClock)));
     }
+    if (cluster.shape().isRough()) {
+      int weight = 1 + mix.size() / 6;
+      mix.addAll(Collections.nCopies(weight, new Kind("slow links", network::slowLinks)));
+      mix.addAll(Collections.nCopies(weight, new Kind("damaged log end", data::damageLogEnd)));
+    }
     if (losesNodes) {
       var lost = new LostNodes(world, cluster, outages, hosts, data);
       mix.addAll(Collections.nCopies(1 + mix.size() / 2, new Kind("lost node", lost::begin)));

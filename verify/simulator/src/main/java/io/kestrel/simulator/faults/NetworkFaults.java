@@ -38,9 +38,18 @@ final class NetworkFaults {
 
   /** It lasts long enough for a probation. */
   void distanceSite() {
+    distanceSite(60 * MS, 150 * MS);
+  }
+
+  /** From a round trip that is late, to one that counts as cut. */
+  void slowLinks() {
+    distanceSite(200 * MS, 700 * MS);
+  }
+
+  private void distanceSite(long leastNanos, long mostNanos) {
     int site = world.between(0, SITES - 1);
     world.trace(() -> "site " + site + " is far");
-    cluster.network().setDetour(site, world.roughly(60 * MS, 150 * MS));
+    cluster.network().setDetour(site, world.roughly(leastNanos, mostNanos));
     outages.repairAfter(3 * outages.drawNanos(), () -> cluster.network().setDetour(site, 0));
   }
 

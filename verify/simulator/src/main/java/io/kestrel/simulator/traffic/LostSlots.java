@@ -19,10 +19,6 @@ public final class LostSlots implements SlotLosses {
   private enum Table {
     KEPT,
     EMPTIED,
-    /**
-     * Left behind on a node that was given up. Once it is merged, neither end of a half is safe.
-     */
-    LEFT,
     /** Put back in time or damaged, which a lane cannot tell from a reboot. */
     SPOILED
   }
@@ -64,7 +60,7 @@ public final class LostSlots implements SlotLosses {
 
   /** The silent node may have restarted unreported, and issues until its tenure lapses. */
   void onGivenUp(int site) {
-    breaks.add(new Break(site, NEVER, world.nowNanos(), Table.LEFT, true, true));
+    breaks.add(new Break(site, NEVER, world.nowNanos(), Table.EMPTIED, true, true));
   }
 
   /** Until the result is run, a full disk drops what is written behind. */
@@ -92,8 +88,7 @@ public final class LostSlots implements SlotLosses {
     // An unreported restart may be the one that turned to the other end of the halves.
     boolean endKnown =
         lostTables(unreported ? ever : since) == 1
-            && ever.stream().noneMatch(one -> one.table == Table.SPOILED)
-            && ever.stream().noneMatch(one -> one.table == Table.LEFT && one.nanos < askedNanos);
+            && ever.stream().noneMatch(one -> one.table == Table.SPOILED);
     return endKnown ? Loss.ONE_TABLE : Loss.ANY;
   }
 

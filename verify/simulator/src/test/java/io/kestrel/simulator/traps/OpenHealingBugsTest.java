@@ -83,32 +83,6 @@ class OpenHealingBugsTest {
     });
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "It keeps its half of the INDs without the end of its table",
-      withExceptions = AssertionError.class)
-  @FailsOnlyWith("\\[the held vector]")
-  void aHeldVectorOutlastsAStandInsPowerCut() {
-    tell(
-        2,
-        QUICK,
-        s -> {
-          Card card = new Card(s, 1).put(0);
-          s.node(A).kill();
-          s.run(10_500);
-          NodeHost standIn = standIn(s, A);
-          long held = card.fetchAs(10, A, 1).getFirst();
-          standIn.losePower();
-          standIn.start();
-          s.run(3000);
-          for (long mme = 11; mme < 15; mme++) {
-            assertThat(card.fetchAs(mme, A, 1)).hasSize(1).allMatch(card::accepts);
-          }
-          assertThat(card.accepts(held)).as("the held vector").isTrue();
-          card.delete();
-        });
-  }
-
   private static void assertRebuilt(Story s) {
     s.run(20_000);
     assertThat(s.cluster.total("replicas_rebuilt_total")).as("rebuilds").isPositive();

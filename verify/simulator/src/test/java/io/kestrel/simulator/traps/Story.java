@@ -92,6 +92,11 @@ final class Story {
     tell(shape(partitions, 2, tuning), ALICE + 1, plot);
   }
 
+  /** Each site has the nodes 1 and 33. */
+  static void tellOfDistantIds(Tuning tuning, Consumer<Story> plot) {
+    tell(new Shape(1, 2, 1, 1, 28 * MS, MS, tuning, 1 << 16, 1 << 20, 32), ALICE + 1, plot);
+  }
+
   /** One shard at each site has them all. */
   static void tellOfOneDisk(int partitions, Consumer<Story> plot) {
     tell(shape(partitions, 1, Tuning.DEFAULT), ALICE + 1, plot);

@@ -1,0 +1,121 @@
+package io.kestrel.simulator.traps;
+
+import static io.kestrel.simulator.traps.LostNodeTest.QUICK;
+import static io.kestrel.simulator.traps.LostNodeTest.assertSiteAuthenticates;
+import static io.kestrel.simulator.traps.LostNodeTest.standIn;
+import static io.kestrel.simulator.traps.Story.A;
+import static io.kestrel.simulator.traps.Story.tell;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kestrel.simulator.cluster.NodeHost;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** A node that was given up and its stand-in must not spoil each other's vectors, or their own. */
+class StandInIndsTest {
+  @Test
+  void aHeldVectorOutlastsAStandInsPowerCut() {
+    tell(
+        2,
+        QUICK,
+        s -> {
+          Card card = new Card(s, 1).put(0);
+          s.node(A).kill();
+          s.run(10_500);
+          NodeHost standIn = standIn(s, A);
+          long held = card.fetchAs(10, A, 1).getFirst();
+          standIn.losePower();
+          standIn.start();
+          s.run(3000);
+          for (long mme = 11; mme < 15; mme++) {
+            assertThat(card.fetchAs(mme, A, 1)).hasSize(1).allMatch(card::accepts);
+          }
+          assertThat(card.accepts(held)).as("the held vector").isTrue();
+          card.delete();
+        });
+  }
+
+  /** After five earlier MMEs, the standby has the holder's slot down for one of those. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 5})
+  void aStandbyLearnsTheIndsThatItsNodeGaveWhileItWasCutOff(int earlierMmes) {
+    tell(
+        2,
+        StandbyTest.STANDBYS,
+        s -> {
+          Card card = new Card(s, 1).put(0);
+          for (long mme = 1; mme <= earlierMmes; mme++) {
+            assertThat(card.fetchAs(mme, A, 1)).hasSize(1);
+          }
+          s.run(3000);
+          s.cutOff(s.node(A), s.agent(A));
+          s.run(11_000);
+          assertThat(standIn(s, A)).isNotNull();
+          long held = card.fetchAs(10, A, 1).getFirst();
+          s.heal();
+          s.run(3000);
+          s.reboot(A);
+          s.heal();
+          s.run(500);
+          for (long mme = 11; mme < 15; mme++) {
+            assertThat(card.fetchAs(mme, A, 1)).hasSize(1).allMatch(card::accepts);
+          }
+          assertThat(card.accepts(held)).as("the held vector").isTrue();
+          card.delete();
+        });
+  }
+
+  @Test
+  void nodesWhoseIdsAre32ApartKeepToTheirOwnHalves() {
+    Story.tellOfDistantIds(
+        QUICK,
+        s -> {
+          Card card = new Card(s, 1).put(0);
+          s.run(500);
+          s.cutOff(s.node(A));
+          s.run(11_000);
+          NodeHost standIn = standIn(s, A);
+          standIn.losePower();
+          standIn.start();
+          s.cutOff(s.node(A));
+          s.run(7500);
+          assertSiteAuthenticates(s, card);
+          s.cutOff(s.node(A), s.agent(A));
+          assertSiteAuthenticates(s, card);
+          card.delete();
+        });
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "It changes halves unseen: journal/halves-of-the-inds.md",
+      withExceptions = AssertionError.class)
+  @FailsOnlyWith("\\[the lone node's vector]")
+  void soDoesANodeThatRestartsAloneAfterItsWitnessHasOverflowed() {
+    Story.tellOnce(
+        2,
+        QUICK,
+        s -> {
+          Card card = new Card(s, 1).put(0);
+          s.cutOff(s.node(A), s.agent(A));
+          s.node(A).setFull(true);
+          s.run(1000);
+          for (int air = 0; air <= 1 << 15; air++) {
+            assertThat(card.fetchAs(1 + air % 2, A, 1)).hasSize(1);
+          }
+          s.node(A).restart();
+          s.cutOff(s.node(A));
+          s.run(11_000);
+          assertSiteAuthenticates(s, card);
+          s.cutOff(s.node(A), s.agent(A));
+          s.agent(A).restart();
+          s.run(1000);
+          long sqn = card.fetchAs(1, A, 1).getFirst();
+          assertThat(card.accepts(sqn)).as("the lone node's vector").isTrue();
+          s.node(A).setFull(false);
+          card.delete();
+        });
+  }
+}
