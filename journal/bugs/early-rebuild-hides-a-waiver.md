@@ -37,7 +37,7 @@ The repair removes the evidence, so the witness keeps the verdict until the lane
 - A walk is refused for the moment in which no other site in reach has recovered.
 
 **Tests.** `LostHistoryTest`: the waiver, two empty disks, an empty one beside an old image, two that the witness catches, each under stalls and restarts, and the walk. `PartitionMachineTest.recoveriesThatOverlapJumpOnceEvenAcrossASnapshotAndARestart`.
-`twoLogsThatAreDamagedAcrossARebootCountAsAWaiver` and `TailTest` cover the reboot. `twoOldImagesCountAsAWaiver` is expected to fail.
+`twoLogsThatAreDamagedAcrossARebootCountAsAWaiver` and `TailTest` cover the reboot. Two old images [now get a smaller step](two-old-images-repeat-sqns.md).
 
 **Two old images have no fix, by this proof.** Two sites boot from old images, and the third had missed what came after those. Every disk and memory is then as after a power cut at the two, at the moment of the images.
 Passing what they may have committed would add 2^24 at each such power cut, and 16 of those would take idle cards out of range, where 960 reboots are promised.

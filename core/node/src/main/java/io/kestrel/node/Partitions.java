@@ -402,7 +402,7 @@ final class Partitions implements Replay {
         || hosted.isEmpty()
         || hosted.stream()
             .anyMatch(
-                one -> one.isRecovering() || one.log.state().epochs.surcharge().totalSeqs() > 0)) {
+                one -> one.isRecovering() || one.log.state().epochs.hasJumpedFrom(0))) {
       asideNeededNanos = nowNanos;
     }
     return nowNanos - asideNeededNanos > ASIDE_SETTLES * shard.pace.settleNanos();

@@ -191,7 +191,7 @@ public final class PartitionMachine implements StateMachine<Answer> {
   private void coverLoss(long recoveryId, Runnable mayCover) {
     long before = state.epochs.surcharge().totalSeqs();
     state.eps.passLostVersions(entry, mayCover);
-    if (entry.since(Level.V7) && state.epochs.surcharge().totalSeqs() != before) {
+    if (entry.since(Level.V7) && state.epochs.hasJumpedFrom(before)) {
       // A loss sets the index back, but never the count of waivers, which lies in the upper bits.
       state.numbers.beginDoubt(state.epochs.coveredWaiver + entry.index());
       state.subscribers.journal.onLoss(state.numbers.doubt() + recoveryId);

@@ -22,6 +22,9 @@ public final class Epochs {
    */
   private static final long WAIVER_EPOCHS = 1024;
 
+  /** The smaller step for two reboots at once is worth this many recoveries. */
+  private static final int REBOOT_RECOVERIES = 4;
+
   /**
    * The constants of a cluster's lanes, which never change.
    *
@@ -151,6 +154,12 @@ public final class Epochs {
     if (isNew(waiver)) {
       coverWaiver(waiver);
     } else if (!overlap.mayHaveLost()) {
+      // Two reboots look like two old images. The first of their recoveries to end takes the step.
+      if (entry.since(Level.V8)
+          && sites.length > 1
+          && Arrays.stream(sites).allMatch(s -> recoveredGenerations[s] < overlap.generations().get(s))) {
+        pass(REBOOT_RECOVERIES * (rules.headroom() + 1L));
+      }
       return;
     } else if (isFounded()
         && Arrays.stream(sites).noneMatch(s -> isCovered(s, overlap.generations().get(s)))) {
@@ -172,8 +181,17 @@ public final class Epochs {
   }
 
   private void passLostHistory() {
-    epoch += WAIVER_EPOCHS;
-    surcharge = surcharge.plus(WAIVER_EPOCHS * rules.windowSeqs());
+    pass(WAIVER_EPOCHS);
+  }
+
+  private void pass(long epochs) {
+    epoch += epochs;
+    surcharge = surcharge.plus(epochs * rules.windowSeqs());
+  }
+
+  /** Whether the total surcharge has risen from this one by as much as for lost history. */
+  public boolean hasJumpedFrom(long totalSeqs) {
+    return surcharge.totalSeqs() - totalSeqs >= WAIVER_EPOCHS * rules.windowSeqs();
   }
 
   public void raiseSurcharge(Surcharge least, boolean liftsStored) {

@@ -24,7 +24,6 @@ import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a waiver or a restore has lost must not bring its SQNs back. */
 class LostHistoryTest {
@@ -119,11 +118,7 @@ class LostHistoryTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "they look like a power cut: journal/bugs/early-rebuild-hides-a-waiver.md",
-      withExceptions = AssertionError.class)
-  @FailsOnlyWith("the SEQ after the loss")
-  void twoOldImagesCountAsAWaiver() {
+  void twoOldImagesThatLookLikeAPowerCutRepeatNoSqn() {
     tell(s -> {
       s.run(500);
       var oldA = s.node(A).copyDisks();
