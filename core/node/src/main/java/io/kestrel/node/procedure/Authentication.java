@@ -1,5 +1,6 @@
 package io.kestrel.node.procedure;
 
+import org.jspecify.annotations.Nullable;
 import io.kestrel.aka.Sqn;
 import io.kestrel.node.context.BackupFollower;
 import io.kestrel.node.context.Context;
@@ -146,10 +147,8 @@ public final class Authentication {
   private void attempt(Call call) {
     PartitionState state = log.state();
     int row = state.subscribers.find(call.request.imsi());
-    if (row == SubscriberTable.NO_ROW) {
+    if (finalRefusal(row) != null) {
       await(call, () -> askOwner(call));
-    } else if (state.eps.profileOf(row).apns().isEmpty()) {
-      call.reply.accept(Refusal.NO_EPS_SUBSCRIPTION.answer());
     } else if (awaitsBackup(call.request.imsi())) {
       await(call, () -> farAhead.add(call));
     } else if (lane.isOpen() && lane.storesSlotsFirst() && !call.hasStoredSlot && mayWait()) {
@@ -160,6 +159,13 @@ public final class Authentication {
       lane.beginOpening(state.epochs); // Even if this call goes elsewhere: a split may follow.
       awaitEpoch(call, done -> lane.open(state.epochs, done));
     }
+  }
+
+  private @Nullable Refusal finalRefusal(int row) {
+    if (row == SubscriberTable.NO_ROW) {
+      return Refusal.USER_UNKNOWN;
+    }
+    return log.state().eps.profileOf(row).apns().isEmpty() ? Refusal.NO_EPS_SUBSCRIPTION : null;
   }
 
   /** In a split, no other site could take the AIR if the disk hung. */
@@ -201,7 +207,7 @@ public final class Authentication {
         });
   }
 
-  /** The subscriber may just be new, and USER_UNKNOWN makes a phone give up on its SIM. */
+  /** The subscriber may just be new or newly sold, and a final refusal makes a phone give up on its SIM. */
   private void askOwner(Call call) {
     log.query(
         call.arrivedNanos,
@@ -209,13 +215,14 @@ public final class Authentication {
           if (!waiting.remove(call)) {
             return;
           }
+          Refusal refusal = finalRefusal(log.state().subscribers.find(call.request.imsi()));
           if (!current && !log.wasEverCurrent()) {
             // After a start, the agent may reach other sites that this node has yet to hear.
             call.reply.accept(Refusal.NOT_HERE.answer());
           } else if (!current) {
             refuse(call);
-          } else if (log.state().subscribers.find(call.request.imsi()) == SubscriberTable.NO_ROW) {
-            call.reply.accept(Refusal.USER_UNKNOWN.answer());
+          } else if (refusal != null) {
+            call.reply.accept(refusal.answer());
           } else {
             retry(call);
           }

@@ -1,5 +1,7 @@
 package io.kestrel.simulator.traps;
 
+import io.kestrel.protocol.Refusal;
+import io.kestrel.protocol.SimStatus;
 import static io.kestrel.simulator.traps.Story.A;
 import static io.kestrel.simulator.world.World.SECOND;
 import static java.util.Objects.requireNonNull;
@@ -54,9 +56,25 @@ final class Card {
   }
 
   Answer write(long usedSeq) {
+    return write(subscriber(usedSeq));
+  }
+
+  void putInStock() {
+    Subscriber sold = subscriber(0);
+    write(sold.becoming(SimStatus.STOCK, Digits.NONE).withKeys(sold.keys()));
+  }
+
+  boolean isRefusedWith(int site, Refusal refusal) {
+    var air = new Request.Authenticate(IMSI, 1, TestSubscribers.PLMN, 1, 0, new byte[0]);
+    return call(site, air, refusal::matches);
+  }
+
+  private Subscriber subscriber(long usedSeq) {
     byte[] keys = new TestSubscribers(keySeed).keys(INDEX);
-    var subscriber =
-        new Subscriber(IMSI, Digits.NONE, keys, 0x8000, usedSeq, "default", false, List.of());
+    return new Subscriber(IMSI, Digits.NONE, keys, 0x8000, usedSeq, "default", false, List.of());
+  }
+
+  private Answer write(Subscriber subscriber) {
     return call(A, new Provision.Put(subscriber, version()), answer -> answer);
   }
 

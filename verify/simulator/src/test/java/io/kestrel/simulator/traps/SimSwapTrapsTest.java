@@ -125,6 +125,21 @@ class SimSwapTrapsTest {
     });
   }
 
+  @Test
+  void aSimThatWasSoldGetsNoFinalRefusalFromAStaleCopy() {
+    tell(s -> {
+      Card card = new Card(s, 1);
+      card.putInStock();
+      s.run(500);
+      assertThat(card.isRefusedWith(C, Refusal.NO_EPS_SUBSCRIPTION)).isTrue();
+      s.network.isolate(C);
+      card.put(0);
+      s.run(1000);
+      assertThat(card.isRefusedWith(C, Refusal.VECTORS_UNAVAILABLE)).as("once sold").isTrue();
+      card.delete();
+    });
+  }
+
   private static void setDelayOfC(Story s, int millis) {
     for (int site : List.of(A, B)) {
       s.network.setQueue(C, site, millis * MS);
