@@ -1,6 +1,5 @@
 package io.kestrel.node;
 
-import java.util.stream.IntStream;
 import io.kestrel.codec.Level;
 import io.kestrel.node.lane.Lane;
 import io.kestrel.node.link.Neighbour;
@@ -13,6 +12,7 @@ import io.kestrel.raft.Replica;
 import io.kestrel.state.PartitionState;
 import io.kestrel.state.entry.Command;
 import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -102,7 +102,10 @@ final class Move {
 
   /** A replica that was released issues no more, even if it never hears of its successor. */
   IntStream unfencedNodes() {
-    return shard.placement.unfencedNodes(partition).filter(id -> id != releasedBy || !followsAReportedLane());
+    return shard
+        .placement
+        .unfencedNodes(partition)
+        .filter(id -> id != releasedBy || !followsAReportedLane());
   }
 
   void onWant(Neighbour sibling) {

@@ -401,8 +401,7 @@ final class Partitions implements Replay {
     if (!store.hasAside()
         || hosted.isEmpty()
         || hosted.stream()
-            .anyMatch(
-                one -> one.isRecovering() || one.log.state().epochs.hasJumpedFrom(0))) {
+            .anyMatch(one -> one.isRecovering() || one.log.state().epochs.hasJumpedFrom(0))) {
       asideNeededNanos = nowNanos;
     }
     return nowNanos - asideNeededNanos > ASIDE_SETTLES * shard.pace.settleNanos();

@@ -122,8 +122,8 @@ final class Placement {
   }
 
   /**
-   * The ids of the other nodes of this site that may have the partition. One that no
-   * cluster file names any more is the operator's to stop.
+   * The ids of the other nodes of this site that may have the partition. One that no cluster file
+   * names any more is the operator's to stop.
    */
   IntStream unfencedNodes(int partition) {
     return Stream.concat(

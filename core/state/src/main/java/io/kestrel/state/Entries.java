@@ -54,11 +54,14 @@ public final class Entries {
       case Command.Walk walk ->
           out.putByte(61).putLong(walk.imsi()).putByte(walk.vectors()).putLong(walk.waiver());
       case Command.ReportEpoch report ->
-          report.issuers().encode(
-              out.putByte(5)
-                  .putByte(report.site())
-                  .putLong(report.epoch())
-                  .putInt(report.restarts()), level);
+          report
+              .issuers()
+              .encode(
+                  out.putByte(5)
+                      .putByte(report.site())
+                      .putLong(report.epoch())
+                      .putInt(report.restarts()),
+                  level);
       case Command.RecoverLane lane -> {
         level.require(lane.released() ? Level.V7 : Level.V6);
         out.putByte(lane.released() ? 63 : 60)
@@ -95,7 +98,8 @@ public final class Entries {
       case 1 -> new Command.Call(in.getByte(), Parts.read(in, level));
       case 3 -> new Command.RaiseOffset(in.getLong(), in.getLong());
       case 5 ->
-          new Command.ReportEpoch(in.getByte(), in.getLong(), in.getInt(), Issuers.decode(in, level));
+          new Command.ReportEpoch(
+              in.getByte(), in.getLong(), in.getInt(), Issuers.decode(in, level));
       case 7 -> new Command.Sweep();
       case 8 -> new Command.BeginMove(in.getByte());
       case 9 -> new Command.EndMove(in.getByte());

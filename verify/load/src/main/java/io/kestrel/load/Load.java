@@ -1,8 +1,8 @@
 package io.kestrel.load;
 
-import io.kestrel.check.Verdict;
 import io.kestrel.check.Event;
 import io.kestrel.check.Fault;
+import io.kestrel.check.Verdict;
 import io.kestrel.load.measure.Timeline;
 import io.kestrel.load.report.LoadReport;
 import io.kestrel.load.report.TextReport;

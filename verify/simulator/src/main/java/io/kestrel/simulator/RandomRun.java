@@ -64,7 +64,8 @@ public record RandomRun(
 
   public static RandomRun of(long seed, World.@Nullable Trace trace) {
     World world = new World(seed, trace);
-    Cluster cluster = new Cluster(world, shape(world, seed % HEALING_EVERY == 0, seed % ROUGH_EVERY == 1));
+    Cluster cluster =
+        new Cluster(world, shape(world, seed % HEALING_EVERY == 0, seed % ROUGH_EVERY == 1));
     if (seed % UPGRADE_EVERY == 0) {
       cluster.hosts().forEach(host -> host.install(Release.OLDEST));
     } else if (seed % (2 * UPGRADE_EVERY) == 2) {

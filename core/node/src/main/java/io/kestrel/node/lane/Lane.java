@@ -131,7 +131,9 @@ public final class Lane {
     boolean ahead =
         durable.epoch() > epochs.epoch()
             || restarts > epochs.restarts(site)
-            || (!isNew() && restarts == epochs.restarts(site) && !issuers.equals(epochs.issuers(site)));
+            || (!isNew()
+                && restarts == epochs.restarts(site)
+                && !issuers.equals(epochs.issuers(site)));
     return ahead ? new Command.ReportEpoch(site, durable.epoch(), restarts, issuers) : null;
   }
 

@@ -1,6 +1,5 @@
 package io.kestrel.node.procedure;
 
-import org.jspecify.annotations.Nullable;
 import io.kestrel.aka.Sqn;
 import io.kestrel.node.context.BackupFollower;
 import io.kestrel.node.context.Context;
@@ -22,6 +21,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** Answers AIRs (TS 29.272 5.2.3.1.3). The usual one waits for no disk and no other site. */
 public final class Authentication {
@@ -36,7 +36,11 @@ public final class Authentication {
   private static final long MAX_SHORT_LEAD_SEQS = 1 << 12;
 
   private record Call(
-      Request.Authenticate request, long arrivedNanos, Consumer<Answer> reply, int tries, boolean hasStoredSlot) {
+      Request.Authenticate request,
+      long arrivedNanos,
+      Consumer<Answer> reply,
+      int tries,
+      boolean hasStoredSlot) {
     int vectors() {
       return vectorsOf(request);
     }
@@ -207,7 +211,10 @@ public final class Authentication {
         });
   }
 
-  /** The subscriber may just be new or newly sold, and a final refusal makes a phone give up on its SIM. */
+  /**
+   * The subscriber may just be new or newly sold, and a final refusal makes a phone give up on its
+   * SIM.
+   */
   private void askOwner(Call call) {
     log.query(
         call.arrivedNanos,
@@ -376,7 +383,9 @@ public final class Authentication {
     if (call.tries == MAX_TRIES) {
       refuse(call);
     } else {
-      attempt(new Call(call.request, call.arrivedNanos, call.reply, call.tries + 1, call.hasStoredSlot));
+      attempt(
+          new Call(
+              call.request, call.arrivedNanos, call.reply, call.tries + 1, call.hasStoredSlot));
     }
   }
 

@@ -1,6 +1,5 @@
 package io.kestrel.node.lane;
 
-import java.util.stream.IntStream;
 import static io.kestrel.codec.Endpoint.Role.NODE;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -13,6 +12,7 @@ import io.kestrel.node.link.ToShard;
 import io.kestrel.protocol.Timings;
 import io.kestrel.store.Memory;
 import java.util.SplittableRandom;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class LaneTest implements LaneDisk {

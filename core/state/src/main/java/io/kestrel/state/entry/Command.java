@@ -1,12 +1,12 @@
 package io.kestrel.state.entry;
 
-import io.kestrel.state.table.Issuers;
 import io.kestrel.protocol.ImsRequest;
 import io.kestrel.protocol.Maintenance;
 import io.kestrel.protocol.Provision;
 import io.kestrel.protocol.Request;
 import io.kestrel.protocol.ServingNode;
 import io.kestrel.raft.Overlap;
+import io.kestrel.state.table.Issuers;
 import java.util.List;
 
 /** What an entry of the ownership log does. */
@@ -147,7 +147,13 @@ public sealed interface Command {
    * @param issuers who may then be using each half of the site's INDs
    */
   record RecoverLane(
-      int site, int restarts, long waiver, long id, Overlap overlap, boolean released, Issuers issuers)
+      int site,
+      int restarts,
+      long waiver,
+      long id,
+      Overlap overlap,
+      boolean released,
+      Issuers issuers)
       implements Command {
     /** Before format 6, each copy of a recovery counted. */
     public static final long NO_ID = 0;

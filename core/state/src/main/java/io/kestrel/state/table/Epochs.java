@@ -133,7 +133,8 @@ public final class Epochs {
       epoch = (lane.released() ? epoch : ceiling()) + 1;
       int last = Math.max(restarts[lane.site()], lane.restarts());
       // A lane that names the issuers gets the half that it has chosen, whatever came between.
-      boolean otherHalf = !lane.issuers().equals(Issuers.UNKNOWN) && (last - lane.restarts()) % 2 != 0;
+      boolean otherHalf =
+          !lane.issuers().equals(Issuers.UNKNOWN) && (last - lane.restarts()) % 2 != 0;
       restarts[lane.site()] = last + (otherHalf ? 2 : 1);
       issuers[lane.site()] = lane.issuers();
     }
@@ -157,7 +158,8 @@ public final class Epochs {
       // Two reboots look like two old images. The first of their recoveries to end takes the step.
       if (entry.since(Level.V8)
           && sites.length > 1
-          && Arrays.stream(sites).allMatch(s -> recoveredGenerations[s] < overlap.generations().get(s))) {
+          && Arrays.stream(sites)
+              .allMatch(s -> recoveredGenerations[s] < overlap.generations().get(s))) {
         pass(REBOOT_RECOVERIES * (rules.headroom() + 1L));
       }
       return;

@@ -41,7 +41,9 @@ public record Issuers(List<Integer> even, List<Integer> odd) {
 
   /** Whether this is the one name, and is on that half. */
   public boolean isJust(int name, int restarts) {
-    return on(restarts + 1).isEmpty() && on(restarts).size() == 1 && on(restarts).getFirst() == name;
+    return on(restarts + 1).isEmpty()
+        && on(restarts).size() == 1
+        && on(restarts).getFirst() == name;
   }
 
   public static Issuers decode(Decoder in, Level level) {

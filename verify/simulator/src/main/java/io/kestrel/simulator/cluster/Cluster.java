@@ -101,7 +101,9 @@ public final class Cluster {
 
   /** Adds a node to the cluster file. No other host knows until it is reconfigured. */
   public NodeHost addNode(int site) {
-    var added = new Topology.Node(site, mesh.shape().nodeId(++lastNode), mesh.shape().shardsPerNode(), false);
+    var added =
+        new Topology.Node(
+            site, mesh.shape().nodeId(++lastNode), mesh.shape().shardsPerNode(), false);
     edit(Stream.concat(topology.nodes().stream(), Stream.of(added)));
     nodes.add(newNode(site, added.id(), false));
     return nodes.getLast();

@@ -30,7 +30,17 @@ public record Shape(
       Tuning tuning,
       long segmentBytes,
       long linkBytes) {
-    this(partitions, nodesPerSite, shardsPerNode, agentsPerSite, oneWayNanos, jitterNanos, tuning, segmentBytes, linkBytes, 1);
+    this(
+        partitions,
+        nodesPerSite,
+        shardsPerNode,
+        agentsPerSite,
+        oneWayNanos,
+        jitterNanos,
+        tuning,
+        segmentBytes,
+        linkBytes,
+        1);
   }
 
   /** The id of a site's first, second or later node. */

@@ -1,7 +1,5 @@
 package io.kestrel.simulator.traps;
 
-import io.kestrel.protocol.Refusal;
-import io.kestrel.protocol.SimStatus;
 import static io.kestrel.simulator.traps.Story.A;
 import static io.kestrel.simulator.world.World.SECOND;
 import static java.util.Objects.requireNonNull;
@@ -15,7 +13,9 @@ import io.kestrel.check.TestSubscribers;
 import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.Digits;
 import io.kestrel.protocol.Provision;
+import io.kestrel.protocol.Refusal;
 import io.kestrel.protocol.Request;
+import io.kestrel.protocol.SimStatus;
 import io.kestrel.protocol.Subscriber;
 import io.kestrel.simulator.traffic.Reply;
 import java.util.ArrayList;

@@ -2,7 +2,6 @@ package io.kestrel.simulator.traps;
 
 import static io.kestrel.simulator.traps.LostNodeTest.QUICK;
 import static io.kestrel.simulator.traps.LostNodeTest.sibling;
-import static io.kestrel.simulator.traps.LostNodeTest.standIn;
 import static io.kestrel.simulator.traps.LostNodeTest.suspendC;
 import static io.kestrel.simulator.traps.Story.A;
 import static io.kestrel.simulator.traps.Story.ALICE;
@@ -11,7 +10,6 @@ import static io.kestrel.simulator.traps.Story.tell;
 import static io.kestrel.simulator.world.World.MS;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.kestrel.simulator.cluster.NodeHost;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
