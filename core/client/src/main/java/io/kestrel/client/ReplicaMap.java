@@ -21,6 +21,12 @@ final class ReplicaMap {
     long doubt;
     @Nullable ShardLink shard;
 
+    /** A shard that was superseded while it served, and has yet to notice. */
+    @Nullable ShardLink unaware;
+
+    /** The last announcement that said SERVING. */
+    ToAgent.@Nullable Hosting served;
+
     // Kept apart, since a recovering replica may announce no generation.
     @Nullable ShardLink recovering;
     long recoveringKeysIndex;
@@ -62,10 +68,17 @@ final class ReplicaMap {
     boolean current =
         hosting.generation() == replica.generation
             && (previous == from || hosting.readiness().compareTo(Readiness.ISOLATED) >= 0);
+    if (higher && previous != from && replica.readiness == Readiness.SERVING) {
+      replica.unaware = previous;
+    }
+    boolean serves = hosting.readiness() == Readiness.SERVING;
+    if (serves != (replica.unaware == from)) {
+      replica.unaware = null; // It has noticed, or its successor is whole.
+    }
+    replica.served = serves ? hosting : replica.served;
     // A successor that was never filled gives way to its predecessor.
     boolean returned =
-        replica.readiness.compareTo(Readiness.ISOLATED) < 0
-            && hosting.readiness() == Readiness.SERVING;
+        replica.readiness.compareTo(Readiness.ISOLATED) < 0 && serves && replica.unaware != from;
     if (higher || current || returned) {
       replica.generation = hosting.generation();
       replica.readiness = hosting.readiness();
@@ -84,6 +97,11 @@ final class ReplicaMap {
       replica.recoveringKeysIndex = hosting.keysIndex();
     } else if (replica.recovering == from) {
       replica.recovering = null;
+    }
+    ShardLink unaware = replica.unaware;
+    if (replica.readiness == Readiness.GONE && unaware != null && replica.served != null) {
+      replica.unaware = null;
+      var _ = learn(unaware, replica.served);
     }
     return higher ? previous : null;
   }
