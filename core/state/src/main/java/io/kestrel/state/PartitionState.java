@@ -42,9 +42,10 @@ public final class PartitionState {
     numbers = new NumberDirectory(tables.memory);
     epochs = new Epochs(tables.rules);
     notices = new OwedNotices(tables, listener);
-    notices.table.watchCutOffs(subscribers::onChanged);
+    notices.table.watchDebts(subscribers::onChanged);
     eps = new EpsPart(tables, subscribers, epochs, notices, this::onSubscriber);
     ims = new ImsPart(tables, subscribers, epochs, notices, eps.items, eps);
+    eps.records.goByLevel(this::level);
     eps.records.includeImsData(ims::dataOf);
   }
 

@@ -45,7 +45,9 @@ final class BackupCipher {
     CATALOGUE,
     POINT,
     /** Since format 5. */
-    BASELINES
+    BASELINES,
+    CLUSTER,
+    WAITING
   }
 
   static final byte[] MAGIC = "KHSSBACK".getBytes(US_ASCII);

@@ -12,12 +12,18 @@ import java.security.PublicKey;
 import java.security.spec.PKCS8EncodedKeySpec;
 import java.security.spec.X509EncodedKeySpec;
 import java.util.Base64;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /** Reads X25519 keys from PEM files, as OpenSSL writes them. */
 public final class BackupKeys {
   public static final String ALGORITHM = "X25519";
 
   private BackupKeys() {}
+
+  public static Optional<PublicKey> readIfNamed(@Nullable Path file) throws IOException {
+    return file == null ? Optional.empty() : Optional.of(readPublic(file));
+  }
 
   public static PublicKey readPublic(Path file) throws IOException {
     try {

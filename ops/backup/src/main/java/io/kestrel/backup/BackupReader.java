@@ -3,6 +3,7 @@ package io.kestrel.backup;
 import io.kestrel.codec.Decoder;
 import io.kestrel.protocol.Host;
 import io.kestrel.protocol.Item;
+import io.kestrel.protocol.ServiceCentre;
 import io.kestrel.protocol.ServingNode;
 import io.kestrel.protocol.Subscriber;
 import io.kestrel.protocol.Surcharge;
@@ -18,6 +19,7 @@ import java.security.PrivateKey;
 import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Deque;
 import java.util.HashSet;
 import java.util.Iterator;
@@ -66,6 +68,8 @@ public final class BackupReader implements Iterator<BackupReader.Entry> {
   /** The IMSIs whose debt may be a bar, which a ULR does not settle. */
   private final LongHashSet owedBars = new LongHashSet();
 
+  private final Long2ObjectHashMap<List<ServiceCentre>> waiting = new Long2ObjectHashMap<>();
+  private String cluster = "";
   private List<Host> mmes = List.of();
   private Surcharge surcharge = Surcharge.NONE;
   private @Nullable Point point;
@@ -125,12 +129,19 @@ public final class BackupReader implements Iterator<BackupReader.Entry> {
     return baselines;
   }
 
+  /** Known once every entry has been read. Empty before format 5, and in a local backup. */
+  public String cluster() {
+    return cluster;
+  }
+
+  /** The IMSIs that each SMS centre waited for. Complete once every entry has been read. */
+  public Map<ServiceCentre, List<Long>> waiting() {
+    return inverse(waiting);
+  }
+
   /** The cut-offs that were owed, by MME. Complete once every entry has been read. */
   public List<Uncancelled> uncancelled() {
-    Map<Host, List<Long>> byMme = new LinkedHashMap<>();
-    uncancelled.forEach((imsi, owed) ->
-        owed.forEach(mme -> byMme.computeIfAbsent(mme, _ -> new ArrayList<>()).add(imsi)));
-    return byMme.entrySet().stream()
+    return inverse(uncancelled).entrySet().stream()
         .map(at -> new Uncancelled(at.getKey(), at.getValue()))
         .toList();
   }
@@ -158,6 +169,13 @@ public final class BackupReader implements Iterator<BackupReader.Entry> {
     return entries.removeFirst();
   }
 
+  private static <T> Map<T, List<Long>> inverse(Map<Long, ? extends Collection<T>> byImsi) {
+    Map<T, List<Long>> byPeer = new LinkedHashMap<>();
+    byImsi.forEach((imsi, peers) ->
+        peers.forEach(peer -> byPeer.computeIfAbsent(peer, _ -> new ArrayList<>()).add(imsi)));
+    return byPeer;
+  }
+
   private void readFrame() throws IOException {
     Decoder frame = new Decoder(part.openFrame());
     switch (frame.getEnum(BackupCipher.Kind.values())) {
@@ -177,6 +195,12 @@ public final class BackupReader implements Iterator<BackupReader.Entry> {
         baselines = Baselines.decode(frame);
         surcharge = baselines.highest();
       }
+      case CLUSTER -> cluster = frame.getString();
+      case WAITING -> {
+        while (frame.remaining() > 0) {
+          waiting.put(frame.getLong(), frame.getAll(ServiceCentre::decode));
+        }
+      }
       case END -> part.ended = true;
     }
   }
@@ -190,6 +214,7 @@ public final class BackupReader implements Iterator<BackupReader.Entry> {
   private void add(Entry entry) {
     entries.add(entry);
     uncancelled.remove(entry.subscriber.imsi());
+    waiting.remove(entry.subscriber.imsi());
     owedBars.remove(entry.subscriber.imsi());
     if (entry.subscriber.barred()) {
       barred.add(entry.subscriber.imsi());
@@ -215,7 +240,7 @@ public final class BackupReader implements Iterator<BackupReader.Entry> {
       Set<Host> owed = uncancelled.get(imsi);
       // No MME is owed the withdrawal of a phone that it serves. Release 0.8.0 left that unsaid.
       if (mme != null && owed != null && !owedBars.contains(imsi)) {
-        owed.removeIf(host -> host.key() == mme.host().key());
+        owed.removeIf(host -> host.key() == mme.host().key() || Uncancelled.awaitsReset(host));
       }
     }
   }

@@ -9,6 +9,7 @@ import io.kestrel.protocol.Host;
 import io.kestrel.protocol.Item;
 import io.kestrel.protocol.ServingNode;
 import io.kestrel.protocol.Subscriber;
+import io.kestrel.protocol.SubscriberState;
 import io.kestrel.protocol.Surcharge;
 import io.kestrel.protocol.Uncancelled;
 import java.io.DataOutputStream;
@@ -100,6 +101,25 @@ public final class BackupWriter {
   public void writeBaselines(Baselines baselines) throws IOException {
     if (level.atLeast(Level.V8)) {
       write(new Encoder().putEnum(BackupCipher.Kind.BASELINES).put(baselines));
+    }
+  }
+
+  /** The id outlasts a change of master keys. Format 4 has none. */
+  public void writeCluster(String id) throws IOException {
+    if (level.atLeast(Level.V8)) {
+      write(new Encoder().putEnum(BackupCipher.Kind.CLUSTER).putString(id));
+    }
+  }
+
+  /** The SMS centres that wait for the rows which were just written. Format 4 has none. */
+  public void writeWaiting(List<SubscriberState> rows) throws IOException {
+    List<SubscriberState> awaited =
+        rows.stream().filter(row -> !row.waitingCentres().isEmpty()).toList();
+    if (level.atLeast(Level.V8) && !awaited.isEmpty()) {
+      Encoder frame = new Encoder().putEnum(BackupCipher.Kind.WAITING);
+      awaited.forEach(
+          row -> frame.putLong(row.subscriber().imsi()).putAll(row.waitingCentres(), frame::put));
+      write(frame);
     }
   }
 

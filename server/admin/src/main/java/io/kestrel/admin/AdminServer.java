@@ -23,13 +23,14 @@ import io.kestrel.admin.watch.Metrics;
 import io.kestrel.admin.watch.PeerWatch;
 import io.kestrel.admin.watch.Pulse;
 import io.kestrel.api.Json;
+import io.kestrel.backup.BackupKeys;
 import io.kestrel.client.NodeClient;
 import io.kestrel.client.TokenChanges;
 import io.kestrel.client.TokenWatch;
 import io.kestrel.protocol.Topology;
 import java.io.IOException;
 import java.net.BindException;
-import java.nio.file.Path;
+import java.security.PublicKey;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
@@ -60,7 +61,7 @@ public final class AdminServer implements AutoCloseable {
   private final Metrics metrics;
   private final Optional<SslContextFactory.Server> tls;
   private final Javalin http;
-  private final AtomicReference<Optional<Path>> backupKey;
+  private final AtomicReference<Optional<PublicKey>> backupKey;
   private @Nullable Drain drain;
 
   /**
@@ -94,7 +95,7 @@ public final class AdminServer implements AutoCloseable {
     routes.provision();
     routes.follow();
     routes.grant(new TokenRoutes(cluster, gate, new TokenChanges(client)));
-    backupKey = new AtomicReference<>(settings.backupKey());
+    backupKey = new AtomicReference<>(BackupKeys.readIfNamed(settings.backupKey().orElse(null)));
     routes.operate(agents, backupKey::get);
     // Left to itself, Javalin answers every HEAD with 200, as if ready or as if the record existed.
     endpoints(HandlerType.GET::equals).forEach(get -> http.head(get.getPath(), get.getHandler()));
@@ -137,8 +138,8 @@ public final class AdminServer implements AutoCloseable {
   }
 
   /** It counts from the next backup. */
-  public void setBackupKey(Optional<Path> file) {
-    backupKey.set(file);
+  public void setBackupKey(Optional<PublicKey> key) {
+    backupKey.set(key);
   }
 
   public void setRoster(Roster roster) {

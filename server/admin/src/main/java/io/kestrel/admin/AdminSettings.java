@@ -13,7 +13,7 @@ import javax.net.ssl.SSLContext;
  * What the admin server needs to know.
  *
  * @param site the agent's own, as an index into the names
- * @param backupKey the public key that backups are encrypted to, read at each backup
+ * @param backupKey the public key that backups are encrypted to
  */
 public record AdminSettings(
     InetSocketAddress listen,

@@ -46,9 +46,10 @@ import io.kestrel.api.ItemSpec;
 import io.kestrel.api.LocatedPhones;
 import io.kestrel.api.Rewritten;
 import io.kestrel.api.TokenSpec;
+import io.kestrel.api.WaitingTexts;
 import io.kestrel.protocol.Item;
 import java.io.IOException;
-import java.nio.file.Path;
+import java.security.PublicKey;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -166,7 +167,7 @@ final class Routes {
     http.delete(TokenSpec.PATH + "/{name}", tokens::revoke);
   }
 
-  void operate(List<AgentThread> threads, Supplier<Optional<Path>> backupKey) {
+  void operate(List<AgentThread> threads, Supplier<Optional<PublicKey>> backupKey) {
     var copies = new CopiesRoutes(cluster);
     http.get("/v1/subscribers/{imsi}/sites", copies::byImsi);
     http.get("/v1/numbers/{msisdn}/sites", copies::byNumber);
@@ -198,6 +199,7 @@ final class Routes {
     http.post("/v1/subscribers/{imsi}/cancel", cancels::cancel);
     http.post("/v1/unlocated", cancels::suspect);
     http.post("/v1/unlocated/cancels", cancels::renew);
+    http.post(WaitingTexts.PATH, cancels::awaitTexts);
     http.post(LocatedPhones.PATH, cancels::locate);
     http.delete("/v1/unlocated", cancels::endSuspicion);
     var agent = new AgentRoutes(cluster, threads);

@@ -84,7 +84,7 @@ class RightsTest {
       O        PUT subscribers/{imsi}/tombstone
       O        POST,DELETE surcharge unlocated
       O        POST sites/{site}/waive cluster/finalize partitions/{partition}/claims reset
-      O        POST unlocated/registrations unlocated/cancels
+      O        POST unlocated/registrations unlocated/cancels unlocated/centres
       """;
 
   private final NodeClient client = PlayedAgent.clientOf(1);

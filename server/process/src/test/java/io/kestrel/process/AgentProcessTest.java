@@ -161,14 +161,12 @@ class AgentProcessTest {
   }
 
   @Test
-  void theBackupKeyThatIsNamedNowIsTheOneInUse() throws Exception {
+  void theBackupKeyThatIsNamedNowIsTheOneThatIsWatched() throws Exception {
     Path second = Files.copy(host.resolve("backup.pub"), host.resolve("second.pub"));
     Files.writeString(file, Files.readString(file).replace("backup.pub", "second.pub"));
     assertThat(awaitLine("configuration")).contains("Reloaded");
     Files.writeString(second, "no key");
     assertThat(awaitLine("configuration")).contains("Keeping", "is not an X25519 public key");
-    assertThat(call("POST", "backup", deployment.adminToken()).body())
-        .contains("no usable backup key", "second.pub");
   }
 
   @Test

@@ -4,6 +4,7 @@ import static io.kestrel.codec.Level.V5;
 import static io.kestrel.codec.Level.V6;
 import static io.kestrel.codec.Level.V7;
 
+import io.kestrel.codec.Level;
 import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.Digits;
 import io.kestrel.protocol.FeedEvent.Kind;
@@ -16,6 +17,7 @@ import io.kestrel.protocol.Provision;
 import io.kestrel.protocol.Refusal;
 import io.kestrel.protocol.SimStatus;
 import io.kestrel.protocol.Subscriber;
+import io.kestrel.protocol.Uncancelled;
 import io.kestrel.protocol.WriteDate;
 import io.kestrel.state.entry.Applying;
 import io.kestrel.state.notice.Owed;
@@ -241,6 +243,13 @@ final class Provisioner {
 
   /** It needs no limit: the lost cluster owed as many. */
   private Answer renew(int row, Applying entry, List<Host> mmes) {
+    if (entry.since(Level.V8) && Uncancelled.awaitsReset(mmes.getFirst())) {
+      state.unlocated.defer(row, entry);
+      if (mmes.getFirst().key() == Uncancelled.REVOKED_AT_RESET.key()) {
+        state.unlocated.revoke(row, entry);
+      }
+      return new Answer.Mmes(List.of());
+    }
     if (state.unlocated.isUnlocated(row, entry)) {
       state.unlocated.cutOff(row, entry);
       for (Host mme : mmes) {

@@ -12,6 +12,7 @@ import io.kestrel.protocol.Notice;
 import io.kestrel.protocol.Provision;
 import io.kestrel.protocol.Request;
 import io.kestrel.protocol.Selection;
+import io.kestrel.protocol.ServiceCentre;
 import io.kestrel.protocol.ServingNode;
 import io.kestrel.protocol.StaticAddress;
 import io.kestrel.protocol.Subscriber;
@@ -30,6 +31,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.IntFunction;
 import java.util.function.IntToLongFunction;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -43,6 +45,8 @@ public final class Records {
   private final EpsPart state;
   private IntFunction<ImsData> imsData = _ -> ImsData.NONE;
 
+  private Supplier<Level> level = () -> Level.OLDEST;
+
   Records(EpsPart state) {
     this.state = state;
   }
@@ -50,6 +54,11 @@ public final class Records {
   /** Names the source of what a backup holds for the IMS. */
   public void includeImsData(IntFunction<ImsData> source) {
     imsData = source;
+  }
+
+  /** A page has only what every agent at the partition's level understands. */
+  public void goByLevel(Supplier<Level> source) {
+    level = source;
   }
 
   public Subscription subscription(int row) {
@@ -131,14 +140,14 @@ public final class Records {
     int row = from;
     for (int bytes = 0; row < end && bytes < Provision.Scan.FULL_BYTES; row++) {
       measured.clear();
-      for (Host mme : mmesThatServeWrongly(row)) {
+      for (Host mme : mmesThatServeWrongly(row, scan.withKeys())) {
         uncancelled.computeIfAbsent(mme, _ -> new ArrayList<>()).add(table.imsi(row));
         bytes += DEBT_BYTES;
       }
       if (table.has(row, Flag.PROVISIONED)) {
         found.add(
             scan.withKeys()
-                ? describe(forBackup(row), row, false, nextSeq)
+                ? describe(forBackup(row), row, false, centresForBackup(row), nextSeq)
                 : describe(row, false, true, nextSeq));
         measured.putSized(found.getLast());
       } else if (table.hasOffset(row)) {
@@ -200,17 +209,37 @@ public final class Records {
   }
 
   /** An MME that was merely replaced no longer has the phone, so it is not among them. */
-  private List<Host> mmesThatServeWrongly(int row) {
+  private List<Host> mmesThatServeWrongly(int row, boolean forBackup) {
+    List<Host> deferred =
+        forBackup && level.get().atLeast(Level.V8) ? state.unlocated.deferred(row) : List.of();
     List<Owed> owed = state.notices.of(state.subscribers.imsi(row));
     if (owed.isEmpty()) {
-      return List.of();
+      return deferred;
     }
     boolean barred = state.subscribers.has(row, Flag.BARRED);
-    return owed.stream()
-        .filter(
-            one -> one.kind() == Owed.Kind.WITHDRAWAL || (barred && one.kind() == Owed.Kind.UPDATE))
-        .map(Owed::target)
+    return Stream.concat(
+            deferred.stream(),
+            owed.stream()
+                .filter(one ->
+                    one.kind() == Owed.Kind.WITHDRAWAL
+                        || (barred && one.kind() == Owed.Kind.UPDATE))
+                .map(Owed::target))
         .toList();
+  }
+
+  /** Those on the list, and those whose alert has yet to be accepted. */
+  private List<ServiceCentre> centresForBackup(int row) {
+    List<Owed> owed = state.notices.of(state.subscribers.imsi(row));
+    List<ServiceCentre> listed = state.messageWaiting.lists.of(row);
+    return owed.isEmpty()
+        ? listed
+        : Stream.concat(
+                listed.stream(),
+                owed.stream()
+                    .filter(one -> one.kind() == Owed.Kind.ALERT)
+                    .map(one -> new ServiceCentre(one.target(), one.topic())))
+            .distinct()
+            .toList();
   }
 
   /** Without a call to attach again, a withdrawn phone may stay off until it is restarted. */
@@ -223,11 +252,16 @@ public final class Records {
 
   SubscriberState describe(
       int row, boolean withKeys, boolean withNotices, IntToLongFunction nextSeq) {
-    return describe(subscriber(row, withKeys), row, withNotices, nextSeq);
+    return describe(
+        subscriber(row, withKeys), row, withNotices, state.messageWaiting.lists.of(row), nextSeq);
   }
 
   private SubscriberState describe(
-      Subscriber subscriber, int row, boolean withNotices, IntToLongFunction nextSeq) {
+      Subscriber subscriber,
+      int row,
+      boolean withNotices,
+      List<ServiceCentre> centres,
+      IntToLongFunction nextSeq) {
     SubscriberTable table = state.subscribers;
     ServingNode mme = state.registrations.mme(row);
     List<Host> owed =
@@ -242,7 +276,7 @@ public final class Records {
         table.has(row, Flag.PURGED),
         nextSeq.applyAsLong(row),
         owed,
-        state.messageWaiting.lists.of(row),
+        centres,
         withNotices ? state.activities.of(row) : Activity.NONE);
   }
 

@@ -336,9 +336,12 @@ public final class Registrations {
       if (row != SubscriberTable.NO_ROW
           && table.registeredIndex(row) == 0
           && state.unlocated.isUnlocated(row, entry)
-          && state.notices.of(imsi).isEmpty()
-          && !state.profileOf(row).apns().isEmpty()
-          && state.mmes.hasRoomFor(mme)) {
+          && state.notices.of(imsi).stream()
+              .noneMatch(owed -> owed.kind().isForMme() || !entry.since(Level.V8))
+          && !state.profileOf(row).apns().isEmpty()) {
+        if (!state.mmes.hasRoomFor(mme)) {
+          return Refusal.BUSY.answer();
+        }
         setMme(row, state.mmes.acquire(mme));
         table.set(row, Flag.ROAMING, mme.visitedPlmn() != ServingNode.NO_PLMN);
         table.setRegisteredIndex(row, entry.index());

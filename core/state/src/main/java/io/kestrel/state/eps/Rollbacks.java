@@ -40,6 +40,7 @@ public final class Rollbacks {
     int row = state.subscribers.index.find(imsi);
     return row != SubscriberTable.NO_ROW
         && (state.registrations.hasRegistered(row)
+            || state.registrations.mme(row) != null
             || isAwaited(row)
             || !state.notices.of(imsi).isEmpty());
   }
@@ -68,7 +69,7 @@ public final class Rollbacks {
     if (row == SubscriberTable.NO_ROW) {
       return Answer.DONE;
     }
-    if (concernsOnlyCentres(row, ulr.imsi())) {
+    if (concernsOnlyCentres(row, entry, ulr.imsi())) {
       // Without them no entry would be written, so a cancel that awaits the Reset must stand.
       if (!ulr.late()) {
         alertCentres(row, entry);
@@ -139,7 +140,7 @@ public final class Rollbacks {
   private void loseTrack(int row, Applying entry) {
     state.unlocated.acquit(row, entry);
     drop(state.subscribers.imsi(row), owed -> owed.kind() == Owed.Kind.WITHDRAWAL);
-    if (state.registrations.hasRegistered(row)) {
+    if (isLocated(row, entry)) {
       state.registrations.erase(row, entry.index());
     }
     alertCentres(row, entry);
@@ -166,9 +167,15 @@ public final class Rollbacks {
     }
   }
 
-  private boolean concernsOnlyCentres(int row, long imsi) {
-    return concerns(imsi)
-        && !state.registrations.hasRegistered(row)
+  /** By a ULR, or by a restore. */
+  private boolean isLocated(int row, Applying entry) {
+    return state.registrations.hasRegistered(row)
+        || (entry.since(Level.V8) && state.registrations.mme(row) != null);
+  }
+
+  private boolean concernsOnlyCentres(int row, Applying entry, long imsi) {
+    return (isAwaited(row) || !state.notices.of(imsi).isEmpty())
+        && !isLocated(row, entry)
         && state.notices.of(imsi).stream().allMatch(owed -> owed.kind() == Owed.Kind.ALERT);
   }
 

@@ -11,6 +11,7 @@ import io.kestrel.protocol.ImsiRange;
 import io.kestrel.protocol.Maintenance;
 import io.kestrel.protocol.Refusal;
 import io.kestrel.protocol.ServingNode;
+import io.kestrel.protocol.Uncancelled;
 import io.kestrel.state.entry.Applying;
 import io.kestrel.state.notice.Carrier;
 import io.kestrel.state.notice.Owed;
@@ -133,8 +134,8 @@ final class Unlocated {
       if (takesOver(reset, row)) {
         if (state.registrations.hasRegistered(row)
             || !(revoked.get(row) || isOutOfService(row) || isRestricted(row, entry))) {
-          revoked.clear(row);
-          unheard.clear(row);
+          mark(revoked, row, false);
+          mark(unheard, row, false);
         } else if (!cancelEverywhere(row, entry)) {
           return Refusal.BUSY.answer();
         }
@@ -155,7 +156,7 @@ final class Unlocated {
     if (!mmes.isEmpty() && state.notices.size() >= MAX_NOTICES) {
       return false;
     }
-    unheard.clear(row);
+    mark(unheard, row, false);
     cutOff.set(row);
     mmes().forEach(mme -> tell(mme, row, entry));
     return true;
@@ -200,7 +201,7 @@ final class Unlocated {
   /** Call it once the row is cut off. */
   void revoke(int row, Applying entry) {
     if (entry.since(V6) && !state.registrations.hasRegistered(row)) {
-      revoked.set(row);
+      mark(revoked, row, true);
       state.notices.insist(state.subscribers.imsi(row));
     }
   }
@@ -213,7 +214,7 @@ final class Unlocated {
   void onCopied(int row, boolean afresh) {
     routed.set(row);
     if (afresh && !cutOff.get(row)) {
-      revoked.clear(row);
+      mark(revoked, row, false);
     }
   }
 
@@ -226,7 +227,7 @@ final class Unlocated {
   private void endScope() {
     everyone = false;
     ranges.clear();
-    revoked.andNot(cutOff);
+    cutOff.stream().forEach(row -> mark(revoked, row, false));
     cutOff.clear();
     rows = 0;
   }
@@ -242,7 +243,7 @@ final class Unlocated {
   void acquit(int row, Applying entry) {
     if (isOutOfService(row)
         || (isRestricted(row, entry) && !state.registrations.withdrawalsOwed(row).isEmpty())) {
-      unheard.set(row);
+      mark(unheard, row, true);
     }
     cutOff.clear(row);
     onCopied(row, true);
@@ -262,7 +263,7 @@ final class Unlocated {
       defer(row, entry);
       return List.of();
     }
-    unheard.clear(row);
+    mark(unheard, row, false);
     cutOff.set(row, entry.since(V6));
     return mmes();
   }
@@ -270,7 +271,21 @@ final class Unlocated {
   /** Leaves a cut-off to the Reset of the row's range. */
   void defer(int row, Applying entry) {
     if (entry.since(V6) && !state.registrations.hasRegistered(row)) {
-      unheard.set(row);
+      mark(unheard, row, true);
+    }
+  }
+
+  /** What stands for a deferred cut-off in a backup. */
+  List<Host> deferred(int row) {
+    return unheard.get(row)
+        ? List.of(revoked.get(row) ? Uncancelled.REVOKED_AT_RESET : Uncancelled.AT_RESET)
+        : List.of();
+  }
+
+  private void mark(BitSet backedUp, int row, boolean value) {
+    if (backedUp.get(row) != value) {
+      backedUp.set(row, value);
+      state.subscribers.touch(row);
     }
   }
 

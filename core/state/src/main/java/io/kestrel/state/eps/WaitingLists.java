@@ -226,6 +226,7 @@ final class WaitingLists {
   }
 
   private void set(int row, int place, int id) {
+    subscribers.touch(row);
     if (place < FIRST_PLACES) {
       subscribers.setWaiting(row, place, id);
     } else {

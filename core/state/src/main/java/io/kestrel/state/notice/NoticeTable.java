@@ -74,15 +74,17 @@ public final class NoticeTable {
   private int freeRows;
   private int size;
 
-  private LongConsumer cutOffs = _ -> {};
+  private LongConsumer backedUpDebts = _ -> {};
 
   NoticeTable(Memory memory) {
     rows = new Rows(ROW_BYTES, memory);
   }
 
-  /** The listener gets the IMSI of each withdrawal or update that begins or ends to be owed. */
-  public void watchCutOffs(LongConsumer listener) {
-    cutOffs = listener;
+  /**
+   * The listener gets the IMSI of each withdrawal, update or alert that begins or ends to be owed.
+   */
+  public void watchDebts(LongConsumer listener) {
+    backedUpDebts = listener;
   }
 
   /** No row has this number, or a higher one. */
@@ -309,8 +311,9 @@ public final class NoticeTable {
 
   private void onDebtChanged(int row) {
     Owed.Kind kind = kind(row);
-    if ((kind == Owed.Kind.WITHDRAWAL || kind == Owed.Kind.UPDATE) && isOwed(row)) {
-      cutOffs.accept(imsi(row));
+    if ((kind == Owed.Kind.WITHDRAWAL || kind == Owed.Kind.UPDATE || kind == Owed.Kind.ALERT)
+        && isOwed(row)) {
+      backedUpDebts.accept(imsi(row));
     }
   }
 

@@ -182,6 +182,7 @@ class FeedPageTest {
         case FeedEvent.Row row -> {
           delete(row.imsi());
           known.remove("debts of " + row.imsi());
+          known.remove("centres of " + row.imsi());
           putPage(known, row.page(), boundSeq);
           return row.imsi();
         }
@@ -224,6 +225,7 @@ class FeedPageTest {
       for (SubscriberState one : page.subscribers()) {
         putRecord(into, one.subscriber(), boundSeq);
         putNode(into, one.subscriber().imsi(), one.servingNode(), one.purged());
+        into.put("centres of " + one.subscriber().imsi(), one.waitingCentres());
       }
       page.deleted().forEach(one -> into.put(one.imsi(), one.seq() - boundSeq));
       Map<String, Set<Long>> debts = new HashMap<>();

@@ -16,6 +16,7 @@ import io.kestrel.protocol.Notice;
 import io.kestrel.protocol.PeerReport;
 import io.kestrel.protocol.Request;
 import io.kestrel.protocol.ServiceCentre;
+import io.kestrel.protocol.ServingNode;
 import io.kestrel.protocol.Uncancelled;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -31,6 +32,21 @@ class RollbacksTest {
       new ServiceCentre(new Host("smsc", "realm"), Digits.pack("4477"));
 
   private final Phones phones = new Phones();
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aRegistrationThatARestoreGaveBackIsDroppedToo(boolean byReset) {
+    phones.add(PHONE);
+    phones.call(new Maintenance.Suspect(0, List.of(FIRST)));
+    phones.call(
+        new Maintenance.Locate(
+            0, new ServingNode(FIRST, Digits.pack("4477")), List.of(imsi(PHONE))));
+    assertThat(phones.state().eps.rollbacks.concerns(imsi(PHONE))).isTrue();
+
+    goBack(byReset);
+
+    assertThat(phones.route(PHONE)).isInstanceOf(Answer.Absent.class);
+  }
 
   @ParameterizedTest
   @ValueSource(booleans = {true, false})

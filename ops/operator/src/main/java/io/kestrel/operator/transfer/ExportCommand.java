@@ -25,6 +25,7 @@ import io.kestrel.protocol.Subscriber;
 import java.io.IOException;
 import java.io.OutputStreamWriter;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
@@ -55,8 +56,11 @@ public final class ExportCommand extends ApiCommand {
       description = "Read this backup, or this folder of a continuous one, and not the cluster.")
   @Nullable Path backupFile;
 
-  @Option(names = "--key", paramLabel = "FILE", description = "The backup's private key.")
-  @Nullable Path keyFile;
+  @Option(
+      names = "--key",
+      paramLabel = "FILE",
+      description = "The backup's private key. Give both if a folder spans a change of keys.")
+  List<Path> keyFiles = new ArrayList<>();
 
   @Option(names = "--clear-keys", description = "Write the SIMs' keys unencrypted.")
   boolean clearKeys;
@@ -85,7 +89,7 @@ public final class ExportCommand extends ApiCommand {
     }
     Optional<TransportKey> transportKey = transport.key();
     if (backupFile == null
-        && keyFile == null
+        && keyFiles.isEmpty()
         && format == Format.CSV
         && !clearKeys
         && transportKey.isEmpty()) {
@@ -95,7 +99,7 @@ public final class ExportCommand extends ApiCommand {
       throw ApiException.invalid(
           "--local reads a site, and --backup a file: give --local to 'hss backup'");
     }
-    if (backupFile == null || keyFile == null) {
+    if (backupFile == null || keyFiles.isEmpty()) {
       throw ApiException.invalid(
           "keys never leave the cluster in the clear: run 'hss backup', and export that with --backup and --key");
     }
@@ -108,7 +112,7 @@ public final class ExportCommand extends ApiCommand {
       throw ApiException.invalid(
           "give the key's --transport-check: nobody could read a file under a mistyped key");
     }
-    BackupFile backup = BackupFile.of(backupFile, List.of(keyFile));
+    BackupFile backup = BackupFile.of(backupFile, keyFiles);
     write(
         backup.items(),
         backup.subscribers(),
@@ -151,10 +155,10 @@ public final class ExportCommand extends ApiCommand {
 
   /** No format of a SIM's file has a place for it. Each line is a row for a bulk merge. */
   private int exportImsData() throws IOException, InterruptedException {
-    if (backupFile == null || keyFile == null) {
+    if (backupFile == null || keyFiles.isEmpty()) {
       throw ApiException.invalid("--ims-data reads a backup: give --backup and --key");
     }
-    BackupFile backup = BackupFile.of(backupFile, List.of(keyFile));
+    BackupFile backup = BackupFile.of(backupFile, keyFiles);
     try (var target = PrivateFile.createNew(file)) {
       backup.read(
           "Export",

@@ -5,6 +5,7 @@ import io.kestrel.api.AdminClient;
 import io.kestrel.api.LocatedPhones;
 import io.kestrel.api.MmeList;
 import io.kestrel.api.OwedCancels;
+import io.kestrel.api.WaitingTexts;
 import io.kestrel.protocol.Host;
 import io.kestrel.protocol.ServingNode;
 import io.kestrel.protocol.Uncancelled;
@@ -47,16 +48,33 @@ final class MmeRestorer {
                 backup.facts().uncancelled().stream().map(Uncancelled::mme),
                 phones.keySet().stream().map(ServingNode::host))
             .flatMap(hosts -> hosts)
+            .filter(host -> !Uncancelled.awaitsReset(host))
             .distinct()
             .toList());
     renewCancels(backup.facts().uncancelled());
     renewCancels(ServiceLosses.of(backup, registrations));
+    awaitTexts(false);
     phones.entrySet().stream()
         .flatMap(at -> batches(at.getValue()).map(some -> LocatedPhones.of(at.getKey(), some)))
         .gather(
             Gatherers.mapConcurrent(
                 CALLS_AT_ONCE, some -> api.call("POST", LocatedPhones.PATH, some, JsonNode.class)))
         .forEach(_ -> {});
+    awaitTexts(true);
+  }
+
+  private void awaitTexts(boolean alert) {
+    backup
+        .facts()
+        .waiting()
+        .forEach((centre, imsis) ->
+            batches(imsis)
+                .forEach(some ->
+                    api.call(
+                        "POST",
+                        WaitingTexts.PATH,
+                        WaitingTexts.of(centre, alert, some),
+                        JsonNode.class)));
   }
 
   /** They go on serving their phones, so a bar or a deletion must still reach them. */

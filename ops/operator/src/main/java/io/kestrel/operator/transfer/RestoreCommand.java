@@ -198,13 +198,17 @@ public final class RestoreCommand extends ApiCommand {
   private void restoreSome(AdminClient api, String masterKeyId) throws IOException {
     if (isFolder()) {
       new Archive(file).admit(startOf(api).cluster());
-    } else if (!ledger().listsCluster(masterKeyId)) {
+    }
+    BackupFile backup = open();
+    String origin = backup.facts().cluster();
+    if (!isFolder()
+        && !ledger().listsCluster(masterKeyId)
+        && (origin.isEmpty() || !origin.equals(startOf(api).cluster()))) {
       refuse(
           "--only needs the cluster that was backed up, and "
               + ledger.fileFor(file)
               + " does not list this one's master key");
     }
-    BackupFile backup = open();
     if (!new Restorer(api, backup, 0, this::warn).write(lackedItems(api, backup))) {
       fail();
     }

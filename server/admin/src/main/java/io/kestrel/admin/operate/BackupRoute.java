@@ -5,11 +5,11 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import io.javalin.http.Context;
 import io.kestrel.admin.access.QueryParameters;
 import io.kestrel.admin.cluster.Cluster;
+import io.kestrel.admin.cluster.Permit;
 import io.kestrel.admin.cluster.Rounds;
 import io.kestrel.admin.cluster.SqnMark;
 import io.kestrel.api.AdminClient;
 import io.kestrel.api.ApiException;
-import io.kestrel.backup.BackupKeys;
 import io.kestrel.backup.BackupWriter;
 import io.kestrel.backup.Baselines;
 import io.kestrel.codec.Level;
@@ -17,7 +17,6 @@ import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.Host;
 import io.kestrel.protocol.Maintenance;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.security.PublicKey;
 import java.time.Instant;
 import java.util.Optional;
@@ -35,10 +34,10 @@ public final class BackupRoute {
   private static final int UNSTATED = -1;
 
   private final Cluster cluster;
-  private final Supplier<Optional<Path>> publicKey;
+  private final Supplier<Optional<PublicKey>> publicKey;
   private final Semaphore running = new Semaphore(1);
 
-  public BackupRoute(Cluster cluster, Supplier<Optional<Path>> publicKey) {
+  public BackupRoute(Cluster cluster, Supplier<Optional<PublicKey>> publicKey) {
     this.cluster = cluster;
     this.publicKey = publicKey;
   }
@@ -76,7 +75,10 @@ public final class BackupRoute {
       var scan =
           new BackupScan(
               source::askAll,
-              source::askInTurn,
+              page -> {
+                Permit.of(http).require();
+                return source.askInTurn(page);
+              },
               source.topology().partitions(),
               backup,
               mark::putOn);
@@ -90,6 +92,9 @@ public final class BackupRoute {
               .distinct()
               .toList());
       backup.writeSurcharge(new SurchargeRoutes(source).highest());
+      if (!local) {
+        backup.writeCluster(SqnMark.idOf(cluster));
+      }
       backup.finish();
     } catch (ApiException e) {
       if (!http.res().isCommitted()) {
@@ -142,15 +147,12 @@ public final class BackupRoute {
     return ageSeconds;
   }
 
-  static PublicKey readKey(Supplier<Optional<Path>> publicKey) {
-    try {
-      return BackupKeys.readPublic(
-          publicKey
-              .get()
-              .orElseThrow(() -> new IOException("set 'backupKey' in this agent's configuration")));
-    } catch (IOException e) {
-      throw new ApiException(
-          ApiException.CONFLICT, "the agent has no usable backup key: " + e.getMessage());
-    }
+  static PublicKey readKey(Supplier<Optional<PublicKey>> publicKey) {
+    return publicKey
+        .get()
+        .orElseThrow(() ->
+            new ApiException(
+                ApiException.CONFLICT,
+                "the agent has no usable backup key: set 'backupKey' in this agent's configuration"));
   }
 }

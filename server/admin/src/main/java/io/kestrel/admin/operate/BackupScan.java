@@ -14,6 +14,7 @@ import io.kestrel.protocol.Provision;
 import io.kestrel.protocol.Request;
 import io.kestrel.protocol.Selection;
 import io.kestrel.protocol.Subscriber;
+import io.kestrel.protocol.Uncancelled;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -93,6 +94,7 @@ final class BackupScan {
   /** Returns the MMEs that are owed the cancels which it has copied. */
   Set<Host> finish() throws IOException {
     copyCatalogue(IntStream.range(0, partitions));
+    owed.removeIf(Uncancelled::awaitsReset);
     return owed;
   }
 
@@ -118,6 +120,7 @@ final class BackupScan {
                 new FeedEvent.Location(
                     row.subscriber().imsi(), row.servingNode(), row.purged(), 0, 0));
     backup.writeRegistrations(Stream.concat(moves.stream(), ofRows).toList());
+    backup.writeWaiting(page.subscribers());
     if (!page.uncancelled().isEmpty()) {
       backup.writeUncancelled(page.uncancelled());
       page.uncancelled().forEach(debts -> owed.add(debts.mme()));

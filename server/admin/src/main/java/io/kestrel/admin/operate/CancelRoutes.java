@@ -11,6 +11,7 @@ import io.kestrel.api.Fields;
 import io.kestrel.api.LocatedPhones;
 import io.kestrel.api.MmeList;
 import io.kestrel.api.OwedCancels;
+import io.kestrel.api.WaitingTexts;
 import io.kestrel.codec.Level;
 import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.Host;
@@ -68,6 +69,15 @@ public final class CancelRoutes {
     cluster.require(Level.V7, "Restoring registrations");
     cluster.askAll(calls).forEach(answer -> Refusals.expect(answer, Answer.Done.class));
     http.json(MmeList.of(List.of(mme.host())));
+  }
+
+  /** No centre is kept for a subscriber that can get no text. */
+  public void awaitTexts(Context http) {
+    if (cluster.askAll(Bodies.parse(http, WaitingTexts.class).toRequests()).stream()
+        .anyMatch(Refusals::isTransient)) {
+      throw Refusals.explain(Refusal.BUSY.answer());
+    }
+    http.json(Map.of());
   }
 
   public void suspect(Context http) {

@@ -3,6 +3,7 @@ package io.kestrel.admin.operate;
 import io.javalin.http.Context;
 import io.kestrel.admin.cluster.Caller;
 import io.kestrel.admin.cluster.Cluster;
+import io.kestrel.admin.cluster.Permit;
 import io.kestrel.admin.cluster.Rounds;
 import io.kestrel.admin.cluster.SqnMark;
 import io.kestrel.api.BackupPiece;
@@ -18,7 +19,6 @@ import io.kestrel.protocol.FeedPosition;
 import io.kestrel.protocol.Hashes;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.security.PublicKey;
 import java.time.Instant;
 import java.util.List;
@@ -79,9 +79,9 @@ public final class FollowRoutes {
 
   private final Cluster cluster;
   private final FollowerReports reports;
-  private final Supplier<Optional<Path>> publicKey;
+  private final Supplier<Optional<PublicKey>> publicKey;
 
-  public FollowRoutes(Cluster cluster, Supplier<Optional<Path>> publicKey) {
+  public FollowRoutes(Cluster cluster, Supplier<Optional<PublicKey>> publicKey) {
     this.cluster = cluster;
     reports = new FollowerReports(cluster);
     this.publicKey = publicKey;
@@ -141,6 +141,7 @@ public final class FollowRoutes {
             round.whole() ? now.toEpochMilli() : from.wholeMillis,
             baselines,
             follower);
+    Permit.of(http).require();
     http.json(new BackupPiece(sealed.toByteArray(), Rounds.text(next), round.whole()));
   }
 

@@ -579,6 +579,17 @@ paths:
       responses:
         "200": {description: Done, content: {application/json: {schema: {type: object}}}}
         default: {$ref: "#/components/responses/Error"}
+  /v1/unlocated/centres:
+    post:
+      x-roles: [operator]
+      summary: For a restore, let an SMS centre wait for phones that have no MME or, with alert, have it try them again
+      requestBody:
+        required: true
+        description: centre (host and realm), address, alert and imsis
+        content: {application/json: {schema: {type: object}}}
+      responses:
+        "200": {description: Done, content: {application/json: {schema: {type: object}}}}
+        default: {$ref: "#/components/responses/Error"}
   /v1/unlocated/cancels:
     post:
       x-roles: [operator]

@@ -1,0 +1,44 @@
+package io.kestrel.api;
+
+import io.kestrel.protocol.Absence;
+import io.kestrel.protocol.Digits;
+import io.kestrel.protocol.PeerReport;
+import io.kestrel.protocol.Request;
+import io.kestrel.protocol.ServiceCentre;
+import io.kestrel.protocol.Uncancelled;
+import java.util.List;
+
+/**
+ * The subscribers that one SMS centre waited for in a lost cluster.
+ *
+ * @param alert false puts the centre on the lists of those that have no MME yet; true then has it
+ *     try again, since a phone may have come back after the backup's end
+ */
+public record WaitingTexts(MmeList.Mme centre, String address, boolean alert, List<String> imsis) {
+  public static final String PATH = "/v1/unlocated/centres";
+
+  public static WaitingTexts of(ServiceCentre centre, boolean alert, List<Long> imsis) {
+    OwedCancels named = OwedCancels.of(centre.host(), imsis);
+    return new WaitingTexts(named.mme(), Digits.unpack(centre.address()), alert, named.imsis());
+  }
+
+  public List<Request> toRequests() {
+    if (address == null || !address.matches("[0-9]{0,15}")) {
+      throw ApiException.invalid("address must be digits");
+    }
+    Uncancelled named = new OwedCancels(centre, imsis).checked();
+    var waiting = new ServiceCentre(named.mme(), Digits.pack(address));
+    return named.imsis().stream()
+        .<Request>map(imsi ->
+            alert
+                ? new PeerReport.ReportDelivery(
+                    imsi,
+                    Digits.NONE,
+                    waiting,
+                    PeerReport.DeliveryCause.DELIVERED,
+                    false,
+                    Absence.UNEXPLAINED)
+                : new Request.RouteSms(imsi, Digits.NONE, List.of(waiting), false).storing())
+        .toList();
+  }
+}
