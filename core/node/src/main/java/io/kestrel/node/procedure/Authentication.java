@@ -100,9 +100,13 @@ public final class Authentication {
 
   /** Whether a restore from a continuous backup could repeat the card's next SQNs. */
   boolean awaitsBackup(long imsi) {
+    return context.follower.awaits(imsi) || isUncovered(imsi);
+  }
+
+  /** Only this refuses a card. The wait for a follower without a name ends by itself. */
+  boolean isUncovered(long imsi) {
     SubscriberTable table = log.state().subscribers;
-    return context.follower.awaits(imsi)
-        || (table.coverage.hasFarCards() && table.coverage.isFar(table.find(imsi)));
+    return table.coverage.hasFarCards() && table.coverage.isFar(table.find(imsi));
   }
 
   /** Leaves an AIR to another site. The lane opens all the same, since a split may follow. */
@@ -127,7 +131,8 @@ public final class Authentication {
         if (waiting.remove(call)) {
           retry(call);
         }
-      } else if (context.nanosSince(call.arrivedNanos) <= BackupFollower.PATIENCE_NANOS) {
+      } else if (context.nanosSince(call.arrivedNanos) <= BackupFollower.PATIENCE_NANOS
+          || !isUncovered(call.request.imsi())) {
         farAhead.add(call);
       } else if (waiting.remove(call)) {
         refuse(call);

@@ -392,7 +392,10 @@ public final class Procedures {
           BackupFollower.PATIENCE_NANOS,
           covered,
           () ->
-              reply.accept(covered.getAsBoolean() ? vector : Refusal.VECTORS_UNAVAILABLE.answer()));
+              reply.accept(
+                  authentication.isUncovered(imsi)
+                      ? Refusal.VECTORS_UNAVAILABLE.answer()
+                      : vector));
     }
   }
 
