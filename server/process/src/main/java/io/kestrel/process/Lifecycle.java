@@ -1,5 +1,6 @@
 package io.kestrel.process;
 
+import java.util.concurrent.CompletableFuture;
 import io.kestrel.codec.Endpoint;
 import io.kestrel.config.ConfigException;
 import io.kestrel.config.Configuration;
@@ -72,11 +73,19 @@ final class Lifecycle {
     systemd.ready();
     LOG.info("{} has started", running.self().name());
     Signal signal;
+    boolean due = false;
+    CompletableFuture<Configuration> loading = null;
     while ((signal = signals.poll(POLL_MILLIS, TimeUnit.MILLISECONDS)) == null
         || signal == Signal.HUP) {
       systemd.aliveIfTurning();
-      if (watch.hasSettledOnChange() || signal != null) {
-        running = reload(service, running, watch);
+      due |= signal != null;
+      if (loading == null && (watch.hasSettledOnChange() || due)) {
+        due = false;
+        loading = load(role, watch);
+      }
+      if (loading != null && endsSoon(loading)) {
+        running = reload(service, running, loading);
+        loading = null;
       }
     }
     LOG.info("{} is stopping", running.self().name());
@@ -84,10 +93,29 @@ final class Lifecycle {
     LOG.info("{} has stopped", running.self().name());
   }
 
-  private Configuration reload(Service service, Configuration running, FileWatch watch) {
+  /** On a thread of its own, since a key command can take as long as the watchdog allows. */
+  private CompletableFuture<Configuration> load(Endpoint.Role role, FileWatch watch) {
+    return CompletableFuture.supplyAsync(
+        () -> {
+          watch.follow();
+          return Configuration.load(file, role);
+        },
+        Thread.ofPlatform().daemon().name("reload")::start);
+  }
+
+  private static boolean endsSoon(CompletableFuture<?> task) {
+    return task.handle((_, _) -> true)
+        .completeOnTimeout(false, POLL_MILLIS, TimeUnit.MILLISECONDS)
+        .join();
+  }
+
+  private static Configuration reload(
+      Service service, Configuration running, CompletableFuture<Configuration> loaded) {
     try {
-      watch.follow();
-      Configuration next = Configuration.load(file, running.self().role());
+      if (loaded.isCompletedExceptionally() && loaded.exceptionNow() instanceof RuntimeException e) {
+        throw e;
+      }
+      Configuration next = loaded.join();
       next.checkReloadOf(running);
       service.reload(next);
       LOG.info("Reloaded the configuration");

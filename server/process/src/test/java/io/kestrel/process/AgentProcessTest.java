@@ -1,5 +1,6 @@
 package io.kestrel.process;
 
+import java.time.Duration;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.config.setup.Deployment;
@@ -112,6 +113,20 @@ class AgentProcessTest {
     relay.close();
     for (ServerSocket node : silentNodes) {
       node.close();
+    }
+  }
+
+  @Test
+  void aReloadThatHangsHoldsNoStopUp() throws Exception {
+    Path pipe = host.resolve("pipe.token");
+    assertThat(new ProcessBuilder("mkfifo", "-m600", pipe.toString()).start().waitFor()).isZero();
+    Files.writeString(file, Files.readString(file).replace("admin.token", "pipe.token"));
+
+    // This opens once the reload reads the pipe, which then waits as for a key command.
+    try (var _ = Files.newOutputStream(pipe)) {
+      agent.toHandle().destroy();
+      assertThat(agent.waitFor(Duration.ofSeconds(30))).isTrue();
+      assertThat(agent.exitValue()).isZero();
     }
   }
 
