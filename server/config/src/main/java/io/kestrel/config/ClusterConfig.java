@@ -381,6 +381,21 @@ public record ClusterConfig(
       }
     }
     earlier.members().stream().filter(Member::isNode).forEach(node -> checkKeeps(node, earlier));
+    for (Member agent : members()) {
+      earlier.members().forEach(former -> checkApart(agent, former));
+    }
+  }
+
+  /** Both run until the peers have moved, and links know an agent only by its site and id. */
+  private static void checkApart(Member agent, Member former) {
+    if (!agent.isNode()
+        && former.isNode()
+        && former.hasAgent()
+        && agent.site() == former.site()
+        && agent.id() == former.id()) {
+      throw new ConfigException(
+          agent.name() + " has the id of the agent inside " + former.name() + "; give it one that no node of its site has");
+    }
   }
 
   /** A node that is dropped while it has partitions can form a majority of its own. */

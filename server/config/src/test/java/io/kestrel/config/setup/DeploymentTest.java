@@ -45,6 +45,20 @@ class DeploymentTest {
   }
 
   @Test
+  void aFirstSeparateAgentTakesNoIdOfAnAgentInsideANode() throws Exception {
+    deployment = new Deployment(dir.resolve("fresh"));
+    String example = Files.readString(EXAMPLE).replaceFirst(" +agent: .*\n", "");
+    Files.writeString(clusterFile, example);
+    update();
+    String agents = "    agents: [{id: %d, host: 192.0.2.19, threads: 1, diameter: '192.0.2.19:3868', admin: '127.0.0.1:8080'}]\n    nodes:";
+
+    Files.writeString(clusterFile, example.replaceFirst("    nodes:", agents.formatted(1)));
+    assertThatThrownBy(this::update).hasMessageContaining("the agent inside a-node1");
+    Files.writeString(clusterFile, example.replaceFirst("    nodes:", agents.formatted(7)));
+    assertThat(update()).hasSize(1);
+  }
+
+  @Test
   void anOutdatedFileDropsNoNodeAndLetsNoReplacedHostBackIn() throws Exception {
     String first = Files.readString(clusterFile);
     var editor = new ClusterEditor(clusterFile);
