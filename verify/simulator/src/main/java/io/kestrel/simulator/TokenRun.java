@@ -19,7 +19,7 @@ import java.util.function.Consumer;
 /**
  * Operators who race to create and revoke tokens, and callers who show them at any site. A token
  * that was created is never called invalid before its revocation begins. From a lease after that
- * has ended, an agent takes it only if it reaches no owner.
+ * has ended, no agent takes it.
  */
 final class TokenRun {
   private static final long NEVER = Long.MAX_VALUE;

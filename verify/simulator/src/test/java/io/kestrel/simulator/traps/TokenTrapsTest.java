@@ -1,5 +1,7 @@
 package io.kestrel.simulator.traps;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
+import io.kestrel.simulator.world.Disk;
 import static io.kestrel.simulator.traps.Story.A;
 import static io.kestrel.simulator.traps.Story.B;
 import static io.kestrel.simulator.traps.Story.C;
@@ -28,6 +30,35 @@ class TokenTrapsTest {
   }
 
   private final IdentityHashMap<NodeClient, TokenWatch> watches = new IdentityHashMap<>();
+
+  @Test
+  @ExpectedToFail(
+      value = "The revocation is a change like any other: journal/bugs/waiver-revives-a-token.md",
+      withExceptions = AssertionError.class)
+  @FailsOnlyWith("\\[the revoked token]")
+  void aWaiverThatLosesARevocationRevivesNoToken() {
+    Story.tell(s -> {
+      AccessToken token = create(s, A, "crm");
+      s.run(500);
+      s.node(B).kill();
+      s.run(1500);
+      revoke(s, A, token);
+      s.node(C).kill();
+      s.node(A).expectWaiver();
+      s.node(A).losePower();
+      s.restore(A, List.of(Disk.Copy.EMPTY));
+      s.node(B).start();
+      s.run(2000);
+      s.operator.waive(A, C, shard -> shard.site() != C);
+
+      for (int i = 0; i < 100; i++) {
+        assertThat(show(s, B, token)).as("the revoked token").isNotEqualTo(Verdict.TAKEN);
+        s.run(50);
+      }
+      assertThat(show(s, A, token)).isEqualTo(Verdict.REFUSED);
+      assertThat(show(s, A, create(s, B, "next"))).isEqualTo(Verdict.TAKEN);
+    });
+  }
 
   @Test
   void aSiteThatIsCutOffTakesNoTokenUntilItIsBack() {
