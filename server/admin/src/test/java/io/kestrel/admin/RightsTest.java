@@ -116,6 +116,16 @@ class RightsTest {
 
   /** An unknown parameter stops each call that is allowed just behind the check, with 400. */
   @Test
+  void aWriteOfShDataIsAuditedWithItsValues() throws Exception {
+    String document =
+        "{'serviceIndication':'mmtel','sequenceNumber':0,'serviceData':'<ServiceData>onward</ServiceData>'}";
+    String body = "{'msisdn':'4477','ims':{'stnSr':'4499','repositoryData':[" + document + "]}}";
+    assertThat(status(PlayedAgent.TOKEN, "PATCH", AdminClient.subscriberPath(OWN), body))
+        .isEqualTo(200);
+    assertThat(Files.readString(agent.auditLog)).contains("mmtel", "onward", "4499");
+  }
+
+  @Test
   void everyRouteIsOpenToItsRolesAlone() throws Exception {
     Map<String, String> allowed = new HashMap<>();
     for (String line : TABLE.lines().toList()) {

@@ -394,7 +394,10 @@ public record ClusterConfig(
         && agent.site() == former.site()
         && agent.id() == former.id()) {
       throw new ConfigException(
-          agent.name() + " has the id of the agent inside " + former.name() + "; give it one that no node of its site has");
+          agent.name()
+              + " has the id of the agent inside "
+              + former.name()
+              + "; give it one that no node of its site has");
     }
   }
 

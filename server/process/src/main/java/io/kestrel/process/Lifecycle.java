@@ -1,6 +1,5 @@
 package io.kestrel.process;
 
-import java.util.concurrent.CompletableFuture;
 import io.kestrel.codec.Endpoint;
 import io.kestrel.config.ConfigException;
 import io.kestrel.config.Configuration;
@@ -12,6 +11,7 @@ import java.lang.invoke.MethodHandles;
 import java.lang.invoke.MethodType;
 import java.nio.file.Path;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
@@ -112,7 +112,8 @@ final class Lifecycle {
   private static Configuration reload(
       Service service, Configuration running, CompletableFuture<Configuration> loaded) {
     try {
-      if (loaded.isCompletedExceptionally() && loaded.exceptionNow() instanceof RuntimeException e) {
+      if (loaded.isCompletedExceptionally()
+          && loaded.exceptionNow() instanceof RuntimeException e) {
         throw e;
       }
       Configuration next = loaded.join();

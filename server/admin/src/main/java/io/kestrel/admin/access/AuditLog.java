@@ -6,10 +6,12 @@ import io.javalin.http.Context;
 import io.javalin.http.HttpStatus;
 import io.kestrel.api.ApiException;
 import io.kestrel.api.Json;
+import io.kestrel.protocol.Digits;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.Arrays;
 import java.util.HexFormat;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
@@ -108,6 +110,10 @@ public final class AuditLog implements AutoCloseable {
   /** Adds a value, which must hold no key, to the request's entry. */
   public static void note(Context http, Object detail) {
     http.attribute(DETAIL, detail);
+  }
+
+  public static void noteFound(Context http, long imsi) {
+    note(http, Map.of("imsi", Digits.unpack(imsi)));
   }
 
   /** As {@link #note}, for the values that the request is about to write. */

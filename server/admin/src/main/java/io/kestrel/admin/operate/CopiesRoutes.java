@@ -1,6 +1,7 @@
 package io.kestrel.admin.operate;
 
 import io.javalin.http.Context;
+import io.kestrel.admin.access.AuditLog;
 import io.kestrel.admin.access.Holder;
 import io.kestrel.admin.cluster.Cluster;
 import io.kestrel.admin.cluster.Refusals;
@@ -49,6 +50,7 @@ public final class CopiesRoutes {
             .anyMatch(copy ->
                 copy instanceof Answer.Found found
                     && found.state().subscriber().msisdn() == msisdn)) {
+          AuditLog.noteFound(http, claim.imsi());
           http.json(describe(claim.imsi(), copies));
           return;
         }

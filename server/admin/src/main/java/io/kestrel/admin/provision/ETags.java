@@ -25,7 +25,7 @@ final class ETags {
   static String of(Subscriber record, int version) {
     try {
       Mac mac = Mac.getInstance(ALGORITHM);
-      mac.init(new SecretKeySpec(Encoder.bytesOf(record.withSeq(0)), ALGORITHM));
+      mac.init(new SecretKeySpec(Encoder.bytesOf(record.withSeq(0).withImsData(null)), ALGORITHM));
       byte[] hash = mac.doFinal(new Encoder().putInt(version).toBytes());
       return HexFormat.of().formatHex(hash, 0, Long.BYTES);
     } catch (GeneralSecurityException e) {

@@ -50,7 +50,8 @@ class DeploymentTest {
     String example = Files.readString(EXAMPLE).replaceFirst(" +agent: .*\n", "");
     Files.writeString(clusterFile, example);
     update();
-    String agents = "    agents: [{id: %d, host: 192.0.2.19, threads: 1, diameter: '192.0.2.19:3868', admin: '127.0.0.1:8080'}]\n    nodes:";
+    String agents =
+        "    agents: [{id: %d, host: 192.0.2.19, threads: 1, diameter: '192.0.2.19:3868', admin: '127.0.0.1:8080'}]\n    nodes:";
 
     Files.writeString(clusterFile, example.replaceFirst("    nodes:", agents.formatted(1)));
     assertThatThrownBy(this::update).hasMessageContaining("the agent inside a-node1");

@@ -1,7 +1,5 @@
 package io.kestrel.simulator.traps;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
-import io.kestrel.simulator.world.Disk;
 import static io.kestrel.simulator.traps.Story.A;
 import static io.kestrel.simulator.traps.Story.B;
 import static io.kestrel.simulator.traps.Story.C;
@@ -14,12 +12,14 @@ import io.kestrel.protocol.AccessToken;
 import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.Maintenance;
 import io.kestrel.protocol.TokenList;
+import io.kestrel.simulator.world.Disk;
 import java.util.ArrayList;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Which tokens a site takes beside a split, a takeover and a late call. */
 class TokenTrapsTest {
