@@ -18,4 +18,4 @@ On saturated cores, the tester's script got old keys after 3 of 4 pauses before 
 **Cost.** A site that really is alone, or whose partition has no owner, refuses AIRs for 3 s after such a pause, where it held them for 0.64 s. At a lone site, those of the last 2 s now [wait and succeed](pause-of-a-second-at-a-lone-site.md). A caller that closes before it is accepted is no longer logged.
 
 **Tests.** `SimSwapTrapsTest.afterALongPauseItWaitsForNewLinks` and `LinksTest.dialsThatWereGivenUpDuringAPauseGetNoHandshake` failed without the fix. `aLoneSiteAuthenticatesThreeSecondsAfterALongPause` bounds the cost.
-`aLoneSiteAuthenticatesJustAfterALongPause` is expected to fail. [A later fix](old-keys-on-slow-links.md) covers links that take over 3 s.
+[Another](lone-site-refuses-after-a-short-pause.md) lowered the cost. [A later fix](old-keys-on-slow-links.md) covers links that take over 3 s.

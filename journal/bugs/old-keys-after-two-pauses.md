@@ -12,4 +12,4 @@
 
 **Cost.** A lone node that keeps stalling for over 0.2 s, with no 0.64 s between the stalls, refuses AIRs. It cannot tell that from a node that has yet to hear the others.
 
-**Test.** `SimSwapTrapsTest.aSecondPauseDoesNotUseUpItsTimeToAsk` failed before. `aLoneSiteThatStallsTwiceAuthenticates` bounds the cost, and `aLoneSiteThatKeepsStallingAuthenticates` is expected to fail.
+**Test.** `SimSwapTrapsTest.aSecondPauseDoesNotUseUpItsTimeToAsk` failed before. `aLoneSiteThatStallsTwiceAuthenticates` bounds the cost, which [a later fix](lone-site-refuses-after-a-short-pause.md) lowered.

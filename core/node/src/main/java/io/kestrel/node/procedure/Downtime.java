@@ -1,5 +1,7 @@
 package io.kestrel.node.procedure;
 
+import io.kestrel.codec.Level;
+import io.kestrel.node.Tuning;
 import io.kestrel.node.context.Context;
 import io.kestrel.store.Store;
 import io.kestrel.store.Witness;
@@ -16,17 +18,19 @@ public final class Downtime {
   private final Store store;
   private final int note;
   private final long harmlessNanos;
+  private final long awaitedNanos;
 
   /** In listening time. */
   private long linkedNanos;
 
   private boolean awaitsNews;
 
-  public Downtime(Context context, Store store, int partition, long suspendNanos) {
+  public Downtime(Context context, Store store, int partition, Tuning tuning) {
     this.context = context;
     this.store = store;
     note = Witness.LANE_NOTES_END + partition;
-    harmlessNanos = Math.max(context.timings.callNanos(), suspendNanos / 2);
+    harmlessNanos = Math.max(context.timings.callNanos(), tuning.suspendNanos() / 2);
+    awaitedNanos = Math.min(tuning.suspendNanos(), tuning.patience().urgentNanos()) / 2;
   }
 
   /** The replica runs again, after a start or a pause that may have closed its links. */
@@ -42,6 +46,14 @@ public final class Downtime {
     if (!awaitsNews) {
       store.setNote(note, context.nowNanos());
     }
+  }
+
+  /**
+   * Whether changes of keys still wait for a replica that was current so long ago, since it can be
+   * neither suspended nor given up. Below level 8, a node of release 0.8.0 may acknowledge them.
+   */
+  boolean isStillAwaited(long stalenessNanos) {
+    return context.level().atLeast(Level.V8) && stalenessNanos < awaitedNanos;
   }
 
   boolean awaitsNews() {

@@ -119,8 +119,9 @@ public final class KeyWatch {
     return betterSiteServes || mayYetGetLinks() ? Verdict.GO_ELSEWHERE : Verdict.CHECK;
   }
 
+  /** Whether a pause since then has taken the time in which this copy had to ask. */
   boolean resumedAfter(long nanos) {
-    return runningSinceNanos - nanos > 0;
+    return runningSinceNanos - nanos > 0 && mayLackAcknowledgedKeys();
   }
 
   /** Asks about one subscriber, or returns null if no site in reach has later keys. */
@@ -137,7 +138,12 @@ public final class KeyWatch {
   }
 
   private boolean mayYetGetLinks() {
-    return context.listenedNanos() < relinkedNanos || downtime.awaitsNews();
+    return (context.listenedNanos() < relinkedNanos && mayLackAcknowledgedKeys())
+        || downtime.awaitsNews();
+  }
+
+  private boolean mayLackAcknowledgedKeys() {
+    return log.isSuspended() || !downtime.isStillAwaited(log.stalenessNanos());
   }
 
   private boolean wasPaused() {

@@ -104,6 +104,10 @@ public final class PartitionLog {
         || ((replica.suspendedSites() | replica.waivedSites()) != 0 && everywhereIndex() >= index);
   }
 
+  boolean isSuspended() {
+    return (replica.suspendedSites() & 1 << context.site()) != 0;
+  }
+
   boolean isAtAllThreeSites(long index) {
     return replica.highestUnanimousIndex() >= index;
   }

@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.check.Outcome;
 import io.kestrel.check.Sims;
+import io.kestrel.node.Tuning;
 import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.Refusal;
 import io.kestrel.simulator.traffic.Reply;
@@ -23,6 +24,9 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Once new keys are acknowledged, a site that can reach the others never uses the old ones. */
 class SimSwapTrapsTest {
+  /** A silent site is suspended within a lease, so a change is acknowledged without it. */
+  private static final Tuning HASTY = Tuning.DEFAULT.suspendingAfter(300 * MS);
+
   @Test
   void aSiteThatResumesAsksFirst() {
     swap(
@@ -148,16 +152,19 @@ class SimSwapTrapsTest {
   }
 
   private static void resumeWithNoLinksFor(int linkMillis) {
-    tell(s -> {
-      new Card(s, 1).put(0).attach(C);
-      s.run(500);
-      s.node(C).pause();
-      s.network.isolate(C);
-      s.run(2000);
-      Card card = new Card(s, 2).putUnconfirmed(0);
-      s.node(C).resume();
-      assertNoOldKeysThoughLinksTake(linkMillis, s, card);
-    });
+    tell(
+        1,
+        HASTY,
+        s -> {
+          new Card(s, 1).put(0).attach(C);
+          s.run(500);
+          s.node(C).pause();
+          s.network.isolate(C);
+          s.run(2000);
+          Card card = new Card(s, 2).put(0);
+          s.node(C).resume();
+          assertNoOldKeysThoughLinksTake(linkMillis, s, card);
+        });
   }
 
   private static void assertNoOldKeysThoughLinksTake(int linkMillis, Story s, Card card) {
@@ -172,10 +179,6 @@ class SimSwapTrapsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/old-keys-after-a-long-pause.md",
-      withExceptions = AssertionError.class)
-  @FailsOnlyWith("\\[the AIR].*but was: REFUSED")
   void aLoneSiteAuthenticatesJustAfterALongPause() {
     authenticateAfterALongPause(100);
   }
@@ -202,10 +205,6 @@ class SimSwapTrapsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/old-keys-after-two-pauses.md",
-      withExceptions = AssertionError.class)
-  @FailsOnlyWith("\\[the AIR].*but was: REFUSED")
   void aLoneSiteThatKeepsStallingAuthenticates() {
     tell(s -> assertThat(fetchAloneAmidStalls(s, 5)).as("the AIR").isEqualTo(Outcome.SUCCESS));
   }
@@ -575,17 +574,20 @@ class SimSwapTrapsTest {
   }
 
   private static void swap(Consumer<Story> before, Consumer<Story> after) {
-    tell(s -> {
-      Card old = new Card(s, 1).put(0);
-      old.attach(A);
-      old.attach(C);
-      s.run(500);
-      before.accept(s);
-      s.runUpTo(1000);
-      Card card = new Card(s, 2).putUnconfirmed(0);
-      after.accept(s);
-      assertThat(card.fetch(C, 1)).isNotEmpty().doesNotContain(Sims.FORGED);
-      card.delete();
-    });
+    tell(
+        1,
+        HASTY,
+        s -> {
+          Card old = new Card(s, 1).put(0);
+          old.attach(A);
+          old.attach(C);
+          s.run(500);
+          before.accept(s);
+          s.runUpTo(1000);
+          Card card = new Card(s, 2).put(0);
+          after.accept(s);
+          assertThat(card.fetch(C, 1)).isNotEmpty().doesNotContain(Sims.FORGED);
+          card.delete();
+        });
   }
 }
