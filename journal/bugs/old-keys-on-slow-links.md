@@ -20,6 +20,7 @@
 3. A suspended site does miss acknowledged changes. The witness has the time at which each replica last ran (`Downtime`). After half the time of a suspension, or with no such time, the replica waits up to 6 s for news. It shows as recovering while it does so alone.
 
 **What we rejected.** Waiting 6 s after every start would stop a lone site's AIRs at each restart. Taking a handshake under way as proof of a link comes too late: on the slowest link, the first byte arrives after 2.5 s.
+The wait after a start at first ended only a lease after a link had come. Seed 1755 cut the site off in that time, and it refused AIRs in vain. The link itself now ends it.
 Our first try made every simulated restart wait, since the simulator gave each process a clock of its own. It now gives one to each boot, as Linux does.
 
 **Cost.**

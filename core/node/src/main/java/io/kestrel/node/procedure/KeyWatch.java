@@ -37,6 +37,9 @@ public final class KeyWatch {
    */
   private long relinkedNanos;
 
+  /** What was queued during a pause arrives after it. After a start, every link is new. */
+  private boolean mayHearOldLinks;
+
   private boolean inTouch;
   private boolean betterSiteServes;
   private long shownIndex;
@@ -71,12 +74,14 @@ public final class KeyWatch {
     }
     if (!ticked || context.nanosSince(tickNanos) > context.timings.callNanos()) {
       downtime.onReturn();
+      mayHearOldLinks = ticked;
     }
     if (!inTouch) {
       inTouchSinceNanos = context.nowNanos();
     }
     downtime.tick(
-        log.stalenessNanos() <= context.nanosSince(runningSinceNanos)
+        (nowInTouch && !mayHearOldLinks)
+            || log.stalenessNanos() <= context.nanosSince(runningSinceNanos)
             || Math.min(
                     context.nanosSince(inTouchSinceNanos), context.nanosSince(runningSinceNanos))
                 >= leaseNanos);

@@ -91,6 +91,23 @@ class SimSwapTrapsTest {
         });
   }
 
+  @Test
+  void aLinkEndsThatWaitEvenIfItIsCutBeforeAnOwnerHasAnswered() {
+    tell(
+        1,
+        SickSiteTest.IMPATIENT,
+        s -> {
+          s.node(C).kill();
+          s.run(7000);
+          s.node(B).kill();
+          s.node(C).start();
+          s.run(600);
+          s.network.isolate(C);
+          s.run(1000);
+          s.seqFrom(C);
+        });
+  }
+
   /** The step in the delay is a silence, which C cannot tell from a cut. */
   @ParameterizedTest
   @ValueSource(ints = {500, 575, 700, 1500})
