@@ -291,7 +291,6 @@ class Story:
         ):
             self.update(A, 1, LEDGER, result or d.SUCCESS)
         self.update(A, 1, LEDGER, d.BUSY)
-        self.call(CENTRE, 1, d.SRR, d.srr(sim.msisdn_of(MOVER)), d.SHED)
         second = "   1 s  AIR   1,000/s p99 1 ms  ULR     500/s p99 1 ms  SRR  0/s p99 1 ms  on time 1%  failed 1,000"
         self.note("flood", int(self.flaw == "flood found a violation"), second)
         self.note("fault", asdict(Fault("overload", start, self.time, start, stopped="c", overloaded=True)))

@@ -11,7 +11,6 @@ from .verdicts import Verdicts
 
 RESUME_SECONDS = 1.0
 # Service is normal this long after an overload.
-SETTLE_SECONDS = 2.0
 REBOOT_IN_SPLIT = "reboot_in_split"
 TRANSIENT = {0, d.UNKNOWN_FATE, d.BUSY}
 EXPECTED = {
@@ -31,9 +30,8 @@ def check(history: History, verdicts: Verdicts) -> None:
             if call.command == d.SRR and call.result == d.SUCCESS:
                 right &= call.serving is not None and call.imsi.endswith(call.msisdn[3:])
         verdicts.hold("right_answer", right, call.wrong, call)
-        if (call.command, call.result) == (d.SRR, d.SHED):
-            floods = (f for f in history.faults if f.overloaded and f.start < call.answered)
-            verdicts.hold("shed", any(call.sent < flood.until + SETTLE_SECONDS for flood in floods), call)
+        if call.command == d.SRR:
+            verdicts.hold("shed", call.result != d.SHED, call)
     for stray in history.misaimed:
         verdicts.hold("right_answer", False, stray)
     results = Counter(abs(call.result) or "none" for call in history.calls)

@@ -34,7 +34,7 @@ PROMISES = {
     "harmless": "a cut link, a lossy one, a drain, a resize or a rolling restart fails no request",
     "spared": "with one site out, no AIR or SRR fails at the others, and after a second nothing else",
     "overload": "an overload is shed by refusals, and first of its heaviest senders",
-    "shed": "an SRR gets 5012 only in a flood",
+    "shed": "no SRR gets 5012",
     "connections": "a site that is left running closes no connection",
     "running": "no process ends by itself",
     "commands": "a right command works, and a mistaken one is refused and says so",

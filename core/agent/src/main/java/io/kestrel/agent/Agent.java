@@ -128,16 +128,14 @@ public final class Agent implements Core {
             () -> switchboard.lastRelays);
     otherAgents = new OtherAgents(self, client, peers, relay);
     peerRequests = new OwnRequests(relay, requests, client::nowNanos);
-    var hssRoutes =
-        new HssRoutes(
-            peers, transactions, admission, table, relay, migration, () -> switchboard.lastRelays);
+    var hssRoutes = new HssRoutes(peers, transactions, admission, table, relay, migration);
     router =
         new Router(
             peers,
             transactions,
             hssRoutes,
             new Forwarder(peers, admission, table, relay, rejections),
-            new OtherHss(peers, client, relay, hssRoutes, () -> switchboard.realms));
+            new OtherHss(peers, client, relay, hssRoutes));
   }
 
   /**
@@ -145,6 +143,7 @@ public final class Agent implements Core {
    */
   public void join(Switchboard switchboard, PeerDialler dialler) {
     this.switchboard = switchboard;
+    peers.share(switchboard.evidence);
     admission.share(switchboard.repeats);
     redialler = new Redialler(peers, dialler, host -> switchboard.dials(this, host));
   }
@@ -169,6 +168,11 @@ public final class Agent implements Core {
     peers.reconfigure(settings);
     table.reconfigure(settings);
     admission.reconfigure(settings.limits());
+  }
+
+  /** These entries of the allow list admit peers only while the level is known to be 6. */
+  public void doubt(List<String> entries) {
+    peers.doubt(entries);
   }
 
   /** Says goodbye to every peer, and finishes what is under way. It takes a few seconds at most. */

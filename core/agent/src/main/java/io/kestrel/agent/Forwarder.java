@@ -72,8 +72,9 @@ final class Forwarder {
     RouteTable.Entry route = table.find(request, heading);
     boolean namesUs = settings.isOurHost(heading.destinationHost());
     boolean namesOther = !namesUs && !heading.destinationHost().isEmpty();
-    if (Application.find(request.applicationId()) != null
-        && isOursToServe(request, route, namesUs, namesOther)) {
+    Application served = Application.find(request.applicationId());
+    if (served != null
+        && isOursToServe(request, route, namesUs || staysAtHome(link, served, route), namesOther)) {
       return false;
     }
     refuseLoop(heading.routeRecords(), settings);
@@ -116,9 +117,17 @@ final class Forwarder {
     return true;
   }
 
+  /** A default route takes no realm of ours from a peer that we serve. */
+  private boolean staysAtHome(PeerLink link, Application served, RouteTable.@Nullable Entry route) {
+    return route != null
+        && route.route().isDefault()
+        && peers.settings().servesRealm(heading.destinationRealm())
+        && link.has(peers.applications().of(served).role());
+  }
+
   /** Of an application that we serve, only what a route takes or an HSS sends to a host goes on. */
   private static boolean isOursToServe(
-      Message request, RouteTable.@Nullable Entry route, boolean namesUs, boolean namesOther) {
-    return request.command().isFromHss() ? !namesOther : route == null || namesUs;
+      Message request, RouteTable.@Nullable Entry route, boolean isForUs, boolean namesOther) {
+    return request.command().isFromHss() ? !namesOther : route == null || isForUs;
   }
 }

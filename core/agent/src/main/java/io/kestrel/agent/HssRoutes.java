@@ -17,7 +17,6 @@ import io.kestrel.diameter.Message;
 import io.kestrel.protocol.Digits;
 import io.kestrel.protocol.Hashes;
 import java.util.List;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Sends S6a and S6c requests on to another HSS, and that one's on to our peers. */
@@ -28,7 +27,6 @@ final class HssRoutes {
   private final RouteTable table;
   private final Relay relay;
   private final RelayListener listener;
-  private final Supplier<LastRelays> lastRelays;
 
   HssRoutes(
       Peers peers,
@@ -36,15 +34,13 @@ final class HssRoutes {
       Admission admission,
       RouteTable table,
       Relay relay,
-      RelayListener listener,
-      Supplier<LastRelays> lastRelays) {
+      RelayListener listener) {
     this.peers = peers;
     this.transactions = transactions;
     this.admission = admission;
     this.table = table;
     this.relay = relay;
     this.listener = listener;
-    this.lastRelays = lastRelays;
   }
 
   /** Sends the request in hand along one of the routes, when that has room for it. */
@@ -61,9 +57,7 @@ final class HssRoutes {
       case SERVE -> {
         RouteTable.Entry entry = table.toHss().get(route);
         Relayed relayed = prepare(link, request);
-        if (link.isRelay()) {
-          lastRelays.get().onHeard(origin.hostKey(), link.peerHost().key());
-        }
+        relay.onHeard(link, origin);
         relayed.watcher = listener.onRouted(link, origin, entry.route());
         relayed.gate = admission.routeGate(gate);
         relayed.gate.enter();

@@ -50,7 +50,8 @@ final class OtherAgents implements AgentLinks.Listener {
     OUTCOME,
     /** From level 8, as are those below. */
     CLOCK,
-    TIMED_REQUEST
+    TIMED_REQUEST,
+    EVIDENCE
   }
 
   private static final Parcel[] PARCELS = Parcel.values();
@@ -81,6 +82,7 @@ final class OtherAgents implements AgentLinks.Listener {
   private final Relay relay;
   private final Directory directory;
   private final AgentLinks links;
+  private final Gossip gossip;
   private long lastId;
   private long sweptNanos;
 
@@ -90,6 +92,7 @@ final class OtherAgents implements AgentLinks.Listener {
     this.client = client;
     directory = new Directory(self, this::tellTime);
     links = new AgentLinks(self, this);
+    gossip = new Gossip(self, peers, links);
     client.linkAgents(links);
   }
 
@@ -110,6 +113,7 @@ final class OtherAgents implements AgentLinks.Listener {
       if (worthTrying && !relayed.failedHops.contains(attempt) && way.takesNewWork()) {
         var request =
             new Away(++lastId, relayed, way, attempt, peers.nowNanos(), deadlineOf(relayed, agent));
+        gossip.tellNews();
         way.send(parcelOf(request, kind).toBytes(), true);
         away.put(request.id, request);
         relayed.inTransit = true;
@@ -135,6 +139,7 @@ final class OtherAgents implements AgentLinks.Listener {
     long nowNanos = peers.nowNanos();
     directory.publish(new Listing(open, peers.ways().codes(), dismisses), nowNanos);
     directory.onWays(links.best());
+    gossip.poll();
     endStranded();
     if (Math.abs(nowNanos - sweptNanos) >= SWEEP_NANOS) {
       sweptNanos = nowNanos;
@@ -148,6 +153,7 @@ final class OtherAgents implements AgentLinks.Listener {
     Parcel type = parcel.getEnum(PARCELS);
     switch (type) {
       case CLOCK -> clocks.onReading(way.agent(), parcel, peers.nowNanos());
+      case EVIDENCE -> gossip.onParcel(parcel);
       case LISTING -> directory.onListing(way.agent(), parcel);
       case REQUEST, TIMED_REQUEST -> {
         if (returned) {

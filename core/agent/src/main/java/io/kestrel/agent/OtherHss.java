@@ -13,6 +13,7 @@ import io.kestrel.agent.settings.Role;
 import io.kestrel.agent.settings.Route;
 import io.kestrel.agent.watch.AgentMetrics;
 import io.kestrel.client.NodeClient;
+import io.kestrel.codec.Level;
 import io.kestrel.diameter.Avp;
 import io.kestrel.diameter.AvpReader;
 import io.kestrel.diameter.Command;
@@ -24,7 +25,6 @@ import io.kestrel.protocol.Digits;
 import io.kestrel.protocol.Provision;
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Lets another HSS speak to our peers, but only of the IMSIs or realm that are routed to it. */
@@ -33,16 +33,11 @@ final class OtherHss {
   private final NodeClient client;
   private final Relay relay;
   private final HssRoutes hssRoutes;
-  private final Supplier<RealmRights> realms;
+  private final RealmRights realms;
 
-  OtherHss(
-      Peers peers,
-      NodeClient client,
-      Relay relay,
-      HssRoutes hssRoutes,
-      Supplier<RealmRights> realms) {
+  OtherHss(Peers peers, NodeClient client, Relay relay, HssRoutes hssRoutes) {
     this.hssRoutes = hssRoutes;
-    this.realms = realms;
+    realms = new RealmRights(peers::evidence, () -> client.level().atLeast(Level.V8));
     this.peers = peers;
     this.client = client;
     this.relay = relay;
@@ -50,10 +45,15 @@ final class OtherHss {
 
   /** Hears of the request in hand as it takes a route. A partner's MME cannot claim IMSIs so. */
   void onRouted(PeerLink link, Origin origin, Route route) {
-    if (!route.isByImsi()
-        && link.handler().registersSender()
-        && HomeNetworks.haveHost(link.fields().hostNetwork(), origin.rule(), peers.settings())) {
-      realms.get().onUlr(link.fields().imsi(), route.forRealm(link.fields().destinationRealm()));
+    RequestFields fields = link.fields();
+    if (route.isByImsi()
+        || !HomeNetworks.haveHost(fields.hostNetwork(), origin.rule(), peers.settings())) {
+      return;
+    }
+    if (link.handler().registersSender()) {
+      realms.onUlr(fields.imsi(), route.forRealm(fields.destinationRealm()));
+    } else if (fields.msisdn() != Digits.NONE) {
+      realms.onAsked(fields.msisdn(), route.forRealm(fields.destinationRealm()));
     }
   }
 
@@ -149,13 +149,18 @@ final class OtherHss {
     AgentSettings settings = peers.settings();
     if (request.command() == Command.RESET) {
       for (AvpReader prefixes = request.avps(); prefixes.find(Avp.USER_ID); ) {
-        if (!realms.get().hasImsi(route, DigitAvps.text(prefixes), settings)) {
+        if (!realms.hasImsi(route, DigitAvps.text(prefixes), settings)) {
           return false;
         }
       }
       return RealmRights.hasHost(route, fields.originHost());
     }
-    return fields.imsi() == Digits.NONE || realms.get().hasImsi(route, fields.imsi(), settings);
+    if (request.command() == Command.ALERT_SERVICE_CENTRE
+        && fields.msisdn() != Digits.NONE
+        && !realms.hasNumber(route, fields.msisdn())) {
+      return false;
+    }
+    return fields.imsi() == Digits.NONE || realms.hasImsi(route, fields.imsi(), settings);
   }
 
   /** Any replica can tell. What the HSS sends next waits, or a ULA would overtake this CLR. */

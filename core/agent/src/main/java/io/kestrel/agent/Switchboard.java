@@ -1,6 +1,6 @@
 package io.kestrel.agent;
 
-import io.kestrel.agent.border.RealmRights;
+import io.kestrel.agent.border.Evidence;
 import io.kestrel.agent.overload.Repeats;
 import io.kestrel.agent.peers.Ways;
 import io.kestrel.protocol.Hashes;
@@ -19,7 +19,7 @@ public final class Switchboard {
 
   final LastRelays lastRelays = new LastRelays();
   final Repeats.ByHost repeats = new Repeats.ByHost();
-  final RealmRights realms = new RealmRights();
+  final Evidence evidence = new Evidence();
   private final List<Line> lines;
 
   public Switchboard(List<Line> lines) {

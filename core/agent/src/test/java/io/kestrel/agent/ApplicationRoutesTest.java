@@ -25,6 +25,8 @@ import java.util.SplittableRandom;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Gx through one agent. The simulator has the ways between agents. */
 class ApplicationRoutesTest {
@@ -278,6 +280,65 @@ class ApplicationRoutesTest {
     assertThat(gateway.result()).isEqualTo(Result.TOO_BUSY);
     report(two, 1, 6, 0);
     assertThat(play(1, this::ccr)).contains(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void aReportThatItsEndHasOvertakenChangesNothing(int type) {
+    report(one, type, 2, 0);
+    rig.advance(2100 * MS);
+    List.of(gateway, one).forEach(ApplicationRoutesTest::answerAll);
+    report(one, type, 1, 100);
+    assertThat(play(10, this::ccr).getFirst()).isPositive();
+  }
+
+  @Test
+  void aRangeReadsEachStandardIdentity() {
+    rig.agent.reconfigure(
+        settings(
+            new Route(
+                GX, "", ImsiRange.of("23415", "23415"), null, List.of(target("one", 1, 1)), false),
+            new Route(
+                GX, "", null, ImsiRange.of("4477", "4477"), List.of(target("one", 1, 1)), false)));
+    List<Supplier<MessageWriter>> requests =
+        List.of(
+            () -> ccr().putText(Avp.USER_NAME, "023415000000001@nai.epc.example"),
+            () -> ccr().putText(Avp.USER_NAME, "234150000000001@ims.example"),
+            () -> ccr().beginGroup(Avp.USER_IDENTITY).putTbcd(Avp.MSISDN, "447700").endGroup(),
+            () -> ccr().putText(Avp.PUBLIC_IDENTITY, "tel:+44-7700"),
+            () -> ccr().putEncoded(identity(2, "sip:+447700@ims.example;user=phone")));
+    assertThat(requests.stream().map(request -> play(1, request).getFirst())).containsOnly(1);
+  }
+
+  @Test
+  void aDefaultRouteLeavesOurOwnRealmToUs() {
+    int cx = ApplicationIds.parse("cx");
+    rig.agent.reconfigure(
+        Rig.settings(
+            List.of(new Entry("*.ims.example", Role.CSCF).applications(List.of(cx)).rule()),
+            List.of(),
+            List.of(
+                new Route(
+                    cx,
+                    "*",
+                    null,
+                    null,
+                    List.of(new Route.Target("hub.ims.example", 1, 1)),
+                    false))));
+    List<TestPeer> peers =
+        Stream.of("cscf.ims.example", "hub.ims.example").map(rig::accept).toList();
+    for (TestPeer peer : peers) {
+      peer.write(peer.cer().putInt32(Avp.AUTH_APPLICATION_ID, cx));
+      assertThat(peer.result()).isEqualTo(Result.SUCCESS);
+    }
+    TestPeer cscf = peers.getFirst();
+    for (String realm : List.of(Rig.REALM, "other.example")) {
+      cscf.destinationRealm = realm;
+      cscf.write(cscf.request(Command.USER_AUTHORIZATION, "alice@other.example"));
+    }
+    assertThat(peers.getLast().inbox)
+        .extracting(request -> at(request, Avp.DESTINATION_REALM).text())
+        .containsExactly("other.example");
   }
 
   @Test

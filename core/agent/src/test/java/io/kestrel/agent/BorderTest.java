@@ -11,6 +11,7 @@ import io.kestrel.agent.settings.Role;
 import io.kestrel.agent.settings.Route;
 import io.kestrel.diameter.Avp;
 import io.kestrel.diameter.Command;
+import io.kestrel.diameter.Message;
 import io.kestrel.diameter.MessageWriter;
 import io.kestrel.diameter.Result;
 import io.kestrel.protocol.Answer;
@@ -28,7 +29,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Roaming partners' relays and HSSes. We are 001/01, and 208/01 and 262/02 are partners. */
 class BorderTest {
@@ -288,10 +288,8 @@ class BorderTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Nothing ties a number to a partner's realm",
-      withExceptions = AssertionError.class)
   void andOnlyOfItsOwnNumbers() {
+    rig.announceLevel8();
     TestPeer centre = open("smsc." + OURS);
     TestPeer hss = open("hub.hss.example");
     hss.originRealm = GERMAN;
@@ -300,12 +298,20 @@ class BorderTest {
             .putText(Avp.DESTINATION_HOST, centre.host)
             .putTbcd(Avp.MSISDN, "33600000001"));
     assertThat(centre.inbox).isEmpty();
+
+    centre.destinationRealm = GERMAN;
+    centre.write(
+        centre.request(Command.SEND_ROUTING_INFO_FOR_SM).putTbcd(Avp.MSISDN, "49170000001"));
+    hss.write(
+        hss.request(Command.ALERT_SERVICE_CENTRE)
+            .putText(Avp.DESTINATION_HOST, centre.host)
+            .beginGroup(Avp.USER_IDENTIFIER)
+            .putTbcd(Avp.MSISDN, "49170000001")
+            .endGroup());
+    assertThat(centre.inbox).singleElement().matches(Message::isRequest);
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A name that is unlisted and names no network belongs to nobody",
-      withExceptions = AssertionError.class)
   void aPartnersRelayCannotUseTheNameOfAHostBehindAnother() {
     TestPeer first = open("dra.example");
     TestPeer second = open(LISTED);
@@ -314,6 +320,23 @@ class BorderTest {
       relay.write(relay.request(Command.PURGE_UE, IMSI));
     }
     assertThat(second.inbox).map(Result::of).containsExactly(Result.AUTHORIZATION_REJECTED);
+  }
+
+  @Test
+  void anImsiOfWhichNothingIsKnownBelongsToNobody() {
+    rig.announceLevel8();
+    assertThat(cancels("one.hss.example", "one.example", "505010000000001")).isFalse();
+  }
+
+  @Test
+  void aHostGetsItsNoticesHoweverManyItsRelayHasCarried() {
+    TestPeer relay = open(LISTED);
+    for (int i = 0; i < 1100; i++) {
+      relay.originHost = "mme" + i + ".unlisted.example";
+      relay.write(relay.request(Command.PURGE_UE, IMSI));
+    }
+    rig.deliver(1, relay, 400 * MS, new Notice.Cancel(false));
+    assertThat(relay.inbox).extracting(Message::command).contains(Command.CANCEL_LOCATION);
   }
 
   private boolean cancels(String name, String realm, String imsi) {

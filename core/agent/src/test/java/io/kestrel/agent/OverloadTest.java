@@ -306,15 +306,15 @@ class OverloadTest {
   }
 
   @Test
-  void norIsAnSrr() {
+  void anSrrIsAlwaysToldToTryAgain() {
     Map<Link, Boolean> full = Map.of(rig.linkToSite(1), true, rig.linkToSite(2), true);
     storm(2000, full);
     for (int i = 0; i < 20; i++) {
       repeat(500, () -> mme(1).write(srr(mme(1))));
       storm(100, full);
     }
-    assertThat(total("SRR 5012")).isPositive();
-    assertThat(total("SRR 3004")).isZero();
+    assertThat(total("SRR 5012")).isZero();
+    assertThat(total("SRR 3004")).isPositive();
   }
 
   /** An MME that has one more try left may spend it on a site with room. */

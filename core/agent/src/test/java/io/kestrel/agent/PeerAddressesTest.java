@@ -7,10 +7,13 @@ import io.kestrel.agent.settings.AddressRange;
 import io.kestrel.agent.settings.AgentSettings;
 import io.kestrel.agent.settings.PeerRule;
 import io.kestrel.agent.settings.Role;
+import io.kestrel.codec.Endpoint;
 import io.kestrel.diameter.Application;
 import io.kestrel.diameter.Result;
+import io.kestrel.protocol.Topology;
 import java.net.InetAddress;
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -63,6 +66,35 @@ class PeerAddressesTest {
     assertThatIllegalArgumentException()
         .isThrownBy(() -> AddressRange.parse(text))
         .withMessageContaining(text);
+  }
+
+  @Test
+  void anEntryWithNoneLosesItsPeersWhenTheUpgradeIsFinalized() {
+    Rig old = new Rig();
+    old.agent.doubt(List.of(Rig.ANYONE.host()));
+    TestPeer mme = old.open("mme1");
+    old.announceLevel7();
+    old.advance(100 * Rig.MS);
+    assertThat(mme.closed).isTrue();
+  }
+
+  @Test
+  void norDoesItAdmitAnyBeforeANodeHasToldTheLevel() {
+    var alone =
+        new Agent(
+            new Endpoint(Endpoint.Role.AGENT, 0, 1, 0),
+            new Topology(1, List.of(new Topology.Node(0, 1, 1, false))),
+            Rig.TIMINGS,
+            AgentSettings.of(Rig.HSS, Rig.REALM, List.of(Rig.ANYONE)),
+            new SplittableRandom(1),
+            () -> 0,
+            _ -> {});
+    alone.doubt(List.of(Rig.ANYONE.host()));
+    alone.setTime(rig.nowNanos);
+    alone.endTurn();
+    var mme = new TestPeer(rig, "mme1." + Rig.REALM, alone::accept);
+    mme.write(mme.cer().putApplication(Application.S6A));
+    assertThat(mme.result()).isEqualTo(Result.UNKNOWN_PEER);
   }
 
   private TestPeer connect(String addresses) {

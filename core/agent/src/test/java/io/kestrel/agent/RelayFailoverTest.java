@@ -169,6 +169,18 @@ class RelayFailoverTest {
     assertThat(first.isKeptRead).isFalse();
   }
 
+  @Test
+  void aProxyIsStillKnownAsOneWhenItHasReconnected() {
+    TestPeer proxy = rig.open("proxy");
+    proxy.originHost = mme.host;
+    proxy.write(proxy.air(IMSI));
+    List.of(proxy, mme).forEach(peer -> peer.agent.onClose());
+    TestPeer again = rig.open("proxy");
+    TestPeer hss = rig.open(FIRST);
+    hss.write(cancel(hss));
+    assertThat(again.inbox).hasSize(1);
+  }
+
   private MessageWriter cancel(TestPeer hss) {
     return hss.request(Command.CANCEL_LOCATION, IMSI).putText(Avp.DESTINATION_HOST, mme.host);
   }

@@ -44,9 +44,12 @@ final class Rig implements Link {
   static final String HSS = "hss.epc.example";
   static final String IMSI = "001010000000001";
   static final Timings TIMINGS = Timings.DEFAULT;
-  static final PeerRule ANYONE = PeerRule.of("*." + REALM, Role.MME, Role.SMS_CENTRE, Role.RELAY);
+  static final PeerRule ANYONE =
+      PeerRule.of("*." + REALM, Role.MME, Role.SMS_CENTRE, Role.RELAY)
+          .limitedTo(List.of(PeerRule.ANY_PLMN), 0);
 
   private static final byte[] LEVEL_7 = {-1, 7};
+  private static final byte[] LEVEL_8 = {-1, 8};
 
   final Agent agent;
   final ArrayDeque<ToNode.Call> calls = new ArrayDeque<>();
@@ -169,6 +172,10 @@ final class Rig implements Link {
     agent.onMessage(this, new Decoder(LEVEL_7));
   }
 
+  void announceLevel8() {
+    agent.onMessage(this, new Decoder(LEVEL_8));
+  }
+
   void tell(ToAgent message) {
     tell(this, message);
   }
@@ -218,7 +225,7 @@ final class Rig implements Link {
   @Override
   public void send(Encodable message) {
     byte[] bytes = Encoder.bytesOf(message);
-    if (Arrays.equals(bytes, LEVEL_7)) {
+    if (Arrays.equals(bytes, LEVEL_7) || Arrays.equals(bytes, LEVEL_8)) {
       return;
     }
     ToNode decoded = ToNode.decode(new Decoder(bytes));

@@ -95,7 +95,7 @@ class RoutedGuardsTest {
   void aPartnersUlaWaitsForTheCancelThatItSentFirst() {
     TestPeer partner = rig.open("partner");
     partner.originRealm = mme.destinationRealm = PARTNER_REALM;
-    mme.write(mme.ulr("310260000000001"));
+    mme.write(mme.ulr("310260000000001", 0x02f810, 1004, 0x22));
     Message ulr = partner.read();
     partner.write(cancel(partner, "310260000000001"));
     partner.write(partner.answer(ulr, Result.SUCCESS));

@@ -196,6 +196,11 @@ public final class NodeClient implements Core {
     return level.get();
   }
 
+  /** A shard announces its level first, so until then {@link #level} is only a guess. */
+  public boolean hasHeardAShard() {
+    return shards.stream().anyMatch(ShardLink::isConnected);
+  }
+
   /** Finalizes an upgrade: every process that hears of the level takes it, and for good. */
   public void raiseLevel(Level least) {
     level.raise(least);

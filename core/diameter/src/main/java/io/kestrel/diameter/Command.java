@@ -65,7 +65,6 @@ public enum Command {
   public Result overloadResult() {
     return switch (this) {
       case AUTHENTICATION_INFORMATION -> Result.AUTHENTICATION_DATA_UNAVAILABLE;
-      case SEND_ROUTING_INFO_FOR_SM -> Result.UNABLE_TO_COMPLY;
       default -> Result.TOO_BUSY;
     };
   }

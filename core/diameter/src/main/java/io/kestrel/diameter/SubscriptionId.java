@@ -7,6 +7,7 @@ import org.jspecify.annotations.Nullable;
 public final class SubscriptionId {
   public static final int E164 = 0;
   public static final int IMSI = 1;
+  public static final int SIP_URI = 2;
 
   private static final int CODE = 443;
   private static final int DATA = 444;

@@ -34,6 +34,7 @@ final class DiameterEndpoint implements AutoCloseable {
   private final DiameterListener plain;
   private final @Nullable DiameterListener secure;
   private final SctpSockets sctp;
+  private final List<DiameterListener.Loop> loops = new ArrayList<>();
   private volatile @Nullable DiameterTls tls;
 
   DiameterEndpoint(Configuration configuration, Threads<Agent> agents, Switchboard switchboard)
@@ -45,7 +46,6 @@ final class DiameterEndpoint implements AutoCloseable {
       hosts.add(InetAddress.getByName(home.host()));
     }
     sctp = new SctpSockets(hosts);
-    List<DiameterListener.Loop> loops = new ArrayList<>();
     agents.forEach((reactor, agent) -> {
       var sockets = new DiameterSockets(reactor);
       loops.add(new DiameterListener.Loop(sockets, agent::accept));
@@ -67,6 +67,9 @@ final class DiameterEndpoint implements AutoCloseable {
       tls = renewed;
       if (secure != null && renewed != null) {
         secure.renew(renewed);
+      }
+      if (renewed != null) {
+        loops.forEach(loop -> loop.sockets().review(renewed));
       }
     };
   }

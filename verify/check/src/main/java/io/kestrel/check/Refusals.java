@@ -28,9 +28,7 @@ public final class Refusals {
 
   /** Whether it says "try later" to a peer that has the usual codes. */
   public static boolean isBusy(Message answer, Result result) {
-    return result.equals(Result.TOO_BUSY)
-        || (result.equals(answer.command().overloadResult())
-            && (!result.isPermanentFailure() || Reason.textIn(answer).isEmpty()));
+    return result.equals(Result.TOO_BUSY) || result.equals(answer.command().overloadResult());
   }
 
   /** Whether a 5012 stands for 3004 or 3002, at a peer that gets it in their place. */

@@ -4,27 +4,42 @@ import io.kestrel.agent.messages.Plmn;
 import io.kestrel.agent.settings.AgentSettings;
 import io.kestrel.agent.settings.PeerRule;
 import io.kestrel.agent.settings.Route;
+import io.kestrel.protocol.Hashes;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
-import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
 
 /**
  * What the HSS of a realm's route may speak of. Such a route names no IMSIs, so they are known from
- * names, from plmns, and from the realms to which our MMEs send ULRs. All threads share it.
+ * names, from plmns, and from the realms to which our MMEs send ULRs.
  */
 public final class RealmRights {
-  private static final int MAX_NETWORKS = 1 << 16;
+  private final Supplier<Evidence> evidence;
+  private final BooleanSupplier isShared;
 
-  /** By an IMSI's first six digits, which cover any MCC and MNC. */
-  private final Map<Long, String> lastRealms = new ConcurrentHashMap<>();
+  /** Until the evidence {@code isShared}, another agent may have seen what this one has not. */
+  public RealmRights(Supplier<Evidence> evidence, BooleanSupplier isShared) {
+    this.evidence = evidence;
+    this.isShared = isShared;
+  }
 
-  /** An MME has sent this IMSI's ULR along the route. */
+  /** An MME has sent this IMSI's ULR along the route. Six digits cover any MCC and MNC. */
   public void onUlr(long imsi, Route route) {
-    if (lastRealms.size() >= MAX_NETWORKS) {
-      lastRealms.clear();
-    }
-    lastRealms.put(Plmn.head(imsi, 6), route.realm());
+    evidence.get().learn(Evidence.Kind.REALM_OF_IMSIS, Plmn.head(imsi, 6), route.realm());
+  }
+
+  /** An SMS centre has sent a request for this number along the route. */
+  public void onAsked(long msisdn, Route route) {
+    evidence.get().learn(Evidence.Kind.NUMBERS_OF_REALM, blockOf(msisdn, route), "");
+  }
+
+  /** A centre can wait only at an HSS that it has asked. */
+  public boolean hasNumber(Route route, long msisdn) {
+    return !isShared.getAsBoolean()
+        || evidence.get().has(Evidence.Kind.NUMBERS_OF_REALM, blockOf(msisdn, route));
   }
 
   /** Whether an IMSI, or its first digits, are of the route's realm. The surest sign counts. */
@@ -34,11 +49,31 @@ public final class RealmRights {
     if (best > 0) {
       return claim(route, imsi, settings) >= best;
     }
-    String last = lastRealms.get(Plmn.head(imsi, 6));
-    if (last != null) {
-      return last.equalsIgnoreCase(route.realm());
+    List<String> seen = realmsOf(imsi);
+    if (!seen.isEmpty()) {
+      return seen.stream().anyMatch(route.realm()::equalsIgnoreCase);
     }
-    return mayHaveUnnamed(route, imsi, settings) || Plmn.isOfAny(imsi, spellings(route));
+    return Plmn.isOfAny(imsi, spellings(route))
+        || (!isShared.getAsBoolean() && mayHaveUnnamed(route, imsi, settings));
+  }
+
+  /** Where the ULRs have gone. An RSR's User-Id may have only five digits. */
+  private List<String> realmsOf(long imsi) {
+    long head = Plmn.head(imsi, 6);
+    LongStream heads =
+        head == Plmn.head(imsi, 5)
+            ? LongStream.range(10 * head, 10 * head + 10)
+            : LongStream.of(head);
+    return heads
+        .boxed()
+        .flatMap(
+            each -> Stream.ofNullable(evidence.get().nameOf(Evidence.Kind.REALM_OF_IMSIS, each)))
+        .toList();
+  }
+
+  /** Ported numbers put one block into several realms. */
+  private static long blockOf(long msisdn, Route route) {
+    return Hashes.hostKey(route.realm()) + Plmn.head(msisdn, 5);
   }
 
   /** An MME resets the phones of the HSS that an RSR names (TS 29.272 5.2.4.1.2). */

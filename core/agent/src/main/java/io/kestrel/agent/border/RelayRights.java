@@ -5,6 +5,8 @@ import io.kestrel.agent.settings.AgentSettings;
 import io.kestrel.agent.settings.PeerRule;
 import io.kestrel.agent.settings.Role;
 import io.kestrel.agent.settings.Screening;
+import io.kestrel.protocol.Hashes;
+import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -57,8 +59,39 @@ public final class RelayRights {
    * its notices leave only by a connection on which it has spoken.
    */
   public boolean mustHaveHeard(String host) {
-    return (isLimited() || relay.screening() == Screening.ENFORCE)
-        && Plmn.networkIn(host) == Plmn.NO_NETWORK
+    return isPartners() && isNobodys(host);
+  }
+
+  /**
+   * Whether the relay, which has this name, may use a host's. One that says nothing belongs to us
+   * if a relay of ours has carried it, and else to the first partner that did.
+   */
+  public boolean claims(String relayHost, String hostName, Evidence evidence) {
+    if (!isNobodys(hostName)) {
+      return true;
+    }
+    long key = Hashes.hostKey(hostName);
+    RelayRights holder = ofRelay(evidence.nameOf(Evidence.Kind.RELAY_OF_HOST, key));
+    if (holder == null || (holder.isPartners() && !isPartners())) {
+      evidence.learn(Evidence.Kind.RELAY_OF_HOST, key, relayHost);
+      return true;
+    }
+    return !isPartners()
+        || (holder.isPartners()
+            && !(isLimited() && holder.isLimited() && Collections.disjoint(plmns, holder.plmns)));
+  }
+
+  private @Nullable RelayRights ofRelay(@Nullable String name) {
+    PeerRule rule = name == null ? null : settings.ruleFor(name);
+    return name == null || rule == null ? null : new RelayRights(name, rule, tls, settings);
+  }
+
+  private boolean isPartners() {
+    return isLimited() || relay.screening() == Screening.ENFORCE;
+  }
+
+  private boolean isNobodys(String host) {
+    return Plmn.networkIn(host) == Plmn.NO_NETWORK
         && settings.ruleFor(host) == null
         && !isInOurRealms(host);
   }

@@ -12,10 +12,18 @@ import io.kestrel.protocol.Digits;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /** The AVPs by which a request of any application is routed and screened (RFC 6733 6.1). */
 public final class Heading {
   private static final int LOWEST_PRIORITY = 15;
+
+  private static final Pattern NUMBER_URI =
+      Pattern.compile("(?i)(?:sips?|tel):\\+([0-9().-]{1,40})(?:[@;]|$)");
+
+  /** It has a digit before the IMSI (TS 23.003 14.3 and 19.3.2). */
+  private static final Pattern ROOT_NAI = Pattern.compile("(?i)\\d(\\d{6,15})@(?:nai|wlan)\\.");
 
   private final Names names = new Names();
   private final List<String> routeRecords = new ArrayList<>();
@@ -72,7 +80,7 @@ public final class Heading {
 
   /** A second pass, for the IMSI and the number. An identity of any other form is passed over. */
   public void readSubscriber(Message request) {
-    readSubscriber(request.avps());
+    readSubscriber(request.avps(), false);
   }
 
   public String originHost() {
@@ -121,26 +129,48 @@ public final class Heading {
     return msisdn;
   }
 
-  private void readSubscriber(AvpReader avps) {
+  private void readSubscriber(AvpReader avps, boolean nested) {
     while (avps.next()) {
       switch (avps.avp()) {
-        case USER_NAME -> imsi = imsi == Digits.NONE ? digits(avps) : imsi;
+        case USER_NAME -> imsi = imsi == Digits.NONE ? imsiIn(avps) : imsi;
         case MSISDN -> msisdn = DigitAvps.tbcd(avps);
-        case USER_IDENTIFIER -> readSubscriber(avps.group());
+        case USER_IDENTIFIER, USER_IDENTITY -> {
+          if (!nested) {
+            readSubscriber(avps.group(), true);
+          }
+        }
+        case PUBLIC_IDENTITY -> readUri(avps);
         default -> {
           AvpReader data = SubscriptionId.data(avps, SubscriptionId.IMSI);
           imsi = data == null ? imsi : digits(data);
           data = SubscriptionId.data(avps, SubscriptionId.E164);
           msisdn = data == null ? msisdn : digits(data);
+          data = SubscriptionId.data(avps, SubscriptionId.SIP_URI);
+          if (data != null) {
+            readUri(data);
+          }
         }
       }
     }
   }
 
-  /**
-   * Also takes a leading plus, and a root NAI, which has a digit before the IMSI (TS 23.003
-   * 19.3.2).
-   */
+  private void readUri(AvpReader avp) {
+    Matcher uri = NUMBER_URI.matcher(characters(avp));
+    if (uri.lookingAt()) {
+      msisdn = Digits.pack(uri.group(1).replaceAll("\\D", ""));
+    }
+  }
+
+  private static long imsiIn(AvpReader userName) {
+    Matcher nai = ROOT_NAI.matcher(characters(userName));
+    return nai.lookingAt() ? Digits.pack(nai.group(1)) : digits(userName);
+  }
+
+  private static String characters(AvpReader avp) {
+    return new String(avp.array(), avp.dataOffset(), avp.dataLength(), StandardCharsets.ISO_8859_1);
+  }
+
+  /** Also takes a leading plus, and a digit before a full IMSI. */
   private static long digits(AvpReader avp) {
     byte[] bytes = avp.array();
     int start = avp.dataOffset();

@@ -1,5 +1,6 @@
 package io.kestrel.agent.peers;
 
+import io.kestrel.agent.border.Evidence;
 import io.kestrel.agent.border.RelayRights;
 import io.kestrel.agent.messages.Heading;
 import io.kestrel.agent.messages.RequestFields;
@@ -14,17 +15,21 @@ import io.kestrel.protocol.ToNode;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.SequencedSet;
 import java.util.Set;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** The hosts that speak on one connection: the peer itself, and any behind it if it is a relay. */
 final class Origins {
-  /** Hosts beyond this many are served, but not remembered. */
+  /** Hosts beyond this many are served, but only their keys are remembered. */
   private static final int MAX_ORIGINS = 1024;
+
+  private static final int MAX_FURTHER = 1 << 16;
 
   private final Peers peers;
   private final PeerLink link;
@@ -33,12 +38,16 @@ final class Origins {
   /** The origins that have passed the allow list as it is now. */
   private final Map<String, Origin> approved = new HashMap<>();
 
+  /** The hosts beyond {@link #MAX_ORIGINS}. The one that spoke longest ago is first. */
+  private final SequencedSet<Long> further = new LinkedHashSet<>();
+
   private final Set<Long> mmes = new HashSet<>();
   private @Nullable Host peerHost;
   private @Nullable RelayRights rights;
   private long lastMmeKey;
 
   private boolean leadsAnywhere;
+  private boolean isListedAsRelay;
   private boolean wasRelay;
   private boolean mayRelay;
 
@@ -63,6 +72,7 @@ final class Origins {
     if (lostHosts || (wasRelay && !relay) || (mayRelay && !rule.has(Role.RELAY))) {
       peers.forgetWays(link);
       leadsAnywhere = false;
+      isListedAsRelay = false;
       origins.keySet().forEach(key -> announce(key, key == host.key()));
     }
     wasRelay = relay;
@@ -72,8 +82,18 @@ final class Origins {
       leadAnywhere();
     } else if (mayRelay) {
       peers.client().reaches(link.id(), ToNode.Reaches.MAY_RELAY);
+      recallRelay();
     }
     return origin;
+  }
+
+  /** A peer that has carried a host by any connection is a relay by this one too. */
+  void recallRelay() {
+    if (mayRelay
+        && !isListedAsRelay
+        && peers.evidence().has(Evidence.Kind.RELAY, peerHost().key())) {
+      listAsRelay();
+    }
   }
 
   /** Whether the peer is known to be a relay, or has acted as one. */
@@ -86,7 +106,7 @@ final class Origins {
     PeerRule rule = rights().ruleFor(host);
     return rule != null
         && rule.has(role)
-        && (!rights().mustHaveHeard(host) || origins.containsKey(Hashes.hostKey(host)));
+        && (!rights().mustHaveHeard(host) || hasSpoken(Hashes.hostKey(host)));
   }
 
   boolean mayCarry(String host, int application) {
@@ -132,6 +152,17 @@ final class Origins {
     if (rule == null || !allows.test(rule)) {
       throw new DiameterException(Result.AUTHORIZATION_REJECTED);
     }
+    if (host.key() != peer.hostKey()) {
+      if (!rights().claims(link.host(), host.name(), peers.evidence())) {
+        peers
+            .log()
+            .add(
+                "Refused %s behind %s: another network's relay has carried it, and it has no entry"
+                    .formatted(host.name(), link.host()));
+        throw new DiameterException(Result.AUTHORIZATION_REJECTED);
+      }
+      peers.evidence().learn(Evidence.Kind.RELAY, peer.hostKey(), "");
+    }
     Origin origin = remember(host, rule, peer);
     if (approved.size() < 2 * MAX_ORIGINS) {
       approved.put(host.name(), origin);
@@ -173,6 +204,10 @@ final class Origins {
     Origin known = origins.get(key);
     if (known == null && peer != null && origins.size() >= MAX_ORIGINS) {
       leadAnywhere();
+      further.addLast(key);
+      if (further.size() > MAX_FURTHER) {
+        further.removeFirst();
+      }
       return new Origin(host, key, rule, peer.sender(), new IdSampler(false, 0));
     }
     if (known == null) {
@@ -192,6 +227,10 @@ final class Origins {
     return origin;
   }
 
+  private boolean hasSpoken(long hostKey) {
+    return origins.containsKey(hostKey) || further.contains(hostKey);
+  }
+
   private RelayRights rights() {
     return Objects.requireNonNull(rights, "the peer is adopted first");
   }
@@ -205,6 +244,13 @@ final class Origins {
     if (!leadsAnywhere) {
       leadsAnywhere = true;
       peers.client().reaches(link.id(), ToNode.Reaches.ANY_HOST);
+      listAsRelay();
+    }
+  }
+
+  private void listAsRelay() {
+    if (!isListedAsRelay) {
+      isListedAsRelay = true;
       peers.ways().add(Ways.Kind.ANY_RELAY, ToNode.Reaches.ANY_HOST, link);
     }
   }

@@ -501,6 +501,9 @@ public final class PeerLink implements Peer.Handler {
     if (probeMillis > 0) {
       peer.probe(probeMillis * 1_000_000L);
     }
+    if (isOpen()) {
+      origins.recallRelay();
+    }
     carriage.onEcho(peer.echoNanos());
     long silenceNanos = carriage.silenceNanos(peers.nowNanos());
     if (silenceNanos > AwaitedAnswers.SLOW_NANOS) {
@@ -552,6 +555,9 @@ public final class PeerLink implements Peer.Handler {
     }
     if (!rule.allows(connection.remoteAddresses())) {
       return "its entry lacks an address of the connection with " + connection.remoteAddress();
+    }
+    if (!connection.isTls() && peers.doubts(rule)) {
+      return "its entry in this agent's cluster file needs addresses or requireTls";
     }
     if (!connection.isTls()) {
       return rule.requireTls() ? "it must use TLS, with a certificate for its name" : "";

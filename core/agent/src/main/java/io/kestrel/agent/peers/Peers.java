@@ -2,12 +2,15 @@ package io.kestrel.agent.peers;
 
 import io.kestrel.agent.app.Applications;
 import io.kestrel.agent.app.DiameterApp;
+import io.kestrel.agent.border.Evidence;
 import io.kestrel.agent.settings.AgentSettings;
 import io.kestrel.agent.settings.DialledPeer;
+import io.kestrel.agent.settings.PeerRule;
 import io.kestrel.agent.watch.AgentMetrics;
 import io.kestrel.agent.watch.EventLog;
 import io.kestrel.agent.watch.Traces;
 import io.kestrel.client.NodeClient;
+import io.kestrel.codec.Level;
 import io.kestrel.diameter.Message;
 import io.kestrel.diameter.peer.Connection;
 import io.kestrel.diameter.peer.LocalNode;
@@ -54,6 +57,9 @@ public final class Peers {
   private final RandomGenerator random;
   private final Requests requests;
   private AgentSettings settings;
+  private Evidence evidence = new Evidence();
+  private List<String> doubted = List.of();
+  private boolean isAtLevel6;
   private boolean stopping;
   private volatile boolean drained;
 
@@ -90,6 +96,15 @@ public final class Peers {
     return links.stream().filter(PeerLink::isOpen).toList();
   }
 
+  /** Joins the other threads of the process. */
+  public void share(Evidence evidence) {
+    this.evidence = evidence;
+  }
+
+  public Evidence evidence() {
+    return evidence;
+  }
+
   public Ways ways() {
     return ways;
   }
@@ -107,7 +122,21 @@ public final class Peers {
     unreported.add(link);
   }
 
+  public void doubt(List<String> entries) {
+    doubted = entries;
+  }
+
+  /** Release 0.7.0 knows no addresses, so only its level excuses an entry that lacks them. */
+  boolean doubts(PeerRule rule) {
+    return !isAtLevel6 && doubted.contains(rule.host());
+  }
+
   public void poll() {
+    boolean wasAtLevel6 = isAtLevel6;
+    isAtLevel6 = !client.level().atLeast(Level.V7) && (wasAtLevel6 || client.hasHeardAShard());
+    if (wasAtLevel6 && !isAtLevel6 && !doubted.isEmpty()) {
+      links.forEach(PeerLink::review);
+    }
     cutOff.observe(client.reachesAnOwner(), nowNanos());
     List.copyOf(links).forEach(PeerLink::poll);
     drained = stopping && links.stream().allMatch(this::isRouteTarget);

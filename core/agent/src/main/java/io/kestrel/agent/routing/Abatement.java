@@ -10,8 +10,12 @@ final class Abatement {
   private static final int USUAL_SECONDS = 30;
   private static final int MOST_SECONDS = 86_400;
 
+  /** No answer comes later than this after its request, so none can bring an older report. */
+  private static final long OVERTAKING_NANOS = 11_000_000_000L;
+
   private boolean reported;
   private long sequence;
+  private long takenNanos;
   private long untilNanos;
   private int percent;
   private int owed;
@@ -29,10 +33,12 @@ final class Abatement {
         default -> {}
       }
     }
-    boolean isNew = !isInForce(nowNanos) || Long.compareUnsigned(number, sequence) > 0;
+    int order = Long.compareUnsigned(number, sequence);
+    boolean isNew = order > 0 || !isRemembered(nowNanos) || (order == 0 && !isInForce(nowNanos));
     if (isNew && reduction >= 0 && reduction <= 100) {
       reported = true;
       sequence = number;
+      takenNanos = nowNanos;
       percent = reduction;
       untilNanos =
           nowNanos
@@ -52,7 +58,12 @@ final class Abatement {
     return withheld;
   }
 
-  boolean isInForce(long nowNanos) {
+  /** One that has ended still outranks those that it may have overtaken (RFC 7683 5.2.1.3). */
+  boolean isRemembered(long nowNanos) {
+    return isInForce(nowNanos) || (reported && nowNanos - takenNanos < OVERTAKING_NANOS);
+  }
+
+  private boolean isInForce(long nowNanos) {
     return reported && nowNanos - untilNanos < 0;
   }
 }

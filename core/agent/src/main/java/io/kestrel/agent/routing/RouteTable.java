@@ -109,9 +109,9 @@ public final class RouteTable {
   /** Call it every 50 ms. */
   public void poll(long nowNanos) {
     hops.values()
-        .removeIf(
-            hop -> hop.open == 0 && !hop.abatement.isInForce(nowNanos) && !targets.contains(hop));
-    realms.values().removeIf(report -> !report.isInForce(nowNanos));
+        .removeIf(hop ->
+            hop.open == 0 && !hop.abatement.isRemembered(nowNanos) && !targets.contains(hop));
+    realms.values().removeIf(report -> !report.isRemembered(nowNanos));
     targets.forEach(Hop::rest);
   }
 

@@ -15,6 +15,9 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -30,6 +33,8 @@ public final class DiameterSockets {
   private final Message view = new Message();
   private final ByteBuffer writes = ByteBuffer.allocateDirect(WRITE_BYTES);
   private final ReadBudget budget = new ReadBudget();
+  private final Set<SocketConnection> certified = new HashSet<>();
+  private @Nullable DiameterTls renewed;
 
   public DiameterSockets(Reactor reactor) {
     this.reactor = reactor;
@@ -69,6 +74,25 @@ public final class DiameterSockets {
             failed.accept(done.cause());
           }
         }));
+  }
+
+  /**
+   * Ends the connections whose certificates these settings would refuse. Any thread may call it.
+   */
+  public void review(DiameterTls tls) {
+    reactor.execute(() -> {
+      renewed = tls;
+      List.copyOf(certified).forEach(connection -> connection.review(tls));
+    });
+  }
+
+  /** A handshake has ended, which may have begun before the last review. */
+  void onCertified(SocketConnection connection, Channel channel) {
+    certified.add(connection);
+    channel.closeFuture().addListener(_ -> certified.remove(connection));
+    if (renewed != null) {
+      connection.review(renewed);
+    }
   }
 
   /** Takes over a connected channel that is registered here and has not yet read. */

@@ -5,12 +5,23 @@ import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslHandler;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.security.KeyStore;
+import java.security.cert.Certificate;
+import java.security.cert.CertificateException;
+import java.security.cert.CertificateFactory;
 import java.security.cert.CertificateParsingException;
 import java.security.cert.X509Certificate;
+import java.util.Arrays;
 import java.util.List;
 import javax.net.ssl.SSLException;
 import javax.net.ssl.SSLPeerUnverifiedException;
+import javax.net.ssl.TrustManagerFactory;
+import javax.net.ssl.X509TrustManager;
 
 /**
  * Mutual TLS from the first byte (RFC 6733 13.1). A certificate is matched against the peer's
@@ -18,9 +29,11 @@ import javax.net.ssl.SSLPeerUnverifiedException;
  */
 public final class DiameterTls {
   private static final int DNS_NAME = 2;
+  private static final String ANY_KEY_EXCHANGE = "UNKNOWN";
 
   private final SslContext server;
   private final SslContext client;
+  private final X509TrustManager trust;
 
   /** Reads PEM files: our certificate chain, its key, and the authorities that sign for peers. */
   public DiameterTls(Path certificate, Path key, Path authorities) throws SSLException {
@@ -35,6 +48,23 @@ public final class DiameterTls {
             .trustManager(authorities.toFile())
             .endpointIdentificationAlgorithm(null)
             .build();
+    trust = trustIn(authorities);
+  }
+
+  /** Whether a finished handshake's certificate would pass now. */
+  boolean trusts(SslHandler tls) {
+    try {
+      Certificate[] shown = tls.engine().getSession().getPeerCertificates();
+      X509Certificate[] chain = Arrays.copyOf(shown, shown.length, X509Certificate[].class);
+      if (tls.engine().getUseClientMode()) {
+        trust.checkServerTrusted(chain, ANY_KEY_EXCHANGE);
+      } else {
+        trust.checkClientTrusted(chain, ANY_KEY_EXCHANGE);
+      }
+      return true;
+    } catch (SSLPeerUnverifiedException | CertificateException refused) {
+      return false;
+    }
   }
 
   SslHandler server(Channel channel) {
@@ -43,6 +73,21 @@ public final class DiameterTls {
 
   SslHandler client(Channel channel) {
     return client.newHandler(channel.alloc());
+  }
+
+  private static X509TrustManager trustIn(Path authorities) throws SSLException {
+    try (InputStream in = Files.newInputStream(authorities)) {
+      KeyStore store = KeyStore.getInstance(KeyStore.getDefaultType());
+      store.load(null, null);
+      for (Certificate each : CertificateFactory.getInstance("X.509").generateCertificates(in)) {
+        store.setCertificateEntry("authority" + store.size(), each);
+      }
+      var factory = TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
+      factory.init(store);
+      return (X509TrustManager) factory.getTrustManagers()[0];
+    } catch (IOException | GeneralSecurityException e) {
+      throw new SSLException("cannot read the authorities in " + authorities, e);
+    }
   }
 
   static List<String> peerNames(SslHandler tls) {

@@ -199,6 +199,13 @@ final class SocketConnection implements Connection {
     channel.unsafe().close(channel.voidPromise());
   }
 
+  void review(DiameterTls settings) {
+    SslHandler tls = channel.pipeline().get(SslHandler.class);
+    if (tls != null && !settings.trusts(tls)) {
+      fail("its certificate is no longer trusted");
+    }
+  }
+
   /** Writes what was gathered. Returns whether it needs the end of the next turn too. */
   boolean endTurn() {
     flush();
@@ -369,6 +376,8 @@ final class SocketConnection implements Connection {
       if (event instanceof SslHandshakeCompletionEvent handshake
           && handshake.cause() instanceof SslHandshakeTimeoutException) {
         fail("it did not finish the TLS handshake in time");
+      } else if (SslHandshakeCompletionEvent.SUCCESS.equals(event)) {
+        sockets.onCertified(SocketConnection.this, channel);
       }
     }
 

@@ -333,6 +333,21 @@ class DiameterSocketsTest {
   }
 
   @Test
+  void aConnectionEndsWhenItsAuthorityIsNoLongerTrusted() throws Exception {
+    X509Bundle authority = authority();
+    var secure = new DiameterListener(FREE_PORT, tls("hss.example", authority, authority), loops);
+    Echo client = dial(secure.address(), tls("mme.example", authority, authority));
+    Echo server = accepted.take();
+    client.arrivals.take();
+    sockets.review(tls("hss.example", authority, authority));
+    reactor.execute(() -> client.connection.send(raw(message(2, 0))));
+    assertThat(client.arrivals.poll(20, TimeUnit.SECONDS)).isNotNull();
+
+    sockets.review(tls("hss.example", authority, authority()));
+    assertThat(server.closed.tryAcquire(20, TimeUnit.SECONDS)).isTrue();
+  }
+
+  @Test
   void aBridgedChannelCarriesMessagesAndKeepsDeadlines() throws Exception {
     var group = new MultiThreadIoEventLoopGroup(1, NioIoHandler.newFactory());
     Channel server =

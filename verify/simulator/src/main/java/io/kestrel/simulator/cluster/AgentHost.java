@@ -95,6 +95,11 @@ public final class AgentHost extends Host {
     reconfigure(settings(List.of(Route.toHss("", firstImsi, lastImsi, List.of(OLD_HSS)))));
   }
 
+  /** The same for a realm's route to it, as a partner's HSS has. */
+  public void routeRealmAway(String realm) {
+    reconfigure(settings(List.of(Route.toHss(realm, "", "", List.of(OLD_HSS)))));
+  }
+
   private static AgentSettings settings(List<Route> toOldHss) {
     List<Route.Target> servers =
         GX_SERVERS.stream().map(host -> new Route.Target(host, 1, 1)).toList();

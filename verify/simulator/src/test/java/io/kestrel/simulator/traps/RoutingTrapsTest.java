@@ -269,18 +269,49 @@ class RoutingTrapsTest {
     });
   }
 
+  @Test
+  void everyAgentKnowsAVisitorsRealmAlsoAfterItsRestart() {
+    tell(s -> {
+      String realm = "epc.mnc410.mcc310.3gppnetwork.org";
+      s.cluster.agents().forEach(agent -> agent.routeRealmAway(realm));
+      var mme = new Host("far." + AgentHost.REALM, AgentHost.REALM);
+      var hss = new Host(AgentHost.OLD_HSS, realm);
+      Port atMme = s6aPort(s, mme.name(), A);
+      Port atHss = s6aPort(s, hss.name(), B);
+      atMme.serve(mme.name(), _ -> Result.SUCCESS);
+      atHss.serve(hss.name(), _ -> Result.SUCCESS);
+      s.run(500);
+      s.succeed(
+          atMme.send(
+              A,
+              request(Command.UPDATE_LOCATION, mme, hss)
+                  .putInt32(Avp.ULR_FLAGS, 0x22)
+                  .putInt24(Avp.VISITED_PLMN_ID, 0x00f110)));
+      s.succeed(atHss.send(B, request(Command.CANCEL_LOCATION, hss, mme)));
+      s.agent(B).kill();
+      s.agent(B).start();
+      s.agent(B).routeRealmAway(realm);
+      s.run(2000);
+      s.succeed(atHss.send(B, request(Command.CANCEL_LOCATION, hss, mme)));
+    });
+  }
+
   private static Port s6aPort(Story s, String host, int site) {
     return new Port(s.world, host, Application.S6A.id(), List.of(s.agent(site)));
   }
 
   private static MessageWriter request(Command command, String from, String to) {
+    return request(command, new Host(from, AgentHost.REALM), new Host(to, AgentHost.REALM));
+  }
+
+  private static MessageWriter request(Command command, Host from, Host to) {
     return new MessageWriter()
         .beginRequest(command, 0, 1)
-        .putText(Avp.SESSION_ID, from)
-        .putText(Avp.ORIGIN_HOST, from)
-        .putText(Avp.ORIGIN_REALM, AgentHost.REALM)
-        .putText(Avp.DESTINATION_HOST, to)
-        .putText(Avp.DESTINATION_REALM, AgentHost.REALM)
+        .putText(Avp.SESSION_ID, from.name())
+        .putText(Avp.ORIGIN_HOST, from.name())
+        .putText(Avp.ORIGIN_REALM, from.realm())
+        .putText(Avp.DESTINATION_HOST, to.name())
+        .putText(Avp.DESTINATION_REALM, to.realm())
         .putText(Avp.USER_NAME, "001019000000001");
   }
 

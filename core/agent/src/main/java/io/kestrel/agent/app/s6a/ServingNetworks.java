@@ -22,10 +22,9 @@ final class ServingNetworks {
     if (!rule.plmns().isEmpty()) {
       return Plmn.isAmong(visited, rule.plmns()) || rule.plmns().contains(PeerRule.ANY_PLMN);
     }
-    int sender = networkOfSender(request, settings);
+    int sender = networkOfSender(request);
     if (sender == Plmn.NO_NETWORK) {
-      // Its names say nothing, so the allow list vouches for it. A relay's entry does not.
-      return rule.matches(request.common.originHost()) || isHome(request, settings);
+      return isHome(request, settings);
     }
     return sender == Plmn.network(visited)
         || (HomeNetworks.include(sender, settings) && isHome(request, settings));
@@ -53,15 +52,10 @@ final class ServingNetworks {
             Digits.unpack(Plmn.digits(request.visitedPlmn)));
   }
 
-  /** The allow list has checked the host, so another network's host cannot borrow a realm. */
-  private static int networkOfSender(S6aFields request, AgentSettings settings) {
+  /** The allow list has checked the host, so one that names a network cannot borrow a realm's. */
+  private static int networkOfSender(S6aFields request) {
     int host = request.common.hostNetwork();
-    int realm = request.common.realmNetwork();
-    boolean byRealm =
-        host == realm
-            || host == Plmn.NO_NETWORK
-            || (realm != Plmn.NO_NETWORK && HomeNetworks.include(host, settings));
-    return byRealm ? realm : host;
+    return host == Plmn.NO_NETWORK ? request.common.realmNetwork() : host;
   }
 
   private static boolean isHome(S6aFields request, AgentSettings settings) {

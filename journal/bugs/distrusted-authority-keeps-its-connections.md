@@ -1,0 +1,13 @@
+# Taking an authority out of the file left its peers connected
+
+**Found by.** An independent tester of clients, a model.
+
+**How it showed.** After the reload, new connections were refused, but the open one still got vectors.
+
+**Cause.** Only a handshake checked a chain.
+
+**Fix.** A reload checks the chain of every open Diameter connection, and of each handshake that was under way.
+
+**Cost.** `DiameterSocketsTest.aConnectionEndsWhenItsAuthorityIsNoLongerTrusted`.
+
+**Test.** A reload also ends a connection whose certificate has expired.

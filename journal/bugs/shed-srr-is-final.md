@@ -1,0 +1,13 @@
+# A shed SRR got a final result
+
+**Found by.** A reviewer of the journal, a model.
+
+**How it showed.** By reading: with every site full, an SRR got 5012, after which an SMS centre may drop its text.
+
+**Cause.** It was chosen so that centres would not repeat it at the next site.
+
+**Fix.** A shed SRR always gets 3004. The checkers no longer excuse a 5012.
+
+**Cost.** `OverloadTest.anSrrIsAlwaysToldToTryAgain`.
+
+**Test.** Centres may repeat it at each site in a general overload. That was not timed.
