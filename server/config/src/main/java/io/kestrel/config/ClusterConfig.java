@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -275,20 +276,39 @@ public record ClusterConfig(
    * addresses}, so a cluster may lack them until its upgrade is finalized.
    */
   public Optional<String> objectionToPeers() {
-    List<String> open =
-        diameter.peers().stream()
-            .filter(peer -> peer.addresses().isEmpty() && !peer.requireTls())
-            .map(DiameterConfig.PeerEntry::host)
-            .toList();
+    List<String> open = unprovenPeers();
     return open.isEmpty()
-            || sites.stream()
-                .flatMap(site -> site.allAgents().stream())
-                .noneMatch(Agent::listensBeyondLoopback)
-        ? Optional.empty()
+        ? objectionToRelays()
         : Optional.of(
             "anyone who reaches the Diameter port could claim to be "
                 + String.join(", ", open)
                 + ": in the cluster file, give each such entry of diameter.peers 'addresses: [192.0.2.0/24]' or 'requireTls: true', or on a trusted network 'addresses: [any]'");
+  }
+
+  /** The entries in whose names a stranger could connect. */
+  public List<String> unprovenPeers() {
+    return exposedPeers(peer -> peer.addresses().isEmpty() && !peer.requireTls());
+  }
+
+  private Optional<String> objectionToRelays() {
+    List<String> relays = exposedPeers(DiameterConfig.PeerEntry::isRelayOfUnknownNetwork);
+    return relays.isEmpty()
+        ? Optional.empty()
+        : Optional.of(
+            "nothing says for which networks these relays may carry MMEs: "
+                + String.join(", ", relays)
+                + ". In the cluster file, give a partner's relay its 'plmns', a hub 'external: true', and one of your own \"plmns: ['*']\"");
+  }
+
+  private List<String> exposedPeers(Predicate<DiameterConfig.PeerEntry> which) {
+    boolean exposed =
+        sites.stream()
+            .flatMap(site -> site.allAgents().stream())
+            .anyMatch(Agent::listensBeyondLoopback);
+    return diameter.peers().stream()
+        .filter(peer -> exposed && which.test(peer))
+        .map(DiameterConfig.PeerEntry::host)
+        .toList();
   }
 
   /** Refuses the file if there is {@link #objectionToPeers}. */

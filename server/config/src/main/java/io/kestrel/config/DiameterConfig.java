@@ -3,6 +3,7 @@ package io.kestrel.config;
 import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.annotation.JsonValue;
+import io.kestrel.agent.messages.Plmn;
 import io.kestrel.agent.settings.AddressRange;
 import io.kestrel.agent.settings.AgentSettings;
 import io.kestrel.agent.settings.DialledPeer;
@@ -150,6 +151,15 @@ public record DiameterConfig(
               "applications",
               () -> applications.stream().map(ApplicationIds::parse).distinct().toList()),
           screened ? requireNonNullElse(screening, usual) : null);
+    }
+
+    /** Whether it would be trusted to carry any MME, only because its entry is silent. */
+    boolean isRelayOfUnknownNetwork() {
+      return roles.contains(Role.RELAY)
+          && roles.contains(Role.MME)
+          && plmns.isEmpty()
+          && !Boolean.TRUE.equals(external)
+          && Plmn.networkIn(host) == Plmn.NO_NETWORK;
     }
 
     /** Kamailio turns 3002 and 3004 into a 403, after which a phone does not try again. */

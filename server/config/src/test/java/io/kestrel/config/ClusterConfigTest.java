@@ -96,6 +96,17 @@ class ClusterConfigTest {
   }
 
   @Test
+  void soDoesARelayOfMmesNeedItsNetworks() {
+    String relay = "  peers:\n    - {host: dra.example, roles: [relay, mme], requireTls: true%s}\n";
+    assertThat(parse(EXAMPLE.replace("  peers:\n", relay.formatted(""))).objectionToPeers())
+        .hasValueSatisfying(objection -> assertThat(objection).contains("dra.example", "plmns"));
+    for (String said : List.of(", plmns: ['*']", ", external: true")) {
+      assertThat(parse(EXAMPLE.replace("  peers:\n", relay.formatted(said))).objectionToPeers())
+          .isEmpty();
+    }
+  }
+
+  @Test
   void anEmptyFileSaysWhatBelongsInIt() {
     assertThatThrownBy(() -> parse("")).hasMessageContaining("f:1: write settings as");
   }

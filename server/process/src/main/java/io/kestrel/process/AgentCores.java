@@ -44,6 +44,7 @@ final class AgentCores {
               new BufferedDrbg(),
               System::currentTimeMillis,
               LoggerFactory.getLogger(Agent.class)::info);
+      agent.doubt(cluster.unprovenPeers());
       links.start(reactor, agent, self);
       agents.add(reactor, agent);
       lines.add(new Switchboard.Line(agent, reactor));
@@ -85,6 +86,7 @@ final class AgentCores {
       reloadDiameter.run();
       agents.tell(agent -> {
         agent.reconfigure(topology);
+        agent.doubt(next.cluster().unprovenPeers());
         agent.reconfigure(settings);
       });
     };

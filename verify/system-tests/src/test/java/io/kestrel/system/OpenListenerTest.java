@@ -6,7 +6,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A cluster file that admits its peers from any address, without saying so. */
 class OpenListenerTest {
@@ -44,10 +43,7 @@ class OpenListenerTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Only the agent that is asked reads its file",
-      withExceptions = AssertionError.class)
-  void anOlderCopyAtAnotherAgentStopsTheFinalizingToo() throws Exception {
+  void anAgentWithAnOlderCopyRefusesItsPeersOnceItIsFinalized() throws Exception {
     EarlierReleaseTest.layOutWithData(dir, Path.of("src/test/fixtures/0.7.0"));
     Path file = dir.resolve("deployment/hosts/127.0.0.1/cluster.yaml");
     try (var lab = OperatedLab.ofNodes(dir, 0)) {
@@ -58,7 +54,10 @@ class OpenListenerTest {
       lab.ok("lab kill c");
       Files.writeString(node, Files.readString(node).replace("cluster.yaml", "older.yaml"));
       lab.ok("lab start c");
-      assertThat(lab.run(FINALIZE).output()).contains("nothing was finalized", REMEDY);
+      OperatedLab.await("it is finalized", () -> lab.run(FINALIZE).exitCode() == 0);
+      lab.play(1, 90).get();
+      assertThat(Files.readString(dir.resolve("logs/c-node1.log")))
+          .containsPattern("Refused peer .* needs addresses or requireTls");
     }
   }
 
