@@ -34,6 +34,7 @@ A write that waits for a swap is over half a second old, and would yield to the 
 ## Costs
 
 - Two more writes and a few more reads for each swap, and two more lines in the feed that change nothing.
+  In a lab a swap at first took 2.9 to 3.2 s, so its pauses now run beside its calls.
 - A write that meets a swap waits for up to two pauses of 0.55 s, and the swap's round trips.
 - A decided swap cannot be called off.
 - An agent of 0.8.0 shows a reservation as `swappedTo` on the new SIM, also in its backups. The restore of 0.8.0 refuses such a row if it is active; this release's takes it.

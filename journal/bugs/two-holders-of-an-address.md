@@ -6,7 +6,7 @@
 
 **Cause:** No partition knows all addresses. And each partition loses changes of its own.
 
-**Fix:** An address is claimed in the number directory, under a hash of its APN and prefix, and a swap passes the claim on. Our first version disowned the former claimant just as for a number, which alerted its waiting centres for the hash, and dropped them. A random run of the simulator caught that. The exception needs level 8. A restore may still store two holders, and `hss subscriber mend-numbers` claims what an earlier release stored. The mender takes a number from the holder whose partition lost changes, if the other's lost none. If both did, nothing shows which is right, and taking a number deletes repository data. So that pair is still left to the operator.
+**Fix:** An address is claimed in the number directory, under a hash of its APN and prefix, and a swap passes the claim on. Our first version disowned the former claimant just as for a number, which alerted its waiting centres for the hash, and dropped them. A random run of the simulator caught that. The exception needs level 8. A restore may still store two holders, and `hss subscriber mend-numbers` claims what an earlier release stored. The mender takes a number from the holder whose partition lost changes, if the other's lost none. If both did, nothing shows which is right, and taking a number deletes repository data. So that pair is still left to the operator. The verdict waits for 3 s: at first a round that had heard only some of the doubts took numbers away behind the back of the next, and left their claims unmended.
 
 **Test:** `OneHolderTest`, `ProvisioningTest.aStaticAddressHasOneHolder`, and `LostNumbersTest.noTwoSubscribersAreLeftWithOneNumber`.
 

@@ -73,6 +73,7 @@ final class Mender {
     private final Queue<Provision.Scan> scans = new ArrayDeque<>();
     private final Queue<Subscriber> unchecked = new ArrayDeque<>();
     private final Queue<Maintenance.EndDoubt> ends;
+    private final long beganNanos = client.nowNanos();
     private int openScans;
     private int openChecks;
     private int openEnds;
@@ -149,6 +150,11 @@ final class Mender {
      * so the other had given it up.
      */
     private void part(Subscriber stored, long claimant) {
+      // The doubts of one loss arrive one by one, and an earlier round's calls may be under way.
+      if (client.nowNanos() - beganNanos < 2 * client.timings().callNanos()) {
+        tryLater(unchecked, stored);
+        return;
+      }
       String number = "+" + Digits.unpack(stored.msisdn());
       if (isDoubted(claimant) == isDoubted(stored.imsi())) {
         log.accept(

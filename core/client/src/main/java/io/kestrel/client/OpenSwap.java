@@ -43,6 +43,7 @@ final class OpenSwap {
   private final long oldImsi;
   private final long newImsi;
   private boolean moved;
+  private @Nullable SwapPause sinceRetiring;
 
   OpenSwap(NodeClient client, long oldImsi, long newImsi) {
     this.client = client;
@@ -100,6 +101,16 @@ final class OpenSwap {
     new Settling(failed, then).next();
   }
 
+  /** The same for the caller that has just decided it, which needs no reading to know that. */
+  void finish(Consumer<Answer> failed, Runnable then) {
+    new Settling(failed, then).rest();
+  }
+
+  /** Runs a pause after step 5, for a swap that has ended. */
+  void afterItsEnd(Runnable next) {
+    (sinceRetiring == null ? new SwapPause(client) : sinceRetiring).then(next);
+  }
+
   private final class Settling {
     private final Consumer<Answer> failed;
     private Runnable then;
@@ -127,9 +138,13 @@ final class OpenSwap {
       } else if (rested || hasNumberOf(old, next)) {
         copy(old, next);
       } else {
-        rested = true;
-        client.afterSwapPause(this::next);
+        rest();
       }
+    }
+
+    void rest() {
+      rested = true;
+      client.afterSwapPause(this::next);
     }
 
     private void release(@Nullable SubscriberState old, @Nullable SubscriberState next) {
@@ -178,10 +193,14 @@ final class OpenSwap {
       moved = true;
       Subscriber dead =
           old.subscriber().withServiceOf(NO_SERVICE).becoming(SimStatus.SWAPPED, newImsi);
-      passClaims(
-          old,
-          old.subscriber().claimedKeys(),
-          () -> client.afterSwapPause(() -> put(old, dead, failed, this::next)));
+      Runnable retired =
+          () -> {
+            sinceRetiring = new SwapPause(client);
+            next();
+          };
+      var pause = new SwapPause(client);
+      Runnable end = () -> pause.then(() -> put(old, dead, failed, retired));
+      passClaims(old, old.subscriber().claimedKeys(), end);
     }
 
     private void passClaims(SubscriberState old, List<Long> keys, Runnable passed) {

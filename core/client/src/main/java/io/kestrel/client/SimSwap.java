@@ -150,7 +150,7 @@ public final class SimSwap {
           provisioning.putOn(
               old,
               old.subscriber().becoming(SimStatus.SWAPPING, newImsi),
-              step(done, () -> open.settle(done, () -> onSettled(done))));
+              step(done, () -> open.finish(done, () -> onSettled(done))));
         };
     provisioning.putOn(next, to.becoming(to.status(), oldImsi), step(done, mark));
   }
@@ -165,7 +165,7 @@ public final class SimSwap {
 
   /** The caller's next write, such as a swap of the new SIM, is one more step. */
   private void end(Consumer<Answer> done) {
-    client.afterSwapPause(() -> done.accept(Answer.DONE));
+    open.afterItsEnd(() -> done.accept(Answer.DONE));
   }
 
   private Consumer<Answer> step(Consumer<Answer> done, Runnable next) {

@@ -197,8 +197,8 @@ class AdminServerTest {
   void anOverlongBodyIsRefused() {
     try (AdminClient api = as("writer")) {
       assertThatThrownBy(
-              () -> api.put(IMSI, SubscriberWrite.of(IMSI, "1".repeat(70_000), "", "", "", 0)))
-          .hasMessageContaining("65536 bytes");
+              () -> api.put(IMSI, SubscriberWrite.of(IMSI, "1".repeat(270_000), "", "", "", 0)))
+          .hasMessageContaining("262144 bytes");
     }
   }
 

@@ -12,6 +12,7 @@ import io.kestrel.protocol.Item;
 import io.kestrel.protocol.Profile;
 import io.kestrel.protocol.Provision;
 import io.kestrel.protocol.Refusal;
+import io.kestrel.protocol.RepositoryData;
 import io.kestrel.protocol.Selection;
 import io.kestrel.protocol.SimStatus;
 import io.kestrel.protocol.Subscriber;
@@ -229,6 +230,19 @@ class WritesTest {
     }
     send(method, path, row(IMSI, "'msisdn': '4477'")).join();
     assertThat(stored().status()).isEqualTo(SimStatus.ACTIVE);
+  }
+
+  @Test
+  void aCatalogueOfTinyValuesIsRefusedUnparsed() {
+    assertThat(status("PUT", "catalogue", "{'profiles': [" + "[],".repeat(900_000) + "{}]}"))
+        .isEqualTo(413);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"PUT", "PATCH"})
+  void aBodyHasRoomForAllRepositoryDataWithItsEscapes(String method) {
+    assertThat(status(method, ALICE, "{" + " ".repeat(3 * RepositoryData.MAX_BYTES) + "}"))
+        .isEqualTo(200);
   }
 
   @Test

@@ -63,7 +63,9 @@ class LostClaimsTest {
                 .limit(2)
                 .allMatch(site -> site.state() == ClusterStatus.State.SERVING));
     Map<String, List<SubscriberView>> byNumber =
-        subscribers().stream().collect(groupingBy(SubscriberView::msisdn));
+        subscribers().stream()
+            .filter(one -> one.msisdn() != null)
+            .collect(groupingBy(SubscriberView::msisdn));
     OperatedLab.await(
         "every number leads to a subscriber, and the doubt has ended",
         () ->
@@ -71,20 +73,16 @@ class LostClaimsTest {
                 && api.status().alarms().stream()
                     .noneMatch(alarm -> alarm.name().equals("NUMBERS_IN_DOUBT")));
 
-    Run listing = lab.run("subscriber mend-numbers");
-    byNumber.forEach((number, holders) ->
-        assertThat(listing.output().contains("+" + number + " belongs to both"))
-            .as("%s is named in: %s", number, listing.output())
-            .isEqualTo(holders.size() > 1));
-    assertThat(listing.exitCode()).as(listing.output()).isOne();
-    assertThat(listing.output()).contains("numbers: 0 had lost");
-
-    byNumber.values().stream()
-        .filter(holders -> holders.size() > 1)
-        .map(List::getFirst)
-        .forEach(one -> write("PATCH", one.imsi(), Map.of("msisdn", one.msisdn() + "9")));
-    lab.ok("subscriber mend-numbers");
-    assertThat(subscribers()).allMatch(one -> holderOf(one.msisdn()).equals(one.imsi()));
+    assertThat(lab.ok("subscriber mend-numbers")).contains("numbers: 0 had lost");
+    assertThat(subscribers())
+        .filteredOn(one -> one.msisdn() == null)
+        .as("the former holders, whose change was lost")
+        .isNotEmpty()
+        .noneMatch(one -> one.imsi().startsWith("0010199999999"));
+    assertThat(subscribers())
+        .filteredOn(one -> one.msisdn() != null)
+        .hasSize(byNumber.size())
+        .allMatch(one -> holderOf(one.msisdn()).equals(one.imsi()));
   }
 
   private List<SubscriberView> subscribers() {

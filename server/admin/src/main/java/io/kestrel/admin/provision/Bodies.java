@@ -6,10 +6,21 @@ import io.kestrel.admin.cluster.Permit;
 import io.kestrel.api.ApiException;
 import io.kestrel.api.Json;
 import java.io.IOException;
+import java.util.concurrent.Semaphore;
+import java.util.function.Consumer;
 
 /** Reads a request's JSON. Javalin's own limit does not hold for a body that comes in chunks. */
 public final class Bodies {
   static final int MAX_BYTES = 64 * 1024;
+
+  /** An answer that is sent back holds the repository data, which JSON's escapes can treble. */
+  static final int MAX_SUBSCRIBER_BYTES = 256 * 1024;
+
+  /** A value takes a hundred bytes of heap, so a large body may not consist of tiny ones. */
+  private static final int BYTES_OF_A_VALUE = 10;
+
+  /** Only so many bodies of many megabytes are in memory at once. */
+  private static final Semaphore HUGE_BODIES = new Semaphore(2, true);
 
   private record Empty() {}
 
@@ -35,8 +46,37 @@ public final class Bodies {
     return Json.parse(read(http, maxBytes), type);
   }
 
+  /** For a body of many megabytes, which counts as in memory until the work has ended. */
+  static <T> void useHuge(Context http, Class<T> type, int maxBytes, Consumer<T> work) {
+    long declared = http.req().getContentLengthLong();
+    int permits = declared >= 0 && declared <= MAX_BYTES ? 0 : 1;
+    if (permits > 0) {
+      HUGE_BODIES.acquireUninterruptibly();
+    }
+    try {
+      byte[] bytes = read(http, maxBytes);
+      if (valuesIn(bytes) > maxBytes / BYTES_OF_A_VALUE) {
+        throw new ApiException(
+            HttpStatus.CONTENT_TOO_LARGE.getCode(),
+            "the body has too many values: send it in parts");
+      }
+      work.accept(Json.parse(bytes, type));
+    } finally {
+      HUGE_BODIES.release(permits);
+    }
+  }
+
+  /** About so many. A list or an object takes the memory of three. */
+  private static int valuesIn(byte[] json) {
+    int values = 0;
+    for (byte each : json) {
+      values += each == '{' || each == '[' ? 3 : each == ',' ? 1 : 0;
+    }
+    return values;
+  }
+
   static <T> T parseWithoutNulls(Context http, Class<T> type) {
-    byte[] bytes = read(http);
+    byte[] bytes = read(http, MAX_SUBSCRIBER_BYTES);
     return Json.parseWithoutNulls(bytes, 0, bytes.length, type);
   }
 

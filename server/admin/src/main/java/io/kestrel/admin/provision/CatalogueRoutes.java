@@ -38,10 +38,15 @@ public final class CatalogueRoutes {
   /** Creates or replaces the items, once all have been checked. Others stay. */
   public void put(Context http) {
     var versions = new ItemVersions(cluster, new Caller(http), ItemVersions.WHOLE);
-    CatalogueSpec spec =
-        CatalogueSpec.parse(Bodies.parse(http, ObjectNode.class, CatalogueSpec.MAX_BODY_BYTES));
-    int stored = CatalogueLease.hold(cluster, lease -> store(lease, versions, http, spec));
-    http.json(Map.of("stored", stored));
+    Bodies.useHuge(
+        http,
+        ObjectNode.class,
+        CatalogueSpec.MAX_BODY_BYTES,
+        body -> {
+          CatalogueSpec spec = CatalogueSpec.parse(body);
+          int stored = CatalogueLease.hold(cluster, lease -> store(lease, versions, http, spec));
+          http.json(Map.of("stored", stored));
+        });
   }
 
   private int store(CatalogueLease lease, ItemVersions versions, Context http, CatalogueSpec spec) {

@@ -64,7 +64,8 @@ public final class SubscriberRoutes {
   }
 
   public void put(Context http) {
-    SubscriberWrite body = Bodies.parse(http, SubscriberWrite.class).single();
+    SubscriberWrite body =
+        Bodies.parse(http, SubscriberWrite.class, Bodies.MAX_SUBSCRIBER_BYTES).single();
     Subscriber wanted = body.toSubscriber(imsi(http));
     answer(http, onStored(http, stored -> plan(http, body, wanted, stored)));
   }

@@ -95,6 +95,19 @@ class AtomicSwapTest {
   }
 
   @Test
+  void theSameHoldsBeforeAnUpgradeIsFinalized() {
+    Story.tellBeforeFinalizing(
+        4,
+        s -> {
+          for (boolean hasNumbers : List.of(true, false, true, false)) {
+            add(s, hasNumbers);
+            new Race(s).run(false);
+            clear(s);
+          }
+        });
+  }
+
+  @Test
   void aSwapThatTheNewSimsPartitionRefusesIsUndone() {
     tell(s -> {
       add(s, true);
@@ -135,13 +148,15 @@ class AtomicSwapTest {
   }
 
   @Test
-  void noRoundOfABackupFitsBetweenTheDecisionAndTheCopy() {
+  void noRoundOfABackupFitsBetweenTwoSteps() {
     tell(s -> {
       add(s, true);
       s.agent(A).administer(swap(OLD), _ -> {});
       long decidedNanos = nanosOnceItIs(s, OLD, SimStatus.SWAPPING);
-      assertThat(nanosOnceItIs(s, NEW, SimStatus.ACTIVE) - decidedNanos)
-          .isGreaterThan(Timings.DEFAULT.roundNanos());
+      long copiedNanos = nanosOnceItIs(s, NEW, SimStatus.ACTIVE);
+      long retiredNanos = nanosOnceItIs(s, OLD, SimStatus.SWAPPED);
+      assertThat(List.of(copiedNanos - decidedNanos, retiredNanos - copiedNanos))
+          .allMatch(gap -> gap > Timings.DEFAULT.roundNanos());
     });
   }
 

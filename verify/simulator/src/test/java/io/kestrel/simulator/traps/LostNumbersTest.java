@@ -34,6 +34,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Half of the partitions lose their last changes, and a number's is seldom its subscriber's. */
 class LostNumbersTest {
@@ -95,11 +96,16 @@ class LostNumbersTest {
 
   @Test
   void noTwoSubscribersAreLeftWithOneNumber() {
+    leaveNoTwoHolders(false);
+  }
+
+  private static void leaveNoTwoHolders(boolean wholeSiteReboots) {
     Story.tellOfPartitions(
         PARTITIONS,
         Tuning.DEFAULT,
         s -> {
-          Map<Integer, Integer> numbers = lose(s, Loss.WAIVER_BESIDE_AN_EMPTY_DISK);
+          Map<Integer, Integer> numbers =
+              lose(s, Loss.WAIVER_BESIDE_AN_EMPTY_DISK, wholeSiteReboots);
           s.run(15_000);
           assertThat(readLocally(s, B, numbers.keySet()))
               .map(answer -> ((Answer.Found) answer).state().subscriber().msisdn())
@@ -108,6 +114,15 @@ class LostNumbersTest {
               .doesNotHaveDuplicates();
           awaitMending(s, numbers);
         });
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Nothing shows which of them is right: journal/bugs/two-holders-of-an-address.md",
+      withExceptions = AssertionError.class)
+  @FailsOnlyWith("\\[the stored numbers]")
+  void norIfBothLieInPartitionsThatMayHaveLostChanges() {
+    leaveNoTwoHolders(true);
   }
 
   /** Nobody reboots, so no recovery names it. */
@@ -139,6 +154,10 @@ class LostNumbersTest {
    * Returns the number that each subscriber has after the loss.
    */
   private static Map<Integer, Integer> lose(Story s, Loss loss) {
+    return lose(s, loss, false);
+  }
+
+  private static Map<Integer, Integer> lose(Story s, Loss loss, boolean wholeSiteReboots) {
     store(s, i -> put(OLD + i, OLD + i));
     s.run(500);
     s.cluster.nodes(B).forEach(NodeHost::kill);
@@ -147,6 +166,15 @@ class LostNumbersTest {
     store(s, i -> put(OLD + i, NEW + i));
     store(s, i -> put(NEW + i, OLD + i));
     s.cluster.nodes(C).forEach(NodeHost::kill);
+    if (wholeSiteReboots) {
+      // An image that lacks nothing looks like any other.
+      for (NodeHost node : s.cluster.nodes(A)) {
+        List<Disk.Copy> whole = node.copyDisks();
+        node.losePower();
+        node.restoreDisks(whole);
+        node.start();
+      }
+    }
     s.node(A).losePower();
     s.restore(A, loss == Loss.WAIVER_BESIDE_AN_IMAGE ? image : List.of(Disk.Copy.EMPTY));
     s.cluster.nodes(B).forEach(NodeHost::start);

@@ -122,6 +122,11 @@ final class Story {
     tell(shape(1, nodesPerSite, tuning), ALICE + 1, TELLINGS, Release.OLDEST, plot);
   }
 
+  /** The cluster stays at the last release's level. */
+  static void tellBeforeFinalizing(int partitions, Consumer<Story> plot) {
+    tell(shape(partitions, 2, Tuning.DEFAULT), ALICE + 1, TELLINGS, Release.PREVIOUS, plot);
+  }
+
   private static void tell(Shape shape, int subscribers, Consumer<Story> plot) {
     tell(shape, subscribers, TELLINGS, Release.CURRENT, plot);
   }
