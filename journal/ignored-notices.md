@@ -15,3 +15,6 @@
 
 **Cost.** At Kamailio, a PPR stays owed for as long as its registration lasts, and the RTR of a user that never returns there stays for good. Each takes 48 bytes and a record on the heap, and counts towards `NOTICE_BACKLOG`.
 An S-CSCF that loses every copy, the one ahead of the MAA included, keeps the old contact beside the new. No answer tells it from Kamailio.
+
+**What failed.** At first the pauses grew at once, from 64 s. A seed then had an RTR still owed 30 s after its faults had ended, so they now stay short for ten minutes.
+With short pauses, copies that took the routes in turn held the next SAR back most of the time. So an ignored notice keeps to the route and the site of the last SAA, while those last.

@@ -78,7 +78,7 @@ public final class Agent implements Core {
    * Starts with no connections.
    *
    * @param random must differ between threads and between runs: it names the connections
-   * @param wallMillis the time of day, for overload reports and for people alone
+   * @param wallMillis the time of day, for overload reports, Sh's Expiry-Time and people alone
    */
   public Agent(
       Endpoint self,
@@ -116,7 +116,7 @@ public final class Agent implements Core {
         new Transactions(peers, client, admission, new AnswerEncoder(origin), timings, wallMillis);
     migration = new Migration(peers, client);
     client.onRetired(this::forget);
-    client.deliverTo(new Notices(peers, client, requests)::deliver);
+    client.deliverTo(new Notices(peers, client, requests, wallMillis)::deliver);
     table = new RouteTable(settings, timings.roundTripNanos());
     var rejections = new Rejections(transactions, origin);
     relay =

@@ -21,8 +21,11 @@ import io.kestrel.protocol.Notice;
 import io.kestrel.protocol.NoticeApplication;
 import io.kestrel.protocol.Refusal;
 import io.kestrel.protocol.Request;
+import io.kestrel.protocol.ShSubscription;
 import io.kestrel.protocol.ToAgent;
+import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,14 +37,41 @@ final class Notices {
   private final Peers peers;
   private final NodeClient client;
   private final RequestEncoder requests;
+  private final LongSupplier wallMillis;
+  private final LastPnrs lastPnrs;
 
-  Notices(Peers peers, NodeClient client, RequestEncoder requests) {
+  Notices(Peers peers, NodeClient client, RequestEncoder requests, LongSupplier wallMillis) {
+    this.wallMillis = wallMillis;
+    lastPnrs = new LastPnrs(client);
     this.peers = peers;
     this.client = client;
     this.requests = requests;
   }
 
   void deliver(Link shard, ToAgent.Deliver deliver) {
+    if (!(deliver.notice() instanceof Notice.Changed pnr)) {
+      write(shard, deliver);
+      return;
+    }
+    PeerLink link = peers.find(deliver.connection());
+    if (pnr.expirySeconds() < Math.min(wallMillis.getAsLong() / 1000, ShSubscription.NEVER)) {
+      shard.send(deliver.ended(CopyOutcome.ACCEPTED)); // TS 29.328 6.1.3.1
+    } else if (pnr.ended() && link != null) {
+      lastPnrs.check(
+          pnr,
+          targetOf(deliver, link),
+          () -> write(shard, deliver),
+          outcome -> shard.send(deliver.ended(outcome)));
+    } else {
+      write(shard, deliver);
+    }
+  }
+
+  private static Host targetOf(ToAgent.Deliver deliver, PeerLink link) {
+    return Objects.requireNonNullElse(deliver.behindRelay(), link.peerHost());
+  }
+
+  private void write(Link shard, ToAgent.Deliver deliver) {
     PeerLink link = peers.find(deliver.connection());
     DiameterApp app = peers.applications().senderOf(deliver.notice());
     Application application = app.application();
@@ -119,8 +149,7 @@ final class Notices {
     }
 
     Host target() {
-      Host behindRelay = deliver.behindRelay();
-      return behindRelay == null ? link.peerHost() : behindRelay;
+      return targetOf(deliver, link);
     }
 
     @Override

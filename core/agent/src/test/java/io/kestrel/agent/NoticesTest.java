@@ -5,21 +5,31 @@ import static io.kestrel.agent.Rig.MS;
 import static io.kestrel.agent.TestPeer.at;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kestrel.agent.settings.PeerRule;
 import io.kestrel.agent.settings.Role;
 import io.kestrel.agent.watch.AgentMetrics;
 import io.kestrel.codec.Encoder;
+import io.kestrel.diameter.Application;
 import io.kestrel.diameter.Avp;
 import io.kestrel.diameter.Command;
 import io.kestrel.diameter.Message;
 import io.kestrel.diameter.MessageWriter;
 import io.kestrel.diameter.Result;
 import io.kestrel.diameter.Vendor;
+import io.kestrel.protocol.Activity;
+import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.CopyOutcome;
 import io.kestrel.protocol.Digits;
+import io.kestrel.protocol.Host;
+import io.kestrel.protocol.ImsData;
 import io.kestrel.protocol.Notice;
 import io.kestrel.protocol.Profile;
 import io.kestrel.protocol.Refusal;
+import io.kestrel.protocol.RepositoryData;
 import io.kestrel.protocol.Request;
+import io.kestrel.protocol.ShSubscription;
+import io.kestrel.protocol.Subscriber;
+import io.kestrel.protocol.SubscriberState;
 import io.kestrel.protocol.Subscription;
 import io.kestrel.protocol.ToNode;
 import java.time.Duration;
@@ -256,6 +266,56 @@ class NoticesTest {
   void aWithdrawalHasItsOwnType() {
     rig.deliver(1, mme, 400 * MS, new Notice.Cancel(true));
     assertThat(at(mme.read(), Avp.CANCELLATION_TYPE).int32()).isEqualTo(2);
+  }
+
+  @Test
+  void thePnrOfADeletionIsSentOnlyIfItsServerHasNotSubscribedAgain() {
+    var sh = new Rig(PeerRule.of("*." + Rig.REALM, Role.APPLICATION_SERVER));
+    TestPeer server = sh.accept("tas");
+    server.write(server.cer().putApplication(Application.SH));
+    assertThat(server.result()).isEqualTo(Result.SUCCESS);
+    var wish =
+        new ShSubscription(
+            new Host(server.host, Rig.REALM),
+            "tel:+4477",
+            ShSubscription.Data.REPOSITORY_DATA,
+            "a",
+            ShSubscription.NEVER);
+    var deleted = new ImsData(null, Digits.NONE, List.of(RepositoryData.empty("a", 1)), List.of());
+    var newSim =
+        new Subscriber(
+            Digits.pack(IMSI) + 1,
+            Digits.pack("4477"),
+            new byte[0],
+            0,
+            0,
+            "default",
+            false,
+            List.of());
+
+    for (List<ShSubscription> present : List.of(List.of(wish), List.<ShSubscription>of())) {
+      sh.deliver(
+          1,
+          server,
+          400 * MS,
+          new Notice.Changed("tel:+4477", wish.data(), deleted, ShSubscription.NEVER, true));
+      sh.reply(new Answer.Claim(newSim.imsi(), 1));
+      sh.reply(
+          new Answer.Found(
+              new SubscriberState(
+                  newSim,
+                  1,
+                  List.of(),
+                  0,
+                  false,
+                  0,
+                  List.of(),
+                  List.of(),
+                  Activity.NONE,
+                  new ImsData(null, Digits.NONE, List.of(), present))));
+      assertThat(server.inbox).hasSize(1 - present.size());
+    }
+    assertThat(sh.outcomes()).containsExactly(CopyOutcome.ACCEPTED);
   }
 
   @Test

@@ -95,11 +95,36 @@ public sealed interface Notice extends Encodable {
    * PNR, with the data as it is now.
    *
    * @param now for repository data, it has the one document, which is empty if that was deleted
+   * @param expirySeconds as its subscription has them
+   * @param ended whether that subscription has ended with the document or the number
    */
-  record Changed(String publicIdentity, ShSubscription.Data data, ImsData now) implements Notice {
+  record Changed(
+      String publicIdentity,
+      ShSubscription.Data data,
+      ImsData now,
+      long expirySeconds,
+      boolean ended)
+      implements Notice {
+    private static final int EXPIRY = 1;
+    private static final int ENDED = 2;
+
+    static Changed decode(Decoder in) {
+      return new Changed(
+          in.getString(),
+          in.getEnum(ShSubscription.Data.values()),
+          ImsData.decode(in),
+          in.getAdded(EXPIRY, ShSubscription.NEVER),
+          in.getAdded(ENDED, 0) != 0);
+    }
+
     @Override
     public void encode(Encoder out) {
-      out.putByte(12).putString(publicIdentity).putEnum(data).put(now);
+      out.putByte(12)
+          .putString(publicIdentity)
+          .putEnum(data)
+          .put(now)
+          .putAdded(EXPIRY, expirySeconds, ShSubscription.NEVER)
+          .putAdded(ENDED, ended ? 1 : 0, 0);
     }
   }
 
@@ -122,8 +147,7 @@ public sealed interface Notice extends Encodable {
               in.getLong(), in.getLong(), (int) in.getAdded(Alert.AVAILABLE_UNTIL, Alert.NO_TIME));
       case 10 -> new Termination(ImsIdentities.decode(in), in.getEnum(Termination.Reason.values()));
       case 11 -> new Push(ImsProfile.decode(in));
-      case 12 ->
-          new Changed(in.getString(), in.getEnum(ShSubscription.Data.values()), ImsData.decode(in));
+      case 12 -> Changed.decode(in);
       default -> throw MalformedException.unknown("Notice", tag);
     };
   }

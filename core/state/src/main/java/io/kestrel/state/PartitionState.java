@@ -72,7 +72,7 @@ public final class PartitionState {
     return switch (owed.kind().application) {
       case S6A, S6C -> eps.records.notice(owed);
       case CX -> ims.scscfNotices.notice(owed);
-      case SH -> ims.repository.notice(owed);
+      case SH -> ims.repository.notice(owed, level);
     };
   }
 

@@ -32,7 +32,7 @@ final class Parts {
     return switch (change) {
       case Request.CommonChange common -> CommonChanges.apply(state, common);
       case Provision.PutProfile items -> {
-        state.ims.scscfNotices.beginSweep();
+        state.ims.scscfNotices.beginSweep(entry);
         yield state.eps.apply(entry, items);
       }
       case Provision.Put put ->

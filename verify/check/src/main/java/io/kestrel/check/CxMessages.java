@@ -34,8 +34,10 @@ public record CxMessages(String domain) {
     return putUser(out, subscriber).putText(Avp.VISITED_NETWORK_IDENTIFIER, domain);
   }
 
+  /** As an originating request, it is told of an S-CSCF that has only sent a MAR, too. */
   public MessageWriter lir(MessageWriter out, int subscriber) {
-    return out.putText(Avp.PUBLIC_IDENTITY, "tel:+" + TestSubscribers.msisdn(subscriber));
+    return out.putText(Avp.PUBLIC_IDENTITY, "tel:+" + TestSubscribers.msisdn(subscriber))
+        .putInt32(Avp.ORIGINATING_REQUEST, 0);
   }
 
   /** The resynchronisation is RAND and AUTS, or empty. */

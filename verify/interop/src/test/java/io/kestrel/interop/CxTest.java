@@ -146,12 +146,29 @@ class CxTest extends LabTest {
   }
 
   @Test
+  void aMarAloneMakesNobodyReachable() throws Exception {
+    first.get(mar(first));
+
+    assertResult(lir(tel()), "E5003");
+    assertThat(second.get(lir(tel()).with("Originating-Request", 0)).text("Server-Name"))
+        .isEqualTo(nameOf(first));
+  }
+
+  @Test
+  void withoutANumberOnlyAnEmergencyRegisters() throws Exception {
+    change("msisdn: ''");
+
+    assertResult(uar(), "5003");
+    assertResult(uar().with("UAR-Flags", 1), "E2001");
+  }
+
+  @Test
   void aNewNumberMakesThePhoneRegisterAgain() throws Exception {
     register();
 
     change("msisdn: '997" + phone.msisdn().substring(3) + "'");
 
-    assertTerminated(2);
+    assertTerminated(2, false);
     assertResult(lir(tel()), "E5001");
   }
 
@@ -174,7 +191,7 @@ class CxTest extends LabTest {
 
     lab.admin("c", "POST", phone.path() + ":swap", "to: '" + spare.imsi() + "'");
 
-    assertTerminated(0);
+    assertTerminated(0, false);
     assertResult(mar(second), "5003");
     second.get(
         mar(second)
@@ -183,12 +200,12 @@ class CxTest extends LabTest {
   }
 
   @Test
-  void aDeletionIsToldWithTheIdentitiesThatAreGone() throws Exception {
+  void aDeletionIsToldByTheIdentityThatNobodyInherits() throws Exception {
     register();
 
     lab.admin("c", "DELETE", phone.path(), "");
 
-    assertTerminated(0);
+    assertTerminated(0, false);
   }
 
   @Test
@@ -281,10 +298,15 @@ class CxTest extends LabTest {
   }
 
   private void assertTerminated(int reason) throws Exception {
+    assertTerminated(reason, true);
+  }
+
+  private void assertTerminated(int reason, boolean keepsNumber) throws Exception {
     Avps rtr = first.await("RTR");
     assertThat(rtr.one("Deregistration-Reason").number("Reason-Code")).isEqualTo(reason);
     assertThat(rtr.text("User-Name")).isEqualTo(user());
-    assertThat(rtr.texts("Public-Identity")).contains(tel(), "sip:" + user());
+    assertThat(rtr.texts("Public-Identity")).contains("sip:" + user());
+    assertThat(rtr.texts("Public-Identity").contains(tel())).isEqualTo(keepsNumber);
   }
 
   private Avps assertResult(Request request, String result) {

@@ -274,6 +274,39 @@ class ShTest extends LabTest {
   }
 
   @Test
+  void noPnrFollowsTheExpiryTime() throws Exception {
+    first.get(pur(0, "one"));
+    second.get(snr(0).with("Expiry-Time", SECONDS_TO_1970 + 1_700_000_000));
+    writeDocument("", "mmtel", "serviceData: '<ServiceData/>', sequenceNumber: 1");
+
+    awaitNothingOwed();
+    assertThat(second.history()).isEmpty();
+  }
+
+  @Test
+  void aServerHearsThatItsIdentityIsGone() throws Exception {
+    second.get(snr(11));
+    lab.admin("c", "PATCH", phone.path(), "msisdn: ''");
+
+    assertThat(at(awaitPnr(second, "<IMSUserState>0"), "Extension/Extension/DeletedIdentities"))
+        .isEqualTo(sip());
+  }
+
+  @Test
+  void withNotifEffWhatIsMissingIsShownAsEmpty() throws Exception {
+    putProfile("");
+    var notifEff = Map.of("Vendor-Id", 10415, "Feature-List-ID", 1, "Feature-List", 1);
+
+    assertThat(first.get(udr(0, 11, 14, 27).with("Supported-Features", notifEff)).text("User-Data"))
+        .contains(
+            "<ServiceIndication>mmtel</ServiceIndication><SequenceNumber>0</SequenceNumber></RepositoryData>",
+            "<STN-SR></STN-SR>",
+            "<EPSLocationInformation></EPSLocationInformation>");
+    assertThat(first.get(udr(0, 27).with("Supported-Features", notifEff)).has("User-Data"))
+        .isFalse();
+  }
+
+  @Test
   void wrongRequestsGetTheirCodes() {
     assertResult(udr(13), "E5102");
     assertResult(pur(0, "x").with("Data-Reference", 12), "E5103");
@@ -305,6 +338,12 @@ class ShTest extends LabTest {
         phone.path(),
         "{%s ims: {repositoryData: [{serviceIndication: %s, %s}]}}"
             .formatted(otherFields, indication, fields));
+  }
+
+  private void awaitNothingOwed() throws Exception {
+    TestLab.await(
+        "the PNR to end",
+        () -> lab.admin("c", "GET", phone.path(), "").at("/state/noticesOwed").isEmpty());
   }
 
   private JsonNode stored() throws IOException {

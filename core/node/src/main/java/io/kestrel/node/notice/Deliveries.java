@@ -261,7 +261,7 @@ public final class Deliveries implements OwedNotices.Listener {
     }
     int row = rowOf(notice);
     Agents.Route route = routeFor(row);
-    boolean defers = (notice & DEFERRED) == 0 || homeIsAtWork;
+    boolean defers = (notice & DEFERRED) == 0 || homeIsAtWork || notices().scscfs.isIgnored(row);
     boolean canSend = !leaving && log().wasEverCurrent();
     if (route == null || !canSend || (defers && !claimsFirst(row))) {
       rests.add(notice | DEFERRED, DEFERRAL_LEVEL, context.nowNanos());
@@ -298,7 +298,10 @@ public final class Deliveries implements OwedNotices.Listener {
     return own != null
             && own.isUsable()
             && !own.hasMissed(table.target(row).key())
-            && (attempt == 0 || table.answerIndex(row) > log().quietIndex())
+            // An ignored RTR keeps to the way of the next SAA, which it would else hold back.
+            && (attempt == 0
+                || notices().scscfs.isIgnored(row)
+                || table.answerIndex(row) > log().quietIndex())
         ? own
         : agents.toward(table.target(row).key(), table.kind(row), attempt);
   }

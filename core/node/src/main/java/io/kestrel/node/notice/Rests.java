@@ -18,6 +18,7 @@ final class Rests {
   private static final int QUIET_LEVEL = 5;
 
   private static final int LAST_LEVEL = 9;
+  private static final int HOPEFUL_COPIES = 32;
 
   private final long quietNanos;
 
@@ -44,9 +45,9 @@ final class Rests {
     return Math.max(level, awaited ? 1 : 0);
   }
 
-  /** From half a minute up to four, since each copy can hold a SAR back. */
+  /** After about ten minutes the rests get long, since each copy can hold a SAR back. */
   static int levelOfIgnored(int failures) {
-    return Math.clamp(failures + 4L, QUIET_LEVEL + 1, LAST_LEVEL);
+    return failures < HOPEFUL_COPIES ? level(CopyOutcome.UNANSWERED, failures, false) : LAST_LEVEL;
   }
 
   void add(long notice, int level, long nowNanos) {

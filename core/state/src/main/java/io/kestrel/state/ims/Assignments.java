@@ -97,6 +97,9 @@ public final class Assignments {
     if (sar.type().asksForProfile() && state.isBarred(row)) {
       return Refusal.BARRED.answer();
     }
+    if (sar.type() == AssignmentType.RE_REGISTRATION && state.table.isRenamed(row)) {
+      return Outcome.ERROR_IN_ASSIGNMENT_TYPE.answer(); // It would revive the old identities.
+    }
     State before = stored == null ? null : state.table.state(row);
     if (before == State.REGISTERED && lacksTheRegistration(row, sar)) {
       Answer kept = change(entry, row, profile, sar, State.REGISTERED);
@@ -112,6 +115,9 @@ public final class Assignments {
     Answer refusal = change(entry, row, profile, sar, after(sar.type(), before));
     if (refusal != null) {
       return refusal;
+    }
+    if (sar.type() == AssignmentType.REGISTRATION) {
+      state.table.noteRenamed(row, false);
     }
     if (replacesRestorationInfo(sar)) {
       state.restorationInfo.put(row, sar.restoration().info());

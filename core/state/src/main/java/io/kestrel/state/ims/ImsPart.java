@@ -59,6 +59,8 @@ public final class ImsPart implements Part<ImsRequest.ImsChange> {
   /** What each registered subscriber's S-CSCF has left for its successor (TS 23.380 4.6). */
   final Blobs restorationInfo;
 
+  final Deletions deletions;
+
   final EpsAccess eps;
 
   final SubscriberTable subscribers;
@@ -84,6 +86,7 @@ public final class ImsPart implements Part<ImsRequest.ImsChange> {
     subscriptions = new ShSubscriptions(notices, tables.memory);
     restorationInfo = new Blobs(FIRST_RESTORATION_CHUNK, tables.memory);
     table = new ImsTable(tables.memory);
+    deletions = new Deletions(tables.memory);
     lateWrites = new LateWrites(this, tables.memory);
     this.subscribers = subscribers;
     this.epochs = epochs;
@@ -178,7 +181,9 @@ public final class ImsPart implements Part<ImsRequest.ImsChange> {
       case ImsRequest.Reassign(ImsRequest.Query query) ->
           forUser(
               query.user(),
-              (_, profile) -> assignments.reassign(entry, row, profile, queries.answer(query)));
+              (_, profile) ->
+                  assignments.reassign(
+                      entry, row, profile, queries.answer(query, entry.since(Level.V8))));
       case ImsRequest.Update pur -> forShUser(pur.user(), (_, _) -> sh.update(entry, row, pur));
       case ImsRequest.SetStnSr pur -> forShUser(pur.user(), (_, _) -> sh.setStnSr(entry, row, pur));
       case ImsRequest.Subscribe snr ->
@@ -270,6 +275,7 @@ public final class ImsPart implements Part<ImsRequest.ImsChange> {
     repository.documents.save(chunks);
     subscriptions.save(chunks);
     lateWrites.save(chunks);
+    deletions.marks.save(chunks);
   }
 
   @Override
@@ -282,7 +288,8 @@ public final class ImsPart implements Part<ImsRequest.ImsChange> {
         || restorationInfo.load(kind, in)
         || repository.documents.load(kind, in)
         || subscriptions.load(kind, in)
-        || lateWrites.load(kind, in);
+        || lateWrites.load(kind, in)
+        || deletions.marks.load(kind, in);
   }
 
   @Override
@@ -294,7 +301,8 @@ public final class ImsPart implements Part<ImsRequest.ImsChange> {
         + restorationInfo.bytes()
         + repository.documents.bytes()
         + subscriptions.bytes()
-        + lateWrites.bytes();
+        + lateWrites.bytes()
+        + deletions.marks.bytes();
   }
 
   @Override
@@ -304,6 +312,7 @@ public final class ImsPart implements Part<ImsRequest.ImsChange> {
     repository.documents.close();
     subscriptions.close();
     lateWrites.close();
+    deletions.marks.close();
   }
 
   @SuppressWarnings("ReferenceEquality")

@@ -1,6 +1,7 @@
 package io.kestrel.state.ims;
 
 import io.kestrel.protocol.Answer;
+import io.kestrel.protocol.Digits;
 import io.kestrel.protocol.ImsAnswer.Outcome;
 import io.kestrel.protocol.ImsRegistration;
 import io.kestrel.protocol.ImsRequest;
@@ -19,11 +20,17 @@ public final class ImsQueries {
   }
 
   public Answer answer(ImsRequest.Query query) {
+    return answer(query, true);
+  }
+
+  /** A query in the log is {@code strict} from level 8 on: two cases that passed are refused. */
+  Answer answer(ImsRequest.Query query, boolean strict) {
     return switch (query) {
       case ImsRequest.Authorize uar ->
-          state.forUser(uar.user(), (row, profile) -> authorize(uar, row, profile.service()));
+          state.forUser(
+              uar.user(), (row, profile) -> authorize(uar, row, profile.service(), strict));
       case ImsRequest.Locate lir ->
-          state.forUser(lir.user(), (row, profile) -> locate(lir, row, profile.service()));
+          state.forUser(lir.user(), (row, profile) -> locate(lir, row, profile.service(), strict));
       case ImsRequest.Pull udr ->
           state.forShUser(
               udr.user(), (row, profile) -> state.sh.pull(row, profile, udr.serviceIndications()));
@@ -31,9 +38,11 @@ public final class ImsQueries {
   }
 
   /** UAR (TS 29.228 6.1.1.1). */
-  private Answer authorize(ImsRequest.Authorize uar, int row, ImsService service) {
+  private Answer authorize(ImsRequest.Authorize uar, int row, ImsService service, boolean strict) {
     Scscf scscf = state.table.scscf(row);
-    if (!uar.emergency() && state.isBarred(row)) {
+    // Without a number, the only identity is the temporary one, which is barred.
+    if (!uar.emergency()
+        && (state.isBarred(row) || (strict && state.subscribers.msisdn(row) == Digits.NONE))) {
       return Refusal.BARRED.answer();
     }
     if (uar.type() == AuthorizationType.DE_REGISTRATION) {
@@ -51,15 +60,19 @@ public final class ImsQueries {
   }
 
   /** LIR (TS 29.228 6.1.4.1). */
-  private Answer locate(ImsRequest.Locate lir, int row, ImsService service) {
+  private Answer locate(ImsRequest.Locate lir, int row, ImsService service, boolean strict) {
     if (state.isBarred(row)) {
       return Outcome.NOT_REGISTERED.answer();
     }
     Scscf scscf = state.table.scscf(row);
-    if (scscf != null) {
+    boolean servedAnyway = lir.originating() || service.servesUnregistered();
+    if (scscf != null
+        && (servedAnyway
+            || !strict
+            || state.table.state(row) != ImsRegistration.State.AUTHENTICATING)) {
       return Outcome.SUCCESS.naming(scscf.name());
     }
-    return lir.originating() || service.servesUnregistered()
+    return servedAnyway
         ? Outcome.UNREGISTERED_SERVICE.with(service.capabilities())
         : Outcome.NOT_REGISTERED.answer();
   }

@@ -32,9 +32,14 @@ final class ImsTable {
   private static final Column STATE = SCSCF.next(2);
   private static final Column SEQ = STATE.next(43);
 
-  // The last MAR or SAR: whether an SAA may then have been on its way, and its entry.
-  private static final Column ANSWERING = SEQ.next(2);
-  private static final Column INDEX = ANSWERING.next(44);
+  /** Whether an SAA may have been on its way at the last MAR or SAR. */
+  private static final Column ANSWERING = SEQ.next(1);
+
+  /** Whether the identities have changed since the last registration. */
+  private static final Column RENAMED = ANSWERING.next(1);
+
+  /** The entry of the last MAR or SAR. */
+  private static final Column INDEX = RENAMED.next(44);
 
   /** Whether an I-CSCF has since found the S-CSCF dead. */
   private static final Column REASSIGNING = INDEX.next(1);
@@ -79,6 +84,16 @@ final class ImsTable {
   /** Whether the S-CSCF may hold a profile, also one from before it was last replaced. */
   boolean mayHaveProfile(int row) {
     return get(row, HAS_PROFILE) != 0;
+  }
+
+  boolean isRenamed(int row) {
+    return get(row, RENAMED) != 0;
+  }
+
+  void noteRenamed(int row, boolean renamed) {
+    if (changedIndex(row) != 0) {
+      rows.put(row, RENAMED, renamed ? 1 : 0);
+    }
   }
 
   boolean isReassigning(int row) {

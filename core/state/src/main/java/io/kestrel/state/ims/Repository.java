@@ -56,14 +56,21 @@ public final class Repository {
     }
     int row = state.subscribers.find(wanted.imsi());
     boolean existed = row != SubscriberTable.NO_ROW;
-    List<RepositoryData> stored =
-        existed && state.subscribers.msisdn(row) == wanted.msisdn() ? of(row) : List.of();
+    boolean keepsNumber = existed && state.subscribers.msisdn(row) == wanted.msisdn();
+    List<RepositoryData> stored = keepsNumber ? of(row) : List.of();
     boolean replacesAll = given.extent() == ImsData.Extent.ALL;
     List<RepositoryData> all = new ArrayList<>(replacesAll ? List.of() : stored);
     for (RepositoryData document : given.documents()) {
       RepositoryData former = find(stored, document.serviceIndication());
       RepositoryData next = over(former, document);
-      if (!replacesAll && !next.equals(former) && !next.equals(document)) {
+      // Only 0 says that the writer knows of the deletion.
+      boolean revives =
+          former == null
+              && !document.isEmpty()
+              && document.sequenceNumber() != 0
+              && keepsNumber
+              && state.deletions.mayHave(row, document.serviceIndication());
+      if (!replacesAll && (revives || (!next.equals(former) && !next.equals(document)))) {
         return Outcome.OUT_OF_SYNC.answer();
       }
       all.remove(former);
@@ -74,9 +81,31 @@ public final class Repository {
     if (!RepositoryData.fit(all)) {
       return Outcome.TOO_MUCH_DATA.answer();
     }
+    List<Held> held = keepsNumber ? state.subscriptions.of(row) : new ArrayList<>();
+    for (ShSubscription wish : given.subscriptions()) {
+      Held added = Held.of(wish, wanted.msisdn(), entry.site());
+      Held former = added.findIn(held);
+      if (former != null && entry.since(V8)) {
+        held.set(held.indexOf(former), Held.of(wish, wanted.msisdn(), former.site()));
+      } else if (former == null && entry.since(V8) && !replacesAll && lacksDocument(added, all)) {
+        return Outcome.SUBSCRIBED_DATA_ABSENT.answer();
+      } else if (former == null) {
+        held.add(added);
+      }
+    }
+    if (entry.since(V8) && !state.subscriptions.hasRoomFor(entry, held)) {
+      return Outcome.CANNOT_BE_NOTIFIED.answer();
+    }
     Answer answer = provision(entry, wanted.imsi(), write);
     if (answer instanceof Answer.Stored) {
-      adopt(entry, state.subscribers.find(wanted.imsi()), given, all, existed);
+      row = state.subscribers.find(wanted.imsi());
+      for (RepositoryData former : stored) {
+        if (find(all, former.serviceIndication()) == null) {
+          state.deletions.add(entry, row, former);
+        }
+      }
+      state.subscriptions.set(entry, row, held);
+      adopt(entry, row, given, all, existed);
     }
     return answer;
   }
@@ -90,7 +119,7 @@ public final class Repository {
     Answer answer = write.get();
     boolean deleted = existed && state.subscribers.find(imsi) != row;
     if (deleted || (existed && state.subscribers.msisdn(row) != number)) {
-      drop(row, number);
+      drop(entry, row, number);
     }
     if (existed && entry.since(V8)) {
       if (deleted || state.subscribers.keysFingerprint(row) != keys) {
@@ -106,14 +135,20 @@ public final class Repository {
   }
 
   /** What to send for a PNR that is still owed. */
-  public Notice notice(Owed owed) {
+  public Notice notice(Owed owed, Level level) {
     Subject subject = state.subscriptions.subjectOf(owed);
     long number = ShSubscriptions.numberOf(owed);
     int row = state.subscribers.find(owed.imsi());
     boolean lasts = row != SubscriberTable.NO_ROW && state.subscribers.msisdn(row) == number;
+    Held held = lasts ? state.subscriptions.behind(row, owed) : null;
+    // What has been created again since is not what the server had subscribed to.
+    boolean ended = !lasts || (held == null && level.atLeast(V8));
     List<RepositoryData> changed = List.of();
     if (subject.data() == Data.REPOSITORY_DATA) {
-      RepositoryData stored = lasts ? find(of(row), subject.serviceIndication()) : null;
+      RepositoryData stored = ended ? null : find(of(row), subject.serviceIndication());
+      if (stored == null && lasts) {
+        stored = state.deletions.last(row, subject.serviceIndication());
+      }
       changed =
           List.of(stored == null ? RepositoryData.empty(subject.serviceIndication(), 0) : stored);
     }
@@ -121,13 +156,19 @@ public final class Repository {
         subject.identity(number),
         subject.data(),
         new ImsData(
-            lasts ? state.queries.registration(row) : null, Digits.NONE, changed, List.of()));
+            ended ? null : state.queries.registration(row), Digits.NONE, changed, List.of()),
+        held == null ? ShSubscription.NEVER : held.expirySeconds(),
+        ended);
   }
 
   /** A list that the caller may change. */
   List<RepositoryData> of(int row) {
+    return read(documents, row);
+  }
+
+  static List<RepositoryData> read(Blobs strings, int row) {
     List<RepositoryData> all = new ArrayList<>(0);
-    for (var in = new Decoder(documents.get(row)); in.remaining() > 0; ) {
+    for (var in = new Decoder(strings.get(row)); in.remaining() > 0; ) {
       all.add(RepositoryData.decode(in));
     }
     return all;
@@ -143,15 +184,17 @@ public final class Repository {
   }
 
   /** Replaces a subscriber's documents. The subscriptions to any that is gone end with its PNR. */
-  void store(int row, List<RepositoryData> all, Predicate<Held> toTell) {
+  void store(Applying entry, int row, List<RepositoryData> all, Predicate<Held> toTell) {
     documents.put(row, Encoder.bytesOf(out -> all.forEach(out::put)));
     List<Held> held = tell(row, state.subscribers.msisdn(row), toTell);
-    if (held.removeIf(
-        each ->
-            each.subject().data() == Data.REPOSITORY_DATA
-                && find(all, each.subject().serviceIndication()) == null)) {
-      state.subscriptions.set(row, held);
+    if (held.removeIf(each -> lacksDocument(each, all))) {
+      state.subscriptions.set(entry, row, held);
     }
+  }
+
+  private static boolean lacksDocument(Held held, List<RepositoryData> all) {
+    return held.subject().data() == Data.REPOSITORY_DATA
+        && find(all, held.subject().serviceIndication()) == null;
   }
 
   /** Call it after the S-CSCF or the state may have changed. */
@@ -181,7 +224,7 @@ public final class Repository {
   }
 
   /** After a swap the data lives on with the new SIM, which tells the servers itself. */
-  private void drop(int row, long number) {
+  private void drop(Applying entry, int row, long number) {
     if (state.eps.statusOf(row) == SimStatus.SWAPPED) {
       state.notices.of(state.subscribers.imsi(row)).stream()
           .filter(owed -> owed.kind() == Owed.Kind.NOTIFICATION && isSubscribed(row, owed))
@@ -189,41 +232,34 @@ public final class Repository {
     } else {
       tell(row, number, _ -> true);
     }
-    state.subscriptions.set(row, List.of());
+    state.subscriptions.set(entry, row, List.of());
+    state.deletions.marks.remove(row);
     documents.remove(row);
   }
 
   private boolean isSubscribed(int row, Owed owed) {
-    var told = new Held(state.subscriptions.subjectOf(owed), owed.target(), 0, 0);
-    return state.subscriptions.of(row).stream().anyMatch(told::isSameAs);
+    return state.subscriptions.behind(row, owed) != null;
   }
 
   /** A restore creates its subscribers, and so does not send every server a PNR for each. */
   private void adopt(
       Applying entry, int row, ImsData given, List<RepositoryData> next, boolean tells) {
-    long number = state.subscribers.msisdn(row);
-    List<Held> wished = new ArrayList<>();
-    List<Held> all = state.subscriptions.of(row);
-    for (ShSubscription wish : given.subscriptions()) {
-      Held held = Held.of(wish, number, entry.site());
-      wished.add(held);
-      if (all.stream().noneMatch(held::isSameAs)) {
-        all.add(held);
-      }
-    }
-    state.subscriptions.set(row, all);
     store(
+        entry,
         row,
         next,
         held ->
             tells
                 && (given.extent() == ImsData.Extent.ALL
                     || find(given.documents(), held.subject().serviceIndication()) != null));
-    if (given.extent() == ImsData.Extent.ALL && entry.since(Level.V8)) {
+    if (given.extent() == ImsData.Extent.ALL && entry.since(V8)) {
       // Only now, so that a server which has subscribed since hears of the change.
+      long number = state.subscribers.msisdn(row);
+      List<Held> wished =
+          given.subscriptions().stream().map(wish -> Held.of(wish, number, 0)).toList();
       List<Held> kept = state.subscriptions.of(row);
       kept.removeIf(held -> wished.stream().noneMatch(held::isSameAs));
-      state.subscriptions.set(row, kept);
+      state.subscriptions.set(entry, row, kept);
     }
     if (given.extent() != ImsData.Extent.ITS_DOCUMENTS) {
       state.eps.setStnSr(entry, row, given.stnSr());

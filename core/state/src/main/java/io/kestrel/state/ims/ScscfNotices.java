@@ -4,6 +4,7 @@ import static io.kestrel.codec.Level.V8;
 
 import io.kestrel.codec.Decoder;
 import io.kestrel.codec.Encoder;
+import io.kestrel.protocol.Digits;
 import io.kestrel.protocol.ImsIdentities;
 import io.kestrel.protocol.ImsProfile;
 import io.kestrel.protocol.ImsRegistration;
@@ -11,11 +12,13 @@ import io.kestrel.protocol.ImsRegistration.State;
 import io.kestrel.protocol.Notice;
 import io.kestrel.protocol.Notice.Termination.Reason;
 import io.kestrel.protocol.Scscf;
+import io.kestrel.protocol.SimStatus;
 import io.kestrel.state.entry.Applying;
 import io.kestrel.state.notice.Carrier;
 import io.kestrel.state.notice.Owed;
 import io.kestrel.state.notice.ScscfDebts;
 import io.kestrel.state.notice.Withdrawn;
+import io.kestrel.state.table.SubscriberTable;
 import java.util.List;
 
 /**
@@ -51,6 +54,7 @@ public final class ScscfNotices {
       terminate(entry, row, Owed.Kind.TERMINATION);
     } else if (!profile.identities().equals(table.identities(profile.imsi(), table.topic(row)))) {
       terminate(entry, row, Owed.Kind.SERVER_CHANGE); // No PPR may change the default identity.
+      table.noteRenamed(row, entry.since(V8));
     } else if (!table.knowsService(row, state.serviceFingerprint(row))) {
       table.noteService(row, state.serviceFingerprint(row));
       owe(entry, row, Owed.Kind.PUSH);
@@ -65,6 +69,9 @@ public final class ScscfNotices {
    * may still hold the old SIM's contact, and must drop that before it takes the subscriber again.
    */
   void revoke(Applying entry, int row, Owed.Kind why) {
+    if (state.table.knownNumber(row) != state.subscribers.msisdn(row)) {
+      state.table.noteRenamed(row, true);
+    }
     if (state.table.scscf(row) != null) {
       terminate(entry, row, why);
     }
@@ -83,8 +90,13 @@ public final class ScscfNotices {
   }
 
   /** Call it after a change to the catalogue. */
-  public void beginSweep() {
-    unsweptRows = state.table.size();
+  public void beginSweep(Applying entry) {
+    if (entry.since(V8) && !isSweeping()) {
+      sweepRow = 0;
+    }
+    // New rows would use a count up. So a sweep goes on to the last row, and then once over them
+    // all.
+    unsweptRows = entry.since(V8) && sweepRow > 0 ? Integer.MAX_VALUE : state.table.size();
   }
 
   public boolean isSweeping() {
@@ -97,22 +109,38 @@ public final class ScscfNotices {
       told += review(entry, sweepRow) ? 1 : 0;
       sweepRow = (sweepRow + 1) % state.table.size();
       unsweptRows--;
+      if (entry.since(V8) && sweepRow == 0) {
+        unsweptRows = Math.min(unsweptRows, state.table.size());
+      }
     }
   }
 
   /** What to send for a notice of Cx that is still owed. */
   public Notice notice(Owed owed) {
     ImsIdentities known = state.table.identities(owed.imsi(), owed.topic());
-    ImsProfile profile = state.profileOf(state.subscribers.find(owed.imsi()));
+    int row = state.subscribers.find(owed.imsi());
+    ImsProfile profile = state.profileOf(row);
+    // The number's next SIM may have registered. The temporary identity stands for the old one's
+    // set.
+    ImsIdentities named =
+        keepsNumber(row, known.msisdn())
+            ? known
+            : new ImsIdentities(known.imsi(), Digits.NONE, known.domains());
     if (owed.kind() == Owed.Kind.REPLACEMENT) {
-      return new Notice.Termination(known, Reason.NEW_SERVER_ASSIGNED);
+      return new Notice.Termination(named, Reason.NEW_SERVER_ASSIGNED);
     }
     if (owed.kind() == Owed.Kind.TERMINATION || profile == null) {
-      return new Notice.Termination(known, Reason.PERMANENT_TERMINATION);
+      return new Notice.Termination(named, Reason.PERMANENT_TERMINATION);
     }
     return owed.kind() == Owed.Kind.PUSH && profile.identities().equals(known)
         ? new Notice.Push(profile)
-        : new Notice.Termination(known, Reason.SERVER_CHANGE);
+        : new Notice.Termination(named, Reason.SERVER_CHANGE);
+  }
+
+  private boolean keepsNumber(int row, long msisdn) {
+    return row != SubscriberTable.NO_ROW
+        && state.subscribers.msisdn(row) == msisdn
+        && state.eps.statusOf(row) != SimStatus.SWAPPING;
   }
 
   /** Whether an RTR keeps the S-CSCF from taking the subscriber now. If so, that is hurried. */

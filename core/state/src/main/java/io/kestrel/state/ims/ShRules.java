@@ -1,5 +1,7 @@
 package io.kestrel.state.ims;
 
+import static io.kestrel.codec.Level.V8;
+
 import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.Attribute;
 import io.kestrel.protocol.Digits;
@@ -64,8 +66,12 @@ final class ShRules {
     if (!RepositoryData.fit(all)) {
       return Outcome.TOO_MUCH_DATA.answer();
     }
-    state.subscriptions.set(row, current(row, pur.wallSeconds()));
+    state.subscriptions.keepOnly(entry, row, pur.key(), current(entry, row, pur.wallSeconds()));
+    if (stored != null && document.isEmpty()) {
+      state.deletions.add(entry, row, stored);
+    }
     state.repository.store(
+        entry,
         row,
         all,
         held ->
@@ -106,7 +112,7 @@ final class ShRules {
 
   /** SNR (6.1.3.1). */
   Answer subscribe(Applying entry, int row, ImsProfile profile, ImsRequest.Subscribe snr) {
-    List<Held> all = current(row, snr.wallSeconds());
+    List<Held> all = current(entry, row, snr.wallSeconds());
     List<RepositoryData> documents = state.repository.of(row);
     List<RepositoryData> named = new ArrayList<>();
     for (ShSubscription wish : snr.subscriptions()) {
@@ -126,19 +132,23 @@ final class ShRules {
     }
     // A server renews its subscription at each registration, which no backup need hear of.
     if (!all.equals(state.subscriptions.of(row))) {
-      if (!state.subscriptions.hasRoomFor(all)) {
+      if (!state.subscriptions.hasRoomFor(entry, all)) {
         return Outcome.CANNOT_BE_NOTIFIED.answer();
       }
-      state.subscriptions.set(row, all);
+      state.subscriptions.keepOnly(entry, row, snr.key(), all);
       state.subscribers.journal.touch(entry, row);
     }
     return answer(row, profile, named);
   }
 
-  /** Replicas read no clock, so a subscription expires when a request brings a later time. */
-  private List<Held> current(int row, long wallSeconds) {
+  /**
+   * Replicas read no clock, so a subscription is dropped when requests bring a later time. From
+   * level 8 on that takes two sites, since one may have the wrong date.
+   */
+  private List<Held> current(Applying entry, int row, long wallSeconds) {
     List<Held> all = state.subscriptions.of(row);
-    all.removeIf(held -> held.expirySeconds() < Math.min(wallSeconds, ShSubscription.NEVER));
+    all.replaceAll(held -> held.seenAt(entry.site(), wallSeconds));
+    all.removeIf(held -> Integer.bitCount(held.expiredAt()) > (entry.since(V8) ? 1 : 0));
     return all;
   }
 

@@ -1,12 +1,16 @@
 package io.kestrel.state.ims;
 
+import static io.kestrel.codec.Level.V8;
+
 import io.kestrel.codec.Decoder;
 import io.kestrel.codec.Encodable;
 import io.kestrel.codec.Encoder;
 import io.kestrel.protocol.Digits;
 import io.kestrel.protocol.Host;
 import io.kestrel.protocol.ShSubscription;
+import io.kestrel.state.entry.Applying;
 import io.kestrel.state.notice.Carrier;
+import io.kestrel.state.notice.NoticeTable;
 import io.kestrel.state.notice.Owed;
 import io.kestrel.state.notice.OwedNotices;
 import io.kestrel.state.notice.Withdrawn;
@@ -18,6 +22,7 @@ import io.kestrel.store.Column;
 import io.kestrel.store.Memory;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,8 +38,8 @@ final class ShSubscriptions {
   /** With names of the greatest length, they still fit one chunk. */
   private static final int MAX_SERVERS = 512;
 
-  // A place holds one word: the subject's number, the server's id, and the site that took the SNR.
-  private static final int SUBJECT_BITS = 12;
+  // A place holds one word: the sites that found it expired, the subject's number, the server's id,
+  // and the site that took the SNR.
   private static final int SITE_BITS = 2;
   private static final Column WORD = SparseTable.KEY.next(Integer.SIZE);
   private static final Column EXPIRY = WORD.next(Integer.SIZE);
@@ -67,10 +72,20 @@ final class ShSubscriptions {
     }
   }
 
-  /** One subscription. Its PNRs go by the site first. */
-  record Held(Subject subject, Host server, int site, long expirySeconds) {
+  /**
+   * One subscription. Its PNRs go by the site first.
+   *
+   * @param expiredAt a bit for each site by whose date it has expired
+   */
+  record Held(Subject subject, Host server, int site, long expirySeconds, int expiredAt) {
     static Held of(ShSubscription wish, long msisdn, int site) {
-      return new Held(Subject.of(wish, msisdn), wish.server(), site, wish.expirySeconds());
+      return new Held(Subject.of(wish, msisdn), wish.server(), site, wish.expirySeconds(), 0);
+    }
+
+    Held seenAt(int someSite, long wallSeconds) {
+      boolean expired = expirySeconds < Math.min(wallSeconds, ShSubscription.NEVER);
+      int sites = expired ? expiredAt | 1 << someSite : expiredAt & ~(1 << someSite);
+      return sites == expiredAt ? this : new Held(subject, server, site, expirySeconds, sites);
     }
 
     @Nullable Held findIn(List<Held> all) {
@@ -87,8 +102,7 @@ final class ShSubscriptions {
   private final Catalogue<Host> servers =
       new Catalogue<>(MAX_SERVERS, Host::fingerprint, same -> same, new PeerKeys());
 
-  /** None is ever removed, since a PNR can outlast its subscription. */
-  private final List<Subject> subjects = new ArrayList<>();
+  private final Subjects subjects = new Subjects(this::notifiedSubjects);
 
   ShSubscriptions(OwedNotices notices, Memory memory) {
     this.notices = notices;
@@ -102,36 +116,48 @@ final class ShSubscriptions {
       int word = (int) places.get(key, WORD);
       held.add(
           new Held(
-              subjects.get(word >> SITE_BITS + Catalogue.ID_BITS),
+              subjects.get(subjectIn(word)),
               servers.get(serverIn(word)),
               word & (1 << SITE_BITS) - 1,
-              places.get(key, EXPIRY)));
+              places.get(key, EXPIRY),
+              word >> SITE_BITS + Catalogue.ID_BITS + Subjects.BITS));
     }
     return held;
   }
 
-  /** For subscriptions of which at most one server is new. */
-  boolean hasRoomFor(List<Held> all) {
-    long unknown = all.stream().map(Held::subject).filter(each -> !subjects.contains(each)).count();
+  boolean hasRoomFor(Applying entry, List<Held> all) {
+    long newServers =
+        all.stream()
+            .mapToLong(each -> each.server.fingerprint())
+            .filter(each -> !servers.holds(each))
+            .distinct()
+            .count();
     return all.size() <= ShSubscription.MAX
-        && subjects.size() + unknown <= 1 << SUBJECT_BITS
-        && all.stream().allMatch(each -> servers.hasRoomFor(each.server));
+        && subjects.hasRoomFor(entry, subjectsOf(all))
+        && (newServers == 0 || servers.held().count() + newServers <= MAX_SERVERS);
   }
 
-  /** Replaces a subscriber's subscriptions by as many of these as there is room for. */
-  void set(int row, List<Held> all) {
+  /**
+   * Replaces a subscriber's subscriptions. Before level 8 a put did not ask for room, and lost the
+   * rest.
+   */
+  void set(Applying entry, int row, List<Held> all) {
     for (long key = firstKey(row); places.get(key, WORD) != 0; key++) {
-      servers.release(serverIn((int) places.get(key, WORD)));
+      int word = (int) places.get(key, WORD);
+      servers.release(serverIn(word));
+      subjects.count(subjectIn(word), -1);
       places.put(key, WORD, 0);
     }
     long key = firstKey(row);
+    List<Subject> kept = subjectsOf(all);
     for (Held each : all) {
-      if (key - firstKey(row) < ShSubscription.MAX && hasRoomFor(List.of(each))) {
-        if (!subjects.contains(each.subject)) {
-          subjects.add(each.subject);
-        }
+      if (key - firstKey(row) < ShSubscription.MAX
+          && servers.hasRoomFor(each.server)
+          && subjects.admit(entry, each.subject, kept)) {
+        int subject = subjects.numberOf(each.subject);
+        subjects.count(subject, 1);
         long ids =
-            (long) subjects.indexOf(each.subject) << Catalogue.ID_BITS
+            ((long) each.expiredAt << Subjects.BITS | subject) << Catalogue.ID_BITS
                 | servers.acquire(each.server);
         places.put(key, WORD, ids << SITE_BITS | each.site);
         places.put(key++, EXPIRY, each.expirySeconds);
@@ -139,9 +165,26 @@ final class ShSubscriptions {
     }
   }
 
+  /** The same, where those that go were withdrawn or have expired, and so are owed no PNR. */
+  void keepOnly(Applying entry, int row, long imsi, List<Held> all) {
+    for (Owed owed : notices.of(imsi)) {
+      Held held =
+          entry.since(V8) && owed.kind() == Owed.Kind.NOTIFICATION ? behind(row, owed) : null;
+      if (held != null && held.findIn(all) == null) {
+        notices.remove(imsi, owed.id());
+      }
+    }
+    set(entry, row, all);
+  }
+
+  /** The subscription for which a PNR is owed, unless that has ended. */
+  @Nullable Held behind(int row, Owed pnr) {
+    return new Held(subjectOf(pnr), pnr.target(), 0, 0, 0).findIn(of(row));
+  }
+
   /** For a subscription that is, or has been, stored. */
   void owe(long imsi, long msisdn, Held held) {
-    long topic = (long) subjects.indexOf(held.subject) << Digits.BITS | msisdn;
+    long topic = (long) subjects.numberOf(held.subject) << Digits.BITS | msisdn;
     notices.oweInIms(
         imsi,
         Owed.Kind.NOTIFICATION,
@@ -161,9 +204,10 @@ final class ShSubscriptions {
   }
 
   void save(Chunks chunks) {
-    if (!subjects.isEmpty()) {
+    List<Subject> all = subjects.all();
+    if (!all.isEmpty()) {
       chunks.add(SERVERS, servers::save);
-      chunks.addAll(SUBJECTS, List.copyOf(subjects));
+      chunks.addAll(SUBJECTS, all);
       chunks.addRows(PLACES, places.rows);
     }
   }
@@ -171,12 +215,14 @@ final class ShSubscriptions {
   boolean load(int kind, Decoder in) {
     switch (kind) {
       case SERVERS -> servers.load(in, Host::decode);
-      case SUBJECTS -> subjects.addAll(in.getAll(Subject::decode));
+      case SUBJECTS -> in.getAll(Subject::decode).forEach(subjects::append);
       case PLACES -> {
         int first = places.rows.size();
         places.load(in);
         for (int place = first; place < places.rows.size(); place++) {
-          servers.hold(serverIn((int) places.rows.get(place, WORD)));
+          int word = (int) places.rows.get(place, WORD);
+          servers.hold(serverIn(word));
+          subjects.count(subjectIn(word), word == 0 ? 0 : 1);
         }
       }
       default -> {
@@ -197,6 +243,21 @@ final class ShSubscriptions {
   /** A subscriber has one place more than it can fill. */
   private static long firstKey(int row) {
     return row * (ShSubscription.MAX + 1L);
+  }
+
+  private IntStream notifiedSubjects() {
+    NoticeTable table = notices.table;
+    return IntStream.range(1, table.end())
+        .filter(row -> table.isOwed(row) && table.kind(row) == Owed.Kind.NOTIFICATION)
+        .map(row -> (int) (table.read(row).topic() >>> Digits.BITS));
+  }
+
+  private static List<Subject> subjectsOf(List<Held> all) {
+    return all.isEmpty() ? List.of() : all.stream().map(Held::subject).toList();
+  }
+
+  private static int subjectIn(int word) {
+    return word >> SITE_BITS + Catalogue.ID_BITS & (1 << Subjects.BITS) - 1;
   }
 
   private static int serverIn(int word) {

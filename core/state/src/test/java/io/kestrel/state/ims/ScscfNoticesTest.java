@@ -10,13 +10,17 @@ import static io.kestrel.state.ims.OneUser.subscriber;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.protocol.CopyOutcome;
+import io.kestrel.protocol.Digits;
+import io.kestrel.protocol.ImsAnswer;
 import io.kestrel.protocol.ImsRequest;
 import io.kestrel.protocol.ImsRequest.AssignmentType;
+import io.kestrel.protocol.Notice;
 import io.kestrel.protocol.Refusal;
 import io.kestrel.protocol.Scscf;
 import io.kestrel.state.entry.Command;
 import io.kestrel.state.notice.Owed;
 import io.kestrel.state.notice.Owed.Kind;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -136,6 +140,54 @@ class ScscfNoticesTest {
         .filteredOn(owed -> owed.target().equals(FIRST.host()))
         .hasSize(changed ? 1 : 0)
         .allMatch(owed -> owed.kind() == Kind.PUSH);
+  }
+
+  @Test
+  void aSweepSkipsNobodyWhileTheTableGrows() {
+    LongStream.range(0, 12).forEach(this::addAndRegister);
+    changeService();
+    user.putService("aaa://third");
+    for (int other = 0; other < 12; other++) {
+      user.state()
+          .notices
+          .of(IMSI + other)
+          .forEach(owed -> user.state().notices.remove(owed.imsi(), owed.id()));
+    }
+    LongStream.range(12, 24).forEach(this::addAndRegister);
+    for (user.reload(); user.state().isSweeping(); user.reload()) {
+      user.apply(new Command.Sweep());
+    }
+
+    assertThat(LongStream.range(0, 12))
+        .allMatch(other -> user.state().notices.of(IMSI + other).size() == 1);
+  }
+
+  @Test
+  void anRtrNamesNoNumberThatMayHaveAnotherSim() {
+    user.register(FIRST);
+    user.put(subscriber(IMSI, Digits.NONE, 0, false));
+
+    assertThat(((Notice.Termination) user.notices().getFirst()).identities().publicIdentities())
+        .containsExactly("sip:001010000000001@ims");
+  }
+
+  @Test
+  void afterANewNumberOnlyAFirstRegistrationPasses() {
+    user.register(FIRST);
+    user.put(subscriber(IMSI, Digits.pack("4488"), 0, false));
+    user.answer(CopyOutcome.ACCEPTED);
+    user.succeed(user.mar(FIRST));
+    user.reload();
+
+    assertThat(user.call(user.sar(FIRST, RE_REGISTRATION, "")))
+        .isEqualTo(ImsAnswer.Outcome.ERROR_IN_ASSIGNMENT_TYPE.answer());
+    user.register(FIRST);
+    user.succeed(user.sar(FIRST, RE_REGISTRATION, ""));
+  }
+
+  private void addAndRegister(long other) {
+    user.put(subscriber(IMSI + other, NUMBER + other, 0, false));
+    user.succeed(OneUser.sar(user.user(IMSI + other), FIRST, REGISTRATION, ""));
   }
 
   private void changeService() {

@@ -3,7 +3,6 @@ package io.kestrel.admin.cluster;
 import io.kestrel.api.ApiException;
 import io.kestrel.api.RowErrors;
 import io.kestrel.protocol.Answer;
-import io.kestrel.protocol.ImsAnswer;
 import io.kestrel.protocol.Refusal;
 import io.kestrel.protocol.RepositoryData;
 import java.util.List;
@@ -56,10 +55,17 @@ public final class Refusals {
     if (answer instanceof Answer.Ims ims) {
       return new ApiException(
           ApiException.CONFLICT,
-          ims.outcome() == ImsAnswer.Outcome.TOO_MUCH_DATA
-              ? "not stored: with those that it has, the subscriber would have over %d documents or %d bytes of repository data"
-                  .formatted(RepositoryData.MAX_DOCUMENTS, RepositoryData.MAX_BYTES)
-              : "not stored: a document differs from the stored one, and lacks its next sequenceNumber: read state.ims again, and add 1 to the number of each document that you change");
+          switch (ims.outcome()) {
+            case TOO_MUCH_DATA ->
+                "not stored: with those that it has, the subscriber would have over %d documents or %d bytes of repository data"
+                    .formatted(RepositoryData.MAX_DOCUMENTS, RepositoryData.MAX_BYTES);
+            case CANNOT_BE_NOTIFIED ->
+                "not stored: the subscriber or its partition has no room for these subscriptions";
+            case SUBSCRIBED_DATA_ABSENT ->
+                "not stored: a subscription names a document that does not exist";
+            default ->
+                "not stored: a document differs from the stored one, and lacks its next sequenceNumber: read state.ims again, and add 1 to the number of each document that you change";
+          });
     }
     Refusal reason =
         answer instanceof Answer.Missing

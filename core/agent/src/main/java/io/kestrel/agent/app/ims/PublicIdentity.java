@@ -36,7 +36,7 @@ public record PublicIdentity(String canonical, long imsi, long msisdn) {
         : ImsIdentities.keyByImsi(imsi, canonical);
   }
 
-  static PublicIdentity parse(String uri) {
+  public static PublicIdentity parse(String uri) {
     String lower = uri.toLowerCase(Locale.ROOT);
     PublicIdentity plain = asItStands(lower);
     if (plain != null) {

@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 /** Serves UDR, PUR and SNR, and sends PNR. */
 public final class Sh extends ImsApp {
   /** Several references in one request (TS 29.329 7.1). */
-  private static final int NOTIF_EFF = 1;
+  static final int NOTIF_EFF = 1;
 
   private final MmeRequests mmes;
 

@@ -8,6 +8,7 @@ import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.ImsRegistration;
 import io.kestrel.protocol.ShAnswer;
 import io.kestrel.protocol.ShSubscription;
+import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -16,6 +17,7 @@ final class ShAnswers implements ImsHandler.AnswerBody {
   private final Set<Reference> wanted;
   private final boolean onlyRegistered;
   private final long expirySeconds;
+  private final @Nullable List<String> marked;
   private MmeReport report = MmeReport.withoutMme();
 
   /**
@@ -23,8 +25,14 @@ final class ShAnswers implements ImsHandler.AnswerBody {
    *
    * @param onlyRegistered whether identities count only while they are registered
    * @param expirySeconds of the subscriptions that the request makes
+   * @param marked as {@link ShData} takes it
    */
-  ShAnswers(Set<Reference> wanted, boolean onlyRegistered, long expirySeconds) {
+  ShAnswers(
+      Set<Reference> wanted,
+      boolean onlyRegistered,
+      long expirySeconds,
+      @Nullable List<String> marked) {
+    this.marked = marked;
     this.wanted = wanted;
     this.onlyRegistered = onlyRegistered;
     this.expirySeconds = expirySeconds;
@@ -45,7 +53,7 @@ final class ShAnswers implements ImsHandler.AnswerBody {
       wanted.remove(Reference.IMS_PUBLIC_IDENTITY);
     }
     if (!wanted.isEmpty()) {
-      ShData.put(out, wanted, found, report);
+      ShData.put(out, wanted, found, report, marked);
     }
     if (expirySeconds != ShSubscription.NEVER) {
       out.putInt32(Avp.EXPIRY_TIME, Times.timeOf(expirySeconds));

@@ -38,31 +38,66 @@ final class ShData {
 
   private final List<Gap> gaps = new ArrayList<>(0);
 
-  private ShData(Set<Reference> wanted) {
+  private final @Nullable List<String> marked;
+  private boolean hasData;
+
+  private ShData(Set<Reference> wanted, @Nullable List<String> marked) {
+    this.marked = marked;
     this.wanted = wanted;
   }
 
-  /** Writes no AVP if none of the data exists. */
-  static void put(MessageWriter out, Set<Reference> wanted, ShAnswer found, MmeReport report) {
-    var data = new ShData(wanted);
+  /**
+   * Writes no AVP if none of the data exists.
+   *
+   * @param marked null unless the server has Notif-Eff, and then the documents that it wants. What
+   *     does not exist is then shown as empty (6.1.1.1).
+   */
+  static void put(
+      MessageWriter out,
+      Set<Reference> wanted,
+      ShAnswer found,
+      MmeReport report,
+      @Nullable List<String> marked) {
+    var data = new ShData(wanted, marked);
     data.put(
         out,
         () -> {
+          int start = data.xml.length();
           data.group("PublicIdentifiers", () -> data.identifiers(found.identities()));
+          if (data.xml.length() == start) {
+            data.absent(
+                wanted.contains(Reference.MSISDN)
+                    ? Reference.MSISDN
+                    : Reference.IMS_PUBLIC_IDENTITY,
+                "PublicIdentifiers");
+          }
           data.stored(found.data());
           data.extensions(3, () -> data.fromMme(found, report));
         });
   }
 
   static void put(MessageWriter out, Notice.Changed changed) {
-    var data = new ShData(EnumSet.of(Reference.valueOf(changed.data().name())));
-    data.put(out, () -> data.stored(changed.now()));
+    var data = new ShData(EnumSet.of(Reference.valueOf(changed.data().name())), null);
+    data.put(
+        out,
+        () -> {
+          data.stored(changed.now());
+          // 6.1.4.1. An empty document says by itself that its subscription has ended.
+          if (changed.ended() && changed.now().documents().isEmpty()) {
+            data.extensions(
+                2,
+                () ->
+                    data.group(
+                        "DeletedIdentities",
+                        () -> data.leaf("IMSPublicIdentity", changed.publicIdentity())));
+          }
+        });
   }
 
   /** All that precedes a gap is ASCII, so its place in the text is its place in the bytes. */
   private void put(MessageWriter out, Runnable content) {
     group("Sh-Data", content);
-    if (xml.length() == DECLARATION.length()) {
+    if (!hasData) {
       return;
     }
     byte[] text = xml.toString().getBytes(UTF_8);
@@ -103,6 +138,17 @@ final class ShData {
             gaps.add(new Gap(xml.length(), document));
           });
     }
+    for (String indication : marked == null ? List.<String>of() : marked) {
+      if (data.documents().stream()
+          .noneMatch(each -> each.serviceIndication().equals(indication))) {
+        group(
+            "RepositoryData",
+            () -> {
+              element("ServiceIndication", indication);
+              element("SequenceNumber", 0);
+            });
+      }
+    }
     ImsRegistration registration = data.registration();
     group(
         "Sh-IMS-Data",
@@ -115,6 +161,8 @@ final class ShData {
           }
           if (wanted.contains(Reference.STN_SR) && data.stnSr() != Digits.NONE) {
             extensions(4, () -> leaf("STN-SR", Digits.unpack(data.stnSr())));
+          } else if (marked != null) {
+            extensions(4, () -> absent(Reference.STN_SR, "STN-SR"));
           }
         });
   }
@@ -142,6 +190,8 @@ final class ShData {
           }
           if (wanted.contains(Reference.LOCATION_INFORMATION) && mme != null) {
             group("EPSLocationInformation", () -> location(mme, report));
+          } else {
+            absent(Reference.LOCATION_INFORMATION, "EPSLocationInformation");
           }
           if (wanted.contains(Reference.IMSI)) {
             group(EXTENSION, () -> leaf("IMSI", Digits.unpack(found.identities().imsi())));
@@ -192,7 +242,18 @@ final class ShData {
     }
   }
 
+  private void absent(Reference reference, String name) {
+    if (marked != null && wanted.contains(reference)) {
+      element(name, "");
+    }
+  }
+
   private void leaf(String name, Object value) {
+    hasData = true;
+    element(name, value);
+  }
+
+  private void element(String name, Object value) {
     xml.append('<').append(name).append('>').append(Xml.escaped(value.toString()));
     xml.append("</").append(name).append('>');
   }

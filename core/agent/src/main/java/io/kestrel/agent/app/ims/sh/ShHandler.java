@@ -142,7 +142,8 @@ final class ShHandler extends ImsHandler {
         new ShAnswers(
             withData ? references.clone() : EnumSet.noneOf(Reference.class),
             common.has(Avp.IDENTITY_SET) && !anyIdentities,
-            expirySeconds);
+            expirySeconds,
+            announces(Sh.NOTIF_EFF) ? List.copyOf(indications) : null);
     return answers;
   }
 

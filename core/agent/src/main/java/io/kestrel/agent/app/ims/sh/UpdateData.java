@@ -11,6 +11,8 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.zip.Deflater;
 import javax.xml.stream.XMLStreamReader;
 
@@ -24,6 +26,7 @@ final class UpdateData {
   private static final String START = "<" + RepositoryData.ELEMENT;
   private static final String END = "</" + RepositoryData.ELEMENT;
   private static final int MAX_ELEMENTS = 32;
+  private static final Pattern VALUE_OR_END = Pattern.compile("\"[^\"]*+\"|'[^']*+'|>");
 
   /** The text in each element, by its path. */
   private final Map<String, StringBuilder> texts = new HashMap<>();
@@ -38,7 +41,7 @@ final class UpdateData {
     String xml = textOf(userData);
     int start = xml.indexOf(START);
     if (RepositoryData.beginsElement(xml, start)) {
-      int end = Math.max(start, xml.indexOf('>', Math.max(start, xml.lastIndexOf(END))) + 1);
+      int end = Math.max(start, endOfTag(xml, Math.max(start, xml.lastIndexOf(END))));
       serviceData = xml.substring(start, end);
       xml = xml.substring(0, start) + START + "/>" + xml.substring(end);
     }
@@ -51,9 +54,13 @@ final class UpdateData {
     // Data that was not found where it belongs must never pass for a deletion.
     boolean found = texts.containsKey(REPOSITORY + RepositoryData.ELEMENT);
     if (found == serviceData.isEmpty()
-        || texts.keySet().stream().filter(each -> each.startsWith(REPOSITORY)).count()
+        || texts.keySet().stream()
+                .filter(each ->
+                    each.startsWith(REPOSITORY)
+                        && !(each + "/").startsWith(REPOSITORY + "Extension/"))
+                .count()
             != (found ? 3 : 2)) {
-      throw new IllegalArgumentException("RepositoryData has other elements than its three");
+      throw new IllegalArgumentException("RepositoryData has other elements than its own");
     }
     return found
         ? RepositoryData.of(indication, number, withNamespaces(), deflater)
@@ -93,13 +100,28 @@ final class UpdateData {
       return serviceData;
     }
     var element = new StringBuilder(serviceData);
-    String tag = serviceData.substring(0, serviceData.indexOf('>'));
+    String tag =
+        VALUE_OR_END
+            .matcher(serviceData.substring(0, endOfTag(serviceData, 0)))
+            .replaceAll("")
+            .replaceAll("\\s", "");
     namespaces.forEach((prefix, uri) -> {
       if (serviceData.contains(prefix + ":") && !tag.contains("xmlns:" + prefix + "=")) {
         element.insert(START.length(), " xmlns:%s=\"%s\"".formatted(prefix, Xml.escaped(uri)));
       }
     });
     return element.toString();
+  }
+
+  /** The place behind the tag that begins at {@code from}, or 0. A value may hold a bracket. */
+  private static int endOfTag(String xml, int from) {
+    Matcher next = VALUE_OR_END.matcher(xml).region(from, xml.length());
+    while (next.find()) {
+      if (xml.charAt(next.start()) == '>') {
+        return next.end();
+      }
+    }
+    return 0;
   }
 
   private String text(String wanted) {

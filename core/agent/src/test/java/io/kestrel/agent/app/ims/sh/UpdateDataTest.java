@@ -84,6 +84,23 @@ class UpdateDataTest {
     assertThat(taken).isBetween(500, 10_000);
   }
 
+  @Test
+  void anExtensionIsIgnored() {
+    assertThat(parse(around("<ServiceData/><Extension><a/></Extension>")).element())
+        .isEqualTo("<ServiceData/>");
+  }
+
+  @Test
+  void aStartTagMayHaveSpacesAndBrackets() {
+    for (String data :
+        List.of(
+            "<ServiceData xmlns:x = 'urn:x'><x:a/></ServiceData>",
+            "<ServiceData a='>' xmlns:x='urn:x'><x:a/></ServiceData>",
+            "<ServiceData a='>'/>")) {
+      assertThat(parse(around(data)).element()).isEqualTo(data);
+    }
+  }
+
   private static RepositoryData parse(String xml) {
     return new UpdateData(xml.getBytes(UTF_8)).repositoryData(DEFLATER);
   }

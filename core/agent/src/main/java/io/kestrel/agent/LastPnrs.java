@@ -1,0 +1,61 @@
+package io.kestrel.agent;
+
+import io.kestrel.agent.app.ims.PublicIdentity;
+import io.kestrel.client.NodeClient;
+import io.kestrel.protocol.Answer;
+import io.kestrel.protocol.CopyOutcome;
+import io.kestrel.protocol.Digits;
+import io.kestrel.protocol.Host;
+import io.kestrel.protocol.Notice;
+import io.kestrel.protocol.Provision;
+import io.kestrel.protocol.Request;
+import io.kestrel.protocol.ShSubscription;
+import io.kestrel.protocol.SubscriberState;
+import java.util.function.Consumer;
+
+/**
+ * The PNR that ends a subscription is owed by the SIM that had the number then. It must not reach a
+ * server that has since subscribed again, perhaps at another SIM, in another partition.
+ */
+final class LastPnrs {
+  private final NodeClient client;
+
+  LastPnrs(NodeClient client) {
+    this.client = client;
+  }
+
+  /** Asks the number's present holder, and then has the copy either sent or ended. */
+  void check(Notice.Changed pnr, Host server, Runnable send, Consumer<CopyOutcome> end) {
+    Consumer<Answer> judge =
+        answer -> {
+          if (answer instanceof Answer.Refused) {
+            end.accept(CopyOutcome.UNWRITTEN);
+          } else if (answer instanceof Answer.Found(SubscriberState holder)
+              && holder.ims().subscriptions().stream()
+                  .anyMatch(each -> renews(each, pnr, server))) {
+            end.accept(CopyOutcome.ACCEPTED);
+          } else {
+            send.run();
+          }
+        };
+    long msisdn = PublicIdentity.parse(pnr.publicIdentity()).msisdn();
+    client.call(
+        new Request.FindNumber(msisdn, true),
+        client.nowNanos(),
+        answer -> {
+          if (answer instanceof Answer.Claim claim && claim.imsi() != Digits.NONE) {
+            client.call(new Provision.Get(claim.imsi(), true), client.nowNanos(), judge);
+          } else {
+            judge.accept(answer);
+          }
+        });
+  }
+
+  private static boolean renews(ShSubscription present, Notice.Changed pnr, Host server) {
+    return present.server().key() == server.key()
+        && present.data() == pnr.data()
+        && present.publicIdentity().equals(pnr.publicIdentity())
+        && pnr.now().documents().stream()
+            .allMatch(each -> each.serviceIndication().equals(present.serviceIndication()));
+  }
+}

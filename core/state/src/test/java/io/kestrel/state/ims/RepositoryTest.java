@@ -1,0 +1,140 @@
+package io.kestrel.state.ims;
+
+import static io.kestrel.state.ims.OneUser.DOCUMENT;
+import static io.kestrel.state.ims.OneUser.IMSI;
+import static io.kestrel.state.ims.OneUser.NUMBER;
+import static io.kestrel.state.ims.OneUser.document;
+import static io.kestrel.state.ims.OneUser.subscriber;
+import static io.kestrel.state.ims.OneUser.wish;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kestrel.protocol.Answer;
+import io.kestrel.protocol.CopyOutcome;
+import io.kestrel.protocol.Digits;
+import io.kestrel.protocol.ImsAnswer.Outcome;
+import io.kestrel.protocol.ImsData;
+import io.kestrel.protocol.ImsRequest;
+import io.kestrel.protocol.Notice;
+import io.kestrel.protocol.RepositoryData;
+import io.kestrel.protocol.ShSubscription;
+import io.kestrel.state.entry.Command;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class RepositoryTest {
+  private static final long NEVER = ShSubscription.NEVER;
+
+  private final OneUser user = new OneUser();
+
+  @Test
+  void theOperatorRevivesNoDeletedDocument() {
+    user.succeed(user.pur(0, "read"));
+    user.succeed(user.pur(1, ""));
+    user.reload();
+
+    assertThat(write(IMSI, List.of(document(DOCUMENT, 1, "edited")), List.of()))
+        .isEqualTo(Outcome.OUT_OF_SYNC);
+    assertThat(
+            write(
+                IMSI,
+                List.of(document(DOCUMENT, 0, "new"), document("imported", 7, "a")),
+                List.of()))
+        .isEqualTo(Outcome.SUCCESS);
+  }
+
+  @Test
+  void aServerHearsOfADeletionThoughTheDocumentIsBack() {
+    user.succeed(user.pur(0, "a"));
+    user.succeed(user.snr(false));
+    user.succeed(user.pur(1, ""));
+    user.succeed(user.pur(0, "again"));
+
+    assertThat(onlyPnr().now().documents()).containsExactly(document(DOCUMENT, 1, ""));
+  }
+
+  @Test
+  void oneThatHasUnsubscribedHearsNothing() {
+    user.succeed(user.pur(0, "a"));
+    user.succeed(user.snr(false));
+    user.succeed(user.pur(1, "b"));
+    user.succeed(user.snr(true));
+
+    assertThat(user.owed()).isEmpty();
+  }
+
+  @Test
+  void oneSitesDateDropsNoSubscription() {
+    write(IMSI, List.of(document(DOCUMENT, 0, "a")), List.of(wish(DOCUMENT, 1000)));
+    for (int site = 0; site < 2; site++) {
+      user.reload();
+      assertThat(user.data().subscriptions()).hasSize(1);
+      user.apply(
+          new Command.Call(
+              site,
+              new ImsRequest.Update(
+                  user.user(), 1, false, 2000, document(DOCUMENT, site + 1, "b"))));
+    }
+
+    assertThat(user.data().subscriptions()).isEmpty();
+  }
+
+  @Test
+  void aSubscriptionIsStoredAsGivenOrRefused() {
+    assertThat(write(IMSI, List.of(), List.of(wish(DOCUMENT, 1000))))
+        .isEqualTo(Outcome.SUBSCRIBED_DATA_ABSENT);
+    write(IMSI, List.of(document(DOCUMENT, 0, "a")), List.of(wish(DOCUMENT, 1000)));
+    write(IMSI, List.of(), List.of(wish(DOCUMENT, 2000)));
+
+    assertThat(user.data().subscriptions()).containsExactly(wish(DOCUMENT, 2000));
+  }
+
+  @Test
+  void aFullTableOfSubjectsRefusesUntilSomeAreFree() {
+    for (int other = 0; other < 256; other++) {
+      assertThat(fill(IMSI + other)).isEqualTo(Outcome.SUCCESS);
+    }
+    long late = IMSI + 256;
+    user.answer(CopyOutcome.ACCEPTED);
+    user.reload();
+    assertThat(fill(late)).isEqualTo(Outcome.CANNOT_BE_NOTIFIED);
+
+    user.put(subscriber(IMSI, Digits.NONE, 0, false));
+    assertThat(fill(late))
+        .as("while their last PNRs are owed")
+        .isEqualTo(Outcome.CANNOT_BE_NOTIFIED);
+
+    user.answer(CopyOutcome.ACCEPTED);
+    user.reload();
+    assertThat(fill(late)).isEqualTo(Outcome.SUCCESS);
+    for (long imsi : List.of(IMSI + 1, late)) {
+      assertThat(user.state().ims.dataOf(user.state().subscribers.find(imsi)).subscriptions())
+          .extracting(ShSubscription::serviceIndication)
+          .isEqualTo(namesOf(imsi));
+    }
+  }
+
+  private Notice.Changed onlyPnr() {
+    assertThat(user.notices()).hasSize(1);
+    return (Notice.Changed) user.notices().getFirst();
+  }
+
+  private static List<String> namesOf(long imsi) {
+    return IntStream.range(0, RepositoryData.MAX_DOCUMENTS)
+        .mapToObj(each -> imsi + "-" + each)
+        .toList();
+  }
+
+  private Outcome fill(long imsi) {
+    return write(
+        imsi,
+        namesOf(imsi).stream().map(name -> document(name, 0, "a")).toList(),
+        namesOf(imsi).stream().map(name -> wish(name, NEVER)).toList());
+  }
+
+  private Outcome write(long imsi, List<RepositoryData> documents, List<ShSubscription> wishes) {
+    var data = new ImsData(null, Digits.NONE, documents, wishes, ImsData.Extent.ITS_DOCUMENTS);
+    Answer answer = user.call(user.putOf(subscriber(imsi, NUMBER, 0, false).withImsData(data)));
+    return answer instanceof Answer.Stored ? Outcome.SUCCESS : ((Answer.Ims) answer).outcome();
+  }
+}
