@@ -9,8 +9,10 @@
 **Fix.** A lane also merges the table that it began as a copy of. On the half with which the other lane went on, that one's entries come first: a copy may have all five slots down for MMEs that have since lost them.
 A table from a disk that seems old still only fills free slots.
 
-**Cost.** None that we know.
+**The same loss elsewhere.** A table was dropped once it had been sent, so a link that broke just then lost it. It is now sent on each new link until a heartbeat shows that it was read.
 
-**What is left.** An offer is not acknowledged, so a link that breaks just then loses the table, as if its node had stayed away.
+**Cost.** A returning node may send its table twice.
 
-**Test.** `StandInIndsTest.aStandbyLearnsTheIndsThatItsNodeGaveWhileItWasCutOff` failed without the fix.
+**What is left.** The table waits in memory, for a minute. If its node restarts first, or reaches no successor, that is as if it had [stayed away](rebuild-loses-the-table-of-inds.md).
+
+**Tests.** `StandInIndsTest.aStandbyLearnsTheIndsThatItsNodeGaveWhileItWasCutOff` and `HeldVectorTrapsTest.orIfItsLinkToTheNewNodeBreaksWithTheTableOnIt` failed without the fix.

@@ -7,13 +7,23 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The tables of INDs of dropped replicas, until their successors are in reach. A node that returns
- * can hear from the other sites that it is superseded before it has a link to its sibling.
+ * The tables of INDs of dropped replicas, until their successors have read them. A node that
+ * returns can hear from the other sites that it is superseded before it has a link to its sibling.
  */
 final class LastOffers {
   private static final long KEEP_NANOS = 60_000_000_000L;
 
-  private record Kept(ToShard.Offer offer, long sinceNanos) {}
+  private static final class Kept {
+    final ToShard.Offer offer;
+    final long sinceNanos;
+    @Nullable Neighbour sentTo;
+    long sentNanos;
+
+    Kept(ToShard.Offer offer, long sinceNanos) {
+      this.offer = offer;
+      this.sinceNanos = sinceNanos;
+    }
+  }
 
   private final Services shard;
   private final List<Kept> kept = new ArrayList<>();
@@ -29,15 +39,24 @@ final class LastOffers {
   }
 
   void tick() {
-    kept.removeIf(one -> send(one.offer) || shard.context.nanosSince(one.sinceNanos) > KEEP_NANOS);
+    kept.removeIf(one -> deliver(one) || shard.context.nanosSince(one.sinceNanos) > KEEP_NANOS);
   }
 
-  private boolean send(ToShard.Offer offer) {
-    Neighbour successor = shard.placement.siblingWith(offer.partition());
-    if (successor == null || !successor.isWritable()) {
+  /** Sends it once on each link, and returns whether the successor has read it. */
+  private boolean deliver(Kept table) {
+    Neighbour successor = shard.placement.siblingWith(table.offer.partition());
+    if (successor == null) {
       return false;
     }
-    successor.send(offer);
-    return true;
+    if (successor.equals(table.sentTo)) {
+      return shard.neighbours.nanosSinceAnswered(successor.endpoint())
+          < shard.context.nanosSince(table.sentNanos);
+    }
+    if (successor.isWritable()) {
+      successor.send(table.offer);
+      table.sentTo = successor;
+      table.sentNanos = shard.context.nowNanos();
+    }
+    return false;
   }
 }

@@ -153,9 +153,9 @@ final class Move {
     }
   }
 
-  /** The table of INDs, if no successor has been sent it. */
-  ToShard.@Nullable Offer unsentOffer() {
-    return offeredTo == null && stage != Stage.RELEASED && !lane.isNew() ? offer() : null;
+  /** The table of INDs, unless a release has taken it. An earlier offer may be lost or outdated. */
+  ToShard.@Nullable Offer lastOffer() {
+    return stage != Stage.RELEASED && !lane.isNew() ? offer() : null;
   }
 
   void tick(boolean recovering) {

@@ -450,7 +450,7 @@ final class Partitions implements Replay {
     if (retires && partition.replica.isInstalling()) {
       return;
     }
-    lastOffers.add(partition.move.unsentOffer());
+    lastOffers.add(partition.move.lastOffer());
     if (retires) {
       forget(partition);
       retirees.add(partition);

@@ -166,6 +166,28 @@ class HeldVectorTrapsTest {
         });
   }
 
+  @Test
+  void orIfItsLinkToTheNewNodeBreaksWithTheTableOnIt() {
+    tell(
+        1,
+        IMPATIENT,
+        s -> {
+          NodeHost old = s.node(A);
+          long held = holdTheTopSlot(s);
+          rebuildBesideADeadNode(s);
+          old.start();
+          for (int step = 0; step < 20_000; step++) {
+            s.stall(old, s.node(A));
+            s.world.run(MS / 20);
+          }
+          assertThat(old.status().getFirst().replicas()).isEmpty();
+          s.node(A).restart();
+          s.heal();
+          s.run(1000);
+          assertSurvivesTheOtherMmes(s, held);
+        });
+  }
+
   /** The new node has its own ids for MMEs by then, and has forgotten its recovery. */
   @Test
   void aLateTableIsMergedWithWhatTheNewNodeHasGiven() {
