@@ -60,7 +60,7 @@ class FormatsTest extends Reading {
           """
           1010000000001,,$K,$OPC              | leading zeros
           3.1041E+14,,$K,$OPC                 | scientific notation
-          $IMSI,8988211000000120000,$K,$OPC   | check digit
+          $IMSI,8.98821E+18,$K,$OPC           | scientific notation
           $IMSI,,$K,                          | neither op nor opc
           $K,,$IMSI,$OPC                      | imsi must be
           $IMSI,$K,$OPC                       | 3 cells
@@ -70,6 +70,17 @@ class FormatsTest extends Reading {
     assertThat(rows.getFirst().line()).isEqualTo(3);
     assertThat(((Row.Bad) rows.getFirst()).error()).contains(error).doesNotContain(K);
     card(rows.subList(1, 2));
+  }
+
+  @Test
+  void aVendorsVariablesMayHaveOuterSlashesAndSettingsBelowThem() throws IOException {
+    String file = "VAR_OUT: /IMSI/Ki/OPC/\n%s\n* DATA\nQuantity: 1\n$IMSI $K $OPC\n";
+    card(read(Format.VENDOR, file.formatted("FORMAT_OUT: /IMSI+$IMSI/Ki:32x/OPC:32x/")));
+    for (String stop :
+        List.of("Transport_key: 7", "FORMAT_OUT: /IMSI/OPC:32x/Ki:32x/", "var_Out: IMSI/KI/OP")) {
+      assertThatThrownBy(() -> read(Format.VENDOR, file.formatted(stop)), stop)
+          .hasMessageContaining("line 2");
+    }
   }
 
   @Test

@@ -73,7 +73,7 @@ class RightsTest {
       PO       POST subscribers:bulk subscribers:check
       PO       PUT,DELETE profiles/{name} profiles/{name}/apns/{apn} apns/{name} ims/{name} roaming/{name}
       PO       PUT catalogue
-      POR      GET surcharge surcharge/partitions
+      POR      GET surcharge surcharge/partitions cluster/id
       BO       POST backup
       BO       GET,DELETE backup/cursor
       BO       GET backup/changes

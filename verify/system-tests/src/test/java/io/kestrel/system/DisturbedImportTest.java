@@ -5,19 +5,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.api.RowStanding;
 import io.kestrel.config.setup.PrivateFiles;
-import io.kestrel.operator.transfer.ImportCommand;
 import io.kestrel.protocol.Digits;
 import io.kestrel.protocol.Profile;
 import io.kestrel.protocol.Provision;
 import io.kestrel.protocol.StaticAddress;
 import io.kestrel.protocol.Subscriber;
 import java.io.IOException;
-import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.attribute.PosixFilePermissions;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -26,7 +22,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import picocli.CommandLine;
 
 /** The cluster changes under an import. */
 @Timeout(60)
@@ -61,6 +56,20 @@ class DisturbedImportTest {
     cluster.waive(1);
     assertThat(run(file, "--resume")).isOne();
     assertThat(printed.toString()).contains("a waiver");
+  }
+
+  @Test
+  void andInAClusterThatWasFoundedFromTheSameFiles() throws IOException {
+    Path file = interruptedImport();
+    cluster.foundAnew();
+    assertThat(run(file, "--resume")).isOne();
+    assertThat(printed.toString()).contains("the cluster is another");
+  }
+
+  @Test
+  void butNotInTheSameCluster() throws IOException {
+    assertThat(run(interruptedImport(), "--resume")).as(printed::toString).isZero();
+    assertThat(cluster.subscribers).hasSize(CARDS);
   }
 
   @Test
@@ -315,17 +324,6 @@ class DisturbedImportTest {
   }
 
   private int run(Path file, String... options) throws IOException {
-    Path token = Files.writeString(work.resolve("token"), PlayedCluster.TOKEN);
-    Files.setPosixFilePermissions(token, PosixFilePermissions.fromString("rw-------"));
-    List<String> words = new ArrayList<>(List.of(options));
-    words.addAll(
-        List.of(
-            "--admin=" + cluster.admin(), "--token-file=" + token, "--rate=0", file.toString()));
-    var out = new PrintWriter(printed, true);
-    return new CommandLine(new ImportCommand())
-        .setCaseInsensitiveEnumValuesAllowed(true)
-        .setOut(out)
-        .setErr(out)
-        .execute(words.toArray(String[]::new));
+    return cluster.runImport(file, printed, options);
   }
 }

@@ -5,15 +5,19 @@ import io.kestrel.admin.AdminSettings;
 import io.kestrel.admin.access.AuditPlace;
 import io.kestrel.admin.access.Token;
 import io.kestrel.client.NodeClient;
+import io.kestrel.codec.ClusterLevel;
 import io.kestrel.codec.Decoder;
 import io.kestrel.codec.Encodable;
 import io.kestrel.codec.Encoder;
 import io.kestrel.codec.Endpoint;
+import io.kestrel.codec.Level;
 import io.kestrel.codec.Link;
+import io.kestrel.operator.transfer.ImportCommand;
 import io.kestrel.protocol.Activity;
 import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.Counter;
 import io.kestrel.protocol.Digits;
+import io.kestrel.protocol.Item;
 import io.kestrel.protocol.Maintenance;
 import io.kestrel.protocol.Profile;
 import io.kestrel.protocol.Provision;
@@ -28,22 +32,30 @@ import io.kestrel.protocol.ToAgent;
 import io.kestrel.protocol.ToNode;
 import io.kestrel.protocol.Topology;
 import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.Writer;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import javax.net.ssl.SSLContext;
+import picocli.CommandLine;
 
 /** A real admin server before a played node, for moments that a lab cannot be made to hit. */
 final class PlayedCluster implements AutoCloseable {
@@ -58,6 +70,9 @@ final class PlayedCluster implements AutoCloseable {
 
   final Map<Long, SubscriberState> subscribers = new ConcurrentHashMap<>();
   final Map<String, Profile> profiles = new ConcurrentHashMap<>(Map.of("default", Profile.DEFAULT));
+
+  /** The rest of the catalogue. */
+  final List<Item> items = new CopyOnWriteArrayList<>();
 
   /** How many more reads are answered as busy. */
   final AtomicInteger refusedReads = new AtomicInteger();
@@ -82,6 +97,7 @@ final class PlayedCluster implements AutoCloseable {
       throws IOException {
     scheme = tls.isPresent() ? "https" : "http";
     var node = new Node();
+    client.raiseLevel(Level.V7);
     client.onOpen(node);
     for (int partition = 0; partition < TOPOLOGY.partitions(); partition++) {
       node.say(new ToAgent.Hosting(partition, 1, Readiness.SERVING));
@@ -121,6 +137,27 @@ final class PlayedCluster implements AutoCloseable {
     surcharges.put(partition, surcharges.getOrDefault(partition, Surcharge.NONE).plus(1 << 20));
   }
 
+  /** Another cluster, with the same master key. */
+  void foundAnew() {
+    subscribers.clear();
+    claims.clear();
+  }
+
+  /** Runs {@code hss import} in this process, and returns its exit status. */
+  int runImport(Path file, Writer printed, String... options) throws IOException {
+    Path token = Files.writeString(file.resolveSibling("token"), TOKEN);
+    Files.setPosixFilePermissions(token, PosixFilePermissions.fromString("rw-------"));
+    List<String> words = new ArrayList<>(List.of(options));
+    words.addAll(
+        List.of("--admin=" + admin(), "--token-file=" + token, "--rate=0", file.toString()));
+    var out = new PrintWriter(printed, true);
+    return new CommandLine(new ImportCommand())
+        .setCaseInsensitiveEnumValuesAllowed(true)
+        .setOut(out)
+        .setErr(out)
+        .execute(words.toArray(String[]::new));
+  }
+
   @Override
   public void close() throws IOException {
     server.close();
@@ -140,7 +177,8 @@ final class PlayedCluster implements AutoCloseable {
           new Answer.Surcharged(surcharges.getOrDefault(partition, Surcharge.NONE));
       case Provision.GetItems _ when refusedProfileReads.getAndDecrement() > 0 ->
           Refusal.BUSY.answer();
-      case Provision.GetItems _ -> new Answer.Items(List.copyOf(profiles.values()));
+      case Provision.GetItems _ ->
+          new Answer.Items(Stream.concat(profiles.values().stream(), items.stream()).toList());
       case Request.FindNumber find ->
           claims.getOrDefault(find.msisdn(), new Answer.Claim(Digits.NONE, 0));
       case Provision.ClaimNumber(long key, long claimant, int _) ->
@@ -154,12 +192,14 @@ final class PlayedCluster implements AutoCloseable {
           put.expectedVersion() == version(put.subscriber().imsi())
               ? store(put.subscriber())
               : Refusal.CONFLICT.answer();
+      case Provision.DateWrite _ -> new Answer.Dated(1);
       default -> Refusal.NOT_HERE.answer();
     };
   }
 
   private final class Node implements Link {
     private final Queue<ToNode.Call> calls = new ArrayDeque<>();
+    private final ClusterLevel level = new ClusterLevel(_ -> {});
 
     void turn() {
       client.setTime(client.nowNanos() + 10_000_000);
@@ -182,7 +222,8 @@ final class PlayedCluster implements AutoCloseable {
 
     @Override
     public void send(Encodable message) {
-      if (ToNode.decode(new Decoder(Encoder.bytesOf(message))) instanceof ToNode.Call call) {
+      var in = new Decoder(Encoder.bytesOf(message));
+      if (!level.onMessage(in) && ToNode.decode(in) instanceof ToNode.Call call) {
         calls.add(call);
       }
     }

@@ -305,14 +305,16 @@ final class Columns {
 
   /** As with the other columns, an empty cell leaves what is stored. */
   private static void readAttribute(Draft draft, Attribute attribute, String cell) {
-    Boolean truth =
-        attribute.syntax.shape() == Syntax.Shape.FLAG_OR_TEXT
-            ? TRUTHS.get(cell.toLowerCase(Locale.ROOT))
-            : null;
-    if (!cell.isEmpty()) {
-      draft.attributes.put(
-          attribute.field,
-          JsonAttributes.ofText(attribute, truth == null ? cell : truth.toString()));
+    if (cell.isEmpty()) {
+      return;
+    }
+    draft.attributes.put(attribute.field, JsonAttributes.ofText(attribute, cell));
+    if (attribute.syntax.shape() == Syntax.Shape.FLAG_OR_TEXT
+        && TRUTHS.containsKey(cell.toLowerCase(Locale.ROOT))
+        && !Syntax.isFlag(cell)) {
+      draft.note(
+          "in the column %s, yes, no, 1 and 0 are names: to allow or forbid it, write true or false"
+              .formatted(attribute.field));
     }
   }
 

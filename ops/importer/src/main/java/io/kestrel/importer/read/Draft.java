@@ -30,7 +30,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class Draft {
   private static final Pattern SCIENTIFIC = Pattern.compile("[0-9]([.,][0-9]+)?[eE]\\+?[0-9]+");
-  private static final Pattern ZEROED_ICCID = Pattern.compile("[0-9]{15}0{3,5}");
 
   /** No dot is among them, since a spreadsheet writes one into a number that it has damaged. */
   private static final Pattern NUMBER_MARKS =
@@ -40,9 +39,6 @@ final class Draft {
 
   /** As data tools write a column with gaps. More zeros could be thousands. */
   private static final Pattern ZERO_FRACTION = Pattern.compile("\\.0$");
-
-  private static final String DAMAGED =
-      " was damaged by a spreadsheet (%s): export the column as text from its source";
 
   @Nullable String imsi;
   @Nullable String iccid;
@@ -141,10 +137,13 @@ final class Draft {
     return new Row.Good(line, write, defined, List.copyOf(notes));
   }
 
-  /** A card works without one, so an odd ICCID does not cost its row. */
+  /**
+   * A card works without one, so an odd ICCID does not cost its row. A filling F is left for the
+   * cluster to remove, since it shows that no spreadsheet took the cell for a number.
+   */
   private void keepIccid(String text) {
-    String digits = Attribute.ICCID.syntax.canonical(NUMBER_MARKS.matcher(text).replaceAll(""));
-    if (digits == null) {
+    String digits = NUMBER_MARKS.matcher(text).replaceAll("");
+    if (Attribute.ICCID.syntax.spelling().apply(digits) == null) {
       note("an iccid is stored only if it is " + Attribute.ICCID.syntax.expected());
     } else {
       attributes.put(Attribute.ICCID.field, TextNode.valueOf(digits));
@@ -163,10 +162,6 @@ final class Draft {
     refuseScientific("imsi", imsi);
     refuseScientific("msisdn", msisdn);
     refuseScientific("iccid", iccid);
-    if (iccid != null && ZEROED_ICCID.matcher(iccid).matches() && !passesLuhn(iccid)) {
-      throw ApiException.invalid(
-          "iccid" + DAMAGED.formatted("its last digits are zeros, and its check digit fails"));
-    }
     long packed = Fields.imsi(imsi);
     String digits = requireNonNull(imsi);
     if (homePrefixes.isEmpty() && digits.length() < Digits.MAX_DIGITS) {
@@ -186,16 +181,9 @@ final class Draft {
 
   private static void refuseScientific(String field, @Nullable String text) {
     if (text != null && SCIENTIFIC.matcher(text).matches()) {
-      throw ApiException.invalid(field + DAMAGED.formatted("it is in scientific notation"));
+      throw ApiException.invalid(
+          field
+              + " was damaged by a spreadsheet (it is in scientific notation): export the column as text from its source");
     }
-  }
-
-  private static boolean passesLuhn(String digits) {
-    int sum = 0;
-    for (int i = 0; i < digits.length(); i++) {
-      int digit = (digits.charAt(digits.length() - 1 - i) - '0') << (i & 1);
-      sum += digit / 10 + digit % 10;
-    }
-    return sum % 10 == 0;
   }
 }

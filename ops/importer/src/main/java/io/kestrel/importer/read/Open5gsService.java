@@ -98,7 +98,8 @@ final class Open5gsService {
             timer,
             " minutes");
     if (sessions.isEmpty()) {
-      draft.note("there is no session, so the subscriber has no APN and cannot attach");
+      draft.note(
+          "there is no session, so a subscriber that gets this profile has no APN and cannot attach");
     }
     return new ProfileSpec(
         null,

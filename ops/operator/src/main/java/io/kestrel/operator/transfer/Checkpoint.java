@@ -65,7 +65,7 @@ final class Checkpoint {
     require(options.equals(saved.options), "the options have changed");
     require(
         cluster.equals(saved.cluster),
-        "the cluster is another, or has had a restore, a waiver or a new master key,");
+        "the cluster is another, has an agent of 0.8.0, or has had a restore, a waiver or a new master key,");
     return saved.counts;
   }
 

@@ -42,6 +42,7 @@ record FormatView(@Nullable String profile, boolean wholeProfile, List<StaticAdd
           0,
           false);
 
+  /** The profile is a resolved plan, so it names no APN of the catalogue. */
   static FormatView of(Format format, Profile profile, @Nullable Map<String, String> addresses)
       throws IOException {
     var text = new StringWriter();

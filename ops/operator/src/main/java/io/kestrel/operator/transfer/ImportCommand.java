@@ -4,7 +4,9 @@ import static java.util.Objects.requireNonNullElse;
 
 import io.kestrel.aka.Sqn;
 import io.kestrel.api.AdminClient;
+import io.kestrel.api.ApiException;
 import io.kestrel.api.BulkResult;
+import io.kestrel.api.ClusterId;
 import io.kestrel.api.Existing;
 import io.kestrel.api.Fields;
 import io.kestrel.api.Json;
@@ -29,6 +31,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
+import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -197,7 +200,7 @@ public final class ImportCommand extends ApiCommand {
   }
 
   private Notes open(InputFiles input, @Nullable AdminClient api) {
-    RowReader rows = input;
+    RowReader rows = new RoundedIccids(input, api);
     if (api != null && keepsService()) {
       rows = new KeptService(rows, api, format, profile == null);
     }
@@ -279,7 +282,20 @@ public final class ImportCommand extends ApiCommand {
         Arrays.stream(api.call("GET", "/v1/surcharge/partitions", null, Surcharge[].class))
             .mapToLong(Surcharge::totalSeqs)
             .sum();
-    return LedgerOption.masterKeyId(api.status()) + " " + surcharge;
+    return LedgerOption.masterKeyId(api.status()) + " " + surcharge + " " + idOf(api);
+  }
+
+  /** An agent of 0.8.0 cannot tell, so its cluster counts as another each time. */
+  private static String idOf(AdminClient api) {
+    try {
+      return JudgedRows.patiently(() -> api.call("GET", ClusterId.PATH, null, ClusterId.class))
+          .id();
+    } catch (ApiException e) {
+      if (e.status() != ApiException.NOT_FOUND) {
+        throw e;
+      }
+      return UUID.randomUUID().toString();
+    }
   }
 
   private Existing existing() {

@@ -4,28 +4,28 @@ import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import io.kestrel.api.AdminClient;
-import io.kestrel.api.ApiException;
 import io.kestrel.api.IfStored;
-import io.kestrel.api.ProfileSpec;
 import io.kestrel.api.RowStanding;
 import io.kestrel.api.SubscriberWrite;
 import io.kestrel.importer.Format;
 import io.kestrel.importer.read.Row;
 import io.kestrel.importer.read.RowReader;
+import io.kestrel.protocol.Attribute;
+import io.kestrel.protocol.Attributes;
+import io.kestrel.protocol.Item;
+import io.kestrel.protocol.Plan;
 import io.kestrel.protocol.Profile;
 import java.io.IOException;
-import java.time.Duration;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Queue;
+import java.util.Objects;
 import java.util.SequencedMap;
-import java.util.concurrent.locks.LockSupport;
-import java.util.function.Supplier;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -36,10 +36,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A row is judged long before it is stored, so it names what it was judged against.
  */
-final class KeptService implements RowReader {
-  /** As long as a bulk load waits for a busy cluster, less the last question's own time. */
-  private static final Duration PATIENCE = Duration.ofSeconds(25);
-
+final class KeptService extends JudgedRows {
   /** Each row of a request is remembered until its end, so requests are kept this short. */
   static final int MAX_REQUEST_ROWS = 50_000;
 
@@ -66,7 +63,8 @@ final class KeptService implements RowReader {
     }
   }
 
-  private final RowReader rows;
+  private record Service(Plan plan, Map<String, String> addresses) {}
+
   private final AdminClient api;
   private final Format format;
 
@@ -74,118 +72,87 @@ final class KeptService implements RowReader {
   private final boolean derivesProfiles;
 
   /** As read after the batch's subscribers. */
-  private final Map<String, Profile> profiles = new HashMap<>();
+  private final Map<Item.Ref, Item> catalogue = new HashMap<>();
 
-  /** By profile, for subscribers with no address. */
-  private final Map<String, FormatView> views = new HashMap<>();
+  private final Map<Service, FormatView> views = new HashMap<>();
 
   /** The latest IMSIs whose rows set a profile or addresses. */
   private final SequencedMap<String, Earlier> replaced = new LinkedHashMap<>();
 
-  private final Queue<Row> ready = new ArrayDeque<>();
-
-  /** Thrown once the rows before it have been taken. */
-  private @Nullable IOException failure;
-
   KeptService(RowReader rows, AdminClient api, Format format, boolean derivesProfiles) {
-    this.rows = rows;
+    super(rows);
     this.api = api;
     this.format = format;
     this.derivesProfiles = derivesProfiles;
   }
 
   @Override
-  public @Nullable Row next() throws IOException {
-    if (ready.isEmpty() && failure == null) {
-      try {
-        judge(readBatch());
-      } catch (ApiException e) {
-        throw new IOException(e.reason(), e);
-      }
-    }
-    if (ready.isEmpty() && failure != null) {
-      throw failure;
-    }
-    return ready.poll();
-  }
-
-  private List<Row> readBatch() {
-    List<Row> batch = new ArrayList<>();
-    try {
-      for (Row row; batch.size() < RowStanding.MAX_ROWS && (row = rows.next()) != null; ) {
-        batch.add(row);
-      }
-    } catch (IOException e) {
-      failure = e;
-    }
-    return batch;
-  }
-
-  private void judge(List<Row> batch) throws IOException {
+  List<Row> judge(List<Row> batch) throws IOException {
     List<SubscriberWrite> writes = Row.writesOf(batch);
     List<RowStanding> found = writes.isEmpty() ? List.of() : patiently(() -> api.check(writes));
     if (found.stream().anyMatch(standing -> standing.stored() != null)) {
-      readProfiles();
+      catalogue.clear();
+      views.clear();
+      patiently(api::catalogue).forEach(item -> catalogue.put(item.ref(), item));
     }
     Iterator<RowStanding> standings = found.iterator();
+    List<Row> judged = new ArrayList<>();
     for (Row row : batch) {
       if (row instanceof Row.Good good) {
         SubscriberWrite stored = standings.next().stored();
-        ready.add(stored == null ? pass(good, null, false, false) : judge(good, stored));
+        judged.add(stored == null ? pass(good, null, false, false) : judge(good, stored));
       } else {
-        ready.add(row);
+        judged.add(row);
       }
     }
-  }
-
-  private void readProfiles() {
-    profiles.clear();
-    views.clear();
-    for (ProfileSpec spec : patiently(api::profiles).profiles()) {
-      String name = requireNonNull(spec.name());
-      profiles.put(name, spec.toNamed(name));
-    }
-  }
-
-  private static <T> T patiently(Supplier<T> question) {
-    long beganNanos = System.nanoTime();
-    while (true) {
-      try {
-        return question.get();
-      } catch (ApiException e) {
-        if (e.status() != ApiException.UNAVAILABLE
-            || System.nanoTime() - beganNanos > PATIENCE.toNanos()) {
-          throw e;
-        }
-        LockSupport.parkNanos(PATIENCE.toNanos() / 100);
-      }
-    }
+    return judged;
   }
 
   private Row judge(Row.Good row, SubscriberWrite stored) throws IOException {
     SubscriberWrite w = row.write();
-    Profile profile = profiles.get(stored.profile());
-    if (profile == null) {
-      return new Row.Bad(row.line(), "the subscriber's profile was deleted as it was read");
+    Plan plan = stored.plan();
+    if (plan.resolve(catalogue::get) == null) {
+      return new Row.Bad(row.line(), "the subscriber's profile or APN was deleted as it was read");
     }
-    FormatView view = viewOf(profile, stored);
+    FormatView exported = viewOf(plan, stored);
+    FormatView sold =
+        viewOf(new Plan(plan.profile(), plan.own().without(Attribute.STATUS)), stored);
+    FormatView bare = viewOf(new Plan(plan.profile(), Attributes.NONE), stored);
+    boolean hasProfile = derivesProfiles && w.profile() != null;
     boolean keepsProfile =
-        derivesProfiles
-            && w.profile() != null
-            && (w.profile().equals(view.profile()) || w.profile().equals(stored.profile()));
-    boolean keepsAddresses = w.staticAddresses() != null && w.addresses().equals(view.addresses());
-    if (derivesProfiles && w.profile() != null && !keepsProfile && !view.wholeProfile()) {
-      return refusal(
-          row,
-          "its profile '" + stored.profile() + "' has settings",
-          "name one with --profile, or use csv");
+        hasProfile
+            && Arrays.asList(exported.profile(), sold.profile(), bare.profile(), plan.profile())
+                .contains(w.profile());
+    if (hasProfile && !keepsProfile) {
+      String remedy = "name a profile with --profile, or use csv";
+      if (!bare.wholeProfile() || sharesApns(plan)) {
+        return refusal(row, "its profile '" + plan.profile() + "' has settings", remedy);
+      }
+      // The new profile would have them built in, and keep them when they are taken away.
+      if (!Objects.equals(sold.profile(), bare.profile())) {
+        return refusal(row, "it has APNs or rates of its own", remedy);
+      }
+      if (plan.own().has(Attribute.STATUS)
+          && row.profile() != null
+          && row.profile().apns().isEmpty()) {
+        return refusal(row, "it is not active, but has APNs", remedy);
+      }
     }
+    boolean keepsAddresses =
+        w.staticAddresses() != null
+            && List.of(exported.addresses(), sold.addresses()).contains(w.addresses());
     if (w.staticAddresses() != null
         && !keepsAddresses
-        && !view.addresses().equals(stored.addresses())) {
+        && !Set.copyOf(sold.addresses()).equals(Set.copyOf(stored.addresses()))) {
       return refusal(row, "it has static addresses", "use csv");
     }
     return pass(row, stored, keepsProfile, keepsAddresses);
+  }
+
+  /** A file has copies of the catalogue's APNs, which would not follow their changes. */
+  private boolean sharesApns(Plan plan) {
+    return catalogue.get(Item.Kind.PROFILE.named(plan.profile())) instanceof Profile profile
+        && profile.attributes().has(Attribute.EXTRA_APNS);
   }
 
   private Row pass(
@@ -247,14 +214,12 @@ final class KeptService implements RowReader {
             .formatted(held, remedy));
   }
 
-  private FormatView viewOf(Profile profile, SubscriberWrite stored) throws IOException {
-    if (!stored.addresses().isEmpty()) {
-      return FormatView.of(format, profile, stored.staticAddresses());
-    }
-    FormatView view = views.get(profile.name());
+  private FormatView viewOf(Plan plan, SubscriberWrite stored) throws IOException {
+    var service = new Service(plan, requireNonNullElse(stored.staticAddresses(), Map.of()));
+    FormatView view = views.get(service);
     if (view == null) {
-      view = FormatView.of(format, profile, Map.of());
-      views.put(profile.name(), view);
+      view = FormatView.of(format, requireNonNull(plan.resolve(catalogue::get)), service.addresses);
+      views.put(service, view);
     }
     return view;
   }

@@ -656,6 +656,13 @@ paths:
       responses:
         "200": {description: The highest of any partition, content: {application/json: {schema: {$ref: "#/components/schemas/Surcharge"}}}}
         default: {$ref: "#/components/responses/Error"}
+  /v1/cluster/id:
+    get:
+      x-roles: [provisioning, operator, read-only]
+      summary: A random id, which tells this cluster from one that was founded from the same files
+      responses:
+        "200": {description: The same at every site, content: {application/json: {schema: {type: object, required: [id], properties: {id: {type: string}}}}}}
+        default: {$ref: "#/components/responses/Error"}
   /v1/surcharge/partitions:
     get:
       x-roles: [provisioning, operator, read-only]
