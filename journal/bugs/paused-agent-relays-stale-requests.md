@@ -6,7 +6,7 @@
 
 **Cause.** A request between agents had no deadline. Its sender gave it up after 0.7 s, but the other agent still read it from its socket. Nor did anything check the age of another HSS's request, or of one that was sent again.
 
-**Fix.** Each relayed request has a last moment at which it may leave: 2 s for a ULR or CLR, and 10 s for the rest. Each attempt at another agent has a shorter one, in that agent's clock, and the first agent fails over only when that has passed. A ULA waits while another agent can still send an earlier notice for its phone and MME. See [the design](../deadlines-between-agents.md).
+**Fix.** Each relayed request has a last moment at which it may leave: 2 s for a ULR or CLR, and 10 s for the rest. Each attempt at another agent has a shorter one, in that agent's clock, and the first agent fails over only when that has passed. A ULA waits while another agent can still send an earlier notice for its phone and MME. A ULA that takes over 2 s from one agent to the other becomes 3002. See [the design](../deadlines-between-agents.md).
 
 **Cost.** `RoutingTrapsTest.anAgentThatWakes...`, and `aUlrIsNotSentAgainAfterAPauseOfOurs` and `aCancelThatHasWaitedInOurSocketIsNotPassedOn` in `RelayFailoverTest`.
 

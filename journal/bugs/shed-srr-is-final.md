@@ -6,7 +6,7 @@
 
 **Cause.** It was chosen so that centres would not repeat it at the next site.
 
-**Fix.** A shed SRR always gets 3004. The checkers no longer excuse a 5012.
+**Fix.** A shed SRR always gets 3004. The load, the simulator and the audit now count a 5012 to an SRR as wrong.
 
 **Cost.** `OverloadTest.anSrrIsAlwaysToldToTryAgain`.
 

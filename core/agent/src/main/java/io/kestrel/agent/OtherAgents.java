@@ -10,6 +10,7 @@ import io.kestrel.codec.Encoder;
 import io.kestrel.codec.Endpoint;
 import io.kestrel.codec.Level;
 import io.kestrel.codec.MalformedException;
+import io.kestrel.diameter.Command;
 import io.kestrel.diameter.Message;
 import io.kestrel.protocol.Hashes;
 import io.kestrel.protocol.Timings;
@@ -51,7 +52,11 @@ final class OtherAgents implements AgentLinks.Listener {
     /** From level 8, as are those below. */
     CLOCK,
     TIMED_REQUEST,
-    EVIDENCE
+    EVIDENCE,
+    /**
+     * An outcome that is a ULA. A late one could follow the CLR that has ended its registration.
+     */
+    TIMED_ANSWER
   }
 
   private static final Parcel[] PARCELS = Parcel.values();
@@ -154,6 +159,11 @@ final class OtherAgents implements AgentLinks.Listener {
     switch (type) {
       case CLOCK -> clocks.onReading(way.agent(), parcel, peers.nowNanos());
       case EVIDENCE -> gossip.onParcel(parcel);
+      case TIMED_ANSWER -> {
+        long id = parcel.getLong();
+        boolean inTime = peers.nowNanos() - clocks.getDeadline(parcel, peers.nowNanos()) < 0;
+        onOutcome(id, inTime ? Relayed.Fate.ANSWERED : Relayed.Fate.SILENT, parcel);
+      }
       case LISTING -> directory.onListing(way.agent(), parcel);
       case REQUEST, TIMED_REQUEST -> {
         if (returned) {
@@ -246,7 +256,14 @@ final class OtherAgents implements AgentLinks.Listener {
 
   private void report(AgentLinks.Way way, long id, Relayed.Fate fate, @Nullable Message answer) {
     out.clear();
-    out.putEnum(Parcel.OUTCOME).putLong(id).putEnum(fate);
+    if (answer != null
+        && answer.command() == Command.UPDATE_LOCATION
+        && clocks.knows(way.agent())) {
+      out.putEnum(Parcel.TIMED_ANSWER).putLong(id);
+      clocks.putDeadline(out, way.agent(), peers.nowNanos() + client.timings().answerNanos());
+    } else {
+      out.putEnum(Parcel.OUTCOME).putLong(id).putEnum(fate);
+    }
     if (answer != null) {
       out.putRaw(answer.bytes(), answer.offset(), answer.length());
     }

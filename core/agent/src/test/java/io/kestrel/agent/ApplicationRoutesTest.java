@@ -27,6 +27,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Gx through one agent. The simulator has the ways between agents. */
 class ApplicationRoutesTest {
@@ -144,6 +145,20 @@ class ApplicationRoutesTest {
     TestPeer last = relays.getLast();
     last.write(last.answer(last.read(), Result.UNABLE_TO_DELIVER));
     assertThat(relays.getFirst().inbox).singleElement().matches(Message::isRetransmitted);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Only 1,024 hosts of a connection are listed as ways",
+      withExceptions = AssertionError.class)
+  void thatHoldsHoweverManyHostsTheRelayHasCarried() {
+    TestPeer relay = open("dra");
+    for (int i = 0; i < 1100; i++) {
+      relay.originHost = "far" + i + ".elsewhere.example";
+      relay.write(request(relay, GX).putText(Avp.DESTINATION_HOST, spare.host));
+    }
+    one.write(request(one, GX).putText(Avp.DESTINATION_HOST, relay.originHost));
+    assertThat(relay.inbox).anyMatch(Message::isRequest);
   }
 
   @Test

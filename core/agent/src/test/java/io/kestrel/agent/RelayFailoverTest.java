@@ -20,6 +20,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** RFC 6733 5.5.4. */
 class RelayFailoverTest {
@@ -179,6 +180,18 @@ class RelayFailoverTest {
     TestPeer hss = rig.open(FIRST);
     hss.write(cancel(hss));
     assertThat(again.inbox).hasSize(1);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Only a request whose route has another target leaves a hung connection",
+      withExceptions = AssertionError.class)
+  void aPendingCancelLeavesAHungConnectionForItsMmesOther() {
+    TestPeer first = rig.open(FIRST);
+    TestPeer newer = rig.open("mme1");
+    first.write(cancel(first));
+    rig.advance(9000 * MS);
+    assertThat(newer.inbox).extracting(Message::command).contains(Command.CANCEL_LOCATION);
   }
 
   private MessageWriter cancel(TestPeer hss) {

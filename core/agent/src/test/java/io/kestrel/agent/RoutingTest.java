@@ -190,6 +190,17 @@ class RoutingTest {
     assertThat(smsc.result()).isEqualTo(Result.SUCCESS);
   }
 
+  @Test
+  void norIsItAskedAboutANumberWhoseHolderCannotBeConfirmed() {
+    TestPeer old = rig.open(OLD_HSS);
+    TestPeer smsc = rig.open("smsc");
+    smsc.write(smsc.request(Command.SEND_ROUTING_INFO_FOR_SM).putTbcd(Avp.MSISDN, "4477009"));
+    rig.reply(new Answer.Claim(Digits.pack(OLD_IMSI), 1));
+    rig.reply(Refusal.BUSY.answer());
+    assertThat(smsc.result()).isEqualTo(Result.TOO_BUSY);
+    assertThat(old.inbox).isEmpty();
+  }
+
   private void askForAStrangersNumber(TestPeer smsc, TestPeer old, String itsImsi) {
     smsc.write(smsc.request(Command.SEND_ROUTING_INFO_FOR_SM).putTbcd(Avp.MSISDN, "4477009"));
     rig.reply(new Answer.Claim(Digits.NONE, 0));

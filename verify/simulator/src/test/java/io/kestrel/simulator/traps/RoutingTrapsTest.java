@@ -296,6 +296,27 @@ class RoutingTrapsTest {
     });
   }
 
+  @Test
+  void anAgentThatWakesPassesNoOldUlaOn() {
+    tell(s -> {
+      s.cluster.agents().forEach(agent -> agent.routeAway("001019", "001019"));
+      String name = "far." + AgentHost.REALM;
+      s6aPort(s, AgentHost.OLD_HSS, B).serve(AgentHost.OLD_HSS, _ -> Result.SUCCESS);
+      Port mme = s6aPort(s, name, A);
+      s.run(500);
+      Reply update =
+          mme.send(
+              A,
+              request(Command.UPDATE_LOCATION, name, AgentHost.OLD_HSS)
+                  .putInt24(Avp.VISITED_PLMN_ID, 0x00f110));
+      s.run(20);
+      s.agent(A).pause();
+      s.run(2300);
+      s.agent(A).resume();
+      s.assertFails(update);
+    });
+  }
+
   private static Port s6aPort(Story s, String host, int site) {
     return new Port(s.world, host, Application.S6A.id(), List.of(s.agent(site)));
   }
