@@ -1,5 +1,6 @@
 package io.kestrel.config;
 
+import org.bouncycastle.util.io.pem.PemReader;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.StringReader;
@@ -66,6 +67,15 @@ public final class Certificates {
       }
     } catch (IOException e) {
       throw new ConfigException(String.valueOf(e.getMessage()));
+    }
+  }
+
+  /** The JDK and Netty pass over a certificate that is cut short, which locks its peers out. */
+  static void requireWhole(Path file) {
+    try (var pem = new PemReader(new StringReader(YamlFile.textOf(file)))) {
+      while (pem.readPemObject() != null) {}
+    } catch (IOException | DecoderException _) {
+      throw new ConfigException(file + " is not a certificate in PEM, or is cut short");
     }
   }
 

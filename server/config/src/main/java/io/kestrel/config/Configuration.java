@@ -190,7 +190,7 @@ public record Configuration(ProcessConfig process, ClusterConfig cluster, Member
   }
 
   private static void checkTls(YamlFile yaml, String pointer, ProcessConfig.Tls tls) {
-    at(yaml, pointer + "/ca", () -> YamlFile.textOf(tls.ca()));
+    at(yaml, pointer + "/ca", () -> Certificates.requireWhole(tls.ca()));
     at(yaml, pointer + "/certificate", () -> YamlFile.textOf(tls.certificate()));
     boolean pss = pointer.equals("/adminTls");
     at(yaml, pointer + "/key", () -> Certificates.requirePair(tls.certificate(), tls.key(), pss));

@@ -45,6 +45,16 @@ class DeploymentTest {
   }
 
   @Test
+  void aFileOfAuthoritiesThatIsCutShortIsRefused() throws Exception {
+    String whole = Files.readString(host.resolve("ca.pem"));
+    Files.writeString(host.resolve("ca.pem"), "# Ours\n" + whole + "\n# Theirs\n" + whole + "\n");
+    assertThat(node().masterKeys()).hasSize(1);
+
+    Files.writeString(host.resolve("ca.pem"), whole + whole.substring(0, 200));
+    assertThatThrownBy(this::node).hasMessageContaining("ca.pem is not a certificate");
+  }
+
+  @Test
   void aFirstSeparateAgentTakesNoIdOfAnAgentInsideANode() throws Exception {
     deployment = new Deployment(dir.resolve("fresh"));
     String example = Files.readString(EXAMPLE).replaceFirst(" +agent: .*\n", "");
