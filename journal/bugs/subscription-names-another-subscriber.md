@@ -7,5 +7,6 @@
 **Cause.** The API took any text behind the plus sign. A node stores the identity without the subscriber's digits, and put them back behind every plus sign.
 
 **Fix.** `ShSubscription.identityOf` gives the subscriber's own identity for a scheme and a domain. The API refuses any other. What 0.8.0 has stored or backed up is read as the subscriber's own, so no stored format changes.
+A tenant may write no subscription and no S-CSCF at all, since they name hosts and fill tables that all share.
 
-**Test.** Two cases of `ServiceRulesTest` failed without the fix.
+**Test.** Two cases of `ServiceRulesTest`, and `RightsTest.aTenantNamesNoServerOfTheIms`, failed without the fix.

@@ -45,6 +45,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class RightsTest {
@@ -115,6 +116,42 @@ class RightsTest {
   }
 
   /** An unknown parameter stops each call that is allowed just behind the check, with 400. */
+  @Test
+  void aTenantNamesNoServerOfTheIms() throws Exception {
+    String tenant = create("mvno", "provisioning", "00101");
+    for (String ims :
+        List.of(
+            "'subscriptions':[{'host':'as','realm':'ims','publicIdentity':'tel:+4477','data':'scscf-name'}]",
+            "'registration':{'state':'registered','scscf':'sip:s','host':'s','realm':'ims'}")) {
+      String body = "{'msisdn':'4477','ims':{" + ims + "}}";
+      assertThat(status(tenant, "PATCH", AdminClient.subscriberPath(OWN), body)).isEqualTo(403);
+    }
+  }
+
+  /** An open bug's own failure, which nothing else in its test throws. */
+  private static final class Allowed extends Exception {}
+
+  @Test
+  @ExpectedToFail(value = "A tenant has only IMSI prefixes", withExceptions = Allowed.class)
+  void aTenantTakesNoNumberThatWasNotGivenToIt() throws Exception {
+    String tenant = create("mvno", "provisioning", "00101");
+    if (status(tenant, "PATCH", AdminClient.subscriberPath(OWN), "{'msisdn':'4477'}") == 200) {
+      throw new Allowed();
+    }
+  }
+
+  @Test
+  @ExpectedToFail(value = "A revocation ends one token", withExceptions = Allowed.class)
+  void aTokenEndsWithTheOneThatCreatedIt() throws Exception {
+    try (AdminClient leaked = as(create("leaked", "operator"))) {
+      String heir = create(leaked, new TokenSpec("heir", "operator", LATE, null));
+      agent.api.call("DELETE", TokenSpec.PATH + "/leaked", null, JsonNode.class);
+      if (status(heir, "GET", "/v1/token", "") == 200) {
+        throw new Allowed();
+      }
+    }
+  }
+
   @Test
   void aWriteOfShDataIsAuditedWithItsValues() throws Exception {
     String document =

@@ -1,6 +1,5 @@
 package io.kestrel.config;
 
-import org.bouncycastle.util.io.pem.PemReader;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.StringReader;
@@ -23,6 +22,7 @@ import org.bouncycastle.openssl.PEMKeyPair;
 import org.bouncycastle.openssl.PEMParser;
 import org.bouncycastle.openssl.jcajce.JcaPEMKeyConverter;
 import org.bouncycastle.util.encoders.DecoderException;
+import org.bouncycastle.util.io.pem.PemReader;
 
 /** Reads X.509 certificates. */
 public final class Certificates {

@@ -7,6 +7,7 @@ import io.kestrel.api.ApiException;
 import io.kestrel.protocol.AccessToken;
 import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.Digits;
+import io.kestrel.protocol.ImsData;
 import io.kestrel.protocol.ImsiRange;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -59,6 +60,17 @@ public record Holder(String name, String role, List<ImsiRange> imsis, long expir
     if (!sees(imsi)) {
       throw new ApiException(
           ApiException.FORBIDDEN, Digits.unpack(imsi) + " is outside this token's IMSI prefixes");
+    }
+  }
+
+  /** Servers and what they subscribe to fill tables that all tenants share. */
+  public void requireOwn(@Nullable ImsData ims) {
+    if (isTenant()
+        && ims != null
+        && (ims.registration() != null || !ims.subscriptions().isEmpty())) {
+      throw new ApiException(
+          ApiException.FORBIDDEN,
+          "a token with IMSI prefixes may not write ims.subscriptions or ims.registration");
     }
   }
 

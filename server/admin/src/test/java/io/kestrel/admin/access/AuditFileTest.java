@@ -15,6 +15,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A pipe that nobody reads stands for a hung disk, once it is full. */
 class AuditFileTest {
@@ -38,6 +39,23 @@ class AuditFileTest {
     }
     assertThat(kept).isEqualTo(IntStream.range(1080, 1105).mapToObj(Integer::toString).toList());
     assertThat(folder.toFile().list()).hasSize(3);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A rotation deletes the oldest file",
+      withExceptions = AssertionError.class)
+  void noLineIsPushedOutUncounted(@TempDir Path folder) throws IOException {
+    try (var file = new AuditFile(new AuditPlace(folder.resolve("audit.log"), 50, 1))) {
+      for (int line = 1000; line < 1100; line++) {
+        file.append((line + "\n").getBytes(UTF_8));
+      }
+      long kept = 0;
+      for (String name : folder.toFile().list()) {
+        kept += Files.readAllLines(folder.resolve(name)).size();
+      }
+      assertThat(kept + file.lost()).isEqualTo(100);
+    }
   }
 
   @Test
