@@ -26,6 +26,8 @@ A follower is logged with its first piece, and not with its first full backup, w
 
 A card that has risen by over 12 million gets no vector while any follower is away, also at a site that was cut off in that moment. A folder that is given up must be ended by hand.
 
+A live follower can also need more than that second. In one run of the drill `decline`, on crowded cores, 5 of about 10,000 requests in its calm steps got no vector. Its cards jump all the time. No SQN repeated.
+
 ## What is left
 
 The cluster does not know of single files, so a card can still [go beyond their jump](bugs/card-beyond-the-jump.md). Nor does it hold anybody for a rise of a whole partition, such as a second waiver beside a dead follower.

@@ -17,8 +17,7 @@ RTA_SECONDS = 0.3
 
 def check(log: Log, verdicts: Verdicts) -> None:
     for _, command, status, said in log.notes["command"]:
-        names_open_swaps = "repeat the swap" in said and "Restored in" in said
-        verdicts.hold("commands", status == names_open_swaps, command, said)
+        verdicts.hold("commands", status == 0, command, said)
     for _, ended, output in log.notes["load"]:
         verdicts.hold("load", not ended, "it ended by itself", output[-2000:])
         load.check(output, verdicts)

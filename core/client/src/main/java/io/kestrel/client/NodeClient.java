@@ -10,6 +10,7 @@ import io.kestrel.codec.Link;
 import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.Contact;
 import io.kestrel.protocol.ListeningClock;
+import io.kestrel.protocol.Operation;
 import io.kestrel.protocol.Readiness;
 import io.kestrel.protocol.Request;
 import io.kestrel.protocol.Timings;
@@ -412,6 +413,9 @@ public final class NodeClient implements Core {
       int excludedSites = call.forbiddenSites | call.declinedSites;
       ShardLink best =
           replicas.choose(call.partition, call.operation().needsOwner(), excludedSites);
+      if (best == null && call.operation().access == Operation.Access.LOCAL_READ) {
+        return replicas.recoveringAlone(call.partition, excludedSites);
+      }
       return best != null && wouldUseOldKeys(call, best) ? null : best;
     }
     for (ShardLink shard : shards) {

@@ -149,6 +149,13 @@ final class ReplicaMap {
     return home != null && home.isConnected() ? home : null;
   }
 
+  /** The copy at home while it cannot recover, which may be the last that a backup can read. */
+  @Nullable ShardLink recoveringAlone(int partition, int excludedSites) {
+    ShardLink home = at(partition, homeSite).recovering;
+    boolean fit = home != null && home.isUsable() && (excludedSites & 1 << homeSite) == 0;
+    return fit && nearest(partition, Readiness.ISOLATED, 0) == null ? home : null;
+  }
+
   boolean isCutOff(int partition, int site) {
     return at(partition, site).cutOff;
   }

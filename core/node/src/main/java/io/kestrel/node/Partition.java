@@ -239,7 +239,9 @@ final class Partition implements Checkpoints.Subject {
   }
 
   void serve(Request request, long arrivedNanos, Consumer<Answer> reply) {
-    if (phase != Phase.RUNNING || announced.readiness() == Readiness.GONE) {
+    if (phase == Phase.RECOVERING && readsTheLastCopy(request)) {
+      procedures.serve(request, arrivedNanos, reply);
+    } else if (phase != Phase.RUNNING || announced.readiness() == Readiness.GONE) {
       reply.accept(Refusal.NOT_HERE.answer());
     } else if (isApart() && isBetterServedElsewhere(request)) {
       reply.accept(Refusal.NOT_HERE.answer());
@@ -570,6 +572,20 @@ final class Partition implements Checkpoints.Subject {
         || request instanceof Feed.Read
         || ((request instanceof Provision.Put || request instanceof Provision.Delete)
             && !log.state().level().atLeast(Level.V7));
+  }
+
+  /** An old disk is stale as any local read may be, but an empty or damaged one has gaps. */
+  private boolean readsTheLastCopy(Request request) {
+    return switch (request.operation()) {
+      case SCAN_LOCALLY,
+          GET_LOCALLY,
+          GET_ITEMS_LOCALLY,
+          GET_MMES_LOCALLY,
+          GET_SURCHARGE_LOCALLY,
+          GUESS_NUMBER ->
+          !lane.isNew() && !lane.isDamaged() && !shard.neighbours.reachesAnotherSite(id);
+      default -> false;
+    };
   }
 
   private static boolean restsOnClaims(Request request) {

@@ -10,17 +10,20 @@ import org.jspecify.annotations.Nullable;
  * @param otherKeys whether the row has keys, and they are not the stored ones
  * @param numberHolder the IMSI that has the row's number
  * @param addressHolders the other subscribers that have its static addresses, if any do
+ * @param otherShData whether the row has IMS data, and its documents or subscriptions are not the
+ *     stored ones
  */
 public record RowStanding(
     @Nullable SubscriberWrite stored,
     boolean otherKeys,
     @Nullable String numberHolder,
-    @Nullable List<AddressHolder> addressHolders) {
+    @Nullable List<AddressHolder> addressHolders,
+    boolean otherShData) {
   public static final String PATH = "/v1/subscribers:check";
   public static final int MAX_ROWS = 10_000;
 
   /** That of every row in an empty cluster. */
-  public static final RowStanding NEW = new RowStanding(null, false, null, null);
+  public static final RowStanding NEW = new RowStanding(null, false, null, null, false);
 
   public record AddressHolder(String apn, String address, String imsi) {}
 

@@ -1,6 +1,7 @@
 package io.kestrel.system;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.kestrel.aka.Sqn;
@@ -68,7 +69,9 @@ class ContinuousBackupTest {
           AdminClient.subscriberPath(far),
           Map.of("ims", Map.of("stnSr", "4477")),
           JsonNode.class);
-      api.delete(TestSubscribers.imsi(0));
+      // It is stored, but not confirmed until the dead site is suspended.
+      assertThatThrownBy(() -> api.delete(TestSubscribers.imsi(0)))
+          .hasMessageContaining("may or may not");
       for (Instant end = Instant.now().plusSeconds(8); Instant.now().isBefore(end); ) {
         String imsi = added(acknowledged.size() + 1);
         api.put(imsi, card(imsi, 0));

@@ -57,6 +57,14 @@ class LastSiteTest {
           .isGreaterThanOrEqualTo(
               RestoreRule.STEP
                   + RestoreRule.SEQS_PER_SECOND * (Duration.ofDays(10).toSeconds() - 1));
+
+      lab.ok("lab reboot c");
+      lab.ok("lab start c");
+      Path last = work.resolve("last.backup");
+      OperatedLab.await(
+          "it asks again", () -> lab.run("backup --local", last).output().contains("--age"));
+      lab.ok("backup --local --age 240h", last);
+      assertThat(dryRun(last, key)).contains("20 subscribers");
     }
     try (var fresh = OperatedLab.ofNodes(work.resolve("fresh"), 0);
         AdminClient api = fresh.api()) {

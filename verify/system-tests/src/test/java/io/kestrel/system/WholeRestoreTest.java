@@ -9,7 +9,9 @@ import io.kestrel.backup.BackupKeys;
 import io.kestrel.backup.BackupWriter;
 import io.kestrel.codec.Level;
 import io.kestrel.protocol.Digits;
+import io.kestrel.protocol.ImsData;
 import io.kestrel.protocol.Profile;
+import io.kestrel.protocol.RepositoryData;
 import io.kestrel.protocol.SimStatus;
 import io.kestrel.protocol.Subscriber;
 import java.io.OutputStream;
@@ -76,15 +78,15 @@ class WholeRestoreTest {
 
   @ParameterizedTest
   @CsvSource({"21000, true", "21010, false"})
-  void aSwapThatTheBackupCaughtHalfwayCanBeRepeated(int old, boolean oldFirst) throws Exception {
+  void aSwapThatTheBackupCaughtHalfwayIsFinished(int old, boolean oldFirst) throws Exception {
     var rows =
         List.of(
             marked(row(old, old, "default"), SimStatus.SWAPPING, imsi(old + 1)),
             row(old + 1, old, "default"));
     Run restore = restore(backup(oldFirst ? rows : rows.reversed()));
-    lab.ok("subscriber swap", imsi(old), imsi(old + 1));
     assertThat(lab.run("subscriber show", "+" + number(old)).output()).contains(imsi(old + 1));
-    assertThat(restore.output()).contains("repeat the swap of " + imsi(old));
+    assertThat(restore.exitCode()).as(restore.output()).isZero();
+    lab.ok("subscriber swap", imsi(old), imsi(old + 1));
   }
 
   @Test
@@ -137,6 +139,26 @@ class WholeRestoreTest {
           .extracting("msisdn", "profile")
           .containsExactly(number(index), "default");
     }
+  }
+
+  @Test
+  void aDryRunNamesTheShDataThatWouldBeLost() throws Exception {
+    int index = 31_000;
+    Subscriber plain = row(index, index, "default");
+    var data =
+        new ImsData(
+            null,
+            Digits.NONE,
+            List.of(RepositoryData.of("mmtel", 0, "<ServiceData><a/></ServiceData>")),
+            List.of());
+    Path withData = backup(List.of(plain.withImsData(data)));
+    assertThat(restore(withData).exitCode()).isZero();
+
+    String dryRun = "restore --dry-run --overwrite --key";
+    Path key = authority().resolve("backup.key");
+    assertThat(lab.ok(dryRun, key, backup(List.of(plain))))
+        .contains(imsi(index) + " changes the Sh data");
+    assertThat(lab.ok(dryRun, key, withData)).contains("1 would stay");
   }
 
   @Test

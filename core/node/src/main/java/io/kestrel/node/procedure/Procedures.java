@@ -372,6 +372,10 @@ public final class Procedures {
       reply.accept(Answer.DONE);
       return;
     }
+    if (feed.isNews(report)) {
+      change(report, arrivedNanos, reply); // A card may be waiting.
+      return;
+    }
     log.query(
         arrivedNanos,
         current -> {

@@ -18,6 +18,7 @@ import io.kestrel.protocol.Subscriber;
 import io.kestrel.state.table.ShardTables;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a restore's writes do to a row that exists already. */
 class RestoredRowsTest {
@@ -84,6 +85,20 @@ class RestoredRowsTest {
     assertThat(List.of(1, 2, 3, 4))
         .filteredOn(phone -> phones.targets(phone).contains(FIRST))
         .containsExactly(1, 2);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A backup holds no notice of the IMS",
+      withExceptions = AssertionError.class)
+  void aPnrThatWasOwedStillIs() {
+    restore(WISH);
+    restore(WISH);
+    var heir = new Phones();
+
+    heir.call(new Provision.Put(phones.state().eps.records.forBackup(0), 0));
+
+    assertThat(heir.targets(1)).isEqualTo(phones.targets(1));
   }
 
   private Answer locate(int phone, Host mme) {

@@ -8,11 +8,13 @@ import io.kestrel.api.RowStanding;
 import io.kestrel.api.SubscriberWrite;
 import io.kestrel.backup.BackupReader;
 import io.kestrel.protocol.Digits;
+import io.kestrel.protocol.ImsData;
 import io.kestrel.protocol.Item;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
@@ -77,6 +79,9 @@ final class Differences {
       if (now.otherKeys()) {
         fields.add("the keys");
       }
+      if (now.otherShData()) {
+        fields.add("the Sh data");
+      }
       if (fields.isEmpty()) {
         same++;
       } else {
@@ -111,6 +116,11 @@ final class Differences {
     String imsi = Digits.unpack(entry.subscriber().imsi());
     return entry.deleted()
         ? new SubscriberWrite(imsi, null, null, null, null, null, null, null, null, null, null)
-        : SubscriberWrite.of(entry.subscriber(), null);
+        : SubscriberWrite.of(
+            entry
+                .subscriber()
+                .withImsData(
+                    Objects.requireNonNullElse(entry.subscriber().imsData(), ImsData.NONE)),
+            null);
   }
 }

@@ -120,7 +120,8 @@ final class DryRun {
         new SubscriberWrite(null, null, null, null, null, null, null, null, null, null, null),
         false,
         null,
-        null);
+        null,
+        false);
   }
 
   private void refuse(long line, String error) {

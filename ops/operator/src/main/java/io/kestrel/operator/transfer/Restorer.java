@@ -10,6 +10,7 @@ import io.kestrel.api.Fields;
 import io.kestrel.api.RowErrors;
 import io.kestrel.api.ServiceRules;
 import io.kestrel.api.SubscriberWrite;
+import io.kestrel.api.Swap;
 import io.kestrel.api.Tombstone;
 import io.kestrel.backup.BackupReader;
 import io.kestrel.backup.Baselines;
@@ -86,6 +87,7 @@ final class Restorer {
     if (!refused.isEmpty()) {
       retry(refused);
     }
+    openSwaps.values().forEach(this::finishSwap);
     if (!readSurcharges().equals(surcharges)) {
       throw new ApiException(
           ApiException.CONFLICT,
@@ -184,9 +186,6 @@ final class Restorer {
                 if (imsis.contains(row.imsi()) || holders.containsKey(row.msisdn())) {
                   holders.put(row.msisdn(), row.imsi());
                 }
-                if (row.status() == SimStatus.SWAPPING) {
-                  openSwaps.put(row.successor(), row);
-                }
               });
           openSwaps
               .values()
@@ -216,12 +215,26 @@ final class Restorer {
 
   private void warnOfOtherHolder(long imsi, long holder) {
     Subscriber old = openSwaps.get(imsi);
-    String other = Digits.unpack(holder);
-    warn(
-        imsi,
-        old != null && old.imsi() == holder
-            ? "is restored without its number: repeat the swap of " + other + " to it"
-            : "is restored without its number, which moved to " + other + " during the backup");
+    if (old == null || old.imsi() != holder) {
+      warn(
+          imsi,
+          "is restored without its number, which moved to "
+              + Digits.unpack(holder)
+              + " during the backup");
+    }
+  }
+
+  private void finishSwap(Subscriber old) {
+    String to = Digits.unpack(old.successor());
+    try {
+      api.call(
+          "POST",
+          AdminClient.subscriberPath(Digits.unpack(old.imsi())) + ":swap",
+          new Swap(to),
+          JsonNode.class);
+    } catch (ApiException e) {
+      warn(old.imsi(), "was being swapped to " + to + ", which you must repeat: " + e.reason());
+    }
   }
 
   private void warn(long imsi, String text) {
@@ -230,6 +243,9 @@ final class Restorer {
   }
 
   private SubscriberWrite toWrite(Subscriber stored) {
+    if (stored.status() == SimStatus.SWAPPING) {
+      openSwaps.put(stored.successor(), stored);
+    }
     if (backup.lackedProfiles().contains(stored.profile())) {
       warn(stored.imsi(), "gets the profile default in place of " + stored.profile());
     }

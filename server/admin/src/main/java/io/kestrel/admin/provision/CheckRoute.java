@@ -12,18 +12,28 @@ import io.kestrel.api.RowStanding;
 import io.kestrel.api.SubscriberWrite;
 import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.Digits;
+import io.kestrel.protocol.ImsData;
 import io.kestrel.protocol.Provision;
 import io.kestrel.protocol.StaticAddress;
 import io.kestrel.protocol.Subscriber;
+import io.kestrel.protocol.SubscriberState;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
 
 /** Tells a dry run what a bulk load's rows would meet. It changes nothing. */
 public final class CheckRoute {
+  /** Each answer can have all of a subscriber's documents. */
+  private static final int WHOLE_READS_AT_ONCE = 500;
+
   private final Cluster cluster;
 
   public CheckRoute(Cluster cluster) {
@@ -59,6 +69,7 @@ public final class CheckRoute {
         byImsi.put(stored.imsi(), stored);
       }
     }
+    Set<Long> otherShData = withOtherShData(rows);
     List<RowStanding> standings = new ArrayList<>();
     for (Subscriber row : rows) {
       Subscriber stored = byImsi.get(row.imsi());
@@ -67,9 +78,41 @@ public final class CheckRoute {
               stored == null ? null : SubscriberWrite.withoutSecrets(stored),
               stored != null && BulkWrites.hasOtherKeys(row, stored),
               holders.get(row.msisdn()),
-              addressHolders(row, holders)));
+              addressHolders(row, holders),
+              otherShData.contains(row.imsi())));
     }
     return standings;
+  }
+
+  private Set<Long> withOtherShData(List<Subscriber> rows) {
+    Set<Long> imsis = new HashSet<>();
+    for (List<Subscriber> some :
+        rows.stream()
+            .filter(row -> row.imsData() != null)
+            .gather(Gatherers.windowFixed(WHOLE_READS_AT_ONCE))
+            .toList()) {
+      Iterator<Answer> answers =
+          cluster
+              .askAll(some.stream().map(row -> new Provision.Get(row.imsi(), true)).toList())
+              .iterator();
+      for (Subscriber row : some) {
+        if (answers.next() instanceof Answer.Found(SubscriberState stored)
+            && !shDataOf(stored.ims()).equals(shDataOf(Objects.requireNonNull(row.imsData())))) {
+          imsis.add(row.imsi());
+        }
+      }
+    }
+    return imsis;
+  }
+
+  /** Without the sequence numbers and the expiries, which no write takes back. */
+  private static Set<Object> shDataOf(ImsData data) {
+    Set<Object> parts = new HashSet<>(Set.of(data.stnSr()));
+    data.documents().forEach(document -> parts.add(document.numbered(0)));
+    data.subscriptions()
+        .forEach(
+            one -> parts.add(List.of(one.server().key(), one.data(), one.serviceIndication())));
+    return parts;
   }
 
   private static @Nullable List<RowStanding.AddressHolder> addressHolders(

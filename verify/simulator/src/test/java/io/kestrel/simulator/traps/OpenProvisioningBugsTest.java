@@ -69,10 +69,6 @@ class OpenProvisioningBugsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "It cannot tell its disk from an old copy",
-      withExceptions = AssertionError.class)
-  @FailsOnlyWith("\\[its copy]")
   void aLastSiteThatHasRebootedCanBeRead() {
     tell(s -> {
       s.network.isolate(C);
