@@ -184,6 +184,7 @@ public final class SubscriberRoutes {
       WriteIntent.checkStatus(body, wanted, stored.subscriber());
       WriteIntent.checkState(body, stored.ims());
     }
+    Holder.of(http).requireOwn(wanted.imsData());
     Subscriber subscriber = stored == null ? wanted : withoutShownSqn(body, wanted, stored);
     check(subscriber, stored == null ? null : stored.subscriber());
     return () -> replace(http, subscriber, stored);
@@ -243,7 +244,7 @@ public final class SubscriberRoutes {
   }
 
   private void show(Context http, SubscriberState state) {
-    AuditLog.note(http, Map.of("imsi", Digits.unpack(state.subscriber().imsi())));
+    AuditLog.noteFound(http, state.subscriber().imsi());
     tag(http, ETags.of(state)).json(cluster.sqnMark().view(state));
   }
 
