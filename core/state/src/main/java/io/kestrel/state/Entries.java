@@ -8,10 +8,10 @@ import io.kestrel.protocol.Digits;
 import io.kestrel.protocol.Request;
 import io.kestrel.raft.Overlap;
 import io.kestrel.state.entry.Command;
+import io.kestrel.state.entry.Issuers;
 import io.kestrel.state.entry.Settlement;
 import io.kestrel.state.eps.EpsChanges;
 import io.kestrel.state.ims.ImsPart;
-import io.kestrel.state.table.Issuers;
 import java.util.List;
 
 /**

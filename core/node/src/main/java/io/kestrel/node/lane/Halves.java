@@ -2,8 +2,8 @@ package io.kestrel.node.lane;
 
 import io.kestrel.codec.Level;
 import io.kestrel.node.context.Context;
+import io.kestrel.state.entry.Issuers;
 import io.kestrel.state.table.Epochs;
-import io.kestrel.state.table.Issuers;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 

@@ -6,7 +6,6 @@ import io.kestrel.protocol.Provision;
 import io.kestrel.protocol.Request;
 import io.kestrel.protocol.ServingNode;
 import io.kestrel.raft.Overlap;
-import io.kestrel.state.table.Issuers;
 import java.util.List;
 
 /** What an entry of the ownership log does. */

@@ -9,6 +9,7 @@ import io.kestrel.protocol.Surcharge;
 import io.kestrel.raft.Overlap;
 import io.kestrel.state.entry.Applying;
 import io.kestrel.state.entry.Command;
+import io.kestrel.state.entry.Issuers;
 import java.util.Arrays;
 import java.util.stream.IntStream;
 

@@ -1,4 +1,4 @@
-package io.kestrel.state.table;
+package io.kestrel.state.entry;
 
 import io.kestrel.codec.Decoder;
 import io.kestrel.codec.Encoder;
