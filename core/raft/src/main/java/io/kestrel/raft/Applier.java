@@ -11,6 +11,9 @@ final class Applier<R> {
   /** A follower that is only slow gets more slack: sending it the state would slow it further. */
   private static final long LAG_FACTOR = 4;
 
+  /** The same in bytes. A whole site's worth is then a quarter of a node's usual heap. */
+  private static final long OVERSIZE_LAG_FACTOR = 16;
+
   /** The data of many more would be out of the cache again by its turn. */
   private static final long MOST_EXPECTED = 32;
 
@@ -104,7 +107,9 @@ final class Applier<R> {
 
   /** Drops applied entries that no one needs, and any beyond the bound for a lagging follower. */
   void trim(long unneededIndex) {
-    long bound = appliedIndex - LAG_FACTOR * pace.retainedEntries();
+    boolean tooLarge =
+        hardState.log.oversizeBytes() > OVERSIZE_LAG_FACTOR * pace.retainedOversizeBytes();
+    long bound = appliedIndex - (tooLarge ? 0 : LAG_FACTOR * pace.retainedEntries());
     hardState.log.trimTo(Math.min(appliedIndex, Math.max(unneededIndex, bound)));
   }
 

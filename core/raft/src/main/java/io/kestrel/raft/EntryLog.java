@@ -30,6 +30,10 @@ final class EntryLog {
     Page() {
       this(new Encoder(USUAL_PAGE_BYTES), new int[PAGE_ENTRIES]);
     }
+
+    int oversizeBytes() {
+      return Math.max(0, bytes.size() - Shelf.MAX_BYTES);
+    }
   }
 
   private record Shelved(Shelf.Block block) implements Place {}
@@ -54,6 +58,7 @@ final class EntryLog {
   private long lastTermAfter;
 
   private long lastTerm;
+  private long oversizeBytes;
 
   /** The index just before the first entry that is kept. */
   long baseIndex() {
@@ -62,6 +67,18 @@ final class EntryLog {
 
   long lastIndex() {
     return lastIndex;
+  }
+
+  /** By how much pages are too large to leave the heap, without the entries that are trimmed. */
+  long oversizeBytes() {
+    if (oversizeBytes == 0 || baseIndex == lastIndex) {
+      return 0;
+    }
+    int trimmedBytes =
+        pages.getFirst() instanceof Page first
+            ? Math.min(first.oversizeBytes(), first.starts[slotOf(baseIndex + 1)])
+            : 0;
+    return oversizeBytes - trimmedBytes;
   }
 
   Position last() {
@@ -113,7 +130,9 @@ final class EntryLog {
       lastPage = page;
     }
     page.starts[slotOf(index)] = page.bytes.size();
+    oversizeBytes -= page.oversizeBytes();
     entry.encode(page.bytes);
+    oversizeBytes += page.oversizeBytes();
     if (index <= lastIndex || entry.term() != lastTerm) {
       lastTermAfter = index - 1;
       lastTerm = entry.term();
@@ -151,8 +170,9 @@ final class EntryLog {
       addPage();
     } else if (index <= lastIndex) {
       Page cut = pageOf(index);
-      cut.bytes.truncate(cut.starts[slotOf(index)]);
       drop(place, pages.size());
+      cut.bytes.truncate(cut.starts[slotOf(index)]);
+      oversizeBytes += cut.oversizeBytes();
       spares.remove(cut);
       pages.add(cut);
     }
@@ -174,7 +194,10 @@ final class EntryLog {
   private void drop(int fromPlace, int toPlace) {
     for (int place = fromPlace; place < toPlace; place++) {
       switch (pages.get(place)) {
-        case Page page -> keepAsSpare(page);
+        case Page page -> {
+          oversizeBytes -= page.oversizeBytes();
+          keepAsSpare(page);
+        }
         case Shelved(Shelf.Block block) -> shelf.release(block);
       }
     }

@@ -19,4 +19,12 @@ public record Pace(
     long expiryNanos,
     int windowEntries,
     int retainedEntries,
-    int spareEntries) {}
+    int spareEntries) {
+  /**
+   * How far an absent follower may lag in entries that stay on the heap, such as Sh documents: 64
+   * MiB for a site.
+   */
+  long retainedOversizeBytes() {
+    return 16L * retainedEntries;
+  }
+}

@@ -83,7 +83,9 @@ final class Progress {
       return transfer.position.index();
     }
     boolean awayTooLong =
-        !isInTouch() && applier.appliedIndex() - neededIndex > pace.retainedEntries();
+        !isInTouch()
+            && (applier.appliedIndex() - neededIndex > pace.retainedEntries()
+                || hardState.log.oversizeBytes() > pace.retainedOversizeBytes());
     return awayTooLong || neededIndex < hardState.log.baseIndex() ? Long.MAX_VALUE : neededIndex;
   }
 

@@ -28,6 +28,17 @@ class TransferTest {
     assertThat(trio.events).containsEntry(Environment.Event.STATE_SENT, 1);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {100, 30_000})
+  void onlySmallEntriesAreKeptForAnAbsentFollower(int bytes) {
+    trio = new Trio(1, Trio.MINUTE, 16_384);
+    trio.paddingBytes = bytes;
+    missChanges(100);
+    trio.run(3000 * MS);
+    assertThat(trio.sites[2].values).isEqualTo(trio.sites[0].values);
+    assertThat(trio.events.containsKey(Environment.Event.STATE_SENT)).isEqualTo(bytes > 100);
+  }
+
   @Test
   void aFollowerWhoseDiskHangsHoldsNoTransferOpenAndCatchesUpLater() {
     missChanges(100);

@@ -52,6 +52,7 @@ final class Trio {
   final Map<Environment.Event, Integer> events = new EnumMap<>(Environment.Event.class);
   final Position[] witnesses = {Position.START, Position.START, Position.START};
   double loss;
+  int paddingBytes;
 
   /** What the links say of a site. They notice nothing unless a test has them do so. */
   IntFunction<Hearing> hearing = _ -> Hearing.HEARD;
@@ -157,7 +158,7 @@ final class Trio {
         new Proposal<>(false, now, new Encoder()) {
           @Override
           public void encode(Encoder out) {
-            out.putLong(fate.value);
+            out.putLong(fate.value).putRaw(new byte[paddingBytes], 0, paddingBytes);
           }
 
           @Override
