@@ -222,7 +222,7 @@ final class PartitionEnvironment extends GroupCommit.Writer implements Environme
 
   @Override
   public long seenGeneration(int site) {
-    return shard.neighbours.latestHosts.generation(site, partition.id());
+    return shard.neighbours.recollection.generation(site, partition.id());
   }
 
   @Override

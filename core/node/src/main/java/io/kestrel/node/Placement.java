@@ -226,7 +226,7 @@ final class Placement {
     Neighbour source = absentees.isAnyGivenUp() ? neighbours.soleSource(partition) : null;
     return source != null
         && source.canWrite()
-        && neighbours.latestHosts.generation(self.site(), partition) > 0
+        && neighbours.recollection.generation(self.site(), partition) > 0
         && others.get(self.site()).stream()
             .allMatch(shard -> neighbours.hasListed(shard) || isGivenUp(shard, partition))
         && knowsEveryNode()

@@ -49,9 +49,6 @@ final class Retirees {
     partition.retire();
     retirees.put(partition.id(), partition);
     shard.stored.add(partition);
-    shard.neighbours.latestHosts.onSeen(
-        new ToShard.Seen(
-            shard.context.site(), partition.id(), partition.replica.storedGeneration()));
     tellSiblings();
   }
 
@@ -66,6 +63,9 @@ final class Retirees {
   void tick() {
     returnedBytes = 0;
     retirees.values().removeIf(this::dropIfSucceeded);
+    retirees.forEach((id, retiree) ->
+        shard.neighbours.recollection.onTold(
+            new ToShard.Seen(shard.context.site(), id, retiree.replica.storedGeneration())));
     tellSiblings();
   }
 

@@ -199,7 +199,7 @@ public final class Shard implements Core {
       partitions.all().forEach(partition -> link.send(partition.announced()));
       Endpoint self = services.settings.self();
       if (link.peer().site() == self.site() && link.peer().process() != self.process()) {
-        services.neighbours.latestHosts.tell(services.neighbours.at(link));
+        services.neighbours.recollection.tell(services.neighbours.at(link));
       }
       if (link.peer().site() == self.site()) {
         partitions.retirees.tell(services.neighbours.at(link));
@@ -273,6 +273,7 @@ public final class Shard implements Core {
     services.log.start(opened.lastBatch());
     if (opened.vouched()) {
       services.neighbours.lineage.onVouchedStart(store.diskId(), opened.lastBatch());
+      services.neighbours.recollection.load(store);
     }
     partitions.start(opened.vouched(), !opened.damage().isEmpty());
     // A folder that the operator has emptied leaves nothing to set aside.
@@ -303,6 +304,8 @@ public final class Shard implements Core {
       services.placement.drained = services.health.givesUp(Relief.PARTITIONS);
       services.absentees.tick(services.stopping, services.placement.drained);
       context.follower.tick();
+      services.neighbours.look();
+      services.neighbours.recollection.save(store);
       partitions.fetchMissing();
       askForMending();
     }

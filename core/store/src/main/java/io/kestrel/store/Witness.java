@@ -30,8 +30,11 @@ public interface Witness {
   /** The next, up to this one, keep what the lanes have written behind their answers. */
   int LANE_NOTES_END = 2 * POSITION_NOTES + 1 + (1 << 16);
 
-  /** The rest say when each partition last trusted its keys. */
-  int NOTES = LANE_NOTES_END + POSITION_NOTES / 2;
+  /** The next say when each partition last trusted its keys. */
+  int KEY_NOTES_END = LANE_NOTES_END + POSITION_NOTES / 2;
+
+  /** The rest are four for each partition: the generations last seen at each site, and a time. */
+  int NOTES = KEY_NOTES_END + 2 * POSITION_NOTES;
 
   long get(Slot slot);
 

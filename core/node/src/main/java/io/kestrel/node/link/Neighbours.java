@@ -30,6 +30,7 @@ import org.jspecify.annotations.Nullable;
 /** The links to other shards, and the way to each partition's replica at each site. */
 public final class Neighbours {
   public final LatestHosts latestHosts;
+  public final Recollection recollection;
   public final Lineage lineage;
   private final Context context;
   private final int partitions;
@@ -52,6 +53,7 @@ public final class Neighbours {
     this.context = context;
     this.partitions = partitions;
     latestHosts = new LatestHosts(partitions);
+    recollection = new Recollection(context, partitions);
     lineage = new Lineage(context.random.nextLong(1, Long.MAX_VALUE));
     hosts = new Neighbour[SITES * partitions];
   }
@@ -112,7 +114,7 @@ public final class Neighbours {
         }
         from.compared = true;
       }
-      case ToShard.Seen seen -> latestHosts.onSeen(seen);
+      case ToShard.Seen seen -> recollection.onTold(seen);
       case ToShard.Missed missed -> from.missed = missed;
       case ToShard.Holds holds -> from.logs.compute(holds.partition(), (_, _) -> holds.last());
       case ToShard.Listed _ -> from.listed = true;
@@ -123,6 +125,7 @@ public final class Neighbours {
       case ToShard.Hosting hosting -> {
         from.hosted[hosting.partition()] = hosting;
         latestHosts.onHosting(from, hosting);
+        recollection.onHosting(site, hosting);
         chooseHost(site, hosting.partition());
       }
       case ToShard.Dropped dropped -> {
@@ -176,6 +179,15 @@ public final class Neighbours {
                 nearSites,
                 neighbour.contact.stampNanos(),
                 neighbour.stampNanos));
+      }
+    }
+  }
+
+  /** Tells the {@link Recollection} which partitions are in sight. */
+  public void look() {
+    for (int partition = 0; partition < partitions; partition++) {
+      if (anotherSiteRuns(partition)) {
+        recollection.onSight(partition, servesAt(context.site(), partition));
       }
     }
   }

@@ -82,6 +82,36 @@ class EmptyDiskTest {
         });
   }
 
+  @Test
+  void itDoesIfThatSiblingWasCutOffWhileAHostWasReplaced() {
+    Story.tellOnce(
+        2,
+        IMPATIENT,
+        s -> {
+          s.cluster.nodes(C).forEach(NodeHost::kill);
+          s.run(4500);
+          NodeHost old = s.node(A);
+          s.cutOff(LostNodeTest.sibling(s, B));
+          old.kill();
+          s.run(2000);
+          NodeHost successor = replace(s, old);
+          s.succeed(s.first.register(ALICE, B));
+          s.run(60_000);
+          successor.kill();
+          s.node(B).losePower();
+          s.network.rejoin();
+          old.start();
+          s.wipe(B);
+          s.run(4000);
+          assertThat(s.cluster.awaitsItsLostDisk(B)).isTrue();
+          old.kill();
+          s.node(B).kill();
+          successor.start();
+          s.waiveLostDisksOnAlarm(B);
+          s.assertRegisteredAt(s.first);
+        });
+  }
+
   private static void emptyBesideAReplacedHost(
       int nodesPerSite, Consumer<NodeHost> toTheReplaced, Consumer<NodeHost> toTheEmptied) {
     tell(

@@ -35,24 +35,7 @@ class OpenHealingBugsTest {
 
   @Test
   @ExpectedToFail(
-      value = "No running node knows that the remaining site was up to date",
-      withExceptions = AssertionError.class)
-  @FailsOnlyWith("\\[rebuilds]")
-  void soItIsAfterAllItsSiblingsHaveRestarted() {
-    tell(
-        2,
-        QUICK,
-        s -> {
-          suspendC(s);
-          s.node(A).kill();
-          sibling(s, A).restart();
-          assertRebuilt(s);
-        });
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "A move needs its source to answer in time",
+      value = "Its lateness is a median, which a stall every few seconds does not move",
       withExceptions = AssertionError.class)
   @FailsOnlyWith("\\[its replicas]")
   void aNodeWithLongStallsHandsItsPartitionsOver() {

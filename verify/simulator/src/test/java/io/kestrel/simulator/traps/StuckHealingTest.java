@@ -95,6 +95,20 @@ class StuckHealingTest {
         });
   }
 
+  @Test
+  void soItIsBesideADeadSiteAfterAllItsSiblingsHaveRestarted() {
+    tell(
+        2,
+        QUICK,
+        s -> {
+          LostNodeTest.suspendC(s);
+          s.node(A).kill();
+          LostNodeTest.sibling(s, A).restart();
+          s.run(10_000);
+          s.succeed(s.first.register(ALICE, A));
+        });
+  }
+
   private static void remove(Story s, NodeHost node) {
     s.cluster.markLeaving(node);
     s.cluster.hosts().forEach(host -> host.reconfigure(s.cluster.topology()));
