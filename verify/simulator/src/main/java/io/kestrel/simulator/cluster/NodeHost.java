@@ -263,6 +263,10 @@ public final class NodeHost extends Host {
         : shards.stream().flatMap(running -> running.shard.storedLogs().stream()).toList();
   }
 
+  public boolean hasFilesAside() {
+    return stores.stream().anyMatch(Store::hasAside);
+  }
+
   /** With the usual patience no run lasts until a node is given up, so a fault has that rebuild. */
   private void log(String line) {
     trace(line);

@@ -1,5 +1,6 @@
 package io.kestrel.simulator.faults;
 
+import io.kestrel.simulator.cluster.NodeHost;
 import static io.kestrel.codec.Endpoint.SITES;
 import static io.kestrel.simulator.world.World.MS;
 
@@ -69,9 +70,18 @@ final class LogWatch {
         && !hasLostData.test(site)
         && logs.stream()
             .noneMatch(log -> log.partition() == partition && !kept.isAheadOf(log.last()))) {
-      throw new Violation(
-          "KEPT_LOG site %d has dropped %s of partition %d".formatted(site, kept, partition));
+      if (!hasSetAsideForAWaiver(site)) {
+        throw new Violation(
+            "KEPT_LOG site %d has dropped %s of partition %d".formatted(site, kept, partition));
+      }
+      committed[partition][site] = NOTHING;
     }
+  }
+
+  /** A dormant copy does that if it wakes after one. */
+  private boolean hasSetAsideForAWaiver(int site) {
+    return cluster.total("site_waived_total") + cluster.total("lost_disk_waived_total") > 0
+        && cluster.nodes(site).stream().anyMatch(NodeHost::hasFilesAside);
   }
 
   private void checkFollows(int site, StoredLog log) {
