@@ -131,6 +131,7 @@ class LostNodeTest {
           s.cluster.nodes(A).forEach(Host::losePower);
           sibling(s, A).start();
           s.run(12_000);
+          assertThat(rebuilds(s)).isZero();
           s.node(A).start();
           s.run(3000);
           s.succeed(s.first.register(ALICE, A));
@@ -217,9 +218,11 @@ class LostNodeTest {
   }
 
   /** Each side has one replica, and a sibling of the other. Both must not go on. */
-  @Test
-  void twoLiveSitesThatAreCutAcrossKeepOneHistory() {
-    tell(
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void twoLiveSitesThatAreCutAcrossKeepOneHistory(boolean finalized) {
+    Story.tellAt(
+        finalized ? Release.CURRENT : Release.PREVIOUS,
         2,
         QUICK,
         s -> {

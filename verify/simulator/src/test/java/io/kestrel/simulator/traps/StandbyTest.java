@@ -1,5 +1,6 @@
 package io.kestrel.simulator.traps;
 
+import org.junit.jupiter.params.provider.ValueSource;
 import static io.kestrel.simulator.traps.LostNodeTest.assertSiteAuthenticates;
 import static io.kestrel.simulator.traps.LostNodeTest.loseForGood;
 import static io.kestrel.simulator.traps.LostNodeTest.sibling;
@@ -132,9 +133,11 @@ class StandbyTest {
   }
 
   /** The two standbys lose each other last, so each begins with a recent answer of the other. */
-  @Test
-  void twoLiveSitesThatAreCutAcrossKeepOneHistory() {
-    tell(
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void twoLiveSitesThatAreCutAcrossKeepOneHistory(boolean finalized) {
+    Story.tellAt(
+        finalized ? Release.CURRENT : Release.PREVIOUS,
         2,
         STANDBYS,
         s -> {

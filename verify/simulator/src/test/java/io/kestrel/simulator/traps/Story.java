@@ -127,6 +127,11 @@ final class Story {
     tell(shape(partitions, 2, Tuning.DEFAULT), ALICE + 1, TELLINGS, Release.PREVIOUS, plot);
   }
 
+  /** The cluster stays at a release's level. */
+  static void tellAt(Release release, int nodesPerSite, Tuning tuning, Consumer<Story> plot) {
+    tell(shape(1, nodesPerSite, tuning), ALICE + 1, TELLINGS, release, plot);
+  }
+
   private static void tell(Shape shape, int subscribers, Consumer<Story> plot) {
     tell(shape, subscribers, TELLINGS, Release.CURRENT, plot);
   }
