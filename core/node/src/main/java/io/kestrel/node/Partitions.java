@@ -303,8 +303,19 @@ final class Partitions implements Replay {
       Partition partition = retirees.bringBack(id);
       if (partition != null) {
         add(partition);
-        partition.promote();
+        startAgain(partition);
       }
+    }
+  }
+
+  /** The source of a move whose target has given way is no worse than an old disk. */
+  private void startAgain(Partition retiree) {
+    if (retiree.log.state().movingSite() == shard.context.site()
+        && shard.placement.isOnNoSibling(retiree.id())) {
+      retiree.replica.forgetGeneration();
+      retiree.rouse();
+    } else {
+      retiree.promote();
     }
   }
 

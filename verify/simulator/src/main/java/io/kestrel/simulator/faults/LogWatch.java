@@ -1,6 +1,5 @@
 package io.kestrel.simulator.faults;
 
-import io.kestrel.simulator.cluster.NodeHost;
 import static io.kestrel.codec.Endpoint.SITES;
 import static io.kestrel.simulator.world.World.MS;
 
@@ -8,6 +7,7 @@ import io.kestrel.codec.Level;
 import io.kestrel.node.StoredLog;
 import io.kestrel.raft.Position;
 import io.kestrel.simulator.cluster.Cluster;
+import io.kestrel.simulator.cluster.NodeHost;
 import io.kestrel.simulator.traffic.Violation;
 import io.kestrel.simulator.world.World;
 import java.util.Arrays;

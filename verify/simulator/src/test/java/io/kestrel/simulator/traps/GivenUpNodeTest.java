@@ -170,6 +170,22 @@ class GivenUpNodeTest {
         });
   }
 
+  @Test
+  void aPowerCutInAMoveCountsAsNoLostDisk() {
+    tell(
+        2,
+        QUICK,
+        s -> {
+          s.cluster.markLeaving(s.node(A));
+          s.cluster.hosts().forEach(host -> host.reconfigure(s.cluster.topology()));
+          awaitCount(s, "replicas_retired");
+          s.runUpTo(50);
+          s.cluster.nodes().forEach(Host::losePower);
+          s.heal();
+          assertThat(s.replica(B).epoch()).as("a loss's jump").isLessThan(1024);
+        });
+  }
+
   private static void moveBesideDeadC(Story s) {
     s.succeed(s.first.register(ALICE, B));
     suspendC(s);

@@ -202,7 +202,10 @@ class SickTargetTest {
           s.stall(old, target);
           s.run(1000);
           s.heal();
-          assertThat(s.cluster.total("replicas_dropped_total")).isEqualTo(1);
+          assertThat(
+                  s.cluster.total("replicas_dropped_total") + s.cluster.total("replicas_retired"))
+              .isEqualTo(1);
+          assertThat(s.cluster.total("retirees_returned_total")).isZero();
         });
   }
 

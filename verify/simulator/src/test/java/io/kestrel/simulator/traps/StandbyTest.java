@@ -1,6 +1,5 @@
 package io.kestrel.simulator.traps;
 
-import org.junit.jupiter.params.provider.ValueSource;
 import static io.kestrel.simulator.traps.LostNodeTest.assertSiteAuthenticates;
 import static io.kestrel.simulator.traps.LostNodeTest.loseForGood;
 import static io.kestrel.simulator.traps.LostNodeTest.sibling;
@@ -26,6 +25,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A sibling keeps a copy of each replica, which counts for nothing until it has recovered. */
 class StandbyTest {
