@@ -1,6 +1,7 @@
 package io.kestrel.system;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.kestrel.api.AdminClient;
@@ -320,7 +321,8 @@ class ConsoleTest {
       OperatedLab.await("what was open is marked", browser.find("#unconfirmed")::isDisplayed);
       OperatedLab.await("b and c own all", () -> !other.status().owners().contains(-1));
       if (number == 83) {
-        other.delete(imsi);
+        // It is stored, but not confirmed until the lone site has it too.
+        assertThatThrownBy(() -> other.delete(imsi)).hasMessageContaining("may or may not");
       } else if (number == 84) {
         other.call(
             "PATCH", AdminClient.subscriberPath(imsi), Map.of("msisdn", "4484"), Written.class);
