@@ -8,6 +8,6 @@
 
 **Fix.** [The log has the followers, and the raises that they lack.](../what-a-backup-covers.md) The drills no longer avoid far cards without a follower, or as two sites die.
 
-**Cost.** A far card is refused until its followers are back. The testers' cases draw vectors for such a card, so they can no longer run to their end.
+**Cost.** A far card is refused until its followers are back. The tester's case of the restart needs a vector for such a card, so it can no longer run to its end. `aCardBeyondAStoppedFollowerGetsNoVectorEvenAfterRestarts` plays it instead.
 
 **Test.** `FarRaiseTest`, and the planted bug `far-card-does-not-wait`.
