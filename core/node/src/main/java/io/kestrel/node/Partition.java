@@ -104,7 +104,13 @@ final class Partition implements Checkpoints.Subject {
     log = new PartitionLog(context, replica, machine, timeline, shard.tables);
     ring = new SlotRing(id, shard.store, shard.log, env);
     lane = new Lane(context, shard.memory, ring, this::unfencedNodes);
-    var downtime = new Downtime(context, shard.store, id, shard.settings.tuning());
+    var downtime =
+        new Downtime(
+            context,
+            shard.store,
+            id,
+            shard.pace.suspendNanos(),
+            shard.settings.tuning().patience().urgentNanos());
     keys = new KeyWatch(context, log, downtime, this::checkKeys);
     var authentication =
         new Authentication(

@@ -1,7 +1,6 @@
 package io.kestrel.node.procedure;
 
 import io.kestrel.codec.Level;
-import io.kestrel.node.Tuning;
 import io.kestrel.node.context.Context;
 import io.kestrel.store.Store;
 import io.kestrel.store.Witness;
@@ -25,12 +24,13 @@ public final class Downtime {
 
   private boolean awaitsNews;
 
-  public Downtime(Context context, Store store, int partition, Tuning tuning) {
+  public Downtime(
+      Context context, Store store, int partition, long suspendNanos, long giveUpNanos) {
     this.context = context;
     this.store = store;
     note = Witness.LANE_NOTES_END + partition;
-    harmlessNanos = Math.max(context.timings.callNanos(), tuning.suspendNanos() / 2);
-    awaitedNanos = Math.min(tuning.suspendNanos(), tuning.patience().urgentNanos()) / 2;
+    harmlessNanos = Math.max(context.timings.callNanos(), suspendNanos / 2);
+    awaitedNanos = Math.min(suspendNanos, giveUpNanos) / 2;
   }
 
   /** The replica runs again, after a start or a pause that may have closed its links. */
