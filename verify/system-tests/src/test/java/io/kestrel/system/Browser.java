@@ -13,6 +13,7 @@ import java.util.stream.Stream;
 import org.openqa.selenium.Alert;
 import org.openqa.selenium.By;
 import org.openqa.selenium.Keys;
+import org.openqa.selenium.NoAlertPresentException;
 import org.openqa.selenium.OutputType;
 import org.openqa.selenium.WebElement;
 import org.openqa.selenium.chrome.ChromeDriver;
@@ -75,6 +76,21 @@ final class Browser implements AutoCloseable {
   /** By keyboard: a click can miss, since the live tables above the form change their height. */
   void press(String selector) {
     find(selector).sendKeys(Keys.SPACE);
+  }
+
+  /** For a question that the page asks only once a call has been answered. */
+  Alert awaitDialog() throws Exception {
+    OperatedLab.await(
+        "a dialog opens",
+        () -> {
+          try {
+            dialog();
+            return true;
+          } catch (NoAlertPresentException _) {
+            return false;
+          }
+        });
+    return dialog();
   }
 
   Alert dialog() {

@@ -36,9 +36,16 @@ function linesAbout({ iccid, status, swappedTo, state }) {
   ];
 }
 
-export async function listMatches() {
-  const turn = ++asked;
-  const prefix = plainNumber(filter.ofPrefix.value);
+export function clearMatches() {
+  asked++;
+  byId("listed").replaceChildren();
+  byId("matches").textContent = "";
+}
+
+/** 00 may begin an IMSI or stand for a plus, and is tried in that order. @returns {Promise<void>} */
+export async function listMatches(prefix = plainNumber(filter.ofPrefix.value)) {
+  clearMatches();
+  const turn = asked;
   const query = new URLSearchParams(
     [
       ["profile", filter.ofProfile.value.trim()],
@@ -50,7 +57,6 @@ export async function listMatches() {
   );
   /** @param {string} text */
   const say = (text) => turn === asked && (byId("matches").textContent = text);
-  byId("listed").replaceChildren();
   say("Looking…");
   try {
     /** @type {Subscriber[]} */
@@ -64,6 +70,9 @@ export async function listMatches() {
       found.push(...page.subscribers);
       next = page.next;
       fillTable("listed", ["IMSI", "MSISDN", "Profile", "Barred", "Status", "MME"], found.map(cellsOf));
+    }
+    if (found.length === 0 && /^00[1-9]/.test(prefix)) {
+      return listMatches(prefix.replace("00", "+"));
     }
     say(`${count(next ? (await call(`subscribers:count?${query}`, { signal: AbortSignal.timeout(COUNT_MILLIS) })).count : found.length)} found, ${found.length} shown.`);
   } catch (error) {

@@ -47,7 +47,7 @@ function on(target, type, action) {
     try {
       say((await action()) ?? "", "good");
     } catch (error) {
-      const advice = hasStatus(error, NO_ANSWER, PRECONDITION_FAILED) ? ". List it again to see what is stored" : "";
+      const advice = hasStatus(error, NO_ANSWER, PRECONDITION_FAILED) ? ". Press List and then its name, to edit what is stored" : "";
       say(`${/** @type {Error} */ (error).message}${advice}.`, "bad");
     } finally {
       panel.disabled = false;
@@ -104,7 +104,13 @@ function edit({ body: { name = "", ...fields }, etag: tag }) {
 }
 
 async function save() {
-  JSON.parse(json.value); // The browser's message says where the mistake is.
+  // The browser's message says where a mistake of syntax is.
+  JSON.parse(json.value, (field, value) => {
+    if (value === null) {
+      throw new Error(`${field || "The item"} is null, which would be saved as its default: give a value, or leave it out`);
+    }
+    return value;
+  });
   /** @type {Record<string, string>} */
   const headers = etag ? { "If-Match": etag } : { "If-None-Match": "*" };
   edit(await callTagged(pathOf(nameField.value), { method: "PUT", headers, body: json.value }));

@@ -4,7 +4,7 @@ import { startCataloguePanel } from "./catalogue.js";
 import { showCluster } from "./cluster.js";
 import { byId } from "./dom.js";
 import { showRoutes } from "./routes.js";
-import { showOwners, showRights, startSubscriberPanel } from "./subscriber.js";
+import { showReach, showRights, startSubscriberPanel } from "./subscriber.js";
 import { showTraffic } from "./traffic.js";
 
 const POLL_MILLIS = 1000;
@@ -50,7 +50,7 @@ async function pollCluster(millis) {
   const [status, traffic, { peers }] = await Promise.all(["status", "traffic", "peers"].map((path) => call(path)));
   const last = polls.at(-1);
   showCluster(status, last?.status, (millis - (last?.millis ?? NaN)) / 1000);
-  showOwners(status.owners);
+  showReach((partition) => status.owners[partition] >= 0);
   if (last) {
     const seconds = (millis - polls[0].millis) / 1000;
     showTraffic(traffic, polls[0].traffic, seconds, peers);
@@ -67,6 +67,9 @@ async function poll() {
     showRights(token);
     if (token.imsiPrefixes.length === 0) {
       await pollCluster(performance.now());
+    } else {
+      // A tenant sees no owners, but its token is judged only while a site within reach serves.
+      showReach(() => true);
     }
     document.body.classList.remove("stale");
     showTrouble("");
@@ -78,6 +81,7 @@ async function poll() {
     }
     showSilence();
     if (hasStatus(error, UNAVAILABLE)) {
+      showReach(() => false);
       showTrouble(`What is shown is old. This agent says: ${/** @type {Error} */ (error).message}.`);
     }
     byId("sign-out").hidden = false;

@@ -7,7 +7,7 @@ import { call, callTagged, FORBIDDEN, hasStatus, NOT_FOUND, UNAVAILABLE } from "
  *   noticesOwed: string[], waitingCentres: string[], imeisv?: string, visitedPlmn?: string, rat?: string, registeredAt?: string,
  *   lastRefusal?: {time: string, result: number, reason: string, mme?: string, visitedPlmn?: string}}} State
  * @typedef {{imsi: string, msisdn?: string, amf: string, profile: string, barred: boolean,
- *   iccid?: string, status?: string, swappedTo?: string, version: number, state: State,
+ *   staticAddresses?: Record<string, string>, iccid?: string, status?: string, swappedTo?: string, version: number, state: State,
  *   extraApns?: string[], roaming?: boolean|string, uplinkBitsPerSecond?: number|"", downlinkBitsPerSecond?: number|""}} Subscriber
  * @typedef {{partition: number, owner?: string, sites: {site: string, subscriber?: Subscriber, error?: string}[]}} Copies
  * @typedef {{subscriber: Subscriber, copies: Copies, confirmed: boolean, etag: string}} Found confirmed, if by its owner
@@ -54,6 +54,9 @@ export async function read(path) {
   } catch (error) {
     if (!hasStatus(error, UNAVAILABLE)) {
       throw error;
+    }
+    if (path.startsWith("iccids/")) {
+      throw new Error("A search by ICCID needs every owner, and some are out of reach. Find it by its IMSI or number.");
     }
     /** @type {Copies} */
     const copies = await call(`${path}/sites`).catch(() => Promise.reject(error));

@@ -1,13 +1,13 @@
 // @ts-check
 import { call, hasStatus, NO_ANSWER, NOT_FOUND, PRECONDITION_FAILED, UNAVAILABLE } from "./api.js";
-import { listMatches, showCare } from "./care.js";
+import { clearMatches, listMatches, showCare } from "./care.js";
 import { byId, count, fillTable } from "./dom.js";
 import { lookUp, plainNumber, read } from "./lookup.js";
 
 /**
  * @typedef {import("./lookup.js").Found} Found
  * @typedef {{found?: Found, profiles: string[]}} View without a subscriber, the form for a new one
- * @typedef {ReturnType<typeof fields> & {amf?: string, sqn?: number}} Change
+ * @typedef {ReturnType<typeof fields> & {amf?: string, sqn?: number, status?: string}} Change
  */
 
 const panel = /** @type {HTMLFieldSetElement} */ (byId("panel"));
@@ -30,13 +30,14 @@ export function showRights({ name, role, imsiPrefixes, mayWrite }) {
   document.body.dataset.role = role;
   document.body.classList.toggle("read-only", !mayWrite);
   document.body.classList.toggle("tenant", imsiPrefixes.length > 0);
+  /** @type {HTMLTextAreaElement} */ (byId("item-json")).readOnly = !mayWrite;
   byId("holder").textContent = `${name}: ${[role, ...imsiPrefixes].join(", ")}`;
   markUnconfirmed(shown?.confirmed === false);
 }
 
-/** Marks a subscriber whose owner is out of reach, until the owner has been asked again. @param {number[]} owners */
-export function showOwners(owners) {
-  if (shown && owners[shown.copies.partition] < 0) {
+/** Marks a subscriber whose owner is out of reach, until the owner has been asked again. @param {(partition: number) => boolean} reachesOwner */
+export function showReach(reachesOwner) {
+  if (shown && !reachesOwner(shown.copies.partition)) {
     shown.confirmed = false;
     markUnconfirmed(true);
   } else if (shown?.confirmed === false && !confirming && !byId("subscriber").hidden) {
@@ -167,7 +168,8 @@ function typedOwnFields() {
 
 function fields() {
   return {
-    msisdn: plainNumber(form.msisdn.value).replace(/^00/, shown?.subscriber.msisdn?.startsWith("00") ? "00" : "+"),
+    // Only an empty field removes the number. Marks alone are left for the agent to refuse.
+    msisdn: (plainNumber(form.msisdn.value) || form.msisdn.value.trim()).replace(/^00/, shown?.subscriber.msisdn?.startsWith("00") ? "00" : "+"),
     profile: form.profile.value,
     barred: form.barred.checked,
     ...typedOwnFields(),
@@ -176,9 +178,24 @@ function fields() {
   };
 }
 
-/** @param {Found} found */
-async function save({ subscriber: { imsi }, etag }) {
-  const done = await change(imsi, "PATCH", { "If-Match": etag }, `Saved ${imsi} at two sites.`, fields());
+/** Repository data goes with a number, and servers write it without changing the ETag. @param {string} msisdn */
+async function mayGiveUp(msisdn) {
+  panel.disabled = true;
+  const lost = await call(`numbers/${msisdn}`).then(
+    (/** @type {import("./lookup.js").Subscriber} */ now) => now.state.ims?.repositoryData?.map((each) => each.serviceIndication).join(", "),
+    (error) => (hasStatus(error, NOT_FOUND) ? "" : "which cannot be read now"),
+  );
+  panel.disabled = false;
+  return !lost || confirm(`Give up +${msisdn}? Its repository data (${lost}), such as call settings, is gone for good.`);
+}
+
+/** @param {Found} found @param {string} [status] */
+async function save({ subscriber: { imsi, msisdn }, etag }, status) {
+  const body = { ...fields(), status };
+  if (msisdn && msisdn !== body.msisdn.replace("+", "") && !(await mayGiveUp(msisdn))) {
+    return;
+  }
+  const done = await change(imsi, "PATCH", { "If-Match": etag }, `Saved ${imsi} at two sites.`, body);
   if (done) {
     await reopen(imsi, done);
   }
@@ -208,13 +225,16 @@ async function remove({ subscriber: { imsi, msisdn }, etag }) {
 
 /** @param {Found} found */
 async function toggleStock(found) {
-  const { imsi, status } = found.subscriber;
-  if (status || confirm(`Put ${imsi} into stock? Its phone is cut off.`)) {
-    await patch(found, { status: status ? "active" : "stock" });
+  const { imsi, status, swappedTo } = found.subscriber;
+  const question = status
+    ? `Activate ${imsi}? A swap to ${swappedTo} cut it off, so it may be lost or stolen. Whoever holds it gets service.`
+    : `Put ${imsi} into stock? Its phone is cut off.`;
+  if (form.reportValidity() && (status === "stock" || confirm(question))) {
+    await save(found, status ? "active" : "stock");
   }
 }
 
-/** @param {Found} found @param {{status?: string, barred?: boolean}} changes */
+/** @param {Found} found @param {{barred: boolean}} changes */
 async function patch({ subscriber: { imsi }, etag }, changes) {
   await act(imsi, async () => {
     await call(`subscribers/${imsi}`, { method: "PATCH", headers: { "If-Match": etag }, body: JSON.stringify(changes) });
@@ -223,25 +243,38 @@ async function patch({ subscriber: { imsi }, etag }, changes) {
 }
 
 /** @param {Found} found */
-async function swap({ subscriber: { imsi, swappedTo = "" } }) {
+async function swap({ subscriber, etag }) {
+  const { imsi, swappedTo = "" } = subscriber;
+  const edits = fields();
+  if (edits.k || edits.opc || !hasService(subscriber, edits)) {
+    say("A swap moves only what is stored. Save your changes first, or reload.", "bad", imsi);
+    return;
+  }
   const typed = plainNumber(prompt(`${imsi} is cut off, and its number and plan move. Give the new SIM's IMSI or ICCID.`, swappedTo) ?? "");
   if (typed) {
     await act(imsi, async () => {
       const to = typed.length > 15 ? (await call(`iccids/${encodeURIComponent(typed)}`)).imsi : typed;
-      await call(`subscribers/${imsi}:swap`, { method: "POST", body: JSON.stringify({ to }) });
+      await call(`subscribers/${imsi}:swap`, { method: "POST", headers: { "If-Match": etag }, body: JSON.stringify({ to }) });
       await reopen(to, `Swapped ${imsi} to ${to}.`);
     });
   }
 }
 
+/** The list would go on showing what was. @param {string} imsi */
+function beginChange(imsi) {
+  panel.disabled = true;
+  clearMatches();
+  say(`Changing ${imsi}…`, "muted");
+}
+
 /** Makes a change whose outcome a reload shows. @param {string} imsi @param {() => Promise<void>} action */
 async function act(imsi, action) {
-  panel.disabled = true;
-  say(`Changing ${imsi}…`, "muted");
+  beginChange(imsi);
   try {
     await action();
   } catch (error) {
-    say(`${imsi}: ${/** @type {Error} */ (error).message}. Reload it to see where it stands.`, "bad", imsi);
+    const why = hasStatus(error, PRECONDITION_FAILED) ? " has changed since it was shown" : `: ${/** @type {Error} */ (error).message}`;
+    say(`${imsi}${why}. Reload it to see where it stands.`, "bad", imsi);
   } finally {
     panel.disabled = false;
   }
@@ -254,8 +287,7 @@ async function act(imsi, action) {
  * @returns {Promise<string|undefined>}
  */
 async function change(imsi, method, headers, done, body) {
-  panel.disabled = true;
-  say(`Changing ${imsi}…`, "muted");
+  beginChange(imsi);
   try {
     await call(`subscribers/${imsi}`, { method, headers, body: JSON.stringify(body) });
     return done;
@@ -300,15 +332,25 @@ async function judgeByRecord(imsi, wanted) {
   return undefined;
 }
 
+/** @param {import("./lookup.js").Subscriber} now @param {Change} wanted */
+function hasService(now, wanted) {
+  return (
+    (now.msisdn ?? "") === wanted.msisdn.replace("+", "") &&
+    now.profile === wanted.profile &&
+    now.barred === wanted.barred &&
+    JSON.stringify(ownFields(now)) === JSON.stringify(ownFields(wanted))
+  );
+}
+
 /** @param {import("./lookup.js").Subscriber} now @param {Change} wanted @returns {Promise<boolean>} */
 async function holds(now, wanted) {
-  const { imsi, msisdn = "", profile, barred, amf, state } = now;
+  const { imsi, amf, state, status = "active", iccid, staticAddresses = {} } = now;
   const body = JSON.stringify({ imsi, k: wanted.k, opc: wanted.opc });
   return (
-    msisdn === wanted.msisdn.replace("+", "") &&
-    profile === wanted.profile &&
-    barred === wanted.barred &&
-    JSON.stringify(ownFields(now)) === JSON.stringify(ownFields(wanted)) &&
+    hasService(now, wanted) &&
+    status === (wanted.status ?? shown?.subscriber.status ?? "active") &&
+    // The form adds a subscriber without these.
+    (!!shown || (!iccid && Object.keys(staticAddresses).length === 0)) &&
     amf === (wanted.amf?.toLowerCase() ?? amf) &&
     state.nextSeq * 32 >= (wanted.sqn || 0) &&
     !(wanted.k && (await call("subscribers:check", { method: "POST", body })).rows[0].otherKeys)

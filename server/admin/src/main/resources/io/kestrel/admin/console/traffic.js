@@ -32,7 +32,12 @@ export function showTraffic(traffic, before, seconds, known) {
 function showPeers(traffic, before, seconds, known) {
   const states = new Map(known.map((peer) => [peer.host, peer]));
   const earlier = new Map(before.peers.map((peer) => [peer.host, peer]));
-  const peers = traffic.peers.map((peer) => ({ state: "", since: "", ...states.get(peer.host), ...peer, ...growth(peer, earlier.get(peer.host)) }));
+  // The alarm also counts those that only other agents have seen.
+  const counted = new Set(traffic.peers.map((peer) => peer.host));
+  const missed = known
+    .filter(({ host, state }) => state === "GONE" && !counted.has(host))
+    .map(({ host }) => ({ host, connections: 0, total: 0, declined: 0, failed: 0 }));
+  const peers = [...traffic.peers, ...missed].map((peer) => ({ state: "", since: "", ...states.get(peer.host), ...peer, ...growth(peer, earlier.get(peer.host)) }));
   const failing = peers.filter((peer) => peer.failed).sort((a, b) => b.failed - a.failed);
   const gone = peers.filter((peer) => peer.state === "GONE").sort((a, b) => b.since.localeCompare(a.since));
   const silent = peers.filter((peer) => peer.state === "SILENT");

@@ -1,0 +1,203 @@
+package io.kestrel.system;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kestrel.api.AdminClient;
+import io.kestrel.api.SubscriberWrite;
+import io.kestrel.api.Written;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestMethodOrder;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The console says "Saved" only for what it stored, and asks before it destroys. */
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
+class ConsoleChangesTest {
+  private static final String KEY = "465b5ce8b199b49faa5f0a2ee238a6bc";
+
+  @TempDir static Path work;
+  @AutoClose static Browser browser;
+  @AutoClose static OperatedLab lab;
+  @AutoClose static AdminClient api;
+  private static int tests;
+
+  private final int test = ++tests;
+  private final String customer = "0010171%08d".formatted(test);
+  private final String number = "44770091%04d".formatted(test);
+  private final String spare = "0010172%08d".formatted(test);
+
+  @BeforeAll
+  static void start() throws Exception {
+    browser = new Browser(work.resolve("browser"));
+    lab = new OperatedLab(work.resolve("lab"), 1);
+    api = lab.api();
+    browser.open(lab.admin());
+  }
+
+  @BeforeEach
+  void addACustomerAndASpareSim() throws Exception {
+    api.put(customer, SubscriberWrite.of(customer, number, KEY, KEY, "8000", 0));
+    api.put(spare, SubscriberWrite.of(spare, "", KEY, KEY, "8000", 0));
+    patch(spare, "status", "stock");
+    signIn(lab.token());
+  }
+
+  @Test
+  void activateSavesTheFormToo() throws Exception {
+    find(spare);
+    browser.fill("[name=msisdn]", number + "1");
+    browser.press("#stock");
+    browser.await("#stock", "Put into stock");
+    assertThat(api.get(spare).msisdn()).isEqualTo(number + "1");
+  }
+
+  @Test
+  void aSwapDropsNothingThatWasTyped() throws Exception {
+    find(customer);
+    browser.press("[name=barred]");
+    browser.press("#swap");
+    assertThat(browser.text("#outcome")).contains("Save your changes first");
+  }
+
+  @Test
+  void aSwapMovesNoNumberThatWasNotShown() throws Exception {
+    find(customer);
+    patch(customer, "msisdn", number + "1");
+    browser.press("#swap");
+    browser.dialog().sendKeys(spare);
+    browser.dialog().accept();
+    assertThat(outcomeFor(customer)).contains("has changed since it was shown");
+    assertThat(api.get(customer).msisdn()).isEqualTo(number + "1");
+  }
+
+  @Test
+  void aNewNumberNamesTheDocumentsThatItCosts() throws Exception {
+    find(customer);
+    var document = Map.of("serviceIndication", "forwarding", "serviceData", "<ServiceData><a/></ServiceData>");
+    patch(customer, "ims", Map.of("repositoryData", List.of(document)));
+    browser.enter("[name=msisdn]", number + "1");
+    assertThat(browser.awaitDialog().getText()).contains(number, "forwarding");
+    browser.dialog().dismiss();
+    assertThat(api.get(customer).msisdn()).isEqualTo(number);
+    browser.press("#save");
+    browser.awaitDialog().accept();
+    assertThat(outcomeFor(customer)).contains("Saved");
+  }
+
+  @Test
+  void aLoneDashRemovesNoNumber() throws Exception {
+    find(customer);
+    browser.enter("[name=msisdn]", "-");
+    assertThat(outcomeFor(customer)).contains("msisdn");
+    assertThat(api.get(customer).msisdn()).isEqualTo(number);
+  }
+
+  @Test
+  void aSwappedSimIsNotActivatedUnasked() throws Exception {
+    lab.ok("subscriber swap", customer, spare);
+    find(customer);
+    browser.press("#stock");
+    assertThat(browser.dialog().getText()).contains(spare, "stolen");
+    browser.dialog().dismiss();
+    find(customer);
+    assertThat(browser.text("#care")).contains("was swapped to " + spare);
+  }
+
+  @Test
+  void aSimInStockIsNotCalledAdded() throws Exception {
+    browser.press("#new");
+    browser.await("#identity", "A new subscriber");
+    browser.fill("[name=k]", KEY);
+    browser.fill("[name=opc]", KEY);
+    browser.enter("[name=imsi]", spare);
+    assertThat(outcomeFor(spare)).contains("already exists");
+  }
+
+  @Test
+  void theListTakesTwoZerosForAPlus() throws Exception {
+    browser.enter("[name=ofPrefix]", "00" + number);
+    browser.await("#matches", "found");
+    assertThat(browser.text("#listed")).contains(customer);
+  }
+
+  @Test
+  void theListKeepsNobodyWhoIsDeleted() throws Exception {
+    browser.enter("[name=ofPrefix]", customer);
+    browser.await("#matches", "1 found");
+    find(customer);
+    browser.press("#delete");
+    browser.dialog().accept();
+    assertThat(outcomeFor(customer)).contains("Deleted");
+    assertThat(browser.text("#listed, #matches")).isBlank();
+  }
+
+  @Test
+  void aNullInTheCatalogueOpensNoRoaming() throws Exception {
+    browser.press("#item-new");
+    browser.await("#item-save", "Save");
+    browser.fill("#item-json", "{\"roaming\": null}");
+    browser.enter("#item-name", "unsure");
+    browser.await("#item-outcome:not(.muted)", ".");
+    assertThat(browser.text("#item-outcome")).contains("roaming is null");
+  }
+
+  @Test
+  void aCareDeskCannotTypeInTheCatalogue() throws Exception {
+    signIn(lab.ok("token create desk --role care --expires 1h"));
+    assertThat(browser.find("#item-json").getDomProperty("readOnly")).isEqualTo("true");
+  }
+
+  @Test
+  void aPeerThatLeftAnotherAgentCountsAsGone() throws Exception {
+    browser.intercept(
+        """
+        async (call, send) => call !== 'GET v1/peers' ? send()
+          : Response.json({peers: [{host: 'far.example', state: 'GONE', since: ''}]})
+        """);
+    browser.await("#peer-count", "1 gone");
+  }
+
+  @Test
+  @Order(Integer.MAX_VALUE)
+  void aTenantsRecordIsMarkedInASplitAndReadAgainAfterIt() throws Exception {
+    signIn(lab.ok("token create tenant --role care --expires 1h --imsi-prefix", customer));
+    find(customer);
+    lab.ok("lab split a b,c");
+    try (var other = new AdminClient(lab.admin(1), lab.token())) {
+      browser.await("#unconfirmed", "may be out of date");
+      OperatedLab.await("b and c own all", () -> other.status().owners().stream().allMatch(site -> site > 0));
+      other.call("PATCH", AdminClient.subscriberPath(customer), Map.of("barred", true), Written.class);
+    } finally {
+      lab.ok("lab heal");
+    }
+    browser.await("#bar", "Lift the bar");
+    OperatedLab.await("the mark has gone", () -> browser.text("#unconfirmed").isEmpty());
+  }
+
+  private static void signIn(String token) throws Exception {
+    browser.run("sessionStorage.setItem('token', arguments[0])", token);
+    browser.open(lab.admin());
+    browser.await("#find", "Find");
+  }
+
+  private static void find(String imsi) throws Exception {
+    browser.enter("#query", imsi);
+    browser.await("#identity", imsi);
+  }
+
+  private static String outcomeFor(String imsi) throws Exception {
+    browser.await("#outcome:not(.muted)", imsi);
+    return browser.text("#outcome");
+  }
+
+  private static void patch(String imsi, String field, Object value) {
+    api.call("PATCH", AdminClient.subscriberPath(imsi), Map.of(field, value), Written.class);
+  }
+}
