@@ -135,7 +135,10 @@ public record ImsDataSpec(
           documents,
           wishes,
           stnSr == null ? ImsData.Extent.ITS_DOCUMENTS : ImsData.Extent.ITS_DOCUMENTS_AND_STN_SR);
-    } catch (IllegalArgumentException | DateTimeParseException e) {
+    } catch (DateTimeParseException e) {
+      // Its message quotes the text, which may be a key.
+      throw ApiException.invalid("ims: expires must be a time such as 2030-01-31T12:00:00Z");
+    } catch (IllegalArgumentException e) {
       throw ApiException.invalid("ims: " + e.getMessage());
     }
   }

@@ -15,10 +15,11 @@ public final class RowErrors {
   private RowErrors() {}
 
   public static String lacks(Item.Ref item) {
+    Item.Ref shown = item.kind().named(Json.printable(item.name()));
     return Arrays.stream(Attribute.values())
         .filter(each -> each.syntax.names() == item.kind())
         .findFirst()
-        .map(each -> each.field + " names the " + item + ", which the catalogue lacks")
+        .map(each -> each.field + " names the " + shown + ", which the catalogue lacks")
         .orElse(UNKNOWN_PROFILE);
   }
 

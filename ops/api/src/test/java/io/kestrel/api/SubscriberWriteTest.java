@@ -24,6 +24,23 @@ class SubscriberWriteTest {
   }
 
   @Test
+  void aKeyInPlaceOfANameIsNotQuoted() {
+    assertThat(parse("{'roaming':'$K','extraApns':['$K','corp']}").own().references())
+        .map(RowErrors::lacks)
+        .noneMatch(error -> error.contains(K))
+        .anyMatch(error -> error.contains("corp"));
+  }
+
+  @Test
+  void norIsOneInPlaceOfATime() {
+    String wish =
+        "{'host':'a.b','realm':'b','publicIdentity':'tel:+1','data':'scscf-name','expires':'$K'}";
+    assertThatThrownBy(() -> parse("{'ims':{'subscriptions':[" + wish + "]}}").toSubscriber(IMSI))
+        .hasMessageContaining("expires")
+        .hasMessageNotContaining(K);
+  }
+
+  @Test
   void opBecomesOpcAndSqnLosesItsInd() {
     Subscriber subscriber = parse("{'k':'$K','op':'$OP','sqn':4660}").toSubscriber(IMSI);
     assertThat(HexFormat.of().formatHex(subscriber.keys())).isEqualTo(K + OPC);

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.kestrel.api.AdminClient;
+import io.kestrel.api.ApiException;
 import io.kestrel.api.SubscriberPage;
 import io.kestrel.api.SubscriberView;
 import java.net.URLEncoder;
@@ -74,6 +75,9 @@ final class SubscriberLists {
 
     @Override
     protected void run(AdminClient api) {
+      if (!filters.query().isEmpty()) {
+        requireFiltering(api);
+      }
       List<List<Object>> rows = new ArrayList<>();
       String next = cursor;
       do {
@@ -87,6 +91,17 @@ final class SubscriberLists {
       sayTable(rows);
       if (next != null) {
         warn("For more, add --cursor " + next);
+      }
+    }
+
+    /** An agent of 0.7.0 ignores filters. This call came with them, and any token may make it. */
+    private static void requireFiltering(AdminClient api) {
+      try {
+        api.call("GET", "/v1/token", null, JsonNode.class);
+      } catch (ApiException e) {
+        throw e.status() == ApiException.NOT_FOUND
+            ? ApiException.invalid("this agent is too old to filter a list: upgrade it first")
+            : e;
       }
     }
 
