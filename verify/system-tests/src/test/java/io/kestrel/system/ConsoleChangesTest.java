@@ -79,9 +79,9 @@ class ConsoleChangesTest {
 
   @Test
   void aNewNumberNamesTheDocumentsThatItCosts() throws Exception {
-    find(customer);
     var document = Map.of("serviceIndication", "forwarding", "serviceData", "<ServiceData><a/></ServiceData>");
     patch(customer, "ims", Map.of("repositoryData", List.of(document)));
+    find(customer);
     browser.enter("[name=msisdn]", number + "1");
     assertThat(browser.awaitDialog().getText()).contains(number, "forwarding");
     browser.dialog().dismiss();
