@@ -31,6 +31,9 @@ class SubscriberListsTest {
   private static void answerOnlyLists(HttpExchange call) throws IOException {
     try (call) {
       boolean known = call.getRequestURI().getPath().equals("/v1/subscribers");
+      if (!known) {
+        call.getResponseHeaders().set("Hss-Refusal", "404");
+      }
       call.sendResponseHeaders(known ? 200 : 404, 0);
       String body = known ? "{\"subscribers\":[]}" : "{\"error\":\"no such call\"}";
       call.getResponseBody().write(body.getBytes(UTF_8));

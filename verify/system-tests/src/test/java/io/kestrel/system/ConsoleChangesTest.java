@@ -79,7 +79,8 @@ class ConsoleChangesTest {
 
   @Test
   void aNewNumberNamesTheDocumentsThatItCosts() throws Exception {
-    var document = Map.of("serviceIndication", "forwarding", "serviceData", "<ServiceData><a/></ServiceData>");
+    var document =
+        Map.of("serviceIndication", "forwarding", "serviceData", "<ServiceData><a/></ServiceData>");
     patch(customer, "ims", Map.of("repositoryData", List.of(document)));
     find(customer);
     browser.enter("[name=msisdn]", number + "1");
@@ -172,8 +173,10 @@ class ConsoleChangesTest {
     lab.ok("lab split a b,c");
     try (var other = new AdminClient(lab.admin(1), lab.token())) {
       browser.await("#unconfirmed", "may be out of date");
-      OperatedLab.await("b and c own all", () -> other.status().owners().stream().allMatch(site -> site > 0));
-      other.call("PATCH", AdminClient.subscriberPath(customer), Map.of("barred", true), Written.class);
+      OperatedLab.await(
+          "b and c own all", () -> other.status().owners().stream().allMatch(site -> site > 0));
+      other.call(
+          "PATCH", AdminClient.subscriberPath(customer), Map.of("barred", true), Written.class);
     } finally {
       lab.ok("lab heal");
     }
