@@ -245,7 +245,9 @@ public final class NoticeTable {
     return row;
   }
 
-  void setId(int row, long id) {
+  void setAnswerIndex(int row, long index) { rows.putLong(row, ANSWER_INDEX, index); }
+
+void setId(int row, long id) {
     rows.putLong(row, ID, id);
   }
 

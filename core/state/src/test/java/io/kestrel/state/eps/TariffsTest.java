@@ -1,5 +1,6 @@
 package io.kestrel.state.eps;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static io.kestrel.protocol.Attribute.ALLOWED_APNS;
 import static io.kestrel.protocol.Attribute.APN_OI_REPLACEMENT;
 import static io.kestrel.protocol.Attribute.BARRING;
@@ -254,7 +255,19 @@ class TariffsTest {
     assertThat(phones.notices(0)).containsExactly(new Notice.Cancel(true, true));
   }
 
-  private static Attributes of(Attribute attribute, String value) {
+  @Test
+@ExpectedToFail(value = "a loss is worked out from the whole profile", withExceptions = AssertionError.class)
+void noDsrWithdrawsAnApnThatItsMmeNeverHad() {
+ put(Profile.DEFAULT.with(List.of(INTERNET, METERS), Attributes.NONE));
+ phones.add(0);
+ attach(0, HOME, TariffFeatures.NONE);
+ put(Profile.DEFAULT);
+ sweep();
+
+ assertThat(update(0).withdrawnContexts()).isEmpty();
+}
+
+private static Attributes of(Attribute attribute, String value) {
     return Attributes.NONE.with(attribute, value);
   }
 
