@@ -11,3 +11,5 @@
 **Cost.** An MME that ignores that AVP deletes the value of every radio, until its next ULA or IDR.
 
 **Test.** `TariffsTest.theEdrxOfOneRadioIsWithdrawn` failed without the fix.
+
+**What failed.** At first one flag stood for any radio. A value that was removed and given back then still sent a DSR, which a random seed caught. Each radio now has its own.

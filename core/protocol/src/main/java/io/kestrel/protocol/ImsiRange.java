@@ -35,14 +35,22 @@ public record ImsiRange(long first, long last) implements Encodable {
   }
 
   public boolean overlaps(ImsiRange other) {
-    return has(other.first) || has(other.last) || other.has(first) || other.has(last) || surrounds(other) || other.surrounds(this); }
+    return has(other.first)
+        || has(other.last)
+        || other.has(first)
+        || other.has(last)
+        || surrounds(other)
+        || other.surrounds(this);
+  }
 
-/** Whether the other begins inside this one, though it may have fewer digits. */
-private boolean surrounds(ImsiRange other) {
- long start = other.first;
- while (start < first) { start *= 10; }
- return start <= last;
-}
+  /** Whether the other begins inside this one, though it may have fewer digits. */
+  private boolean surrounds(ImsiRange other) {
+    long start = other.first;
+    while (start < first) {
+      start *= 10;
+    }
+    return start <= last;
+  }
 
   public static ImsiRange decode(Decoder in) {
     var range = new ImsiRange(in.getLong(), in.getLong());

@@ -1,10 +1,10 @@
 package io.kestrel.state.eps;
 
-import static io.kestrel.codec.Level.V8;
 import static io.kestrel.codec.Level.V4;
 import static io.kestrel.codec.Level.V5;
 import static io.kestrel.codec.Level.V6;
 import static io.kestrel.codec.Level.V7;
+import static io.kestrel.codec.Level.V8;
 
 import io.kestrel.protocol.Absence;
 import io.kestrel.protocol.Answer;
@@ -169,7 +169,9 @@ public final class MessageWaiting {
       state.notices.oweAlert(imsi, centre, entry.site(), Notice.Alert.NO_TIME, entry);
       state.notices.holdAlert(
           imsi, centre, first ? CopyOutcome.UNWRITTEN : CopyOutcome.ACCEPTED, entry);
-    } else if (entry.since(V8)) { state.notices.prolongAlert(imsi, centre, entry); }
+    } else if (entry.since(V8)) {
+      state.notices.prolongAlert(imsi, centre, entry);
+    }
     return true;
   }
 

@@ -245,9 +245,11 @@ public final class NoticeTable {
     return row;
   }
 
-  void setAnswerIndex(int row, long index) { rows.putLong(row, ANSWER_INDEX, index); }
+  void setAnswerIndex(int row, long index) {
+    rows.putLong(row, ANSWER_INDEX, index);
+  }
 
-void setId(int row, long id) {
+  void setId(int row, long id) {
     rows.putLong(row, ID, id);
   }
 

@@ -277,9 +277,11 @@ public final class OwedNotices {
   }
 
   /** The last copy of an alert that will be repeated must follow this entry's answer too. */
-public void prolongAlert(long imsi, ServiceCentre centre, Applying entry) { table.setAnswerIndex(table.findAlert(imsi, centre, true), entry.index()); }
+  public void prolongAlert(long imsi, ServiceCentre centre, Applying entry) {
+    table.setAnswerIndex(table.findAlert(imsi, centre, true), entry.index());
+  }
 
-/** Lets an alert that this entry has made owed rest first, as after a copy that had ended so. */
+  /** Lets an alert that this entry has made owed rest first, as after a copy that had ended so. */
   public void holdAlert(long imsi, ServiceCentre centre, CopyOutcome asAfter, Applying entry) {
     int row = table.findAlert(imsi, centre, true);
     if (due.removeInt(row)) {

@@ -34,7 +34,9 @@ public record Withdrawn(int flags, List<Integer> contexts, int silences) impleme
   // Our own flags, which no MME gets.
   private static final int ROAMING = 1 << SILENCES_SHIFT - 1;
   private static final int RFSP = 1 << 25;
-  private static final int EDRX_OF_A_RADIO = 1 << 22;
+
+  /** With RAT-Types from 1004 to 1007, bits 19 to 22 stand for the eDRX of single radios. */
+  private static final int RAT_TYPE_TO_BIT = 19 - 1004;
 
   /**
    * The withdrawal of eDRX lies among the count's bits, so it is stored in a flag that we never
@@ -66,10 +68,14 @@ public record Withdrawn(int flags, List<Integer> contexts, int silences) impleme
   private static int partsLost(Profile before, Profile after) {
     boolean rfsp =
         before.attributes().has(Attribute.RFSP) && !after.attributes().has(Attribute.RFSP);
-    boolean edrx =
-        before.attributes().has(Attribute.EDRX)
-            && !Syntax.radiosWithoutEdrx(before).containsAll(Syntax.radiosWithoutEdrx(after));
-    return (rfsp ? RFSP : 0) | (edrx ? EDRX_OF_A_RADIO : 0);
+
+    return (rfsp ? RFSP : 0) | (withoutEdrx(after) & ~withoutEdrx(before));
+  }
+
+  private static int withoutEdrx(Profile profile) {
+    return Syntax.radiosWithoutEdrx(profile).stream()
+        .mapToInt(radio -> 1 << (radio + RAT_TYPE_TO_BIT))
+        .sum();
   }
 
   /** What an RTR takes from an S-CSCF: its profile, of the service with this fingerprint. */
@@ -121,7 +127,7 @@ public record Withdrawn(int flags, List<Integer> contexts, int silences) impleme
             .filter(id -> profile.apns().stream().noneMatch(apn -> apn.contextId() == id))
             .toList();
     int stillGone = OF_PROFILE & ~heldIn(profile) | (hasSms ? 0 : SMS) | (hasMsisdn ? 0 : MSISDN);
-    boolean edrx = (flags & EDRX_OF_A_RADIO) != 0 && !Syntax.radiosWithoutEdrx(profile).isEmpty();
+    boolean edrx = (flags & withoutEdrx(profile)) != 0;
     return new Withdrawn(
         (flags & stillGone) | (edrx ? EDRX : 0) | (gone.isEmpty() ? 0 : CONTEXTS), gone);
   }

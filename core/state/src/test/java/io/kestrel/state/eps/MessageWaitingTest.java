@@ -1,6 +1,5 @@
 package io.kestrel.state.eps;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static io.kestrel.protocol.PeerReport.DeliveryCause.ABSENT;
 import static io.kestrel.protocol.PeerReport.DeliveryCause.MEMORY_FULL;
 import static io.kestrel.state.eps.OnePhone.CENTRE;
@@ -34,6 +33,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** No phone is left absent that can be reached, and no centre is left waiting for it. */
 class MessageWaitingTest {
@@ -418,52 +418,58 @@ class MessageWaitingTest {
   }
 
   @Test
-void theLastAlertFollowsTheAnswerToAFurtherReport() {
- phone.register(FIRST);
- phone.register(SECOND);
- phone.report(CENTRE, ABSENT, false, FIRST.key());
- phone.acceptNotices();
- phone.waitLong();
- phone.report(CENTRE, ABSENT, false, FIRST.key());
- phone.acceptNotices();
- assertThat(alerted()).containsExactly(CENTRE.host());
+  void theLastAlertFollowsTheAnswerToAFurtherReport() {
+    phone.register(FIRST);
+    phone.register(SECOND);
+    phone.report(CENTRE, ABSENT, false, FIRST.key());
+    phone.acceptNotices();
+    phone.waitLong();
+    phone.report(CENTRE, ABSENT, false, FIRST.key());
+    phone.acceptNotices();
+    assertThat(alerted()).containsExactly(CENTRE.host());
 
- settle();
- assertThat(alerted()).isEmpty();
-}
+    settle();
+    assertThat(alerted()).isEmpty();
+  }
 
-@Test
-@ExpectedToFail(value = "a cut-off leaves no MME to compare with", withExceptions = AssertionError.class)
-void theOldSimsFullMemorySilencesNoAlertOfTheNew() {
- phone.register(FIRST);
- phone.put(NUMBER, 1);
- settle();
- phone.report(CENTRE, MEMORY_FULL, false, FIRST.key());
- phone.register(SECOND);
- assertThat(alerted()).containsExactly(CENTRE.host());
-}
+  @Test
+  @ExpectedToFail(
+      value = "a cut-off leaves no MME to compare with",
+      withExceptions = AssertionError.class)
+  void theOldSimsFullMemorySilencesNoAlertOfTheNew() {
+    phone.register(FIRST);
+    phone.put(NUMBER, 1);
+    settle();
+    phone.report(CENTRE, MEMORY_FULL, false, FIRST.key());
+    phone.register(SECOND);
+    assertThat(alerted()).containsExactly(CENTRE.host());
+  }
 
-@Test
-@ExpectedToFail(value = "an absence overwrites the sighting", withExceptions = AssertionError.class)
-void aLateAbsenceIsDoubtedAfterADeliveryToo() {
- phone.register(FIRST);
- phone.report(CENTRE, ABSENT, false, FIRST.key());
- phone.report(CENTRE, PeerReport.DeliveryCause.DELIVERED);
- phone.report(TWIN, ABSENT);
- assertThat(phone.route()).isInstanceOf(Answer.SmsRoute.class);
-}
+  @Test
+  @ExpectedToFail(
+      value = "an absence overwrites the sighting",
+      withExceptions = AssertionError.class)
+  void aLateAbsenceIsDoubtedAfterADeliveryToo() {
+    phone.register(FIRST);
+    phone.report(CENTRE, ABSENT, false, FIRST.key());
+    phone.report(CENTRE, PeerReport.DeliveryCause.DELIVERED);
+    phone.report(TWIN, ABSENT);
+    assertThat(phone.route()).isInstanceOf(Answer.SmsRoute.class);
+  }
 
-@Test
-@ExpectedToFail(value = "it has the bytes of a true report", withExceptions = AssertionError.class)
-void aVeryLateReportThatNamesNoMmeHoldsNoTextBack() {
- phone.register(FIRST);
- phone.register(SECOND);
- phone.waitLong();
- phone.report(CENTRE, ABSENT);
- assertThat(phone.route()).isInstanceOf(Answer.SmsRoute.class);
-}
+  @Test
+  @ExpectedToFail(
+      value = "it has the bytes of a true report",
+      withExceptions = AssertionError.class)
+  void aVeryLateReportThatNamesNoMmeHoldsNoTextBack() {
+    phone.register(FIRST);
+    phone.register(SECOND);
+    phone.waitLong();
+    phone.report(CENTRE, ABSENT);
+    assertThat(phone.route()).isInstanceOf(Answer.SmsRoute.class);
+  }
 
-private void settle() {
+  private void settle() {
     phone.waitLong();
     phone.acceptNotices();
   }

@@ -1,6 +1,5 @@
 package io.kestrel.state.eps;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static io.kestrel.protocol.Attribute.ALLOWED_APNS;
 import static io.kestrel.protocol.Attribute.APN_OI_REPLACEMENT;
 import static io.kestrel.protocol.Attribute.BARRING;
@@ -47,6 +46,7 @@ import io.kestrel.protocol.TariffFeatures;
 import io.kestrel.protocol.Visit;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What MMEs are told of tariffs and agreements, and of changes to them. */
 class TariffsTest {
@@ -256,18 +256,20 @@ class TariffsTest {
   }
 
   @Test
-@ExpectedToFail(value = "a loss is worked out from the whole profile", withExceptions = AssertionError.class)
-void noDsrWithdrawsAnApnThatItsMmeNeverHad() {
- put(Profile.DEFAULT.with(List.of(INTERNET, METERS), Attributes.NONE));
- phones.add(0);
- attach(0, HOME, TariffFeatures.NONE);
- put(Profile.DEFAULT);
- sweep();
+  @ExpectedToFail(
+      value = "a loss is worked out from the whole profile",
+      withExceptions = AssertionError.class)
+  void noDsrWithdrawsAnApnThatItsMmeNeverHad() {
+    put(Profile.DEFAULT.with(List.of(INTERNET, METERS), Attributes.NONE));
+    phones.add(0);
+    attach(0, HOME, TariffFeatures.NONE);
+    put(Profile.DEFAULT);
+    sweep();
 
- assertThat(update(0).withdrawnContexts()).isEmpty();
-}
+    assertThat(update(0).withdrawnContexts()).isEmpty();
+  }
 
-private static Attributes of(Attribute attribute, String value) {
+  private static Attributes of(Attribute attribute, String value) {
     return Attributes.NONE.with(attribute, value);
   }
 

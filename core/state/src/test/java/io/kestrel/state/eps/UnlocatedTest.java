@@ -420,41 +420,45 @@ class UnlocatedTest {
   }
 
   @Test
-void aResetForEveryoneSendsTheCancelsThatWereDeferred() {
- phones.add(1);
- writeKeys(1, 1, false);
- suspect(List.of(), FIRST);
- assertHeldBack(1, FIRST);
-}
+  void aResetForEveryoneSendsTheCancelsThatWereDeferred() {
+    phones.add(1);
+    writeKeys(1, 1, false);
+    suspect(List.of(), FIRST);
+    assertHeldBack(1, FIRST);
+  }
 
-@Test
-void aPrefixOverlapsARouteAroundItThatHasMoreDigits() {
- ImsiRange route = ImsiRange.of("001015000000000", "001019999999999");
- assertThat(route.overlaps(ImsiRange.of("001017", "001017"))).isTrue();
- assertThat(route.overlaps(ImsiRange.of("001014", "001014"))).isFalse();
- assertThat(route.overlaps(ImsiRange.of("00102", "00102"))).isFalse();
-}
+  @Test
+  void aPrefixOverlapsARouteAroundItThatHasMoreDigits() {
+    ImsiRange route = ImsiRange.of("001015000000000", "001019999999999");
+    assertThat(route.overlaps(ImsiRange.of("001017", "001017"))).isTrue();
+    assertThat(route.overlaps(ImsiRange.of("001014", "001014"))).isFalse();
+    assertThat(route.overlaps(ImsiRange.of("00102", "00102"))).isFalse();
+  }
 
-@Test
-@ExpectedToFail(value = "only the table of notices is listed", withExceptions = AssertionError.class)
-void aRollbackListsTheCancelsThatAwaitAReset() {
- phones.add(10);
- writeKeys(10, 1, false);
- Answer.Cancels listed = phones.state().eps.rollbacks.cancels(RANGE);
- assertThat(listed.owed().size() + listed.unlisted()).isPositive();
-}
+  @Test
+  @ExpectedToFail(
+      value = "only the table of notices is listed",
+      withExceptions = AssertionError.class)
+  void aRollbackListsTheCancelsThatAwaitAReset() {
+    phones.add(10);
+    writeKeys(10, 1, false);
+    Answer.Cancels listed = phones.state().eps.rollbacks.cancels(RANGE);
+    assertThat(listed.owed().size() + listed.unlisted()).isPositive();
+  }
 
-@Test
-@ExpectedToFail(value = "nothing is kept of a ULR at the other HSS", withExceptions = AssertionError.class)
-void theMmeThatTheOtherHssHadRegisteredIsCancelled() {
- writeKeys(10, 1, true);
- phones.call(new Request.RegisteredElsewhere(imsi(10), FIRST.key()));
- suspect(RANGE, FIRST, SECOND);
- phones.register(10, SECOND, 0);
- assertThat(phones.targets(10)).containsExactly(FIRST);
-}
+  @Test
+  @ExpectedToFail(
+      value = "nothing is kept of a ULR at the other HSS",
+      withExceptions = AssertionError.class)
+  void theMmeThatTheOtherHssHadRegisteredIsCancelled() {
+    writeKeys(10, 1, true);
+    phones.call(new Request.RegisteredElsewhere(imsi(10), FIRST.key()));
+    suspect(RANGE, FIRST, SECOND);
+    phones.register(10, SECOND, 0);
+    assertThat(phones.targets(10)).containsExactly(FIRST);
+  }
 
-private void assertHeldBack(int phone, Host host) {
+  private void assertHeldBack(int phone, Host host) {
     var mme = new ServingNode(host, Digits.NONE);
     assertThat(phones.call(new Request.UpdateLocation(imsi(phone), mme, -1, 2, false, 0, 0)))
         .isEqualTo(Refusal.NOTICE_IN_FLIGHT.answer());
