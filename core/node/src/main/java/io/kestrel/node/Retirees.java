@@ -63,9 +63,12 @@ final class Retirees {
   void tick() {
     returnedBytes = 0;
     retirees.values().removeIf(this::dropIfSucceeded);
-    retirees.forEach((id, retiree) ->
-        shard.neighbours.recollection.onTold(
-            new ToShard.Seen(shard.context.site(), id, retiree.replica.storedGeneration())));
+    retirees.values().forEach(this::vouchFor);
+    for (Partition partition : shard.hosted) {
+      if (partition.isRecovering() && hasASiblingsLog(partition)) {
+        vouchFor(partition);
+      }
+    }
     tellSiblings();
   }
 
@@ -124,6 +127,22 @@ final class Retirees {
     retirees.remove(id);
     close(retiree);
     return copy;
+  }
+
+  /** A disk that had the replica remembers it, and so does a copy that has all of its log. */
+  private void vouchFor(Partition copy) {
+    shard.neighbours.recollection.onTold(
+        new ToShard.Seen(shard.context.site(), copy.id(), copy.replica.storedGeneration()));
+  }
+
+  private boolean hasASiblingsLog(Partition partition) {
+    for (Neighbour sibling : shard.neighbours.siblings()) {
+      Position theirs = sibling.usableLog(partition.id());
+      if (theirs != null && theirs.index() > 0 && !theirs.isAheadOf(partition.replica.stored())) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private boolean precedes(Neighbour sibling, int id, @Nullable Partition own) {

@@ -186,6 +186,25 @@ class GivenUpNodeTest {
         });
   }
 
+  @Test
+  void aPowerCutInAPromotionNeedsNoWaiverOnceBothNodesAreBack() {
+    tell(
+        2,
+        STANDBYS,
+        s -> {
+          moveBesideDeadC(s);
+          s.node(A).losePower();
+          awaitCount(s, "standbys_promoted_total");
+          s.runUpTo(300);
+          sibling(s, A).losePower();
+          sibling(s, A).start();
+          s.run(2000);
+          s.node(A).start();
+          s.run(3000);
+          assertThat(s.succeed(s.query(A)).value()).isEqualTo(s.second.number());
+        });
+  }
+
   private static void moveBesideDeadC(Story s) {
     s.succeed(s.first.register(ALICE, B));
     suspendC(s);
