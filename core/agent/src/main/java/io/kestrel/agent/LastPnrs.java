@@ -1,6 +1,5 @@
 package io.kestrel.agent;
 
-import io.kestrel.agent.app.ims.PublicIdentity;
 import io.kestrel.client.NodeClient;
 import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.CopyOutcome;
@@ -38,7 +37,7 @@ final class LastPnrs {
             send.run();
           }
         };
-    long msisdn = PublicIdentity.parse(pnr.publicIdentity()).msisdn();
+    long msisdn = ShSubscription.numberIn(pnr.publicIdentity());
     client.call(
         new Request.FindNumber(msisdn, true),
         client.nowNanos(),

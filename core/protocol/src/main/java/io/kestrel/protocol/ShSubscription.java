@@ -36,6 +36,11 @@ public record ShSubscription(
         + (domain < 0 ? "" : uri.substring(domain).split("\\+", -1)[0]);
   }
 
+  /** The number in a result of {@link #identityOf}. */
+  public static long numberIn(String identity) {
+    return Digits.pack(identity.split("[+@]", -1)[1]);
+  }
+
   public ShSubscription forNumber(long msisdn) {
     return new ShSubscription(
         server, identityOf(msisdn, publicIdentity), data, serviceIndication, expirySeconds);
