@@ -38,7 +38,11 @@ public final class Plmn {
   }
 
   public static boolean isOfAny(long imsi, List<String> plmns) {
-    return plmns.stream().anyMatch(plmn -> isOf(imsi, plmn));
+    boolean found = false;
+    for (int i = 0; i < plmns.size() && !found; i++) {
+      found = isOf(imsi, plmns.get(i));
+    }
+    return found;
   }
 
   public static boolean isOf(long imsi, String plmn) {
