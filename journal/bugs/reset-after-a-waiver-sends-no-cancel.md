@@ -6,8 +6,8 @@
 
 **Cause.** Only a Reset for named ranges sent the deferred cancels.
 
-**Fix.** From level 8 on, a Reset for everyone sends them too, except for rows that another HSS has had.
+**What was tried.** A Reset for everyone sent them too. But then any Reset gave each MME, a partner's too, one CLR for every SIM that had ever been cut off without having registered, such as deleted stock. The interop `RelayTest` caught a visited MME getting a stranger's CLR, and we took it out again.
 
-**Cost.** Each listed MME gets one CLR for every SIM that was ever cut off without having registered.
+**What is left to try.** Send only the cancels that were deferred since the partition last covered a loss.
 
-**Test.** `UnlocatedTest.aResetForEveryoneSendsTheCancelsThatWereDeferred` failed without the fix.
+**Test.** `UnlocatedTest.aResetForEveryoneSendsTheCancelsThatWereDeferred` is expected to fail.

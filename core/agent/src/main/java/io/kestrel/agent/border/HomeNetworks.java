@@ -39,7 +39,8 @@ public final class HomeNetworks {
 
   /** Whether an IMSI begins with one of them. */
   public static boolean haveImsi(long imsi, AgentSettings settings) {
-    boolean ours = Plmn.isOfAny(imsi, settings.homePlmns()) || Plmn.isOfRealm(imsi, settings.realm());
+    boolean ours =
+        Plmn.isOfAny(imsi, settings.homePlmns()) || Plmn.isOfRealm(imsi, settings.realm());
     List<String> realms = settings.otherRealms();
     for (int i = 0; i < realms.size() && !ours; i++) {
       ours = Plmn.isOfRealm(imsi, realms.get(i));

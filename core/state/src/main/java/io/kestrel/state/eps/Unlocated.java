@@ -131,13 +131,7 @@ final class Unlocated {
   /** A range is ours before its Reset, while its phones are still attached by the old HSS. */
   private Answer cancelUnheard(Applying entry, Maintenance.Suspect reset) {
     for (int row = unheard.nextSetBit(0); row >= 0; row = unheard.nextSetBit(row + 1)) {
-      // A Reset for everyone follows a loss of registrations, as by a waiver.
-      boolean lost =
-          entry.since(V8)
-              && reset.ranges().isEmpty()
-              && !routed.get(row)
-              && !ImsiRange.anyHas(reset.routed(), state.subscribers.imsi(row));
-      if (lost || takesOver(reset, row)) {
+      if (takesOver(reset, row)) {
         if (state.registrations.hasRegistered(row)
             || !(revoked.get(row) || isOutOfService(row) || isRestricted(row, entry))) {
           mark(revoked, row, false);

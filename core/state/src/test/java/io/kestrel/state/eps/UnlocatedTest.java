@@ -420,6 +420,9 @@ class UnlocatedTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "journal/bugs/reset-after-a-waiver-sends-no-cancel.md",
+      withExceptions = AssertionError.class)
   void aResetForEveryoneSendsTheCancelsThatWereDeferred() {
     phones.add(1);
     writeKeys(1, 1, false);
