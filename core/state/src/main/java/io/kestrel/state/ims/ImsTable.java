@@ -202,6 +202,15 @@ final class ImsTable {
     return scscfs.known(scscf.fingerprint()) != null;
   }
 
+  /** Makes a further host known, if there is room, without giving it the place of the first. */
+  void noteBeside(Scscf known, Scscf further) {
+    int id = scscfs.acquire(known);
+    if (scscfs.hasRoomFor(further)) {
+      scscfs.release(scscfs.acquire(further));
+    }
+    scscfs.release(id);
+  }
+
   boolean knowsService(int row, long fingerprint) {
     return get(row, SERVICE) == (fingerprint & SERVICE.max());
   }

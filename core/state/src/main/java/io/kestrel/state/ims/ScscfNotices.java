@@ -5,6 +5,7 @@ import static io.kestrel.codec.Level.V8;
 import io.kestrel.codec.Decoder;
 import io.kestrel.codec.Encoder;
 import io.kestrel.protocol.Digits;
+import io.kestrel.protocol.Host;
 import io.kestrel.protocol.ImsIdentities;
 import io.kestrel.protocol.ImsProfile;
 import io.kestrel.protocol.ImsRegistration;
@@ -150,22 +151,34 @@ public final class ScscfNotices {
       return state.notices.holdsBackScscf(imsi, scscf.host().key());
     }
     long carrier = route == ScscfDebts.NO_SAA ? route : Carrier.of(route, entry.site());
-    boolean held = state.notices.scscfs.holdsBack(imsi, scscf.host().key(), carrier);
+    readdressRtrs(entry, row, scscf);
     for (Owed owed : debtsTo(entry, row, scscf)) {
-      if (state.notices.scscfs.holdsBack(imsi, owed.target().key(), carrier)) {
+      if (state.notices.scscfs.holdsBack(imsi, owed.target()::equals, carrier)) {
         state.notices.scscfs.await(entry, imsi, owed.target().key());
-        held = true;
       }
     }
-    return held;
+    return state.notices.scscfs.holdsBack(imsi, host -> isHostOf(entry, scscf, host), carrier);
+  }
+
+  /** The host that asks is alive, and the one that had the subscriber may never return. */
+  private void readdressRtrs(Applying entry, int row, Scscf asking) {
+    for (Owed owed : debtsToOtherHosts(entry, row, asking)) {
+      if ((owed.kind() == Owed.Kind.TERMINATION || owed.kind() == Owed.Kind.SERVER_CHANGE)
+          && state.notices.scscfs.readdress(entry, owed, asking.host())) {
+        state.table.noteBeside(new Scscf(asking.name(), owed.target()), asking);
+      }
+    }
   }
 
   /**
-   * Whether the S-CSCF may still hold a profile that it was to drop, and that has changed since.
+   * Whether the S-CSCF may still hold a profile that it was to drop, and that has changed since, or
+   * another of its hosts is owed a PPR.
    */
   boolean hasMissedService(Applying entry, int row, Scscf scscf) {
     for (Owed owed : debtsTo(entry, row, scscf)) {
-      if (owed.kind().isRtr() && !owed.withdrawn().isService(state.serviceFingerprint(row))) {
+      if (owed.kind().isRtr()
+          ? !owed.withdrawn().isService(state.serviceFingerprint(row))
+          : owed.target().key() != scscf.host().key()) {
         return true;
       }
     }
@@ -181,6 +194,7 @@ public final class ScscfNotices {
     if (stored != null
         && (stored.host().key() == next.host().key()
             || (entry.since(V8) && stored.hasNameOf(next)))) {
+      forgive(debtsToOtherHosts(entry, row, next));
       return state.table.mayHaveProfile(row);
     }
     owe(entry, row, Owed.Kind.REPLACEMENT);
@@ -242,24 +256,36 @@ public final class ScscfNotices {
 
   /** Returns whether anything was owed. */
   private boolean forgive(Applying entry, int row, Scscf scscf) {
-    List<Owed> debts = debtsTo(entry, row, scscf);
+    return forgive(debtsTo(entry, row, scscf));
+  }
+
+  private boolean forgive(List<Owed> debts) {
     for (Owed owed : debts) {
       state.notices.remove(owed.imsi(), owed.id());
     }
     return !debts.isEmpty();
   }
 
-  /** One S-CSCF may have several Diameter hosts. */
+  private List<Owed> debtsToOtherHosts(Applying entry, int row, Scscf scscf) {
+    List<Owed> debts = debtsTo(entry, row, scscf);
+    return debts.isEmpty()
+        ? debts
+        : debts.stream().filter(owed -> owed.target().key() != scscf.host().key()).toList();
+  }
+
   private List<Owed> debtsTo(Applying entry, int row, Scscf scscf) {
     List<Owed> all = state.notices.of(state.subscribers.imsi(row));
     return all.isEmpty()
         ? all
         : all.stream()
             .filter(owed -> owed.kind().isForScscf())
-            .filter(owed ->
-                owed.target().key() == scscf.host().key()
-                    || (entry.since(V8)
-                        && state.table.knows(new Scscf(scscf.name(), owed.target()))))
+            .filter(owed -> isHostOf(entry, scscf, owed.target()))
             .toList();
+  }
+
+  /** One S-CSCF may have several Diameter hosts. */
+  private boolean isHostOf(Applying entry, Scscf scscf, Host host) {
+    return host.key() == scscf.host().key()
+        || (entry.since(V8) && state.table.knows(new Scscf(scscf.name(), host)));
   }
 }

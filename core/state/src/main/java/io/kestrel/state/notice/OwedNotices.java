@@ -261,7 +261,7 @@ public final class OwedNotices {
 
   /** As {@link ScscfDebts#holdsBack}, whichever way the answer takes. */
   public boolean holdsBackScscf(long imsi, long hostKey) {
-    return scscfs.holdsBack(imsi, hostKey, Carrier.of(Carrier.ANY_ROUTE, 0));
+    return scscfs.holdsBack(imsi, host -> host.key() == hostKey, Carrier.of(Carrier.ANY_ROUTE, 0));
   }
 
   public int availableUntil(Owed alert) {

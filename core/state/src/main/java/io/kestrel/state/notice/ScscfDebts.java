@@ -4,8 +4,10 @@ import static io.kestrel.codec.Level.V8;
 import static io.kestrel.state.notice.NoticeTable.NONE;
 
 import io.kestrel.protocol.CopyOutcome;
+import io.kestrel.protocol.Host;
 import io.kestrel.protocol.NoticeApplication;
 import io.kestrel.state.entry.Applying;
+import java.util.function.Predicate;
 
 /**
  * The rules of {@link OwedNotices} that only RTRs and PPRs have. Each is owed until its S-CSCF has
@@ -40,13 +42,42 @@ public final class ScscfDebts {
    * Whether the S-CSCF must not take the subscriber yet: its answer by this carrier could overtake
    * an RTR, or it still has to drop a registration that the operator has ended.
    */
-  public boolean holdsBack(long imsi, long hostKey, long carrier) {
+  public boolean holdsBack(long imsi, Predicate<Host> isOfScscf, long carrier) {
     for (int row = table.first(imsi); row != NONE; row = table.after(row)) {
-      if (isRtr(row, hostKey) && holdsBack(row, carrier)) {
+      if (table.kind(row).isRtr() && isOfScscf.test(table.target(row)) && holdsBack(row, carrier)) {
         return true;
       }
     }
     return false;
+  }
+
+  /**
+   * Owes an RTR to another host of its S-CSCF instead, unless its own has answered or may be about
+   * to. Its silences go with it, or hosts that take turns would hold a phone back for ever. Returns
+   * whether it has moved.
+   */
+  public boolean readdress(Applying entry, Owed rtr, Host next) {
+    int row = notices.find(rtr.imsi(), rtr.id());
+    boolean live = notices.isLive(row);
+    if (table.silences(row) == ANSWERED
+        || (live && (copies.flags(rtr.id()) & LiveCopies.UNDELIVERED) == 0)) {
+      return false;
+    }
+    if (live) {
+      judge(row, CopyOutcome.UNANSWERED, copies.flags(rtr.id()), entry);
+    }
+    int own = table.find(rtr.imsi(), next.key(), NoticeApplication.CX, rtr.topic());
+    int silences = own != NONE && table.isOwed(own) ? 0 : table.silences(row);
+    notices.remove(rtr.imsi(), rtr.id());
+    notices.oweInIms(
+        rtr.imsi(),
+        rtr.kind(),
+        next,
+        rtr.topic(),
+        Carrier.of(Carrier.ANY_ROUTE, entry.site()),
+        rtr.answerIndex(),
+        rtr.withdrawn().withSilences(silences));
+    return true;
   }
 
   /** A request is held back, so its RTRs wait for no turn in a backlog. */

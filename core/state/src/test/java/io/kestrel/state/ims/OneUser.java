@@ -194,13 +194,17 @@ final class OneUser {
 
   /** The same, and has them all answered so. Their time is then up. */
   void answer(CopyOutcome outcome) {
+    answerAtOnce(outcome);
+    waitLong();
+  }
+
+  void answerAtOnce(CopyOutcome outcome) {
     send();
     var ends = new Settlement(0);
     if (outcome != CopyOutcome.UNANSWERED) {
       owed().forEach(owed -> ends.addEnd(owed.id(), outcome));
     }
     apply(new Command.Settle(0, ends));
-    waitLong();
   }
 
   /** All entries so far become quiet, and older than any retransmission. */

@@ -20,9 +20,11 @@ import io.kestrel.protocol.Scscf;
 import io.kestrel.state.entry.Command;
 import io.kestrel.state.notice.Owed;
 import io.kestrel.state.notice.Owed.Kind;
+import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class ScscfNoticesTest {
@@ -125,6 +127,72 @@ class ScscfNoticesTest {
   }
 
   @ParameterizedTest
+  @EnumSource(names = {"UNWRITTEN", "UNDELIVERED", "UNANSWERED"})
+  void anRtrThatHasFailedGoesToTheHostThatAsks(CopyOutcome failure) {
+    user.register(FIRST);
+    writeNewKeys();
+    user.answer(failure);
+    user.reload();
+
+    assertHeldBack(user.mar(SECOND_BLADE));
+    assertOwedToSecondBlade(Kind.TERMINATION);
+    user.answer(CopyOutcome.ACCEPTED);
+    user.register(SECOND_BLADE);
+  }
+
+  @Test
+  void soDoesOneThatARelayHasJustReturnedButNoSaaOvertakesThatCopy() {
+    user.register(FIRST);
+    user.waitLong();
+    writeNewKeys();
+    user.answerAtOnce(CopyOutcome.UNDELIVERED);
+
+    assertHeldBack(user.mar(SECOND_BLADE));
+    assertOwedToSecondBlade(Kind.TERMINATION);
+    user.answerAtOnce(CopyOutcome.ACCEPTED);
+    user.succeed(user.mar(SECOND_BLADE));
+    assertHeldBack(user.sar(SECOND_BLADE, REGISTRATION, "").via(OneUser.ROUTE + 2));
+    user.waitLong();
+    user.register(SECOND_BLADE);
+  }
+
+  @Test
+  void theSilencesOfHostsThatTakeTurnsAddUp() {
+    user.register(FIRST);
+    user.register(SECOND_BLADE);
+    writeNewKeys();
+    user.answer(CopyOutcome.UNWRITTEN);
+    for (Scscf host : List.of(FIRST, SECOND_BLADE, FIRST)) {
+      assertHeldBack(user.mar(host));
+      user.answer(CopyOutcome.UNANSWERED);
+    }
+
+    user.succeed(user.mar(SECOND_BLADE));
+  }
+
+  @Test
+  void theFirstHostStillWaitsForAnRtrThatHasLeftIt() {
+    user.register(FIRST);
+    writeNewKeys();
+    user.answer(CopyOutcome.UNWRITTEN);
+    assertHeldBack(user.mar(SECOND_BLADE));
+    user.answer(CopyOutcome.UNWRITTEN);
+    user.reload();
+
+    assertHeldBack(user.mar(FIRST));
+  }
+
+  @Test
+  void aPprGoesToTheHostThatHasSpokenLast() {
+    user.register(FIRST);
+    changeService();
+    user.answer(CopyOutcome.UNWRITTEN);
+    user.succeed(user.sar(SECOND_BLADE, RE_REGISTRATION, ""));
+
+    assertOwedToSecondBlade(Kind.PUSH);
+  }
+
+  @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void anScscfThatGetsAUserBackHearsOfAChangeThatItHasMissed(boolean changed) {
     user.register(FIRST);
@@ -208,6 +276,11 @@ class ScscfNoticesTest {
 
   private void assertOwed(Kind... kinds) {
     assertThat(user.owed()).extracting(Owed::kind).containsExactly(kinds);
+  }
+
+  private void assertOwedToSecondBlade(Kind kind) {
+    assertOwed(kind);
+    assertThat(user.owed().getFirst().target()).isEqualTo(SECOND_BLADE.host());
   }
 
   private void assertHeldBack(ImsRequest.FromScscf request) {
