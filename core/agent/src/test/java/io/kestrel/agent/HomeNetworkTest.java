@@ -6,12 +6,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.kestrel.agent.settings.AgentSettings;
 import io.kestrel.agent.settings.Limits;
 import io.kestrel.protocol.Request;
+import io.kestrel.protocol.ServingNode;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class HomeNetworkTest {
   private static final int TWO_DIGITS = 0x00f110;
   private static final int THREE_DIGITS = 0x000110;
+  private static final int PLMN_20801 = 0x02f810;
 
   @Test
   void aLongerMncThatBeginsTheImsiIsAbroadIfOurRealmNamesTheShorter() {
@@ -31,7 +34,20 @@ class HomeNetworkTest {
     assertThat(roams("epc.mnc010.mcc001.3gppnetwork.org", TWO_DIGITS)).isFalse();
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "a phone at home is stored without its network",
+      withExceptions = AssertionError.class)
+  void aRegistrationKeepsANetworkThatMayLeaveHomePlmns() {
+    assertThat(ulr("epc.example", PLMN_20801, "20801").mme().visitedPlmn())
+        .isNotEqualTo(ServingNode.NO_PLMN);
+  }
+
   private static boolean roams(String realm, int visited, String... homePlmns) {
+    return ulr(realm, visited, homePlmns).roaming();
+  }
+
+  private static Request.UpdateLocation ulr(String realm, int visited, String... homePlmns) {
     Rig rig =
         new Rig(
             new AgentSettings(
@@ -49,6 +65,6 @@ class HomeNetworkTest {
     TestPeer mme = rig.open("mme1");
     mme.destinationRealm = realm;
     mme.write(mme.ulr(IMSI, visited, 1004, 0x22));
-    return ((Request.UpdateLocation) rig.reply(Rig.registered())).roaming();
+    return (Request.UpdateLocation) rig.reply(Rig.registered());
   }
 }

@@ -8,11 +8,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.Digits;
 import io.kestrel.protocol.Hashes;
+import io.kestrel.protocol.PeerReport;
 import io.kestrel.protocol.Refusal;
 import io.kestrel.protocol.Request;
 import io.kestrel.protocol.ServingNode;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A retransmission whose original never came may be older than its own MME's last ULR. */
 class LateUlrTest {
@@ -28,6 +31,16 @@ class LateUlrTest {
 
     phone.waitLong();
     assertThat(phone.call(ulr(!sms).asRetransmitted())).isEqualTo(Answer.DONE);
+  }
+
+  @Test
+  @ExpectedToFail(value = "a NOR does not stamp the row", withExceptions = AssertionError.class)
+  void itDoesNotUndoANorThatEndedSms() {
+    phone.register(FIRST);
+    phone.waitLong();
+    phone.call(new PeerReport.Notify(IMSI, FIRST.key(), false, false, true, "", 0));
+
+    assertThat(phone.call(ulr(true).asRetransmitted())).isEqualTo(Refusal.OLD_COPY.answer());
   }
 
   private Request.UpdateLocation ulr(boolean sms) {

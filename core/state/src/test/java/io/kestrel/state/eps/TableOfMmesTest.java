@@ -1,0 +1,33 @@
+package io.kestrel.state.eps;
+
+import io.kestrel.protocol.Digits;
+import io.kestrel.protocol.Hashes;
+import io.kestrel.protocol.Request;
+import io.kestrel.protocol.ServingNode;
+import io.kestrel.state.table.ShardTables;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+class TableOfMmesTest {
+  private final Phones phones = new Phones();
+
+  @BeforeEach
+  void oneMmeGivesAnotherNumberInEachUlr() {
+    phones.add(0);
+    for (int phone = 1; phone <= ShardTables.MAX_MMES; phone++) {
+      phones.add(phone);
+      var mme = new ServingNode(Phones.FIRST, Digits.pack("4477" + phone));
+      phones.call(
+          new Request.UpdateLocation(Phones.imsi(phone), mme, Hashes.mix(phone), 2, false, 0, 0));
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "each number takes a place, and no host has a quota",
+      withExceptions = AssertionError.class)
+  void anotherMmeStillRegistersAPhone() {
+    phones.register(0, Phones.SECOND, 0);
+  }
+}
