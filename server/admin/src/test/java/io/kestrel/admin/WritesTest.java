@@ -1,10 +1,13 @@
 package io.kestrel.admin;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.contentOf;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.kestrel.admin.cluster.Cluster;
 import io.kestrel.admin.provision.CatalogueWatch;
+import io.kestrel.api.Json;
 import io.kestrel.client.NodeClient;
 import io.kestrel.codec.Level;
 import io.kestrel.protocol.Digits;
@@ -13,6 +16,7 @@ import io.kestrel.protocol.Profile;
 import io.kestrel.protocol.Provision;
 import io.kestrel.protocol.Refusal;
 import io.kestrel.protocol.RepositoryData;
+import io.kestrel.protocol.Request;
 import io.kestrel.protocol.Selection;
 import io.kestrel.protocol.SimStatus;
 import io.kestrel.protocol.Subscriber;
@@ -30,6 +34,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
@@ -41,6 +46,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Writes that meet a condition, a rival, a half-made change or a stop. */
 @Timeout(60)
@@ -207,6 +213,45 @@ class WritesTest {
     agent.paused = false;
     assertThat(held.join().body()).contains("was held up");
     assertThat(node.profiles).noneMatch(copies -> copies.get("gold").roaming());
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "It yields only after 3 s: journal/bugs/etag-of-an-item-comes-back.md",
+      withExceptions = AssertionError.class)
+  void soDoesOneThatWasHeldUpForASecond() throws Exception {
+    finalizeUpgrade();
+    var arrived = new CompletableFuture<Request>();
+    node.afterAnswer =
+        request -> {
+          if (request instanceof Request.FindNumber) {
+            arrived.complete(request);
+          }
+        };
+    String head =
+        "PUT /v1/%s HTTP/1.1\r\nHost: hss\r\nAuthorization: Bearer %s\r\nContent-Length: 2\r\n\r\n"
+            .formatted(GOLD, PlayedAgent.TOKEN);
+    long beganNanos = System.nanoTime();
+    try (var held = new Socket(InetAddress.getLoopbackAddress(), agent.port)) {
+      held.getOutputStream().write((head + "{").getBytes(UTF_8));
+      arrived.get();
+      Thread.sleep(Duration.ofSeconds(1)); // A request's age is by the real clock.
+      agent.api.call("PUT", "/v1/" + GOLD, Map.of("roaming", false), Object.class);
+      held.getOutputStream().write('}');
+      var _ = held.getInputStream().read();
+    }
+    assumeTrue(System.nanoTime() - beganNanos < 2 * client.timings().callNanos());
+    assertThat(node.profiles).noneMatch(copies -> copies.get("gold").roaming());
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Only its documents are compared: journal/bugs/write-does-what-was-not-meant.md",
+      withExceptions = AssertionError.class)
+  void anEditInsideTheStateOfAnAnswerIsRefused() throws IOException {
+    var answer = Json.MAPPER.readTree(send("GET", ALICE, "").join().body());
+    answer.required("state").withObject("").put("purged", true);
+    assertThat(status("PUT", ALICE, answer.toString())).isNotEqualTo(200);
   }
 
   @Test

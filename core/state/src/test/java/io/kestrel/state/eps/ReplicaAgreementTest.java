@@ -39,13 +39,18 @@ class ReplicaAgreementTest {
 
   @Test
   void bothGiveTheSameAnswersAndHoldTheSameState() {
-    IntStream.range(0, SEEDS).forEach(this::applyToBoth);
+    IntStream.range(0, SEEDS).forEach(seed -> applyToBoth(seed, Level.LATEST));
     assertThat(kindsOf(Request.Change.class))
         .as("RandomCommands makes every kind of change")
         .isSubsetOf(tried);
   }
 
-  private void applyToBoth(int seed) {
+  @Test
+  void soTheyDoUntilAnUpgradeIsFinalized() {
+    IntStream.range(0, SEEDS).forEach(seed -> applyToBoth(seed, Level.V7));
+  }
+
+  private void applyToBoth(int seed, Level highest) {
     var random = new SplittableRandom(seed);
     PartitionMachine steady = Logged.newMachine();
     PartitionMachine rebuilt = Logged.newMachine();
@@ -55,10 +60,14 @@ class ReplicaAgreementTest {
         Snapshots.copy(random.nextBoolean() ? steady : rebuilt, rebuilt);
       }
       Command command = commands.next();
+      while (command instanceof Command.Call(_, Request.Change change)
+          && !highest.atLeast(change.level())) {
+        command = commands.next();
+      }
       if (command instanceof Command.Call call) {
         tried.add(call.request().getClass());
       }
-      byte[] entry = entry(random, index, command);
+      byte[] entry = entry(random, index, command, highest);
       assertThat(apply(rebuilt, index, entry))
           .as("seed %d, entry %d: %s", seed, index, command)
           .isEqualTo(apply(steady, index, entry));
@@ -67,7 +76,7 @@ class ReplicaAgreementTest {
     rebuilt.close();
   }
 
-  private static byte[] entry(SplittableRandom random, long index, Command command) {
+  private static byte[] entry(SplittableRandom random, long index, Command command, Level highest) {
     // Once a partition has the level, a proposer may still lag.
     boolean lags = index <= ENTRIES / 3 || random.nextInt(8) == 0;
     boolean isNew =
@@ -75,7 +84,7 @@ class ReplicaAgreementTest {
             || command instanceof Command.CoverWaiver
             || command instanceof Command.Disown
             || command instanceof Command.Call(int _, Maintenance.EndDoubt _);
-    Level level = lags && !isNew ? Level.V6 : Level.LATEST;
+    Level level = lags && !isNew ? Level.V6 : highest;
     byte[] entry = Logged.proposal(command, level);
     long arrival = Math.max(0, index - 1 - (random.nextBoolean() ? 0 : random.nextInt(10)));
     new EntryTimes(

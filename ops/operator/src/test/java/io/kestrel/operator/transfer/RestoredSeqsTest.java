@@ -23,6 +23,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A model of a cluster's SEQs, whose follower writes real files and whose restores read them. */
 class RestoredSeqsTest extends WrittenFolder {
@@ -43,6 +44,7 @@ class RestoredSeqsTest extends WrittenFolder {
   private String cluster = FIRST;
   private int second;
   private long highestTotal;
+  private boolean hasFormat4;
 
   /** Null once the cluster has another history. */
   private Span span;
@@ -105,6 +107,10 @@ class RestoredSeqsTest extends WrittenFolder {
 
   @Test
   void eachRestoreBesideAFollowerCostsOneStepAndOnlyCostsNone() throws IOException {
+    assertEachRestoreCostsOneStep();
+  }
+
+  private void assertEachRestoreCostsOneStep() throws IOException {
     write(1, 0);
     follow();
     for (int restores = 1; restores <= 4; restores++) {
@@ -113,6 +119,15 @@ class RestoredSeqsTest extends WrittenFolder {
       restoreOnly(1);
       assertThat(bounds.get(1L) / RestoreRule.STEP).isEqualTo(restores);
     }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Its pieces state no surcharge: journal/one-rule-for-restored-sqns.md",
+      withExceptions = AssertionError.class)
+  void soItDoesFromAFolderOfFormat4() throws IOException {
+    hasFormat4 = true;
+    assertEachRestoreCostsOneStep();
   }
 
   @Test
@@ -159,7 +174,7 @@ class RestoredSeqsTest extends WrittenFolder {
     if (span == null) {
       takeFullBackup();
     }
-    baselines = present();
+    baselines = hasFormat4 ? null : present();
     piece(span, ++second, true, 0, rowsOf(unsaved));
     unsaved.clear();
   }
@@ -169,7 +184,7 @@ class RestoredSeqsTest extends WrittenFolder {
       follow();
       markContinued(span);
     }
-    baselines = present();
+    baselines = hasFormat4 ? null : present();
     span = full(cluster, ++second, rowsOf(bounds.keySet()));
     follow();
   }

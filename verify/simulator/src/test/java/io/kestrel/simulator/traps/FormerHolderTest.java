@@ -12,6 +12,7 @@ import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * A silent node's partition is rebuilt on another, and the node then returns with nobody to ask.
@@ -20,12 +21,30 @@ class FormerHolderTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void itGivesFreshVectorsWhateverItsFileSays(boolean hasNewFile) {
-    afterItsReturn(hasNewFile, NodeHost::kill, NodeHost::start);
+    afterItsReturn(hasNewFile, NodeHost::kill, NodeHost::start, Story::outwaitSlowLinks);
   }
 
   @Test
   void soDoesOneThatWasOnlyPaused() {
-    afterItsReturn(true, NodeHost::pause, NodeHost::resume);
+    afterItsReturn(true, NodeHost::pause, NodeHost::resume, Story::outwaitSlowLinks);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/lone-site-refuses-after-a-short-pause.md",
+      withExceptions = AssertionError.class)
+  @FailsOnlyWith("\\[the vectors after its return]")
+  void itDoesThreeSecondsAfterItsStart() {
+    afterItsReturn(true, NodeHost::kill, NodeHost::start, s -> s.run(3000));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/lone-site-refuses-after-a-short-pause.md",
+      withExceptions = AssertionError.class)
+  @FailsOnlyWith("\\[the vectors after its return]")
+  void andThreeSecondsAfterItsPause() {
+    afterItsReturn(true, NodeHost::pause, NodeHost::resume, s -> s.run(3000));
   }
 
   @Test
@@ -66,7 +85,10 @@ class FormerHolderTest {
   }
 
   private static void afterItsReturn(
-      boolean hasNewFile, Consumer<NodeHost> leave, Consumer<NodeHost> comeBack) {
+      boolean hasNewFile,
+      Consumer<NodeHost> leave,
+      Consumer<NodeHost> comeBack,
+      Consumer<Story> wait) {
     tell(
         1,
         SickSiteTest.IMPATIENT,
@@ -93,11 +115,12 @@ class FormerHolderTest {
           successor.kill();
           comeBack.accept(former);
           s.agent(C).restart();
-          s.outwaitSlowLinks();
+          wait.accept(s);
           for (long mme = 10; mme < 15; mme++) {
             late.addAll(card.fetchAs(mme, C, 3));
           }
-          assertThat(late).hasSize(15).noneMatch(issued::contains).allMatch(card::accepts);
+          assertThat(late).noneMatch(issued::contains).allMatch(card::accepts);
+          assertThat(late).as("the vectors after its return").hasSize(15);
           former.kill();
           former.reconfigure(s.cluster.topology());
           card.delete();

@@ -16,10 +16,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.kestrel.simulator.cluster.Host;
 import io.kestrel.simulator.world.Disk;
 import java.util.List;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A node that is given up is no lost disk. Beside a dead site, the other may still lose one. */
 class GivenUpNodeTest {
@@ -109,6 +111,23 @@ class GivenUpNodeTest {
 
   @Test
   void norDoesAnOldImageThatASiblingKnowsBetterThan() {
+    bootAnOldImage(s -> s.node(B).losePower());
+  }
+
+  @Test
+  @ExpectedToFail(
+      value =
+          "It passes for a power cut, which waits for no silent node: journal/given-up-is-not-lost.md",
+      withExceptions = AssertionError.class)
+  @FailsOnlyWith("LATEST_REGISTRATION .* QUERY sent to site 1")
+  void norOneWhoseSiblingHasRebootedToo() {
+    bootAnOldImage(s -> {
+      s.cluster.nodes(B).forEach(Host::losePower);
+      sibling(s, B).start();
+    });
+  }
+
+  private static void bootAnOldImage(Consumer<Story> cutPower) {
     tell(
         2,
         QUICK,
@@ -120,7 +139,7 @@ class GivenUpNodeTest {
           s.run(6000);
           s.succeed(s.second.register(ALICE, B));
           sibling(s, A).kill();
-          s.node(B).losePower();
+          cutPower.accept(s);
           s.restore(B, image);
           s.run(1000);
           s.node(A).start();

@@ -19,9 +19,11 @@ import io.kestrel.simulator.cluster.Host;
 import io.kestrel.simulator.cluster.NodeHost;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A site gives a silent node up, and rebuilds its partition on another. */
 class LostNodeTest {
@@ -267,6 +269,19 @@ class LostNodeTest {
 
   @Test
   void soDoesOneThatReturnsInASplitToAllButItsStandIn() {
+    returnInASplit(Story::outwaitSlowLinks);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/lone-site-refuses-after-a-short-pause.md",
+      withExceptions = AssertionError.class)
+  @FailsOnlyWith("\\[the site's vectors]")
+  void andThatASecondAfterItsStart() {
+    returnInASplit(_ -> {});
+  }
+
+  private static void returnInASplit(Consumer<Story> wait) {
     tell(
         4,
         QUICK,
@@ -278,7 +293,7 @@ class LostNodeTest {
           s.network.isolate(A);
           standIn(s, A).kill();
           s.node(A).start();
-          s.outwaitSlowLinks();
+          wait.accept(s);
           assertSiteAuthenticates(s, card);
           card.delete();
         });
@@ -581,7 +596,9 @@ class LostNodeTest {
   static void assertSiteAuthenticates(Story s, Card card) {
     s.agent(A).restart();
     s.run(1000);
-    assertThat(fetchAll(card)).hasSize(5).allMatch(sqn -> Sqn.ind(sqn) < 10 && card.accepts(sqn));
+    List<Long> sqns = fetchAll(card);
+    assertThat(sqns).as("the site's vectors").hasSize(5);
+    assertThat(sqns).allMatch(sqn -> Sqn.ind(sqn) < 10 && card.accepts(sqn));
   }
 
   static void loseForGood(NodeHost node) {

@@ -2,6 +2,7 @@ package io.kestrel.simulator.traps;
 
 import static io.kestrel.check.TestSubscribers.packedImsi;
 import static io.kestrel.check.TestSubscribers.packedMsisdn;
+import static io.kestrel.simulator.traps.OneHolderTest.give;
 import static io.kestrel.simulator.traps.SickSiteTest.IMPATIENT;
 import static io.kestrel.simulator.traps.Story.A;
 import static io.kestrel.simulator.traps.Story.B;
@@ -123,6 +124,44 @@ class LostNumbersTest {
   @FailsOnlyWith("\\[the stored numbers]")
   void norIfBothLieInPartitionsThatMayHaveLostChanges() {
     leaveNoTwoHolders(true);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Only new numbers wait for the mending: journal/bugs/two-holders-of-an-address.md",
+      withExceptions = AssertionError.class)
+  @FailsOnlyWith("\\[the rivals for stored addresses]")
+  void aStoredAddressIsNotGivenAwayEither() {
+    Story.tellOfPartitions(
+        PARTITIONS,
+        Tuning.DEFAULT,
+        s -> {
+          List<Integer> kept =
+              IntStream.range(0, COUNT).filter(i -> !isLost(s, OLD + i)).boxed().toList();
+          s.cluster.nodes(B).forEach(NodeHost::kill);
+          s.run(1500);
+          store(s, i -> give(OLD + i, "10.0.%d.1".formatted(i)));
+          s.cluster.nodes(C).forEach(NodeHost::kill);
+          s.node(A).losePower();
+          s.restore(A, List.of(Disk.Copy.EMPTY));
+          s.cluster.nodes(B).forEach(NodeHost::start);
+          s.run(2000);
+          s.operator.waive(A, C, shard -> shard.site() != C);
+
+          List<Answer> answers = new ArrayList<>();
+          for (int round = 0; round < 30; round++) {
+            for (int i : kept) {
+              s.agent(B).administer(give(NEW + i, "10.0.%d.1".formatted(i)), answers::add);
+            }
+            s.run(100);
+          }
+          s.run(5000);
+          assertThat(answers)
+              .as("the rivals for stored addresses")
+              .noneMatch(Answer.Stored.class::isInstance);
+          all(s, B, kept.stream().map(i -> delete(OLD + i)).toList());
+          rebuild(s, C);
+        });
   }
 
   /** Nobody reboots, so no recovery names it. */

@@ -73,7 +73,7 @@ class OneHolderTest {
         });
   }
 
-  private static Call give(int sim, String address) {
+  static Call give(int sim, String address) {
     var record =
         new Subscriber(
             packedImsi(sim),

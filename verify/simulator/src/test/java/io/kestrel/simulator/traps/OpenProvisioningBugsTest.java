@@ -17,14 +17,19 @@ import static io.kestrel.simulator.traps.Story.tell;
 import static io.kestrel.simulator.world.World.MS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kestrel.client.Provisioning;
 import io.kestrel.client.Round;
+import io.kestrel.client.Writer;
 import io.kestrel.node.Tuning;
 import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.Feed;
 import io.kestrel.protocol.FeedPosition;
 import io.kestrel.protocol.Timings;
 import io.kestrel.simulator.traps.LostNumbersTest.Call;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -112,6 +117,41 @@ class OpenProvisioningBugsTest {
           .allMatch(Answer.Stored.class::isInstance);
       all(s, A, List.of(delete(SIM)));
       s.network.setDetour(B, 0);
+    });
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Each race that it loses makes it young again",
+      withExceptions = AssertionError.class)
+  @FailsOnlyWith("\\[the later write]")
+  void anAbandonedWriteThatKeepsLosingRacesUndoesNoLaterOne() {
+    tell(s -> {
+      all(s, A, List.of(put(SIM, SIM)));
+      long beganNanos = s.world.nowNanos();
+      LongSupplier age = () -> s.world.nowNanos() - beganNanos;
+      List<Answer> later = new ArrayList<>();
+      // It is asked after each read, so a rival at the owner's site comes before the write.
+      BooleanSupplier race =
+          () -> {
+            if (age.getAsLong() < 900 * MS) {
+              s.agent(A)
+                  .administer(put(SIM, SIM), age.getAsLong() > 600 * MS ? later::add : _ -> {});
+            }
+            return true;
+          };
+      Call abandoned =
+          (client, done) ->
+              new Provisioning(client, race, Writer.single(client, age))
+                  .delete(packedImsi(SIM), Provisioning.ALWAYS, done);
+      all(s, B, List.of(abandoned));
+      s.run(2000);
+      if (later.stream().anyMatch(Answer.Stored.class::isInstance)) {
+        assertThat(readLocally(s, A, List.of(SIM)))
+            .as("the later write")
+            .allMatch(Answer.Found.class::isInstance);
+      }
+      all(s, A, List.of(delete(SIM)));
     });
   }
 

@@ -227,6 +227,34 @@ class SimSwapTrapsTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "journal/bugs/lone-site-refuses-after-a-short-pause.md",
+      withExceptions = AssertionError.class)
+  @FailsOnlyWith("\\[the AIR].*but was: REFUSED")
+  void soItDoesLateInASplit() {
+    tell(s -> {
+      s.network.isolate(C);
+      s.run(7000);
+      assertThat(fetchAloneAmidStalls(s, 5)).as("the AIR").isEqualTo(Outcome.SUCCESS);
+    });
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/lone-site-refuses-after-a-short-pause.md",
+      withExceptions = AssertionError.class)
+  @FailsOnlyWith("\\[the AIR].*but was: REFUSED")
+  void andJustAfterALongPauseLateInASplit() {
+    tell(s -> {
+      s.network.isolate(C);
+      s.run(7000);
+      pauseAloneAndRun(s, 100);
+      Reply air = s.await(s.first.fetch(Story.ALICE, C, 1));
+      assertThat(air.outcome()).as("the AIR").isEqualTo(Outcome.SUCCESS);
+    });
+  }
+
+  @Test
   void aLoneSiteThatStallsTwiceAuthenticates() {
     tell(s -> assertThat(fetchAloneAmidStalls(s, 1)).isEqualTo(Outcome.SUCCESS));
   }
@@ -591,9 +619,15 @@ class SimSwapTrapsTest {
   }
 
   private static void swap(Consumer<Story> before, Consumer<Story> after) {
+    swap(HASTY, before, after);
+    swap(Tuning.DEFAULT, before, after);
+  }
+
+  /** Unless C is soon suspended, the change may end in doubt. C must authenticate either way. */
+  private static void swap(Tuning tuning, Consumer<Story> before, Consumer<Story> after) {
     tell(
         1,
-        HASTY,
+        tuning,
         s -> {
           Card old = new Card(s, 1).put(0);
           old.attach(A);
@@ -601,9 +635,16 @@ class SimSwapTrapsTest {
           s.run(500);
           before.accept(s);
           s.runUpTo(1000);
-          Card card = new Card(s, 2).put(0);
+          Card card = new Card(s, 2);
+          Answer answer = card.write(0);
+          boolean inDoubt = !tuning.equals(HASTY) && Refusal.FATE_UNKNOWN.matches(answer);
           after.accept(s);
-          assertThat(card.fetch(C, 1)).isNotEmpty().doesNotContain(Sims.FORGED);
+          List<Long> sqns = card.fetch(C, 1);
+          assertThat(sqns).isNotEmpty();
+          if (!inDoubt) {
+            assertThat(answer).isInstanceOf(Answer.Stored.class);
+            assertThat(sqns).doesNotContain(Sims.FORGED);
+          }
           card.delete();
         });
   }

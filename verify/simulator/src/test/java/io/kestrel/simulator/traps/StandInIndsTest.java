@@ -5,9 +5,11 @@ import static io.kestrel.simulator.traps.LostNodeTest.assertSiteAuthenticates;
 import static io.kestrel.simulator.traps.LostNodeTest.standIn;
 import static io.kestrel.simulator.traps.Story.A;
 import static io.kestrel.simulator.traps.Story.tell;
+import static io.kestrel.simulator.world.World.MS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.simulator.cluster.NodeHost;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -17,6 +19,24 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 class StandInIndsTest {
   @Test
   void aHeldVectorOutlastsAStandInsPowerCut() {
+    holdAVectorThroughAPowerCut(_ -> {});
+  }
+
+  @Test
+  @ExpectedToFail(
+      value =
+          "It then answers before it stores the slot: journal/bugs/stand-in-loses-its-last-slots.md",
+      withExceptions = AssertionError.class)
+  @FailsOnlyWith("\\[the held vector]")
+  void soDoesOneThatItGaveWhileItWasCutOff() {
+    holdAVectorThroughAPowerCut(s -> {
+      s.network.isolate(A);
+      s.run(3000);
+      standIn(s, A).setSlow(200 * MS);
+    });
+  }
+
+  private static void holdAVectorThroughAPowerCut(Consumer<Story> beforeTheAir) {
     tell(
         2,
         QUICK,
@@ -25,8 +45,11 @@ class StandInIndsTest {
           s.node(A).kill();
           s.run(10_500);
           NodeHost standIn = standIn(s, A);
+          beforeTheAir.accept(s);
           long held = card.fetchAs(10, A, 1).getFirst();
           standIn.losePower();
+          standIn.setSlow(0);
+          s.network.heal();
           standIn.start();
           s.run(3000);
           for (long mme = 11; mme < 15; mme++) {
