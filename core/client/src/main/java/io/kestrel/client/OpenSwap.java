@@ -69,6 +69,12 @@ final class OpenSwap {
         && (to.msisdn() != Digits.NONE || !next.ims().ofNumber().isEmpty());
   }
 
+  static boolean hasTakenTheService(SubscriberState old, SubscriberState next) {
+    Subscriber active = old.subscriber().becoming(SimStatus.ACTIVE, Digits.NONE);
+    return hasNumberOf(old, next)
+        || (next.subscriber().hasServiceOf(active) && !lacksImsData(old, next));
+  }
+
   boolean hasReached(SimStatus status, @Nullable SubscriberState old) {
     return old != null
         && old.subscriber().status() == status
@@ -181,8 +187,7 @@ final class OpenSwap {
       Runnable undo = () -> put(old, active, failed, this::next);
       if (next == null || oldImsi == newImsi) {
         undo.run();
-      } else if (hasNumberOf(old, next)
-          || (next.subscriber().hasServiceOf(active) && !lacksImsData(old, next))) {
+      } else if (hasTakenTheService(old, next)) {
         retire(old);
       } else {
         voidWritesOn(next, undo);

@@ -362,7 +362,7 @@ public final class Provisioning {
       if (old.status() != SimStatus.SWAPPING) {
         super.meet(swap, stored);
       } else if (subscriber.status() == SimStatus.SWAPPING) {
-        swap.read(this::giveUp, sims -> join(swap, stored, swap.isReserved(sims.next())));
+        swap.read(this::giveUp, sims -> join(swap, stored, sims.next()));
       } else {
         follow(
             swap,
@@ -377,8 +377,9 @@ public final class Provisioning {
     }
 
     /** For a write that leaves the old SIM in its swap. */
-    private void join(OpenSwap swap, SubscriberState stored, boolean reserved) {
+    private void join(OpenSwap swap, SubscriberState stored, @Nullable SubscriberState next) {
       Subscriber old = stored.subscriber();
+      boolean reserved = swap.isReserved(next);
       if (reserved
           && subscriber.successor() == old.successor()
           && subscriber.msisdn() == old.msisdn()
@@ -389,8 +390,10 @@ public final class Provisioning {
         // A restore or an import puts back a whole record. Its claim may have passed on.
         storedMsisdn = Digits.NONE;
         writeOn(stored.version());
-      } else {
+      } else if (reserved || (next != null && OpenSwap.hasTakenTheService(stored, next))) {
         super.meet(swap, stored);
+      } else {
+        writeOn(stored.version()); // Settling it would give the old SIM its service back.
       }
     }
 

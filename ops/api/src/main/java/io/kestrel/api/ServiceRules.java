@@ -87,6 +87,7 @@ public final class ServiceRules {
         && stored.status() == SimStatus.SWAPPED
         && wanted.status() == SimStatus.SWAPPED
         && (wanted.msisdn() != stored.msisdn()
+            || (wanted.barred() && !stored.barred())
             || !wanted.plan().equals(stored.plan())
             || !wanted.staticAddresses().equals(stored.staticAddresses())
             || (wanted.imsData() != null && !wanted.imsData().ofNumber().isEmpty()))) {

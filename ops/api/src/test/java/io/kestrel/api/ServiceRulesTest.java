@@ -42,6 +42,14 @@ class ServiceRulesTest {
   }
 
   @Test
+  void aBarThatComesTooLateForASwapIsRefused() {
+    Subscriber swapped = subscriber("{'status': 'swapped', 'swappedTo': '001010000000002'}");
+    Subscriber barred = parse("{'barred': true}", SubscriberWrite.class).over(swapped);
+    assertThatThrownBy(() -> ServiceRules.check(barred, swapped, _ -> PROFILE))
+        .hasMessageContaining("swapped to 001010000000002");
+  }
+
+  @Test
   void aBackupsForeignIdentityIsRestoredAsTheSubscribersOwn() {
     Subscriber sound = subscribed("4477", "tel:+4477");
     ShSubscription own = sound.imsData().subscriptions().getFirst();

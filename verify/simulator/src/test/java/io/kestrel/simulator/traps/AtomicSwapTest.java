@@ -132,6 +132,30 @@ class AtomicSwapTest {
   }
 
   @Test
+  void aBarLeavesASwapOpenThatAnImportOrAnEarlierReleaseBegan() {
+    tell(s -> {
+      add(s, true);
+      all(
+          s,
+          A,
+          List.of(
+              edit(
+                  OLD,
+                  sim ->
+                      with(sim, false, sim.attributes())
+                          .becoming(SimStatus.SWAPPING, packedImsi(NEW)))));
+      s.run(1000);
+
+      assertThat(all(s, B, List.of(bar(OLD)))).allMatch(Answer.Stored.class::isInstance);
+
+      assertThat(read(s, OLD).subscriber().status()).isEqualTo(SimStatus.SWAPPING);
+      s.run(1000);
+      assertThat(all(s, A, List.of(swap(OLD)))).containsExactly(Answer.DONE);
+      assertThat(read(s, NEW).subscriber().barred()).isTrue();
+    });
+  }
+
+  @Test
   void aWrittenStnSrMovesAndNoLaterOneIsAcknowledgedInVain() {
     tell(s -> {
       add(s, true);
