@@ -8,6 +8,7 @@ import io.kestrel.protocol.Subscriber;
 import io.kestrel.protocol.Surcharge;
 import io.kestrel.protocol.Topology;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /**
  * Where each partition stood when a backup read its rows.
@@ -42,6 +43,20 @@ public record Baselines(List<Baseline> partitions) implements Encodable {
 
   public Surcharge highest() {
     return partitions.stream().map(Baseline::surcharge).reduce(Surcharge.NONE, Surcharge::max);
+  }
+
+  /** No total falls, so later ones correct format 4, which gives every partition the highest. */
+  public Baselines atMost(Baselines later) {
+    return new Baselines(
+        IntStream.range(0, Math.max(partitions.size(), later.partitions.size()))
+            .mapToObj(at -> {
+              Baseline own = partitions.get(at % partitions.size());
+              Surcharge limit = later.partitions.get(at % later.partitions.size()).surcharge;
+              return limit.totalSeqs() < own.surcharge.totalSeqs()
+                  ? new Baseline(limit, own.boundSeq)
+                  : own;
+            })
+            .toList());
   }
 
   public long totalSeqs(long imsi) {

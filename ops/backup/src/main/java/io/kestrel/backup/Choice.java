@@ -57,21 +57,12 @@ public record Choice(
     if (spans.getLast().isContinued()) {
       damage.accept("the backup that follows " + spans.getLast().backup() + " is missing");
     }
-    var search = new Search(until == null ? Instant.MAX : until);
-    // Only a sound successor has the bounds of a span that it continues.
-    boolean nextIsSound = false;
-    for (Span span : spans.reversed()) {
-      boolean hasOwnBounds = !nextIsSound || !span.isContinued();
-      nextIsSound = !unsound.contains(span.backup()) && opens(span, damage);
-      if (!nextIsSound) {
-        search.addOrphan(span, span.marks(keys, false, damage));
-      } else if (hasOwnBounds || (search.data == null && !span.began().isAfter(search.until))) {
-        Span.Marks marks = span.marks(keys, true, damage);
-        search.add(span, marks, hasOwnBounds);
-        nextIsSound = !marks.damaged();
-      } else if (search.data == null) {
-        search.later = span.began();
-      }
+    var search = new Search(until == null ? Instant.MAX : until, false);
+    search.run(spans, keys, unsound, damage);
+    if (until == null && search.newest != null && search.time.isBefore(search.newest.began())) {
+      // The follower died after its last full backup, which is newer than any whole piece.
+      search = new Search(Instant.MAX, true);
+      search.run(spans, keys, unsound, damage);
     }
     if (search.data == null || (until != null && search.time.plus(MAX_GAP).isBefore(until))) {
       throw new IOException(
@@ -103,6 +94,7 @@ public record Choice(
   /** Takes the spans from the newest back. */
   private static final class Search {
     private final Instant until;
+    private final boolean takesBareBackup;
     private final List<Source> bounds = new ArrayList<>();
     private @Nullable Source data;
     private @Nullable Source latest;
@@ -113,8 +105,28 @@ public record Choice(
     private long orphansLiftSeqs;
     private @Nullable Span newest;
 
-    Search(Instant until) {
+    Search(Instant until, boolean takesBareBackup) {
       this.until = until;
+      this.takesBareBackup = takesBareBackup;
+    }
+
+    void run(List<Span> spans, PrivateKeys keys, Set<Path> unsound, Consumer<String> damage)
+        throws IOException {
+      // Only a sound successor has the bounds of a span that it continues.
+      boolean nextIsSound = false;
+      for (Span span : spans.reversed()) {
+        boolean hasOwnBounds = !nextIsSound || !span.isContinued();
+        nextIsSound = !unsound.contains(span.backup()) && opens(span, damage);
+        if (!nextIsSound) {
+          addOrphan(span, span.marks(keys, false, damage));
+        } else if (hasOwnBounds || (data == null && !span.began().isAfter(until))) {
+          Span.Marks marks = span.marks(keys, true, damage);
+          add(span, marks, hasOwnBounds);
+          nextIsSound = !marks.damaged();
+        } else if (data == null) {
+          later = span.began();
+        }
+      }
     }
 
     /** The rows that its pieces lack come from the span before, so the two lifts add up. */
@@ -137,7 +149,9 @@ public record Choice(
         time = chosen.point().time();
         data = upTo(span, chosen);
         rest = marks.subList(marks.indexOf(chosen) + 1, marks.size());
-      } else if (data == null && found.damaged() && until.equals(Instant.MAX)) {
+      } else if (data == null
+          && (takesBareBackup || found.damaged())
+          && until.equals(Instant.MAX)) {
         time = span.began();
         data = Source.ofFile(span.backup());
         rest = marks;

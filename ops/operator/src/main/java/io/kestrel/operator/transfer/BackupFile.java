@@ -297,9 +297,13 @@ final class BackupFile {
    */
   private long liftSince(Baselines reading, long imsi) {
     long boundSeq = reading.of(imsi).boundSeq();
-    return keepsMarks && boundSeq != 0
-        ? (verified.last.of(imsi).boundSeq() - boundSeq) / Baselines.MARK_SEQS * Baselines.MARK_SEQS
-        : liftSeqs();
+    if (!keepsMarks || boundSeq == 0) {
+      return liftSeqs();
+    }
+    long steps = (verified.last.of(imsi).boundSeq() - boundSeq) / Baselines.MARK_SEQS;
+    // What raised both the bound and the total comes back with the total.
+    long inTotal = verified.last.totalSeqs(imsi) - reading.totalSeqs(imsi);
+    return Math.max(0, steps * Baselines.MARK_SEQS - inTotal);
   }
 
   private Stream<BackupReader.Entry> wantedOf(BackupReader reader) {
@@ -319,7 +323,8 @@ final class BackupFile {
           reader -> {
             wantedOf(reader)
                 .forEach(row -> rows.accept(row, requireNonNullElse(reader.baselines(), first)));
-            return new Verified(reader, first, requireNonNullElse(reader.baselines(), first));
+            Baselines last = requireNonNullElse(reader.baselines(), first);
+            return new Verified(reader, first.atMost(last), last);
           });
     } catch (UncheckedIOException e) {
       throw new DamagedBackup(source.backup(), Objects.requireNonNull(e.getCause()));

@@ -50,6 +50,18 @@ class ArchiveTest extends WrittenFolder {
   }
 
   @Test
+  void aFullBackupWithoutChangesCountsIfItIsTheNewestState() throws Exception {
+    Span first = full(FIRST, 0, row(1, 10, false));
+    assertThat(rows(null)).containsExactly("1 at 10");
+    piece(first, 1, true, 0);
+    full(FIRST, 5, row(1, 10, false), row(2, 20, false));
+    assertThat(rows(null)).containsExactlyInAnyOrder("1 at 10", "2 at 20");
+
+    piece(first, 6, true, 0, row(2, 20, true));
+    assertThat(rows(null)).containsExactlyInAnyOrder("1 at 10", "2 barred at 20");
+  }
+
+  @Test
   void aTimeInAGapIsRefusedWithItsEnds() throws Exception {
     Span span = full(FIRST, 0, row(1, 10, false));
     piece(span, 1, true, 0);

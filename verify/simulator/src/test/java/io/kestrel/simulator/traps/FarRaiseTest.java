@@ -19,8 +19,10 @@ import io.kestrel.protocol.Subscriber;
 import io.kestrel.protocol.SubscriberState;
 import io.kestrel.protocol.Surcharge;
 import io.kestrel.protocol.Timings;
+import io.kestrel.state.table.Coverage;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A card that has jumped gets no SQN that a restore from the continuous backup could repeat. */
 class FarRaiseTest {
@@ -142,8 +144,44 @@ class FarRaiseTest {
     });
   }
 
+  @Test
+  @ExpectedToFail(value = "Its window is not counted", withExceptions = AssertionError.class)
+  @FailsOnlyWith("\\[vectors of a far card]")
+  void aRecreationCountsAsARaise() {
+    Story.tell(s -> {
+      Card card = new Card(s, 1).put(0);
+      var follower = new Follower(s, 1).stop();
+      assertThat(card.put(Coverage.FAR_SEQS).fetch(B, 1)).hasSize(1);
+      card.delete();
+      card.put(0);
+      s.run(2000);
+
+      assertHeldFor(follower, card);
+    });
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "No row says which surcharge it has had",
+      withExceptions = AssertionError.class)
+  @FailsOnlyWith("\\[vectors after the repeat]")
+  void aWriteThatIsRepeatedAfterARestoreHoldsNobodyUp() {
+    Story.tell(s -> {
+      new Follower(s, 1).stop();
+      Card card = new Card(s, 1).put(20_000_000);
+      s.succeed(
+          s.operator.call(
+              A, new Maintenance.RaiseSurcharge(0, Surcharge.NONE.plus(RESTORE_JUMP), false)));
+      card.put(20_000_000);
+      s.run(2000);
+
+      assertThat(card.fetch(B, 1)).as("vectors after the repeat").hasSize(1);
+      card.delete();
+    });
+  }
+
   private static void assertHeldFor(Follower stopped, Card card) {
-    assertThat(card.fetch(B, 1)).isEmpty();
+    assertThat(card.fetch(B, 1)).as("vectors of a far card").isEmpty();
     assertThat(beyondTheBackup(stopped.s)).isOne();
     stopped.running = true;
     stopped.poll();
