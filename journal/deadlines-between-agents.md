@@ -15,4 +15,4 @@ Each listing comes with a reading of its sender's clock. A late reading makes de
 
 **What failed.** At first, a request that had waited out one silent way took the next, which was about to be given up too, and waited again. The test of a split saw it pass its second. A request that is sent again now takes only a way that is heard.
 
-A deadline alone also left 0.6 s in which a ULA could overtake a CLR by another agent. So the ULA waits for that CLR's outcome or deadline.
+A deadline alone also left 0.6 s in which a ULA could overtake a CLR by another agent. So the ULA waits until that CLR has left, or its deadline has passed.

@@ -10,4 +10,4 @@
 | The agents tell each other | Chosen. |
 
 A fact has a kind, a key, a version and a name, and the higher version wins. News goes to every agent thread in reach, ahead of the request that brought it. The first threads of two processes exchange all facts when they meet, and each minute.
-The same table holds the number blocks of each realm, the relay that owns a nameless host, and which peers have acted as relays. Each kind holds 65,536 facts, and none expires.
+The same table holds the relay that owns a nameless host, and which peers have acted as relays. Each kind holds 65,536 facts, and none expires.

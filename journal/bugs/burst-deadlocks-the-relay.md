@@ -8,6 +8,6 @@
 
 **Fix.** A connection is read for as long as it owes an answer to a relayed request, over TCP, TLS and SCTP. It takes at most 12 MiB of such requests, from all threads and agents together, so they alone cannot reach the 16 MiB at which it is reset.
 
-**Cost.** `DiameterSocketsTest.aPeerThatOwesAnswersIsReadThoughOurQueueToItIsLong` and `RelayFailoverTest.aPeerIsReadForAsLongAsItOwesAnswers`. The change for SCTP was not run.
+**Test.** `DiameterSocketsTest.aPeerThatOwesAnswersIsReadThoughOurQueueToItIsLong` and `RelayFailoverTest.aPeerIsReadForAsLongAsItOwesAnswers`. The change for SCTP was not run.
 
-**Test.** A peer that owes such an answer, floods us and does not read is reset at 16 MiB, where it was slowed down before.
+**Cost.** A peer that owes such an answer, floods us and does not read is reset at 16 MiB, where it was slowed down before.

@@ -8,6 +8,6 @@
 
 **Fix.** For an application that we serve, and a peer that has its role, a default route takes none of our realms.
 
-**Cost.** `ApplicationRoutesTest.aDefaultRouteLeavesOurOwnRealmToUs`.
+**Test.** `ApplicationRoutesTest.aDefaultRouteLeavesOurOwnRealmToUs`.
 
-**Test.** To relay our own realm for such a peer, a route must name it.
+**Cost.** To relay our own realm for such a peer, a route must name it.

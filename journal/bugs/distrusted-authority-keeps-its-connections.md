@@ -8,6 +8,6 @@
 
 **Fix.** A reload checks the chain of every open Diameter connection, and of each handshake that was under way.
 
-**Cost.** `DiameterSocketsTest.aConnectionEndsWhenItsAuthorityIsNoLongerTrusted`.
+**Test.** `DiameterSocketsTest.aConnectionEndsWhenItsAuthorityIsNoLongerTrusted`.
 
-**Test.** A reload also ends a connection whose certificate has expired.
+**Cost.** A reload also ends a connection whose certificate has expired.

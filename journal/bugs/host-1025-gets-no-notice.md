@@ -8,6 +8,6 @@
 
 **Fix.** A connection also keeps the keys of the last 65,536 further hosts.
 
-**Cost.** `BorderTest.aHostGetsItsNoticesHoweverManyItsRelayHasCarried`.
+**Test.** `BorderTest.aHostGetsItsNoticesHoweverManyItsRelayHasCarried`.
 
-**Test.** A few MiB for such a connection at most. A relayed request of another application reaches such a host only by a route.
+**Cost.** A few MiB for such a connection at most. A relayed request of another application reaches such a host only by a route.

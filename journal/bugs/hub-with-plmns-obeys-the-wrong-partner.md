@@ -8,6 +8,6 @@
 
 **Fix.** The list of a peer that leads to several realms gives an IMSI to none of them. The realm's name decides, or the realm to which our MMEs send the ULRs. This also holds for several explicit routes by one hub.
 
-**Cost.** `HubTest.onlyAVisitorsOwnHssCancelsOrResetsIt`.
+**Test.** `HubTest.onlyAVisitorsOwnHssCancelsOrResetsIt`.
 
-**Test.** A partner's further network behind a hub is known only once one of its visitors has registered.
+**Cost.** A partner's further network behind a hub is known only once one of its visitors has registered.

@@ -8,6 +8,6 @@
 
 **Fix.** The last number is kept for 11 s, which no answer outlasts.
 
-**Cost.** `ApplicationRoutesTest.aReportThatItsEndHasOvertakenChangesNothing`.
+**Test.** `ApplicationRoutesTest.aReportThatItsEndHasOvertakenChangesNothing`.
 
-**Test.** A server that restarts with lower numbers is not heeded for up to 11 s.
+**Cost.** A server that restarts with lower numbers is not heeded for up to 11 s.

@@ -8,6 +8,6 @@
 
 **Fix.** The realm counts only if the host names no network.
 
-**Cost.** `ServingNetworksTest`.
+**Test.** `ServingNetworksTest`.
 
-**Test.** One of our MMEs that serves another network needs `plmns`.
+**Cost.** One of our MMEs that serves another network needs `plmns`.

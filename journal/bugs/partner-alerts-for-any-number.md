@@ -6,8 +6,6 @@
 
 **Cause.** Nothing tied a number to a realm.
 
-**Fix.** A realm may alert for a number only if our centres have asked that realm about one with the same first five digits.
+**Fix.** None: it is open. We let a realm alert only for blocks of numbers that our centres had asked it about, and undid that, since it [refused rightful alerts](rightful-alerts-are-refused.md). A needless retry does less harm than a text that waits.
 
-**Cost.** `BorderTest.andOnlyOfItsOwnNumbers`.
-
-**Test.** It needs level 8. An alert is refused if the centre asked by a way that avoids us, or before all agents restarted together. The centre then retries on its own timer.
+**Test.** `BorderTest.andOnlyOfItsOwnNumbers`, which is expected to fail.

@@ -8,6 +8,6 @@
 
 **Fix.** It belongs to us once a relay of ours has carried it, and else to the first partner whose relay did. Relays that share a network share its hosts. Refusing all such names was simpler, but would have shut out partners' MMEs that 0.8.0 served.
 
-**Cost.** `BorderTest.aPartnersRelayCannotUseTheNameOfAHostBehindAnother`.
+**Test.** `BorderTest.aPartnersRelayCannotUseTheNameOfAHostBehindAnother`.
 
-**Test.** A host that moves to another network's relay needs an entry. A partner can still use a name that nobody has used yet, and an external hub without `plmns` that of any partner's host.
+**Cost.** A host that moves to another network's relay needs an entry. A partner can still use a name that nobody has used yet, and an external hub without `plmns` that of any partner's host.

@@ -6,8 +6,8 @@
 
 **Cause.** Only the process that got a ULR noted its realm. An agent that knew nothing gave the IMSI to every realm without a network in its name.
 
-**Fix.** The agents [share their evidence](../shared-evidence.md), and an IMSI of which nothing is known belongs to nobody.
+**Fix.** The agents [share their evidence](../shared-evidence.md). We also gave an IMSI of which nothing is known to nobody, and [undid that](no-evidence-refuses-partners.md).
 
-**Cost.** `RoutingTrapsTest.everyAgentKnowsAVisitorsRealmAlsoAfterItsRestart` and `BorderTest.anImsiOfWhichNothingIsKnownBelongsToNobody`.
+**Test.** `RoutingTrapsTest.everyAgentKnowsAVisitorsRealmAlsoAfterItsRestart`.
 
-**Test.** It needs level 8. If all agents restart together, such a partner is refused until one of its visitors registers again, unless `plmns` lists its networks.
+**Cost.** It needs level 8. The evidence is lost if all agents restart together.

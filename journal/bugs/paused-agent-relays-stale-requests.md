@@ -8,6 +8,6 @@
 
 **Fix.** Each relayed request has a last moment at which it may leave: 2 s for a ULR or CLR, and 10 s for the rest. Each attempt at another agent has a shorter one, in that agent's clock, and the first agent fails over only when that has passed. A ULA waits while another agent can still send an earlier notice for its phone and MME. A ULA that takes over 2 s from one agent to the other becomes 3002. See [the design](../deadlines-between-agents.md).
 
-**Cost.** `RoutingTrapsTest.anAgentThatWakes...`, and `aUlrIsNotSentAgainAfterAPauseOfOurs` and `aCancelThatHasWaitedInOurSocketIsNotPassedOn` in `RelayFailoverTest`.
+**Test.** `RoutingTrapsTest.anAgentThatWakes...`, and `aUlrIsNotSentAgainAfterAPauseOfOurs` and `aCancelThatHasWaitedInOurSocketIsNotPassedOn` in `RelayFailoverTest`.
 
-**Test.** The deadline between agents needs level 8. When an agent is killed, the requests that it had fail over after about 0.7 s, and no longer at once. A ULR or CLR whose connection dies after 2 s gets 3002 in place of a second attempt.
+**Cost.** The deadline between agents needs level 8. When an agent is killed, the requests that it had fail over after about 0.7 s, and no longer at once. A ULR or CLR whose connection dies after 2 s gets 3002 in place of a second attempt.

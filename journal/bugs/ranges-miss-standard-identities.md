@@ -8,6 +8,6 @@
 
 **Fix.** They are read. A root NAI is known by its realm, which begins with `nai.` or `wlan.`.
 
-**Cost.** `ApplicationRoutesTest.aRangeReadsEachStandardIdentity`.
+**Test.** `ApplicationRoutesTest.aRangeReadsEachStandardIdentity`.
 
-**Test.** Such requests now leave by a range's route, where a default took them.
+**Cost.** Such requests now leave by a range's route, where a default took them.

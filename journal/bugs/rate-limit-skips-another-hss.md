@@ -8,6 +8,6 @@
 
 **Fix.** They count against the rate of their connection's peer, and the excess gets 3002.
 
-**Cost.** `HubTest.theirRequestsAreHeldToTheHubsRate`.
+**Test.** `HubTest.theirRequestsAreHeldToTheHubsRate`.
 
-**Test.** All HSSs behind one hub's connection share its rate, and cancels count too.
+**Cost.** All HSSs behind one hub's connection share its rate, and cancels count too.

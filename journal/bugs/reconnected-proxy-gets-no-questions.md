@@ -8,6 +8,6 @@
 
 **Fix.** It is part of the [shared evidence](../shared-evidence.md).
 
-**Cost.** `RelayFailoverTest.aProxyIsStillKnownAsOneWhenItHasReconnected`.
+**Test.** `RelayFailoverTest.aProxyIsStillKnownAsOneWhenItHasReconnected`.
 
-**Test.** Other processes know it from level 8.
+**Cost.** Other processes know it from level 8.

@@ -8,6 +8,6 @@
 
 **Fix.** A shed SRR always gets 3004. The load, the simulator and the audit now count a 5012 to an SRR as wrong.
 
-**Cost.** `OverloadTest.anSrrIsAlwaysToldToTryAgain`.
+**Test.** `OverloadTest.anSrrIsAlwaysToldToTryAgain`.
 
-**Test.** Centres may repeat it at each site in a general overload. That was not timed.
+**Cost.** Centres may repeat it at each site in a general overload. That was not timed.

@@ -8,6 +8,6 @@
 
 **Fix.** Each agent refuses plain connections for such an entry unless a node has told it that the level is 6, and closes them when the level rises.
 
-**Cost.** `PeerAddressesTest` and `OpenListenerTest`.
+**Test.** `PeerAddressesTest` and `OpenListenerTest`.
 
-**Test.** Finalizing cuts off the peers of an agent whose file is stale, until it gets the new one.
+**Cost.** Finalizing cuts off the peers of an agent whose file is stale, until it gets the new one.

@@ -125,7 +125,8 @@ public final class Agent implements Core {
             table,
             rejections,
             relayed -> switchboard.carry(this, relayed),
-            () -> switchboard.lastRelays);
+            () -> switchboard.lastRelays,
+            hostKey -> switchboard.reaches(this, hostKey));
     otherAgents = new OtherAgents(self, client, peers, relay);
     peerRequests = new OwnRequests(relay, requests, client::nowNanos);
     var hssRoutes = new HssRoutes(peers, transactions, admission, table, relay, migration);

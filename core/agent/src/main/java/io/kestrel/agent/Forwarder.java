@@ -92,7 +92,7 @@ final class Forwarder {
         arrival)) {
       case SERVE -> {
         Relayed relayed = relay.prepare(Relayed.Purpose.APPLICATION, link, request, namesUs);
-        relay.onHeard(link, origin);
+        relay.onHeard(link, origin, request.applicationId());
         relayed.itinerary.open(
             request.applicationId(), heading.destinationRealmKey(), heading.offersDoic());
         if (namesOther) {

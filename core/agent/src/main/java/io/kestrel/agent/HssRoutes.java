@@ -57,7 +57,7 @@ final class HssRoutes {
       case SERVE -> {
         RouteTable.Entry entry = table.toHss().get(route);
         Relayed relayed = prepare(link, request);
-        relay.onHeard(link, origin);
+        relay.onHeard(link, origin, request.applicationId());
         relayed.watcher = listener.onRouted(link, origin, entry.route());
         relayed.gate = admission.routeGate(gate);
         relayed.gate.enter();

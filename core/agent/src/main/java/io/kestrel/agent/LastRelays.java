@@ -10,7 +10,7 @@ final class LastRelays {
   private static final int MAX_HOSTS = 4096;
 
   /**
-   * What is known of one host.
+   * What is known of one host and application. A host may use another relay for each.
    *
    * @param heardBy the key of the relay that last carried it, or 0 if any has failed since
    */
@@ -31,24 +31,24 @@ final class LastRelays {
 
   private final Map<Long, Word> words = new ConcurrentHashMap<>();
 
-  Word of(long hostKey) {
-    return words.getOrDefault(hostKey, Word.NONE);
+  Word of(long hostKey, int application) {
+    return words.getOrDefault(hostKey + application, Word.NONE);
   }
 
-  void onHeard(long hostKey, long relayKey) {
-    if (of(hostKey).heardBy != relayKey) {
-      put(hostKey, new Word(relayKey, Set.of()));
+  void onHeard(long hostKey, int application, long relayKey) {
+    if (of(hostKey, application).heardBy != relayKey) {
+      put(hostKey, application, new Word(relayKey, Set.of()));
     }
   }
 
-  void onFailed(long hostKey, long relayKey) {
-    put(hostKey, of(hostKey).afterFailure(relayKey));
+  void onFailed(long hostKey, int application, long relayKey) {
+    put(hostKey, application, of(hostKey, application).afterFailure(relayKey));
   }
 
-  private void put(long hostKey, Word word) {
+  private void put(long hostKey, int application, Word word) {
     if (words.size() >= MAX_HOSTS) {
       words.clear();
     }
-    words.put(hostKey, word);
+    words.put(hostKey + application, word);
   }
 }

@@ -56,7 +56,9 @@ final class OtherAgents implements AgentLinks.Listener {
     /**
      * An outcome that is a ULA. A late one could follow the CLR that has ended its registration.
      */
-    TIMED_ANSWER
+    TIMED_ANSWER,
+    /** Another HSS's request has left for its host, so no ULA need wait for it any more. */
+    SENT
   }
 
   private static final Parcel[] PARCELS = Parcel.values();
@@ -121,7 +123,7 @@ final class OtherAgents implements AgentLinks.Listener {
         gossip.tellNews();
         way.send(parcelOf(request, kind).toBytes(), true);
         away.put(request.id, request);
-        relayed.inTransit = true;
+        relayed.inTransit = !hasExpired(request);
         return true;
       }
     }
@@ -130,6 +132,10 @@ final class OtherAgents implements AgentLinks.Listener {
 
   Map<Endpoint, List<AgentMetrics.OpenPeer>> peers() {
     return directory.peers();
+  }
+
+  boolean reach(long hostKey) {
+    return !directory.toward(Ways.code(Ways.Kind.OWN, hostKey)).isEmpty();
   }
 
   boolean keep(String host) {
@@ -148,7 +154,7 @@ final class OtherAgents implements AgentLinks.Listener {
     endStranded();
     if (Math.abs(nowNanos - sweptNanos) >= SWEEP_NANOS) {
       sweptNanos = nowNanos;
-      away.values().forEach(request -> request.relayed.inTransit = !hasExpired(request));
+      away.values().forEach(request -> request.relayed.inTransit &= !hasExpired(request));
       endAll(request -> nowNanos - request.sentNanos > PATIENCE_NANOS, Relayed.Fate.SILENT);
     }
   }
@@ -164,6 +170,7 @@ final class OtherAgents implements AgentLinks.Listener {
         boolean inTime = peers.nowNanos() - clocks.getDeadline(parcel, peers.nowNanos()) < 0;
         onOutcome(id, inTime ? Relayed.Fate.ANSWERED : Relayed.Fate.SILENT, parcel);
       }
+      case SENT -> onSent(parcel.getLong());
       case LISTING -> directory.onListing(way.agent(), parcel);
       case REQUEST, TIMED_REQUEST -> {
         if (returned) {
@@ -230,7 +237,7 @@ final class OtherAgents implements AgentLinks.Listener {
     out.putBoolean(relayed.detour).putBoolean(relayed.lastResort);
     if (timed) {
       clocks.putDeadline(out, request.way.agent(), request.deadlineNanos);
-      out.putLong(relayed.failOverNanos);
+      out.putLong(relayed.failOverNanos).putLong(relayed.failOverWithinNanos);
     }
     return out.putRaw(relayed.request.array(), 0, relayed.request.length());
   }
@@ -247,11 +254,23 @@ final class OtherAgents implements AgentLinks.Listener {
     if (type == Parcel.TIMED_REQUEST) {
       relayed.deadlineNanos = clocks.getDeadline(parcel, peers.nowNanos());
       relayed.failOverNanos = parcel.getLong();
+      relayed.failOverWithinNanos = parcel.getLong();
     }
     Message request = messageIn(parcel);
     relayed.request.beginLike(request, 0).putAvpsOf(request).end();
     relayed.asker = (fate, answer) -> report(way, id, fate, answer);
-    relay.host(kind, relayed);
+    if (relay.host(kind, relayed) && type == Parcel.TIMED_REQUEST && relayed.isFromHss()) {
+      out.clear();
+      way.send(out.putEnum(Parcel.SENT).putLong(id).toBytes(), false);
+    }
+  }
+
+  private void onSent(long id) {
+    Away request = away.get(id);
+    if (request != null) {
+      request.relayed.inTransit = false;
+      relay.releaseUlas();
+    }
   }
 
   private void report(AgentLinks.Way way, long id, Relayed.Fate fate, @Nullable Message answer) {

@@ -13,7 +13,6 @@ import io.kestrel.agent.settings.Role;
 import io.kestrel.agent.settings.Route;
 import io.kestrel.agent.watch.AgentMetrics;
 import io.kestrel.client.NodeClient;
-import io.kestrel.codec.Level;
 import io.kestrel.diameter.Avp;
 import io.kestrel.diameter.AvpReader;
 import io.kestrel.diameter.Command;
@@ -37,7 +36,7 @@ final class OtherHss {
 
   OtherHss(Peers peers, NodeClient client, Relay relay, HssRoutes hssRoutes) {
     this.hssRoutes = hssRoutes;
-    realms = new RealmRights(peers::evidence, () -> client.level().atLeast(Level.V8));
+    realms = new RealmRights(peers::evidence);
     this.peers = peers;
     this.client = client;
     this.relay = relay;
@@ -52,8 +51,6 @@ final class OtherHss {
     }
     if (link.handler().registersSender()) {
       realms.onUlr(fields.imsi(), route.forRealm(fields.destinationRealm()));
-    } else if (fields.msisdn() != Digits.NONE) {
-      realms.onAsked(fields.msisdn(), route.forRealm(fields.destinationRealm()));
     }
   }
 
@@ -154,11 +151,6 @@ final class OtherHss {
         }
       }
       return RealmRights.hasHost(route, fields.originHost());
-    }
-    if (request.command() == Command.ALERT_SERVICE_CENTRE
-        && fields.msisdn() != Digits.NONE
-        && !realms.hasNumber(route, fields.msisdn())) {
-      return false;
     }
     return fields.imsi() == Digits.NONE || realms.hasImsi(route, fields.imsi(), settings);
   }

@@ -26,6 +26,7 @@ import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -59,6 +60,7 @@ final class Relay {
   private final Rejections rejections;
   private final Consumer<Relayed> carrier;
   private final Supplier<LastRelays> lastRelays;
+  private final LongPredicate inReach;
   private int relayedBytes;
 
   /** {@code carrier} takes a request to a thread or an agent that reaches its host. */
@@ -67,12 +69,14 @@ final class Relay {
       RouteTable table,
       Rejections rejections,
       Consumer<Relayed> carrier,
-      Supplier<LastRelays> lastRelays) {
+      Supplier<LastRelays> lastRelays,
+      LongPredicate inReach) {
     this.peers = peers;
     this.table = table;
     this.rejections = rejections;
     this.carrier = carrier;
     this.lastRelays = lastRelays;
+    this.inReach = inReach;
   }
 
   /** A record with no request, sender or itinerary yet. */
@@ -88,12 +92,14 @@ final class Relay {
     relayed.refusal = null;
     relayed.wayHome = null;
     relayed.lastResort = false;
+    relayed.lastRound = false;
     relayed.resends = MAX_RESENDS;
     relayed.subject = 0;
     relayed.mayHaveActed = false;
     relayed.overtaken = false;
     relayed.deadlineNanos = peers.nowNanos() + LIFE_NANOS;
-    relayed.failOverNanos = Long.MAX_VALUE;
+    relayed.failOverNanos = FAIL_OVER_NANOS;
+    relayed.failOverWithinNanos = 0;
     relayed.failedHops.clear();
     return relayed;
   }
@@ -112,7 +118,9 @@ final class Relay {
     if (request.command() == Command.UPDATE_LOCATION
         || request.command() == Command.CANCEL_LOCATION) {
       // A late one would undo a newer registration.
-      relayed.deadlineNanos = peers.nowNanos() + peers.client().timings().answerNanos();
+      long lifeNanos = peers.client().timings().answerNanos();
+      relayed.deadlineNanos = peers.nowNanos() + lifeNanos;
+      relayed.failOverNanos = Math.min(FAIL_OVER_NANOS, lifeNanos * 3 / 4);
     }
     MessageWriter copy = relayed.request.beginLike(request, 0);
     if (namesUs) {
@@ -136,18 +144,21 @@ final class Relay {
     }
   }
 
-  /** Gives another agent's request one attempt, by a connection of this thread. */
-  void host(Ways.Kind kind, Relayed relayed) {
+  /** Gives another agent's request one attempt, by this thread. Returns whether it has left. */
+  boolean host(Ways.Kind kind, Relayed relayed) {
     relayed.guest = true;
-    if (!hold(relayed) || !send(kind, relayed)) {
+    boolean sent = hold(relayed) && send(kind, relayed);
+    if (!sent) {
       finish(relayed, Relayed.Fate.UNSENT, null);
     }
+    return sent;
   }
 
   /** Sends a request that any thread has prepared, if this one has such a way to its host. */
   boolean send(Ways.Kind kind, Relayed relayed) {
     MessageWriter request = relayed.request;
     view.wrap(request.array(), 0);
+    relayed.applicationId = view.applicationId();
     List<PeerLink> ways = peers.ways().all(kind, relayed.hostKey);
     PeerLink link = isInTime(relayed) ? choose(ways, kind, relayed) : null;
     if (link == null) {
@@ -156,25 +167,25 @@ final class Relay {
     relayed.nextHop = link;
     relayed.nextHopsNotices = notices;
     link.connection().send(request.setHopByHopId(link.nextHopByHopId()));
-    link.carry(view, relayed.failOverNanos, relayed);
+    link.carry(view, relayed.failOverNanos, relayed.failOverWithinNanos, relayed);
     return true;
   }
 
   /** Notes by which relay a host's request has come. */
-  void onHeard(PeerLink link, Origin origin) {
+  void onHeard(PeerLink link, Origin origin, int application) {
     if (link.isRelay()) {
-      lastRelays.get().onHeard(origin.hostKey(), link.peerHost().key());
+      lastRelays.get().onHeard(origin.hostKey(), application, link.peerHost().key());
     }
   }
 
   /**
    * Notes how a relay has fared with a request for a host behind it. It runs on the relay's thread.
    */
-  void onTried(PeerLink relay, long hostKey, @Nullable Message answer) {
+  void onTried(PeerLink relay, long hostKey, int application, @Nullable Message answer) {
     if (answer != null && relay.senderOf(answer) == hostKey) {
-      lastRelays.get().onHeard(hostKey, relay.peerHost().key());
+      lastRelays.get().onHeard(hostKey, application, relay.peerHost().key());
     } else {
-      lastRelays.get().onFailed(hostKey, relay.peerHost().key());
+      lastRelays.get().onFailed(hostKey, application, relay.peerHost().key());
     }
   }
 
@@ -194,10 +205,7 @@ final class Relay {
     relayed.mayHaveActed |= fate == Relayed.Fate.LOST || fate == Relayed.Fate.SILENT;
     switch (fate) {
       case ANSWERED -> onAnswer(relayed, Objects.requireNonNull(answer));
-      case UNSENT -> {
-        relayed.itinerary.onUnsent();
-        advance(relayed);
-      }
+      case UNSENT -> onUnsent(relayed);
       case LOST -> {
         relayed.itinerary.onLost();
         resend(relayed);
@@ -271,7 +279,7 @@ final class Relay {
     return link.connection().isWritable()
         && !link.carriage().isHung(peers.nowNanos())
         && (kind == Ways.Kind.OWN
-            || lastRelays.get().of(relayed.hostKey).favours(link.peerHost().key()));
+            || lastRelays.get().of(relayed.hostKey, relayed.applicationId).favours(link.peerHost().key()));
   }
 
   /** RFC 6733 6.1.7. The last Route-Record names the peer that gave us the request. */
@@ -307,6 +315,18 @@ final class Relay {
     };
   }
 
+  /** Any way to the host that a request names comes before its route (RFC 6733 6.1.5). */
+  private void onUnsent(Relayed relayed) {
+    Itinerary itinerary = relayed.itinerary;
+    if (itinerary.isHostRouted() && !itinerary.isDetour() && !relayed.lastResort) {
+      relayed.lastResort = true;
+      offerAgain(relayed);
+    } else {
+      itinerary.onUnsent();
+      advance(relayed);
+    }
+  }
+
   private void advance(Relayed relayed) {
     if (!mayGoOn(relayed)) {
       giveUp(relayed);
@@ -314,20 +334,21 @@ final class Relay {
     }
     Itinerary itinerary = relayed.itinerary;
     while (!itinerary.advance(peers.nowNanos())) {
-      if (relayed.lastResort) {
+      if (relayed.lastRound) {
         giveUp(relayed);
         return;
       }
-      relayed.lastResort = true;
+      relayed.lastRound = true;
       itinerary.repeat();
     }
+    relayed.lastResort = relayed.lastRound;
     relayed.host = itinerary.host();
     relayed.hostKey = itinerary.hostKey();
     relayed.detour = relayed.purpose == Relayed.Purpose.APPLICATION && itinerary.isDetour();
-    relayed.failOverNanos =
-        itinerary.hasSpareTarget()
-            ? Math.min(FAIL_OVER_NANOS, (relayed.deadlineNanos - peers.nowNanos()) * 3 / 4)
-            : Long.MAX_VALUE;
+    relayed.failOverWithinNanos =
+        relayed.resends > 0 && itinerary.hasSpareTarget(inReach, relayed.senderKey)
+            ? relayed.deadlineNanos - peers.nowNanos()
+            : 0;
     carrier.accept(relayed);
   }
 
@@ -343,7 +364,7 @@ final class Relay {
   private void resend(Relayed relayed) {
     if (relayed.resends-- > 0 && (relayed.sender == null || !relayed.sender.isGone())) {
       relayed.request.markRetransmitted();
-      relayed.lastResort = false;
+      relayed.lastRound = false;
       advance(relayed);
     } else {
       giveUp(relayed);

@@ -96,6 +96,9 @@ final class Relayed implements Consumer<@Nullable Message>, RelayListener.Exit {
   /** Stands for the phone and the MME, if it is a ULR or another HSS's request. */
   long subject;
 
+  /** Whether no host had a sound way, so that all are now tried as a last resort. */
+  boolean lastRound;
+
   // The present attempt.
   String host;
   long hostKey;
@@ -108,6 +111,11 @@ final class Relayed implements Consumer<@Nullable Message>, RelayListener.Exit {
 
   /** How long it waits for a peer that says nothing at all. */
   long failOverNanos;
+
+  /** For how long another target could still take it. After that, it stays where it is. */
+  long failOverWithinNanos;
+
+  int applicationId;
 
   PeerLink nextHop;
   OpenNotices nextHopsNotices;
@@ -134,7 +142,7 @@ final class Relayed implements Consumer<@Nullable Message>, RelayListener.Exit {
     nextHop.carriage().end(request.length());
     boolean byRelay = nextHop.peerHost().key() != hostKey;
     if (byRelay) {
-      home.onTried(nextHop, hostKey, answer);
+      home.onTried(nextHop, hostKey, applicationId, answer);
     }
     if (answer == null) {
       end(nextHop.isGone() ? Fate.LOST : Fate.SILENT, null);

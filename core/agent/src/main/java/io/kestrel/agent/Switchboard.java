@@ -46,6 +46,16 @@ public final class Switchboard {
     offer(home, home, 0, relayed);
   }
 
+  /** Whether any thread, or another agent, has a connection of this host's own. */
+  boolean reaches(Agent from, long hostKey) {
+    for (Line line : lines) {
+      if (line.agent.ways().has(Ways.Kind.OWN, hostKey)) {
+        return true;
+      }
+    }
+    return from.otherAgents().reach(hostKey);
+  }
+
   /** Runs on the thread {@code here}. */
   private void offer(int home, int here, int firstAttempt, Relayed relayed) {
     int places = lines.size() + 1;

@@ -162,6 +162,17 @@ class ApplicationRoutesTest {
   }
 
   @Test
+  void aHostThatStandsStillKeepsItsRequestsFromTheRoutesRelay() {
+    rig.agent.reconfigure(settings(route("*", false, target("dra", 1, 1))));
+    TestPeer hub = open("dra");
+    gateway.write(to(one));
+    rig.advance(2300 * MS);
+    gateway.write(to(one));
+    assertThat(hub.inbox).noneMatch(each -> each.applicationId() == GX);
+    assertThat(answerAll(one)).isEqualTo(2);
+  }
+
+  @Test
   void rangesAndRealmsChooseTheRoute() {
     rig.agent.reconfigure(
         settings(

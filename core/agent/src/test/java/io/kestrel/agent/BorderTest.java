@@ -9,6 +9,7 @@ import io.kestrel.agent.settings.Limits;
 import io.kestrel.agent.settings.PeerRule;
 import io.kestrel.agent.settings.Role;
 import io.kestrel.agent.settings.Route;
+import io.kestrel.agent.settings.Screening;
 import io.kestrel.diameter.Avp;
 import io.kestrel.diameter.Command;
 import io.kestrel.diameter.Message;
@@ -23,12 +24,14 @@ import io.kestrel.protocol.Notice;
 import io.kestrel.protocol.Profile;
 import io.kestrel.protocol.ToNode;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Roaming partners' relays and HSSes. We are 001/01, and 208/01 and 262/02 are partners. */
 class BorderTest {
@@ -288,7 +291,19 @@ class BorderTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "Nothing says whose a number is",
+      withExceptions = AssertionError.class)
   void andOnlyOfItsOwnNumbers() {
+    assertThat(germanyAlertsFor("33600000001")).isFalse();
+  }
+
+  @Test
+  void anAlertPassesThoughNoAgentRemembersTheCentresRequest() {
+    assertThat(germanyAlertsFor("49170000001")).isTrue();
+  }
+
+  private boolean germanyAlertsFor(String number) {
     rig.announceLevel8();
     TestPeer centre = open("smsc." + OURS);
     TestPeer hss = open("hub.hss.example");
@@ -296,19 +311,30 @@ class BorderTest {
     hss.write(
         hss.request(Command.ALERT_SERVICE_CENTRE)
             .putText(Avp.DESTINATION_HOST, centre.host)
-            .putTbcd(Avp.MSISDN, "33600000001"));
-    assertThat(centre.inbox).isEmpty();
-
-    centre.destinationRealm = GERMAN;
-    centre.write(
-        centre.request(Command.SEND_ROUTING_INFO_FOR_SM).putTbcd(Avp.MSISDN, "49170000001"));
-    hss.write(
-        hss.request(Command.ALERT_SERVICE_CENTRE)
-            .putText(Avp.DESTINATION_HOST, centre.host)
             .beginGroup(Avp.USER_IDENTIFIER)
-            .putTbcd(Avp.MSISDN, "49170000001")
+            .putTbcd(Avp.MSISDN, number)
             .endGroup());
-    assertThat(centre.inbox).singleElement().matches(Message::isRequest);
+    return !centre.inbox.isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"trial.example, hub.example, true", "dra.example, trial.example, false"})
+  void aHubWhoseScreeningOnlyLogsIsNoRelayOfOurs(String first, String second, boolean served) {
+    List<PeerRule> rules = new ArrayList<>(RULES);
+    rules.add(new Entry("trial.example", Role.RELAY, Role.MME).screening(Screening.LOG).rule());
+    rules.add(new Entry("hub.example", Role.RELAY, Role.MME).plmns(List.of("20801")).rule());
+    rig.agent.reconfigure(settings(rules));
+    for (TestPeer relay : List.of(open(first), open(second))) {
+      relay.originHost = "unlisted.example";
+      relay.write(relay.request(Command.PURGE_UE, IMSI));
+    }
+    assertThat(rig.calls).hasSize(served ? 2 : 1);
+  }
+
+  @Test
+  void aCancelPassesThoughNoAgentRemembersTheVisitorsUlr() {
+    rig.announceLevel8();
+    assertThat(cancels("one.hss.example", "one.example", "505010000000001")).isTrue();
   }
 
   @Test
@@ -323,9 +349,14 @@ class BorderTest {
   }
 
   @Test
-  void anImsiOfWhichNothingIsKnownBelongsToNobody() {
+  @ExpectedToFail(
+      value = "What the ULRs have shown is in memory only",
+      withExceptions = AssertionError.class)
+  void anImsiOfWhichNothingIsKnownBelongsToOnePartnerAtMost() {
     rig.announceLevel8();
-    assertThat(cancels("one.hss.example", "one.example", "505010000000001")).isFalse();
+    assertThat(List.of("one", "two"))
+        .filteredOn(name -> cancels(name + ".hss.example", name + ".example", "505010000000001"))
+        .hasSizeLessThan(2);
   }
 
   @Test

@@ -71,6 +71,30 @@ class RelayFailoverTest {
     assertThat(second.inbox).extracting(Message::command).contains(Command.UPDATE_LOCATION);
   }
 
+  @Test
+  void butNotForASpareThatIsDown() {
+    TestPeer first = rig.open(FIRST);
+    mme.write(mme.ulr(IMSI));
+    rig.advance(1800 * MS);
+    first.write(first.answer(first.read(), Result.SUCCESS));
+    assertThat(mme.result()).isEqualTo(Result.SUCCESS);
+  }
+
+  @Test
+  void norOnceItIsTooLateForAnother() {
+    List<String> names = List.of(FIRST, SECOND, "third.old.example");
+    rig.agent.reconfigure(
+        Rig.settings(
+            List.of(PeerRule.of("*.old.example", Role.HSS), Rig.ANYONE),
+            List.of(),
+            List.of(Route.toHss("", "00101", "00101", names))));
+    TestPeer second = names.stream().map(rig::open).toList().get(1);
+    mme.write(mme.ulr(IMSI));
+    rig.advance(3400 * MS);
+    second.write(second.answer(second.read(), Result.SUCCESS));
+    assertThat(Result.of(mme.inbox.getLast())).isEqualTo(Result.SUCCESS);
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {3002, 3004})
   void soDoesOneThatItsTargetRefuses(int code) {

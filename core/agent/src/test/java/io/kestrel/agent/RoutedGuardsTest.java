@@ -142,10 +142,11 @@ class RoutedGuardsTest {
   @Test
   void aSilentRelayGivesWayThoughTheLastCarrierHasGone() {
     var relays = new LastRelays();
-    relays.onHeard(1, 10);
-    relays.onFailed(1, 11);
-    assertThat(relays.of(1).favours(11)).isFalse();
-    assertThat(relays.of(1).favours(12)).isTrue();
+    relays.onHeard(1, 4, 10);
+    relays.onFailed(1, 4, 11);
+    assertThat(relays.of(1, 4).favours(11)).isFalse();
+    assertThat(relays.of(1, 4).favours(12)).isTrue();
+    assertThat(relays.of(1, 3).favours(11)).as("for another application").isTrue();
   }
 
   @Test

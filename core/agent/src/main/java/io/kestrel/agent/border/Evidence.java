@@ -28,8 +28,6 @@ public final class Evidence {
   public enum Kind {
     /** By six digits of an IMSI: the realm of the last ULR of our MMEs. */
     REALM_OF_IMSIS,
-    /** By a realm and five digits of a number: our centres have asked it about one. */
-    NUMBERS_OF_REALM,
     /** By a host whose name says nothing: a relay that has carried it. */
     RELAY_OF_HOST,
     /** By a peer: it has carried another host. */

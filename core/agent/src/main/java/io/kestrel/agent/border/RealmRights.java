@@ -4,10 +4,8 @@ import io.kestrel.agent.messages.Plmn;
 import io.kestrel.agent.settings.AgentSettings;
 import io.kestrel.agent.settings.PeerRule;
 import io.kestrel.agent.settings.Route;
-import io.kestrel.protocol.Hashes;
 import java.util.List;
 import java.util.Objects;
-import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -18,28 +16,14 @@ import java.util.stream.Stream;
  */
 public final class RealmRights {
   private final Supplier<Evidence> evidence;
-  private final BooleanSupplier isShared;
 
-  /** Until the evidence {@code isShared}, another agent may have seen what this one has not. */
-  public RealmRights(Supplier<Evidence> evidence, BooleanSupplier isShared) {
+  public RealmRights(Supplier<Evidence> evidence) {
     this.evidence = evidence;
-    this.isShared = isShared;
   }
 
   /** An MME has sent this IMSI's ULR along the route. Six digits cover any MCC and MNC. */
   public void onUlr(long imsi, Route route) {
     evidence.get().learn(Evidence.Kind.REALM_OF_IMSIS, Plmn.head(imsi, 6), route.realm());
-  }
-
-  /** An SMS centre has sent a request for this number along the route. */
-  public void onAsked(long msisdn, Route route) {
-    evidence.get().learn(Evidence.Kind.NUMBERS_OF_REALM, blockOf(msisdn, route), "");
-  }
-
-  /** A centre can wait only at an HSS that it has asked. */
-  public boolean hasNumber(Route route, long msisdn) {
-    return !isShared.getAsBoolean()
-        || evidence.get().has(Evidence.Kind.NUMBERS_OF_REALM, blockOf(msisdn, route));
   }
 
   /** Whether an IMSI, or its first digits, are of the route's realm. The surest sign counts. */
@@ -53,8 +37,8 @@ public final class RealmRights {
     if (!seen.isEmpty()) {
       return seen.stream().anyMatch(route.realm()::equalsIgnoreCase);
     }
-    return Plmn.isOfAny(imsi, spellings(route))
-        || (!isShared.getAsBoolean() && mayHaveUnnamed(route, imsi, settings));
+    // No evidence proves nothing: the agents may have restarted since the visitor attached.
+    return Plmn.isOfAny(imsi, spellings(route)) || mayHaveUnnamed(route, imsi, settings);
   }
 
   /** Where the ULRs have gone. An RSR's User-Id may have only five digits. */
@@ -69,11 +53,6 @@ public final class RealmRights {
         .flatMap(
             each -> Stream.ofNullable(evidence.get().nameOf(Evidence.Kind.REALM_OF_IMSIS, each)))
         .toList();
-  }
-
-  /** Ported numbers put one block into several realms. */
-  private static long blockOf(long msisdn, Route route) {
-    return Hashes.hostKey(route.realm()) + Plmn.head(msisdn, 5);
   }
 
   /** An MME resets the phones of the HSS that an RSR names (TS 29.272 5.2.4.1.2). */

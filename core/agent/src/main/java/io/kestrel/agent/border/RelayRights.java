@@ -4,7 +4,6 @@ import io.kestrel.agent.messages.Plmn;
 import io.kestrel.agent.settings.AgentSettings;
 import io.kestrel.agent.settings.PeerRule;
 import io.kestrel.agent.settings.Role;
-import io.kestrel.agent.settings.Screening;
 import io.kestrel.protocol.Hashes;
 import java.util.Collections;
 import java.util.List;
@@ -87,7 +86,7 @@ public final class RelayRights {
   }
 
   private boolean isPartners() {
-    return isLimited() || relay.screening() == Screening.ENFORCE;
+    return isLimited() || relay.screening() != null;
   }
 
   private boolean isNobodys(String host) {

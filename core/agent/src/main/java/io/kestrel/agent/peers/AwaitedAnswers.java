@@ -21,7 +21,10 @@ final class AwaitedAnswers {
     long sentNanos;
 
     /** It ends early if its peer has said nothing at all for this long. */
-    long failOverNanos = Long.MAX_VALUE;
+    long failOverNanos;
+
+    /** But not once it has waited this long, since nobody else could take it then. */
+    long failOverWithinNanos;
 
     private int hopByHopId;
     private Command command = Command.DEVICE_WATCHDOG;
@@ -114,7 +117,9 @@ final class AwaitedAnswers {
   void failOver(long silenceNanos, long nowNanos, ObjLongConsumer<Command> silent) {
     List<Awaited> due = new ArrayList<>();
     for (Awaited each = head.newer; !each.equals(head); each = each.newer) {
-      if (Math.min(silenceNanos, nowNanos - each.sentNanos) > each.failOverNanos) {
+      long waitNanos = nowNanos - each.sentNanos;
+      if (Math.min(silenceNanos, waitNanos) > each.failOverNanos
+          && waitNanos < each.failOverWithinNanos) {
         due.add(each);
       }
     }

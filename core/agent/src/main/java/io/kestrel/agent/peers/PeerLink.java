@@ -342,10 +342,13 @@ public final class PeerLink implements Peer.Handler {
     awaited.add(request, subscriber, peers.nowNanos(), done);
   }
 
-  /** The same for a relayed one, which also ends once the peer has been silent for this long. */
-  public void carry(Message request, long failOverNanos, Consumer<@Nullable Message> done) {
+  /** The same for a relayed one. Such a silence also ends it, if within {@code withinNanos}. */
+  public void carry(
+      Message request, long failOverNanos, long withinNanos, Consumer<@Nullable Message> done) {
     carriage.begin(request.length(), peers.nowNanos(), peer.echoNanos());
-    awaited.add(request, Digits.NONE, peers.nowNanos(), done).failOverNanos = failOverNanos;
+    AwaitedAnswers.Awaited carried = awaited.add(request, Digits.NONE, peers.nowNanos(), done);
+    carried.failOverNanos = failOverNanos;
+    carried.failOverWithinNanos = withinNanos;
   }
 
   public Carriage carriage() {

@@ -4,6 +4,7 @@ import io.kestrel.agent.settings.Route;
 import io.kestrel.diameter.Avp;
 import io.kestrel.diameter.AvpReader;
 import java.util.Objects;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -123,9 +124,15 @@ public final class Itinerary {
     return named != null && !named.equals(hop);
   }
 
-  /** Whether the route has another target that could serve it, and has yet to be tried. */
-  public boolean hasSpareTarget() {
-    return named == null && (~(tried | barred) & (1L << slots.length) - 1) != 0;
+  /** Whether the route has another target that could serve it, is in reach and is yet untried. */
+  public boolean hasSpareTarget(LongPredicate inReach, long senderKey) {
+    for (int i = 0; named == null && i < slots.length; i++) {
+      long key = slots[i].hop.key;
+      if (((tried | barred) >> i & 1) == 0 && key != senderKey && inReach.test(key)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   public void onUnsent() {

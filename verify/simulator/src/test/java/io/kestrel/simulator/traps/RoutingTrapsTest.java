@@ -228,6 +228,32 @@ class RoutingTrapsTest {
   }
 
   @Test
+  void aUlaDoesNotWaitForANoticeThatHasLeftAnotherAgent() {
+    tell(s -> {
+      s.cluster.agents().forEach(agent -> agent.routeAway("001019", "001019"));
+      String name = "far." + AgentHost.REALM;
+      Port paging = s6aPort(s, name, B);
+      paging.serve(name, _ -> Result.SUCCESS);
+      paging.setDelays(each -> each.command() == Command.INSERT_SUBSCRIBER_DATA ? 2000 * MS : 0);
+      Port old = s6aPort(s, AgentHost.OLD_HSS, C);
+      old.serve(AgentHost.OLD_HSS, _ -> Result.SUCCESS);
+      s.run(500);
+      List<String> answers = new ArrayList<>();
+      old.send(C, request(Command.INSERT_SUBSCRIBER_DATA, AgentHost.OLD_HSS, name))
+          .then(_ -> answers.add("IDA"));
+      Reply update =
+          paging.send(
+              B,
+              request(Command.UPDATE_LOCATION, name, AgentHost.OLD_HSS)
+                  .putInt24(Avp.VISITED_PLMN_ID, 0x00f110));
+      update.then(_ -> answers.add("ULA"));
+      s.run(400);
+      assertThat(answers).containsExactly("ULA");
+      s.succeed(update);
+    });
+  }
+
+  @Test
   void anAgentThatWakesSendsNoUlrThatItsSenderHasGivenUp() {
     tell(s -> {
       s.cluster.agents().forEach(agent -> agent.routeAway("001019", "001019"));
