@@ -9,7 +9,7 @@
 | The sender names a deadline in the receiver's clock, and waits for it before it fails over | Chosen. It holds wherever the delay was. |
 
 An attempt gets 520 ms, two round trips, and 0.2 ms for each request that the thread already has at other agents. So a pause of 0.5 s and a burst of 20,000 still fail nothing.
-A last resort gets the round trip of the slowest useful link in place of the two.
+One of the two is the measured round trip, if that is longer. A last resort gets the round trip of the slowest useful link in place of the two.
 
 Each listing comes with a reading of its sender's clock. A late reading makes deadlines early, which is safe but refuses requests, so the best of the last eight counts. A deadline names the run of the agent whose clock it is in.
 

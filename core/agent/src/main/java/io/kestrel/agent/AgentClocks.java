@@ -19,6 +19,7 @@ final class AgentClocks {
     final long run;
     final long[] offsets = new long[READINGS];
     long bestOffset;
+    long roundTripNanos;
     int next;
 
     Clock(long run, long offset) {
@@ -38,9 +39,11 @@ final class AgentClocks {
   /** Our first reading. It tells this run from an earlier one, which may have had another clock. */
   private long run;
 
-  void putReading(Encoder out, long nowNanos) {
+  void putReading(Encoder out, Endpoint agent, long nowNanos) {
     run = run == 0 ? nowNanos : run;
     out.putLong(run).putLong(nowNanos);
+    Clock its = clocks.get(agent);
+    out.putLong(its == null ? 0 : its.run).putLong(its == null ? 0 : its.bestOffset);
   }
 
   void onReading(Endpoint agent, Decoder in, long nowNanos) {
@@ -52,14 +55,27 @@ final class AgentClocks {
       clocks.put(agent, clock);
     }
     clock.observe(offset);
+    // Each side's offset is short by the delay of one way, and the true offsets cancel out.
+    boolean knowsOurs = in.getLong() == run && run != 0;
+    long itsOffset = in.getLong();
+    clock.roundTripNanos = knowsOurs ? -(clock.bestOffset + itsOffset) : 0;
   }
 
   boolean knows(Endpoint agent) {
     return clocks.containsKey(agent);
   }
 
+  /** The best of late, or 0 until both have read the other's clock. */
+  long roundTripNanos(Endpoint agent) {
+    return of(agent).roundTripNanos;
+  }
+
+  private Clock of(Endpoint agent) {
+    return Objects.requireNonNull(clocks.get(agent), "its clock is known");
+  }
+
   void putDeadline(Encoder out, Endpoint agent, long deadlineNanos) {
-    Clock clock = Objects.requireNonNull(clocks.get(agent), "its clock is known");
+    Clock clock = of(agent);
     out.putLong(clock.run).putLong(deadlineNanos + clock.bestOffset);
   }
 

@@ -205,7 +205,7 @@ final class OtherAgents implements AgentLinks.Listener {
   private void tellTime(AgentLinks.Way way) {
     if (client.level().atLeast(Level.V8)) {
       Encoder parcel = new Encoder().putEnum(Parcel.CLOCK);
-      clocks.putReading(parcel, peers.nowNanos());
+      clocks.putReading(parcel, way.agent(), peers.nowNanos());
       way.send(parcel.toBytes(), false);
     }
   }
@@ -217,9 +217,14 @@ final class OtherAgents implements AgentLinks.Listener {
       return nowNanos; // It cannot be told, so there is nothing to wait for.
     }
     Timings timings = client.timings();
+    long tripsNanos =
+        Math.clamp(
+            clocks.roundTripNanos(agent) + timings.roundTripNanos(),
+            2 * timings.roundTripNanos(),
+            timings.uselessNanos());
     long wayNanos =
         TRANSIT_NANOS
-            + (relayed.lastResort ? timings.uselessNanos() : 2 * timings.roundTripNanos())
+            + (relayed.lastResort ? timings.uselessNanos() : tripsNanos)
             + away.size() * QUEUE_NANOS;
     return nowNanos + Math.min(wayNanos, relayed.deadlineNanos - nowNanos);
   }

@@ -77,6 +77,7 @@ class RelayFailoverTest {
     mme.write(mme.ulr(IMSI));
     rig.advance(1800 * MS);
     first.write(first.answer(first.read(), Result.SUCCESS));
+    mme.inbox.removeIf(each -> each.command() == Command.DEVICE_WATCHDOG);
     assertThat(mme.result()).isEqualTo(Result.SUCCESS);
   }
 
@@ -92,7 +93,8 @@ class RelayFailoverTest {
     mme.write(mme.ulr(IMSI));
     rig.advance(3400 * MS);
     second.write(second.answer(second.read(), Result.SUCCESS));
-    assertThat(Result.of(mme.inbox.getLast())).isEqualTo(Result.SUCCESS);
+    mme.inbox.removeIf(each -> each.command() == Command.DEVICE_WATCHDOG);
+    assertThat(mme.result()).isEqualTo(Result.SUCCESS);
   }
 
   @ParameterizedTest

@@ -79,7 +79,7 @@ public final class Port {
   }
 
   /** Has a relay sit on each message from the HSS for so long, and thus change their order. */
-  void setDelays(ToLongFunction<Message> nanos) {
+  public void setDelays(ToLongFunction<Message> nanos) {
     delayNanos = nanos;
   }
 

@@ -254,6 +254,25 @@ class RoutingTrapsTest {
   }
 
   @Test
+  void aCancelCrossesALinkThatIsFarLongerThanConfigured() {
+    tell(s -> {
+      s.cluster.agents().forEach(agent -> agent.routeAway("001019", "001019"));
+      String name = "far." + AgentHost.REALM;
+      s6aPort(s, name, A).serve(name, _ -> Result.SUCCESS);
+      Port old = s6aPort(s, AgentHost.OLD_HSS, C);
+      for (int millis = 50; millis <= 500; millis += 50) {
+        s.network.setDetour(C, millis * MS);
+        s.run(500);
+      }
+      s.run(20_000);
+      Reply cancel = old.send(C, request(Command.CANCEL_LOCATION, AgentHost.OLD_HSS, name));
+      s.run(1500);
+      s.succeed(cancel);
+      s.network.setDetour(C, 0);
+    });
+  }
+
+  @Test
   void anAgentThatWakesSendsNoUlrThatItsSenderHasGivenUp() {
     tell(s -> {
       s.cluster.agents().forEach(agent -> agent.routeAway("001019", "001019"));
