@@ -279,7 +279,10 @@ final class Relay {
     return link.connection().isWritable()
         && !link.carriage().isHung(peers.nowNanos())
         && (kind == Ways.Kind.OWN
-            || lastRelays.get().of(relayed.hostKey, relayed.applicationId).favours(link.peerHost().key()));
+            || lastRelays
+                .get()
+                .of(relayed.hostKey, relayed.applicationId)
+                .favours(link.peerHost().key()));
   }
 
   /** RFC 6733 6.1.7. The last Route-Record names the peer that gave us the request. */

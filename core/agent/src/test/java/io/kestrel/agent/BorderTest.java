@@ -291,9 +291,7 @@ class BorderTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Nothing says whose a number is",
-      withExceptions = AssertionError.class)
+  @ExpectedToFail(value = "Nothing says whose a number is", withExceptions = AssertionError.class)
   void andOnlyOfItsOwnNumbers() {
     assertThat(germanyAlertsFor("33600000001")).isFalse();
   }

@@ -92,6 +92,7 @@ class RelayFailoverTest {
     TestPeer second = names.stream().map(rig::open).toList().get(1);
     mme.write(mme.ulr(IMSI));
     rig.advance(3400 * MS);
+    second.inbox.removeIf(each -> each.command() == Command.DEVICE_WATCHDOG);
     second.write(second.answer(second.read(), Result.SUCCESS));
     mme.inbox.removeIf(each -> each.command() == Command.DEVICE_WATCHDOG);
     assertThat(mme.result()).isEqualTo(Result.SUCCESS);
