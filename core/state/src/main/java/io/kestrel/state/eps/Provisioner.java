@@ -273,6 +273,19 @@ final class Provisioner {
       state.unlocated.revoke(row, entry);
       state.notices.insist(state.subscribers.imsi(row));
     }
+    if (entry.since(Level.V8)) {
+      oweCancelsAnew(state.subscribers.imsi(row));
+    }
+  }
+
+  /** A copy that is under way may have overtaken a ULA, so its answer must release no ULR. */
+  private void oweCancelsAnew(long imsi) {
+    for (Owed owed : state.notices.of(imsi)) {
+      if (owed.insistent() && owed.kind().isForMme()) {
+        state.notices.owe(
+            imsi, owed.kind(), owed.target(), owed.carrier(), owed.answerIndex(), Withdrawn.NOTHING);
+      }
+    }
   }
 
   /** Returns false, and changes nothing, if too many notices are owed. */

@@ -19,6 +19,7 @@ import io.kestrel.protocol.Refusal;
 import io.kestrel.protocol.Request;
 import io.kestrel.protocol.ServingNode;
 import io.kestrel.protocol.Subscriber;
+import io.kestrel.state.notice.Carrier;
 import io.kestrel.state.notice.Owed;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -90,6 +91,21 @@ class InsistentCancelTest {
     phones.answer(1, CopyOutcome.UNWRITTEN);
     writeNewKeys();
     assertThat(ulr(FIRST)).isEqualTo(Refusal.NOTICE_IN_FLIGHT.answer());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void whenAnEarlierCopyOfThatCancelMayHaveOvertakenItsUla(boolean byDeletion) {
+    phones.add(1);
+    var mme = new ServingNode(FIRST, Digits.NONE);
+    phones.call(new Request.UpdateLocation(imsi(1), mme, 7, 2 | Carrier.RELAYED, false, 0, 0));
+    phones.registerAtOnce(1, SECOND, 0);
+    if (byDeletion) {
+      phones.delete(1);
+    }
+    writeNewKeys();
+    phones.answer(1, CopyOutcome.ACCEPTED);
+    assertHeldBackUntilAnswered();
   }
 
   @Test
