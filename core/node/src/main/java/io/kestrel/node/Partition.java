@@ -668,7 +668,10 @@ final class Partition implements Checkpoints.Subject {
     sharesItsHalf = state.epochs.sharesItsHalf(context.site());
     if (seemsOld && replica.generation() != 0) {
       seemsOld = false;
-      shard.damage.onOldDisk();
+      if (!replica.displacesASuccessor()) {
+        shard.sayOnce("this disk lacks changes that its site had stored, so it is an old copy");
+        shard.damage.onOldDisk();
+      }
     }
     if (isRecovering() && lane.isOpen()) {
       enter(Phase.RUNNING);

@@ -236,7 +236,6 @@ final class PartitionEnvironment extends GroupCommit.Writer implements Environme
 
   @Override
   public void onOldDisk() {
-    shard.sayOnce("this disk lacks changes that its site had stored, so it is an old copy");
     partition.seemsOld |= doubt() == Doubt.MAY_BE_OLD;
     partition.lane.setDamaged(true);
   }

@@ -91,6 +91,13 @@ final class Recovery {
     return formerGeneration;
   }
 
+  /** Whether it takes the place of a later replica, at a node of this site that is silent. */
+  boolean displacesASuccessor() {
+    return pastAbsentNode
+        && formerGeneration > inheritedGeneration
+        && (Generation.isOfAStandIn(formerGeneration) || env.isAwayFromHome());
+  }
+
   /** While it asks, a replica takes no part in anything else. */
   boolean isAsking() {
     return asking;

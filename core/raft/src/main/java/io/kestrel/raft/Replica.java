@@ -400,6 +400,11 @@ public final class Replica<R> {
     return recovery.formerGeneration();
   }
 
+  /** Whether that was a later one at a silent node, which explains a log that lacks entries. */
+  public boolean displacesASuccessor() {
+    return recovery.displacesASuccessor();
+  }
+
   public long term() {
     return hardState.term();
   }
