@@ -149,6 +149,7 @@ final class Ending {
 
   /** Each customer can take texts again, which makes every alert due. */
   private void attachCustomers() {
+    long startNanos = simulation.world().nowNanos();
     simulation.restoreCustomers(customers.restoreProfiles());
     Step attach = new Step.Register(0, Visit.USUAL);
     List<Integer> all = customers.followed().stream().toList();
@@ -159,6 +160,12 @@ final class Ending {
       if (reply.outcome() == Outcome.REFUSED && hasOnlyNowHeardOfASwap(all.get(i))) {
         cluster.tally().add("a new SIM is refused once", 1);
         simulation.world().run(LINGER_NANOS);
+        reply = send(all.get(i), attach);
+      }
+      if (simulation.await(reply).outcome() == Outcome.REFUSED
+          && awaitedABusyMme(all.get(i), startNanos)) {
+        cluster.tally().add("a new SIM waits for a busy MME", 1);
+        simulation.require("every notice is delivered", cluster::isSettled);
         reply = send(all.get(i), attach);
       }
       simulation.requireSuccess(attach.toString(), reply);
@@ -182,6 +189,13 @@ final class Ending {
     return customers.mayHaveBeenRevoked(customer)
         && clients.mmes().getFirst().belief(customer).wasCancelledSinceAsking()
         && clients.mmes().stream().skip(1).anyMatch(mme -> mme.belief(customer).lastHeardSuccess());
+  }
+
+  /** A new SIM's ULR waits only so long for the old one's MME to accept its withdrawal. */
+  private boolean awaitedABusyMme(int customer, long sinceNanos) {
+    return clients.mmes().stream()
+        .skip(1)
+        .anyMatch(mme -> mme.belief(customer).hasPutOffACancelSince(sinceNanos));
   }
 
   /** A deletion drops the list of waiting centres. */

@@ -41,7 +41,7 @@ class RandomRunTest {
 
   /** Each of these once showed a bug. A change of the schedule may lead it elsewhere. */
   @ParameterizedTest
-  @ValueSource(ints = {3423, 5085, 7422, 8506})
+  @ValueSource(ints = {1131, 3423, 5085, 7422, 8506})
   void aSeedThatOnceFailedPasses(int seed) {
     List<String> failures = new ArrayList<>();
     new Sweep(1, failures::add).run(seed, seed, 1);

@@ -283,7 +283,12 @@ final class Provisioner {
     for (Owed owed : state.notices.of(imsi)) {
       if (owed.insistent() && owed.kind().isForMme()) {
         state.notices.owe(
-            imsi, owed.kind(), owed.target(), owed.carrier(), owed.answerIndex(), Withdrawn.NOTHING);
+            imsi,
+            owed.kind(),
+            owed.target(),
+            owed.carrier(),
+            owed.answerIndex(),
+            Withdrawn.NOTHING);
       }
     }
   }

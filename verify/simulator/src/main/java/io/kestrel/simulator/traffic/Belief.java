@@ -47,6 +47,9 @@ public final class Belief {
   /** It has had no cancel since that ULR, though it may have given the phone up itself. */
   private boolean uncancelled;
 
+  /** When it last turned a cancel down as too busy. */
+  private long cancelPutOffNanos = Long.MIN_VALUE;
+
   private boolean gaveUpTexts;
   private boolean cancelledSinceAsking;
   private boolean changedSinceAsking;
@@ -65,6 +68,10 @@ public final class Belief {
 
   public boolean wasCancelledSinceAsking() {
     return cancelledSinceAsking;
+  }
+
+  public boolean hasPutOffACancelSince(long nanos) {
+    return cancelPutOffNanos >= nanos;
   }
 
   public boolean mayBeOutOfOrder() {
@@ -159,6 +166,10 @@ public final class Belief {
     stay++;
     view = null;
     cancelled = false;
+  }
+
+  void onCancelPutOff(long nowNanos) {
+    cancelPutOffNanos = nowNanos;
   }
 
   void onCancelled() {

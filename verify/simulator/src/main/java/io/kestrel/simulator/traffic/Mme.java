@@ -223,6 +223,9 @@ public final class Mme {
         "%s for subscriber=%d at MME %d"
             .formatted(request.command().abbreviation(), subscriber, number));
     if (world.chance(throttledShare)) {
+      if (request.command() == Command.CANCEL_LOCATION) {
+        belief(subscriber).onCancelPutOff(world.nowNanos());
+      }
       return Result.TOO_BUSY;
     }
     boolean known = belief(subscriber).serves();

@@ -1,0 +1,26 @@
+# Sweeps of the simulator before 0.8.1
+
+| Code | Seeds | Simulated hours | Failed |
+|---|---|---|---|
+| e0b31d5a | 301 to 6,000 | 61 | 1131, 4470, 4601, 5079 |
+| 8016aea2, with the check below and the [fix of a false alarm](bugs/sound-disk-is-called-damaged.md) | 6,001 to 16,000 | 106 | 7936, 9697, 11966, 14808 |
+
+Any change deals new runs, so a seed fails only at its commit. Later commits have had only the 300 seeds of the tests.
+
+## Still failing
+
+**5079, 9697 and 11966: `AUTHENTICATES_IN_SPLIT`.** A node returns from a kill, a pause or a clock's jump that is long enough for a suspension. It has links for under a second, and is cut off before it has been current.
+It then [waits up to 6 s](bugs/old-keys-on-slow-links.md) for news of keys, as the promise allows. In 5079 it had indeed missed a change of keys.
+But while it had links it did not show as recovering, so the checker demands vectors of it. We changed neither the wait nor the check.
+
+**7936: `ALERT`.** An SRA took 1.6 s, and both ALRs overtook it, just after three jumps of nodes' clocks, one of 77 s. [The simulator's page](../docs/simulator.md) already had this limit.
+
+## Explained
+
+**1131, 4470 and 4601: the last ULR gets 3004.** In 1131 the run's ending gives a customer new keys, the old SIM's MME turns the CLR down as too busy, and the new SIM's ULR is refused after 1.24 s.
+That is the [intended rule](bugs/replaced-sim-attaches-elsewhere.md), which the check of progress predates. It now allows one refusal if another MME has just turned that customer's cancel down, and demands success once the cancel is delivered. All three seeds then passed.
+
+**14808** was our mistake in that check, which read a reply that had not ended.
+
+**Earlier sweeps.** Seed 2213 at 0438fa1e showed [a real bug](bugs/early-cla-releases-a-revoked-sim.md).
+In five failures of `SUBSCRIPTION`, such as 1385 at that commit, an MME lacked its eDRX. That fits the fix in 7207c0a0, and neither sweep above had one. We did not replay them with that fix alone.
