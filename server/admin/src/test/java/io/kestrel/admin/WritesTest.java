@@ -458,6 +458,36 @@ class WritesTest {
     assertThat(logged.join()).contains(named);
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "Its wait counts against it: journal/bugs/catalogue-changes-yield-too-soon.md",
+      withExceptions = AssertionError.class)
+  void changesOfAnItemThatArriveTogetherTakeTurnsHoweverLongOneWaits() throws Exception {
+    finalizeUpgrade();
+    var arrived = new CompletableFuture<Request>();
+    node.afterAnswer =
+        request -> {
+          if (request instanceof Request.FindNumber) {
+            arrived.complete(request);
+          }
+        };
+    try (var waiting = new Socket(InetAddress.getLoopbackAddress(), agent.port)) {
+      String start =
+          "PUT /v1/"
+              + GOLD
+              + " HTTP/1.0\r\nAuthorization: Bearer "
+              + PlayedAgent.TOKEN
+              + "\r\nContent-Length: 2\r\n\r\n{";
+      waiting.getOutputStream().write(start.getBytes(UTF_8));
+      arrived.get();
+      send("PUT", GOLD, "{'roaming': false}").join();
+      Thread.sleep(Duration.ofNanos(3 * client.timings().callNanos()));
+      waiting.getOutputStream().write('}');
+      assertThat(new String(waiting.getInputStream().readAllBytes(), UTF_8))
+          .doesNotContain("was held up");
+    }
+  }
+
   private Cluster cluster() {
     return new Cluster(agent.reactor, client, List.of("a", "b", "c"), 0, TOPOLOGY);
   }

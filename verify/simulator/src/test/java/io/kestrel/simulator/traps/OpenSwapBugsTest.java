@@ -1,0 +1,137 @@
+package io.kestrel.simulator.traps;
+
+import static io.kestrel.check.TestSubscribers.packedImsi;
+import static io.kestrel.simulator.traps.LostNumbersTest.all;
+import static io.kestrel.simulator.traps.LostNumbersTest.delete;
+import static io.kestrel.simulator.traps.LostNumbersTest.put;
+import static io.kestrel.simulator.traps.NumberMovesInASwapTest.stock;
+import static io.kestrel.simulator.traps.NumberMovesInASwapTest.swap;
+import static io.kestrel.simulator.traps.Story.A;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kestrel.client.Provisioning;
+import io.kestrel.node.Tuning;
+import io.kestrel.protocol.Answer;
+import io.kestrel.protocol.Digits;
+import io.kestrel.protocol.ImsData;
+import io.kestrel.protocol.Provision;
+import io.kestrel.protocol.Refusal;
+import io.kestrel.protocol.SimStatus;
+import io.kestrel.protocol.StaticAddress;
+import io.kestrel.protocol.Subscriber;
+import io.kestrel.protocol.SubscriberState;
+import io.kestrel.simulator.traps.LostNumbersTest.Call;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** The known issues of moving a service or an address from one SIM to another. */
+class OpenSwapBugsTest {
+  private static final int OLD = 500;
+  private static final int NEW = 501;
+
+  @Test
+  @ExpectedToFail(
+      value = "A swap reserves at any level: journal/bugs/reservation-outlives-a-rollback.md",
+      withExceptions = AssertionError.class)
+  @FailsOnlyWith("\\[the new SIM's swappedTo]")
+  void beforeFinalizingASwapStoresNothingThatTheFormerReleaseRefuses() {
+    Story.tellBeforeFinalizing(
+        4,
+        withBothSims(s -> {
+          List<Answer> answers = new ArrayList<>();
+          s.agent(A).administer(swap(OLD), answers::add);
+          while (answers.isEmpty()) {
+            assertThat(read(s, NEW).subscriber().reservedFor())
+                .as("the new SIM's swappedTo")
+                .isEqualTo(Digits.NONE);
+          }
+        }));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "It is undone before it is judged: journal/bugs/refused-repeat-activates-a-sim.md",
+      withExceptions = AssertionError.class)
+  @FailsOnlyWith("\\[the old SIM's status]")
+  void aRefusedRepeatOfAnUnreservedSwapChangesNothing() {
+    tell(s -> {
+      all(s, A, List.of(delete(NEW)));
+      restore(s, OLD, sim -> sim.becoming(SimStatus.SWAPPING, packedImsi(NEW)));
+      assertThat(all(s, A, List.of(swap(OLD)))).allMatch(Refusal.USER_UNKNOWN::matches);
+      assertThat(read(s, OLD).subscriber().status())
+          .as("the old SIM's status")
+          .isEqualTo(SimStatus.SWAPPING);
+    });
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The last step keeps it: journal/bugs/swapped-sim-keeps-sh-data.md",
+      withExceptions = AssertionError.class)
+  @FailsOnlyWith("\\[the old SIM's STN-SR]")
+  void aSwappedSimKeepsNoShData() {
+    tell(s -> {
+      var data = new ImsData(null, Digits.pack("4477001"), List.of(), List.of());
+      restore(s, OLD, sim -> sim.withImsData(data));
+      assertThat(all(s, A, List.of(swap(OLD)))).containsExactly(Answer.DONE);
+      assertThat(read(s, NEW).ims().stnSr()).isEqualTo(data.stnSr());
+      assertThat(read(s, OLD).ims().stnSr()).as("the old SIM's STN-SR").isEqualTo(Digits.NONE);
+    });
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Its claim stays behind: journal/bugs/restore-leaves-an-address-unclaimed.md",
+      withExceptions = AssertionError.class)
+  @FailsOnlyWith("\\[the write of a second holder]")
+  void anAddressThatARestoreTakesBackHasOneHolder() {
+    tell(s -> {
+      var fixed = List.of(new StaticAddress("internet", "10.45.0.1"));
+      restore(s, NEW, sim -> with(sim, fixed));
+      restore(s, OLD, sim -> with(sim, fixed));
+      restore(s, NEW, sim -> with(sim, List.of()));
+      Subscriber second = with(read(s, NEW).subscriber(), fixed);
+      Call write =
+          (client, done) -> new Provisioning(client).put(second, Provisioning.ALWAYS, done);
+      assertThat(all(s, A, List.of(write)))
+          .as("the write of a second holder")
+          .allMatch(Answer.Claim.class::isInstance);
+    });
+  }
+
+  private static void tell(Consumer<Story> plot) {
+    Story.tellOfPartitions(4, Tuning.DEFAULT, withBothSims(plot));
+  }
+
+  private static Consumer<Story> withBothSims(Consumer<Story> plot) {
+    return s -> {
+      all(s, A, List.of(put(OLD, OLD), stock(NEW)));
+      plot.accept(s);
+      all(s, A, List.of(delete(OLD), delete(NEW)));
+    };
+  }
+
+  /** Writes a row as a restore does. */
+  private static void restore(Story s, int sim, UnaryOperator<Subscriber> change) {
+    Subscriber row = change.apply(read(s, sim).subscriber().withSeq(0));
+    Call write =
+        (client, done) ->
+            new Provisioning(client).sharingAddresses().put(row, Provisioning.ALWAYS, done);
+    assertThat(all(s, A, List.of(write))).allMatch(Answer.Stored.class::isInstance);
+  }
+
+  private static SubscriberState read(Story s, int sim) {
+    var request = new Provision.Get(packedImsi(sim), true);
+    Call get = (client, done) -> client.call(request, client.nowNanos(), done);
+    return ((Answer.Found) all(s, A, List.of(get)).getFirst()).state();
+  }
+
+  private static Subscriber with(Subscriber sim, List<StaticAddress> addresses) {
+    return new Subscriber(
+        sim.imsi(), sim.msisdn(), new byte[0], sim.amf(), 0, sim.profile(), false, addresses);
+  }
+}
