@@ -224,6 +224,55 @@ class GivenUpNodeTest {
         });
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "A retired replica returns as a lost disk: journal/bugs/split-after-a-pause.md",
+      withExceptions = AssertionError.class)
+  @FailsOnlyWith("\\[a vector in the split]")
+  void itsSiteAuthenticatesIfItIsCutOffAsTheNodeWakes() {
+    tell(
+        2,
+        STANDBYS,
+        s -> {
+          wakeDuringAPromotion(s);
+          awaitCount(s, "retirees_returned_total");
+          s.network.isolate(A);
+          s.run(20_000);
+          assertThat(s.await(s.second.fetch(ALICE, A, 1)).succeeded())
+              .as("a vector in the split")
+              .isTrue();
+        });
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A promotion counts as a lost disk: journal/bugs/promotion-meets-a-reboot.md",
+      withExceptions = AssertionError.class)
+  @FailsOnlyWith("\\[replicas that report a loss]")
+  void noLossIsReportedIfTheOtherSiteRebootsAsTheNodeWakes() {
+    tell(
+        2,
+        STANDBYS,
+        s -> {
+          wakeDuringAPromotion(s);
+          s.cluster.nodes(B).forEach(Host::losePower);
+          s.run(1000);
+          s.cluster.nodes(B).forEach(Host::start);
+          s.run(10_000);
+          assertThat(s.succeed(s.query(A)).value()).isEqualTo(s.second.number());
+          assertThat(s.cluster.total("replicas_after_loss"))
+              .as("replicas that report a loss")
+              .isZero();
+        });
+  }
+
+  private static void wakeDuringAPromotion(Story s) {
+    moveBesideDeadC(s);
+    s.node(A).pause();
+    awaitGrant(s);
+    s.node(A).resume();
+  }
+
   private static void moveBesideDeadC(Story s) {
     s.succeed(s.first.register(ALICE, B));
     suspendC(s);
