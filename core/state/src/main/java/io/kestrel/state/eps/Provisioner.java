@@ -381,7 +381,7 @@ final class Provisioner {
   private void create(int row, Applying entry, Subscriber wanted) {
     SubscriberTable table = state.subscribers;
     if (table.hasOffset(row)) {
-      table.raiseOffset(row, table.offset(row) + state.epochs.windowSeqs());
+      table.raiseOffset(entry, row, table.offset(row) + state.epochs.windowSeqs());
     }
     table.raiseVersionTo(row, firstVersion(entry));
     state.subscribers.provisioned++;

@@ -145,8 +145,6 @@ class FarRaiseTest {
   }
 
   @Test
-  @ExpectedToFail(value = "Its window is not counted", withExceptions = AssertionError.class)
-  @FailsOnlyWith("\\[vectors of a far card]")
   void aRecreationCountsAsARaise() {
     Story.tell(s -> {
       Card card = new Card(s, 1).put(0);
