@@ -6,6 +6,8 @@
 
 **Cause:** `SimSwap` stores its reservation at any level, and 0.8.0 neither hides nor ends one.
 
-**Fix:** None yet, and none was tried, for lack of time. Below level 8 a swap would have to run without a reservation, which is a second protocol, or be refused.
+**Fix:** Below level 8 the API refuses a swap. Running one without a reservation would be a second protocol, with the bugs of 0.8.0.
 
-**Test:** `OpenSwapBugsTest.beforeFinalizingASwapStoresNothingThatTheFormerReleaseRefuses`, which is expected to fail.
+**Cost:** No upgraded agent swaps a SIM until the upgrade is finalized. The tester's own steps now end at that refusal.
+
+**Test:** `RightsTest.noSwapBeginsWhileAHostCanStillGoBackToTheFormerRelease` failed without the fix. It replaces an expected failure in the simulator, which calls past the API.

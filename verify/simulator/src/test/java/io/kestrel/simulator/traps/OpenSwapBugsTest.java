@@ -35,25 +35,6 @@ class OpenSwapBugsTest {
 
   @Test
   @ExpectedToFail(
-      value = "A swap reserves at any level: journal/bugs/reservation-outlives-a-rollback.md",
-      withExceptions = AssertionError.class)
-  @FailsOnlyWith("\\[the new SIM's swappedTo]")
-  void beforeFinalizingASwapStoresNothingThatTheFormerReleaseRefuses() {
-    Story.tellBeforeFinalizing(
-        4,
-        withBothSims(s -> {
-          List<Answer> answers = new ArrayList<>();
-          s.agent(A).administer(swap(OLD), answers::add);
-          while (answers.isEmpty()) {
-            assertThat(read(s, NEW).subscriber().reservedFor())
-                .as("the new SIM's swappedTo")
-                .isEqualTo(Digits.NONE);
-          }
-        }));
-  }
-
-  @Test
-  @ExpectedToFail(
       value = "It is undone before it is judged: journal/bugs/refused-repeat-activates-a-sim.md",
       withExceptions = AssertionError.class)
   @FailsOnlyWith("\\[the old SIM's status]")
