@@ -21,7 +21,6 @@ import io.kestrel.protocol.StaticAddress;
 import io.kestrel.protocol.Subscriber;
 import io.kestrel.protocol.SubscriberState;
 import io.kestrel.simulator.traps.LostNumbersTest.Call;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;

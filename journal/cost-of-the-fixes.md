@@ -1,0 +1,21 @@
+# What the fixes after 0.8.0 cost near capacity
+
+We ran b8874675 (0.8.0) and c6f48d39 alternately, on a virtual machine with 32 AMD EPYC vCPUs:
+
+```sh
+bin/hss bench --subscribers 4000000 --shards 4 --cores-per-site 4 --kill-after 0 --racing-percent 0 --scale 6 --then 8 --warm-up 20s --duration 12s --sweep 500
+```
+
+Each cell lists the runs in order. No run broke a promise, and no measured AIR or ULR failed. The last run of the fixes fell too far behind to go on to eight times.
+
+| Times the peak | Code | % on time | ULR p50, ms | CPU time stolen, % |
+|---|---|---|---|---|
+| 6 | 0.8.0 | 88.9, 98.8, 31.0 | 74, 74, 99 | 4.6, 11.6, 44.3 |
+| | Fixes | 94.3, 56.2, 39.5 | 79, 90, 95 | 9.7, 23.6, 17.9 |
+| 8 | 0.8.0 | 75.3, 74.6, 7.4 | 82, 84, 107 | 6.8, 14.5, 36.6 |
+| | Fixes | 49.3, 36.2 | 91, 94 | 12.3, 9.6 |
+
+The host stole so much that these runs rank nothing, and the generator wrote 1.7 to 6.9 ms late at p99. Still, at like rates of theft a ULR took 5 to 10 ms longer with the fixes, and far fewer attaches were on time at eight times.
+Our guess is the second sync of each batch, for its receipt. That was not timed by itself. The fixes stay, and the runs need repeating on a quiet host.
+
+A rolling upgrade from 0.8.0 to 4bffdc7d, its rollback, and the upgrade again with finalizing failed none of 751,494 requests, at 1,900 a second.
