@@ -70,13 +70,14 @@ class SimSwapTest extends LabTest {
   }
 
   @Test
-  void aSwappedSimTakesABarButNoTariff() throws Exception {
+  void aSwappedSimTakesNeitherABarNorATariff() throws Exception {
     Phone old = lab.provision();
     Phone next = lab.provision(STOCK);
     swap(old, next);
     assertThatThrownBy(() -> lab.admin("b", "PATCH", old.path(), "{downlinkBitsPerSecond: 9000}"))
         .hasMessageContaining("has been swapped to " + next.imsi());
-    lab.admin("b", "PATCH", old.path(), "{barred: true}");
+    assertThatThrownBy(() -> lab.admin("b", "PATCH", old.path(), "{barred: true}"))
+        .hasMessageContaining("has been swapped to " + next.imsi());
     assertThat(get(next.path()).has("swappedTo")).isFalse();
   }
 
