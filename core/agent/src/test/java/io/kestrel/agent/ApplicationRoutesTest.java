@@ -162,6 +162,19 @@ class ApplicationRoutesTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "journal/bugs/hung-way-keeps-a-hosts-requests.md",
+      withExceptions = AssertionError.class)
+  void aRelayThatServesItsVeryRealmGetsTheRequestsOfAHostWhoseConnectionHangs() {
+    rig.agent.reconfigure(settings(route(gateway.destinationRealm, false, target("dra", 1, 1))));
+    TestPeer relay = open("dra");
+    gateway.write(to(one));
+    rig.advance(2300 * MS);
+    gateway.write(to(one));
+    assertThat(relay.inbox).anyMatch(each -> each.applicationId() == GX);
+  }
+
+  @Test
   void aHostThatStandsStillKeepsItsRequestsFromTheRoutesRelay() {
     rig.agent.reconfigure(settings(route("*", false, target("dra", 1, 1))));
     TestPeer hub = open("dra");

@@ -4,6 +4,7 @@ import static io.kestrel.agent.Rig.IMSI;
 import static io.kestrel.agent.Rig.MS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kestrel.agent.border.RelayRights;
 import io.kestrel.agent.settings.AgentSettings;
 import io.kestrel.agent.settings.Limits;
 import io.kestrel.agent.settings.PeerRule;
@@ -104,6 +105,13 @@ class BorderTest {
     }
     assertThat(rig.calls).hasSize(served ? 6 : 0);
     assertThat(old.inbox).hasSize(served ? 6 : 0);
+  }
+
+  @Test
+  void aHubWhoseScreeningOnlyLogsGetsNoticesForHostsThatHaveYetToSpeak() {
+    PeerRule hub = new Entry("trial.example", Role.RELAY, Role.MME).screening(Screening.LOG).rule();
+    var rights = new RelayRights("trial.example", hub, false, settings(List.of(hub)));
+    assertThat(rights.mustHaveHeard("unlisted.example")).isFalse();
   }
 
   @Test

@@ -4,6 +4,7 @@ import io.kestrel.agent.messages.Plmn;
 import io.kestrel.agent.settings.AgentSettings;
 import io.kestrel.agent.settings.PeerRule;
 import io.kestrel.agent.settings.Role;
+import io.kestrel.agent.settings.Screening;
 import io.kestrel.protocol.Hashes;
 import java.util.Collections;
 import java.util.List;
@@ -58,7 +59,7 @@ public final class RelayRights {
    * its notices leave only by a connection on which it has spoken.
    */
   public boolean mustHaveHeard(String host) {
-    return isPartners() && isNobodys(host);
+    return (isLimited() || relay.screening() == Screening.ENFORCE) && isNobodys(host);
   }
 
   /**
