@@ -110,7 +110,7 @@ class BorderTest {
   @Test
   void aHubWhoseScreeningOnlyLogsGetsNoticesForHostsThatHaveYetToSpeak() {
     PeerRule hub = new Entry("trial.example", Role.RELAY, Role.MME).screening(Screening.LOG).rule();
-    var rights = new RelayRights("trial.example", hub, false, settings(List.of(hub)));
+    var rights = new RelayRights("trial.example", hub, false, settings(RULES));
     assertThat(rights.mustHaveHeard("unlisted.example")).isFalse();
   }
 
