@@ -75,7 +75,7 @@ groups:
         expr: increase(hss_audit_entries_lost_total[10m]) > 0
         for: 0s
         labels: {severity: warning}
-        annotations: {summary: "{{ $labels.instance }} cannot write its audit log"}
+        annotations: {summary: "{{ $labels.instance }} has lost lines of its audit log"}
       - alert: HssCertificateExpiring
         expr: >
           min by (site, node) (hss_shard_certificate_expiry_seconds) - time() < 30 * 86400

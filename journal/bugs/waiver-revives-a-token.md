@@ -1,11 +1,15 @@
-# A waiver can lose a revocation (open)
+# A waiver could lose a revocation
 
 **Found by** the developers of tokens, models, who listed it.
 
 **Cause.** A revocation is on disk at two sites. If both lose it, and the operator accepts that loss, the third still has the token.
 
-**What was tried.** Ending all tokens whenever a partition covers a possible loss. The simulator then refused valid tokens in one of 300 seeds. Most waivers lose nothing, and each would have ended every token, the backup follower's among them. We took it out again.
+**Fix.** From level 8, the log entry that covers a possible loss ends every token. The list keeps their names, roles and grants, so that the operator sees what to create again. Its version jumps, so that no late call from the lost history applies.
 
-**What is left to try.** Acknowledge a revocation only once every site that is not suspended has it, and end the tokens only if a recovery follows a site that was suspended.
+**Cost.** Most waivers lose nothing, and each that covers partition 0 now ends the tokens, the backup follower's among them. Tokens in files go on working.
 
-**Test.** `TokenTrapsTest.aWaiverThatLosesARevocationRevivesNoToken` is expected to fail.
+**What failed.** We had this fix once and took it out, since the simulator then saw valid tokens refused. Its check now allows that after a waiver or `CHANGES_LOST`, and only then.
+We then meant to end tokens only if the recovery follows a site that was suspended. That site cannot know it, since the suspension is among the lost entries.
+The entry alone was not enough: between the waiver and that entry, the new owner still confirmed the old list. It now answers busy until then.
+
+**Test.** `TokenTrapsTest.aWaiverThatLosesARevocationRevivesNoToken`.

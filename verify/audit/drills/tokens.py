@@ -50,7 +50,9 @@ class Tokens:
     async def _live(self, name: str, holder: str) -> None:
         role, _, tenant = holder.partition("-")
         expires = int(time.time()) + self._rng.choice((8, 3600, 3600))
-        body: dict[str, object] = {"name": name, "role": role} | ({"imsiPrefixes": PREFIXES} if tenant else {})
+        body: dict[str, object] = {"name": name, "role": role}
+        if tenant:
+            body |= {"imsiPrefixes": PREFIXES, "grants": ["profile:default", "msisdn:*"]}
         body["expires"] = f"{datetime.fromtimestamp(expires, UTC):%Y-%m-%dT%H:%M:%SZ}"
         status, text = await self._c.admin.attempt(self._rng.randrange(3), "POST /v1/tokens", body)
         if status != 201:

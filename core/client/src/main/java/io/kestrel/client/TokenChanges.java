@@ -5,9 +5,10 @@ import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.Maintenance;
 import io.kestrel.protocol.Refusal;
 import io.kestrel.protocol.TokenList;
-import java.util.ArrayList;
-import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Predicate;
 
 /**
  * Creates or revokes one token, from level 7 on. Each is answered with {@link Answer.Done}, and may
@@ -22,16 +23,35 @@ public final class TokenChanges {
     this.client = client;
   }
 
-  /** CONFLICT means that another token has its name, or that there is no room. */
-  public void create(AccessToken token, Consumer<Answer> done) {
-    change(token, true, 0, done);
+  /**
+   * CONFLICT means that another token has its name, that there is no room, or that the list is no
+   * longer one in which it may be created.
+   */
+  public void create(AccessToken token, Predicate<TokenList> allowed, Consumer<Answer> done) {
+    change(
+        list -> list.tokens().contains(token),
+        list ->
+            Optional.of(list.with(token))
+                .filter(next ->
+                    next.fits() && list.named(token.name()).isEmpty() && allowed.test(list)),
+        0,
+        done);
   }
 
+  /** With it go the tokens that it has created, and theirs. */
   public void revoke(AccessToken token, Consumer<Answer> done) {
-    change(token, false, 0, done);
+    change(
+        list -> !list.tokens().contains(token),
+        list -> Optional.of(list.withoutLineOf(token)),
+        0,
+        done);
   }
 
-  private void change(AccessToken token, boolean wanted, int races, Consumer<Answer> done) {
+  private void change(
+      Predicate<TokenList> isDone,
+      Function<TokenList, Optional<TokenList>> edit,
+      int races,
+      Consumer<Answer> done) {
     client.call(
         new Maintenance.GetTokens(true),
         client.nowNanos(),
@@ -39,14 +59,15 @@ public final class TokenChanges {
           if (!(read instanceof Answer.Tokens(TokenList list, _))) {
             // The conflict may have been with a copy of our own call.
             done.accept(races == 0 ? read : Refusal.FATE_UNKNOWN.answer());
-          } else if (list.tokens().contains(token) == wanted) {
+          } else if (isDone.test(list)) {
             done.accept(Answer.DONE);
-          } else if (wanted && !hasRoom(list, token)) {
-            done.accept(Refusal.CONFLICT.answer());
           } else if (races == MAX_RACES) {
             done.accept(Refusal.BUSY.answer());
           } else {
-            replace(toggled(list, token), done, () -> change(token, wanted, races + 1, done));
+            edit.apply(list)
+                .ifPresentOrElse(
+                    next -> replace(next, done, () -> change(isDone, edit, races + 1, done)),
+                    () -> done.accept(Refusal.CONFLICT.answer()));
           }
         });
   }
@@ -62,17 +83,5 @@ public final class TokenChanges {
             done.accept(answer);
           }
         });
-  }
-
-  private static boolean hasRoom(TokenList list, AccessToken token) {
-    return list.named(token.name()).isEmpty() && list.tokens().size() < AccessToken.MAX_TOKENS;
-  }
-
-  private static TokenList toggled(TokenList list, AccessToken token) {
-    List<AccessToken> tokens = new ArrayList<>(list.tokens());
-    if (!tokens.remove(token)) {
-      tokens.add(token);
-    }
-    return new TokenList(list.version() + 1, tokens);
   }
 }

@@ -3,6 +3,7 @@ package io.kestrel.protocol;
 import io.kestrel.codec.Decoder;
 import io.kestrel.codec.Encodable;
 import io.kestrel.codec.Encoder;
+import io.kestrel.codec.Level;
 import java.util.List;
 import java.util.Locale;
 
@@ -12,16 +13,31 @@ import java.util.Locale;
  * @param hash of the secret, which nothing stores
  * @param imsis those of a tenant; none stands for all
  * @param maker the name of the token that created it
+ * @param grants what a tenant may give its subscribers
  */
 public record AccessToken(
-    String name, String hash, Role role, List<ImsiRange> imsis, long expiresMillis, String maker)
+    String name,
+    String hash,
+    Role role,
+    List<ImsiRange> imsis,
+    long expiresMillis,
+    String maker,
+    List<String> grants)
     implements Encodable {
+  public static final String ANY = "*";
+
+  /** Level 7 knows no other grants. */
+  public static final List<String> ALL_GRANTS = List.of(ANY);
+
   /** The one partition that holds them. */
   public static final int PARTITION = 0;
 
-  // With these limits, all tokens fit one message.
   public static final int MAX_TOKENS = 400;
   public static final int MAX_PREFIXES = 16;
+  public static final int MAX_GRANTS = 256;
+
+  /** In the place of the name, which is never empty, it says that grants come first. */
+  private static final String HAS_GRANTS = "";
 
   /** New roles go last. */
   public enum Role {
@@ -36,18 +52,47 @@ public record AccessToken(
     }
   }
 
+  public AccessToken(
+      String name,
+      String hash,
+      Role role,
+      List<ImsiRange> imsis,
+      long expiresMillis,
+      String maker) {
+    this(name, hash, role, imsis, expiresMillis, maker, ALL_GRANTS);
+  }
+
+  public Level level() {
+    return grants.equals(ALL_GRANTS) ? Level.V7 : Level.V8;
+  }
+
+  /** No secret fits it, but the list still shows what it was for. */
+  public AccessToken ended() {
+    return new AccessToken(name, "", role, imsis, 0, maker, grants);
+  }
+
   public static AccessToken decode(Decoder in) {
+    String name = in.getString();
+    List<String> grants = ALL_GRANTS;
+    if (name.equals(HAS_GRANTS)) {
+      grants = in.getAll(Decoder::getString);
+      name = in.getString();
+    }
     return new AccessToken(
-        in.getString(),
+        name,
         in.getString(),
         in.getEnum(Role.values()),
         in.getAll(ImsiRange::decode),
         in.getLong(),
-        in.getString());
+        in.getString(),
+        grants);
   }
 
   @Override
   public void encode(Encoder out) {
+    if (level() == Level.V8) {
+      out.putString(HAS_GRANTS).putAll(grants, out::putString);
+    }
     out.putString(name)
         .putString(hash)
         .putEnum(role)

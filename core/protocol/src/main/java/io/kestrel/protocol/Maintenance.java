@@ -486,7 +486,7 @@ public sealed interface Maintenance extends Request {
 
     @Override
     public Level level() {
-      return Level.V7;
+      return next.level();
     }
 
     static ReplaceTokens decode(Decoder in) {

@@ -73,7 +73,7 @@ final class CommonChanges {
         yield out.putByte(85).putShort(end.partition()).putLong(end.mark());
       }
       case Maintenance.ReplaceTokens(TokenList next) -> {
-        level.require(Level.V7);
+        level.require(next.level());
         yield out.putByte(87).put(next);
       }
       case Maintenance.EndSurcharge end -> out.putByte(61).putShort(end.partition());

@@ -195,6 +195,9 @@ public final class PartitionMachine implements StateMachine<Answer> {
       // A loss sets the index back, but never the count of waivers, which lies in the upper bits.
       state.numbers.beginDoubt(state.epochs.coveredWaiver + entry.index());
       state.subscribers.journal.onLoss(state.numbers.doubt() + recoveryId);
+      if (entry.since(Level.V8)) {
+        state.tokens = state.tokens.afterLoss();
+      }
     }
   }
 

@@ -104,6 +104,7 @@ public final class SiteCommand {
       if (outcome.path("ofSilentNodes").asInt(1) > 0) {
         say("Move the data folders of its silent nodes aside before you start them again.");
       }
+      say("Run 'hss token list' with a token in a file, and create again any that have ended.");
       if (outcome.path("mendsNumbers").asBoolean()) {
         say(
             "The nodes now mend the numbers. When 'hss status' no longer shows NUMBERS_IN_DOUBT,"

@@ -2,8 +2,8 @@ package io.kestrel.operator;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
-import com.fasterxml.jackson.databind.JsonNode;
 import io.kestrel.api.AdminClient;
 import io.kestrel.api.ApiException;
 import io.kestrel.api.Fields;
@@ -61,6 +61,13 @@ public final class TokenCommand {
     @Nullable List<String> prefixes;
 
     @Option(
+        names = "--grant",
+        paramLabel = "KIND:VALUE",
+        split = ",",
+        description = "What a tenant may give its subscribers, as in msisdn:4477 or profile:gold.")
+    @Nullable List<String> grants;
+
+    @Option(
         names = "--out",
         paramLabel = "FILE",
         description = "Write it to a new file that only you can read, for --token-file.")
@@ -84,7 +91,7 @@ public final class TokenCommand {
 
     private String create(AdminClient api) {
       String expires = Instant.now().plus(life).truncatedTo(ChronoUnit.SECONDS).toString();
-      var wanted = new TokenSpec(name, role, expires, prefixes);
+      var wanted = new TokenSpec(name, role, expires, prefixes, grants);
       return requireNonNull(
           api.call("POST", TokenSpec.PATH, wanted, TokenSpec.View.class).secret());
     }
@@ -95,7 +102,7 @@ public final class TokenCommand {
     @Override
     protected void run(AdminClient api) {
       List<List<Object>> rows = new ArrayList<>();
-      rows.add(List.of("NAME", "ROLE", "EXPIRES", "CREATED BY", "IMSI PREFIXES"));
+      rows.add(List.of("NAME", "ROLE", "EXPIRES", "CREATED BY", "IMSI PREFIXES", "GRANTS"));
       for (var token : api.call("GET", TokenSpec.PATH, null, TokenSpec.Listed.class).tokens()) {
         boolean expired = Instant.parse(token.expires()).isBefore(Instant.now());
         rows.add(
@@ -104,13 +111,16 @@ public final class TokenCommand {
                 token.role(),
                 token.expires() + (expired ? " (expired)" : ""),
                 token.createdBy(),
-                token.imsiPrefixes().isEmpty() ? "all" : String.join(",", token.imsiPrefixes())));
+                token.imsiPrefixes().isEmpty() ? "all" : String.join(",", token.imsiPrefixes()),
+                String.join(",", requireNonNullElse(token.grants(), List.of()))));
       }
       sayTable(rows);
     }
   }
 
-  @Command(name = "revoke", description = "Ends a token, and any feed or follower that uses it.")
+  @Command(
+      name = "revoke",
+      description = "Ends a token and those that it has created, with their feeds and followers.")
   static final class Revoke extends ApiCommand {
     @Parameters(paramLabel = "NAME")
     String name = "";
@@ -118,8 +128,11 @@ public final class TokenCommand {
     @Override
     protected void run(AdminClient api) {
       String path = TokenSpec.PATH + "/" + Fields.name("a token's name", name);
-      api.call("DELETE", path, null, JsonNode.class);
+      List<String> others = api.call("DELETE", path, null, TokenSpec.Revoked.class).alsoRevoked();
       say("Revoked " + name + ".");
+      if (others != null && !others.isEmpty()) {
+        say("With it went the tokens that came from it: " + String.join(", ", others) + ".");
+      }
     }
   }
 }

@@ -11,6 +11,7 @@ import io.kestrel.api.SubscriberWrite;
 import io.kestrel.api.TokenSpec;
 import io.kestrel.client.NodeClient;
 import io.kestrel.client.TokenWatch;
+import io.kestrel.codec.Decoder;
 import io.kestrel.codec.Encoder;
 import io.kestrel.codec.Level;
 import io.kestrel.protocol.AccessToken;
@@ -37,6 +38,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
@@ -45,7 +47,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class RightsTest {
@@ -136,27 +139,61 @@ class RightsTest {
     }
   }
 
-  /** An open bug's own failure, which nothing else in its test throws. */
-  private static final class Allowed extends Exception {}
-
-  @Test
-  @ExpectedToFail(value = "A tenant has only IMSI prefixes", withExceptions = Allowed.class)
-  void aTenantTakesNoNumberThatWasNotGivenToIt() throws Exception {
-    String tenant = create("mvno", "provisioning", "00101");
-    if (status(tenant, "PATCH", AdminClient.subscriberPath(OWN), "{'msisdn':'4477'}") == 200) {
-      throw new Allowed();
-    }
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
+          """
+          msisdn:4477          | msisdn:4478          | 'msisdn':'447700'
+          iccid:8944           | iccid:8945           | 'iccid':'8944000000000000001'
+          profile:gold         | profile:gol          | 'profile':'gold'
+          apn:Corp             | profile:*            | 'extraApns':['corp']
+          agreement:*          | agreement:asia       | 'roaming':'europe'
+          address:192.0.2.0/25 | address:192.0.2.0/30 | 'staticAddresses':{'internet':'192.0.2.9'}
+          """)
+  void aTenantGivesOnlyWhatIsGrantedToIt(String fitting, String other, String field)
+      throws Exception {
+    finalizeUpgrade();
+    String path = AdminClient.subscriberPath(OWN);
+    String body = "{" + field + "}";
+    assertThat(status(create("none", "provisioning", "00101"), "PATCH", path, body)).isEqualTo(403);
+    assertThat(status(tenantWith("other", other), "PATCH", path, body)).isEqualTo(403);
+    assertThat(status(tenantWith("fitting", fitting), "PATCH", path, body))
+        .isEqualTo(status(PlayedAgent.TOKEN, "PATCH", path, body));
   }
 
   @Test
-  @ExpectedToFail(value = "A revocation ends one token", withExceptions = Allowed.class)
+  void aTenantNeedsNoGrantForWhatItsSubscriberHas() throws Exception {
+    finalizeUpgrade();
+    String tenant = create("mvno", "provisioning", "00101");
+    assertThat(status(tenant, "PATCH", AdminClient.subscriberPath(OWN), "{'barred':true}"))
+        .isEqualTo(200);
+  }
+
+  @Test
+  void grantsMustMakeSenseAndWaitForTheirLevel() {
+    assertThatThrownBy(() -> tenantWith("early", "msisdn:44")).hasMessageContaining("level 8");
+    finalizeUpgrade();
+    for (String grant : List.of("", "4477", "msisdn:", "address:10.1", "profile:a b")) {
+      assertThatThrownBy(() -> tenantWith("bad", grant)).hasMessageContaining("in grants");
+    }
+    var _ = tenantWith("good", "msisdn:44");
+    assertThat(TokenList.decode(new Decoder(Encoder.bytesOf(stored)))).isEqualTo(stored);
+  }
+
+  @Test
   void aTokenEndsWithTheOneThatCreatedIt() throws Exception {
-    try (AdminClient leaked = as(create("leaked", "operator"))) {
-      String heir = create(leaked, new TokenSpec("heir", "operator", LATE, null));
-      agent.api.call("DELETE", TokenSpec.PATH + "/leaked", null, JsonNode.class);
-      if (status(heir, "GET", "/v1/token", "") == 200) {
-        throw new Allowed();
-      }
+    String other = create("other", "operator");
+    try (AdminClient leaked = as(create("leaked", "operator"));
+        AdminClient heir =
+            as(create(leaked, new TokenSpec("heir", "operator", LATE, null, null)))) {
+      String last = create(heir, new TokenSpec("last", "care", LATE, null, null));
+      assertThat(
+              agent.api.call("DELETE", TokenSpec.PATH + "/leaked", null, TokenSpec.Revoked.class))
+          .isEqualTo(new TokenSpec.Revoked("leaked", List.of("heir", "last")));
+      assertThat(status(last, "GET", "/v1/token", "")).isEqualTo(401);
+      assertThat(status(other, "GET", "/v1/token", "")).isEqualTo(200);
     }
   }
 
@@ -248,15 +285,15 @@ class RightsTest {
   void aTokenThatIsBadlyAskedForIsNotCreated() throws Exception {
     create("taken", "care");
     Map.of(
-            new TokenSpec("a b", "care", LATE, null), "name must",
-            new TokenSpec("x", "root", LATE, null), "role must",
-            new TokenSpec("x", "care", null, null), "expires must",
-            new TokenSpec("x", "care", "2020-01-01T00:00:00Z", null), "in the past",
-            new TokenSpec("x", "care", LATE, List.of()), "number of imsiPrefixes",
-            new TokenSpec("x", "care", LATE, Collections.singletonList(null)), "a prefix is",
-            new TokenSpec("x", "operator", LATE, List.of("00101")), "only the roles",
-            new TokenSpec("taken", "care", LATE, null), "this name already",
-            new TokenSpec("crm", "care", LATE, null), "in a file")
+            new TokenSpec("a b", "care", LATE, null, null), "name must",
+            new TokenSpec("x", "root", LATE, null, null), "role must",
+            new TokenSpec("x", "care", null, null, null), "expires must",
+            new TokenSpec("x", "care", "2020-01-01T00:00:00Z", null, null), "in the past",
+            new TokenSpec("x", "care", LATE, List.of(), null), "number of imsiPrefixes",
+            new TokenSpec("x", "care", LATE, Collections.singletonList(null), null), "a prefix is",
+            new TokenSpec("x", "operator", LATE, List.of("00101"), null), "only the roles",
+            new TokenSpec("taken", "care", LATE, null, null), "this name already",
+            new TokenSpec("crm", "care", LATE, null, null), "in a file")
         .forEach((spec, why) ->
             assertThatThrownBy(() -> create(agent.api, spec)).hasMessageContaining(why));
     assertThat(stored.tokens()).hasSize(1);
@@ -267,7 +304,8 @@ class RightsTest {
     String name = "n".repeat(63);
     List<String> prefixes =
         IntStream.range(0, AccessToken.MAX_PREFIXES).mapToObj(at -> "00101" + at).toList();
-    AccessToken token = new TokenSpec(name, "care", LATE, prefixes).toToken("h".repeat(64), name);
+    AccessToken token =
+        new TokenSpec(name, "care", LATE, prefixes, null).toToken("h".repeat(64), name, Level.V8);
     stored = new TokenList(1, Collections.nCopies(AccessToken.MAX_TOKENS, token));
     assertThat(Encoder.bytesOf(stored).length).isLessThan(Item.MAX_BYTES);
     assertThatThrownBy(() -> create("more", "care")).hasMessageContaining("revoke some");
@@ -276,9 +314,10 @@ class RightsTest {
   @Test
   void aTokenExpiresAndCreatesNoneThatOutlivesIt() throws Exception {
     Instant end = Instant.now().plusSeconds(5);
-    String brief = create(agent.api, new TokenSpec("brief", "operator", end.toString(), null));
+    String brief =
+        create(agent.api, new TokenSpec("brief", "operator", end.toString(), null, null));
     try (AdminClient api = as(brief)) {
-      assertThatThrownBy(() -> create(api, new TokenSpec("heir", "operator", LATE, null)))
+      assertThatThrownBy(() -> create(api, new TokenSpec("heir", "operator", LATE, null, null)))
           .hasMessageContaining("cannot outlive");
     }
     Thread.sleep(Duration.between(Instant.now(), end).plusMillis(10));
@@ -385,7 +424,16 @@ class RightsTest {
   private String create(String name, String role, String... prefixes) {
     return create(
         agent.api,
-        new TokenSpec(name, role, LATE, prefixes.length == 0 ? null : List.of(prefixes)));
+        new TokenSpec(name, role, LATE, prefixes.length == 0 ? null : List.of(prefixes), null));
+  }
+
+  private void finalizeUpgrade() {
+    CompletableFuture.runAsync(() -> client.raiseLevel(Level.V8), agent.reactor).join();
+  }
+
+  private String tenantWith(String name, String grant) {
+    return create(
+        agent.api, new TokenSpec(name, "provisioning", LATE, List.of("00101"), List.of(grant)));
   }
 
   private static String create(AdminClient api, TokenSpec spec) {

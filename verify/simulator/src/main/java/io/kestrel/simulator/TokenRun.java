@@ -8,6 +8,7 @@ import io.kestrel.client.TokenChanges;
 import io.kestrel.client.TokenWatch;
 import io.kestrel.protocol.AccessToken;
 import io.kestrel.protocol.Answer;
+import io.kestrel.protocol.TokenList;
 import io.kestrel.simulator.traffic.Violation;
 import io.kestrel.simulator.world.World;
 import java.util.ArrayList;
@@ -18,8 +19,8 @@ import java.util.function.Consumer;
 
 /**
  * Operators who race to create and revoke tokens, and callers who show them at any site. A token
- * that was created is never called invalid before its revocation begins. From a lease after that
- * has ended, no agent takes it.
+ * that was created is never called invalid before its revocation begins, or changes may be lost.
+ * From a lease after that has ended, no agent takes it.
  */
 final class TokenRun {
   private static final long NEVER = Long.MAX_VALUE;
@@ -85,7 +86,7 @@ final class TokenRun {
     var token = new AccessToken(name, name, AccessToken.Role.CARE, List.of(), NEVER, "admin");
     call(
         site,
-        (client, done) -> new TokenChanges(client).create(token, done),
+        (client, done) -> new TokenChanges(client).create(token, _ -> true, done),
         answer -> {
           if (answer instanceof Answer.Done) {
             created.add(new Life(token));
@@ -114,7 +115,7 @@ final class TokenRun {
         answer -> {
           if (answer instanceof Answer.Tokens copy) {
             boolean taken = copy.list().withHash(hash).isPresent();
-            if (taken ? revoked : !life.revoking) {
+            if (taken ? revoked : !life.revoking && !endedInALoss(life, copy.list())) {
               throw new Violation(
                   "TOKEN site %d %s token %s"
                       .formatted(site, taken ? "takes the revoked" : "refuses the valid", hash));
@@ -124,6 +125,12 @@ final class TokenRun {
             throw new Violation("TOKEN site " + site + " has no confirmed list in a quiet cluster");
           }
         });
+  }
+
+  private boolean endedInALoss(Life life, TokenList list) {
+    return list.tokens().contains(life.token.ended())
+        && (simulation.clients().operator().hasWaived()
+            || simulation.cluster().total("replicas_after_loss") > 0);
   }
 
   private void call(

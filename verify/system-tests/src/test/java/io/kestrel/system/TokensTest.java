@@ -40,7 +40,11 @@ class TokensTest {
   @Test
   void aTenantNeitherSeesNorChangesAnothersSubscribers() throws Exception {
     try (AdminClient admin = lab.api();
-        AdminClient tenant = as(create("mvno", "provisioning --imsi-prefix 00103,00104"))) {
+        AdminClient tenant =
+            as(
+                create(
+                    "mvno",
+                    "provisioning --imsi-prefix 00103,00104 --grant msisdn:4477,profile:default"))) {
       admin.put(FOREIGN, card(FOREIGN, "4477005"));
       lab.ok("subscriber set --iccid", ICCID, FOREIGN);
       SubscriberView before = admin.get(FOREIGN);

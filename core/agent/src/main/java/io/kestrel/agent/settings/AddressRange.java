@@ -35,7 +35,7 @@ public record AddressRange(int octets, BigInteger prefix, int hostBits) {
     return new AddressRange(address.length, prefix, hostBits);
   }
 
-  boolean contains(byte[] address) {
+  public boolean contains(byte[] address) {
     return address.length == octets
         && new BigInteger(1, address).shiftRight(hostBits).equals(prefix);
   }

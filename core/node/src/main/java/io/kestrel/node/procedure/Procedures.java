@@ -103,7 +103,10 @@ public final class Procedures {
               fresh,
               arrivedNanos,
               reply,
-              () -> new Answer.Tokens(log.state().tokens(), fresh ? 0 : log.stalenessNanos()));
+              () ->
+                  authentication.logCoversLosses()
+                      ? new Answer.Tokens(log.state().tokens(), fresh ? 0 : log.stalenessNanos())
+                      : Refusal.BUSY.answer());
       case Provision.GetItems get ->
           read(
               get.fresh(),

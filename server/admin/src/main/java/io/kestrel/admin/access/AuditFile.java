@@ -21,6 +21,7 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -37,6 +38,7 @@ final class AuditFile implements AutoCloseable {
   private final AuditPlace place;
   private final Path path;
   private final AtomicLong lost = new AtomicLong();
+  private final AtomicBoolean hasComplained = new AtomicBoolean();
   private final ThreadPoolExecutor writer =
       new ThreadPoolExecutor(
           1,
@@ -151,8 +153,13 @@ final class AuditFile implements AutoCloseable {
     // Even an attempt that fails drops the oldest file, so the next must wait as long.
     roomBytes = place.fileBytes();
     try {
+      long pushedOut = place.linesAtStake();
       place.rotate();
-    } catch (RuntimeException e) {
+      if (pushedOut > 0) {
+        lost.addAndGet(pushedOut);
+        LOG.error("The audit log is full: {} recent lines were deleted", pushedOut);
+      }
+    } catch (IOException | RuntimeException e) {
       LOG.error("Cannot rotate the audit log: {}", e.getMessage());
     }
   }
@@ -173,7 +180,8 @@ final class AuditFile implements AutoCloseable {
   }
 
   private void lose(String reason) {
-    if (lost.getAndIncrement() == 0) {
+    lost.incrementAndGet();
+    if (!hasComplained.getAndSet(true)) {
       LOG.error("Cannot write the audit log: {}", reason);
     }
   }

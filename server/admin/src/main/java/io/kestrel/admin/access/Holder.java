@@ -9,6 +9,7 @@ import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.Digits;
 import io.kestrel.protocol.ImsData;
 import io.kestrel.protocol.ImsiRange;
+import io.kestrel.protocol.TokenList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -17,8 +18,15 @@ import org.jspecify.annotations.Nullable;
  *
  * @param role as openapi.yaml names it
  * @param imsis those of a tenant; none stands for all
+ * @param stored null for a token in a file
  */
-public record Holder(String name, String role, List<ImsiRange> imsis, long expiresMillis) {
+public record Holder(
+    String name,
+    String role,
+    List<ImsiRange> imsis,
+    long expiresMillis,
+    Grants grants,
+    @Nullable AccessToken stored) {
   static final long NEVER = Long.MAX_VALUE;
   private static final String ATTRIBUTE = "holder";
 
@@ -29,11 +37,22 @@ public record Holder(String name, String role, List<ImsiRange> imsis, long expir
 
   static Holder of(Token inFile) {
     String role = inFile.mayWrite() ? AccessToken.Role.OPERATOR.word() : "read-only";
-    return new Holder(inFile.name(), role, List.of(), NEVER);
+    return new Holder(
+        inFile.name(), role, List.of(), NEVER, new Grants(AccessToken.ALL_GRANTS), null);
   }
 
   static Holder of(AccessToken token) {
-    return new Holder(token.name(), token.role().word(), token.imsis(), token.expiresMillis());
+    return new Holder(
+        token.name(),
+        token.role().word(),
+        token.imsis(),
+        token.expiresMillis(),
+        new Grants(token.grants()),
+        token);
+  }
+
+  boolean isValidBy(TokenList list) {
+    return stored == null || list.tokens().contains(stored);
   }
 
   static @Nullable Holder ifAny(Context http) {

@@ -19,7 +19,6 @@ import io.kestrel.protocol.TokenList;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Creates, lists and revokes the cluster's tokens. */
@@ -63,7 +62,10 @@ public final class TokenRoutes {
   public void create(Context http, TokenSpec spec) {
     Holder maker = Holder.of(http);
     String secret = TokenSecrets.draw();
-    AccessToken token = spec.toToken(TokenSecrets.hash(secret), maker.name());
+    TokenList list = read();
+    AccessToken token = spec.toToken(TokenSecrets.hash(secret), maker.name(), cluster.level());
+    new Grants(token.grants()).check();
+    cluster.require(token.level(), "A token with grants");
     if (token.expiresMillis() <= System.currentTimeMillis()) {
       throw ApiException.invalid("expires lies in the past");
     }
@@ -73,14 +75,16 @@ public final class TokenRoutes {
               + Instant.ofEpochMilli(maker.expiresMillis()));
     }
     refuseNameInFile(token.name());
-    if (read().tokens().size() >= AccessToken.MAX_TOKENS) {
+    if (!list.with(token).fits()) {
       throw new ApiException(
-          ApiException.CONFLICT,
-          "the cluster has " + AccessToken.MAX_TOKENS + " tokens already: revoke some");
+          ApiException.CONFLICT, "the cluster has no room for this token: revoke some");
     }
     AuditLog.announce(http, TokenSpec.View.of(token, null));
-    Answer answer = run(http, done -> changes.create(token, done));
+    Answer answer = run(http, done -> changes.create(token, maker::isValidBy, done));
     if (Refusal.CONFLICT.matches(answer)) {
+      if (!maker.isValidBy(read())) {
+        throw new ApiException(ApiException.UNAUTHORIZED, "this token has just been revoked");
+      }
       throw new ApiException(
           ApiException.CONFLICT, "a token has this name already: revoke it, or choose another");
     }
@@ -91,14 +95,19 @@ public final class TokenRoutes {
   /** It answers once no agent takes the token. */
   public void revoke(Context http) throws InterruptedException {
     String name = Fields.name("name", http.pathParam("name"));
-    AccessToken token = read().named(name).orElse(null);
+    TokenList list = read();
+    AccessToken token = list.named(name).orElse(null);
     if (token == null) {
       refuseNameInFile(name);
       throw new ApiException(ApiException.NOT_FOUND, "no such token");
     }
+    var revoked =
+        new TokenSpec.Revoked(
+            name, list.lineOf(token).stream().skip(1).map(AccessToken::name).toList());
+    AuditLog.announce(http, revoked);
     Refusals.expect(run(http, done -> changes.revoke(token, done)), Answer.Done.class);
     Thread.sleep(Duration.ofNanos(TokenWatch.LEASE_NANOS + TokenCheck.REPEAT_NANOS));
-    http.json(Map.of("revoked", name));
+    http.json(revoked);
   }
 
   private Answer run(Context http, Cluster.Operation change) {

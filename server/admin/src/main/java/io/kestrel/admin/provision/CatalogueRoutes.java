@@ -3,6 +3,8 @@ package io.kestrel.admin.provision;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.javalin.http.Context;
 import io.kestrel.admin.access.AuditLog;
+import io.kestrel.admin.access.Grants;
+import io.kestrel.admin.access.Holder;
 import io.kestrel.admin.cluster.Caller;
 import io.kestrel.admin.cluster.CatalogueCopies;
 import io.kestrel.admin.cluster.Cluster;
@@ -15,6 +17,7 @@ import io.kestrel.protocol.Item;
 import io.kestrel.protocol.Selection;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 
 /** Many items of the catalogue at once. */
 public final class CatalogueRoutes {
@@ -83,8 +86,15 @@ public final class CatalogueRoutes {
 
   private void show(Context http, List<Item.Kind> kinds, Selection selection) {
     CatalogueCopies copies = cluster.catalogue(selection);
-    Map<String, Object> lists = CatalogueSpec.show(kinds, copies.items().values());
-    lists.put(CatalogueSpec.INCOMPLETE, copies.incomplete().stream().map(Item.Ref::name).toList());
+    Grants grants = Holder.of(http).grants();
+    Predicate<Item.Ref> seen =
+        item -> item.kind() != Item.Kind.PROFILE || grants.allow(Grants.Kind.PROFILE, item.name());
+    Map<String, Object> lists =
+        CatalogueSpec.show(
+            kinds, copies.items().values().stream().filter(item -> seen.test(item.ref())).toList());
+    lists.put(
+        CatalogueSpec.INCOMPLETE,
+        copies.incomplete().stream().filter(seen).map(Item.Ref::name).toList());
     http.json(lists);
   }
 }

@@ -185,6 +185,7 @@ public final class SubscriberRoutes {
       WriteIntent.checkState(body, stored.ims());
     }
     Holder.of(http).requireOwn(wanted.imsData());
+    Holder.of(http).grants().require(wanted, stored == null ? null : stored.subscriber());
     Subscriber subscriber = stored == null ? wanted : withoutShownSqn(body, wanted, stored);
     check(subscriber, stored == null ? null : stored.subscriber());
     return () -> replace(http, subscriber, stored);

@@ -62,7 +62,7 @@ paths:
     parameters: [{$ref: "#/components/parameters/name"}]
     delete:
       x-roles: [operator]
-      summary: Revoke a token. From the answer on, only a site that is cut off takes it
+      summary: Revoke a token, those that it has created, and theirs, which the answer lists as alsoRevoked. From the answer on, no agent takes them
       responses:
         "200": {description: Done}
         default: {$ref: "#/components/responses/Error"}
@@ -748,6 +748,7 @@ components:
         role: {type: string, enum: [monitor, care, provisioning, backup, operator]}
         expires: {type: string, format: date-time, description: No later than the expiry of the caller's token}
         imsiPrefixes: {type: array, maxItems: 16, items: {type: string, pattern: "^[0-9]{5,15}$"}, description: "For care and provisioning. Leave it out for all subscribers"}
+        grants: {type: array, maxItems: 256, items: {type: string}, description: "What a tenant may give its subscribers: msisdn:PREFIX, iccid:PREFIX, address:RANGE, profile:NAME, apn:NAME, agreement:NAME, KIND:* or *. Leave it out for nothing"}
         createdBy: {type: string, readOnly: true}
         secret: {type: string, readOnly: true}
     Surcharge:

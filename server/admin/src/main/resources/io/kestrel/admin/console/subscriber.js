@@ -142,7 +142,9 @@ function reopen(imsi, done) {
 /** @param {Found|undefined} found @returns {Promise<string[]>} */
 async function profileNames(found) {
   try {
-    return (await call("profiles")).profiles.map((/** @type {{name: string}} */ { name }) => name);
+    const listed = (await call("profiles")).profiles.map((/** @type {{name: string}} */ { name }) => name);
+    // A tenant's subscriber may have one that the tenant cannot give.
+    return found ? [...new Set([...listed, found.subscriber.profile])] : listed;
   } catch (error) {
     if (found && hasStatus(error, UNAVAILABLE)) {
       return [found.subscriber.profile];

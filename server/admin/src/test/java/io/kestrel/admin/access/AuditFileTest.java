@@ -7,6 +7,9 @@ import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -15,7 +18,6 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A pipe that nobody reads stands for a hung disk, once it is full. */
 class AuditFileTest {
@@ -42,9 +44,19 @@ class AuditFileTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A rotation deletes the oldest file",
-      withExceptions = AssertionError.class)
+  void aFileThatHasBeenKeptForADayIsNotLost(@TempDir Path folder) throws IOException {
+    Path log = Files.writeString(folder.resolve("audit.log"), "full\n");
+    Files.setLastModifiedTime(
+        Files.writeString(folder.resolve("audit.log.1"), "old\n"),
+        FileTime.from(Instant.now().minus(Duration.ofHours(25))));
+    try (var file = new AuditFile(new AuditPlace(log, 1, 1))) {
+      file.append("new\n".getBytes(UTF_8));
+      assertThat(folder.resolve("audit.log.1")).hasContent("full");
+      assertThat(file.lost()).isZero();
+    }
+  }
+
+  @Test
   void noLineIsPushedOutUncounted(@TempDir Path folder) throws IOException {
     try (var file = new AuditFile(new AuditPlace(folder.resolve("audit.log"), 50, 1))) {
       for (int line = 1000; line < 1100; line++) {

@@ -49,6 +49,7 @@ public final class Operator {
   private final TestSubscribers rule = new TestSubscribers(Phones.KEY_SEED);
   private final Map<Integer, Level> levels = new HashMap<>();
   private long lastOrderId;
+  private boolean hasWaived;
   private @Nullable IntConsumer ambush;
 
   Operator(Cluster cluster, History history, Causes causes, Phones phones) {
@@ -118,12 +119,17 @@ public final class Operator {
 
   /** Gives some shards one order to waive a site, through the agent at another or the same. */
   public List<Reply> waive(int through, int lostSite, Predicate<Endpoint> told) {
+    hasWaived = true;
     var order = new Maintenance.Waive(lostSite, ++lastOrderId);
     return cluster.topology().endpoints().stream()
         .filter(told)
         .map(shard ->
             run(through, (client, done) -> client.callShard(shard, order, done), Operator::outcome))
         .toList();
+  }
+
+  public boolean hasWaived() {
+    return hasWaived;
   }
 
   /** Tells of the site of the next cancel or forget, whose repeat differs from its first copy. */

@@ -19,7 +19,6 @@ import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Which tokens a site takes beside a split, a takeover and a late call. */
 class TokenTrapsTest {
@@ -32,10 +31,6 @@ class TokenTrapsTest {
   private final IdentityHashMap<NodeClient, TokenWatch> watches = new IdentityHashMap<>();
 
   @Test
-  @ExpectedToFail(
-      value = "The revocation is a change like any other: journal/bugs/waiver-revives-a-token.md",
-      withExceptions = AssertionError.class)
-  @FailsOnlyWith("\\[the revoked token]")
   void aWaiverThatLosesARevocationRevivesNoToken() {
     Story.tell(s -> {
       AccessToken token = create(s, A, "crm");
@@ -57,6 +52,7 @@ class TokenTrapsTest {
       }
       assertThat(show(s, A, token)).isEqualTo(Verdict.REFUSED);
       assertThat(show(s, A, create(s, B, "next"))).isEqualTo(Verdict.TAKEN);
+      s.restore(C, List.of(Disk.Copy.EMPTY));
     });
   }
 
@@ -110,7 +106,8 @@ class TokenTrapsTest {
 
   private static AccessToken create(Story s, int site, String name) {
     var token = new AccessToken(name, name, AccessToken.Role.CARE, List.of(), 0, "admin");
-    assertThat(ask(s, site, (client, done) -> new TokenChanges(client).create(token, done)))
+    assertThat(
+            ask(s, site, (client, done) -> new TokenChanges(client).create(token, _ -> true, done)))
         .isEqualTo(Answer.DONE);
     return token;
   }

@@ -1,0 +1,123 @@
+package io.kestrel.admin.access;
+
+import io.kestrel.agent.settings.AddressRange;
+import io.kestrel.api.ApiException;
+import io.kestrel.api.Fields;
+import io.kestrel.protocol.AccessToken;
+import io.kestrel.protocol.Attribute;
+import io.kestrel.protocol.Digits;
+import io.kestrel.protocol.Item;
+import io.kestrel.protocol.StaticAddress;
+import io.kestrel.protocol.Subscriber;
+import java.net.InetAddress;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Locale;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a tenant may give its subscribers, of all that they share with others.
+ *
+ * @param texts each is KIND:VALUE, KIND:* or *
+ */
+public record Grants(List<String> texts) {
+  /** What is shared. */
+  public enum Kind {
+    MSISDN,
+    ICCID,
+    ADDRESS,
+    PROFILE,
+    APN,
+    AGREEMENT;
+
+    private String word() {
+      return name().toLowerCase(Locale.ROOT);
+    }
+
+    private Predicate<String> parse(String granted) {
+      return switch (this) {
+        case MSISDN, ICCID -> beginsWith(granted);
+        case ADDRESS -> liesIn(granted);
+        case PROFILE, AGREEMENT -> Fields.name("a name", granted)::equals;
+        case APN -> Fields.apn(granted)::equals;
+      };
+    }
+
+    private Stream<String> of(Subscriber subscriber) {
+      return switch (this) {
+        case MSISDN ->
+            Stream.of(subscriber.msisdn()).filter(it -> it != Digits.NONE).map(Digits::unpack);
+        case ICCID ->
+            Stream.of(subscriber.attributes().text(Attribute.ICCID)).filter(it -> !it.isEmpty());
+        case ADDRESS -> subscriber.staticAddresses().stream().map(StaticAddress::address);
+        case PROFILE -> namedBy(subscriber, Item.Kind.PROFILE);
+        case APN -> namedBy(subscriber, Item.Kind.APN);
+        case AGREEMENT -> namedBy(subscriber, Item.Kind.AGREEMENT);
+      };
+    }
+  }
+
+  private record Grant(Kind kind, Predicate<String> covers) {}
+
+  /** Refuses texts that are no grants. */
+  void check() {
+    var _ = Fields.within("grants", () -> texts.stream().flatMap(Grants::parse).toList());
+  }
+
+  public boolean allow(Kind kind, String value) {
+    return texts.stream()
+        .flatMap(Grants::parse)
+        .anyMatch(grant -> grant.kind == kind && grant.covers.test(value));
+  }
+
+  /** What the subscriber has already needs no grant. */
+  public void require(Subscriber wanted, @Nullable Subscriber stored) {
+    for (Kind kind : Kind.values()) {
+      List<String> held = stored == null ? List.of() : kind.of(stored).toList();
+      if (!kind.of(wanted).allMatch(value -> held.contains(value) || allow(kind, value))) {
+        throw new ApiException(
+            ApiException.FORBIDDEN, "this token has no grant for that " + kind.word());
+      }
+    }
+  }
+
+  private static Stream<Grant> parse(String text) {
+    if (text.equals(AccessToken.ANY)) {
+      return Arrays.stream(Kind.values()).map(kind -> new Grant(kind, _ -> true));
+    }
+    for (Kind kind : Kind.values()) {
+      if (text.startsWith(kind.word() + ":")) {
+        String granted = text.substring(kind.word().length() + 1);
+        return Stream.of(
+            new Grant(kind, granted.equals(AccessToken.ANY) ? _ -> true : kind.parse(granted)));
+      }
+    }
+    throw ApiException.invalid(
+        "each must be * or begin with msisdn:, iccid:, address:, profile:, apn: or agreement:");
+  }
+
+  private static Stream<String> namedBy(Subscriber subscriber, Item.Kind kind) {
+    return subscriber.plan().references().stream()
+        .filter(item -> item.kind() == kind)
+        .map(Item.Ref::name);
+  }
+
+  private static Predicate<String> beginsWith(String prefix) {
+    if (!prefix.matches("[0-9]{1,20}")) {
+      throw ApiException.invalid("a prefix must be 1 to 20 digits");
+    }
+    return value -> value.startsWith(prefix);
+  }
+
+  private static Predicate<String> liesIn(String text) {
+    AddressRange range;
+    try {
+      range = AddressRange.parse(text);
+    } catch (IllegalArgumentException _) {
+      throw ApiException.invalid("an address must be one, or a range such as 192.0.2.0/24");
+    }
+    return value -> range.contains(InetAddress.ofLiteral(value).getAddress());
+  }
+}
