@@ -14,7 +14,7 @@ paths:
     get: {summary: The process is alive, security: [], responses: {"200": {description: Alive}}}
   /readyz:
     get:
-      summary: Every partition is served at this site, and the Diameter threads run
+      summary: Every partition is served, at this site or through another, and the Diameter threads run
       security: []
       responses: {"200": {description: Ready}, "503": {$ref: "#/components/responses/Error"}}
   /metrics:
@@ -207,6 +207,7 @@ paths:
       summary: Change the given fields, to bar, swap the SIM or change the number. A null field is refused. The role care may give only barred.
       parameters:
         - {$ref: "#/components/parameters/ifMatch"}
+        - {name: If-None-Match, in: header, description: A stored subscriber gets 412, schema: {type: string, enum: ["*"]}}
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: "#/components/schemas/SubscriberWrite"}}}
@@ -219,6 +220,7 @@ paths:
       summary: Delete a subscriber. Its SQN is remembered
       parameters:
         - {$ref: "#/components/parameters/ifMatch"}
+        - {name: If-None-Match, in: header, description: A stored subscriber gets 412, schema: {type: string, enum: ["*"]}}
       responses:
         "200": {description: Done}
         default: {$ref: "#/components/responses/Error"}
@@ -610,7 +612,7 @@ paths:
   /v1/backup/cursor:
     get:
       x-roles: [backup, operator]
-      summary: The cluster's id, and the cursor that a continuous backup takes before a full one. It needs a read-write token
+      summary: The cluster's id, and the cursor that a continuous backup takes before a full one
       responses:
         "200": {description: "cluster and cursor", content: {application/json: {schema: {type: object}}}}
         default: {$ref: "#/components/responses/Error"}
@@ -628,7 +630,7 @@ paths:
       x-polled: true
       summary: >-
         The next piece of a continuous backup, encrypted as a backup is. The call tells the cluster that all
-        before the cursor is on the follower's disk, so it needs a read-write token. After 409, take a full backup
+        before the cursor is on the follower's disk, so a read-only token will not do. After 409, take a full backup
       parameters:
         - {name: cursor, in: query, required: true, schema: {type: string}}
         - {name: Hss-Follower, in: header, description: "The number of the caller's folder", schema: {type: string}}
@@ -914,7 +916,7 @@ components:
         failed: {type: integer, format: int64}
         errors:
           type: array
-          maxItems: 10000
+          maxItems: 500000
           items: {type: object, properties: {line: {type: integer, format: int64}, error: {type: string}}}
     Profile:
       type: object
