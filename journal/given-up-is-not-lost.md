@@ -36,11 +36,7 @@ The reporter judges its own siblings. We first meant to pass on what nodes remem
 
 ## Cost
 
-- Beside a suspended site, a lost disk waits while any node of its source's site is silent.
+- Beside a suspended site, a lost disk waits while any node of its source's site is silent. [So does a reboot](bugs/old-image-follows-a-given-up-node.md).
 - A reboot at one site during a rebuild at the other waits for the silent node, its removal or a waiver.
 - Two lost disks wait for a waiver if a witness shows that changes are gone. They used to go on by themselves.
 - The source of a move keeps its memory and disk until the target has recovered.
-
-## What is left
-
-An old disk image and a node that was given up agree with each other. If every node of the image's site has restarted too, and the stand-in and the third site are down, nothing in reach knows better. That looks like a power cut.

@@ -6,7 +6,7 @@
 
 **Cause.** A node read its order to found a cluster once, at its start. When the founding was done it deleted the file, but its shards kept the order for as long as the process ran. `hss init` also took a file that lacked running nodes.
 
-**Fix.** The order ends in memory when it ends on disk. `hss init` and a reload refuse a file that lacks a node which was never marked as leaving, or that is from before a replacement. The first version left reloads out, since a process may have missed the files between, until [two majorities](outdated-file-makes-two-majorities.md) showed the price.
+**Fix.** The order ends in memory when it ends on disk. `hss init` refuses a file that lacks a node which was never marked as leaving, or that is from before a replacement. A node that gets such a file [waits for the missing one](outdated-file-makes-two-majorities.md).
 
 **Cost.** To take a node out of a cluster that has never run, mark it as leaving first.
 

@@ -4,12 +4,14 @@
 
 **How it showed.** Two sites had grown, and the file from before was copied out. The two new nodes kept their own file and stayed a majority, while the first nodes rebuilt the same partitions from the third site. 12 acknowledged ULRs and 9 bars were lost for good.
 
-**Cause.** `hss init` and a reload accepted a file that lacks a node with partitions. Such a node gets no link, and so cannot be fenced.
+**Cause.** A node took a partition as vacant once every sibling in its file had said that it lacked it. A node that the file omits gets no link, and so cannot be fenced.
 
-**Fix.** Both refuse a file that lacks a node which was not leaving, or that undoes a replacement.
+**Fix.** `hss init` refuses a file that lacks a node which was not leaving. And a node notes its siblings' ids in its data folder. One that vanishes from the file without having been `leaving` counts as a silent sibling (`Rosters`), so its partitions are rebuilt only where both other sites have suspended it.
+It is forgotten once the site serves every partition without it, as it does at the end of every removal.
 
-**Cost.** A process that never got the file with `leaving` refuses the next one until it restarts.
+**What failed.** At first a reload refused such a file. That left out a node that starts with it. And a second tester showed that a host which was off during a removal then refused every later file: it cannot tell that file from an outdated one.
 
-**What is left.** A process that starts has no earlier file to compare with.
+**Cost.** With an outdated file, the omitted nodes' partitions are refused until the right one is back. A dead node is removed only if its siblings have read the file in which it is `leaving`.
+An empty data folder remembers nobody, so it relies on the other hosts' files, as before.
 
-**Test.** `DeploymentTest.anOutdatedFileDropsNoNodeAndLetsNoReplacedHostBackIn` failed without the fix. `OutdatedClusterFileTest` has the reload, and the start as an expected failure.
+**Tests.** `OutdatedFileTest.itMakesNoSecondMajority` failed without the fix, for a reload, a restart and a reboot. `OutdatedClusterFileTest` has real processes, and `DeploymentTest.anOutdatedFileDropsNoNodeAndLetsNoReplacedHostBackIn` has `hss init`.

@@ -11,3 +11,6 @@
 **Cost.** A disk that really is old raises no alarm in that case, unless a partition without a successor shows it.
 
 **Test.** `SoundDiskTest.itRaisesNoAlarmIfItsNodeBootsWhileTheStandInIsDown` failed without the fix. Its other story shows that an old image beside a silent sibling still raises the alarm.
+
+**A correction.** That fix also trusted the disk's other partitions, though a successor does not show that the disk is sound. Beside a second old image, they would have taken only the small jump of two reboots.
+They count as lost again, and only the alarm is left out. `SoundDiskTest.itsPartitionThatHadNoStandInIsNotTrustedEither` failed before. It shows the distrust: we did not get an SQN to repeat.

@@ -55,9 +55,6 @@ final class Partition implements Checkpoints.Subject {
 
   boolean appliesSoon;
 
-  /** It lacks what its site had stored, so the disk is old unless the replica has a successor. */
-  boolean seemsOld;
-
   @Nullable HandOver handOver;
 
   /** Feeds its standby, or the target of its hand-over. */
@@ -666,13 +663,6 @@ final class Partition implements Checkpoints.Subject {
     lane.tick(state.epochs);
     lane.coverRows(state.subscribers.size());
     sharesItsHalf = state.epochs.sharesItsHalf(context.site());
-    if (seemsOld && replica.generation() != 0) {
-      seemsOld = false;
-      if (!replica.displacesASuccessor()) {
-        shard.sayOnce("this disk lacks changes that its site had stored, so it is an old copy");
-        shard.damage.onOldDisk();
-      }
-    }
     if (isRecovering() && lane.isOpen()) {
       enter(Phase.RUNNING);
       context.count(Stat.RECOVERIES_FINISHED);

@@ -236,7 +236,9 @@ final class PartitionEnvironment extends GroupCommit.Writer implements Environme
 
   @Override
   public void onOldDisk() {
-    partition.seemsOld |= doubt() == Doubt.MAY_BE_OLD;
+    if (doubt() == Doubt.MAY_BE_OLD) {
+      shard.damage.suspect(partition);
+    }
     partition.lane.setDamaged(true);
   }
 
@@ -266,7 +268,7 @@ final class PartitionEnvironment extends GroupCommit.Writer implements Environme
             || (shard.context.level().atLeast(Level.V7) && Generation.isOfAStandIn(generation))
             || !shard.placement.isHere(partition.id())
             || !shard.placement.isOnNoSibling(partition.id());
-    if (!moved && !shard.placement.findAddedNode()) {
+    if (!moved && !shard.rosters.findAddedNode()) {
       throw SupersededException.byProcess(partition.id());
     }
     partition.enter(Phase.SUPERSEDED);

@@ -147,7 +147,8 @@ final class Partitions implements Replay {
   }
 
   void tick() {
-    shard.placement.tick();
+    shard.rosters.tick();
+    shard.damage.tick();
     rota.beginTick(
         shard.context.total(Stat.CALLS),
         shard.stopping || shard.log.isStalled() || shard.neighbours.haveStirred());

@@ -8,7 +8,7 @@ import io.kestrel.node.link.Absentees;
 import io.kestrel.node.link.Neighbour;
 import io.kestrel.node.link.Neighbours;
 import io.kestrel.node.link.Presence;
-import io.kestrel.node.link.ToShard;
+import io.kestrel.protocol.Readiness;
 import io.kestrel.protocol.Topology;
 import io.kestrel.raft.Position;
 import java.util.BitSet;
@@ -34,6 +34,7 @@ final class Placement {
   private final Endpoint self;
   private final Neighbours neighbours;
   private final Absentees absentees;
+  private final Rosters rosters;
   private final List<Partition> hosted;
   private List<Endpoint> homes = List.of();
 
@@ -43,20 +44,16 @@ final class Placement {
   /** This site's shards that are not leaving, with the nodes taking turns. */
   private List<Endpoint> staying = List.of();
 
-  private List<Topology.Node> nodes = List.of();
-  private List<Integer> ownNodeIds = List.of();
-
-  /** Whether a replica has had a successor that this cluster file does not explain. */
-  private boolean outdated;
-
   Placement(
       Context context,
       Topology topology,
       Neighbours neighbours,
       Absentees absentees,
+      Rosters rosters,
       List<Partition> hosted) {
     this.context = context;
     this.absentees = absentees;
+    this.rosters = rosters;
     this.hosted = hosted;
     self = context.self;
     this.neighbours = neighbours;
@@ -79,29 +76,17 @@ final class Placement {
             .sorted(Comparator.comparingInt(Endpoint::thread).thenComparingInt(Endpoint::process))
             .toList();
     absentees.reconfigure(topology);
-    outdated &= nodes.equals(topology.nodes());
-    nodes = topology.nodes();
-    ownNodeIds = topology.nodesAt(self.site()).stream().map(Topology.Node::id).toList();
-    sendRosters();
-  }
-
-  void tick() {
-    if (neighbours.latestHosts.takeChange()) {
-      sendRosters();
-    }
   }
 
   /**
-   * Whether another cluster file names a node that may have a replica's successor. If so, it counts
-   * as a sibling until our own file changes.
+   * A node that the cluster file has just dropped does not count, though its link is still open.
    */
-  boolean findAddedNode() {
-    outdated = !ownNodeIds.containsAll(neighbours.namedNodes());
-    return outdated;
-  }
-
-  void sendRoster(Neighbour to) {
-    to.send(rosterOf(to.endpoint().site()));
+  boolean isServedAtOurSite(int partition) {
+    Neighbour holder = siblingWith(partition);
+    return (holder != null
+            && others.get(self.site()).contains(holder.endpoint())
+            && neighbours.servesAt(self.site(), partition))
+        || hosts(partition, one -> one.announced().readiness() == Readiness.SERVING);
   }
 
   Endpoint homeOf(int partition) {
@@ -130,7 +115,7 @@ final class Placement {
             others.get(self.site()).stream()
                 .filter(shard -> siblingWith(partition) != null || !hasJustListed(shard))
                 .map(Endpoint::process),
-            neighbours.namedNodes().stream().filter(id -> !ownNodeIds.contains(id)))
+            rosters.unlistedNodes())
         .mapToInt(Integer::intValue);
   }
 
@@ -175,11 +160,7 @@ final class Placement {
     return isHere(partition) && !isOnNoSibling(partition) && isVacant(partition);
   }
 
-  /**
-   * Whether every other shard of this site has said that it lacks the partition. A node that only
-   * the others' cluster files have gets no link here, and has said nothing. Such a file may be the
-   * old one, and name a node that has long been removed, so it takes some sign of a replica there.
-   */
+  /** Whether every other shard of this site has said that it lacks the partition. */
   boolean isOnNoSibling(int partition) {
     return siblingWith(partition) == null && haveAllListed();
   }
@@ -193,7 +174,7 @@ final class Placement {
   /** Whether every other shard of this site has just answered, and none has more of the log. */
   boolean isAheadOnNoSibling(int partition, Position ours) {
     return others.get(self.site()).stream().allMatch(this::hasJustListed)
-        && knowsEveryNode()
+        && rosters.listEveryNode()
         && neighbours.siblings().stream().noneMatch(one -> one.mayBeAheadOf(partition, ours));
   }
 
@@ -204,16 +185,13 @@ final class Placement {
   }
 
   private boolean haveAllListed() {
-    return others.get(self.site()).stream().allMatch(neighbours::hasListed) && knowsEveryNode();
+    return others.get(self.site()).stream().allMatch(neighbours::hasListed)
+        && rosters.listEveryNode();
   }
 
   private boolean hasJustListed(Endpoint shard) {
     return neighbours.hasListed(shard)
         && neighbours.nanosSinceAnswered(shard) < context.timings.electionNanos();
-  }
-
-  private boolean knowsEveryNode() {
-    return ownNodeIds.containsAll(outdated ? neighbours.namedNodes() : neighbours.namedHosts());
   }
 
   /**
@@ -229,7 +207,7 @@ final class Placement {
         && neighbours.recollection.generation(self.site(), partition) > 0
         && others.get(self.site()).stream()
             .allMatch(shard -> neighbours.hasListed(shard) || isGivenUp(shard, partition))
-        && knowsEveryNode()
+        && rosters.listEveryNode()
         && nanosSinceAllAnswered(source.endpoint().site()) < announcedNanos
         && !neighbours.isAskingAt(source.endpoint().site(), partition);
   }
@@ -301,21 +279,5 @@ final class Placement {
     return able.contains(first)
         ? first
         : able.get((turn % all.size() + turn / all.size()) % able.size());
-  }
-
-  private void sendRosters() {
-    List<ToShard.Roster> rosters =
-        IntStream.range(0, Endpoint.SITES).mapToObj(this::rosterOf).toList();
-    neighbours.all().forEach(to -> to.send(rosters.get(to.endpoint().site())));
-  }
-
-  private ToShard.Roster rosterOf(int site) {
-    List<Integer> ids =
-        nodes.stream()
-            .filter(node -> node.site() == site && !node.leaving())
-            .map(Topology.Node::id)
-            .toList();
-    List<Integer> hosts = neighbours.latestHosts.at(site);
-    return new ToShard.Roster(ids, ids.stream().filter(hosts::contains).toList());
   }
 }

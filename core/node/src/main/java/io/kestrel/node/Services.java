@@ -46,6 +46,7 @@ final class Services {
   final Detours detours;
   final Backlog backlog;
   final Absentees absentees;
+  final Rosters rosters;
   final Placement placement;
   final Health health;
   final DiskDamage damage;
@@ -95,9 +96,10 @@ final class Services {
     absentees =
         new Absentees(
             context, neighbours, tuning.patience(), tuning.suspendNanos(), tuning.settleNanos());
-    placement = new Placement(context, settings.topology(), neighbours, absentees, hosted);
+    rosters = new Rosters(context.site(), settings.topology(), neighbours, say);
+    placement = new Placement(context, settings.topology(), neighbours, absentees, rosters, hosted);
     health = new Health(context, neighbours, tuning.settleNanos(), say);
-    damage = new DiskDamage(context, hosted);
+    damage = new DiskDamage(context, hosted, this::sayOnce);
     health.reconfigure(settings.topology());
   }
 

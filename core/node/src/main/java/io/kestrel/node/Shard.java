@@ -25,6 +25,7 @@ import io.kestrel.store.Opened;
 import io.kestrel.store.Store;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
@@ -83,7 +84,16 @@ public final class Shard implements Core {
   /** The cluster file has changed. Partitions move by themselves. */
   public void reconfigure(Topology topology) {
     services.placement.reconfigure(topology);
+    services.rosters.reconfigure(topology);
     services.health.reconfigure(topology);
+  }
+
+  /**
+   * Has the ids of this site's nodes outlast the process, since its next cluster file may be an
+   * outdated one. Call it before the start, with what {@code keep} was last given.
+   */
+  public void rememberNodes(Set<Integer> kept, Consumer<Set<Integer>> keep) {
+    services.rosters.recall(kept, keep);
   }
 
   /** A drained shard gives its work to the other nodes of its site. */
@@ -195,7 +205,7 @@ public final class Shard implements Core {
       partitions.all().forEach(partition -> link.send(partition.announcedToAgents()));
     } else {
       services.neighbours.onOpen(link);
-      services.placement.sendRoster(services.neighbours.at(link));
+      services.rosters.send(services.neighbours.at(link));
       partitions.all().forEach(partition -> link.send(partition.announced()));
       Endpoint self = services.settings.self();
       if (link.peer().site() == self.site() && link.peer().process() != self.process()) {
@@ -306,6 +316,7 @@ public final class Shard implements Core {
       context.follower.tick();
       services.neighbours.look();
       services.neighbours.recollection.save(store);
+      services.rosters.forgetNeedlessNodes(services.placement::isServedAtOurSite);
       partitions.fetchMissing();
       askForMending();
     }

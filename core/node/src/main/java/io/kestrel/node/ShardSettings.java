@@ -20,21 +20,6 @@ public record ShardSettings(
     BooleanSupplier creating,
     Tuning tuning,
     Release release) {
-  public ShardSettings(
-      Endpoint self, Topology topology, Timings timings, boolean founding, Tuning tuning) {
-    this(self, topology, timings, founding, tuning, Release.CURRENT);
-  }
-
-  public ShardSettings(
-      Endpoint self,
-      Topology topology,
-      Timings timings,
-      boolean founding,
-      Tuning tuning,
-      Release release) {
-    this(self, topology, timings, () -> founding, tuning, release);
-  }
-
   boolean founding() {
     return creating.getAsBoolean();
   }

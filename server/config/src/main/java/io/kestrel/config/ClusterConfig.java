@@ -45,6 +45,8 @@ public record ClusterConfig(
 
   private static final int HIGHEST_ID = 9999;
   private static final int MOST_THREADS = 64;
+  private static final String USE_THE_LAST =
+      "; start from the last one, which is authority/cluster.yaml in the deployment";
   private static final String USUAL_ADMIN = "127.0.0.1:8080";
 
   public ClusterConfig {
@@ -383,8 +385,27 @@ public record ClusterConfig(
     return sites.get(site).allAgents().stream().filter(a -> a.id == id).findFirst().orElseThrow();
   }
 
-  /** Refuses changes that would strand data: the partitions, the sites and a node's shards. */
-  public void checkSuccessorOf(ClusterConfig earlier) {
+  /** Refuses what {@link #checkLaterThan} does, and the loss of a node that was not leaving. */
+  public void checkSuccessorOf(ClusterConfig last) {
+    checkLaterThan(last);
+    for (Member node : last.members()) {
+      if (node.isNode()
+          && member(node.name()).isEmpty()
+          && !last.node(node.site(), node.id()).leaving()) {
+        throw new ConfigException(
+            "this cluster file lacks "
+                + node.name()
+                + ", which was not marked as leaving"
+                + USE_THE_LAST);
+      }
+    }
+  }
+
+  /**
+   * Refuses changes that would strand data: of the partitions, the sites or a node's shards, or
+   * back to a replaced host. A process may have missed any files between the two.
+   */
+  void checkLaterThan(ClusterConfig earlier) {
     if (partitions != earlier.partitions) {
       throw new ConfigException("partitions cannot change; set it back to " + earlier.partitions);
     }
@@ -393,14 +414,10 @@ public record ClusterConfig(
     }
     for (Member member : members()) {
       if (member.isNode() && earlier.member(member.name()).isPresent()) {
-        int shards = earlier.node(member.site(), member.id()).shards;
-        if (node(member.site(), member.id()).shards != shards) {
-          throw new ConfigException(
-              member.name() + " keeps its " + shards + " shards; replace the node to resize it");
-        }
+        checkKeeps(member, earlier.node(member.site(), member.id()));
       }
     }
-    earlier.members().stream().filter(Member::isNode).forEach(node -> checkKeeps(node, earlier));
+
     for (Member agent : members()) {
       earlier.members().forEach(former -> checkApart(agent, former));
     }
@@ -421,21 +438,15 @@ public record ClusterConfig(
     }
   }
 
-  /** A node that is dropped while it has partitions can form a majority of its own. */
-  private void checkKeeps(Member node, ClusterConfig earlier) {
-    String advice = "; start from the last one, which is authority/cluster.yaml in the deployment";
-    Node was = earlier.node(node.site(), node.id());
-    if (member(node.name()).isEmpty()) {
-      if (!was.leaving()) {
-        throw new ConfigException(
-            "this cluster file lacks "
-                + node.name()
-                + ", which was not marked as leaving"
-                + advice);
-      }
-    } else if (node(node.site(), node.id()).replacements() < was.replacements()) {
+  private void checkKeeps(Member member, Node was) {
+    Node node = node(member.site(), member.id());
+    if (node.shards != was.shards) {
       throw new ConfigException(
-          "this cluster file is from before " + node.name() + " was replaced" + advice);
+          member.name() + " keeps its " + was.shards + " shards; replace the node to resize it");
+    }
+    if (node.replacements < was.replacements) {
+      throw new ConfigException(
+          "this cluster file is from before " + member.name() + " was replaced" + USE_THE_LAST);
     }
   }
 

@@ -109,7 +109,7 @@ public record Configuration(ProcessConfig process, ClusterConfig cluster, Member
 
   /** Refuses a reload that changes what a running process cannot follow. */
   public void checkReloadOf(Configuration running) {
-    cluster.checkSuccessorOf(running.cluster);
+    cluster.checkLaterThan(running.cluster);
     if (!self.equals(running.self)) {
       throw new ConfigException(
           "a change of the name or host of "

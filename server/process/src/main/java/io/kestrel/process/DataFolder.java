@@ -24,6 +24,8 @@ final class DataFolder implements Closeable {
   private static final String SHARD = ".shard-";
   private static final String FOUNDING = "founding";
 
+  final KnownNodes knownNodes;
+
   private final Path data;
   private final Path witnesses;
   private final List<String> names;
@@ -46,6 +48,7 @@ final class DataFolder implements Closeable {
                 .formatted(data, found, self.name(), names.getFirst()));
       }
     }
+    knownNodes = new KnownNodes(dataLock);
     witnessLock = new DiskFolder(witnesses);
     reserve = Reserve.in(data, LoggerFactory.getLogger(Reserve.class)::warn);
   }

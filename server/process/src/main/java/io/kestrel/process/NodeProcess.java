@@ -197,7 +197,21 @@ final class NodeProcess implements Service {
     shards.tell(Shard::rewriteFiles);
   }
 
+  private void keepNodes(Set<Integer> ids) {
+    data.knownNodes.set(ids);
+    Thread.startVirtualThread(this::storeNodes);
+  }
+
+  private void storeNodes() {
+    try {
+      data.knownNodes.store();
+    } catch (IOException e) {
+      LOG.warn("Cannot note the site's nodes in the data folder: {}", e.toString());
+    }
+  }
+
   private void measure() {
+    storeNodes(); // A full disk may have refused them.
     try {
       data.refillReserve();
       vitals.measure(currentKey, certificateExpiry);
@@ -252,6 +266,7 @@ final class NodeProcess implements Service {
     return CompletableFuture.supplyAsync(
         () -> {
           var core = new Shard(settings, store, new BufferedDrbg(), LOG::info);
+          core.rememberNodes(data.knownNodes.ids(), index == 0 ? this::keepNodes : _ -> {});
           core.report(vitals::latest);
           core.limitRebuilds(() -> vitals.roomBytes() / folders.size());
           subscribersRead.addAndGet(

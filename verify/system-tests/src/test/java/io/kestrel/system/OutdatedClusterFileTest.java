@@ -18,7 +18,6 @@ import java.util.Set;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The nodes that founded a cluster, and have run ever since, get its first file back. */
 class OutdatedClusterFileTest {
@@ -38,13 +37,13 @@ class OutdatedClusterFileTest {
       Path grown = Files.copy(file, work.resolve("grown.yaml"));
 
       replace(file, outdated);
-      awaitLogs(lab, "which was not marked as leaving");
+      awaitLogs(lab, "not marked as leaving");
       var editor = new ClusterEditor(grown);
       for (String site : deployment.cluster().siteNames()) {
         editor.markLeaving(editor.node(site + "-node2"));
       }
       replace(file, grown);
-      awaitLogs(lab, "not marked as leaving.*Reloaded");
+      awaitLogs(lab, "not marked as leaving.*no partition waits");
       replace(file, outdated);
       OperatedLab.await("the file is in force", () -> api.status().processes().size() == 3);
 
@@ -58,35 +57,34 @@ class OutdatedClusterFileTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A start has no earlier file: journal/bugs/outdated-file-makes-two-majorities.md",
-      withExceptions = StartedAnyway.class)
-  void noNodeStartsFromAFileThatLacksItsSibling(@TempDir Path work) throws Exception {
+  void aNodeThatStartsWithAFileThatLacksItsSiblingWaitsForThat(@TempDir Path work)
+      throws Exception {
     try (var lab = OperatedLab.ofTwoNodesASite(work.resolve("lab"), 1)) {
       var deployment = new Deployment(lab.dir.resolve("deployment"));
       Member first = deployment.cluster().members().getFirst();
       lab.ok("lab kill a-node1");
       var editor = new ClusterEditor(deployment.hostFolder(first).resolve("cluster.yaml"));
       editor.remove(editor.node("a-node2"));
+      lab.run("lab start a-node1");
 
-      if (lab.run("lab start a-node1").exitCode() == 0) {
-        throw new StartedAnyway();
-      }
+      awaitLog(lab, "a", "lacks nodes \\[2]");
     }
   }
-
-  private static final class StartedAnyway extends Exception {}
 
   private static void replace(Path file, Path by) throws IOException {
     Files.move(Files.copy(by, by.resolveSibling("draft")), file, StandardCopyOption.ATOMIC_MOVE);
   }
 
   private static void awaitLogs(OperatedLab lab, String regex) throws Exception {
-    Pattern pattern = Pattern.compile(regex, Pattern.DOTALL);
     for (String site : LabShape.SITES) {
-      Path log = lab.dir.resolve("logs/" + site + "-node1.log");
-      OperatedLab.await(log + " has " + regex, () -> pattern.matcher(Files.readString(log)).find());
+      awaitLog(lab, site, regex);
     }
+  }
+
+  private static void awaitLog(OperatedLab lab, String site, String regex) throws Exception {
+    Pattern pattern = Pattern.compile(regex, Pattern.DOTALL);
+    Path log = lab.dir.resolve("logs/" + site + "-node1.log");
+    OperatedLab.await(log + " has " + regex, () -> pattern.matcher(Files.readString(log)).find());
   }
 
   private static int statusOf(AdminClient api, String imsi) {

@@ -8,6 +8,7 @@ import io.kestrel.agent.settings.Role;
 import io.kestrel.client.NodeClient;
 import io.kestrel.codec.Core;
 import io.kestrel.codec.Endpoint;
+import io.kestrel.codec.Release;
 import io.kestrel.config.Member;
 import io.kestrel.config.setup.Authority;
 import io.kestrel.node.Shard;
@@ -233,7 +234,8 @@ final class ScratchCluster implements Closeable {
             disk,
             reactor,
             SEGMENT_BYTES);
-    var settings = new ShardSettings(self, TOPOLOGY, Timings.DEFAULT, founding, TUNING);
+    var settings =
+        new ShardSettings(self, TOPOLOGY, Timings.DEFAULT, () -> founding, TUNING, Release.CURRENT);
     var shard = new Shard(settings, store, random, _ -> {});
     shards.add(new LocalLink.End(reactor, shard, self));
     Links links = link(reactor, shard, self);

@@ -104,21 +104,30 @@ public final class Cluster {
     var added =
         new Topology.Node(
             site, mesh.shape().nodeId(++lastNode), mesh.shape().shardsPerNode(), false);
-    edit(Stream.concat(topology.nodes().stream(), Stream.of(added)));
+    topology = edited(topology, Stream.concat(topology.nodes().stream(), Stream.of(added)));
     nodes.add(newNode(site, added.id(), false));
     return nodes.getLast();
   }
 
   /** Says in the cluster file that a node should give its partitions away. */
   public void markLeaving(NodeHost host) {
-    edit(
-        topology.nodes().stream()
+    topology = withLeaving(topology, host);
+  }
+
+  public static Topology withLeaving(Topology file, NodeHost host) {
+    return edited(
+        file,
+        file.nodes().stream()
             .map(n -> is(n, host) ? new Topology.Node(n.site(), n.id(), n.shards(), true) : n));
+  }
+
+  public static Topology without(Topology file, NodeHost host) {
+    return edited(file, file.nodes().stream().filter(node -> !is(node, host)));
   }
 
   /** Takes a node out of the cluster file. Its process is left as it is. */
   public void remove(NodeHost host) {
-    edit(topology.nodes().stream().filter(node -> !is(node, host)));
+    topology = without(topology, host);
     nodes.remove(host);
   }
 
@@ -251,8 +260,8 @@ public final class Cluster {
         .allMatch(p -> replica(site, p).map(ReplicaStatus::readiness).filter(such).isPresent());
   }
 
-  private void edit(Stream<Topology.Node> wanted) {
-    topology = new Topology(topology.partitions(), wanted.toList());
+  private static Topology edited(Topology file, Stream<Topology.Node> wanted) {
+    return new Topology(file.partitions(), wanted.toList());
   }
 
   private static boolean is(Topology.Node node, NodeHost host) {

@@ -19,6 +19,7 @@ import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 
@@ -40,6 +41,7 @@ public final class NodeHost extends Host {
   private final List<byte[]> keys = new ArrayList<>(List.of(new byte[Keyring.KEY_BYTES]));
   private final Keyring keyring = new Keyring(keys.getLast(), List.of());
   private List<StoredLog> earlierLogs = List.of();
+  private Set<Integer> knownNodes = Set.of();
   private boolean founding;
   private boolean replaced;
   private boolean mayBeWaived;
@@ -95,6 +97,7 @@ public final class NodeHost extends Host {
   public void restoreDisks(List<Disk.Copy> copies) {
     kill();
     trace("gets other files");
+    knownNodes = Set.of();
     for (int shard = 0; shard < disks.size(); shard++) {
       disks.get(shard).restore(copies.get(shard));
     }
@@ -185,6 +188,7 @@ public final class NodeHost extends Host {
     stores.clear();
     stoppedAsWaived = false;
     hasFailed = failing;
+    boolean creating = founding;
     process().onEnd(_ -> onEnd.accept(this));
     for (Disk disk : disks) {
       Endpoint self = new Endpoint(Endpoint.Role.NODE, site(), id(), shards.size());
@@ -203,8 +207,9 @@ public final class NodeHost extends Host {
       stores.add(store);
       var settings =
           new ShardSettings(
-              self, topology(), Timings.DEFAULT, founding, mesh.shape().tuning(), release());
+              self, topology(), Timings.DEFAULT, () -> creating, mesh.shape().tuning(), release());
       Shard shard = new Shard(settings, store, world.random().split(), this::log);
+      shard.rememberNodes(knownNodes, self.thread() == 0 ? ids -> knownNodes = ids : _ -> {});
       shard.limitRebuilds(() -> hasRoom ? Long.MAX_VALUE : 0);
       Invariant.check(release().level().atLeast(store.level()), "LEVEL a release reads its disk");
       Station station = new Station(mesh, self, release(), loop, shard);

@@ -115,16 +115,29 @@ class GivenUpNodeTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value =
-          "It passes for a power cut, which waits for no silent node: journal/given-up-is-not-lost.md",
-      withExceptions = AssertionError.class)
-  @FailsOnlyWith("LATEST_REGISTRATION .* QUERY sent to site 1")
   void norOneWhoseSiblingHasRebootedToo() {
     bootAnOldImage(s -> {
       s.cluster.nodes(B).forEach(Host::losePower);
       sibling(s, B).start();
     });
+  }
+
+  @Test
+  void soARebootBesideASilentNodeWaitsUntilItIsWaived() {
+    tell(
+        2,
+        QUICK,
+        s -> {
+          moveBesideDeadC(s);
+          sibling(s, A).kill();
+          s.run(1000);
+          s.reboot(B);
+          s.run(4000);
+          assertThat(s.cluster.awaitsItsLostDisk(B)).as("the alarm").isTrue();
+          s.waiveAnyLostDisk(B);
+          s.run(4000);
+          assertThat(s.succeed(s.query(B)).value()).isEqualTo(s.second.number());
+        });
   }
 
   private static void bootAnOldImage(Consumer<Story> cutPower) {
@@ -143,9 +156,7 @@ class GivenUpNodeTest {
           s.restore(B, image);
           s.run(1000);
           s.node(A).start();
-          s.run(4000);
-          s.assertFails(s.query(B));
-          s.assertRegisteredAt(s.second);
+          assertWaits(s);
         });
   }
 

@@ -101,6 +101,9 @@ class LostNodeTest {
           running.forEach(Host::losePower);
           running.forEach(Host::start);
           s.run(3000);
+          assertThat(s.cluster.awaitsItsLostDisk(B)).as("the alarm").isTrue();
+          s.remove(s.node(A));
+          s.run(3000);
           assertThat(s.succeed(s.query(A)).value()).isEqualTo(s.first.number());
         });
   }

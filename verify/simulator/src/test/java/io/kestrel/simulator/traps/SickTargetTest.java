@@ -13,6 +13,7 @@ import io.kestrel.node.Tuning;
 import io.kestrel.protocol.Readiness;
 import io.kestrel.protocol.ReplicaStatus;
 import io.kestrel.protocol.Topology;
+import io.kestrel.simulator.cluster.Cluster;
 import io.kestrel.simulator.cluster.NodeHost;
 import io.kestrel.simulator.world.Socket;
 import java.util.List;
@@ -176,12 +177,8 @@ class SickTargetTest {
           held.forEach(Socket::hold);
           s.run(120);
           target.kill();
-          old.reconfigure(
-              new Topology(
-                  before.partitions(),
-                  before.nodes().stream()
-                      .filter(node -> node.site() != C || node.id() != target.id())
-                      .toList()));
+          old.reconfigure(Cluster.withLeaving(before, target));
+          old.reconfigure(Cluster.without(before, target));
           s.run(1200);
           assertThat(readiness(old)).containsExactly(Readiness.SERVING);
           held.forEach(end -> end.setStalled(false));

@@ -6,9 +6,14 @@ import static io.kestrel.simulator.traps.Story.A;
 import static io.kestrel.simulator.traps.Story.ALICE;
 import static io.kestrel.simulator.traps.Story.B;
 import static io.kestrel.simulator.traps.Story.tell;
+import static io.kestrel.simulator.world.World.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.protocol.Readiness;
+import io.kestrel.simulator.cluster.NodeHost;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -29,6 +34,29 @@ class SoundDiskTest {
           s.run(downMillis);
           s.node(A).start();
           assertServesWithAlarms(s, 0);
+        });
+  }
+
+  /** It may be an old image all the same, and a loss beside another would need the larger jump. */
+  @Test
+  void itsPartitionThatHadNoStandInIsNotTrustedEither() {
+    Story.tellOfPartitions(
+        6,
+        3,
+        QUICK,
+        s -> {
+          List<NodeHost> others =
+              s.cluster.nodes(A).stream().filter(node -> !node.equals(s.node(A))).toList();
+          others.getFirst().setRoom(false);
+          s.node(A).losePower();
+          s.run(15_000);
+          others.getLast().kill();
+          s.run(8000);
+          s.node(A).start();
+          BooleanSupplier both = () -> s.cluster.total("replicas_being_filled") == 2;
+          s.world.poll(both, 3 * SECOND);
+          assertThat(both.getAsBoolean()).as("both recover as lost").isTrue();
+          others.getFirst().setRoom(true);
         });
   }
 

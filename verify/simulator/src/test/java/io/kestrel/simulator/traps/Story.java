@@ -89,7 +89,12 @@ final class Story {
 
   /** Two nodes at each site share them. {@link #node} and {@link #replica} are the first's. */
   static void tellOfPartitions(int partitions, Tuning tuning, Consumer<Story> plot) {
-    tell(shape(partitions, 2, tuning), ALICE + 1, plot);
+    tellOfPartitions(partitions, 2, tuning, plot);
+  }
+
+  static void tellOfPartitions(
+      int partitions, int nodesPerSite, Tuning tuning, Consumer<Story> plot) {
+    tell(shape(partitions, nodesPerSite, tuning), ALICE + 1, plot);
   }
 
   /** Each site has the nodes 1 and 33. */
@@ -248,6 +253,18 @@ final class Story {
   void reboot(int site) {
     node(site).losePower();
     node(site).start();
+  }
+
+  /** Takes a node that is off out of the cluster file, in the operator's two steps. */
+  void remove(NodeHost node) {
+    cluster.markLeaving(node);
+    copyFileOut();
+    cluster.remove(node);
+    copyFileOut();
+  }
+
+  void copyFileOut() {
+    cluster.hosts().forEach(host -> host.reconfigure(cluster.topology()));
   }
 
   /** Cuts these machines off from all others. The MMEs still reach every agent. */

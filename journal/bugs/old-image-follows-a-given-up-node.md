@@ -1,0 +1,16 @@
+# An old disk image recovered from a node that was given up
+
+**Found by** the developer of [the rule for given-up nodes](../given-up-is-not-lost.md), a model, by reasoning, and then in the simulator.
+
+**How it showed.** c was suspended, a node of a had been rebuilt on its sibling, and that sibling was down. b booted from an image made before the rebuild, and the first node returned. The two agreed, and an SRR named a former MME.
+
+**Cause.** A source says when a silent sibling may have taken its place. Only a disk that was known to be lost waited on that, and an old image looks like a reboot.
+
+**Fix.** Every recovery waits on it, with RECOVERY_BLOCKED, until the silent node answers or is removed, or the operator gives a waiver.
+
+**Cost.** Beside a suspended site, a reboot at one site now waits while any node of the other is silent, though its disk may be whole.
+So `LostNodeTest.aStandInKeepsThePartitionThroughAPowerCutAtBothSites` now has the operator remove the lost node. Its nodes see just what those of this bug see.
+
+**What we rejected.** Letting a sibling that has not rebooted vouch: it may have been cut off when the stand-in began.
+
+**Tests.** In `GivenUpNodeTest`, `norOneWhoseSiblingHasRebootedToo` and `soARebootBesideASilentNodeWaitsUntilItIsWaived` failed without the fix.
