@@ -1,6 +1,6 @@
 # In a rollback, a killed agent loses its last reports of the old HSS's ULAs
 
-**A limit**, which the manual states. The MME that was left now [gets no CLR in any case](../one-owner.md), and only the registration stays. The one fix was [tried and undone](parked-cancel-hits-a-phone-of-the-old-hss.md).
+**A limit**, which the manual states. An agent that is cut off [must relay all the same](../cancels-across-two-hsses.md#what-cannot-be-known). The one fix was [tried and undone](parked-cancel-hits-a-phone-of-the-old-hss.md).
 
 **Found by** an independent tester of our fixes to migrations, on real processes.
 

@@ -286,6 +286,7 @@ public final class Agent implements Core {
       peers.stopRouteTargets();
     }
     peerRequests.poll();
+    migration.poll(nowNanos);
     traces.poll(nowNanos);
     log.poll(nowNanos);
     for (Reset reset : List.copyOf(resets)) {

@@ -59,6 +59,24 @@ class MigrationTest {
   }
 
   @Test
+  void aUlrLeavesOnceTheNodesHaveHeardOfIt() {
+    rig.announceLevel8();
+    mme.write(mme.ulr(IMSI));
+    assertThat(old.inbox).isEmpty();
+    assertThat(rig.reply(Answer.DONE)).isInstanceOf(Request.RoutedUlr.class);
+    old.write(old.answer(old.read(), Result.SUCCESS));
+    assertThat(mme.result()).isEqualTo(Result.SUCCESS);
+  }
+
+  @Test
+  void orHaveSaidNothingForASecond() {
+    rig.announceLevel8();
+    mme.write(mme.ulr(IMSI));
+    rig.advance(1050 * MS);
+    assertThat(old.inbox).extracting(Message::command).contains(Command.UPDATE_LOCATION);
+  }
+
+  @Test
   void anSgsnTakesThePhoneFromNoMme() {
     mme.write(mme.ulr(IMSI, 0x00f110, 1000, 0));
     old.write(old.answer(old.read(), Result.SUCCESS));

@@ -101,6 +101,7 @@ public final class CallBounds {
       case Request.EnforceBar _,
           Request.NoteDenial _,
           Request.RegisteredElsewhere _,
+          Request.RoutedUlr _,
           Request.FindNumber _,
           ImsRequest.Query _,
           ImsRequest.Reassign _,

@@ -24,6 +24,7 @@ public sealed interface Request extends Encodable
           EnforceBar,
           NoteDenial,
           RegisteredElsewhere,
+          RoutedUlr,
           RouteSms,
           FindNumber,
           Retransmitted,
@@ -91,6 +92,7 @@ public sealed interface Request extends Encodable
           EnforceBar,
           NoteDenial,
           RegisteredElsewhere,
+          RoutedUlr,
           RouteSms,
           Retransmitted,
           PeerReport,
@@ -415,6 +417,38 @@ public sealed interface Request extends Encodable
     @Override
     public void encode(Encoder out) {
       operation().begin(out).putLong(imsi).putLong(hostKey).putBoolean(late);
+    }
+  }
+
+  /**
+   * Word of a ULR that takes an IMSI's route to another HSS. From level 8 on, it replaces {@link
+   * RegisteredElsewhere}. Answered with {@link Answer.Done}.
+   *
+   * @param accepted whether that HSS has accepted it; if not, it waits for this answer to leave
+   */
+  record RoutedUlr(long imsi, Host mme, boolean accepted) implements Keyed, EpsChange {
+    @Override
+    public long key() {
+      return imsi;
+    }
+
+    @Override
+    public Operation operation() {
+      return accepted ? Operation.ACCEPTED_ELSEWHERE : Operation.ANNOUNCE_ULR;
+    }
+
+    @Override
+    public Level level() {
+      return Level.V8;
+    }
+
+    static RoutedUlr decode(Decoder in) {
+      return new RoutedUlr(in.getLong(), Host.decode(in), in.getBoolean());
+    }
+
+    @Override
+    public void encode(Encoder out) {
+      operation().begin(out).putLong(imsi).put(mme).putBoolean(accepted);
     }
   }
 

@@ -9,6 +9,7 @@ import io.kestrel.api.MmeList;
 import io.kestrel.api.OwedCancels;
 import io.kestrel.api.ResetResult;
 import io.kestrel.api.ResetScope;
+import io.kestrel.protocol.Uncancelled;
 import java.io.IOException;
 import java.net.URLEncoder;
 import java.time.Duration;
@@ -153,8 +154,14 @@ public final class ResetCommand extends EveryAgentCommand {
 
   private static Set<String> linesOf(List<OwedCancels> cancels) {
     return cancels.stream()
-        .flatMap(owed -> owed.imsis().stream().map(imsi -> imsi + " " + owed.mme().host()))
+        .flatMap(owed -> owed.imsis().stream().map(imsi -> imsi + " " + mmeOf(owed)))
         .collect(Collectors.toCollection(TreeSet::new));
+  }
+
+  private static String mmeOf(OwedCancels owed) {
+    return owed.mme().host().equals(Uncancelled.AT_RESET.name())
+        ? "at an unknown MME, until a Reset takes its range over"
+        : owed.mme().host();
   }
 
   private void sayCancels(String heading, Set<String> lines, long unlisted) {

@@ -9,6 +9,7 @@ import io.kestrel.agent.settings.PeerRule;
 import io.kestrel.agent.settings.Role;
 import io.kestrel.agent.settings.Route;
 import io.kestrel.client.NodeClient;
+import io.kestrel.codec.Level;
 import io.kestrel.diameter.Avp;
 import io.kestrel.diameter.DiameterException;
 import io.kestrel.diameter.Message;
@@ -18,6 +19,7 @@ import io.kestrel.protocol.Host;
 import io.kestrel.protocol.ImsiRange;
 import io.kestrel.protocol.Maintenance;
 import io.kestrel.protocol.Request;
+import java.util.ArrayDeque;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -48,6 +50,7 @@ public final class Migration implements RelayListener {
   /** How many of those the cluster has, or is being sent. It keeps them for every agent. */
   private int shared;
 
+  private final ArrayDeque<Ulr> announced = new ArrayDeque<>();
   private final FormerNumbers formerNumbers;
   private final Peers peers;
   private final NodeClient client;
@@ -66,8 +69,14 @@ public final class Migration implements RelayListener {
     if (mmes.size() < MAX_MMES) {
       mmes.add(origin.host());
     }
-    var ulr = new Request.RegisteredElsewhere(link.fields().imsi(), origin.hostKey());
-    return (ula, exit) -> onUla(ulr, ula, exit);
+    return new Ulr(link.fields().imsi(), origin.host());
+  }
+
+  /** A range goes back when our nodes are in trouble, so no ULR waits long for them. */
+  public void poll(long nowNanos) {
+    while (!announced.isEmpty() && nowNanos - announced.getFirst().untilNanos >= 0) {
+      announced.removeFirst().release();
+    }
   }
 
   @Override
@@ -80,10 +89,10 @@ public final class Migration implements RelayListener {
     peers.open().forEach(link -> link.forgetMme(hostKey));
   }
 
-  private void onUla(Request.RegisteredElsewhere ulr, Message ula, Exit exit) {
+  private void onUla(Ulr ulr, Message ula, Exit exit) {
     if (!Result.orNone(ula).isSuccess()) {
       exit.pass(ula);
-    } else if (peers.settings().routesAway(ulr.imsi())) {
+    } else if (peers.settings().routesAway(ulr.imsi)) {
       noteUla(ulr, ula);
       exit.pass(ula);
     } else {
@@ -94,8 +103,13 @@ public final class Migration implements RelayListener {
   }
 
   /** The range may have been here before. If the report is lost, its Reset does the same. */
-  private void noteUla(Request.RegisteredElsewhere ulr, Message ula) {
-    client.call(ulr, client.nowNanos(), _ -> {});
+  private void noteUla(Ulr ulr, Message ula) {
+    client.call(
+        client.level().atLeast(Level.V8)
+            ? new Request.RoutedUlr(ulr.imsi, ulr.mme, true)
+            : new Request.RegisteredElsewhere(ulr.imsi, ulr.mme.key()),
+        client.nowNanos(),
+        _ -> {});
     if (answered.size() < MAX_NAMES) {
       try {
         answered.add(
@@ -135,5 +149,42 @@ public final class Migration implements RelayListener {
     return rule != null
         && rule.roles().equals(Set.of(Role.HSS))
         && settings.routes().stream().noneMatch(route -> !route.isByImsi() && route.leadsTo(host));
+  }
+
+  /** A routed ULR. The nodes hear of it first, so that no CLR of ours can follow its ULA. */
+  private final class Ulr implements Watcher {
+    final long imsi;
+    final Host mme;
+    final long untilNanos = client.nowNanos() + 2 * client.timings().stragglerNanos();
+    private @Nullable Runnable unsent;
+
+    Ulr(long imsi, Host mme) {
+      this.imsi = imsi;
+      this.mme = mme;
+    }
+
+    @Override
+    public void beforeSending(Runnable send) {
+      if (client.level().atLeast(Level.V8)) {
+        unsent = send;
+        announced.add(this);
+        client.call(new Request.RoutedUlr(imsi, mme, false), client.nowNanos(), _ -> release());
+      } else {
+        send.run();
+      }
+    }
+
+    @Override
+    public void onAnswer(Message answer, Exit exit) {
+      onUla(this, answer, exit);
+    }
+
+    void release() {
+      Runnable send = unsent;
+      unsent = null;
+      if (send != null) {
+        send.run();
+      }
+    }
   }
 }

@@ -128,7 +128,11 @@ public final class Procedures {
               vector -> onceBackedUp(mar.key(), vector, reply));
       case ImsRequest.Assign sar ->
           assign(sar.via(routes.applyAsLong(sar.connection())), arrivedNanos, reply);
-      case Request.RegisteredElsewhere ulr -> depart(ulr, arrivedNanos, reply);
+      case Request.RegisteredElsewhere ulr ->
+          changeIf(() -> log.state().eps.rollbacks.concerns(ulr.imsi()), ulr, arrivedNanos, reply);
+      case Request.RoutedUlr ulr when !ulr.accepted() -> announce(ulr, arrivedNanos, reply);
+      case Request.RoutedUlr ulr ->
+          changeIf(() -> log.state().eps.rollbacks.isNews(ulr), ulr, arrivedNanos, reply);
       case Request.NoteDenial note when !log.state().eps.activities.isNews(note) ->
           reply.accept(Answer.DONE);
       case Maintenance.Cover report -> cover(report, arrivedNanos, reply);
@@ -229,15 +233,37 @@ public final class Procedures {
     });
   }
 
-  /** In a first migration none of these concerns us, and they need no entry. */
-  private void depart(Request.RegisteredElsewhere ulr, long arrivedNanos, Consumer<Answer> reply) {
+  /**
+   * Answers once no CLR can reach the MME. Only one that has been registered here could get any, so
+   * the local copy lets the others pass.
+   */
+  private void announce(Request.RoutedUlr ulr, long arrivedNanos, Consumer<Answer> reply) {
+    if (!log.state().eps.rollbacks.isNews(ulr)) {
+      reply.accept(Answer.DONE);
+      return;
+    }
+    change(
+        ulr,
+        arrivedNanos,
+        answer ->
+            hold(
+                context.timings.blockedNanos() - context.nanosSince(arrivedNanos),
+                () ->
+                    !(answer instanceof Answer.Done
+                        && log.state().notices.isCancelling(ulr.imsi(), ulr.mme().key())),
+                () -> reply.accept(answer)));
+  }
+
+  /** Spares the log an entry that would change nothing. */
+  private void changeIf(
+      BooleanSupplier isNews, Request.Change request, long arrivedNanos, Consumer<Answer> reply) {
     log.query(
         arrivedNanos,
         current -> {
-          if (current && !log.state().eps.rollbacks.concerns(ulr.imsi())) {
+          if (current && !isNews.getAsBoolean()) {
             reply.accept(Answer.DONE);
           } else {
-            change(ulr, arrivedNanos, reply);
+            change(request, arrivedNanos, reply);
           }
         });
   }

@@ -125,13 +125,7 @@ public final class Activities {
     switch (kind) {
       case VISITS -> visits.load(in);
       case DENIED_MMES -> mmes.load(in, ServingNode::decode);
-      case DENIALS -> {
-        int first = denials.rows.size();
-        denials.load(in);
-        for (int row = first; row < denials.rows.size(); row++) {
-          mmes.hold((int) denials.rows.get(row, MME));
-        }
-      }
+      case DENIALS -> denials.load(in, MME, mmes);
       default -> {
         return false;
       }

@@ -105,6 +105,8 @@ public final class EpsChanges {
               .putAll(release.routed(), out::put);
       case Request.RegisteredElsewhere ulr ->
           out.putByte(ulr.late() ? 71 : 46).putLong(ulr.imsi()).putLong(ulr.hostKey());
+      case Request.RoutedUlr ulr ->
+          out.putByte(156).putLong(ulr.imsi()).put(ulr.mme()).putBoolean(ulr.accepted());
       case Maintenance.Suspect suspect when !suspect.ranges().isEmpty() ->
           out.putByte(44)
               .putShort(suspect.partition())
@@ -196,6 +198,7 @@ public final class EpsChanges {
           new Maintenance.Release(
               in.getShort(), in.getAll(ImsiRange::decode), in.getAll(ImsiRange::decode));
       case 46, 71 -> new Request.RegisteredElsewhere(in.getLong(), in.getLong(), tag == 71);
+      case 156 -> new Request.RoutedUlr(in.getLong(), Host.decode(in), in.getBoolean());
       case 47 -> new Maintenance.ShareHsses(in.getAll(Host::decode));
 
       case 3, 4, 6, 50, 51 -> readReport(tag, in, level);

@@ -47,6 +47,7 @@ public final class EpsPart implements Part<Request.EpsChange>, EpsAccess {
   private static final int ITEMS = 50;
   private static final int PLANS = 51;
   private static final int WIDE_PLAN_IDS = 52;
+  private static final int UNLOCATED_MARKS = 158;
 
   public final Registrations registrations = new Registrations(this);
   public final MessageWaiting messageWaiting;
@@ -69,6 +70,7 @@ public final class EpsPart implements Part<Request.EpsChange>, EpsAccess {
   final CatalogueChanges catalogueChanges = new CatalogueChanges(this);
   final Plans plans;
   final Cards cards;
+  final LastMmes lastMmes;
   final Catalogue<ServingNode> mmes;
   private final StnSrs stnSrs;
 
@@ -91,6 +93,7 @@ public final class EpsPart implements Part<Request.EpsChange>, EpsAccess {
     cards = new Cards(tables.memory);
     stnSrs = new StnSrs(tables);
     mmes = newMmes(tables);
+    lastMmes = new LastMmes(tables, newMmes(tables));
     activities = new Activities(tables, subscribers, newMmes(tables));
   }
 
@@ -171,6 +174,7 @@ public final class EpsPart implements Part<Request.EpsChange>, EpsAccess {
       case Maintenance.ShareHsses share -> formerHsses.add(share.names());
       case Maintenance.Release release -> rollbacks.release(entry, release);
       case Request.RegisteredElsewhere ulr -> rollbacks.onRegistered(entry, ulr);
+      case Request.RoutedUlr ulr -> rollbacks.onRouted(entry, ulr);
       case Maintenance.Locate locate -> registrations.locate(entry, locate);
       case Maintenance.EndSuspicion _ -> unlocated.end();
       case Provision.Disown disown -> provisioner.disown(entry, disown);
@@ -188,7 +192,11 @@ public final class EpsPart implements Part<Request.EpsChange>, EpsAccess {
 
   /** Runs what may cover a waiver. If it does, every version passes those that were lost. */
   public void passLostVersions(Applying entry, Runnable mayCoverWaiver) {
+    long before = epochs.surcharge().totalSeqs();
     provisioner.passLostVersions(entry, mayCoverWaiver);
+    if (entry.since(Level.V8) && epochs.hasJumpedFrom(before)) {
+      unlocated.onLoss();
+    }
   }
 
   @Override
@@ -216,6 +224,10 @@ public final class EpsPart implements Part<Request.EpsChange>, EpsAccess {
       cards.save(chunks);
       chunks.addRows(StnSrs.CHUNK, stnSrs.table.rows);
       activities.save(chunks);
+      lastMmes.save(chunks);
+      if (unlocated.hasMarksOfFormat8()) {
+        chunks.add(UNLOCATED_MARKS, unlocated::saveMarksOfFormat8);
+      }
       subscribers.journal.save(chunks);
       subscribers.coverage.save(chunks);
     }
@@ -230,6 +242,7 @@ public final class EpsPart implements Part<Request.EpsChange>, EpsAccess {
         registrations.denied.load(in);
       }
       case UNLOCATED_SCOPE -> unlocated.loadScope(in);
+      case UNLOCATED_MARKS -> unlocated.loadMarksOfFormat8(in);
       case RETIRED_MMES -> retiredMmes.load(in);
       case CLOSED_PROFILES -> items.loadClosed(in);
       case ITEMS -> items.load(in);
@@ -247,6 +260,7 @@ public final class EpsPart implements Part<Request.EpsChange>, EpsAccess {
       default -> {
         return cards.load(kind, in)
             || activities.load(kind, in)
+            || lastMmes.load(kind, in)
             || subscribers.journal.load(kind, in)
             || subscribers.coverage.load(kind, in);
       }
@@ -281,6 +295,7 @@ public final class EpsPart implements Part<Request.EpsChange>, EpsAccess {
         + cards.bytes()
         + stnSrs.table.bytes()
         + activities.bytes()
+        + lastMmes.bytes()
         + plans.wideIds.bytes()
         + items.bytes();
   }
@@ -291,6 +306,7 @@ public final class EpsPart implements Part<Request.EpsChange>, EpsAccess {
     cards.close();
     stnSrs.table.close();
     activities.close();
+    lastMmes.close();
     subscribers.journal.close();
     subscribers.coverage.close();
     plans.wideIds.close();
@@ -303,6 +319,7 @@ public final class EpsPart implements Part<Request.EpsChange>, EpsAccess {
 
   private Answer forget(Applying entry, long hostKey) {
     unlocated.forget(hostKey);
+    lastMmes.forget(hostKey);
     int places = 0;
     if (entry.since(V6)) {
       retiredMmes.add(hostKey, records.namedMmes());

@@ -129,7 +129,16 @@ public final class Registrations {
     }
     // Where we have lost track, the new SIM may have attached unseen.
     int row = state.subscribers.find(request.imsi());
-    return row != SubscriberTable.NO_ROW && mme(row) == null && hasRegistered(row);
+    return row != SubscriberTable.NO_ROW
+        && mme(row) == null
+        && hasRegistered(row)
+        && (state.unlocated.isLocated(row) || insistsByOwnCarrier(row));
+  }
+
+  /** After a waiver, the MME that the row named counts, but not each that is merely suspected. */
+  private boolean insistsByOwnCarrier(int row) {
+    return state.notices.of(state.subscribers.imsi(row)).stream()
+        .anyMatch(owed -> owed.insistent() && owed.carrier() == state.subscribers.carrier(row));
   }
 
   /** Whether its MME may still serve a revoked SIM, while another has registered the IMSI. */
@@ -167,6 +176,10 @@ public final class Registrations {
       otherCarrier =
           state.notices.onReturn(request.imsi(), host.key(), carrier, entry.quietIndex());
     }
+    if (!hasRegistered(row)) {
+      state.rollbacks.onArrived(request.imsi(), host, entry);
+    }
+    state.unlocated.onUlr(row);
     boolean copy = overtaken || applied.isCopy(row, entry, request);
     boolean uncheckable = applied.isUncheckable(row, entry);
     if (!copy) {
@@ -325,7 +338,7 @@ public final class Registrations {
 
   /** Whether a ULR has named the row's MME. The phone may have left one that a restore named. */
   boolean isConfirmed(int row, Applying entry) {
-    return mme(row) != null && (hasRegistered(row) || !entry.since(Level.V7));
+    return mme(row) != null && (state.unlocated.isLocated(row) || !entry.since(Level.V7));
   }
 
   Answer locate(Applying entry, Maintenance.Locate request) {
@@ -352,7 +365,19 @@ public final class Registrations {
   }
 
   void withdrawAt(int row, Applying entry, Host suspect) {
-    owe(row, entry, Owed.Kind.WITHDRAWAL, suspect, Withdrawn.NOTHING);
+    if (hasRegistered(row)) {
+      // The row's own carrier leads to another MME.
+      long carrier = Carrier.of(Carrier.ANY_ROUTE, Carrier.site(state.subscribers.carrier(row)));
+      state.notices.owe(
+          state.subscribers.imsi(row),
+          Owed.Kind.WITHDRAWAL,
+          suspect,
+          carrier,
+          0,
+          Withdrawn.NOTHING);
+    } else {
+      owe(row, entry, Owed.Kind.WITHDRAWAL, suspect, Withdrawn.NOTHING);
+    }
   }
 
   /** A phone whose MME takes no update attaches again, and so gets the change in its ULA. */

@@ -10,6 +10,8 @@ import io.kestrel.protocol.Request;
 import io.kestrel.protocol.ServingNode;
 import io.kestrel.protocol.Uncancelled;
 import io.kestrel.state.entry.Applying;
+import io.kestrel.state.eps.LastMmes.Place;
+import io.kestrel.state.notice.Carrier;
 import io.kestrel.state.notice.NoticeTable;
 import io.kestrel.state.notice.Owed;
 import io.kestrel.state.notice.Withdrawn;
@@ -20,16 +22,22 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The subscribers that have gone back to another HSS. Their phones move unseen there, so what we
  * knew of them must not be taken for true when their range returns. A range has one owner at a
- * time: agents hold our cancels back while its route stands, and its release drops them.
+ * time: agents hold our cancels back while its route stands, and its release drops them. The one
+ * exception is the parting cancel, for an MME that the phone has left and that HSS never knew.
  */
 public final class Rollbacks {
   private static final int MAX_LISTED = 4096;
 
   private final EpsPart state;
+
+  // The last parting cancel. It is read only while its entry is applied, so no snapshot has it.
+  private long partingImsi;
+  private long partingIndex;
 
   Rollbacks(EpsPart state) {
     this.state = state;
@@ -45,6 +53,26 @@ public final class Rollbacks {
             || !state.notices.of(imsi).isEmpty());
   }
 
+  /** Whether this word needs an entry. */
+  public boolean isNews(Request.RoutedUlr ulr) {
+    if (ulr.accepted()) {
+      Place last = state.lastMmes.of(ulr.imsi());
+      return last == null || !last.knownThere() || !last.isAt(ulr.mme()) || concerns(ulr.imsi());
+    }
+    return isOursToCancel(ulr)
+        || state.notices.isOwedToMme(ulr.imsi(), ulr.mme().key())
+        || state.notices.isCancelling(ulr.imsi(), ulr.mme().key());
+  }
+
+  /**
+   * Whether a copy that has just been authorised may pass its IMSI's route. A later one may not: by
+   * then the phone can have returned through an agent that reaches no node.
+   */
+  public boolean isParting(int noticeRow) {
+    return state.notices.table.imsi(noticeRow) == partingImsi
+        && state.notices.copyIndex(noticeRow) == partingIndex;
+  }
+
   /** What a release of these ranges would drop. A bar that its MME has yet to hear counts too. */
   public Answer.Cancels cancels(List<ImsiRange> ranges) {
     NoticeTable table = state.notices.table;
@@ -58,9 +86,96 @@ public final class Rollbacks {
         owed.computeIfAbsent(table.target(row), _ -> new ArrayList<>()).add(table.imsi(row));
       }
     }
+    for (int row : state.unlocated.awaitingReset().toArray()) {
+      long imsi = state.subscribers.imsi(row);
+      if (ImsiRange.anyHas(ranges, imsi) && ++count <= MAX_LISTED) {
+        owed.computeIfAbsent(Uncancelled.AT_RESET, _ -> new ArrayList<>()).add(imsi);
+      }
+    }
     return new Answer.Cancels(
         owed.entrySet().stream().map(at -> new Uncancelled(at.getKey(), at.getValue())).toList(),
         Math.max(0, count - MAX_LISTED));
+  }
+
+  Answer onRouted(Applying entry, Request.RoutedUlr ulr) {
+    var place = new Place(ulr.mme(), true, entry.site(), entry.index());
+    int row = state.subscribers.index.find(ulr.imsi());
+    if (!ulr.accepted()) {
+      spare(ulr, place);
+    } else if (row != SubscriberTable.NO_ROW && hasRegisteredSince(row, entry)) {
+      ServingNode mme = state.registrations.mme(row);
+      if (mme != null && !place.isAt(mme.host())) {
+        cancel(ulr.imsi(), place, entry);
+      }
+    } else {
+      part(entry, ulr);
+      state.lastMmes.put(ulr.imsi(), place);
+    }
+    return Answer.DONE;
+  }
+
+  /** The phone registers here for the first time since another HSS had it. */
+  void onArrived(long imsi, Host mme, Applying entry) {
+    Place last = state.lastMmes.of(imsi);
+    if (last != null) {
+      state.lastMmes.remove(imsi);
+      if (!last.isAt(mme)) {
+        cancel(imsi, last, entry);
+      }
+    }
+  }
+
+  /**
+   * The other HSS is about to hear from this MME, and then decides alone whether it keeps the
+   * phone.
+   */
+  private void spare(Request.RoutedUlr ulr, Place place) {
+    if (isOursToCancel(ulr)) {
+      state.lastMmes.put(ulr.imsi(), place);
+    }
+    drop(
+        ulr.imsi(),
+        owed -> owed.kind() == Owed.Kind.CANCEL && !owed.insistent() && place.isAt(owed.target()));
+  }
+
+  private void part(Applying entry, Request.RoutedUlr ulr) {
+    Place left = knownOnlyHere(ulr.imsi());
+    if (concerns(ulr.imsi())) {
+      onRegistered(entry, new Request.RegisteredElsewhere(ulr.imsi(), ulr.mme().key()));
+    }
+    if (left != null && !left.isAt(ulr.mme())) {
+      cancel(ulr.imsi(), left, entry);
+      partingImsi = ulr.imsi();
+      partingIndex = entry.stale() ? 0 : entry.index();
+    }
+  }
+
+  private boolean isOursToCancel(Request.RoutedUlr ulr) {
+    Place place = knownOnlyHere(ulr.imsi());
+    return place != null && place.isAt(ulr.mme());
+  }
+
+  private @Nullable Place knownOnlyHere(long imsi) {
+    Place last = state.lastMmes.of(imsi);
+    int row = state.subscribers.index.find(imsi);
+    ServingNode mme = row == SubscriberTable.NO_ROW ? null : state.registrations.mme(row);
+    if (mme != null && (last == null || last.index() < state.subscribers.registeredIndex(row))) {
+      int site = Carrier.site(state.subscribers.carrier(row));
+      return new Place(mme.host(), false, site, state.subscribers.registeredIndex(row));
+    }
+    return last == null || last.knownThere() ? null : last;
+  }
+
+  private void cancel(long imsi, Place at, Applying entry) {
+    if (!state.notices.isOwedToMme(imsi, at.mme().key())) {
+      state.notices.owe(
+          imsi, Owed.Kind.CANCEL, at.mme(), at.carrier(), at.answerIndex(entry), Withdrawn.NOTHING);
+    }
+  }
+
+  private boolean hasRegisteredSince(int row, Applying entry) {
+    return state.registrations.hasRegistered(row)
+        && state.subscribers.registeredIndex(row) > entry.arrivalIndex();
   }
 
   /** The other HSS has accepted a ULR, so its MME is owed nothing and we have lost the phone. */
@@ -77,10 +192,7 @@ public final class Rollbacks {
       return Answer.DONE;
     }
     // Late word may be older than the registration here.
-    boolean late =
-        ulr.late()
-            || (state.registrations.hasRegistered(row)
-                && state.subscribers.registeredIndex(row) > entry.arrivalIndex());
+    boolean late = ulr.late() || hasRegisteredSince(row, entry);
     if (!entry.since(Level.V7)) {
       onRegisteredBefore7(entry, ulr, row, late);
     } else if (!late) {
@@ -127,6 +239,10 @@ public final class Rollbacks {
     for (int row = 0; row < state.subscribers.size(); row++) {
       long imsi = state.subscribers.imsi(row);
       if (ImsiRange.anyHas(release.named(), imsi) && ImsiRange.anyHas(release.routed(), imsi)) {
+        Place left = entry.since(Level.V8) ? knownOnlyHere(imsi) : null;
+        if (left != null) {
+          state.lastMmes.put(imsi, left);
+        }
         loseTrack(row, entry);
         if (entry.since(Level.V7)) {
           drop(imsi, owed -> owed.kind() == Owed.Kind.CANCEL);

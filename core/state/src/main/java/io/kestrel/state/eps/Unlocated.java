@@ -13,9 +13,7 @@ import io.kestrel.protocol.Refusal;
 import io.kestrel.protocol.ServingNode;
 import io.kestrel.protocol.Uncancelled;
 import io.kestrel.state.entry.Applying;
-import io.kestrel.state.notice.Carrier;
 import io.kestrel.state.notice.Owed;
-import io.kestrel.state.notice.Withdrawn;
 import io.kestrel.state.table.ShardTables;
 import io.kestrel.state.table.SubscriberTable.Flag;
 import java.util.Arrays;
@@ -26,6 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 
 /**
  * The subscribers whose registration was lost, as in a restore, and the MMEs that may still serve
@@ -64,6 +63,14 @@ final class Unlocated {
   /** The rows that another HSS has had, until the Reset of their range. */
   private BitSet routed = new BitSet();
 
+  /** The rows whose last ULR came before a loss, which may have taken a later one. */
+  private BitSet doubted = new BitSet();
+
+  /**
+   * The rows that were cut off unheard while their range was ours, and have not gone back since.
+   */
+  private BitSet unreleased = new BitSet();
+
   /** Before format 6, later rows counted as added after the loss. */
   private int rows;
 
@@ -94,15 +101,29 @@ final class Unlocated {
     return cancelUnheard(entry, suspect);
   }
 
+  /** Changes were lost, so any phone may be at any MME. The next Reset names them. */
+  void onLoss() {
+    everyone = true;
+    ranges.clear();
+    doubted.set(0, state.subscribers.size());
+  }
+
+  void onUlr(int row) {
+    doubted.clear(row);
+  }
+
+  /** Whether we know of the row's last ULR. */
+  boolean isLocated(int row) {
+    return state.registrations.hasRegistered(row) && !doubted.get(row);
+  }
+
   /**
    * The first ULR for a revoked row lists its MME, whose withdrawal then holds it back. Returns
    * false if there is no room for that.
    */
   boolean tellBeforeUlr(int row, Applying entry, Host mme) {
     // A SIM that no other HSS has had is attached nowhere, unless we have lost track of it.
-    if (!revoked.get(row)
-        || state.registrations.hasRegistered(row)
-        || !(cutOff.get(row) || routed.get(row))) {
+    if (!revoked.get(row) || isLocated(row) || !(cutOff.get(row) || routed.get(row))) {
       return true;
     }
     return (cutOff.get(row) || cancelEverywhere(row, entry))
@@ -113,10 +134,7 @@ final class Unlocated {
   /** Returns false if too many notices are owed to tell the MME what it has missed. */
   private boolean list(Host mme, Applying entry) {
     if (!mmes.containsKey(mme.key())) {
-      int[] untold =
-          cutOff.stream()
-              .filter(row -> revoked.get(row) || !state.registrations.hasRegistered(row))
-              .toArray();
+      int[] untold = cutOff.stream().filter(row -> revoked.get(row) || !isLocated(row)).toArray();
       if (untold.length > 0 && state.notices.size() >= MAX_NOTICES) {
         return false;
       }
@@ -170,37 +188,32 @@ final class Unlocated {
    * Whether a cut-off that is no bar may still hold. A swapped SIM, or one in stock, has no APN.
    */
   private boolean isRestricted(int row, Applying entry) {
-    return entry.since(V8)
-        && (state.profileOf(row).apns().isEmpty()
-            || !state.profileOf(row).roamingRule().equals("true"));
+    return entry.since(V8) && isRestricted(row);
+  }
+
+  private boolean isRestricted(int row) {
+    return state.profileOf(row).apns().isEmpty()
+        || !state.profileOf(row).roamingRule().equals("true");
   }
 
   /** A registration that was acknowledged stays, so its own MME is not told. */
   private void tell(Host mme, int row, Applying entry) {
     ServingNode serving = state.registrations.mme(row);
     long imsi = state.subscribers.imsi(row);
-    if (!state.registrations.hasRegistered(row)) {
-      state.registrations.withdrawAt(row, entry, mme);
-    } else if ((serving != null && serving.host().key() == mme.key())
-        || state.notices.of(imsi).stream().anyMatch(owed -> isCancelAt(mme, owed))) {
+    if (state.registrations.hasRegistered(row)
+        && ((serving != null && serving.host().key() == mme.key())
+            || state.notices.isOwedToMme(imsi, mme.key()))) {
       return;
-    } else {
-      // The row's own carrier leads to another MME.
-      long carrier = Carrier.of(Carrier.ANY_ROUTE, Carrier.site(state.subscribers.carrier(row)));
-      state.notices.owe(imsi, Owed.Kind.WITHDRAWAL, mme, carrier, 0, Withdrawn.NOTHING);
     }
+    state.registrations.withdrawAt(row, entry, mme);
     if (revoked.get(row)) {
       state.notices.insist(imsi, mme.key());
     }
   }
 
-  private static boolean isCancelAt(Host mme, Owed owed) {
-    return owed.kind().isForMme() && owed.target().key() == mme.key();
-  }
-
   /** Call it once the row is cut off. */
   void revoke(int row, Applying entry) {
-    if (entry.since(V6) && !state.registrations.hasRegistered(row)) {
+    if (entry.since(V6) && !isLocated(row)) {
       mark(revoked, row, true);
       state.notices.insist(state.subscribers.imsi(row));
     }
@@ -229,6 +242,7 @@ final class Unlocated {
     ranges.clear();
     cutOff.stream().forEach(row -> mark(revoked, row, false));
     cutOff.clear();
+    doubted.clear();
     rows = 0;
   }
 
@@ -245,8 +259,28 @@ final class Unlocated {
         || (isRestricted(row, entry) && !state.registrations.withdrawalsOwed(row).isEmpty())) {
       mark(unheard, row, true);
     }
+    boolean staysRevoked =
+        entry.since(V8)
+            && state.subscribers.has(row, Flag.PROVISIONED)
+            && ((revoked.get(row) && !cutOff.get(row))
+                || state.notices.of(state.subscribers.imsi(row)).stream()
+                    .anyMatch(Owed::insistent));
     cutOff.clear(row);
+    unreleased.clear(row);
     onCopied(row, true);
+    if (staysRevoked) {
+      mark(unheard, row, true);
+      mark(revoked, row, true);
+    }
+  }
+
+  /**
+   * The rows that another HSS may have attached, and that the Reset of their range would cancel.
+   */
+  IntStream awaitingReset() {
+    return unheard.stream()
+        .filter(row -> unreleased.get(row) && !state.registrations.hasRegistered(row))
+        .filter(row -> revoked.get(row) || isOutOfService(row) || isRestricted(row));
   }
 
   void forget(long hostKey) {
@@ -261,6 +295,7 @@ final class Unlocated {
   Collection<Host> cutOff(int row, Applying entry) {
     if (!isUnlocated(row, entry)) {
       defer(row, entry);
+      unreleased.set(row, entry.since(V8) && routed.get(row));
       return List.of();
     }
     mark(unheard, row, false);
@@ -307,7 +342,7 @@ final class Unlocated {
   void saveScope(Encoder out) {
     out.putBoolean(everyone).putAll(ranges, out::put);
     for (BitSet set : List.of(cutOff, unheard, revoked, routed)) {
-      out.putAll(Arrays.stream(set.toLongArray()).boxed().toList(), out::putLong);
+      put(set, out);
     }
   }
 
@@ -320,6 +355,24 @@ final class Unlocated {
     routed = rowsIn(in);
   }
 
+  boolean hasMarksOfFormat8() {
+    return !doubted.isEmpty() || !unreleased.isEmpty();
+  }
+
+  void saveMarksOfFormat8(Encoder out) {
+    put(doubted, out);
+    put(unreleased, out);
+  }
+
+  void loadMarksOfFormat8(Decoder in) {
+    doubted = rowsIn(in);
+    unreleased = rowsIn(in);
+  }
+
+  private static void put(BitSet rows, Encoder out) {
+    out.putAll(Arrays.stream(rows.toLongArray()).boxed().toList(), out::putLong);
+  }
+
   private static BitSet rowsIn(Decoder in) {
     return BitSet.valueOf(in.getAll(Decoder::getLong).stream().mapToLong(bits -> bits).toArray());
   }
@@ -328,7 +381,6 @@ final class Unlocated {
     if (!entry.since(V6)) {
       return row < rows && state.subscribers.registeredIndex(row) == 0;
     }
-    return (everyone || ImsiRange.anyHas(ranges, state.subscribers.imsi(row)))
-        && !state.registrations.hasRegistered(row);
+    return (everyone || ImsiRange.anyHas(ranges, state.subscribers.imsi(row))) && !isLocated(row);
   }
 }

@@ -38,6 +38,15 @@ public final class SparseTable {
     index.addLoaded();
   }
 
+  /** The same for rows that each hold a value of the catalogue, by its id in this column. */
+  public void load(Decoder page, Column id, Catalogue<?> catalogue) {
+    int first = rows.size();
+    load(page);
+    for (int row = first; row < rows.size(); row++) {
+      catalogue.hold((int) rows.get(row, id));
+    }
+  }
+
   /** What a snapshot holds of it. */
   public long bytes() {
     return (long) rows.size() * rowBytes;

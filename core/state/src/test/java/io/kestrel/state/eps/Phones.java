@@ -135,6 +135,10 @@ final class Phones {
     arrivalIndex = index;
   }
 
+  void coverWaiver() {
+    apply(new Command.CoverWaiver(state().epochs.coveredWaiver + 2));
+  }
+
   void sweep() {
     apply(new Command.Sweep());
   }

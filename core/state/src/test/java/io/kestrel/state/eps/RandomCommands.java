@@ -232,7 +232,10 @@ final class RandomCommands {
   private Request.Change rareChange(long imsi) {
     return switch (random.nextInt(16)) {
       case 0 -> new Request.EnforceBar(imsi, oneOf(MMES).key());
-      case 1 -> new Request.RegisteredElsewhere(imsi, oneOf(MMES).key(), random.nextBoolean());
+      case 1 ->
+          state.level().atLeast(Level.V8)
+              ? new Request.RoutedUlr(imsi, oneOf(MMES), random.nextBoolean())
+              : new Request.RegisteredElsewhere(imsi, oneOf(MMES).key(), random.nextBoolean());
       case 2 -> new Provision.ClaimNumber(oneOf(NUMBERS), imsi, random.nextInt(4));
       case 3 -> new Provision.DeleteProfile(0, oneOf(PROFILES), random.nextBoolean());
       case 4 -> new Maintenance.Cancel(imsi, random.nextBoolean() ? List.of() : someOf(MMES));

@@ -202,6 +202,46 @@ class RollbacksTest {
     assertThat(phones.targets(20)).containsExactly(FIRST);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void theMmeThatTheOtherHssNeverKnewIsCancelled(boolean afterTheReset) {
+    phones.add(PHONE);
+    phones.register(PHONE, FIRST, 0);
+    if (afterTheReset) {
+      goBack(true);
+    }
+    phones.call(new Request.RoutedUlr(imsi(PHONE), SECOND, true));
+    assertThat(phones.targets(PHONE)).containsExactly(FIRST);
+    assertThat(passesTheRoute()).isTrue();
+
+    phones.answer(PHONE, CopyOutcome.UNWRITTEN);
+    phones.send(PHONE);
+    assertThat(passesTheRoute()).as("a later copy").isFalse();
+  }
+
+  @Test
+  void butNotOnceItHasSentThatHssAUlr() {
+    phones.add(PHONE);
+    phones.register(PHONE, FIRST, 0);
+    phones.call(new Request.RoutedUlr(imsi(PHONE), FIRST, false));
+    phones.call(new Request.RoutedUlr(imsi(PHONE), SECOND, true));
+    assertThat(phones.owed(PHONE)).isEmpty();
+  }
+
+  @Test
+  void anMmeWhoseReportIsOvertakenByARegistrationHereIsCancelled() {
+    phones.add(PHONE);
+    phones.arriveNow();
+    phones.register(PHONE, FIRST, 0);
+    phones.call(new Request.RoutedUlr(imsi(PHONE), SECOND, true));
+    assertThat(phones.targets(PHONE)).containsExactly(SECOND);
+  }
+
+  private boolean passesTheRoute() {
+    int row = phones.state().notices.find(imsi(PHONE), phones.owed(PHONE).getFirst().id());
+    return phones.state().eps.rollbacks.isParting(row);
+  }
+
   private void leaveACentreWaiting() {
     phones.call(new Request.RouteSms(imsi(PHONE), Digits.NONE, List.of(CENTRE), false, true));
   }

@@ -22,6 +22,7 @@ import io.kestrel.protocol.Request;
 import io.kestrel.protocol.ServiceCentre;
 import io.kestrel.protocol.ServingNode;
 import io.kestrel.protocol.Subscriber;
+import io.kestrel.protocol.Uncancelled;
 import io.kestrel.state.notice.Carrier;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -420,14 +421,32 @@ class UnlocatedTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/reset-after-a-waiver-sends-no-cancel.md",
-      withExceptions = AssertionError.class)
-  void aResetForEveryoneSendsTheCancelsThatWereDeferred() {
-    phones.add(1);
+  void aResetForEveryoneCancelsThoseWhoWereCutOffSinceAWaiver() {
+    List.of(1, 2).forEach(phones::add);
+    writeKeys(2, 1, false);
+    phones.coverWaiver();
     writeKeys(1, 1, false);
     suspect(List.of(), FIRST);
     assertHeldBack(1, FIRST);
+    assertThat(phones.owed(2)).isEmpty();
+  }
+
+  @Test
+  void alsoThoseWhoseMoveTheWaiverMayHaveLost() {
+    for (int phone = 1; phone <= 3; phone++) {
+      phones.add(phone);
+      phones.register(phone, FIRST, 0);
+    }
+    phones.coverWaiver();
+    phones.register(3, FIRST, 0);
+    phones.reload();
+    phones.bar(1);
+    suspect(List.of(), FIRST, SECOND);
+    writeKeys(2, 1, false);
+    phones.delete(3);
+    assertThat(phones.targets(1)).containsExactlyInAnyOrder(FIRST, SECOND);
+    assertThat(phones.targets(2)).containsExactlyInAnyOrder(FIRST, SECOND);
+    assertThat(phones.targets(3)).containsExactly(FIRST);
   }
 
   @Test
@@ -439,23 +458,34 @@ class UnlocatedTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "only the table of notices is listed",
-      withExceptions = AssertionError.class)
   void aRollbackListsTheCancelsThatAwaitAReset() {
-    phones.add(10);
+    phones.add(11); // No other HSS has had it, so it is attached nowhere.
+    phones.delete(11);
+    writeKeys(10, 0, true);
     writeKeys(10, 1, false);
     Answer.Cancels listed = phones.state().eps.rollbacks.cancels(RANGE);
-    assertThat(listed.owed().size() + listed.unlisted()).isPositive();
+    assertThat(listed.owed())
+        .containsExactly(new Uncancelled(Uncancelled.AT_RESET, List.of(imsi(10))));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aRevocationThatARollbackDropsIsSentWhenTheRangeReturns(boolean registered) {
+    writeKeys(10, 0, true);
+    if (registered) {
+      phones.register(10, SECOND, 0);
+    }
+    writeKeys(10, 1, false);
+    phones.call(new Maintenance.Release(0, RANGE, RANGE));
+    suspect(RANGE, FIRST);
+    assertHeldBack(10, FIRST);
   }
 
   @Test
-  @ExpectedToFail(
-      value = "nothing is kept of a ULR at the other HSS",
-      withExceptions = AssertionError.class)
   void theMmeThatTheOtherHssHadRegisteredIsCancelled() {
+    phones.call(new Request.RoutedUlr(imsi(10), FIRST, true));
     writeKeys(10, 1, true);
-    phones.call(new Request.RegisteredElsewhere(imsi(10), FIRST.key()));
+    phones.reload();
     suspect(RANGE, FIRST, SECOND);
     phones.register(10, SECOND, 0);
     assertThat(phones.targets(10)).containsExactly(FIRST);

@@ -18,8 +18,13 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** A range has one owner at a time. While the old HSS has it, no MME hears of it from us. */
+/**
+ * A range has one owner at a time. While the old HSS has it, we cancel only an MME that it never
+ * knew.
+ */
 class RollbackTest {
   private static final List<ImsiRange> RANGE = List.of(ImsiRange.of(imsi(ALICE), imsi(ALICE)));
 
@@ -56,23 +61,51 @@ class RollbackTest {
   }
 
   @Test
-  void aPhoneThatLeavesAndReturnsByTheOldHssIsCancelledNowhere() {
+  void theMmeThatAPhoneLeavesByTheOldHssIsCancelledButNotAfterItsReturn() {
     tell(s -> {
-      Unchecked.connectOldHss(s.world, s.cluster.agents());
-      s.succeed(s.first.register(ALICE, A));
-      route(s, imsi(ALICE));
-      s.run(500);
-      List<String> heard = listen(s.first);
-      registerAtTheOldHss(s, s.second, B);
-      s.runUpTo(2000);
-      s.network.isolate(C);
-      registerAtTheOldHss(s, s.first, C);
-      s.run(5000);
-      s.heal();
-      takeTheRangeAgain(s);
-      assertThat(heard).isEmpty();
-      visitBothMmes(s);
+      List<String> heard = leaveByTheOldHss(s);
+      s.run(1000);
+      assertThat(heard).containsExactly("CLR");
+      returnUnharmed(s, heard, true);
     });
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aPhoneThatLeavesAndReturnsByTheOldHssIsNotCancelledThere(boolean inASplit) {
+    for (int millis : List.of(40, 2000)) {
+      tell(s -> {
+        List<String> heard = leaveByTheOldHss(s);
+        s.runUpTo(millis);
+        returnUnharmed(s, heard, inASplit);
+      });
+    }
+  }
+
+  private static List<String> leaveByTheOldHss(Story s) {
+    Unchecked.connectOldHss(s.world, s.cluster.agents());
+    s.succeed(s.first.register(ALICE, A));
+    route(s, imsi(ALICE));
+    s.run(500);
+    List<String> heard = listen(s.first);
+    registerAtTheOldHss(s, s.second, B);
+    return heard;
+  }
+
+  private static void returnUnharmed(Story s, List<String> heard, boolean inASplit) {
+    if (inASplit) {
+      s.network.isolate(C);
+    }
+    registerAtTheOldHss(s, s.first, C);
+    heard.clear();
+    s.run(5000);
+    s.heal();
+    if (inASplit) {
+      s.succeed(s.operator.call(A, new Maintenance.Release(0, RANGE, RANGE)));
+    }
+    takeTheRangeAgain(s);
+    assertThat(heard).as("after its ULA").isEmpty();
+    visitBothMmes(s);
   }
 
   private static List<String> parkACancelAndGoBack(Story s) {
