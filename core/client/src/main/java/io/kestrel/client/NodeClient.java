@@ -70,6 +70,7 @@ public final class NodeClient implements Core {
   private long sinceHeartbeatNanos;
   private boolean overloaded;
   private boolean othersOverloaded;
+  private boolean reloadRefused;
 
   public NodeClient(int site, Topology topology, Timings timings) {
     this.site = site;
@@ -220,6 +221,11 @@ public final class NodeClient implements Core {
   /** Runs a {@link SimSwap}'s next step, once no {@link Round} can hold it without the last. */
   void afterSwapPause(Runnable next) {
     pauses.add(new Pause(nowNanos + timings.swapPauseNanos(), next));
+  }
+
+  /** The shards show it in their status. */
+  public void setReloadRefused(boolean refused) {
+    reloadRefused = refused;
   }
 
   /** The shards tell the other sites' agents. */
@@ -476,7 +482,8 @@ public final class NodeClient implements Core {
           translated.add(new ToNode.Sample(one.hostKey(), one.endToEndId(), nanos));
         }
       }
-      shard.link.sendBeat(new ToNode.Heartbeat(nowNanos, translated, missedSites, overloaded));
+      shard.link.sendBeat(
+          new ToNode.Heartbeat(nowNanos, translated, missedSites, overloaded, reloadRefused));
     }
     samples.clear();
   }

@@ -15,24 +15,32 @@ public sealed interface ToNode extends Encodable {
    *
    * @param missedSites a bit for each site with a shard that the agent cannot use
    * @param overloaded whether it is refusing new attaches for want of capacity
+   * @param reloadRefused whether its process has refused the configuration in its files
    */
-  record Heartbeat(long nanos, List<Sample> samples, int missedSites, boolean overloaded)
+  record Heartbeat(
+      long nanos, List<Sample> samples, int missedSites, boolean overloaded, boolean reloadRefused)
       implements ToNode {
     private static final int OVERLOADED = 1;
+    private static final int RELOAD_REFUSED = 2;
 
     public Heartbeat(long nanos) {
-      this(nanos, List.of(), 0, false);
+      this(nanos, List.of(), 0, false, false);
     }
 
     static Heartbeat decode(Decoder in) {
       return new Heartbeat(
-          in.getLong(), in.getAll(Sample::decode), in.getByte(), in.getAdded(OVERLOADED, 0) != 0);
+          in.getLong(),
+          in.getAll(Sample::decode),
+          in.getByte(),
+          in.getAdded(OVERLOADED, 0) != 0,
+          in.getAdded(RELOAD_REFUSED, 0) != 0);
     }
 
     @Override
     public void encode(Encoder out) {
       out.putByte(1).putLong(nanos).putAll(samples, out::put).putByte(missedSites);
       out.putAdded(OVERLOADED, overloaded ? 1 : 0, 0);
+      out.putAdded(RELOAD_REFUSED, reloadRefused ? 1 : 0, 0);
     }
   }
 

@@ -164,6 +164,10 @@ public final class AdminServer implements AutoCloseable {
     cluster.setRestoring(restoring);
   }
 
+  public void setReloadRefused(boolean refused) {
+    cluster.setReloadRefused(refused);
+  }
+
   /** Closes the port, and each connection once its request is answered. It does not wait. */
   public void beginStop() {
     if (drain == null) {

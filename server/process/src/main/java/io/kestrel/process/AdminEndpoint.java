@@ -120,6 +120,10 @@ final class AdminEndpoint implements Closeable {
     };
   }
 
+  void setReloadRefused(boolean refused) {
+    server.setReloadRefused(refused);
+  }
+
   Reactor reactor() {
     return reactor;
   }

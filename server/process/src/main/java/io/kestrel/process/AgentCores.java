@@ -92,6 +92,10 @@ final class AgentCores {
     };
   }
 
+  void setReloadRefused(boolean refused) {
+    admin.setReloadRefused(refused);
+  }
+
   private void checkPeers(Configuration configuration) {
     if (admin.level().atLeast(Level.V7)) {
       configuration.cluster().checkPeers();

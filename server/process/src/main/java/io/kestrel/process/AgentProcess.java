@@ -33,6 +33,11 @@ final class AgentProcess implements Service {
   }
 
   @Override
+  public void setReloadRefused(boolean refused) {
+    agent.setReloadRefused(refused);
+  }
+
+  @Override
   public void stop() throws IOException {
     agent.stop();
     reactors.forEach(Reactor::close);

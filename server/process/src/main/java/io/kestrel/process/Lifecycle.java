@@ -1,5 +1,7 @@
 package io.kestrel.process;
 
+import static java.util.Objects.requireNonNullElse;
+
 import io.kestrel.codec.Endpoint;
 import io.kestrel.config.ConfigException;
 import io.kestrel.config.Configuration;
@@ -11,9 +13,11 @@ import java.lang.invoke.MethodHandles;
 import java.lang.invoke.MethodType;
 import java.nio.file.Path;
 import java.util.concurrent.BlockingQueue;
-import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Model.CommandSpec;
@@ -74,7 +78,7 @@ final class Lifecycle {
     LOG.info("{} has started", running.self().name());
     Signal signal;
     boolean due = false;
-    CompletableFuture<Configuration> loading = null;
+    FutureTask<Configuration> loading = null;
     while ((signal = signals.poll(POLL_MILLIS, TimeUnit.MILLISECONDS)) == null
         || signal == Signal.HUP) {
       systemd.aliveIfTurning();
@@ -83,8 +87,24 @@ final class Lifecycle {
         due = false;
         loading = load(role, watch);
       }
-      if (loading != null && endsSoon(loading)) {
-        running = reload(service, running, loading);
+      if (loading != null) {
+        try {
+          Configuration next = loading.get(POLL_MILLIS, TimeUnit.MILLISECONDS);
+          next.checkReloadOf(running);
+          service.reload(next);
+          service.setReloadRefused(false);
+          running = next;
+          LOG.info("Reloaded the configuration");
+        } catch (TimeoutException _) {
+          continue;
+        } catch (ExecutionException e) {
+          refuse(service, requireNonNullElse(e.getCause(), e));
+        } catch (ConfigException
+            | IOException
+            | UncheckedIOException
+            | IllegalArgumentException e) {
+          refuse(service, e);
+        }
         loading = null;
       }
     }
@@ -94,37 +114,19 @@ final class Lifecycle {
   }
 
   /** On a thread of its own, since a key command can take as long as the watchdog allows. */
-  private CompletableFuture<Configuration> load(Endpoint.Role role, FileWatch watch) {
-    return CompletableFuture.supplyAsync(
-        () -> {
+  private FutureTask<Configuration> load(Endpoint.Role role, FileWatch watch) {
+    var loading =
+        new FutureTask<>(() -> {
           watch.follow();
           return Configuration.load(file, role);
-        },
-        Thread.ofPlatform().daemon().name("reload")::start);
+        });
+    Thread.ofPlatform().daemon().name("reload").start(loading);
+    return loading;
   }
 
-  private static boolean endsSoon(CompletableFuture<?> task) {
-    return task.handle((_, _) -> true)
-        .completeOnTimeout(false, POLL_MILLIS, TimeUnit.MILLISECONDS)
-        .join();
-  }
-
-  private static Configuration reload(
-      Service service, Configuration running, CompletableFuture<Configuration> loaded) {
-    try {
-      if (loaded.isCompletedExceptionally()
-          && loaded.exceptionNow() instanceof RuntimeException e) {
-        throw e;
-      }
-      Configuration next = loaded.join();
-      next.checkReloadOf(running);
-      service.reload(next);
-      LOG.info("Reloaded the configuration");
-      return next;
-    } catch (ConfigException | IOException | UncheckedIOException | IllegalArgumentException e) {
-      LOG.warn("Keeping the running configuration: {}", e.getMessage());
-      return running;
-    }
+  private static void refuse(Service service, Throwable reason) {
+    service.setReloadRefused(true);
+    LOG.warn("Keeping the running configuration: {}", reason.getMessage());
   }
 
   /** sun.misc.Signal is the JDK's only way, and naming it is a warning that cannot be silenced. */

@@ -168,6 +168,11 @@ final class NodeProcess implements Service {
   }
 
   @Override
+  public void setReloadRefused(boolean refused) {
+    vitals.setReloadRefused(refused);
+  }
+
+  @Override
   public void stop() throws IOException {
     measuring.close();
     if (agent != null) {

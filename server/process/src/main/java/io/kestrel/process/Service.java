@@ -10,6 +10,9 @@ interface Service {
   /** Follows a changed configuration. If this throws, nothing has changed. */
   void reload(Configuration next) throws IOException;
 
+  /** Raises or ends the alarm that the process runs on other settings than its files have. */
+  void setReloadRefused(boolean refused);
+
   /** Finishes the work under way, within a few seconds. The process then exits. */
   void stop() throws IOException;
 

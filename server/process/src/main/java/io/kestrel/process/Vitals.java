@@ -14,6 +14,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
 
 /** What a node's cores cannot see: its disk, its JVM, and the keys that its files need. */
 final class Vitals {
@@ -26,6 +27,7 @@ final class Vitals {
   private final List<Folder> folders;
   private volatile List<Counter> latest = List.of();
   private volatile long roomBytes;
+  private volatile boolean reloadRefused;
 
   Vitals(Path dataDir, List<Folder> folders) throws IOException {
     disk = Files.getFileStore(dataDir);
@@ -34,7 +36,13 @@ final class Vitals {
 
   /** As of the last measurement. Any thread may ask, and none waits. */
   List<Counter> latest() {
-    return latest;
+    return Stream.concat(
+            latest.stream(), Stream.of(new Counter("reload_refused", reloadRefused ? 1 : 0)))
+        .toList();
+  }
+
+  void setReloadRefused(boolean refused) {
+    reloadRefused = refused;
   }
 
   /** The bytes of further tables that fit both the memory and the disk. */

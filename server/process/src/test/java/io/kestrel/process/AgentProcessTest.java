@@ -2,7 +2,6 @@ package io.kestrel.process;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.kestrel.api.Json;
 import io.kestrel.config.setup.Deployment;
 import java.io.BufferedReader;
 import java.io.IOException;
@@ -24,7 +23,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import picocli.CommandLine;
 
 /** A real agent process, with no node to reach. */
@@ -156,13 +154,16 @@ class AgentProcessTest {
   }
 
   @Test
-  @ExpectedToFail(value = "Only its log says so", withExceptions = AssertionError.class)
-  void aRefusedReloadRaisesAnAlarm() throws Exception {
-    Files.writeString(host.resolve("backup.pub"), "no key");
-    var _ = log.lines().filter(line -> line.contains("Keeping")).findFirst().orElseThrow();
-    String status = call("GET", "status", deployment.adminToken()).body();
-    assertThat(Json.MAPPER.readTree(status).required("alarms").findValuesAsText("name"))
-        .anyMatch(name -> name.contains("RELOAD") || name.contains("CONFIG"));
+  void aRefusedReloadRaisesAnAlarmUntilTheFilesAreMended() throws Exception {
+    Path key = host.resolve("backup.pub");
+    String sound = Files.readString(key);
+    Files.writeString(key, "no key");
+    awaitLine("Keeping");
+    assertThat(call("GET", "status", deployment.adminToken()).body()).contains("RELOAD_REFUSED");
+    Files.writeString(key, sound);
+    awaitLine("Reloaded");
+    assertThat(call("GET", "status", deployment.adminToken()).body())
+        .doesNotContain("RELOAD_REFUSED");
   }
 
   @Test

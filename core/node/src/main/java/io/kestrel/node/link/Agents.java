@@ -46,6 +46,7 @@ public final class Agents {
     long echoNanos = ToAgent.Heartbeat.NO_ECHO;
     int missedSites;
     boolean overloaded;
+    boolean reloadRefused;
 
     Agent(Link link) {
       this.link = link;
@@ -186,6 +187,7 @@ public final class Agents {
     agent.echoNanos = heartbeat.nanos();
     agent.missedSites = heartbeat.missedSites();
     agent.overloaded = heartbeat.overloaded();
+    agent.reloadRefused = heartbeat.reloadRefused();
     agent.contact.onMessage(); // Calls do not count, which spares each a look-up.
   }
 
@@ -298,6 +300,11 @@ public final class Agents {
 
   public long heardAtThisSite() {
     return agents.values().stream().filter(Agent::isHeardAtThisSite).count();
+  }
+
+  public boolean anyAtThisSiteRefusedAReload() {
+    return agents.values().stream()
+        .anyMatch(agent -> agent.isHeardAtThisSite() && agent.reloadRefused);
   }
 
   public void broadcast(ToAgent message) {

@@ -49,6 +49,7 @@ public class Cluster {
   private volatile Roster roster = new Roster("", List.of());
   private volatile List<String> obstaclesToFinalizing = List.of();
   private volatile boolean restoring;
+  private volatile boolean reloadRefused;
   private volatile boolean starting;
   private volatile boolean closed;
   private volatile @Nullable SqnMark sqnMark;
@@ -150,6 +151,15 @@ public class Cluster {
 
   public void setRestoring(boolean restoring) {
     this.restoring = restoring;
+  }
+
+  public void setReloadRefused(boolean refused) {
+    reloadRefused = refused;
+    reactor.execute(() -> client.setReloadRefused(refused));
+  }
+
+  public boolean hasRefusedAReload() {
+    return reloadRefused;
   }
 
   public boolean isRestoring() {

@@ -61,6 +61,7 @@ final class Alarms {
     SQNS_BEYOND_BACKUP("Let `hss backup --follow` catch up."),
     SITE_DRAINED("After the maintenance, run `hss site undrain SITE`."),
     NOT_FINALIZED("When every process runs the new release, run `hss cluster finalize`."),
+    RELOAD_REFUSED("Read the reason in their logs, and mend the files before any restart."),
     RESTORING("After `hss restore`, run `hss cluster open --out FOLDER`.");
 
     /** The first thing to do. SITE stands for the alarm's own. */
@@ -105,6 +106,11 @@ final class Alarms {
         alarms.checkSite(sites.get(site), survey.replicas(site));
       }
       String name = sites.get(site).name();
+      alarms.raiseIf(
+          survey.anAgentRefusedAReload(sites.get(site)),
+          Kind.RELOAD_REFUSED,
+          name,
+          "an agent has refused its files, and keeps the former settings");
       new Vacancies(survey, sites)
           .explain(site)
           .ifPresent(detail -> alarms.raiseIf(true, Kind.REBUILD_WAITING, name, detail));
@@ -255,6 +261,11 @@ final class Alarms {
         Kind.NO_AGENT,
         name,
         "its nodes hear none of its agents, so it serves no peer");
+    raiseFor(
+        site,
+        Kind.RELOAD_REFUSED,
+        "reload_refused",
+        "have refused their files, and keep the former settings");
     checkPlacement(site);
     checkProbation(site);
     raiseFor(

@@ -25,11 +25,14 @@ import java.util.stream.Stream;
 
 /** What every shard said about itself at one time. */
 public final class Survey {
+  /** What the agent that takes the survey knows of itself. */
+  record Own(boolean restoring, boolean reloadRefused) {}
+
   private final List<String> siteNames;
   private final int seenFrom;
   private final Topology topology;
   private final Map<Endpoint, Answer.Status> reports;
-  private final boolean restoring;
+  private final Own own;
   private final Releases releases;
 
   Survey(
@@ -38,12 +41,12 @@ public final class Survey {
       int seenFrom,
       Topology topology,
       Map<Endpoint, Answer.Status> reports,
-      boolean restoring) {
+      Own own) {
     this.siteNames = siteNames;
     this.seenFrom = seenFrom;
     this.topology = topology;
     this.reports = reports;
-    this.restoring = restoring;
+    this.own = own;
     releases = new Releases(siteNames, agents, topology, reports);
   }
 
@@ -67,7 +70,7 @@ public final class Survey {
         cluster.site(),
         topology,
         reports,
-        cluster.isRestoring());
+        new Own(cluster.isRestoring(), cluster.hasRefusedAReload()));
   }
 
   public ClusterStatus status() {
@@ -178,7 +181,13 @@ public final class Survey {
   }
 
   boolean isRestoring() {
-    return restoring;
+    return own.restoring;
+  }
+
+  /** Whether a separate agent there runs on other settings than its files have. */
+  boolean anAgentRefusedAReload(ClusterStatus.Site site) {
+    return (own.reloadRefused && site.name().equals(siteNames.get(seenFrom)))
+        || site.shards().stream().anyMatch(shard -> shard.counter("site_agent_reload_refused") > 0);
   }
 
   List<ReplicaStatus> replicas(int site) {

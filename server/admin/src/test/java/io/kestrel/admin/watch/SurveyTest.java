@@ -225,7 +225,13 @@ class SurveyTest {
     var reports =
         Map.of(A, hearing(List.of(B)), B, new Answer.Status(List.of(alone), List.of(), List.of(A)));
     var survey =
-        new Survey(List.of("a", "b", "c"), List.of(), 0, new Topology(1, nodes), reports, false);
+        new Survey(
+            List.of("a", "b", "c"),
+            List.of(),
+            0,
+            new Topology(1, nodes),
+            reports,
+            new Survey.Own(false, false));
 
     assertThat(details(survey, "REBUILD_WAITING"))
         .singleElement()
@@ -259,7 +265,13 @@ class SurveyTest {
     var topology =
         new Topology(
             1, IntStream.range(0, 3).mapToObj(at -> new Topology.Node(at, 1, 1, false)).toList());
-    return new Survey(List.of("a", "b", "c"), List.of("c-agent1"), 0, topology, reports, false);
+    return new Survey(
+        List.of("a", "b", "c"),
+        List.of("c-agent1"),
+        0,
+        topology,
+        reports,
+        new Survey.Own(false, false));
   }
 
   private static Answer.Status hearing(List<Endpoint> shards) {
