@@ -34,7 +34,7 @@ public final class ChangesCommand extends EveryAgentCommand {
   private static final Duration RETRY_PAUSE = Duration.ofSeconds(1);
 
   /** After this long, "now" is no longer the moment at which the command was started. */
-  private static final Duration NOW_LASTS = Duration.ofSeconds(1);
+  private static final Duration NOW_LASTS = Duration.ofSeconds(2);
 
   private static final Path OUTPUT = Path.of("/dev/stdout");
 
@@ -65,6 +65,7 @@ public final class ChangesCommand extends EveryAgentCommand {
 
   private final ByteArrayOutputStream unprinted = new ByteArrayOutputStream();
   private String cursor = "";
+  private long beganNanos;
 
   @Override
   public Integer call() throws IOException, InterruptedException {
@@ -84,12 +85,9 @@ public final class ChangesCommand extends EveryAgentCommand {
   }
 
   private void readFromAny(List<AdminClient> agents) throws IOException, InterruptedException {
-    long beganNanos = System.nanoTime();
+    beganNanos = System.nanoTime();
     for (int at = 0; ; at = (at + 1) % agents.size()) {
-      if (cursor.equals(ChangeLines.NOW) && System.nanoTime() - beganNanos > NOW_LASTS.toNanos()) {
-        warn("hss: no agent has told what changed since the start, so the whole state follows");
-        cursor = "";
-      }
+      var _ = givesUpNow();
       try {
         run(agents.get(at));
         return;
@@ -104,6 +102,15 @@ public final class ChangesCommand extends EveryAgentCommand {
     }
   }
 
+  private boolean givesUpNow() {
+    if (!cursor.equals(ChangeLines.NOW) || System.nanoTime() - beganNanos <= NOW_LASTS.toNanos()) {
+      return false;
+    }
+    warn("hss: no agent has told what changed since the start, so the whole state follows");
+    cursor = "";
+    return true;
+  }
+
   @Override
   protected void run(AdminClient agent) throws IOException, InterruptedException {
     String path =
@@ -115,10 +122,14 @@ public final class ChangesCommand extends EveryAgentCommand {
                 include == null ? "" : "&include=" + include.name().toLowerCase(Locale.ROOT));
     unprinted.reset(); // They will come again.
     try (var lines = new ArrivingLines(agent, path)) {
-      for (Optional<String> line = lines.next(); line.isPresent(); line = lines.next()) {
+      for (Optional<String> line = lines.next(); !givesUpNow(); line = lines.next()) {
+        if (line.isEmpty()) {
+          return;
+        }
         take(line.get());
       }
     }
+    run(agent);
   }
 
   private void take(String line) throws IOException {

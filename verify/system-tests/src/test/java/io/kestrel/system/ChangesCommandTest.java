@@ -10,6 +10,7 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.AfterEach;
@@ -27,6 +28,7 @@ class ChangesCommandTest {
   @TempDir Path work;
   private final List<String> queries = new CopyOnWriteArrayList<>();
   private volatile boolean ignoresTheFirstCall;
+  private volatile Duration firstCallWaits = Duration.ZERO;
   private HttpServer agent;
   private String url;
   private Path token;
@@ -44,6 +46,14 @@ class ChangesCommandTest {
   @AfterEach
   void stopAgent() {
     agent.stop(0);
+  }
+
+  @Test
+  void aNowThatBeginsLateIsNotTaken() {
+    firstCallWaits = Duration.ofSeconds(3);
+    assertThat(Run.hss("changes --from-now --admin", url, "--token-file", token).exitCode())
+        .isZero();
+    assertThat(queries).containsExactly("follow=false&cursor=now", "follow=false&cursor=");
   }
 
   @Test
@@ -87,6 +97,11 @@ class ChangesCommandTest {
 
   private void serve(HttpExchange call) throws IOException {
     queries.add(call.getRequestURI().getQuery());
+    try {
+      Thread.sleep(queries.size() == 1 ? firstCallWaits : Duration.ZERO);
+    } catch (InterruptedException e) {
+      throw new IOException(e);
+    }
     if (queries.size() > 1 || !ignoresTheFirstCall) {
       try (call) {
         call.sendResponseHeaders(200, 0);

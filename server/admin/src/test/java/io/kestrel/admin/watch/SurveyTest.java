@@ -35,6 +35,23 @@ class SurveyTest {
   private static final Endpoint C = new Endpoint(NODE, 2, 1, 0);
 
   @Test
+  void anUpgradedNodeIsNotCalledOldOnTheWordOfAnOldOne() {
+    var asTheOldSeeIt = new Release(Release.CURRENT.version(), Level.V7);
+    var upgraded =
+        new Answer.Status(
+            List.of(), List.of(), List.of(B), Level.V7, List.of(new Running(A, Release.CURRENT)));
+    var old =
+        new Answer.Status(
+            List.of(),
+            List.of(),
+            List.of(A),
+            Level.V7,
+            List.of(new Running(A, asTheOldSeeIt), new Running(B, Release.PREVIOUS)));
+    assertThat(seenFromA(Map.of(A, upgraded, B, old)).releases().behind(Level.V8))
+        .isEqualTo("b-node1 (0.8.0)");
+  }
+
+  @Test
   void aSiteThatOnlyTheThirdHearsIsBehindACutLink() {
     Survey survey = seenFromA(List.of(A, C));
     assertThat(survey.isAlive(2)).isTrue();
