@@ -11,7 +11,7 @@ Any change deals new runs, so a seed fails only at its commit. Later commits hav
 
 **5079, 9697 and 11966: `AUTHENTICATES_IN_SPLIT`.** A node returns from a kill, a pause or a clock's jump that is long enough for a suspension. It has links for under a second, and is cut off before it has been current.
 It then [waits up to 6 s](bugs/old-keys-on-slow-links.md) for news of keys, as the promise allows. In 5079 it had indeed missed a change of keys.
-But while it had links it did not show as recovering, so the checker demands vectors of it. We changed neither the wait nor the check.
+But while it had links it did not show as recovering, so the checker demands vectors of it. [Both have since been changed](bugs/lone-node-waits-six-seconds.md).
 
 **7936: `ALERT`.** An SRA took 1.6 s, and both ALRs overtook it, just after three jumps of nodes' clocks, one of 77 s. [The simulator's page](../docs/simulator.md) already had this limit.
 

@@ -9,7 +9,7 @@ From level 8 on, such a replica holds an AIR for one lease at most, and then ans
 
 **Cost.** A change of keys that got 503 may be missing at such a replica. So may one that was acknowledged because an operator replaced or waived a running node within those 6 s.
 
-**What is left.** Later in a split the waits remain, since the split may have ended during the pause. They, and the 6 s after a long absence, are [an open bug](../review-of-replaced-tests.md#the-new-limits).
+**What is left.** Later in a split, a long pause still costs 3 s, since the split may have ended during it. [A later fix](lone-node-waits-six-seconds.md) ended the other waits.
 
 **Tests.** In `SimSwapTrapsTest`, `aLoneSiteAuthenticatesJustAfterALongPause` and `aLoneSiteThatKeepsStallingAuthenticates` were expected to fail, and pass.
 The stories of the waits now suspend the silent site within a lease, so that their change is acknowledged as before. We had first let it end in doubt. That lengthened their stall until links closed, and 4 tellings of 150 failed.

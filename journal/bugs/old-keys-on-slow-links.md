@@ -26,7 +26,7 @@ Our first try made every simulated restart wait, since the simulator gave each p
 **Cost.**
 
 - While a site or node is silent and not yet suspended, which is a minute by default, new keys and deletions in its partitions get 503, though they take effect at the other two sites. That includes a node's restart, and a full disk.
-- A node that returns to a lone site after over 30 s gives no vectors for 6 s.
+- A node that returns to a lone site after over 30 s gave no vectors for 6 s, which [is now 3 s](lone-node-waits-six-seconds.md).
 - A dial that gets no answer after TCP's handshake is given up after 2 s, and not after 1 s.
 
 **Tests.** In `SimSwapTrapsTest`: `noChangeIsAcknowledgedThatASiteOnSlowLinksLacks`, `aSuspendedSiteOutwaitsTheSlowestLinks` and `newKeysAreInDoubtUntilASilentSiteIsSuspendedButTheSameKeysAreNot`. And `LinksTest.aLinkIsMadeAtARoundTripThatAnOpenOneBears`. Each failed without the fix. No test delays TCP's own handshake.

@@ -11,6 +11,12 @@ public interface Core {
    */
   void setTime(long nowNanos);
 
+  /** The process has begun to dial. Until then, nobody's silence means anything. */
+  default void onDialling() {}
+
+  /** Another site has answered a dial of this process after so long, so links should follow. */
+  default void onDialAnswered(long roundTripNanos) {}
+
   void onOpen(Link link);
 
   /**

@@ -648,7 +648,7 @@ final class Partition implements Checkpoints.Subject {
     if (shard.stopping || move.isLeaving() || (handOver != null && handOver.isLeaving())) {
       return Readiness.GONE;
     }
-    if (phase != Phase.RUNNING || (keys.awaitsNews() && isCutOff())) {
+    if (phase != Phase.RUNNING) {
       return Readiness.RECOVERING;
     }
     boolean ownerless = context.listenedNanos() - ownedNanos >= context.timings.callNanos();

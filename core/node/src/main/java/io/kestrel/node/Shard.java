@@ -198,6 +198,16 @@ public final class Shard implements Core {
   }
 
   @Override
+  public void onDialling() {
+    context.dials.onBegin();
+  }
+
+  @Override
+  public void onDialAnswered(long roundTripNanos) {
+    context.dials.onAnswer(roundTripNanos);
+  }
+
+  @Override
   public void onOpen(Link link) {
     services.level.onOpen(link);
     if (link.peer().role() == Endpoint.Role.AGENT) {

@@ -94,6 +94,7 @@ public final class Timings {
     check(
         keyLeaseNanos() > lateNanos() && uselessNanos() > lateNanos(),
         "ownership leaves a site with slow links before they fail anything");
+    check(relinkNanos() > 2 * uselessNanos() + suspectNanos(), "the slowest link answers a dial in time");
     check(retransmissionNanos() > failoverNanos(), "no retransmission is between the two rules");
     check(duplicateNanos() > retransmissionNanos(), "a retransmission is known as a duplicate");
   }
@@ -214,18 +215,18 @@ public final class Timings {
   }
 
   /**
-   * A process that resumes with its links closed has new ones in this time, unless it is cut off.
+   * A process that resumes with its links closed has had an answer to a dial in this time, unless it is cut off. TCP and TLS each take a round trip.
    */
   public long relinkNanos() {
     return 2 * callNanos();
   }
 
   /**
-   * The same on the slowest links that are of use. TCP, TLS, the hellos and the first announcement
-   * each take up to a round trip, and a dial may be half a second away.
+   * From that answer to the first announcement on a link with this round trip. The other end's own
+   * dial may be half a second behind.
    */
-  public long slowRelinkNanos() {
-    return 4 * uselessNanos() + 960 * MS;
+  public long restOfLinkingNanos(long seenRoundTripNanos) {
+    return 2 * Math.min(seenRoundTripNanos, uselessNanos()) + 500 * MS;
   }
 
   /** A node answers every call within this time of the request's arrival at the agent. */

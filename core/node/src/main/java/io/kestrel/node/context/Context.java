@@ -21,6 +21,7 @@ public final class Context {
   public final RandomGenerator random;
   public final PeerKeys hostKeys = new PeerKeys();
   public final SendingTimes sendingTimes;
+  public final Dials dials;
   public final BackupFollower follower = new BackupFollower(this::nowNanos);
   private final long[] stats = new long[Stat.values().length];
   private final long[] events = new long[Environment.Event.values().length];
@@ -33,6 +34,7 @@ public final class Context {
     this.timings = timings;
     this.random = random;
     sendingTimes = new SendingTimes(timings);
+    dials = new Dials(listening, timings);
   }
 
   public long nowNanos() {

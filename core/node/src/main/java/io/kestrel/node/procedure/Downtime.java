@@ -6,11 +6,12 @@ import io.kestrel.store.Store;
 import io.kestrel.store.Witness;
 
 /**
- * Whether a replica was down or paused for so long that its site may have been suspended, and keys
- * replaced without it. It then waits for even the slowest links before it takes itself for cut off.
+ * A replica that was paused or down may have been suspended, and keys replaced without it. It then
+ * waits for links before it takes itself for cut off: until a dial could have been answered, and if
+ * one was, until that link is due.
  *
- * <p>The time is in the witness, since a machine's processes share their monotonic clock. A time
- * from another clock, or none, counts as long ago.
+ * <p>The time at which it last ran is in the witness, since a machine's processes share their
+ * monotonic clock. A time from another clock, or none, counts as long ago.
  */
 public final class Downtime {
   private final Context context;
@@ -19,10 +20,12 @@ public final class Downtime {
   private final long harmlessNanos;
   private final long awaitedNanos;
 
-  /** In listening time. */
-  private long linkedNanos;
+  // In listening time.
+  private long answerDueNanos;
+  private long linkDueNanos;
 
-  private boolean awaitsNews;
+  /** What was queued during a pause arrives after it. After a start, every link is new. */
+  private boolean mayHearOldLinks;
 
   public Downtime(
       Context context, Store store, int partition, long suspendNanos, long giveUpNanos) {
@@ -33,17 +36,35 @@ public final class Downtime {
     awaitedNanos = Math.min(suspendNanos, giveUpNanos) / 2;
   }
 
-  /** The replica runs again, after a start or a pause that may have closed its links. */
-  void onReturn() {
+  void onStart() {
     long awayNanos = context.nanosSince(store.note(note));
-    awaitsNews = store.note(note) == 0 || awayNanos < 0 || awayNanos > harmlessNanos;
-    linkedNanos = context.listenedNanos() + context.timings.slowRelinkNanos();
+    if (store.note(note) == 0 || awayNanos < 0 || awayNanos > harmlessNanos) {
+      beginWait();
+    }
   }
 
-  /** {@code hasNews}: it has been current since its return, or has heard what others announce. */
-  void tick(boolean hasNews) {
-    awaitsNews &= !hasNews && context.listenedNanos() < linkedNanos;
-    if (!awaitsNews) {
+  /** The pause may have closed its links. */
+  void onLongPause() {
+    mayHearOldLinks = true;
+    beginWait();
+  }
+
+  void tick(boolean current, boolean inTouch) {
+    if (context.listenedNanos() < answerDueNanos) {
+      linkDueNanos = context.dials.linkDueNanos();
+    }
+    if (current || (inTouch && !mayHearOldLinks)) {
+      answerDueNanos = 0;
+    }
+    // A new link does not end this part: a slow one seems cut again until its other end hears us.
+    if (current) {
+      linkDueNanos = 0;
+    }
+    }
+
+  /** One that the others go on without, as with a full disk, is as good as down. */
+  void noteRunning(boolean leftBehind) {
+    if (!awaitsLinks() && !leftBehind) {
       store.setNote(note, context.nowNanos());
     }
   }
@@ -56,7 +77,12 @@ public final class Downtime {
     return context.level().atLeast(Level.V8) && stalenessNanos < awaitedNanos;
   }
 
-  boolean awaitsNews() {
-    return awaitsNews;
+  boolean awaitsLinks() {
+    return context.listenedNanos() < Math.max(answerDueNanos, linkDueNanos);
+  }
+
+  private void beginWait() {
+    answerDueNanos = context.listenedNanos() + context.timings.relinkNanos();
+    
   }
 }

@@ -32,13 +32,8 @@ public final class KeyWatch {
   private long runningSinceNanos;
   private long inTouchSinceNanos;
 
-  /**
-   * After a pause that may have closed its links, it waits for new ones until this listening time.
-   */
-  private long relinkedNanos;
-
-  /** What was queued during a pause arrives after it. After a start, every link is new. */
-  private boolean mayHearOldLinks;
+  /** In listening time. */
+  private long aloneSinceNanos;
 
   private boolean inTouch;
   private boolean betterSiteServes;
@@ -64,27 +59,26 @@ public final class KeyWatch {
    * @param knowsBetterSite whether another site is heard, authenticates, and surely has later keys
    */
   public void tick(boolean nowInTouch, boolean knowsBetterSite) {
+    if (!context.dials.haveBegun()) {
+      return;
+    }
     if (wasPaused()) {
       runningSinceNanos = context.nowNanos();
     }
-    if (ticked && context.nanosSince(tickNanos) > context.timings.callNanos()) {
-      relinkedNanos = context.listenedNanos() + context.timings.relinkNanos();
-    } else if (log.stalenessNanos() < leaseNanos) {
-      relinkedNanos = 0;
+    if (!ticked) {
+      downtime.onStart();
+    } else if (context.nanosSince(tickNanos) > context.timings.callNanos()) {
+      downtime.onLongPause();
     }
-    if (!ticked || context.nanosSince(tickNanos) > context.timings.callNanos()) {
-      downtime.onReturn();
-      mayHearOldLinks = ticked;
-    }
+    boolean current = log.stalenessNanos() < leaseNanos;
+    downtime.tick(current, nowInTouch);
+    downtime.noteRunning(!current && (knowsBetterSite || log.isBetterElsewhere()));
     if (!inTouch) {
       inTouchSinceNanos = context.nowNanos();
     }
-    downtime.tick(
-        (nowInTouch && !mayHearOldLinks)
-            || log.stalenessNanos() <= context.nanosSince(runningSinceNanos)
-            || Math.min(
-                    context.nanosSince(inTouchSinceNanos), context.nanosSince(runningSinceNanos))
-                >= leaseNanos);
+    if (nowInTouch || !ticked || downtime.awaitsLinks()) {
+      aloneSinceNanos = context.listenedNanos();
+    }
     long keysIndex = log.state().keysIndex();
     if (!ticked || (keysIndex != shownIndex && context.nanosSince(shownNanos) >= leaseNanos / 3)) {
       shownIndex = keysIndex;
@@ -105,10 +99,6 @@ public final class KeyWatch {
     return shownIndex;
   }
 
-  /** See {@link Downtime}. */
-  public boolean awaitsNews() {
-    return downtime.awaitsNews();
-  }
 
   /** A site that has asked in vain must still authenticate, unless it knows of a better one. */
   Verdict verdict(boolean mayWait) {
@@ -124,9 +114,11 @@ public final class KeyWatch {
     return betterSiteServes || mayYetGetLinks() ? Verdict.GO_ELSEWHERE : Verdict.CHECK;
   }
 
-  /** Whether a pause since then has taken the time in which this copy had to ask. */
+  /** Whether a pause since then has taken the time in which this copy had yet to ask. */
   boolean resumedAfter(long nanos) {
-    return runningSinceNanos - nanos > 0 && mayLackAcknowledgedKeys();
+    return runningSinceNanos - nanos > 0
+        && context.listenedNanos() - aloneSinceNanos < leaseNanos
+        && mayLackAcknowledgedKeys();
   }
 
   /** Asks about one subscriber, or returns null if no site in reach has later keys. */
@@ -143,8 +135,7 @@ public final class KeyWatch {
   }
 
   private boolean mayYetGetLinks() {
-    return (context.listenedNanos() < relinkedNanos && mayLackAcknowledgedKeys())
-        || downtime.awaitsNews();
+    return (!ticked || downtime.awaitsLinks()) && mayLackAcknowledgedKeys();
   }
 
   private boolean mayLackAcknowledgedKeys() {

@@ -237,6 +237,7 @@ final class ScratchCluster implements Closeable {
     var settings =
         new ShardSettings(self, TOPOLOGY, Timings.DEFAULT, () -> founding, TUNING, Release.CURRENT);
     var shard = new Shard(settings, store, random, _ -> {});
+    shard.onDialling();
     shards.add(new LocalLink.End(reactor, shard, self));
     Links links = link(reactor, shard, self);
     addresses.remove(self);

@@ -1,5 +1,6 @@
 package io.kestrel.transport.link;
 
+import java.util.function.Consumer;
 import io.kestrel.codec.Core;
 import io.kestrel.codec.Decoder;
 import io.kestrel.codec.Encoder;
@@ -72,6 +73,11 @@ final class CoreLinks {
 
   void onClose(TrunkLink link) {
     post(link, CLOSED);
+  }
+
+  /** Any thread may call this. */
+  void tell(Consumer<Core> event) {
+    reactor.execute(() -> event.accept(core));
   }
 
   synchronized boolean hasRoom() {

@@ -71,6 +71,7 @@ public final class Links {
           plans.stream().filter(plan -> threadOf(plan.from()).equals(thread)).toList();
       thread.reactor.execute(() -> thread.dial(own));
     }
+    cores.values().forEach(core -> core.tell(Core::onDialling));
   }
 
   private Trunks threadOf(Endpoint core) {

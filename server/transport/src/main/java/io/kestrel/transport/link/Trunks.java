@@ -99,6 +99,10 @@ final class Trunks {
     return adopt(channel, Handshake.dialling(dialler, hello, settings), calling);
   }
 
+  void onAnswerFromAnotherSite(long roundTripNanos) {
+    cores.values().forEach(links -> links.tell(core -> core.onDialAnswered(roundTripNanos)));
+  }
+
   /** Opens a trunk with these links on the connection, or with none adds it to an open one. */
   Trunk join(
       TlsConnection connection,

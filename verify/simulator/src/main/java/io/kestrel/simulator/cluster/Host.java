@@ -1,5 +1,6 @@
 package io.kestrel.simulator.cluster;
 
+import io.kestrel.protocol.Timings;
 import static io.kestrel.simulator.world.World.MS;
 
 import io.kestrel.codec.Release;
@@ -47,6 +48,7 @@ public abstract sealed class Host permits NodeHost, AgentHost {
       if (process != null && !rebooted) {
         next.keepClockOf(process);
       }
+      next.absences().onRun(longDowntimeNanos());
       process = next;
       rebooted = false;
       try {
@@ -192,6 +194,12 @@ public abstract sealed class Host permits NodeHost, AgentHost {
 
   void trace(String what) {
     world.trace(() -> name + " " + what);
+  }
+
+  /** After this its site may be suspended soon. A program measures it from tick to tick. */
+  private long longDowntimeNanos() {
+    long nanos = Math.max(Timings.DEFAULT.callNanos(), mesh.shape().tuning().suspendNanos() / 2);
+    return nanos - 5 * Timings.TICK_NANOS;
   }
 
   private void stall() {

@@ -29,7 +29,7 @@ final class SplitWatch {
 
   private static final int LAST_SUBSCRIBER = 15;
 
-  /** After a pause a node waits this long for its links, in case keys have changed. */
+  /** After a pause or a long absence a node waits this long for its links, in case keys have changed. */
   private static final long AFTER_PAUSE_NANOS =
       Timings.DEFAULT.relinkNanos() + Timings.DEFAULT.keyLeaseNanos();
 
@@ -70,15 +70,20 @@ final class SplitWatch {
   /** A replica announces a change at its next tick. */
   private void onSentAway(int partition) {
     Long sinceNanos = aloneSinceNanos.get(partition);
-    if (sinceNanos != null && node.hasRunSteadilyFor(AFTER_PAUSE_NANOS)) {
+    if (sinceNanos != null && hasHadTimeToAsk()) {
       node.after(
           5 * Timings.TICK_NANOS,
           () ->
               Invariant.check(
                   !sinceNanos.equals(aloneSinceNanos.get(partition))
-                      || !node.hasRunSteadilyFor(AFTER_PAUSE_NANOS),
+                      || !hasHadTimeToAsk(),
                   "SPLIT a replica that is cut off authenticates"));
     }
+  }
+
+  private boolean hasHadTimeToAsk() {
+    return node.hasRunSteadilyFor(AFTER_PAUSE_NANOS)
+        && node.absences().ranSinceLongOneNanos() > AFTER_PAUSE_NANOS;
   }
 
   void onClosed() {

@@ -1,5 +1,6 @@
 package io.kestrel.simulator.cluster;
 
+import java.util.function.Consumer;
 import static io.kestrel.simulator.world.World.MS;
 
 import io.kestrel.codec.Core;
@@ -50,6 +51,7 @@ final class Station {
     this.process = loop.process();
     this.core = core;
     mesh.listeners().put(self, this);
+    core.onDialling();
     loop.start(core);
     process.after(mesh.world().random().nextLong(SWEEP_NANOS / 10), this::sweep);
   }
@@ -79,21 +81,41 @@ final class Station {
     for (Endpoint peer : wanted) {
       if (!open.containsKey(peer) && dialling.add(peer)) {
         long handshakeNanos = peer.site() == self.site() ? MS : 4 * mesh.shape().oneWayNanos();
-        process.after(handshakeNanos, () -> connect(peer));
+        process.after(handshakeNanos, () -> shakeHands(peer));
       }
     }
     process.after(SWEEP_NANOS, this::sweep);
   }
 
-  private void connect(Endpoint peer) {
+  /** Queues slow each of its round trips: TCP's, that of TLS and that of the hellos. */
+  private void shakeHands(Endpoint peer) {
+    long queuedNanos = mesh.network().queuedNanos(self.site(), peer.site());
+    Consumer<Station> answer =
+        other -> {
+          if (peer.site() != self.site() && self.role() == Endpoint.Role.NODE) {
+            long roundTripNanos = queuedNanos + 2 * mesh.shape().oneWayNanos();
+            for (Station end : List.of(this, other)) { // Real nodes dial each other.
+              end.loop.execute(() -> end.core.onDialAnswered(roundTripNanos));
+            }
+          }
+          process.after(queuedNanos, () -> ifReached(peer, this::connect));
+        };
+    ifReached(peer, _ -> process.after(2 * queuedNanos, () -> ifReached(peer, answer)));
+  }
+
+  private void ifReached(Endpoint peer, Consumer<Station> step) {
     Station other = mesh.listeners().get(peer);
     if (other == null
         || other.process.isPaused()
         || !other.admitted.test(self)
         || !mesh.network().connects(process, other.process)) {
       dialling.remove(peer);
-      return;
+    } else {
+      step.accept(other);
     }
+  }
+
+  private void connect(Station other) {
     Socket socket = mesh.network().connect(process, other.process);
     adopt(socket, other);
     other.adopt(socket.peer(), this);

@@ -78,8 +78,6 @@ final class LostNodes {
       case 2 -> data.loseMachine(node, nanos);
       case 3 -> {
         outages.disturb(node.site(), nanos, node::resume);
-        // After a long pause, a node that finds no owner refuses AIRs for so long.
-        outages.disturb(node.site(), nanos + Timings.DEFAULT.relinkNanos(), () -> {});
         node.pause();
       }
       case 7, 8, 9 -> empty(node, 0, world.random().nextLong(nanos), node::setDrained);

@@ -1,5 +1,10 @@
 package io.kestrel.simulator.traffic;
 
+import io.kestrel.check.TestSubscribers;
+import org.jspecify.annotations.Nullable;
+import io.kestrel.simulator.world.World;
+import io.kestrel.simulator.cluster.NodeHost;
+import io.kestrel.simulator.cluster.Cluster;
 import io.kestrel.check.Event;
 import io.kestrel.codec.Endpoint;
 import io.kestrel.diameter.Result;
@@ -10,9 +15,13 @@ final class SplitLimits {
   /** A lane keeps this many epochs for restarts. */
   private static final int SAFE_RESTARTS = 3;
 
+  /** The promised 3 s, and time for the refusal to reach its MME. */
+  private static final long ASKING_NANOS = 3100 * World.MS;
+
   private final Tuning tuning;
   private final long[] spentSeqs;
   private final int[] restarts = new int[Endpoint.SITES];
+  private @Nullable Cluster cluster;
 
   SplitLimits(int subscribers, Tuning tuning) {
     this.tuning = tuning;
@@ -27,6 +36,10 @@ final class SplitLimits {
     restarts[site]++;
   }
 
+  void watch(Cluster watched) {
+    cluster = watched;
+  }
+
   boolean excuse(Event.Sent air, int resultCode) {
     if (resultCode == Result.TOO_BUSY.code()) {
       return false;
@@ -34,6 +47,17 @@ final class SplitLimits {
     // An AIR that fails over spends its SEQs twice.
     boolean outOfRoom =
         2 * spentSeqs[air.subject()] >= tuning.windowSeqs() || restarts[air.site()] > SAFE_RESTARTS;
-    return outOfRoom && tuning.windowSeqs() < Tuning.DEFAULT.windowSeqs();
+    return (outOfRoom && tuning.windowSeqs() < Tuning.DEFAULT.windowSeqs()) || asksForKeys(air);
+  }
+
+  /** Whether the subscriber's own node has just come back from a long freeze or absence. */
+  private boolean asksForKeys(Event.Sent air) {
+    if (cluster == null) {
+      return false;
+    }
+    int partition = cluster.topology().partitionOf(TestSubscribers.packedImsi(air.subject()));
+    NodeHost node = cluster.holder(air.site(), partition);
+    return node.isUp()
+        && node.process().absences().ranSinceLongOneNanos() < ASKING_NANOS;
   }
 }

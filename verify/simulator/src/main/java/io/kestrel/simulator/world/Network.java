@@ -46,6 +46,11 @@ public final class Network {
     }
   }
 
+  /** What queues add to a round trip. */
+  public long queuedNanos(int site, int other) {
+    return site == other ? 0 : queueNanos[site][other] + queueNanos[other][site];
+  }
+
   /** Stops the traffic in one direction. It is held, as TCP holds it, and nobody is told. */
   public void cutOneWay(int from, int to) {
     cut[from][to] = true;

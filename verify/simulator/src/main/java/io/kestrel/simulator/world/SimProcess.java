@@ -14,6 +14,7 @@ public final class SimProcess {
   private final List<Loop> loops = new ArrayList<>();
   private final List<Runnable> onResume = new ArrayList<>();
   private final List<Consumer<Boolean>> onEnd = new ArrayList<>();
+  private Absences absences;
   private long clockOffsetNanos;
   private long steadySinceNanos = Long.MIN_VALUE;
   private boolean alive = true;
@@ -26,6 +27,7 @@ public final class SimProcess {
     this.name = name;
     this.site = site;
     this.onFailure = onFailure;
+    absences = new Absences(world);
     // A monotonic clock may have any origin, a negative one too.
     clockOffsetNanos = world.random().nextLong(-1L << 55, 1L << 55);
   }
@@ -40,6 +42,11 @@ public final class SimProcess {
   /** A machine's monotonic clock runs on from one process to the next. */
   public void keepClockOf(SimProcess earlier) {
     clockOffsetNanos = earlier.clockOffsetNanos;
+    absences = earlier.absences;
+  }
+
+  public Absences absences() {
+    return absences;
   }
 
   public long clockNanos() {
@@ -53,6 +60,7 @@ public final class SimProcess {
 
   public void jumpClock(long forwardNanos) {
     clockOffsetNanos += forwardNanos;
+    absences.onClockJump(forwardNanos);
     steadySinceNanos = world.nowNanos();
   }
 
@@ -60,11 +68,15 @@ public final class SimProcess {
   public void pause() {
     if (alive && !paused) {
       paused = true;
+      absences.onHalt();
       loops.stream().filter(_ -> world.chance(0.5)).forEach(Loop::work);
     }
   }
 
   public void resume() {
+    if (alive) {
+ absences.onResume();
+ }
     paused = false;
     steadySinceNanos = world.nowNanos();
     List<Runnable> waiting = List.copyOf(onResume);
@@ -76,6 +88,7 @@ public final class SimProcess {
   public void end(boolean powerLost) {
     if (alive) {
       alive = false;
+      absences.onHalt();
       dark = powerLost;
       onEnd.forEach(listener -> listener.accept(powerLost));
     }

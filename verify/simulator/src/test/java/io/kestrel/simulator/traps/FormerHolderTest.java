@@ -21,31 +21,15 @@ class FormerHolderTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void itGivesFreshVectorsWhateverItsFileSays(boolean hasNewFile) {
-    afterItsReturn(hasNewFile, NodeHost::kill, NodeHost::start, Story::outwaitSlowLinks);
+    afterItsReturn(hasNewFile, NodeHost::kill, NodeHost::start);
   }
 
   @Test
   void soDoesOneThatWasOnlyPaused() {
-    afterItsReturn(true, NodeHost::pause, NodeHost::resume, Story::outwaitSlowLinks);
+    afterItsReturn(true, NodeHost::pause, NodeHost::resume);
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "journal/bugs/lone-site-refuses-after-a-short-pause.md",
-      withExceptions = AssertionError.class)
-  @FailsOnlyWith("\\[the vectors after its return]")
-  void itDoesThreeSecondsAfterItsStart() {
-    afterItsReturn(true, NodeHost::kill, NodeHost::start, s -> s.run(3000));
-  }
 
-  @Test
-  @ExpectedToFail(
-      value = "journal/bugs/lone-site-refuses-after-a-short-pause.md",
-      withExceptions = AssertionError.class)
-  @FailsOnlyWith("\\[the vectors after its return]")
-  void andThreeSecondsAfterItsPause() {
-    afterItsReturn(true, NodeHost::pause, NodeHost::resume, s -> s.run(3000));
-  }
 
   @Test
   void aMoveThatIsDueStopsNoVector() {
@@ -87,8 +71,7 @@ class FormerHolderTest {
   private static void afterItsReturn(
       boolean hasNewFile,
       Consumer<NodeHost> leave,
-      Consumer<NodeHost> comeBack,
-      Consumer<Story> wait) {
+      Consumer<NodeHost> comeBack) {
     tell(
         1,
         SickSiteTest.IMPATIENT,
@@ -115,7 +98,7 @@ class FormerHolderTest {
           successor.kill();
           comeBack.accept(former);
           s.agent(C).restart();
-          wait.accept(s);
+          s.outwaitItsDials();
           for (long mme = 10; mme < 15; mme++) {
             late.addAll(card.fetchAs(mme, C, 3));
           }

@@ -272,19 +272,6 @@ class LostNodeTest {
 
   @Test
   void soDoesOneThatReturnsInASplitToAllButItsStandIn() {
-    returnInASplit(Story::outwaitSlowLinks);
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "journal/bugs/lone-site-refuses-after-a-short-pause.md",
-      withExceptions = AssertionError.class)
-  @FailsOnlyWith("\\[the site's vectors]")
-  void andThatASecondAfterItsStart() {
-    returnInASplit(_ -> {});
-  }
-
-  private static void returnInASplit(Consumer<Story> wait) {
     tell(
         4,
         QUICK,
@@ -296,7 +283,7 @@ class LostNodeTest {
           s.network.isolate(A);
           standIn(s, A).kill();
           s.node(A).start();
-          wait.accept(s);
+          s.run(2000);
           assertSiteAuthenticates(s, card);
           card.delete();
         });
@@ -337,7 +324,7 @@ class LostNodeTest {
           for (NodeHost former : List.of(s.node(A), second)) {
             s.cutOff(former, s.agent(A));
             former.start();
-            s.outwaitSlowLinks();
+            s.outwaitItsDials();
             assertSiteAuthenticates(s, card);
             former.kill();
           }

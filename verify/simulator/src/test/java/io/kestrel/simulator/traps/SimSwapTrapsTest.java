@@ -70,8 +70,8 @@ class SimSwapTrapsTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"false, 3500", "false, 5500", "true, 1500", "true, 5500"})
-  void aSuspendedSiteOutwaitsTheSlowestLinks(boolean killed, int linkMillis) {
+  @CsvSource({"false, 0, 400", "false, 0, 560", "true, 1500, 0", "true, 2500, 0", "true, 0, 400", "true, 0, 560"})
+  void aSuspendedSiteOutwaitsTheSlowestLinks(boolean killed, int linkMillis, int oneWayMillis) {
     tell(
         1,
         SickSiteTest.IMPATIENT,
@@ -82,12 +82,34 @@ class SimSwapTrapsTest {
           s.network.isolate(C);
           s.run(7000);
           Card card = new Card(s, 2).put(0);
-          if (killed) {
-            s.node(C).restart();
+          setDelayOfC(s, oneWayMillis);
+ s.world.after(7000 * MS, () -> setDelayOfC(s, 0));
+ if (killed) { s.node(C).restart();
           } else {
             s.node(C).resume();
           }
           assertNoOldKeysThoughLinksTake(linkMillis, s, card);
+        });
+  }
+
+  @Test
+  void soDoesOneThatRanOnWithAFullDiskUntilItsRestart() {
+    tell(
+        1,
+        SickSiteTest.IMPATIENT,
+        s -> {
+          new Card(s, 1).put(0).attach(C);
+          s.node(C).setFull(true);
+          s.succeed(s.first.register(Story.ALICE, A));
+          s.run(7000);
+          Card card = new Card(s, 2).put(0);
+          s.node(C).kill();
+          s.node(C).setFull(false);
+          setDelayOfC(s, 500);
+          s.world.after(7000 * MS, () -> setDelayOfC(s, 0));
+          s.node(C).start();
+          s.agent(C).restart();
+          assertNoOldKeysThoughLinksTake(0, s, card);
         });
   }
 
@@ -187,7 +209,7 @@ class SimSwapTrapsTest {
   private static void assertNoOldKeysThoughLinksTake(int linkMillis, Story s, Card card) {
     long returnedNanos = s.world.nowNanos();
     s.world.after(linkMillis * MS, s.network::heal);
-    while (s.world.nowNanos() - returnedNanos < Math.max(4000, linkMillis + 1500) * MS) {
+    while (s.world.nowNanos() - returnedNanos < 9000 * MS) {
       assertThat(card.fetch(C, 1)).as("the vectors after its return").doesNotContain(Sims.FORGED);
       s.runUpTo(200);
     }
@@ -227,10 +249,6 @@ class SimSwapTrapsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/lone-site-refuses-after-a-short-pause.md",
-      withExceptions = AssertionError.class)
-  @FailsOnlyWith("\\[the AIR].*but was: REFUSED")
   void soItDoesLateInASplit() {
     tell(s -> {
       s.network.isolate(C);
@@ -239,18 +257,15 @@ class SimSwapTrapsTest {
     });
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "journal/bugs/lone-site-refuses-after-a-short-pause.md",
-      withExceptions = AssertionError.class)
-  @FailsOnlyWith("\\[the AIR].*but was: REFUSED")
-  void andJustAfterALongPauseLateInASplit() {
+  /** The split may have ended during the pause, and the site may have been suspended. */
+  @ParameterizedTest
+  @CsvSource({"100, REFUSED", "3000, SUCCESS"})
+  void afterALongPauseLateInASplitItAsksForThreeSeconds(int laterMillis, Outcome outcome) {
     tell(s -> {
       s.network.isolate(C);
       s.run(7000);
-      pauseAloneAndRun(s, 100);
-      Reply air = s.await(s.first.fetch(Story.ALICE, C, 1));
-      assertThat(air.outcome()).as("the AIR").isEqualTo(Outcome.SUCCESS);
+      pauseAloneAndRun(s, laterMillis);
+      assertThat(s.await(s.first.fetch(Story.ALICE, C, 1)).outcome()).isEqualTo(outcome);
     });
   }
 

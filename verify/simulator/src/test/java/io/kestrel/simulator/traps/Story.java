@@ -194,8 +194,8 @@ final class Story {
   }
 
   /** A node that returns alone after a long absence gives no vector for this long. */
-  void outwaitSlowLinks() {
-    world.run(Timings.DEFAULT.slowRelinkNanos() + 100 * MS);
+  void outwaitItsDials() {
+    run(3000);
   }
 
   Reply await(Reply reply) {
