@@ -147,6 +147,9 @@ public final class Shard implements Core {
         new Counter("notices_refused_lately", services.backlog.wasRefusedLately() ? 1 : 0));
     counters.add(new Counter("notices_queued", services.backlog.size()));
     counters.add(new Counter("site_agent_links", services.agents.heardAtThisSite()));
+    counters.add(
+        new Counter(
+            "site_agent_reload_refused", services.agents.anyAtThisSiteRefusedAReload() ? 1 : 0));
     counters.add(new Counter("disk_full", services.log.isFull() ? 1 : 0));
 
     counters.add(

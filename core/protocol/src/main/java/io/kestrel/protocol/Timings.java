@@ -94,7 +94,9 @@ public final class Timings {
     check(
         keyLeaseNanos() > lateNanos() && uselessNanos() > lateNanos(),
         "ownership leaves a site with slow links before they fail anything");
-    check(relinkNanos() > 2 * uselessNanos() + suspectNanos(), "the slowest link answers a dial in time");
+    check(
+        relinkNanos() > 2 * uselessNanos() + suspectNanos(),
+        "the slowest link answers a dial in time");
     check(retransmissionNanos() > failoverNanos(), "no retransmission is between the two rules");
     check(duplicateNanos() > retransmissionNanos(), "a retransmission is known as a duplicate");
   }
@@ -215,7 +217,8 @@ public final class Timings {
   }
 
   /**
-   * A process that resumes with its links closed has had an answer to a dial in this time, unless it is cut off. TCP and TLS each take a round trip.
+   * A process that resumes with its links closed has had an answer to a dial in this time, unless
+   * it is cut off. TCP and TLS each take a round trip.
    */
   public long relinkNanos() {
     return 2 * callNanos();

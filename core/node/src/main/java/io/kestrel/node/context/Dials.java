@@ -20,7 +20,8 @@ public final class Dials {
   }
 
   public void onAnswer(long roundTripNanos) {
-    linkDueNanos = Math.max(linkDueNanos, clock.nanos() + timings.restOfLinkingNanos(roundTripNanos));
+    linkDueNanos =
+        Math.max(linkDueNanos, clock.nanos() + timings.restOfLinkingNanos(roundTripNanos));
   }
 
   public boolean haveBegun() {

@@ -60,7 +60,7 @@ public final class Downtime {
     if (current) {
       linkDueNanos = 0;
     }
-    }
+  }
 
   /** One that the others go on without, as with a full disk, is as good as down. */
   void noteRunning(boolean leftBehind) {
@@ -83,6 +83,5 @@ public final class Downtime {
 
   private void beginWait() {
     answerDueNanos = context.listenedNanos() + context.timings.relinkNanos();
-    
   }
 }

@@ -99,7 +99,6 @@ public final class KeyWatch {
     return shownIndex;
   }
 
-
   /** A site that has asked in vain must still authenticate, unless it knows of a better one. */
   Verdict verdict(boolean mayWait) {
     if (log.stalenessNanos() < leaseNanos) {

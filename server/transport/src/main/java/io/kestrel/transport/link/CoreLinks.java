@@ -1,6 +1,5 @@
 package io.kestrel.transport.link;
 
-import java.util.function.Consumer;
 import io.kestrel.codec.Core;
 import io.kestrel.codec.Decoder;
 import io.kestrel.codec.Encoder;
@@ -12,6 +11,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 
 /**
  * The links of one core to other processes. What a trunk on another thread has for the core waits

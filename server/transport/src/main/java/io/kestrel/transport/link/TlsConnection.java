@@ -49,19 +49,20 @@ final class TlsConnection extends ChannelInboundHandlerAdapter implements Strand
     Hello ours = handshake.ours();
     if (ours != null) {
       greet(ours);
-      if (ours.from().site() != ours.to().site() ) {
- reportAnswer();
+      if (ours.from().site() != ours.to().site()) {
+        reportAnswer();
       }
     }
   }
 
   private void reportAnswer() {
     long startNanos = System.nanoTime();
-    tls.handshakeFuture().addListener(outcome -> {
-      if (outcome.isSuccess()) {
-        thread.onAnswerFromAnotherSite(System.nanoTime() - startNanos);
-      }
-    });
+    tls.handshakeFuture()
+        .addListener(outcome -> {
+          if (outcome.isSuccess()) {
+            thread.onAnswerFromAnotherSite(System.nanoTime() - startNanos);
+          }
+        });
   }
 
   @Nullable Trunk trunk() {

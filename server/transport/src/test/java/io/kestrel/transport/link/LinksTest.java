@@ -273,11 +273,12 @@ class LinksTest {
     long configuredNanos = MILLISECONDS.toNanos(60);
     Peer node = new Peer(SHARD, tls(SHARD), 16, configuredNanos);
     Peer agent = new Peer(LOOP, tls(LOOP), 16, configuredNanos);
- Peer sibling = new Peer(agent, 1);
+    Peer sibling = new Peer(agent, 1);
     try (var path = new SlowPath(node.listen(), Duration.ofMillis(400))) {
       agent.dial(SHARD, path.address());
       assertThat(agent.events.poll(30, SECONDS)).isEqualTo("open");
-      assertThat(sibling.answeredNanos.poll(30, SECONDS)).as("the round trip that every thread is told")
+      assertThat(sibling.answeredNanos.poll(30, SECONDS))
+          .as("the round trip that every thread is told")
           .isGreaterThanOrEqualTo(MILLISECONDS.toNanos(400));
     }
   }
@@ -531,7 +532,7 @@ class LinksTest {
     final BlockingQueue<String> complaints = new LinkedBlockingQueue<>();
     final BlockingQueue<Throwable> failures = new LinkedBlockingQueue<>();
     final BlockingQueue<Long> answeredNanos = new LinkedBlockingQueue<>();
- final Reactor reactor = new Reactor("peer", failures::add);
+    final Reactor reactor = new Reactor("peer", failures::add);
     final AtomicInteger connections = new AtomicInteger();
     final Links links;
     final Endpoint self;
@@ -596,11 +597,11 @@ class LinksTest {
     }
 
     @Override
- public void onDialAnswered(long roundTripNanos) {
- answeredNanos.add(roundTripNanos);
- }
+    public void onDialAnswered(long roundTripNanos) {
+      answeredNanos.add(roundTripNanos);
+    }
 
- String next() throws InterruptedException {
+    String next() throws InterruptedException {
       return events.take();
     }
 

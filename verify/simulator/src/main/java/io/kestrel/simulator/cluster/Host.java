@@ -1,9 +1,9 @@
 package io.kestrel.simulator.cluster;
 
-import io.kestrel.protocol.Timings;
 import static io.kestrel.simulator.world.World.MS;
 
 import io.kestrel.codec.Release;
+import io.kestrel.protocol.Timings;
 import io.kestrel.protocol.Topology;
 import io.kestrel.simulator.world.SimProcess;
 import io.kestrel.simulator.world.World;

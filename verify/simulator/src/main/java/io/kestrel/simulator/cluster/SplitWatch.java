@@ -29,7 +29,10 @@ final class SplitWatch {
 
   private static final int LAST_SUBSCRIBER = 15;
 
-  /** After a pause or a long absence a node waits this long for its links, in case keys have changed. */
+  /**
+   * After a pause or a long absence a node waits this long for its links, in case keys have
+   * changed.
+   */
   private static final long AFTER_PAUSE_NANOS =
       Timings.DEFAULT.relinkNanos() + Timings.DEFAULT.keyLeaseNanos();
 
@@ -75,8 +78,7 @@ final class SplitWatch {
           5 * Timings.TICK_NANOS,
           () ->
               Invariant.check(
-                  !sinceNanos.equals(aloneSinceNanos.get(partition))
-                      || !hasHadTimeToAsk(),
+                  !sinceNanos.equals(aloneSinceNanos.get(partition)) || !hasHadTimeToAsk(),
                   "SPLIT a replica that is cut off authenticates"));
     }
   }

@@ -1,6 +1,5 @@
 package io.kestrel.simulator.cluster;
 
-import java.util.function.Consumer;
 import static io.kestrel.simulator.world.World.MS;
 
 import io.kestrel.codec.Core;
@@ -21,6 +20,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.LongToIntFunction;
 import java.util.function.Predicate;
 

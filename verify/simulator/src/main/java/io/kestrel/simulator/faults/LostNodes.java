@@ -5,7 +5,6 @@ import static io.kestrel.simulator.world.World.MS;
 import static io.kestrel.simulator.world.World.SECOND;
 
 import io.kestrel.node.Tuning;
-import io.kestrel.protocol.Timings;
 import io.kestrel.simulator.cluster.Cluster;
 import io.kestrel.simulator.cluster.Host;
 import io.kestrel.simulator.cluster.NodeHost;

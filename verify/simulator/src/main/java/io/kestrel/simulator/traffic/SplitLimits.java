@@ -1,14 +1,14 @@
 package io.kestrel.simulator.traffic;
 
-import io.kestrel.check.TestSubscribers;
-import org.jspecify.annotations.Nullable;
-import io.kestrel.simulator.world.World;
-import io.kestrel.simulator.cluster.NodeHost;
-import io.kestrel.simulator.cluster.Cluster;
 import io.kestrel.check.Event;
+import io.kestrel.check.TestSubscribers;
 import io.kestrel.codec.Endpoint;
 import io.kestrel.diameter.Result;
 import io.kestrel.node.Tuning;
+import io.kestrel.simulator.cluster.Cluster;
+import io.kestrel.simulator.cluster.NodeHost;
+import io.kestrel.simulator.world.World;
+import org.jspecify.annotations.Nullable;
 
 /** The stated limits under which one AIR may fail in a split. */
 final class SplitLimits {
@@ -57,7 +57,6 @@ final class SplitLimits {
     }
     int partition = cluster.topology().partitionOf(TestSubscribers.packedImsi(air.subject()));
     NodeHost node = cluster.holder(air.site(), partition);
-    return node.isUp()
-        && node.process().absences().ranSinceLongOneNanos() < ASKING_NANOS;
+    return node.isUp() && node.process().absences().ranSinceLongOneNanos() < ASKING_NANOS;
   }
 }

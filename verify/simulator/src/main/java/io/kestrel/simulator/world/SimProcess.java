@@ -75,8 +75,8 @@ public final class SimProcess {
 
   public void resume() {
     if (alive) {
- absences.onResume();
- }
+      absences.onResume();
+    }
     paused = false;
     steadySinceNanos = world.nowNanos();
     List<Runnable> waiting = List.copyOf(onResume);

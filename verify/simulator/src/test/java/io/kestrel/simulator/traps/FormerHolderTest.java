@@ -12,7 +12,6 @@ import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * A silent node's partition is rebuilt on another, and the node then returns with nobody to ask.
@@ -28,8 +27,6 @@ class FormerHolderTest {
   void soDoesOneThatWasOnlyPaused() {
     afterItsReturn(true, NodeHost::pause, NodeHost::resume);
   }
-
-
 
   @Test
   void aMoveThatIsDueStopsNoVector() {
@@ -69,9 +66,7 @@ class FormerHolderTest {
   }
 
   private static void afterItsReturn(
-      boolean hasNewFile,
-      Consumer<NodeHost> leave,
-      Consumer<NodeHost> comeBack) {
+      boolean hasNewFile, Consumer<NodeHost> leave, Consumer<NodeHost> comeBack) {
     tell(
         1,
         SickSiteTest.IMPATIENT,

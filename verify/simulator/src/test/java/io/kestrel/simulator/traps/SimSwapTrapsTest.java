@@ -70,7 +70,14 @@ class SimSwapTrapsTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"false, 0, 400", "false, 0, 560", "true, 1500, 0", "true, 2500, 0", "true, 0, 400", "true, 0, 560"})
+  @CsvSource({
+    "false, 0, 400",
+    "false, 0, 560",
+    "true, 1500, 0",
+    "true, 2500, 0",
+    "true, 0, 400",
+    "true, 0, 560"
+  })
   void aSuspendedSiteOutwaitsTheSlowestLinks(boolean killed, int linkMillis, int oneWayMillis) {
     tell(
         1,
@@ -83,8 +90,9 @@ class SimSwapTrapsTest {
           s.run(7000);
           Card card = new Card(s, 2).put(0);
           setDelayOfC(s, oneWayMillis);
- s.world.after(7000 * MS, () -> setDelayOfC(s, 0));
- if (killed) { s.node(C).restart();
+          s.world.after(7000 * MS, () -> setDelayOfC(s, 0));
+          if (killed) {
+            s.node(C).restart();
           } else {
             s.node(C).resume();
           }

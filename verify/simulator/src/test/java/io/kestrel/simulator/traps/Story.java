@@ -8,7 +8,6 @@ import io.kestrel.codec.Release;
 import io.kestrel.node.Tuning;
 import io.kestrel.protocol.Feed;
 import io.kestrel.protocol.ReplicaStatus;
-import io.kestrel.protocol.Timings;
 import io.kestrel.simulator.FeedRun;
 import io.kestrel.simulator.Simulation;
 import io.kestrel.simulator.cluster.AgentHost;
