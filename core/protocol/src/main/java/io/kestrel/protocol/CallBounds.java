@@ -92,10 +92,8 @@ public final class CallBounds {
           within("a SEQ", delete.usedSeq(), Provision.Delete.NO_SEQ, Sqn.MAX_SEQ);
       case Maintenance.Drain drain -> within("a site", drain.site(), 0, Endpoint.SITES - 1);
       case Maintenance.Waive waive -> within("a site", waive.site(), 0, Endpoint.SITES - 1);
-      case Maintenance.RaiseSurcharge(_, Surcharge least, _) -> {
-        within("a surcharge", least.totalSeqs(), 0, Sqn.MAX_SEQ);
-        within("a surcharge", least.seqs(), 0, least.totalSeqs());
-      }
+      case Maintenance.RaiseSurcharge raise -> surcharge(raise.least());
+      case Maintenance.AnnounceSurcharge raise -> surcharge(raise.least());
       case Maintenance.ReplaceTokens replace ->
           within("a count of tokens", replace.next().tokens().size(), 0, AccessToken.MAX_TOKENS);
       case Request.EnforceBar _,
@@ -131,6 +129,11 @@ public final class CallBounds {
           Maintenance.EndCover _,
           Maintenance.GetSurcharge _ -> {}
     }
+  }
+
+  private static void surcharge(Surcharge least) {
+    within("a surcharge", least.totalSeqs(), 0, Sqn.MAX_SEQ);
+    within("a surcharge", least.seqs(), 0, least.totalSeqs());
   }
 
   private static void document(RepositoryData document) {

@@ -70,6 +70,7 @@ public sealed interface Feed extends Request.Partitioned {
    * @param nowNanos by the clock of the events' times
    * @param boundSeq that of a subscriber with offset 0; every bound rises with it
    * @param surcharge none from a node of release 0.8.0
+   * @param announced what a restore may raise the surcharge to, with no further notice
    */
   record Changes(
       FeedPosition next,
@@ -81,11 +82,14 @@ public sealed interface Feed extends Request.Partitioned {
       long boundSeq,
       long catalogueDigest,
       byte[] records,
-      Surcharge surcharge)
+      Surcharge surcharge,
+      Surcharge announced)
       implements Answer.OfFeed {
     static final int TAG = 90;
     private static final int SURCHARGE = 1;
     private static final int TOTAL_SURCHARGE = 2;
+    private static final int ANNOUNCED = 3;
+    private static final int TOTAL_ANNOUNCED = 4;
 
     /** Decodes them, which is no work for a thread that serves Diameter. */
     public List<FeedEvent.Dated> events() {
@@ -108,7 +112,8 @@ public sealed interface Feed extends Request.Partitioned {
           in.getLong(),
           in.getLong(),
           in.getBytes(),
-          new Surcharge(in.getAdded(SURCHARGE, 0), in.getAdded(TOTAL_SURCHARGE, 0)));
+          new Surcharge(in.getAdded(SURCHARGE, 0), in.getAdded(TOTAL_SURCHARGE, 0)),
+          new Surcharge(in.getAdded(ANNOUNCED, 0), in.getAdded(TOTAL_ANNOUNCED, 0)));
     }
 
     @Override
@@ -117,7 +122,9 @@ public sealed interface Feed extends Request.Partitioned {
       out.putInt(scannedRows).putLong(nowNanos).putLong(boundSeq).putLong(catalogueDigest);
       out.putBytes(records);
       out.putAdded(SURCHARGE, surcharge.seqs(), 0)
-          .putAdded(TOTAL_SURCHARGE, surcharge.totalSeqs(), 0);
+          .putAdded(TOTAL_SURCHARGE, surcharge.totalSeqs(), 0)
+          .putAdded(ANNOUNCED, announced.seqs(), 0)
+          .putAdded(TOTAL_ANNOUNCED, announced.totalSeqs(), 0);
     }
   }
 }

@@ -389,7 +389,36 @@ public sealed interface Maintenance extends Request {
   }
 
   /**
-   * Makes a partition's surcharge at least this high. Answered with {@link Answer.Done}.
+   * Tells the continuous backups of a {@link RaiseSurcharge} that is to come, in place of any
+   * earlier one. From level 8 on. Answered with {@link Answer.Done}.
+   *
+   * @param notedBy a follower whose folder knows of it already, or 0
+   */
+  record AnnounceSurcharge(int partition, Surcharge least, int notedBy)
+      implements Maintenance, Partitioned, CommonChange {
+    @Override
+    public Operation operation() {
+      return Operation.ANNOUNCE_SURCHARGE;
+    }
+
+    @Override
+    public Level level() {
+      return Level.V8;
+    }
+
+    public static AnnounceSurcharge decode(Decoder in) {
+      return new AnnounceSurcharge(in.getShort(), Surcharge.decode(in), in.getInt());
+    }
+
+    @Override
+    public void encode(Encoder out) {
+      operation().begin(out).putShort(partition).put(least).putInt(notedBy);
+    }
+  }
+
+  /**
+   * Makes a partition's surcharge at least this high. Answered with {@link Answer.Done}. From level
+   * 8 on, it is refused as a conflict until each follower has its {@link AnnounceSurcharge}.
    *
    * @param liftsStored whether the subscribers that are already stored rise by as much
    */

@@ -106,6 +106,8 @@ public enum Operation {
       47, WRITE, APPLIES_AGAIN, TOLD_ONCE_IT_EXPIRES, PLAIN, Maintenance.ShareHsses::decode),
   RAISE_SURCHARGE(
       60, WRITE, APPLIES_AGAIN, TOLD_ONCE_IT_EXPIRES, PLAIN, Maintenance.RaiseSurcharge::decode),
+  ANNOUNCE_SURCHARGE(
+      63, WRITE, APPLIES_AGAIN, TOLD_ONCE_IT_EXPIRES, PLAIN, Maintenance.AnnounceSurcharge::decode),
   END_SURCHARGE(
       61, WRITE, APPLIES_AGAIN, TOLD_ONCE_IT_EXPIRES, PLAIN, Maintenance.EndSurcharge::decode),
   GET_SURCHARGE(62, READ, HARMLESS, TOLD_AT_ONCE, PLAIN, Maintenance.GetSurcharge::decode),

@@ -22,6 +22,11 @@ public record Surcharge(long seqs, long totalSeqs) implements Encodable {
     return new Surcharge(Math.max(seqs, other.seqs), Math.max(totalSeqs, other.totalSeqs));
   }
 
+  /** The part of the total that is no longer added to writes. */
+  public long endedSeqs() {
+    return totalSeqs - seqs;
+  }
+
   public Surcharge ended() {
     return new Surcharge(0, totalSeqs);
   }

@@ -11,19 +11,27 @@ import io.kestrel.protocol.Refusal;
 import io.kestrel.protocol.Request;
 import io.kestrel.protocol.Surcharge;
 import io.kestrel.protocol.TokenList;
+import io.kestrel.state.entry.Applying;
 import org.jspecify.annotations.Nullable;
 
 /** The changes that belong to no application: what they do, and their bytes in the log. */
 final class CommonChanges {
   private CommonChanges() {}
 
-  static Answer apply(PartitionState state, Request.CommonChange change) {
+  static Answer apply(PartitionState state, Applying entry, Request.CommonChange change) {
     switch (change) {
       case Provision.ClaimNumber claim -> {
         return state.numbers.claim(claim);
       }
-      case Maintenance.RaiseSurcharge raise ->
-          state.epochs.raiseSurcharge(raise.least(), raise.liftsStored());
+      case Maintenance.AnnounceSurcharge raise ->
+          state.subscribers.coverage.announce(raise, entry.index());
+
+      case Maintenance.RaiseSurcharge raise -> {
+        if (!state.subscribers.coverage.covers(raise.least())) {
+          return Refusal.CONFLICT.answer();
+        }
+        state.epochs.raiseSurcharge(entry, raise.least(), raise.liftsStored());
+      }
       case Maintenance.Cover report -> {
         return state.subscribers.coverage.cover(report);
       }
@@ -60,6 +68,10 @@ final class CommonChanges {
               .putShort(raise.partition())
               .put(raise.least())
               .putBoolean(raise.liftsStored());
+      case Maintenance.AnnounceSurcharge(int partition, Surcharge least, int notedBy) -> {
+        level.require(Level.V8);
+        yield out.putByte(63).putShort(partition).put(least).putInt(notedBy);
+      }
       case Maintenance.Cover(int partition, int follower, FeedPosition stored) -> {
         level.require(Level.V8);
         yield out.putByte(97).putShort(partition).putInt(follower).put(stored);
@@ -88,6 +100,7 @@ final class CommonChanges {
       case 60 ->
           new Maintenance.RaiseSurcharge(in.getShort(), Surcharge.decode(in), in.getBoolean());
       case 61 -> new Maintenance.EndSurcharge(in.getShort());
+      case 63 -> Maintenance.AnnounceSurcharge.decode(in);
       case 85 -> new Maintenance.EndDoubt(in.getShort(), in.getLong());
       case 87 -> new Maintenance.ReplaceTokens(TokenList.decode(in));
       case 97 -> new Maintenance.Cover(in.getShort(), in.getInt(), FeedPosition.decode(in));

@@ -30,7 +30,7 @@ final class Parts {
 
   static Answer apply(PartitionState state, Applying entry, Request.Change change) {
     return switch (change) {
-      case Request.CommonChange common -> CommonChanges.apply(state, common);
+      case Request.CommonChange common -> CommonChanges.apply(state, entry, common);
       case Provision.PutProfile items -> {
         state.ims.scscfNotices.beginSweep(entry);
         yield state.eps.apply(entry, items);

@@ -153,8 +153,16 @@ public final class Archive {
   }
 
   List<Restore> restoresFrom(int number) throws IOException {
+    return restoresOf(notesFrom(number));
+  }
+
+  List<Restore> restoresInto(String cluster) throws IOException {
+    return restoresOf(notesFrom(0).stream().filter(note -> note.cluster.equals(cluster)).toList());
+  }
+
+  private static List<Restore> restoresOf(List<Name> notes) throws IOException {
     List<Restore> restores = new ArrayList<>();
-    for (Name note : notesFrom(number)) {
+    for (Name note : notes) {
       restores.addAll(new Ledger(note.file).restores());
     }
     return restores;
@@ -166,18 +174,29 @@ public final class Archive {
   }
 
   private void requireHeir(List<Span> before, String cluster, String otherwise) throws IOException {
-    if (before.isEmpty() || before.getLast().cluster().equals(cluster)) {
+    if (before.isEmpty()
+        || before.getLast().cluster().equals(cluster)
+        || hasFilled(cluster, before.getLast().number())) {
       return;
-    }
-    for (Name note : notesFrom(before.getLast().number())) {
-      if (note.cluster.equals(cluster)
-          && new Ledger(note.file).lines().stream().anyMatch(line -> line.jump() == 0)) {
-        return;
-      }
     }
     throw new IOException(
         otherwise
             + ". A folder passes from one cluster to the next only by a restore that has ended");
+  }
+
+  /** Whether a restore from this folder into that cluster has ended. */
+  public boolean hasFilled(String cluster) throws IOException {
+    return hasFilled(cluster, 0);
+  }
+
+  private boolean hasFilled(String cluster, int firstNumber) throws IOException {
+    for (Name note : notesFrom(firstNumber)) {
+      if (note.cluster.equals(cluster)
+          && new Ledger(note.file).lines().stream().anyMatch(line -> line.jump() == 0)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private List<Name> notesFrom(int number) throws IOException {

@@ -74,6 +74,7 @@ public final class BackupReader implements Iterator<BackupReader.Entry> {
   private Surcharge surcharge = Surcharge.NONE;
   private @Nullable Point point;
   private @Nullable Baselines baselines;
+  private @Nullable Baselines firstBaselines;
   private Part part;
 
   public BackupReader(InputStream in, PrivateKey key) throws IOException {
@@ -127,6 +128,11 @@ public final class BackupReader implements Iterator<BackupReader.Entry> {
   /** Those that hold for the entry which was read last. Null before the first, and in format 4. */
   public @Nullable Baselines baselines() {
     return baselines;
+  }
+
+  /** The first that it has read. */
+  public @Nullable Baselines firstBaselines() {
+    return firstBaselines;
   }
 
   /** Known once every entry has been read. Empty before format 5, and in a local backup. */
@@ -193,6 +199,7 @@ public final class BackupReader implements Iterator<BackupReader.Entry> {
       case POINT -> point = Point.decode(frame);
       case BASELINES -> {
         baselines = Baselines.decode(frame);
+        firstBaselines = firstBaselines == null ? baselines : firstBaselines;
         surcharge = baselines.highest();
       }
       case CLUSTER -> cluster = frame.getString();

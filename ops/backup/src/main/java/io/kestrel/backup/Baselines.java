@@ -25,8 +25,13 @@ public record Baselines(List<Baseline> partitions) implements Encodable {
    * One partition's.
    *
    * @param boundSeq as in {@link Feed.Changes}, or 0 if it is unknown
+   * @param announced as in {@link Feed.Changes}
    */
-  public record Baseline(Surcharge surcharge, long boundSeq) {}
+  public record Baseline(Surcharge surcharge, long boundSeq, Surcharge announced) {
+    public Baseline(Surcharge surcharge, long boundSeq) {
+      this(surcharge, boundSeq, Surcharge.NONE);
+    }
+  }
 
   public static Baselines ofSurcharges(List<Surcharge> each) {
     return new Baselines(each.stream().map(surcharge -> new Baseline(surcharge, 0)).toList());
@@ -34,7 +39,9 @@ public record Baselines(List<Baseline> partitions) implements Encodable {
 
   public static Baselines ofAnswers(List<Feed.Changes> each) {
     return new Baselines(
-        each.stream().map(answer -> new Baseline(answer.surcharge(), answer.boundSeq())).toList());
+        each.stream()
+            .map(answer -> new Baseline(answer.surcharge(), answer.boundSeq(), answer.announced()))
+            .toList());
   }
 
   public Baseline of(long imsi) {
@@ -69,8 +76,11 @@ public record Baselines(List<Baseline> partitions) implements Encodable {
 
   static Baselines decode(Decoder frame) {
     return new Baselines(
-        frame.getAll(
-            in -> new Baseline(new Surcharge(in.getVarLong(), in.getVarLong()), in.getVarLong())));
+        frame.getAll(in ->
+            new Baseline(
+                new Surcharge(in.getVarLong(), in.getVarLong()),
+                in.getVarLong(),
+                new Surcharge(in.getVarLong(), in.getVarLong()))));
   }
 
   @Override
@@ -80,6 +90,8 @@ public record Baselines(List<Baseline> partitions) implements Encodable {
         one ->
             out.putVarLong(one.surcharge.seqs())
                 .putVarLong(one.surcharge.totalSeqs())
-                .putVarLong(one.boundSeq));
+                .putVarLong(one.boundSeq)
+                .putVarLong(one.announced.seqs())
+                .putVarLong(one.announced.totalSeqs()));
   }
 }

@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  * @param began when the last full backup did
  * @param end the archive knows nothing later
  * @param restores those that no later full backup knows of
+ * @param inPlace all that went into the cluster of the last full backup
  */
 public record Choice(
     Source data,
@@ -32,7 +33,8 @@ public record Choice(
     Source latest,
     Instant began,
     Instant end,
-    List<Restore> restores) {
+    List<Restore> restores,
+    List<Restore> inPlace) {
   /** A time that lies further than this behind a point is in a gap. */
   private static final Duration MAX_GAP = Duration.ofSeconds(5);
 
@@ -76,7 +78,8 @@ public record Choice(
         Objects.requireNonNull(search.latest),
         Objects.requireNonNull(search.newest).began(),
         search.end,
-        archive.restoresFrom(search.newest.number()));
+        archive.restoresFrom(search.newest.number()),
+        archive.restoresInto(search.newest.cluster()));
   }
 
   private static boolean opens(Span span, Consumer<String> damage) {

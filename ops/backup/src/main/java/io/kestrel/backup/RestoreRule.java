@@ -6,13 +6,15 @@ import java.time.Instant;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 
 /**
  * How far a restore raises every SEQ, so as to pass all that were issued since the backup.
  *
  * <p>It assumes that, restores aside, no subscriber's SEQ rose by more than {@link #STEP} plus
  * {@link #SEQS_PER_SECOND} for each second that has passed. Each restore started at most its own
- * jump above what had been issued when its backup was taken.
+ * jump above what had been issued when its backup was taken. But one into a cluster that had served
+ * also lifted every card from where it was, by the rise of the total surcharge.
  */
 public final class RestoreRule {
   /**
@@ -45,8 +47,25 @@ public final class RestoreRule {
     }
 
     /** Each restore leaves a higher total than all before it, and only its heirs have that. */
-    private boolean isMissingFrom(Surcharge ofBackup) {
+    public boolean isMissingFrom(Surcharge ofBackup) {
       return surcharge.totalSeqs() > ofBackup.totalSeqs();
+    }
+
+    /** Only then does its lift count, since no SEQ falls in the target. */
+    private boolean isElsewhereThan(String target) {
+      return !cluster.isEmpty() && !cluster.equals(target);
+    }
+
+    private List<Restore> ofItsCluster(List<Restore> lines) {
+      return lines.stream().filter(line -> line.cluster.equals(cluster)).toList();
+    }
+
+    /** How far it has lifted the cards that its cluster had, by the lines above it. */
+    private long lift(List<Restore> above, Surcharge ofBackup) {
+      return ofItsCluster(above).stream()
+          .mapToLong(line -> surcharge.totalSeqs() - line.surcharge.max(ofBackup).totalSeqs())
+          .min()
+          .orElse(0);
     }
 
     /** An earlier release's restore has no total, but its heirs keep rows above its jump. */
@@ -74,13 +93,31 @@ public final class RestoreRule {
    *
    * @param surcharge the archive's
    * @param ledger the restores that the ledger of single files lists
+   * @param announced what the archive's cluster was about to raise the surcharge to
+   * @param target the id of the master key of the cluster that is restored into
    */
-  public static long jump(Choice archive, Surcharge surcharge, Instant now, List<Restore> ledger) {
+  public static long jump(
+      Choice archive,
+      Surcharge surcharge,
+      Instant now,
+      List<Restore> ledger,
+      List<Surcharge> announced,
+      String target) {
     requireClock(now, archive.end());
-    long reached = growth(archive.end(), now);
+    long liftedTo =
+        Stream.concat(
+                announced.stream(),
+                archive.inPlace().stream()
+                    .filter(note -> note.isElsewhereThan(target))
+                    .map(Restore::surcharge))
+            .reduce(surcharge, Surcharge::max)
+            .totalSeqs();
+    long reached = liftedTo - surcharge.totalSeqs() + growth(archive.end(), now);
     for (Restore note : archive.restores()) {
       long lead = Math.max(0, note.surcharge.totalSeqs() - surcharge.totalSeqs());
-      reached = Math.max(reached, lead + growth(note.time, now));
+      Restore first =
+          note.isElsewhereThan(target) ? note.ofItsCluster(archive.restores()).getFirst() : note;
+      reached = Math.max(reached, lead + growth(first.time, now));
     }
     for (Restore line : ledger) {
       Instant latest = line.isMissingFrom(surcharge) ? line.time.plus(CLOCK_SLACK) : line.time;
@@ -97,7 +134,7 @@ public final class RestoreRule {
   /** For a backup whose rows say nothing of its descent. */
   static long jump(
       String backupId, Instant taken, Surcharge surcharge, Instant now, List<Restore> ledger) {
-    return jump(backupId, taken, surcharge, Long.MAX_VALUE, now, ledger);
+    return jump(backupId, taken, surcharge, Long.MAX_VALUE, now, ledger, "");
   }
 
   /**
@@ -106,6 +143,7 @@ public final class RestoreRule {
    * @param surcharge the backup's
    * @param highestSeq of any of the backup's rows, deleted ones too
    * @param ledger the lines for this cluster's backups, oldest first
+   * @param target the id of the master key of the cluster that is restored into
    */
   public static long jump(
       String backupId,
@@ -113,7 +151,8 @@ public final class RestoreRule {
       Surcharge surcharge,
       long highestSeq,
       Instant now,
-      List<Restore> ledger) {
+      List<Restore> ledger,
+      String target) {
     requireClock(now, taken);
     // How far SEQs may have been above this backup's: by now, and in each backup.
     long reached = 0;
@@ -135,6 +174,9 @@ public final class RestoreRule {
           || line.time().plus(CLOCK_SLACK).isAfter(taken)) {
         reached = Math.max(byThen, inBackup.getOrDefault(line.backupId(), byThen) + line.jump());
         reached = Math.max(reached, line.leadOver(backupId, surcharge));
+        if (line.isElsewhereThan(target)) {
+          reached = Math.max(reached, byThen + line.lift(ledger.subList(0, at), surcharge));
+        }
         since = line.time();
       }
     }

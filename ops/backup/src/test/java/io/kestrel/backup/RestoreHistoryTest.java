@@ -16,6 +16,8 @@ import java.util.Map;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Histories that branch, and in which subscribers are added and surcharges ended. */
@@ -33,6 +35,9 @@ class RestoreHistoryTest {
     final Map<Integer, Long> issued = new HashMap<>();
     State serving = new State(new HashMap<>(), Surcharge.NONE, "first");
     Instant now = Instant.parse("2027-01-01T00:00:00Z");
+
+    /** As from level 8 on. */
+    boolean lifts;
 
     /** From 4 on, a subscriber comes with a high SQN. */
     void put(int subscriber) {
@@ -79,10 +84,16 @@ class RestoreHistoryTest {
     long overwrite(Backup backup) {
       long highest = backup.state.seqs.values().stream().reduce(0L, Math::max);
       long jump =
-          RestoreRule.jump(backup.id, backup.taken, backup.state.surcharge, highest, now, ledger);
+          RestoreRule.jump(
+              backup.id, backup.taken, backup.state.surcharge, highest, now, ledger, serving.key);
+      jump = Math.max(jump, serving.surcharge.totalSeqs() - backup.state.surcharge.totalSeqs());
       Surcharge left = backup.state.surcharge.plus(jump);
+      long lift = lifts ? left.totalSeqs() - serving.surcharge.totalSeqs() : 0;
+      serving.seqs.replaceAll((_, seq) -> seq + lift);
       serving = new State(serving.seqs, serving.surcharge.max(left), serving.key);
-      backup.state.seqs.forEach((who, seq) -> serving.seqs.merge(who, seq + jump, Math::max));
+      for (Map.Entry<Integer, Long> row : backup.state.seqs.entrySet()) {
+        serving.seqs.merge(row.getKey(), row.getValue() + jump, Math::max);
+      }
       ledger.add(new Restore(now, backup.id, jump, left, serving.key));
       ledger.add(new Restore(now, backup.id, 0, left, serving.key));
       return jump;
@@ -218,11 +229,13 @@ class RestoreHistoryTest {
     }
   }
 
-  @Test
-  void norDoesOneWithOverwritesAndHighSqns() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void norDoesOneWithOverwritesAndHighSqns(boolean lifts) {
     for (int seed = 0; seed < 20_000; seed++) {
       var random = new Random(seed);
       var h = new History();
+      h.lifts = lifts;
       List<Backup> backups = new ArrayList<>(List.of(h.backUp(h.serving)));
       for (int step = 0; step < 24; step++) {
         Backup some = backups.get(random.nextInt(backups.size()));

@@ -33,6 +33,7 @@ public sealed interface Command {
           || request instanceof ImsRequest.Challenge // It may raise an offset.
           || request instanceof Maintenance.Cover
           || request instanceof Maintenance.EndCover
+          || request instanceof Maintenance.AnnounceSurcharge
           || request instanceof Maintenance.RaiseSurcharge;
     }
   }

@@ -90,7 +90,8 @@ public final class FeedPage {
         state.epochs.boundFor(0),
         state.items.digest(),
         out.toBytes(),
-        state.epochs.surcharge());
+        state.epochs.surcharge(),
+        state.subscribers.coverage.announced());
   }
 
   private boolean hasEventsAfter(long index) {

@@ -166,10 +166,14 @@ final class Provisioner {
     return Answer.DONE;
   }
 
-  /** A restore's jump is in its note, so it holds no card back while a follower is away. */
+  /**
+   * Any restore lifts a card to the surcharge, so only the rest counts against the backups. Before
+   * level 8, each row of a restore also brings the jump.
+   */
   private void raise(Applying entry, int row, long usedSeq, boolean restores) {
     long toSurcharge = Math.max(0, state.epochs.offsetAfter(0) - state.subscribers.offset(row));
-    long jumpSeqs = restores ? state.epochs.surcharge().totalSeqs() : toSurcharge;
+    long jumpSeqs =
+        restores && !entry.since(Level.V8) ? state.epochs.surcharge().totalSeqs() : toSurcharge;
     state.subscribers.raiseOffset(entry, row, state.epochs.offsetAfter(usedSeq), jumpSeqs);
   }
 

@@ -4,6 +4,7 @@ import io.kestrel.codec.Decoder;
 import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.Maintenance;
 import io.kestrel.protocol.Refusal;
+import io.kestrel.protocol.Surcharge;
 import io.kestrel.state.part.Chunks;
 import io.kestrel.store.Column;
 import io.kestrel.store.Memory;
@@ -42,6 +43,11 @@ public final class Coverage {
   private long farIndex;
   private long coveredIndex = Long.MAX_VALUE;
 
+  // The last surcharge that was announced, its entry, and a follower that need not read that.
+  private Surcharge announced = Surcharge.NONE;
+  private long announcedIndex;
+  private int notedBy;
+
   Coverage(Memory memory) {
     this.memory = memory;
   }
@@ -61,7 +67,8 @@ public final class Coverage {
   /** Whether it is worth an entry. So an idle cluster writes none. */
   public boolean isNews(Maintenance.Cover report) {
     Long known = followers.get(report.follower());
-    return known == null || known < Math.min(raiseIndex, report.stored().index());
+    return known == null
+        || known < Math.min(Math.max(raiseIndex, announcedIndex), report.stored().index());
   }
 
   public Answer cover(Maintenance.Cover report) {
@@ -79,6 +86,24 @@ public final class Coverage {
     onFollowersChanged();
   }
 
+  public Surcharge announced() {
+    return announced;
+  }
+
+  public void announce(Maintenance.AnnounceSurcharge raise, long index) {
+    announced = raise.least();
+    announcedIndex = index;
+    notedBy = raise.notedBy();
+  }
+
+  /** Whether a restore from any follower's folder would pass this surcharge. */
+  public boolean covers(Surcharge least) {
+    return followers.entrySet().stream()
+        .allMatch(one ->
+            announced.equals(least)
+                && (one.getKey() == notedBy || one.getValue() >= announcedIndex));
+  }
+
   void onRaise(int row, long seqs, long index) {
     if (seqs <= 0 || followers.isEmpty()) {
       return;
@@ -93,12 +118,15 @@ public final class Coverage {
   }
 
   public void save(Chunks chunks) {
-    if (!followers.isEmpty()) {
+    if (!followers.isEmpty() || announcedIndex != 0) {
       chunks.add(
           FOLLOWERS,
           out ->
               out.putLong(raiseIndex)
                   .putLong(farIndex)
+                  .put(announced)
+                  .putLong(announcedIndex)
+                  .putInt(notedBy)
                   .putAll(
                       followers.entrySet(),
                       one -> out.putInt(one.getKey()).putLong(one.getValue())));
@@ -113,6 +141,9 @@ public final class Coverage {
     if (kind == FOLLOWERS) {
       raiseIndex = in.getLong();
       farIndex = in.getLong();
+      announced = Surcharge.decode(in);
+      announcedIndex = in.getLong();
+      notedBy = in.getInt();
       in.getAll(one -> Map.entry(one.getInt(), one.getLong()))
           .forEach(one -> followers.put(one.getKey(), one.getValue()));
       onFollowersChanged();

@@ -197,10 +197,15 @@ public final class Epochs {
     return surcharge.totalSeqs() - totalSeqs >= WAIVER_EPOCHS * rules.windowSeqs();
   }
 
-  public void raiseSurcharge(Surcharge least, boolean liftsStored) {
+  /** From level 8 on, the subscribers rise with the total, as for a waiver, so no net SEQ falls. */
+  public void raiseSurcharge(Applying entry, Surcharge least, boolean liftsStored) {
     Surcharge raised = surcharge.max(least);
     if (liftsStored) {
-      epoch += Math.ceilDiv(raised.seqs() - surcharge.seqs(), rules.windowSeqs());
+      long seqs =
+          entry.since(Level.V8)
+              ? raised.totalSeqs() - surcharge.totalSeqs()
+              : raised.seqs() - surcharge.seqs();
+      epoch += Math.ceilDiv(seqs, rules.windowSeqs());
     }
     surcharge = raised;
   }

@@ -251,8 +251,11 @@ final class RandomCommands {
               ? new Provision.PutProfile(0, profile())
               : rarely()
                   ? new Maintenance.EndCover(0, random.nextInt(3))
-                  : new Maintenance.Cover(
-                      0, random.nextInt(1, 3), new FeedPosition(1, random.nextInt(600)));
+                  : rarely()
+                      ? new Maintenance.AnnounceSurcharge(
+                          0, Surcharge.NONE.plus(random.nextInt(3)), random.nextInt(3))
+                      : new Maintenance.Cover(
+                          0, random.nextInt(1, 3), new FeedPosition(1, random.nextInt(600)));
       case 13 ->
           hasTariffs()
               ? new Maintenance.Locate(

@@ -171,6 +171,11 @@ final class BackupFile {
     return seqs.surcharge();
   }
 
+  /** What its cluster was about to raise the surcharge to. */
+  List<Surcharge> announced() {
+    return seqs.announced();
+  }
+
   /** The SEQ to write for one of its rows into a cluster that has these surcharges. */
   long seqToWrite(Subscriber row, Baselines cluster) {
     return seqs.toWrite(row, cluster);
@@ -303,7 +308,7 @@ final class BackupFile {
     long steps = (verified.last.of(imsi).boundSeq() - boundSeq) / Baselines.MARK_SEQS;
     // What raised both the bound and the total comes back with the total.
     long inTotal = verified.last.totalSeqs(imsi) - reading.totalSeqs(imsi);
-    return Math.max(0, steps * Baselines.MARK_SEQS - inTotal);
+    return steps * Baselines.MARK_SEQS - inTotal;
   }
 
   private Stream<BackupReader.Entry> wantedOf(BackupReader reader) {
@@ -324,7 +329,8 @@ final class BackupFile {
             wantedOf(reader)
                 .forEach(row -> rows.accept(row, requireNonNullElse(reader.baselines(), first)));
             Baselines last = requireNonNullElse(reader.baselines(), first);
-            return new Verified(reader, first.atMost(last), last);
+            return new Verified(
+                reader, first.atMost(requireNonNullElse(reader.firstBaselines(), first)), last);
           });
     } catch (UncheckedIOException e) {
       throw new DamagedBackup(source.backup(), Objects.requireNonNull(e.getCause()));

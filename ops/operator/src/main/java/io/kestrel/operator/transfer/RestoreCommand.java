@@ -9,9 +9,7 @@ import io.kestrel.api.BackupPiece;
 import io.kestrel.api.ClusterStatus;
 import io.kestrel.api.Fields;
 import io.kestrel.backup.Archive;
-import io.kestrel.backup.Choice;
 import io.kestrel.backup.Ledger;
-import io.kestrel.backup.RestoreRule;
 import io.kestrel.backup.RestoreRule.Restore;
 import io.kestrel.operator.ApiCommand;
 import io.kestrel.protocol.Digits;
@@ -108,7 +106,7 @@ public final class RestoreCommand extends ApiCommand {
     }
     BackupFile backup = open();
     if (only == null) {
-      plan(backup, Surcharge.NONE);
+      plan(backup, "", List.of());
       objectionToLedger(backup).ifPresent(this::warn);
     }
     if (connection.isGiven() && (only != null || until != null || overwrite)) {
@@ -135,8 +133,13 @@ public final class RestoreCommand extends ApiCommand {
     BackupFile backup = open();
     objectionToLedger(backup).ifPresent(RestoreCommand::refuse);
     // This changes nothing. A line for a restore that may not write would tax every later one.
-    Restore restore =
-        plan(backup, api.call("POST", "/v1/surcharge", Surcharge.NONE, Surcharge.class));
+    raiseSurcharge(api, Surcharge.NONE);
+    // A partition that has never served has no say in what was ended.
+    List<Surcharge> present =
+        Restorer.surchargesOf(api).stream()
+            .filter(one -> !restoring || !one.equals(Surcharge.NONE))
+            .toList();
+    Restore restore = plan(backup, masterKeyId, present);
     List<Ledger> records = new ArrayList<>(ledgers());
     if (isFolder()) {
       records.add(new Archive(file).newNote(startOf(api).cluster(), restore.time()));
@@ -144,12 +147,13 @@ public final class RestoreCommand extends ApiCommand {
     for (Ledger record : records) {
       record.append(restore, masterKeyId);
     }
-    if (!new Restorer(api, backup, restore.jump(), this::warn).run()) {
+    raiseSurcharge(api, restore.surcharge());
+    if (!new Restorer(api, backup, this::warn).write(backup.items())) {
       fail();
     }
     if (restoring) {
       new MmeRestorer(api, backup, this::warn).run();
-      if (isFolder()) {
+      if (isFolder() && !new Archive(file).hasFilled(startOf(api).cluster())) {
         new Archive(file).followerId().ifPresent(id -> enrol(api, id));
       }
     }
@@ -194,6 +198,14 @@ public final class RestoreCommand extends ApiCommand {
     }
   }
 
+  /** The cluster waits for every follower but this folder's, which gets a note. */
+  private void raiseSurcharge(AdminClient api, Surcharge least) throws IOException {
+    Optional<String> follower = isFolder() ? new Archive(file).followerId() : Optional.empty();
+    String[] headers =
+        follower.stream().flatMap(id -> Stream.of(BackupPiece.FOLLOWER, id)).toArray(String[]::new);
+    api.call("POST", "/v1/surcharge", least, Surcharge.class, headers);
+  }
+
   /** No SEQ falls in a cluster, not even by a deletion, so its own rows need no jump. */
   private void restoreSome(AdminClient api, String masterKeyId) throws IOException {
     if (isFolder()) {
@@ -209,7 +221,7 @@ public final class RestoreCommand extends ApiCommand {
               + ledger.fileFor(file)
               + " does not list this one's master key");
     }
-    if (!new Restorer(api, backup, 0, this::warn).write(lackedItems(api, backup))) {
+    if (!new Restorer(api, backup, this::warn).write(lackedItems(api, backup))) {
       fail();
     }
     say("Restored %,d subscribers.".formatted(backup.subscribers()));
@@ -296,26 +308,18 @@ public final class RestoreCommand extends ApiCommand {
         : Optional.empty();
   }
 
-  private Restore plan(BackupFile backup, Surcharge ofCluster) throws IOException {
-    Instant now = Instant.now().truncatedTo(ChronoUnit.SECONDS);
-    Choice choice = backup.choice();
-    List<Restore> listed = new ArrayList<>();
+  private Restore plan(BackupFile backup, String masterKeyId, List<Surcharge> ofCluster)
+      throws IOException {
+    List<Restore> lines = new ArrayList<>();
     for (Ledger each : ledgers()) {
-      listed.addAll(each.restores());
+      lines.addAll(each.lines());
     }
-    List<Restore> earlier = choice == null ? listed : choice.restores();
-    long jump =
-        choice != null
-            ? RestoreRule.jump(choice, backup.surcharge(), now, listed)
-            : RestoreRule.jump(
-                backup.facts().id(),
-                backup.facts().taken(),
-                backup.surcharge(),
-                backup.highestSeq(),
-                now,
-                ledger().lines());
-    jump += Fields.inRange("--extra-jump", requireNonNullElse(extraJump, 0L), 0, 16 * Sqn.DELTA);
-    jump = Math.max(jump, ofCluster.totalSeqs() - backup.surcharge().totalSeqs());
+    var plan = new RestorePlan(backup, lines, masterKeyId, ofCluster);
+    Restore restore =
+        plan.at(
+            Instant.now().truncatedTo(ChronoUnit.SECONDS),
+            Fields.inRange("--extra-jump", requireNonNullElse(extraJump, 0L), 0, 16 * Sqn.DELTA));
+    long jump = restore.jump();
     if (!backup.lackedProfiles().isEmpty()) {
       warn(
           "The backup lacks the profiles %s, which were deleted while it ran. Their subscribers get 'default'."
@@ -327,16 +331,16 @@ public final class RestoreCommand extends ApiCommand {
             .formatted(
                 jump,
                 100.0 * jump / Sqn.DELTA,
-                choice == null ? "in the ledger" : "since the last full backup",
-                earlier.size()));
+                backup.choice() == null ? "in the ledger" : "since the last full backup",
+                plan.earlier().size()));
     if (jump >= Sqn.DELTA) {
       warn("Cards will refuse their first vectors, and be walked up through resynchronisations.");
     }
-    if (backup.surcharge().plus(jump).seqs() >= Sqn.DELTA) {
+    if (restore.surcharge().seqs() >= Sqn.DELTA) {
       warn(
           "New SIMs will resynchronise as they attach, until you end the surcharge: see docs/backup.md.");
     }
-    return new Restore(now, backup.facts().id(), jump, backup.surcharge().plus(jump));
+    return restore;
   }
 
   /**

@@ -5,6 +5,7 @@ import io.kestrel.backup.HighestSeqs;
 import io.kestrel.protocol.Subscriber;
 import io.kestrel.protocol.Surcharge;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 
 /**
@@ -33,6 +34,14 @@ final class RestoredSeqs {
 
   Surcharge surcharge() {
     return surcharge;
+  }
+
+  List<Surcharge> announced() {
+    return ends.stream()
+        .flatMap(end -> end.partitions().stream())
+        .map(Baselines.Baseline::announced)
+        .distinct()
+        .toList();
   }
 
   /** The bound at the backup's end. */

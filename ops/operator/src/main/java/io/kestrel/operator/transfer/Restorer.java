@@ -43,7 +43,7 @@ final class Restorer {
 
   private final AdminClient api;
   private final BackupFile backup;
-  private final long jump;
+
   private final Consumer<String> warnings;
 
   /** What clears the data of an overwritten subscriber. Null keeps it, and suits any level. */
@@ -55,10 +55,10 @@ final class Restorer {
   /** By the new SIM, the old SIM of each swap that was under way. */
   private final Long2ObjectHashMap<Subscriber> openSwaps = new Long2ObjectHashMap<>();
 
-  Restorer(AdminClient api, BackupFile backup, long jump, Consumer<String> warnings) {
+  Restorer(AdminClient api, BackupFile backup, Consumer<String> warnings) {
     this.api = api;
     this.backup = backup;
-    this.jump = jump;
+
     this.warnings = warnings;
     ClusterStatus status = api.status();
     boolean mayHaveSome =
@@ -68,12 +68,6 @@ final class Restorer {
   }
 
   /** Whether all went back as it was. */
-  boolean run() throws IOException {
-    api.call("POST", "/v1/surcharge", backup.surcharge().plus(jump), Surcharge.class);
-    return write(backup.items());
-  }
-
-  /** The same for a part of a cluster's own backup, which needs no surcharge. */
   boolean write(List<Item> items) throws IOException {
     if (!items.isEmpty()) {
       api.putCatalogue(CatalogueSpec.show(List.of(Item.Kind.values()), items), true);
@@ -97,8 +91,11 @@ final class Restorer {
   }
 
   private Baselines readSurcharges() {
-    return Baselines.ofSurcharges(
-        List.of(api.call("GET", "/v1/surcharge/partitions", null, Surcharge[].class)));
+    return Baselines.ofSurcharges(surchargesOf(api));
+  }
+
+  static List<Surcharge> surchargesOf(AdminClient api) {
+    return List.of(api.call("GET", "/v1/surcharge/partitions", null, Surcharge[].class));
   }
 
   /**

@@ -3,6 +3,7 @@ package io.kestrel.operator.transfer;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.kestrel.backup.Baselines;
 import io.kestrel.backup.Ledger;
 import io.kestrel.backup.RestoreRule;
 import io.kestrel.backup.Span;
@@ -147,6 +148,7 @@ class ArchiveTest extends WrittenFolder {
     assertThatThrownBy(() -> full(SECOND, 40)).hasMessageContaining("a restore that has ended");
 
     note.appendEnd(restore, "masterkey");
+    baselines = Baselines.ofSurcharges(List.of(restore.surcharge()));
     piece(full(SECOND, 40), 41, true, 0);
     assertThat(jump(41)).isEqualTo(RestoreRule.STEP);
     assertThatThrownBy(() -> full(FIRST, 50)).hasMessageContaining("another cluster");
@@ -200,7 +202,9 @@ class ArchiveTest extends WrittenFolder {
     var ofFile =
         new RestoreRule.Restore(now, "id", RestoreRule.STEP, Surcharge.NONE.plus(RestoreRule.STEP));
 
-    assertThat(RestoreRule.jump(backup.choice(), backup.surcharge(), now, List.of(ofFile)))
+    assertThat(
+            RestoreRule.jump(
+                backup.choice(), backup.surcharge(), now, List.of(ofFile), List.of(), ""))
         .isEqualTo(2 * RestoreRule.STEP);
   }
 }

@@ -62,7 +62,7 @@ class RestorerTest extends WrittenFolder {
             List.of());
     piece(full(FIRST, 0, row), 1, true, 0, part -> part.writeItems(List.of(Profile.DEFAULT)));
     try (var agent = new PlayedAgent(this::serve)) {
-      return new Restorer(agent.api, read(null), 0, _ -> {}).write(List.of());
+      return new Restorer(agent.api, read(null), _ -> {}).write(List.of());
     }
   }
 

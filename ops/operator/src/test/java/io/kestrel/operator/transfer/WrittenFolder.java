@@ -69,7 +69,12 @@ abstract class WrittenFolder {
   long jump(int second) throws IOException {
     BackupFile backup = BackupFile.of(folder, keyFiles);
     return RestoreRule.jump(
-        backup.choice(), backup.surcharge(), NOON.plusSeconds(second), List.of());
+        backup.choice(),
+        backup.surcharge(),
+        NOON.plusSeconds(second),
+        List.of(),
+        backup.announced(),
+        "");
   }
 
   Span full(String cluster, int second, Subscriber... rows) throws IOException {

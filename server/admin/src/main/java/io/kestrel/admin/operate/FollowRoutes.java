@@ -32,14 +32,18 @@ import java.util.stream.IntStream;
 /** Serves a continuous backup. The cursor holds all its state, so any agent can take over. */
 public final class FollowRoutes {
   /** The time from one piece to the next, while the follower keeps up. */
-  private static final long PERIOD_MILLIS = 500;
+  static final long PERIOD_MILLIS = 500;
 
   private static final long MAX_AGE_MILLIS = TimeUnit.DAYS.toMillis(365);
+
+  /** In place of a hash: only the full backup has stated baselines. */
+  private static final long OF_THE_FULL_BACKUP = 1;
 
   /**
    * What the follower has.
    *
-   * @param firstBounds each partition's when the full backup began
+   * @param firstBounds each partition's when the full backup began. Once a part states baselines,
+   *     they are less its totals.
    * @param catalogue a hash of the partitions' digests
    * @param wholeMillis the time of the last piece at which a restore may stop
    * @param baselines a hash of the last that a piece has stated, or 0
@@ -89,7 +93,15 @@ public final class FollowRoutes {
 
   public void start(Context http) {
     Round now = Rounds.from(cluster, null).next();
-    var cursor = new Cursor(now.next(), boundsOf(now), 0, System.currentTimeMillis(), 0, 0);
+    boolean statesTotals = cluster.level().atLeast(Level.V8);
+    var cursor =
+        new Cursor(
+            now.next(),
+            statesTotals ? lessTotals(boundsOf(now), now) : boundsOf(now),
+            0,
+            System.currentTimeMillis(),
+            statesTotals ? OF_THE_FULL_BACKUP : 0,
+            0);
     http.json(new BackupPiece.Start(SqnMark.idOf(cluster), Rounds.text(cursor)));
   }
 
@@ -131,12 +143,18 @@ public final class FollowRoutes {
     }
     Instant now = Instant.now();
     String label = Objects.requireNonNullElse(http.queryParam("label"), "");
-    piece.writePoint(new Point(label, now, round.whole(), lift(from.firstBounds, boundsOf(round))));
+    // A restore adds the rise of the totals that pieces state, so the lift leaves that out.
+    List<Long> bounds = baselines == 0 ? boundsOf(round) : lessTotals(boundsOf(round), round);
+    List<Long> firstBounds =
+        baselines != 0 && from.baselines == 0
+            ? lessTotals(from.firstBounds, round)
+            : from.firstBounds;
+    piece.writePoint(new Point(label, now, round.whole(), lift(firstBounds, bounds)));
     piece.finish();
     var next =
         new Cursor(
             round.next(),
-            from.firstBounds,
+            firstBounds,
             catalogue,
             round.whole() ? now.toEpochMilli() : from.wholeMillis,
             baselines,
@@ -153,6 +171,12 @@ public final class FollowRoutes {
 
   private static List<Long> boundsOf(Round round) {
     return round.answers().stream().map(Feed.Changes::boundSeq).toList();
+  }
+
+  private static List<Long> lessTotals(List<Long> bounds, Round round) {
+    return IntStream.range(0, bounds.size())
+        .mapToObj(at -> bounds.get(at) - round.answers().get(at).surcharge().totalSeqs())
+        .toList();
   }
 
   private static long lift(List<Long> first, List<Long> now) {

@@ -22,12 +22,13 @@ import io.kestrel.protocol.Timings;
 import io.kestrel.state.table.Coverage;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A card that has jumped gets no SQN that a restore from the continuous backup could repeat. */
 class FarRaiseTest {
   private static final long MILLI = 1_000_000;
   private static final long RESTORE_JUMP = 1 << 25;
+  private static final Maintenance.RaiseSurcharge RESTORE =
+      new Maintenance.RaiseSurcharge(0, Surcharge.NONE.plus(RESTORE_JUMP), true);
 
   @Test
   void everyVectorLiesWithinTheJumpOfWhatTheFollowerHas() {
@@ -123,9 +124,8 @@ class FarRaiseTest {
     Story.tell(s -> {
       Card card = new Card(s, 1).put(0);
       new Follower(s, 1).stop();
-      s.succeed(
-          s.operator.call(
-              A, new Maintenance.RaiseSurcharge(0, Surcharge.NONE.plus(RESTORE_JUMP), false)));
+      announceRestore(s, 1);
+      s.succeed(s.operator.call(A, RESTORE));
       var row =
           new Subscriber(
               TestSubscribers.packedImsi(Card.INDEX),
@@ -159,23 +159,22 @@ class FarRaiseTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "No row says which surcharge it has had",
-      withExceptions = AssertionError.class)
-  @FailsOnlyWith("\\[vectors after the repeat]")
   void aWriteThatIsRepeatedAfterARestoreHoldsNobodyUp() {
     Story.tell(s -> {
       new Follower(s, 1).stop();
       Card card = new Card(s, 1).put(20_000_000);
-      s.succeed(
-          s.operator.call(
-              A, new Maintenance.RaiseSurcharge(0, Surcharge.NONE.plus(RESTORE_JUMP), false)));
+      announceRestore(s, 1);
+      s.succeed(s.operator.call(A, RESTORE));
       card.put(20_000_000);
       s.run(2000);
 
       assertThat(card.fetch(B, 1)).as("vectors after the repeat").hasSize(1);
       card.delete();
     });
+  }
+
+  private static void announceRestore(Story s, int notedBy) {
+    s.succeed(s.operator.call(A, new Maintenance.AnnounceSurcharge(0, RESTORE.least(), notedBy)));
   }
 
   private static void assertHeldFor(Follower stopped, Card card) {
