@@ -109,7 +109,9 @@ final class Applier<R> {
   void trim(long unneededIndex) {
     boolean tooLarge =
         hardState.log.oversizeBytes() > OVERSIZE_LAG_FACTOR * pace.retainedOversizeBytes();
-    long bound = appliedIndex - (tooLarge ? 0 : LAG_FACTOR * pace.retainedEntries());
+    // A window's worth can commit in one round trip, so with less no follower need ever catch up.
+    long lag = Math.max(LAG_FACTOR * pace.retainedEntries(), pace.windowEntries());
+    long bound = appliedIndex - (tooLarge ? 0 : lag);
     hardState.log.trimTo(Math.min(appliedIndex, Math.max(unneededIndex, bound)));
   }
 

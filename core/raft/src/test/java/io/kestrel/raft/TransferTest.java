@@ -40,6 +40,17 @@ class TransferTest {
   }
 
   @Test
+  void oneStateIsEnoughThoughMoreCommitsMeanwhileThanIsKeptForAnAbsentFollower() {
+    trio = new Trio(1, Trio.MINUTE, 2);
+    missChanges(100);
+    for (int i = 0; i < 600; i++) {
+      trio.propose(0);
+      trio.run(5 * MS);
+    }
+    assertThat(trio.events).containsEntry(Environment.Event.STATE_SENT, 1);
+  }
+
+  @Test
   void aFollowerWhoseDiskHangsHoldsNoTransferOpenAndCatchesUpLater() {
     missChanges(100);
     trio.sites[2].checkpointNanos = 2 * Trio.MINUTE;

@@ -129,11 +129,11 @@ public record RandomRun(
     Runnable stop =
         () -> {
           traffic.forEach(Mix::stop);
-          volte.ifPresent(VolteRun::stop);
           tokens.ifPresent(TokenRun::stop);
         };
     try {
       endure(simulation, nemesis, stop);
+      volte.ifPresent(VolteRun::stop); // Only now, so that recoveries have to end under traffic.
       relayed.ifPresent(gx -> finish(simulation, gx));
       simulation.require("every command ends", mistaken::isIdle);
       tokens.ifPresent(TokenRun::finish);
@@ -142,6 +142,7 @@ public record RandomRun(
       simulation.finish();
     } catch (Forfeit forfeit) {
       stop.run();
+      volte.ifPresent(VolteRun::stop);
       nemesis.heal();
       new Salvage(world, simulation.cluster(), forfeit.site()).run();
     }

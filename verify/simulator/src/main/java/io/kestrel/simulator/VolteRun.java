@@ -49,7 +49,6 @@ final class VolteRun {
       simulation.requireSuccess("lifting a bar", cscfs.put(user, site(), false));
       int former = (scscf + 1) % Cscfs.COUNT;
       for (int each : List.of(former, scscf)) {
-        settle(); // An S-CSCF that has just been replaced is held back until its RTR has ended.
         // Its card may have fallen more than Δ behind, which only LTE mends.
         simulation.await(cscfs.challenge(each, user, site()));
         simulation.requireSuccess("a SAR", cscfs.register(each, user, site()));
