@@ -114,7 +114,7 @@ final class CommonChunks {
       case FORGOTTEN -> state.notices.forgottenIndex = in.getLong();
       case KEYS_INDEX -> {
         state.keysIndex = in.getLong();
-        state.endedKeysIndex = state.keysIndex;
+        state.endedKeys.noteForAll(state.keysIndex);
       }
       case DOUBT -> state.numbers.beginDoubt(in.getLong());
       case TOKENS -> state.tokens = TokenList.decode(in);

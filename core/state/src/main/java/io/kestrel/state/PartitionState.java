@@ -34,7 +34,7 @@ public final class PartitionState {
   int drainedSites;
   int movingSite = NO_SITE;
   long keysIndex;
-  long endedKeysIndex;
+  final EndedKeys endedKeys = new EndedKeys();
   TokenList tokens = TokenList.NONE;
 
   PartitionState(ShardTables tables, OwedNotices.Listener listener) {
@@ -100,9 +100,9 @@ public final class PartitionState {
     return keysIndex;
   }
 
-  /** No later entry has ended a SIM's keys. No rule may read it, since replicas differ in it. */
-  public long endedKeysIndex() {
-    return endedKeysIndex;
+  /** No later entry has ended this SIM's keys. See {@link EndedKeys}. */
+  public long endedKeysIndex(long imsi) {
+    return endedKeys.indexOf(imsi);
   }
 
   public TokenList tokens() {
@@ -126,7 +126,7 @@ public final class PartitionState {
     ims.scscfNotices.review(entry, row);
     boolean endsKeys = event == Changes.Event.KEYS_REPLACED || event == Changes.Event.DELETED;
     if (endsKeys) {
-      endedKeysIndex = entry.index();
+      endedKeys.note(subscribers.imsi(row), entry.index());
     }
     if (entry.since(Level.V6) && (endsKeys || event == Changes.Event.KEYS_WRITTEN)) {
       keysIndex = entry.index();

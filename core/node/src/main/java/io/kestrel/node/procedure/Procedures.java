@@ -349,8 +349,8 @@ public final class Procedures {
    * Each site authenticates from its own copy, so a change waits briefly for the third as well. One
    * that may end a SIM's keys, or may repeat one that did, is not acknowledged without it.
    */
-  private void provision(
-      Request.Change request, boolean setsKeys, long arrivedNanos, Consumer<Answer> reply) {
+  private <W extends Request.Change & Request.Keyed> void provision(
+      W request, boolean setsKeys, long arrivedNanos, Consumer<Answer> reply) {
     change(
         request,
         arrivedNanos,
@@ -364,7 +364,7 @@ public final class Procedures {
             reply.accept(outcome);
           } else {
             onceAtEverySite(
-                setsKeys ? log.state().endedKeysIndex() : 0, arrivedNanos, outcome, reply);
+                setsKeys ? log.state().endedKeysIndex(request.key()) : 0, arrivedNanos, outcome, reply);
           }
         });
   }
