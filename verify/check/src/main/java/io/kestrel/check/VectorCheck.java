@@ -7,6 +7,7 @@ import java.util.BitSet;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
 import org.agrona.collections.Int2ObjectHashMap;
+import org.agrona.collections.Long2LongHashMap;
 import org.agrona.collections.LongArrayList;
 
 /**
@@ -25,6 +26,9 @@ final class VectorCheck {
 
   /** The same where AIRs queue. Were most of them suspect, any reuse of an IND would pass. */
   private static final long QUEUED_FAILOVER_NANOS = 100_000_000;
+
+  /** An agent turns to another site after this much silence. */
+  private static final long STALL_NANOS = 200_000_000;
 
   private static final int ISSUE = 0;
   private static final int ASKED_NANOS = 1;
@@ -46,6 +50,9 @@ final class VectorCheck {
   private final Fetches fetches;
   private final BitSet moved = new BitSet();
   private final Int2ObjectHashMap<Overlap> overlaps = new Int2ObjectHashMap<>();
+
+  /** By the site that it was sent to, when an AIR last ended that had met a stall. */
+  private final Long2LongHashMap stalledNanos = new Long2LongHashMap(Long.MIN_VALUE);
 
   /** It stands in for an AIR that overlaps none, as most do, and never changes. */
   private final Overlap alone = new Overlap();
@@ -107,11 +114,21 @@ final class VectorCheck {
     }
     // An agent that fails over leaves an attempt behind, which its first site may still serve.
     if (previous != Sims.FORGED
-        && (Slices.site(Sqn.ind(previous)) != sent.site()
-            || answer.nanos() - sent.nanos() > failoverNanos)) {
+        && (mayHaveTurnedBack(sent, answer.nanos())
+            || Slices.site(Sqn.ind(previous)) != sent.site())) {
       fetches.addUnseen(sent.subject(), answer.nanos());
     }
     close(sent.subject(), sent.nanos());
+  }
+
+  /** In a stall, an agent tries another site at once, and may turn back to its own at any time. */
+  private boolean mayHaveTurnedBack(Sent sent, long nanos) {
+    long tookNanos = nanos - sent.nanos();
+    if (tookNanos > STALL_NANOS) {
+      stalledNanos.put(sent.site(), nanos);
+    }
+    return tookNanos > failoverNanos
+        || (tookNanos > FAILOVER_NANOS && sent.nanos() < stalledNanos.get(sent.site()));
   }
 
   void onNoVectors(Sent sent, long nanos) {

@@ -88,6 +88,17 @@ class VectorCheckTest {
     assertThat(story.fetch(5, 10, 1).fetch(6, 0, 6).broken()).isEmpty();
   }
 
+  /** Its agent tried site 0 while its own node was silent, and then turned back to that one. */
+  @ParameterizedTest
+  @CsvSource({"200, 40, true", "100, 40, false", "200, 0, false"})
+  void soMayAQuickOneThatMetAStallOfItsSite(int stallMillis, int tookMillis, boolean counts) {
+    long stalled = story.send(AUTHENTICATE, 4, 1);
+    long quick = story.waitMillis(stallMillis).send(AUTHENTICATE, 5, 1);
+    story.waitMillis(tookMillis).vectors(stalled, 10, 1).vectors(quick, 11, 2);
+    story.fetch(1, 0, 1).fetch(2, 1, 2).fetch(3, 2, 3).fetch(6, 0, 6);
+    assertThat(story.broken(Story.UNDER_LOAD).isEmpty()).isEqualTo(counts);
+  }
+
   @Test
   void racingMmesMayNotShareAnInd() {
     long first = story.send(AUTHENTICATE, 1);
