@@ -86,6 +86,7 @@ class TsharkTest extends LabTest {
         List.of(
             "0000010c4000004000000001", // A Result-Code that runs past the end.
             "0000010c4000000a00010000", // One of two octets.
+            "00000578c000000c000028af", // An empty Subscription-Data, outside an IDR.
             "00fffffe0000000c00000001"); // An AVP that nobody has defined.
     for (String avp : faults) {
       messages.add(
@@ -98,7 +99,7 @@ class TsharkTest extends LabTest {
     }
     assertThat(Tshark.dissect("planted", messages))
         .map(TsharkTest::isFaulty)
-        .containsExactly(false, true, true, true);
+        .containsExactly(false, true, true, true, true);
   }
 
   /** A missing AVP is named by an example of the least length (RFC 6733 7.5), which may be none. */

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.netty.channel.ChannelConfig;
 import io.netty.channel.RecvByteBufAllocator;
 import io.netty.channel.embedded.EmbeddedChannel;
+import java.time.Duration;
 import java.util.List;
 import java.util.function.IntToLongFunction;
 import java.util.stream.IntStream;
@@ -15,6 +16,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class ReadBudgetTest {
   private static final long ENDLESS = 1L << 50;
+
+  /** A third of the silence after which an agent and a node suspect each other. */
+  private static final Duration LONGEST_TURN = Duration.ofMillis(66);
 
   private final ReadBudget budget = new ReadBudget();
   private final List<Socket> mmes = Stream.generate(() -> new Socket(true)).limit(200).toList();
@@ -35,7 +39,15 @@ class ReadBudgetTest {
   void backlogsEverywhereKeepEachTurnShortAtAnySpeed(int nanosPerByte) {
     this.nanosPerByte = nanosPerByte;
     for (int turn = 0; turn < 50; turn++) {
-      assertThat(turn(_ -> ENDLESS) * nanosPerByte).isLessThan(2 * ReadShares.READING_NANOS);
+      assertThat(Duration.ofNanos(turn(_ -> ENDLESS) * nanosPerByte)).isLessThan(LONGEST_TURN);
+    }
+  }
+
+  @Test
+  void atTwoHundredMegabytesASecondATurnReadsUnderNine() {
+    nanosPerByte = 5;
+    for (int turn = 0; turn < 50; turn++) {
+      assertThat(turn(_ -> ENDLESS)).isLessThan(9 << 20);
     }
   }
 

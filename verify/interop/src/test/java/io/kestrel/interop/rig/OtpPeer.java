@@ -74,10 +74,15 @@ public final class OtpPeer implements AutoCloseable {
 
   /** The answer to one attempt. */
   public Avps askOnce(Request request) {
-    return new Avps(
-        erlang
-            .run("call", peer, "'" + request.name() + "'", Request.term(request.avps()))
-            .get("avps"));
+    var answer =
+        new Avps(
+            erlang
+                .run("call", peer, "'" + request.name() + "'", Request.term(request.avps()))
+                .get("avps"));
+    if (answer.has("Error-Message")) { // A dictionary cannot say that only a failure may have it.
+      assertThat(answer.result()).as("the result beside an Error-Message").doesNotMatch("E?2...");
+    }
+    return answer;
   }
 
   /** The first answer other than busy, which a starved machine can cause at any time. */
