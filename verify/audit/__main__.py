@@ -68,6 +68,8 @@ def _parser() -> argparse.ArgumentParser:
 def _histories(folder: Path, marks: Path | None) -> Iterator[tuple[str, History]]:
     for path in record.records_in(folder):
         history = History(record.read(path))
+        if (cx := record.ims_record_of(path)).exists():
+            history.cx = ims.calls(record.read(cx))
         for line in marks.read_text().splitlines() if marks else ():
             fault = record.Fault(**json.loads(line))
             fault.sure = (fault.sure or fault.start + 1) - history.unix_offset

@@ -189,6 +189,8 @@ def _bar(time: float, host: str, message: d.Message) -> Bar:
 class History:
     def __init__(self, events: Iterable[Event]) -> None:
         self.calls: list[Call] = []
+        self.cx: list[Call] = []
+        """Those of the S-CSCFs, which come from a record of their own."""
         self.http: list[Http] = []
         self.heard: defaultdict[int, list[Heard]] = defaultdict(list)
         self.bars: defaultdict[int, list[Bar]] = defaultdict(list)
@@ -226,6 +228,12 @@ class History:
         for call in self.calls:
             if call.command in commands:
                 calls[call.index].append(call)
+        return calls
+
+    def http_by_subscriber(self) -> defaultdict[int, list[Http]]:
+        calls = defaultdict(list)
+        for call in self.http:
+            calls[call.subscriber].append(call)
         return calls
 
     def _take(self, event: Event) -> None:

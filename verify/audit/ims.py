@@ -2,20 +2,19 @@
 
 import asyncio
 import random
-from pathlib import Path
 
 from . import diameter as d
 from . import sim
 from .clients import Peer
-from .record import Plan, Recorder
+from .record import Plan, Recorder, ims_record_of
 
 SCSCFS = 3
 SUBSCRIBERS = 4
 
 
-async def play(path: Path, plan: Plan, sites: list[str], rng: random.Random) -> None:
+async def play(beside: Recorder, plan: Plan, sites: list[str], rng: random.Random) -> None:
     """Until it is cancelled."""
-    recorder = Recorder(path)
+    recorder = Recorder(ims_record_of(beside.path), beside.began)
     recorder.note("ims", plan.key_seed)
     scscfs = [Peer(recorder, "", "", rng) for _ in range(SCSCFS)]
     try:

@@ -13,6 +13,8 @@ FORMAT = 2
 SITES = "abc"
 # For 12 s a cancel that may be on its way blocks its MME, whose ULR then waits a second for the refusal.
 BLOCK_SECONDS = 13
+# A site that is silent has been suspended after this time.
+SUSPENSION_SECONDS = 62
 # The followers' profile goes from the first rate to the second, and another is then edited for this long.
 OLD_DOWNLINK, NEW_DOWNLINK, EDIT_SECONDS = 1_000_000, 2_000_000, 15
 # The time between two looks at the alarms

@@ -67,7 +67,7 @@ async def run(options: Namespace, lab: Lab | None) -> None:
         for address in addresses.split(",")
     ]
     if lab and not lab.behind:
-        cx = ims.play(record.ims_record_of(recorder.path), plan, options.site, random.Random(options.seed))
+        cx = ims.play(recorder, plan, options.site, random.Random(options.seed))
         background.append(asyncio.create_task(cx))
     try:
         await asyncio.sleep(1)

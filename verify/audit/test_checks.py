@@ -284,13 +284,12 @@ class Story:
             self.call(CENTRE, 1, d.SRR, d.srr(sim.msisdn_of(MOVER)), d.SHED)
         self.time += 2
         start = self.time
-        for result in (
-            d.SUCCESS,
-            d.SUCCESS,
-            {"light sender refused": d.BUSY, "doubt in overload": 3002}.get(self.flaw, 0),
-        ):
-            self.update(A, 1, LEDGER, result or d.SUCCESS)
-        self.update(A, 1, LEDGER, d.BUSY)
+        self.time += 1
+        self.update(A, 1, LEDGER, {"light sender refused": d.BUSY, "doubt in overload": 3002}.get(self.flaw, d.SUCCESS))
+        self.update(A, 1, LEDGER)
+        shed = PHONE if self.flaw == "quiet phone shed" else PLAN.part("hot")[0]
+        reason = d.avp(d.ERROR_MESSAGE, "internal_error") * (self.flaw == "internal error in an overload")
+        self.call(A, 1, d.AIR, d.air(sim.imsi_of(shed), 1), d.BUSY, reason)
         second = "   1 s  AIR   1,000/s p99 1 ms  ULR     500/s p99 1 ms  SRR  0/s p99 1 ms  on time 1%  failed 1,000"
         self.note("flood", int(self.flaw == "flood found a violation"), second)
         self.note("fault", asdict(Fault("overload", start, self.time, start, stopped="c", overloaded=True)))
@@ -302,9 +301,10 @@ class Story:
         self.time += 31 if self.flaw == "lasting doubt" else 2
         self.note("doubt")
         self.time += 1.1 if self.flaw == "refused after the mending" else 0
-        number = LEDGER if self.flaw == "stored number refused in a doubt" else NEW
-        self.call(CENTRE, 0, d.SRR, d.srr(sim.msisdn_of(number)), d.BUSY)
-        self.http("GET" if self.flaw == "read refused in a doubt" else "PUT", NEW, 503)
+        held = {"stored number refused in a doubt": LEDGER, "held number refused in a doubt": NEW}
+        self.call(CENTRE, 0, d.SRR, d.srr(sim.msisdn_of(held.get(self.flaw, OTHER))), d.BUSY)
+        subscriber = OTHER if self.flaw == "own number refused in a doubt" else OTHER + 1
+        self.http("GET" if self.flaw == "read refused in a doubt" else "PUT", subscriber, 503)
 
     def debts(self) -> None:
         clr = d.request(
@@ -388,7 +388,8 @@ class Story:
         self.note("fault", asdict(Fault("reboot_in_split", start, self.time, start, split=True, alone="a")))
 
     def blocked(self, host: str, site: int, index: int, seconds: float) -> None:
-        self.update(host, site, index, d.BUSY)
+        reason = "node_busy" if self.flaw == "refused for another reason than a notice" else d.NOTICE_IN_FLIGHT
+        self.call(host, site, d.ULR, d.ulr(sim.imsi_of(index), "1"), d.BUSY, d.avp(d.ERROR_MESSAGE, reason))
         answer = self.events.pop()
         self.time += seconds
         self.note("received", *answer[2:])
@@ -408,11 +409,16 @@ FLAWS = {
     "believed after a return": {"stories"},
     "one alert": {"alerts"},
     "late write": {"late_writes"},
-    "light sender refused": {"overload"},
-    "doubt in overload": {"overload"},
+    "light sender refused": {"overload", "spared"},
+    "doubt in overload": {"overload", "spared"},
+    "quiet phone shed": {"spared"},
+    "internal error in an overload": {"right_answer", "spared"},
+    "own number refused in a doubt": {"spared"},
+    "held number refused in a doubt": {"spared"},
     "5012 with no overload": {"shed", "spared"},
     "flood found a violation": {"load"},
     "refused with no wait": {"calm"},
+    "refused for another reason than a notice": {"calm"},
     "refused at a new MME": {"calm"},
     "API call failed": {"calm"},
     "API call failed in a drain": {"harmless"},
@@ -600,7 +606,8 @@ class ChecksTest(unittest.TestCase):
                 story.note("fault", asdict(Fault("isolate", story.time, story.time + 60, split=True, alone="c")))
                 story.update(A, site, TALE, result)
                 answer = story.events.pop()
-                story.call(A, 0, d.PUR, d.avp(d.USER_NAME, sim.imsi_of(TALE)), d.BUSY)
+                reason = d.avp(d.ERROR_MESSAGE, d.STRAGGLER)
+                story.call(A, 0, d.PUR, d.avp(d.USER_NAME, sim.imsi_of(TALE)), d.BUSY, reason)
                 story.note("received", *answer[2:])
                 self.assertEqual(bool(verdicts_on(story).known), excused)
 

@@ -20,6 +20,9 @@ OUTAGE_FLAWS = {
     "refused AIR": "split",
     "silent node": "split",
     "failed UDR": "harmless",
+    "failed GET": "harmless",
+    "SAR refused beside its RTR": "harmless",
+    "internal error in a fault": "reasons",
     "failed command": "commands",
     "lost write": "latest",
     "stale device": "latest",
@@ -184,7 +187,14 @@ def use_the_ims(r):
     r.ask(d.SH_PUR, named + c.document(0, 1), r.unless("two winners", d.OUT_OF_SYNC, d.SUCCESS))
     r.ask(d.SH_PUR, named + c.document(0, 2), r.unless("stored despite 5105", d.SUCCESS, d.OUT_OF_SYNC))
     r.ask(d.UDR, named, r.unless("failed UDR", d.SUCCESS, d.SHED), r.unless("stale UDA", c.document(0, 2), b""))
-    r.note("step", r.time - 10, "calm", {"harmless": True})
+    start = r.time - 10
+    r.note("api", r.time + 1, 0, "GET /v1/status", None, r.unless("failed GET", 200, 503), "{}")
+    if r.flaw == "SAR refused beside its RTR":
+        rtr = d.request("hss", d.RTR, 0, 0, to(CONTACT), False)
+        r.ask(d.SAR, d.sar(imsi, "mme", d.REGISTRATION), d.SHED, meanwhile=lambda _: [rtr])
+    r.note("step", start, "calm", {"harmless": True})
+    reason = r.unless("internal error in a fault", "no_node", "internal_error")
+    r.ask(d.UDR, named, d.SHED, d.avp(d.ERROR_MESSAGE, reason))
     r.tell(d.PNR, named + c.document(0, r.unless("stale PNR", 2, 1)))
     r.ask(d.SAR, d.sar(imsi, "one", d.REGISTRATION) + c.contact(imsi, 5))
     stored = r.unless("lost contact", c.contact(imsi, 5), b"")

@@ -1,12 +1,16 @@
 """Each check of Cx catches a doctored record."""
 
 import unittest
+from dataclasses import asdict
 
 from . import diameter as d
 from . import sim
 from .checks import ims
+from .checks.judge import judge
 from .checks.verdicts import IMS_PROMISES, Verdicts
-from .record import Event
+from .history import History
+from .record import Event, Fault
+from .test_checks import scripted
 
 IMSI = sim.imsi_of(7)
 FLAWS = {
@@ -16,6 +20,7 @@ FLAWS = {
     "stored despite 5005": "latest_scscf",
     "5005 for the user's own S-CSCF": "ims_results",
     "unknown user": "ims_results",
+    "internal error": "ims_results",
     "no RTR": "terminations",
 }
 
@@ -29,13 +34,14 @@ def verdicts_on(flaw: str) -> Verdicts:
     events: list[Event] = [["ims", 0, 1]]
     named = {"stale LIA": "sip:one", "stored despite 5005": "sip:three"}.get(flaw, "sip:two")
     refusal = {"5005 for the user's own S-CSCF": d.ALREADY_REGISTERED, "unknown user": d.USER_UNKNOWN}.get(flaw, d.SHED)
+    reason = "internal_error" if flaw == "internal error" else "node_busy"
     exchanges = [
         (d.MAR, d.mar(IMSI, "one"), d.SUCCESS, vector(63)),
         (d.SAR, d.sar(IMSI, "one", d.REGISTRATION), d.SUCCESS, b""),
         (d.MAR, d.mar(IMSI, "two"), d.SUCCESS, vector({"repeated SQN": 63, "an MME's IND": 96}.get(flaw, 95))),
         (d.SAR, d.sar(IMSI, "three", d.REGISTRATION), d.ALREADY_REGISTERED, b""),
         (d.LIR, d.lir(sim.msisdn_of(7)), d.SUCCESS, d.avp(d.SERVER_NAME, named)),
-        (d.SAR, d.sar(IMSI, "two", d.REGISTRATION), refusal, b""),
+        (d.SAR, d.sar(IMSI, "two", d.REGISTRATION), refusal, d.avp(d.ERROR_MESSAGE, reason)),
     ]
     for hop, (command, body, result, more) in enumerate(exchanges):
         request = d.request("one", command, hop, hop, body, False)
@@ -58,3 +64,15 @@ class ImsTest(unittest.TestCase):
         for flaw, promise in FLAWS.items():
             with self.subTest(flaw):
                 self.assertEqual(set(verdicts_on(flaw).broken), {promise})
+
+    def test_only_a_site_that_a_fault_has_struck_may_refuse(self) -> None:
+        request = d.request("one", d.UAR, 1, 1, d.uar(IMSI), False)
+        answer = d.answer("hss", d.Message(request), d.SHED, d.avp(d.ERROR_MESSAGE, "no_node"))
+        for time, site, broken in (50, 2, {"calm"}), (105, 0, {"spared"}), (105, 2, set()):
+            with self.subTest(time=time, site=site):
+                story = scripted("")
+                story.note("fault", asdict(Fault("kill_node", 100, 110, 100, stopped="c")))
+                history = History(story.events)
+                exchange = ["sent", time, 0, request.hex()], ["received", time + 0.1, 0, answer.hex()]
+                history.cx = ims.calls([["open", 0, 0, "one", site], *exchange])
+                self.assertEqual(set(judge([("run", history)]).broken), broken)

@@ -22,13 +22,14 @@ Sent = tuple[str, int, int, float, float, int]
 """Host, site, command, the times of the request and of its answer, and the result."""
 
 
-def judged(name: str, marks: dict[str, Any], index: int, *calls: Sent) -> Verdicts:
+def judged(name: str, marks: dict[str, Any], index: int, *calls: Sent, reason: str = d.STRAGGLER) -> Verdicts:
     """These calls alone, in a fault that lasts from second 100 to 110. Their times count from its start."""
     story = scripted("")
     story.note("fault", asdict(Fault(name, 100, 110, 100, **marks)))
     for host, site, command, sent, answered, result in calls:
         imsi = sim.imsi_of(index)
-        story.call(host, site, command, d.ulr(imsi, "1") if command == d.ULR else d.avp(d.USER_NAME, imsi), result)
+        body = d.ulr(imsi, "1") if command == d.ULR else d.avp(d.USER_NAME, imsi)
+        story.call(host, site, command, body, result, d.avp(d.ERROR_MESSAGE, reason) * (result > d.SUCCESS))
         story.events[-2][1], story.events[-1][1] = 100 + sent, 100 + answered
     story.events.sort(key=lambda event: event[1])
     return verdicts_on(story)
@@ -75,6 +76,18 @@ class KnownTest(unittest.TestCase):
         for name, (*calls, known) in cases.items():
             with self.subTest(name):
                 self.assert_only(Issue.PUR_BEFORE_A_ULA if known else None, judged("drain", HARMLESS, TALE, *calls))
+
+    def test_a_pur_need_not_have_asked_its_own_site_while_that_restarts(self) -> None:
+        calls = (A, 1, d.ULR, 1, 1.1, d.SUCCESS), (A, 0, d.PUR, 1.07, 1.6, d.BUSY)
+        for site, issue in ("a", Issue.PUR_BEFORE_A_ULA), ("c", None):
+            with self.subTest(site):
+                self.assert_only(issue, judged("rolling_restart", HARMLESS | {"restarted": site}, TALE, *calls))
+
+    def test_a_refusal_must_name_the_issues_reason(self) -> None:
+        ulr = A, 1, d.ULR, 1, 1.1, d.SUCCESS
+        for call in (A, 0, d.PUR, 1.07, 1.8, d.BUSY), (B, 0, d.ULR, 1.05, 1.6, d.BUSY):
+            with self.subTest(call):
+                self.assert_only(None, judged("lossy_links", SPLIT, TALE, ulr, call, reason="node_busy"))
 
     def test_a_pur_across_a_cut(self) -> None:
         pur = A, 0, d.PUR, 2, 2.2, d.BUSY

@@ -11,6 +11,7 @@ from ..record import HUNG_UP, SITES, Fault
 from . import doubt
 from .known import known_refusals
 from .service import RESUME_SECONDS
+from .silence import Silences
 from .verdicts import Verdicts
 
 # The third site hears of a commit within this time.
@@ -18,7 +19,7 @@ COMMIT_NEWS = 0.1
 
 
 def check(history: History, verdicts: Verdicts) -> None:
-    calls = [call for call in history.calls if not call.copy]
+    calls = sorted((call for call in history.calls + history.cx if not call.copy), key=lambda call: call.sent)
     failed = [call for call in calls if _failed(call)]
     refused = Counter(call.status for call in history.http if _failed(call))
     verdicts.notes.append(f"{len(failed)} of {len(calls)} first transmissions failed: {_counts(failed)}")
@@ -29,14 +30,16 @@ def check(history: History, verdicts: Verdicts) -> None:
     starts = [fault.start for fault in faults]
     # The audit closes its own connections after the last reading back.
     end = max(history.sweeps, default=math.inf)
-    issues = known_refusals(history)
+    issues, doubted, silences = known_refusals(history), doubt.refusals(history), Silences(history)
     sent = [call.sent for call in calls]
 
     def hold(promise: str, call: Call | Http, *evidence: object) -> None:
         if id(call) in issues:
             verdicts.expect(*issues[id(call)])
-        elif doubt.excuses(history, call):
-            verdicts.excused["a PUT, or an SRR for a number without a subscriber, while numbers were in doubt"] += 1
+        elif id(call) in doubted:
+            verdicts.excused["a new number, or an SRR for one without a subscriber, while numbers were in doubt"] += 1
+        elif silences.excuse(call):
+            verdicts.excused["a 503 for a deletion or new keys, while a site was silent"] += 1
         else:
             verdicts.hold(promise, not _failed(call), *evidence, call)
 
@@ -59,8 +62,8 @@ def check(history: History, verdicts: Verdicts) -> None:
         for call in spared:
             if _may_be_unknown_at_the_last_site(history, call, fault):
                 verdicts.excused["a 4181 at the last site left, for a subscriber that was deleted or just created"] += 1
-            elif fault.overloaded and call.sent < fault.until:
-                continue  # The check of overload has these.
+            elif fault.overloaded and call.sent < fault.until and _is_shed_as_a_flood(history, call):
+                verdicts.excused["a refusal in an overload, for a subscriber with over 20 requests a second"] += 1
             elif fault.harmless or _must_be_served(call, fault):
                 hold("harmless" if fault.harmless else "spared", call, fault)
         _note(verdicts, fault, [c for c in spared if isinstance(c, Call)])
@@ -68,12 +71,19 @@ def check(history: History, verdicts: Verdicts) -> None:
         closes = [c for c in history.closes if start <= c.time < until and SITES[c.site] not in touched]
         closes = [c for c in closes if c.error != HUNG_UP]
         verdicts.hold("connections", not closes, fault, *closes[:8])
+    silences.check(verdicts)
 
 
 def _failed(call: Call | Http) -> bool:
     if isinstance(call, Http):
         return not 0 < call.status < 500
     return call.result in (0, d.UNKNOWN_FATE, d.BUSY, d.NO_VECTOR, d.SHED)
+
+
+def _is_shed_as_a_flood(history: History, call: Call | Http) -> bool:
+    if not isinstance(call, Call) or call.result not in (d.BUSY, d.NO_VECTOR) or call.reason:
+        return False
+    return any(call.index in history.plan.part(part) for part in ("hot", "contended"))
 
 
 def _needs_no_other_site(call: Call) -> bool:

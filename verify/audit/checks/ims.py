@@ -7,6 +7,7 @@ from itertools import pairwise
 
 from .. import diameter as d
 from .. import sim
+from ..history import Call
 from ..record import Event
 from .linear import Operation, first_misfit
 from .verdicts import Verdicts
@@ -16,6 +17,25 @@ IND = 31
 TERMINATION_SECONDS = 120
 # A write that is in doubt undoes none that was sent this much later.
 STRAGGLER_SECONDS = 0.6
+
+
+def calls(events: Iterable[Event]) -> list[Call]:
+    """For the checks that say when a request may fail."""
+    peers: dict[int, tuple[str, int]] = {}
+    asked: dict[tuple[int, int], Call] = {}
+    for kind, time, *fields in events:
+        if kind == "open":
+            peers[fields[0]] = fields[1], fields[2]
+        if kind not in ("sent", "received") or (message := d.Message(bytes.fromhex(fields[1]))).application != d.CX:
+            continue
+        connection = fields[0]
+        if message.flags & d.REQUEST and kind == "sent":
+            call = Call(message.command, *peers[connection], connection, message.end, False, "", time)
+            call.index, asked[connection, message.hop] = _index(message), call
+        elif kind == "received" and not message.flags & d.REQUEST:
+            call = asked[connection, message.hop]
+            call.answered, call.result, call.reason = time, message.result(), message.text(d.ERROR_MESSAGE)
+    return list(asked.values())
 
 
 def check(events: Iterable[Event], verdicts: Verdicts) -> None:
@@ -35,7 +55,9 @@ def check(events: Iterable[Event], verdicts: Verdicts) -> None:
             asked[fields[0], message.hop] = time, message
         elif message.flags & d.REQUEST and message.command == d.RTR:
             told[_index(message), f"sip:{message.text(d.DESTINATION_HOST)}"] = time
-        elif kind == "received" and not message.flags & d.REQUEST and message.result() != d.SHED:
+        elif kind == "received" and not message.flags & d.REQUEST:
+            if message.result() == d.SHED and message.text(d.ERROR_MESSAGE) in d.PASSING_REASONS:
+                continue
             sent, request = asked.pop((fields[0], message.hop))
             result = message.result()
             served = abs(result) // 1000 == 2 or (request.command, result) == (d.LIR, d.NOT_REGISTERED)

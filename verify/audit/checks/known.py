@@ -16,8 +16,8 @@ STRAGGLER = 0.5
 # An agent gives a call up after this time. Such a 3002 is no sign that the ULR yielded.
 CALL_LIMIT = 1.5
 ROUND_TRIP = 0.06
-# A PUR that no site can place has asked all three twice: a round trip at home, and two at each of the others.
-TWO_ROUNDS = 10 * ROUND_TRIP
+# A PUR that no site can place has asked each twice: two round trips at each of the others, and one at home.
+TWO_ROUNDS, TWO_ROUNDS_ELSEWHERE = 10 * ROUND_TRIP, 8 * ROUND_TRIP
 LOSSY = "lossy_links", "loss_and_kill"
 
 Case = tuple[Issue, *tuple[object, ...]]
@@ -44,14 +44,15 @@ def known_refusals(history: History) -> dict[int, Case]:
 
 
 def _of_a_pur(history: History, call: Call, updates: list[Call]) -> Case | None:
-    if call.result != d.BUSY:
+    if (call.result, call.reason) != (d.BUSY, d.STRAGGLER):
         return None
+    restarting = any(SITES[call.site] in f.restarted and f.start < call.sent < f.until for f in history.faults)
     splits = [f for f in history.faults if f.split and f.start < call.answered and call.sent < f.until + RESUME_SECONDS]
     for ulr in (c for c in updates if c.host == call.host and c.site != call.site and _overlap(c, call)):
         if any(_may_part(split, call.site, ulr.site) for split in splits):
             return Issue.PUR_ACROSS_A_CUT, call, ulr
         just_before = ulr.result == d.SUCCESS and max(ulr.sent, ulr.answered - ROUND_TRIP) < call.sent
-        if just_before and call.answered - call.sent > TWO_ROUNDS:
+        if just_before and call.answered - call.sent > (TWO_ROUNDS_ELSEWHERE if restarting else TWO_ROUNDS):
             return Issue.PUR_BEFORE_A_ULA, call, ulr
     return None
 
@@ -61,9 +62,9 @@ def _of_a_ulr(history: History, call: Call, updates: list[Call], writes: list[Ht
     if took <= STRAGGLER:
         return None
     blocked = _may_have_lost_a_notice(history, call, _changes_since_it_served(call, updates, writes))
-    if blocked and call.result == d.BUSY and took > NOTICE_WAIT:
+    if blocked and (call.result, call.reason) == (d.BUSY, d.NOTICE_IN_FLIGHT) and took > NOTICE_WAIT:
         return Issue.LOST_NOTICE, call
-    if took >= CALL_LIMIT:
+    if took >= CALL_LIMIT or call.reason not in (d.STRAGGLER, d.UNCONFIRMED):
         return None
     # What it yields to is before it in the log, which takes a trip between two sites.
     in_time = (c for c in updates if c.sent + ROUND_TRIP / 2 < call.answered)

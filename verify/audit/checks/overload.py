@@ -6,6 +6,8 @@ from ..record import SITES
 from . import load
 from .verdicts import Verdicts
 
+REFUSALS = d.BUSY, d.NO_VECTOR, d.SHED
+
 
 def check(history: History, verdicts: Verdicts) -> None:
     for fault, (status, said) in zip((f for f in history.faults if f.overloaded), history.floods):
@@ -13,9 +15,8 @@ def check(history: History, verdicts: Verdicts) -> None:
         served, failed = load.served(said), sum(load.failures(said))
         calls = [c for c in history.calls if fault.start <= c.sent <= fault.until and SITES[c.site] not in fault.out]
         calls = [c for c in calls if c.index in history.plan.part("ledger")]  # No limit for one subscriber meets these.
-        refused = sum(c.result in (d.BUSY, d.NO_VECTOR, d.SHED) for c in calls)
+        refused = sum(c.result in REFUSALS for c in calls)
         shares = f"{failed} of the flood's {served + failed} requests failed, and {refused} of our {len(calls)}"
         verdicts.notes.append(f"  {fault.start:7.1f} {fault.name}: {shares}" + ", so NO OVERLOAD" * (not failed))
-        verdicts.hold("overload", refused * (served + failed) <= failed * len(calls), fault, shares)
         for call in calls:
-            verdicts.hold("overload", call.result not in (0, d.UNKNOWN_FATE), fault, call)
+            verdicts.hold("overload", call.result not in (0, d.UNKNOWN_FATE, *REFUSALS), fault, call)

@@ -21,7 +21,7 @@ class Holding(NamedTuple):
     subscriber: int
 
 
-def _operation(call: Http) -> Operation | None:
+def operation_of(call: Http) -> Operation | None:
     if call.status == 404:
         return Operation(call.sent, call.answered, None, False)
     if call.method in ("PATCH", "POST"):  # Neither names a number.
@@ -36,13 +36,9 @@ def _operation(call: Http) -> Operation | None:
 
 
 def check(history: History, verdicts: Verdicts) -> None:
-    subscribers = defaultdict(list)
-    for call in history.http:
-        subscribers[call.subscriber].append(call)
     fetches = history.by_subscriber(d.AIR)
-    holdings: defaultdict[str, list[Holding]] = defaultdict(list)
-    for index, calls in subscribers.items():
-        operations = [op for op in map(_operation, calls) if op]
+    for index, calls in history.http_by_subscriber().items():
+        operations = [op for op in map(operation_of, calls) if op]
         misfit = first_misfit(operations)
         verdicts.checked["provisioning"] += len(operations)
         if misfit:
@@ -57,17 +53,24 @@ def check(history: History, verdicts: Verdicts) -> None:
             for sweep in (time for time in history.sweeps if calls[0].sent < time):
                 sites = {c.site for c in calls if c.sent >= sweep and c.status in (200, 404)}
                 verdicts.hold("durable", len(sites) >= 2 and not (misfit and misfit.start >= sweep), *calls[-8:])
+    _check_numbers(history, verdicts)
+
+
+def holdings_of(history: History) -> defaultdict[str, list[Holding]]:
+    """By number."""
+    holdings: defaultdict[str, list[Holding]] = defaultdict(list)
+    for index, calls in history.http_by_subscriber().items():
         seen = [c for c in calls if c.status // 100 == 2 or c.status == 404]
         for first, second in pairwise(seen):
             same = (first.msisdn, first.version) == (second.msisdn, second.version)
             if first.msisdn and same and second.method == "GET" and first.answered < second.sent:
                 holdings[first.msisdn].append(Holding(first.answered, second.sent, index))
-    _check_numbers(history, verdicts, holdings)
+    return holdings
 
 
-def _check_numbers(history: History, verdicts: Verdicts, holdings: dict[str, list[Holding]]) -> None:
+def _check_numbers(history: History, verdicts: Verdicts) -> None:
     queries = history.by_subscriber(d.SRR)
-    for msisdn, held in holdings.items():
+    for msisdn, held in holdings_of(history).items():
         latest = Holding(0, 0, -1)
         for holding in sorted(held):
             alone = latest.subscriber == holding.subscriber or latest.end < holding.start

@@ -10,7 +10,8 @@ from .issues import Issue
 from .verdicts import Verdicts
 
 RESUME_SECONDS = 1.0
-# Service is normal this long after an overload.
+# A request may wait this long at an overloaded site.
+OVERLOAD_SECONDS = 1.5
 REBOOT_IN_SPLIT = "reboot_in_split"
 TRANSIENT = {0, d.UNKNOWN_FATE, d.BUSY}
 EXPECTED = {
@@ -24,6 +25,7 @@ def check(history: History, verdicts: Verdicts) -> None:
     loaded, stories = history.plan.part("loaded"), history.plan.part("stories")
     for call in history.calls:
         right = not call.wrong and (call.index in stories or call.result in EXPECTED[call.command])
+        right &= call.reason in d.PASSING_REASONS
         if call.index in loaded:
             verdicts.hold("known", call.result != d.USER_UNKNOWN, call)
             right &= call.command != d.ULR or not any(call.told)
@@ -98,14 +100,13 @@ def _check_resumption(verdicts: Verdicts, fault: Fault, waits: list[tuple[Call, 
     out = fault.out
     during = [(c, wait) for c, wait in waits if fault.start <= c.sent <= fault.until and SITES[c.site] not in out]
     during = [(c, wait) for c, wait in during if c.host not in fault.peers]
-    if fault.overloaded:
-        return
+    limit = OVERLOAD_SECONDS if fault.overloaded else RESUME_SECONDS
     if len(out) <= 1 and during:
         call, wait = max(during, key=lambda each: each[1])
         verdicts.notes.append(
             f"  {fault.start:7.1f} {fault.name} {''.join(out)}: the longest of {len(during)} registrations elsewhere took {wait:.2f} s"
         )
-        verdicts.hold("resumes", wait <= RESUME_SECONDS, fault, f"{wait:.2f} s from", call)
+        verdicts.hold("resumes", wait <= limit, fault, f"{wait:.2f} s from", call)
     elif len(out) <= 1:
         verdicts.notes.append(f"  {fault.start:7.1f} {fault.name}: UNTIMED, since no new subscriber registered")
 

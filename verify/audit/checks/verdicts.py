@@ -33,7 +33,7 @@ PROMISES = {
     "calm": "no first transmission fails while there is no fault",
     "harmless": "a cut link, a lossy one, a drain, a resize or a rolling restart fails no request",
     "spared": "with one site out, no AIR or SRR fails at the others, and after a second nothing else",
-    "overload": "an overload is shed by refusals, and first of its heaviest senders",
+    "overload": "a light sender gets every answer in an overload",
     "shed": "no SRR gets 5012",
     "connections": "a site that is left running closes no connection",
     "running": "no process ends by itself",
@@ -44,7 +44,7 @@ PROMISES = {
 
 IMS_PROMISES = {
     "ims_sqn": "IMS vectors verify, keep to IND 31, and only rise",
-    "ims_results": "Cx refuses only with 5012, or with 5005 if another S-CSCF has the user",
+    "ims_results": "Cx refuses only with 5012 for a reason that passes, or with 5005 if another S-CSCF has the user",
     "latest_scscf": "MARs, SARs, UARs and LIRs are linearizable",
     "terminations": "a replaced S-CSCF gets an RTR",
 }

@@ -114,10 +114,15 @@ class Customers:
         return (await self.admin.request(self.rng.randrange(self.agents), line, body))[0] // 100 == 2
 
     async def insist(self, line: str, body: Mapping[str, object] | None = None) -> dict[str, Any]:
+        """It waits out two minutes in which the drill has stopped the agents, but only 100 failed calls."""
+        failures = 0
         for _ in range(400):
             status, text = await self.admin.request(self.rng.randrange(self.agents), line, body)
             if 200 <= status < 500:
                 return dict(json.loads(text or "{}"))
+            failures += status >= 0
+            if failures == 100:
+                break
             await asyncio.sleep(0.3)
         raise RuntimeError(f"{line} kept failing: {text}")
 

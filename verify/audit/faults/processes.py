@@ -4,10 +4,9 @@ import asyncio
 import shutil
 from pathlib import Path
 
-from ..record import SITES
+from ..record import SITES, SUSPENSION_SECONDS
 from .scene import Kind, Scene
 
-SUSPENSION_SECONDS = 62
 RECOVERY_SECONDS = 5
 
 

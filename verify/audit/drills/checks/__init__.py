@@ -44,6 +44,7 @@ PROMISES = {
     "load": "the background load finds no violation",
     "split": "every running node authenticates in a split",
     "harmless": "no request fails in a calm, a move or a drain",
+    "reasons": "in a fault too, a request is refused only for a reason that passes",
     "commands": "each command works, and each alarm comes and goes",
 }
 

@@ -5,14 +5,13 @@ from collections import Counter
 from ... import diameter as d
 from ...checks import load
 from ...checks.verdicts import Verdicts
+from ...clients import TIMEOUT_SECONDS
 from ..customers import PHONES
-from .log import Exchange, Log, index_of
+from .log import Exchange, Log
 
 FAILURES = 0, d.BUSY, d.UNKNOWN_FATE, d.SHED, d.NO_VECTOR
 # A request of a step's last second may meet the next step's fault.
 MARGIN_SECONDS = 1
-# The log learns of an RTR before it leaves, and of its answer afterwards.
-RTA_SECONDS = 0.3
 
 
 def check(log: Log, verdicts: Verdicts) -> None:
@@ -21,6 +20,9 @@ def check(log: Log, verdicts: Verdicts) -> None:
     for _, ended, output in log.notes["load"]:
         verdicts.hold("load", not ended, "it ended by itself", output[-2000:])
         load.check(output, verdicts)
+    for each in log.exchanges:
+        if each.result in FAILURES and each.request.command not in (d.CCR, d.RAR):
+            verdicts.hold("reasons", each.answer.text(d.ERROR_MESSAGE) in d.PASSING_REASONS, each)
     for cut in log.isolations:
         during = (each for each in log.exchanges if cut.sure < each.sent and each.answered < cut.until)
         for each in (each for each in during if each.agent in cut.agents):
@@ -32,24 +34,17 @@ def check(log: Log, verdicts: Verdicts) -> None:
         verdicts.notes.append(f"{start:6.1f}..{end:5.1f} {name}: {len(during)} requests, failed {dict(failed)}")
         during = [each for each in during if each.sent < end - MARGIN_SECONDS]
         for each in during if promised.get("harmless") else ():
-            if each.result == d.SHED and _meets_its_rtr(each, log):
-                verdicts.excused["an S-CSCF was refused while an RTR was on its way to it"] += 1
-            else:
-                verdicts.hold("harmless", each.result not in FAILURES, name, each)
+            verdicts.hold("harmless", each.result not in FAILURES, name, each)
+        for call in log.calls if promised.get("harmless") else ():
+            if call.line.endswith(":swap") and call.answered - call.sent >= TIMEOUT_SECONDS:
+                continue  # The manual gives a swap just as long as the drill waits.
+            if start <= call.sent and call.answered < end:
+                verdicts.hold("harmless", 0 < call.status < 500, name, call)
         airs = [each for each in during if each.request.command == d.AIR and each.index in PHONES]
         for each in (each for each in airs if each.agent in promised.get("serves_all", ())):
             verdicts.hold("split", each.result == d.SUCCESS, name, each)
         for agent in promised.get("serves_its_own", ()):
             _check_own_share([each for each in airs if each.agent == agent], verdicts)
-
-
-def _meets_its_rtr(each: Exchange, log: Log) -> bool:
-    return each.request.command in (d.MAR, d.SAR) and any(
-        (notice.command, index_of(notice)) == (d.RTR, each.index)
-        and notice.text(d.DESTINATION_HOST) == each.request.text(d.ORIGIN_HOST)
-        for time, notice in log.notices
-        if each.sent - RTA_SECONDS < time < each.answered + RTA_SECONDS
-    )
 
 
 def _check_own_share(airs: list[Exchange], verdicts: Verdicts) -> None:
