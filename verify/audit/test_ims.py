@@ -17,6 +17,8 @@ FLAWS = {
     "repeated SQN": "ims_sqn",
     "an MME's IND": "ims_sqn",
     "stale LIA": "latest_scscf",
+    "LIA after only a MAR": "latest_scscf",
+    "5003 for a registered user": "latest_scscf",
     "stored despite 5005": "latest_scscf",
     "5005 for the user's own S-CSCF": "ims_results",
     "unknown user": "ims_results",
@@ -35,9 +37,14 @@ def verdicts_on(flaw: str) -> Verdicts:
     named = {"stale LIA": "sip:one", "stored despite 5005": "sip:three"}.get(flaw, "sip:two")
     refusal = {"5005 for the user's own S-CSCF": d.ALREADY_REGISTERED, "unknown user": d.USER_UNKNOWN}.get(flaw, d.SHED)
     reason = "internal_error" if flaw == "internal error" else "node_busy"
+    lir = d.LIR, d.lir(sim.msisdn_of(7))
+    found, unregistered = (*lir, d.SUCCESS, d.avp(d.SERVER_NAME, "sip:one")), (*lir, d.NOT_REGISTERED, b"")
     exchanges = [
+        (d.SAR, d.sar(IMSI, "one", d.DEREGISTRATION), d.SUCCESS, b""),
         (d.MAR, d.mar(IMSI, "one"), d.SUCCESS, vector(63)),
+        found if flaw == "LIA after only a MAR" else unregistered,
         (d.SAR, d.sar(IMSI, "one", d.REGISTRATION), d.SUCCESS, b""),
+        unregistered if flaw == "5003 for a registered user" else found,
         (d.MAR, d.mar(IMSI, "two"), d.SUCCESS, vector({"repeated SQN": 63, "an MME's IND": 96}.get(flaw, 95))),
         (d.SAR, d.sar(IMSI, "three", d.REGISTRATION), d.ALREADY_REGISTERED, b""),
         (d.LIR, d.lir(sim.msisdn_of(7)), d.SUCCESS, d.avp(d.SERVER_NAME, named)),
@@ -49,7 +56,7 @@ def verdicts_on(flaw: str) -> Verdicts:
         events += [["sent", hop, 0, request.hex()], ["received", hop + 0.5, 0, answer.hex()]]
     if flaw != "no RTR":
         rtr = d.request("hss", d.RTR, 9, 9, d.uar(IMSI) + d.avp(d.DESTINATION_HOST, "one"), False)
-        events.append(["received", 5, 0, rtr.hex()])
+        events.append(["received", 9, 0, rtr.hex()])
     verdicts = Verdicts()
     ims.check([*events, ["close", 200, 0, ""]], verdicts)
     return verdicts

@@ -43,6 +43,7 @@ def check(events: Iterable[Event], verdicts: Verdicts) -> None:
     key_seed, time = 0, 0.0
     asked: dict[tuple[int, int], tuple[float, d.Message]] = {}
     operations: defaultdict[int, list[Operation]] = defaultdict(list)
+    states: defaultdict[int, list[Operation]] = defaultdict(list)
     registrations: set[Operation] = set()
     sqns: defaultdict[int, int] = defaultdict(int)
     told: defaultdict[tuple[int, str | None], float] = defaultdict(float)
@@ -67,16 +68,22 @@ def check(events: Iterable[Event], verdicts: Verdicts) -> None:
             verdicts.hold("ims_results", served or displaced, sent, request.command, _index(request), result)
             if not served:
                 continue
-            operations[_index(request)].append(operation := _operation(sent, time, request, message))
+            operation = _operation(sent, time, request, message)
+            if request.command in (d.SAR, d.LIR):
+                states[_index(request)].append(_of_the_state(operation))
+            if result != d.NOT_REGISTERED:
+                operations[_index(request)].append(operation)
             if request.number(d.ASSIGNMENT_TYPE) == d.REGISTRATION:
                 registrations.add(operation)
             if request.command == d.MAR:
                 _check_vector(key_seed, _index(request), message, sqns, verdicts)
     for sent, request in asked.values():
         if request.command in (d.MAR, d.SAR):
-            operations[_index(request)].append(_operation(sent, math.inf, request, request))
+            operations[_index(request)].append(operation := _operation(sent, math.inf, request, request))
+            if request.command == d.SAR:
+                states[_index(request)].append(_of_the_state(operation))
     for index, own in operations.items():
-        misfit = first_misfit(own)
+        misfit = first_misfit(own) or first_misfit(states[index])
         verdicts.hold("latest_scscf", not misfit, sim.imsi_of(index), misfit)
         for old, new in pairwise(sorted((each for each in own if each.writes), key=lambda each: each.start)):
             if old in registrations and new.value not in (None, old.value) and new.end < time - TERMINATION_SECONDS:
@@ -104,6 +111,11 @@ def _operation(sent: float, answered: float, request: d.Message, answer: d.Messa
         return Operation(sent, answered, answer.text(d.SERVER_NAME) or None, False)
     leaves = request.number(d.ASSIGNMENT_TYPE) == d.DEREGISTRATION
     return Operation(sent, answered, None if leaves else request.text(d.SERVER_NAME), True)
+
+
+def _of_the_state(operation: Operation) -> Operation:
+    """A MAR stores a name but registers nobody, and an LIR names only a registered user's (TS 29.228 6.1.4.1)."""
+    return operation._replace(value=operation.value and "registered")
 
 
 def _check_vector(key_seed: int, index: int, answer: d.Message, sqns: dict[int, int], verdicts: Verdicts) -> None:

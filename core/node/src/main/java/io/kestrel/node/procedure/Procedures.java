@@ -364,7 +364,10 @@ public final class Procedures {
             reply.accept(outcome);
           } else {
             onceAtEverySite(
-                setsKeys ? log.state().endedKeysIndex(request.key()) : 0, arrivedNanos, outcome, reply);
+                setsKeys ? log.state().endedKeysIndex(request.key()) : 0,
+                arrivedNanos,
+                outcome,
+                reply);
           }
         });
   }
