@@ -44,7 +44,10 @@ So a write now follows the ULR's rule for stragglers: once it is over 0.5 s old,
 - A row that yields is an error of that row. A 503 for the load would make our own commands send it all again, and lift the very bar.
 - Racing writes would all be refused after half a second. So a single write that learns in time that the version has moved counts as arriving anew. My first version renewed it at every prompt read, which also kept a write young while it was merely refused as busy.
 
-**What remains.** A delay before the agent, an unbroken run of races, and changes to profiles. Those queue for a lease, so most that race are over 0.5 s old, and no age tells them from one that was given up.
+**Runs of races.** That renewal let an abandoned write that kept losing undo a later one, and still refused a loser on slow links. From level 8 on, writes [take turns](../writes-take-turns.md) in its place, and so do changes of the catalogue.
+The first two cases of `RacingWritesTest` were expected failures until then.
+
+**What remains.** A delay before the agent, and a caller that gives up unseen within half a second.
 
 **Cost of the rule.** 8 bytes a subscriber, in a table that no AIR, ULR or SRR reads: 320 MB a site for 40 million. 12 bytes in the entry of a put or a deletion. One read for each partition at the start of a load.
 At first the table counted as whole pages of 64 KiB, as the others do. The least log that a shard keeps is a sixteenth of that count, so a tiny partition overran its disk in `FullDiskTest`.

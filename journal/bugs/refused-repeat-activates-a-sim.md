@@ -4,8 +4,10 @@
 
 **How it showed:** A SIM was `swapping` with no reservation, as an import or 0.8.0 leaves it. The swap's repeat got 404 or 409, and the old SIM had its service again.
 
-**Cause:** `SimSwap` settles an open swap before it judges the request, and `OpenSwap` settles an unreserved one by undoing it.
+**Cause:** `SimSwap` settled an open swap before it judged the request, and `OpenSwap` settled an unreserved one by undoing it. A deletion with an ETag did the same, and then got 412 for the version that it had raised itself.
 
-**Fix:** None yet, and none was tried, for lack of time. The repeat should judge the new SIM first, and never make the old one active.
+**Fix:** Only the call that found the old SIM active undoes such a swap. A repeat is judged first, and goes on from step 2. Any other write halts the swap by raising the new SIM's version, and is then stored on the version that it read.
 
-**Test:** `OpenSwapBugsTest.aRefusedRepeatOfAnUnreservedSwapChangesNothing`, which is expected to fail.
+**Cost:** A write to the old SIM of such a swap changes the new SIM's ETag.
+
+**Test:** `AtomicSwapTest.aRefusedRepeatOfAnUnreservedSwapChangesNothing`, which was an expected failure, and `aWriteWithAnETagTakesItsSimOutOfAnUnreservedSwap`.

@@ -4,8 +4,10 @@
 
 **How it showed:** A swapped SIM kept its written STN-SR, and its documents if it had no number. Its exported rows could not be merged back. Data that was deleted at the new SIM returned with a swap back.
 
-**Cause:** `OpenSwap.retire` writes no IMS data, which keeps what is stored. `copy` replaces the new SIM's data only if the old one has some. `ServiceRules` refuses even unchanged data for a swapped SIM.
+**Cause:** `OpenSwap.retire` wrote no IMS data, which keeps what is stored. `copy` replaced the new SIM's data only if the old one had some. `ServiceRules` refused even unchanged data for a swapped SIM.
 
-**Fix:** None yet, and none was tried, for lack of time. Both steps should replace the data, with no PNR that tells servers of a deletion.
+**Fix:** Both steps replace the data. The old SIM's subscriptions end in the same entry, so no PNR tells of a deletion.
 
-**Test:** `OpenSwapBugsTest.aSwappedSimKeepsNoShData`, which is expected to fail.
+**Cost:** Data that was written to a SIM in stock is lost when a customer is swapped onto it.
+
+**Test:** `AtomicSwapTest.shDataStaysWithNeitherASwappedSimNorOneFromStock`, which grew from an expected failure.

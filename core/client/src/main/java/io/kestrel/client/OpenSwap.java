@@ -1,5 +1,8 @@
 package io.kestrel.client;
 
+import java.util.ArrayList;
+import io.kestrel.protocol.ImsData;
+import io.kestrel.codec.Level;
 import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.Digits;
 import io.kestrel.protocol.Profile;
@@ -28,6 +31,9 @@ import org.jspecify.annotations.Nullable;
  * <p>Nothing else writes a reserved SIM, so step 3 can be taken again, and it is if the old SIM has
  * changed. The claim always leads to a record that has the number. Steps 3 and 5 each follow a
  * pause, so that a backup's {@link Round} holds no step without those before it.
+ *
+ * <p>A swap from a backup, an import or a cluster below level 8 has no reservation. Its caller then
+ * holds the new SIM only for as long as nobody else writes it.
  */
 final class OpenSwap {
   private static final int MAX_READINGS = 32;
@@ -39,10 +45,21 @@ final class OpenSwap {
   /** A SIM that is not stored is null, but has a version. */
   record Sims(@Nullable SubscriberState old, int oldVersion, @Nullable SubscriberState next) {}
 
+  /** What becomes of a swap whose new SIM nobody holds, and which has not moved the service. */
+  private enum Stranded {
+    STAYS,
+    IS_HALTED,
+    IS_UNDONE
+  }
+
   private final NodeClient client;
   private final long oldImsi;
   private final long newImsi;
   private boolean moved;
+
+  /** The old SIM's version at which the swap was halted, or 0. */
+  private int haltedVersion;
+
   private @Nullable SwapPause sinceRetiring;
 
   OpenSwap(NodeClient client, long oldImsi, long newImsi) {
@@ -85,6 +102,11 @@ final class OpenSwap {
     return next != null && next.subscriber().reservedFor() == oldImsi;
   }
 
+  /** After a rollback, release 0.8.0 could neither export nor restore a reserved SIM. */
+  boolean canReserve() {
+    return client.level().atLeast(Level.V8);
+  }
+
   /** Whether this object has seen that itself. */
   boolean hasMovedTheService() {
     return moved;
@@ -102,14 +124,40 @@ final class OpenSwap {
                 old -> then.accept(new Sims(stateIn(old), versionIn(old), stateIn(next)))));
   }
 
-  /** Finishes the swap if it was decided, and otherwise makes sure that it never will be. */
+  /** Finishes the swap if it can go on, and releases the new SIM if it was not decided. */
   void settle(Consumer<Answer> failed, Runnable then) {
-    new Settling(failed, then).next();
+    new Settling(Stranded.STAYS, failed, then).next();
   }
 
-  /** The same for the caller that has just decided it, which needs no reading to know that. */
-  void finish(Consumer<Answer> failed, Runnable then) {
-    new Settling(failed, then).rest();
+  /** The same, and one that cannot go on will not until step 2 is taken again. */
+  void settleOrHalt(Consumer<Answer> failed, Runnable then) {
+    new Settling(Stranded.IS_HALTED, failed, then).next();
+  }
+
+  /** Whether a write on this reading may take the old SIM out of the swap. */
+  boolean isHaltedAt(SubscriberState sim) {
+    return sim.subscriber().imsi() == oldImsi && sim.version() == haltedVersion;
+  }
+
+  /** For the caller that has just taken step 2 on these readings. */
+  void finish(SubscriberState old, SubscriberState next, Consumer<Answer> failed, Runnable then) {
+    boolean wasActive = old.subscriber().status() == SimStatus.ACTIVE;
+    var settling = new Settling(wasActive ? Stranded.IS_UNDONE : Stranded.STAYS, failed, then);
+    settling.heldVersion = next.version();
+    settling.chosen = next.subscriber();
+    settling.rest();
+  }
+
+  /**
+   * Without a reservation, a write to the new SIM can hide step 3. Whoever has taken that step gets
+   * the time for step 5.
+   */
+  void afterItsCaller(@Nullable SubscriberState next, Runnable then) {
+    if (canReserve() || (next != null && next.subscriber().status() == SimStatus.STOCK)) {
+      then.run();
+    } else {
+      client.afterSwapPause(() -> client.afterSwapPause(then));
+    }
   }
 
   /** Runs a pause after step 5, for a swap that has ended. */
@@ -119,11 +167,20 @@ final class OpenSwap {
 
   private final class Settling {
     private final Consumer<Answer> failed;
+    private final List<Long> passedKeys = new ArrayList<>();
     private Runnable then;
     private int readings;
     private boolean rested;
+    private Stranded stranded;
 
-    Settling(Consumer<Answer> failed, Runnable then) {
+    /** The new SIM's version before the caller's step 2, or after its step 3. Otherwise 0. */
+    private int heldVersion;
+
+    /** The new SIM as the caller has judged it. */
+    private @Nullable Subscriber chosen;
+
+    Settling(Stranded stranded, Consumer<Answer> failed, Runnable then) {
+      this.stranded = stranded;
       this.failed = failed;
       this.then = then;
     }
@@ -139,8 +196,14 @@ final class OpenSwap {
     private void onRead(@Nullable SubscriberState old, @Nullable SubscriberState next) {
       if (old == null || !hasReached(SimStatus.SWAPPING, old)) {
         release(old, next);
-      } else if (next == null || !isReserved(next)) {
-        settleUnreserved(old, next);
+      } else if (next == null || !(isReserved(next) || next.version() == heldVersion)) {
+        if (moved) {
+          retire(old);
+        } else if (next != null && chosen != null && chosen.changesNothingIn(next.subscriber())) {
+          holdAgain(old, next);
+        } else {
+          settleUnreserved(old, next);
+        }
       } else if (rested || hasNumberOf(old, next)) {
         copy(old, next);
       } else {
@@ -153,7 +216,20 @@ final class OpenSwap {
       client.afterSwapPause(this::next);
     }
 
+    /** A write has halted the swap. The pause lets it go first. */
+    private void holdAgain(SubscriberState old, SubscriberState next) {
+      Runnable held =
+          () -> {
+            heldVersion = next.version();
+            next();
+          };
+      client.afterSwapPause(() -> voidWritesOn(old, held));
+    }
+
     private void release(@Nullable SubscriberState old, @Nullable SubscriberState next) {
+      if (!canReserve() && sinceRetiring == null && old != null) {
+        moved &= old.subscriber().status() != SimStatus.ACTIVE; // It was called off after all.
+      }
       if (next == null || !isReserved(next)) {
         then.run();
       } else if (old != null && old.subscriber().status() == SimStatus.ACTIVE) {
@@ -166,38 +242,54 @@ final class OpenSwap {
     private void copy(SubscriberState old, SubscriberState next) {
       Subscriber from =
           lacksImsData(old, next) ? old.subscriber().withImsData(old.ims()) : old.subscriber();
+      long reservation = canReserve() ? oldImsi : Digits.NONE;
       put(
           next,
-          next.subscriber().withServiceOf(from).becoming(SimStatus.ACTIVE, oldImsi),
+          next.subscriber().withServiceOf(from).becoming(SimStatus.ACTIVE, reservation),
           refused -> {
             if (isTransient(refused) || hasNumberOf(old, next)) {
               failed.accept(Refusal.FATE_UNKNOWN.answer());
             } else {
               // Its partition cannot take the service. Without the reservation, all is undone.
+              stranded = isReserved(next) ? Stranded.IS_UNDONE : stranded;
+              chosen = null;
               then = () -> failed.accept(refused);
               unreserve(next, this::next);
             }
           },
-          () -> retire(old));
+          () -> {
+            heldVersion = isReserved(next) ? 0 : next.version() + 1;
+            retire(old);
+          });
     }
 
-    /** Such a swap comes from a backup, an import or release 0.8.0, or is being undone. */
     private void settleUnreserved(SubscriberState old, @Nullable SubscriberState next) {
       Subscriber active = old.subscriber().becoming(SimStatus.ACTIVE, Digits.NONE);
-      Runnable undo = () -> put(old, active, failed, this::next);
+      Runnable end =
+          switch (stranded) {
+            case STAYS -> then;
+            case IS_HALTED ->
+                () -> {
+                  haltedVersion = old.version();
+                  afterItsCaller(next, then);
+                };
+            case IS_UNDONE -> () -> put(old, active, failed, this::next);
+          };
       if (next == null || oldImsi == newImsi) {
-        undo.run();
+        end.run();
       } else if (hasTakenTheService(old, next)) {
         retire(old);
+      } else if (stranded == Stranded.STAYS) {
+        end.run();
       } else {
-        voidWritesOn(next, undo);
+        voidWritesOn(next, end);
       }
     }
 
     private void retire(SubscriberState old) {
       moved = true;
       Subscriber dead =
-          old.subscriber().withServiceOf(NO_SERVICE).becoming(SimStatus.SWAPPED, newImsi);
+          old.subscriber().withServiceOf(NO_SERVICE).becoming(SimStatus.SWAPPED, newImsi).withImsData(old.ims().ofNumber().isEmpty() ? null : ImsData.NONE);
       Runnable retired =
           () -> {
             sinceRetiring = new SwapPause(client);
@@ -205,7 +297,10 @@ final class OpenSwap {
           };
       var pause = new SwapPause(client);
       Runnable end = () -> pause.then(() -> put(old, dead, failed, retired));
-      passClaims(old, old.subscriber().claimedKeys(), end);
+      // An unreserved SIM may have passed its claims on since.
+      List<Long> keys = new ArrayList<>(old.subscriber().claimedKeys());
+      keys.removeAll(passedKeys);
+      passClaims(old, keys, end);
     }
 
     private void passClaims(SubscriberState old, List<Long> keys, Runnable passed) {
@@ -214,7 +309,10 @@ final class OpenSwap {
         return;
       }
       long key = keys.getFirst();
-      Runnable rest = () -> passClaims(old, keys.subList(1, keys.size()), passed);
+      Runnable rest = () -> {
+        passedKeys.add(key);
+        passClaims(old, keys.subList(1, keys.size()), passed);
+      };
       askForClaim(
           new Request.FindNumber(key, true), rest, claim -> passClaim(old, key, claim, rest));
     }
@@ -276,7 +374,7 @@ final class OpenSwap {
   }
 
   private static boolean lacksImsData(SubscriberState old, SubscriberState next) {
-    return !old.ims().ofNumber().isEmpty() && !hasTakenImsData(old, next);
+    return !old.ims().ofNumber().equals(next.ims().ofNumber()) && !hasTakenImsData(old, next);
   }
 
   private static boolean hasNumberOf(SubscriberState old, SubscriberState next) {

@@ -1,5 +1,6 @@
 package io.kestrel.client;
 
+import java.util.function.Function;
 import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.Digits;
 import io.kestrel.protocol.Provision;
@@ -205,7 +206,7 @@ public final class Provisioning {
       @Override
       void writeOn(int version) {
         // Also where there is none, to void a creation that is still on its way.
-        commit(new Provision.Delete(imsi, version, usedSeq, client.isRoutedAway(imsi), date));
+        commit(new Provision.Delete(imsi, version, usedSeq, client.isRoutedAway(imsi))::dated);
       }
     }.begin();
   }
@@ -221,7 +222,7 @@ public final class Provisioning {
     private final Condition condition;
     private Consumer<Answer> done;
     private int races;
-    WriteDate date = writer.undated();
+    private WriteDate date = writer.undated();
     long storedMsisdn = Digits.NONE;
     List<StaticAddress> storedAddresses = List.of();
 
@@ -235,11 +236,13 @@ public final class Provisioning {
 
     /** A write that finds its SIM in a swap comes after that swap. */
     void meet(OpenSwap swap, SubscriberState stored) {
-      follow(swap, () -> read(true));
+      follow(swap, stored, () -> read(true));
     }
 
-    final void follow(OpenSwap swap, Runnable then) {
-      swap.settle(_ -> giveUp(Refusal.BUSY.answer()), () -> afterRace(then));
+    final void follow(OpenSwap swap, SubscriberState stored, Runnable then) {
+      swap.settleOrHalt(
+          _ -> giveUp(Refusal.BUSY.answer()),
+          () -> afterRace(swap.isHaltedAt(stored) ? () -> writeOn(stored.version()) : then));
     }
 
     /** The write is acknowledged only once the swap has taken it to the new SIM. */
@@ -276,16 +279,27 @@ public final class Provisioning {
           });
     }
 
-    final void commit(Request write) {
+    final void commit(Function<WriteDate, Request> write) {
       call(
-          write,
+          write.apply(date.in(writer.turn())),
           answer -> {
             if (Refusal.CONFLICT.matches(answer)) {
-              afterRace(() -> read(true));
+              onLost();
+            } else if (Refusal.STRAGGLER.matches(answer)) {
+              writer.askEverySite(imsi, () -> read(true), () -> done.accept(answer));
             } else {
               done.accept(answer);
             }
           });
+    }
+
+    private void onLost() {
+      writer.onLost(date);
+      if (writer.awaitsItsTurn()) {
+        read(true);
+      } else {
+        afterRace(() -> read(true));
+      }
     }
 
     final void afterRace(Runnable again) {
@@ -366,6 +380,7 @@ public final class Provisioning {
       } else {
         follow(
             swap,
+            stored,
             () -> {
               if (subscriber.status() == SimStatus.ACTIVE) {
                 swap.read(this::giveUp, sims -> callOff(swap, sims));
@@ -390,10 +405,8 @@ public final class Provisioning {
         // A restore or an import puts back a whole record. Its claim may have passed on.
         storedMsisdn = Digits.NONE;
         writeOn(stored.version());
-      } else if (reserved || (next != null && OpenSwap.hasTakenTheService(stored, next))) {
-        super.meet(swap, stored);
       } else {
-        writeOn(stored.version()); // Settling it would give the old SIM its service back.
+        super.meet(swap, stored);
       }
     }
 
@@ -421,11 +434,11 @@ public final class Provisioning {
 
     void onClaimed(int version) {
       var put =
-          new Provision.Put(subscriber, version, client.isRoutedAway(subscriber.imsi()), date);
+          new Provision.Put(subscriber, version, client.isRoutedAway(subscriber.imsi()));
       Consumer<Answer> next =
           claimed -> {
             if (claimed instanceof Answer.Done) {
-              commit(put);
+              commit(put::dated);
             } else {
               giveUp(claimed);
             }

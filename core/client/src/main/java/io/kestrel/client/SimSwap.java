@@ -20,7 +20,8 @@ import org.jspecify.annotations.Nullable;
  *   <li>The old SIM becomes SWAPPING, on a version that was read before step 1.
  * </ol>
  *
- * <p>Step 2 decides. The rest is an {@link OpenSwap}, which belongs to no caller.
+ * <p>Step 2 decides. The rest is an {@link OpenSwap}, which belongs to no caller. Step 1 is left
+ * out below level 8, and by the repeat of a swap that is open without it.
  */
 public final class SimSwap {
   private static final int MAX_RACES = 8;
@@ -85,7 +86,10 @@ public final class SimSwap {
   private void onRead(OpenSwap.Sims sims, Consumer<Answer> done) {
     SubscriberState old = sims.old();
     SubscriberState next = sims.next();
-    if (open.hasReached(SimStatus.SWAPPING, old)) {
+    if (old != null
+        && next != null
+        && open.hasReached(SimStatus.SWAPPING, old)
+        && (open.isReserved(next) || OpenSwap.hasTakenTheService(old, next))) {
       open.settle(done, () -> onSettled(done));
     } else if (open.hasReached(SimStatus.SWAPPED, old) && decidedOn != 0) {
       end(done);
@@ -106,11 +110,12 @@ public final class SimSwap {
   private void judge(
       OpenSwap.Sims sims, SubscriberState old, SubscriberState next, Consumer<Answer> done) {
     String why = objectionTo(old, next);
-    OpenSwap earlier = OpenSwap.of(client, old.subscriber());
+    boolean repeats = open.hasReached(SimStatus.SWAPPING, old);
+    OpenSwap earlier = repeats ? null : OpenSwap.of(client, old.subscriber());
     if (earlier == null && next.subscriber().reservedFor() != oldImsi) {
       earlier = OpenSwap.of(client, next.subscriber());
     }
-    if (!why.isEmpty() || !condition.holdsFor(old)) {
+    if (!why.isEmpty() || !(repeats || condition.holdsFor(old))) {
       refuse(sims, Refusal.CONFLICT, why, done);
     } else if (earlier == null) {
       decide(old, next, done);
@@ -127,7 +132,7 @@ public final class SimSwap {
     Subscriber from = old.subscriber();
     Subscriber to = next.subscriber();
     chosen = chosen == null ? to : chosen;
-    if (from.status() != SimStatus.ACTIVE) {
+    if (from.status() != SimStatus.ACTIVE && !open.hasReached(SimStatus.SWAPPING, old)) {
       return unfit(from);
     } else if (to.status() == SimStatus.SWAPPING || to.status() == SimStatus.SWAPPED) {
       return unfit(to);
@@ -150,9 +155,15 @@ public final class SimSwap {
           provisioning.putOn(
               old,
               old.subscriber().becoming(SimStatus.SWAPPING, newImsi),
-              step(done, () -> open.finish(done, () -> onSettled(done))));
+              step(done, () -> open.finish(old, next, done, () -> onSettled(done))));
         };
-    provisioning.putOn(next, to.becoming(to.status(), oldImsi), step(done, mark));
+    if (open.canReserve() && old.subscriber().status() == SimStatus.ACTIVE) {
+      provisioning.putOn(next, to.becoming(to.status(), oldImsi), step(done, mark));
+    } else if (old.subscriber().status() == SimStatus.SWAPPING) {
+      open.afterItsCaller(next, mark);
+    } else {
+      mark.run();
+    }
   }
 
   private void onSettled(Consumer<Answer> done) {

@@ -1,5 +1,7 @@
 package io.kestrel.client;
 
+import io.kestrel.codec.Endpoint;
+import io.kestrel.protocol.Turn;
 import io.kestrel.codec.Level;
 import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.Provision;
@@ -11,10 +13,14 @@ import java.util.function.LongSupplier;
 /**
  * Dates the writes of one request. Its caller may have given up unseen, as behind a proxy, and made
  * a later change. So a write that is over half a second old yields to all that have been committed
- * since it arrived. It is used on the client's thread alone.
+ * since it arrived, but for the rivals that its {@link Turn} lets it follow. It is used on the
+ * client's thread alone.
  */
 public final class Writer {
   private static final long UNKNOWN = -1;
+
+  /** How long a single write waits for its turn. */
+  public static final long PATIENCE_NANOS = 20_000_000_000L;
 
   private final NodeClient client;
   private final LongSupplier requestAgeNanos;
@@ -23,11 +29,14 @@ public final class Writer {
   /** For each partition, the last entry that came before the writes. */
   private final long[] indexes;
 
-  /** The request's age when its writes last counted as having arrived. */
+  /** Below level 8, the request's age when its writes last counted as having arrived. */
   private long datedAgeNanos;
 
   private long lastVersion = UNKNOWN;
   private boolean followsSwap;
+  private int flags = Turn.PERSISTS;
+  private long ticket;
+  private int sitesAsked;
 
   private Writer(NodeClient client, LongSupplier requestAgeNanos, int number) {
     this.client = client;
@@ -40,6 +49,13 @@ public final class Writer {
   /** For one write, through all its attempts. */
   public static Writer single(NodeClient client, LongSupplier ageNanos) {
     return new Writer(client, ageNanos, WriteDate.NOBODY);
+  }
+
+  /** For one whose condition fails once a rival has won, so that nobody need wait for it. */
+  public static Writer conditional(NodeClient client, LongSupplier ageNanos) {
+    Writer writer = single(client, ageNanos);
+    writer.flags = 0;
+    return writer;
   }
 
   /** For a bulk load, whose rows all arrive when it begins, and do not yield to each other. */
@@ -64,13 +80,28 @@ public final class Writer {
     return new WriteDate(WriteDate.PROMPT.index(), number);
   }
 
-  /**
-   * A single write that learns in time that it has lost a race counts as arriving anew. So rivals
-   * whose callers wait take turns, however many they are.
-   */
+  /** That of an attempt which is sent now. */
+  Turn turn() {
+    long ageNanos = requestAgeNanos.getAsLong();
+    ticket = ticket == 0 ? client.nowNanos() - ageNanos : ticket;
+    return takesTurns() ? Turn.of(ticket, ageNanos, flags) : Turn.NONE;
+  }
+
+  void onLost(WriteDate attempt) {
+    if (attempt.index() == WriteDate.PROMPT.index()) {
+      flags |= Turn.RACED;
+    }
+  }
+
+  boolean awaitsItsTurn() {
+    return takesTurns() && requestAgeNanos.getAsLong() < PATIENCE_NANOS;
+  }
+
+  /** Without turns, a write that learns in time that it has lost a race counts as arriving anew. */
   void onRead(int version) {
     if (isPrompt() && lastVersion != UNKNOWN && version > lastVersion) {
-      datedAgeNanos = requestAgeNanos.getAsLong();
+      flags |= Turn.RACED;
+      datedAgeNanos = takesTurns() ? 0 : requestAgeNanos.getAsLong();
     }
     lastVersion = Math.max(lastVersion, version); // A near copy may be behind an earlier read.
   }
@@ -79,6 +110,7 @@ public final class Writer {
   void onSwapMet(long imsi) {
     if (isPrompt() && client.level().atLeast(Level.V8)) {
       followsSwap = true;
+      flags |= Turn.RACED;
       ask(client.topology().partitionOf(imsi), _ -> {}, _ -> {});
     }
   }
@@ -93,6 +125,29 @@ public final class Writer {
     } else {
       ask(partition, dated, refused);
     }
+  }
+
+  /**
+   * A replica that was behind as a single write arrived dates it too early. Any site's date is
+   * sound, so one that has yielded goes {@code again} if another gives a later one.
+   */
+  void askEverySite(long imsi, Runnable again, Runnable yields) {
+    int partition = client.topology().partitionOf(imsi);
+    if (number != WriteDate.NOBODY || sitesAsked == Endpoint.SITES) {
+      yields.run();
+      return;
+    }
+    client.callSite(
+        sitesAsked++,
+        new Provision.DateWrite(partition, ageNanos()),
+        answer -> {
+          if (answer instanceof Answer.Dated(long index) && index > indexes[partition]) {
+            indexes[partition] = index;
+            again.run();
+          } else {
+            askEverySite(imsi, again, yields);
+          }
+        });
   }
 
   private void ask(int partition, Consumer<WriteDate> dated, Consumer<Answer> refused) {
@@ -115,6 +170,10 @@ public final class Writer {
 
   private boolean isDating() {
     return client.level().atLeast(Level.V7);
+  }
+
+  private boolean takesTurns() {
+    return number == WriteDate.NOBODY && client.level().atLeast(Level.V8);
   }
 
   private boolean isPrompt() {

@@ -16,10 +16,20 @@ public sealed interface Provision extends Request {
   /**
    * Claims a number if it is free, is already this subscriber's, or its claim has the given
    * version. Answered with the {@link Answer.Claim} that then stands. Each success raises its
-   * version.
+   * version. One that is out of its turn is refused as a conflict.
    */
-  record ClaimNumber(long msisdn, long imsi, int takeOverVersion)
+  record ClaimNumber(long msisdn, long imsi, int takeOverVersion, Turn turn)
       implements Provision, Keyed, CommonChange {
+    private static final int TURN = 1;
+
+    public ClaimNumber(long msisdn, long imsi, int takeOverVersion) {
+      this(msisdn, imsi, takeOverVersion, Turn.NONE);
+    }
+
+    public ClaimNumber in(Turn next) {
+      return new ClaimNumber(msisdn, imsi, takeOverVersion, next);
+    }
+
     @Override
     public long key() {
       return msisdn;
@@ -31,12 +41,13 @@ public sealed interface Provision extends Request {
     }
 
     static ClaimNumber decode(Decoder in) {
-      return new ClaimNumber(in.getLong(), in.getLong(), in.getInt());
+      return new ClaimNumber(in.getLong(), in.getLong(), in.getInt(), Turn.unpack(in.getAdded(TURN, 0)));
     }
 
     @Override
     public void encode(Encoder out) {
       operation().begin(out).putLong(msisdn).putLong(imsi).putInt(takeOverVersion);
+      out.putAdded(TURN, turn.pack(), 0);
     }
   }
 
@@ -116,6 +127,10 @@ public sealed interface Provision extends Request {
       this(subscriber, expectedVersion, false);
     }
 
+    public Put dated(WriteDate next) {
+      return new Put(subscriber, expectedVersion, routedAway, next);
+    }
+
     @Override
     public long key() {
       return subscriber.imsi();
@@ -164,6 +179,10 @@ public sealed interface Provision extends Request {
       this(imsi, expectedVersion, NO_SEQ);
     }
 
+    public Delete dated(WriteDate next) {
+      return new Delete(imsi, expectedVersion, usedSeq, routedAway, next);
+    }
+
     @Override
     public long key() {
       return imsi;
@@ -194,20 +213,29 @@ public sealed interface Provision extends Request {
   /**
    * Finds the index for the {@link WriteDate} of a write that reached its agent so long before this
    * call. Answered with {@link Answer.Dated}. It needs level 7.
+   *
+   * @param claim from level 8 on, a key of this partition's claims, or none. The call is refused as
+   *     a straggler if a request that arrived half a second later may have claimed it.
    */
-  record DateWrite(int partition, long ageNanos) implements Provision, Partitioned {
+  record DateWrite(int partition, long ageNanos, long claim) implements Provision, Partitioned {
+    private static final int CLAIM = 1;
+
+    public DateWrite(int partition, long ageNanos) {
+      this(partition, ageNanos, Digits.NONE);
+    }
+
     @Override
     public Operation operation() {
       return Operation.DATE_WRITE;
     }
 
     static DateWrite decode(Decoder in) {
-      return new DateWrite(in.getShort(), in.getLong());
+      return new DateWrite(in.getShort(), in.getLong(), in.getAdded(CLAIM, Digits.NONE));
     }
 
     @Override
     public void encode(Encoder out) {
-      operation().begin(out).putShort(partition).putLong(ageNanos);
+      operation().begin(out).putShort(partition).putLong(ageNanos).putAdded(CLAIM, claim, Digits.NONE);
     }
   }
 

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param basis the {@link Subscriber#fingerprint} of the record that was read, {@link #NO_RECORD}
  *     or {@link #UNREAD}. History that is lost takes versions back, so one can name two records.
  */
-public record WriteDate(long index, int writer, long basis) {
+public record WriteDate(long index, int writer, long basis, Turn turn) {
   // No fingerprint is either, since its highest bit is set.
   public static final long UNREAD = 0;
   public static final long NO_RECORD = 1;
@@ -33,14 +33,24 @@ public record WriteDate(long index, int writer, long basis) {
   private static final int INDEX = 1;
   private static final int WRITER = 2;
   private static final int BASIS = 3;
+  private static final int TURN = 4;
 
   public WriteDate(long index, int writer) {
-    this(index, writer, UNREAD);
+    this(index, writer, UNREAD, Turn.NONE);
+  }
+
+  public WriteDate in(Turn next) {
+    return new WriteDate(index, writer, basis, next);
+  }
+
+  /** The same, but it yields to no entry up to this one. */
+  public WriteDate past(long entry) {
+    return new WriteDate(Math.max(index, entry), writer, basis, turn);
   }
 
   /** The date of a write that replaces this record, or none. */
   public WriteDate over(@Nullable Subscriber read) {
-    return new WriteDate(index, writer, basisOf(read));
+    return new WriteDate(index, writer, basisOf(read), turn);
   }
 
   public boolean mayReplace(Supplier<@Nullable Subscriber> stored) {
@@ -55,12 +65,13 @@ public record WriteDate(long index, int writer, long basis) {
     return new WriteDate(
         in.getAdded(INDEX, PROMPT.index),
         (int) in.getAdded(WRITER, NOBODY),
-        in.getAdded(BASIS, UNREAD));
+        in.getAdded(BASIS, UNREAD),
+ Turn.unpack(in.getAdded(TURN, 0)));
   }
 
   void putAdded(Encoder out) {
     out.putAdded(INDEX, index, PROMPT.index)
         .putAdded(WRITER, writer, NOBODY)
-        .putAdded(BASIS, basis, UNREAD);
+        .putAdded(BASIS, basis, UNREAD).putAdded(TURN, turn.pack(), 0);
   }
 }

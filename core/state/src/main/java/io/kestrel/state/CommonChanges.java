@@ -1,5 +1,6 @@
 package io.kestrel.state;
 
+import io.kestrel.protocol.Turn;
 import io.kestrel.codec.Decoder;
 import io.kestrel.codec.Encoder;
 import io.kestrel.codec.Level;
@@ -53,11 +54,14 @@ final class CommonChanges {
 
   static Encoder write(Request.CommonChange change, Level level, Encoder out) {
     return switch (change) {
-      case Provision.ClaimNumber claim ->
-          out.putByte(8)
-              .putLong(claim.msisdn())
-              .putLong(claim.imsi())
-              .putInt(claim.takeOverVersion());
+      case Provision.ClaimNumber claim -> {
+        boolean inTurn = !claim.turn().isNone() && level.atLeast(Level.V8);
+        out.putByte(inTurn ? 107 : 8)
+            .putLong(claim.msisdn())
+            .putLong(claim.imsi())
+            .putInt(claim.takeOverVersion());
+        yield inTurn ? out.putLong(claim.turn().pack()) : out;
+      }
       case Maintenance.Drain drain ->
           out.putByte(17)
               .putShort(drain.partition())
@@ -95,7 +99,7 @@ final class CommonChanges {
   /** Returns null if the tag is an application's. */
   static Request.@Nullable CommonChange read(int tag, Decoder in) {
     return switch (tag) {
-      case 8 -> new Provision.ClaimNumber(in.getLong(), in.getLong(), in.getInt());
+      case 8, 107 -> new Provision.ClaimNumber(in.getLong(), in.getLong(), in.getInt(), tag == 8 ? Turn.NONE : Turn.unpack(in.getLong()));
       case 17 -> new Maintenance.Drain(in.getShort(), in.getByte(), in.getBoolean());
       case 60 ->
           new Maintenance.RaiseSurcharge(in.getShort(), Surcharge.decode(in), in.getBoolean());

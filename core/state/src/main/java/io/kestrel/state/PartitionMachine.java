@@ -33,7 +33,7 @@ public final class PartitionMachine implements StateMachine<Answer> {
     this.tables = tables;
     this.dating = dating;
     this.listener = listener;
-    state = new PartitionState(tables, listener);
+    state = begun(new PartitionState(tables, listener));
   }
 
   /** The state as of the last applied entry. A snapshot can replace it, so do not keep it. */
@@ -87,7 +87,7 @@ public final class PartitionMachine implements StateMachine<Answer> {
   private Answer execute(Command command) {
     switch (command) {
       case Command.Call call -> {
-        return Parts.apply(state, entry, call.request());
+        return Turns.apply(state, entry, call.request(), dating);
       }
       case Command.Register register -> {
         return state.eps.registrations.register(entry, register);
@@ -149,7 +149,7 @@ public final class PartitionMachine implements StateMachine<Answer> {
       @Override
       public void install() {
         state.close();
-        state = fresh;
+        state = begun(fresh);
         listener.onReplaced();
       }
 
@@ -158,6 +158,12 @@ public final class PartitionMachine implements StateMachine<Answer> {
         fresh.close();
       }
     };
+  }
+
+  private PartitionState begun(PartitionState fresh) {
+    fresh.writeOrder.begin(dating.nowNanos());
+    fresh.claimOrder.begin(dating.nowNanos());
+    return fresh;
   }
 
   /** A link survives a malformed message. A replica must not go on past an entry it cannot read. */

@@ -30,6 +30,11 @@ public final class PartitionState {
   public final OwedNotices notices;
   public final EpsPart eps;
   public final ImsPart ims;
+
+  // These two are each replica's own.
+  public final WriteOrder writeOrder = new WriteOrder();
+  public final WriteOrder claimOrder = new WriteOrder();
+
   Level level = Level.OLDEST;
   int drainedSites;
   int movingSite = NO_SITE;

@@ -16,6 +16,11 @@ public final class Logged {
   private static final Dating NO_CLOCK =
       new Dating() {
         @Override
+        public long nowNanos() {
+          return 0;
+        }
+
+        @Override
         public EntryTimes timesOf(long bornNanos) {
           throw new AssertionError("a test dates its own entries");
         }

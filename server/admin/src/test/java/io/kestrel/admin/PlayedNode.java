@@ -73,7 +73,7 @@ class PlayedNode implements Link {
           when !script.isEmpty() ->
           script.remove();
       case Request.FindNumber find -> claim(find.msisdn());
-      case Provision.ClaimNumber(long key, long claimant, int takeOverVersion) -> {
+      case Provision.ClaimNumber(long key, long claimant, int takeOverVersion, _) -> {
         Answer.Claim held = claim(key);
         if (held.imsi() == Digits.NONE
             || held.imsi() == claimant

@@ -120,14 +120,6 @@ class RightsTest {
 
   /** An unknown parameter stops each call that is allowed just behind the check, with 400. */
   @Test
-  void noSwapBeginsWhileAHostCanStillGoBackToTheFormerRelease() {
-    String path = AdminClient.subscriberPath(OWN) + ":swap";
-    assertThatThrownBy(() -> agent.api.call("POST", path, Map.of("to", FOREIGN), JsonNode.class))
-        .hasMessageContaining("needs feature level 8");
-    assertThat(node.served).noneMatch(Provision.Put.class::isInstance);
-  }
-
-  @Test
   void aTenantNamesNoServerOfTheIms() throws Exception {
     String tenant = create("mvno", "provisioning", "00101");
     for (String ims :

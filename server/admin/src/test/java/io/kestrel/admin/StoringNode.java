@@ -1,5 +1,6 @@
 package io.kestrel.admin;
 
+import io.kestrel.protocol.Timings;
 import io.kestrel.client.NodeClient;
 import io.kestrel.protocol.Activity;
 import io.kestrel.protocol.Answer;
@@ -39,6 +40,7 @@ final class StoringNode extends PlayedNode {
   /** When each write was stored. */
   private final List<Long> log = new CopyOnWriteArrayList<>();
 
+  private final Map<Long, Long> claimArrivals = new ConcurrentHashMap<>();
   private final Topology topology;
 
   StoringNode(NodeClient client) {
@@ -75,6 +77,14 @@ final class StoringNode extends PlayedNode {
     return switch (request) {
       case Provision.Get get -> get(get.imsi());
       case Provision.Put put -> put(put);
+      case Provision.ClaimNumber claim when !claim.turn().isNone() -> {
+        claimArrivals.merge(claim.key(), claim.turn().latestArrival(askedNanos), Math::max);
+        yield super.serve(claim);
+      }
+      case Provision.DateWrite(_, long ageNanos, long claim)
+          when claimArrivals.containsKey(claim)
+              && claimArrivals.get(claim) - (askedNanos - ageNanos) > Timings.DEFAULT.stragglerNanos() ->
+          Refusal.STRAGGLER.answer();
       case Provision.DateWrite date ->
           new Answer.Dated(
               log.stream().filter(nanos -> askedNanos - nanos > date.ageNanos()).count());

@@ -199,49 +199,36 @@ class WritesTest {
   }
 
   @ParameterizedTest
-  @CsvSource({GOLD + ", {}", "catalogue, {'profiles': [{'name': 'gold'}]}"})
-  void aChangeOfTheCatalogueThatWasHeldUpYields(String path, String body) throws Exception {
+  @CsvSource({
+    GOLD + ", {}, 503",
+    "catalogue, {'profiles': [{'name': 'gold'}]}, 503",
+    "profiles/silver, {}, 200",
+    "catalogue, {'profiles': [{'name': 'silver'}]}, 200"
+  })
+  void aChangeOfTheCatalogueThatWasHeldUpYields(String path, String body, int status) throws Exception {
     finalizeUpgrade();
-    long beganNanos = System.nanoTime();
-    assertThat(status("PUT", GOLD, "{'roaming': false}")).isEqualTo(200);
-    long tookNanos = System.nanoTime() - beganNanos;
-    agent.paused = true;
-    var held = send("PUT", path, body);
-    agent.awaitCall();
-    // It cannot tell that the other change was not made in this time.
-    Thread.sleep(Duration.ofNanos(2 * client.timings().callNanos() + tookNanos));
-    agent.paused = false;
-    assertThat(held.join().body()).contains("was held up");
+    try (Socket held = sendHead(path, body)) {
+      Thread.sleep(600); // A request's age is by the real clock.
+      assertThat(status("PUT", GOLD, "{'roaming': false}")).isEqualTo(200);
+      assertThat(sendBody(held, body)).contains("HTTP/1.1 " + status);
+    }
     assertThat(node.profiles).noneMatch(copies -> copies.get("gold").roaming());
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "It yields only after 3 s: journal/bugs/etag-of-an-item-comes-back.md",
-      withExceptions = AssertionError.class)
-  void soDoesOneThatWasHeldUpForASecond() throws Exception {
-    finalizeUpgrade();
-    var arrived = new CompletableFuture<Request>();
-    node.afterAnswer =
-        request -> {
-          if (request instanceof Request.FindNumber) {
-            arrived.complete(request);
-          }
-        };
+  /** Returns once the agent waits for the body. */
+  private Socket sendHead(String path, String body) throws IOException {
+    var caller = new Socket(InetAddress.getLoopbackAddress(), agent.port);
     String head =
-        "PUT /v1/%s HTTP/1.1\r\nHost: hss\r\nAuthorization: Bearer %s\r\nContent-Length: 2\r\n\r\n"
-            .formatted(GOLD, PlayedAgent.TOKEN);
-    long beganNanos = System.nanoTime();
-    try (var held = new Socket(InetAddress.getLoopbackAddress(), agent.port)) {
-      held.getOutputStream().write((head + "{").getBytes(UTF_8));
-      arrived.get();
-      Thread.sleep(Duration.ofSeconds(1)); // A request's age is by the real clock.
-      agent.api.call("PUT", "/v1/" + GOLD, Map.of("roaming", false), Object.class);
-      held.getOutputStream().write('}');
-      var _ = held.getInputStream().read();
-    }
-    assumeTrue(System.nanoTime() - beganNanos < 2 * client.timings().callNanos());
-    assertThat(node.profiles).noneMatch(copies -> copies.get("gold").roaming());
+        "PUT /v1/%s HTTP/1.1\r\nHost: hss\r\nAuthorization: Bearer %s\r\nConnection: close\r\nExpect: 100-continue\r\nContent-Length: %d\r\n\r\n"
+            .formatted(path, PlayedAgent.TOKEN, body.length());
+    caller.getOutputStream().write(head.getBytes(UTF_8));
+    assertThat(new String(caller.getInputStream().readNBytes(12), UTF_8)).endsWith("100");
+    return caller;
+  }
+
+  private static String sendBody(Socket caller, String body) throws IOException {
+    caller.getOutputStream().write(body.replace('\'', '"').getBytes(UTF_8));
+    return new String(caller.getInputStream().readNBytes(40), UTF_8);
   }
 
   @Test
@@ -459,32 +446,14 @@ class WritesTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Its wait counts against it: journal/bugs/catalogue-changes-yield-too-soon.md",
-      withExceptions = AssertionError.class)
-  void changesOfAnItemThatArriveTogetherTakeTurnsHoweverLongOneWaits() throws Exception {
+  void aChangeOfAnItemFollowsAnEarlierOneHoweverLongItWaits() throws Exception {
     finalizeUpgrade();
-    var arrived = new CompletableFuture<Request>();
-    node.afterAnswer =
-        request -> {
-          if (request instanceof Request.FindNumber) {
-            arrived.complete(request);
-          }
-        };
-    try (var waiting = new Socket(InetAddress.getLoopbackAddress(), agent.port)) {
-      String start =
-          "PUT /v1/"
-              + GOLD
-              + " HTTP/1.0\r\nAuthorization: Bearer "
-              + PlayedAgent.TOKEN
-              + "\r\nContent-Length: 2\r\n\r\n{";
-      waiting.getOutputStream().write(start.getBytes(UTF_8));
-      arrived.get();
-      send("PUT", GOLD, "{'roaming': false}").join();
+    String ban = "{'roaming': false}";
+    try (Socket first = sendHead(GOLD, ban);
+        Socket second = sendHead(GOLD, "{}")) {
+      assertThat(sendBody(first, ban)).contains("HTTP/1.1 200");
       Thread.sleep(Duration.ofNanos(3 * client.timings().callNanos()));
-      waiting.getOutputStream().write('}');
-      assertThat(new String(waiting.getInputStream().readAllBytes(), UTF_8))
-          .doesNotContain("was held up");
+      assertThat(sendBody(second, "{}")).contains("HTTP/1.1 200");
     }
   }
 

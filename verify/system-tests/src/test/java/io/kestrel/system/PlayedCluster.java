@@ -181,7 +181,7 @@ final class PlayedCluster implements AutoCloseable {
           new Answer.Items(Stream.concat(profiles.values().stream(), items.stream()).toList());
       case Request.FindNumber find ->
           claims.getOrDefault(find.msisdn(), new Answer.Claim(Digits.NONE, 0));
-      case Provision.ClaimNumber(long key, long claimant, int _) ->
+      case Provision.ClaimNumber(long key, long claimant, _, _) ->
           claims.computeIfAbsent(key, _ -> new Answer.Claim(claimant, 1));
       case Provision.Get _ when refusedReads.getAndDecrement() > 0 -> Refusal.BUSY.answer();
       case Provision.Get get -> {

@@ -1,5 +1,6 @@
 package io.kestrel.node.procedure;
 
+import io.kestrel.protocol.Turn;
 import io.kestrel.node.context.BackupFollower;
 import io.kestrel.node.context.Context;
 import io.kestrel.node.lane.Lane;
@@ -38,6 +39,7 @@ public final class Procedures {
 
   private final LocationUpdates updates;
   private final SmsRouting routing;
+  private final WriteTurns turns;
   private final ImsAuthentication imsAuthentication;
   private final IntToLongFunction nextSeq;
   private final FeedReads feed;
@@ -57,6 +59,7 @@ public final class Procedures {
     this.routes = routes;
     updates = new LocationUpdates(context, log);
     routing = new SmsRouting(context, log);
+    turns = new WriteTurns(context, log);
     imsAuthentication = new ImsAuthentication(context, log, authentication);
     nextSeq = row -> lane.shownSeq(row, log.state().subscribers.offset(row), log.state().epochs);
     feed = new FeedReads(context, log, scan -> log.state().eps.records.scan(scan, nextSeq));
@@ -114,10 +117,11 @@ public final class Procedures {
               reply,
               () -> log.state().eps.records.items(get.selection(), context.level()));
       case Provision.DateWrite date ->
-          read(true, arrivedNanos, reply, () -> date(arrivedNanos - date.ageNanos()));
+          read(true, arrivedNanos, reply, () -> turns.date(date, arrivedNanos));
       case Provision.Put put ->
-          provision(put, put.subscriber().keys().length > 0, arrivedNanos, reply);
-      case Provision.Delete delete -> provision(delete, true, arrivedNanos, reply);
+          provision(turns.place(put, arrivedNanos), put.subscriber().keys().length > 0, arrivedNanos, paced(put.key(), put.date().turn(), arrivedNanos, reply));
+      case Provision.Delete delete -> provision(turns.place(delete, arrivedNanos), true, arrivedNanos, paced(delete.key(), delete.date().turn(), arrivedNanos, reply));
+      case Provision.ClaimNumber claim -> change(turns.place(claim, arrivedNanos), arrivedNanos, reply);
       case ImsRequest.Query query -> query(query, arrivedNanos, reply);
       case ImsRequest.Challenge mar ->
           behindRtr(
@@ -148,6 +152,7 @@ public final class Procedures {
   public void tick() {
     authentication.tick();
     updates.tick();
+    turns.tick();
     if (!held.isEmpty()) {
       List<Held> due = new ArrayList<>();
       held.removeIf(one ->
@@ -268,12 +273,16 @@ public final class Procedures {
         });
   }
 
-  /**
-   * No caller has given up a write that is still young, so all that is committed came before it.
-   */
-  private Answer date(long writeArrivedNanos) {
-    boolean young = context.nanosSince(writeArrivedNanos) <= context.timings.stragglerNanos();
-    return new Answer.Dated(young ? log.appliedIndex() : log.indexAt(writeArrivedNanos));
+  /** A write that has lost tries again at once, so it hears of that late while others come first. */
+  private Consumer<Answer> paced(long imsi, Turn turn, long arrivedNanos, Consumer<Answer> reply) {
+    BooleanSupplier due = () -> turn.isNone() || !turns.isBehind(imsi, turn, arrivedNanos);
+    return answer -> {
+      if (Refusal.CONFLICT.matches(answer) && !due.getAsBoolean()) {
+        hold(turns.restNanos(), due, () -> reply.accept(answer));
+      } else {
+        reply.accept(answer);
+      }
+    };
   }
 
   private void read(

@@ -46,6 +46,11 @@ public final class Timeline implements Dating {
   }
 
   @Override
+  public long nowNanos() {
+    return context.nowNanos();
+  }
+
+  @Override
   public EntryTimes timesOf(long bornNanos) {
     boolean stale = context.nanosSince(bornNanos) > timings.stragglerNanos();
     return new EntryTimes(

@@ -4,6 +4,8 @@ package io.kestrel.state.entry;
  * A replica's knowledge of time. Only what it writes into an entry reaches the replicated state.
  */
 public interface Dating {
+  long nowNanos();
+
   /** The times for a command that this replica, as the owner, is about to append. */
   EntryTimes timesOf(long bornNanos);
 

@@ -1,5 +1,6 @@
 package io.kestrel.state.eps;
 
+import io.kestrel.protocol.Turn;
 import io.kestrel.codec.Decoder;
 import io.kestrel.codec.Encoder;
 import io.kestrel.codec.Level;
@@ -216,14 +217,15 @@ public final class EpsChanges {
   }
 
   private static Encoder write(WriteDate date, Level level, Encoder out) {
-    return level.atLeast(Level.V7)
-        ? out.putLong(date.index()).putInt(date.writer()).putLong(date.basis())
-        : out;
+    if (level.atLeast(Level.V7)) {
+      out.putLong(date.index()).putInt(date.writer()).putLong(date.basis());
+    }
+    return level.atLeast(Level.V8) ? out.putLong(date.turn().pack()) : out;
   }
 
   private static WriteDate readDate(Decoder in, Level level) {
     return level.atLeast(Level.V7)
-        ? new WriteDate(in.getLong(), in.getInt(), in.getLong())
+        ? new WriteDate(in.getLong(), in.getInt(), in.getLong(), level.atLeast(Level.V8) ? Turn.unpack(in.getLong()) : Turn.NONE)
         : WriteDate.PROMPT;
   }
 

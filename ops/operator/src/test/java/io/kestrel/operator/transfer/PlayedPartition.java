@@ -42,6 +42,11 @@ final class PlayedPartition implements Dating, OwedNotices.Listener {
   }
 
   @Override
+  public long nowNanos() {
+    return 0;
+  }
+
+  @Override
   public EntryTimes timesOf(long bornNanos) {
     return new EntryTimes(index, false, index, index);
   }

@@ -1,5 +1,6 @@
 package io.kestrel.admin.cluster;
 
+import java.util.concurrent.Semaphore;
 import io.kestrel.api.ApiException;
 import io.kestrel.client.NodeClient;
 import io.kestrel.client.Provisioning;
@@ -44,7 +45,7 @@ public class Cluster {
   private final NodeClient client;
   private final List<String> siteNames;
   private final int site;
-  private final Object profileQueue = new Object();
+  private final Semaphore profileQueue = new Semaphore(1, true);
   private volatile Topology topology;
   private volatile Roster roster = new Roster("", List.of());
   private volatile List<String> obstaclesToFinalizing = List.of();
@@ -208,8 +209,8 @@ public class Cluster {
   }
 
   /** For use inside an {@link Operation} alone. */
-  public Provisioning provisioning(Caller caller) {
-    return new Provisioning(client, caller::isWaiting, Writer.single(client, caller::ageNanos));
+  public Provisioning provisioning(Caller caller, boolean conditional) {
+    return new Provisioning(client, caller::isWaiting, conditional ? Writer.conditional(client, caller::ageNanos) : Writer.single(client, caller::ageNanos));
   }
 
   /** The same for a bulk load, which calls it as it begins. */
@@ -223,8 +224,8 @@ public class Cluster {
     return new SimSwap(client, caller::isWaiting, caller::ageNanos, condition, oldImsi, newImsi);
   }
 
-  /** The monitor on which this agent's requests queue, so that one at most polls for the lease. */
-  public Object profileQueue() {
+  /** Where this agent's requests queue, so that one at most polls for the lease. */
+  public Semaphore profileQueue() {
     return profileQueue;
   }
 

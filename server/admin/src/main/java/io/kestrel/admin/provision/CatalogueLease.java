@@ -1,5 +1,13 @@
 package io.kestrel.admin.provision;
 
+import java.util.stream.Gatherers;
+import java.util.ArrayList;
+import java.util.function.Supplier;
+import java.util.function.LongSupplier;
+import io.kestrel.admin.cluster.Refusals;
+import io.kestrel.protocol.Refusal;
+import io.kestrel.protocol.Turn;
+import io.kestrel.codec.Level;
 import io.kestrel.admin.cluster.CatalogueCalls;
 import io.kestrel.admin.cluster.CatalogueCopies;
 import io.kestrel.admin.cluster.Cluster;
@@ -29,6 +37,7 @@ final class CatalogueLease implements AutoCloseable {
   private static final long KEY = 2;
 
   private static final int NO_TAKEOVER = 0;
+  private static final int READS_AT_ONCE = 128;
   private static final long POLL_NANOS = 50_000_000;
 
   // As multiples of the longest call, which is 1.5 s by default.
@@ -48,12 +57,32 @@ final class CatalogueLease implements AutoCloseable {
     this.endNanos = endNanos;
   }
 
-  /** Waits until no other request has it, and holds it for the work. */
+  /** For work that begins now. */
   static <T> T hold(Cluster cluster, Function<CatalogueLease, T> work) {
-    synchronized (cluster.profileQueue()) {
-      try (CatalogueLease lease = take(cluster)) {
-        return work.apply(lease);
-      }
+    long beganNanos = System.nanoTime();
+    return hold(cluster, () -> System.nanoTime() - beganNanos, work);
+  }
+
+  /** Waits for the turn of a request of this age, and holds it for the work. */
+  static <T> T hold(Cluster cluster, LongSupplier ageNanos, Function<CatalogueLease, T> work) {
+    Function<CatalogueLease, T> use =
+        taken -> {
+          try (taken) {
+            return work.apply(taken);
+          }
+        };
+    // The next request must ask before this one ends, or a later one elsewhere would pass it.
+    return cluster.level().atLeast(Level.V8)
+        ? use.apply(queued(cluster, () -> take(cluster, ageNanos)))
+        : queued(cluster, () -> use.apply(take(cluster, ageNanos)));
+  }
+
+  private static <T> T queued(Cluster cluster, Supplier<T> work) {
+    cluster.profileQueue().acquireUninterruptibly();
+    try {
+      return work.get();
+    } finally {
+      cluster.profileQueue().release();
     }
   }
 
@@ -62,7 +91,9 @@ final class CatalogueLease implements AutoCloseable {
     return cluster.ask(new Request.FindNumber(KEY, true), Answer.Claim.class);
   }
 
-  private static CatalogueLease take(Cluster cluster) {
+  private static CatalogueLease take(Cluster cluster, LongSupplier ageNanos) {
+    // Then only earlier requests come first, so the wait ends.
+    boolean inTurn = cluster.level().atLeast(Level.V8);
     // The directory keeps it in the place of an IMSI.
     long self = ThreadLocalRandom.current().nextLong(1, 1L << Digits.BITS);
     long callNanos = cluster.timings().callNanos();
@@ -70,11 +101,21 @@ final class CatalogueLease implements AutoCloseable {
     int seenVersion = NO_TAKEOVER;
     long seenNanos = beganNanos;
     for (long nowNanos = beganNanos;
-        nowNanos - beganNanos < PATIENCE_CALLS * callNanos;
+        inTurn || nowNanos - beganNanos < PATIENCE_CALLS * callNanos;
         nowNanos = cluster.nowNanos()) {
       int takeOver = nowNanos - seenNanos > TAKEOVER_CALLS * callNanos ? seenVersion : NO_TAKEOVER;
-      Answer.Claim claim =
-          cluster.ask(new Provision.ClaimNumber(KEY, self, takeOver), Answer.Claim.class);
+      var wish = new Provision.ClaimNumber(KEY, self, takeOver);
+      Cluster.Operation ask =
+          done ->
+              cluster
+                  .call(inTurn ? wish.in(Turn.of(self, ageNanos.getAsLong(), Turn.PERSISTS)) : wish)
+                  .start(done);
+      Answer answer = cluster.repeatAll(List.of(ask)).getFirst();
+      if (Refusal.CONFLICT.matches(answer)) {
+        LockSupport.parkNanos(POLL_NANOS);
+        continue;
+      }
+      Answer.Claim claim = Refusals.expect(answer, Answer.Claim.class);
       if (claim.imsi() == self) {
         return new CatalogueLease(
             cluster, self, claim.version(), nowNanos + TERM_CALLS * callNanos);
@@ -110,6 +151,17 @@ final class CatalogueLease implements AutoCloseable {
               batch.stream().map(request -> cluster.callBefore(endNanos, request)).toList());
         },
         requests);
+  }
+
+  List<Answer> repeatAll(Stream<Cluster.Operation> reads) {
+    List<Answer> answers = new ArrayList<>();
+    reads
+        .gather(Gatherers.windowFixed(READS_AT_ONCE))
+        .forEach(batch -> {
+          renewIfDue();
+          answers.addAll(cluster.repeatAll(batch));
+        });
+    return answers;
   }
 
   private List<Answer> ask(List<? extends Request> batch) {

@@ -40,20 +40,20 @@ public final class CatalogueRoutes {
 
   /** Creates or replaces the items, once all have been checked. Others stay. */
   public void put(Context http) {
-    var versions = new ItemVersions(cluster, new Caller(http), ItemVersions.WHOLE);
+    var versions = new ItemVersions(cluster, new Caller(http));
     Bodies.useHuge(
         http,
         ObjectNode.class,
         CatalogueSpec.MAX_BODY_BYTES,
         body -> {
           CatalogueSpec spec = CatalogueSpec.parse(body);
-          int stored = CatalogueLease.hold(cluster, lease -> store(lease, versions, http, spec));
+          int stored = versions.inTurn(lease -> store(lease, versions, http, spec));
           http.json(Map.of("stored", stored));
         });
   }
 
   private int store(CatalogueLease lease, ItemVersions versions, Context http, CatalogueSpec spec) {
-    versions.yieldTo(ItemVersions.read(cluster, ItemVersions.WHOLE));
+    versions.yieldToLater(lease, List.copyOf(spec.specs().keySet()));
     CatalogueCopies before = lease.readAll();
     List<Item> items = spec.toItems(before.items()::get);
     long growth = 0;

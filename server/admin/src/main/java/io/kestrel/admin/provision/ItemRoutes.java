@@ -45,7 +45,6 @@ public final class ItemRoutes {
   }
 
   public void put(Context http) {
-    ItemVersions versions = onArrival(http);
     ItemSpec spec =
         Bodies.parse(
             http,
@@ -54,11 +53,11 @@ public final class ItemRoutes {
     if (spec.name() != null && !ItemSpec.named(kind, spec.name()).equals(ref(http))) {
       throw ApiException.invalid("name differs from the one in the path");
     }
-    show(http, change(http, versions, (lease, copies) -> store(lease, copies, http, spec)));
+    show(http, change(http, (lease, copies) -> store(lease, copies, http, spec)));
   }
 
   public void delete(Context http) {
-    http.json(Map.of("deleted", change(http, onArrival(http), this::delete).item.name()));
+    http.json(Map.of("deleted", change(http, this::delete).item.name()));
   }
 
   private Item delete(CatalogueLease lease, ItemCopies copies) {
@@ -78,33 +77,28 @@ public final class ItemRoutes {
   }
 
   public void putApn(Context http) {
-    ItemVersions versions = onArrival(http);
     ApnSpec apn = Bodies.parse(http, ApnSpec.class);
     if (apn.name() != null && !apn.name().equals(http.pathParam("apn"))) {
       throw ApiException.invalid("name differs from the one in the path");
     }
-    replaceApn(http, versions, List.of(apn.named(http.pathParam("apn"))));
+    replaceApn(http, List.of(apn.named(http.pathParam("apn"))));
   }
 
   public void deleteApn(Context http) {
-    replaceApn(http, onArrival(http), List.of());
-  }
-
-  private ItemVersions onArrival(Context http) {
-    return new ItemVersions(cluster, new Caller(http), ref(http));
+    replaceApn(http, List.of());
   }
 
   /** Reads the item that the path names, and changes it if the request's condition holds. */
   private Versioned change(
-      Context http, ItemVersions versions, BiFunction<CatalogueLease, ItemCopies, Item> change) {
+      Context http, BiFunction<CatalogueLease, ItemCopies, Item> change) {
     Item.Ref ref = ref(http);
     Condition condition = Condition.of(http);
-    return CatalogueLease.hold(
-        cluster,
+    var versions = new ItemVersions(cluster, new Caller(http));
+    return versions.inTurn(
         lease -> {
           long version = ItemVersions.read(cluster, ref);
           if (!condition.namesAnETag()) {
-            versions.yieldTo(version);
+            versions.yieldToLater(lease, List.of(ref));
           }
           ItemCopies copies = ItemCopies.read(lease, ref);
           if (!condition.holdsFor(
@@ -127,7 +121,7 @@ public final class ItemRoutes {
   }
 
   /** Puts one APN or none in the place of the one that the path names, or else at the end. */
-  private void replaceApn(Context http, ItemVersions versions, List<ApnSpec> replacement) {
+  private void replaceApn(Context http, List<ApnSpec> replacement) {
     if (Condition.of(http).absent()) {
       throw ApiException.invalid(
           "an APN takes no If-None-Match: give its profile's ETag in If-Match");
@@ -136,7 +130,6 @@ public final class ItemRoutes {
     Versioned changed =
         change(
             http,
-            versions,
             (lease, copies) -> {
               var profile = (Profile) existing(copies);
               List<ApnSpec> apns =

@@ -1,5 +1,7 @@
 package io.kestrel.admin.provision;
 
+import java.util.function.Function;
+import io.kestrel.protocol.Turn;
 import io.kestrel.admin.cluster.Caller;
 import io.kestrel.admin.cluster.Cluster;
 import io.kestrel.admin.cluster.Refusals;
@@ -29,28 +31,13 @@ final class ItemVersions {
   static final Item.Ref WHOLE = Item.Kind.PROFILE.named("");
 
   private static final long NEVER_CHANGED = Digits.NONE;
-  private static final long UNKNOWN = -1;
-
-  /** A version's lowest bits say how many milliseconds its request had taken. */
-  private static final long AGES = 1 << 20;
-
-  private static final long MILLI = 1_000_000;
 
   private final Cluster cluster;
   private final Caller caller;
-  private final long onArrival;
 
-  /** Call it as the request arrives, before its body is read. */
-  ItemVersions(Cluster cluster, Caller caller, Item.Ref ref) {
+  ItemVersions(Cluster cluster, Caller caller) {
     this.cluster = cluster;
     this.caller = caller;
-    onArrival =
-        areKept(cluster)
-                && cluster.runAll(List.of(cluster.call(find(ref)))).getFirst()
-                    instanceof Answer.Claim claim
-                && caller.ageNanos() <= patienceNanos()
-            ? claim.imsi()
-            : UNKNOWN;
   }
 
   static long read(Cluster cluster, Item.Ref ref) {
@@ -62,11 +49,14 @@ final class ItemVersions {
     return HexFormat.of().toHexDigits(item.fingerprint() ^ version);
   }
 
-  /** Throws if the caller may have given this request up, and then made the last change. */
-  void yieldTo(long version) {
-    if (version != onArrival
-        && version != NEVER_CHANGED
-        && caller.ageNanos() - version % AGES * MILLI > patienceNanos()) {
+  /** Holds the lease for the work, once the requests that arrived earlier have had it. */
+  <T> T inTurn(Function<CatalogueLease, T> work) {
+    return CatalogueLease.hold(cluster, caller::ageNanos, work);
+  }
+
+  /** Throws if the caller may have given this request up, and then changed one of these items. */
+  void yieldToLater(CatalogueLease lease, List<Item.Ref> refs) {
+    if (areKept(cluster) && isOvertaken(lease, List.of(WHOLE)) && isOvertaken(lease, refs)) {
       throw new ApiException(
           ApiException.UNAVAILABLE,
           "not stored, since this request was held up, and a later one may have changed the catalogue: send it again if you still want it");
@@ -81,22 +71,33 @@ final class ItemVersions {
     List<Request.FindNumber> finds =
         Stream.concat(Stream.of(WHOLE), refs.stream()).map(ItemVersions::find).toList();
     List<Answer.Claim> claims = claimsIn(lease.write(finds.stream()));
-    long version =
-        ThreadLocalRandom.current().nextLong(1, (1L << Digits.BITS) / AGES) * AGES
-            + Math.min(caller.ageNanos() / MILLI, AGES - 1);
+    long version = ThreadLocalRandom.current().nextLong(1, 1L << Digits.BITS);
     Stream<Request> renewals =
         IntStream.range(0, finds.size())
             .mapToObj(at ->
-                new Provision.ClaimNumber(finds.get(at).key(), version, claims.get(at).version()));
+                new Provision.ClaimNumber(finds.get(at).key(), version, claims.get(at).version(), Turn.of(version, caller.ageNanos(), 0)));
     if (claimsIn(lease.write(renewals)).stream().anyMatch(claim -> claim.imsi() != version)) {
       throw inDoubt();
     }
     return version;
   }
 
-  /** No caller gives up sooner. It is 3 s by default. */
-  private long patienceNanos() {
-    return 2 * cluster.timings().callNanos();
+  private boolean isOvertaken(CatalogueLease lease, List<Item.Ref> refs) {
+    for (Answer answer : lease.repeatAll(refs.stream().map(this::date))) {
+      if (Refusal.STRAGGLER.matches(answer)) {
+        return true;
+      }
+      Refusals.expect(answer, Answer.Dated.class);
+    }
+    return false;
+  }
+
+  /** The age is that of each attempt, since too low a one would let it pass. */
+  private Cluster.Operation date(Item.Ref ref) {
+    long key = find(ref).key();
+    int partition = cluster.topology().partitionOf(key);
+    return done ->
+        cluster.call(new Provision.DateWrite(partition, caller.ageNanos(), key)).start(done);
   }
 
   private static List<Answer.Claim> claimsIn(List<Answer> answers) {

@@ -1,5 +1,6 @@
 package io.kestrel.admin.provision;
 
+import io.kestrel.client.Writer;
 import static java.util.Objects.requireNonNull;
 
 import io.javalin.http.Context;
@@ -27,7 +28,6 @@ import io.kestrel.protocol.Provision;
 import io.kestrel.protocol.Refusal;
 import io.kestrel.protocol.Subscriber;
 import io.kestrel.protocol.SubscriberState;
-import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
@@ -36,7 +36,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads and changes one subscriber. */
 public final class SubscriberRoutes {
-  private static final Duration RACE_PATIENCE = Duration.ofSeconds(20);
 
   private final Cluster cluster;
 
@@ -125,7 +124,7 @@ public final class SubscriberRoutes {
     Condition condition = Condition.of(http);
     long beganNanos = System.nanoTime();
     for (boolean fresh = false;
-        System.nanoTime() - beganNanos < RACE_PATIENCE.toNanos();
+        System.nanoTime() - beganNanos < Writer.PATIENCE_NANOS;
         fresh = true) {
       SubscriberState stored = find(imsi(http), fresh);
       Supplier<Answer> checked;
@@ -222,8 +221,9 @@ public final class SubscriberRoutes {
 
   /** One serves all attempts of a request, since it keeps their date. */
   private Provisioning provisioning(Context http) {
+    boolean conditional = Condition.of(http).namesAnETag() || Condition.of(http).absent();
     return requireNonNull(
-        http.attributeOrCompute("provisioning", _ -> cluster.provisioning(new Caller(http))));
+        http.attributeOrCompute("provisioning", _ -> cluster.provisioning(new Caller(http), conditional)));
   }
 
   private static void answer(Context http, Answer answer) {

@@ -33,8 +33,7 @@ public final class SwapRoute {
     if (to == from) {
       throw ApiException.invalid("to must be another IMSI: for new keys alone, change k and opc");
     }
-    // After a rollback, release 0.8.0 could neither export nor restore a reserved SIM.
-    cluster.require(Level.V8, "A SIM swap");
+    cluster.require(Level.V7, "A SIM swap");
     AuditLog.announce(http, body);
     Condition condition = Condition.of(http);
     SimSwap swap =

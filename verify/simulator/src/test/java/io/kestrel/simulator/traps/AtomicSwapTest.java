@@ -1,5 +1,6 @@
 package io.kestrel.simulator.traps;
 
+import io.kestrel.protocol.RepositoryData;
 import static io.kestrel.check.TestSubscribers.packedImsi;
 import static io.kestrel.check.TestSubscribers.packedMsisdn;
 import static io.kestrel.simulator.traps.LostNumbersTest.all;
@@ -152,6 +153,69 @@ class AtomicSwapTest {
       s.run(1000);
       assertThat(all(s, A, List.of(swap(OLD)))).containsExactly(Answer.DONE);
       assertThat(read(s, NEW).subscriber().barred()).isTrue();
+    });
+  }
+
+  @Test
+  void beforeFinalizingASwapStoresNothingThatTheFormerReleaseRefuses() {
+    Story.tellBeforeFinalizing(
+        4,
+        s -> {
+          List<Answer> answers = begin(s, true);
+          while (answers.isEmpty()) {
+            assertThat(read(s, NEW).subscriber().reservedFor()).isEqualTo(Digits.NONE);
+          }
+          assertThat(answers).containsExactly(Answer.DONE);
+          leaveOpen(s, RIVAL, SPARE);
+          assertThat(all(s, B, List.of(swap(RIVAL, SPARE), swap(RIVAL, SPARE)))).containsOnly(Answer.DONE);
+          assertThat(read(s, SPARE).subscriber().hasServiceOf(customer(RIVAL, true))).isTrue();
+          clear(s);
+        });
+  }
+
+  @Test
+  void aRefusedRepeatOfAnUnreservedSwapChangesNothing() {
+    tell(s -> {
+      add(s, true);
+      leaveOpen(s, OLD, NEW);
+      all(s, A, List.of(LostNumbersTest.put(NEW, NEW)));
+      assertThat(all(s, A, List.of(swap(OLD)))).allMatch(Refusal.CONFLICT::matches);
+      all(s, A, List.of(delete(NEW)));
+      assertThat(all(s, A, List.of(swap(OLD)))).allMatch(Refusal.USER_UNKNOWN::matches);
+      assertThat(read(s, OLD).subscriber().status()).isEqualTo(SimStatus.SWAPPING);
+    });
+  }
+
+  @Test
+  void aWriteWithAnETagTakesItsSimOutOfAnUnreservedSwap() {
+    tell(s -> {
+      add(s, true);
+      leaveOpen(s, OLD, NEW);
+      var asRead = Provisioning.asRead(read(s, OLD));
+      Call delete = (client, done) -> new Provisioning(client).delete(packedImsi(OLD), asRead, done);
+      assertThat(all(s, A, List.of(delete))).containsExactly(Answer.DONE);
+    });
+  }
+
+  /** As a restore, an import or release 0.8.0 leaves a swap. */
+  private static void leaveOpen(Story s, int from, int to) {
+    all(s, A, List.of(edit(from, sim -> sim.becoming(SimStatus.SWAPPING, packedImsi(to)))));
+    s.run(1000);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void shDataStaysWithNeitherASwappedSimNorOneFromStock(boolean hasNumbers) {
+    tell(s -> {
+      add(s, hasNumbers);
+      var document = RepositoryData.of("a", 0, "<ServiceData><x/></ServiceData>");
+      var data = new ImsData(null, Digits.pack("4477001"), List.of(document), List.of());
+      UnaryOperator<Subscriber> give = sim -> with(sim, false, sim.attributes()).withImsData(data);
+      all(s, A, List.of(edit(OLD, give), edit(SPARE, give)));
+      assertThat(all(s, A, List.of(swap(OLD), swap(RIVAL, SPARE)))).containsOnly(Answer.DONE);
+      assertThat(read(s, NEW).ims()).isEqualTo(data);
+      assertThat(read(s, OLD).ims()).isEqualTo(ImsData.NONE);
+      assertThat(read(s, SPARE).ims()).isEqualTo(ImsData.NONE);
     });
   }
 

@@ -103,59 +103,7 @@ class OpenProvisioningBugsTest {
     });
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "A write that is half a second old yields: journal/audit-of-level-7.md",
-      withExceptions = AssertionError.class)
-  @FailsOnlyWith("\\[the racing writes]")
-  void racingWritesTakeTurnsBehindSlowLinks() {
-    tell(s -> {
-      all(s, A, List.of(put(SIM, SIM)));
-      slowDown(s, B);
-      assertThat(all(s, B, List.of(put(SIM, SIM + 1), put(SIM, SIM + 2))))
-          .as("the racing writes")
-          .allMatch(Answer.Stored.class::isInstance);
-      all(s, A, List.of(delete(SIM)));
-      s.network.setDetour(B, 0);
-    });
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "Each race that it loses makes it young again",
-      withExceptions = AssertionError.class)
-  @FailsOnlyWith("\\[the later write]")
-  void anAbandonedWriteThatKeepsLosingRacesUndoesNoLaterOne() {
-    tell(s -> {
-      all(s, A, List.of(put(SIM, SIM)));
-      long beganNanos = s.world.nowNanos();
-      LongSupplier age = () -> s.world.nowNanos() - beganNanos;
-      List<Answer> later = new ArrayList<>();
-      // It is asked after each read, so a rival at the owner's site comes before the write.
-      BooleanSupplier race =
-          () -> {
-            if (age.getAsLong() < 900 * MS) {
-              s.agent(A)
-                  .administer(put(SIM, SIM), age.getAsLong() > 600 * MS ? later::add : _ -> {});
-            }
-            return true;
-          };
-      Call abandoned =
-          (client, done) ->
-              new Provisioning(client, race, Writer.single(client, age))
-                  .delete(packedImsi(SIM), Provisioning.ALWAYS, done);
-      all(s, B, List.of(abandoned));
-      s.run(2000);
-      if (later.stream().anyMatch(Answer.Stored.class::isInstance)) {
-        assertThat(readLocally(s, A, List.of(SIM)))
-            .as("the later write")
-            .allMatch(Answer.Found.class::isInstance);
-      }
-      all(s, A, List.of(delete(SIM)));
-    });
-  }
-
-  private static void slowDown(Story s, int site) {
+  static void slowDown(Story s, int site) {
     s.network.setDetour(site, 250 * MS);
     s.run(8000);
   }

@@ -34,37 +34,6 @@ class OpenSwapBugsTest {
 
   @Test
   @ExpectedToFail(
-      value = "It is undone before it is judged: journal/bugs/refused-repeat-activates-a-sim.md",
-      withExceptions = AssertionError.class)
-  @FailsOnlyWith("\\[the old SIM's status]")
-  void aRefusedRepeatOfAnUnreservedSwapChangesNothing() {
-    tell(s -> {
-      all(s, A, List.of(delete(NEW)));
-      restore(s, OLD, sim -> sim.becoming(SimStatus.SWAPPING, packedImsi(NEW)));
-      assertThat(all(s, A, List.of(swap(OLD)))).allMatch(Refusal.USER_UNKNOWN::matches);
-      assertThat(read(s, OLD).subscriber().status())
-          .as("the old SIM's status")
-          .isEqualTo(SimStatus.SWAPPING);
-    });
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "The last step keeps it: journal/bugs/swapped-sim-keeps-sh-data.md",
-      withExceptions = AssertionError.class)
-  @FailsOnlyWith("\\[the old SIM's STN-SR]")
-  void aSwappedSimKeepsNoShData() {
-    tell(s -> {
-      var data = new ImsData(null, Digits.pack("4477001"), List.of(), List.of());
-      restore(s, OLD, sim -> sim.withImsData(data));
-      assertThat(all(s, A, List.of(swap(OLD)))).containsExactly(Answer.DONE);
-      assertThat(read(s, NEW).ims().stnSr()).isEqualTo(data.stnSr());
-      assertThat(read(s, OLD).ims().stnSr()).as("the old SIM's STN-SR").isEqualTo(Digits.NONE);
-    });
-  }
-
-  @Test
-  @ExpectedToFail(
       value = "Its claim stays behind: journal/bugs/restore-leaves-an-address-unclaimed.md",
       withExceptions = AssertionError.class)
   @FailsOnlyWith("\\[the write of a second holder]")

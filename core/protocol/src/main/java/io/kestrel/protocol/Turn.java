@@ -1,0 +1,62 @@
+package io.kestrel.protocol;
+
+/**
+ * Tells the replicas when a write of the API arrived, so that rivals take effect in that order. It
+ * needs level 8.
+ *
+ * @param ticket the same in all attempts of one request, and 0 only in {@link #NONE}
+ * @param ageMillis how long its agent had had the request when it sent this attempt
+ */
+public record Turn(int ticket, int ageMillis, int flags) {
+  public static final Turn NONE = new Turn(0, 0, 0);
+
+  /** It tries again if it loses, so later writes wait for it. */
+  public static final int PERSISTS = 1;
+
+  /** It has lost a race that it entered in time. */
+  public static final int RACED = 1 << 1;
+
+  /** Its replica knows of an earlier write that still waits. It is refused as a conflict. */
+  public static final int DEFERRED = 1 << 2;
+
+  private static final int FLAG_BITS = 3;
+  private static final int MAX_AGE_MILLIS = -1 >>> FLAG_BITS;
+  private static final long MILLI = 1_000_000;
+
+  public static Turn of(long ticket, long ageNanos, int flags) {
+    return new Turn((int) ticket | 1, Math.clamp(ageNanos / MILLI, 0, MAX_AGE_MILLIS), flags);
+  }
+
+  public static Turn unpack(long bits) {
+    int low = (int) bits;
+    return bits == 0
+        ? NONE
+        : new Turn((int) (bits >>> Integer.SIZE), low >>> FLAG_BITS, low & (1 << FLAG_BITS) - 1);
+  }
+
+  public long pack() {
+    return (long) ticket << Integer.SIZE | (long) ageMillis << FLAG_BITS | flags;
+  }
+
+  public boolean isNone() {
+    return ticket == 0;
+  }
+
+  public boolean has(int flag) {
+    return (flags & flag) != 0;
+  }
+
+  public Turn with(int flag) {
+    return new Turn(ticket, ageMillis, flags | flag);
+  }
+
+  /** It arrived no sooner, if this attempt was sent no sooner than that. */
+  public long earliestArrival(long sentNanos) {
+    return sentNanos - (ageMillis + 1L) * MILLI;
+  }
+
+  /** It arrived no later, if this attempt had been sent by then. */
+  public long latestArrival(long seenNanos) {
+    return seenNanos - ageMillis * MILLI;
+  }
+}

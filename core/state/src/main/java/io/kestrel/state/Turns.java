@@ -1,0 +1,71 @@
+package io.kestrel.state;
+
+import io.kestrel.protocol.Answer;
+import io.kestrel.protocol.Provision;
+import io.kestrel.protocol.Refusal;
+import io.kestrel.protocol.Request;
+import io.kestrel.protocol.Turn;
+import io.kestrel.protocol.WriteDate;
+import io.kestrel.state.entry.Applying;
+import io.kestrel.state.entry.Dating;
+import io.kestrel.state.table.SubscriberTable;
+
+/** Applies a change unless it is out of its {@link Turn}, and tells the {@link WriteOrder}. */
+final class Turns {
+  private Turns() {}
+
+  static Answer apply(PartitionState state, Applying entry, Request.Change change, Dating clock) {
+    if (change instanceof Provision.Put put) {
+      return write(state, entry, put, put.key(), put.date(), clock.nowNanos());
+    } else if (change instanceof Provision.Delete delete) {
+      return write(state, entry, delete, delete.key(), delete.date(), clock.nowNanos());
+    } else if (change instanceof Provision.ClaimNumber claim && !claim.turn().isNone()) {
+      return claim(state, entry, claim, clock.nowNanos());
+    }
+    return Parts.apply(state, entry, change);
+  }
+
+  private static Answer write(
+      PartitionState state,
+      Applying entry,
+      Request.Change write,
+      long imsi,
+      WriteDate date,
+      long nowNanos) {
+    Turn turn = date.turn();
+    if (turn.isNone() && date.writer() != WriteDate.SWAP) {
+      return Parts.apply(state, entry, write);
+    }
+    long formerIndex = lastWrite(state.subscribers, imsi);
+    Answer answer = applyInTurn(state, entry, write, turn);
+    if (lastWrite(state.subscribers, imsi) == entry.index()) {
+      state.writeOrder.onStored(imsi, turn, formerIndex, entry.index(), nowNanos);
+    } else if (Refusal.CONFLICT.matches(answer)) {
+      state.writeOrder.onLost(imsi, turn, nowNanos);
+    } else {
+      state.writeOrder.onRefused(imsi, turn);
+    }
+    return answer;
+  }
+
+  private static Answer claim(
+      PartitionState state, Applying entry, Provision.ClaimNumber claim, long nowNanos) {
+    Answer answer = applyInTurn(state, entry, claim, claim.turn());
+    if (answer instanceof Answer.Claim standing && standing.imsi() == claim.imsi()) {
+      state.claimOrder.onStored(claim.key(), claim.turn(), 0, entry.index(), nowNanos);
+    } else {
+      state.claimOrder.onLost(claim.key(), claim.turn(), nowNanos);
+    }
+    return answer;
+  }
+
+  private static Answer applyInTurn(
+      PartitionState state, Applying entry, Request.Change change, Turn turn) {
+    return turn.has(Turn.DEFERRED) ? Refusal.CONFLICT.answer() : Parts.apply(state, entry, change);
+  }
+
+  private static long lastWrite(SubscriberTable table, long imsi) {
+    int row = table.index.find(imsi);
+    return row == SubscriberTable.NO_ROW ? 0 : table.lastWrites.index(row);
+  }
+}

@@ -1,0 +1,46 @@
+# Writes take turns in the order of their arrival
+
+## The problem
+
+A write without an ETag may have been given up unseen, and its caller may have made a later one. Three timers guarded against that, and each was wrong one way or the other.
+
+| Rule | What went wrong |
+|---|---|
+| A subscriber's write that lost a race within 0.5 s counted as arriving anew | A run of races kept an abandoned one young for 20 s. |
+| Otherwise it yielded to all that was committed since it arrived | On slow links, one of two that arrived together got 503. |
+| A change of the catalogue compared its age with its rival's, with 3 s of slack | Within 3 s an abandoned one undid the next. Beyond that, [waiting in the queue counted as being early](bugs/catalogue-changes-yield-too-soon.md). |
+
+All three guessed one fact: when the other write arrived.
+
+## The mechanism
+
+From level 8 on, each attempt of a single write carries a `Turn`: a ticket and the age of its request. So do the claims of the catalogue's lease and of an item's version.
+Every replica applies every attempt, the lost ones too, and so learns by its own clock when each request had arrived (`WriteOrder`). The replica that proposes an attempt uses that twice (`WriteTurns`).
+
+- A loser may overwrite the writes that arrived up to 0.5 s after it, however long it has waited. It yields to any other.
+- A write that arrived over 0.125 s after one that still waits is marked as deferred, and is refused as a conflict. So the first rule seldom refuses anybody. A waiter that has not tried again for a second counts as gone.
+
+That knowledge is not replicated, and no snapshot has it. The entry holds the verdict, so replicas agree. A replica that lacks it, or learns it late, can only refuse a write.
+A subscriber's write that was held up before it entered any race keeps the earlier, stricter rule.
+
+In the first version, a random run let a late write pass a later one after a restart: the log is replayed before the shard has read its clock. A replica now forgets all of that at its first tick.
+I had first blamed the clock's being read only once a turn. That is a hole too. So 50 ms are allowed for it, and what a replica saw around a longer pause counts as that much newer.
+
+## Options that lost, all on paper
+
+| Option | Why not |
+|---|---|
+| Only end the renewal | A writer far from the owner loses to near ones until they stop, and would get 503 where 0.8.0 served it. |
+| Store each write's arrival as a log index | An idle log has one index for "together" and for "a minute later". |
+| Store the time of day | No promise rests on the agents' clocks agreeing. |
+| Answer 200, and count the overtaken write as having come first | A PATCH that overlaps its successor in part, or a successor with an ETag, fits no such order. |
+| Hold a later write at its replica without logging it | The other sites would not know that it waits, and would let a still later one pass. |
+
+## Costs
+
+A put's or a deletion's entry has 8 more bytes. A replica keeps up to 2,048 small records. A write can wait a second for a loser that never returns.
+Each change of the catalogue reads once more under the lease, and once less before it. The lease passes on by polling also within one agent.
+
+## What no rule can do
+
+Two writes that arrive under half a second apart look the same whether two callers race or one gave up at once. Refusing the earlier would refuse most races.

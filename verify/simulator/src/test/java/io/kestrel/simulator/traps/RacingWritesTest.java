@@ -1,0 +1,165 @@
+package io.kestrel.simulator.traps;
+
+import io.kestrel.protocol.Digits;
+import io.kestrel.protocol.Request;
+import io.kestrel.protocol.Refusal;
+import io.kestrel.protocol.Provision;
+import io.kestrel.protocol.Turn;
+import java.util.function.LongFunction;
+import static io.kestrel.simulator.traps.OpenProvisioningBugsTest.slowDown;
+import static io.kestrel.check.TestSubscribers.packedImsi;
+import static io.kestrel.check.TestSubscribers.packedMsisdn;
+import static io.kestrel.simulator.traps.LostNodeTest.sibling;
+import static io.kestrel.simulator.traps.LostNumbersTest.all;
+import static io.kestrel.simulator.traps.LostNumbersTest.delete;
+import static io.kestrel.simulator.traps.LostNumbersTest.put;
+import static io.kestrel.simulator.traps.LostNumbersTest.readLocally;
+import static io.kestrel.simulator.traps.NumberMovesInASwapTest.stock;
+import static io.kestrel.simulator.traps.NumberMovesInASwapTest.swap;
+import static io.kestrel.simulator.traps.Story.A;
+import static io.kestrel.simulator.traps.Story.ALICE;
+import static io.kestrel.simulator.traps.Story.B;
+import static io.kestrel.simulator.traps.Story.C;
+import static io.kestrel.simulator.traps.Story.tell;
+import static io.kestrel.simulator.world.World.MS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kestrel.client.Provisioning;
+import io.kestrel.client.Round;
+import io.kestrel.client.Writer;
+import io.kestrel.node.Tuning;
+import io.kestrel.protocol.Answer;
+import io.kestrel.protocol.Feed;
+import io.kestrel.protocol.FeedPosition;
+import io.kestrel.protocol.Timings;
+import io.kestrel.simulator.traps.LostNumbersTest.Call;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** Writes of one subscriber take turns, and none undoes one that arrived half a second later. */
+class RacingWritesTest {
+  /** The checker does not watch subscribers from here on. */
+  private static final int SIM = 500;
+
+  @Test
+  void racingWritesTakeTurnsBehindSlowLinks() {
+    tell(s -> {
+      all(s, A, List.of(put(SIM, SIM)));
+      slowDown(s, B);
+      assertThat(all(s, B, List.of(put(SIM, SIM + 1), put(SIM, SIM + 2))))
+          .as("the racing writes")
+          .allMatch(Answer.Stored.class::isInstance);
+      all(s, A, List.of(delete(SIM)));
+      s.network.setDetour(B, 0);
+    });
+  }
+
+  @Test
+  void anAbandonedWriteThatKeepsLosingRacesUndoesNoLaterOne() {
+    tell(s -> {
+      all(s, A, List.of(put(SIM, SIM)));
+      long beganNanos = s.world.nowNanos();
+      LongSupplier age = () -> s.world.nowNanos() - beganNanos;
+      List<Answer> later = new ArrayList<>();
+      // It is asked after each read, so a rival at the owner's site comes before the write.
+      BooleanSupplier race =
+          () -> {
+            if (age.getAsLong() < 900 * MS) {
+              s.agent(A)
+                  .administer(put(SIM, SIM), age.getAsLong() > 600 * MS ? later::add : _ -> {});
+            }
+            return true;
+          };
+      Call abandoned =
+          (client, done) ->
+              new Provisioning(client, race, Writer.single(client, age))
+                  .delete(packedImsi(SIM), Provisioning.ALWAYS, done);
+      all(s, B, List.of(abandoned));
+      s.run(2000);
+      if (later.stream().anyMatch(Answer.Stored.class::isInstance)) {
+        assertThat(readLocally(s, A, List.of(SIM)))
+            .as("the later write")
+            .allMatch(Answer.Found.class::isInstance);
+      }
+      all(s, A, List.of(delete(SIM)));
+    });
+  }
+
+  @Test
+  void noWriterAtAnySiteIsRefusedInAnUnbrokenRunOfRaces() {
+    tell(s -> {
+      all(s, A, List.of(put(SIM, SIM)));
+      List<Answer> answers = new ArrayList<>();
+      for (int writer = 0; writer < 9; writer++) {
+        keepWriting(s, writer, 5, answers);
+        s.runUpTo(200);
+      }
+      assertThat(s.world.runUntil(() -> answers.size() == 45, 60_000 * MS)).isTrue();
+      assertThat(answers).allMatch(Answer.Stored.class::isInstance);
+      all(s, A, List.of(delete(SIM)));
+    });
+  }
+
+  @Test
+  void aWriteAtASiteThatWasBehindDoesNotYieldToAnEarlierOne() {
+    tell(s -> {
+      all(s, A, List.of(put(SIM, SIM)));
+      s.network.isolate(B);
+      s.run(2000);
+      assertThat(all(s, A, List.of(put(SIM, SIM + 1)))).allMatch(Answer.Stored.class::isInstance);
+      s.run(200);
+      long arrivedNanos = s.world.nowNanos();
+      s.run(1000);
+      s.heal();
+      s.run(2000);
+      Call held =
+          (client, done) ->
+              new Provisioning(client, () -> true, Writer.single(client, () -> s.world.nowNanos() - arrivedNanos))
+                  .delete(packedImsi(SIM), Provisioning.ALWAYS, done);
+      assertThat(all(s, B, List.of(held))).containsExactly(Answer.DONE);
+    });
+  }
+
+  /** As the catalogue's lease is taken, and the version of an item drawn. */
+  @Test
+  void aClaimWaitsForAnEarlierOneAndTellsAnotherThatItCameLater() {
+    tell(s -> {
+      long key = packedMsisdn(SIM);
+      var held = (Answer.Claim) ask(s, A, new Provision.ClaimNumber(key, 1, 0));
+      ask(s, B, new Provision.ClaimNumber(key, 2, 0, Turn.of(2, 1000 * MS, Turn.PERSISTS)));
+      ask(s, A, new Provision.ClaimNumber(key, Digits.NONE, held.version()));
+      var later = new Provision.ClaimNumber(key, 3, 0, Turn.of(4, 0, Turn.PERSISTS));
+      assertThat(ask(s, C, later)).matches(Refusal.CONFLICT::matches);
+      s.run(1000);
+      long arrivedNanos = s.world.nowNanos();
+      assertThat(((Answer.Claim) ask(s, C, later.in(Turn.of(6, 0, 0)))).imsi()).isEqualTo(3);
+      s.run(5000);
+      LongFunction<Answer> earlierBy =
+          millis -> ask(s, B, new Provision.DateWrite(0, s.world.nowNanos() - arrivedNanos + millis * MS, key));
+      assertThat(earlierBy.apply(200)).isInstanceOf(Answer.Dated.class);
+      assertThat(earlierBy.apply(501)).matches(Refusal.STRAGGLER::matches);
+    });
+  }
+
+  private static Answer ask(Story s, int site, Request request) {
+    Call call = (client, done) -> client.call(request, client.nowNanos(), done);
+    return all(s, site, List.of(call)).getFirst();
+  }
+
+  private static void keepWriting(Story s, int writer, int left, List<Answer> answers) {
+    if (left > 0) {
+      s.agent(writer % 3)
+          .administer(
+              put(SIM, SIM + writer),
+              answer -> {
+                answers.add(answer);
+                keepWriting(s, writer, left - 1, answers);
+              });
+    }
+  }
+}
