@@ -89,6 +89,10 @@ final class Mender {
 
     /** Returns false if nothing is left to do. */
     boolean step() {
+      // The doubts of one loss arrive one by one, and a put on a lost claim may be under way.
+      if (client.nowNanos() - beganNanos < 2 * client.timings().callNanos()) {
+        return true;
+      }
       if (!scans.isEmpty() && openScans < MAX_OPEN_SCANS && unchecked.size() < MAX_OPEN_CHECKS) {
         Provision.Scan scan = scans.remove();
         openScans++;
@@ -147,22 +151,19 @@ final class Mender {
 
     /**
      * Of two holders, one whose partition has lost nothing got the number by an acknowledged write,
-     * so the other had given it up.
+     * so the other had given it up. If both have lost changes, the number moved among those, and
+     * whoever gets its texts keeps it.
      */
     private void part(Subscriber stored, long claimant) {
-      // The doubts of one loss arrive one by one, and an earlier round's calls may be under way.
-      if (client.nowNanos() - beganNanos < 2 * client.timings().callNanos()) {
-        tryLater(unchecked, stored);
-        return;
-      }
       String number = "+" + Digits.unpack(stored.msisdn());
-      if (isDoubted(claimant) == isDoubted(stored.imsi())) {
+      if (!isDoubted(claimant) && !isDoubted(stored.imsi())) {
         log.accept(
             "%s belongs to both %s, which gets its texts, and %s: change one's number"
                 .formatted(number, Digits.unpack(claimant), Digits.unpack(stored.imsi())));
         return;
       }
-      long former = isDoubted(claimant) ? claimant : stored.imsi();
+      long former = isDoubted(stored.imsi()) ? stored.imsi() : claimant;
+      long keeper = former == claimant ? stored.imsi() : claimant;
       openChecks++;
       new Provisioning(client)
           .takeNumberFrom(
@@ -172,8 +173,8 @@ final class Mender {
                 openChecks--;
                 if (answer instanceof Answer.Stored) {
                   log.accept(
-                      "%s had given up %s in a change that was lost, and now has no number"
-                          .formatted(Digits.unpack(former), number));
+                      "%s had %s beside %s after a loss of changes, and now has no number"
+                          .formatted(Digits.unpack(former), number, Digits.unpack(keeper)));
                 }
                 if (!Refusal.SWAPPED.matches(answer)) {
                   tryLater(unchecked, stored);

@@ -353,6 +353,7 @@ public final class Provisioning {
 
   private class Put extends Write {
     private final Subscriber subscriber;
+    private long claimedNanos;
 
     Put(Subscriber subscriber, Condition condition, Consumer<Answer> done) {
       super(subscriber.imsi(), condition, done);
@@ -361,6 +362,7 @@ public final class Provisioning {
 
     @Override
     void writeOn(int version) {
+      claimedNanos = client.nowNanos();
       if (subscriber.msisdn() == Digits.NONE) {
         onClaimed(version);
       } else if (subscriber.msisdn() == storedMsisdn) {
@@ -400,6 +402,7 @@ public final class Provisioning {
           && subscriber.msisdn() == old.msisdn()
           && subscriber.imsData() == null) {
         travelWith(swap);
+        claimedNanos = client.nowNanos();
         onClaimed(stored.version());
       } else if (!reserved && subscriber.keys().length > 0) {
         // A restore or an import puts back a whole record. Its claim may have passed on.
@@ -438,7 +441,7 @@ public final class Provisioning {
       Consumer<Answer> next =
           claimed -> {
             if (claimed instanceof Answer.Done) {
-              commit(put::dated);
+              newClaims().confirm(() -> commit(put::dated), () -> giveUp(Refusal.BUSY.answer()));
             } else {
               giveUp(claimed);
             }
@@ -446,6 +449,15 @@ public final class Provisioning {
       List<StaticAddress> added = new ArrayList<>(subscriber.staticAddresses());
       added.removeAll(storedAddresses);
       new AddressClaims(client, subscriber.imsi(), sharesAddresses, next).claim(added);
+    }
+
+    private NewClaims newClaims() {
+      List<Long> keys = new ArrayList<>(subscriber.claimedKeys());
+      keys.remove(Long.valueOf(storedMsisdn));
+      for (StaticAddress known : sharesAddresses ? subscriber.staticAddresses() : storedAddresses) {
+        keys.remove(Long.valueOf(known.key()));
+      }
+      return new NewClaims(client, subscriber.imsi(), keys, claimedNanos);
     }
 
     final void claim(int takeOverVersion, int version) {
@@ -456,8 +468,6 @@ public final class Provisioning {
               giveUp(answer);
             } else if (claim.imsi() != subscriber.imsi()) {
               afterRace(() -> takeOver(claim, version));
-            } else if (storedMsisdn != subscriber.msisdn() && client.doubtsNumbers()) {
-              giveUp(Refusal.BUSY.answer()); // Its holder's claim may have been lost.
             } else {
               onClaimed(version);
             }

@@ -128,6 +128,17 @@ class ProvisioningTest {
     assertThat(world.answers).containsExactly(BUSY.answer());
   }
 
+  /** A waiver may have lost the claim meanwhile, and the mending may be over. */
+  @Test
+  void aPutThatWasHeldUpLooksAtItsClaimAgain() {
+    world.provisioning.putLikelyNew(subscriber(1, 100), world.answers::add);
+    world.rig.jump(60_000);
+    world.shard.beat();
+    world.shard.answer(new Answer.Claim(1, 1));
+    assertThat(world.settle()).isEqualTo(BUSY.answer());
+    assertThat(world.lastPut).isNull();
+  }
+
   @Test
   void noRaceGivesANumberTwoHoldersOrAHolderWithoutItsClaim() {
     assertThat(IntStream.range(0, SEEDS).filter(seed -> !new World(true).survives(seed))).isEmpty();

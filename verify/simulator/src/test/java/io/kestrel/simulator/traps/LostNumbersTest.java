@@ -118,19 +118,11 @@ class LostNumbersTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Nothing shows which of them is right: journal/bugs/two-holders-of-an-address.md",
-      withExceptions = AssertionError.class)
-  @FailsOnlyWith("\\[the stored numbers]")
   void norIfBothLieInPartitionsThatMayHaveLostChanges() {
     leaveNoTwoHolders(true);
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Only new numbers wait for the mending: journal/bugs/two-holders-of-an-address.md",
-      withExceptions = AssertionError.class)
-  @FailsOnlyWith("\\[the rivals for stored addresses]")
   void aStoredAddressIsNotGivenAwayEither() {
     Story.tellOfPartitions(
         PARTITIONS,
