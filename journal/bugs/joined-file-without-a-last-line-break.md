@@ -57,7 +57,9 @@ The property test passed 4,000 joins, and then failed twice in a run of 300,000:
 
 **Cost.** A file whose header changes, or that has a title between cards with no header behind it, must be split. A comment such as `# IMSI/Ki/OPc, as OP was lost` stops an import.
 
-**What is left.** `# IMSI Secret Operator` has the shape of `# IMSI range 2`, and is a comment. A file that begins so cannot be imported by itself either. That test is expected to fail.
+**Unknown names between blanks.** `# IMSI Secret Operator` long passed as a comment, for its likeness to `# IMSI range 2`. It now raises the doubt: it has a word for each cell, the IMSI's in its place, and neither a number nor a word such as "and", which an older test of remarks demanded. `unknownNamesBetweenBlanksInACommentStopATable` was an expected failure until then. The cost: `# IMSI range London` stops a table of three columns.
+
+**What is left.** A second part with no header at all leaves no trace, and so is a limit.
 A title that runs into a card's last cell, and leaves it valid, is stored with it, since no bytes tell the two apart. It is caught only where the first file begins with a digit too, and the cell is a number.
 
 **Test.** `MisreadFilesTest.aFileThatWasJoinedOntoTheLastCardsLineStopsTheImport`, seen to fail first, as were 8 of the 9 cases of `soDoesOneWithQuotesOrAShortRowOrItsKeysFirst`; `aWarningThatWasJoinedOntoTheLastCardsLineCounts` and `aRemarkBehindACardIsNoOtherFile`.

@@ -212,12 +212,15 @@ class JoinedFilesTest extends Reading {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/joined-file-without-a-last-line-break.md",
-      withExceptions = AssertionError.class)
   void unknownNamesBetweenBlanksInACommentStopATable() {
     String file = "imsi,ki,opc\n$IMSI,$K,$OPC\n# IMSI Secret Operator\n$IMSI,$K,$OP";
-    assertThatThrownBy(() -> read(Format.CSV, file));
+    assertThatThrownBy(() -> read(Format.CSV, file)).hasMessageContaining("line 3 ");
+  }
+
+  /** Joined to another, it would have the very bytes of a sound file. */
+  @Test
+  void aPartWithoutAHeaderIsRefusedAsAFileOfItsOwn() {
+    assertThatThrownBy(() -> read(Format.CSV, "$IMSI,$K,$OP")).hasMessageContaining("no header");
   }
 
   @Test

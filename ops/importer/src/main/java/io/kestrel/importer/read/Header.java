@@ -17,6 +17,8 @@ import java.util.stream.Stream;
 record Header(
     Text.Line line, List<String> cells, char separator, boolean ofVendor, boolean hasNumberAbove) {
   private static final int MAX_TITLE_LINES = 100;
+  private static final Pattern NAME =
+      Pattern.compile("(?i)(?!(and|or|of|for|from|to|in|by|with)$)\\p{L}[\\w-]*");
   private static final Pattern NUMBER = Pattern.compile("[0-9][0-9.,eE+]*");
 
   /** Prose would have a blank behind the mark. */
@@ -81,7 +83,7 @@ record Header(
 
   /** Whether a comment is a header too, or ends in one, and gives the cells another meaning. */
   boolean isContradictedBy(String comment) {
-    if (Columns.ordersKeysOtherwise(KeySigns.words(comment), cells)) {
+    if (Columns.ordersKeysOtherwise(KeySigns.words(comment), cells) || namesEachCellOtherwise(comment)) {
       return true;
     }
     String bare = comment.replace("\"", "");
@@ -96,6 +98,15 @@ record Header(
     return endsInOtherHeader(parts.subList(Math.max(0, parts.size() - cells.size()), parts.size()))
         || endsInOtherHeader(List.of(comment.split("/", -1)))
         || Columns.endsInHeader(List.of(comment.split("\t", -1)));
+  }
+
+  /** The names need not be known: there is a word for each cell, and the IMSI's is in its place. */
+  private boolean namesEachCellOtherwise(String comment) {
+    List<String> words = List.of(comment.replaceFirst("^[\\s#*]+", "").strip().split("\\s+", -1));
+    return words.size() == cells.size()
+        && words.stream().allMatch(NAME.asMatchPredicate())
+        && Columns.indexOfImsi(words) == Columns.indexOfImsi(cells)
+        && !Columns.endsAs(words, cells);
   }
 
   private boolean endsInOtherHeader(List<String> parts) {
