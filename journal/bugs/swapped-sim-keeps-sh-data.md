@@ -6,7 +6,7 @@
 
 **Cause:** `OpenSwap.retire` wrote no IMS data, which keeps what is stored. `copy` replaced the new SIM's data only if the old one had some. `ServiceRules` refused even unchanged data for a swapped SIM.
 
-**Fix:** Both steps replace the data. The old SIM's subscriptions end in the same entry, so no PNR tells of a deletion.
+**Fix:** Both steps replace the data. The old SIM's subscriptions end in the same entry, so no PNR tells of a deletion. What 0.8.0 has left with a swapped SIM can be merged back unchanged.
 
 **Cost:** Data that was written to a SIM in stock is lost when a customer is swapped onto it.
 

@@ -6,8 +6,10 @@
 
 **Cause:** A PUT gives every absent field its default, and the whole `state` is passed over.
 
-**Fix:** Such a PUT or bulk row gets 409, unless it sells a SIM in stock by giving it a number. A document inside `state` gets 400 if it differs from the stored one and has that one's sequence number or the next. Other edits there cannot be told from a stale reading, and are still passed over.
+**Fix:** Such a PUT or bulk row gets 409, unless it sells a SIM in stock by giving it a number. From level 8 on, `state` has a checksum of itself, and an edit gets 400.
 
-**Test:** `WritesTest.aSimIsNotActivatedByLeavingItsStatusOut`, and `WriteIntentTest`.
+Our first fix compared `state` with the record, which cannot tell an edit from a stale reading. It caught only a document with the stored one's sequence number or the next, and refused a sound answer once a document had been deleted and created anew. That rule remains for an answer without a checksum.
 
-**Cost:** A program that relied on the default must send `status`, as the project's own load now does.
+**Test:** `WritesTest.aSimIsNotActivatedByLeavingItsStatusOut`, `anEditInsideTheStateOfAnAnswerIsRefused`, which was an expected failure, and `WriteIntentTest`.
+
+**Cost:** A program that relied on the default must send `status`, as the project's own load now does. Each subscriber's `state` is encoded twice, in lists too.

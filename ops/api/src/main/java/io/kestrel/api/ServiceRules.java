@@ -90,12 +90,21 @@ public final class ServiceRules {
             || (wanted.barred() && !stored.barred())
             || !wanted.plan().equals(stored.plan())
             || !wanted.staticAddresses().equals(stored.staticAddresses())
-            || (wanted.imsData() != null && !wanted.imsData().ofNumber().isEmpty()))) {
+            || addsTo(stored.imsData(), wanted.imsData()))) {
       throw new ApiException(
           ApiException.CONFLICT,
           "this SIM has been swapped to %s, which has its service: change that one"
               .formatted(Digits.unpack(stored.successor())));
     }
+  }
+
+  /** Release 0.8.0 left Sh data with some swapped SIMs, and an export of it can be merged back. */
+  private static boolean addsTo(@Nullable ImsData stored, @Nullable ImsData given) {
+    ImsData held = stored == null ? ImsData.NONE : stored;
+    return given != null
+        && !(held.documents().containsAll(given.documents())
+            && held.subscriptions().containsAll(given.subscriptions())
+            && (given.stnSr() == Digits.NONE || given.stnSr() == held.stnSr()));
   }
 
   public static void checkSeq(long usedSeq) {

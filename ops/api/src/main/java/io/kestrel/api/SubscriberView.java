@@ -1,5 +1,6 @@
 package io.kestrel.api;
 
+import java.util.zip.CRC32;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.kestrel.protocol.Activity;
 import io.kestrel.protocol.Digits;
@@ -37,6 +38,8 @@ public record SubscriberView(
    *
    * @param nextSeq the upper 43 bits of the next SQN that this site would issue
    * @param noticesOwed the peers that are owed a CLR, IDR, ALR, RTR, PPR or PNR
+   * @param checksum of {@code ims} and of the other fields, which shows an edit of either when the
+   *     answer is sent back
    */
   public record State(
       @Nullable String mme,
@@ -52,7 +55,34 @@ public record SubscriberView(
       @Nullable LastRefusal lastRefusal,
       @Nullable String scscf,
       @Nullable String imsState,
-      @Nullable ImsDataSpec ims) {}
+      @Nullable ImsDataSpec ims,
+      @Nullable String checksum) {
+    /** A writer that gives {@code ims} itself may have moved that part there. */
+    boolean isAsShown(boolean exceptIms) {
+      return checksum == null
+          || (checksum.startsWith(sumOf(with(null, null))) && (exceptIms || checksum.endsWith(sumOf(ims))));
+    }
+
+    private State withChecksum() {
+      return with(ims, sumOf(with(null, null)) + sumOf(ims));
+    }
+
+    private State with(@Nullable ImsDataSpec otherIms, @Nullable String sum) {
+      return new State(mme, registeredForSms, purged, nextSeq, noticesOwed, waitingCentres, imeisv, visitedPlmn, rat, registeredAt, lastRefusal, scscf, imsState, otherIms, sum);
+    }
+
+    private static String sumOf(@Nullable Object part) {
+      var sum = new CRC32();
+      if (part != null) {
+        sum.update(Json.bytes(part));
+      }
+      return HexFormat.of().toHexDigits((int) sum.getValue());
+    }
+  }
+
+  public SubscriberView withChecksum() {
+    return new SubscriberView(imsi, msisdn, amf, sqn, profile, barred, staticAddresses, attributes, version, state.withChecksum());
+  }
 
   public static Map<String, String> addressesOf(Subscriber subscriber) {
     Map<String, String> addresses = new TreeMap<>();
@@ -91,6 +121,6 @@ public record SubscriberView(
             seen.denial().isEmpty() ? null : LastRefusal.of(seen.denial().getFirst()),
             ims == null ? null : ims.scscf().name(),
             ims == null ? null : ims.state().name().toLowerCase(Locale.ROOT),
-            state.ims().isEmpty() ? null : ImsDataSpec.of(state.ims())));
+            state.ims().isEmpty() ? null : ImsDataSpec.of(state.ims()), null));
   }
 }

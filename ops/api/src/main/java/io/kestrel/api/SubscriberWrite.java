@@ -64,6 +64,10 @@ public record SubscriberWrite(
       throw ApiException.invalid(
           "state is read-only, and passes only in an answer that is sent back: to bar, set barred");
     }
+    if (state != null && !state.isAsShown(ims != null)) {
+      throw ApiException.invalid(
+          "state is read-only, and has been edited: send it back as it was, or leave it and version out. Sh data goes under ims");
+    }
     if (version != null && !isAnswer) {
       throw ApiException.invalid(
           "version is read-only, and passes only in an answer that is sent back: a condition goes in If-Match");

@@ -232,13 +232,14 @@ class WritesTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Only its documents are compared: journal/bugs/write-does-what-was-not-meant.md",
-      withExceptions = AssertionError.class)
   void anEditInsideTheStateOfAnAnswerIsRefused() throws IOException {
+    assertThat(send("GET", ALICE, "").join().body()).doesNotContain("checksum");
+    finalizeUpgrade();
     var answer = Json.MAPPER.readTree(send("GET", ALICE, "").join().body());
+    assertThat(status("PUT", ALICE, answer.toString())).isEqualTo(200);
     answer.required("state").withObject("").put("purged", true);
-    assertThat(status("PUT", ALICE, answer.toString())).isNotEqualTo(200);
+    assertThat(status("PUT", ALICE, answer.toString())).isEqualTo(400);
+    assertThat(send("POST", BULK, answer.toString()).join().body()).contains("has been edited");
   }
 
   @Test
@@ -273,8 +274,13 @@ class WritesTest {
   @ParameterizedTest
   @CsvSource({"PUT", "PATCH"})
   void aBodyHasRoomForAllRepositoryDataWithItsEscapes(String method) {
-    assertThat(status(method, ALICE, "{" + " ".repeat(3 * RepositoryData.MAX_BYTES) + "}"))
-        .isEqualTo(200);
+    finalizeUpgrade();
+    String body =
+        "{'ims': {'repositoryData': [{'serviceIndication': 'a', 'serviceData': '<ServiceData><a>%s</a></ServiceData>'}]}}"
+            .formatted(("\\" + "u0078").repeat(RepositoryData.MAX_BYTES - 200));
+    assertThat(status(method, ALICE, body)).isEqualTo(200);
+    assertThat(status(method, ALICE, "{" + " ".repeat(64 << 10) + "}")).isEqualTo(413);
+    assertThat(status(method, ALICE, "{'x': '" + "x".repeat(64 << 10) + "'}")).isEqualTo(413);
   }
 
   @Test

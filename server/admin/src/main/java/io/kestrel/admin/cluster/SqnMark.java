@@ -1,5 +1,6 @@
 package io.kestrel.admin.cluster;
 
+import io.kestrel.codec.Level;
 import io.kestrel.aka.Sqn;
 import io.kestrel.api.Fields;
 import io.kestrel.api.SubscriberView;
@@ -77,8 +78,10 @@ public record SqnMark(long bits) {
     return sqn != null && isOn(sqn, stored.imsi()) && Fields.seqOf(sqn) <= above(stored);
   }
 
-  public SubscriberView view(SubscriberState state) {
-    return SubscriberView.of(state, above(state.subscriber()));
+  /** An agent of release 0.8.0 would refuse an answer that came back with a checksum. */
+  public SubscriberView view(SubscriberState state, Level level) {
+    SubscriberView view = SubscriberView.of(state, above(state.subscriber()));
+    return level.atLeast(Level.V8) ? view.withChecksum() : view;
   }
 
   public Subscriber putOn(Subscriber stored) {

@@ -79,7 +79,7 @@ public final class CopiesRoutes {
       copies.add(
           switch (answers.get(site)) {
             case Answer.Found found ->
-                new SubscriberAtSites.Copy(name, mark.view(found.state()), null);
+                new SubscriberAtSites.Copy(name, mark.view(found.state(), cluster.level()), null);
             case Answer.Missing _ -> new SubscriberAtSites.Copy(name, null, "no such subscriber");
             default -> new SubscriberAtSites.Copy(name, null, "no answer");
           });

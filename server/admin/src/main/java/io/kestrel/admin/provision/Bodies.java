@@ -1,5 +1,9 @@
 package io.kestrel.admin.provision;
 
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import io.kestrel.api.SubscriberView;
+import io.kestrel.api.SubscriberWrite;
 import io.javalin.http.Context;
 import io.javalin.http.HttpStatus;
 import io.kestrel.admin.cluster.Permit;
@@ -14,7 +18,10 @@ public final class Bodies {
   static final int MAX_BYTES = 64 * 1024;
 
   /** An answer that is sent back holds the repository data, which JSON's escapes can treble. */
-  static final int MAX_SUBSCRIBER_BYTES = 256 * 1024;
+  private static final int MAX_SUBSCRIBER_BYTES = 256 * 1024;
+
+  /** A backslash, a u and four digits. */
+  private static final int BYTES_OF_AN_ESCAPE = 6;
 
   /** A value takes a hundred bytes of heap, so a large body may not consist of tiny ones. */
   private static final int BYTES_OF_A_VALUE = 10;
@@ -75,9 +82,38 @@ public final class Bodies {
     return values;
   }
 
-  static <T> T parseWithoutNulls(Context http, Class<T> type) {
+  /** Only its Sh data, and the lists in its state, may take it over the limit of any body. */
+  static SubscriberWrite parseSubscriber(Context http, boolean takesNulls) {
     byte[] bytes = read(http, MAX_SUBSCRIBER_BYTES);
-    return Json.parseWithoutNulls(bytes, 0, bytes.length, type);
+    boolean large = bytes.length > MAX_BYTES;
+    SubscriberWrite body;
+    try {
+      body =
+          takesNulls
+              ? Json.parse(bytes, SubscriberWrite.class)
+              : Json.parseWithoutNulls(bytes, 0, bytes.length, SubscriberWrite.class);
+    } catch (ApiException e) {
+      throw large ? tooLarge(MAX_BYTES, " beside sound Sh data, and " + e.reason()) : e;
+    }
+    if (large && bytes.length > MAX_BYTES + roomFor(body)) {
+      throw tooLarge(MAX_BYTES, " beside its Sh data");
+    }
+    return body.single();
+  }
+
+  private static int roomFor(SubscriberWrite body) {
+    SubscriberView.State state = body.state();
+    return escaped(body.ims())
+        + (state == null ? 0 : escaped(state.ims()) + escaped(state.noticesOwed()));
+  }
+
+  private static int escaped(@Nullable Object part) {
+    return part == null || part.equals(List.of()) ? 0 : BYTES_OF_AN_ESCAPE * Json.bytes(part).length;
+  }
+
+  private static ApiException tooLarge(int maxBytes, String more) {
+    return new ApiException(
+        HttpStatus.CONTENT_TOO_LARGE.getCode(), "a body can have " + maxBytes + " bytes" + more);
   }
 
   private static byte[] read(Context http) {
@@ -88,8 +124,7 @@ public final class Bodies {
     try {
       byte[] bytes = http.bodyInputStream().readNBytes(maxBytes + 1);
       if (bytes.length > maxBytes) {
-        throw new ApiException(
-            HttpStatus.CONTENT_TOO_LARGE.getCode(), "a body can have " + maxBytes + " bytes");
+        throw tooLarge(maxBytes, "");
       }
       Permit.requireIfAny(http); // A body can take any time.
       return bytes;

@@ -1,5 +1,6 @@
 package io.kestrel.admin.provision;
 
+import io.kestrel.codec.Level;
 import io.javalin.http.ContentType;
 import io.javalin.http.Context;
 import io.kestrel.admin.access.QueryParameters;
@@ -73,7 +74,8 @@ public final class ListRoute {
         if (planned) {
           source.restAfter(at.partition(), page);
         }
-        page.subscribers().forEach(state -> found.add(mark.view(state)));
+        Level level = source.level();
+        page.subscribers().forEach(state -> found.add(mark.view(state, level)));
         bytes += found.size() < limit ? Encoder.bytesOf(page).length : 0;
         at = at.next(page.nextRow());
       }

@@ -1,5 +1,7 @@
 package io.kestrel.admin.provision;
 
+import io.kestrel.codec.Level;
+import io.kestrel.admin.cluster.SqnMark;
 import io.javalin.http.Context;
 import io.kestrel.admin.cluster.Cluster;
 import io.kestrel.admin.cluster.Rounds;
@@ -18,9 +20,11 @@ public final class RewrittenRoute {
   public void get(Context http) {
     Rounds rounds = Rounds.from(cluster, http.queryParam("cursor"));
     Round round = rounds.next();
+    SqnMark mark = cluster.sqnMark();
+    Level level = cluster.level();
     http.json(
         new Rewritten(
-            round.rows().subscribers().stream().map(cluster.sqnMark()::view).toList(),
+            round.rows().subscribers().stream().map(state -> mark.view(state, level)).toList(),
             round.rows().deleted().stream().map(each -> Digits.unpack(each.imsi())).toList(),
             rounds.cursor(),
             round.whole()));

@@ -51,11 +51,12 @@ public final class SearchRoutes {
     Place at = Place.start(http, 0, end);
     var source = new Source(http, at.partition());
     List<SubscriberView> found = new ArrayList<>();
+    Level level = cluster.level();
     long beganNanos = System.nanoTime();
     int bytes = 0;
     do {
       Answer.Matches matches = source.step(at, limit - found.size(), filter);
-      matches.subscribers().forEach(state -> found.add(source.copies.sqnMark().view(state)));
+      matches.subscribers().forEach(state -> found.add(source.copies.sqnMark().view(state, level)));
       bytes += Encoder.bytesOf(matches).length;
       at = at.next(matches.nextRow());
     } while (at.partition() < end

@@ -64,13 +64,13 @@ public final class SubscriberRoutes {
 
   public void put(Context http) {
     SubscriberWrite body =
-        Bodies.parse(http, SubscriberWrite.class, Bodies.MAX_SUBSCRIBER_BYTES).single();
+        Bodies.parseSubscriber(http, true);
     Subscriber wanted = body.toSubscriber(imsi(http));
     answer(http, onStored(http, stored -> plan(http, body, wanted, stored)));
   }
 
   public void patch(Context http) {
-    SubscriberWrite changes = Bodies.parseWithoutNulls(http, SubscriberWrite.class).single();
+    SubscriberWrite changes = Bodies.parseSubscriber(http, false);
     if (Holder.of(http).is(AccessToken.Role.CARE) && !changes.setsOnlyTheBar()) {
       throw Holder.of(http).mayNot("change any field but barred");
     }
@@ -186,7 +186,7 @@ public final class SubscriberRoutes {
     Holder.of(http).requireOwn(wanted.imsData());
     Holder.of(http).grants().require(wanted, stored == null ? null : stored.subscriber());
     Subscriber subscriber = stored == null ? wanted : withoutShownSqn(body, wanted, stored);
-    check(subscriber, stored == null ? null : stored.subscriber());
+    check(subscriber, stored == null ? null : stored.subscriber().withImsData(stored.ims()));
     return () -> replace(http, subscriber, stored);
   }
 
@@ -246,7 +246,7 @@ public final class SubscriberRoutes {
 
   private void show(Context http, SubscriberState state) {
     AuditLog.noteFound(http, state.subscriber().imsi());
-    tag(http, ETags.of(state)).json(cluster.sqnMark().view(state));
+    tag(http, ETags.of(state)).json(cluster.sqnMark().view(state, cluster.level()));
   }
 
   private static Context tag(Context http, String etag) {

@@ -737,7 +737,9 @@ components:
     Error:
       description: >
         400 bad input, 401 no valid token, 403 beyond the token's rights, 404 not found, 409 a conflict such
-        as a number that is taken, 412 a failed condition, 503 try again.
+        as a number that is taken, 412 a failed condition, 413 a body over 64 KiB, 503 try again.
+        A subscriber's Sh data and owed notices may take its body to 256 KiB. An agreement may have 1 MiB, and
+        a line of a bulk load 256 KiB. A whole catalogue may be as large as its items need.
       headers:
         Hss-Refusal: {description: "The status again. A failure without it is not the agent's, and leaves a change in doubt", schema: {type: integer}}
       content: {application/json: {schema: {type: object, properties: {error: {type: string}}}}}
@@ -863,6 +865,7 @@ components:
             scscf: {type: string, description: "The S-CSCF's SIP URI. Lists and searches leave it out"}
             imsState: {type: string, enum: [authenticating, registered, unregistered]}
             ims: {$ref: "#/components/schemas/ImsData"}
+            checksum: {type: string, description: "Shows an edit of the state when the answer is sent back, which then gets 400"}
             imeisv: {type: string, description: "16 digits, or 14 if the MME sent no software version"}
             visitedPlmn: {type: string, description: MCC and MNC}
             rat: {type: string}
