@@ -32,6 +32,7 @@ record NewClaims(NodeClient client, long imsi, List<Long> keys, long askedNanos)
   }
 
   private boolean areSound() {
-    return !client.doubtsNumbers() && client.nowNanos() - askedNanos <= client.timings().callNanos();
+    return !client.doubtsNumbers()
+        && client.nowNanos() - askedNanos <= client.timings().callNanos();
   }
 }

@@ -1,10 +1,9 @@
 package io.kestrel.client;
 
-import java.util.ArrayList;
-import io.kestrel.protocol.ImsData;
 import io.kestrel.codec.Level;
 import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.Digits;
+import io.kestrel.protocol.ImsData;
 import io.kestrel.protocol.Profile;
 import io.kestrel.protocol.Provision;
 import io.kestrel.protocol.Refusal;
@@ -13,6 +12,7 @@ import io.kestrel.protocol.SimStatus;
 import io.kestrel.protocol.Subscriber;
 import io.kestrel.protocol.SubscriberState;
 import io.kestrel.protocol.WriteDate;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -289,7 +289,10 @@ final class OpenSwap {
     private void retire(SubscriberState old) {
       moved = true;
       Subscriber dead =
-          old.subscriber().withServiceOf(NO_SERVICE).becoming(SimStatus.SWAPPED, newImsi).withImsData(old.ims().ofNumber().isEmpty() ? null : ImsData.NONE);
+          old.subscriber()
+              .withServiceOf(NO_SERVICE)
+              .becoming(SimStatus.SWAPPED, newImsi)
+              .withImsData(old.ims().ofNumber().isEmpty() ? null : ImsData.NONE);
       Runnable retired =
           () -> {
             sinceRetiring = new SwapPause(client);
@@ -309,10 +312,11 @@ final class OpenSwap {
         return;
       }
       long key = keys.getFirst();
-      Runnable rest = () -> {
-        passedKeys.add(key);
-        passClaims(old, keys.subList(1, keys.size()), passed);
-      };
+      Runnable rest =
+          () -> {
+            passedKeys.add(key);
+            passClaims(old, keys.subList(1, keys.size()), passed);
+          };
       askForClaim(
           new Request.FindNumber(key, true), rest, claim -> passClaim(old, key, claim, rest));
     }

@@ -1,6 +1,5 @@
 package io.kestrel.client;
 
-import java.util.function.Function;
 import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.Digits;
 import io.kestrel.protocol.Provision;
@@ -15,6 +14,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -436,8 +436,7 @@ public final class Provisioning {
     }
 
     void onClaimed(int version) {
-      var put =
-          new Provision.Put(subscriber, version, client.isRoutedAway(subscriber.imsi()));
+      var put = new Provision.Put(subscriber, version, client.isRoutedAway(subscriber.imsi()));
       Consumer<Answer> next =
           claimed -> {
             if (claimed instanceof Answer.Done) {
@@ -466,6 +465,9 @@ public final class Provisioning {
           answer -> {
             if (!(answer instanceof Answer.Claim claim)) {
               giveUp(answer);
+            } else if (claim.imsi() != subscriber.imsi() && writer.hasLost()) {
+              // Otherwise each could void the other's put, again and again.
+              client.afterSwapPause(() -> afterRace(() -> takeOver(claim, version)));
             } else if (claim.imsi() != subscriber.imsi()) {
               afterRace(() -> takeOver(claim, version));
             } else {

@@ -1,10 +1,10 @@
 package io.kestrel.client;
 
 import io.kestrel.codec.Endpoint;
-import io.kestrel.protocol.Turn;
 import io.kestrel.codec.Level;
 import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.Provision;
+import io.kestrel.protocol.Turn;
 import io.kestrel.protocol.WriteDate;
 import java.util.Arrays;
 import java.util.function.Consumer;
@@ -36,6 +36,7 @@ public final class Writer {
   private boolean followsSwap;
   private int flags = Turn.PERSISTS;
   private long ticket;
+  private boolean hasLost;
   private int sitesAsked;
 
   private Writer(NodeClient client, LongSupplier requestAgeNanos, int number) {
@@ -88,9 +89,15 @@ public final class Writer {
   }
 
   void onLost(WriteDate attempt) {
+    hasLost = number == WriteDate.NOBODY;
     if (attempt.index() == WriteDate.PROMPT.index()) {
       flags |= Turn.RACED;
     }
+  }
+
+  /** Whether this is a single write, of which an attempt has been voided. */
+  boolean hasLost() {
+    return hasLost;
   }
 
   boolean awaitsItsTurn() {

@@ -27,6 +27,8 @@ import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ProvisioningTest {
   private static final int SEEDS = 300;
@@ -139,6 +141,28 @@ class ProvisioningTest {
     assertThat(world.lastPut).isNull();
   }
 
+  /** Each can void the other's put in less time than that takes. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 2, 4, 6})
+  void oneOfTwoSlowPutsOfANumberWinsSoon(int stepsApart) {
+    new Provisioning(world.rig.client).put(subscriber(1, 100), ALWAYS, world.answers::add);
+    Map<ToNode.Call, Integer> steps = new HashMap<>();
+    for (int step = 0; step < 50; step++) {
+      if (step == stepsApart) {
+        new Provisioning(world.rig.client).put(subscriber(2, 100), ALWAYS, world.answers::add);
+      }
+      world.rig.run(50);
+      for (ToNode.Call call : List.copyOf(world.shard.calls)) {
+        if (steps.merge(call, 1, Integer::sum)
+            > (call.request() instanceof Provision.Put ? 7 : 0)) {
+          world.shard.calls.remove(call);
+          world.shard.say(new ToAgent.Reply(call.id(), world.serve(call.request())));
+        }
+      }
+    }
+    assertThat(world.answers).hasExactlyElementsOfTypes(Answer.Stored.class, Answer.Claim.class);
+  }
+
   @Test
   void noRaceGivesANumberTwoHoldersOrAHolderWithoutItsClaim() {
     assertThat(IntStream.range(0, SEEDS).filter(seed -> !new World(true).survives(seed))).isEmpty();
@@ -219,6 +243,9 @@ class ProvisioningTest {
         }
         if (!isSound()) {
           return false;
+        }
+        if (shard.calls.isEmpty()) {
+          rig.run(600); // A voided put pauses.
         }
       }
       return answers.size() == started;

@@ -41,7 +41,8 @@ public sealed interface Provision extends Request {
     }
 
     static ClaimNumber decode(Decoder in) {
-      return new ClaimNumber(in.getLong(), in.getLong(), in.getInt(), Turn.unpack(in.getAdded(TURN, 0)));
+      return new ClaimNumber(
+          in.getLong(), in.getLong(), in.getInt(), Turn.unpack(in.getAdded(TURN, 0)));
     }
 
     @Override
@@ -235,7 +236,11 @@ public sealed interface Provision extends Request {
 
     @Override
     public void encode(Encoder out) {
-      operation().begin(out).putShort(partition).putLong(ageNanos).putAdded(CLAIM, claim, Digits.NONE);
+      operation()
+          .begin(out)
+          .putShort(partition)
+          .putLong(ageNanos)
+          .putAdded(CLAIM, claim, Digits.NONE);
     }
   }
 

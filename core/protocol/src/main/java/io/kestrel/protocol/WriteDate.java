@@ -66,12 +66,13 @@ public record WriteDate(long index, int writer, long basis, Turn turn) {
         in.getAdded(INDEX, PROMPT.index),
         (int) in.getAdded(WRITER, NOBODY),
         in.getAdded(BASIS, UNREAD),
- Turn.unpack(in.getAdded(TURN, 0)));
+        Turn.unpack(in.getAdded(TURN, 0)));
   }
 
   void putAdded(Encoder out) {
     out.putAdded(INDEX, index, PROMPT.index)
         .putAdded(WRITER, writer, NOBODY)
-        .putAdded(BASIS, basis, UNREAD).putAdded(TURN, turn.pack(), 0);
+        .putAdded(BASIS, basis, UNREAD)
+        .putAdded(TURN, turn.pack(), 0);
   }
 }

@@ -1,6 +1,5 @@
 package io.kestrel.state;
 
-import io.kestrel.protocol.Turn;
 import io.kestrel.codec.Decoder;
 import io.kestrel.codec.Encoder;
 import io.kestrel.codec.Level;
@@ -12,6 +11,7 @@ import io.kestrel.protocol.Refusal;
 import io.kestrel.protocol.Request;
 import io.kestrel.protocol.Surcharge;
 import io.kestrel.protocol.TokenList;
+import io.kestrel.protocol.Turn;
 import io.kestrel.state.entry.Applying;
 import org.jspecify.annotations.Nullable;
 
@@ -99,7 +99,12 @@ final class CommonChanges {
   /** Returns null if the tag is an application's. */
   static Request.@Nullable CommonChange read(int tag, Decoder in) {
     return switch (tag) {
-      case 8, 107 -> new Provision.ClaimNumber(in.getLong(), in.getLong(), in.getInt(), tag == 8 ? Turn.NONE : Turn.unpack(in.getLong()));
+      case 8, 107 ->
+          new Provision.ClaimNumber(
+              in.getLong(),
+              in.getLong(),
+              in.getInt(),
+              tag == 8 ? Turn.NONE : Turn.unpack(in.getLong()));
       case 17 -> new Maintenance.Drain(in.getShort(), in.getByte(), in.getBoolean());
       case 60 ->
           new Maintenance.RaiseSurcharge(in.getShort(), Surcharge.decode(in), in.getBoolean());

@@ -25,7 +25,8 @@ public final class WriteOrder {
    * @param swapIndex the last step of a swap
    * @param arrivedNanos all that had a turn had arrived by then
    */
-  private record Stored(long unknownIndex, long swapIndex, long lastIndex, long arrivedNanos, long seenNanos) {}
+  private record Stored(
+      long unknownIndex, long swapIndex, long lastIndex, long arrivedNanos, long seenNanos) {}
 
   private final SequencedMap<Ticket, Open> open = new LinkedHashMap<>();
   private final SequencedMap<Long, Stored> stored = new LinkedHashMap<>();
@@ -40,7 +41,9 @@ public final class WriteOrder {
     forgottenNanos = nowNanos;
   }
 
-  /** The thread reads its clock once a turn, so what it saw around a pause may be that much newer. */
+  /**
+   * The thread reads its clock once a turn, so what it saw around a pause may be that much newer.
+   */
   public void onPause(long beganNanos, long nanos) {
     forgottenNanos += forgottenNanos - beganNanos < 0 ? 0 : nanos;
     open.replaceAll((_, write) ->
@@ -50,7 +53,12 @@ public final class WriteOrder {
     stored.replaceAll((_, writes) ->
         writes.seenNanos - beganNanos < 0
             ? writes
-            : new Stored(writes.unknownIndex, writes.swapIndex, writes.lastIndex, writes.arrivedNanos + nanos, writes.seenNanos));
+            : new Stored(
+                writes.unknownIndex,
+                writes.swapIndex,
+                writes.lastIndex,
+                writes.arrivedNanos + nanos,
+                writes.seenNanos));
   }
 
   /** The replica that takes a write from its agent knows its arrival best. */
@@ -78,13 +86,16 @@ public final class WriteOrder {
             index,
             turn.isNone()
                 ? before.arrivedNanos
-                : later(before.arrivedNanos, close(key, turn, nowNanos)), nowNanos));
+                : later(before.arrivedNanos, close(key, turn, nowNanos)),
+            nowNanos));
     if (stored.size() > MOST_REMEMBERED) {
       forgottenNanos = later(forgottenNanos, stored.pollFirstEntry().getValue().arrivedNanos);
     }
   }
 
-  /** Whether a write of this key that arrived before one time has been seen waiting since another. */
+  /**
+   * Whether a write of this key that arrived before one time has been seen waiting since another.
+   */
   public boolean hasWaiting(long key, long arrivedNanos, long seenNanos) {
     for (Open write : open.sequencedValues().reversed()) {
       if (write.seenNanos - seenNanos < 0) {

@@ -1,6 +1,5 @@
 package io.kestrel.api;
 
-import java.util.zip.CRC32;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.kestrel.protocol.Activity;
 import io.kestrel.protocol.Digits;
@@ -14,6 +13,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.zip.CRC32;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -60,7 +60,8 @@ public record SubscriberView(
     /** A writer that gives {@code ims} itself may have moved that part there. */
     boolean isAsShown(boolean exceptIms) {
       return checksum == null
-          || (checksum.startsWith(sumOf(with(null, null))) && (exceptIms || checksum.endsWith(sumOf(ims))));
+          || (checksum.startsWith(sumOf(with(null, null)))
+              && (exceptIms || checksum.endsWith(sumOf(ims))));
     }
 
     private State withChecksum() {
@@ -68,7 +69,22 @@ public record SubscriberView(
     }
 
     private State with(@Nullable ImsDataSpec otherIms, @Nullable String sum) {
-      return new State(mme, registeredForSms, purged, nextSeq, noticesOwed, waitingCentres, imeisv, visitedPlmn, rat, registeredAt, lastRefusal, scscf, imsState, otherIms, sum);
+      return new State(
+          mme,
+          registeredForSms,
+          purged,
+          nextSeq,
+          noticesOwed,
+          waitingCentres,
+          imeisv,
+          visitedPlmn,
+          rat,
+          registeredAt,
+          lastRefusal,
+          scscf,
+          imsState,
+          otherIms,
+          sum);
     }
 
     private static String sumOf(@Nullable Object part) {
@@ -81,7 +97,17 @@ public record SubscriberView(
   }
 
   public SubscriberView withChecksum() {
-    return new SubscriberView(imsi, msisdn, amf, sqn, profile, barred, staticAddresses, attributes, version, state.withChecksum());
+    return new SubscriberView(
+        imsi,
+        msisdn,
+        amf,
+        sqn,
+        profile,
+        barred,
+        staticAddresses,
+        attributes,
+        version,
+        state.withChecksum());
   }
 
   public static Map<String, String> addressesOf(Subscriber subscriber) {
@@ -121,6 +147,7 @@ public record SubscriberView(
             seen.denial().isEmpty() ? null : LastRefusal.of(seen.denial().getFirst()),
             ims == null ? null : ims.scscf().name(),
             ims == null ? null : ims.state().name().toLowerCase(Locale.ROOT),
-            state.ims().isEmpty() ? null : ImsDataSpec.of(state.ims()), null));
+            state.ims().isEmpty() ? null : ImsDataSpec.of(state.ims()),
+            null));
   }
 }

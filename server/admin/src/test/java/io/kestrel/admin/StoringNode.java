@@ -1,6 +1,5 @@
 package io.kestrel.admin;
 
-import io.kestrel.protocol.Timings;
 import io.kestrel.client.NodeClient;
 import io.kestrel.protocol.Activity;
 import io.kestrel.protocol.Answer;
@@ -12,6 +11,7 @@ import io.kestrel.protocol.Refusal;
 import io.kestrel.protocol.Request;
 import io.kestrel.protocol.Subscriber;
 import io.kestrel.protocol.SubscriberState;
+import io.kestrel.protocol.Timings;
 import io.kestrel.protocol.Topology;
 import io.kestrel.protocol.WriteDate;
 import java.util.List;
@@ -83,7 +83,8 @@ final class StoringNode extends PlayedNode {
       }
       case Provision.DateWrite(_, long ageNanos, long claim)
           when claimArrivals.containsKey(claim)
-              && claimArrivals.get(claim) - (askedNanos - ageNanos) > Timings.DEFAULT.stragglerNanos() ->
+              && claimArrivals.get(claim) - (askedNanos - ageNanos)
+                  > Timings.DEFAULT.stragglerNanos() ->
           Refusal.STRAGGLER.answer();
       case Provision.DateWrite date ->
           new Answer.Dated(

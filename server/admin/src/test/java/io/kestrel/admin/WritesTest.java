@@ -3,7 +3,6 @@ package io.kestrel.admin;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.contentOf;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.kestrel.admin.cluster.Cluster;
 import io.kestrel.admin.provision.CatalogueWatch;
@@ -16,7 +15,6 @@ import io.kestrel.protocol.Profile;
 import io.kestrel.protocol.Provision;
 import io.kestrel.protocol.Refusal;
 import io.kestrel.protocol.RepositoryData;
-import io.kestrel.protocol.Request;
 import io.kestrel.protocol.Selection;
 import io.kestrel.protocol.SimStatus;
 import io.kestrel.protocol.Subscriber;
@@ -34,7 +32,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
@@ -46,7 +43,6 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Writes that meet a condition, a rival, a half-made change or a stop. */
 @Timeout(60)
@@ -205,7 +201,8 @@ class WritesTest {
     "profiles/silver, {}, 200",
     "catalogue, {'profiles': [{'name': 'silver'}]}, 200"
   })
-  void aChangeOfTheCatalogueThatWasHeldUpYields(String path, String body, int status) throws Exception {
+  void aChangeOfTheCatalogueThatWasHeldUpYields(String path, String body, int status)
+      throws Exception {
     finalizeUpgrade();
     try (Socket held = sendHead(path, body)) {
       Thread.sleep(600); // A request's age is by the real clock.

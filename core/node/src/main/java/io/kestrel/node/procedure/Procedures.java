@@ -1,6 +1,5 @@
 package io.kestrel.node.procedure;
 
-import io.kestrel.protocol.Turn;
 import io.kestrel.node.context.BackupFollower;
 import io.kestrel.node.context.Context;
 import io.kestrel.node.lane.Lane;
@@ -15,6 +14,7 @@ import io.kestrel.protocol.Provision;
 import io.kestrel.protocol.Refusal;
 import io.kestrel.protocol.Request;
 import io.kestrel.protocol.Scscf;
+import io.kestrel.protocol.Turn;
 import io.kestrel.state.entry.Command;
 import java.util.ArrayList;
 import java.util.List;
@@ -119,9 +119,19 @@ public final class Procedures {
       case Provision.DateWrite date ->
           read(true, arrivedNanos, reply, () -> turns.date(date, arrivedNanos));
       case Provision.Put put ->
-          provision(turns.place(put, arrivedNanos), put.subscriber().keys().length > 0, arrivedNanos, paced(put.key(), put.date().turn(), arrivedNanos, reply));
-      case Provision.Delete delete -> provision(turns.place(delete, arrivedNanos), true, arrivedNanos, paced(delete.key(), delete.date().turn(), arrivedNanos, reply));
-      case Provision.ClaimNumber claim -> change(turns.place(claim, arrivedNanos), arrivedNanos, reply);
+          provision(
+              turns.place(put, arrivedNanos),
+              put.subscriber().keys().length > 0,
+              arrivedNanos,
+              paced(put.key(), put.date().turn(), arrivedNanos, reply));
+      case Provision.Delete delete ->
+          provision(
+              turns.place(delete, arrivedNanos),
+              true,
+              arrivedNanos,
+              paced(delete.key(), delete.date().turn(), arrivedNanos, reply));
+      case Provision.ClaimNumber claim ->
+          change(turns.place(claim, arrivedNanos), arrivedNanos, reply);
       case ImsRequest.Query query -> query(query, arrivedNanos, reply);
       case ImsRequest.Challenge mar ->
           behindRtr(
@@ -273,7 +283,9 @@ public final class Procedures {
         });
   }
 
-  /** A write that has lost tries again at once, so it hears of that late while others come first. */
+  /**
+   * A write that has lost tries again at once, so it hears of that late while others come first.
+   */
   private Consumer<Answer> paced(long imsi, Turn turn, long arrivedNanos, Consumer<Answer> reply) {
     BooleanSupplier due = () -> turn.isNone() || !turns.isBehind(imsi, turn, arrivedNanos);
     return answer -> {

@@ -60,7 +60,8 @@ final class WriteTurns {
     }
     tick();
     WriteOrder order = log.state().writeOrder;
-    long rivalsNanos = turn.earliestArrival(sentNanos) - errorNanos() + (turn.has(Turn.RACED) ? youthNanos() : 0);
+    long rivalsNanos =
+        turn.earliestArrival(sentNanos) - errorNanos() + (turn.has(Turn.RACED) ? youthNanos() : 0);
     return order
         .pass(imsi, date.past(log.indexAt(rivalsNanos)), rivalsNanos)
         .in(place(order, imsi, turn, sentNanos));
@@ -99,7 +100,9 @@ final class WriteTurns {
     }
     tick();
     return write.claim() == Digits.NONE
-            || log.state().claimOrder.allArrivedBefore(write.claim(), arrivedNanos - errorNanos() + youthNanos())
+            || log.state()
+                .claimOrder
+                .allArrivedBefore(write.claim(), arrivedNanos - errorNanos() + youthNanos())
         ? new Answer.Dated(log.indexAt(arrivedNanos))
         : Refusal.STRAGGLER.answer();
   }

@@ -1,6 +1,5 @@
 package io.kestrel.state.eps;
 
-import io.kestrel.protocol.Turn;
 import io.kestrel.codec.Decoder;
 import io.kestrel.codec.Encoder;
 import io.kestrel.codec.Level;
@@ -18,6 +17,7 @@ import io.kestrel.protocol.Request;
 import io.kestrel.protocol.ServiceCentre;
 import io.kestrel.protocol.ServingNode;
 import io.kestrel.protocol.Subscriber;
+import io.kestrel.protocol.Turn;
 import io.kestrel.protocol.WriteDate;
 import org.jspecify.annotations.Nullable;
 
@@ -225,7 +225,11 @@ public final class EpsChanges {
 
   private static WriteDate readDate(Decoder in, Level level) {
     return level.atLeast(Level.V7)
-        ? new WriteDate(in.getLong(), in.getInt(), in.getLong(), level.atLeast(Level.V8) ? Turn.unpack(in.getLong()) : Turn.NONE)
+        ? new WriteDate(
+            in.getLong(),
+            in.getInt(),
+            in.getLong(),
+            level.atLeast(Level.V8) ? Turn.unpack(in.getLong()) : Turn.NONE)
         : WriteDate.PROMPT;
   }
 

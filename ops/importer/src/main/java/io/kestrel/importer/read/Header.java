@@ -83,7 +83,8 @@ record Header(
 
   /** Whether a comment is a header too, or ends in one, and gives the cells another meaning. */
   boolean isContradictedBy(String comment) {
-    if (Columns.ordersKeysOtherwise(KeySigns.words(comment), cells) || namesEachCellOtherwise(comment)) {
+    if (Columns.ordersKeysOtherwise(KeySigns.words(comment), cells)
+        || namesEachCellOtherwise(comment)) {
       return true;
     }
     String bare = comment.replace("\"", "");

@@ -1,6 +1,5 @@
 package io.kestrel.admin.cluster;
 
-import java.util.concurrent.Semaphore;
 import io.kestrel.api.ApiException;
 import io.kestrel.client.NodeClient;
 import io.kestrel.client.Provisioning;
@@ -22,6 +21,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
@@ -210,7 +210,12 @@ public class Cluster {
 
   /** For use inside an {@link Operation} alone. */
   public Provisioning provisioning(Caller caller, boolean conditional) {
-    return new Provisioning(client, caller::isWaiting, conditional ? Writer.conditional(client, caller::ageNanos) : Writer.single(client, caller::ageNanos));
+    return new Provisioning(
+        client,
+        caller::isWaiting,
+        conditional
+            ? Writer.conditional(client, caller::ageNanos)
+            : Writer.single(client, caller::ageNanos));
   }
 
   /** The same for a bulk load, which calls it as it begins. */

@@ -1,10 +1,10 @@
 package io.kestrel.admin.cluster;
 
-import io.kestrel.codec.Level;
 import io.kestrel.aka.Sqn;
 import io.kestrel.api.Fields;
 import io.kestrel.api.SubscriberView;
 import io.kestrel.backup.Baselines;
+import io.kestrel.codec.Level;
 import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.Digits;
 import io.kestrel.protocol.Hashes;

@@ -1,17 +1,17 @@
 package io.kestrel.admin.provision;
 
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-import io.kestrel.api.SubscriberView;
-import io.kestrel.api.SubscriberWrite;
 import io.javalin.http.Context;
 import io.javalin.http.HttpStatus;
 import io.kestrel.admin.cluster.Permit;
 import io.kestrel.api.ApiException;
 import io.kestrel.api.Json;
+import io.kestrel.api.SubscriberView;
+import io.kestrel.api.SubscriberWrite;
 import java.io.IOException;
+import java.util.List;
 import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Reads a request's JSON. Javalin's own limit does not hold for a body that comes in chunks. */
 public final class Bodies {
@@ -108,7 +108,9 @@ public final class Bodies {
   }
 
   private static int escaped(@Nullable Object part) {
-    return part == null || part.equals(List.of()) ? 0 : BYTES_OF_AN_ESCAPE * Json.bytes(part).length;
+    return part == null || part.equals(List.of())
+        ? 0
+        : BYTES_OF_AN_ESCAPE * Json.bytes(part).length;
   }
 
   private static ApiException tooLarge(int maxBytes, String more) {

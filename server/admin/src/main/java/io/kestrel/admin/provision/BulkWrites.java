@@ -172,7 +172,9 @@ final class BulkWrites {
     }
 
     private void read(Consumer<Answer> done) {
-      cluster.call(new Provision.Get(fresh.imsi(), true, fresh.imsData() != null && !verbatim)).start(done);
+      cluster
+          .call(new Provision.Get(fresh.imsi(), true, fresh.imsData() != null && !verbatim))
+          .start(done);
     }
 
     private void put(
@@ -180,7 +182,8 @@ final class BulkWrites {
         @Nullable SubscriberState before,
         Consumer<Answer> done,
         BulkLoad.Turn turn) {
-      if (!isAllowed(wanted, before == null ? null : before.subscriber().withImsData(before.ims()), turn)) {
+      if (!isAllowed(
+          wanted, before == null ? null : before.subscriber().withImsData(before.ims()), turn)) {
         return;
       }
       Consumer<Answer> noted =

@@ -1,26 +1,26 @@
 package io.kestrel.admin.provision;
 
-import java.util.stream.Gatherers;
-import java.util.ArrayList;
-import java.util.function.Supplier;
-import java.util.function.LongSupplier;
-import io.kestrel.admin.cluster.Refusals;
-import io.kestrel.protocol.Refusal;
-import io.kestrel.protocol.Turn;
-import io.kestrel.codec.Level;
 import io.kestrel.admin.cluster.CatalogueCalls;
 import io.kestrel.admin.cluster.CatalogueCopies;
 import io.kestrel.admin.cluster.Cluster;
+import io.kestrel.admin.cluster.Refusals;
 import io.kestrel.api.ApiException;
+import io.kestrel.codec.Level;
 import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.Digits;
 import io.kestrel.protocol.Provision;
+import io.kestrel.protocol.Refusal;
 import io.kestrel.protocol.Request;
 import io.kestrel.protocol.Selection;
+import io.kestrel.protocol.Turn;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
+import java.util.function.Supplier;
+import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 

@@ -89,35 +89,33 @@ public final class ItemRoutes {
   }
 
   /** Reads the item that the path names, and changes it if the request's condition holds. */
-  private Versioned change(
-      Context http, BiFunction<CatalogueLease, ItemCopies, Item> change) {
+  private Versioned change(Context http, BiFunction<CatalogueLease, ItemCopies, Item> change) {
     Item.Ref ref = ref(http);
     Condition condition = Condition.of(http);
     var versions = new ItemVersions(cluster, new Caller(http));
-    return versions.inTurn(
-        lease -> {
-          long version = ItemVersions.read(cluster, ref);
-          if (!condition.namesAnETag()) {
-            versions.yieldToLater(lease, List.of(ref));
-          }
-          ItemCopies copies = ItemCopies.read(lease, ref);
-          if (!condition.holdsFor(
-              copies.first().map(item -> ItemVersions.etagOf(item, version)).orElse(null))) {
-            // This may repeat a change that broke off, and its caller takes 412 for "done".
-            if (!copies.agree()) {
-              ItemCopies.converge(lease, ref);
-              versions.renew(lease, List.of(ref));
-            }
-            throw new ApiException(
-                ApiException.PRECONDITION_FAILED,
-                "the "
-                    + kind.noun
-                    + (condition.absent() ? " already exists" : " has changed since it was read"));
-          }
-          // Any later change waits for the lease. One that has begun is finished.
-          new Caller(http).require();
-          return new Versioned(change.apply(lease, copies), versions.renew(lease, List.of(ref)));
-        });
+    return versions.inTurn(lease -> {
+      long version = ItemVersions.read(cluster, ref);
+      if (!condition.namesAnETag()) {
+        versions.yieldToLater(lease, List.of(ref));
+      }
+      ItemCopies copies = ItemCopies.read(lease, ref);
+      if (!condition.holdsFor(
+          copies.first().map(item -> ItemVersions.etagOf(item, version)).orElse(null))) {
+        // This may repeat a change that broke off, and its caller takes 412 for "done".
+        if (!copies.agree()) {
+          ItemCopies.converge(lease, ref);
+          versions.renew(lease, List.of(ref));
+        }
+        throw new ApiException(
+            ApiException.PRECONDITION_FAILED,
+            "the "
+                + kind.noun
+                + (condition.absent() ? " already exists" : " has changed since it was read"));
+      }
+      // Any later change waits for the lease. One that has begun is finished.
+      new Caller(http).require();
+      return new Versioned(change.apply(lease, copies), versions.renew(lease, List.of(ref)));
+    });
   }
 
   /** Puts one APN or none in the place of the one that the path names, or else at the end. */

@@ -1,7 +1,5 @@
 package io.kestrel.admin.provision;
 
-import java.util.function.Function;
-import io.kestrel.protocol.Turn;
 import io.kestrel.admin.cluster.Caller;
 import io.kestrel.admin.cluster.Cluster;
 import io.kestrel.admin.cluster.Refusals;
@@ -13,9 +11,11 @@ import io.kestrel.protocol.Item;
 import io.kestrel.protocol.Provision;
 import io.kestrel.protocol.Refusal;
 import io.kestrel.protocol.Request;
+import io.kestrel.protocol.Turn;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -75,7 +75,11 @@ final class ItemVersions {
     Stream<Request> renewals =
         IntStream.range(0, finds.size())
             .mapToObj(at ->
-                new Provision.ClaimNumber(finds.get(at).key(), version, claims.get(at).version(), Turn.of(version, caller.ageNanos(), 0)));
+                new Provision.ClaimNumber(
+                    finds.get(at).key(),
+                    version,
+                    claims.get(at).version(),
+                    Turn.of(version, caller.ageNanos(), 0)));
     if (claimsIn(lease.write(renewals)).stream().anyMatch(claim -> claim.imsi() != version)) {
       throw inDoubt();
     }

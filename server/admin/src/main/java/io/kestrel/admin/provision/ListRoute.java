@@ -1,6 +1,5 @@
 package io.kestrel.admin.provision;
 
-import io.kestrel.codec.Level;
 import io.javalin.http.ContentType;
 import io.javalin.http.Context;
 import io.kestrel.admin.access.QueryParameters;
@@ -11,6 +10,7 @@ import io.kestrel.api.Json;
 import io.kestrel.api.SubscriberPage;
 import io.kestrel.api.SubscriberView;
 import io.kestrel.codec.Encoder;
+import io.kestrel.codec.Level;
 import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.Provision;
 import java.util.ArrayList;

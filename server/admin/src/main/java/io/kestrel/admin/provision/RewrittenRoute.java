@@ -1,12 +1,12 @@
 package io.kestrel.admin.provision;
 
-import io.kestrel.codec.Level;
-import io.kestrel.admin.cluster.SqnMark;
 import io.javalin.http.Context;
 import io.kestrel.admin.cluster.Cluster;
 import io.kestrel.admin.cluster.Rounds;
+import io.kestrel.admin.cluster.SqnMark;
 import io.kestrel.api.Rewritten;
 import io.kestrel.client.Round;
+import io.kestrel.codec.Level;
 import io.kestrel.protocol.Digits;
 
 /** Gives a {@link Round}, with which an export brings its rows to one moment. */

@@ -1,6 +1,5 @@
 package io.kestrel.admin.provision;
 
-import io.kestrel.client.Writer;
 import static java.util.Objects.requireNonNull;
 
 import io.javalin.http.Context;
@@ -20,6 +19,7 @@ import io.kestrel.api.SubscriberWrite;
 import io.kestrel.api.Tombstone;
 import io.kestrel.api.Written;
 import io.kestrel.client.Provisioning;
+import io.kestrel.client.Writer;
 import io.kestrel.protocol.AccessToken;
 import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.Digits;
@@ -63,8 +63,7 @@ public final class SubscriberRoutes {
   }
 
   public void put(Context http) {
-    SubscriberWrite body =
-        Bodies.parseSubscriber(http, true);
+    SubscriberWrite body = Bodies.parseSubscriber(http, true);
     Subscriber wanted = body.toSubscriber(imsi(http));
     answer(http, onStored(http, stored -> plan(http, body, wanted, stored)));
   }
@@ -223,7 +222,8 @@ public final class SubscriberRoutes {
   private Provisioning provisioning(Context http) {
     boolean conditional = Condition.of(http).namesAnETag() || Condition.of(http).absent();
     return requireNonNull(
-        http.attributeOrCompute("provisioning", _ -> cluster.provisioning(new Caller(http), conditional)));
+        http.attributeOrCompute(
+            "provisioning", _ -> cluster.provisioning(new Caller(http), conditional)));
   }
 
   private static void answer(Context http, Answer answer) {

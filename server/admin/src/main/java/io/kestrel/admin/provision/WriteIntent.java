@@ -33,7 +33,8 @@ final class WriteIntent {
   /** A document that was only shown has an earlier number than the stored one, or its content. */
   static void checkState(SubscriberWrite body, ImsData stored) {
     // A checksum has shown already that nothing was edited.
-    ImsDataSpec shown = body.state() == null || body.state().checksum() != null ? null : body.state().ims();
+    ImsDataSpec shown =
+        body.state() == null || body.state().checksum() != null ? null : body.state().ims();
     if (shown == null || shown.repositoryData() == null || body.ims() != null) {
       return;
     }

@@ -1,6 +1,5 @@
 package io.kestrel.simulator.traps;
 
-import io.kestrel.protocol.RepositoryData;
 import static io.kestrel.check.TestSubscribers.packedImsi;
 import static io.kestrel.check.TestSubscribers.packedMsisdn;
 import static io.kestrel.simulator.traps.LostNumbersTest.all;
@@ -24,6 +23,7 @@ import io.kestrel.protocol.ImsData;
 import io.kestrel.protocol.Profile;
 import io.kestrel.protocol.Provision;
 import io.kestrel.protocol.Refusal;
+import io.kestrel.protocol.RepositoryData;
 import io.kestrel.protocol.Request;
 import io.kestrel.protocol.SimStatus;
 import io.kestrel.protocol.Subscriber;
@@ -167,7 +167,8 @@ class AtomicSwapTest {
           }
           assertThat(answers).containsExactly(Answer.DONE);
           leaveOpen(s, RIVAL, SPARE);
-          assertThat(all(s, B, List.of(swap(RIVAL, SPARE), swap(RIVAL, SPARE)))).containsOnly(Answer.DONE);
+          assertThat(all(s, B, List.of(swap(RIVAL, SPARE), swap(RIVAL, SPARE))))
+              .containsOnly(Answer.DONE);
           assertThat(read(s, SPARE).subscriber().hasServiceOf(customer(RIVAL, true))).isTrue();
           clear(s);
         });
@@ -192,7 +193,8 @@ class AtomicSwapTest {
       add(s, true);
       leaveOpen(s, OLD, NEW);
       var asRead = Provisioning.asRead(read(s, OLD));
-      Call delete = (client, done) -> new Provisioning(client).delete(packedImsi(OLD), asRead, done);
+      Call delete =
+          (client, done) -> new Provisioning(client).delete(packedImsi(OLD), asRead, done);
       assertThat(all(s, A, List.of(delete))).containsExactly(Answer.DONE);
     });
   }

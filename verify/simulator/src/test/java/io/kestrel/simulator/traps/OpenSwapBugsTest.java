@@ -5,18 +5,13 @@ import static io.kestrel.simulator.traps.LostNumbersTest.all;
 import static io.kestrel.simulator.traps.LostNumbersTest.delete;
 import static io.kestrel.simulator.traps.LostNumbersTest.put;
 import static io.kestrel.simulator.traps.NumberMovesInASwapTest.stock;
-import static io.kestrel.simulator.traps.NumberMovesInASwapTest.swap;
 import static io.kestrel.simulator.traps.Story.A;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.client.Provisioning;
 import io.kestrel.node.Tuning;
 import io.kestrel.protocol.Answer;
-import io.kestrel.protocol.Digits;
-import io.kestrel.protocol.ImsData;
 import io.kestrel.protocol.Provision;
-import io.kestrel.protocol.Refusal;
-import io.kestrel.protocol.SimStatus;
 import io.kestrel.protocol.StaticAddress;
 import io.kestrel.protocol.Subscriber;
 import io.kestrel.protocol.SubscriberState;

@@ -1,23 +1,13 @@
 package io.kestrel.simulator.traps;
 
-import io.kestrel.protocol.Digits;
-import io.kestrel.protocol.Request;
-import io.kestrel.protocol.Refusal;
-import io.kestrel.protocol.Provision;
-import io.kestrel.protocol.Turn;
-import java.util.function.LongFunction;
-import static io.kestrel.simulator.traps.OpenProvisioningBugsTest.slowDown;
 import static io.kestrel.check.TestSubscribers.packedImsi;
 import static io.kestrel.check.TestSubscribers.packedMsisdn;
-import static io.kestrel.simulator.traps.LostNodeTest.sibling;
 import static io.kestrel.simulator.traps.LostNumbersTest.all;
 import static io.kestrel.simulator.traps.LostNumbersTest.delete;
 import static io.kestrel.simulator.traps.LostNumbersTest.put;
 import static io.kestrel.simulator.traps.LostNumbersTest.readLocally;
-import static io.kestrel.simulator.traps.NumberMovesInASwapTest.stock;
-import static io.kestrel.simulator.traps.NumberMovesInASwapTest.swap;
+import static io.kestrel.simulator.traps.OpenProvisioningBugsTest.slowDown;
 import static io.kestrel.simulator.traps.Story.A;
-import static io.kestrel.simulator.traps.Story.ALICE;
 import static io.kestrel.simulator.traps.Story.B;
 import static io.kestrel.simulator.traps.Story.C;
 import static io.kestrel.simulator.traps.Story.tell;
@@ -25,21 +15,20 @@ import static io.kestrel.simulator.world.World.MS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.client.Provisioning;
-import io.kestrel.client.Round;
 import io.kestrel.client.Writer;
-import io.kestrel.node.Tuning;
 import io.kestrel.protocol.Answer;
-import io.kestrel.protocol.Feed;
-import io.kestrel.protocol.FeedPosition;
-import io.kestrel.protocol.Timings;
+import io.kestrel.protocol.Digits;
+import io.kestrel.protocol.Provision;
+import io.kestrel.protocol.Refusal;
+import io.kestrel.protocol.Request;
+import io.kestrel.protocol.Turn;
 import io.kestrel.simulator.traps.LostNumbersTest.Call;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongFunction;
 import java.util.function.LongSupplier;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Writes of one subscriber take turns, and none undoes one that arrived half a second later. */
 class RacingWritesTest {
@@ -119,7 +108,10 @@ class RacingWritesTest {
       s.run(2000);
       Call held =
           (client, done) ->
-              new Provisioning(client, () -> true, Writer.single(client, () -> s.world.nowNanos() - arrivedNanos))
+              new Provisioning(
+                      client,
+                      () -> true,
+                      Writer.single(client, () -> s.world.nowNanos() - arrivedNanos))
                   .delete(packedImsi(SIM), Provisioning.ALWAYS, done);
       assertThat(all(s, B, List.of(held))).containsExactly(Answer.DONE);
     });
@@ -140,7 +132,11 @@ class RacingWritesTest {
       assertThat(((Answer.Claim) ask(s, C, later.in(Turn.of(6, 0, 0)))).imsi()).isEqualTo(3);
       s.run(5000);
       LongFunction<Answer> earlierBy =
-          millis -> ask(s, B, new Provision.DateWrite(0, s.world.nowNanos() - arrivedNanos + millis * MS, key));
+          millis ->
+              ask(
+                  s,
+                  B,
+                  new Provision.DateWrite(0, s.world.nowNanos() - arrivedNanos + millis * MS, key));
       assertThat(earlierBy.apply(200)).isInstanceOf(Answer.Dated.class);
       assertThat(earlierBy.apply(501)).matches(Refusal.STRAGGLER::matches);
     });
