@@ -12,6 +12,7 @@ import io.kestrel.api.ApiException;
 import io.kestrel.api.ChangeLines;
 import io.kestrel.api.Json;
 import java.io.ByteArrayOutputStream;
+import java.io.FileDescriptor;
 import java.io.IOException;
 import java.net.URLEncoder;
 import java.nio.channels.FileChannel;
@@ -169,6 +170,10 @@ public final class ChangesCommand extends EveryAgentCommand {
 
   private void keep(String next) throws IOException {
     if (cursorFile != null && !next.equals(cursor)) {
+      if (Files.isRegularFile(OUTPUT)) {
+        // A power cut must not keep the cursor and lose the lines before it.
+        FileDescriptor.out.sync();
+      }
       Path draft = cursorFile.resolveSibling(cursorFile.getFileName() + ".part");
       Files.writeString(draft, next + "\n", CREATE, TRUNCATE_EXISTING, SYNC);
       Files.move(draft, cursorFile, ATOMIC_MOVE);

@@ -4,6 +4,7 @@ import static io.kestrel.codec.Endpoint.SITES;
 import static io.kestrel.codec.Level.V5;
 import static io.kestrel.codec.Level.V6;
 import static io.kestrel.codec.Level.V7;
+import static io.kestrel.codec.Level.V8;
 import static io.kestrel.state.notice.NoticeTable.NONE;
 
 import io.kestrel.protocol.CopyOutcome;
@@ -86,6 +87,12 @@ public final class OwedNotices {
   private final Listener listener;
   private final Lookahead lookahead;
   public long lastId;
+
+  /** The last id that a new row has got for the rest of this entry. They count down from 0. */
+  private long provisionalId;
+
+  /** Before level 8, all of an entry's new rows had the id 0, which led to the newest. */
+  private boolean tellsNewRowsApart;
 
   /** The last ULA of any notice that was forgotten. Its MME may be alive after all. */
   public long forgottenIndex;
@@ -237,7 +244,7 @@ public final class OwedNotices {
       long imsi, Owed.Kind kind, Host mme, long carrier, long answerIndex, Withdrawn gone) {
     int row = table.findForMme(imsi, mme.key());
     boolean isNew = row == NONE;
-    row = isNew ? table.add(imsi, mme, NoticeTable.NO_TOPIC) : row;
+    row = isNew ? add(imsi, mme, NoticeTable.NO_TOPIC) : row;
     table.setDebt(row, kind, mme, carrier, answerIndex, gone);
     if (isNew) {
       due.addInt(row); // One entry can add very many.
@@ -254,7 +261,7 @@ public final class OwedNotices {
   public void oweAlert(
       long imsi, ServiceCentre centre, int site, int availableUntil, Applying entry) {
     int row = table.findAlert(imsi, centre, entry.since(V6));
-    row = row == NONE ? table.add(imsi, centre.host(), centre.address()) : row;
+    row = row == NONE ? add(imsi, centre.host(), centre.address()) : row;
     long carrier = Carrier.of(Carrier.ANY_ROUTE, site);
     long answerIndex = entry.since(V6) ? entry.index() : 0;
     table.setDebt(row, Owed.Kind.ALERT, centre.host(), carrier, answerIndex, Withdrawn.NOTHING);
@@ -272,7 +279,7 @@ public final class OwedNotices {
       long answerIndex,
       Withdrawn gone) {
     int row = table.find(imsi, server.key(), kind.application, topic);
-    row = row == NONE ? table.add(imsi, server, topic) : row;
+    row = row == NONE ? add(imsi, server, topic) : row;
     table.setDebt(row, kind, server, carrier, answerIndex, gone);
     onDebt(row);
   }
@@ -394,6 +401,8 @@ public final class OwedNotices {
 
   /** Ends the copies whose time is up. */
   public void beginEntry(Applying entry) {
+    provisionalId = 0;
+    tellsNewRowsApart = entry.since(V8);
     while (hasCopyUpTo(entry.quietIndex())) {
       end(copies.firstId(), CopyOutcome.UNANSWERED, entry);
     }
@@ -438,6 +447,14 @@ public final class OwedNotices {
       }
     }
     lookahead.fetch();
+  }
+
+  private int add(long imsi, Host target, long topic) {
+    int row = table.add(imsi, target, topic);
+    if (tellsNewRowsApart) {
+      table.setId(row, --provisionalId);
+    }
+    return row;
   }
 
   private void leaveToClaim(int row, CopyOutcome asAfter) {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.codec.Decoder;
 import io.kestrel.codec.Encoder;
+import io.kestrel.codec.Level;
 import io.kestrel.protocol.CopyOutcome;
 import io.kestrel.protocol.Host;
 import io.kestrel.state.entry.Applying;
@@ -32,6 +33,30 @@ class OwedNoticesTest {
   private long index = 10;
   private long quietIndex;
   private int servingSites = 0b111;
+
+  @Test
+  void theDebtsThatOneEntryAddsAreToldApart() {
+    apply(_ -> {
+      owe(notices, ALICE, MME, ROUTE);
+      Owed first = notices.of(ALICE).getFirst();
+      owe(notices, ALICE, host(2), ROUTE);
+      notices.remove(ALICE, first.id());
+    });
+    assertThat(notices.of(ALICE)).extracting(Owed::target).containsExactly(host(2));
+  }
+
+  @Test
+  void anRtrIsReaddressedInTheEntryThatOwesItAndAPnr() {
+    apply(_ -> {
+      notices.oweInIms(ALICE, Owed.Kind.TERMINATION, host(2), 0, ROUTE, 0, Withdrawn.NOTHING);
+      Owed rtr = notices.of(ALICE).getFirst();
+      notices.oweInIms(ALICE, Owed.Kind.NOTIFICATION, host(3), 0, ROUTE, 0, Withdrawn.NOTHING);
+      assertThat(notices.scscfs.readdress(entry(), rtr, host(4))).isTrue();
+    });
+    assertThat(notices.of(ALICE))
+        .extracting(Owed::target)
+        .containsExactlyInAnyOrder(host(3), host(4));
+  }
 
   @Test
   void aCopyBehindItsUlaEndsWithItsAnswerAndBlocksOnlyOtherRoutes() {
@@ -207,7 +232,8 @@ class OwedNoticesTest {
     byte[] times = EntryTimes.reserve(new Encoder(), 0, 0).toBytes();
     new EntryTimes(index, false, 0, quietIndex, 0, servingSites).writeInto(times, 0);
     var entry = new Applying();
-    entry.begin(index, 1, EntryTimes.read(new Decoder(times), entry));
+    var _ = EntryTimes.read(new Decoder(times), entry);
+    entry.begin(index, 1, Level.LATEST);
     return entry;
   }
 
