@@ -1,10 +1,13 @@
 package io.kestrel.operator.transfer;
 
+import static java.util.Objects.requireNonNullElse;
+
 import io.kestrel.api.AdminClient;
 import io.kestrel.api.ApiException;
 import io.kestrel.api.Existing;
 import io.kestrel.api.RowStanding;
 import io.kestrel.api.SubscriberWrite;
+import io.kestrel.codec.Level;
 import io.kestrel.importer.read.Row;
 import io.kestrel.protocol.Item;
 import io.kestrel.protocol.Profile;
@@ -40,7 +43,12 @@ final class DryRun {
     this.existing = existing;
     this.taken = taken;
     this.refusals = refusals;
-    rehearsal = new Rehearsal(existing, api == null ? List.of() : api.catalogue());
+    rehearsal =
+        new Rehearsal(
+            existing,
+            api == null ? List.of() : api.catalogue(),
+            () ->
+                api == null ? Level.LATEST.number() : requireNonNullElse(api.status().level(), 0));
     if (api == null) {
       rehearsal.assume(Profile.DEFAULT.ref());
     }

@@ -7,6 +7,7 @@ import io.kestrel.api.RowErrors;
 import io.kestrel.api.RowStanding;
 import io.kestrel.api.ServiceRules;
 import io.kestrel.api.SubscriberWrite;
+import io.kestrel.codec.Level;
 import io.kestrel.importer.read.Row;
 import io.kestrel.protocol.Digits;
 import io.kestrel.protocol.Item;
@@ -20,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
+import java.util.function.IntSupplier;
 import java.util.stream.Stream;
 import org.agrona.collections.Long2LongHashMap;
 import org.agrona.collections.Long2ObjectHashMap;
@@ -37,13 +39,17 @@ final class Rehearsal {
   private record Written(long msisdn, long keysHash, Plan plan, List<StaticAddress> addresses) {}
 
   private final Existing existing;
+  private final IntSupplier level;
   private final Map<Item.Ref, Item> catalogue = new HashMap<>();
   private final Map<Plan, Plan> plans = new HashMap<>();
   private final Set<Item.Ref> assumed = new HashSet<>();
   private final Long2ObjectHashMap<Written> written = new Long2ObjectHashMap<>();
   private final Long2LongHashMap holders = new Long2LongHashMap(Digits.NONE);
+  private @Nullable Boolean claimsAddresses;
 
-  Rehearsal(Existing existing, List<Item> stored) {
+  /** {@code level} gives the cluster's feature level. It is asked at most once. */
+  Rehearsal(Existing existing, List<Item> stored, IntSupplier level) {
+    this.level = level;
     this.existing = existing;
     stored.forEach(item -> catalogue.put(item.ref(), item));
   }
@@ -112,7 +118,10 @@ final class Rehearsal {
   }
 
   private void write(Subscriber wanted, @Nullable Subscriber before, RowStanding standing) {
-    ServiceRules.check(wanted, before, catalogue::get);
+    ServiceRules.check(
+        wanted,
+        before == null || standing.otherShData() ? before : before.withImsData(wanted.imsData()),
+        catalogue::get);
     long holder = holderOf(wanted.msisdn(), standing.numberHolder());
     if (holder != Digits.NONE && holder != wanted.imsi()) {
       throw ApiException.invalid(RowErrors.numberTaken(holder));
@@ -152,9 +161,16 @@ final class Rehearsal {
             .findFirst()
             .orElse(null);
     long holder = holderOf(fixed.key(), inCluster);
-    if (holder != Digits.NONE && holder != imsi) {
+    if (holder != Digits.NONE && holder != imsi && claimsAddresses()) {
       throw ApiException.invalid(RowErrors.addressTaken(fixed, holder));
     }
+  }
+
+  private boolean claimsAddresses() {
+    if (claimsAddresses == null) {
+      claimsAddresses = level.getAsInt() >= Level.V8.number();
+    }
+    return claimsAddresses;
   }
 
   /** The cluster's word on a subscriber holds until a row has written that subscriber. */
