@@ -6,7 +6,7 @@
 
 **Cause.** A dead MME looks like one that is away and still serves the phone.
 
-**Test.** `UpdatesTest.whatIsOwedForOnePhoneDoesNotGrowWithTheMmesThatHaveDied`, expected to fail.
+**Test.** `UpdatesTest.eachSilentMmeIsOwedOneCancelUntilItIsForgotten`. It replaces an expected failure, which demanded that promised cancels be dropped.
 
-**Still open.** No fix was tried, and none is possible within the promises. A cancel stays owed through any absence of its MME, and any of the 200 may return with the phone's context. So a bound must either
+**A limit.** No fix was tried, and none is possible within the promises. A cancel stays owed through any absence of its MME, and any of the 200 may return with the phone's context. So a bound must either
 drop a cancel that is promised, or refuse the ULRs of phones whose MMEs have died. Only an operator knows that a name is gone for good. Nothing is lost and no answer is wrong; a notice takes about 48 bytes. None is left to try.

@@ -32,6 +32,7 @@ registration leaves no trace. The 70 s only [choose between the two errors](../n
 | Other evidence | Verdict |
 |---|---|
 | Ids, without the operator's word | [Built earlier, and unsound](../narrow-refusals.md#the-70-s): two processes can share an Origin-Host. |
+| The T flag alone: refuse every unseen copy that displaces an MME | Tried, and undone. The very late copy was refused, but so was the ordinary failover of `UnknowableOrderTest.aFailoverReplacesAnOldRegistration`. |
 | Origination-Time-Stamp | Not built. Open5GS's MME does not send it, and we know of none that does on S6a. It would also rest a promise on the MMEs' clocks. |
 
 **Tests.** `OutrunUlrTest`, in which seven cases failed without the fix, and `SendingTimesTest`. On real processes, a busy MME's ULRs that a relay passed on after 5 s and 77 s

@@ -44,12 +44,12 @@ In the simulator, with the ULR's sites 50 ms apart and the PUR's 58 ms from both
 We tried taking the middle of that span, if it is under two round trips. That served all those PURs. But on a link that is 50 ms slower one way, a PUR then undid a ULR that was sent after it, in all 12 tellings. It was undone.
 
 **Two racing ULRs.** Another independent tester had two MMEs send ULRs at two sites, and one of them a PUR 6 ms later. On an idle lab, 72 of 120 such PURs got 3004. Each site can place the PUR against its own ULR alone.
-A replica could disregard all that lies behind its own ULR, if that replaced another MME. But a later ULR of the PUR's MME may lie there too, and the purge would undo it. That was not tried.
+To purge regardless of what lies behind that ULR could undo a later one of the PUR's MME. But the PUR arrived before its site's own ULA left, so it is now placed just before that ULR, and changes nothing.
 
 **Cost.** A PUR beside a report takes one more entry. One that is refused takes six entries where it took three, and twice as long. Each replica remembers up to 256 registrations and reports, where it remembered 128.
 
 **Test.** `YieldingPurTest`. Its `aPurBetweenTwoUlrsIsServed` failed without the second round, and `aPurUndoesNoLaterUlrAcrossALinkThatIsSlowOneWay` failed with the middle of the span.
-`aPurBesideAUlrAcrossACutLinkIsServed`, `aPurBesideAUlrBetweenTwoNearerSitesIsServed` and `aPurBesideTwoMmesRacingUlrsIsServed` are expected to fail.
+`aPurBesideTwoMmesRacingUlrsIsServed` was expected to fail, and `aPurBesideAUlrAcrossACutLinkIsServed` still is. `aPurThatNoSiteCanPlaceIsRefusedAndItsRepeatPurges` shows the limit.
 
 **State.** Fixed, but for the cases above. A fix for a cut link is possible and was not tried: the PUR would have to reach the ULR's site through the third.
 That is a new path for calls, and a longer one, so it would place fewer PURs.

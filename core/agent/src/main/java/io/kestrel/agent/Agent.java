@@ -61,6 +61,7 @@ public final class Agent implements Core {
   private final Admission admission;
   private final RequestEncoder requests;
   private final Migration migration;
+  private final HomeChanges homeChanges;
   private final RouteTable table;
   private final Relay relay;
   private final OtherAgents otherAgents;
@@ -115,6 +116,7 @@ public final class Agent implements Core {
     Transactions transactions =
         new Transactions(peers, client, admission, new AnswerEncoder(origin), timings, wallMillis);
     migration = new Migration(peers, client);
+    homeChanges = new HomeChanges(client);
     client.onRetired(this::forget);
     client.deliverTo(new Notices(peers, client, requests, wallMillis)::deliver);
     table = new RouteTable(settings, timings.roundTripNanos());
@@ -166,6 +168,9 @@ public final class Agent implements Core {
   /** Applies new settings, with the same names. Peers that are no longer allowed are closed. */
   public void reconfigure(AgentSettings settings) {
     Invariant.check(settings.hasNamesOf(peers.settings()), "an agent keeps its names");
+    if (!settings.homePlmns().equals(peers.settings().homePlmns())) {
+      homeChanges.onChanged(settings.homePlmns());
+    }
     peers.reconfigure(settings);
     table.reconfigure(settings);
     admission.reconfigure(settings.limits());
@@ -287,6 +292,7 @@ public final class Agent implements Core {
     }
     peerRequests.poll();
     migration.poll(nowNanos);
+    homeChanges.poll(nowNanos);
     traces.poll(nowNanos);
     log.poll(nowNanos);
     for (Reset reset : List.copyOf(resets)) {

@@ -1,5 +1,10 @@
 package io.kestrel.agent;
 
+import io.kestrel.protocol.Digits;
+import io.kestrel.protocol.Maintenance;
+import io.kestrel.protocol.Refusal;
+import io.kestrel.protocol.Answer;
+import static io.kestrel.agent.Rig.MS;
 import static io.kestrel.agent.Rig.IMSI;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -9,7 +14,6 @@ import io.kestrel.protocol.Request;
 import io.kestrel.protocol.ServingNode;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class HomeNetworkTest {
   private static final int TWO_DIGITS = 0x00f110;
@@ -35,22 +39,23 @@ class HomeNetworkTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a phone at home is stored without its network",
-      withExceptions = AssertionError.class)
-  void aRegistrationKeepsANetworkThatMayLeaveHomePlmns() {
-    assertThat(ulr("epc.example", PLMN_20801, "20801").mme().visitedPlmn())
-        .isNotEqualTo(ServingNode.NO_PLMN);
+  void aReloadThatChangesHomePlmnsIsToldToTheNodesUntilTheyHaveIt() {
+    Rig rig = new Rig(settings("epc.example", "20801"));
+    rig.announceLevel8();
+    rig.agent.reconfigure(settings("epc.example", "20810"));
+    rig.advance(100 * MS);
+    for (Answer answer : List.of(Answer.DONE, Refusal.CONFLICT.answer(), Answer.DONE)) {
+      assertThat(rig.calls).isNotEmpty();
+      while (!rig.calls.isEmpty()) {
+        assertThat(((Maintenance.ChangeHome) rig.reply(answer)).plmns()).containsExactly(Digits.pack("20810"));
+      }
+      rig.advance(2100 * MS);
+    }
+    assertThat(rig.calls).isEmpty();
   }
 
-  private static boolean roams(String realm, int visited, String... homePlmns) {
-    return ulr(realm, visited, homePlmns).roaming();
-  }
-
-  private static Request.UpdateLocation ulr(String realm, int visited, String... homePlmns) {
-    Rig rig =
-        new Rig(
-            new AgentSettings(
+  private static AgentSettings settings(String realm, String... homePlmns) {
+    return             new AgentSettings(
                 Rig.HSS,
                 Rig.HSS,
                 realm,
@@ -61,7 +66,15 @@ class HomeNetworkTest {
                 List.of(),
                 List.of(),
                 Limits.DEFAULT,
-                false));
+                false);
+  }
+
+  private static boolean roams(String realm, int visited, String... homePlmns) {
+    return ulr(realm, visited, homePlmns).roaming();
+  }
+
+  private static Request.UpdateLocation ulr(String realm, int visited, String... homePlmns) {
+    Rig rig = new Rig(settings(realm, homePlmns));
     TestPeer mme = rig.open("mme1");
     mme.destinationRealm = realm;
     mme.write(mme.ulr(IMSI, visited, 1004, 0x22));

@@ -59,6 +59,7 @@ public final class CallBounds {
           within("an age", report.ageNanos(), 0, Long.MAX_VALUE / 2);
       case Maintenance.Cover report ->
           require("a follower", report.follower() > 0 && report.stored().isSound());
+      case Maintenance.ChangeHome change -> change.plmns().forEach(CallBounds::digits);
       case Maintenance.Locate locate -> {
         digits(locate.mme().smsNumber());
         locate.imsis().forEach(CallBounds::digits);

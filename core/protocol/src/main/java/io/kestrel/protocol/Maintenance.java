@@ -132,6 +132,33 @@ public sealed interface Maintenance extends Request {
     }
   }
 
+  /**
+   * Has each attached phone judged anew, by these networks that count as home. Answered with {@link
+   * Answer.Done}.
+   *
+   * @param plmns each as MCC and MNC, in {@link Digits}
+   */
+  record ChangeHome(int partition, List<Long> plmns) implements Maintenance, Partitioned, EpsChange {
+    @Override
+    public Operation operation() {
+      return Operation.CHANGE_HOME;
+    }
+
+    @Override
+    public Level level() {
+      return Level.V8;
+    }
+
+    static ChangeHome decode(Decoder in) {
+      return new ChangeHome(in.getShort(), in.getAll(Decoder::getLong));
+    }
+
+    @Override
+    public void encode(Encoder out) {
+      operation().begin(out).putShort(partition).putAll(plmns, out::putLong);
+    }
+  }
+
   /** Asks the shard that receives it. Answered with {@link Answer.Status}. */
   record GetStatus() implements Maintenance {
     @Override

@@ -51,6 +51,7 @@ public sealed interface Request extends Encodable
           Maintenance.Forget,
           Maintenance.ShareHsses,
           Maintenance.Release,
+          Maintenance.ChangeHome,
           Maintenance.Suspect,
           Maintenance.Locate,
           Maintenance.EndSuspicion,
@@ -107,6 +108,7 @@ public sealed interface Request extends Encodable
           Maintenance.Cancel,
           Maintenance.ShareHsses,
           Maintenance.Release,
+          Maintenance.ChangeHome,
           Maintenance.Suspect,
           Maintenance.Locate,
           Maintenance.EndSuspicion {}

@@ -1,8 +1,7 @@
 package io.kestrel.protocol;
 
 /**
- * When a phone asked, on which network and by which radio, packed into a long. It is only shown to
- * people: no rule reads it, so its clock may be wrong.
+ * When a phone asked, on which network and by which radio, packed into a long. No rule reads the time, so its clock may be wrong.
  */
 public final class Visit {
   public static final long NONE = 0;

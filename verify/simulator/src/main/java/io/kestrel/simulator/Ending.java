@@ -1,5 +1,8 @@
 package io.kestrel.simulator;
 
+import io.kestrel.protocol.Timings;
+import java.util.HashMap;
+import java.util.Map;
 import static io.kestrel.codec.Endpoint.SITES;
 import static io.kestrel.simulator.world.World.MS;
 
@@ -40,6 +43,9 @@ final class Ending {
   private final Cluster cluster;
   private final Clients clients;
   private final Customers customers;
+
+  /** How long each customer's last request took. */
+  private final Map<Integer, Long> waitedNanos = new HashMap<>();
 
   Ending(Simulation simulation) {
     this.simulation = simulation;
@@ -178,7 +184,10 @@ final class Ending {
   }
 
   private Reply send(int customer, Step step) {
-    return customers.send(customer, step, List.of(customer % SITES), Mme.PATIENT_NANOS);
+    long sentNanos = simulation.world().nowNanos();
+    Reply reply = customers.send(customer, step, List.of(customer % SITES), Mme.PATIENT_NANOS);
+    reply.then(_ -> waitedNanos.put(customer, simulation.world().nowNanos() - sentNanos));
+    return reply;
   }
 
   /**
@@ -193,9 +202,9 @@ final class Ending {
 
   /** A new SIM's ULR waits only so long for the old one's MME to accept its withdrawal. */
   private boolean awaitedABusyMme(int customer, long sinceNanos) {
-    return clients.mmes().stream()
+    return waitedNanos.getOrDefault(customer, 0L) >= Timings.DEFAULT.blockedNanos() && customers.mayHaveLostASim(customer) && clients.mmes().stream()
         .skip(1)
-        .anyMatch(mme -> mme.belief(customer).hasPutOffACancelSince(sinceNanos));
+        .anyMatch(mme -> mme.belief(customer).hasPutOffAWithdrawalSince(sinceNanos));
   }
 
   /** A deletion drops the list of waiting centres. */

@@ -1,5 +1,6 @@
 package io.kestrel.node.procedure;
 
+import org.jspecify.annotations.Nullable;
 import io.kestrel.node.context.Context;
 import io.kestrel.protocol.Age;
 import io.kestrel.protocol.Answer;
@@ -83,15 +84,31 @@ final class Purge extends LateRequest {
 
   @Override
   void conclude(Answer result) {
-    RecentRegistrations.Stamp ulr =
-        hasYielded(result) ? log.state().eps.recent.at(obstacle(knownIndex())) : null;
-    if (ulr != null && ulr.registersAnew && ulr.appliedNanos - latestNanos > 0) {
-      // It arrived before that ULA left, so it counts as having come just before the ULR.
+    RecentRegistrations.Stamp ulr = hasYielded(result) ? ulrToPrecede() : null;
+    if (ulr != null) {
       boolean served = ulr.formerHostKey == request.hostKey();
       reply.accept(served ? Answer.DONE : Refusal.NOT_SERVING_NODE.answer());
     } else {
       reply.accept(result);
     }
+  }
+
+  /** What lies behind that ULR does not matter, since the ULR has left no trace of it. */
+  private RecentRegistrations.@Nullable Stamp ulrToPrecede() {
+    RecentRegistrations recent = log.state().eps.recent;
+    RecentRegistrations.Stamp ulr =
+        recent.at(recent.obstacle(registeredIndex(), knownIndex(), stamp -> isHarmless(stamp) && !mayPrecede(stamp)));
+    return ulr != null && mayPrecede(ulr) ? ulr : null;
+  }
+
+  /** It arrived before that ULA left, so it can count as having come just before the ULR. */
+  private boolean mayPrecede(RecentRegistrations.Stamp ulr) {
+    return ulr.registersAnew && ulr.appliedNanos - latestNanos > 0;
+  }
+
+  /** A purge outlasts a report in either order. */
+  private boolean isHarmless(RecentRegistrations.Stamp stamp) {
+    return stamp.report || stamp.askedNanos - earliestNanos <= 0;
   }
 
   private long knownIndex() {
@@ -100,8 +117,7 @@ final class Purge extends LateRequest {
   }
 
   /**
-   * The subscriber's last entry that may be a registration since the PUR's arrival, or 0. A report
-   * is none: a purge outlasts it in either order.
+   * The subscriber's last entry that may be a registration since the PUR's arrival, or 0.
    */
   private long obstacle(long knownIndex) {
     return log.state()
@@ -110,6 +126,6 @@ final class Purge extends LateRequest {
         .obstacle(
             registeredIndex(),
             knownIndex,
-            stamp -> stamp.report || stamp.askedNanos - earliestNanos <= 0);
+this::isHarmless);
   }
 }

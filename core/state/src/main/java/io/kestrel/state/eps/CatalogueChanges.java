@@ -1,5 +1,6 @@
 package io.kestrel.state.eps;
 
+import io.kestrel.protocol.Apn;
 import io.kestrel.codec.Level;
 import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.Attribute;
@@ -111,6 +112,9 @@ final class CatalogueChanges {
       items.naming(isChangedApn).forEach(each -> profiles.add(each.name()));
     }
     Map<Agreements, AgreementChange> changes = new HashMap<>();
+    // What a sweep from before level 8 withdraws was not noted.
+    boolean notes = entry.since(Level.V8) && (!state.sentApns.isEmpty() || state.plans.all().stream().allMatch(slot -> slot.change == null || slot.change.contexts().isEmpty()));
+    Set<Offer> lost = new HashSet<>();
     for (Plans.Slot slot : state.plans.all()) {
       Tariff before = slot.tariff;
       Attributes own = slot.plan.own();
@@ -137,8 +141,20 @@ final class CatalogueChanges {
       } else if (abroad.reach() != 0) {
         state.plans.spread(slot, lostAbroad, abroad.reach(), entry);
       }
+      for (Apn apn : before.profile().apns()) {
+        if (notes && slot.change != null && slot.change.contexts().contains(apn.contextId())) {
+          lost.add(new Offer(apn, before.agreement()));
+        }
+      }
+    }
+    state.sentApns.arrivals.clear();
+    for (Offer offer : lost) {
+      SharedItem agreement = replaced.getOrDefault(offer.agreement, items.find(offer.agreement));
+      state.mmes.held().forEach(mme -> state.sentApns.note(mme, offer.apn, agreement));
     }
   }
+
+  private record Offer(Apn apn, Item.@Nullable Ref agreement) {}
 
   private record Agreements(Item.@Nullable Ref before, Item.@Nullable Ref after) {}
 }

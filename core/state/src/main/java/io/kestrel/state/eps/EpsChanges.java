@@ -106,6 +106,7 @@ public final class EpsChanges {
               .putAll(release.routed(), out::put);
       case Request.RegisteredElsewhere ulr ->
           out.putByte(ulr.late() ? 71 : 46).putLong(ulr.imsi()).putLong(ulr.hostKey());
+      case Maintenance.ChangeHome home -> out.putByte(157).putShort(home.partition()).putAll(home.plmns(), out::putLong);
       case Request.RoutedUlr ulr ->
           out.putByte(156).putLong(ulr.imsi()).put(ulr.mme()).putBoolean(ulr.accepted());
       case Maintenance.Suspect suspect when !suspect.ranges().isEmpty() ->
@@ -200,6 +201,7 @@ public final class EpsChanges {
               in.getShort(), in.getAll(ImsiRange::decode), in.getAll(ImsiRange::decode));
       case 46, 71 -> new Request.RegisteredElsewhere(in.getLong(), in.getLong(), tag == 71);
       case 156 -> new Request.RoutedUlr(in.getLong(), Host.decode(in), in.getBoolean());
+      case 157 -> new Maintenance.ChangeHome(in.getShort(), in.getAll(Decoder::getLong));
       case 47 -> new Maintenance.ShareHsses(in.getAll(Host::decode));
 
       case 3, 4, 6, 50, 51 -> readReport(tag, in, level);

@@ -48,6 +48,9 @@ public final class EpsPart implements Part<Request.EpsChange>, EpsAccess {
   private static final int PLANS = 51;
   private static final int WIDE_PLAN_IDS = 52;
   private static final int UNLOCATED_MARKS = 158;
+  private static final int SENT_APNS = 159;
+  private static final int ARRIVALS = 161;
+  private static final int HOME_SWEEP = 160;
 
   public final Registrations registrations = new Registrations(this);
   public final MessageWaiting messageWaiting;
@@ -70,6 +73,8 @@ public final class EpsPart implements Part<Request.EpsChange>, EpsAccess {
   final CatalogueChanges catalogueChanges = new CatalogueChanges(this);
   final Plans plans;
   final Cards cards;
+  final HomeSweep homeSweep = new HomeSweep(this);
+  final SentApns sentApns = new SentApns();
   final LastMmes lastMmes;
   final Catalogue<ServingNode> mmes;
   private final StnSrs stnSrs;
@@ -108,7 +113,7 @@ public final class EpsPart implements Part<Request.EpsChange>, EpsAccess {
   }
 
   public boolean isSweeping() {
-    return plans.sweepRow != Plans.NONE;
+    return plans.sweepRow != Plans.NONE || homeSweep.isUnderWay();
   }
 
   @Override
@@ -175,6 +180,7 @@ public final class EpsPart implements Part<Request.EpsChange>, EpsAccess {
       case Maintenance.Release release -> rollbacks.release(entry, release);
       case Request.RegisteredElsewhere ulr -> rollbacks.onRegistered(entry, ulr);
       case Request.RoutedUlr ulr -> rollbacks.onRouted(entry, ulr);
+      case Maintenance.ChangeHome home -> homeSweep.begin(home.plmns());
       case Maintenance.Locate locate -> registrations.locate(entry, locate);
       case Maintenance.EndSuspicion _ -> unlocated.end();
       case Provision.Disown disown -> provisioner.disown(entry, disown);
@@ -188,6 +194,7 @@ public final class EpsPart implements Part<Request.EpsChange>, EpsAccess {
 
   public void sweep(Applying entry) {
     provisioner.sweep(entry);
+    homeSweep.step(entry);
   }
 
   /** Runs what may cover a waiver. If it does, every version passes those that were lost. */
@@ -225,6 +232,13 @@ public final class EpsPart implements Part<Request.EpsChange>, EpsAccess {
       chunks.addRows(StnSrs.CHUNK, stnSrs.table.rows);
       activities.save(chunks);
       lastMmes.save(chunks);
+      if (homeSweep.isUnderWay()) {
+        chunks.add(HOME_SWEEP, homeSweep::save);
+      }
+      chunks.addAll(SENT_APNS, sentApns.saved());
+      if (!sentApns.arrivals.isEmpty()) {
+        chunks.add(ARRIVALS, out -> RowSets.put(sentApns.arrivals, out));
+      }
       if (unlocated.hasMarksOfFormat8()) {
         chunks.add(UNLOCATED_MARKS, unlocated::saveMarksOfFormat8);
       }
@@ -243,6 +257,9 @@ public final class EpsPart implements Part<Request.EpsChange>, EpsAccess {
       }
       case UNLOCATED_SCOPE -> unlocated.loadScope(in);
       case UNLOCATED_MARKS -> unlocated.loadMarksOfFormat8(in);
+      case SENT_APNS -> sentApns.load(in);
+      case HOME_SWEEP -> homeSweep.load(in);
+      case ARRIVALS -> sentApns.arrivals.or(RowSets.rowsIn(in));
       case RETIRED_MMES -> retiredMmes.load(in);
       case CLOSED_PROFILES -> items.loadClosed(in);
       case ITEMS -> items.load(in);

@@ -107,6 +107,7 @@ public final class MessageWaiting {
       return Refusal.USER_UNKNOWN.answer();
     }
     if (report.cause() == PeerReport.DeliveryCause.DELIVERED) {
+      sightings.onDelivered(row, entry);
       // The centre may be waiting anew, for a later text whose request overtook this report. So it
       // is alerted with the others. Earlier releases did that only for a late report, or never.
       if (!entry.since(V5) && !(entry.stale() && entry.since(V4))) {
@@ -143,6 +144,9 @@ public final class MessageWaiting {
     }
     if (ofFormerMme) {
       return null; // What is known of the phone is newer.
+    }
+    if (full && entry.since(V8) && state.registrations.mme(row) == null) {
+      return null; // It may be of a former SIM, and a new one never reports free memory.
     }
     if (full && entry.since(V6)) {
       sightings.onMemoryFull(row);
@@ -194,8 +198,7 @@ public final class MessageWaiting {
   /** A NOR or an RDR says so. Like a ULR, it overtakes late requests, such as an older "absent". */
   void onReportedReachable(int row, Applying entry, boolean memoryAvailable, int availableUntil) {
     if (entry.since(V4)) {
-      state.registrations.stamp(row, entry.index());
-      state.recent.keepAsReport(state.subscribers.imsi(row));
+      state.registrations.stampAsReport(row, entry);
     }
     onReachable(row, entry, memoryAvailable, availableUntil);
   }

@@ -29,10 +29,10 @@ import java.util.List;
 
 /** The operator's changes to subscribers. */
 final class Provisioner {
-  private static final int SWEEP_ROWS = 4096;
+  static final int SWEEP_ROWS = 4096;
 
   /** With about 256 steps every 100 ms in a cluster, MMEs get about 10,000 updates a second. */
-  private static final int SWEEP_UPDATES = 4;
+  static final int SWEEP_UPDATES = 4;
 
   /** Each restore or waiver raises the total surcharge by at least twice this. */
   private static final long LIFE_SEQS = 1 << 23;
@@ -341,18 +341,21 @@ final class Provisioner {
   void sweep(Applying entry) {
     Plans plans = state.plans;
     SubscriberTable table = state.subscribers;
-    if (!state.isSweeping()) {
+    if (plans.sweepRow == Plans.NONE) {
       return;
     }
     int end = Math.min(table.size(), plans.sweepRow + SWEEP_ROWS);
     for (int updates = 0; plans.sweepRow < end && updates < SWEEP_UPDATES; plans.sweepRow++) {
       int row = plans.sweepRow;
       Withdrawn change = plans.changeAtSweep(state.planOf(row), Roaming.placeOf(state, row));
-      if (change != null && state.registrations.update(row, entry, change)) {
+      if (change != null && state.registrations.update(row, entry, state.sentApns.narrow(change, row, state.registrations.mme(row)))) {
         updates++;
       }
     }
     plans.endStep(table.size(), entry);
+    if (plans.sweepRow == Plans.NONE) {
+      state.sentApns.clear();
+    }
   }
 
   /**
@@ -412,6 +415,9 @@ final class Provisioner {
     }
     Profile from = state.records.told(row).profile();
     Withdrawn unswept = state.planOf(row).change;
+    if (unswept != null) {
+      unswept = state.sentApns.narrow(unswept, row, state.registrations.mme(row));
+    }
     if (entry.since(V5)) {
       state.smsRegistrations.dropUnconfirmed(row);
     }

@@ -1,5 +1,6 @@
 package io.kestrel.state.eps;
 
+import io.kestrel.state.table.ShardTables;
 import static io.kestrel.codec.Level.V5;
 import static io.kestrel.codec.Level.V6;
 
@@ -173,6 +174,9 @@ public final class Registrations {
           table.registeredIndex(row) > entry.quietIndex() && table.carrier(row) != carrier;
     } else {
       cancel(row, entry, Owed.Kind.CANCEL);
+      if (state.plans.sweepRow != Plans.NONE && entry.since(Level.V8)) {
+        state.sentApns.arrivals.set(row);
+      }
       otherCarrier =
           state.notices.onReturn(request.imsi(), host.key(), carrier, entry.quietIndex());
     }
@@ -243,9 +247,16 @@ public final class Registrations {
         || profileRefusal(row, request) != null) {
       return updateLocation(entry, request);
     }
-    if (isAttachedAt(row, host)) {
-      return accept(row, entry, request, true);
+    boolean isNews = watched && !applied.isCopy(row, entry, request);
+    Answer answer = isAttachedAt(row, host) ? accept(row, entry, request, true) : acceptAndCancel(row, entry, request);
+    if (isNews && answer instanceof Answer.Done) {
+      state.feed.onOvertakenUlr(entry.index(), row, request);
     }
+    return answer;
+  }
+
+  private Answer acceptAndCancel(int row, Applying entry, Request.UpdateLocation request) {
+    Host host = request.mme().host();
     applied.rememberOnce(row, entry, request);
     long carrier = Carrier.of(request.connection(), entry.site());
     if (state.notices.onReturn(request.imsi(), host.key(), carrier, entry.quietIndex())) {
@@ -289,16 +300,22 @@ public final class Registrations {
   Answer notify(Applying entry, PeerReport.Notify request) {
     int row = state.subscribers.find(request.imsi());
     Refusal refusal = refusalUnlessServing(row, request.hostKey(), entry);
-    if (refusal != null) {
+    // A copy of a removal finds its original's stamp, and nothing left to undo.
+    boolean repeats = refusal == Refusal.BUSY && entry.since(Level.V8) && request.removeSmsRegistration() && !state.smsRegistrations.exists(row, mme(row));
+    if (refusal != null && !repeats) {
       return refusal.answer();
     }
     if (request.removeSmsRegistration()) {
       var withoutSms = Objects.requireNonNull(mme(row)).withSmsNumber(Digits.NONE);
-      if (!state.mmes.hasRoomFor(withoutSms)) {
+      if (!hasPlaceFor(withoutSms, entry)) {
         return Refusal.BUSY.answer();
       }
+      boolean hadSms = state.smsRegistrations.exists(row, mme(row));
       state.smsRegistrations.onGivenUp(row, entry);
       setMme(row, state.mmes.acquire(withoutSms));
+      if (hadSms && entry.since(Level.V8)) {
+        stampAsReport(row, entry);
+      }
     } else if (request.readyForSm()) {
       state.messageWaiting.sightings.onReturned(row, entry, request.memoryAvailable());
       state.messageWaiting.onReportedReachable(
@@ -405,7 +422,8 @@ public final class Registrations {
   }
 
   /** Tells the serving MME that the subscription has changed. Returns whether there is one. */
-  boolean update(int row, Applying entry, Withdrawn change) {
+  boolean update(int row, Applying entry, Withdrawn ofSubscription) {
+    Withdrawn change = state.homeSweep.review(row, entry, ofSubscription);
     Withdrawn withdrawn =
         entry.since(V5) ? state.smsRegistrations.review(row, entry, change) : change;
     ServingNode mme = mme(row);
@@ -467,7 +485,15 @@ public final class Registrations {
     if (byProfile != null) {
       return byProfile;
     }
-    return state.mmes.hasRoomFor(request.mme()) ? null : Refusal.BUSY;
+    return hasPlaceFor(request.mme(), entry) ? null : Refusal.BUSY;
+  }
+
+  /** A host takes a place for each number and network. It gets none once it has as many as are free. */
+  private boolean hasPlaceFor(ServingNode mme, Applying entry) {
+    if (!entry.since(Level.V8) || state.mmes.room() > ShardTables.MAX_MMES / 2 || holds(mme)) {
+      return state.mmes.hasRoomFor(mme);
+    }
+    return state.records.namedMmes().filter(host -> isSame(host, mme.host())).count() < state.mmes.room();
   }
 
   /** Tells each waiting ULR that would have left no trace, had it come just before this one. */
@@ -506,7 +532,13 @@ public final class Registrations {
     }
   }
 
-  void stamp(int row, long index) {
+  /** Like a ULR, this NOR or RDR overtakes late requests. */
+  void stampAsReport(int row, Applying entry) {
+    stamp(row, entry.index());
+    state.recent.keepAsReport(state.subscribers.imsi(row));
+  }
+
+  private void stamp(int row, long index) {
     state.recent.add(index, state.subscribers.registeredIndex(row));
     state.subscribers.setRegisteredIndex(row, index);
   }
@@ -515,7 +547,7 @@ public final class Registrations {
    * Takes the features and the network from a ULR that keeps the number for SMS. Returns false if
    * there is no room.
    */
-  private boolean renewMme(int row, ServingNode now) {
+  boolean renewMme(int row, ServingNode now) {
     ServingNode stored = Objects.requireNonNull(mme(row));
     if (stored.features() == now.features() && stored.visitedPlmn() == now.visitedPlmn()) {
       return true;

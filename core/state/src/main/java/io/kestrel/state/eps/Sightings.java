@@ -1,5 +1,6 @@
 package io.kestrel.state.eps;
 
+import static io.kestrel.codec.Level.V8;
 import static io.kestrel.codec.Level.V6;
 import static io.kestrel.codec.Level.V7;
 
@@ -59,6 +60,13 @@ final class Sightings {
     if (entry.since(V6)) {
       boolean room = memoryAvailable || table.absence(row) == RETURNED_WITH_MEMORY;
       table.setAbsence(row, room ? RETURNED_WITH_MEMORY : RETURNED);
+    }
+  }
+
+  /** A text has reached the phone, so an absence that was reported before is over. */
+  void onDelivered(int row, Applying entry) {
+    if (entry.since(V8) && !isSighting(table.absence(row))) {
+      table.setAbsence(row, MOVED);
     }
   }
 

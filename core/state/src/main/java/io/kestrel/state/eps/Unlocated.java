@@ -1,5 +1,7 @@
 package io.kestrel.state.eps;
 
+import static io.kestrel.state.eps.RowSets.rowsIn;
+import static io.kestrel.state.eps.RowSets.put;
 import static io.kestrel.codec.Level.V6;
 import static io.kestrel.codec.Level.V8;
 
@@ -16,7 +18,6 @@ import io.kestrel.state.entry.Applying;
 import io.kestrel.state.notice.Owed;
 import io.kestrel.state.table.ShardTables;
 import io.kestrel.state.table.SubscriberTable.Flag;
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.LinkedHashSet;
@@ -367,14 +368,6 @@ final class Unlocated {
   void loadMarksOfFormat8(Decoder in) {
     doubted = rowsIn(in);
     unreleased = rowsIn(in);
-  }
-
-  private static void put(BitSet rows, Encoder out) {
-    out.putAll(Arrays.stream(rows.toLongArray()).boxed().toList(), out::putLong);
-  }
-
-  private static BitSet rowsIn(Decoder in) {
-    return BitSet.valueOf(in.getAll(Decoder::getLong).stream().mapToLong(bits -> bits).toArray());
   }
 
   boolean isUnlocated(int row, Applying entry) {

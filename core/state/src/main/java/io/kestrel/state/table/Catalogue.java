@@ -36,6 +36,7 @@ public final class Catalogue<T extends Encodable> {
   private final IntArrayList holders = new IntArrayList();
   private final BitSet unheld = new BitSet();
   private final PeerKeys.Ids ids;
+  private int heldValues;
 
   /** Keeps the compiler from dropping loads whose values nobody needs. */
   @SuppressWarnings("UnusedVariable")
@@ -86,6 +87,11 @@ public final class Catalogue<T extends Encodable> {
     return id == NONE ? null : get(id);
   }
 
+  /** How many more values rows could hold. */
+  public int room() {
+    return capacity - heldValues;
+  }
+
   public boolean hasRoomFor(T value) {
     return values.size() < capacity || !unheld.isEmpty() || find(value) != NONE;
   }
@@ -105,12 +111,14 @@ public final class Catalogue<T extends Encodable> {
   public void hold(int id) {
     if (id != NONE && addHolders(id, 1) == 1) {
       unheld.clear(id);
+      heldValues++;
     }
   }
 
   public void release(int id) {
     if (id != NONE && addHolders(id, -1) == 0) {
       unheld.set(id);
+      heldValues--;
     }
   }
 

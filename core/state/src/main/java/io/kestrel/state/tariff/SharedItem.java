@@ -32,7 +32,7 @@ public record SharedItem(
   }
 
   /** What this agreement sets in a network. */
-  Attributes conditionsIn(String plmn) {
+  public Attributes conditionsIn(String plmn) {
     return conditionsByPlmn.getOrDefault(plmn, ((Agreement) item).conditionsElsewhere());
   }
 

@@ -15,7 +15,6 @@ import io.kestrel.protocol.ServingNode;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A retransmission whose original never came may be older than its own MME's last ULR. */
 class LateUlrTest {
@@ -34,13 +33,21 @@ class LateUlrTest {
   }
 
   @Test
-  @ExpectedToFail(value = "a NOR does not stamp the row", withExceptions = AssertionError.class)
   void itDoesNotUndoANorThatEndedSms() {
     phone.register(FIRST);
     phone.waitLong();
     phone.call(new PeerReport.Notify(IMSI, FIRST.key(), false, false, true, "", 0));
 
     assertThat(phone.call(ulr(true).asRetransmitted())).isEqualTo(Refusal.OLD_COPY.answer());
+  }
+
+  @Test
+  void aCopyOfThatNorStillSucceeds() {
+    phone.register(FIRST);
+    phone.waitLong();
+    var nor = new PeerReport.Notify(IMSI, FIRST.key(), false, false, true, "", 0);
+    phone.call(nor);
+    assertThat(phone.call(new Request.Retransmitted(nor))).isEqualTo(Answer.DONE);
   }
 
   private Request.UpdateLocation ulr(boolean sms) {

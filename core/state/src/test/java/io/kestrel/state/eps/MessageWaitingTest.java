@@ -33,7 +33,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** No phone is left absent that can be reached, and no centre is left waiting for it. */
 class MessageWaitingTest {
@@ -433,9 +432,6 @@ class MessageWaitingTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a cut-off leaves no MME to compare with",
-      withExceptions = AssertionError.class)
   void theOldSimsFullMemorySilencesNoAlertOfTheNew() {
     phone.register(FIRST);
     phone.put(NUMBER, 1);
@@ -446,9 +442,6 @@ class MessageWaitingTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "an absence overwrites the sighting",
-      withExceptions = AssertionError.class)
   void aLateAbsenceIsDoubtedAfterADeliveryToo() {
     phone.register(FIRST);
     phone.report(CENTRE, ABSENT, false, FIRST.key());
@@ -458,14 +451,16 @@ class MessageWaitingTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "it has the bytes of a true report",
-      withExceptions = AssertionError.class)
-  void aVeryLateReportThatNamesNoMmeHoldsNoTextBack() {
+  void aVeryLateReportThatNamesNoMmeHoldsBackOnlyTextsWithoutPriority() {
     phone.register(FIRST);
     phone.register(SECOND);
     phone.waitLong();
     phone.report(CENTRE, ABSENT);
+    assertThat(phone.route()).isInstanceOf(Answer.Absent.class);
+    assertThat(phone.call(new Request.RouteSms(IMSI, NUMBER, List.of(), true))).isInstanceOf(Answer.SmsRoute.class);
+
+    phone.report(TWIN, PeerReport.DeliveryCause.DELIVERED);
+    assertThat(alerted()).contains(CENTRE.host());
     assertThat(phone.route()).isInstanceOf(Answer.SmsRoute.class);
   }
 

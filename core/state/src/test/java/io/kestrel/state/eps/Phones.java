@@ -152,7 +152,7 @@ final class Phones {
     return apply(new Command.Call(0, request));
   }
 
-  private Answer apply(Command command) {
+  Answer apply(Command command) {
     byte[] entry = Logged.proposal(command, level);
     new EntryTimes(Math.min(index, arrivalIndex), stalledIndex <= index, longAgo, longAgo)
         .writeInto(entry, 0);

@@ -7,7 +7,6 @@ import io.kestrel.protocol.ServingNode;
 import io.kestrel.state.table.ShardTables;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class TableOfMmesTest {
   private final Phones phones = new Phones();
@@ -24,9 +23,6 @@ class TableOfMmesTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "each number takes a place, and no host has a quota",
-      withExceptions = AssertionError.class)
   void anotherMmeStillRegistersAPhone() {
     phones.register(0, Phones.SECOND, 0);
   }

@@ -1,5 +1,8 @@
 package io.kestrel.state.eps;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import io.kestrel.protocol.Maintenance;
 import static io.kestrel.protocol.Attribute.ALLOWED_APNS;
 import static io.kestrel.protocol.Attribute.APN_OI_REPLACEMENT;
 import static io.kestrel.protocol.Attribute.BARRING;
@@ -46,7 +49,6 @@ import io.kestrel.protocol.TariffFeatures;
 import io.kestrel.protocol.Visit;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What MMEs are told of tariffs and agreements, and of changes to them. */
 class TariffsTest {
@@ -166,7 +168,7 @@ class TariffsTest {
     sweep();
 
     int flags = 1 << 2 | 1 << 4 | 1 << 10 | 1 << 30;
-    assertThat(update(0).withdrawn()).isEqualTo(flags | 1 << 3);
+    assertThat(update(0).withdrawn()).isEqualTo(flags);
     assertThat(update(1).withdrawn()).isEqualTo(flags | 1 | 1 << 3 | 1 << 24);
   }
 
@@ -256,9 +258,6 @@ class TariffsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a loss is worked out from the whole profile",
-      withExceptions = AssertionError.class)
   void noDsrWithdrawsAnApnThatItsMmeNeverHad() {
     put(Profile.DEFAULT.with(List.of(INTERNET, METERS), Attributes.NONE));
     phones.add(0);
@@ -267,6 +266,59 @@ class TariffsTest {
     sweep();
 
     assertThat(update(0).withdrawnContexts()).isEmpty();
+  }
+
+  @Test
+  void norOneThatItsNetworkNeverAllowed() {
+    agree(true, of(PLMNS, FRANCE).with(ALLOWED_APNS, INTERNET.name()));
+    Profile whole = sell(of(ROAMING, "eu"));
+    List.of(0, 1).forEach(phones::add);
+    attach(0, FRANCE, TariffFeatures.ALL);
+    attach(1, SPAIN, TariffFeatures.ALL);
+    put(whole.with(List.of(INTERNET), whole.attributes()));
+    sweep();
+
+    assertThat(update(0).withdrawn()).isZero();
+    assertThat(update(1).withdrawnContexts()).containsExactly(IMS.contextId());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aBanGoesByTheNewHomePlmns(boolean aheadOfTheSweep) {
+    List.of(0, 1, 2).forEach(phones::add);
+    attach(0, HOME, TariffFeatures.ALL, FRANCE);
+    attach(1, SPAIN, TariffFeatures.ALL);
+    attach(2, HOME, TariffFeatures.ALL);
+    phones.call(new Maintenance.ChangeHome(0, List.of(Digits.pack(SPAIN))));
+    if (!aheadOfTheSweep) {
+      sweep();
+    }
+    List.of(0, 1, 2).forEach(phone -> give(phone, of(ROAMING, "false")));
+
+    assertThat(List.of(0, 1, 2)).filteredOn(phone -> phones.notices(phone).getFirst() instanceof Notice.Cancel).containsExactly(0);
+  }
+
+  @Test
+  void aNetworkThatLeavesHomePlmnsGetsItsAgreement() {
+    agree(true, of(PLMNS, FRANCE).with(ALLOWED_APNS, INTERNET.name()));
+    sell(of(ROAMING, "eu"));
+    phones.add(0);
+    attach(0, HOME, TariffFeatures.ALL, FRANCE);
+    phones.call(new Maintenance.ChangeHome(0, List.of()));
+    sweep();
+
+    assertThat(update(0).withdrawnContexts()).containsExactly(IMS.contextId());
+  }
+
+  @Test
+  void anMmeThatRegistersAheadOfTheSweepGetsNoDsr() {
+    sell(Attributes.NONE);
+    phones.add(0);
+    put(Profile.DEFAULT);
+    attach(0, HOME, TariffFeatures.ALL);
+    sweep();
+
+    assertThat(update(0).withdrawn()).isZero();
   }
 
   private static Attributes of(Attribute attribute, String value) {
@@ -303,6 +355,10 @@ class TariffsTest {
   }
 
   private Answer attach(int phone, String plmn, int features) {
+    return attach(phone, plmn, features, "00101");
+  }
+
+  private Answer attach(int phone, String plmn, int features, String visited) {
     var mme =
         new ServingNode(Phones.SECOND, Digits.pack("4477"), features, (int) Digits.pack(plmn));
     return phones.call(
@@ -317,7 +373,7 @@ class TariffsTest {
             Digits.NONE,
             phones.level == Level.V6
                 ? Visit.NONE
-                : Visit.of(1_800_000_000_000L, Digits.pack("00101"), 1004)));
+                : Visit.of(1_800_000_000_000L, Digits.pack(visited), 1004)));
   }
 
   private Profile told(int phone) {

@@ -177,10 +177,12 @@ final class Search {
   private State withIdleAnswers(State state) {
     State widest = state;
     for (Map.Entry<Long, Step> call : open.entrySet()) {
-      Step.Effect effect = call.getValue().apply(state.account());
+      for (Step reading : call.getValue().readings()) {
+      Step.Effect effect = reading.apply(state.account());
       if (effect.account().equals(state.account())
           && mayAnswer(state, call.getKey(), call.getValue(), effect)) {
         widest = widest.allowing(call.getKey(), effect.answer());
+}
       }
     }
     return widest;
@@ -210,8 +212,8 @@ final class Search {
         .anyMatch(Search::namesMme)) {
       unseen.accept(TRUST_MOVE);
     }
-    doubts.keySet().forEach(unseen);
-    open.forEach((call, step) -> {
+    doubts.keySet().forEach(step -> step.readings().forEach(unseen));
+    open.forEach((call, sent) -> sent.readings().forEach(step -> {
       Step.Effect effect = step.apply(account);
       if (effect.account().equals(account)) {
         return;
@@ -222,7 +224,7 @@ final class Search {
       if (step.mayHappenTwice() && state.allows(call, Step.DONE)) {
         next.accept(state.after(call, effect.account(), Step.DONE).guessed());
       }
-    });
+    }));
   }
 
   /**

@@ -29,6 +29,11 @@ public sealed interface Step {
 
   Effect applyToKnown(Account account);
 
+  /** Itself, and what it is if an upgrade is finalized while it is on its way. */
+  default List<Step> readings() {
+    return List.of(this);
+  }
+
   /** Whether it has neither an id nor a version, so that an agent's repeat is applied anew. */
   default boolean mayHappenTwice() {
     return this instanceof Purge
@@ -304,13 +309,23 @@ public sealed interface Step {
    * is one that names a former MME, and its centre is told of the present one.
    *
    * @param mme the one that it names, or {@link #NO_MME}
+   * @param atLevel8 whether the cluster had that level when it was sent
    */
-  record Report(long msisdn, int centre, DeliveryCause cause, boolean singleAttempt, int mme)
+  record Report(long msisdn, int centre, DeliveryCause cause, boolean singleAttempt, int mme, boolean atLevel8)
       implements Step {
     public static final int NO_MME = -1;
 
+    public Report(long msisdn, int centre, DeliveryCause cause, boolean singleAttempt, int mme) {
+      this(msisdn, centre, cause, singleAttempt, mme, true);
+    }
+
     public Report(long msisdn, int centre, DeliveryCause cause, boolean singleAttempt) {
       this(msisdn, centre, cause, singleAttempt, NO_MME);
+    }
+
+    @Override
+    public List<Step> readings() {
+      return atLevel8 ? List.of(this) : List.of(this, new Report(msisdn, centre, cause, singleAttempt, mme, true));
     }
 
     @Override
@@ -319,7 +334,8 @@ public sealed interface Step {
         return new Effect(account, UNKNOWN);
       }
       if (cause == DeliveryCause.DELIVERED) {
-        return done(account.with(account.waiting().reachable(true)));
+        Waiting reached = account.waiting().reachable(true);
+        return done(account.with(atLevel8 && reached.news() == News.NONE ? reached.heard(News.RETURNED, Arrival.NO_RETURN) : reached));
       }
       Attachment at = account.attachment();
       Waiting waiting = account.waiting().with(centre);
@@ -336,7 +352,7 @@ public sealed interface Step {
       if (!waiting.has(centre)) {
         return new Effect(account, "e5558");
       }
-      if (ofFormerMme) {
+      if (ofFormerMme || (atLevel8 && at.mme() == NO_MME && cause == DeliveryCause.MEMORY_FULL)) {
         return done(account.with(waiting));
       }
       // A phone that reports a full memory has been reached.

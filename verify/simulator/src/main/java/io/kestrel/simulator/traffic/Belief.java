@@ -47,8 +47,8 @@ public final class Belief {
   /** It has had no cancel since that ULR, though it may have given the phone up itself. */
   private boolean uncancelled;
 
-  /** When it last turned a cancel down as too busy. */
-  private long cancelPutOffNanos = Long.MIN_VALUE;
+  /** When it last turned a withdrawal down as too busy. */
+  private long withdrawalPutOffNanos = Long.MIN_VALUE;
 
   private boolean gaveUpTexts;
   private boolean cancelledSinceAsking;
@@ -70,8 +70,8 @@ public final class Belief {
     return cancelledSinceAsking;
   }
 
-  public boolean hasPutOffACancelSince(long nanos) {
-    return cancelPutOffNanos >= nanos;
+  public boolean hasPutOffAWithdrawalSince(long nanos) {
+    return withdrawalPutOffNanos >= nanos;
   }
 
   public boolean mayBeOutOfOrder() {
@@ -168,8 +168,8 @@ public final class Belief {
     cancelled = false;
   }
 
-  void onCancelPutOff(long nowNanos) {
-    cancelPutOffNanos = nowNanos;
+  void onWithdrawalPutOff(long nowNanos) {
+    withdrawalPutOffNanos = nowNanos;
   }
 
   void onCancelled() {

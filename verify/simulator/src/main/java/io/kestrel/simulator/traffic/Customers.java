@@ -43,6 +43,7 @@ public final class Customers {
   private final Clients clients;
   private final Map<Integer, Explanations> explanations = new LinkedHashMap<>();
   private final Set<Integer> revoked = new HashSet<>();
+  private final Set<Integer> rekeyed = new HashSet<>();
 
   public Customers(World world, Cluster cluster, Clients clients) {
     this.world = world;
@@ -102,6 +103,11 @@ public final class Customers {
   /** Whether a deletion or a cancel by the operator can have taken effect. */
   public boolean mayHaveBeenRevoked(int customer) {
     return revoked.contains(customer);
+  }
+
+  /** The same, or a change of its keys. */
+  public boolean mayHaveLostASim(int customer) {
+    return revoked.contains(customer) || rekeyed.contains(customer);
   }
 
   public List<Reply> restoreProfiles() {
@@ -244,6 +250,9 @@ public final class Customers {
       if ((step instanceof Step.Delete || step instanceof Step.Cancel)
           && reply.outcome() != Outcome.REFUSED) {
         revoked.add(customer);
+      }
+      if (step instanceof Step.Put put && put.line().spareSim() && reply.outcome() != Outcome.REFUSED) {
+        rekeyed.add(customer);
       }
       if (!explains(of(customer), call, step, reply)) {
         throw violation("SERVICE", customer, "got " + reply.summary() + " for " + step);

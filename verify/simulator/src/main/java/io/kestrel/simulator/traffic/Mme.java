@@ -24,6 +24,8 @@ public final class Mme {
   /** Longer than the HSS may take. */
   public static final long PATIENT_NANOS = 3 * World.SECOND;
 
+  private static final int SUBSCRIPTION_WITHDRAWAL = 2;
+
   private static final int EUTRAN = 1004;
   private static final int NB_IOT = 1005;
 
@@ -223,8 +225,8 @@ public final class Mme {
         "%s for subscriber=%d at MME %d"
             .formatted(request.command().abbreviation(), subscriber, number));
     if (world.chance(throttledShare)) {
-      if (request.command() == Command.CANCEL_LOCATION) {
-        belief(subscriber).onCancelPutOff(world.nowNanos());
+      if (request.command() == Command.CANCEL_LOCATION && request.avps().require(Avp.CANCELLATION_TYPE).int32() == SUBSCRIPTION_WITHDRAWAL) {
+        belief(subscriber).onWithdrawalPutOff(world.nowNanos());
       }
       return Result.TOO_BUSY;
     }

@@ -180,6 +180,10 @@ public final class Operator {
     return levels.getOrDefault(site, Level.OLDEST).atLeast(Level.V7);
   }
 
+  boolean isAtLevel8(int site) {
+    return levels.getOrDefault(site, Level.OLDEST).atLeast(Level.V8);
+  }
+
   /** A profile that is in use counts as refused. */
   Reply deleteProfile(int partition, String name, int site) {
     var request = new Provision.DeleteProfile(partition, name);

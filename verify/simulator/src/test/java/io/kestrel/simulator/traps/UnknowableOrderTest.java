@@ -22,6 +22,17 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Open bugs. Each needs an order of events that no message shows; journal/ has the arguments. */
 class UnknowableOrderTest {
+  /** It has the bytes of a retransmission that is over 70 s late, so that cannot be refused. */
+  @Test
+  void aFailoverReplacesAnOldRegistration() {
+    tell(s -> {
+      s.succeed(s.first.register(ALICE, C));
+      s.run(75_000);
+      s.cluster.hosts(B).forEach(host -> host.losePower());
+      s.succeed(s.second.register(ALICE, List.of(B, C), 3 * SECOND));
+    });
+  }
+
   @Test
   @ExpectedToFail(
       value = "A ULR that got 3002 may take effect",
