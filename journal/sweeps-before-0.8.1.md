@@ -24,5 +24,8 @@ That excused more than the rule, so it now also needs a SIM that may have been r
 
 **14808** was our mistake in that check, which read a reply that had not ended.
 
+**A later seed 251: `LATEST_REGISTRATION`, "found absent".** Faults kept the answers to an IDR from the log. Its MME got it seven times, and then a CLR, as the manual says of three unanswered copies. The checker of plain subscribers lacked that rule.
+It now lets a registration end by a CLR with Reattach-Required, if that MME has had one IDR three times since its last ULA.
+
 **Earlier sweeps.** Seed 2213 at 0438fa1e showed [a real bug](bugs/early-cla-releases-a-revoked-sim.md).
 In five failures of `SUBSCRIPTION`, such as 1385 at that commit, an MME lacked its eDRX. That fits the fix in 7207c0a0, and neither sweep above had one. We did not replay them with that fix alone.

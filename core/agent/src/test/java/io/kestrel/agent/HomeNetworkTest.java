@@ -1,24 +1,22 @@
 package io.kestrel.agent;
 
-import io.kestrel.protocol.Digits;
-import io.kestrel.protocol.Maintenance;
-import io.kestrel.protocol.Refusal;
-import io.kestrel.protocol.Answer;
-import static io.kestrel.agent.Rig.MS;
 import static io.kestrel.agent.Rig.IMSI;
+import static io.kestrel.agent.Rig.MS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.agent.settings.AgentSettings;
 import io.kestrel.agent.settings.Limits;
+import io.kestrel.protocol.Answer;
+import io.kestrel.protocol.Digits;
+import io.kestrel.protocol.Maintenance;
+import io.kestrel.protocol.Refusal;
 import io.kestrel.protocol.Request;
-import io.kestrel.protocol.ServingNode;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class HomeNetworkTest {
   private static final int TWO_DIGITS = 0x00f110;
   private static final int THREE_DIGITS = 0x000110;
-  private static final int PLMN_20801 = 0x02f810;
 
   @Test
   void aLongerMncThatBeginsTheImsiIsAbroadIfOurRealmNamesTheShorter() {
@@ -47,7 +45,8 @@ class HomeNetworkTest {
     for (Answer answer : List.of(Answer.DONE, Refusal.CONFLICT.answer(), Answer.DONE)) {
       assertThat(rig.calls).isNotEmpty();
       while (!rig.calls.isEmpty()) {
-        assertThat(((Maintenance.ChangeHome) rig.reply(answer)).plmns()).containsExactly(Digits.pack("20810"));
+        assertThat(((Maintenance.ChangeHome) rig.reply(answer)).plmns())
+            .containsExactly(Digits.pack("20810"));
       }
       rig.advance(2100 * MS);
     }
@@ -55,18 +54,18 @@ class HomeNetworkTest {
   }
 
   private static AgentSettings settings(String realm, String... homePlmns) {
-    return             new AgentSettings(
-                Rig.HSS,
-                Rig.HSS,
-                realm,
-                List.of(),
-                List.of(homePlmns),
-                List.of(Rig.ANYONE),
-                List.of(),
-                List.of(),
-                List.of(),
-                Limits.DEFAULT,
-                false);
+    return new AgentSettings(
+        Rig.HSS,
+        Rig.HSS,
+        realm,
+        List.of(),
+        List.of(homePlmns),
+        List.of(Rig.ANYONE),
+        List.of(),
+        List.of(),
+        List.of(),
+        Limits.DEFAULT,
+        false);
   }
 
   private static boolean roams(String realm, int visited, String... homePlmns) {

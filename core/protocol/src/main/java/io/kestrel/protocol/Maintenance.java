@@ -138,7 +138,8 @@ public sealed interface Maintenance extends Request {
    *
    * @param plmns each as MCC and MNC, in {@link Digits}
    */
-  record ChangeHome(int partition, List<Long> plmns) implements Maintenance, Partitioned, EpsChange {
+  record ChangeHome(int partition, List<Long> plmns)
+      implements Maintenance, Partitioned, EpsChange {
     @Override
     public Operation operation() {
       return Operation.CHANGE_HOME;

@@ -80,7 +80,8 @@ public enum Operation {
   SCAN_LOCALLY(16, LOCAL_READ, HARMLESS, TOLD_AT_ONCE, PLAIN, Provision.Scan::decode),
   SEARCH(100, READ, HARMLESS, TOLD_AT_ONCE, PLAIN, Provision.Search::decode),
   SEARCH_LOCALLY(100, LOCAL_READ, HARMLESS, TOLD_AT_ONCE, PLAIN, Provision.Search::decode),
-  CHANGE_HOME(157, WRITE, APPLIES_AGAIN, TOLD_ONCE_IT_EXPIRES, PLAIN, Maintenance.ChangeHome::decode),
+  CHANGE_HOME(
+      157, WRITE, APPLIES_AGAIN, TOLD_ONCE_IT_EXPIRES, PLAIN, Maintenance.ChangeHome::decode),
   CANCEL(40, WRITE, APPLIES_AGAIN, TOLD_ONCE_IT_EXPIRES, PLAIN, Maintenance.Cancel::decode),
 
   // The change feed

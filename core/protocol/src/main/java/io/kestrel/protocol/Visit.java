@@ -1,7 +1,8 @@
 package io.kestrel.protocol;
 
 /**
- * When a phone asked, on which network and by which radio, packed into a long. No rule reads the time, so its clock may be wrong.
+ * When a phone asked, on which network and by which radio, packed into a long. No rule reads the
+ * time, so its clock may be wrong.
  */
 public final class Visit {
   public static final long NONE = 0;

@@ -1,8 +1,5 @@
 package io.kestrel.simulator;
 
-import io.kestrel.protocol.Timings;
-import java.util.HashMap;
-import java.util.Map;
 import static io.kestrel.codec.Endpoint.SITES;
 import static io.kestrel.simulator.world.World.MS;
 
@@ -10,6 +7,7 @@ import io.kestrel.check.Outcome;
 import io.kestrel.check.TestSubscribers;
 import io.kestrel.protocol.ServingNode;
 import io.kestrel.protocol.SubscriberState;
+import io.kestrel.protocol.Timings;
 import io.kestrel.simulator.cluster.Cluster;
 import io.kestrel.simulator.model.Attachment;
 import io.kestrel.simulator.model.Entitlement;
@@ -24,7 +22,9 @@ import io.kestrel.simulator.traffic.Reply;
 import io.kestrel.simulator.traffic.Violation;
 import io.kestrel.simulator.traffic.Workload;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
@@ -202,9 +202,11 @@ final class Ending {
 
   /** A new SIM's ULR waits only so long for the old one's MME to accept its withdrawal. */
   private boolean awaitedABusyMme(int customer, long sinceNanos) {
-    return waitedNanos.getOrDefault(customer, 0L) >= Timings.DEFAULT.blockedNanos() && customers.mayHaveLostASim(customer) && clients.mmes().stream()
-        .skip(1)
-        .anyMatch(mme -> mme.belief(customer).hasPutOffAWithdrawalSince(sinceNanos));
+    return waitedNanos.getOrDefault(customer, 0L) >= Timings.DEFAULT.blockedNanos()
+        && customers.mayHaveLostASim(customer)
+        && clients.mmes().stream()
+            .skip(1)
+            .anyMatch(mme -> mme.belief(customer).hasPutOffAWithdrawalSince(sinceNanos));
   }
 
   /** A deletion drops the list of waiting centres. */

@@ -1,6 +1,5 @@
 package io.kestrel.node.procedure;
 
-import org.jspecify.annotations.Nullable;
 import io.kestrel.node.context.Context;
 import io.kestrel.protocol.Age;
 import io.kestrel.protocol.Answer;
@@ -10,6 +9,7 @@ import io.kestrel.protocol.Request;
 import io.kestrel.state.entry.Command;
 import io.kestrel.state.eps.RecentRegistrations;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A PUR on its way through the log. It names no registration, so its entry yields to all that came
@@ -97,7 +97,9 @@ final class Purge extends LateRequest {
   private RecentRegistrations.@Nullable Stamp ulrToPrecede() {
     RecentRegistrations recent = log.state().eps.recent;
     RecentRegistrations.Stamp ulr =
-        recent.at(recent.obstacle(registeredIndex(), knownIndex(), stamp -> isHarmless(stamp) && !mayPrecede(stamp)));
+        recent.at(
+            recent.obstacle(
+                registeredIndex(), knownIndex(), stamp -> isHarmless(stamp) && !mayPrecede(stamp)));
     return ulr != null && mayPrecede(ulr) ? ulr : null;
   }
 
@@ -116,16 +118,8 @@ final class Purge extends LateRequest {
     return tailStays ? Math.max(datedIndex, tailIndex) : datedIndex;
   }
 
-  /**
-   * The subscriber's last entry that may be a registration since the PUR's arrival, or 0.
-   */
+  /** The subscriber's last entry that may be a registration since the PUR's arrival, or 0. */
   private long obstacle(long knownIndex) {
-    return log.state()
-        .eps
-        .recent
-        .obstacle(
-            registeredIndex(),
-            knownIndex,
-this::isHarmless);
+    return log.state().eps.recent.obstacle(registeredIndex(), knownIndex, this::isHarmless);
   }
 }

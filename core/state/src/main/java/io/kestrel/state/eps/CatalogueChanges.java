@@ -1,8 +1,8 @@
 package io.kestrel.state.eps;
 
-import io.kestrel.protocol.Apn;
 import io.kestrel.codec.Level;
 import io.kestrel.protocol.Answer;
+import io.kestrel.protocol.Apn;
 import io.kestrel.protocol.Attribute;
 import io.kestrel.protocol.Attributes;
 import io.kestrel.protocol.FeedEvent;
@@ -113,7 +113,11 @@ final class CatalogueChanges {
     }
     Map<Agreements, AgreementChange> changes = new HashMap<>();
     // What a sweep from before level 8 withdraws was not noted.
-    boolean notes = entry.since(Level.V8) && (!state.sentApns.isEmpty() || state.plans.all().stream().allMatch(slot -> slot.change == null || slot.change.contexts().isEmpty()));
+    boolean notes =
+        entry.since(Level.V8)
+            && (!state.sentApns.isEmpty()
+                || state.plans.all().stream()
+                    .allMatch(slot -> slot.change == null || slot.change.contexts().isEmpty()));
     Set<Offer> lost = new HashSet<>();
     for (Plans.Slot slot : state.plans.all()) {
       Tariff before = slot.tariff;

@@ -106,7 +106,8 @@ public final class EpsChanges {
               .putAll(release.routed(), out::put);
       case Request.RegisteredElsewhere ulr ->
           out.putByte(ulr.late() ? 71 : 46).putLong(ulr.imsi()).putLong(ulr.hostKey());
-      case Maintenance.ChangeHome home -> out.putByte(157).putShort(home.partition()).putAll(home.plmns(), out::putLong);
+      case Maintenance.ChangeHome home ->
+          out.putByte(157).putShort(home.partition()).putAll(home.plmns(), out::putLong);
       case Request.RoutedUlr ulr ->
           out.putByte(156).putLong(ulr.imsi()).put(ulr.mme()).putBoolean(ulr.accepted());
       case Maintenance.Suspect suspect when !suspect.ranges().isEmpty() ->

@@ -54,7 +54,8 @@ final class HomeSweep {
     ServingNode mme = Objects.requireNonNull(state.registrations.mme(row));
     int plmn = roams ? (int) Visit.plmn(state.activities.visit(row)) : ServingNode.NO_PLMN;
     Profile before = state.records.told(row).profile();
-    if (!state.registrations.renewMme(row, new ServingNode(mme.host(), mme.smsNumber(), mme.features(), plmn))) {
+    if (!state.registrations.renewMme(
+        row, new ServingNode(mme.host(), mme.smsNumber(), mme.features(), plmn))) {
       state.registrations.withdraw(row, entry);
       return change;
     }

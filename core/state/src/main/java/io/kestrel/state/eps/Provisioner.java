@@ -348,7 +348,9 @@ final class Provisioner {
     for (int updates = 0; plans.sweepRow < end && updates < SWEEP_UPDATES; plans.sweepRow++) {
       int row = plans.sweepRow;
       Withdrawn change = plans.changeAtSweep(state.planOf(row), Roaming.placeOf(state, row));
-      if (change != null && state.registrations.update(row, entry, state.sentApns.narrow(change, row, state.registrations.mme(row)))) {
+      if (change != null
+          && state.registrations.update(
+              row, entry, state.sentApns.narrow(change, row, state.registrations.mme(row)))) {
         updates++;
       }
     }

@@ -1,6 +1,5 @@
 package io.kestrel.state.eps;
 
-import io.kestrel.state.table.ShardTables;
 import static io.kestrel.codec.Level.V5;
 import static io.kestrel.codec.Level.V6;
 
@@ -23,6 +22,7 @@ import io.kestrel.state.notice.Carrier;
 import io.kestrel.state.notice.Owed;
 import io.kestrel.state.notice.Withdrawn;
 import io.kestrel.state.table.Catalogue;
+import io.kestrel.state.table.ShardTables;
 import io.kestrel.state.table.SubscriberTable;
 import io.kestrel.state.table.SubscriberTable.Flag;
 import java.util.List;
@@ -248,7 +248,10 @@ public final class Registrations {
       return updateLocation(entry, request);
     }
     boolean isNews = watched && !applied.isCopy(row, entry, request);
-    Answer answer = isAttachedAt(row, host) ? accept(row, entry, request, true) : acceptAndCancel(row, entry, request);
+    Answer answer =
+        isAttachedAt(row, host)
+            ? accept(row, entry, request, true)
+            : acceptAndCancel(row, entry, request);
     if (isNews && answer instanceof Answer.Done) {
       state.feed.onOvertakenUlr(entry.index(), row, request);
     }
@@ -301,7 +304,11 @@ public final class Registrations {
     int row = state.subscribers.find(request.imsi());
     Refusal refusal = refusalUnlessServing(row, request.hostKey(), entry);
     // A copy of a removal finds its original's stamp, and nothing left to undo.
-    boolean repeats = refusal == Refusal.BUSY && entry.since(Level.V8) && request.removeSmsRegistration() && !state.smsRegistrations.exists(row, mme(row));
+    boolean repeats =
+        refusal == Refusal.BUSY
+            && entry.since(Level.V8)
+            && request.removeSmsRegistration()
+            && !state.smsRegistrations.exists(row, mme(row));
     if (refusal != null && !repeats) {
       return refusal.answer();
     }
@@ -488,12 +495,15 @@ public final class Registrations {
     return hasPlaceFor(request.mme(), entry) ? null : Refusal.BUSY;
   }
 
-  /** A host takes a place for each number and network. It gets none once it has as many as are free. */
+  /**
+   * A host takes a place for each number and network. It gets none once it has as many as are free.
+   */
   private boolean hasPlaceFor(ServingNode mme, Applying entry) {
     if (!entry.since(Level.V8) || state.mmes.room() > ShardTables.MAX_MMES / 2 || holds(mme)) {
       return state.mmes.hasRoomFor(mme);
     }
-    return state.records.namedMmes().filter(host -> isSame(host, mme.host())).count() < state.mmes.room();
+    return state.records.namedMmes().filter(host -> isSame(host, mme.host())).count()
+        < state.mmes.room();
   }
 
   /** Tells each waiting ULR that would have left no trace, had it come just before this one. */

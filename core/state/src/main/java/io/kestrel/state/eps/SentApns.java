@@ -1,6 +1,5 @@
 package io.kestrel.state.eps;
 
-import java.util.BitSet;
 import io.kestrel.codec.Decoder;
 import io.kestrel.codec.Encodable;
 import io.kestrel.protocol.Apn;
@@ -10,6 +9,7 @@ import io.kestrel.protocol.ServingNode;
 import io.kestrel.protocol.TariffFeatures;
 import io.kestrel.state.notice.Withdrawn;
 import io.kestrel.state.tariff.SharedItem;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -34,7 +34,8 @@ final class SentApns {
             : agreement.conditionsIn(Digits.unpack(mme.visitedPlmn())).list(Attribute.ALLOWED_APNS);
     sent.merge(
         keyOf(mme, apn.contextId()),
-        (allowed.isEmpty() || allowed.contains(apn.name().toLowerCase(Locale.ROOT))) && (takesNonIp(mme) || !apn.isNonIp()),
+        (allowed.isEmpty() || allowed.contains(apn.name().toLowerCase(Locale.ROOT)))
+            && (takesNonIp(mme) || !apn.isNonIp()),
         Boolean::logicalOr);
   }
 
@@ -46,7 +47,9 @@ final class SentApns {
         ? change
         : new Withdrawn(
             change.flags(),
-            change.contexts().stream().filter(id -> sent.getOrDefault(keyOf(mme, id), true)).toList());
+            change.contexts().stream()
+                .filter(id -> sent.getOrDefault(keyOf(mme, id), true))
+                .toList());
   }
 
   boolean isEmpty() {
@@ -70,7 +73,8 @@ final class SentApns {
   }
 
   private static long keyOf(ServingNode mme, int contextId) {
-    return ((long) mme.visitedPlmn() << 1 | (takesNonIp(mme) ? 1 : 0)) << Integer.SIZE | Integer.toUnsignedLong(contextId);
+    return ((long) mme.visitedPlmn() << 1 | (takesNonIp(mme) ? 1 : 0)) << Integer.SIZE
+        | Integer.toUnsignedLong(contextId);
   }
 
   private static boolean takesNonIp(ServingNode mme) {

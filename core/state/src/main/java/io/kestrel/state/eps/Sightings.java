@@ -1,8 +1,8 @@
 package io.kestrel.state.eps;
 
-import static io.kestrel.codec.Level.V8;
 import static io.kestrel.codec.Level.V6;
 import static io.kestrel.codec.Level.V7;
+import static io.kestrel.codec.Level.V8;
 
 import io.kestrel.protocol.Absence;
 import io.kestrel.protocol.Host;

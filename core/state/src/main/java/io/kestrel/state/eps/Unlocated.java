@@ -1,9 +1,9 @@
 package io.kestrel.state.eps;
 
-import static io.kestrel.state.eps.RowSets.rowsIn;
-import static io.kestrel.state.eps.RowSets.put;
 import static io.kestrel.codec.Level.V6;
 import static io.kestrel.codec.Level.V8;
+import static io.kestrel.state.eps.RowSets.put;
+import static io.kestrel.state.eps.RowSets.rowsIn;
 
 import io.kestrel.codec.Decoder;
 import io.kestrel.codec.Encoder;

@@ -457,7 +457,8 @@ class MessageWaitingTest {
     phone.waitLong();
     phone.report(CENTRE, ABSENT);
     assertThat(phone.route()).isInstanceOf(Answer.Absent.class);
-    assertThat(phone.call(new Request.RouteSms(IMSI, NUMBER, List.of(), true))).isInstanceOf(Answer.SmsRoute.class);
+    assertThat(phone.call(new Request.RouteSms(IMSI, NUMBER, List.of(), true)))
+        .isInstanceOf(Answer.SmsRoute.class);
 
     phone.report(TWIN, PeerReport.DeliveryCause.DELIVERED);
     assertThat(alerted()).contains(CENTRE.host());

@@ -28,10 +28,21 @@ class OvertakenUlrFeedTest implements Journal.Clock {
     phones.register(1, SECOND, 0);
     FeedPosition before = read(scope, FeedPosition.NOW, 2).next();
     long visit = Visit.of(1_800_000_000_000L, Digits.pack("00101"), 1004);
-    var ulr = new Request.UpdateLocation(imsi(1), new ServingNode(FIRST, Digits.NONE), -1, 2, false, 0, 0, Digits.pack("35999999999999"), visit);
+    var ulr =
+        new Request.UpdateLocation(
+            imsi(1),
+            new ServingNode(FIRST, Digits.NONE),
+            -1,
+            2,
+            false,
+            0,
+            0,
+            Digits.pack("35999999999999"),
+            visit);
     assertThat(phones.apply(new Command.Overtaken(0, ulr))).isEqualTo(Answer.DONE);
 
-    assertThat(new String(read(scope, before, 3).records(), ISO_8859_1)).containsSubsequence(FIRST.name(), SECOND.name());
+    assertThat(new String(read(scope, before, 3).records(), ISO_8859_1))
+        .containsSubsequence(FIRST.name(), SECOND.name());
   }
 
   @Override
@@ -47,8 +58,15 @@ class OvertakenUlrFeedTest implements Journal.Clock {
   private Feed.Changes read(Feed.Scope scope, FeedPosition from, long index) {
     var read = new Feed.Read(0, scope, from);
     phones.state().eps.watch(read, index, this);
-    return new FeedPage(phones.state().eps, read, new FeedPage.Size(1000, 10), index, 0, _ -> {
-      throw new AssertionError("this is no backup");
-    }).build(1);
+    return new FeedPage(
+            phones.state().eps,
+            read,
+            new FeedPage.Size(1000, 10),
+            index,
+            0,
+            _ -> {
+              throw new AssertionError("this is no backup");
+            })
+        .build(1);
   }
 }

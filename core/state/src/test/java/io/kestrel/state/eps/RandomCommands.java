@@ -241,7 +241,11 @@ final class RandomCommands {
       case 4 -> new Maintenance.Cancel(imsi, random.nextBoolean() ? List.of() : someOf(MMES));
       case 5 -> new Maintenance.Forget(0, oneOf(rarely() ? CENTRES : MMES).key());
       case 6 -> new Maintenance.Suspect(0, someOf(MMES), ranges());
-      case 7 -> state.level().atLeast(Level.V8) && rarely() ? new Maintenance.ChangeHome(0, someOf(List.of(Digits.pack("20801"), Digits.pack("21407")))) : new Maintenance.EndSuspicion(0);
+      case 7 ->
+          state.level().atLeast(Level.V8) && rarely()
+              ? new Maintenance.ChangeHome(
+                  0, someOf(List.of(Digits.pack("20801"), Digits.pack("21407"))))
+              : new Maintenance.EndSuspicion(0);
       case 8 -> new Maintenance.Release(0, ranges(), ranges());
       case 9 -> new Maintenance.ShareHsses(someOf(hosts("old1", "old2")));
       case 10 -> new Maintenance.Drain(0, site(), random.nextBoolean());

@@ -1,8 +1,5 @@
 package io.kestrel.state.eps;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import io.kestrel.protocol.Maintenance;
 import static io.kestrel.protocol.Attribute.ALLOWED_APNS;
 import static io.kestrel.protocol.Attribute.APN_OI_REPLACEMENT;
 import static io.kestrel.protocol.Attribute.BARRING;
@@ -38,6 +35,7 @@ import io.kestrel.protocol.CatalogueApn;
 import io.kestrel.protocol.Digits;
 import io.kestrel.protocol.Hashes;
 import io.kestrel.protocol.Item;
+import io.kestrel.protocol.Maintenance;
 import io.kestrel.protocol.Notice;
 import io.kestrel.protocol.Profile;
 import io.kestrel.protocol.Provision;
@@ -49,6 +47,8 @@ import io.kestrel.protocol.TariffFeatures;
 import io.kestrel.protocol.Visit;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What MMEs are told of tariffs and agreements, and of changes to them. */
 class TariffsTest {
@@ -295,7 +295,9 @@ class TariffsTest {
     }
     List.of(0, 1, 2).forEach(phone -> give(phone, of(ROAMING, "false")));
 
-    assertThat(List.of(0, 1, 2)).filteredOn(phone -> phones.notices(phone).getFirst() instanceof Notice.Cancel).containsExactly(0);
+    assertThat(List.of(0, 1, 2))
+        .filteredOn(phone -> phones.notices(phone).getFirst() instanceof Notice.Cancel)
+        .containsExactly(0);
   }
 
   @Test

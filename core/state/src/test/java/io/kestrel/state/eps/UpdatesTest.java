@@ -1,6 +1,5 @@
 package io.kestrel.state.eps;
 
-import io.kestrel.protocol.Maintenance;
 import static io.kestrel.state.eps.Phones.FIRST;
 import static io.kestrel.state.eps.Phones.imsi;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -9,6 +8,7 @@ import io.kestrel.codec.Level;
 import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.CopyOutcome;
 import io.kestrel.protocol.Host;
+import io.kestrel.protocol.Maintenance;
 import io.kestrel.protocol.Notice;
 import io.kestrel.protocol.PeerReport;
 import io.kestrel.protocol.Request;

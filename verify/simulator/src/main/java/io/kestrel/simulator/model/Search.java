@@ -178,11 +178,11 @@ final class Search {
     State widest = state;
     for (Map.Entry<Long, Step> call : open.entrySet()) {
       for (Step reading : call.getValue().readings()) {
-      Step.Effect effect = reading.apply(state.account());
-      if (effect.account().equals(state.account())
-          && mayAnswer(state, call.getKey(), call.getValue(), effect)) {
-        widest = widest.allowing(call.getKey(), effect.answer());
-}
+        Step.Effect effect = reading.apply(state.account());
+        if (effect.account().equals(state.account())
+            && mayAnswer(state, call.getKey(), call.getValue(), effect)) {
+          widest = widest.allowing(call.getKey(), effect.answer());
+        }
       }
     }
     return widest;
@@ -213,18 +213,20 @@ final class Search {
       unseen.accept(TRUST_MOVE);
     }
     doubts.keySet().forEach(step -> step.readings().forEach(unseen));
-    open.forEach((call, sent) -> sent.readings().forEach(step -> {
-      Step.Effect effect = step.apply(account);
-      if (effect.account().equals(account)) {
-        return;
-      }
-      if (mayAnswer(state, call, step, effect)) {
-        next.accept(state.after(call, effect.account(), effect.answer()));
-      }
-      if (step.mayHappenTwice() && state.allows(call, Step.DONE)) {
-        next.accept(state.after(call, effect.account(), Step.DONE).guessed());
-      }
-    }));
+    open.forEach((call, sent) ->
+        sent.readings()
+            .forEach(step -> {
+              Step.Effect effect = step.apply(account);
+              if (effect.account().equals(account)) {
+                return;
+              }
+              if (mayAnswer(state, call, step, effect)) {
+                next.accept(state.after(call, effect.account(), effect.answer()));
+              }
+              if (step.mayHappenTwice() && state.allows(call, Step.DONE)) {
+                next.accept(state.after(call, effect.account(), Step.DONE).guessed());
+              }
+            }));
   }
 
   /**

@@ -311,7 +311,13 @@ public sealed interface Step {
    * @param mme the one that it names, or {@link #NO_MME}
    * @param atLevel8 whether the cluster had that level when it was sent
    */
-  record Report(long msisdn, int centre, DeliveryCause cause, boolean singleAttempt, int mme, boolean atLevel8)
+  record Report(
+      long msisdn,
+      int centre,
+      DeliveryCause cause,
+      boolean singleAttempt,
+      int mme,
+      boolean atLevel8)
       implements Step {
     public static final int NO_MME = -1;
 
@@ -325,7 +331,9 @@ public sealed interface Step {
 
     @Override
     public List<Step> readings() {
-      return atLevel8 ? List.of(this) : List.of(this, new Report(msisdn, centre, cause, singleAttempt, mme, true));
+      return atLevel8
+          ? List.of(this)
+          : List.of(this, new Report(msisdn, centre, cause, singleAttempt, mme, true));
     }
 
     @Override
@@ -335,7 +343,11 @@ public sealed interface Step {
       }
       if (cause == DeliveryCause.DELIVERED) {
         Waiting reached = account.waiting().reachable(true);
-        return done(account.with(atLevel8 && reached.news() == News.NONE ? reached.heard(News.RETURNED, Arrival.NO_RETURN) : reached));
+        return done(
+            account.with(
+                atLevel8 && reached.news() == News.NONE
+                    ? reached.heard(News.RETURNED, Arrival.NO_RETURN)
+                    : reached));
       }
       Attachment at = account.attachment();
       Waiting waiting = account.waiting().with(centre);

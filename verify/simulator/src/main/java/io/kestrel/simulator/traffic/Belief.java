@@ -53,6 +53,7 @@ public final class Belief {
   private boolean gaveUpTexts;
   private boolean cancelledSinceAsking;
   private boolean changedSinceAsking;
+  private int copiesOfLastIdr;
 
   /** A clock's jump may have put its last ULA, or a message since, out of its turn. */
   private boolean anyOrder;
@@ -72,6 +73,11 @@ public final class Belief {
 
   public boolean hasPutOffAWithdrawalSince(long nanos) {
     return withdrawalPutOffNanos >= nanos;
+  }
+
+  /** Whether the HSS has repeated an IDR as often as it does before it gives up on the answers. */
+  boolean hasHadAnIdrThrice() {
+    return copiesOfLastIdr >= 3;
   }
 
   public boolean mayBeOutOfOrder() {
@@ -156,6 +162,7 @@ public final class Belief {
     // An excused late ULA stays excused until a cancel has followed it.
     anyOrder = (anyOrder && lateSuccess) || outwaited.test(askedNanos);
     view = new View().insert(answer);
+    copiesOfLastIdr = 0;
     registeredNanos = askedNanos;
     uncancelled = true;
     cancelled = false;
@@ -205,7 +212,8 @@ public final class Belief {
       case CANCEL_LOCATION -> onCancelled();
       case INSERT_SUBSCRIBER_DATA -> {
         changedSinceAsking = true;
-        Optional.ofNullable(view).ifPresent(held -> held.insert(request));
+        boolean changes = view != null && !view.items().equals(view.insert(request).items());
+        copiesOfLastIdr = changes ? 1 : copiesOfLastIdr + 1;
       }
       case DELETE_SUBSCRIBER_DATA ->
           Optional.ofNullable(view).ifPresent(held -> held.delete(request));

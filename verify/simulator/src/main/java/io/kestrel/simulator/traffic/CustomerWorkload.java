@@ -114,7 +114,14 @@ public final class CustomerWorkload extends Mix {
         clients.operator().datesWrites(site) && world.chance(0.5)
             ? tried.number()
             : Step.Report.NO_MME;
-    var report = new Step.Report(number(customer), centre(), cause, world.chance(0.1), named, clients.operator().isAtLevel8(site));
+    var report =
+        new Step.Report(
+            number(customer),
+            centre(),
+            cause,
+            world.chance(0.1),
+            named,
+            clients.operator().isAtLevel8(site));
     change(customer, report, List.of(site));
   }
 

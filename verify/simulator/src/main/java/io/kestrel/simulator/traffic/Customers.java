@@ -251,7 +251,9 @@ public final class Customers {
           && reply.outcome() != Outcome.REFUSED) {
         revoked.add(customer);
       }
-      if (step instanceof Step.Put put && put.line().spareSim() && reply.outcome() != Outcome.REFUSED) {
+      if (step instanceof Step.Put put
+          && put.line().spareSim()
+          && reply.outcome() != Outcome.REFUSED) {
         rekeyed.add(customer);
       }
       if (!explains(of(customer), call, step, reply)) {

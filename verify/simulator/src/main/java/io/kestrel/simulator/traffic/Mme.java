@@ -25,6 +25,7 @@ public final class Mme {
   public static final long PATIENT_NANOS = 3 * World.SECOND;
 
   private static final int SUBSCRIPTION_WITHDRAWAL = 2;
+  private static final int REATTACH_REQUIRED = 1 << 1;
 
   private static final int EUTRAN = 1004;
   private static final int NB_IOT = 1005;
@@ -225,7 +226,8 @@ public final class Mme {
         "%s for subscriber=%d at MME %d"
             .formatted(request.command().abbreviation(), subscriber, number));
     if (world.chance(throttledShare)) {
-      if (request.command() == Command.CANCEL_LOCATION && request.avps().require(Avp.CANCELLATION_TYPE).int32() == SUBSCRIPTION_WITHDRAWAL) {
+      if (request.command() == Command.CANCEL_LOCATION
+          && request.avps().require(Avp.CANCELLATION_TYPE).int32() == SUBSCRIPTION_WITHDRAWAL) {
         belief(subscriber).onWithdrawalPutOff(world.nowNanos());
       }
       return Result.TOO_BUSY;
@@ -243,6 +245,11 @@ public final class Mme {
     belief(subscriber).onRequest(request);
     if (request.command() == Command.CANCEL_LOCATION) {
       history.cancelled(subscriber, number);
+      if (belief(subscriber).hasHadAnIdrThrice()
+          && View.hasFlag(request, Avp.CLR_FLAGS, REATTACH_REQUIRED)) {
+        // The checker knows no other way for a registration to end.
+        history.ended(history.sent(Procedure.PURGE, subscriber, number, 0), Outcome.IN_DOUBT, 0);
+      }
     }
     return known || world.chance(0.5) ? Result.SUCCESS : Result.USER_UNKNOWN;
   }
