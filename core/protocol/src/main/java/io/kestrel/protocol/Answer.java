@@ -198,12 +198,22 @@ public sealed interface Answer extends Encodable {
     }
   }
 
-  /** No such subscriber. A deleted or disowned one still has a version. */
-  record Missing(int version) implements Answer {
+  /**
+   * No such subscriber. A deleted or disowned one still has a version.
+   *
+   * @param seq the bound of a deleted one, from level 8 on, or 0
+   */
+  record Missing(int version, long seq) implements Answer {
+    private static final int SEQ = 1;
+
+    public Missing(int version) {
+      this(version, 0);
+    }
+
 
     @Override
     public void encode(Encoder out) {
-      out.putByte(9).putInt(version);
+      out.putByte(9).putInt(version).putAdded(SEQ, seq, 0);
     }
   }
 
@@ -401,7 +411,7 @@ public sealed interface Answer extends Encodable {
       case 100 ->
           new Matches(
               in.getInt(), in.getAll(each -> SubscriberState.decode(each.getSized())), in.getInt());
-      case 9 -> new Missing(in.getInt());
+      case 9 -> new Missing(in.getInt(), in.getAdded(Missing.SEQ, 0));
       case 10 -> new Stored(in.getInt(), in.getBoolean());
       case 11 -> Items.decode(in);
       case 12 ->

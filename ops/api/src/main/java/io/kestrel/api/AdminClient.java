@@ -41,7 +41,9 @@ public final class AdminClient implements AutoCloseable {
   public static final String COPY_AGE = "Hss-Copy-Age";
 
   private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(5);
-  private static final Duration CALL_TIMEOUT = Duration.ofSeconds(60);
+  public static final String READS_FORMAT_5 = "Hss-Reads-Format-5";
+
+ private static final Duration CALL_TIMEOUT = Duration.ofSeconds(60);
   private static final Duration NO_TIMEOUT = ChronoUnit.FOREVER.getDuration();
   private static final int CHUNK_BYTES = 64 * 1024;
   private static final long CHUNK_NANOS = 10_000_000;
@@ -255,6 +257,10 @@ public final class AdminClient implements AutoCloseable {
   /** Any call whose answer is a stream, which the caller closes. */
   public Exchange download(String method, String path, @Nullable Object body) {
     return open(method, path, jsonOrNothing(body), NO_TIMEOUT);
+  }
+
+  public Exchange backup(String query) {
+    return open("POST", "/v1/backup" + query, null, NO_TIMEOUT, READS_FORMAT_5, "true");
   }
 
   public static String subscriberPath(String imsi) {

@@ -11,7 +11,7 @@ import java.util.List;
 /**
  * The subscribers that one SMS centre waited for in a lost cluster.
  *
- * @param alert false puts the centre on the lists of those that have no MME yet; true then has it
+ * @param alert false puts the centre on their lists; true then has it
  *     try again, since a phone may have come back after the backup's end
  */
 public record WaitingTexts(MmeList.Mme centre, String address, boolean alert, List<String> imsis) {
@@ -30,15 +30,7 @@ public record WaitingTexts(MmeList.Mme centre, String address, boolean alert, Li
     var waiting = new ServiceCentre(named.mme(), Digits.pack(address));
     return named.imsis().stream()
         .<Request>map(imsi ->
-            alert
-                ? new PeerReport.ReportDelivery(
-                    imsi,
-                    Digits.NONE,
-                    waiting,
-                    PeerReport.DeliveryCause.DELIVERED,
-                    false,
-                    Absence.UNEXPLAINED)
-                : new Request.RouteSms(imsi, Digits.NONE, List.of(waiting), false).storing())
+new PeerReport.ReportDelivery(imsi, Digits.NONE, waiting, alert ? PeerReport.DeliveryCause.DELIVERED : PeerReport.DeliveryCause.ABSENT, false, Absence.UNEXPLAINED))
         .toList();
   }
 }

@@ -75,7 +75,8 @@ public final class BackupReader implements Iterator<BackupReader.Entry> {
   private @Nullable Point point;
   private @Nullable Baselines baselines;
   private @Nullable Baselines firstBaselines;
-  private Part part;
+  private Map<String, Surcharge> noted = Map.of();
+ private Part part;
 
   public BackupReader(InputStream in, PrivateKey key) throws IOException {
     this(List.of(in).iterator(), new PrivateKeys(List.of(key)), (_, _) -> {});
@@ -90,6 +91,11 @@ public final class BackupReader implements Iterator<BackupReader.Entry> {
     header = part.header;
     // Until a frame has been opened, nothing vouches for the header.
     readFrame();
+  }
+
+  /** Pieces of format 4 state no surcharge. This gives the one that followed each such label. */
+  public void assume(Map<String, Surcharge> afterLabels) {
+    noted = afterLabels;
   }
 
   public String id() {
@@ -130,7 +136,7 @@ public final class BackupReader implements Iterator<BackupReader.Entry> {
     return baselines;
   }
 
-  /** The first that it has read. */
+  /** The first that a part has stated. */
   public @Nullable Baselines firstBaselines() {
     return firstBaselines;
   }
@@ -196,7 +202,13 @@ public final class BackupReader implements Iterator<BackupReader.Entry> {
         deletedItems.addAll(items.keySet());
         frame.getAll(Item.Ref::decode).forEach(deletedItems::remove);
       }
-      case POINT -> point = Point.decode(frame);
+      case POINT -> {
+        point = Point.decode(frame);
+        Surcharge next = noted.get(point.label());
+        if (next != null && firstBaselines == null) {
+          baselines = Baselines.ofSurcharges(List.of(next));
+        }
+      }
       case BASELINES -> {
         baselines = Baselines.decode(frame);
         firstBaselines = firstBaselines == null ? baselines : firstBaselines;

@@ -44,10 +44,16 @@ public final class BackupWriter {
   /** The time is when the first subscriber had yet to be read. */
   public BackupWriter(OutputStream out, PublicKey recipient, Instant taken, Level level)
       throws IOException {
+    this(out, recipient, taken, level, level);
+  }
+
+  /** {@code ofHeader} may be earlier, for a caller that reads the header and no frame. */
+  public BackupWriter(OutputStream out, PublicKey recipient, Instant taken, Level level, Level ofHeader)
+      throws IOException {
     this.out = new DataOutputStream(out);
     this.level = level;
     try {
-      envelope = BackupCipher.create(recipient, taken, level);
+      envelope = BackupCipher.create(recipient, taken, ofHeader);
     } catch (GeneralSecurityException e) {
       throw new IOException("the backup key cannot be used", e);
     }

@@ -45,7 +45,11 @@ public record Baselines(List<Baseline> partitions) implements Encodable {
   }
 
   public Baseline of(long imsi) {
-    return partitions.get(new Topology(partitions.size(), List.of()).partitionOf(imsi));
+    return partitions.get(partitionOf(imsi));
+ }
+
+ public int partitionOf(long imsi) {
+ return new Topology(partitions.size(), List.of()).partitionOf(imsi);
   }
 
   public Surcharge highest() {

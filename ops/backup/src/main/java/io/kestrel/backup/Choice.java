@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  * @param latest leads to the last registrations
  * @param began when the last full backup did
  * @param end the archive knows nothing later
+ * @param endLabel that of the last full backup's last piece, or empty
  * @param restores those that no later full backup knows of
  * @param inPlace all that went into the cluster of the last full backup
  */
@@ -32,8 +33,7 @@ public record Choice(
     long liftSeqs,
     Source latest,
     Instant began,
-    Instant end,
-    List<Restore> restores,
+    Instant end, String endLabel, List<Restore> restores,
     List<Restore> inPlace) {
   /** A time that lies further than this behind a point is in a gap. */
   private static final Duration MAX_GAP = Duration.ofSeconds(5);
@@ -77,7 +77,7 @@ public record Choice(
         search.liftSeqs + search.orphansLiftSeqs,
         Objects.requireNonNull(search.latest),
         Objects.requireNonNull(search.newest).began(),
-        search.end,
+        search.end, search.endLabel,
         archive.restoresFrom(search.newest.number()),
         archive.restoresInto(search.newest.cluster()));
   }
@@ -104,6 +104,7 @@ public record Choice(
     private @Nullable Instant later;
     private Instant time = Instant.MIN;
     private Instant end = Instant.MIN;
+ private String endLabel = "";
     private long liftSeqs;
     private long orphansLiftSeqs;
     private @Nullable Span newest;
@@ -145,6 +146,7 @@ public record Choice(
         newest = span;
         latest = all;
         end = marks.isEmpty() ? span.began() : marks.getLast().point().time();
+ endLabel = marks.isEmpty() ? "" : marks.getLast().point().label();
       }
       Span.Mark chosen = data == null ? choose(marks) : null;
       List<Span.Mark> rest = List.of();

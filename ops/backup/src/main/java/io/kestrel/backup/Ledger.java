@@ -64,10 +64,27 @@ public final class Ledger {
             .mapToLong(Restore::jump)
             .sum();
     return jumps == 0
-        ? Optional.empty()
+        ? doubtAboutCuts()
         : Optional.of(
             "%s has restores by a release before 0.7.0, whose SQNs could repeat. Give --extra-jump 0 if this backup's cluster descends from all of them. If not, or in doubt, give %d plus %d for each second that their clusters served"
                 .formatted(file, jumps, RestoreRule.SEQS_PER_SECOND));
+  }
+
+  /** With no checksum, only the line of its end shows that a restore's line is whole. */
+  public Optional<String> doubtAboutCuts() throws IOException {
+    List<Restore> lines = lines();
+    return rows(text()).stream()
+        .skip(1)
+        .map(Ledger::words)
+        .filter(words -> !isChecked(words))
+        .map(Ledger::parse)
+        .filter(begun -> begun.jump() != 0 && lines.stream().noneMatch(end -> ends(begun, end)))
+        .findFirst()
+        .map(line -> "%s: the restore of %s has no checksum and no end, so its line may be cut short, and SQNs could repeat. Compare it with another copy or with what that restore printed. Then give --extra-jump: what its jump lacks, or 0".formatted(file, line.time()));
+  }
+
+  private static boolean ends(Restore begun, Restore end) {
+    return end.jump() == 0 && end.surcharge().totalSeqs() > 0 && end.surcharge().equals(begun.surcharge());
   }
 
   /** Whether a cluster with this master key was ever backed up or restored into. */

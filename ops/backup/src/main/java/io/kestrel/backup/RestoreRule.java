@@ -47,8 +47,13 @@ public final class RestoreRule {
     }
 
     /** Each restore leaves a higher total than all before it, and only its heirs have that. */
-    public boolean isMissingFrom(Surcharge ofBackup) {
+    private boolean isMissingFrom(Surcharge ofBackup) {
       return surcharge.totalSeqs() > ofBackup.totalSeqs();
+    }
+
+    /** Whether a later backup is of a cluster that does not descend from it. */
+    public boolean mayBeGivenUp(Instant taken, Surcharge ofBackup) {
+      return time.isBefore(taken) && isMissingFrom(ofBackup);
     }
 
     /** Only then does its lift count, since no SEQ falls in the target. */

@@ -109,10 +109,21 @@ class LedgerTest {
   }
 
   @Test
-  @ExpectedToFail(value = "Lines of 0.7.0 have no checksum", withExceptions = AssertionError.class)
-  void soIsSuchALineOf070() throws IOException {
-    assertEveryCutIsRefused(
-        as070(write(List.of(BACKUP, line("a", JUMP, JUMP, 20 * JUMP)))).strip(), "\n");
+  void soIsSuchALineOf070UntilTheOperatorDecides() throws IOException {
+    String whole = as070(write(List.of(BACKUP, line("a", JUMP, JUMP, 20 * JUMP)))).strip();
+    for (int end = whole.lastIndexOf('\n') + 2; end < whole.length(); end++) {
+      var cut = new Ledger(Files.writeString(file, whole.substring(0, end) + "\n"));
+      assertThatThrownBy(() -> {
+            throw new IOException(cut.doubtAbout("a").orElseThrow());
+          })
+          .isInstanceOf(IOException.class);
+    }
+  }
+
+  @Test
+  void aRestoreOf070WithItsEndNeedsNoDecision() throws IOException {
+    String whole = as070(write(List.of(BACKUP, line("a", JUMP, JUMP, 20 * JUMP), line("a", 0, JUMP, 20 * JUMP))));
+    assertThat(new Ledger(Files.writeString(file, whole)).doubtAbout("a")).isEmpty();
   }
 
   @Test

@@ -170,17 +170,6 @@ class RestoreHistoryTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the ledger does not show whether a cluster ever served",
-      withExceptions = AssertionError.class)
-  void aRestoreThatWasGivenUpDoesNotCountTheTimeSince() {
-    var h = new History();
-    h.ledger.add(new Restore(h.now, h.backUp(h.serving).id, STEP, Surcharge.NONE.plus(STEP)));
-    h.serve(45 * DAY, 0);
-    assertThat(h.restore(h.backUp(h.serving))).isLessThan(1L << 28);
-  }
-
-  @Test
   void aBackupWithoutTheSurchargeJumpsOverARestoreWithIt() {
     var h = new History();
     h.restore(h.backUp(h.serving));

@@ -9,8 +9,8 @@ import java.util.List;
 import java.util.concurrent.locks.LockSupport;
 
 /** Has every stored number lead to its subscriber again, after changes were lost. */
-final class NumberMending {
-  private static final int PARTITIONS_AT_ONCE = 8;
+public final class NumberMending {
+  public static final int PARTITIONS_AT_ONCE = 8;
 
   /** A waived partition answers once its second site has been rebuilt. */
   private static final Duration PATIENCE = Duration.ofMinutes(5);
@@ -37,7 +37,7 @@ final class NumberMending {
                 results.stream().mapToLong(NumberClaims::restored).sum()));
   }
 
-  private static NumberClaims mend(AdminClient api, int partition) {
+  public static NumberClaims mend(AdminClient api, int partition) {
     for (Instant deadline = Instant.now().plus(PATIENCE); ; ) {
       try {
         return api.await("POST", "/v1/partitions/" + partition + "/claims", NumberClaims.class);

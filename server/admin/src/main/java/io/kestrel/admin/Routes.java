@@ -1,5 +1,6 @@
 package io.kestrel.admin;
 
+import io.kestrel.admin.operate.ClusterIdRoutes;
 import io.javalin.Javalin;
 import io.javalin.http.Context;
 import io.javalin.http.HttpResponseException;
@@ -181,7 +182,9 @@ final class Routes {
     http.put("/v1/nodes/{node}/drain", nodes::drain);
     http.delete("/v1/nodes/{node}/drain", nodes::undrain);
     http.post("/v1/sites/{site}/waive", new WaiveRoute(cluster)::post);
-    http.get(ClusterId.PATH, request -> request.json(new ClusterId(SqnMark.idOf(cluster))));
+    var id = new ClusterIdRoutes(cluster);
+ http.get(ClusterId.PATH, id::get);
+ http.post(ClusterId.UNDOS_PATH, id::countUndo);
     http.post("/v1/cluster/finalize", new FinalizeRoute(cluster)::post);
     http.post("/v1/partitions/{partition}/claims", new ClaimsRoute(cluster)::post);
     http.delete("/v1/peers/{host}/notices", new ForgetRoute(cluster, threads)::delete);

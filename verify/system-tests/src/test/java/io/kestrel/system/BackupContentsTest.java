@@ -1,5 +1,7 @@
 package io.kestrel.system;
 
+import io.kestrel.api.ClusterId;
+import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -23,7 +25,8 @@ import org.junit.jupiter.api.io.TempDir;
 /** What a backup is sealed to, and what it holds beside the subscribers. */
 @Timeout(value = 5, unit = TimeUnit.MINUTES, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class BackupContentsTest {
-  private static final String IMSI = "001010000000001";
+  private static final int VERSION_OFFSET = 9;
+ private static final String IMSI = "001010000000001";
 
   @TempDir Path work;
 
@@ -67,8 +70,9 @@ class BackupContentsTest {
           new WaitingTexts(
               new MmeList.Mme("smsc.example", "example"), "4477", false, List.of(IMSI)),
           JsonNode.class);
-      backup = backUp(lab);
-      assertThat(api.get(IMSI).state().noticesOwed()).isEmpty();
+      api.call("PATCH", AdminClient.subscriberPath(IMSI), Map.of("barred", true), JsonNode.class);
+backup = backUp(lab);
+ assertThat(api.get(IMSI).state().noticesOwed()).isEmpty();
 
       // As after a change of master keys, no ledger lists the cluster's.
       lab.ok(
@@ -79,6 +83,11 @@ class BackupContentsTest {
           work.resolve("other.ledger"),
           "--only",
           Files.writeString(work.resolve("imsis"), IMSI));
+      assertThat(api.call("GET", ClusterId.PATH, null, ClusterId.class).undos()).as("what keeps an earlier import from being resumed").isPositive();
+      try (var in = api.download("POST", "/v1/backup", null)) {
+        assertThat(in.readAllBytes()[VERSION_OFFSET]).as("the header for a follower of 0.8.0").isEqualTo((byte) 4);
+      }
+      assertThat(Files.readAllBytes(backup)[VERSION_OFFSET]).isEqualTo((byte) 5);
     }
     try (var lab = OperatedLab.ofNodes(work.resolve("new"), 0);
         AdminClient api = lab.api()) {

@@ -125,8 +125,15 @@ public final class Records {
   public Answer get(Provision.Get get, IntToLongFunction nextSeq) {
     int row = state.subscribers.find(get.imsi());
     return row == SubscriberTable.NO_ROW
-        ? new Answer.Missing(version(get.imsi()))
+        ? new Answer.Missing(version(get.imsi()), boundOfDeleted(get.imsi()))
         : new Answer.Found(describe(row, true, get.withNotices(), nextSeq));
+  }
+
+  private long boundOfDeleted(long imsi) {
+    int row = state.subscribers.index.find(imsi);
+    return row != SubscriberTable.NO_ROW && state.subscribers.hasOffset(row) && level.get().atLeast(Level.V8)
+        ? state.epochs.boundFor(state.subscribers.offset(row))
+        : 0;
   }
 
   public Answer.Page scan(Provision.Scan scan, IntToLongFunction nextSeq) {

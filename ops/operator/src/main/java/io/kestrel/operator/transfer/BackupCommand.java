@@ -113,7 +113,7 @@ public final class BackupCommand extends ApiCommand {
     String masterKeyId = LedgerOption.masterKeyId(status);
     try (var backup = PrivateFile.createNew(file);
         TerminalProgress progress = TerminalProgress.ofBytes("Backup", -1);
-        Exchange in = api.download("POST", "/v1/backup" + query, null)) {
+        Exchange in = api.backup(query)) {
       String copyAge = in.header(AdminClient.COPY_AGE);
       if (copyAge != null) {
         // By this time, the ledger tells which restores the backup holds.

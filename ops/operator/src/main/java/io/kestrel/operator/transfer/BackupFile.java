@@ -1,5 +1,6 @@
 package io.kestrel.operator.transfer;
 
+import io.kestrel.backup.RestoreRule.Restore;
 import static java.util.Objects.requireNonNullElse;
 
 import io.kestrel.api.ApiException;
@@ -57,7 +58,10 @@ final class BackupFile {
         throw new ApiException(ApiException.CONFLICT, damage);
       };
 
-  /** A source that has been read, and the baselines at its two ends. */
+  /** Where each phone was, and what the backup held beside the subscribers. */
+ record End(Long2ObjectHashMap<ServingNode> registrations, BackupReader facts) {}
+
+/** A source that has been read, and the baselines at its two ends. */
   private record Verified(BackupReader reader, Baselines first, Baselines last) {}
 
   private static final class DamagedBackup extends IOException {
@@ -79,10 +83,13 @@ final class BackupFile {
   private final RestoredSeqs seqs = new RestoredSeqs();
   private final Set<String> lackedProfiles = new TreeSet<>();
   private final Set<Plan> plans = new HashSet<>();
-  private final BackupReader facts;
+ private final Set<Long> sharedTotals = new HashSet<>();
+  private final Map<String, Surcharge> noted = new HashMap<>();
+ private final BackupReader facts;
   private final Verified verified;
   private boolean keepsMarks;
   private long highestSeq;
+ 
   private long subscribers;
   private long deleted;
 
@@ -137,6 +144,9 @@ final class BackupFile {
     choice =
         Files.isDirectory(path) ? Choice.of(new Archive(path), keys, until, unsound, damage) : null;
     data = choice == null ? Source.ofFile(path) : choice.data();
+    if (choice != null) {
+      choice.inPlace().forEach(note -> noted.put(note.backupId(), note.surcharge()));
+    }
     verified =
         verify(data, null, (row, _) -> lastRows.add(row.subscriber().imsi(), row.rewritten()));
     facts = verified.reader;
@@ -169,6 +179,21 @@ final class BackupFile {
 
   Surcharge surcharge() {
     return seqs.surcharge();
+  }
+
+  /** Its name in a note. In format 4 that says where the folder ended, for later readers. */
+  String id() {
+    return choice == null || choice.endLabel().isEmpty() || facts.firstBaselines() != null ? facts.id() : choice.endLabel();
+  }
+
+  /**
+   * How far a partition's total may have been below the highest, which is all that format 4 states.
+   * Each had at least that of any earlier restore into its cluster.
+   */
+  long doubtfulSeqs(List<Restore> ofItsCluster) {
+    var reached = new TreeSet<>(List.of(0L));
+    ofItsCluster.forEach(restore -> reached.add(restore.surcharge().totalSeqs()));
+    return sharedTotals.stream().mapToLong(total -> total - requireNonNullElse(reached.floor(total), 0L)).max().orElse(0);
   }
 
   /** What its cluster was about to raise the surcharge to. */
@@ -258,12 +283,14 @@ final class BackupFile {
         });
   }
 
-  /** Where each phone was at a folder's end, whichever time its data is of. */
-  Long2ObjectHashMap<ServingNode> registrations() throws IOException {
+  /** How things stood with the peers at a folder's end, whichever time its data is of. */
+  End end() throws IOException {
     var mmes = new Long2ObjectHashMap<ServingNode>();
     Map<ServingNode, ServingNode> shared = new HashMap<>();
-    if (choice != null) {
-      pass(
+    if (choice == null) {
+ return new End(mmes, facts);
+ }
+ return pass(
           choice.latest(),
           "Locate",
           (imsi, mme) -> {
@@ -273,9 +300,10 @@ final class BackupFile {
               mmes.put(imsi, shared.computeIfAbsent(mme, _ -> mme));
             }
           },
-          reader -> stream(reader).count());
-    }
-    return mmes;
+          reader -> {
+ reader.forEachRemaining(_ -> {});
+ return new End(mmes, reader);
+});
   }
 
   /** Every reading up to a folder's end, if its data is of an earlier time. */
@@ -329,6 +357,9 @@ final class BackupFile {
             wantedOf(reader)
                 .forEach(row -> rows.accept(row, requireNonNullElse(reader.baselines(), first)));
             Baselines last = requireNonNullElse(reader.baselines(), first);
+            if (before == null && !first.equals(reader.firstBaselines())) {
+              sharedTotals.add(first.highest().totalSeqs());
+            }
             return new Verified(
                 reader, first.atMost(requireNonNullElse(reader.firstBaselines(), first)), last);
           });
@@ -355,7 +386,10 @@ final class BackupFile {
       Source source, String task, BackupReader.Registrations registrations, Source.Pass<T> pass)
       throws IOException {
     try (TerminalProgress progress = TerminalProgress.ofBytes(task, source.bytes())) {
-      return source.read(keys, progress::watch, registrations, pass);
+      return source.read(keys, progress::watch, registrations, reader -> {
+        reader.assume(noted);
+        return pass.over(reader);
+      });
     }
   }
 

@@ -1,5 +1,6 @@
 package io.kestrel.operator.transfer;
 
+import io.kestrel.backup.BackupReader;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.kestrel.api.AdminClient;
 import io.kestrel.api.LocatedPhones;
@@ -39,33 +40,36 @@ final class MmeRestorer {
 
   void run() throws IOException {
     Map<ServingNode, LongArrayList> phones = new HashMap<>();
-    Long2ObjectHashMap<ServingNode> registrations = backup.registrations();
+    BackupFile.End end = backup.end();
+    Long2ObjectHashMap<ServingNode> registrations = end.registrations();
+    // The peers do not go back in time, so what they were owed at the end is owed too.
+    List<Uncancelled> debts = Stream.of(backup.facts(), end.facts()).flatMap(facts -> facts.uncancelled().stream()).distinct().toList();
     registrations.forEachLong(
         (imsi, mme) -> phones.computeIfAbsent(mme, _ -> new LongArrayList()).addLong(imsi));
     suspect(
         Stream.of(
                 backup.facts().mmes().stream(),
-                backup.facts().uncancelled().stream().map(Uncancelled::mme),
+                end.facts().mmes().stream(),
+ debts.stream().map(Uncancelled::mme),
                 phones.keySet().stream().map(ServingNode::host))
             .flatMap(hosts -> hosts)
             .filter(host -> !Uncancelled.awaitsReset(host))
             .distinct()
             .toList());
-    renewCancels(backup.facts().uncancelled());
+    renewCancels(debts);
     renewCancels(ServiceLosses.of(backup, registrations));
-    awaitTexts(false);
+    awaitTexts(end.facts(), false);
     phones.entrySet().stream()
         .flatMap(at -> batches(at.getValue()).map(some -> LocatedPhones.of(at.getKey(), some)))
         .gather(
             Gatherers.mapConcurrent(
                 CALLS_AT_ONCE, some -> api.call("POST", LocatedPhones.PATH, some, JsonNode.class)))
         .forEach(_ -> {});
-    awaitTexts(true);
+    awaitTexts(end.facts(), true);
   }
 
-  private void awaitTexts(boolean alert) {
-    backup
-        .facts()
+  private void awaitTexts(BackupReader facts, boolean alert) {
+ facts
         .waiting()
         .forEach((centre, imsis) ->
             batches(imsis)

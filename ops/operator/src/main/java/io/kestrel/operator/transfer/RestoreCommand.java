@@ -1,5 +1,7 @@
 package io.kestrel.operator.transfer;
 
+import io.kestrel.api.ClusterId;
+import io.kestrel.backup.Choice;
 import static java.util.Objects.requireNonNullElse;
 
 import io.kestrel.aka.Sqn;
@@ -148,7 +150,7 @@ public final class RestoreCommand extends ApiCommand {
       record.append(restore, masterKeyId);
     }
     raiseSurcharge(api, restore.surcharge());
-    if (!new Restorer(api, backup, this::warn).write(backup.items())) {
+    if (!new Restorer(api, backup, 0, this::warn).write(backup.items())) {
       fail();
     }
     if (restoring) {
@@ -221,12 +223,30 @@ public final class RestoreCommand extends ApiCommand {
               + ledger.fileFor(file)
               + " does not list this one's master key");
     }
-    if (!new Restorer(api, backup, this::warn).write(lackedItems(api, backup))) {
+    Choice choice = backup.choice();
+    List<Restore> earlier = choice != null ? choice.inPlace() : ledger().restores().stream().filter(line -> line.cluster().equals(masterKeyId)).toList();
+    long doubtfulSeqs = backup.doubtfulSeqs(earlier);
+    if (doubtfulSeqs > 0) {
+      say("SEQs rise by %d, since a backup in this format does not say which partitions had a waiver.".formatted(doubtfulSeqs));
+    }
+    countUndo(api);
+ if (!new Restorer(api, backup, doubtfulSeqs, this::warn).write(lackedItems(api, backup))) {
       fail();
     }
     say("Restored %,d subscribers.".formatted(backup.subscribers()));
     if (backup.deleted() > 0) {
       say("%,d more did not exist at that time, and so do not now.".formatted(backup.deleted()));
+    }
+  }
+
+  /** No earlier import may then be resumed. Through an agent of 0.8.0, none is anyway. */
+  private static void countUndo(AdminClient api) {
+    try {
+      api.call("POST", ClusterId.UNDOS_PATH, null, ClusterId.class);
+    } catch (ApiException e) {
+      if (e.status() != ApiException.NOT_FOUND) {
+        throw e;
+      }
     }
   }
 
@@ -303,9 +323,13 @@ public final class RestoreCommand extends ApiCommand {
   }
 
   private Optional<String> objectionToLedger(BackupFile backup) throws IOException {
-    return extraJump == null && !isFolder()
-        ? ledger().doubtAbout(backup.facts().id())
-        : Optional.empty();
+    for (Ledger each : extraJump == null ? ledgers() : List.<Ledger>of()) {
+      Optional<String> doubt = isFolder() ? each.doubtAboutCuts() : each.doubtAbout(backup.facts().id());
+      if (doubt.isPresent()) {
+        return doubt;
+      }
+    }
+    return Optional.empty();
   }
 
   private Restore plan(BackupFile backup, String masterKeyId, List<Surcharge> ofCluster)
@@ -319,6 +343,9 @@ public final class RestoreCommand extends ApiCommand {
         plan.at(
             Instant.now().truncatedTo(ChronoUnit.SECONDS),
             Fields.inRange("--extra-jump", requireNonNullElse(extraJump, 0L), 0, 16 * Sqn.DELTA));
+    if (extraJump == null) {
+      plan.doubtAbout(restore).ifPresent(dryRun ? this::warn : RestoreCommand::refuse);
+    }
     long jump = restore.jump();
     if (!backup.lackedProfiles().isEmpty()) {
       warn(

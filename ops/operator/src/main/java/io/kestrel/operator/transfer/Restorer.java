@@ -1,5 +1,8 @@
 package io.kestrel.operator.transfer;
 
+import io.kestrel.operator.NumberMending;
+import java.util.TreeSet;
+import java.util.Set;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.kestrel.api.AdminClient;
 import io.kestrel.api.ApiException;
@@ -43,6 +46,9 @@ final class Restorer {
 
   private final AdminClient api;
   private final BackupFile backup;
+ private final long extraSeqs;
+ private final boolean overwrites;
+ private final Set<Integer> partitionsWithAddresses = new TreeSet<>();
 
   private final Consumer<String> warnings;
 
@@ -55,12 +61,14 @@ final class Restorer {
   /** By the new SIM, the old SIM of each swap that was under way. */
   private final Long2ObjectHashMap<Subscriber> openSwaps = new Long2ObjectHashMap<>();
 
-  Restorer(AdminClient api, BackupFile backup, Consumer<String> warnings) {
+  Restorer(AdminClient api, BackupFile backup, long extraSeqs, Consumer<String> warnings) {
+ this.extraSeqs = extraSeqs;
     this.api = api;
     this.backup = backup;
 
     this.warnings = warnings;
     ClusterStatus status = api.status();
+ overwrites = status.subscribers() > 0;
     boolean mayHaveSome =
         status.subscribers() > 0
             && Objects.requireNonNullElse(status.level(), 0) >= Level.V7.number();
@@ -82,6 +90,10 @@ final class Restorer {
       retry(refused);
     }
     openSwaps.values().forEach(this::finishSwap);
+    // A row gets no claim on an address that a later row has yet to give up.
+    partitionsWithAddresses.stream()
+        .gather(Gatherers.mapConcurrent(NumberMending.PARTITIONS_AT_ONCE, partition -> NumberMending.mend(api, partition)))
+        .forEach(_ -> {});
     if (!readSurcharges().equals(surcharges)) {
       throw new ApiException(
           ApiException.CONFLICT,
@@ -240,6 +252,9 @@ final class Restorer {
   }
 
   private SubscriberWrite toWrite(Subscriber stored) {
+    if (overwrites && !stored.staticAddresses().isEmpty()) {
+      partitionsWithAddresses.add(surcharges.partitionOf(stored.imsi()));
+    }
     if (stored.status() == SimStatus.SWAPPING) {
       openSwaps.put(stored.successor(), stored);
     }
@@ -267,7 +282,7 @@ final class Restorer {
   }
 
   private long seqToWrite(Subscriber s) {
-    return backup.seqToWrite(s, surcharges);
+    return backup.seqToWrite(s.withSeq(s.seq() + extraSeqs), surcharges);
   }
 
   private JsonNode putTombstone(Subscriber deleted) {

@@ -1,5 +1,6 @@
 package io.kestrel.operator.transfer;
 
+import java.nio.file.Path;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.backup.Baselines;
@@ -122,12 +123,34 @@ class RestoredSeqsTest extends WrittenFolder {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Its pieces state no surcharge: journal/one-rule-for-restored-sqns.md",
-      withExceptions = AssertionError.class)
+  
   void soItDoesFromAFolderOfFormat4() throws IOException {
     hasFormat4 = true;
     assertEachRestoreCostsOneStep();
+  }
+
+  @Test
+  void inFormat4ItRisesByAnyWaiverThatItsPartitionMayNotHaveHad() throws IOException {
+    Surcharge restored = Surcharge.NONE.plus(RestoreRule.STEP);
+    statedSurcharge = restored.plus(WAIVER);
+    piece(full(FIRST, 0, row(1, 7, false)), 1, true, 0);
+    assertThat(read(null).doubtfulSeqs(List.of(new RestoreRule.Restore(NOON, "id", 1, restored)))).isEqualTo(WAIVER);
+    assertThat(read(null).doubtfulSeqs(List.of(new RestoreRule.Restore(NOON, "id", 1, statedSurcharge)))).isZero();
+
+    markContinued(archive.spans().getFirst());
+    baselines = Baselines.ofSurcharges(List.of(restored, statedSurcharge));
+    piece(full(FIRST, 2, row(1, 7, false)), 3, true, 0);
+    assertThat(read(null).doubtfulSeqs(List.of())).isZero();
+  }
+
+  @Test
+  void aRestoreThatMayHaveBeenGivenUpMakesNoHugeJumpUnasked() throws IOException {
+    int day = 86_400;
+    Path file = full(FIRST, day, row(1, 7, false)).backup();
+    var givenUp = new RestoreRule.Restore(NOON, "id", RestoreRule.STEP, Surcharge.NONE.plus(RestoreRule.STEP));
+    var plan = new RestorePlan(BackupFile.of(file, keyFiles), List.of(givenUp), "", List.of());
+    assertThat(plan.doubtAbout(plan.at(NOON.plusSeconds(2L * day), 0))).isEmpty();
+    assertThat(plan.doubtAbout(plan.at(NOON.plusSeconds(40L * day), 0))).isPresent();
   }
 
   @Test
@@ -196,7 +219,7 @@ class RestoredSeqsTest extends WrittenFolder {
         Math.max(jump(++second), present().highest().totalSeqs() - backup.surcharge().totalSeqs());
     var restore =
         new RestoreRule.Restore(
-            NOON.plusSeconds(second), "id", jump, backup.surcharge().plus(jump));
+            NOON.plusSeconds(second), backup.id(), jump, backup.surcharge().plus(jump));
     assertThat(restore.surcharge().totalSeqs() - highestTotal)
         .as("a card's step")
         .isLessThan(RestoreRule.STEP + MOST_UNSEEN);

@@ -1,5 +1,6 @@
 package io.kestrel.operator.transfer;
 
+import io.kestrel.protocol.StaticAddress;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -26,6 +27,13 @@ class RestorerTest extends WrittenFolder {
   private final List<String> loads = new CopyOnWriteArrayList<>();
   private final Queue<BulkResult.LineError> refusals = new ConcurrentLinkedQueue<>();
   private volatile boolean endsTheSurcharge;
+  private volatile int loadsBeforeTheClaims;
+
+  @Test
+  void addressesAreClaimedAfterTheLastRow() throws IOException {
+    assertThat(restore()).isTrue();
+    assertThat(loadsBeforeTheClaims).isOne();
+  }
 
   @Test
   void aRowThatAWriteHasOvertakenIsSentAgainWithItsNumber() throws IOException {
@@ -58,11 +66,10 @@ class RestorerTest extends WrittenFolder {
             0,
             0,
             "default",
-            false,
-            List.of());
+            false, List.of(new StaticAddress("internet", "10.45.0.1")));
     piece(full(FIRST, 0, row), 1, true, 0, part -> part.writeItems(List.of(Profile.DEFAULT)));
     try (var agent = new PlayedAgent(this::serve)) {
-      return new Restorer(agent.api, read(null), _ -> {}).write(List.of());
+      return new Restorer(agent.api, read(null), 0, _ -> {}).write(List.of());
     }
   }
 
@@ -74,6 +81,11 @@ class RestorerTest extends WrittenFolder {
         loads.add(new String(call.getRequestBody().readAllBytes(), UTF_8));
         List<BulkResult.LineError> errors = Stream.ofNullable(refusals.poll()).toList();
         yield new BulkResult(0, 0, 0, errors.size(), errors);
+      }
+      case "/v1/status" -> Map.of("subscribers", 2);
+      case "/v1/partitions/0/claims" -> {
+        loadsBeforeTheClaims = loads.size();
+        yield Map.of();
       }
       default -> Map.of();
     };

@@ -51,7 +51,8 @@ class TwoFoldersTest extends WrittenFolder {
   private final Map<Long, Long> issued = new HashMap<>();
 
   private final Map<Long, Long> lost = new HashMap<>();
-  private final Set<Long> added = new HashSet<>();
+  private final Map<Long, Long> leastEndedSeqs = new HashMap<>();
+ private final Set<Long> added = new HashSet<>();
   private Random random;
   private String cluster;
   private int second;
@@ -106,8 +107,13 @@ class TwoFoldersTest extends WrittenFolder {
     partitions.addAll(List.of(new PlayedPartition(), new PlayedPartition()));
   }
 
-  /** Always the same write. */
+  /** Always the same write. It truly raises a card if an ended surcharge is back in force. */
   private void add(long imsi) {
+    long endedSeqs = partitionOf(imsi).state.epochs.surcharge().endedSeqs();
+    if (imsi % 2 == 1 && endedSeqs < leastEndedSeqs.getOrDefault(imsi, 0L)) {
+      List.of(folders).forEach(one -> one.far.add(imsi));
+    }
+    leastEndedSeqs.merge(imsi, endedSeqs, Math::min);
     added.add(imsi);
     put(imsi, imsi % 2 * 1_000_000_000);
   }

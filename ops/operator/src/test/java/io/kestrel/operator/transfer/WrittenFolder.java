@@ -1,5 +1,6 @@
 package io.kestrel.operator.transfer;
 
+import io.kestrel.protocol.Surcharge;
 import io.kestrel.backup.Archive;
 import io.kestrel.backup.BackupKeys;
 import io.kestrel.backup.BackupWriter;
@@ -43,6 +44,9 @@ abstract class WrittenFolder {
   /** What the next parts state. Null gives those of release 0.8.0. */
   Baselines baselines;
 
+ /** What the next full backups end with, if not null. */
+ Surcharge statedSurcharge;
+
   interface Contents {
     void write(BackupWriter part) throws IOException;
   }
@@ -83,7 +87,10 @@ abstract class WrittenFolder {
     try (OutputStream out = Files.newOutputStream(span.backup())) {
       var backup = open(out, time);
       backup.writeSubscribers(List.of(rows), List.of());
-      backup.finish();
+      if (statedSurcharge != null) {
+ backup.writeSurcharge(statedSurcharge);
+}
+ backup.finish();
     }
     Files.setLastModifiedTime(span.backup(), FileTime.from(time));
     return span;

@@ -532,6 +532,7 @@ paths:
       description: A local one is dated when its copy was last known to be current. The header Hss-Copy-Age says how many seconds ago that was.
       parameters:
         - {$ref: "#/components/parameters/local"}
+        - {name: Hss-Reads-Format-5, in: header, description: "Without it, the file's header has version 4 at most, as a follower of 0.8.0 needs. The contents are the same", schema: {type: boolean}}
         - {name: ageSeconds, in: query, description: "With local, the time since the site was cut off, or more. Without it, a site whose node has restarted since answers 409", schema: {type: integer, minimum: 0, maximum: 1000000000}}
       responses:
         "200": {description: Done, content: {application/octet-stream: {schema: {type: string, format: binary}}}}
@@ -647,7 +648,9 @@ paths:
         default: {$ref: "#/components/responses/Error"}
     post:
       x-roles: [operator]
-      summary: Raise the surcharge to at least this, as a restore does
+      summary: Raise the surcharge to at least this, as a restore does. Every SEQ rises with the total. 409 if a continuous backup is behind for 10 s
+      parameters:
+        - {name: Hss-Follower, in: header, description: "The number of a folder that has a note of this restore, and is not waited for", schema: {type: string}}
       requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/Surcharge"}}}}
       responses:
         "200": {description: The highest of any partition, content: {application/json: {schema: {$ref: "#/components/schemas/Surcharge"}}}}
@@ -663,7 +666,14 @@ paths:
       x-roles: [provisioning, operator, read-only]
       summary: A random id, which tells this cluster from one that was founded from the same files
       responses:
-        "200": {description: The same at every site, content: {application/json: {schema: {type: object, required: [id], properties: {id: {type: string}}}}}}
+        "200": {description: The same at every site, content: {application/json: {schema: {type: object, required: [id], properties: {id: {type: string}, undos: {type: integer}}}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/cluster/undos:
+    post:
+      x-roles: [operator]
+      summary: Say that subscribers will be put back from a backup, so that no earlier import is resumed
+      responses:
+        "200": {description: "As GET /v1/cluster/id, whose undos has risen", content: {application/json: {schema: {type: object}}}}
         default: {$ref: "#/components/responses/Error"}
   /v1/surcharge/partitions:
     get:
