@@ -210,7 +210,6 @@ public sealed interface Answer extends Encodable {
       this(version, 0);
     }
 
-
     @Override
     public void encode(Encoder out) {
       out.putByte(9).putInt(version).putAdded(SEQ, seq, 0);

@@ -43,7 +43,7 @@ public final class AdminClient implements AutoCloseable {
   private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(5);
   public static final String READS_FORMAT_5 = "Hss-Reads-Format-5";
 
- private static final Duration CALL_TIMEOUT = Duration.ofSeconds(60);
+  private static final Duration CALL_TIMEOUT = Duration.ofSeconds(60);
   private static final Duration NO_TIMEOUT = ChronoUnit.FOREVER.getDuration();
   private static final int CHUNK_BYTES = 64 * 1024;
   private static final long CHUNK_NANOS = 10_000_000;

@@ -11,8 +11,8 @@ import java.util.List;
 /**
  * The subscribers that one SMS centre waited for in a lost cluster.
  *
- * @param alert false puts the centre on their lists; true then has it
- *     try again, since a phone may have come back after the backup's end
+ * @param alert false puts the centre on their lists; true then has it try again, since a phone may
+ *     have come back after the backup's end
  */
 public record WaitingTexts(MmeList.Mme centre, String address, boolean alert, List<String> imsis) {
   public static final String PATH = "/v1/unlocated/centres";
@@ -30,7 +30,13 @@ public record WaitingTexts(MmeList.Mme centre, String address, boolean alert, Li
     var waiting = new ServiceCentre(named.mme(), Digits.pack(address));
     return named.imsis().stream()
         .<Request>map(imsi ->
-new PeerReport.ReportDelivery(imsi, Digits.NONE, waiting, alert ? PeerReport.DeliveryCause.DELIVERED : PeerReport.DeliveryCause.ABSENT, false, Absence.UNEXPLAINED))
+            new PeerReport.ReportDelivery(
+                imsi,
+                Digits.NONE,
+                waiting,
+                alert ? PeerReport.DeliveryCause.DELIVERED : PeerReport.DeliveryCause.ABSENT,
+                false,
+                Absence.UNEXPLAINED))
         .toList();
   }
 }

@@ -76,7 +76,7 @@ public final class BackupReader implements Iterator<BackupReader.Entry> {
   private @Nullable Baselines baselines;
   private @Nullable Baselines firstBaselines;
   private Map<String, Surcharge> noted = Map.of();
- private Part part;
+  private Part part;
 
   public BackupReader(InputStream in, PrivateKey key) throws IOException {
     this(List.of(in).iterator(), new PrivateKeys(List.of(key)), (_, _) -> {});

@@ -48,7 +48,8 @@ public final class BackupWriter {
   }
 
   /** {@code ofHeader} may be earlier, for a caller that reads the header and no frame. */
-  public BackupWriter(OutputStream out, PublicKey recipient, Instant taken, Level level, Level ofHeader)
+  public BackupWriter(
+      OutputStream out, PublicKey recipient, Instant taken, Level level, Level ofHeader)
       throws IOException {
     this.out = new DataOutputStream(out);
     this.level = level;

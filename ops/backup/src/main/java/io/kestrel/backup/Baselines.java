@@ -46,10 +46,10 @@ public record Baselines(List<Baseline> partitions) implements Encodable {
 
   public Baseline of(long imsi) {
     return partitions.get(partitionOf(imsi));
- }
+  }
 
- public int partitionOf(long imsi) {
- return new Topology(partitions.size(), List.of()).partitionOf(imsi);
+  public int partitionOf(long imsi) {
+    return new Topology(partitions.size(), List.of()).partitionOf(imsi);
   }
 
   public Surcharge highest() {

@@ -33,7 +33,9 @@ public record Choice(
     long liftSeqs,
     Source latest,
     Instant began,
-    Instant end, String endLabel, List<Restore> restores,
+    Instant end,
+    String endLabel,
+    List<Restore> restores,
     List<Restore> inPlace) {
   /** A time that lies further than this behind a point is in a gap. */
   private static final Duration MAX_GAP = Duration.ofSeconds(5);
@@ -77,7 +79,8 @@ public record Choice(
         search.liftSeqs + search.orphansLiftSeqs,
         Objects.requireNonNull(search.latest),
         Objects.requireNonNull(search.newest).began(),
-        search.end, search.endLabel,
+        search.end,
+        search.endLabel,
         archive.restoresFrom(search.newest.number()),
         archive.restoresInto(search.newest.cluster()));
   }
@@ -104,7 +107,7 @@ public record Choice(
     private @Nullable Instant later;
     private Instant time = Instant.MIN;
     private Instant end = Instant.MIN;
- private String endLabel = "";
+    private String endLabel = "";
     private long liftSeqs;
     private long orphansLiftSeqs;
     private @Nullable Span newest;
@@ -146,7 +149,7 @@ public record Choice(
         newest = span;
         latest = all;
         end = marks.isEmpty() ? span.began() : marks.getLast().point().time();
- endLabel = marks.isEmpty() ? "" : marks.getLast().point().label();
+        endLabel = marks.isEmpty() ? "" : marks.getLast().point().label();
       }
       Span.Mark chosen = data == null ? choose(marks) : null;
       List<Span.Mark> rest = List.of();

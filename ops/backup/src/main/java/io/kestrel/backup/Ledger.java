@@ -80,11 +80,15 @@ public final class Ledger {
         .map(Ledger::parse)
         .filter(begun -> begun.jump() != 0 && lines.stream().noneMatch(end -> ends(begun, end)))
         .findFirst()
-        .map(line -> "%s: the restore of %s has no checksum and no end, so its line may be cut short, and SQNs could repeat. Compare it with another copy or with what that restore printed. Then give --extra-jump: what its jump lacks, or 0".formatted(file, line.time()));
+        .map(line ->
+            "%s: the restore of %s has no checksum and no end, so its line may be cut short, and SQNs could repeat. Compare it with another copy or with what that restore printed. Then give --extra-jump: what its jump lacks, or 0"
+                .formatted(file, line.time()));
   }
 
   private static boolean ends(Restore begun, Restore end) {
-    return end.jump() == 0 && end.surcharge().totalSeqs() > 0 && end.surcharge().equals(begun.surcharge());
+    return end.jump() == 0
+        && end.surcharge().totalSeqs() > 0
+        && end.surcharge().equals(begun.surcharge());
   }
 
   /** Whether a cluster with this master key was ever backed up or restored into. */

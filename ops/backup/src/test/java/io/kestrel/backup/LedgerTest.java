@@ -13,7 +13,6 @@ import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A ledger as editors save it, and as a torn write or copy leaves it. */
 class LedgerTest {
@@ -113,16 +112,20 @@ class LedgerTest {
     String whole = as070(write(List.of(BACKUP, line("a", JUMP, JUMP, 20 * JUMP)))).strip();
     for (int end = whole.lastIndexOf('\n') + 2; end < whole.length(); end++) {
       var cut = new Ledger(Files.writeString(file, whole.substring(0, end) + "\n"));
-      assertThatThrownBy(() -> {
-            throw new IOException(cut.doubtAbout("a").orElseThrow());
-          })
+      assertThatThrownBy(
+              () -> {
+                throw new IOException(cut.doubtAbout("a").orElseThrow());
+              })
           .isInstanceOf(IOException.class);
     }
   }
 
   @Test
   void aRestoreOf070WithItsEndNeedsNoDecision() throws IOException {
-    String whole = as070(write(List.of(BACKUP, line("a", JUMP, JUMP, 20 * JUMP), line("a", 0, JUMP, 20 * JUMP))));
+    String whole =
+        as070(
+            write(
+                List.of(BACKUP, line("a", JUMP, JUMP, 20 * JUMP), line("a", 0, JUMP, 20 * JUMP))));
     assertThat(new Ledger(Files.writeString(file, whole)).doubtAbout("a")).isEmpty();
   }
 

@@ -1,6 +1,5 @@
 package io.kestrel.admin;
 
-import io.kestrel.admin.operate.ClusterIdRoutes;
 import io.javalin.Javalin;
 import io.javalin.http.Context;
 import io.javalin.http.HttpResponseException;
@@ -10,13 +9,13 @@ import io.kestrel.admin.access.TokenCheck;
 import io.kestrel.admin.access.TokenRoutes;
 import io.kestrel.admin.cluster.AgentThread;
 import io.kestrel.admin.cluster.Cluster;
-import io.kestrel.admin.cluster.SqnMark;
 import io.kestrel.admin.feed.FeedRoute;
 import io.kestrel.admin.operate.AgentRoutes;
 import io.kestrel.admin.operate.AuditRoute;
 import io.kestrel.admin.operate.BackupRoute;
 import io.kestrel.admin.operate.CancelRoutes;
 import io.kestrel.admin.operate.ClaimsRoute;
+import io.kestrel.admin.operate.ClusterIdRoutes;
 import io.kestrel.admin.operate.CopiesRoutes;
 import io.kestrel.admin.operate.FinalizeRoute;
 import io.kestrel.admin.operate.FollowRoutes;
@@ -183,8 +182,8 @@ final class Routes {
     http.delete("/v1/nodes/{node}/drain", nodes::undrain);
     http.post("/v1/sites/{site}/waive", new WaiveRoute(cluster)::post);
     var id = new ClusterIdRoutes(cluster);
- http.get(ClusterId.PATH, id::get);
- http.post(ClusterId.UNDOS_PATH, id::countUndo);
+    http.get(ClusterId.PATH, id::get);
+    http.post(ClusterId.UNDOS_PATH, id::countUndo);
     http.post("/v1/cluster/finalize", new FinalizeRoute(cluster)::post);
     http.post("/v1/partitions/{partition}/claims", new ClaimsRoute(cluster)::post);
     http.delete("/v1/peers/{host}/notices", new ForgetRoute(cluster, threads)::delete);

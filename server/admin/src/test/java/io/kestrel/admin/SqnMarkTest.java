@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.kestrel.admin.cluster.SqnMark;
 import io.kestrel.aka.Sqn;
 import io.kestrel.api.Fields;
+import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.Subscriber;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -20,6 +21,14 @@ class SqnMarkTest {
     assertThat(OURS.putOn(STORED).seq()).isGreaterThan(STORED.seq());
     assertThat(OURS.wasShown(shown(OURS, STORED), STORED)).isTrue();
     assertThat(OURS.wasShown(shown(OURS, STORED), STORED.withSeq(9_000_001))).isTrue();
+  }
+
+  @Test
+  void itIsKnownAfterADeletionButNotWhereTheRowWasLost() {
+    Subscriber back = OURS.putOn(STORED);
+    assertThat(OURS.toAdd(back, shown(OURS, STORED), new Answer.Missing(2, STORED.seq())).seq())
+        .isZero();
+    assertThat(OURS.toAdd(back, shown(OURS, STORED), new Answer.Missing(0))).isSameAs(back);
   }
 
   @Test

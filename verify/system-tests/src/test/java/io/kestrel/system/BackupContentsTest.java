@@ -1,11 +1,10 @@
 package io.kestrel.system;
 
-import io.kestrel.api.ClusterId;
-import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.kestrel.api.AdminClient;
+import io.kestrel.api.ClusterId;
 import io.kestrel.api.MmeList;
 import io.kestrel.api.WaitingTexts;
 import io.kestrel.backup.BackupKeys;
@@ -17,6 +16,7 @@ import java.security.KeyPair;
 import java.security.KeyPairGenerator;
 import java.util.Base64;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -26,7 +26,7 @@ import org.junit.jupiter.api.io.TempDir;
 @Timeout(value = 5, unit = TimeUnit.MINUTES, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class BackupContentsTest {
   private static final int VERSION_OFFSET = 9;
- private static final String IMSI = "001010000000001";
+  private static final String IMSI = "001010000000001";
 
   @TempDir Path work;
 
@@ -71,8 +71,8 @@ class BackupContentsTest {
               new MmeList.Mme("smsc.example", "example"), "4477", false, List.of(IMSI)),
           JsonNode.class);
       api.call("PATCH", AdminClient.subscriberPath(IMSI), Map.of("barred", true), JsonNode.class);
-backup = backUp(lab);
- assertThat(api.get(IMSI).state().noticesOwed()).isEmpty();
+      backup = backUp(lab);
+      assertThat(api.get(IMSI).state().noticesOwed()).isEmpty();
 
       // As after a change of master keys, no ledger lists the cluster's.
       lab.ok(
@@ -83,9 +83,13 @@ backup = backUp(lab);
           work.resolve("other.ledger"),
           "--only",
           Files.writeString(work.resolve("imsis"), IMSI));
-      assertThat(api.call("GET", ClusterId.PATH, null, ClusterId.class).undos()).as("what keeps an earlier import from being resumed").isPositive();
+      assertThat(api.call("GET", ClusterId.PATH, null, ClusterId.class).undos())
+          .as("what keeps an earlier import from being resumed")
+          .isPositive();
       try (var in = api.download("POST", "/v1/backup", null)) {
-        assertThat(in.readAllBytes()[VERSION_OFFSET]).as("the header for a follower of 0.8.0").isEqualTo((byte) 4);
+        assertThat(in.readAllBytes()[VERSION_OFFSET])
+            .as("the header for a follower of 0.8.0")
+            .isEqualTo((byte) 4);
       }
       assertThat(Files.readAllBytes(backup)[VERSION_OFFSET]).isEqualTo((byte) 5);
     }

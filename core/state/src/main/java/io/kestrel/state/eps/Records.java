@@ -131,7 +131,9 @@ public final class Records {
 
   private long boundOfDeleted(long imsi) {
     int row = state.subscribers.index.find(imsi);
-    return row != SubscriberTable.NO_ROW && state.subscribers.hasOffset(row) && level.get().atLeast(Level.V8)
+    return row != SubscriberTable.NO_ROW
+            && state.subscribers.hasOffset(row)
+            && level.get().atLeast(Level.V8)
         ? state.epochs.boundFor(state.subscribers.offset(row))
         : 0;
   }

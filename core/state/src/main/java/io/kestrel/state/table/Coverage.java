@@ -27,9 +27,10 @@ public final class Coverage {
   private static final int FOLLOWERS = 92;
   private static final int RAISES = 93;
 
-  // A row's last raise, and the sum since it was last covered, which stops just above FAR_SEQS.
+  // A row's last raise, the sum since it was last covered or far, and the raise that made it far.
   private static final Column INDEX = SparseTable.KEY.next(48);
   private static final Column SEQS = INDEX.next(24);
+  private static final Column FAR_INDEX = SEQS.next(48);
 
   private final Memory memory;
 
@@ -61,7 +62,7 @@ public final class Coverage {
   }
 
   public boolean isFar(int row) {
-    return hasFarCards() && uncoveredSeqs(row) > FAR_SEQS;
+    return hasFarCards() && raises != null && raises.get(row, FAR_INDEX) > coveredIndex;
   }
 
   /** Whether it is worth an entry. So an idle cluster writes none. */
@@ -108,12 +109,13 @@ public final class Coverage {
     if (seqs <= 0 || followers.isEmpty()) {
       return;
     }
-    long sum = Math.min(uncoveredSeqs(row) + seqs, FAR_SEQS + 1);
+    long sum = uncoveredSeqs(row) + seqs;
     openRaises().put(row, INDEX, index);
-    openRaises().put(row, SEQS, sum);
+    openRaises().put(row, SEQS, sum > FAR_SEQS ? 0 : sum);
     raiseIndex = index;
     if (sum > FAR_SEQS) {
       farIndex = index;
+      openRaises().put(row, FAR_INDEX, index);
     }
   }
 
@@ -166,7 +168,7 @@ public final class Coverage {
 
   private SparseTable openRaises() {
     if (raises == null) {
-      raises = new SparseTable(SEQS, memory);
+      raises = new SparseTable(FAR_INDEX, memory);
     }
     return raises;
   }

@@ -1,6 +1,5 @@
 package io.kestrel.operator.transfer;
 
-import io.kestrel.backup.RestoreRule.Restore;
 import static java.util.Objects.requireNonNullElse;
 
 import io.kestrel.api.ApiException;
@@ -12,6 +11,7 @@ import io.kestrel.backup.Choice;
 import io.kestrel.backup.HighestSeqs;
 import io.kestrel.backup.LastRows;
 import io.kestrel.backup.PrivateKeys;
+import io.kestrel.backup.RestoreRule.Restore;
 import io.kestrel.backup.Source;
 import io.kestrel.config.Secrets;
 import io.kestrel.operator.TerminalProgress;
@@ -59,9 +59,9 @@ final class BackupFile {
       };
 
   /** Where each phone was, and what the backup held beside the subscribers. */
- record End(Long2ObjectHashMap<ServingNode> registrations, BackupReader facts) {}
+  record End(Long2ObjectHashMap<ServingNode> registrations, BackupReader facts) {}
 
-/** A source that has been read, and the baselines at its two ends. */
+  /** A source that has been read, and the baselines at its two ends. */
   private record Verified(BackupReader reader, Baselines first, Baselines last) {}
 
   private static final class DamagedBackup extends IOException {
@@ -83,13 +83,13 @@ final class BackupFile {
   private final RestoredSeqs seqs = new RestoredSeqs();
   private final Set<String> lackedProfiles = new TreeSet<>();
   private final Set<Plan> plans = new HashSet<>();
- private final Set<Long> sharedTotals = new HashSet<>();
+  private final Set<Long> sharedTotals = new HashSet<>();
   private final Map<String, Surcharge> noted = new HashMap<>();
- private final BackupReader facts;
+  private final BackupReader facts;
   private final Verified verified;
   private boolean keepsMarks;
   private long highestSeq;
- 
+
   private long subscribers;
   private long deleted;
 
@@ -183,7 +183,9 @@ final class BackupFile {
 
   /** Its name in a note. In format 4 that says where the folder ended, for later readers. */
   String id() {
-    return choice == null || choice.endLabel().isEmpty() || facts.firstBaselines() != null ? facts.id() : choice.endLabel();
+    return choice == null || choice.endLabel().isEmpty() || facts.firstBaselines() != null
+        ? facts.id()
+        : choice.endLabel();
   }
 
   /**
@@ -193,7 +195,10 @@ final class BackupFile {
   long doubtfulSeqs(List<Restore> ofItsCluster) {
     var reached = new TreeSet<>(List.of(0L));
     ofItsCluster.forEach(restore -> reached.add(restore.surcharge().totalSeqs()));
-    return sharedTotals.stream().mapToLong(total -> total - requireNonNullElse(reached.floor(total), 0L)).max().orElse(0);
+    return sharedTotals.stream()
+        .mapToLong(total -> total - requireNonNullElse(reached.floor(total), 0L))
+        .max()
+        .orElse(0);
   }
 
   /** What its cluster was about to raise the surcharge to. */
@@ -288,22 +293,22 @@ final class BackupFile {
     var mmes = new Long2ObjectHashMap<ServingNode>();
     Map<ServingNode, ServingNode> shared = new HashMap<>();
     if (choice == null) {
- return new End(mmes, facts);
- }
- return pass(
-          choice.latest(),
-          "Locate",
-          (imsi, mme) -> {
-            if (mme == null) {
-              mmes.remove(imsi);
-            } else {
-              mmes.put(imsi, shared.computeIfAbsent(mme, _ -> mme));
-            }
-          },
-          reader -> {
- reader.forEachRemaining(_ -> {});
- return new End(mmes, reader);
-});
+      return new End(mmes, facts);
+    }
+    return pass(
+        choice.latest(),
+        "Locate",
+        (imsi, mme) -> {
+          if (mme == null) {
+            mmes.remove(imsi);
+          } else {
+            mmes.put(imsi, shared.computeIfAbsent(mme, _ -> mme));
+          }
+        },
+        reader -> {
+          reader.forEachRemaining(_ -> {});
+          return new End(mmes, reader);
+        });
   }
 
   /** Every reading up to a folder's end, if its data is of an earlier time. */
@@ -386,10 +391,14 @@ final class BackupFile {
       Source source, String task, BackupReader.Registrations registrations, Source.Pass<T> pass)
       throws IOException {
     try (TerminalProgress progress = TerminalProgress.ofBytes(task, source.bytes())) {
-      return source.read(keys, progress::watch, registrations, reader -> {
-        reader.assume(noted);
-        return pass.over(reader);
-      });
+      return source.read(
+          keys,
+          progress::watch,
+          registrations,
+          reader -> {
+            reader.assume(noted);
+            return pass.over(reader);
+          });
     }
   }
 

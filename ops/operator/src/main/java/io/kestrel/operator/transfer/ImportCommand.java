@@ -288,7 +288,8 @@ public final class ImportCommand extends ApiCommand {
   /** An agent of 0.8.0 cannot tell, so its cluster counts as another each time. */
   private static String idOf(AdminClient api) {
     try {
-      return JudgedRows.patiently(() -> api.call("GET", ClusterId.PATH, null, ClusterId.class)).toString();
+      return JudgedRows.patiently(() -> api.call("GET", ClusterId.PATH, null, ClusterId.class))
+          .toString();
     } catch (ApiException e) {
       if (e.status() != ApiException.NOT_FOUND) {
         throw e;

@@ -1,12 +1,12 @@
 package io.kestrel.operator.transfer;
 
-import io.kestrel.backup.BackupReader;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.kestrel.api.AdminClient;
 import io.kestrel.api.LocatedPhones;
 import io.kestrel.api.MmeList;
 import io.kestrel.api.OwedCancels;
 import io.kestrel.api.WaitingTexts;
+import io.kestrel.backup.BackupReader;
 import io.kestrel.protocol.Host;
 import io.kestrel.protocol.ServingNode;
 import io.kestrel.protocol.Uncancelled;
@@ -43,14 +43,18 @@ final class MmeRestorer {
     BackupFile.End end = backup.end();
     Long2ObjectHashMap<ServingNode> registrations = end.registrations();
     // The peers do not go back in time, so what they were owed at the end is owed too.
-    List<Uncancelled> debts = Stream.of(backup.facts(), end.facts()).flatMap(facts -> facts.uncancelled().stream()).distinct().toList();
+    List<Uncancelled> debts =
+        Stream.of(backup.facts(), end.facts())
+            .flatMap(facts -> facts.uncancelled().stream())
+            .distinct()
+            .toList();
     registrations.forEachLong(
         (imsi, mme) -> phones.computeIfAbsent(mme, _ -> new LongArrayList()).addLong(imsi));
     suspect(
         Stream.of(
                 backup.facts().mmes().stream(),
                 end.facts().mmes().stream(),
- debts.stream().map(Uncancelled::mme),
+                debts.stream().map(Uncancelled::mme),
                 phones.keySet().stream().map(ServingNode::host))
             .flatMap(hosts -> hosts)
             .filter(host -> !Uncancelled.awaitsReset(host))
@@ -69,7 +73,7 @@ final class MmeRestorer {
   }
 
   private void awaitTexts(BackupReader facts, boolean alert) {
- facts
+    facts
         .waiting()
         .forEach((centre, imsis) ->
             batches(imsis)

@@ -1,16 +1,16 @@
 package io.kestrel.operator.transfer;
 
-import io.kestrel.api.ClusterId;
-import io.kestrel.backup.Choice;
 import static java.util.Objects.requireNonNullElse;
 
 import io.kestrel.aka.Sqn;
 import io.kestrel.api.AdminClient;
 import io.kestrel.api.ApiException;
 import io.kestrel.api.BackupPiece;
+import io.kestrel.api.ClusterId;
 import io.kestrel.api.ClusterStatus;
 import io.kestrel.api.Fields;
 import io.kestrel.backup.Archive;
+import io.kestrel.backup.Choice;
 import io.kestrel.backup.Ledger;
 import io.kestrel.backup.RestoreRule.Restore;
 import io.kestrel.operator.ApiCommand;
@@ -224,13 +224,20 @@ public final class RestoreCommand extends ApiCommand {
               + " does not list this one's master key");
     }
     Choice choice = backup.choice();
-    List<Restore> earlier = choice != null ? choice.inPlace() : ledger().restores().stream().filter(line -> line.cluster().equals(masterKeyId)).toList();
+    List<Restore> earlier =
+        choice != null
+            ? choice.inPlace()
+            : ledger().restores().stream()
+                .filter(line -> line.cluster().equals(masterKeyId))
+                .toList();
     long doubtfulSeqs = backup.doubtfulSeqs(earlier);
     if (doubtfulSeqs > 0) {
-      say("SEQs rise by %d, since a backup in this format does not say which partitions had a waiver.".formatted(doubtfulSeqs));
+      say(
+          "SEQs rise by %d, since a backup in this format does not say which partitions had a waiver."
+              .formatted(doubtfulSeqs));
     }
     countUndo(api);
- if (!new Restorer(api, backup, doubtfulSeqs, this::warn).write(lackedItems(api, backup))) {
+    if (!new Restorer(api, backup, doubtfulSeqs, this::warn).write(lackedItems(api, backup))) {
       fail();
     }
     say("Restored %,d subscribers.".formatted(backup.subscribers()));
@@ -324,7 +331,8 @@ public final class RestoreCommand extends ApiCommand {
 
   private Optional<String> objectionToLedger(BackupFile backup) throws IOException {
     for (Ledger each : extraJump == null ? ledgers() : List.<Ledger>of()) {
-      Optional<String> doubt = isFolder() ? each.doubtAboutCuts() : each.doubtAbout(backup.facts().id());
+      Optional<String> doubt =
+          isFolder() ? each.doubtAboutCuts() : each.doubtAbout(backup.facts().id());
       if (doubt.isPresent()) {
         return doubt;
       }

@@ -1,13 +1,13 @@
 package io.kestrel.operator.transfer;
 
 import io.kestrel.aka.Sqn;
-import java.util.Optional;
 import io.kestrel.backup.Choice;
 import io.kestrel.backup.RestoreRule;
 import io.kestrel.backup.RestoreRule.Restore;
 import io.kestrel.protocol.Surcharge;
 import java.time.Instant;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
 
 /**
@@ -24,8 +24,7 @@ record RestorePlan(
     long total =
         surcharges.stream().reduce(own.plus(jump(now) + extraJump), Surcharge::max).totalSeqs();
     return new Restore(
-        now, backup.id(), total - own.totalSeqs(),
-        new Surcharge(total - endedSeqs(), total));
+        now, backup.id(), total - own.totalSeqs(), new Surcharge(total - endedSeqs(), total));
   }
 
   private long jump(Instant now) {
@@ -51,9 +50,14 @@ record RestorePlan(
   /** Why this jump needs the operator's word, if it does. */
   Optional<String> doubtAbout(Restore planned) {
     return listed().stream()
-        .filter(line -> planned.jump() >= Sqn.DELTA && backup.choice() == null && line.mayBeGivenUp(backup.facts().taken(), backup.surcharge()))
+        .filter(line ->
+            planned.jump() >= Sqn.DELTA
+                && backup.choice() == null
+                && line.mayBeGivenUp(backup.facts().taken(), backup.surcharge()))
         .findFirst()
-        .map(line -> "the cluster of this backup lived on beside the restore of %s. A jump past that one is too large for any card. If you never opened its cluster, delete its lines from the ledger. Otherwise give --extra-jump 0".formatted(line.time()));
+        .map(line ->
+            "the cluster of this backup lived on beside the restore of %s. A jump past that one is too large for any card. If you never opened its cluster, delete its lines from the ledger. Otherwise give --extra-jump 0"
+                .formatted(line.time()));
   }
 
   private List<Restore> listed() {

@@ -1,8 +1,5 @@
 package io.kestrel.operator.transfer;
 
-import io.kestrel.operator.NumberMending;
-import java.util.TreeSet;
-import java.util.Set;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.kestrel.api.AdminClient;
 import io.kestrel.api.ApiException;
@@ -18,6 +15,7 @@ import io.kestrel.api.Tombstone;
 import io.kestrel.backup.BackupReader;
 import io.kestrel.backup.Baselines;
 import io.kestrel.codec.Level;
+import io.kestrel.operator.NumberMending;
 import io.kestrel.protocol.Digits;
 import io.kestrel.protocol.ImsData;
 import io.kestrel.protocol.Item;
@@ -29,6 +27,8 @@ import java.io.IOException;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -46,9 +46,9 @@ final class Restorer {
 
   private final AdminClient api;
   private final BackupFile backup;
- private final long extraSeqs;
- private final boolean overwrites;
- private final Set<Integer> partitionsWithAddresses = new TreeSet<>();
+  private final long extraSeqs;
+  private final boolean overwrites;
+  private final Set<Integer> partitionsWithAddresses = new TreeSet<>();
 
   private final Consumer<String> warnings;
 
@@ -62,13 +62,13 @@ final class Restorer {
   private final Long2ObjectHashMap<Subscriber> openSwaps = new Long2ObjectHashMap<>();
 
   Restorer(AdminClient api, BackupFile backup, long extraSeqs, Consumer<String> warnings) {
- this.extraSeqs = extraSeqs;
+    this.extraSeqs = extraSeqs;
     this.api = api;
     this.backup = backup;
 
     this.warnings = warnings;
     ClusterStatus status = api.status();
- overwrites = status.subscribers() > 0;
+    overwrites = status.subscribers() > 0;
     boolean mayHaveSome =
         status.subscribers() > 0
             && Objects.requireNonNullElse(status.level(), 0) >= Level.V7.number();
@@ -92,7 +92,9 @@ final class Restorer {
     openSwaps.values().forEach(this::finishSwap);
     // A row gets no claim on an address that a later row has yet to give up.
     partitionsWithAddresses.stream()
-        .gather(Gatherers.mapConcurrent(NumberMending.PARTITIONS_AT_ONCE, partition -> NumberMending.mend(api, partition)))
+        .gather(
+            Gatherers.mapConcurrent(
+                NumberMending.PARTITIONS_AT_ONCE, partition -> NumberMending.mend(api, partition)))
         .forEach(_ -> {});
     if (!readSurcharges().equals(surcharges)) {
       throw new ApiException(

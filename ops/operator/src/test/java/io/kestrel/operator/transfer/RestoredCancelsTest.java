@@ -1,11 +1,9 @@
 package io.kestrel.operator.transfer;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import io.kestrel.api.OwedCancels;
-import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kestrel.api.OwedCancels;
 import io.kestrel.backup.Span;
 import io.kestrel.protocol.Digits;
 import io.kestrel.protocol.FeedEvent;
@@ -18,6 +16,8 @@ import io.kestrel.protocol.Uncancelled;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
@@ -82,15 +82,23 @@ class RestoredCancelsTest extends WrittenFolder {
     String imsi = "001010000000001";
     Span span = full(FIRST, 0);
     piece(span, 1, true, 0);
-    piece(span, 2, true, 0, part -> part.writeUncancelled(List.of(new Uncancelled(MME, List.of(Digits.pack(imsi))))));
+    piece(
+        span,
+        2,
+        true,
+        0,
+        part -> part.writeUncancelled(List.of(new Uncancelled(MME, List.of(Digits.pack(imsi))))));
     List<String> calls = new CopyOnWriteArrayList<>();
-    try (var agent = new PlayedAgent(call -> {
-      calls.add(call.getRequestURI() + " " + new String(call.getRequestBody().readAllBytes(), UTF_8));
-      return Map.of();
-    })) {
+    try (var agent =
+        new PlayedAgent(call -> {
+          calls.add(
+              call.getRequestURI() + " " + new String(call.getRequestBody().readAllBytes(), UTF_8));
+          return Map.of();
+        })) {
       new MmeRestorer(agent.api, read(NOON.plusSeconds(1)), _ -> {}).run();
     }
-    assertThat(calls).anyMatch(call -> call.startsWith(OwedCancels.PATH + " ") && call.contains(imsi));
+    assertThat(calls)
+        .anyMatch(call -> call.startsWith(OwedCancels.PATH + " ") && call.contains(imsi));
   }
 
   private List<Long> losers(Instant until) throws IOException {

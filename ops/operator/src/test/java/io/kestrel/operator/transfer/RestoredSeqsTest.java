@@ -1,6 +1,5 @@
 package io.kestrel.operator.transfer;
 
-import java.nio.file.Path;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.backup.Baselines;
@@ -11,6 +10,7 @@ import io.kestrel.protocol.Subscriber;
 import io.kestrel.protocol.Surcharge;
 import io.kestrel.protocol.Topology;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashMap;
@@ -24,7 +24,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A model of a cluster's SEQs, whose follower writes real files and whose restores read them. */
 class RestoredSeqsTest extends WrittenFolder {
@@ -123,7 +122,6 @@ class RestoredSeqsTest extends WrittenFolder {
   }
 
   @Test
-  
   void soItDoesFromAFolderOfFormat4() throws IOException {
     hasFormat4 = true;
     assertEachRestoreCostsOneStep();
@@ -134,8 +132,12 @@ class RestoredSeqsTest extends WrittenFolder {
     Surcharge restored = Surcharge.NONE.plus(RestoreRule.STEP);
     statedSurcharge = restored.plus(WAIVER);
     piece(full(FIRST, 0, row(1, 7, false)), 1, true, 0);
-    assertThat(read(null).doubtfulSeqs(List.of(new RestoreRule.Restore(NOON, "id", 1, restored)))).isEqualTo(WAIVER);
-    assertThat(read(null).doubtfulSeqs(List.of(new RestoreRule.Restore(NOON, "id", 1, statedSurcharge)))).isZero();
+    assertThat(read(null).doubtfulSeqs(List.of(new RestoreRule.Restore(NOON, "id", 1, restored))))
+        .isEqualTo(WAIVER);
+    assertThat(
+            read(null)
+                .doubtfulSeqs(List.of(new RestoreRule.Restore(NOON, "id", 1, statedSurcharge))))
+        .isZero();
 
     markContinued(archive.spans().getFirst());
     baselines = Baselines.ofSurcharges(List.of(restored, statedSurcharge));
@@ -147,7 +149,9 @@ class RestoredSeqsTest extends WrittenFolder {
   void aRestoreThatMayHaveBeenGivenUpMakesNoHugeJumpUnasked() throws IOException {
     int day = 86_400;
     Path file = full(FIRST, day, row(1, 7, false)).backup();
-    var givenUp = new RestoreRule.Restore(NOON, "id", RestoreRule.STEP, Surcharge.NONE.plus(RestoreRule.STEP));
+    var givenUp =
+        new RestoreRule.Restore(
+            NOON, "id", RestoreRule.STEP, Surcharge.NONE.plus(RestoreRule.STEP));
     var plan = new RestorePlan(BackupFile.of(file, keyFiles), List.of(givenUp), "", List.of());
     assertThat(plan.doubtAbout(plan.at(NOON.plusSeconds(2L * day), 0))).isEmpty();
     assertThat(plan.doubtAbout(plan.at(NOON.plusSeconds(40L * day), 0))).isPresent();

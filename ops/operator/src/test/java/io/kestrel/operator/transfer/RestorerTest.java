@@ -1,6 +1,5 @@
 package io.kestrel.operator.transfer;
 
-import io.kestrel.protocol.StaticAddress;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -9,6 +8,7 @@ import com.sun.net.httpserver.HttpExchange;
 import io.kestrel.api.BulkResult;
 import io.kestrel.protocol.Digits;
 import io.kestrel.protocol.Profile;
+import io.kestrel.protocol.StaticAddress;
 import io.kestrel.protocol.Subscriber;
 import io.kestrel.protocol.Surcharge;
 import java.io.IOException;
@@ -66,7 +66,8 @@ class RestorerTest extends WrittenFolder {
             0,
             0,
             "default",
-            false, List.of(new StaticAddress("internet", "10.45.0.1")));
+            false,
+            List.of(new StaticAddress("internet", "10.45.0.1")));
     piece(full(FIRST, 0, row), 1, true, 0, part -> part.writeItems(List.of(Profile.DEFAULT)));
     try (var agent = new PlayedAgent(this::serve)) {
       return new Restorer(agent.api, read(null), 0, _ -> {}).write(List.of());

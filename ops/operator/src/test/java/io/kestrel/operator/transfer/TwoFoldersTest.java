@@ -52,7 +52,7 @@ class TwoFoldersTest extends WrittenFolder {
 
   private final Map<Long, Long> lost = new HashMap<>();
   private final Map<Long, Long> leastEndedSeqs = new HashMap<>();
- private final Set<Long> added = new HashSet<>();
+  private final Set<Long> added = new HashSet<>();
   private Random random;
   private String cluster;
   private int second;
@@ -263,6 +263,7 @@ class TwoFoldersTest extends WrittenFolder {
       piece(span, ++second, true, 0, changedRows());
       times.add(NOON.plusSeconds(second));
       hasMissedAWaiver = false;
+      far.clear();
       report();
     }
 
@@ -287,7 +288,6 @@ class TwoFoldersTest extends WrittenFolder {
     private void report() {
       partitions.forEach(
           one -> one.call(new Maintenance.Cover(0, id, new FeedPosition(1, one.index))));
-      far.clear();
     }
 
     private Subscriber[] changedRows() {

@@ -1,6 +1,5 @@
 package io.kestrel.operator.transfer;
 
-import io.kestrel.protocol.Surcharge;
 import io.kestrel.backup.Archive;
 import io.kestrel.backup.BackupKeys;
 import io.kestrel.backup.BackupWriter;
@@ -12,6 +11,7 @@ import io.kestrel.backup.Span;
 import io.kestrel.codec.Level;
 import io.kestrel.protocol.Digits;
 import io.kestrel.protocol.Subscriber;
+import io.kestrel.protocol.Surcharge;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -44,8 +44,8 @@ abstract class WrittenFolder {
   /** What the next parts state. Null gives those of release 0.8.0. */
   Baselines baselines;
 
- /** What the next full backups end with, if not null. */
- Surcharge statedSurcharge;
+  /** What the next full backups end with, if not null. */
+  Surcharge statedSurcharge;
 
   interface Contents {
     void write(BackupWriter part) throws IOException;
@@ -88,9 +88,9 @@ abstract class WrittenFolder {
       var backup = open(out, time);
       backup.writeSubscribers(List.of(rows), List.of());
       if (statedSurcharge != null) {
- backup.writeSurcharge(statedSurcharge);
-}
- backup.finish();
+        backup.writeSurcharge(statedSurcharge);
+      }
+      backup.finish();
     }
     Files.setLastModifiedTime(span.backup(), FileTime.from(time));
     return span;

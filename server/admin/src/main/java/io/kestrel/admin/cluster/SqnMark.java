@@ -78,6 +78,13 @@ public record SqnMark(long bits) {
     return sqn != null && isOn(sqn, stored.imsi()) && Fields.seqOf(sqn) <= above(stored);
   }
 
+  /** A subscriber to add, without its SQN if that was shown before a deletion. */
+  public Subscriber toAdd(Subscriber wanted, @Nullable Long sqn, Answer.Missing deleted) {
+    return deleted.seq() != 0 && wasShown(sqn, wanted.withSeq(deleted.seq()))
+        ? wanted.withSeq(0)
+        : wanted;
+  }
+
   /** An agent of release 0.8.0 would refuse an answer that came back with a checksum. */
   public SubscriberView view(SubscriberState state, Level level) {
     SubscriberView view = SubscriberView.of(state, above(state.subscriber()));

@@ -63,12 +63,17 @@ public final class BackupRoute {
       SqnMark mark = source.sqnMark();
       Level level = cluster.level();
       // A follower of 0.8.0 ends at a later header than its own, and does not say who it is.
-      Level ofHeader = level.atLeast(Level.V8) && http.header(AdminClient.READS_FORMAT_5) == null ? Level.V7 : level;
+      Level ofHeader =
+          level.atLeast(Level.V8) && http.header(AdminClient.READS_FORMAT_5) == null
+              ? Level.V7
+              : level;
       var backup =
           new BackupWriter(
               http.contentType("application/octet-stream").res().getOutputStream(),
               key,
-              began, level, ofHeader);
+              began,
+              level,
+              ofHeader);
       Optional<Rounds> rounds = roundsFromNow(local);
       backup.writeBaselines(
           rounds

@@ -10,7 +10,9 @@ import io.kestrel.protocol.Request;
 
 /** What tells an import that the rows which it has stored may be gone. */
 public final class ClusterIdRoutes {
-  /** The count is the version of a claim on this key of the number directory. No digits pack to it. */
+  /**
+   * The count is the version of a claim on this key of the number directory. No digits pack to it.
+   */
   private static final long KEY = 2;
 
   private final Cluster cluster;
@@ -28,6 +30,7 @@ public final class ClusterIdRoutes {
   }
 
   private void answer(Context http, Request count) {
-    http.json(new ClusterId(SqnMark.idOf(cluster), cluster.ask(count, Answer.Claim.class).version()));
+    http.json(
+        new ClusterId(SqnMark.idOf(cluster), cluster.ask(count, Answer.Claim.class).version()));
   }
 }

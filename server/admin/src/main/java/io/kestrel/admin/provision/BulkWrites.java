@@ -165,7 +165,12 @@ final class BulkWrites {
             boolean shown = !verbatim && mark.wasShown(row.sqn(), state.subscriber());
             put(shown ? wanted.withSeq(0) : wanted, state, againAfterRace, turn);
           }
-          case Answer.Missing _ -> put(fresh, null, againAfterRace, turn);
+          case Answer.Missing deleted ->
+              put(
+                  verbatim ? fresh : mark.toAdd(fresh, row.sqn(), deleted),
+                  null,
+                  againAfterRace,
+                  turn);
           default -> done.accept(answer);
         }
       });

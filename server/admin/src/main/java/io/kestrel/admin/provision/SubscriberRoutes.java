@@ -160,10 +160,19 @@ public final class SubscriberRoutes {
   }
 
   private Subscriber withoutShownSqn(
-      SubscriberWrite body, Subscriber wanted, SubscriberState stored) {
-    return SqnMark.mayBeOn(body.sqn())
-            && cluster.sqnMark().wasShown(body.sqn(), stored.subscriber())
-        ? wanted.withSeq(0)
+      SubscriberWrite body, Subscriber wanted, @Nullable SubscriberState stored) {
+    if (!SqnMark.mayBeOn(body.sqn())) {
+      return wanted;
+    }
+    if (stored != null) {
+      return cluster.sqnMark().wasShown(body.sqn(), stored.subscriber())
+          ? wanted.withSeq(0)
+          : wanted;
+    }
+    return cluster.sqnMark().isOn(body.sqn(), wanted.imsi())
+            && cluster.askAll(List.of(new Provision.Get(wanted.imsi(), true))).getFirst()
+                instanceof Answer.Missing deleted
+        ? cluster.sqnMark().toAdd(wanted, body.sqn(), deleted)
         : wanted;
   }
 
@@ -184,7 +193,7 @@ public final class SubscriberRoutes {
     }
     Holder.of(http).requireOwn(wanted.imsData());
     Holder.of(http).grants().require(wanted, stored == null ? null : stored.subscriber());
-    Subscriber subscriber = stored == null ? wanted : withoutShownSqn(body, wanted, stored);
+    Subscriber subscriber = withoutShownSqn(body, wanted, stored);
     check(subscriber, stored == null ? null : stored.subscriber().withImsData(stored.ims()));
     return () -> replace(http, subscriber, stored);
   }

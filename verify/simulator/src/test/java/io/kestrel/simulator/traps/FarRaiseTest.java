@@ -145,6 +145,22 @@ class FarRaiseTest {
   }
 
   @Test
+  void aFarRaiseThatEveryFollowerHasHoldsNobodyForALaterSmallOne() {
+    Story.tell(s -> {
+      Card card = new Card(s, 1).put(0);
+      var first = new Follower(s, 1);
+      new Follower(s, 2).stop();
+      card.put(2 * RESTORE_JUMP);
+      s.run(2000);
+      first.stop();
+      card.put(2 * RESTORE_JUMP + 1000);
+      new Follower(s, 2).stop();
+      first.assertCovers(card.fetch(B, 1));
+      card.delete();
+    });
+  }
+
+  @Test
   void aRecreationCountsAsARaise() {
     Story.tell(s -> {
       Card card = new Card(s, 1).put(0);
