@@ -10,4 +10,4 @@
 
 **Test.** `BorderTest.aHostGetsItsNoticesHoweverManyItsRelayHasCarried`.
 
-**Cost.** A few MiB for such a connection at most. A relayed request of another application reaches such a host only by a route.
+**Cost.** A few MiB for such a connection at most. Relayed requests needed [a fix of their own](host-1025-gets-no-rar.md).

@@ -8,6 +8,6 @@
 
 **Fix.** It asks whether the relay is external.
 
-**Test.** `BorderTest.aHubWhoseScreeningOnlyLogsIsNoRelayOfOurs`.
+**Test.** `BorderTest.aHubWhoseScreeningOnlyLogsIsNeitherOursNorRefused`.
 
-**Cost.** Such a hub gets 5003 for a name that a relay of ours has carried. The rules for relays hold in either mode.
+**Cost.** It brought [two regressions](logging-hub-gets-no-cancel.md), since mended.

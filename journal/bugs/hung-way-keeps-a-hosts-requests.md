@@ -1,11 +1,15 @@
-# A hung relay keeps a host's requests from its sound mate (open)
+# A hung connection kept a host's requests from its sound mate
 
-**Found by** an independent tester of the relay's fixes, a model. Release 0.8.0 has it too.
+**Found by** an independent tester of the relay's fixes, a model. Release 0.8.0 has it too, and listed half of it.
 
-**How it showed.** A route listed two relays, and the one that had carried a gateway hung. 45 of 45 RARs got 3002.
+**How it showed.** A route listed two relays, and the one that had carried a gateway hung. 45 of 45 RARs got 3002. A request that was already pending got 3002 after 10 s, even if its host had a second connection.
 
-**Cause.** `Relay.onUnsent` takes a hung way to the host before any route.
+**Cause.** `Relay.onUnsent` took a hung way to the host before any route. Only a request that named no host failed over on silence.
 
-**What was tried.** Taking the route first. That sent requests to a default route's hub, which looped them, so it was undone. A route that names the very realm could still come first.
+**What failed.** Taking any route first. That sent requests to a default route's hub, which [looped them](request-for-our-host-goes-to-the-hub.md).
 
-**Test.** `ApplicationRoutesTest.aRelayThatServesItsVeryRealmGetsTheRequestsOfAHostWhoseConnectionHangs` is expected to fail.
+**Fix.** The relays of a route that names the very realm come before a doubtful way. If they answer 3002, 3003 or 3005, that way is still tried. A pending request leaves a silent connection while its host has more ways than it has had tries, and that connection counts as hung at once.
+
+**Test.** `RelayFailoverTest.aPendingCancelLeavesAHungConnectionForItsMmesOther`, and `ApplicationRoutesTest.aRelayThatServesItsVeryRealm...` with the two after it, failed without the fix.
+
+**Cost.** A host with two ways that stands still for 4 s, or 1.5 s over a ULR or CLR, gets a second copy with the T flag.

@@ -6,8 +6,8 @@
 
 **Cause.** [An earlier fix](partner-rights-are-learnt-at-one-agent.md) took an IMSI with no evidence for a foreign one. The evidence is in memory, and a registration outlives it.
 
-**Fix.** That part is undone. Shared evidence against a partner still refuses it.
+**Fix.** At first we undid that part, since no setting could give a network to a partner behind a hub. That [let one partner cancel another's visitor](partner-cancels-anothers-visitor.md). A route now has `plmns`, and a partner that they name needs no evidence.
 
-**Test.** `BorderTest.aCancelPassesThoughNoAgentRemembersTheVisitorsUlr`.
+**Test.** `BorderTest.aRoutesNetworksLetACancelPassThoughNoAgentRemembersTheUlr`.
 
-**Cost.** Until a ULR with the same six digits has been seen, each such partner may cancel the visitor, as in 0.8.0. `BorderTest.anImsiOfWhichNothingIsKnownBelongsToOnePartnerAtMost` is expected to fail. A sound fix needs the evidence on disk.
+**Cost.** A partner that no setting names is refused as described above, now on purpose.

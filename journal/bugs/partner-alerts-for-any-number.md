@@ -6,6 +6,10 @@
 
 **Cause.** Nothing tied a number to a realm.
 
-**Fix.** None: it is open. We let a realm alert only for blocks of numbers that our centres had asked it about, and undid that, since it [refused rightful alerts](rightful-alerts-are-refused.md). A needless retry does less harm than a text that waits.
+**What failed.** We let a realm alert only for blocks of numbers that our centres had asked it about, and undid that, since it [refused rightful alerts](rightful-alerts-are-refused.md).
 
-**Test.** `BorderTest.andOnlyOfItsOwnNumbers`, which is expected to fail.
+**Fix.** From level 8, each number in an ALR needs [the country code of the partner's networks](../partners-rights-from-settings.md), or a prefix in its route's `numbers`.
+
+**Test.** `BorderTest.andOnlyOfItsOwnNumbers` failed without the fix. `aRouteSaysWhichNumbersAreItsPartners` has the settings.
+
+**Cost.** A partner whose country no name or setting gives gets 5003 until its route has `plmns` or `numbers`. A partner can still alert for any number with its country code, unless `numbers` narrows that.

@@ -6,7 +6,7 @@
 
 **Cause.** Only the process that got a ULR noted its realm. An agent that knew nothing gave the IMSI to every realm without a network in its name.
 
-**Fix.** The agents [share their evidence](../shared-evidence.md). We also gave an IMSI of which nothing is known to nobody, and [undid that](no-evidence-refuses-partners.md).
+**Fix.** The agents [share their evidence](../shared-evidence.md). An IMSI of which nothing is known [belongs to nobody](partner-cancels-anothers-visitor.md).
 
 **Test.** `RoutingTrapsTest.everyAgentKnowsAVisitorsRealmAlsoAfterItsRestart`.
 

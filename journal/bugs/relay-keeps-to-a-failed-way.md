@@ -8,6 +8,6 @@
 
 **Fix.** All requests prefer a sound way: one that is writable, has not been silent for 2 s since it got a request, and has not failed for that host. A relay's 3002 sends the request to another relay.
 
-**Cost.** Requests for a named host that were sent in the first 2 s of a hang still get 3002.
+**Since then** the requests of a hang's first 2 s [fail over too](hung-way-keeps-a-hosts-requests.md).
 
 **Test.** `ApplicationRoutesTest.aHostIsSoughtBehindTheRelay...` and `RelayFailoverTest.aCancelAvoidsAConnectionForAsLongAsThatHangs`.

@@ -10,4 +10,4 @@
 
 **Test.** `ApplicationRoutesTest.aHostThatStandsStillKeepsItsRequestsFromTheRoutesRelay`.
 
-**Cost.** If a host's only known way hangs, its requests wait there, though the route's relay might reach it. So it was in 0.8.0.
+**Cost.** If a host's only known way hangs, its requests wait there, [unless a route names its realm](hung-way-keeps-a-hosts-requests.md).

@@ -10,4 +10,4 @@
 
 **Test.** `BorderTest.anAlertPassesThoughNoAgentRemembersTheCentresRequest`.
 
-**Cost.** A partner can again alert for any number, which costs a needless retry.
+**Since then** [the country code decides](partner-alerts-for-any-number.md), which needs no memory.

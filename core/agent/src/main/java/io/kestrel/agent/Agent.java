@@ -128,7 +128,7 @@ public final class Agent implements Core {
             rejections,
             relayed -> switchboard.carry(this, relayed),
             () -> switchboard.lastRelays,
-            hostKey -> switchboard.reaches(this, hostKey));
+            new Switchboard.View(this, () -> switchboard));
     otherAgents = new OtherAgents(self, client, peers, relay);
     peerRequests = new OwnRequests(relay, requests, client::nowNanos);
     var hssRoutes = new HssRoutes(peers, transactions, admission, table, relay, migration);

@@ -134,8 +134,9 @@ final class OtherAgents implements AgentLinks.Listener {
     return directory.peers();
   }
 
-  boolean reach(long hostKey) {
-    return !directory.toward(Ways.code(Ways.Kind.OWN, hostKey)).isEmpty();
+  /** How many connections have this code. More than two of one thread count as two. */
+  int count(long code) {
+    return directory.toward(code).size() + directory.toward(Ways.asSecond(code)).size();
   }
 
   boolean keep(String host) {

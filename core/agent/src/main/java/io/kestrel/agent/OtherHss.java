@@ -36,7 +36,7 @@ final class OtherHss {
 
   OtherHss(Peers peers, NodeClient client, Relay relay, HssRoutes hssRoutes) {
     this.hssRoutes = hssRoutes;
-    realms = new RealmRights(peers::evidence);
+    realms = new RealmRights(peers::evidence, client::level);
     this.peers = peers;
     this.client = client;
     this.relay = relay;
@@ -79,7 +79,7 @@ final class OtherHss {
       peers
           .log()
           .add(
-              "Refused a %s from %s, as %s of %s: no route gives it those subscribers"
+              "Refused a %s from %s, as %s of %s: no route gives it those subscribers. If they are its own, add them to its route's plmns or numbers"
                   .formatted(
                       request.command().abbreviation(),
                       link.host(),
@@ -152,7 +152,24 @@ final class OtherHss {
       }
       return RealmRights.hasHost(route, fields.originHost());
     }
-    return fields.imsi() == Digits.NONE || realms.hasImsi(route, fields.imsi(), settings);
+    return (fields.imsi() == Digits.NONE || realms.hasImsi(route, fields.imsi(), settings))
+        && (request.command() != Command.ALERT_SERVICE_CENTRE || alertsForItsOwn(route, request));
+  }
+
+  private boolean alertsForItsOwn(Route route, Message alr) {
+    AvpReader user = alr.avps();
+    return (!user.find(Avp.USER_IDENTIFIER) || hasNumbers(route, user.group()))
+        && hasNumbers(route, alr.avps());
+  }
+
+  /** Each counts, since we cannot know which of two a centre would read. */
+  private boolean hasNumbers(Route route, AvpReader avps) {
+    while (avps.find(Avp.MSISDN)) {
+      if (!realms.hasNumber(route, DigitAvps.tbcd(avps), peers.settings())) {
+        return false;
+      }
+    }
+    return true;
   }
 
   /** Any replica can tell. What the HSS sends next waits, or a ULA would overtake this CLR. */

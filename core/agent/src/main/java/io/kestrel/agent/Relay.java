@@ -9,6 +9,7 @@ import io.kestrel.agent.peers.PeerLink;
 import io.kestrel.agent.peers.Peers;
 import io.kestrel.agent.peers.Ways;
 import io.kestrel.agent.routing.Itinerary;
+import io.kestrel.agent.routing.Reach;
 import io.kestrel.agent.routing.RouteTable;
 import io.kestrel.agent.settings.Role;
 import io.kestrel.agent.watch.AgentMetrics;
@@ -26,7 +27,6 @@ import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
-import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -60,7 +60,7 @@ final class Relay {
   private final Rejections rejections;
   private final Consumer<Relayed> carrier;
   private final Supplier<LastRelays> lastRelays;
-  private final LongPredicate inReach;
+  private final Reach reach;
   private int relayedBytes;
 
   /** {@code carrier} takes a request to a thread or an agent that reaches its host. */
@@ -70,13 +70,13 @@ final class Relay {
       Rejections rejections,
       Consumer<Relayed> carrier,
       Supplier<LastRelays> lastRelays,
-      LongPredicate inReach) {
+      Reach reach) {
     this.peers = peers;
     this.table = table;
     this.rejections = rejections;
     this.carrier = carrier;
     this.lastRelays = lastRelays;
-    this.inReach = inReach;
+    this.reach = reach;
   }
 
   /** A record with no request, sender or itinerary yet. */
@@ -212,11 +212,7 @@ final class Relay {
       }
       case SILENT -> {
         relayed.itinerary.onSilence(peers.nowNanos());
-        if (relayed.itinerary.isHostRouted()) {
-          giveUp(relayed);
-        } else {
-          resend(relayed);
-        }
+        resend(relayed);
       }
     }
   }
@@ -314,14 +310,21 @@ final class Relay {
                       && (!link.isScreened()
                           || link.screen()
                               .letsOut(view.avps().require(Avp.DESTINATION_HOST).text()))))
-              && (kind == Ways.Kind.OWN || link.mayCarry(relayed.host, view.applicationId()));
+              && (kind == Ways.Kind.OWN
+                  || link.mayCarry(relayed.host, relayed.hostKey, view.applicationId()));
     };
   }
 
-  /** Any way to the host that a request names comes before its route (RFC 6733 6.1.5). */
+  /**
+   * Any way to the host that a request names comes before its route (RFC 6733 6.1.5). Only a relay
+   * of its realm comes before a doubtful way, and only while a try is left for that.
+   */
   private void onUnsent(Relayed relayed) {
     Itinerary itinerary = relayed.itinerary;
-    if (itinerary.isHostRouted() && !itinerary.isDetour() && !relayed.lastResort) {
+    if (itinerary.isHostRouted()
+        && !itinerary.isDetour()
+        && !relayed.lastResort
+        && (relayed.resends == 0 || spareRelays(relayed) == 0)) {
       relayed.lastResort = true;
       offerAgain(relayed);
     } else {
@@ -349,10 +352,25 @@ final class Relay {
     relayed.hostKey = itinerary.hostKey();
     relayed.detour = relayed.purpose == Relayed.Purpose.APPLICATION && itinerary.isDetour();
     relayed.failOverWithinNanos =
-        relayed.resends > 0 && itinerary.hasSpareTarget(inReach, relayed.senderKey)
-            ? relayed.deadlineNanos - peers.nowNanos()
-            : 0;
+        relayed.resends > 0 && hasSpareWay(relayed) ? relayed.deadlineNanos - peers.nowNanos() : 0;
     carrier.accept(relayed);
+  }
+
+  /** Without one, to leave a silent peer would only throw its answer away. */
+  private boolean hasSpareWay(Relayed relayed) {
+    Itinerary itinerary = relayed.itinerary;
+    if (!itinerary.isHostRouted()) {
+      return itinerary.spareTargets(reach, relayed.senderKey) > 0;
+    }
+    int relays = spareRelays(relayed) + (relayed.detour ? 1 : 0);
+    int tries = 1 + MAX_RESENDS - relayed.resends;
+    return reach.waysTo(itinerary.namedKey(), relays) > tries;
+  }
+
+  private int spareRelays(Relayed relayed) {
+    return relayed.purpose == Relayed.Purpose.APPLICATION && relayed.itinerary.hasRouteOfItsRealm()
+        ? relayed.itinerary.spareTargets(reach, relayed.senderKey)
+        : 0;
   }
 
   private boolean mayGoOn(Relayed relayed) {
@@ -386,7 +404,7 @@ final class Relay {
     if (seen.hasReport()) {
       takeReports(itinerary, answer);
     }
-    if (!seen.isRefusal()) {
+    if (!seen.isRefusal() && !(relayed.detour && seen.isDeadEnd())) {
       itinerary.onAnswer(nowNanos);
     } else {
       itinerary.onRefusal(seen.isBusy(), nowNanos);

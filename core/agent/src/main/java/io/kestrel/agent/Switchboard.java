@@ -3,9 +3,11 @@ package io.kestrel.agent;
 import io.kestrel.agent.border.Evidence;
 import io.kestrel.agent.overload.Repeats;
 import io.kestrel.agent.peers.Ways;
+import io.kestrel.agent.routing.Reach;
 import io.kestrel.protocol.Hashes;
 import java.util.List;
 import java.util.concurrent.Executor;
+import java.util.function.Supplier;
 
 /**
  * The agent threads of one process. A relayed request may need a connection that another of them
@@ -15,7 +17,30 @@ public final class Switchboard {
   /** An agent, and the way onto its thread. */
   public record Line(Agent agent, Executor thread) {}
 
-  private static final Ways.Kind[] KINDS = Ways.Kind.values();
+  /** What one agent reaches, through the switchboard that it has at the time. */
+  record View(Agent from, Supplier<Switchboard> board) implements Reach {
+    @Override
+    public boolean hasPeer(long hostKey) {
+      return board.get().count(from, Ways.Kind.OWN, hostKey) > 0;
+    }
+
+    @Override
+    public boolean hasRelay(long hostKey) {
+      return board.get().hasRelay(from, hostKey);
+    }
+
+    @Override
+    public int waysTo(long hostKey, int routeRelays) {
+      return board.get().count(from, Ways.Kind.OWN, hostKey)
+          + Math.max(routeRelays, board.get().count(from, Ways.Kind.SEEN_BEHIND, hostKey));
+    }
+  }
+
+  private static final List<Ways.Kind> TO_TARGET = List.of(Ways.Kind.OWN);
+  private static final List<Ways.Kind> TO_KNOWN_HOST =
+      List.of(Ways.Kind.OWN, Ways.Kind.SEEN_BEHIND, Ways.Kind.CROWDED_RELAY);
+  private static final List<Ways.Kind> TO_ANY_HOST =
+      List.of(Ways.Kind.OWN, Ways.Kind.SEEN_BEHIND, Ways.Kind.ANY_RELAY);
 
   final LastRelays lastRelays = new LastRelays();
   final Repeats.ByHost repeats = new Repeats.ByHost();
@@ -46,21 +71,30 @@ public final class Switchboard {
     offer(home, home, 0, relayed);
   }
 
-  /** Whether any thread, or another agent, has a connection of this host's own. */
-  boolean reaches(Agent from, long hostKey) {
-    for (Line line : lines) {
-      if (line.agent.ways().has(Ways.Kind.OWN, hostKey)) {
+  /** How many such ways the threads and the other agents have. */
+  private int count(Agent from, Ways.Kind kind, long hostKey) {
+    int count = from.otherAgents().count(Ways.code(kind, hostKey));
+    for (int i = 0; i < lines.size(); i++) {
+      count += lines.get(i).agent.ways().count(kind, hostKey);
+    }
+    return count;
+  }
+
+  private boolean hasRelay(Agent from, long hostKey) {
+    for (int i = 0; i < lines.size(); i++) {
+      if (lines.get(i).agent.ways().hasRelay(hostKey)) {
         return true;
       }
     }
-    return from.otherAgents().reach(hostKey);
+    return from.otherAgents().count(Directory.asRelay(hostKey)) > 0;
   }
 
   /** Runs on the thread {@code here}. */
   private void offer(int home, int here, int firstAttempt, Relayed relayed) {
     int places = lines.size() + 1;
-    for (int attempt = firstAttempt; attempt < kindsFor(relayed) * places; attempt++) {
-      Ways.Kind kind = KINDS[attempt / places];
+    List<Ways.Kind> kinds = kindsFor(relayed);
+    for (int attempt = firstAttempt; attempt < kinds.size() * places; attempt++) {
+      Ways.Kind kind = kinds.get(attempt / places);
       boolean far = attempt % places == lines.size();
       int index = (home + attempt % places) % lines.size();
       Line line = lines.get(index);
@@ -83,11 +117,12 @@ public final class Switchboard {
   }
 
   /** A route's target is reached by its own connections alone, and only an HSS tries any relay. */
-  private static int kindsFor(Relayed relayed) {
+  private static List<Ways.Kind> kindsFor(Relayed relayed) {
     return switch (relayed.purpose) {
-      case TO_HSS -> 1;
-      case APPLICATION -> relayed.itinerary.isHostRouted() && !relayed.detour ? 2 : 1;
-      case FROM_HSS -> KINDS.length;
+      case TO_HSS -> TO_TARGET;
+      case APPLICATION ->
+          relayed.itinerary.isHostRouted() && !relayed.detour ? TO_KNOWN_HOST : TO_TARGET;
+      case FROM_HSS -> TO_ANY_HOST;
     };
   }
 

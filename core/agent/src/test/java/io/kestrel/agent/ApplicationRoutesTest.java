@@ -27,7 +27,6 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Gx through one agent. The simulator has the ways between agents. */
 class ApplicationRoutesTest {
@@ -148,23 +147,19 @@ class ApplicationRoutesTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Only 1,024 hosts of a connection are listed as ways",
-      withExceptions = AssertionError.class)
   void thatHoldsHoweverManyHostsTheRelayHasCarried() {
     TestPeer relay = open("dra");
     for (int i = 0; i < 1100; i++) {
       relay.originHost = "far" + i + ".elsewhere.example";
       relay.write(request(relay, GX).putText(Avp.DESTINATION_HOST, spare.host));
     }
+    one.write(request(one, GX).putText(Avp.DESTINATION_HOST, "unheard.elsewhere.example"));
+    assertThat(relay.inbox).noneMatch(Message::isRequest);
     one.write(request(one, GX).putText(Avp.DESTINATION_HOST, relay.originHost));
     assertThat(relay.inbox).anyMatch(Message::isRequest);
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/hung-way-keeps-a-hosts-requests.md",
-      withExceptions = AssertionError.class)
   void aRelayThatServesItsVeryRealmGetsTheRequestsOfAHostWhoseConnectionHangs() {
     rig.agent.reconfigure(settings(route(gateway.destinationRealm, false, target("dra", 1, 1))));
     TestPeer relay = open("dra");
@@ -172,6 +167,58 @@ class ApplicationRoutesTest {
     rig.advance(2300 * MS);
     gateway.write(to(one));
     assertThat(relay.inbox).anyMatch(each -> each.applicationId() == GX);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {3002, 3003, 3005})
+  void andIfThatRelayCannotDeliverThemTheHostStillGetsThem(int code) {
+    rig.agent.reconfigure(settings(route(gateway.destinationRealm, false, target("dra", 1, 1))));
+    TestPeer relay = open("dra");
+    gateway.write(to(one));
+    rig.advance(2300 * MS);
+    answerAll(relay);
+    gateway.write(to(one));
+    relay.write(relay.answer(relay.read(), Result.base(code)));
+    assertThat(answerAll(one)).isEqualTo(2);
+    assertThat(results()).containsExactly(Result.SUCCESS, Result.SUCCESS);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"one", "dra"})
+  void aPendingRequestLeavesAHungConnectionForAnotherWayToItsHost(String name) {
+    rig.agent.reconfigure(settings(route(gateway.destinationRealm, false, target("dra", 1, 1))));
+    TestPeer other = open(name);
+    gateway.write(to(one));
+    rig.advance(4300 * MS);
+    assertThat(other.inbox).anyMatch(Message::isRetransmitted);
+    assertThat(answerAll(other)).isEqualTo(1);
+    assertThat(results()).containsExactly(Result.SUCCESS);
+  }
+
+  @Test
+  void butWaitsIfItsRouteHasOnlyOtherServers() {
+    rig.agent.reconfigure(
+        settings(route(gateway.destinationRealm, false, target("one", 1, 1), target("two", 1, 1))));
+    gateway.write(to(one));
+    rig.advance(6000 * MS);
+    assertThat(answerAll(one)).isEqualTo(1);
+    assertThat(results()).containsExactly(Result.SUCCESS);
+  }
+
+  @Test
+  void orOnlyTheRelayThatHasItAlready() {
+    rig.agent.reconfigure(settings(route(gateway.destinationRealm, false, target("dra", 1, 1))));
+    TestPeer relay = open("dra");
+    relay.originHost = "far.elsewhere.example";
+    relay.write(request(relay, GX).putText(Avp.DESTINATION_HOST, spare.host));
+    gateway.write(ccr().putText(Avp.DESTINATION_HOST, relay.originHost));
+    rig.advance(6000 * MS);
+    assertThat(answerAll(relay)).isEqualTo(1);
+    assertThat(results()).containsExactly(Result.SUCCESS);
+  }
+
+  private List<Result> results() {
+    return gateway.inbox.stream().filter(each -> !each.isRequest()).map(Result::of).toList();
   }
 
   @Test

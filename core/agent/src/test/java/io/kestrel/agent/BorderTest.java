@@ -28,11 +28,11 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Roaming partners' relays and HSSes. We are 001/01, and 208/01 and 262/02 are partners. */
 class BorderTest {
@@ -299,9 +299,13 @@ class BorderTest {
   }
 
   @Test
-  @ExpectedToFail(value = "Nothing says whose a number is", withExceptions = AssertionError.class)
   void andOnlyOfItsOwnNumbers() {
     assertThat(germanyAlertsFor("33600000001")).isFalse();
+  }
+
+  @Test
+  void alsoIfItAddsOneOfThose() {
+    assertThat(germanyAlertsFor("33600000001", "49170000001")).isFalse();
   }
 
   @Test
@@ -309,38 +313,74 @@ class BorderTest {
     assertThat(germanyAlertsFor("49170000001")).isTrue();
   }
 
-  private boolean germanyAlertsFor(String number) {
+  private boolean germanyAlertsFor(String... numbers) {
     rig.announceLevel8();
     TestPeer centre = open("smsc." + OURS);
     TestPeer hss = open("hub.hss.example");
     hss.originRealm = GERMAN;
-    hss.write(
+    MessageWriter alr =
         hss.request(Command.ALERT_SERVICE_CENTRE)
             .putText(Avp.DESTINATION_HOST, centre.host)
-            .beginGroup(Avp.USER_IDENTIFIER)
-            .putTbcd(Avp.MSISDN, number)
-            .endGroup());
+            .beginGroup(Avp.USER_IDENTIFIER);
+    Stream.of(numbers).forEach(number -> alr.putTbcd(Avp.MSISDN, number));
+    hss.write(alr.endGroup());
     return !centre.inbox.isEmpty();
   }
 
   @ParameterizedTest
-  @CsvSource({"trial.example, hub.example, true", "dra.example, trial.example, false"})
-  void aHubWhoseScreeningOnlyLogsIsNoRelayOfOurs(String first, String second, boolean served) {
+  @CsvSource({
+    "trial.example hub.example, 2, false",
+    "dra.example trial.example, 2, true",
+    "dra.example trial.example hub.example, 2, true"
+  })
+  void aHubWhoseScreeningOnlyLogsIsNeitherOursNorRefused(
+      String relays, int served, boolean logged) {
     List<PeerRule> rules = new ArrayList<>(RULES);
     rules.add(new Entry("trial.example", Role.RELAY, Role.MME).screening(Screening.LOG).rule());
     rules.add(new Entry("hub.example", Role.RELAY, Role.MME).plmns(List.of("20801")).rule());
     rig.agent.reconfigure(settings(rules));
-    for (TestPeer relay : List.of(open(first), open(second))) {
+    for (String name : relays.split(" ", -1)) {
+      TestPeer relay = open(name);
       relay.originHost = "unlisted.example";
       relay.write(relay.request(Command.PURGE_UE, IMSI));
     }
-    assertThat(rig.calls).hasSize(served ? 2 : 1);
+    assertThat(rig.calls).hasSize(served);
+    assertThat(rig.log.stream().anyMatch(line -> line.contains("would have refused")))
+        .isEqualTo(logged);
   }
 
-  @Test
-  void aCancelPassesThoughNoAgentRemembersTheVisitorsUlr() {
+  @ParameterizedTest
+  @CsvSource({"50501, true", "*, true", "50502, false"})
+  void aRoutesNetworksLetACancelPassThoughNoAgentRemembersTheUlr(String plmn, boolean passes) {
+    routeByHub("one.example", new Route.Partner(List.of(plmn), List.of()));
     rig.announceLevel8();
-    assertThat(cancels("one.hss.example", "one.example", "505010000000001")).isTrue();
+    assertThat(cancels("hub.hss.example", "two.example", "505010000000001")).isFalse();
+    assertThat(cancels("hub.hss.example", "one.example", "505010000000001")).isEqualTo(passes);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    ", , 49170000001, true",
+    "23201, , 43660000001, true",
+    "90128, , 88239000001, false",
+    "*, , 33600000001, false",
+    ", 88239, 88239000001, true",
+    ", 4917, 49160000001, false",
+    ", *, 33600000001, true"
+  })
+  void aRouteSaysWhichNumbersAreItsPartners(
+      String plmn, String prefix, String number, boolean passes) {
+    routeByHub(
+        GERMAN,
+        new Route.Partner(Stream.ofNullable(plmn).toList(), Stream.ofNullable(prefix).toList()));
+    assertThat(germanyAlertsFor(number)).isEqualTo(passes);
+  }
+
+  /** The hub has every other realm too. */
+  private void routeByHub(String realm, Route.Partner partner) {
+    Route others = Route.toHss(Route.ANY_REALM, "", "", List.of("hub.hss.example"));
+    var own = new Route(Route.HSS, realm, null, null, others.targets(), false, partner);
+    rig.agent.reconfigure(settings(RULES, List.of(own, others)));
   }
 
   @Test
@@ -355,14 +395,11 @@ class BorderTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "What the ULRs have shown is in memory only",
-      withExceptions = AssertionError.class)
-  void anImsiOfWhichNothingIsKnownBelongsToOnePartnerAtMost() {
+  void anImsiOfWhichNothingIsKnownBelongsToNoPartner() {
     rig.announceLevel8();
     assertThat(List.of("one", "two"))
         .filteredOn(name -> cancels(name + ".hss.example", name + ".example", "505010000000001"))
-        .hasSizeLessThan(2);
+        .isEmpty();
   }
 
   @Test
@@ -399,14 +436,8 @@ class BorderTest {
   }
 
   private static AgentSettings settings(List<PeerRule> rules) {
-    return new AgentSettings(
-        "hss." + OURS,
-        "hss." + OURS,
-        OURS,
-        List.of("merged.example"),
-        List.of(),
+    return settings(
         rules,
-        List.of(),
         List.of(
             Route.toHss(FRENCH, "", "", List.of("hub.hss.example")),
             Route.toHss(GERMAN, "", "", List.of("hub.hss.example")),
@@ -417,7 +448,19 @@ class BorderTest {
             Route.toHss("listed.example", "", "", List.of("hss.listed.example")),
             Route.toHss("one.example", "", "", List.of("one.hss.example")),
             Route.toHss("two.example", "", "", List.of("two.hss.example")),
-            Route.toHss("", "001019", "001019", List.of("old.hss.example"))),
+            Route.toHss("", "001019", "001019", List.of("old.hss.example"))));
+  }
+
+  private static AgentSettings settings(List<PeerRule> rules, List<Route> routes) {
+    return new AgentSettings(
+        "hss." + OURS,
+        "hss." + OURS,
+        OURS,
+        List.of("merged.example"),
+        List.of(),
+        rules,
+        List.of(),
+        routes,
         List.of(),
         Limits.DEFAULT,
         false);

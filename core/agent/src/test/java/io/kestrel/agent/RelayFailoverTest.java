@@ -20,7 +20,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** RFC 6733 5.5.4. */
 class RelayFailoverTest {
@@ -210,9 +209,6 @@ class RelayFailoverTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Only a request whose route has another target leaves a hung connection",
-      withExceptions = AssertionError.class)
   void aPendingCancelLeavesAHungConnectionForItsMmesOther() {
     TestPeer first = rig.open(FIRST);
     TestPeer newer = rig.open("mme1");

@@ -208,7 +208,9 @@ public record DiameterConfig(
       @Default("''") String firstMsisdn,
       @Default("''") String lastMsisdn,
       List<TargetEntry> via,
-      @Nullable Boolean offerDoic) {
+      @Nullable Boolean offerDoic,
+      @Nullable List<String> plmns,
+      @Nullable List<String> numbers) {
     Route toSetting() {
       return new Route(
           application.isEmpty()
@@ -218,7 +220,9 @@ public record DiameterConfig(
           Route.range("IMSI", firstImsi, lastImsi),
           Route.range("MSISDN", firstMsisdn, lastMsisdn),
           convert("via", via, target -> target.toSetting(via.indexOf(target))),
-          Boolean.TRUE.equals(offerDoic));
+          Boolean.TRUE.equals(offerDoic),
+          new Route.Partner(
+              requireNonNullElse(plmns, List.of()), requireNonNullElse(numbers, List.of())));
     }
   }
 

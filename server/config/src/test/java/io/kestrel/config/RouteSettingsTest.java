@@ -55,6 +55,10 @@ class RouteSettingsTest {
           | application: gx, realm: x, via: [{host: a.example, wait: 1}] | f:10: | no such setting
           | application: gx, realm: x, via: [a.example, A.example] | f:10: | each peer once
           | application: s6a, firstImsi: 1, lastImsi: 2, via: [a.example] | f:10: | move together
+          | application: gx, realm: x, via: [a.example], numbers: ['49'] | f:10: | a partner's HSS
+          | realm: x, via: [a.example], numbers: ['+49'] | f:10: | first digits
+          | realm: x, via: [a.example], plmns: ['262'] | f:10: | 5 or 6 digits
+          | realm: '*', via: [a.example], plmns: ['26201'] | f:10: | a route of its own
           """)
   void aMistakeIsNamedWithItsLine(String peer, String route, String line, String remedy) {
     assertThatThrownBy(() -> parse(peer == null ? PEER : peer, route == null ? ROUTE : route))

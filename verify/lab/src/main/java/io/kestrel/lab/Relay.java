@@ -83,7 +83,8 @@ public final class Relay {
   private static DiameterConfig.RouteEntry route(
       ClusterConfig hss, String realm, String firstImsi, String lastImsi) {
     var via = List.of(DiameterConfig.TargetEntry.named(hss.hssHost()));
-    return new DiameterConfig.RouteEntry("", realm, firstImsi, lastImsi, "", "", via, null);
+    return new DiameterConfig.RouteEntry(
+        "", realm, firstImsi, lastImsi, "", "", via, null, null, null);
   }
 
   private static ClusterConfig.Agent firstAgent(ClusterConfig cluster) {

@@ -4,6 +4,8 @@ import io.kestrel.agent.messages.Plmn;
 import io.kestrel.agent.settings.AgentSettings;
 import io.kestrel.agent.settings.PeerRule;
 import io.kestrel.agent.settings.Route;
+import io.kestrel.codec.Level;
+import io.kestrel.protocol.Digits;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Supplier;
@@ -17,7 +19,11 @@ import java.util.stream.Stream;
 public final class RealmRights {
   private final Supplier<Evidence> evidence;
 
-  public RealmRights(Supplier<Evidence> evidence) {
+  /** Release 0.8.0 cannot read a route's {@link Route.Partner}, so only level 8 demands one. */
+  private final Supplier<Level> level;
+
+  public RealmRights(Supplier<Evidence> evidence, Supplier<Level> level) {
+    this.level = level;
     this.evidence = evidence;
   }
 
@@ -37,8 +43,23 @@ public final class RealmRights {
     if (!seen.isEmpty()) {
       return seen.stream().anyMatch(route.realm()::equalsIgnoreCase);
     }
-    // No evidence proves nothing: the agents may have restarted since the visitor attached.
-    return Plmn.isOfAny(imsi, spellings(route)) || mayHaveUnnamed(route, imsi, settings);
+    return Plmn.isOfAny(imsi, spellings(route))
+        || route.partner().plmns().contains(Route.Partner.ANY)
+        || (!level.get().atLeast(Level.V8) && mayHaveUnnamed(route, imsi, settings));
+  }
+
+  /** Traffic does not count here, since an alert may come days after a restart. */
+  public boolean hasNumber(Route route, long msisdn, AgentSettings settings) {
+    List<String> stated = route.partner().numbers();
+    if (stated.isEmpty() ? !level.get().atLeast(Level.V8) : stated.contains(Route.Partner.ANY)) {
+      return true;
+    }
+    Stream<String> prefixes =
+        stated.isEmpty()
+            ? Stream.concat(spellings(route).stream(), listedNetworks(route, settings))
+                .flatMap(plmn -> CountryCodes.of(plmn).stream())
+            : stated.stream();
+    return prefixes.anyMatch(Digits.unpack(msisdn)::startsWith);
   }
 
   /** Where the ULRs have gone. An RSR's User-Id may have only five digits. */
@@ -73,12 +94,20 @@ public final class RealmRights {
     }
     int named =
         Plmn.isOfRealm(imsi, route.realm()) ? 2 * spellings(route).getFirst().length() + 1 : 0;
-    return route.via().stream()
-        .filter(hss -> !isHub(hss, route, settings))
-        .flatMap(hss -> ruleOf(hss, settings).plmns().stream())
-        .filter(plmn -> !plmn.equals(PeerRule.ANY_PLMN) && Plmn.isOf(imsi, plmn))
+    return listedNetworks(route, settings)
+        .filter(plmn -> Plmn.isOf(imsi, plmn))
         .mapToInt(plmn -> 2 * plmn.length())
         .reduce(named, Math::max);
+  }
+
+  /** Those of the route, and of the peers that lead to its realm alone. */
+  private static Stream<String> listedNetworks(Route route, AgentSettings settings) {
+    return Stream.concat(
+            route.partner().plmns().stream(),
+            route.via().stream()
+                .filter(hss -> !isHub(hss, route, settings))
+                .flatMap(hss -> ruleOf(hss, settings).plmns().stream()))
+        .filter(plmn -> !plmn.equals(PeerRule.ANY_PLMN));
   }
 
   private static List<String> spellings(Route route) {

@@ -59,7 +59,12 @@ public final class RelayRights {
    * its notices leave only by a connection on which it has spoken.
    */
   public boolean mustHaveHeard(String host) {
-    return (isLimited() || relay.screening() == Screening.ENFORCE) && isNobodys(host);
+    return isHeldToItsHosts() && isNobodys(host);
+  }
+
+  /** Whether it is kept from the names of others' hosts. Screening that only logs does not. */
+  public boolean isHeldToItsHosts() {
+    return isLimited() || relay.screening() == Screening.ENFORCE;
   }
 
   /**

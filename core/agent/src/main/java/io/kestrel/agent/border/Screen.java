@@ -67,6 +67,13 @@ public final class Screen {
         || tolerates(screening, "to give " + peer + " a request for our host " + host);
   }
 
+  /**
+   * Notes that the peer, whose screening only logs, uses a name that a relay of ours has carried.
+   */
+  public void onBorrowedName(String host) {
+    tolerates(Screening.LOG, host + " behind " + peer + ": a relay of ours has carried it");
+  }
+
   private boolean tolerates(Screening screening, String what) {
     onBreach.accept(
         (screening == Screening.LOG ? "Screening would have refused " : "Screening refused ")

@@ -35,6 +35,12 @@ public final class RelayedAnswer {
     return isBusy() || resultCode == Result.UNABLE_TO_DELIVER.code();
   }
 
+  /** Whether a relay has no route for the request, or only one that leads back. */
+  public boolean isDeadEnd() {
+    return resultCode == Result.REALM_NOT_SERVED.code()
+        || resultCode == Result.LOOP_DETECTED.code();
+  }
+
   public boolean hasReport() {
     return hasReport;
   }

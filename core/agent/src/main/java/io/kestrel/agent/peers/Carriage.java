@@ -14,6 +14,7 @@ public final class Carriage {
   private final Connection connection;
   private int openBytes;
   private boolean silent;
+  private boolean failedOver;
   private long silentSinceNanos;
   private long lastEchoNanos;
 
@@ -26,7 +27,7 @@ public final class Carriage {
   }
 
   public boolean isHung(long nowNanos) {
-    return silenceNanos(nowNanos) > HUNG_NANOS;
+    return (silent && failedOver) || silenceNanos(nowNanos) > HUNG_NANOS;
   }
 
   /** Call it once for each request that the link has {@linkplain PeerLink#carry carried}. */
@@ -44,9 +45,15 @@ public final class Carriage {
     openBytes += bytes;
     if (!silent) {
       silent = true;
+      failedOver = false;
       silentSinceNanos = nowNanos;
       lastEchoNanos = echoNanos;
     }
+  }
+
+  /** A request has left it for its silence, and must not find it sound again at once. */
+  void onFailOver() {
+    failedOver = true;
   }
 
   void onMessage() {

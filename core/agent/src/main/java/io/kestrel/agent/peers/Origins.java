@@ -74,6 +74,9 @@ final class Origins {
       leadsAnywhere = false;
       isListedAsRelay = false;
       origins.keySet().forEach(key -> announce(key, key == host.key()));
+      if (!further.isEmpty()) {
+        listAsCrowded();
+      }
     }
     wasRelay = relay;
     mayRelay = rule.has(Role.RELAY);
@@ -109,9 +112,9 @@ final class Origins {
         && (!rights().mustHaveHeard(host) || hasSpoken(Hashes.hostKey(host)));
   }
 
-  boolean mayCarry(String host, int application) {
+  boolean mayCarry(String host, long hostKey, int application) {
     PeerRule rule = rights().ruleFor(host);
-    return rule != null && rule.has(application);
+    return rule != null && rule.has(application) && hasSpoken(hostKey);
   }
 
   Host peerHost() {
@@ -154,12 +157,7 @@ final class Origins {
     }
     if (host.key() != peer.hostKey()) {
       if (!rights().claims(link.host(), host.name(), peers.evidence())) {
-        peers
-            .log()
-            .add(
-                "Refused %s behind %s: another network's relay has carried it, and it has no entry"
-                    .formatted(host.name(), link.host()));
-        throw new DiameterException(Result.AUTHORIZATION_REJECTED);
+        onBorrowedName(host);
       }
       peers.evidence().learn(Evidence.Kind.RELAY, peer.hostKey(), "");
     }
@@ -168,6 +166,18 @@ final class Origins {
       approved.put(host.name(), origin);
     }
     return origin;
+  }
+
+  private void onBorrowedName(Host host) {
+    if (rights().isHeldToItsHosts()) {
+      peers
+          .log()
+          .add(
+              "Refused %s behind %s: another network's relay has carried it, and it has no entry"
+                  .formatted(host.name(), link.host()));
+      throw new DiameterException(Result.AUTHORIZATION_REJECTED);
+    }
+    link.screen().onBorrowedName(host.name());
   }
 
   @Nullable Origin known(String host) {
@@ -204,6 +214,9 @@ final class Origins {
     Origin known = origins.get(key);
     if (known == null && peer != null && origins.size() >= MAX_ORIGINS) {
       leadAnywhere();
+      if (further.isEmpty()) {
+        listAsCrowded();
+      }
       further.addLast(key);
       if (further.size() > MAX_FURTHER) {
         further.removeFirst();
@@ -246,6 +259,10 @@ final class Origins {
       peers.client().reaches(link.id(), ToNode.Reaches.ANY_HOST);
       listAsRelay();
     }
+  }
+
+  private void listAsCrowded() {
+    peers.ways().add(Ways.Kind.CROWDED_RELAY, ToNode.Reaches.ANY_HOST, link);
   }
 
   private void listAsRelay() {

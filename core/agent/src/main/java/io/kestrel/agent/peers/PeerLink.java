@@ -196,8 +196,8 @@ public final class PeerLink implements Peer.Handler {
   }
 
   /** Whether a relayed request for a host behind this peer may leave by it. */
-  public boolean mayCarry(String host, int application) {
-    return origins.mayCarry(host, application) && screen().letsOut(host);
+  public boolean mayCarry(String host, long hostKey, int application) {
+    return origins.mayCarry(host, hostKey, application) && screen().letsOut(host);
   }
 
   /** Whether the peer takes requests that name other hosts. */
@@ -510,10 +510,15 @@ public final class PeerLink implements Peer.Handler {
     carriage.onEcho(peer.echoNanos());
     long silenceNanos = carriage.silenceNanos(peers.nowNanos());
     if (silenceNanos > AwaitedAnswers.SLOW_NANOS) {
-      awaited.failOver(silenceNanos, peers.nowNanos(), this::onUnanswered);
+      awaited.failOver(silenceNanos, peers.nowNanos(), this::onFailOver);
     }
     awaited.expire(peers.nowNanos(), this::onUnanswered);
     watchDelivery();
+  }
+
+  private void onFailOver(Command command, long waitNanos) {
+    carriage.onFailOver();
+    onUnanswered(command, waitNanos);
   }
 
   private void onUnanswered(Command command, long waitNanos) {
@@ -590,6 +595,7 @@ public final class PeerLink implements Peer.Handler {
     var description =
         new AgentMetrics.OpenPeer(
             remote.host(), remote.realm(), rule.has(Role.RELAY) || remote.relay(), tls, false);
+    peers.ways().setRelay(origin.hostKey(), description.relay());
     var screen = new Screen(remote.host(), rule, peers.settings(), this::onBreach);
     screened = screen.isNeeded();
     host = remote.host();

@@ -1,22 +1,29 @@
 package io.kestrel.agent.peers;
 
 import io.kestrel.protocol.ToNode;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Which of one thread's connections lead to each host. Other threads may only ask {@link #has}. */
+/** Which of one thread's connections lead to each host. Other threads may only test and count. */
 public final class Ways {
   /** How a connection leads to a host, the surest first. */
   public enum Kind {
     OWN,
     SEEN_BEHIND,
-    ANY_RELAY
+    ANY_RELAY,
+    /** A relay with more hosts than are listed. Only an agent that lists one is asked for it. */
+    CROWDED_RELAY
   }
 
+  private static final long CROWDED_CODE = 1;
+
   private final Map<Long, List<PeerLink>> links = new ConcurrentHashMap<>();
+  private final Set<Long> relays = ConcurrentHashMap.newKeySet();
   private @Nullable List<Long> codes;
 
   /** Stands for one kind of way to one host. Agents tell each other these, so they never change. */
@@ -25,11 +32,26 @@ public final class Ways {
       case OWN -> hostKey;
       case SEEN_BEHIND -> ~hostKey;
       case ANY_RELAY -> ToNode.Reaches.ANY_HOST;
+      case CROWDED_RELAY -> CROWDED_CODE;
     };
+  }
+
+  /** Stands for a further connection with the same code. */
+  public static long asSecond(long code) {
+    return code + 2;
   }
 
   public boolean has(Kind kind, long hostKey) {
     return links.containsKey(code(kind, hostKey));
+  }
+
+  /** Whether this peer is connected, and takes requests for other hosts. */
+  public boolean hasRelay(long hostKey) {
+    return relays.contains(hostKey);
+  }
+
+  public int count(Kind kind, long hostKey) {
+    return all(kind, hostKey).size();
   }
 
   /** The oldest first. */
@@ -39,18 +61,31 @@ public final class Ways {
 
   public List<Long> codes() {
     if (codes == null) {
-      codes = List.copyOf(links.keySet());
+      Stream<Long> seconds =
+          links.entrySet().stream()
+              .filter(each -> each.getValue().size() > 1)
+              .map(each -> asSecond(each.getKey()));
+      codes = Stream.concat(links.keySet().stream(), seconds).toList();
     }
     return codes;
   }
 
   void add(Kind kind, long hostKey, PeerLink link) {
-    links.computeIfAbsent(code(kind, hostKey), _ -> new ArrayList<>()).add(link);
+    links.computeIfAbsent(code(kind, hostKey), _ -> new CopyOnWriteArrayList<>()).add(link);
     codes = null;
+  }
+
+  void setRelay(long hostKey, boolean passesOn) {
+    if (passesOn) {
+      relays.add(hostKey);
+    } else {
+      relays.remove(hostKey);
+    }
   }
 
   void remove(PeerLink link) {
     links.values().removeIf(leading -> leading.remove(link) && leading.isEmpty());
+    relays.removeIf(key -> !has(Kind.OWN, key));
     codes = null;
   }
 }

@@ -4,7 +4,6 @@ import io.kestrel.agent.settings.Route;
 import io.kestrel.diameter.Avp;
 import io.kestrel.diameter.AvpReader;
 import java.util.Objects;
-import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -124,15 +123,27 @@ public final class Itinerary {
     return named != null && !named.equals(hop);
   }
 
-  /** Whether the route has another target that could serve it, is in reach and is yet untried. */
-  public boolean hasSpareTarget(LongPredicate inReach, long senderKey) {
-    for (int i = 0; named == null && i < slots.length; i++) {
+  /** Whether its route names its realm. The relay of any other may know nothing of its host. */
+  public boolean hasRouteOfItsRealm() {
+    return entry != null && entry.route().namesRealm();
+  }
+
+  public long namedKey() {
+    return Objects.requireNonNull(named, "it names a host").key;
+  }
+
+  /** How many untried targets are in reach. Only relays count if the request names a host. */
+  public int spareTargets(Reach reach, long senderKey) {
+    int count = 0;
+    for (int i = 0; i < slots.length; i++) {
       long key = slots[i].hop.key;
-      if (((tried | barred) >> i & 1) == 0 && key != senderKey && inReach.test(key)) {
-        return true;
+      if (((tried | barred) >> i & 1) == 0
+          && key != senderKey
+          && (named == null ? reach.hasPeer(key) : reach.hasRelay(key))) {
+        count++;
       }
     }
-    return false;
+    return count;
   }
 
   public void onUnsent() {
@@ -145,17 +156,14 @@ public final class Itinerary {
     tried = bitOf(hop());
   }
 
-  /** The host is not asked again. */
   public void onSilence(long nowNanos) {
-    end(false);
-    barred |= bitOf(hop());
+    ruleOut();
     hop().onWait(nowNanos - sentNanos);
   }
 
-  /** The host has said that it is busy, or else that it cannot deliver. It is not asked again. */
+  /** The host has said that it is busy, or else that it cannot deliver. */
   public void onRefusal(boolean busy, long nowNanos) {
-    end(false);
-    barred |= bitOf(hop());
+    ruleOut();
     if (busy) {
       hop().onBusy(nowNanos);
     } else {
@@ -220,6 +228,13 @@ public final class Itinerary {
 
   private double weight(int position, long nowNanos) {
     return slots[position].target.weight() * slots[position].hop.share(table.usualNanos, nowNanos);
+  }
+
+  /** A target is not asked again. The named host is, since it may have another way. */
+  private void ruleOut() {
+    end(false);
+    barred |= bitOf(hop());
+    tried &= ~NAMED;
   }
 
   private void end(boolean served) {

@@ -25,7 +25,8 @@ public record Route(
     @Nullable ImsiRange imsis,
     @Nullable ImsiRange msisdns,
     List<Target> targets,
-    boolean offerDoic) {
+    boolean offerDoic,
+    Partner partner) {
   /** Stands for S6a and S6c together. */
   public static final int HSS = 0;
 
@@ -41,7 +42,44 @@ public record Route(
     }
   }
 
+  /**
+   * What belongs to the HSS of a realm, where names do not say it.
+   *
+   * @param plmns its networks; {@link #ANY} stands for every IMSI that has no known owner
+   * @param numbers the first digits of its MSISDNs, or {@link #ANY}; with none, its countries'
+   *     codes
+   */
+  public record Partner(List<String> plmns, List<String> numbers) {
+    public static final String ANY = "*";
+    public static final Partner UNSTATED = new Partner(List.of(), List.of());
+
+    public Partner {
+      plmns.stream().filter(plmn -> !plmn.equals(ANY)).forEach(Checks::requirePlmn);
+      for (String prefix : numbers) {
+        Checks.require(
+            prefix.equals(ANY) || prefix.matches("[1-9][0-9]{0,14}"),
+            "give numbers by their first digits, from the country code on, not '" + prefix + "'");
+      }
+    }
+  }
+
+  public Route(
+      int application,
+      String realm,
+      @Nullable ImsiRange imsis,
+      @Nullable ImsiRange msisdns,
+      List<Target> targets,
+      boolean offerDoic) {
+    this(application, realm, imsis, msisdns, targets, offerDoic, Partner.UNSTATED);
+  }
+
   public Route {
+    Checks.require(
+        partner.equals(Partner.UNSTATED) || (isOfHss(application) && imsis == null),
+        "plmns and numbers are for the route to a partner's HSS");
+    Checks.require(
+        !realm.equals(ANY_REALM) || partner.plmns.stream().allMatch(Partner.ANY::equals),
+        "a default route cannot say whose a network is, so give that partner a route of its own");
     if (isOfHss(application)) {
       Checks.require(
           realm.isEmpty() != (imsis == null), "give a route either a realm or an IMSI range");
@@ -106,6 +144,10 @@ public record Route(
     return realm.equals(ANY_REALM) && imsis == null && msisdns == null;
   }
 
+  public boolean namesRealm() {
+    return !realm.isEmpty() && !realm.equals(ANY_REALM);
+  }
+
   public boolean leadsTo(String host) {
     return targets.stream().anyMatch(target -> target.host.equalsIgnoreCase(host));
   }
@@ -130,7 +172,9 @@ public record Route(
 
   /** What a default route is to one realm, which must be a {@linkplain #isName name}. */
   public Route forRealm(String name) {
-    return isDefault() ? new Route(application, name, null, null, targets, offerDoic) : this;
+    return isDefault()
+        ? new Route(application, name, null, null, targets, offerDoic, partner)
+        : this;
   }
 
   /** Of a route by IMSI. */
