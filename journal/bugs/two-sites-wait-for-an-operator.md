@@ -10,4 +10,4 @@ To go on would lose that change in the one history, so they wait in both. A shor
 **b is lost while c is suspended, and c returns.** b may already have recovered from a alone, or a from b, on the word that c counts for nothing. If a and c went on without b, a later loss of a's disk would let a recover from b, which lacks their changes.
 That is why b must be waived first. An automatic waiver would also stop b when it returns, and was not built.
 
-**Tests.** The last two of `SecondFaultTest` are expected to fail.
+**Tests.** In `SecondFaultTest`, `aRebootInTheFirstMinuteOfTheThirdsLossWaitsForAWaiver` shows the first, which [a lasting witness](reboot-at-a-lone-site.md) cannot safely end. `aSuspendedSiteAndOneSurvivorGoOn` is expected to fail.

@@ -153,14 +153,16 @@ class SecondFaultTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a reboot looks like an old disk: journal/bugs/two-sites-wait-for-an-operator.md",
-      withExceptions = AssertionError.class)
-  void twoSitesGoOnAfterARebootInTheFirstMinuteOfTheThirdsLoss() {
+  void aRebootInTheFirstMinuteOfTheThirdsLossWaitsForAWaiver() {
     trio.cutOff[C] = true;
     trio.run(1000 * MS);
     trio.reboot(A);
     trio.run(2 * MINUTE);
+    assertThat(trio.change(B).applied).isFalse();
+    assertThat(trio.sites[A].replica.awaitedSites()).isEqualTo(1 << C);
+
+    trio.waive(C, A, B);
+    trio.run(4000 * MS);
     assertThat(trio.change(B).applied).isTrue();
   }
 

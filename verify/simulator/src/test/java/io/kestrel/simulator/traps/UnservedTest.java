@@ -30,6 +30,24 @@ class UnservedTest {
   }
 
   @Test
+  void aLoneSiteCannotTellARebootFromAnOldDiskAndRepeatsNoSqn() {
+    tell(s -> {
+      s.network.isolate(A);
+      s.run(1000);
+      var old = s.node(A).copyDisks();
+      s.restart(A);
+      s.outwaitItsDials();
+      long last = s.seqFrom(A);
+      s.node(A).losePower();
+      s.restore(A, old);
+      s.run(5000);
+      s.assertFails(s.first.fetch(ALICE, A, 1));
+      s.heal();
+      assertThat(s.seqFrom(A)).isGreaterThan(last);
+    });
+  }
+
+  @Test
   @ExpectedToFail(
       value = "two flushes outlast a call: journal/bugs/slow-disks-at-two-sites.md",
       withExceptions = AssertionError.class)
