@@ -68,6 +68,7 @@ public final class Health {
   }
 
   public void endWindow(long tableBytes, long roomBytes, boolean siteIsOverloaded) {
+    int windows = (int) (turns.windowNanos() / windowNanos);
     turns.endWindow();
     List<Long> roundTrips = neighbours.takeLeastRoundTrips();
     if (!context.level().atLeast(Level.V7)) {
@@ -75,7 +76,7 @@ public final class Health {
     }
     var shard =
         new Condition(
-            turns.late.percent(),
+            turns.latePercent(),
             turns.busy.percent(),
             turns.includeCopying(),
             tableBytes,
@@ -85,7 +86,7 @@ public final class Health {
             far);
     if (isFirst(context.self)) {
       Condition node = reports.ofOwnShards().reduce(shard, Condition::plus);
-      judge.onWindow(node, siteIsOverloaded);
+      judge.onWindow(node, siteIsOverloaded, windows);
       Condition judged = node.with(judge.relief(), judge.isFar());
       follow(judged);
       neighbours.broadcast(judged);
@@ -105,7 +106,7 @@ public final class Health {
 
   public List<Counter> counters() {
     return List.of(
-        new Counter("late_percent", turns.late.percent()),
+        new Counter("late_percent", turns.latePercent()),
         new Counter("busy_percent", turns.busy.percent()),
         new Counter("probation_step", relief.step()),
         new Counter("probation_left_seconds", judge.leftWindows() * windowNanos / 1_000_000_000),

@@ -45,6 +45,7 @@ final class Judge {
   /** Each way moves every partition, which spends SEQs. */
   private final Probation eviction = new Probation(30);
 
+  private long heardNodes;
   private int farWindows;
   private int slowWindows;
   private int sparedWindows;
@@ -60,7 +61,16 @@ final class Judge {
     this.reports = reports;
   }
 
-  void onWindow(Condition own, boolean siteIsOverloaded) {
+  /** A long stall makes one window as long as several. */
+  void onWindow(Condition own, boolean siteIsOverloaded, int windows) {
+    long heardNow = reports.ofNodes(_ -> true).count();
+    if (sparedWindows > 0) {
+      sparedWindows += windows;
+    }
+    if (windows > 1 && heardNow < heardNodes) {
+      return; // Its own stall has aged the others' reports.
+    }
+    heardNodes = heardNow;
     // A node that takes its partitions back would be evicted for that very work.
     boolean standsOut = standsOut(own) && (!own.copying() || relief() != Relief.NONE);
     farWindows = isDistant(own) && !isSlow(own) ? farWindows + 1 : 0;
@@ -74,7 +84,7 @@ final class Judge {
       restWindows = Math.max(restWindows, LULL_WINDOWS);
     }
     boolean spared = standsOut && !isAnyCopying(own) && restWindows == 0 && canBeSpared(own);
-    sparedWindows = spared ? sparedWindows + 1 : 0;
+    sparedWindows = spared ? Math.max(1, sparedWindows) : 0;
     if (!eviction.isOn()) {
       emptied = false;
       if (sparedWindows >= PEERS_WINDOWS) {

@@ -1,5 +1,7 @@
 package io.kestrel.node.health;
 
+import java.util.ArrayDeque;
+import java.util.Queue;
 import java.util.Arrays;
 
 /**
@@ -14,6 +16,11 @@ final class Turns {
   private static final int BUSY_CALLS = 16;
 
   private static final int WINDOWS = 5;
+
+  // Long stalls end a window each, so they can be in fewer than half of them.
+  private static final long STALL_NANOS = 200_000_000;
+  private static final int STALL_WINDOWS = 20;
+  private static final int FORGIVEN_STALLS = 2;
 
   /** A share of the time. It is the median of the last windows, so one pause counts for nothing. */
   static final class Share {
@@ -33,18 +40,33 @@ final class Turns {
   }
 
   /** The time in which the next turn was overdue, whatever held it up. */
-  final Share late = new Share();
+  private final Share late = new Share();
 
   final Share busy = new Share();
+  private record Window(long nanos, long stalledNanos) {}
+
+  private final Queue<Window> past = new ArrayDeque<>();
   private long windowNanos;
   private long callsBefore;
+  private long stalledNanos;
   private int copyingWindows;
 
   void add(long turnNanos, long totalCalls) {
     windowNanos += turnNanos;
     late.nanos += Math.max(0, turnNanos - DUE_NANOS);
     busy.nanos += turnNanos >= BUSY_NANOS && totalCalls - callsBefore >= BUSY_CALLS ? turnNanos : 0;
+    stalledNanos += turnNanos > STALL_NANOS ? turnNanos : 0;
     callsBefore = totalCalls;
+  }
+
+  /** The usual lateness, or the share of long stalls if those keep coming. */
+  int latePercent() {
+    if (past.stream().filter(window -> window.stalledNanos > 0).count() <= FORGIVEN_STALLS) {
+      return late.percent();
+    }
+    long stalled = past.stream().mapToLong(Window::stalledNanos).sum();
+    long all = past.stream().mapToLong(Window::nanos).sum();
+    return Math.max(late.percent(), (int) (100 * stalled / all));
   }
 
   long windowNanos() {
@@ -61,6 +83,11 @@ final class Turns {
   }
 
   void endWindow() {
+    past.add(new Window(windowNanos, stalledNanos));
+    if (past.size() > STALL_WINDOWS) {
+      past.remove();
+    }
+    stalledNanos = 0;
     copyingWindows = Math.max(0, copyingWindows - 1);
     late.endWindow(windowNanos);
     busy.endWindow(windowNanos);

@@ -78,7 +78,7 @@ class JudgeTest {
     reports.reconfigure(topology);
     nodes.stream().skip(1).forEach(one -> reports.add(one, one.site() == 0 ? sibling : elsewhere));
     for (int i = 0; i < windows; i++) {
-      judge.onWindow(own, overloaded);
+      judge.onWindow(own, overloaded, 1);
     }
     return judge.relief();
   }
@@ -94,7 +94,7 @@ class JudgeTest {
       turns.endWindow();
     }
     return new Condition(
-        turns.late.percent(),
+        turns.latePercent(),
         turns.busy.percent(),
         false,
         0,

@@ -35,23 +35,6 @@ class OpenHealingBugsTest {
 
   @Test
   @ExpectedToFail(
-      value = "Its lateness is a median, which a stall every few seconds does not move",
-      withExceptions = AssertionError.class)
-  @FailsOnlyWith("\\[its replicas]")
-  void aNodeWithLongStallsHandsItsPartitionsOver() {
-    tell(
-        2,
-        QUICK,
-        s -> {
-          suspendC(s);
-          s.node(A).setStalls(1500 * MS);
-          s.run(30_000);
-          assertThat(s.node(A).status().getFirst().replicas()).as("its replicas").isEmpty();
-        });
-  }
-
-  @Test
-  @ExpectedToFail(
       value = "A site is far only if both of its links are long",
       withExceptions = AssertionError.class)
   @FailsOnlyWith("\\[the wait]")

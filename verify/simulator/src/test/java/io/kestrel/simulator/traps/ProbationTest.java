@@ -32,6 +32,20 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** A slow node or a far site gives up its work, and gets it back. */
 class ProbationTest {
   @ParameterizedTest
+  @ValueSource(ints = {500, 1500})
+  void aNodeWithLongStallsHandsItsPartitionsOver(int meanMillis) {
+    tell(
+        2,
+        QUICK,
+        s -> {
+          suspendC(s);
+          s.node(A).setStalls(meanMillis * MS);
+          s.run(30_000);
+          assertThat(s.node(A).status().getFirst().replicas()).as("its replicas").isEmpty();
+        });
+  }
+
+  @ParameterizedTest
   @CsvSource({"10, false", "10, true", "50, false", "50, true"})
   void aSlowNodeGivesItsWorkUpAndTakesItBackAndNoRequestFails(int burst, boolean besideADeadSite) {
     Story.tellOfHosts(
