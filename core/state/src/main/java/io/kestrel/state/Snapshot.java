@@ -8,11 +8,15 @@ import io.kestrel.state.part.Chunks;
 import io.kestrel.store.Image;
 import io.kestrel.store.Rows;
 import java.util.ArrayDeque;
+import java.util.Iterator;
 import java.util.List;
 
 /** A partition's state at one moment. The tables' rows come after all other chunks. */
 final class Snapshot implements StateMachine.Source, Chunks {
   private static final int ITEMS_PER_CHUNK = 512;
+
+  /** A transfer's window counts chunks, so none may be much larger than the rest. */
+  private static final int FULL_BYTES = 64 << 10;
 
   private record Table(int kind, Image image) {}
 
@@ -38,10 +42,8 @@ final class Snapshot implements StateMachine.Source, Chunks {
 
   @Override
   public void addAll(int kind, List<? extends Encodable> items) {
-    for (int from = 0; from < items.size(); from += ITEMS_PER_CHUNK) {
-      List<? extends Encodable> some =
-          items.subList(from, Math.min(items.size(), from + ITEMS_PER_CHUNK));
-      others.add(out -> out.putByte(kind).putAll(some, out::put));
+    if (!items.isEmpty()) {
+      others.add(out -> putSome(kind, items.iterator(), out));
     }
   }
 
@@ -74,5 +76,18 @@ final class Snapshot implements StateMachine.Source, Chunks {
   public void close() {
     tables.forEach(table -> table.image.close());
     tables.clear();
+  }
+
+  /** Leaves the rest for the next chunk. */
+  private void putSome(int kind, Iterator<? extends Encodable> items, Encoder out) {
+    var some = new Encoder();
+    int count = 0;
+    for (; items.hasNext() && count < ITEMS_PER_CHUNK && some.size() < FULL_BYTES; count++) {
+      some.put(items.next());
+    }
+    out.putByte(kind).putInt(count).putRaw(some.array(), 0, some.size());
+    if (items.hasNext()) {
+      others.addFirst(next -> putSome(kind, items, next));
+    }
   }
 }

@@ -1,8 +1,8 @@
 package io.kestrel.node.health;
 
 import java.util.ArrayDeque;
-import java.util.Queue;
 import java.util.Arrays;
+import java.util.Queue;
 
 /**
  * What the lengths of a thread's turns show. CPU time shows little, since batches grow with load.
@@ -43,6 +43,7 @@ final class Turns {
   private final Share late = new Share();
 
   final Share busy = new Share();
+
   private record Window(long nanos, long stalledNanos) {}
 
   private final Queue<Window> past = new ArrayDeque<>();

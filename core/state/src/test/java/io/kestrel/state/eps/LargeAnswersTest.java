@@ -6,9 +6,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.kestrel.codec.Encoder;
 import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.Host;
+import io.kestrel.protocol.ImsService;
 import io.kestrel.protocol.Maintenance;
 import io.kestrel.protocol.Provision;
+import io.kestrel.state.Logged;
+import io.kestrel.state.Snapshots;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -58,6 +62,29 @@ class LargeAnswersTest {
     List<Long> all = IntStream.range(0, PHONES).mapToObj(Phones::imsi).toList();
     assertThat(listed).isEqualTo(all.subList(0, PHONES / 2));
     assertThat(debts.values()).hasSize(MMES.size()).containsOnly(all);
+  }
+
+  @Test
+  void aLargeCatalogueIsCopiedInSmallChunks() {
+    for (int n = 0; n < 100; n++) {
+      var service =
+          new ImsService(
+              "s" + n,
+              new ImsService.Domains("ims", "ims"),
+              ImsService.Capabilities.ANY,
+              List.of(),
+              List.of(),
+              List.of(),
+              Collections.nCopies(16, "x".repeat(2000)),
+              false);
+      phones.call(new Provision.PutProfile(0, service));
+    }
+    var copy = Logged.newMachine();
+
+    assertThat(Snapshots.copy(phones.machine, copy)).isLessThan(200_000);
+    assertThat(copy.state().eps.items.all())
+        .hasSizeGreaterThan(100)
+        .hasSameSizeAs(phones.state().eps.items.all());
   }
 
   @Test

@@ -35,7 +35,7 @@ final class Phones {
 
   Level level = Level.LATEST;
 
-  private final PartitionMachine machine = Logged.newMachine();
+  final PartitionMachine machine = Logged.newMachine();
   private long index;
   private long longAgo;
   private long stalledIndex = Long.MAX_VALUE;
