@@ -1,6 +1,4 @@
-# A promotion that meets a reboot reports a loss that did not happen
-
-**Open.**
+# A promotion that met a reboot reported a loss that did not happen
 
 **Found by** an independent tester of the core's fixes, a model, on real processes.
 
@@ -9,7 +7,9 @@
 **Cause**, from reading the code. `Partition.promote` marks the lane of a standby, or of a retired replica that returns, as damaged. Its doubt is then `LOST`, and that of the rebooted site is `MAY_BE_OLD`.
 `Recovery.overlap` takes two such recoveries at once for a possible loss. A recovery keeps the worst doubt that each peer has reported, so it does not help that the paused node then comes back with its whole log.
 
-**Fix to try.** Give a promoted copy a doubt of its own, which means that a sibling has the rest. Let the site's later report withdraw it once every sibling has answered with its disk whole and none has a better log. It must become `LOST` if that node is wiped, removed or waived.
-That changes a report, so it needs a feature level. We have not tried it: the find came too late, and a mistake here would hide a real loss and repeat SQNs.
+**Fix.** Siblings tell each other of which recovered replica each has a sound copy, and whether it is the original. A promoted copy reports `LOST_UNLESS_FOUND`, which counts as a loss.
+It withdraws that once the original and its standby are both there, and no sibling has a better log. The two recoveries then take the small step of two reboots. An empty or damaged disk is nobody's copy, so it withdraws nothing. This waits for level 8.
 
-**Test.** `GivenUpNodeTest.noLossIsReportedIfTheOtherSiteRebootsAsTheNodeWakes` is expected to fail. It waits for the standby's grant, and checks that the last registration is still there.
+**Cost.** A promoted copy that restarts before it has recovered forgets whose it was, and still counts as a loss. So does a rebuild without a standby, which is an empty disk.
+
+**Tests.** `GivenUpNodeTest.noLossIsReportedIfTheOtherSiteRebootsAsTheNodeWakes` was expected to fail. `ifTheNodeComesLaterALossIsReportedOnlyForAnEmptyDisk` has the withdrawal, and shows that an emptied disk still takes the jump.

@@ -1,6 +1,4 @@
-# A split just after a node's pause stops its site's vectors
-
-**Open.**
+# A split just after a node's pause stopped its site's vectors
 
 **Found by** an independent tester of the core's fixes, a model, on real processes.
 
@@ -9,9 +7,13 @@
 **Cause**, in the simulator. The other site has granted the standby's generation, so the replica that wakes is fenced, and [retires](../given-up-is-not-lost.md). The standby has not recovered, and gives way too.
 The retired replica returns through `Partition.promote`, which marks its lane as damaged. It issues nothing until it has recovered, and that needs another site.
 The site is left with one replica, at home and RECOVERING.
-The tester saw another state, in which both nodes had the partitions and none had retired. By reading, the standby then cannot recover, `Retirees.isOutdone` needs a log that is ahead, and the agents follow the higher generation. Our test does not cover that state.
+The tester saw another state, in which both nodes had the partitions and none had retired. There the agents [followed the higher generation](woken-agent-refuses-vectors.md).
 
-**Fix to try.** Let a retired replica keep its lane, which is whole, and issue from it while it is cut off, as it would have if the split had come before the fence. Only its log needs the recovery.
-That is safe only if no successor has issued on those INDs or acknowledged new keys, so the sibling must first say that its try never ended. We have not tried it: the find came too late to check a change of the core.
+**Fix.** A replica that retires keeps its lane, unless it was moving or handing over. If its site is cut off and no sibling's replica runs, it returns, and authenticates while it waits to recover.
+That is as safe as a former holder that never heard of its successor, whose recovery starts above its ceiling. The right ends as soon as its log reaches another epoch, since that may be the successor's.
 
-**Test.** `GivenUpNodeTest.itsSiteAuthenticatesIfItIsCutOffAsTheNodeWakes` is expected to fail. It waits for the grant and then for the replica's return, so it rests on no fixed moment.
+**What we rejected.** Serving from the retired copy itself, which can store no epoch and no slot. Asking the sibling whether its try had ended: the ceiling makes that needless.
+
+**Cost.** The right is in memory. If that node also restarts during the split, it waits for a link, as any recovering node does.
+
+**Tests.** `GivenUpNodeTest.itsSiteAuthenticatesIfItIsCutOffAsTheNodeWakes` was expected to fail. `soItDoesWheneverTheSplitComesAndRepeatsNoSqn` tries 96 moments, with and without standbys.

@@ -1,6 +1,4 @@
-# In a split, a woken node's agent refuses AIRs that its sibling's serves
-
-**Open.**
+# In a split, a woken node's agent refused AIRs that its sibling's served
 
 **Found by** an independent tester of the core's fixes, a model, twice on real processes with crowded cores.
 
@@ -8,6 +6,8 @@
 
 **Likely cause**, from reading the code. `ReplicaMap.learn` goes back to a lower generation only if that announces SERVING. In a split it is ISOLATED, so an agent that has heard the successor's generation keeps to a replica that is GONE.
 
-**Fix to try.** Let an ISOLATED replica displace a successor that is GONE or has never recovered.
+**Fix.** An agent remembers each shard at home that last said that it authenticates. Where no site offers a replica, it asks one of those, whatever its generation.
 
-**Test.** None. The tester's aimed script missed at all 8 moments. In the simulator, we cut the site off at about 140 moments in the first 0.5 s of a takeover, with and without standbys, and every AIR was served. Those runs had one agent a site, which was not paused. Try an agent that pauses with its node next.
+**What failed.** The tester's aimed script missed at all 8 moments, and the simulator at about 140. So we have shown this cause, but not that it was the tester's.
+
+**Test.** `LastIssuerTest` plays the announcements to an agent's client, and failed without the fix.

@@ -6,6 +6,7 @@ import io.kestrel.codec.MalformedException;
 import io.kestrel.protocol.Maintenance;
 import io.kestrel.protocol.Readiness;
 import io.kestrel.protocol.ToAgent;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -30,6 +31,9 @@ final class ReplicaMap {
     // Kept apart, since a recovering replica may announce no generation.
     @Nullable ShardLink recovering;
     long recoveringKeysIndex;
+
+    /** At home, the shards that last said that they authenticate, whatever their generations. */
+    final List<ShardLink> issuers = new ArrayList<>();
 
     boolean isInDoubt() {
       return doubt != 0 && shard != null && shard.isConnected() && shard.contact.isHeard();
@@ -98,6 +102,11 @@ final class ReplicaMap {
     } else if (replica.recovering == from) {
       replica.recovering = null;
     }
+    replica.issuers.removeIf(one -> one == from || !one.isConnected());
+    if (from.link.peer().site() == homeSite
+        && hosting.readiness().compareTo(Readiness.ISOLATED) >= 0) {
+      replica.issuers.add(from);
+    }
     ShardLink unaware = replica.unaware;
     if (replica.readiness == Readiness.GONE && unaware != null && replica.served != null) {
       replica.unaware = null;
@@ -143,10 +152,19 @@ final class ReplicaMap {
     return best;
   }
 
-  /** In a split, a short stall of the site's own network must delay AIRs and not fail them. */
+  /**
+   * In a split, a short stall of the site's own network must delay AIRs and not fail them. Nor must
+   * a successor that can no longer recover.
+   */
   private @Nullable ShardLink lastResort(int partition, int excludedSites) {
     ShardLink home = fit(partition, homeSite, Readiness.ISOLATED, excludedSites);
-    return home != null && home.isConnected() ? home : null;
+    if (home != null || (excludedSites & 1 << homeSite) != 0) {
+      return home != null && home.isConnected() ? home : null;
+    }
+    return at(partition, homeSite).issuers.stream()
+        .filter(ShardLink::isUsable)
+        .findFirst()
+        .orElse(null);
   }
 
   /** The copy at home while it cannot recover, which may be the last that a backup can read. */

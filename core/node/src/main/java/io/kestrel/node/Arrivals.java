@@ -37,7 +37,7 @@ final class Arrivals {
     }
 
     boolean isHeir() {
-      return partition.dormancy == Dormancy.HEIR;
+      return partition.tenure.is(Dormancy.HEIR);
     }
 
     boolean isStored() {
@@ -58,7 +58,7 @@ final class Arrivals {
   void keep(Partition partition) {
     arrivals.put(partition.id(), new Arrival(partition, 0));
     shard.stored.add(partition);
-    if (partition.dormancy == Dormancy.STANDBY) {
+    if (partition.tenure.is(Dormancy.STANDBY)) {
       discard(partition.id());
     }
   }
@@ -82,7 +82,7 @@ final class Arrivals {
   /** Call it in place of a rebuild, if it {@link #hasStandby has a standby}. */
   void promote(int partition) {
     shard.context.count(Stat.STANDBYS_PROMOTED);
-    wake(requireNonNull(arrivals.get(partition)).partition).promote();
+    wake(requireNonNull(arrivals.get(partition)).partition).tenure.promote();
   }
 
   long bytes() {
@@ -111,14 +111,13 @@ final class Arrivals {
       case CHUNK, LAST_CHUNK -> load(arrival, message);
       case RECORDS -> replay(arrival.partition, message.bytes());
       case END -> {
-        arrival.partition.dormancy = Dormancy.HEIR;
-        RecordKind.INHERIT.write(id, _ -> {}, shard.log);
+        arrival.partition.tenure.inherit();
         replay(arrival.partition, message.bytes());
         shard.log.afterFlush(() -> answer(arrival, Step.FLUSHED));
       }
       case DROPPED -> {
         shard.context.count(Stat.REPLICAS_HANDED_OVER);
-        wake(arrival.partition).resume();
+        wake(arrival.partition).tenure.resume();
       }
       case BEGIN, STORED, FLUSHED, DISCARDED -> {}
     }
@@ -197,7 +196,7 @@ final class Arrivals {
     if (arrival.loader != null || shard.neighbours.servesAt(shard.context.site(), id)) {
       discard(id);
     } else if (arrival.isHeir() && shard.placement.hasDataOnNoSibling(id)) {
-      wake(arrival.partition).rouse(); // It recovers, as an old disk does.
+      wake(arrival.partition).tenure.rouse(); // It recovers, as an old disk does.
     }
   }
 

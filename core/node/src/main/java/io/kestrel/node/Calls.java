@@ -69,7 +69,7 @@ final class Calls {
     for (int i = 0; i < pending.size(); i++) {
       Partition partition = partitions.get(pending.get(i).partition);
       if (partition != null) {
-        partition.expect(pending.get(i).request, lookahead);
+        partition.reception.expect(pending.get(i).request, lookahead);
       }
     }
     lookahead.fetch();
@@ -99,7 +99,7 @@ final class Calls {
       boolean declines = request instanceof Request.Authenticate && !partition.isCutOff();
       reply.accept((declines ? Refusal.NOT_HERE : Refusal.BUSY).answer());
     } else {
-      partition.serve(request, arrivedNanos, reply);
+      partition.reception.serve(request, arrivedNanos, reply);
     }
   }
 }

@@ -15,20 +15,14 @@ import io.kestrel.node.link.Neighbour;
 import io.kestrel.node.link.ToShard;
 import io.kestrel.node.notice.Deliveries;
 import io.kestrel.node.procedure.Authentication;
-import io.kestrel.node.procedure.Chore;
 import io.kestrel.node.procedure.Downtime;
 import io.kestrel.node.procedure.KeyWatch;
 import io.kestrel.node.procedure.PartitionLog;
 import io.kestrel.node.procedure.Procedures;
 import io.kestrel.node.procedure.Timeline;
 import io.kestrel.protocol.Answer;
-import io.kestrel.protocol.Feed;
-import io.kestrel.protocol.Maintenance;
-import io.kestrel.protocol.Provision;
 import io.kestrel.protocol.Readiness;
-import io.kestrel.protocol.Refusal;
 import io.kestrel.protocol.ReplicaStatus;
-import io.kestrel.protocol.Request;
 import io.kestrel.protocol.ToAgent;
 import io.kestrel.raft.Generation;
 import io.kestrel.raft.Hearing;
@@ -37,10 +31,7 @@ import io.kestrel.raft.Replica;
 import io.kestrel.raft.StateMachine;
 import io.kestrel.state.PartitionMachine;
 import io.kestrel.state.PartitionState;
-import io.kestrel.state.entry.Command;
 import io.kestrel.state.table.SubscriberTable;
-import io.kestrel.store.Lookahead;
-import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -52,6 +43,8 @@ final class Partition implements Checkpoints.Subject {
   final Lane lane;
   final Move move;
   final Deliveries deliveries;
+  final Tenure tenure;
+  final Reception reception;
 
   boolean appliesSoon;
 
@@ -59,8 +52,6 @@ final class Partition implements Checkpoints.Subject {
 
   /** Feeds its standby, or the target of its hand-over. */
   @Nullable Mirror mirror;
-
-  Dormancy dormancy = Dormancy.AWAKE;
 
   /** Runs once, when the next checkpoint is on disk. */
   @Nullable Runnable onStored;
@@ -72,13 +63,13 @@ final class Partition implements Checkpoints.Subject {
   private final KeyWatch keys;
   private final SlotRing ring;
   private final Procedures procedures;
-  private final Chore laneChore;
-  private final Chore sweepChore;
+  private final Upkeep upkeep;
   private Checkpoints.Mark mark;
   private ToShard.Hosting announced;
-  private boolean sharesItsHalf;
+
   private boolean waived;
   private boolean announcedCutOff;
+  private boolean announcedKeptLane;
   private long announcedDoubt;
   private long startNanos;
   private Phase phase = Phase.RECOVERING;
@@ -118,12 +109,13 @@ final class Partition implements Checkpoints.Subject {
             replica::waiver,
             () -> shard.neighbours.anotherSiteRuns(id));
     procedures = new Procedures(context, log, lane, authentication, keys, deliveries::routeOf);
-    laneChore = new Chore(context, log);
-    sweepChore = new Chore(context, log, shard.settings.tuning().sweepSteps());
 
     move =
         new Move(
             id, shard, replica, log, lane, () -> procedures.isIdle() && deliveries.isSettled());
+    tenure = new Tenure(this, shard);
+    upkeep = new Upkeep(this, shard);
+    reception = new Reception(this, shard, procedures, upkeep);
     announced = new ToShard.Hosting(id, 0, Readiness.RECOVERING, 0, 0, 0);
   }
 
@@ -137,17 +129,17 @@ final class Partition implements Checkpoints.Subject {
         return replica.replay(record);
       }
       case LANE -> lane.replay(record);
-      case WAKE -> dormancy = Dormancy.AWAKE;
-      case INHERIT -> dormancy = Dormancy.HEIR;
-      case RETIRE -> dormancy = Dormancy.RETIRED;
-      case ROUSE -> dormancy = Dormancy.WAKING;
+      case WAKE -> tenure.onRead(Dormancy.AWAKE);
+      case INHERIT -> tenure.onRead(Dormancy.HEIR);
+      case RETIRE -> tenure.onRead(Dormancy.RETIRED);
+      case ROUSE -> tenure.onRead(Dormancy.WAKING);
       case FILLER -> {}
     }
     return true;
   }
 
   void start(boolean vouched) {
-    shard.placement.waking.set(id, dormancy == Dormancy.WAKING);
+
     replica.start(vouched);
     if (replica.isRecovering()) {
       ring.begin(lane);
@@ -157,38 +149,16 @@ final class Partition implements Checkpoints.Subject {
     run();
   }
 
-  /** Goes on where the sender of a {@link HandOver} has stopped. */
+  /** The same for {@link Tenure#resume}. */
   void resume() {
-    wake();
     replica.resume();
     ring.begin(lane);
     run();
   }
 
-  /**
-   * Starts from a standby or a retiree. Another disk had the rest, so this counts as a lost one.
-   */
-  void promote() {
-    lane.setDamaged(true);
-    replica.forgetGeneration();
-    rouse();
-  }
-
-  /** Starts a dormant copy, which recovers as an old disk does. */
-  void rouse() {
-    dormancy = Dormancy.WAKING;
-    (storedDormancy() == dormancy ? RecordKind.ROUSE : RecordKind.WAKE)
-        .write(id, _ -> {}, shard.log);
-    start(false);
-  }
-
-  boolean isDormant() {
-    return dormancy != Dormancy.AWAKE && dormancy != Dormancy.WAKING;
-  }
-
   /** A waiver stops the node that had the replica, and none that merely had a dormant copy. */
   void onWaived() {
-    if (replica.lastIndex() > 0 && dormancy != Dormancy.WAKING) {
+    if (replica.lastIndex() > 0 && !tenure.is(Dormancy.WAKING)) {
       throw SupersededException.byWaiver(id);
     }
     waived = true;
@@ -197,16 +167,6 @@ final class Partition implements Checkpoints.Subject {
 
   boolean isWaived() {
     return waived;
-  }
-
-  private void wake() {
-    dormancy = Dormancy.AWAKE;
-    shard.placement.waking.clear(id);
-    RecordKind.WAKE.write(id, _ -> {}, shard.log);
-  }
-
-  private Dormancy storedDormancy() {
-    return isDormant() || context.level().atLeast(Level.V8) ? dormancy : Dormancy.AWAKE;
   }
 
   void setMirror(@Nullable Mirror next) {
@@ -229,42 +189,6 @@ final class Partition implements Checkpoints.Subject {
     announce(hosting());
   }
 
-  /** Adds the rows that {@link #serve} will read at once. */
-  void expect(Request request, Lookahead lookahead) {
-    PartitionState state = log.state();
-    if (request instanceof Request.Authenticate air) {
-      lane.expect(state.subscribers, air.imsi(), lookahead);
-    } else if (request instanceof Request.FindNumber find) {
-      state.numbers.expect(find.msisdn(), lookahead);
-    } else if (request instanceof Request.RouteSms srr) {
-      state.subscribers.expectSrr(srr.imsi(), lookahead);
-    }
-  }
-
-  void serve(Request request, long arrivedNanos, Consumer<Answer> reply) {
-    if (phase == Phase.RECOVERING && readsTheLastCopy(request)) {
-      procedures.serve(request, arrivedNanos, reply);
-    } else if (phase != Phase.RUNNING || announced.readiness() == Readiness.GONE) {
-      reply.accept(Refusal.NOT_HERE.answer());
-    } else if (isApart() && isBetterServedElsewhere(request)) {
-      reply.accept(Refusal.NOT_HERE.answer());
-    } else if (request instanceof Request.Authenticate && leavesVectorsToAnotherSite()) {
-      reply.accept(Refusal.NOT_HERE.answer());
-    } else if (isApart() && request instanceof Request.Change) {
-      reply.accept(Refusal.BUSY.answer());
-    } else if (needsACover(request) && mayLackACover()) {
-      reply.accept(Refusal.BUSY.answer());
-    } else if (request instanceof Maintenance.EndDoubt && announcedDoubt == 0) {
-      reply.accept(Refusal.NOT_HERE.answer());
-    } else if (restsOnClaims(request)) {
-      Refusal refusal = request instanceof Request.Change ? Refusal.FATE_UNKNOWN : Refusal.BUSY;
-      procedures.serve(
-          request, arrivedNanos, answer -> reply.accept(hidesADoubt() ? refusal.answer() : answer));
-    } else {
-      procedures.serve(request, arrivedNanos, reply);
-    }
-  }
-
   void tick() {
     if (mirror != null) {
       mirror.tick();
@@ -272,9 +196,7 @@ final class Partition implements Checkpoints.Subject {
     if (handOver != null && !proceed(handOver)) {
       return;
     }
-    if (dormancy == Dormancy.WAKING && replica.generation() != 0) {
-      wake();
-    }
+    tenure.tick();
     replica.tick();
     timeline.tick(replica.appliedIndex(), servingSites());
     watchOwner();
@@ -283,7 +205,11 @@ final class Partition implements Checkpoints.Subject {
     }
     procedures.tick();
     deliveries.tick(announced.readiness());
-    doChores();
+    if (isRecovering() && !replica.isRecovering() && lane.isOpen()) {
+      enter(Phase.RUNNING);
+      context.count(Stat.RECOVERIES_FINISHED);
+    }
+    upkeep.tick();
 
     ring.tick(mark.batch());
     move.tick(phase != Phase.RUNNING);
@@ -291,7 +217,10 @@ final class Partition implements Checkpoints.Subject {
       enter(Phase.SUPERSEDED);
     }
     ToShard.Hosting hosting = hosting();
-    if (!hosting.equals(announced) || isCutOff() != announcedCutOff || doubt() != announcedDoubt) {
+    if (!hosting.equals(announced)
+        || isCutOff() != announcedCutOff
+        || doubt() != announcedDoubt
+        || issuesFromAKeptLane() != announcedKeptLane) {
       announce(hosting);
     }
   }
@@ -310,7 +239,17 @@ final class Partition implements Checkpoints.Subject {
   }
 
   ToAgent announcedToAgents() {
-    return announced.forAgents(announcedCutOff, announcedDoubt);
+    return new ToAgent.Hosting(
+        id,
+        announced.generation(),
+        announcedKeptLane ? Readiness.ISOLATED : announced.readiness(),
+        announcedCutOff,
+        announced.keysIndex(),
+        announcedDoubt);
+  }
+
+  long announcedDoubt() {
+    return announcedDoubt;
   }
 
   /** Whether the agents have been told that numbers may lack their claims. */
@@ -320,6 +259,21 @@ final class Partition implements Checkpoints.Subject {
 
   boolean isRecovering() {
     return phase == Phase.RECOVERING;
+  }
+
+  boolean isRunning() {
+    return phase == Phase.RUNNING;
+  }
+
+  /** Whether it is a retiree that has returned, and authenticates since it cannot recover. */
+  boolean issuesFromAKeptLane() {
+    return isRecovering() && !shard.stopping && isAloneWithAKeptLane();
+  }
+
+  boolean isAloneWithAKeptLane() {
+    return lane.isKept(log.state().epochs)
+        && isCutOff()
+        && !shard.neighbours.reachesAnotherSite(id);
   }
 
   /** Whether it is being sent what it missed before its start. */
@@ -402,7 +356,7 @@ final class Partition implements Checkpoints.Subject {
 
   /** An heir may have records that no disk has flushed. */
   StoredLog storedLog() {
-    Position committed = dormancy == Dormancy.HEIR ? new Position(0, 0) : replica.settled();
+    Position committed = tenure.is(Dormancy.HEIR) ? new Position(0, 0) : replica.settled();
     return new StoredLog(
         id, committed, new Position(replica.lastTerm(), replica.lastIndex()), context.level());
   }
@@ -471,7 +425,7 @@ final class Partition implements Checkpoints.Subject {
 
   @Override
   public StateMachine.Source checkpoint() {
-    return new PartitionImage(this, storedDormancy());
+    return new PartitionImage(this, tenure.stored());
   }
 
   /** Whether it may read a peer's message. */
@@ -525,10 +479,7 @@ final class Partition implements Checkpoints.Subject {
     if (owned) {
       ownedNanos = context.listenedNanos();
     }
-    boolean inTouch = shard.neighbours.reachesAnotherSite(id);
-    if (inTouch) {
-      inTouchNanos = context.listenedNanos();
-    }
+    boolean inTouch = watchLinks();
     log.setRefusing(!owned && (isCutOff() || isApart()));
     log.setBetterElsewhere(isLagging() && shard.neighbours.anotherSiteServes(id));
     boolean ownerServes = owned && !log.isOwner() && shard.neighbours.servesAt(replica.owner(), id);
@@ -537,6 +488,15 @@ final class Partition implements Checkpoints.Subject {
         ownerServes
             || (!log.wasEverCurrent() && shard.neighbours.anotherSiteServes(id))
             || shard.neighbours.anotherSiteHasKeysAfter(id, log.state().keysIndex()));
+  }
+
+  /** Keeps {@link #isCutOff} up to date, and returns whether another site is reached. */
+  boolean watchLinks() {
+    boolean inTouch = shard.neighbours.reachesAnotherSite(id);
+    if (inTouch) {
+      inTouchNanos = context.listenedNanos();
+    }
+    return inTouch;
   }
 
   private @Nullable KeyCheck checkKeys(long imsi) {
@@ -566,82 +526,13 @@ final class Partition implements Checkpoints.Subject {
         > context.timings.electionNanos() - context.timings.suspectNanos();
   }
 
-  /**
-   * The surcharge and the feed are how callers learn that history was lost. Before level 7, writes
-   * rest on lifted versions.
-   */
-  private boolean needsACover(Request request) {
-    return (request instanceof Maintenance.GetSurcharge get && get.fresh())
-        || request instanceof Feed.Read
-        || ((request instanceof Provision.Put || request instanceof Provision.Delete)
-            && !log.state().level().atLeast(Level.V7));
-  }
-
-  /** An old disk is stale as any local read may be, but an empty or damaged one has gaps. */
-  private boolean readsTheLastCopy(Request request) {
-    return switch (request.operation()) {
-      case SCAN_LOCALLY,
-          GET_LOCALLY,
-          GET_ITEMS_LOCALLY,
-          GET_MMES_LOCALLY,
-          GET_SURCHARGE_LOCALLY,
-          GUESS_NUMBER ->
-          !lane.isNew() && !lane.isDamaged() && !shard.neighbours.reachesAnotherSite(id);
-      default -> false;
-    };
-  }
-
-  private static boolean restsOnClaims(Request request) {
-    return (request instanceof Request.FindNumber find && find.fresh())
-        || request instanceof Provision.ClaimNumber;
-  }
-
-  /** Whether changes may have been lost, and the agents have yet to hear so. */
-  private boolean hidesADoubt() {
-    long doubt = log.state().numbers.doubt();
-    return (doubt != 0 && doubt != announcedDoubt) || awaitsACover() || mayLackACover();
-  }
-
   /** A replica that lags would keep the whole cluster in a doubt that has ended. */
   private long doubt() {
     return announced.readiness() == Readiness.SERVING ? log.state().numbers.doubt() : 0;
   }
 
-  private boolean awaitsACover() {
-    return context.level().atLeast(Level.V7) && log.state().epochs.isNew(replica.waiver());
-  }
-
-  /**
-   * A waiver or two lost disks may have lost history. The first recovery to end covers that, and
-   * until then no other site runs but a waived one.
-   */
-  private boolean mayLackACover() {
-    return (!shard.neighbours.anotherSiteRuns(id) && !replica.hasRecoveredFarPeer())
-        || (log.state().epochs.isNew(replica.waiver())
-            && IntStream.range(0, Endpoint.SITES)
-                .anyMatch(site ->
-                    (replica.waivedSites() & 1 << site) != 0
-                        && shard.neighbours.reaches(site, id)));
-  }
-
-  /** Even an AIR is, since the keys may have changed. */
-  private boolean isBetterServedElsewhere(Request request) {
-    return (request instanceof Request.Change || request.operation().issuesVectors())
-        && shard.neighbours.anotherSiteServes(id);
-  }
-
   private IntStream unfencedNodes() {
     return move.unfencedNodes();
-  }
-
-  /** With a silent former holder on each half of the INDs, any vector could spoil theirs. */
-  private boolean leavesVectorsToAnotherSite() {
-    return sharesItsHalf
-        && IntStream.range(0, Endpoint.SITES)
-            .anyMatch(site ->
-                site != context.site()
-                    && !log.state().epochs.sharesItsHalf(site)
-                    && shard.neighbours.servesAt(site, id));
   }
 
   private Readiness readiness() {
@@ -655,52 +546,6 @@ final class Partition implements Checkpoints.Subject {
     // Until it has once been current, it could neither send a copy nor disown it.
     boolean unready = isCutOff() || ownerless || isLagging() || !log.wasEverCurrent();
     return unready ? Readiness.ISOLATED : Readiness.SERVING;
-  }
-
-  private void doChores() {
-    PartitionState state = log.state();
-    context.level().require(state.level());
-    lane.tick(state.epochs);
-    lane.coverRows(state.subscribers.size());
-    sharesItsHalf = state.epochs.sharesItsHalf(context.site());
-    if (isRecovering() && lane.isOpen()) {
-      enter(Phase.RUNNING);
-      context.count(Stat.RECOVERIES_FINISHED);
-    }
-    if (replica.isRecovering() && lane.isRecovered(state.epochs, replica.waiver())) {
-      lane.openRecovered(state.epochs);
-      replica.finishRecovery();
-    }
-    if (replica.owner() == Replica.NO_OWNER || replica.isBehind()) {
-      return;
-    }
-    if (replica.isRecovering()) {
-      recoverLane();
-      return;
-    }
-    // While the other site is recovering, its entry will do this.
-    if (log.isOwner() && awaitsACover() && shard.neighbours.anotherSiteRuns(id)) {
-      laneChore.submit(new Command.CoverWaiver(replica.waiver()));
-    }
-    Command report = lane.report(state.epochs);
-    if (report != null) {
-      laneChore.submit(report);
-    }
-    // Any entry raises the partition's level, and one that finds nothing to sweep does no more.
-    if ((state.isSweeping() || state.level() != context.level()) && log.isOwner()) {
-      sweepChore.submit(new Command.Sweep());
-    }
-  }
-
-  private void recoverLane() {
-    boolean released = move.followsAReportedLane();
-    Command recovery =
-        lane.recovery(log.state().epochs, replica.waiver(), replica.overlap(), released);
-    if (recovery == null) {
-      laneChore.query(() -> lane.beginRecovery(log.state().epochs, released));
-    } else {
-      laneChore.submit(recovery);
-    }
   }
 
   private ToShard.Hosting hosting() {
@@ -717,6 +562,7 @@ final class Partition implements Checkpoints.Subject {
     announced = hosting;
     announcedCutOff = isCutOff();
     announcedDoubt = doubt();
+    announcedKeptLane = issuesFromAKeptLane();
     shard.neighbours.broadcast(hosting);
     shard.agents.broadcast(announcedToAgents());
   }

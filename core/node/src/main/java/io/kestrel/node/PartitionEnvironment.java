@@ -194,7 +194,7 @@ final class PartitionEnvironment extends GroupCommit.Writer implements Environme
 
   @Override
   public boolean isWaking() {
-    return partition.dormancy == Dormancy.WAKING;
+    return partition.tenure.is(Dormancy.WAKING);
   }
 
   @Override
@@ -238,6 +238,7 @@ final class PartitionEnvironment extends GroupCommit.Writer implements Environme
   public void onOldDisk() {
     if (doubt() == Doubt.MAY_BE_OLD) {
       shard.damage.suspect(partition);
+      partition.tenure.distrust();
     }
     partition.lane.setDamaged(true);
   }
@@ -249,6 +250,11 @@ final class PartitionEnvironment extends GroupCommit.Writer implements Environme
       return Doubt.NONE;
     }
     return partition.lane.isNew() || partition.lane.isDamaged() ? Doubt.LOST : Doubt.MAY_BE_OLD;
+  }
+
+  @Override
+  public Doubt doubtOfSite() {
+    return doubt() == Doubt.LOST ? partition.tenure.doubtOfSite() : doubt();
   }
 
   @Override

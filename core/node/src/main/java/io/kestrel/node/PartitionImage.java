@@ -24,7 +24,7 @@ final class PartitionImage implements StateMachine.Source {
 
   /** Makes a new partition what another would be after a restart. */
   static void copy(Partition from, Partition to) {
-    var image = new PartitionImage(from, from.dormancy);
+    var image = new PartitionImage(from, from.tenure.stored());
     var loader = new Loader(to);
     while (image.hasNext()) {
       loader.accept(new Decoder(Encoder.bytesOf(image::next)));
@@ -50,7 +50,7 @@ final class PartitionImage implements StateMachine.Source {
         partition.replica.load(chunk);
         laneRows = partition.lane.load(chunk);
         laneChunks = chunk.getInt();
-        partition.dormancy = Dormancy.values()[(int) chunk.getAdded(DORMANT, 0)];
+        partition.tenure.onRead(Dormancy.values()[(int) chunk.getAdded(DORMANT, 0)]);
       } else if (laneChunks > 0) {
         laneChunks--;
         laneRows.accept(chunk);

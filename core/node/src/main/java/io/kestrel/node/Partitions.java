@@ -76,7 +76,7 @@ final class Partitions implements Replay {
   Partitions(Services shard, Store store) {
     this.shard = shard;
     this.store = store;
-    byId = new Partition[shard.settings.topology().partitions()];
+    byId = shard.hostedById;
     checkpoints = shard.checkpoints;
     hosted = shard.hosted;
     lastOffers = new LastOffers(shard);
@@ -134,15 +134,18 @@ final class Partitions implements Replay {
     if (damaged && !vouched) {
       hosted.forEach(partition -> partition.lane.setDamaged(true));
     }
-    for (Partition copy : hosted.stream().filter(Partition::isDormant).toList()) {
+    for (Partition copy : hosted.stream().filter(one -> one.tenure.isDormant()).toList()) {
       forget(copy);
-      if (copy.dormancy == Dormancy.RETIRED) {
+      if (copy.tenure.is(Dormancy.RETIRED)) {
         retirees.add(copy);
       } else {
         arrivals.keep(copy);
       }
     }
-    hosted.forEach(partition -> partition.start(vouched));
+    for (Partition partition : hosted) {
+      partition.tenure.noteDescent();
+      partition.start(vouched);
+    }
     leftovers.stream().forEach(store::deleteSnapshot);
   }
 
@@ -209,7 +212,7 @@ final class Partitions implements Replay {
     withoutRoom = 0;
     for (int id = 0; id < byId.length; id++) {
       if (retirees.has(id)) {
-        bringBackIfVacant(id);
+        bringBackIfDue(id);
       } else if (isMissing(id)) {
         Neighbour holder = shard.placement.siblingWith(id);
         if (shard.placement.isVacant(id)) {
@@ -296,11 +299,8 @@ final class Partitions implements Replay {
     return byId[id] == null && !retirees.has(id) && shard.placement.isHere(id) && !shard.stopping;
   }
 
-  private void bringBackIfVacant(int id) {
-    if (!shard.stopping
-        && shard.placement.isPlacedInReach(id)
-        && shard.placement.isVacant(id)
-        && !retirees.isDueElsewhere(id)) {
+  private void bringBackIfDue(int id) {
+    if (!shard.stopping && retirees.isDue(id)) {
       Partition partition = retirees.bringBack(id);
       if (partition != null) {
         add(partition);
@@ -314,9 +314,9 @@ final class Partitions implements Replay {
     if (retiree.log.state().movingSite() == shard.context.site()
         && shard.placement.isOnNoSibling(retiree.id())) {
       retiree.replica.forgetGeneration();
-      retiree.rouse();
+      retiree.tenure.rouse();
     } else {
-      retiree.promote();
+      retiree.tenure.promote();
     }
   }
 
@@ -465,6 +465,7 @@ final class Partitions implements Replay {
     lastOffers.add(partition.move.lastOffer());
     if (retires) {
       forget(partition);
+      retirees.keepLane(partition);
       retirees.add(partition);
       announceGone(partition);
     } else {
@@ -506,7 +507,7 @@ final class Partitions implements Replay {
 
   private void forget(Partition partition) {
     shard.stored.remove(partition);
-    shard.placement.waking.clear(partition.id());
+
     byId[partition.id()] = null;
     hosted.remove(partition);
   }

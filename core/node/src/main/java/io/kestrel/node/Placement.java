@@ -11,7 +11,6 @@ import io.kestrel.node.link.Presence;
 import io.kestrel.protocol.Readiness;
 import io.kestrel.protocol.Topology;
 import io.kestrel.raft.Position;
-import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Predicate;
@@ -27,15 +26,12 @@ final class Placement {
   /** The operator has told this node to give its partitions away. A restart ends that. */
   boolean drained;
 
-  /** A copy that has woken keeps its partition here until the other sites have granted it. */
-  final BitSet waking = new BitSet();
-
   private final Context context;
   private final Endpoint self;
   private final Neighbours neighbours;
   private final Absentees absentees;
   private final Rosters rosters;
-  private final List<Partition> hosted;
+  private final @Nullable Partition[] hosted;
   private List<Endpoint> homes = List.of();
 
   /** All other shards, by site. */
@@ -50,7 +46,7 @@ final class Placement {
       Neighbours neighbours,
       Absentees absentees,
       Rosters rosters,
-      List<Partition> hosted) {
+      @Nullable Partition[] hosted) {
     this.context = context;
     this.absentees = absentees;
     this.rosters = rosters;
@@ -96,8 +92,8 @@ final class Placement {
   /** The shard that should have the partition now. */
   Endpoint shardOf(int partition) {
     Endpoint home = homeOf(partition);
-    if (waking.get(partition)) {
-      return self;
+    if (hosts(partition, one -> one.tenure.is(Dormancy.WAKING))) {
+      return self; // Until the other sites have granted it.
     } else if (isPresent(home) && !isDrained(home)) {
       return home;
     } else if (isWilling(self) && hosts(partition, Partition::standsIn)) {
@@ -231,12 +227,8 @@ final class Placement {
   }
 
   private boolean hosts(int partition, Predicate<Partition> such) {
-    for (Partition one : hosted) {
-      if (one.id() == partition) {
-        return such.test(one);
-      }
-    }
-    return false;
+    Partition one = hosted[partition];
+    return one != null && such.test(one);
   }
 
   /** A replica stays where it is. */

@@ -41,11 +41,20 @@ final class Retirees {
         && !superseded.isWaived();
   }
 
-  void add(Partition partition) {
-    if (partition.dormancy != Dormancy.RETIRED) {
-      partition.dormancy = Dormancy.RETIRED;
-      RecordKind.RETIRE.write(partition.id(), _ -> {}, shard.log);
+  /**
+   * Had a split come first, this replica would have gone on issuing, and its successor's recovery
+   * allows for that. Only a move or a hand-over begins at the very next epoch.
+   */
+  void keepLane(Partition superseded) {
+    if (!superseded.replica.isRecovering()
+        && superseded.handOver == null
+        && superseded.log.state().movingSite() != shard.context.site()) {
+      superseded.lane.keep(superseded.log.state().epochs);
     }
+  }
+
+  void add(Partition partition) {
+    partition.tenure.retire();
     partition.retire();
     retirees.put(partition.id(), partition);
     shard.stored.add(partition);
@@ -64,6 +73,7 @@ final class Retirees {
     returnedBytes = 0;
     retirees.values().removeIf(this::dropIfSucceeded);
     retirees.values().forEach(this::vouchFor);
+    retirees.values().forEach(Partition::watchLinks);
     for (Partition partition : shard.hosted) {
       if (partition.isRecovering() && hasASiblingsLog(partition)) {
         vouchFor(partition);
@@ -77,11 +87,11 @@ final class Retirees {
     if (!shard.context.level().atLeast(Level.V8)) {
       return;
     }
-    Map<Integer, Position> logs = new TreeMap<>();
-    retirees.forEach((id, retiree) -> logs.put(id, retiree.replica.stored()));
+    Map<Integer, ToShard.Holds> logs = new TreeMap<>();
+    retirees.forEach((id, retiree) -> logs.put(id, holds(retiree)));
     for (Partition partition : shard.hosted) {
       if (sibling.hasACopy(partition.id())) {
-        logs.put(partition.id(), partition.replica.stored());
+        logs.put(partition.id(), holds(partition));
       }
     }
     sibling.tellLogs(logs);
@@ -94,7 +104,8 @@ final class Retirees {
   boolean isOutdone(Partition partition) {
     if (partition.replica.owner() != Replica.NO_OWNER
         || partition.move.releasedGeneration > 0
-        || (!partition.isRecovering() && partition.isCutOff())) {
+        || (!partition.isRecovering() && partition.isCutOff())
+        || partition.issuesFromAKeptLane()) {
       return false;
     }
     for (Neighbour sibling : shard.neighbours.siblings()) {
@@ -104,6 +115,14 @@ final class Retirees {
       }
     }
     return false;
+  }
+
+  /** Whether a retiree is needed: for a vacant place, or for vectors in a split. */
+  boolean isDue(int id) {
+    return (shard.placement.isPlacedInReach(id)
+            && shard.placement.isVacant(id)
+            && !isDueElsewhere(id))
+        || isTheOnlyIssuer(id);
   }
 
   /** Whether a vacant place is left to a sibling's log. */
@@ -124,6 +143,10 @@ final class Retirees {
     returnedBytes += retiree.bytes();
     var copy = new Partition(id, shard, retiree.mark());
     PartitionImage.copy(retiree, copy);
+    copy.tenure.continueFrom(retiree.tenure);
+    if (retiree.lane.isKept(retiree.log.state().epochs)) {
+      copy.lane.keep(retiree.log.state().epochs);
+    }
     retirees.remove(id);
     close(retiree);
     return copy;
@@ -133,6 +156,19 @@ final class Retirees {
   private void vouchFor(Partition copy) {
     shard.neighbours.recollection.onTold(
         new ToShard.Seen(shard.context.site(), copy.id(), copy.replica.storedGeneration()));
+  }
+
+  private static ToShard.Holds holds(Partition copy) {
+    return new ToShard.Holds(copy.id(), copy.replica.stored(), copy.tenure.descent());
+  }
+
+  private boolean isTheOnlyIssuer(int id) {
+    Partition retiree = retirees.get(id);
+    Neighbour successor = shard.placement.siblingWith(id);
+    ToShard.Hosting hosting = successor == null ? null : successor.hosting(id);
+    return retiree != null
+        && retiree.isAloneWithAKeptLane()
+        && (hosting == null || hosting.readiness() == Readiness.RECOVERING);
   }
 
   private boolean hasASiblingsLog(Partition partition) {

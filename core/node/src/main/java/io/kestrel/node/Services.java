@@ -26,6 +26,7 @@ import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /** The parts of a shard that all its partitions share. */
 final class Services {
@@ -51,6 +52,7 @@ final class Services {
   final Health health;
   final DiskDamage damage;
   final List<Partition> hosted = new ArrayList<>();
+  final @Nullable Partition[] hostedById;
 
   /** Those, and the {@link Arrivals} that the disk must keep. */
   final List<Partition> stored = new ArrayList<>();
@@ -67,6 +69,7 @@ final class Services {
     this.settings = settings;
     this.store = store;
     this.say = say;
+    hostedById = new Partition[settings.topology().partitions()];
     Timings timings = settings.timings();
     Tuning tuning = settings.tuning();
     context = new Context(settings.self(), timings, random);
@@ -97,7 +100,8 @@ final class Services {
         new Absentees(
             context, neighbours, tuning.patience(), tuning.suspendNanos(), tuning.settleNanos());
     rosters = new Rosters(context.site(), settings.topology(), neighbours, say);
-    placement = new Placement(context, settings.topology(), neighbours, absentees, rosters, hosted);
+    placement =
+        new Placement(context, settings.topology(), neighbours, absentees, rosters, hostedById);
     health = new Health(context, neighbours, tuning.settleNanos(), say);
     damage = new DiskDamage(context, hosted, this::sayOnce);
     health.reconfigure(settings.topology());

@@ -131,7 +131,7 @@ public final class Shard implements Core {
   /** Every copy that the site may count on, dormant or not. */
   public List<StoredLog> storedLogs() {
     return services.stored.stream()
-        .filter(copy -> copy.dormancy != Dormancy.STANDBY)
+        .filter(copy -> !copy.tenure.is(Dormancy.STANDBY))
         .map(Partition::storedLog)
         .toList();
   }

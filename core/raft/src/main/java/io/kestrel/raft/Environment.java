@@ -114,6 +114,11 @@ public interface Environment {
   /** What this replica may have forgotten, given that it is recovering. */
   Doubt doubt();
 
+  /** The same for all copies at this site together. */
+  default Doubt doubtOfSite() {
+    return doubt();
+  }
+
   /** Shared by the replicas of a thread. */
   Transfers transfers();
 

@@ -159,7 +159,7 @@ final class Recovery {
             .toList();
     boolean two =
         ownDoubt() != Doubt.NONE && peers.sites.stream().anyMatch(site -> all[site] != Doubt.NONE);
-    return new Overlap(generations, two && List.of(all).contains(Doubt.LOST));
+    return new Overlap(generations, two && Arrays.stream(all).anyMatch(Doubt::isLoss));
   }
 
   void witness() {
@@ -345,14 +345,12 @@ final class Recovery {
   }
 
   private Doubt ownDoubt() {
-    return hardState.hasRecoveryNote() ? env.doubt() : Doubt.NONE;
+    return hardState.hasRecoveryNote() ? env.doubtOfSite() : Doubt.NONE;
   }
 
   private void keep(int site, Message.Report report) {
     reports[site] = report;
-    if (report.doubt().compareTo(doubts[site]) > 0) {
-      doubts[site] = report.doubt();
-    }
+    doubts[site] = doubts[site].then(report.doubt());
   }
 
   private void forgetReports() {

@@ -54,6 +54,7 @@ public final class Lane {
 
   private static final long MIN_SLICE_SEQS = 8;
   private static final int GROWTH = 8;
+  private static final long NOT_KEPT = -1;
 
   private final Context context;
   private final LaneDisk disk;
@@ -74,6 +75,7 @@ public final class Lane {
   private boolean damaged;
   private boolean slotsLost;
   private boolean confined;
+  private long keptEpoch = NOT_KEPT;
 
   /** What a predecessor has offered, and its count of restarts. */
   private byte[] offered = {};
@@ -121,6 +123,20 @@ public final class Lane {
       damaged = now;
       disk.keep(new LaneRecord.Damaged(now));
     }
+  }
+
+  /** Lets a whole lane issue before its next recovery, for as long as the log has this epoch. */
+  public void keep(Epochs epochs) {
+    keptEpoch = epochs.epoch();
+  }
+
+  public boolean isKept(Epochs epochs) {
+    return keptEpoch == epochs.epoch();
+  }
+
+  /** Whether it was kept, and the log has reached an epoch that may be a successor's. */
+  public boolean hasLapsed(Epochs epochs) {
+    return keptEpoch != NOT_KEPT && !isKept(epochs);
   }
 
   /** The command that tells the log of this lane's epoch and half, or null if it knows them. */
@@ -188,6 +204,7 @@ public final class Lane {
   /** Whether the log has this lane's recovery, however its proposals ended. */
   public boolean isRecovered(Epochs epochs, long waiver) {
     return formerRestarts >= 0
+        && written.equals(durable)
         && epochs.hasRecovered(context.site(), recoveryId)
         && !epochs.isNew(waiver);
   }
@@ -195,6 +212,8 @@ public final class Lane {
   /** Opens a lane that {@link #isRecovered}. */
   public void openRecovered(Epochs epochs) {
     setDamaged(false);
+    keptEpoch = NOT_KEPT;
+    open = false;
     // With another count, some lane has issued since that table, or the log has missed a restart.
     if (isNew() && formerRestarts > 0 && offeredRestarts == formerRestarts) {
       takeOver(offered);
@@ -293,6 +312,7 @@ public final class Lane {
   public int issue(int row, long offset, Epochs epochs, long firstSeq, int count, long hostKey) {
     check(
         open
+            && !hasLapsed(epochs)
             && firstSeq >= nextSeq(row, offset, epochs)
             && firstSeq + count <= windowEnd(offset, epochs),
         "a SEQ is new, and inside a window that is on disk");

@@ -42,9 +42,9 @@ public final class Neighbour {
   final LastEnvelopes received;
 
   /** By partition, as {@link ToShard.Holds} has told us, and as we have told it. */
-  final Map<Integer, Position> logs = new HashMap<>();
+  final Map<Integer, ToShard.Holds> logs = new HashMap<>();
 
-  private Map<Integer, Position> toldLogs = Map.of();
+  private Map<Integer, ToShard.Holds> toldLogs = Map.of();
   private final Outgoing outgoing;
   private final Queue<KeyCheck> keyChecks = new ArrayDeque<>();
 
@@ -133,12 +133,15 @@ public final class Neighbour {
   }
 
   /** Sends what has changed since the last call. */
-  public void tellLogs(Map<Integer, Position> ours) {
+  public void tellLogs(Map<Integer, ToShard.Holds> ours) {
     if (!ours.equals(toldLogs)) {
       Stream.concat(toldLogs.keySet().stream(), ours.keySet().stream())
           .distinct()
           .filter(partition -> !Objects.equals(ours.get(partition), toldLogs.get(partition)))
-          .forEach(partition -> send(new ToShard.Holds(partition, ours.get(partition))));
+          .forEach(partition ->
+              send(
+                  ours.getOrDefault(
+                      partition, new ToShard.Holds(partition, null, Descent.UNKNOWN))));
       toldLogs = ours;
     }
   }
@@ -150,13 +153,13 @@ public final class Neighbour {
 
   /** Whether it has a copy that is not known to end at this position, or before it. */
   public boolean mayBeAheadOf(int partition, Position ours) {
-    Position theirs = logs.get(partition);
+    Position theirs = lastOf(partition);
     return theirs == null ? hosted[partition] != null : theirs.isAheadOf(ours);
   }
 
   /** Where its log ends, if it has said so, and is in reach with a disk that works. */
   public @Nullable Position usableLog(int partition) {
-    return canWrite && contact.isGood() ? logs.get(partition) : null;
+    return canWrite && contact.isGood() ? lastOf(partition) : null;
   }
 
   public ToShard.@Nullable Hosting hosting(int partition) {
@@ -167,5 +170,15 @@ public final class Neighbour {
   public long generation(int partition) {
     ToShard.Hosting hosting = hosted[partition];
     return hosting == null ? -1 : hosting.generation();
+  }
+
+  public Descent descent(int partition) {
+    ToShard.Holds holds = logs.get(partition);
+    return holds == null ? Descent.UNKNOWN : holds.descent();
+  }
+
+  private @Nullable Position lastOf(int partition) {
+    ToShard.Holds holds = logs.get(partition);
+    return holds == null ? null : holds.last();
   }
 }

@@ -8,7 +8,6 @@ import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.Readiness;
 import io.kestrel.protocol.Relief;
 import io.kestrel.protocol.Request;
-import io.kestrel.protocol.ToAgent;
 import io.kestrel.raft.Bequest;
 import io.kestrel.raft.Envelope;
 import io.kestrel.raft.Position;
@@ -64,9 +63,6 @@ public sealed interface ToShard extends Encodable {
       long waiver,
       long keysIndex)
       implements ToShard {
-    public ToAgent forAgents(boolean cutOff, long doubt) {
-      return new ToAgent.Hosting(partition, generation, readiness, cutOff, keysIndex, doubt);
-    }
 
     @Override
     public void encode(Encoder out) {
@@ -358,13 +354,14 @@ public sealed interface ToShard extends Encodable {
    *
    * @param last null takes it back
    */
-  record Holds(int partition, @Nullable Position last) implements ToShard {
+  record Holds(int partition, @Nullable Position last, Descent descent) implements ToShard {
     @Override
     public void encode(Encoder out) {
       out.putByte(32).putShort(partition).putBoolean(last != null);
       if (last != null) {
         out.put(last);
       }
+      out.putLong(descent.generation()).putBoolean(descent.original());
     }
   }
 
@@ -405,7 +402,11 @@ public sealed interface ToShard extends Encodable {
       case 30 -> new Missed(in.getBoolean(), in.getBoolean(), in.getAll(Missed.Node::decode));
       case 31 ->
           new Handed(in.getShort(), in.getLong(), in.getEnum(Handed.Step.values()), in.getBytes());
-      case 32 -> new Holds(in.getShort(), in.getBoolean() ? Position.decode(in) : null);
+      case 32 ->
+          new Holds(
+              in.getShort(),
+              in.getBoolean() ? Position.decode(in) : null,
+              new Descent(in.getLong(), in.getBoolean()));
       case 45 -> Condition.decode(in);
       default -> throw MalformedException.unknown("ToShard", tag);
     };

@@ -156,7 +156,9 @@ public final class Authentication {
   private void attempt(Call call) {
     PartitionState state = log.state();
     int row = state.subscribers.find(call.request.imsi());
-    if (finalRefusal(row) != null) {
+    if (lane.hasLapsed(state.epochs)) {
+      call.reply.accept(Refusal.NOT_HERE.answer());
+    } else if (finalRefusal(row) != null) {
       await(call, () -> askOwner(call));
     } else if (awaitsBackup(call.request.imsi())) {
       await(call, () -> farAhead.add(call));

@@ -10,6 +10,9 @@ import io.kestrel.codec.Link;
 import io.kestrel.node.context.Context;
 import io.kestrel.node.link.ToShard;
 import io.kestrel.protocol.Timings;
+import io.kestrel.state.entry.Command;
+import io.kestrel.state.entry.Issuers;
+import io.kestrel.state.table.Epochs;
 import io.kestrel.store.Memory;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
@@ -59,5 +62,17 @@ class LaneTest implements LaneDisk {
 
     lane.coverRows(500_001);
     assertThat(lane.handOver()).isEmpty();
+  }
+
+  @Test
+  void aKeptLaneLapsesOnceTheLogHasAnotherEpoch() {
+    var epochs = new Epochs(new Epochs.Rules(32, 16));
+    assertThat(lane.hasLapsed(epochs)).isFalse();
+    lane.keep(epochs);
+    assertThat(lane.isKept(epochs)).isTrue();
+
+    epochs.report(new Command.ReportEpoch(0, 17, 1, Issuers.UNKNOWN));
+
+    assertThat(lane.hasLapsed(epochs)).isTrue();
   }
 }

@@ -21,7 +21,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A node that is given up is no lost disk. Beside a dead site, the other may still lose one. */
 class GivenUpNodeTest {
@@ -236,10 +235,6 @@ class GivenUpNodeTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A retired replica returns as a lost disk: journal/bugs/split-after-a-pause.md",
-      withExceptions = AssertionError.class)
-  @FailsOnlyWith("\\[a vector in the split]")
   void itsSiteAuthenticatesIfItIsCutOffAsTheNodeWakes() {
     tell(
         2,
@@ -255,11 +250,39 @@ class GivenUpNodeTest {
         });
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "true, 0",
+    "true, 80",
+    "true, 160",
+    "true, 240",
+    "false, 0",
+    "false, 100",
+    "false, 200",
+    "false, 300"
+  })
+  void soItDoesWheneverTheSplitComesAndRepeatsNoSqn(boolean standbys, int afterMillis) {
+    tell(
+        2,
+        standbys ? STANDBYS : QUICK,
+        s -> {
+          s.seqFrom(A);
+          moveBesideDeadC(s);
+          s.node(A).pause();
+          awaitGrant(s);
+          s.run(afterMillis);
+          s.node(A).resume();
+          s.runUpTo(300);
+          s.network.isolate(A);
+          s.run(4000);
+          s.seqFrom(A);
+          s.heal();
+          s.seqFrom(A);
+          s.assertRegisteredAt(s.second);
+        });
+  }
+
   @Test
-  @ExpectedToFail(
-      value = "A promotion counts as a lost disk: journal/bugs/promotion-meets-a-reboot.md",
-      withExceptions = AssertionError.class)
-  @FailsOnlyWith("\\[replicas that report a loss]")
   void noLossIsReportedIfTheOtherSiteRebootsAsTheNodeWakes() {
     tell(
         2,
@@ -274,6 +297,27 @@ class GivenUpNodeTest {
           assertThat(s.cluster.total("replicas_after_loss"))
               .as("replicas that report a loss")
               .isZero();
+        });
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void ifTheNodeComesLaterALossIsReportedOnlyForAnEmptyDisk(boolean emptied) {
+    tell(
+        2,
+        STANDBYS,
+        s -> {
+          moveBesideDeadC(s);
+          s.node(A).losePower();
+          awaitGrant(s);
+          s.reboot(B);
+          s.run(3000);
+          if (emptied) {
+            s.wipe(A);
+          }
+          s.node(A).start();
+          s.assertRegisteredAt(s.second);
+          assertThat(s.replica(B).epoch() >= 1024).as("a loss's jump").isEqualTo(emptied);
         });
   }
 

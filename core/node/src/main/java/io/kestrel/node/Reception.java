@@ -1,0 +1,150 @@
+package io.kestrel.node;
+
+import io.kestrel.codec.Endpoint;
+import io.kestrel.codec.Level;
+import io.kestrel.node.context.Context;
+import io.kestrel.node.lane.Lane;
+import io.kestrel.node.procedure.PartitionLog;
+import io.kestrel.node.procedure.Procedures;
+import io.kestrel.protocol.Answer;
+import io.kestrel.protocol.Feed;
+import io.kestrel.protocol.Maintenance;
+import io.kestrel.protocol.Provision;
+import io.kestrel.protocol.Readiness;
+import io.kestrel.protocol.Refusal;
+import io.kestrel.protocol.Request;
+import io.kestrel.raft.Replica;
+import io.kestrel.state.PartitionState;
+import io.kestrel.store.Lookahead;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+
+/** Decides which requests a replica may serve in its present state. */
+final class Reception {
+  private final Partition partition;
+  private final int id;
+  private final Services shard;
+  private final Context context;
+  private final Replica<Answer> replica;
+  private final PartitionLog log;
+  private final Lane lane;
+  private final Procedures procedures;
+  private final Upkeep upkeep;
+
+  Reception(Partition partition, Services shard, Procedures procedures, Upkeep upkeep) {
+    this.partition = partition;
+    this.shard = shard;
+    this.procedures = procedures;
+    this.upkeep = upkeep;
+    id = partition.id();
+    context = shard.context;
+    replica = partition.replica;
+    log = partition.log;
+    lane = partition.lane;
+  }
+
+  /** Adds the rows that {@link #serve} will read at once. */
+  void expect(Request request, Lookahead lookahead) {
+    PartitionState state = log.state();
+    if (request instanceof Request.Authenticate air) {
+      lane.expect(state.subscribers, air.imsi(), lookahead);
+    } else if (request instanceof Request.FindNumber find) {
+      state.numbers.expect(find.msisdn(), lookahead);
+    } else if (request instanceof Request.RouteSms srr) {
+      state.subscribers.expectSrr(srr.imsi(), lookahead);
+    }
+  }
+
+  void serve(Request request, long arrivedNanos, Consumer<Answer> reply) {
+    if (partition.isRecovering()
+        && (readsTheLastCopy(request)
+            || (request instanceof Request.Authenticate && partition.issuesFromAKeptLane()))) {
+      procedures.serve(request, arrivedNanos, reply);
+    } else if (!partition.isRunning() || partition.announced().readiness() == Readiness.GONE) {
+      reply.accept(Refusal.NOT_HERE.answer());
+    } else if (partition.isApart() && isBetterServedElsewhere(request)) {
+      reply.accept(Refusal.NOT_HERE.answer());
+    } else if (request instanceof Request.Authenticate && leavesVectorsToAnotherSite()) {
+      reply.accept(Refusal.NOT_HERE.answer());
+    } else if (partition.isApart() && request instanceof Request.Change) {
+      reply.accept(Refusal.BUSY.answer());
+    } else if (needsACover(request) && mayLackACover()) {
+      reply.accept(Refusal.BUSY.answer());
+    } else if (request instanceof Maintenance.EndDoubt && !partition.isInDoubt()) {
+      reply.accept(Refusal.NOT_HERE.answer());
+    } else if (restsOnClaims(request)) {
+      Refusal refusal = request instanceof Request.Change ? Refusal.FATE_UNKNOWN : Refusal.BUSY;
+      procedures.serve(
+          request, arrivedNanos, answer -> reply.accept(hidesADoubt() ? refusal.answer() : answer));
+    } else {
+      procedures.serve(request, arrivedNanos, reply);
+    }
+  }
+
+  /**
+   * The surcharge and the feed are how callers learn that history was lost. Before level 7, writes
+   * rest on lifted versions.
+   */
+  private boolean needsACover(Request request) {
+    return (request instanceof Maintenance.GetSurcharge get && get.fresh())
+        || request instanceof Feed.Read
+        || ((request instanceof Provision.Put || request instanceof Provision.Delete)
+            && !log.state().level().atLeast(Level.V7));
+  }
+
+  /** An old disk is stale as any local read may be, but an empty or damaged one has gaps. */
+  private boolean readsTheLastCopy(Request request) {
+    return switch (request.operation()) {
+      case SCAN_LOCALLY,
+          GET_LOCALLY,
+          GET_ITEMS_LOCALLY,
+          GET_MMES_LOCALLY,
+          GET_SURCHARGE_LOCALLY,
+          GUESS_NUMBER ->
+          !lane.isNew() && !lane.isDamaged() && !shard.neighbours.reachesAnotherSite(id);
+      default -> false;
+    };
+  }
+
+  private static boolean restsOnClaims(Request request) {
+    return (request instanceof Request.FindNumber find && find.fresh())
+        || request instanceof Provision.ClaimNumber;
+  }
+
+  /** Whether changes may have been lost, and the agents have yet to hear so. */
+  private boolean hidesADoubt() {
+    long doubt = log.state().numbers.doubt();
+    return (doubt != 0 && doubt != partition.announcedDoubt())
+        || upkeep.awaitsACover()
+        || mayLackACover();
+  }
+
+  /**
+   * A waiver or two lost disks may have lost history. The first recovery to end covers that, and
+   * until then no other site runs but a waived one.
+   */
+  private boolean mayLackACover() {
+    return (!shard.neighbours.anotherSiteRuns(id) && !replica.hasRecoveredFarPeer())
+        || (log.state().epochs.isNew(replica.waiver())
+            && IntStream.range(0, Endpoint.SITES)
+                .anyMatch(site ->
+                    (replica.waivedSites() & 1 << site) != 0
+                        && shard.neighbours.reaches(site, id)));
+  }
+
+  /** Even an AIR is, since the keys may have changed. */
+  private boolean isBetterServedElsewhere(Request request) {
+    return (request instanceof Request.Change || request.operation().issuesVectors())
+        && shard.neighbours.anotherSiteServes(id);
+  }
+
+  /** With a silent former holder on each half of the INDs, any vector could spoil theirs. */
+  private boolean leavesVectorsToAnotherSite() {
+    return upkeep.sharesItsHalf()
+        && IntStream.range(0, Endpoint.SITES)
+            .anyMatch(site ->
+                site != context.site()
+                    && !log.state().epochs.sharesItsHalf(site)
+                    && shard.neighbours.servesAt(site, id));
+  }
+}

@@ -1,0 +1,88 @@
+package io.kestrel.node;
+
+import io.kestrel.codec.Level;
+import io.kestrel.node.context.Context;
+import io.kestrel.node.lane.Lane;
+import io.kestrel.node.procedure.Chore;
+import io.kestrel.node.procedure.PartitionLog;
+import io.kestrel.protocol.Answer;
+import io.kestrel.raft.Replica;
+import io.kestrel.state.PartitionState;
+import io.kestrel.state.entry.Command;
+
+/** The entries that a replica proposes by itself: for its lane, after a waiver, and to sweep. */
+final class Upkeep {
+  private final int id;
+  private final Services shard;
+  private final Context context;
+  private final Replica<Answer> replica;
+  private final PartitionLog log;
+  private final Lane lane;
+  private final Move move;
+  private final Chore laneChore;
+  private final Chore sweepChore;
+  private boolean sharesItsHalf;
+
+  Upkeep(Partition partition, Services shard) {
+    this.shard = shard;
+    context = shard.context;
+    id = partition.id();
+    move = partition.move;
+    replica = partition.replica;
+    log = partition.log;
+    lane = partition.lane;
+    laneChore = new Chore(context, log);
+    sweepChore = new Chore(context, log, shard.settings.tuning().sweepSteps());
+  }
+
+  /** As of the last tick, so that an AIR need not work it out. */
+  boolean sharesItsHalf() {
+    return sharesItsHalf;
+  }
+
+  boolean awaitsACover() {
+    return context.level().atLeast(Level.V7) && log.state().epochs.isNew(replica.waiver());
+  }
+
+  void tick() {
+    PartitionState state = log.state();
+    context.level().require(state.level());
+    lane.tick(state.epochs);
+    lane.coverRows(state.subscribers.size());
+    sharesItsHalf = state.epochs.sharesItsHalf(context.site());
+    if (replica.isRecovering() && lane.isRecovered(state.epochs, replica.waiver())) {
+      lane.openRecovered(state.epochs);
+      replica.finishRecovery();
+    }
+    if (replica.owner() == Replica.NO_OWNER || replica.isBehind()) {
+      return;
+    }
+    if (replica.isRecovering()) {
+      recoverLane();
+      return;
+    }
+    // While the other site is recovering, its entry will do this.
+    if (log.isOwner() && awaitsACover() && shard.neighbours.anotherSiteRuns(id)) {
+      laneChore.submit(new Command.CoverWaiver(replica.waiver()));
+    }
+    Command report = lane.report(state.epochs);
+    if (report != null) {
+      laneChore.submit(report);
+    }
+    // Any entry raises the partition's level, and one that finds nothing to sweep does no more.
+    if ((state.isSweeping() || state.level() != context.level()) && log.isOwner()) {
+      sweepChore.submit(new Command.Sweep());
+    }
+  }
+
+  private void recoverLane() {
+    boolean released = move.followsAReportedLane();
+    Command recovery =
+        lane.recovery(log.state().epochs, replica.waiver(), replica.overlap(), released);
+    if (recovery == null) {
+      laneChore.query(() -> lane.beginRecovery(log.state().epochs, released));
+    } else {
+      laneChore.submit(recovery);
+    }
+  }
+}
