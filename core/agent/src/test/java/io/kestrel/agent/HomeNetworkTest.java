@@ -13,6 +13,7 @@ import io.kestrel.protocol.Refusal;
 import io.kestrel.protocol.Request;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class HomeNetworkTest {
   private static final int TWO_DIGITS = 0x00f110;
@@ -51,6 +52,17 @@ class HomeNetworkTest {
       rig.advance(2100 * MS);
     }
     assertThat(rig.calls).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/home-plmns-miss-attached-phones.md",
+      withExceptions = AssertionError.class)
+  void soIsTheListThatAnAgentStartsWith() {
+    Rig rig = new Rig(settings("epc.example", "20810"));
+    rig.announceLevel8();
+    rig.advance(100 * MS);
+    assertThat(rig.calls).isNotEmpty();
   }
 
   private static AgentSettings settings(String realm, String... homePlmns) {

@@ -1,18 +1,18 @@
 package io.kestrel.state.eps;
 
+import io.kestrel.codec.Level;
 import io.kestrel.protocol.Digits;
 import io.kestrel.protocol.Hashes;
 import io.kestrel.protocol.Request;
 import io.kestrel.protocol.ServingNode;
 import io.kestrel.state.table.ShardTables;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class TableOfMmesTest {
   private final Phones phones = new Phones();
 
-  @BeforeEach
-  void oneMmeGivesAnotherNumberInEachUlr() {
+  private void oneMmeGivesAnotherNumberInEachUlr() {
     phones.add(0);
     for (int phone = 1; phone <= ShardTables.MAX_MMES; phone++) {
       phones.add(phone);
@@ -24,6 +24,16 @@ class TableOfMmesTest {
 
   @Test
   void anotherMmeStillRegistersAPhone() {
+    oneMmeGivesAnotherNumberInEachUlr();
+    phones.register(0, Phones.SECOND, 0);
+  }
+
+  @Test
+  @ExpectedToFail(value = "the quota takes no place back", withExceptions = AssertionError.class)
+  void alsoIfTheTableWasFilledBeforeLevel8() {
+    phones.level = Level.V7;
+    oneMmeGivesAnotherNumberInEachUlr();
+    phones.level = Level.V8;
     phones.register(0, Phones.SECOND, 0);
   }
 }
