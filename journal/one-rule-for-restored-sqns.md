@@ -26,6 +26,6 @@ One total for the whole cluster would not do: after a waiver in one partition, i
 
 Backups have format 5 from level 8 on. A piece states the totals only when they or an epoch have changed, which then takes about 6 bytes for each partition.
 
-A backup of format 4 has one total, for its full backup. Restores beside its follower still overshoot until the upgrade is finalized. With `--only`, it misses a waiver that came after an earlier one in other partitions.
+A backup of format 4 has one total, for its full backup. [Notes supply the later ones](bugs/restores-in-place-overshoot.md), and `--only` [adds what a partition may not have had](bugs/only-misses-a-waiver-in-format-4.md).
 
 A whole restore gives every partition the highest total, so the rows of one that had no waiver rise by that waiver too.

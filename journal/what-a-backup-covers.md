@@ -14,7 +14,7 @@ A restore jumps 2^25 above the bounds that its folder has. A card that was raise
 
 `Coverage` keeps each row's sum of raises off the heap, since an import can raise millions beside a dead follower. The table goes once every follower has all of it. An AIR pays one comparison.
 
-A restore in place raises every card by more than the limit. Beside a dead follower, that would have stopped all authentication. But its note makes the next restore pass it, so such a write counts only beyond the total surcharge. We first missed that any other edit lifts a low row to the surcharge too, which a story then showed.
+A restore in place raises every card by more than the limit. Beside a dead follower, that would have stopped all authentication. We first exempted its writes, which repeated SQNs. It now [lifts all rows once the followers know](a-restore-lifts-every-card.md). A write that lifts a low row to the surcharge counts only beyond that.
 
 The age of a backup is not logged, since replicas read no clock. A shard that has not heard a logged follower says so. If no shard has, that is `BACKUP_BEHIND`.
 

@@ -17,4 +17,6 @@ The backup and the ledger are the same as without that write, so the restored cl
 
 The only way round is that the lost cluster could never have issued *s*: each life would keep to its own SEQs, such as those with one remainder. That does nothing for a cluster of an earlier release, which issued
 any SEQ. Nor does it fit later ones. A lone site's 200,000 vectors take 72% of the SEQs that a reboot skips, so even two lives cannot share them without halving that promise or the
-[960 reboots](idle-card-falls-out-of-range.md), and lives have no upper number. It was not built. No fix is left to try.
+[960 reboots](idle-card-falls-out-of-range.md), and lives have no upper number. It was not built.
+
+Nor can the cluster hold such a card, as it does for a follower. No later backup changes a file, so the card would get no vector for as long as anybody keeps that file. No fix is left to try.

@@ -25,6 +25,6 @@ So the start of a new line must announce it.
 | A leading blank, which 0.7.0 strips | So do editors. |
 | The time ends in `+00:00` in place of `Z`, and the checksum is a seventh word | Chosen. `Instant.parse` takes both, and every release passes over further words. A cut inside the time leaves no time. |
 
-**What is left.** Lines that 0.7.0 or an earlier release wrote have no checksum, and keep the rule above. Release 0.7.0 takes a new last line without its break for a torn one, until the break is added.
+**Lines that 0.7.0 or an earlier release wrote** have no checksum. Such a restore counts as whole if the line of its end has the same surcharge. Otherwise the next restore needs `--extra-jump`, which costs a question after an interrupted restore by 0.7.0 (`soIsSuchALineOf070UntilTheOperatorDecides`). Release 0.7.0 takes a new last line without its break for a torn one, until the break is added.
 
 **Test.** `LedgerTest`, which cuts the last line at every byte. Three of its four first tests failed without the fix. `soIsOneToWhichAnEditorHasAddedABreak` failed without the checksum, and `soIsAnyChangedCharacter` came with it.

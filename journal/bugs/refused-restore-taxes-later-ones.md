@@ -12,8 +12,8 @@
 
 **Cost.** One more call, with one log entry for each partition.
 
-**Tests.** `RestoreChainTest.aRestoreThatMayNotWriteLeavesTheLedgerAlone`, which fails without that call. `RestoreHistoryTest.aRestoreThatWasGivenUpDoesNotCountTheTimeSince` is expected to fail.
+**Tests.** `RestoreChainTest.aRestoreThatMayNotWriteLeavesTheLedgerAlone`, which fails without that call. `RestoredSeqsTest.aRestoreThatMayHaveBeenGivenUpMakesNoHugeJumpUnasked` has the question below.
 
-**What is left has no fix, by this proof.** A restore may be given up after its line, as when the old cluster comes back. Compare that with one whose cluster was opened, served for 45 days and was then lost.
+**The rest only the operator can decide.** A restore may be given up after its line, as when the old cluster comes back. Compare that with one whose cluster was opened, served for 45 days and was then lost.
 The next restore sees the same ledger and the same backup in both, and must pass those 45 days in the second. A line at `hss cluster open` would not tell them apart, since a cluster also opens by an edit of
-its files, and an overwritten one is open already. Only the operator knows, and can delete the lines. No fix is left to try.
+its files, and an overwritten one is open already. Only the operator knows, and can delete the lines. So a jump of 2^28 or more is refused without `--extra-jump`, if the backup was taken after a restore from which it does not descend. The refusal names that restore.

@@ -1,4 +1,4 @@
-# A restore leaves a static address without its claim
+# A restore left a static address without its claim
 
 **Found by:** An independent tester of the fixes of provisioning, a model.
 
@@ -6,6 +6,8 @@
 
 **Cause:** If the former holder's row comes first, `AddressClaims` leaves the claim with the present holder. That one's row then gives the address up, and nobody claims it again.
 
-**Fix:** None yet, and none was tried, for lack of time. The restore should claim such addresses after its last row.
+**Fix:** After its last row, a restore into a cluster with subscribers mends the claims of each partition to which it has written an address.
 
-**Test:** `OpenSwapBugsTest.anAddressThatARestoreTakesBackHasOneHolder`, which is expected to fail.
+**Cost:** Those partitions are read once more. Until the command ends, such an address can still be given out.
+
+**Test:** `RestorerTest.addressesAreClaimedAfterTheLastRow` for the call, and `RestoredAddressTest` for its effect.

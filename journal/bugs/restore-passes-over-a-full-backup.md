@@ -10,6 +10,7 @@
 
 **Cost.** Such a folder's changes are verified twice.
 
-**Still open.** The follower of 0.8.0 dies because it cannot read the header of format 5. Its request does not state its release, and format 4 for every such caller would take the new fixes from scripts. So followers must be upgraded before finalizing.
+**The follower's death** came from the header of format 5, which is all that it reads. Its request does not state its release, and format 4 for every such caller would take the new fixes from scripts. So such a caller gets the new frames under the old number.
+The restore of 0.8.0 cannot read them, and no longer says that the format is the reason. `BackupContentsTest` checks both headers.
 
 **Test.** `ArchiveTest.aFullBackupWithoutChangesCountsIfItIsTheNewestState`.

@@ -8,6 +8,8 @@
 
 **Fix.** Pieces state the surcharge, and [one rule](../one-rule-for-restored-sqns.md) uses it. A note counts only by as much as its total is above the folder's.
 
-**Cost.** It needs level 8.
+Pieces of format 4 state nothing. There the note names the folder's last piece, and a reader takes the note's surcharge for all that follow. We did not use the note's time, since a wrong clock would then lower SEQs.
 
-**Test.** `RestoredSeqsTest.eachRestoreBesideAFollowerCostsOneStepAndOnlyCostsNone`, and its seeded histories.
+**Cost.** A restore by 0.8.0 names no piece, so its jump is still added again.
+
+**Test.** `RestoredSeqsTest.eachRestoreBesideAFollowerCostsOneStepAndOnlyCostsNone`, `soItDoesFromAFolderOfFormat4`, and the seeded histories.

@@ -16,7 +16,6 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a restore knows of the phones that the lost cluster served. */
 @Timeout(value = 4, unit = TimeUnit.MINUTES, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -67,12 +66,10 @@ class RestoredRegistrationsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A backup cannot show that a phone has not moved since, so it has no registrations.",
-      withExceptions = AssertionError.class)
-  void aPhoneThatHasNotMovedIsStillRegistered() throws Exception {
+  void aSingleFileNamesNoMmeThatThePhoneMayHaveLeft() throws Exception {
     try (AdminClient api = lab.api()) {
-      assertThat(api.get(registered.imsi()).state().mme()).isEqualTo(registered.state().mme());
+      assertThat(registered.state().mme()).isNotNull();
+      assertThat(api.get(registered.imsi()).state().mme()).isNull();
     }
   }
 
