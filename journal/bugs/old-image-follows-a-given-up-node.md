@@ -11,6 +11,8 @@
 **Cost.** Beside a suspended site, a reboot at one site now waits while any node of the other is silent, though its disk may be whole.
 So `LostNodeTest.aStandInKeepsThePartitionThroughAPowerCutAtBothSites` now has the operator remove the lost node. Its nodes see just what those of this bug see.
 
+**What failed.** A tester found that `hss cluster remove-node` then refused, since it wanted the site to serve. For a silent node it is now enough that the site's other nodes have every partition whole (`ClusterEditorTest`).
+
 **What we rejected.** Letting a sibling that has not rebooted vouch: it may have been cut off when the stand-in began.
 
 **Tests.** In `GivenUpNodeTest`, `norOneWhoseSiblingHasRebootedToo` and `soARebootBesideASilentNodeWaitsUntilItIsWaived` failed without the fix.

@@ -10,6 +10,7 @@
 It is forgotten once the site serves every partition without it, as it does at the end of every removal.
 
 **What failed.** At first a reload refused such a file. That left out a node that starts with it. And a second tester showed that a host which was off during a removal then refused every later file: it cannot tell that file from an outdated one.
+We then forgot a node as soon as it was `leaving`, and a third tester made two majorities of such nodes. A leaving node is now remembered for as long as it has a link (`OutdatedFileTest.norDoLeavingNodesThatStillRun`).
 
 **Cost.** With an outdated file, the omitted nodes' partitions are refused until the right one is back. A dead node is removed only if its siblings have read the file in which it is `leaving`.
 An empty data folder remembers nobody, so it relies on the other hosts' files, as before.

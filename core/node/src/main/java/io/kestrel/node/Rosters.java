@@ -26,10 +26,11 @@ final class Rosters {
   private Topology topology;
   private List<Integer> listed = List.of();
 
-  /** The nodes that our files have named, and have not marked as leaving. */
+  /** The nodes that our files have named, but for those that were leaving and had no link. */
   private Set<Integer> remembered = Set.of();
 
   private boolean omitsANode;
+  private boolean hasLeavingNodes;
   private Consumer<Set<Integer>> keep = _ -> {};
 
   /** Whether a replica has had a successor that this cluster file does not explain. */
@@ -54,13 +55,14 @@ final class Rosters {
     outdated &= topology.nodes().equals(next.nodes());
     topology = next;
     listed = next.nodesAt(site).stream().map(Topology.Node::id).toList();
+    hasLeavingNodes = !listed.equals(stayingAt(site));
     List<Integer> omitted = unlisted(remembered).sorted().toList();
     if (!omitted.isEmpty()) {
       say.accept(
           "the cluster file lacks nodes "
               + omitted
-              + " of this site, which were not marked as leaving, so any partitions that they have"
-              + " wait; use the latest file, or list them once more with 'leaving: true'");
+              + " of this site, which still ran or were not marked as leaving, so any partitions that they have"
+              + " wait; use the latest file, or stop them and list them once more with 'leaving: true'");
     }
     remember(omitted);
     sendAll();
@@ -76,6 +78,8 @@ final class Rosters {
   void forgetNeedlessNodes(IntPredicate isServedAtOurSite) {
     if (omitsANode && IntStream.range(0, topology.partitions()).allMatch(isServedAtOurSite)) {
       remember(List.of());
+    } else if (hasLeavingNodes) {
+      remember(unlisted(remembered).toList());
     }
   }
 
@@ -114,9 +118,19 @@ final class Rosters {
       say.accept("no partition waits any more for a node that the cluster file lacks");
     }
     omitsANode = !omitted.isEmpty();
-    remembered =
-        Stream.concat(omitted.stream(), stayingAt(site).stream()).collect(toUnmodifiableSet());
-    keep.accept(remembered);
+    List<Integer> linked =
+        neighbours.siblings().stream()
+            .map(one -> one.endpoint().process())
+            .filter(listed::contains)
+            .toList();
+    Set<Integer> next =
+        Stream.of(omitted, stayingAt(site), linked)
+            .flatMap(List::stream)
+            .collect(toUnmodifiableSet());
+    if (!next.equals(remembered)) {
+      remembered = next;
+      keep.accept(next);
+    }
   }
 
   private void sendAll() {

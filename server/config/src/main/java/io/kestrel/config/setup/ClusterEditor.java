@@ -75,9 +75,20 @@ public final class ClusterEditor {
     edit(node.site(), (_, nodes) -> nodes.remove(index));
   }
 
-  /** Whether the node is seen to host nothing, while its site serves everything. */
+  /**
+   * Whether its site does without the node. If that is silent, the site need not serve: a recovery
+   * may be waiting for this very removal.
+   */
   public static boolean hasLeft(Member node, ClusterStatus status) {
-    return status.sites().get(node.site()).servesWithout(node.id());
+    ClusterStatus.Site site = status.sites().get(node.site());
+    return site.servesWithout(node.id())
+        || (site.shards().stream()
+                .noneMatch(shard ->
+                    shard.node() == node.id()
+                        ? shard.reachable()
+                        : shard.counter("replicas_being_filled") > 0)
+            && site.shards().stream().mapToInt(ClusterStatus.Shard::replicas).sum()
+                == status.owners().size());
   }
 
   private void set(Member node, String name, Object value) throws IOException {

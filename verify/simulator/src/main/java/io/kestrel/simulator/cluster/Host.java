@@ -48,7 +48,7 @@ public abstract sealed class Host permits NodeHost, AgentHost {
       if (process != null && !rebooted) {
         next.keepClockOf(process);
       }
-      next.absences().onRun(longDowntimeNanos());
+      next.absences().onStart(longDowntimeNanos());
       process = next;
       rebooted = false;
       try {

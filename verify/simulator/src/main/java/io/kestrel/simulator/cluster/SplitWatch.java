@@ -57,6 +57,9 @@ final class SplitWatch {
 
   void onSent(Encodable message) {
     if (message instanceof ToAgent.Hosting hosting) {
+      node.absences()
+          .setBehind(
+              hosting.partition(), !hosting.cutOff() && hosting.readiness() == Readiness.ISOLATED);
       if (hosting.cutOff() && hosting.readiness() == Readiness.ISOLATED) {
         aloneSinceNanos.putIfAbsent(hosting.partition(), node.clockNanos());
       } else {

@@ -1,11 +1,18 @@
 package io.kestrel.simulator.world;
 
+import java.util.HashMap;
+import java.util.Map;
+
 /** For how long a machine's program has run since it was last frozen or down for long. */
 public final class Absences {
   /** A little under the time of a call, which a program measures from tick to tick. */
   private static final long LONG_FREEZE_NANOS = 1450 * World.MS;
 
   private final World world;
+
+  /** By partition, since when the other sites have gone on without its replica. */
+  private final Map<Integer, Long> behindSinceNanos = new HashMap<>();
+
   private boolean still = true;
   private long sinceNanos;
   private long skippedNanos;
@@ -40,8 +47,24 @@ public final class Absences {
     onRun(LONG_FREEZE_NANOS);
   }
 
+  public void setBehind(int partition, boolean behind) {
+    if (behind) {
+      behindSinceNanos.putIfAbsent(partition, world.nowNanos());
+    } else {
+      behindSinceNanos.remove(partition);
+    }
+  }
+
+  /** The time for which the last process was behind at its end counts as downtime. */
+  public void onStart(long longNanos) {
+    long behindNanos =
+        sinceNanos - behindSinceNanos.values().stream().reduce(sinceNanos, Math::min);
+    behindSinceNanos.clear();
+    onRun(longNanos - behindNanos);
+  }
+
   /** The absence that ends was long if it lasted for more than this. */
-  public void onRun(long longNanos) {
+  private void onRun(long longNanos) {
     if (still) {
       ranNanos = world.nowNanos() - sinceNanos + skippedNanos > longNanos ? 0 : ranNanos;
       sinceNanos = world.nowNanos();

@@ -16,7 +16,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** A cluster file lacks nodes that its reader has never seen leaving. */
+/** A cluster file lacks nodes that may still have partitions. */
 class OutdatedFileTest {
   @ParameterizedTest
   @ValueSource(strings = {"reload", "restart", "reboot"})
@@ -51,6 +51,28 @@ class OutdatedFileTest {
   }
 
   @Test
+  void norDoLeavingNodesThatStillRun() {
+    tell(
+        2,
+        QUICK,
+        s -> {
+          List<NodeHost> leaving = List.of(s.node(A), s.node(B));
+          List<NodeHost> misled =
+              s.cluster.nodes().stream().filter(node -> !leaving.contains(node)).toList();
+          long created = s.cluster.total("replicas_created_total");
+          Topology file = s.cluster.topology();
+          Topology marked = Cluster.withLeaving(Cluster.withLeaving(file, s.node(A)), s.node(B));
+          misled.forEach(node -> node.reconfigure(marked));
+          s.run(1000);
+          Topology outdated = Cluster.without(Cluster.without(file, s.node(A)), s.node(B));
+          misled.forEach(node -> node.reconfigure(outdated));
+          s.run(12_000);
+          assertThat(s.cluster.total("replicas_created_total")).as("replicas").isEqualTo(created);
+          s.copyFileOut();
+        });
+  }
+
+  @Test
   void aNodeThatMissedARemovalDoesNotWaitForTheRemovedOne() {
     tell(
         3,
@@ -75,6 +97,7 @@ class OutdatedFileTest {
           s.run(1000);
 
           heir.kill();
+          s.run(100);
           s.remove(heir);
           s.run(5000);
           assertThat(s.cluster.serves(A)).isTrue();

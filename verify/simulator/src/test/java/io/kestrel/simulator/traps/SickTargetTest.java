@@ -177,9 +177,10 @@ class SickTargetTest {
           held.forEach(Socket::hold);
           s.run(120);
           target.kill();
+          s.run(5);
           old.reconfigure(Cluster.withLeaving(before, target));
           old.reconfigure(Cluster.without(before, target));
-          s.run(1200);
+          s.run(1195);
           assertThat(readiness(old)).containsExactly(Readiness.SERVING);
           held.forEach(end -> end.setStalled(false));
           s.run(3000);
