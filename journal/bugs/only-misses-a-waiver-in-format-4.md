@@ -8,4 +8,6 @@
 
 **Cost.** Listed cards can rise by a waiver that they have had, or by the whole total if the note has been pruned.
 
+**What failed.** For a folder we first read only its notes. An independent tester, a model, showed that each undo then added the whole jump of an earlier restore from a single file. The ledger beside the folder now counts too.
+
 **Test.** `RestoredSeqsTest.inFormat4ItRisesByAnyWaiverThatItsPartitionMayNotHaveHad`.

@@ -111,8 +111,8 @@ final class Provisioner {
   }
 
   Answer delete(Applying entry, Provision.Delete request) {
-    if (state.subscribers.find(request.imsi()) != SubscriberTable.NO_ROW
-        && isOvertaken(request.imsi(), request.date())) {
+    boolean existed = state.subscribers.find(request.imsi()) != SubscriberTable.NO_ROW;
+    if (existed && isOvertaken(request.imsi(), request.date())) {
       return Refusal.STRAGGLER.answer();
     }
     Answer outcome =
@@ -124,7 +124,9 @@ final class Provisioner {
       noteWrite(entry, row, request.date());
     }
     if (outcome instanceof Answer.Done) {
-      state.changes.onSubscriber(entry, row, Event.DELETED);
+      if (existed || !entry.since(Level.V8)) {
+        state.changes.onSubscriber(entry, row, Event.DELETED);
+      }
       state.feed.onSubscriber(entry, row, Kind.DELETED);
     }
     return outcome;

@@ -42,6 +42,17 @@ class RestoredRowsTest {
   }
 
   @Test
+  void aTombstoneOverATombstoneEndsNoKeys() {
+    phones.add(1);
+    phones.delete(1);
+    long deletion = phones.state().endedKeysIndex(imsi(1));
+
+    assertThat(phones.call(new Provision.Delete(imsi(1), 0, 7))).isEqualTo(Answer.DONE);
+
+    assertThat(phones.state().endedKeysIndex(imsi(1))).isEqualTo(deletion);
+  }
+
+  @Test
   void aFullTableOfMmesRefusesARegistration() {
     phones.call(new Maintenance.Suspect(0, List.of()));
     for (int phone = 0; phone <= ShardTables.MAX_MMES; phone++) {

@@ -224,12 +224,12 @@ public final class RestoreCommand extends ApiCommand {
               + " does not list this one's master key");
     }
     Choice choice = backup.choice();
-    List<Restore> earlier =
-        choice != null
-            ? choice.inPlace()
-            : ledger().restores().stream()
-                .filter(line -> line.cluster().equals(masterKeyId))
-                .toList();
+    List<Restore> earlier = new ArrayList<>(choice == null ? List.of() : choice.inPlace());
+    for (Ledger each : ledgers()) {
+      each.restores().stream()
+          .filter(line -> line.cluster().equals(masterKeyId))
+          .forEach(earlier::add);
+    }
     long doubtfulSeqs = backup.doubtfulSeqs(earlier);
     if (doubtfulSeqs > 0) {
       say(
