@@ -138,7 +138,7 @@ public final class Procedures {
               mar.key(),
               mar.scscf(),
               arrivedNanos,
-              done -> imsAuthentication.serve(mar, arrivedNanos, done),
+              done -> challenge(mar, arrivedNanos, done),
               vector -> onceBackedUp(mar.key(), vector, reply));
       case ImsRequest.Assign sar ->
           assign(sar.via(routes.applyAsLong(sar.connection())), arrivedNanos, reply);
@@ -219,6 +219,18 @@ public final class Procedures {
           arrivedNanos,
           done -> log.submitAbridged(sar, arrivedNanos, done),
           reply);
+    }
+  }
+
+  /** A MAR needs to hear another site, so it outwaits a short silence, as other changes do. */
+  private void challenge(ImsRequest.Challenge mar, long arrivedNanos, Consumer<Answer> reply) {
+    if (authentication.logCoversLosses()) {
+      imsAuthentication.serve(mar, arrivedNanos, reply);
+    } else {
+      hold(
+          context.timings.electionNanos() - context.nanosSince(arrivedNanos),
+          authentication::logCoversLosses,
+          () -> imsAuthentication.serve(mar, arrivedNanos, reply));
     }
   }
 

@@ -42,6 +42,23 @@ class ImsTrapsTest {
   }
 
   @Test
+  void aMarOutwaitsAShortSilenceOfTheOtherSiteAsAUlrDoes() {
+    tell((story, cscfs) -> {
+      story.node(B).kill();
+      story.run(2000);
+      story.node(A).pause();
+      story.run(280);
+      Reply ulr = story.first.register(0, C);
+      Reply mar = cscfs.challenge(0, USER, C);
+      story.run(20);
+      story.node(A).resume();
+
+      story.succeed(ulr);
+      story.succeed(mar);
+    });
+  }
+
+  @Test
   void aReplacedScscfUndoesNothing() {
     tell((story, cscfs) -> {
       story.succeed(cscfs.challenge(1, USER, A));
