@@ -8,7 +8,7 @@ from . import sim
 from .checks import ims
 from .checks.judge import judge
 from .checks.verdicts import IMS_PROMISES, Verdicts
-from .history import History
+from .history import Call, History
 from .record import Event, Fault
 from .test_checks import scripted
 
@@ -82,4 +82,24 @@ class ImsTest(unittest.TestCase):
                 history = History(story.events)
                 exchange = ["sent", time, 0, request.hex()], ["received", time + 0.1, 0, answer.hex()]
                 history.cx = ims.calls([["open", 0, 0, "one", site], *exchange])
+                self.assertEqual(set(judge([("run", history)]).broken), broken)
+
+    def test_a_lost_rtr_holds_back_only_a_replaced_scscf_and_only_for_a_while(self) -> None:
+        cases = {
+            "it was replaced": ("one", 105, 1.2, d.NOTICE_IN_FLIGHT, set()),
+            "it never had the user": ("three", 105, 1.2, d.NOTICE_IN_FLIGHT, {"spared"}),
+            "without a wait": ("one", 105, 0.1, d.NOTICE_IN_FLIGHT, {"spared"}),
+            "for another reason": ("one", 105, 1.2, "node_busy", {"spared"}),
+            "long after the repair": ("one", 124, 1.2, d.NOTICE_IN_FLIGHT, {"spared"}),
+        }
+        for name, (host, sent, took, reason, broken) in cases.items():
+            with self.subTest(name):
+                story = scripted("")
+                story.note("fault", asdict(Fault("kill_node", 100, 110, 100, stopped="c")))
+                history = History([*story.events, ["repaired", 110, []]])
+                mars = ("one", 98, 0.1, d.SUCCESS, ""), ("two", 99.9, 0.1, d.SUCCESS, "")
+                history.cx = [
+                    Call(d.MAR, who, 0, 0, 0, False, IMSI, time, answered=time + wait, result=result, reason=why)
+                    for who, time, wait, result, why in (*mars, (host, sent, took, d.SHED, reason))
+                ]
                 self.assertEqual(set(judge([("run", history)]).broken), broken)

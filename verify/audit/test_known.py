@@ -128,11 +128,13 @@ class KnownTest(unittest.TestCase):
     def test_two_ulrs_that_waited_for_a_lost_notice(self) -> None:
         left = (A, 0, d.ULR, -1, -0.9, d.SUCCESS), (B, 0, d.ULR, -0.1, 0.1, d.SUCCESS)
         earlier, slow = (A, 0, d.ULR, 5, 5.6, d.SUCCESS), (A, 1, d.ULR, 5.05, 5.7, d.BUSY)
+        other = B, 0, d.ULR, 5, 5.6, d.SUCCESS
         cases: dict[str, tuple[tuple[Sent, ...], bool]] = {
             "at two sites": ((*left, earlier, slow), True),
             "at one site": ((*left, (A, 1, d.ULR, 5, 5.6, d.SUCCESS), slow), False),
             "in doubt": ((*left, earlier, (A, 0, d.ULR, 5.05, 5.7, d.UNKNOWN_FATE)), False),
-            "the other is another MME's": ((*left, (B, 0, d.ULR, 5, 5.6, d.SUCCESS), slow), False),
+            "the other is another MME's": ((*left, other, slow), False),
+            "that MME has lost one too": (((B, 0, d.ULR, -3, -2.9, d.SUCCESS), *left, other, slow), True),
             "the other is later": ((*left, (A, 0, d.ULR, 5.1, 5.6, d.SUCCESS), slow), False),
             "no notice was owed": ((earlier, slow), False),
             "under half a second": ((*left, earlier, (A, 1, d.ULR, 5.05, 5.54, d.BUSY)), False),

@@ -12,7 +12,7 @@ class Issue(Enum):
         "UnservedTest.aLoneSiteAuthenticatesAfterAReboot",
     )
     LOST_NOTICE = (
-        "a phone got 3004 at an earlier MME, to which a notice may have been lost",
+        "a phone was refused at an earlier MME or S-CSCF, to which a notice may have been lost",
         "bugs/cancel-of-unknown-fate.md",
         "LostCancelTrapsTest.anMmeThatReturnsPastADeadAgentIsAnsweredInTime",
     )

@@ -40,7 +40,18 @@ def known_refusals(history: History) -> dict[int, Case]:
                 case = _of_a_ulr(history, call, updates, writes[index])
             if case:
                 cases[id(call)] = case
+    for call in (c for c in history.cx if _may_have_lost_its_rtr(history, c)):
+        cases[id(call)] = Issue.LOST_NOTICE, call
     return cases
+
+
+def _may_have_lost_its_rtr(history: History, call: Call) -> bool:
+    """An S-CSCF that was replaced is held back as an MME is."""
+    if call.reason != d.NOTICE_IN_FLIGHT or call.answered - call.sent <= NOTICE_WAIT:
+        return False
+    writes = (c for c in history.cx if c.index == call.index and c.command in (d.MAR, d.SAR))
+    updates = [c for c in writes if c.result in (0, d.SUCCESS) or c.reason == d.UNCONFIRMED]
+    return _may_have_lost_a_notice(history, call, _changes_since_it_served(call, updates, []))
 
 
 def _of_a_pur(history: History, call: Call, updates: list[Call]) -> Case | None:
@@ -74,7 +85,10 @@ def _of_a_ulr(history: History, call: Call, updates: list[Call], writes: list[Ht
     if not blocked or call.result != d.BUSY:
         return None
     # A lost notice holds up only its own MME's ULRs, and a prompt later one would have had them served.
-    return _of_a_slow_ulr(call, [c for c in beside if c.host == call.host and c.sent < call.sent])
+    slow = (c for c in beside if c.answered - c.sent > STRAGGLER)
+    held_up = [c for c in beside if c.host == call.host]
+    held_up += (c for c in slow if _may_have_lost_a_notice(history, c, _changes_since_it_served(c, updates, writes)))
+    return _of_a_slow_ulr(call, [c for c in held_up if c.sent < call.sent])
 
 
 def _overlap(one: Call, other: Call) -> bool:
