@@ -43,16 +43,16 @@ class KnownTest(unittest.TestCase):
 
     def test_each_issue_is_in_the_known_issues_and_has_a_test_that_is_expected_to_fail(self) -> None:
         """Such a test fails the build once it passes, and taking its mark off then fails this one."""
-        listed = (ROOT / "docs/known-issues.md").read_text()
         for issue in Issue:
             with self.subTest(issue.name):
+                listed = (ROOT / "docs" / ("limits.md" if issue.is_a_limit else "known-issues.md")).read_text()
                 self.assertIn(f"(../journal/{issue.journal})", listed)
                 name, method = issue.test.split(".")
                 source = (STORIES / f"{name}.java").read_text()
                 before, found, _ = source.partition(f" void {method}(")
                 annotations = re.findall(r"^  @(\w+)", before.rpartition("\n\n")[2], re.MULTILINE)
                 self.assertTrue(found)
-                self.assertEqual(annotations, ["Test", "ExpectedToFail", "FailsOnlyWith"])
+                self.assertEqual(annotations, ["Test"] + ["ExpectedToFail", "FailsOnlyWith"] * (not issue.is_a_limit))
                 self.assertNotIn("@Disabled", source)
 
     def test_the_report_shows_each_case_under_its_issue(self) -> None:

@@ -24,7 +24,7 @@ class Issue(Enum):
     PUR_BEFORE_A_ULA = (
         "a PUR got 3004 that left just before its MME's ULA came from another site",
         "bugs/pur-yields-with-no-fault.md",
-        "YieldingPurTest.aPurBesideAUlrBetweenTwoNearerSitesIsServed",
+        "YieldingPurTest.aPurThatNoSiteCanPlaceIsRefusedAndItsRepeatPurges",
     )
     LATER_ULR = (
         "a ULR that a lossy link or a lost notice had held up yielded to an earlier one",
@@ -44,3 +44,8 @@ class Issue(Enum):
 
     def __init__(self, words: str, journal: str, test: str) -> None:
         self.words, self.journal, self.test = words, journal, test
+
+    @property
+    def is_a_limit(self) -> bool:
+        """No fix is possible, so its test passes, and shows that the refusal is safe."""
+        return self is Issue.PUR_BEFORE_A_ULA

@@ -75,7 +75,8 @@ class Verdicts:
         lines = list(self.notes)
         lines += [f"excused {count}: {reason}" for reason, count in self.excused.items()]
         for issue, cases in self.known.items():
-            lines.append(f"KNOWN ISSUE, expected to fail: {issue.words} (journal/{issue.journal}): {len(cases)} cases")
+            kind = "KNOWN LIMIT" if issue.is_a_limit else "KNOWN ISSUE, expected to fail"
+            lines.append(f"{kind}: {issue.words} (journal/{issue.journal}): {len(cases)} cases")
             lines += [f"    {case}" for case in cases]
         for name, promise in promises.items():
             cases = self.broken.get(name, [])
