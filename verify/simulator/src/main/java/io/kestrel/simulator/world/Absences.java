@@ -1,5 +1,6 @@
 package io.kestrel.simulator.world;
 
+import io.kestrel.protocol.Timings;
 import java.util.HashMap;
 import java.util.Map;
 
@@ -16,6 +17,7 @@ public final class Absences {
   private boolean still = true;
   private long sinceNanos;
   private long skippedNanos;
+  private long lastAbsenceNanos;
   private long ranNanos;
 
   Absences(World world) {
@@ -29,8 +31,10 @@ public final class Absences {
   void onHalt() {
     if (!still) {
       ranNanos = ranSinceLongOneNanos();
+      // A run that ends before its first tick does not interrupt an absence.
+      long runNanos = world.nowNanos() - sinceNanos;
+      skippedNanos = runNanos < Timings.TICK_NANOS ? lastAbsenceNanos + runNanos : 0;
       sinceNanos = world.nowNanos();
-      skippedNanos = 0;
       still = true;
     }
   }
@@ -60,13 +64,17 @@ public final class Absences {
     long behindNanos =
         sinceNanos - behindSinceNanos.values().stream().reduce(sinceNanos, Math::min);
     behindSinceNanos.clear();
+    if (ranNanos < Timings.DEFAULT.relinkNanos()) {
+      ranNanos = 0; // Its dials died with it.
+    }
     onRun(longNanos - behindNanos);
   }
 
   /** The absence that ends was long if it lasted for more than this. */
   private void onRun(long longNanos) {
     if (still) {
-      ranNanos = world.nowNanos() - sinceNanos + skippedNanos > longNanos ? 0 : ranNanos;
+      lastAbsenceNanos = world.nowNanos() - sinceNanos + skippedNanos;
+      ranNanos = lastAbsenceNanos > longNanos ? 0 : ranNanos;
       sinceNanos = world.nowNanos();
       still = false;
     }
