@@ -73,7 +73,7 @@ final class Doorway {
       Message request,
       Envelope echoed,
       Arrival arrival) {
-    if (admission.isInDoubt(work, arrival)) {
+    if (admission.isInDoubt(work, arrival) || !origin.sender().hasRoomForAnswers()) {
       glance.at(request);
     }
     return judge(link, origin, work, request, echoed, arrival);

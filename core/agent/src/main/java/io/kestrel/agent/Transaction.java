@@ -60,6 +60,9 @@ final class Transaction extends Call implements Handler.Caller {
   long arrivedNanos;
   long readNanos;
 
+  /** Its place among its connection's open calls whose answers may be large, or 0. */
+  int largeCount;
+
   /** The next retransmission that waits for the same answer. */
   @Nullable Transaction retry;
 
@@ -87,6 +90,7 @@ final class Transaction extends Call implements Handler.Caller {
   void open(PeerLink link, Origin origin, Message request, Arrival arrival, long nowNanos) {
     retry = null;
     lastStep = null;
+    largeCount = 0;
     holder = Digits.NONE;
     RequestFields fields = link.fields();
     this.link = link;

@@ -1,5 +1,6 @@
 package io.kestrel.agent;
 
+import io.kestrel.agent.overload.LargeAnswers;
 import io.kestrel.agent.app.Handler;
 import io.kestrel.agent.messages.AnswerEncoder;
 import io.kestrel.agent.messages.Plmn;
@@ -150,6 +151,9 @@ final class Transactions {
   private void start(Transaction transaction, RequestFields fields) {
     admission.gate(transaction.asked.work()).enter();
     transaction.link.begin();
+    if (LargeAnswers.mayFollow(transaction.command())) {
+      transaction.largeCount = transaction.link.largeAnswers().begin(transaction.origin.sender());
+    }
     if (fields.has(Avp.RE_SYNCHRONIZATION_INFO)) {
       peers.metrics().count(AgentMetrics.Event.RESYNCHRONISATION);
     }
@@ -208,6 +212,9 @@ final class Transactions {
   /** It leaves its gate first, so that a slow MME holds up no other request. */
   void finish(Transaction original, Answer answer) {
     admission.gate(original.asked.work()).leave();
+    if (original.largeCount > 0) {
+      original.link.largeAnswers().end();
+    }
     if (original.lastStep == null) {
       reply(original, answer);
     } else {
@@ -281,6 +288,9 @@ final class Transactions {
       transaction.reasonOf(answer).put(out);
     }
     transaction.envelope.endAnswer(out);
+    if (transaction.largeCount > 0) {
+      link.largeAnswers().onAnswer(out.length(), transaction.largeCount);
+    }
     if (answer instanceof Answer.Registered) {
       link.sendWatched(out);
     } else {

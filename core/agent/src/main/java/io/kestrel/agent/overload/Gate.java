@@ -163,7 +163,7 @@ public final class Gate {
       refused++;
       return Verdict.REFUSE;
     }
-    if (isOpen()) {
+    if (isOpen() && mayStart(sender)) {
       room.take();
       return Verdict.SERVE;
     }
@@ -241,7 +241,7 @@ public final class Gate {
 
   /** Starts the next sender's oldest request, if there is one and it has room. */
   boolean startNext(long nowNanos) {
-    if (waiting == 0 || !hasRoom()) {
+    if (waiting == 0 || !hasRoom() || !turnToOneThatMayStart()) {
       return false;
     }
     WaitingRequests backlog = backlogs.getFirst();
@@ -255,6 +255,21 @@ public final class Gate {
     room.take();
     pass(backlog, isGivenUp(backlog, nowNanos) ? Verdict.REFUSE : Verdict.SERVE);
     return true;
+  }
+
+  private boolean turnToOneThatMayStart() {
+    for (int left = backlogs.size(); left > 0; left--) {
+      if (mayStart(backlogs.getFirst().sender)) {
+        return true;
+      }
+      backlogs.add(backlogs.remove());
+      inARow = 0;
+    }
+    return false;
+  }
+
+  private boolean mayStart(Sender sender) {
+    return kind == RequestClass.RELAYED || sender.hasRoomForAnswers();
   }
 
   private boolean isBeyondShare(WaitingRequests backlog, int priority) {
@@ -278,7 +293,7 @@ public final class Gate {
     waiting--;
     arrival.waited = true;
     arrival.verdict = verdict;
-    waiters.onTurn(backlog.connection, request, arrival);
+    waiters.onTurn(backlog.sender.connection, request, arrival);
   }
 
   private boolean hasRoom() {

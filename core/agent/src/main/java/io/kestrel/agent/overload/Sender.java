@@ -11,8 +11,9 @@ public final class Sender {
 
   final OverloadReport report;
   @Nullable Repeats repeats;
+  @Nullable LargeAnswers pacer;
   private final List<WaitingRequests> backlogs = new ArrayList<>();
-  private final long connection;
+  final long connection;
   private long paidUntilNanos;
 
   public Sender(long connection, long nowNanos) {
@@ -23,9 +24,13 @@ public final class Sender {
 
   WaitingRequests backlog(int gate) {
     while (backlogs.size() <= gate) {
-      backlogs.add(new WaitingRequests(connection));
+      backlogs.add(new WaitingRequests(this));
     }
     return backlogs.get(gate);
+  }
+
+  public boolean hasRoomForAnswers() {
+    return pacer == null || pacer.hasRoom();
   }
 
   boolean isSample(int endToEndId, long nowNanos) {

@@ -45,14 +45,14 @@ final class WaitingRequests {
     }
   }
 
-  final long connection;
+  final Sender sender;
 
   private final ArrayDeque<ByteBuffer> blocks = new ArrayDeque<>(1);
   private int head;
   private int size;
 
-  WaitingRequests(long connection) {
-    this.connection = connection;
+  WaitingRequests(Sender sender) {
+    this.sender = sender;
   }
 
   int size() {

@@ -1,5 +1,6 @@
 package io.kestrel.agent.peers;
 
+import io.kestrel.agent.overload.LargeAnswers;
 import io.kestrel.agent.app.DiameterApp;
 import io.kestrel.agent.app.Handler;
 import io.kestrel.agent.border.Screen;
@@ -45,6 +46,7 @@ public final class PeerLink implements Peer.Handler {
   private final Peer peer;
   private final DeliveryWatch delivery;
   private final Carriage carriage;
+  private final LargeAnswers largeAnswers;
   private final @Nullable DialledPeer dialled;
   private final String expectedHost;
   private final RelayRecord relayRecord;
@@ -101,6 +103,7 @@ public final class PeerLink implements Peer.Handler {
     peer = new Peer(connection, peers.localNode(), this, peers::nowNanos, random);
     delivery = new DeliveryWatch(connection, peers.nowNanos());
     carriage = new Carriage(connection);
+    largeAnswers = new LargeAnswers(connection::isWritable);
     refusalLoggedNanos = peers.nowNanos() - REFUSAL_LINE_NANOS;
   }
 
@@ -349,6 +352,10 @@ public final class PeerLink implements Peer.Handler {
     AwaitedAnswers.Awaited carried = awaited.add(request, Digits.NONE, peers.nowNanos(), done);
     carried.failOverNanos = failOverNanos;
     carried.failOverWithinNanos = withinNanos;
+  }
+
+  public LargeAnswers largeAnswers() {
+    return largeAnswers;
   }
 
   public Carriage carriage() {

@@ -37,7 +37,7 @@ final class SocketConnection implements Connection {
 
   private static final WriteBufferWaterMark LONG_QUEUE =
       new WriteBufferWaterMark(256 << 10, 1 << 20);
-  private static final long MAX_QUEUED_BYTES = 16 << 20;
+  private static final long MAX_QUEUED_BYTES = 64 << 20;
 
   private static final long BEHIND_BYTES = 64 << 10;
 

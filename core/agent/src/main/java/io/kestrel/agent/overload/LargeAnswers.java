@@ -1,0 +1,59 @@
+package io.kestrel.agent.overload;
+
+import io.kestrel.diameter.Command;
+import io.kestrel.diameter.Message;
+import java.util.function.BooleanSupplier;
+
+/**
+ * Paces one connection's requests whose answers can fill a message. The window counts calls, and a
+ * window of such answers would overflow the queues of the nodes' links and of the socket.
+ */
+public final class LargeAnswers {
+  /** Below the queues that end a connection or a link. Much less would idle for round trips. */
+  private static final int MAX_BYTES = 48 << 20;
+
+  /** So many fit whatever their size. */
+  private static final int LEAST = MAX_BYTES / Message.MAX_BYTES;
+
+  private static final int GROWTH = 3;
+  private static final int FADING_ANSWERS = 64;
+
+  private final BooleanSupplier writable;
+  private int open;
+  private int most = LEAST;
+  private int largestBytes;
+
+  public LargeAnswers(BooleanSupplier writable) {
+    this.writable = writable;
+  }
+
+  /** These return a service profile or repository data. */
+  public static boolean mayFollow(Command request) {
+    return request == Command.SERVER_ASSIGNMENT
+        || request == Command.USER_DATA
+        || request == Command.SUBSCRIBE_NOTIFICATIONS;
+  }
+
+  /** Counts a call until its {@link #end}, and paces its sender from now on. Returns the count. */
+  public int begin(Sender sender) {
+    sender.pacer = this;
+    return ++open;
+  }
+
+  public void end() {
+    open--;
+  }
+
+  /**
+   * An answer vouches only for a few times the calls that were open as its own began. So a burst
+   * shows the size of its answers before most of it starts.
+   */
+  public void onAnswer(int bytes, int countAtBegin) {
+    largestBytes = Math.max(bytes, largestBytes - largestBytes / FADING_ANSWERS);
+    most = Math.min(MAX_BYTES / largestBytes, LEAST + GROWTH * countAtBegin);
+  }
+
+  boolean hasRoom() {
+    return open < most && writable.getAsBoolean();
+  }
+}

@@ -1,0 +1,18 @@
+# A burst with large answers reset a peer that read at full speed
+
+**Found by.** An independent tester of Cx and Sh, a model.
+
+**How it showed.** 4,000 UDRs for documents of 35 KB ended in "it does not read". With separate agents, SARs for a profile of 47 KB made a node drop its link to the agent.
+
+**Cause.** The window counts calls. A window of such answers is over the 16 MiB that ended a connection, and the 64 MiB that end a link. Requests that had been read also kept starting while their peer was behind.
+
+**Fix.** Each connection paces its SARs, UDRs and SNRs, which wait at their gate meanwhile. 768 may always be open. Each answer allows three times those that were open as its call began, up to 48 MiB at the size of the last answers. None starts while the socket is behind.
+A connection now ends at 64 MiB.
+
+**What failed.** Pacing to 8 MiB, within the former limit. Nothing was reset, but 85 to 90% of 8,000 UDRs were shed, since each round of about 200 waits for another site.
+
+**Test.** The agent's `LargeAnswersTest.aBurstIsAnsweredInPartsThatFitTheSocketsQueue` and `aServerThatIsBehindWaitsAlone` failed without the fix.
+
+**Cost.** A burst of 2,000 on a quiet connection takes two rounds of answers instead of one. A peer that does not read can hold four times the memory.
+
+**Still open.** If hundreds of calls with small answers are open, and the next answers are suddenly large, they can overflow the queue: `aBurstFitsAlsoIfItsAnswersSuddenlyGrow` is expected to fail. Two or more connections that burst at once could fill a link. ULRs are not paced. To close these, the nodes would have to hold answers back.
