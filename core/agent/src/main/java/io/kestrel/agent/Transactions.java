@@ -1,12 +1,12 @@
 package io.kestrel.agent;
 
-import io.kestrel.agent.overload.LargeAnswers;
 import io.kestrel.agent.app.Handler;
 import io.kestrel.agent.messages.AnswerEncoder;
 import io.kestrel.agent.messages.Plmn;
 import io.kestrel.agent.messages.RequestFields;
 import io.kestrel.agent.overload.Admission;
 import io.kestrel.agent.overload.Arrival;
+import io.kestrel.agent.overload.LargeAnswers;
 import io.kestrel.agent.peers.Origin;
 import io.kestrel.agent.peers.PeerLink;
 import io.kestrel.agent.peers.Peers;

@@ -95,19 +95,21 @@ class LargeAnswersTest {
     String element = "<ServiceData>" + "x".repeat(documentBytes) + "</ServiceData>";
     var found =
         new ShAnswer(
-            new ImsIdentities(Digits.pack(IMSI), Digits.pack(NUMBER), new ImsService.Domains("ims", "ims")),
-            new ImsData(null, Digits.NONE, List.of(RepositoryData.of("mmtel", 0, element)), List.of()),
+            new ImsIdentities(
+                Digits.pack(IMSI), Digits.pack(NUMBER), new ImsService.Domains("ims", "ims")),
+            new ImsData(
+                null, Digits.NONE, List.of(RepositoryData.of("mmtel", 0, element)), List.of()),
             null);
     int bytes = 0;
     rig.advance(MS);
     while (!rig.calls.isEmpty()) {
       boolean pulls = rig.calls.element().request() instanceof ImsRequest.Pull;
       rig.reply(pulls ? found : new Answer.Claim(Digits.pack(IMSI), 1));
-    while (!server.inbox.isEmpty()) {
-      Message answer = server.read();
-      bytes += answer.length();
-      served += Result.orNone(answer).isSuccess() ? 1 : 0;
-    }
+      while (!server.inbox.isEmpty()) {
+        Message answer = server.read();
+        bytes += answer.length();
+        served += Result.orNone(answer).isSuccess() ? 1 : 0;
+      }
     }
     return bytes;
   }

@@ -1,12 +1,12 @@
 package io.kestrel.agent.peers;
 
-import io.kestrel.agent.overload.LargeAnswers;
 import io.kestrel.agent.app.DiameterApp;
 import io.kestrel.agent.app.Handler;
 import io.kestrel.agent.border.Screen;
 import io.kestrel.agent.messages.Heading;
 import io.kestrel.agent.messages.RequestFields;
 import io.kestrel.agent.overload.Arrival;
+import io.kestrel.agent.overload.LargeAnswers;
 import io.kestrel.agent.settings.DialledPeer;
 import io.kestrel.agent.settings.PeerRule;
 import io.kestrel.agent.settings.Role;

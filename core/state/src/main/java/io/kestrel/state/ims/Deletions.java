@@ -13,6 +13,9 @@ import java.util.Objects;
 final class Deletions {
   private static final int FIRST_CHUNK = 120;
 
+  /** Stands for deletions of which nothing is known. No document has this name. */
+  private static final RepositoryData UNKNOWN = new RepositoryData("", 0, 0, new byte[0]);
+
   final Blobs marks;
 
   Deletions(Memory memory) {
@@ -20,12 +23,20 @@ final class Deletions {
   }
 
   void add(Applying entry, int row, RepositoryData deleted) {
-    if (!entry.since(Level.V8)) {
-      return;
+    if (entry.since(Level.V8)) {
+      mark(row, RepositoryData.empty(deleted.serviceIndication(), deleted.nextSequenceNumber()));
     }
+  }
+
+  /** The documents come from another SIM, and their marks have stayed behind. */
+  void addUnknown(int row) {
+    mark(row, UNKNOWN);
+  }
+
+  private void mark(int row, RepositoryData deleted) {
     List<RepositoryData> all = Repository.read(marks, row);
     all.removeIf(each -> each.serviceIndication().equals(deleted.serviceIndication()));
-    all.add(RepositoryData.empty(deleted.serviceIndication(), deleted.nextSequenceNumber()));
+    all.add(deleted);
     if (all.size() > RepositoryData.MAX_DOCUMENTS) {
       all.removeFirst();
     }
@@ -43,6 +54,7 @@ final class Deletions {
   boolean mayHave(int row, String serviceIndication) {
     List<RepositoryData> all = Repository.read(marks, row);
     return all.size() == RepositoryData.MAX_DOCUMENTS
+        || all.contains(UNKNOWN)
         || Repository.find(all, serviceIndication) != null;
   }
 }

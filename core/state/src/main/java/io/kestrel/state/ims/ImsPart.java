@@ -251,6 +251,10 @@ public final class ImsPart implements Part<ImsRequest.ImsChange> {
             subscribers.imsi(row), subscribers.msisdn(row), (ImsService) service.item());
   }
 
+  boolean hasService(int row) {
+    return serviceOf(row) != null;
+  }
+
   long serviceFingerprint(int row) {
     return Objects.requireNonNull(serviceOf(row)).fingerprint();
   }

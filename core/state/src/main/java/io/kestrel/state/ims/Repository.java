@@ -50,6 +50,37 @@ public final class Repository {
 
   /** Applies an operator's put, unless it would undo what a server has written. */
   public Answer put(Applying entry, Subscriber wanted, Supplier<Answer> write) {
+    boolean hadService = state.hasService(state.subscribers.find(wanted.imsi()));
+    Answer answer = putWithData(entry, wanted, write);
+    if (answer instanceof Answer.Stored && entry.since(V8)) {
+      int row = state.subscribers.find(wanted.imsi());
+      if (hadService) {
+        endUnserved(entry, row);
+      }
+      if (wanted.status() == SimStatus.ACTIVE && wanted.reservedFor() != Digits.NONE) {
+        state.deletions.addUnknown(row);
+      }
+    }
+    return answer;
+  }
+
+  /**
+   * Ends the subscriptions of a subscriber whom the IMS no longer knows, and returns whether it had
+   * any. The documents stay for its return. Those of a SIM in a swap are about to move.
+   */
+  boolean endUnserved(Applying entry, int row) {
+    if (state.hasService(row)
+        || state.subscriptions.of(row).isEmpty()
+        || state.eps.statusOf(row) == SimStatus.SWAPPING) {
+      return false;
+    }
+    tell(row, state.subscribers.msisdn(row), _ -> true);
+    state.subscriptions.set(entry, row, List.of());
+    state.subscribers.journal.touch(entry, row);
+    return true;
+  }
+
+  private Answer putWithData(Applying entry, Subscriber wanted, Supplier<Answer> write) {
     ImsData given = wanted.imsData();
     if (given == null) {
       return provision(entry, wanted.imsi(), write);

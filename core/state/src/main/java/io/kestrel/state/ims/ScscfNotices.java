@@ -92,6 +92,10 @@ public final class ScscfNotices {
 
   /** Call it after a change to the catalogue. */
   public void beginSweep(Applying entry) {
+    if (entry.since(V8) && state.subscriptions.haveBeenUsed()) {
+      // A server may have subscribed to a user whom no S-CSCF has had.
+      state.table.rows.growTo(state.subscribers.size());
+    }
     if (entry.since(V8) && !isSweeping()) {
       sweepRow = 0;
     }
@@ -107,7 +111,9 @@ public final class ScscfNotices {
   public void sweep(Applying entry) {
     int told = 0;
     for (int seen = 0; seen < SWEEP_ROWS && told < SWEEP_NOTICES && isSweeping(); seen++) {
-      told += review(entry, sweepRow) ? 1 : 0;
+      boolean outdated = review(entry, sweepRow);
+      boolean ended = entry.since(V8) && state.repository.endUnserved(entry, sweepRow);
+      told += outdated || ended ? 1 : 0;
       sweepRow = (sweepRow + 1) % state.table.size();
       unsweptRows--;
       if (entry.since(V8) && sweepRow == 0) {

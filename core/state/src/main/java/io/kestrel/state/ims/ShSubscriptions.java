@@ -125,6 +125,10 @@ final class ShSubscriptions {
     return held;
   }
 
+  boolean haveBeenUsed() {
+    return !subjects.all().isEmpty();
+  }
+
   boolean hasRoomFor(Applying entry, List<Held> all) {
     long newServers =
         all.stream()

@@ -9,18 +9,25 @@ import static io.kestrel.state.ims.OneUser.wish;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.protocol.Answer;
+import io.kestrel.protocol.Attributes;
 import io.kestrel.protocol.CopyOutcome;
 import io.kestrel.protocol.Digits;
 import io.kestrel.protocol.ImsAnswer.Outcome;
 import io.kestrel.protocol.ImsData;
 import io.kestrel.protocol.ImsRequest;
 import io.kestrel.protocol.Notice;
+import io.kestrel.protocol.Profile;
+import io.kestrel.protocol.Provision;
 import io.kestrel.protocol.RepositoryData;
 import io.kestrel.protocol.ShSubscription;
+import io.kestrel.protocol.SimStatus;
+import io.kestrel.protocol.Subscriber;
 import io.kestrel.state.entry.Command;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RepositoryTest {
   private static final long NEVER = ShSubscription.NEVER;
@@ -41,6 +48,56 @@ class RepositoryTest {
                 List.of(document(DOCUMENT, 0, "new"), document("imported", 7, "a")),
                 List.of()))
         .isEqualTo(Outcome.SUCCESS);
+  }
+
+  @Test
+  void norOneThatWasDeletedBeforeASwap() {
+    long next = IMSI + 1;
+    user.put(subscriber(next, Digits.NONE, 0, false));
+    Subscriber taken = subscriber(next, NUMBER, 0, false);
+    user.put(taken.becoming(SimStatus.ACTIVE, IMSI));
+    user.put(taken.becoming(SimStatus.ACTIVE, Digits.NONE));
+    user.reload();
+
+    assertThat(write(next, List.of(document(DOCUMENT, 1, "edited")), List.of()))
+        .isEqualTo(Outcome.OUT_OF_SYNC);
+    assertThat(write(next, List.of(document(DOCUMENT, 0, "new")), List.of()))
+        .isEqualTo(Outcome.SUCCESS);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"volte", "plain"})
+  void aServerHearsThatItsSubscriberHasLostTheIms(String profile) {
+    user.succeed(user.pur(0, "a"));
+    user.succeed(user.snr(false));
+    putWithoutIms(profile);
+    if (profile.equals("plain")) {
+      user.put(new Subscriber(IMSI, NUMBER, new byte[0], 0, 0, profile, false, List.of()));
+    }
+
+    assertThat(onlyPnr().ended()).isTrue();
+    assertThat(user.data().subscriptions()).isEmpty();
+    assertThat(user.data().documents()).containsExactly(document(DOCUMENT, 0, "a"));
+  }
+
+  @Test
+  void butNotOfASwapThatASweepComesUpon() {
+    user.succeed(user.pur(0, "a"));
+    user.succeed(user.snr(false));
+    user.put(subscriber(IMSI, NUMBER, 0, false).becoming(SimStatus.SWAPPING, IMSI + 1));
+    putWithoutIms("plain");
+
+    assertThat(user.owed()).isEmpty();
+    assertThat(user.data().subscriptions()).hasSize(1);
+  }
+
+  private void putWithoutIms(String name) {
+    var profile =
+        new Profile(name, 1, 1, 0, true, true, 0, Profile.DEFAULT.apns(), Attributes.NONE);
+    user.succeed(new Provision.PutProfile(0, List.of(profile)));
+    for (user.reload(); user.state().isSweeping(); user.reload()) {
+      user.apply(new Command.Sweep());
+    }
   }
 
   @Test
