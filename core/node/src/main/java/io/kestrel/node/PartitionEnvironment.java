@@ -178,7 +178,7 @@ final class PartitionEnvironment extends GroupCommit.Writer implements Environme
 
   @Override
   public boolean mayHaveMoved() {
-    return shard.placement.mayHaveMoved(partition.id());
+    return shard.placement.mayHaveMoved(partition.id(), partition.nanosSinceStart());
   }
 
   @Override

@@ -129,9 +129,17 @@ final class Placement {
     return neighbours.host(self.site(), partition);
   }
 
-  /** Whether the partition belongs elsewhere, and another shard has it or has not been heard. */
-  boolean mayHaveMoved(int partition) {
-    return !isHere(partition) && !isOnNoSibling(partition);
+  /**
+   * Whether the partition belongs on another shard, and a sibling has it or that one has not been
+   * heard. Any other sibling gets time to connect, and then counts no more than at a home.
+   */
+  boolean mayHaveMoved(int partition, long announcedNanos) {
+    boolean hasWaitedEnough =
+        announcedNanos > context.timings.callNanos()
+            && neighbours.hasListed(shardOf(partition))
+            && rosters.listEveryNode();
+    return !isHere(partition)
+        && (siblingWith(partition) != null || !(haveAllListed() || hasWaitedEnough));
   }
 
   /**

@@ -64,7 +64,7 @@ final class Inbox<R> {
       return false;
     }
     int site = envelope.from();
-    silence.onHeard(site);
+    silence.onMessage(site, envelope.message());
     long own = hardState.generation(peers.self);
     boolean outlived = envelope.toGeneration() > own && !recovery.isAsking();
     // A stand-in may have given up after its grant. A peer that is asking has no other way to say

@@ -89,9 +89,13 @@ final class Leader implements Standing {
   }
 
   long everywhereIndex() {
-    long index = applier.appliedIndex();
-    index = first.isInTouch() ? Math.min(index, first.matchIndex()) : index;
-    return second.isInTouch() ? Math.min(index, second.matchIndex()) : index;
+    return Math.min(applier.appliedIndex(), Math.min(awaitedIndex(first), awaitedIndex(second)));
+  }
+
+  /** A hung disk goes on answering, long after its suspension. */
+  private long awaitedIndex(Progress feed) {
+    boolean excused = feed.site == hardState.excusedSite() && env.isDisabled(feed.site);
+    return feed.isInTouch() && !excused ? feed.matchIndex() : Long.MAX_VALUE;
   }
 
   long lagEntries() {

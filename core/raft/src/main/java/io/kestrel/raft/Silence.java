@@ -36,7 +36,16 @@ final class Silence {
     departingNanos[site] = env.nowNanos();
   }
 
-  void onHeard(int site) {
+  /** A replica that only asks stores nothing. Without a direct link, nothing else shows that. */
+  void onMessage(int site, Message message) {
+    if (message instanceof Message.Ask) {
+      heardNanos[site] = env.nowNanos();
+    } else {
+      onHeard(site);
+    }
+  }
+
+  private void onHeard(int site) {
     heardNanos[site] = env.nowNanos();
     if (!env.isDisabled(site) && env.nowNanos() - departingNanos[site] > pace.electionNanos() / 2) {
       ableNanos[site] = env.nowNanos();

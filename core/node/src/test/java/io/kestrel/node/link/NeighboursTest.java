@@ -26,6 +26,7 @@ class NeighboursTest {
       new Context(new Endpoint(NODE, 0, 1, 0), Timings.DEFAULT, new SplittableRandom(1));
   private final Neighbours neighbours = new Neighbours(context, 1);
   private final List<Endpoint> asked = new ArrayList<>();
+  private boolean writable = true;
 
   @Test
   void aLeftoverThatTiesDoesNotKeepAnAskFromTheRealReplica() {
@@ -102,6 +103,18 @@ class NeighboursTest {
     assertThat(asked).containsExactly(direct, third);
   }
 
+  @Test
+  void aLongQueueDropsNoChunkOfARelayedState() {
+    Endpoint target = host(1, 1, 7);
+    writable = false;
+    var chunk = new Message.Chunk(1, 0, true, new Position(1, 1), -1, new Decoder(new byte[0]));
+
+    neighbours.relay(new ToShard.Replication(0, new Envelope(2, 1, 1, 7, 1, new Message.Outdated())));
+    assertThat(asked).isEmpty();
+    neighbours.relay(new ToShard.Replication(0, new Envelope(2, 1, 1, 7, 1, chunk)));
+    assertThat(asked).containsExactly(target);
+  }
+
   private Endpoint host(int site, int node, long generation) {
     var peer = new Endpoint(NODE, site, node, 0);
     Link link =
@@ -118,7 +131,7 @@ class NeighboursTest {
 
           @Override
           public boolean isWritable() {
-            return true;
+            return writable;
           }
 
           @Override

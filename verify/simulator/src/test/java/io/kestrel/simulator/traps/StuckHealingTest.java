@@ -1,5 +1,9 @@
 package io.kestrel.simulator.traps;
 
+import io.kestrel.protocol.Maintenance;
+import static io.kestrel.simulator.world.World.SECOND;
+import static io.kestrel.simulator.traps.Story.B;
+import java.util.List;
 import static io.kestrel.simulator.traps.HandOverTest.isEmpty;
 import static io.kestrel.simulator.traps.LostNodeTest.QUICK;
 import static io.kestrel.simulator.traps.Story.A;
@@ -106,6 +110,84 @@ class StuckHealingTest {
           LostNodeTest.sibling(s, A).restart();
           s.run(10_000);
           s.succeed(s.first.register(ALICE, A));
+        });
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aStandInRecoversBesideItsHomeThoughAThirdNodeIsDead(boolean besideADeadSite) {
+    tell(
+        3,
+        QUICK,
+        s -> {
+          if (besideADeadSite) {
+            LostNodeTest.suspendC(s);
+          }
+          s.node(A).setDrained(true);
+          s.run(4000);
+          List<NodeHost> booting = List.of(s.node(A), LostNodeTest.standIn(s, A));
+          s.cluster.nodes(A).forEach(Host::losePower);
+          booting.forEach(Host::start);
+          s.run(6000);
+          s.seqFrom(A);
+          s.succeed(s.first.register(ALICE, A));
+        });
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {B, C})
+  void aHungDiskIsSuspendedOnceWithOneLinkDown(int farSite) {
+    tell(
+        1,
+        QUICK,
+        s -> {
+          s.succeed(s.operator.call(B, new Maintenance.Drain(0, A, true)));
+          s.run(1000);
+          s.network.cut(A, farSite);
+          s.run(1000);
+          s.node(A).setSlow(20 * SECOND);
+          s.await(s.first.register(ALICE, B));
+          s.run(10_000);
+          assertThat(s.replica(B).suspendedSites()).isEqualTo(1 << A);
+          assertThat(s.cluster.total("site_suspended_total")).isOne();
+          s.node(A).setSlow(0);
+          s.succeed(s.operator.call(B, new Maintenance.Drain(0, A, false)));
+          s.run(10_000);
+        });
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {B, C})
+  void soIsAReplicaThatCanOnlyAsk(int farSite) {
+    tell(
+        2,
+        QUICK,
+        s -> {
+          s.node(A).kill();
+          s.run(11_000);
+          s.network.cut(A, farSite);
+          s.cluster.nodes(A).forEach(Host::losePower);
+          s.node(A).start();
+          s.run(12_000);
+          s.seqFrom(A);
+        });
+  }
+
+  @Test
+  void newKeysDoNotWaitForAHungDiskThatIsSuspended() {
+    tell(
+        1,
+        QUICK,
+        s -> {
+          new Card(s, 1).put(0);
+          s.node(C).setSlow(20 * SECOND);
+          s.succeed(s.first.register(ALICE, B));
+          s.run(10_000);
+          Card card = new Card(s, 2).put(0);
+          assertThat(card.fetch(C, 1)).hasSize(1).allMatch(card::accepts);
+          s.node(C).setSlow(0);
+          s.run(10_000);
+          card.delete();
         });
   }
 
