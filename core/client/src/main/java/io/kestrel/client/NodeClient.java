@@ -342,6 +342,7 @@ public final class NodeClient implements Core {
     ShardLink shard = shardsByLink.remove(link);
     if (shard != null) {
       shards.remove(shard);
+      replicas.forget(shard);
       shard.connected = false;
       avoid(shard);
       if (agents != null) {
@@ -417,11 +418,11 @@ public final class NodeClient implements Core {
   private @Nullable ShardLink route(Call call) {
     if (call.target == null) {
       int excludedSites = call.forbiddenSites | call.declinedSites;
+      if (call.operation().access == Operation.Access.LOCAL_READ) {
+        return replicas.chooseToRead(call.partition, excludedSites);
+      }
       ShardLink best =
           replicas.choose(call.partition, call.operation().needsOwner(), excludedSites);
-      if (best == null && call.operation().access == Operation.Access.LOCAL_READ) {
-        return replicas.recoveringAlone(call.partition, excludedSites);
-      }
       return best != null && wouldUseOldKeys(call, best) ? null : best;
     }
     for (ShardLink shard : shards) {

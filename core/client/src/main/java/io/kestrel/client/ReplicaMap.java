@@ -6,10 +6,15 @@ import io.kestrel.codec.MalformedException;
 import io.kestrel.protocol.Maintenance;
 import io.kestrel.protocol.Readiness;
 import io.kestrel.protocol.ToAgent;
-import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.function.BinaryOperator;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Where each partition's replicas are, as the shards have announced, and which one to ask. */
@@ -28,12 +33,20 @@ final class ReplicaMap {
     /** The last announcement that said SERVING. */
     ToAgent.@Nullable Hosting served;
 
-    // Kept apart, since a recovering replica may announce no generation.
-    @Nullable ShardLink recovering;
-    long recoveringKeysIndex;
+    /** What each shard that has a copy last said of it, whatever its generation. */
+    final Map<ShardLink, ToAgent.Hosting> copies = new LinkedHashMap<>();
 
-    /** At home, the shards that last said that they authenticate, whatever their generations. */
-    final List<ShardLink> issuers = new ArrayList<>();
+    /** The shards in reach whose copies are such. */
+    Stream<ShardLink> holders(Predicate<ToAgent.Hosting> such) {
+      return copies.entrySet().stream()
+          .filter(copy -> copy.getKey().isUsable() && such.test(copy.getValue()))
+          .map(Map.Entry::getKey);
+    }
+
+    ToAgent.Extent extentAt(ShardLink holder) {
+      ToAgent.Hosting copy = copies.get(holder);
+      return copy == null ? ToAgent.Extent.NONE : copy.extent();
+    }
 
     boolean isInDoubt() {
       return doubt != 0 && shard != null && shard.isConnected() && shard.contact.isHeard();
@@ -96,16 +109,10 @@ final class ReplicaMap {
             replica.readiness == Readiness.SERVING && !replica.cutOff ? from : null;
       }
     }
-    if (hosting.readiness() == Readiness.RECOVERING) {
-      replica.recovering = from;
-      replica.recoveringKeysIndex = hosting.keysIndex();
-    } else if (replica.recovering == from) {
-      replica.recovering = null;
-    }
-    replica.issuers.removeIf(one -> one == from || !one.isConnected());
-    if (from.link.peer().site() == homeSite
-        && hosting.readiness().compareTo(Readiness.ISOLATED) >= 0) {
-      replica.issuers.add(from);
+    if (hosting.readiness() == Readiness.GONE && hosting.extent().isNone()) {
+      replica.copies.remove(from);
+    } else {
+      replica.copies.put(from, hosting);
     }
     ShardLink unaware = replica.unaware;
     if (replica.readiness == Readiness.GONE && unaware != null && replica.served != null) {
@@ -113,6 +120,12 @@ final class ReplicaMap {
       var _ = learn(unaware, replica.served);
     }
     return higher ? previous : null;
+  }
+
+  void forget(ShardLink closed) {
+    for (Replica replica : replicas) {
+      replica.copies.remove(closed);
+    }
   }
 
   /**
@@ -161,17 +174,30 @@ final class ReplicaMap {
     if (home != null || (excludedSites & 1 << homeSite) != 0) {
       return home != null && home.isConnected() ? home : null;
     }
-    return at(partition, homeSite).issuers.stream()
-        .filter(ShardLink::isUsable)
+    return at(partition, homeSite)
+        .holders(copy -> copy.readiness().compareTo(Readiness.ISOLATED) >= 0)
         .findFirst()
         .orElse(null);
   }
 
-  /** The copy at home while it cannot recover, which may be the last that a backup can read. */
-  @Nullable ShardLink recoveringAlone(int partition, int excludedSites) {
-    ShardLink home = at(partition, homeSite).recovering;
-    boolean fit = home != null && home.isUsable() && (excludedSites & 1 << homeSite) == 0;
-    return fit && nearest(partition, Readiness.ISOLATED, 0) == null ? home : null;
+  /**
+   * The copy for a local read. At a lone site that is the latest, even if it cannot recover or has
+   * retired: a backup may be all that is left of the cluster.
+   */
+  @Nullable ShardLink chooseToRead(int partition, int excludedSites) {
+    ShardLink chosen = choose(partition, false, excludedSites);
+    if ((excludedSites & 1 << homeSite) != 0
+        || (chosen != null && chosen.link.peer().site() != homeSite)
+        || nearest(partition, Readiness.SERVING, 0) != null) {
+      return chosen;
+    }
+    Replica home = at(partition, homeSite);
+    if (chosen != null && home.extentAt(chosen).isNone()) {
+      return chosen; // Release 0.8.0 names no extent, and its replica may well be the latest.
+    }
+    return Stream.concat(Stream.ofNullable(chosen), home.holders(_ -> true))
+        .reduce(BinaryOperator.maxBy(Comparator.comparing(home::extentAt)))
+        .orElse(null);
   }
 
   boolean isCutOff(int partition, int site) {
@@ -183,9 +209,11 @@ final class ReplicaMap {
     Replica replica = at(partition, site);
     for (int step = 1; step < SITES && replica.cutOff; step++) {
       Replica other = at(partition, (site + step) % SITES);
-      if (other.recovering != null
-          && other.recovering.isUsable()
-          && other.recoveringKeysIndex > replica.keysIndex) {
+      if (other
+          .holders(copy ->
+              copy.readiness() == Readiness.RECOVERING && copy.keysIndex() > replica.keysIndex)
+          .findAny()
+          .isPresent()) {
         return true;
       }
     }

@@ -20,7 +20,7 @@ class HealingLinkTest {
     long cutNanos = rig.nowNanos;
     other.beating = false;
     rig.run(1000);
-    home.say(new ToAgent.Hosting(0, 1, Readiness.ISOLATED, true, 0, 0));
+    home.say(new ToAgent.Hosting(0, 1, Readiness.ISOLATED, true, 0));
 
     beat(true, cutNanos);
     authenticate();

@@ -90,10 +90,11 @@ final class Calls {
   }
 
   private void serve(int id, Request request, long arrivedNanos, Consumer<Answer> reply) {
-    Partition partition = partitions.get(id);
+    Partition hosted = partitions.get(id);
+    Partition partition = hosted != null ? hosted : partitions.retirees.get(id);
     if (partition == null) {
       reply.accept(Refusal.NOT_HERE.answer());
-    } else if (context.nanosSince(arrivedNanos) > context.timings.callNanos()) {
+    } else if (hosted != null && context.nanosSince(arrivedNanos) > context.timings.callNanos()) {
       context.count(Stat.CALLS_EXPIRED);
       // Our clock may have jumped. Another try of an AIR is harmless, so its agent judges the age.
       boolean declines = request instanceof Request.Authenticate && !partition.isCutOff();

@@ -71,6 +71,7 @@ final class Partition implements Checkpoints.Subject {
   private boolean announcedCutOff;
   private boolean announcedKeptLane;
   private long announcedDoubt;
+  private ToAgent.Extent announcedExtent = ToAgent.Extent.NONE;
   private long startNanos;
   private Phase phase = Phase.RECOVERING;
 
@@ -220,6 +221,7 @@ final class Partition implements Checkpoints.Subject {
     if (!hosting.equals(announced)
         || isCutOff() != announcedCutOff
         || doubt() != announcedDoubt
+        || (replica.owner() == Replica.NO_OWNER && !extent().equals(announcedExtent))
         || issuesFromAKeptLane() != announcedKeptLane) {
       announce(hosting);
     }
@@ -245,7 +247,13 @@ final class Partition implements Checkpoints.Subject {
         announcedKeptLane ? Readiness.ISOLATED : announced.readiness(),
         announcedCutOff,
         announced.keysIndex(),
-        announcedDoubt);
+        announcedDoubt,
+        announcedExtent);
+  }
+
+  ToAgent.Extent extent() {
+    Position settled = replica.settled();
+    return new ToAgent.Extent(settled.term(), settled.index());
   }
 
   long announcedDoubt() {
@@ -562,6 +570,7 @@ final class Partition implements Checkpoints.Subject {
     announced = hosting;
     announcedCutOff = isCutOff();
     announcedDoubt = doubt();
+    announcedExtent = extent();
     announcedKeptLane = issuesFromAKeptLane();
     shard.neighbours.broadcast(hosting);
     shard.agents.broadcast(announcedToAgents());

@@ -466,8 +466,8 @@ final class Partitions implements Replay {
     if (retires) {
       forget(partition);
       retirees.keepLane(partition);
-      retirees.add(partition);
       announceGone(partition);
+      retirees.add(partition);
     } else {
       drop(partition);
     }

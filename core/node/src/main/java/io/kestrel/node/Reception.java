@@ -56,9 +56,11 @@ final class Reception {
   }
 
   void serve(Request request, long arrivedNanos, Consumer<Answer> reply) {
-    if (partition.isRecovering()
+    if (!partition.isRunning()
         && (readsTheLastCopy(request)
-            || (request instanceof Request.Authenticate && partition.issuesFromAKeptLane()))) {
+            || (request instanceof Request.Authenticate
+                && partition.isRecovering()
+                && partition.issuesFromAKeptLane()))) {
       procedures.serve(request, arrivedNanos, reply);
     } else if (!partition.isRunning() || partition.announced().readiness() == Readiness.GONE) {
       reply.accept(Refusal.NOT_HERE.answer());
@@ -92,7 +94,6 @@ final class Reception {
             && !log.state().level().atLeast(Level.V7));
   }
 
-  /** An old disk is stale as any local read may be, but an empty or damaged one has gaps. */
   private boolean readsTheLastCopy(Request request) {
     return switch (request.operation()) {
       case SCAN_LOCALLY,
@@ -101,9 +102,22 @@ final class Reception {
           GET_MMES_LOCALLY,
           GET_SURCHARGE_LOCALLY,
           GUESS_NUMBER ->
-          !lane.isNew() && !lane.isDamaged() && !shard.neighbours.reachesAnotherSite(id);
+          isWhole() && !shard.neighbours.reachesAnotherSite(id);
       default -> false;
     };
+  }
+
+  /**
+   * An old disk is stale as any local read may be, but an empty or damaged one has gaps. A replica
+   * that has had a successor must know that this got no further.
+   */
+  private boolean isWhole() {
+    if (lane.isNew() || replica.appliedIndex() == 0) {
+      return false;
+    }
+    return (partition.isRecovering() && !lane.isDamaged())
+        || (partition.tenure.descent().original()
+            && shard.placement.isAheadOnNoSibling(id, replica.stored()));
   }
 
   private static boolean restsOnClaims(Request request) {

@@ -2,10 +2,12 @@ package io.kestrel.node;
 
 import io.kestrel.codec.Endpoint;
 import io.kestrel.codec.Level;
+import io.kestrel.codec.Link;
 import io.kestrel.node.context.Stat;
 import io.kestrel.node.link.Neighbour;
 import io.kestrel.node.link.ToShard;
 import io.kestrel.protocol.Readiness;
+import io.kestrel.protocol.ToAgent;
 import io.kestrel.raft.Position;
 import io.kestrel.raft.Replica;
 import java.util.Comparator;
@@ -58,11 +60,21 @@ final class Retirees {
     partition.retire();
     retirees.put(partition.id(), partition);
     shard.stored.add(partition);
+    shard.agents.broadcast(announcementOf(partition));
     tellSiblings();
   }
 
   boolean has(int id) {
     return retirees.containsKey(id);
+  }
+
+  @Nullable Partition get(int id) {
+    return retirees.get(id);
+  }
+
+  /** Tells a new agent, which may need one for a local read. */
+  void announceTo(Link agent) {
+    retirees.values().forEach(retiree -> agent.send(announcementOf(retiree)));
   }
 
   int size() {
@@ -110,7 +122,8 @@ final class Retirees {
     }
     for (Neighbour sibling : shard.neighbours.siblings()) {
       Position theirs = sibling.usableLog(partition.id());
-      if (theirs != null && theirs.isAheadOf(partition.replica.stored())) {
+      if ((theirs != null && theirs.isAheadOf(partition.replica.stored()))
+          || (waitsFor(partition, sibling) && precedes(sibling, partition.id(), partition))) {
         return true;
       }
     }
@@ -158,8 +171,21 @@ final class Retirees {
         new ToShard.Seen(shard.context.site(), copy.id(), copy.replica.storedGeneration()));
   }
 
+  private static ToAgent announcementOf(Partition retiree) {
+    return new ToAgent.Hosting(retiree.id(), 0, Readiness.GONE, false, 0, 0, retiree.extent());
+  }
+
   private static ToShard.Holds holds(Partition copy) {
     return new ToShard.Holds(copy.id(), copy.replica.stored(), copy.tenure.descent());
+  }
+
+  /** Two copies that both belong elsewhere would each leave the recovery to the other. */
+  private boolean waitsFor(Partition partition, Neighbour sibling) {
+    int id = partition.id();
+    return partition.replica.generation() == 0
+        && sibling.generation(id) == 0
+        && partition.nanosSinceStart() > shard.context.timings.callNanos()
+        && !shard.placement.isHere(id);
   }
 
   private boolean isTheOnlyIssuer(int id) {
@@ -212,6 +238,7 @@ final class Retirees {
     shard.context.count(Stat.REPLICAS_DROPPED);
     close(retiree);
     shard.erase(id);
+    shard.agents.broadcast(new ToAgent.Hosting(id, 0, Readiness.GONE));
     return true;
   }
 

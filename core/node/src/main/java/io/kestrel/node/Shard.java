@@ -216,6 +216,7 @@ public final class Shard implements Core {
     if (link.peer().role() == Endpoint.Role.AGENT) {
       services.agents.onOpen(link);
       partitions.all().forEach(partition -> link.send(partition.announcedToAgents()));
+      partitions.retirees.announceTo(link);
     } else {
       services.neighbours.onOpen(link);
       services.rosters.send(services.neighbours.at(link));
@@ -473,7 +474,10 @@ public final class Shard implements Core {
   private void receive(Neighbour sender, ToShard.Replication message) {
     Partition partition = partitions.get(message.partition());
     if (message.envelope().to() != context.site()) {
-      services.neighbours.relay(message);
+      // The receiver cannot see that the sender stores nothing, and would never suspend it.
+      if (sender.canWrite()) {
+        services.neighbours.relay(message);
+      }
     } else if (partition != null && partition.listens()) {
       partition.replica.receive(
           message.envelope(),

@@ -53,11 +53,12 @@ public sealed interface ToAgent extends Encodable {
       Readiness readiness,
       boolean cutOff,
       long keysIndex,
-      long doubt)
+      long doubt,
+      Extent extent)
       implements ToAgent {
     public Hosting(
         int partition, long generation, Readiness readiness, boolean cutOff, long keysIndex) {
-      this(partition, generation, readiness, cutOff, keysIndex, 0);
+      this(partition, generation, readiness, cutOff, keysIndex, 0, Extent.NONE);
     }
 
     public Hosting(int partition, long generation, Readiness readiness) {
@@ -72,7 +73,23 @@ public sealed interface ToAgent extends Encodable {
           .putEnum(readiness)
           .putBoolean(cutOff)
           .putVarLong(keysIndex)
-          .putAdded(1, doubt, 0);
+          .putAdded(1, doubt, 0)
+          .putAdded(2, extent.term(), 0)
+          .putAdded(3, extent.index(), 0);
+    }
+  }
+
+  /** The last committed entry that a copy of a partition has. */
+  record Extent(long term, long index) implements Comparable<Extent> {
+    public static final Extent NONE = new Extent(0, 0);
+
+    public boolean isNone() {
+      return index == 0;
+    }
+
+    @Override
+    public int compareTo(Extent other) {
+      return term != other.term ? Long.compare(term, other.term) : Long.compare(index, other.index);
     }
   }
 
@@ -179,7 +196,8 @@ public sealed interface ToAgent extends Encodable {
               in.getEnum(Readiness.values()),
               in.getBoolean(),
               in.getVarLong(),
-              in.getAdded(1, 0));
+              in.getAdded(1, 0),
+              new Extent(in.getAdded(2, 0), in.getAdded(3, 0)));
       case Reply.TAG -> new Reply(in.getLong(), Answer.decode(in));
       case 4 ->
           new Deliver(

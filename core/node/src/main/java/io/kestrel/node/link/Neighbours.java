@@ -463,8 +463,7 @@ public final class Neighbours {
   private void relay(ToShard.Replication message, @Nullable Neighbour target) {
     // One lost chunk ends a whole transfer, whose window already bounds what can queue here.
     boolean isChunk = message.envelope().message() instanceof Message.Chunk;
-    if (target != null
-        && (isChunk ? target.contact.isOpen() : isGood(target) && hasRoom(target))) {
+    if (target != null && (isChunk ? target.contact.isOpen() : isGood(target) && hasRoom(target))) {
       context.count(Stat.MESSAGES_RELAYED);
       target.send(message);
     }

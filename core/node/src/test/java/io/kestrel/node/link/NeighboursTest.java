@@ -109,7 +109,8 @@ class NeighboursTest {
     writable = false;
     var chunk = new Message.Chunk(1, 0, true, new Position(1, 1), -1, new Decoder(new byte[0]));
 
-    neighbours.relay(new ToShard.Replication(0, new Envelope(2, 1, 1, 7, 1, new Message.Outdated())));
+    neighbours.relay(
+        new ToShard.Replication(0, new Envelope(2, 1, 1, 7, 1, new Message.Outdated())));
     assertThat(asked).isEmpty();
     neighbours.relay(new ToShard.Replication(0, new Envelope(2, 1, 1, 7, 1, chunk)));
     assertThat(asked).containsExactly(target);

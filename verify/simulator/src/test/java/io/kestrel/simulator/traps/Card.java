@@ -93,6 +93,11 @@ final class Card {
     return call(A, new Provision.Get(IMSI, true), answer -> answer) instanceof Answer.Found;
   }
 
+  /** What a backup of site A alone would get. */
+  Answer readLocally() {
+    return call(A, new Provision.Get(IMSI, false), answer -> answer);
+  }
+
   /** What an SRR would be told. */
   Answer route() {
     return call(A, new Request.RouteSms(IMSI, Digits.NONE, List.of(), false), answer -> answer);

@@ -1,19 +1,19 @@
 package io.kestrel.simulator.traps;
 
-import io.kestrel.protocol.Maintenance;
-import static io.kestrel.simulator.world.World.SECOND;
-import static io.kestrel.simulator.traps.Story.B;
-import java.util.List;
 import static io.kestrel.simulator.traps.HandOverTest.isEmpty;
 import static io.kestrel.simulator.traps.LostNodeTest.QUICK;
 import static io.kestrel.simulator.traps.Story.A;
 import static io.kestrel.simulator.traps.Story.ALICE;
+import static io.kestrel.simulator.traps.Story.B;
 import static io.kestrel.simulator.traps.Story.C;
 import static io.kestrel.simulator.traps.Story.tell;
+import static io.kestrel.simulator.world.World.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kestrel.protocol.Maintenance;
 import io.kestrel.simulator.cluster.Host;
 import io.kestrel.simulator.cluster.NodeHost;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;

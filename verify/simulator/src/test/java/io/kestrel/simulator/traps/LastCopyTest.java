@@ -1,0 +1,96 @@
+package io.kestrel.simulator.traps;
+
+import static io.kestrel.simulator.traps.LostNodeTest.QUICK;
+import static io.kestrel.simulator.traps.LostNodeTest.sibling;
+import static io.kestrel.simulator.traps.Story.A;
+import static io.kestrel.simulator.world.World.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kestrel.codec.Release;
+import io.kestrel.protocol.Answer;
+import io.kestrel.protocol.Refusal;
+import io.kestrel.simulator.cluster.Host;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A lone site may have several copies of a partition. A backup must read the latest. */
+class LastCopyTest {
+  @ParameterizedTest
+  @CsvSource({"true, false", "true, true", "false, false", "false, true"})
+  void aRebootedStandInsIsReadAndNotThatOfTheNodeWhichItReplaced(
+      boolean finalized, boolean bothReboot) {
+    Story.tellAt(
+        finalized ? Release.CURRENT : Release.PREVIOUS,
+        2,
+        QUICK,
+        s -> {
+          if (bothReboot) {
+            s.node(A).losePower();
+          } else {
+            s.node(A).kill();
+          }
+          s.run(11_000);
+          Card card = new Card(s, 1).put(0);
+          s.run(1000);
+          s.network.isolate(A);
+          sibling(s, A).losePower();
+          sibling(s, A).start();
+          s.runUpTo(1000);
+          s.node(A).start();
+          assertIsRead(s, card);
+        });
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void inTheMiddleOfAMoveTheSourcesIsRead(boolean reboots) {
+    Story.tell(
+        2,
+        QUICK,
+        s -> {
+          Card card = cutOffInAMove(s, "replicas_retired");
+          if (reboots) {
+            s.run(500);
+            s.cluster.nodes(A).forEach(Host::losePower);
+            s.cluster.nodes(A).forEach(Host::start);
+          }
+          assertIsRead(s, card);
+        });
+  }
+
+  @Test
+  void beforeFinalizingThatIsGoneAndTheEmptyOneIsNotRead() {
+    Story.tellAt(
+        Release.PREVIOUS,
+        2,
+        QUICK,
+        s -> {
+          Card card = cutOffInAMove(s, "replicas_dropped_total");
+          s.run(4000);
+          assertThat(card.readLocally())
+              .matches(answer -> answer instanceof Answer.Found || Refusal.BUSY.matches(answer));
+          card.delete();
+        });
+  }
+
+  private static Card cutOffInAMove(Story s, String counter) {
+    Card card = new Card(s, 1).put(0);
+    s.cluster.markLeaving(s.node(A));
+    s.copyFileOut();
+    s.world.poll(() -> s.cluster.total(counter) > 0, 15 * SECOND);
+    assertThat(s.cluster.total(counter)).isPositive();
+    s.network.isolate(A);
+    return card;
+  }
+
+  private static void assertIsRead(Story s, Card card) {
+    s.run(4000);
+    assertThat(card.readLocally()).isInstanceOf(Answer.Found.class);
+    s.agent(A).restart();
+    s.run(1000);
+    assertThat(card.readLocally()).as("by a new agent").isInstanceOf(Answer.Found.class);
+    card.delete();
+  }
+}
