@@ -33,6 +33,7 @@
     <module>server/admin</module>
     <module>ops/operator</module>
     <module>server/process</module>
+    <module>verify/testing</module>
     <module>verify/check</module>
     <module>verify/load</module>
     <module>verify/lab</module>

@@ -11,6 +11,7 @@ import io.kestrel.protocol.Digits;
 import io.kestrel.protocol.Maintenance;
 import io.kestrel.protocol.Refusal;
 import io.kestrel.protocol.Request;
+import io.kestrel.testing.FailsOnlyWith;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -58,11 +59,12 @@ class HomeNetworkTest {
   @ExpectedToFail(
       value = "journal/bugs/home-plmns-miss-attached-phones.md",
       withExceptions = AssertionError.class)
+  @FailsOnlyWith("\\[what the nodes are told].*not to be empty")
   void soIsTheListThatAnAgentStartsWith() {
     Rig rig = new Rig(settings("epc.example", "20810"));
     rig.announceLevel8();
     rig.advance(100 * MS);
-    assertThat(rig.calls).isNotEmpty();
+    assertThat(rig.calls).as("what the nodes are told").isNotEmpty();
   }
 
   private static AgentSettings settings(String realm, String... homePlmns) {

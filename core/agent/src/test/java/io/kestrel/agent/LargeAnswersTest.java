@@ -19,6 +19,7 @@ import io.kestrel.protocol.ImsRequest;
 import io.kestrel.protocol.ImsService;
 import io.kestrel.protocol.RepositoryData;
 import io.kestrel.protocol.ShAnswer;
+import io.kestrel.testing.FailsOnlyWith;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -72,10 +73,11 @@ class LargeAnswersTest {
   @ExpectedToFail(
       value = "Only earlier answers tell how large the next will be",
       withExceptions = AssertionError.class)
+  @FailsOnlyWith("\\[the bytes queued].*to be less than")
   void aBurstFitsAlsoIfItsAnswersSuddenlyGrow() {
     ask(server, 3000);
     answerAll(10);
-    assertThat(answerAll(LARGE)).isLessThan(QUEUE_BYTES);
+    assertThat(answerAll(LARGE)).as("the bytes queued").isLessThan(QUEUE_BYTES);
   }
 
   private static void ask(TestPeer peer, int requests) {

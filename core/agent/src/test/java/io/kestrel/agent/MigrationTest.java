@@ -30,6 +30,7 @@ import io.kestrel.protocol.SubscriberState;
 import io.kestrel.protocol.Subscription;
 import io.kestrel.protocol.ToAgent;
 import io.kestrel.protocol.ToNode;
+import io.kestrel.testing.FailsOnlyWith;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -119,6 +120,7 @@ class MigrationTest {
   @ExpectedToFail(
       value = "journal/bugs/ula-outlives-its-route.md",
       withExceptions = AssertionError.class)
+  @FailsOnlyWith("\\[what the nodes are asked]")
   void aUlrThatOutlivesItsRouteIsServedHere() {
     mme.write(mme.ulr(IMSI));
     takeTheRouteOut();

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.diameter.Avp;
 import io.kestrel.protocol.Refusal;
+import io.kestrel.testing.FailsOnlyWith;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -17,10 +18,11 @@ class OpenPeerBugsTest {
   @ExpectedToFail(
       value = "Open5GS's MME drops a ULA without ULA-Flags",
       withExceptions = AssertionError.class)
+  @FailsOnlyWith("\\[ULA-Flags].*was false")
   void aRefusedUlrIsAnsweredAsOpen5gsNeeds() {
     TestPeer mme = rig.open("mme1");
     mme.write(mme.ulr(IMSI));
     rig.reply(Refusal.BUSY.answer());
-    assertThat(mme.read().avps().find(Avp.ULA_FLAGS)).isTrue();
+    assertThat(mme.read().avps().find(Avp.ULA_FLAGS)).as("ULA-Flags").isTrue();
   }
 }

@@ -5,6 +5,7 @@ import static io.kestrel.raft.Trio.MS;
 import static io.kestrel.raft.Trio.ROUND_TRIP;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kestrel.testing.FailsOnlyWith;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
@@ -49,8 +50,9 @@ class ReplicaTest {
   @ExpectedToFail(
       value = "journal/bugs/overtaken-entries-isolate-a-follower.md",
       withExceptions = AssertionError.class)
+  @FailsOnlyWith("\\[is behind].*was true")
   void butNotWhileOvertakenEntriesMayStillCloseIt() {
-    assertThat(isBehindAfterAGapOf(150 * MS)).isFalse();
+    assertThat(isBehindAfterAGapOf(150 * MS)).as("is behind").isFalse();
   }
 
   private static boolean isBehindAfterAGapOf(long nanos) {

@@ -4,6 +4,7 @@ import static io.kestrel.raft.Trio.MINUTE;
 import static io.kestrel.raft.Trio.MS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kestrel.testing.FailsOnlyWith;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -170,6 +171,7 @@ class SecondFaultTest {
   @ExpectedToFail(
       value = "a suspended site counts for nothing: journal/bugs/two-sites-wait-for-an-operator.md",
       withExceptions = AssertionError.class)
+  @FailsOnlyWith("\\[the change is applied].*was false")
   void aSuspendedSiteAndOneSurvivorGoOn() {
     trio.cutOff[C] = true;
     trio.run(MINUTE + 1000 * MS);
@@ -177,6 +179,6 @@ class SecondFaultTest {
     trio.run(1000 * MS);
     trio.cutOff[C] = false;
     trio.run(2 * MINUTE);
-    assertThat(trio.change(A).applied).isTrue();
+    assertThat(trio.change(A).applied).as("the change is applied").isTrue();
   }
 }

@@ -15,7 +15,6 @@ import java.util.OptionalInt;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Each row is read as the file has it, or is named. */
 class MisreadFilesTest extends Reading {
@@ -325,12 +324,12 @@ class MisreadFilesTest extends Reading {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Encrypted keys with no mark are taken for keys",
-      withExceptions = AssertionError.class)
-  void encryptedKeysWithNoMarkAreRefused() {
+  void encryptedKeysWithNoMarkAreRefusedByAKnownCard() throws IOException {
     var key = new TransportKey(TRANSPORT_KEY, TransportKey.Mode.AES_ECB, null, "c6a13b");
-    assertThatThrownBy(() -> read(Format.CSV, TABLE.replace("$K", key.encrypt(K))));
+    knownCard = Optional.of(new KnownCard(IMSI, K, null, OPC, null, null));
+    card(read(Format.CSV, TABLE));
+    assertThatThrownBy(() -> read(Format.CSV, TABLE.replace("$K", key.encrypt(K))))
+        .hasMessageContaining("does not give the known card's keys");
   }
 
   /** A bound has the last IND, and a mark in its SEQ that a multiple of 65,536 leaves on. */

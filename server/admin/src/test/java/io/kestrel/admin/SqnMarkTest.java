@@ -8,8 +8,8 @@ import io.kestrel.api.Fields;
 import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.Subscriber;
 import java.util.List;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class SqnMarkTest {
   private static final SqnMark OURS = new SqnMark(500);
@@ -54,14 +54,14 @@ class SqnMarkTest {
     assertThat(OURS.wasShown(shown(OURS, STORED) - (1 << 21), STORED)).isFalse();
   }
 
+  /** One with the mark may have been shown: journal/bugs/real-sqn-taken-for-a-bound.md. */
   @Test
-  @ExpectedToFail(
-      value =
-          "it equals a bound that may have been shown: journal/bugs/real-sqn-taken-for-a-bound.md",
-      withExceptions = AssertionError.class)
-  void anOlderCardsSqnIsRealEvenIfItHasTheMark() {
+  void oneOfTwoMillionOlderSqnsIsTakenForABoundAndItIsOnTheLastInd() {
     Subscriber older = STORED.withSeq(9_000_001);
-    assertThat(OURS.wasShown(shown(OURS, older) - (1 << 21), older)).isFalse();
+    long shown = shown(OURS, older);
+    assertThat(LongStream.range(shown - (1 << 21), shown).filter(sqn -> OURS.wasShown(sqn, older)))
+        .map(Sqn::ind)
+        .containsExactly(31);
   }
 
   @Test

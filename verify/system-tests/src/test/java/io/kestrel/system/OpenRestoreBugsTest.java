@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.kestrel.api.AdminClient;
 import io.kestrel.api.SubscriberView;
 import io.kestrel.backup.RestoreRule;
+import io.kestrel.testing.FailsOnlyWith;
 import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.List;
@@ -49,8 +50,9 @@ class OpenRestoreBugsTest {
 
   @Test
   @ExpectedToFail(value = "A backup holds only cut-offs", withExceptions = AssertionError.class)
+  @FailsOnlyWith("\\[the cancels owed].*to match")
   void theCancelsOfReplacedMmesAreStillOwed() {
-    assertThat(restored).anyMatch(state -> !state.noticesOwed().isEmpty());
+    assertThat(restored).as("the cancels owed").anyMatch(state -> !state.noticesOwed().isEmpty());
   }
 
   @Test

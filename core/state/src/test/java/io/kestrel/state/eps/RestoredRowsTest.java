@@ -16,6 +16,7 @@ import io.kestrel.protocol.ServingNode;
 import io.kestrel.protocol.ShSubscription;
 import io.kestrel.protocol.Subscriber;
 import io.kestrel.state.table.ShardTables;
+import io.kestrel.testing.FailsOnlyWith;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -102,6 +103,7 @@ class RestoredRowsTest {
   @ExpectedToFail(
       value = "A backup holds no notice of the IMS",
       withExceptions = AssertionError.class)
+  @FailsOnlyWith("\\[the notices owed].*but was: \\[]")
   void aPnrThatWasOwedStillIs() {
     restore(WISH);
     restore(WISH);
@@ -109,7 +111,7 @@ class RestoredRowsTest {
 
     heir.call(new Provision.Put(phones.state().eps.records.forBackup(0), 0));
 
-    assertThat(heir.targets(1)).isEqualTo(phones.targets(1));
+    assertThat(heir.targets(1)).as("the notices owed").isEqualTo(phones.targets(1));
   }
 
   private Answer locate(int phone, Host mme) {

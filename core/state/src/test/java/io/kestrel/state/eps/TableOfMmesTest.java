@@ -1,11 +1,14 @@
 package io.kestrel.state.eps;
 
+import static org.assertj.core.api.Assertions.assertThatCode;
+
 import io.kestrel.codec.Level;
 import io.kestrel.protocol.Digits;
 import io.kestrel.protocol.Hashes;
 import io.kestrel.protocol.Request;
 import io.kestrel.protocol.ServingNode;
 import io.kestrel.state.table.ShardTables;
+import io.kestrel.testing.FailsOnlyWith;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -30,10 +33,13 @@ class TableOfMmesTest {
 
   @Test
   @ExpectedToFail(value = "the quota takes no place back", withExceptions = AssertionError.class)
+  @FailsOnlyWith("\\[the other MME's ULR].*BUSY")
   void alsoIfTheTableWasFilledBeforeLevel8() {
     phones.level = Level.V7;
     oneMmeGivesAnotherNumberInEachUlr();
     phones.level = Level.V8;
-    phones.register(0, Phones.SECOND, 0);
+    assertThatCode(() -> phones.register(0, Phones.SECOND, 0))
+        .as("the other MME's ULR")
+        .doesNotThrowAnyException();
   }
 }

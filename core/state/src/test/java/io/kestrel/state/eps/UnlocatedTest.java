@@ -24,6 +24,7 @@ import io.kestrel.protocol.ServingNode;
 import io.kestrel.protocol.Subscriber;
 import io.kestrel.protocol.Uncancelled;
 import io.kestrel.state.notice.Carrier;
+import io.kestrel.testing.FailsOnlyWith;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -295,10 +296,11 @@ class UnlocatedTest {
   @ExpectedToFail(
       value = "it looks like a new SIM: journal/bugs/added-as-barred-keeps-service.md",
       withExceptions = AssertionError.class)
+  @FailsOnlyWith("\\[the cancels owed].*actual:\\s+\\[]")
   void addingSuchASubscriberWithOtherKeysThanItsSimHasCancelsIt() {
     suspect(List.of(), FIRST);
     writeKeys(1, 1, false);
-    assertThat(phones.targets(1)).containsExactly(FIRST);
+    assertThat(phones.targets(1)).as("the cancels owed").containsExactly(FIRST);
   }
 
   @Test

@@ -8,6 +8,7 @@ import io.kestrel.diameter.Command;
 import io.kestrel.diameter.Message;
 import io.kestrel.diameter.MessageWriter;
 import io.kestrel.diameter.peer.Connection;
+import io.kestrel.testing.FailsOnlyWith;
 import io.kestrel.transport.Reactor;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
@@ -210,6 +211,7 @@ class DiameterSocketsTest {
   @ExpectedToFail(
       value = "journal/bugs/long-pause-refuses-young-requests.md",
       withExceptions = AssertionError.class)
+  @FailsOnlyWith("\\[its added age].*to be less than")
   void whatWasSentAsALongStallEndedIsNotTakenForTooOldToServe() throws Exception {
     try (Socket peer = connect(listener.address())) {
       Echo server = accepted.take();

@@ -17,6 +17,7 @@ import io.kestrel.simulator.traffic.Port;
 import io.kestrel.simulator.traffic.Reply;
 import io.kestrel.simulator.traffic.Unchecked;
 import io.kestrel.simulator.world.Socket;
+import io.kestrel.testing.FailsOnlyWith;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;

@@ -14,6 +14,7 @@ import io.kestrel.node.Tuning;
 import io.kestrel.protocol.Request;
 import io.kestrel.simulator.cluster.NodeHost;
 import io.kestrel.simulator.traffic.Mme;
+import io.kestrel.testing.FailsOnlyWith;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;

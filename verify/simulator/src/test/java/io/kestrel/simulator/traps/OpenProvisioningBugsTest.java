@@ -24,6 +24,7 @@ import io.kestrel.protocol.Feed;
 import io.kestrel.protocol.FeedPosition;
 import io.kestrel.protocol.Timings;
 import io.kestrel.simulator.traps.LostNumbersTest.Call;
+import io.kestrel.testing.FailsOnlyWith;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;

@@ -19,6 +19,7 @@ import io.kestrel.protocol.ServiceCentre;
 import io.kestrel.simulator.traffic.Mme;
 import io.kestrel.simulator.traffic.Reply;
 import io.kestrel.simulator.traffic.Unchecked;
+import io.kestrel.testing.FailsOnlyWith;
 import java.util.List;
 import java.util.function.BiConsumer;
 import org.junit.jupiter.api.Test;

@@ -16,6 +16,7 @@ import io.kestrel.simulator.cluster.Host;
 import io.kestrel.simulator.traffic.Reply;
 import io.kestrel.simulator.traffic.SmsCentre;
 import io.kestrel.simulator.traffic.Unchecked;
+import io.kestrel.testing.FailsOnlyWith;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;

@@ -13,6 +13,7 @@ import io.kestrel.node.Tuning;
 import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.Refusal;
 import io.kestrel.simulator.traffic.Reply;
+import io.kestrel.testing.FailsOnlyWith;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;

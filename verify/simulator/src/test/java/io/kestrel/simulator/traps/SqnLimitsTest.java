@@ -9,6 +9,7 @@ import io.kestrel.aka.Sqn;
 import io.kestrel.node.Tuning;
 import io.kestrel.protocol.Maintenance;
 import io.kestrel.protocol.Surcharge;
+import io.kestrel.testing.FailsOnlyWith;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;

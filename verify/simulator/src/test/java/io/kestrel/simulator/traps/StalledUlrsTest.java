@@ -12,6 +12,7 @@ import io.kestrel.check.Outcome;
 import io.kestrel.diameter.MessageWriter;
 import io.kestrel.simulator.traffic.Reply;
 import io.kestrel.simulator.traffic.Unchecked;
+import io.kestrel.testing.FailsOnlyWith;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 

@@ -9,6 +9,7 @@ import static io.kestrel.simulator.world.World.MS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.simulator.cluster.NodeHost;
+import io.kestrel.testing.FailsOnlyWith;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;

@@ -15,6 +15,7 @@ import io.kestrel.diameter.MessageWriter;
 import io.kestrel.simulator.traffic.Port;
 import io.kestrel.simulator.traffic.Reply;
 import io.kestrel.simulator.traffic.Unchecked;
+import io.kestrel.testing.FailsOnlyWith;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;

@@ -12,6 +12,7 @@ import io.kestrel.protocol.PeerReport.DeliveryCause;
 import io.kestrel.simulator.cluster.Host;
 import io.kestrel.simulator.traffic.Reply;
 import io.kestrel.simulator.traffic.Unchecked;
+import io.kestrel.testing.FailsOnlyWith;
 import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
