@@ -8,6 +8,11 @@
 
 **Fix.** From level 8 on, it counts only if the subscriber existed.
 
-**Cost.** None. A restore that really deletes a subscriber still waits for the silent site, and each try costs a jump.
+That left the same failure for a restore that really deletes a subscriber or puts other keys back, and for any tombstone before finalizing. Those writes must wait for the silent site.
+So the command now sends a write that got 503 again, for up to 3 minutes and while its agent answers. That stays within one jump.
 
-**Test.** `RestoredRowsTest.aTombstoneOverATombstoneEndsNoKeys`.
+**Cost.** Such a restore takes until the site is suspended. One that loses two sites halfway fails 3 minutes later than it did.
+
+**What failed.** A first version kept each load's rows to send them again. Those are up to 500,000, with their Sh documents, so it reads the backup again instead.
+
+**Test.** `RestoredRowsTest.aTombstoneOverATombstoneEndsNoKeys` and `RestorerTest.aDeletionAndALoadThatASilentSiteHoldsBackAreSentAgain`.

@@ -24,25 +24,36 @@ import io.kestrel.protocol.SimStatus;
 import io.kestrel.protocol.Subscriber;
 import io.kestrel.protocol.Surcharge;
 import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.time.Duration;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 import org.agrona.collections.Long2LongHashMap;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.agrona.collections.LongHashSet;
+import org.agrona.collections.MutableLong;
 import org.jspecify.annotations.Nullable;
 
 /** Puts a backup's contents into a cluster, through the ordinary provisioning API. */
 final class Restorer {
   private static final int DELETES_AT_ONCE = 512;
   private static final int TRIES_OF_A_ROW = 4;
+
+  /** A deletion or other keys wait until a silent site is suspended, which takes a minute. */
+  private static final Duration PATIENCE = Duration.ofMinutes(3);
+
+  private static final Duration PAUSE = Duration.ofSeconds(1);
 
   private final AdminClient api;
   private final BackupFile backup;
@@ -55,6 +66,7 @@ final class Restorer {
   /** What clears the data of an overwritten subscriber. Null keeps it, and suits any level. */
   private final @Nullable ImsData noImsData;
 
+  private final AtomicBoolean hasWaited = new AtomicBoolean();
   private volatile boolean whole = true;
   private Baselines surcharges = new Baselines(List.of());
 
@@ -129,11 +141,12 @@ final class Restorer {
         };
     send("Restore", rows -> rows.map(this::toWrite), sort);
     for (int tries = 1; tries < TRIES_OF_A_ROW && !failed.isEmpty(); tries++) {
+      Set<Long> again = Set.copyOf(failed.keySet());
+      failed.clear();
       send(
           "Repeat",
           rows ->
-              rows.filter(row -> failed.remove(row.imsi()) != null)
-                  .map(row -> raised(row, row.msisdn())),
+              rows.filter(row -> again.contains(row.imsi())).map(row -> raised(row, row.msisdn())),
           sort);
     }
     failed.forEachLong((imsi, error) -> warn(imsi, "is not restored: " + error));
@@ -211,17 +224,50 @@ final class Restorer {
       Function<Stream<Subscriber>, Stream<SubscriberWrite>> select,
       Consumer<BulkResult.LineError> refusals)
       throws IOException {
-    backup.read(
-        task,
-        entries -> {
-          Iterator<SubscriberWrite> rows = select.apply(subscribers(entries, false)).iterator();
-          while (rows.hasNext()) {
-            api.restore(BackupFile.stream(rows).limit(BulkResult.MAX_ERRORS).iterator())
-                .errors()
-                .forEach(refusals);
-          }
-          return rows;
-        });
+    var stored = new MutableLong();
+    patiently(() -> {
+      try {
+        return backup.read(
+            task,
+            entries -> {
+              Iterator<SubscriberWrite> rows =
+                  select.apply(subscribers(entries, false)).skip(stored.get()).iterator();
+              while (rows.hasNext()) {
+                api.restore(BackupFile.stream(rows).limit(BulkResult.MAX_ERRORS).iterator())
+                    .errors()
+                    .forEach(refusals);
+                stored.addAndGet(BulkResult.MAX_ERRORS);
+              }
+              return rows;
+            });
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+    });
+  }
+
+  /** To write a row again raises nothing, whereas each run of the command costs a jump. */
+  private <T> T patiently(Supplier<T> write) {
+    long firstRefusalNanos = 0;
+    for (int tries = 0; ; tries++) {
+      try {
+        return write.get();
+      } catch (ApiException e) {
+        firstRefusalNanos = tries == 0 ? System.nanoTime() : firstRefusalNanos;
+        if (e.status() != ApiException.UNAVAILABLE
+            || System.nanoTime() - firstRefusalNanos > PATIENCE.toNanos()
+            || Thread.currentThread().isInterrupted()
+            || !api.isAlive()) {
+          throw e;
+        }
+        if (!hasWaited.getAndSet(true)) {
+          warnings.accept(
+              "The cluster holds a write back, as it does until a silent site is suspended. Trying for up to %d minutes."
+                  .formatted(PATIENCE.toMinutes()));
+        }
+        LockSupport.parkNanos(PAUSE.toNanos());
+      }
+    }
   }
 
   private void warnOfOtherHolder(long imsi, long holder) {
@@ -293,7 +339,8 @@ final class Restorer {
             + "/tombstone?"
             + ServiceRules.VERBATIM
             + "=true";
-    return api.call("PUT", path, new Tombstone(Fields.sqnOf(seqToWrite(deleted))), JsonNode.class);
+    var tombstone = new Tombstone(Fields.sqnOf(seqToWrite(deleted)));
+    return patiently(() -> api.call("PUT", path, tombstone, JsonNode.class));
   }
 
   private static Stream<Subscriber> subscribers(

@@ -3,6 +3,7 @@ package io.kestrel.operator.transfer;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import io.kestrel.api.AdminClient;
+import io.kestrel.api.ApiException;
 import io.kestrel.api.Json;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -26,9 +27,17 @@ final class PlayedAgent implements AutoCloseable {
             "/",
             call -> {
               try (call) {
-                byte[] answer = Json.bytes(answers.to(call));
-                call.sendResponseHeaders(200, 0);
-                call.getResponseBody().write(answer);
+                int status = 200;
+                Object answer;
+                try {
+                  answer = answers.to(call);
+                } catch (ApiException refusal) {
+                  status = refusal.status();
+                  answer = new ApiException.Body(refusal.reason());
+                  call.getResponseHeaders().set(ApiException.MARK, "" + status);
+                }
+                call.sendResponseHeaders(status, 0);
+                call.getResponseBody().write(Json.bytes(answer));
               }
             });
     server.start();

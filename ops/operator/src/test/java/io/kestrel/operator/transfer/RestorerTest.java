@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.sun.net.httpserver.HttpExchange;
+import io.kestrel.api.ApiException;
 import io.kestrel.api.BulkResult;
 import io.kestrel.protocol.Digits;
 import io.kestrel.protocol.Profile;
@@ -15,6 +16,8 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.Stream;
@@ -26,6 +29,7 @@ class RestorerTest extends WrittenFolder {
 
   private final List<String> loads = new CopyOnWriteArrayList<>();
   private final Queue<BulkResult.LineError> refusals = new ConcurrentLinkedQueue<>();
+  private final Set<String> heldBack = ConcurrentHashMap.newKeySet();
   private volatile boolean endsTheSurcharge;
   private volatile int loadsBeforeTheClaims;
 
@@ -57,6 +61,14 @@ class RestorerTest extends WrittenFolder {
     assertThatThrownBy(this::restore).hasMessageContaining("the surcharge changed");
   }
 
+  @Test
+  void aDeletionAndALoadThatASilentSiteHoldsBackAreSentAgain() throws IOException {
+    heldBack.addAll(List.of("/v1/subscribers/001010000000002/tombstone", "/v1/subscribers:bulk"));
+    assertThat(restore()).isTrue();
+    assertThat(heldBack).isEmpty();
+    assertThat(loads).singleElement().asString().containsOnlyOnce("447700900123");
+  }
+
   private boolean restore() throws IOException {
     var row =
         new Subscriber(
@@ -68,13 +80,25 @@ class RestorerTest extends WrittenFolder {
             "default",
             false,
             List.of(new StaticAddress("internet", "10.45.0.1")));
-    piece(full(FIRST, 0, row), 1, true, 0, part -> part.writeItems(List.of(Profile.DEFAULT)));
+    piece(
+        full(FIRST, 0, row),
+        1,
+        true,
+        0,
+        part -> {
+          part.writeItems(List.of(Profile.DEFAULT));
+          part.rewriteSubscribers(List.of(), List.of(row(IMSI + 1, 7, false)));
+        });
     try (var agent = new PlayedAgent(this::serve)) {
       return new Restorer(agent.api, read(null), 0, _ -> {}).write(List.of());
     }
   }
 
   private Object serve(HttpExchange call) throws IOException {
+    if (heldBack.remove(call.getRequestURI().getPath())) {
+      call.getRequestBody().readAllBytes();
+      throw new ApiException(ApiException.UNAVAILABLE, "send it again");
+    }
     return switch (call.getRequestURI().getPath()) {
       case "/v1/surcharge/partitions" ->
           List.of(new Surcharge(endsTheSurcharge && !loads.isEmpty() ? 0 : 9, 9));
