@@ -12,4 +12,6 @@
 
 **Test.** `RelayFailoverTest.aPendingCancelLeavesAHungConnectionForItsMmesOther`, and `ApplicationRoutesTest.aRelayThatServesItsVeryRealm...` with the two after it, failed without the fix.
 
+**A regression.** A tester of this fix, a model, let a server at another site stand still on both its connections for 8.8 s. Requests left the first and got 3002, since an agent whose last resort had been silent was never asked again. It now is. `RoutingTrapsTest.aServerThatStandsStillOnBothItsConnectionsIsHeardWhenItWakes` failed before.
+
 **Cost.** A host with two ways that stands still for 4 s, or 1.5 s over a ULR or CLR, gets a second copy with the T flag.

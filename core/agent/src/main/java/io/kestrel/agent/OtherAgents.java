@@ -300,7 +300,8 @@ final class OtherAgents implements AgentLinks.Listener {
     Message answer = fate == Relayed.Fate.ANSWERED ? messageIn(parcel) : null;
     Away request = away.get(id);
     if (request != null) {
-      if (answer == null) {
+      // A silent way stays a last resort, since the host's others may be silent too.
+      if (answer == null && !(fate == Relayed.Fate.SILENT && request.relayed.lastResort)) {
         request.relayed.failedHops.add(request.attempt);
       }
       end(request, fate, answer);

@@ -103,6 +103,26 @@ class RoutingTrapsTest {
   }
 
   @Test
+  void aServerThatStandsStillOnBothItsConnectionsIsHeardWhenItWakes() {
+    tell(s -> {
+      CreditControl gx = connect(s);
+      Port second = new Port(s.world, AT_B, AgentHost.GX, List.of(s.agent(B)));
+      second.serve(AT_B, _ -> Result.SUCCESS);
+      s.run(500);
+      long wakesNanos = s.world.nowNanos() + 9500 * MS;
+      for (Port port : List.of(gx.port(AT_B), second)) {
+        port.setDelays(_ -> Math.max(0, wakesNanos - s.world.nowNanos()));
+      }
+      List<Call> calls = new ArrayList<>();
+      for (int i = 0; i < 40; i++) {
+        calls.add(gx.send(GATEWAY, AT_B));
+        s.run(250);
+      }
+      assertThat(calls).extracting(Call::result).containsOnly(Result.SUCCESS);
+    });
+  }
+
+  @Test
   void aSplitEndsPendingRequestsWithinASecondAndRefusesLaterOnesAtOnce() {
     tell(s -> {
       CreditControl gx = connect(s);
