@@ -142,11 +142,13 @@ final class Restorer {
     send("Restore", rows -> rows.map(this::toWrite), sort);
     for (int tries = 1; tries < TRIES_OF_A_ROW && !failed.isEmpty(); tries++) {
       Set<Long> again = Set.copyOf(failed.keySet());
-      failed.clear();
+
       send(
           "Repeat",
           rows ->
-              rows.filter(row -> again.contains(row.imsi())).map(row -> raised(row, row.msisdn())),
+              rows.filter(row -> again.contains(row.imsi()))
+                  .peek(row -> failed.remove(row.imsi()))
+                  .map(row -> raised(row, row.msisdn())),
           sort);
     }
     failed.forEachLong((imsi, error) -> warn(imsi, "is not restored: " + error));
