@@ -1,5 +1,25 @@
 # The full audit exits 1
 
+## Before 0.8.1
+
+These runs had cores of their own. The campaign and the second upgrade had `--scale 0.4 --load 2000`. No SQN repeated, nothing acknowledged was lost, and no query named a replaced MME.
+
+| Run | Cores | Exit | Violations |
+|---|---|---|---|
+| Campaign on edcbde33, agents inside: 56 faults, 690,733 requests, no overload | 7 | 1, and 0 when checked again | Three MARs behind a lost RTR, and a ULR that yielded while two MMEs each waited out a lost cancel. Both are open bugs, whose marks we then widened to these cases. |
+| Upgrade from 0.8.0 on b8ad6f8c, 726,147 requests | 7, mostly over 80% busy | 1 | 12, besides the 503s that a silent site excuses. Eight are [a deletion that held up others](one-deletion-holds-up-a-partition.md). Two writes were dated too early by a node that had just started. One PUR [came just before a ULA](pur-yields-with-no-fault.md). Another got 3002 after 0.27 s, as two nodes started. |
+| The same, later, with a flood of 150,000 a second | 7 | 1 | Eight PUTs [starved for a number](puts-of-one-number-void-each-other.md). Five got 503 after a deletion that 0.8.0 had acknowledged without the third site, which is right. It did not run again after those two fixes. |
+| `slow_nodes`, `rights`, `standbys`, `outages` | 3 or 4 | 0 | None. The stalling node raised both alarms. |
+| `lost_nodes`, twice | 4 | 1, then 0 | [A fault of the load's check](load-misses-a-quick-failover.md), which was fixed between the two |
+
+Separate agents did not run. On fewer cores or under more load, requests still [fail from starvation](starved-processes-fail-requests.md). One such run showed [a needless refusal of a MAR](short-silence-refuses-a-mar.md).
+
+**The 90 ULRs** below are 0.7.0's own bug, which 71706d5f fixed. We raced a ULR, its retransmission and another MME's ULR 1,000 times. With no fault, 0.7.0 refused 22 originals. The same lab, upgraded and not finalized, refused none.
+
+Of the nine below, the two PUTs of one number are probably [fixed](puts-of-one-number-void-each-other.md). The others did not come again, in a quarter as many requests.
+
+## In the check of 0.8.0
+
 **Found by.** Both default campaigns on 66ed0a41, in [the check of 0.8.0](../check-of-0.8.0.md). They had 120 faults and 3.1 million first transmissions, on 12 virtual cores each.
 
 No SQN repeated, no vector was refused beyond the stated limits, nothing acknowledged was lost, and no query named a replaced MME. The nine violations are failed or slow requests.
@@ -16,8 +36,6 @@ No SQN repeated, no vector was refused beyond the stated limits, nothing acknowl
 The audit's marks took 143 refusals after [a lost cancel](cancel-of-unknown-fate.md), and each run's [reboot at a lone site](reboot-at-a-lone-site.md).
 
 The upgrade from 0.7.0 had 90 failed requests. Of those, 90 are ULRs that got 3002 beside their own successful retransmission, as described below.
-
-**State.** Open. None of the nine has a test.
 
 ## Before refusals named their reason
 

@@ -10,4 +10,6 @@
 
 **Test:** `ProvisioningTest.oneOfTwoSlowPutsOfANumberWinsSoon` failed without the fix, but only where the second put begins later than the first. Puts that begin together always ended, which misled our earlier search.
 
+**A second round:** At first it paused before every later takeover too. The claim that it had read was then stale, so it starved while the number kept changing hands. The audit's upgrade had 8 such PUTs with no answer in 3 s. It now pauses once for each voided attempt, and `aVoidedPutPausesOnlyOnceThoughTheNumberKeepsChangingHands` failed before that.
+
 **Cost:** That loser's 409 comes 0.55 s later.

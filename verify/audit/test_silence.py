@@ -16,10 +16,11 @@ Sent = tuple[str, float, float, int, str]
 """The method, the times of the call and of its answer, the status and the error."""
 
 
-def broken_by(marks: dict[str, Any], *calls: Sent) -> set[str]:
+def broken_by(marks: dict[str, Any], *calls: Sent, upgrading: bool = False) -> set[str]:
     """These calls at site a, timed from the start of a fault that is repaired after 80 s."""
     story, body = scripted(""), {"msisdn": sim.msisdn_of(NEW), "sqn": 0, "version": 1}
     story.events += [["fault", 100, asdict(Fault("any", 100, 170, 100, **marks))], ["repaired", 180, []]]
+    story.events += [["upgrading", 0]] * upgrading
     for method, sent, answered, status, error in (("PUT", -9, -8, 201, ""), *calls):
         said = error or json.dumps(body)
         story.events.append(["http", 100 + answered, 100 + sent, 0, method, sim.imsi_of(NEW), body, status, said])
@@ -54,3 +55,8 @@ class SilenceTest(unittest.TestCase):
         for name, (marks, broken) in cases.items():
             with self.subTest(name):
                 self.assertEqual(broken_by(marks | {"harmless": True}, ("DELETE", 5, 6.6, 503, DOUBT)), broken)
+
+    def test_only_an_earlier_release_acknowledges_a_deletion_that_the_site_lacks(self) -> None:
+        calls = ("DELETE", 5, 5.8, 200, ""), ("PUT", 7, 8.6, 503, DOUBT)
+        self.assertEqual(broken_by(KILLED, *calls, upgrading=True), set())
+        self.assertEqual(broken_by(KILLED, *calls), {"spared"})

@@ -15,7 +15,7 @@ WAIT_SECONDS = 1.5
 
 class Silences:
     def __init__(self, history: History) -> None:
-        self._calls = history.http_by_subscriber()
+        self._calls, self._finalized = history.http_by_subscriber(), history.finalized
         self._spans: list[tuple[float, float]] = []
         """Each site's, until its repair or its suspension."""
         repaired = dict.fromkeys(SITES, -math.inf)
@@ -47,7 +47,9 @@ class Silences:
 
     def _ends_keys(self, call: Http, since: float) -> bool:
         """A subscriber always gets the same keys, so they are new only after a deletion that the site may lack."""
-        deletions = (c for c in self._calls[call.subscriber] if c.method == "DELETE" and c.in_doubt)
+        deletions = (c for c in self._calls[call.subscriber] if c.method == "DELETE")
+        # An earlier release acknowledges one without the third site.
+        deletions = (c for c in deletions if c.in_doubt or c.status == 200 and c.sent < self._finalized)
         return call.method in ("PUT", "DELETE") and any(since < c.answered and c.sent <= call.sent for c in deletions)
 
 

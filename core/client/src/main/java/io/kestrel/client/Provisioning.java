@@ -465,7 +465,7 @@ public final class Provisioning {
           answer -> {
             if (!(answer instanceof Answer.Claim claim)) {
               giveUp(answer);
-            } else if (claim.imsi() != subscriber.imsi() && writer.hasLost()) {
+            } else if (claim.imsi() != subscriber.imsi() && writer.takeLoss()) {
               // Otherwise each could void the other's put, again and again.
               client.afterSwapPause(() -> afterRace(() -> takeOver(claim, version)));
             } else if (claim.imsi() != subscriber.imsi()) {

@@ -95,9 +95,11 @@ public final class Writer {
     }
   }
 
-  /** Whether this is a single write, of which an attempt has been voided. */
-  boolean hasLost() {
-    return hasLost;
+  /** True once for each attempt of a single write that has been voided. */
+  boolean takeLoss() {
+    boolean lost = hasLost;
+    hasLost = false;
+    return lost;
   }
 
   boolean awaitsItsTurn() {

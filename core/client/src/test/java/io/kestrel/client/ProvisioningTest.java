@@ -164,6 +164,27 @@ class ProvisioningTest {
   }
 
   @Test
+  void aVoidedPutPausesOnlyOnceThoughTheNumberKeepsChangingHands() {
+    world.provisioning.put(subscriber(1, 100), ALWAYS, world.answers::add);
+    boolean voided = false;
+    for (int step = 0, since = 0; step < 50; step++) {
+      world.rig.run(50);
+      if (voided && since++ % 8 == 0) {
+        var claim = (Answer.Claim) world.serve(new Request.FindNumber(100, true));
+        world.serve(new Provision.ClaimNumber(100, 10 + step, claim.version()));
+      }
+      for (ToNode.Call call : List.copyOf(world.shard.calls)) {
+        if (call.request() instanceof Provision.Put && !voided) {
+          voided = world.serve(new Provision.Disown(1, 100)) instanceof Answer.Done;
+        }
+        world.shard.calls.remove(call);
+        world.shard.say(new ToAgent.Reply(call.id(), world.serve(call.request())));
+      }
+    }
+    assertThat(world.answers).hasExactlyElementsOfTypes(Answer.Stored.class);
+  }
+
+  @Test
   void noRaceGivesANumberTwoHoldersOrAHolderWithoutItsClaim() {
     assertThat(IntStream.range(0, SEEDS).filter(seed -> !new World(true).survives(seed))).isEmpty();
   }
