@@ -8,7 +8,7 @@ These runs had cores of their own. The campaign and the second upgrade had `--sc
 |---|---|---|---|
 | Campaign on edcbde33, agents inside: 56 faults, 690,733 requests, no overload | 7 | 1, and 0 when checked again | Three MARs behind a lost RTR, and a ULR that yielded while two MMEs each waited out a lost cancel. Both are open bugs, whose marks we then widened to these cases. |
 | Upgrade from 0.8.0 on b8ad6f8c, 726,147 requests | 7, mostly over 80% busy | 1 | 12, besides the 503s that a silent site excuses. Eight are [a deletion that held up others](one-deletion-holds-up-a-partition.md). Two writes were dated too early by a node that had just started. One PUR [came just before a ULA](pur-yields-with-no-fault.md). Another got 3002 after 0.27 s, as two nodes started. |
-| The same, later, with a flood of 150,000 a second | 7 | 1 | Eight PUTs [starved for a number](puts-of-one-number-void-each-other.md). Five got 503 after a deletion that 0.8.0 had acknowledged without the third site, which is right. It did not run again after those two fixes. |
+| The same, later, with a flood of 150,000 a second | 7 | 1 | Eight PUTs [starved for a number](puts-of-one-number-void-each-other.md). Five got 503 after a deletion that 0.8.0 had acknowledged without the third site, which is right. Four stories met rules of level 8 that the audit had yet to learn. The flood had 23,659 failures, and the light senders none. It did not run again after the fixes. |
 | `slow_nodes`, `rights`, `standbys`, `outages` | 3 or 4 | 0 | None. The stalling node raised both alarms. |
 | `lost_nodes`, twice | 4 | 1, then 0 | [A fault of the load's check](load-misses-a-quick-failover.md), which was fixed between the two |
 

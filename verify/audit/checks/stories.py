@@ -24,6 +24,7 @@ def check(history: History, verdicts: Verdicts) -> None:
         if created.status != 201:
             continue
         steps = sorted([*_diameter_steps(diameter[index]), *_http_steps(calls)], key=lambda step: step.start)
+        steps = [step._replace(finalized=step.start > history.finalized) for step in steps]
         # From level 7 on, each alert is sent until it has been accepted twice.
         copies = 2 if created.sent > history.finalized else 1
         alerts = {centre: times[-copies] for centre, times in history.alerts[index].items() if len(times) >= copies}

@@ -66,6 +66,8 @@ class Step(NamedTuple):
     copy: bool = False
     enforces: bool = False
     tried: str | None = None
+    finalized: bool = True
+    """If not, it may meet the rules of either level."""
 
 
 UNDOING = {"register", "purge", "remove", "absent", "full"}
@@ -111,6 +113,10 @@ def outcomes(state: State, step: Step) -> Iterator[tuple[tuple[object, ...], Sta
             yield (d.SUCCESS, state.mme) if state.reachable else done, state._replace(waiting=waiting)
         case "absent" | "full":
             full = step.action == "full"
+            if full and not state.mme:  # From level 8 on, it may be of a former SIM.
+                yield done, state._replace(waiting=waiting)
+                if step.finalized:
+                    return
             doubted = state.sms and not state.purged and state.news >= (HAS_MEMORY if full else RETURNED)
             sighting = state.sighting if step.tried and not full else "again"
             if doubted and sighting in ("again", "unsure"):
@@ -119,7 +125,11 @@ def outcomes(state: State, step: Step) -> Iterator[tuple[tuple[object, ...], Sta
                 news = min(state.news, RETURNED) if full else 0
                 yield done, state._replace(full=state.full or full, absent=not full, waiting=waiting, news=news)
         case "delivered":
-            yield done, state._replace(full=False).alerting()
+            delivered = state._replace(full=False).alerting()
+            if not state.news:  # From level 8 on, a report of an absence may be older than this text.
+                yield done, delivered._replace(news=RETURNED, sighting="unsure")
+            if state.news or not step.finalized:
+                yield done, delivered
         case "query" | "text" if state.barred:
             yield (d.SERVICE_BARRED,), state
         case "query" | "text" if state.reachable:
