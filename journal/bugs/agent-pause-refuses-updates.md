@@ -18,6 +18,6 @@ It may have been sent before that registration, and [nothing shows whether it wa
 The kernel's times of arrival would not help. They say when a request had come, and the rule needs a time before which it had not been sent. Only an answer to a request of ours gives that, and a paused agent sends none.
 So take two runs in which the agent reads the same bytes at the same times. In one, a ULR left just after another MME's registration, and must stand. In the other it left before, was held on its way, and must yield.
 
-**Test.** `ShortAbsenceTest.aPauseOfAnAgentCostsNoPur`, `aPauseOfAnAgentCostsNoRemovalFromSms` and `aPauseOfAnAgentCostsNoReportOfAFailedText` failed without the fixes. Two more hold the refusals that must stay. `aPauseOfAnAgentCostsNoMove` is expected to fail.
+**Test.** `ShortAbsenceTest.aPauseOfAnAgentCostsNoPur`, `aPauseOfAnAgentCostsNoRemovalFromSms` and `aPauseOfAnAgentCostsNoReportOfAFailedText` failed without the fixes. Two more hold the refusals that must stay. `aMoveThatWaitedInAPauseMayYieldAndItsRepeatIsServed` shows the limit.
 
 **State.** Fixed, but for a request that may overlap a registration. For that no fix is possible.

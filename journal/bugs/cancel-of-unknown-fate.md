@@ -15,6 +15,6 @@ accepts the ULR, the second run cancels the winner. If it never does, the first 
 | Watch for the late CLA, and then end the registration | SRRs would say absent, but the phone would be detached all the same. |
 | [The earlier options](../narrow-refusals.md#the-12-s) | One was built, and made the refusals rarer. |
 
-**Test.** `LostCancelTrapsTest` and `UnknowableOrderTest.aVeryLateCancelDoesNotFollowTheUlaOfAReturn`, which are expected to fail.
+**Test.** `LostCancelTrapsTest` and `UnknowableOrderTest.aVeryLateCancelDetachesAPhoneButLeavesItsRegistration` show what stays safe.
 
-**State.** Open. No further code was tried, because no fix is possible. None is left to try.
+**State.** A limit. No further code was tried, because no fix is possible. None is left to try.

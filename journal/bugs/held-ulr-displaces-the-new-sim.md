@@ -14,12 +14,12 @@
 
 **Cost.** A new SIM that moves to an MME which has yet to accept the cancel is refused once. A tester saw that in 12 of 273 such moves with no fault. Three of 8,000 simulated runs failed their check of progress for it,
 each after an operator had forgotten the live MME. That check now allows this one refusal, and demands that the next ULR succeeds.
-An AIR from that MME since the swap would hint at the new SIM. But the old SIM's AIR looks the same, and AIRs are not in the log, so that was not built. `theNewSimMovesThereAtItsFirstAttempt` is expected to fail.
+An AIR from that MME since the swap would hint at the new SIM. But the old SIM's AIR looks the same, and AIRs are not in the log, so that was not built. `theNewSimMovesThereAtItsSecondAttempt` shows the cost.
 
 **Narrowed.** A cancel from an earlier move can rest: for 12 s if it may have overtaken a ULA, and for minutes after refusals. New keys marked it and left it at rest, so a healthy MME refused the new SIM for all that time.
 Now they send it at once. On real processes, ten new SIMs returned to such an MME within a second of their swap. All got 3004 before, and none does now.
 
-**Still open.** The refusal stays for a ULR that comes before the log has the CLA, and for an MME that accepts no cancel. The old SIM's ULR there can be the same bytes, with or without the Initial-Attach flag, so whatever lets one through lets both.
+**A limit.** The refusal stays for a ULR that comes before the log has the CLA, and for an MME that accepts no cancel. The old SIM's ULR there can be the same bytes, with or without the Initial-Attach flag, so whatever lets one through lets both.
 
 **A full table.** A partition remembers 4,096 refused ULRs. A reading showed that one more left no trace, so its failover displaced the new SIM, and a test confirmed it. The subscriber's row now remembers such a ULR as superseded.
 

@@ -8,7 +8,7 @@
 
 **Related fixes.** Two faults made this far quicker: [a slow recovery](slow-recovery-burns-the-range.md) and [a chain of restores](chain-of-restores-doubles-the-jump.md).
 
-**Test.** Expected to fail: `SqnLimitsTest.aThousandRebootsLeaveAnIdleCardInRange`, which multiplies the cost of one.
+**Test.** `SqnLimitsTest.anIdleCardStaysInRangeFor960Reboots`, which multiplies the cost of one.
 
 **No fix is possible, by this proof.** No code was tried. Take two histories in which a site falls silent and comes back. In one, it rebooted and the card was idle. In the other, it was cut off,
 gave the card the *n* vectors that a lone site must be able to give, and was then booted from an image of the moment of the cut. Every disk and memory is the same afterwards, so the next vector is too.

@@ -13,4 +13,4 @@
 A reading suggested that the rule also refuses a ULR that an agent's pause has held up. It does so only if the phone was registered after that ULR can have been sent, [as for any update](agent-pause-refuses-updates.md).
 
 **Test.** `LateUlrTest`, and a story in `MessageWaitingTrapsTest` with the planted bug `late-ulr-ends-sms`. `ShortAbsenceTest.aPauseOfAnAgentCostsNoUlrThatRegistersForSms` covers that reading.
-`UnknowableOrderTest.aFailoverBeginsARegistrationForSms` shows the cost, and is expected to fail.
+`UnknowableOrderTest.andToARecentRemovalFromSms` shows the cost.

@@ -16,7 +16,7 @@ The alarm EPOCHS_LOW could never be raised: it compared the log's epoch with the
 **Cost.** In that last epoch, a subscriber's AIR waits for a flush whenever it passes the share so far, and a busy subscriber leaves fewer restarts.
 
 **Tests.** `CardTrapsTest.aLoneSiteAuthenticatesThroughSixtyRestartsAndRecoversAboveThem` and `aLoneSiteShowsHowNearItIsToTheCeiling`.
-Expected to fail, with small lanes: `SqnLimitsTest.aLoneSiteAuthenticatesAfterAnyNumberOfRestarts`.
+With small lanes: `SqnLimitsTest.aLoneSiteThatRunsOutOfEpochsRefusesUntilALinkReturns`.
 
 **No fix can remove the limit, by this proof.** A site may lose its disk in the split. The others have heard nothing since, so its recovery starts at one SEQ, whatever it had issued. It must therefore have kept below that SEQ,
 and only finitely many vectors fit there. Smaller slices or a higher ceiling only move the limit, and the second costs [idle cards](idle-card-falls-out-of-range.md) as much at each reboot.

@@ -27,4 +27,3 @@ An earlier version of this note took that proof for the whole bug, though most c
 
 **Tests.** `LineageTest` makes a running image from two shards with one seed and one past. `MemoryImageTest` puts a disk back with its witness in the simulator. A false alarm would fail any random run.
 In a lab, a node whose folder and witness were put back ended 0.6 s after its warm-up, and recovered at its next start.
-`SqnLimitsTest.aLoneMachineThatGoesOnTwiceFromOneImageRepeatsNoSqn` is expected to fail.

@@ -16,3 +16,4 @@ So `LostNodeTest.aStandInKeepsThePartitionThroughAPowerCutAtBothSites` now has t
 **What we rejected.** Letting a sibling that has not rebooted vouch: it may have been cut off when the stand-in began.
 
 **Tests.** In `GivenUpNodeTest`, `norOneWhoseSiblingHasRebootedToo` and `soARebootBesideASilentNodeWaitsUntilItIsWaived` failed without the fix.
+`LostNodeTest.aRebootBesideARunningStandInNeedsNoOperator` shows the cost where the stand-in has run on, and is expected to fail.

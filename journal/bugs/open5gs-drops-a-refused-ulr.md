@@ -1,4 +1,4 @@
-# Open5GS's MME drops a refusal of its ULR (open)
+# Open5GS's MME drops a refusal of its ULR
 
 **Found by.** A reader of that MME's source, at version 2.7.7.
 
@@ -12,6 +12,6 @@ It demands those whatever the result. We read it again at commit 8f25f3bea, and 
 | Another result code, or ULA-Flags alone | Dropped all the same. ULA-Flags would only make our test pass. |
 | A subscription with each refusal | TS 29.272 allows it only with success. It would be invented for an unknown subscriber or a busy site, and another MME might serve a phone that may not roam. |
 
-**Test.** `OpenPeerBugsTest.aRefusedUlrIsAnsweredAsOpen5gsNeeds`, expected to fail.
+**Test.** `RefusedUlrTest` shows that a refusal holds nothing of a success.
 
-**State.** Open. No code was tried, because no answer that the standard allows gets through. No fix is left to try here: it belongs in that MME.
+**State.** A limit. No code was tried, because no answer that the standard allows gets through. No fix is left to try here: it belongs in that MME.

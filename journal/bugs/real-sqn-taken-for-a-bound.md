@@ -8,7 +8,7 @@
 
 **Fix.** In part. No bound is ever shown below SEQ 327,680, so no SQN below that counts as one. That covers every card that has used fewer SEQs, and the tester's case.
 
-**Tests.** `SqnMarkTest.anSqnBelowEveryBoundIsRealEvenIfItHasTheMark`. Expected to fail: `anOlderCardsSqnIsRealEvenIfItHasTheMark`.
+**Tests.** `SqnMarkTest.anSqnBelowEveryBoundIsRealEvenIfItHasTheMark`. `oneOfTwoMillionOlderSqnsIsTakenForABoundAndItIsOnTheLastInd` shows the limit.
 
 **The rest has no fix, by this proof.** An export must show an SQN above all that any site may have issued, as a plain number that another HSS can load. Call it *b*. A later write has `sqn` *b*.
 In one history it is the export, sent back, and we promise that this raises nothing. In another, a second HSS has taken the card to *b*, and the next vector must lie above that. The cluster and the request are

@@ -9,4 +9,4 @@
 **Tried.** First [the seal](../seal.md). Then a witness that outlasts the reboot, as on a second disk. The simulator needs no change of the product for that: we kept the witness with the files.
 The lone node then gave vectors. But a snapshot of the machine has both disks, and after a boot from one, all 12 tellings repeated an SQN. A counter that no snapshot has must be on another machine, which is the seal.
 
-**Test.** `UnservedTest.aLoneSiteCannotTellARebootFromAnOldDiskAndRepeatsNoSqn` shows the safe behaviour. `aLoneSiteAuthenticatesAfterAReboot` is expected to fail.
+**Test.** `UnservedTest.aLoneSiteCannotTellARebootFromAnOldDiskAndRepeatsNoSqn` shows the safe behaviour.

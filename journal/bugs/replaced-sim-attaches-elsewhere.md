@@ -15,3 +15,4 @@
 **What failed.** At first such a ULR was refused at once. Two seeds of 200 then failed: in a healthy cluster, a new SIM that attached right after its keys were acknowledged was refused.
 
 **What stays.** The old SIM gets through if its ULR, or a failover of it, is still under way as the withdrawal is accepted. An IMSI that has not registered since a restore or a migration is cancelled at every listed MME. The rule is not applied to it, since one dead MME among 200 would lock every such new SIM out.
+That is a cost and no proof, so this second case is an open bug: `InsistentCancelTest.norDoesOneThatHasYetToRegisterAfterARestore` is expected to fail.

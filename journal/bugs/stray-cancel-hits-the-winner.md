@@ -1,4 +1,4 @@
-# An absent MME's cancel reached the registered MME again and again (partly open)
+# An absent MME's cancel reached the registered MME again and again
 
 **Found by.** An independent tester of the fix for cancels behind relays, which caused it.
 
@@ -17,7 +17,6 @@ While that is the phone's present MME, the relay gets a CLR for an IMSI of no ne
 
 **Tests.** `AgentsTest.aRelayThatMisdeliversIsNoWayUntilItHasCarriedTheHost`, `RelayEvidenceTest.theShardsHearWhenAnotherHostObeysACancel`. Both use the new report, so they cannot run on the old code.
 `EvidenceTrapsTest.aRelayThatGaveACancelToTheWinnerGetsItAgainOnlyOnceItReachesItsMme` replaces a test that was expected to fail, which asked for no way at all, and so for a cancel that never comes.
-`theWinnerIsNeverCancelledByARelaysMistake` is expected to fail.
 
-**Still open.** The first copy goes astray, and so may one after the relay has reconnected. It takes a relay that ignores the Destination-Host and an MME that does too. No fix was tried, and none is possible:
+**A limit.** The first copy goes astray, and so may one after the relay has reconnected. It takes a relay that ignores the Destination-Host and an MME that does too. No fix was tried, and none is possible:
 a relay can lose its host between any probe and the cancel behind it, and only the answer shows where a request went. None is left to try.

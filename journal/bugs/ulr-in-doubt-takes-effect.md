@@ -26,6 +26,6 @@ It holds with no split too: a ULA that is lost with its connection looks to the 
 
 The phone's next attach, which the failure itself causes, mends it.
 
-**Test.** `UnknowableOrderTest.aUlrThatFailedDoesNotTakeThePhone`, which is expected to fail.
+**Test.** `UnknowableOrderTest.allSitesAgreeOnAUlrInDoubtAndItsRepeatSettlesIt`.
 
-**State.** Open. No code was tried, because no fix is possible while two sites go on without the third. The second entry would make it rarer, and would not end it. No fix is left to try.
+**State.** A limit. No code was tried, because no fix is possible while two sites go on without the third. The second entry would make it rarer, and would not end it. No fix is left to try.

@@ -21,6 +21,7 @@ OUTAGE_FLAWS = {
     "silent node": "split",
     "failed UDR": "harmless",
     "failed GET": "harmless",
+    "swap that never ends": "harmless",
     "SAR refused beside its RTR": "harmless",
     "internal error in a fault": "reasons",
     "failed command": "commands",
@@ -189,6 +190,8 @@ def use_the_ims(r):
     r.ask(d.UDR, named, r.unless("failed UDR", d.SUCCESS, d.SHED), r.unless("stale UDA", c.document(0, 2), b""))
     start = r.time - 10
     r.note("api", r.time + 1, 0, "GET /v1/status", None, r.unless("failed GET", 200, 503), "{}")
+    for _ in range(r.unless("swap that never ends", 1, 2)):
+        r.note("api", r.time + 1, 0, f"POST {c.path_of(OLD)}:swap", {"to": sim.imsi_of(NEW)}, 0, "")
     if r.flaw == "SAR refused beside its RTR":
         rtr = d.request("hss", d.RTR, 0, 0, to(CONTACT), False)
         r.ask(d.SAR, d.sar(imsi, "mme", d.REGISTRATION), d.SHED, meanwhile=lambda _: [rtr])

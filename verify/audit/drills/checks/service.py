@@ -28,6 +28,7 @@ def check(log: Log, verdicts: Verdicts) -> None:
         for each in (each for each in during if each.agent in cut.agents):
             if each.request.command not in (d.AIR, d.CCR, d.RAR):
                 verdicts.hold("alone", each.result in FAILURES, cut, each)
+    slow: set[str] = set()
     for end, start, name, promised in log.notes["step"]:
         during = [each for each in log.exchanges if start <= each.sent < end]
         failed = Counter(each.result for each in during if each.result in FAILURES)
@@ -35,10 +36,12 @@ def check(log: Log, verdicts: Verdicts) -> None:
         during = [each for each in during if each.sent < end - MARGIN_SECONDS]
         for each in during if promised.get("harmless") else ():
             verdicts.hold("harmless", each.result not in FAILURES, name, each)
-        for call in log.calls if promised.get("harmless") else ():
-            if call.line.endswith(":swap") and call.answered - call.sent >= TIMEOUT_SECONDS:
-                continue  # The manual gives a swap just as long as the drill waits.
-            if start <= call.sent and call.answered < end:
+        calls = (call for call in log.calls if start <= call.sent and call.answered < end)
+        for call in calls if promised.get("harmless") else ():
+            if call.line.endswith(":swap") and call.answered - call.sent >= TIMEOUT_SECONDS and call.line not in slow:
+                slow.add(call.line)  # The manual gives a swap just as long as the drill waits.
+                verdicts.excused["a swap was given up once, after 3 s"] += 1
+            else:
                 verdicts.hold("harmless", 0 < call.status < 500, name, call)
         airs = [each for each in during if each.request.command == d.AIR and each.index in PHONES]
         for each in (each for each in airs if each.agent in promised.get("serves_all", ())):

@@ -65,7 +65,7 @@ class OutdatedClusterFileTest {
       lab.ok("lab kill a-node1");
       var editor = new ClusterEditor(deployment.hostFolder(first).resolve("cluster.yaml"));
       editor.remove(editor.node("a-node2"));
-      lab.run("lab start a-node1");
+      lab.ok("lab start a-node1");
 
       awaitLog(lab, "a", "lacks nodes \\[2]");
     }

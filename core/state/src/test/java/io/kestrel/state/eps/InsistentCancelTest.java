@@ -21,10 +21,12 @@ import io.kestrel.protocol.ServingNode;
 import io.kestrel.protocol.Subscriber;
 import io.kestrel.state.notice.Carrier;
 import io.kestrel.state.notice.Owed;
+import io.kestrel.testing.FailsOnlyWith;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A revoked SIM's ULR is held back until its MME has accepted the cancel. */
 class InsistentCancelTest {
@@ -130,6 +132,21 @@ class InsistentCancelTest {
     writeNewKeys();
     phones.answer(1, CopyOutcome.UNWRITTEN);
     assertThat(ulr(SECOND)).isNotEqualTo(Answer.DONE);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/replaced-sim-attaches-elsewhere.md",
+      withExceptions = AssertionError.class)
+  @FailsOnlyWith("\\[the old SIM's ULR]")
+  void norDoesOneThatHasYetToRegisterAfterARestore() {
+    phones.add(1);
+    phones.call(new Maintenance.Suspect(0, List.of(SECOND), List.of()));
+    writeNewKeys();
+    phones.answer(1, CopyOutcome.ACCEPTED);
+    phones.call(new Maintenance.Suspect(0, List.of(FIRST, SECOND), List.of()));
+    assertThat(phones.targets(1)).containsExactly(FIRST);
+    assertThat(ulr(SECOND)).as("the old SIM's ULR").isNotEqualTo(Answer.DONE);
   }
 
   @Test

@@ -17,14 +17,12 @@ import io.kestrel.simulator.traffic.Port;
 import io.kestrel.simulator.traffic.Reply;
 import io.kestrel.simulator.traffic.Unchecked;
 import io.kestrel.simulator.world.Socket;
-import io.kestrel.testing.FailsOnlyWith;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Ways to mistake something for evidence that a notice has arrived, or that it never will. */
 class EvidenceTrapsTest {
@@ -130,21 +128,6 @@ class EvidenceTrapsTest {
       s.succeed(s.second.register(ALICE, B));
       s.assertServedOnlyBy(s.second);
       assertThat(heard).containsExactly("CLR", "ULA", "CLR");
-    });
-  }
-
-  @Test
-  @ExpectedToFail(
-      value =
-          "only its answer shows where a cancel went: journal/bugs/stray-cancel-hits-the-winner.md",
-      withExceptions = AssertionError.class)
-  @FailsOnlyWith("\\[what the winner got]")
-  void theWinnerIsNeverCancelledByARelaysMistake() {
-    tell(s -> {
-      List<String> strayed = new ArrayList<>();
-      leaveBehindACarelessRelay(s, strayed);
-      s.run(2000);
-      assertThat(strayed).as("what the winner got").doesNotContain(TestSubscribers.imsi(ALICE));
     });
   }
 

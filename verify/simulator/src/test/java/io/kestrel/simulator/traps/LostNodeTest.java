@@ -17,11 +17,13 @@ import io.kestrel.protocol.Maintenance;
 import io.kestrel.protocol.Surcharge;
 import io.kestrel.simulator.cluster.Host;
 import io.kestrel.simulator.cluster.NodeHost;
+import io.kestrel.testing.FailsOnlyWith;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A site gives a silent node up, and rebuilds its partition on another. */
 class LostNodeTest {
@@ -103,6 +105,26 @@ class LostNodeTest {
           s.remove(s.node(A));
           s.run(3000);
           assertThat(s.succeed(s.query(A)).value()).isEqualTo(s.first.number());
+        });
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/old-image-follows-a-given-up-node.md",
+      withExceptions = AssertionError.class)
+  @FailsOnlyWith("\\[the SRR after the reboot]")
+  void aRebootBesideARunningStandInNeedsNoOperator() {
+    tell(
+        2,
+        QUICK,
+        s -> {
+          suspendC(s);
+          loseForGood(s.node(A));
+          s.run(5000);
+          s.succeed(s.first.register(ALICE, A));
+          s.reboot(B);
+          s.run(3000);
+          assertThat(s.await(s.query(A)).succeeded()).as("the SRR after the reboot").isTrue();
         });
   }
 

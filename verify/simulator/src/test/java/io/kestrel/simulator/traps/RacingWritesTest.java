@@ -23,12 +23,14 @@ import io.kestrel.protocol.Refusal;
 import io.kestrel.protocol.Request;
 import io.kestrel.protocol.Turn;
 import io.kestrel.simulator.traps.LostNumbersTest.Call;
+import io.kestrel.testing.FailsOnlyWith;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongFunction;
 import java.util.function.LongSupplier;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Writes of one subscriber take turns, and none undoes one that arrived half a second later. */
 class RacingWritesTest {
@@ -80,6 +82,25 @@ class RacingWritesTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "journal/bugs/close-writes-change-places.md",
+      withExceptions = AssertionError.class)
+  @FailsOnlyWith("\\[the later write]")
+  void norDoesOneThatReachedTheSameAgentAFifthOfASecondEarlier() {
+    tell(s -> {
+      all(s, A, List.of(put(SIM, SIM)));
+      long arrivedNanos = s.world.nowNanos();
+      s.run(200);
+      assertThat(all(s, A, List.of(put(SIM, SIM)))).allMatch(Answer.Stored.class::isInstance);
+      all(s, A, List.of(deletionThatArrivedAt(arrivedNanos, s)));
+      assertThat(readLocally(s, A, List.of(SIM)))
+          .as("the later write")
+          .allMatch(Answer.Found.class::isInstance);
+      all(s, A, List.of(delete(SIM)));
+    });
+  }
+
+  @Test
   void noWriterAtAnySiteIsRefusedInAnUnbrokenRunOfRaces() {
     tell(s -> {
       all(s, A, List.of(put(SIM, SIM)));
@@ -106,14 +127,8 @@ class RacingWritesTest {
       s.run(1000);
       s.heal();
       s.run(2000);
-      Call held =
-          (client, done) ->
-              new Provisioning(
-                      client,
-                      () -> true,
-                      Writer.single(client, () -> s.world.nowNanos() - arrivedNanos))
-                  .delete(packedImsi(SIM), Provisioning.ALWAYS, done);
-      assertThat(all(s, B, List.of(held))).containsExactly(Answer.DONE);
+      assertThat(all(s, B, List.of(deletionThatArrivedAt(arrivedNanos, s))))
+          .containsExactly(Answer.DONE);
     });
   }
 
@@ -140,6 +155,13 @@ class RacingWritesTest {
       assertThat(earlierBy.apply(200)).isInstanceOf(Answer.Dated.class);
       assertThat(earlierBy.apply(501)).matches(Refusal.STRAGGLER::matches);
     });
+  }
+
+  private static Call deletionThatArrivedAt(long arrivedNanos, Story s) {
+    return (client, done) ->
+        new Provisioning(
+                client, () -> true, Writer.single(client, () -> s.world.nowNanos() - arrivedNanos))
+            .delete(packedImsi(SIM), Provisioning.ALWAYS, done);
   }
 
   private static Answer ask(Story s, int site, Request request) {

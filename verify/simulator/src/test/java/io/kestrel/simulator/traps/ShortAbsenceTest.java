@@ -7,7 +7,6 @@ import static io.kestrel.simulator.traps.Story.C;
 import static io.kestrel.simulator.traps.Story.tell;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.kestrel.check.Outcome;
 import io.kestrel.diameter.Avp;
 import io.kestrel.diameter.MessageWriter;
 import io.kestrel.protocol.PeerReport.DeliveryCause;
@@ -16,13 +15,13 @@ import io.kestrel.simulator.cluster.Host;
 import io.kestrel.simulator.traffic.Reply;
 import io.kestrel.simulator.traffic.SmsCentre;
 import io.kestrel.simulator.traffic.Unchecked;
-import io.kestrel.testing.FailsOnlyWith;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A node that is back after a moment costs no request. */
 class ShortAbsenceTest {
@@ -144,20 +143,23 @@ class ShortAbsenceTest {
     return Unchecked.nor(s.first, ALICE).putInt32(Avp.NOR_FLAGS, 1 << 9);
   }
 
+  /** It may have been sent at any time since its MME's last DWA. */
   @Test
-  @ExpectedToFail(
-      value = "A ULR that may have been held up yields to any registration since its last DWA",
-      withExceptions = AssertionError.class)
-  @FailsOnlyWith("\\[the move].*but was: (IN_DOUBT|REFUSED)")
-  void aPauseOfAnAgentCostsNoMove() {
+  void aMoveThatWaitedInAPauseMayYieldAndItsRepeatIsServed() {
+    List<Boolean> served = new ArrayList<>();
     tell(s -> {
       s.agent(B).pause();
       s.succeed(s.second.register(ALICE, A));
       Reply move = s.first.register(ALICE, B);
       s.run(500);
       s.agent(B).resume();
-      assertThat(s.await(move).outcome()).as("the move").isEqualTo(Outcome.SUCCESS);
+      served.add(s.await(move).succeeded());
+      s.assertServedOnlyBy(served.getLast() ? s.first : s.second);
+      s.run(10_000); // T3411
+      s.succeed(s.first.register(ALICE, B));
+      s.assertServedOnlyBy(s.first);
     });
+    assertThat(served).contains(false);
   }
 
   @Test

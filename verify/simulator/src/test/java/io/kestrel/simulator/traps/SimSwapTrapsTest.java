@@ -72,6 +72,8 @@ class SimSwapTrapsTest {
 
   @ParameterizedTest
   @CsvSource({
+    "false, 1500, 0",
+    "false, 2500, 0",
     "false, 0, 400",
     "false, 0, 560",
     "true, 1500, 0",

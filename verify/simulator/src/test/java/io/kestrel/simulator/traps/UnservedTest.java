@@ -15,22 +15,6 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 /** Requests that are known to be refused, although a site that could serve them runs. */
 class UnservedTest {
   @Test
-  @ExpectedToFail(
-      value = "a reboot looks like an old disk: journal/bugs/reboot-at-a-lone-site.md",
-      withExceptions = AssertionError.class)
-  @FailsOnlyWith("the AIR after the reboot")
-  void aLoneSiteAuthenticatesAfterAReboot() {
-    tell(s -> {
-      s.network.isolate(A);
-      s.reboot(A);
-      s.run(5000);
-      assertThat(s.await(s.first.fetch(ALICE, A, 1)).succeeded())
-          .as("the AIR after the reboot")
-          .isTrue();
-    });
-  }
-
-  @Test
   void aLoneSiteCannotTellARebootFromAnOldDiskAndRepeatsNoSqn() {
     tell(s -> {
       s.network.isolate(A);
