@@ -21,7 +21,7 @@ We first meant to drop the report of the old HSS's ULA altogether. It stays, as 
 
 ## What was given up
 
-Level 8 [brings the first of these back](cancels-across-two-hsses.md), and replaces the planted bug `ulr-elsewhere-owes-a-cancel`.
+Level 8 [tried to bring the first of these back](cancels-across-two-hsses.md), and failed.
 
 - The MME that a phone leaves between the route and the Reset keeps a context that nobody uses, until its own timers end it.
 - If a report is lost and the route is taken out with no Reset, a held cancel can detach a phone once. 0.7.0 repeated the report, and so avoided that unless the agent had restarted.

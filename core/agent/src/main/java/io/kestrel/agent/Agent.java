@@ -291,7 +291,6 @@ public final class Agent implements Core {
       peers.stopRouteTargets();
     }
     peerRequests.poll();
-    migration.poll(nowNanos);
     homeChanges.poll(nowNanos);
     traces.poll(nowNanos);
     log.poll(nowNanos);

@@ -61,7 +61,7 @@ final class HssRoutes {
         relayed.watcher = listener.onRouted(link, origin, entry.route());
         relayed.gate = admission.routeGate(gate);
         relayed.gate.enter();
-        forwardOnceCleared(relayed, entry, link.fields().destinationHost());
+        forward(relayed, entry, link.fields().destinationHost());
       }
       case WAIT -> link.begin();
       case REFUSE -> {
@@ -131,19 +131,6 @@ final class HssRoutes {
       relayed.itinerary.name(fields.destinationHost(), Hashes.hostKey(fields.destinationHost()));
     }
     return relayed;
-  }
-
-  private void forwardOnceCleared(Relayed relayed, RouteTable.Entry entry, String named) {
-    if (relayed.watcher == null) {
-      forward(relayed, entry, named);
-      return;
-    }
-    PeerLink sender = relayed.sender();
-    sender.begin();
-    relayed.watcher.beforeSending(() -> {
-      forward(relayed, entry, named);
-      sender.end();
-    });
   }
 
   /** RFC 6733 6.1.5. A name leads to no HSS but the route's own. */

@@ -75,8 +75,7 @@ final class Notices {
     PeerLink link = peers.find(deliver.connection());
     DiameterApp app = peers.applications().senderOf(deliver.notice());
     Application application = app.application();
-    if (belongsToOtherHss(deliver)
-        && !(deliver.notice() instanceof Notice.Cancel clr && clr.despiteRoute())) {
+    if (belongsToOtherHss(deliver)) {
       // A cancel or bar stays owed: if the route is taken out again, nothing else names its MME.
       boolean isMoot =
           deliver.notice() instanceof Notice.Update update && !update.subscription().barred();

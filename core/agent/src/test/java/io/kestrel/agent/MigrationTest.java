@@ -60,21 +60,14 @@ class MigrationTest {
   }
 
   @Test
-  void aUlrLeavesOnceTheNodesHaveHeardOfIt() {
+  void aUlrLeavesAtOnceAndChangesNothingHereIfItIsRefused() {
     rig.announceLevel8();
     mme.write(mme.ulr(IMSI));
-    assertThat(old.inbox).isEmpty();
-    assertThat(rig.reply(Answer.DONE)).isInstanceOf(Request.RoutedUlr.class);
+    old.write(old.answer(old.read(), Result.UNABLE_TO_COMPLY));
+    assertThat(rig.calls).isEmpty();
+    mme.write(mme.ulr(IMSI));
     old.write(old.answer(old.read(), Result.SUCCESS));
-    assertThat(mme.result()).isEqualTo(Result.SUCCESS);
-  }
-
-  @Test
-  void orHaveSaidNothingForASecond() {
-    rig.announceLevel8();
-    mme.write(mme.ulr(IMSI));
-    rig.advance(1050 * MS);
-    assertThat(old.inbox).extracting(Message::command).contains(Command.UPDATE_LOCATION);
+    assertThat(rig.reply(Answer.DONE)).isInstanceOf(Request.RoutedUlr.class);
   }
 
   @Test

@@ -13,26 +13,15 @@ public sealed interface Notice extends Encodable {
    * CLR, of type SUBSCRIPTION_WITHDRAWAL or else MME_UPDATE_PROCEDURE.
    *
    * @param reattach whether the phone is to attach again at once (TS 29.272 7.3.152)
-   * @param despiteRoute whether the phone has just moved by another HSS, which does not know this
-   *     MME
    */
-  record Cancel(boolean withdrawal, boolean reattach, boolean despiteRoute) implements Notice {
-    private static final int DESPITE_ROUTE = 1;
-
-    public Cancel(boolean withdrawal, boolean reattach) {
-      this(withdrawal, reattach, false);
-    }
-
+  record Cancel(boolean withdrawal, boolean reattach) implements Notice {
     public Cancel(boolean withdrawal) {
       this(withdrawal, false);
     }
 
     @Override
     public void encode(Encoder out) {
-      out.putByte(1)
-          .putBoolean(withdrawal)
-          .putBoolean(reattach)
-          .putAdded(DESPITE_ROUTE, despiteRoute ? 1 : 0, 0);
+      out.putByte(1).putBoolean(withdrawal).putBoolean(reattach);
     }
   }
 
@@ -151,8 +140,7 @@ public sealed interface Notice extends Encodable {
   static Notice decode(Decoder in) {
     int tag = in.getByte();
     return switch (tag) {
-      case 1 ->
-          new Cancel(in.getBoolean(), in.getBoolean(), in.getAdded(Cancel.DESPITE_ROUTE, 0) != 0);
+      case 1 -> new Cancel(in.getBoolean(), in.getBoolean());
       case 2 -> new Update(Subscription.decode(in), in.getInt(), in.getAll(Decoder::getInt));
       case 3 ->
           new Alert(

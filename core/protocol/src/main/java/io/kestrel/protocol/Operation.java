@@ -91,7 +91,6 @@ public enum Operation {
   // Migration and restores
   REGISTERED_ELSEWHERE(
       46, WRITE, APPLIES_AGAIN, TOLD_AT_ONCE, PLAIN, Request.RegisteredElsewhere::decode),
-  ANNOUNCE_ULR(156, WRITE, HARMLESS, TOLD_AT_ONCE, EAGER, Request.RoutedUlr::decode),
   ACCEPTED_ELSEWHERE(156, WRITE, APPLIES_AGAIN, TOLD_AT_ONCE, PLAIN, Request.RoutedUlr::decode),
   SUSPECT(41, WRITE, APPLIES_AGAIN, TOLD_ONCE_IT_EXPIRES, PLAIN, Maintenance.Suspect::decode),
   END_SUSPICION(

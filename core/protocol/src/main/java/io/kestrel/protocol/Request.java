@@ -425,12 +425,10 @@ public sealed interface Request extends Encodable
   }
 
   /**
-   * Word of a ULR that takes an IMSI's route to another HSS. From level 8 on, it replaces {@link
-   * RegisteredElsewhere}. Answered with {@link Answer.Done}.
-   *
-   * @param accepted whether that HSS has accepted it; if not, it waits for this answer to leave
+   * Word that another HSS has accepted a ULR which took an IMSI's route. From level 8 on, it
+   * replaces {@link RegisteredElsewhere}. Answered with {@link Answer.Done}.
    */
-  record RoutedUlr(long imsi, Host mme, boolean accepted) implements Keyed, EpsChange {
+  record RoutedUlr(long imsi, Host mme) implements Keyed, EpsChange {
     @Override
     public long key() {
       return imsi;
@@ -438,7 +436,7 @@ public sealed interface Request extends Encodable
 
     @Override
     public Operation operation() {
-      return accepted ? Operation.ACCEPTED_ELSEWHERE : Operation.ANNOUNCE_ULR;
+      return Operation.ACCEPTED_ELSEWHERE;
     }
 
     @Override
@@ -446,13 +444,17 @@ public sealed interface Request extends Encodable
       return Level.V8;
     }
 
+    public RegisteredElsewhere withHostKey() {
+      return new RegisteredElsewhere(imsi, mme.key());
+    }
+
     static RoutedUlr decode(Decoder in) {
-      return new RoutedUlr(in.getLong(), Host.decode(in), in.getBoolean());
+      return new RoutedUlr(in.getLong(), Host.decode(in));
     }
 
     @Override
     public void encode(Encoder out) {
-      operation().begin(out).putLong(imsi).put(mme).putBoolean(accepted);
+      operation().begin(out).putLong(imsi).put(mme);
     }
   }
 

@@ -19,7 +19,6 @@ import io.kestrel.protocol.Host;
 import io.kestrel.protocol.ImsiRange;
 import io.kestrel.protocol.Maintenance;
 import io.kestrel.protocol.Request;
-import java.util.ArrayDeque;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -50,7 +49,6 @@ public final class Migration implements RelayListener {
   /** How many of those the cluster has, or is being sent. It keeps them for every agent. */
   private int shared;
 
-  private final ArrayDeque<Ulr> announced = new ArrayDeque<>();
   private final FormerNumbers formerNumbers;
   private final Peers peers;
   private final NodeClient client;
@@ -69,14 +67,8 @@ public final class Migration implements RelayListener {
     if (mmes.size() < MAX_MMES) {
       mmes.add(origin.host());
     }
-    return new Ulr(link.fields().imsi(), origin.host());
-  }
-
-  /** A range goes back when our nodes are in trouble, so no ULR waits long for them. */
-  public void poll(long nowNanos) {
-    while (!announced.isEmpty() && nowNanos - announced.getFirst().untilNanos >= 0) {
-      announced.removeFirst().release();
-    }
+    var ulr = new Request.RoutedUlr(link.fields().imsi(), origin.host());
+    return (ula, exit) -> onUla(ulr, ula, exit);
   }
 
   @Override
@@ -89,10 +81,10 @@ public final class Migration implements RelayListener {
     peers.open().forEach(link -> link.forgetMme(hostKey));
   }
 
-  private void onUla(Ulr ulr, Message ula, Exit exit) {
+  private void onUla(Request.RoutedUlr ulr, Message ula, Exit exit) {
     if (!Result.orNone(ula).isSuccess()) {
       exit.pass(ula);
-    } else if (peers.settings().routesAway(ulr.imsi)) {
+    } else if (peers.settings().routesAway(ulr.imsi())) {
       noteUla(ulr, ula);
       exit.pass(ula);
     } else {
@@ -103,13 +95,9 @@ public final class Migration implements RelayListener {
   }
 
   /** The range may have been here before. If the report is lost, its Reset does the same. */
-  private void noteUla(Ulr ulr, Message ula) {
+  private void noteUla(Request.RoutedUlr ulr, Message ula) {
     client.call(
-        client.level().atLeast(Level.V8)
-            ? new Request.RoutedUlr(ulr.imsi, ulr.mme, true)
-            : new Request.RegisteredElsewhere(ulr.imsi, ulr.mme.key()),
-        client.nowNanos(),
-        _ -> {});
+        client.level().atLeast(Level.V8) ? ulr : ulr.withHostKey(), client.nowNanos(), _ -> {});
     if (answered.size() < MAX_NAMES) {
       try {
         answered.add(
@@ -149,42 +137,5 @@ public final class Migration implements RelayListener {
     return rule != null
         && rule.roles().equals(Set.of(Role.HSS))
         && settings.routes().stream().noneMatch(route -> !route.isByImsi() && route.leadsTo(host));
-  }
-
-  /** A routed ULR. The nodes hear of it first, so that no CLR of ours can follow its ULA. */
-  private final class Ulr implements Watcher {
-    final long imsi;
-    final Host mme;
-    final long untilNanos = client.nowNanos() + 2 * client.timings().stragglerNanos();
-    private @Nullable Runnable unsent;
-
-    Ulr(long imsi, Host mme) {
-      this.imsi = imsi;
-      this.mme = mme;
-    }
-
-    @Override
-    public void beforeSending(Runnable send) {
-      if (client.level().atLeast(Level.V8)) {
-        unsent = send;
-        announced.add(this);
-        client.call(new Request.RoutedUlr(imsi, mme, false), client.nowNanos(), _ -> release());
-      } else {
-        send.run();
-      }
-    }
-
-    @Override
-    public void onAnswer(Message answer, Exit exit) {
-      onUla(this, answer, exit);
-    }
-
-    void release() {
-      Runnable send = unsent;
-      unsent = null;
-      if (send != null) {
-        send.run();
-      }
-    }
   }
 }

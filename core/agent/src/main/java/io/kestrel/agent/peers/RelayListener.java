@@ -9,11 +9,6 @@ import org.jspecify.annotations.Nullable;
 public interface RelayListener {
   /** Takes the answer to one request, and ends it by one call to the exit, now or later. */
   interface Watcher {
-    /** Runs {@code send} when the request may leave. */
-    default void beforeSending(Runnable send) {
-      send.run();
-    }
-
     /** The answer is valid during this call alone. */
     void onAnswer(Message answer, Exit exit);
   }

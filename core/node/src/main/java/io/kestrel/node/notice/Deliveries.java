@@ -28,7 +28,6 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Deliveries implements OwedNotices.Listener {
   private static final Notice CANCEL = new Notice.Cancel(false);
-  private static final Notice PARTING_CANCEL = new Notice.Cancel(false, false, true);
 
   /** An IMSI of no network, so that a CLR for it harms no MME. */
   private static final long NOBODY = Digits.pack("000000000000000");
@@ -169,11 +168,7 @@ public final class Deliveries implements OwedNotices.Listener {
         context.nowNanos() + leftNanos,
         table.imsi(row),
         table.target(row),
-        table.kind(row) == Owed.Kind.CANCEL ? cancelOf(row) : log.state().notice(table.read(row)));
-  }
-
-  private Notice cancelOf(int row) {
-    return log().state().eps.rollbacks.isParting(row) ? PARTING_CANCEL : CANCEL;
+        table.kind(row) == Owed.Kind.CANCEL ? CANCEL : log.state().notice(table.read(row)));
   }
 
   @Override

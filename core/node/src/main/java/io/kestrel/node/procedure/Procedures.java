@@ -144,7 +144,6 @@ public final class Procedures {
           assign(sar.via(routes.applyAsLong(sar.connection())), arrivedNanos, reply);
       case Request.RegisteredElsewhere ulr ->
           changeIf(() -> log.state().eps.rollbacks.concerns(ulr.imsi()), ulr, arrivedNanos, reply);
-      case Request.RoutedUlr ulr when !ulr.accepted() -> announce(ulr, arrivedNanos, reply);
       case Request.RoutedUlr ulr ->
           changeIf(() -> log.state().eps.rollbacks.isNews(ulr), ulr, arrivedNanos, reply);
       case Request.NoteDenial note when !log.state().eps.activities.isNews(note) ->
@@ -258,27 +257,6 @@ public final class Procedures {
             }
           });
     });
-  }
-
-  /**
-   * Answers once no CLR can reach the MME. Only one that has been registered here could get any, so
-   * the local copy lets the others pass.
-   */
-  private void announce(Request.RoutedUlr ulr, long arrivedNanos, Consumer<Answer> reply) {
-    if (!log.state().eps.rollbacks.isNews(ulr)) {
-      reply.accept(Answer.DONE);
-      return;
-    }
-    change(
-        ulr,
-        arrivedNanos,
-        answer ->
-            hold(
-                context.timings.blockedNanos() - context.nanosSince(arrivedNanos),
-                () ->
-                    !(answer instanceof Answer.Done
-                        && log.state().notices.isCancelling(ulr.imsi(), ulr.mme().key())),
-                () -> reply.accept(answer)));
   }
 
   /** Spares the log an entry that would change nothing. */

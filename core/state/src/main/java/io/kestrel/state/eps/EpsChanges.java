@@ -108,8 +108,7 @@ public final class EpsChanges {
           out.putByte(ulr.late() ? 71 : 46).putLong(ulr.imsi()).putLong(ulr.hostKey());
       case Maintenance.ChangeHome home ->
           out.putByte(157).putShort(home.partition()).putAll(home.plmns(), out::putLong);
-      case Request.RoutedUlr ulr ->
-          out.putByte(156).putLong(ulr.imsi()).put(ulr.mme()).putBoolean(ulr.accepted());
+      case Request.RoutedUlr ulr -> out.putByte(156).putLong(ulr.imsi()).put(ulr.mme());
       case Maintenance.Suspect suspect when !suspect.ranges().isEmpty() ->
           out.putByte(44)
               .putShort(suspect.partition())
@@ -201,7 +200,7 @@ public final class EpsChanges {
           new Maintenance.Release(
               in.getShort(), in.getAll(ImsiRange::decode), in.getAll(ImsiRange::decode));
       case 46, 71 -> new Request.RegisteredElsewhere(in.getLong(), in.getLong(), tag == 71);
-      case 156 -> new Request.RoutedUlr(in.getLong(), Host.decode(in), in.getBoolean());
+      case 156 -> new Request.RoutedUlr(in.getLong(), Host.decode(in));
       case 157 -> new Maintenance.ChangeHome(in.getShort(), in.getAll(Decoder::getLong));
       case 47 -> new Maintenance.ShareHsses(in.getAll(Host::decode));
 

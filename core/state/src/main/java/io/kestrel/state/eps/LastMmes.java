@@ -15,8 +15,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Where each phone of another HSS was last seen, so that this MME can be cancelled when the phone
- * leaves it. It goes by IMSI, since a range is routed before it is imported. It may be outdated, so
- * no answer rests on it.
+ * registers here from another. It goes by IMSI, since a range is routed before it is imported. It
+ * may be outdated, so no answer rests on it.
  */
 final class LastMmes {
   // The kinds of its chunks.
@@ -24,18 +24,16 @@ final class LastMmes {
   private static final int PHONES = 157;
 
   private static final Column MME = SparseTable.KEY.next(Catalogue.ID_BITS);
-  private static final Column KNOWN_THERE = MME.next(1);
-  private static final Column SITE = KNOWN_THERE.next(2);
+  private static final Column SITE = MME.next(2);
   private static final Column INDEX = SITE.next(44);
 
   /**
    * One phone's place.
    *
-   * @param knownThere whether the other HSS has heard of it, and so cancels it by itself
    * @param site where the MME's last ULR came in
    * @param index the entry of that ULR
    */
-  record Place(Host mme, boolean knownThere, int site, long index) {
+  record Place(Host mme, int site, long index) {
     long carrier() {
       return Carrier.of(Carrier.ANY_ROUTE, site);
     }
@@ -61,11 +59,7 @@ final class LastMmes {
     int id = phones.rows.size() == 0 ? Catalogue.NONE : (int) phones.get(imsi, MME);
     return id == Catalogue.NONE
         ? null
-        : new Place(
-            mmes.get(id).host(),
-            phones.get(imsi, KNOWN_THERE) != 0,
-            (int) phones.get(imsi, SITE),
-            phones.get(imsi, INDEX));
+        : new Place(mmes.get(id).host(), (int) phones.get(imsi, SITE), phones.get(imsi, INDEX));
   }
 
   void put(long imsi, Place place) {
@@ -73,7 +67,6 @@ final class LastMmes {
     var named = new ServingNode(place.mme(), Digits.NONE);
     if (mmes.hasRoomFor(named)) {
       phones.put(imsi, MME, mmes.acquire(named));
-      phones.put(imsi, KNOWN_THERE, place.knownThere() ? 1 : 0);
       phones.put(imsi, SITE, place.site());
       phones.put(imsi, INDEX, place.index());
     }

@@ -22,22 +22,17 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The subscribers that have gone back to another HSS. Their phones move unseen there, so what we
  * knew of them must not be taken for true when their range returns. A range has one owner at a
- * time: agents hold our cancels back while its route stands, and its release drops them. The one
- * exception is the parting cancel, for an MME that the phone has left and that HSS never knew.
+ * time: agents hold our cancels back while its route stands, and its release drops them. Only a ULR
+ * that we serve ourselves shows for certain which MME has lost, so nothing else owes a cancel.
  */
 public final class Rollbacks {
   private static final int MAX_LISTED = 4096;
 
   private final EpsPart state;
-
-  // The last parting cancel. It is read only while its entry is applied, so no snapshot has it.
-  private long partingImsi;
-  private long partingIndex;
 
   Rollbacks(EpsPart state) {
     this.state = state;
@@ -55,22 +50,8 @@ public final class Rollbacks {
 
   /** Whether this word needs an entry. */
   public boolean isNews(Request.RoutedUlr ulr) {
-    if (ulr.accepted()) {
-      Place last = state.lastMmes.of(ulr.imsi());
-      return last == null || !last.knownThere() || !last.isAt(ulr.mme()) || concerns(ulr.imsi());
-    }
-    return isOursToCancel(ulr)
-        || state.notices.isOwedToMme(ulr.imsi(), ulr.mme().key())
-        || state.notices.isCancelling(ulr.imsi(), ulr.mme().key());
-  }
-
-  /**
-   * Whether a copy that has just been authorised may pass its IMSI's route. A later one may not: by
-   * then the phone can have returned through an agent that reaches no node.
-   */
-  public boolean isParting(int noticeRow) {
-    return state.notices.table.imsi(noticeRow) == partingImsi
-        && state.notices.copyIndex(noticeRow) == partingIndex;
+    Place last = state.lastMmes.of(ulr.imsi());
+    return last == null || !last.isAt(ulr.mme()) || concerns(ulr.imsi());
   }
 
   /** What a release of these ranges would drop. A bar that its MME has yet to hear counts too. */
@@ -98,17 +79,18 @@ public final class Rollbacks {
   }
 
   Answer onRouted(Applying entry, Request.RoutedUlr ulr) {
-    var place = new Place(ulr.mme(), true, entry.site(), entry.index());
+    var place = new Place(ulr.mme(), entry.site(), entry.index());
     int row = state.subscribers.index.find(ulr.imsi());
-    if (!ulr.accepted()) {
-      spare(ulr, place);
-    } else if (row != SubscriberTable.NO_ROW && hasRegisteredSince(row, entry)) {
-      ServingNode mme = state.registrations.mme(row);
-      if (mme != null && !place.isAt(mme.host())) {
-        cancel(ulr.imsi(), place, entry);
-      }
+    if (row != SubscriberTable.NO_ROW && hasRegisteredSince(row, entry)) {
+      // Either ULR may be the later one, so this MME may be the winner.
+      drop(
+          ulr.imsi(),
+          owed ->
+              owed.kind() == Owed.Kind.CANCEL && !owed.insistent() && place.isAt(owed.target()));
     } else {
-      part(entry, ulr);
+      if (concerns(ulr.imsi())) {
+        onRegistered(entry, ulr.withHostKey());
+      }
       state.lastMmes.put(ulr.imsi(), place);
     }
     return Answer.DONE;
@@ -119,57 +101,27 @@ public final class Rollbacks {
     Place last = state.lastMmes.of(imsi);
     if (last != null) {
       state.lastMmes.remove(imsi);
-      if (!last.isAt(mme)) {
-        cancel(imsi, last, entry);
+      if (!last.isAt(mme) && !state.notices.isOwedToMme(imsi, last.mme().key())) {
+        state.notices.owe(
+            imsi,
+            Owed.Kind.CANCEL,
+            last.mme(),
+            last.carrier(),
+            last.answerIndex(entry),
+            Withdrawn.NOTHING);
       }
     }
   }
 
-  /**
-   * The other HSS is about to hear from this MME, and then decides alone whether it keeps the
-   * phone.
-   */
-  private void spare(Request.RoutedUlr ulr, Place place) {
-    if (isOursToCancel(ulr)) {
-      state.lastMmes.put(ulr.imsi(), place);
-    }
-    drop(
-        ulr.imsi(),
-        owed -> owed.kind() == Owed.Kind.CANCEL && !owed.insistent() && place.isAt(owed.target()));
-  }
-
-  private void part(Applying entry, Request.RoutedUlr ulr) {
-    Place left = knownOnlyHere(ulr.imsi());
-    if (concerns(ulr.imsi())) {
-      onRegistered(entry, new Request.RegisteredElsewhere(ulr.imsi(), ulr.mme().key()));
-    }
-    if (left != null && !left.isAt(ulr.mme())) {
-      cancel(ulr.imsi(), left, entry);
-      partingImsi = ulr.imsi();
-      partingIndex = entry.stale() ? 0 : entry.index();
-    }
-  }
-
-  private boolean isOursToCancel(Request.RoutedUlr ulr) {
-    Place place = knownOnlyHere(ulr.imsi());
-    return place != null && place.isAt(ulr.mme());
-  }
-
-  private @Nullable Place knownOnlyHere(long imsi) {
+  /** A phone that sends no ULR while its range is away is still at this MME on its return. */
+  private void rememberMme(int row) {
+    long imsi = state.subscribers.imsi(row);
+    long index = state.subscribers.registeredIndex(row);
     Place last = state.lastMmes.of(imsi);
-    int row = state.subscribers.index.find(imsi);
-    ServingNode mme = row == SubscriberTable.NO_ROW ? null : state.registrations.mme(row);
-    if (mme != null && (last == null || last.index() < state.subscribers.registeredIndex(row))) {
+    ServingNode mme = state.registrations.mme(row);
+    if (mme != null && (last == null || last.index() < index)) {
       int site = Carrier.site(state.subscribers.carrier(row));
-      return new Place(mme.host(), false, site, state.subscribers.registeredIndex(row));
-    }
-    return last == null || last.knownThere() ? null : last;
-  }
-
-  private void cancel(long imsi, Place at, Applying entry) {
-    if (!state.notices.isOwedToMme(imsi, at.mme().key())) {
-      state.notices.owe(
-          imsi, Owed.Kind.CANCEL, at.mme(), at.carrier(), at.answerIndex(entry), Withdrawn.NOTHING);
+      state.lastMmes.put(imsi, new Place(mme.host(), site, index));
     }
   }
 
@@ -239,9 +191,8 @@ public final class Rollbacks {
     for (int row = 0; row < state.subscribers.size(); row++) {
       long imsi = state.subscribers.imsi(row);
       if (ImsiRange.anyHas(release.named(), imsi) && ImsiRange.anyHas(release.routed(), imsi)) {
-        Place left = entry.since(Level.V8) ? knownOnlyHere(imsi) : null;
-        if (left != null) {
-          state.lastMmes.put(imsi, left);
+        if (entry.since(Level.V8)) {
+          rememberMme(row);
         }
         loseTrack(row, entry);
         if (entry.since(Level.V7)) {

@@ -131,22 +131,9 @@ public final class OwedNotices {
     return table.isOwed(row) && !isLive(row);
   }
 
-  /** The entry that authorised the row's live copy. */
-  public long copyIndex(int row) {
-    return copies.index(table.id(row));
-  }
-
   public boolean isOwedToMme(long imsi, long hostKey) {
     int row = table.findForMme(imsi, hostKey);
     return row != NONE && table.isOwed(row);
-  }
-
-  /** Whether the CLR of a move may still reach the MME. */
-  public boolean isCancelling(long imsi, long hostKey) {
-    int row = table.findForMme(imsi, hostKey);
-    return row != NONE
-        && isLive(row)
-        && (!table.isOwed(row) || table.kind(row) == Owed.Kind.CANCEL);
   }
 
   /** The row of the notice that has this id, or {@link NoticeTable#NONE}. */

@@ -234,7 +234,7 @@ final class RandomCommands {
       case 0 -> new Request.EnforceBar(imsi, oneOf(MMES).key());
       case 1 ->
           state.level().atLeast(Level.V8)
-              ? new Request.RoutedUlr(imsi, oneOf(MMES), random.nextBoolean())
+              ? new Request.RoutedUlr(imsi, oneOf(MMES))
               : new Request.RegisteredElsewhere(imsi, oneOf(MMES).key(), random.nextBoolean());
       case 2 -> new Provision.ClaimNumber(oneOf(NUMBERS), imsi, random.nextInt(4));
       case 3 -> new Provision.DeleteProfile(0, oneOf(PROFILES), random.nextBoolean());

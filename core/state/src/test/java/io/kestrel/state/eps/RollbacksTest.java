@@ -204,42 +204,36 @@ class RollbacksTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void theMmeThatTheOtherHssNeverKnewIsCancelled(boolean afterTheReset) {
+  void aRoutedUlrOwesNoCancelSinceThePhoneMayReturnUnseen(boolean afterTheReset) {
     phones.add(PHONE);
     phones.register(PHONE, FIRST, 0);
     if (afterTheReset) {
       goBack(true);
     }
-    phones.call(new Request.RoutedUlr(imsi(PHONE), SECOND, true));
-    assertThat(phones.targets(PHONE)).containsExactly(FIRST);
-    assertThat(passesTheRoute()).isTrue();
-
-    phones.answer(PHONE, CopyOutcome.UNWRITTEN);
-    phones.send(PHONE);
-    assertThat(passesTheRoute()).as("a later copy").isFalse();
-  }
-
-  @Test
-  void butNotOnceItHasSentThatHssAUlr() {
-    phones.add(PHONE);
-    phones.register(PHONE, FIRST, 0);
-    phones.call(new Request.RoutedUlr(imsi(PHONE), FIRST, false));
-    phones.call(new Request.RoutedUlr(imsi(PHONE), SECOND, true));
+    phones.call(new Request.RoutedUlr(imsi(PHONE), SECOND));
     assertThat(phones.owed(PHONE)).isEmpty();
   }
 
   @Test
-  void anMmeWhoseReportIsOvertakenByARegistrationHereIsCancelled() {
+  void anMmeThatKeptThePhoneWhileItsRangeWasAwayIsCancelledByTheNextUlrHere() {
     phones.add(PHONE);
-    phones.arriveNow();
     phones.register(PHONE, FIRST, 0);
-    phones.call(new Request.RoutedUlr(imsi(PHONE), SECOND, true));
-    assertThat(phones.targets(PHONE)).containsExactly(SECOND);
+    goBack(true);
+    phones.register(PHONE, SECOND, 0);
+    assertThat(phones.targets(PHONE)).containsExactly(FIRST);
   }
 
-  private boolean passesTheRoute() {
-    int row = phones.state().notices.find(imsi(PHONE), phones.owed(PHONE).getFirst().id());
-    return phones.state().eps.rollbacks.isParting(row);
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anMmeWhoseRoutedUlrRacesWithOneHereIsNotCancelled(boolean hadThePhoneBefore) {
+    phones.add(PHONE);
+    if (hadThePhoneBefore) {
+      phones.call(new Request.RoutedUlr(imsi(PHONE), SECOND));
+    }
+    phones.arriveNow();
+    phones.register(PHONE, FIRST, 0);
+    phones.call(new Request.RoutedUlr(imsi(PHONE), SECOND));
+    assertThat(phones.owed(PHONE)).isEmpty();
   }
 
   private void leaveACentreWaiting() {

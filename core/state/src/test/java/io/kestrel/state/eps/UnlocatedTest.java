@@ -485,7 +485,7 @@ class UnlocatedTest {
 
   @Test
   void theMmeThatTheOtherHssHadRegisteredIsCancelled() {
-    phones.call(new Request.RoutedUlr(imsi(10), FIRST, true));
+    phones.call(new Request.RoutedUlr(imsi(10), FIRST));
     writeKeys(10, 1, true);
     phones.reload();
     suspect(RANGE, FIRST, SECOND);
