@@ -67,7 +67,7 @@ The host stole up to 13% of the time, so the waits of those runs rank nothing.
 
 | Case | Cost | Why it stays |
 |---|---|---|
-| A stand-in that is cut off or has a slow disk loses power while the old node is silent | It keeps its half, so a vector of its last 20 ms can be spoiled if it is held. | Otherwise it [flushes before each answer](bugs/stand-in-loses-its-last-slots.md). Here that could fail the AIR. |
+| A stand-in whose disk is full or hung loses power while the old node is silent | It keeps its half, so a vector of its last 20 ms can be spoiled if it is held. | Otherwise it [flushes before each answer](bugs/stand-in-loses-its-last-slots.md). Here that could fail the AIR. |
 | The stand-in is lost too, and the third holder is in a split | If the first holder is alive with its MMEs, cards can refuse its vectors. | Three issuers need 15 INDs. Outside a split the third leaves its AIRs to a site whose half is not shared, so two such sites do not pass them to each other. |
 | The ring overflows, the process restarts, and the node is cut off before it has reported | It has changed halves unseen, so its stand-in takes the same. | Staying would spoil vectors in the far commoner case that nobody replaces it. The first start after 0.7.0 is the same. |
 | A reboot, and then a rebuild | The stand-in returns to the half from before the reboot, without its table. | That disk has used all ten INDs. |

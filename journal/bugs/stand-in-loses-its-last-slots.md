@@ -4,8 +4,11 @@
 
 **Cause.** Slots are written behind the answers, which is safe because a reboot changes to the other half of the INDs. While the replaced node is silent, that half is taken.
 
-**Fix.** A lane that is confined to its half stores the MME's slot before it makes the vector. It does not while it is cut off or its disk is slow, since the AIR must still be answered.
+**Fix.** A lane that is confined to its half stores the MME's slot before it makes the vector. At first it did not while it was cut off or its disk was slow, since the AIR must still be answered.
+It now waits then too, and answers the waiting AIRs once a flush has hung for 0.3 s.
+
+**A limit.** A node that is alone and can store nothing must either refuse or forget, and a site must authenticate in a split.
 
 **Cost.** Each AIR of such a partition waits for a flush, which begins within 2 ms. We did not time that near capacity.
 
-**Test.** `StandInIndsTest.aHeldVectorOutlastsAStandInsPowerCut` was expected to fail, and passes.
+**Test.** `StandInIndsTest.aHeldVectorOutlastsAStandInsPowerCut` and `soDoesOneThatItGaveWhileItWasCutOff` were expected to fail, and pass. `aStandInThatIsCutOffAnswersThoughItsDiskHangs` shows that it goes on answering.

@@ -91,7 +91,7 @@ public final class SlotRing implements LaneDisk {
 
   @Override
   public boolean isQuick() {
-    return log.canWrite() && !log.isSlow();
+    return log.canWrite();
   }
 
   @Override

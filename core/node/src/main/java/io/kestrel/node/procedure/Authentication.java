@@ -61,6 +61,9 @@ public final class Authentication {
   /** The calls that wait for the log or the disk. One that is no longer here has been answered. */
   private final Set<Call> waiting = new LinkedHashSet<>();
 
+  /** Those whose slot is on its way to disk. */
+  private final Set<Call> storing = new LinkedHashSet<>();
+
   /** Those whose card waits for the {@link BackupFollower}. */
   private final Queue<Call> farAhead = new ArrayDeque<>();
 
@@ -125,6 +128,10 @@ public final class Authentication {
       waiting.clear();
       calls.forEach(call -> call.reply.accept(Refusal.NOT_HERE.answer()));
     }
+    // In a split, no other site can take the AIRs from a disk that has hung.
+    if (!storing.isEmpty() && !lane.storesSlotsFirst()) {
+      List.copyOf(storing).forEach(this::onSlotStored);
+    }
     for (int left = farAhead.size(); left > 0; left--) {
       Call call = farAhead.remove();
       if (!awaitsBackup(call.request.imsi())) {
@@ -162,8 +169,8 @@ public final class Authentication {
       await(call, () -> askOwner(call));
     } else if (awaitsBackup(call.request.imsi())) {
       await(call, () -> farAhead.add(call));
-    } else if (lane.isOpen() && lane.storesSlotsFirst() && !call.hasStoredSlot && mayWait()) {
-      await(call, () -> lane.storeSlot(row, call.request.hostKey(), () -> onSlotStored(call)));
+    } else if (lane.isOpen() && lane.storesSlotsFirst() && !call.hasStoredSlot) {
+      await(call, () -> storeSlot(call, row));
     } else if (lane.isOpen()) {
       issue(call, state, row);
     } else {
@@ -179,12 +186,13 @@ public final class Authentication {
     return log.state().eps.profileOf(row).apns().isEmpty() ? Refusal.NO_EPS_SUBSCRIPTION : null;
   }
 
-  /** In a split, no other site could take the AIR if the disk hung. */
-  private boolean mayWait() {
-    return log.stalenessNanos() < context.timings.keyLeaseNanos();
+  private void storeSlot(Call call, int row) {
+    storing.add(call);
+    lane.storeSlot(row, call.request.hostKey(), () -> onSlotStored(call));
   }
 
   private void onSlotStored(Call call) {
+    storing.remove(call);
     if (waiting.remove(call)) {
       attempt(new Call(call.request, call.arrivedNanos, call.reply, call.tries, true));
     }

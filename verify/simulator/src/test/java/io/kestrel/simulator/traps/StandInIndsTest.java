@@ -24,17 +24,31 @@ class StandInIndsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value =
-          "It then answers before it stores the slot: journal/bugs/stand-in-loses-its-last-slots.md",
-      withExceptions = AssertionError.class)
-  @FailsOnlyWith("\\[the held vector]")
   void soDoesOneThatItGaveWhileItWasCutOff() {
     holdAVectorThroughAPowerCut(s -> {
       s.network.isolate(A);
       s.run(3000);
       standIn(s, A).setSlow(200 * MS);
     });
+  }
+
+  @Test
+  void aStandInThatIsCutOffAnswersThoughItsDiskHangs() {
+    tell(
+        2,
+        QUICK,
+        s -> {
+          Card card = new Card(s, 1).put(0);
+          s.node(A).kill();
+          s.run(10_500);
+          s.network.isolate(A);
+          s.run(3000);
+          standIn(s, A).setSlow(5000 * MS);
+          for (long mme = 10; mme < 15; mme++) {
+            assertThat(card.fetchAs(mme, A, 1)).hasSize(1).allMatch(card::accepts);
+          }
+          card.delete();
+        });
   }
 
   private static void holdAVectorThroughAPowerCut(Consumer<Story> beforeTheAir) {
