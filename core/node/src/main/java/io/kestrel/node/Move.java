@@ -63,6 +63,7 @@ final class Move {
   private boolean leaving;
   private Stage stage = Stage.TAKING_PART;
   private long stageNanos;
+  private long startNanos;
 
   Move(
       int partition,
@@ -82,6 +83,7 @@ final class Move {
 
   /** A replica that restarts in mid-move may have been released already, and must not serve. */
   void start() {
+    startNanos = shard.context.nowNanos();
     stageNanos = shard.context.nowNanos() - shard.context.timings.electionNanos();
     possibleNanos = shard.context.listenedNanos();
     leaving = mayHaveLeft(replica.isRecovering());
@@ -187,7 +189,7 @@ final class Move {
         && calledOff
         && !recovering
         && !replica.isConfirmingGeneration()
-        && shard.placement.isOnNoSibling(partition)) {
+        && seemsAlone()) {
       chore.submit(new Command.EndMove(site));
     }
   }
@@ -222,7 +224,7 @@ final class Move {
    */
   private void confirmOnceAlone(boolean calledOff) {
     // Not while the move is on: a release that is on its way names the present generation.
-    boolean alone = mayBeReleased && calledOff && shard.placement.isOnNoSibling(partition);
+    boolean alone = mayBeReleased && calledOff && seemsAlone();
     if (alone && !wasAlone) {
       replica.confirmGeneration();
     }
@@ -235,9 +237,20 @@ final class Move {
       case TAKING_PART -> false;
       case CHECKING ->
           !asked || shard.context.nanosSince(stageNanos) > shard.context.timings.callNanos();
-      case RELEASED -> calledOff && shard.placement.isOnNoSibling(partition);
-      case RESTARTED -> shard.placement.isOnNoSibling(partition);
+      case RELEASED -> calledOff && hasNoSuccessor();
+      case RESTARTED -> hasNoSuccessor();
     };
+  }
+
+  /** The move's target lacks the partition, though some other sibling may be silent. */
+  private boolean seemsAlone() {
+    return shard.placement.isOnNoSibling(partition)
+        || !(shard.placement.isHere(partition)
+            || shard.placement.mayHaveMoved(partition, shard.context.nanosSince(startNanos)));
+  }
+
+  private boolean hasNoSuccessor() {
+    return shard.placement.isOnNoSibling(partition) || (wasAlone && replica.hasFencedSuccessors());
   }
 
   /** A disk that has yet to recover may have forgotten an epoch. */

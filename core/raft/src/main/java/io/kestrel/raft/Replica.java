@@ -297,6 +297,11 @@ public final class Replica<R> {
     return departure.rollCall.isOpen();
   }
 
+  /** Whether that has gone far enough to keep out a successor that is still trying. */
+  public boolean hasFencedSuccessors() {
+    return departure.rollCall.hasAnAnswer();
+  }
+
   /** Whether it is departing, and both other sites hold all that it has acknowledged. */
   public boolean isDispensable() {
     return departure.isCovered();

@@ -191,6 +191,31 @@ class StuckHealingTest {
         });
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aMoveEndsThoughASiteDiesInItAndAThirdNodeIsDead(boolean restarts) {
+    tell(
+        3,
+        QUICK,
+        s -> {
+          NodeHost leaving = s.node(A);
+          remove(s, leaving);
+          s.cluster.nodes(A).stream()
+              .filter(one -> !one.equals(leaving) && !one.equals(s.node(A)))
+              .forEach(Host::kill);
+          s.runUpTo(700);
+          s.cluster.nodes(C).forEach(Host::kill);
+          if (restarts) {
+            s.runUpTo(3000);
+            leaving.restart();
+          }
+          s.run(15_000);
+          s.succeed(s.first.register(ALICE, A));
+          s.seqFrom(A);
+          assertThat(isEmpty(leaving)).as("it has left").isTrue();
+        });
+  }
+
   private static void remove(Story s, NodeHost node) {
     s.cluster.markLeaving(node);
     s.cluster.hosts().forEach(host -> host.reconfigure(s.cluster.topology()));
