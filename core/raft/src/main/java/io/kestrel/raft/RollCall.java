@@ -35,7 +35,8 @@ final class RollCall {
 
   /** Whether a site has answered without which no successor can go on. */
   boolean hasAnAnswer() {
-    return peers.sites.stream().anyMatch(site -> (awaitedSites & 1 << site) == 0 && peers.counts(site));
+    return peers.sites.stream()
+        .anyMatch(site -> (awaitedSites & 1 << site) == 0 && peers.counts(site));
   }
 
   /** It puts the question of a {@link Departure}, which only our present generation may ask. */

@@ -141,7 +141,8 @@ final class Sources {
         && (report.shortfall() == Shortfall.LACKING
             || (report.shortfall() == Shortfall.MAY_BE_OUTLIVED
                 && !agreed
-                && env.doubt() != Doubt.NONE));
+                && env.doubt() != Doubt.NONE
+                && !env.hasNoSuccessor(site)));
   }
 
   private boolean fallShortOfTheWitness() {

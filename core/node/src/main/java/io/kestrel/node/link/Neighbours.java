@@ -137,6 +137,7 @@ public final class Neighbours {
       case ToShard.Replication _,
           ToShard.CheckKeys _,
           ToShard.Want _,
+          ToShard.SoleHolder _,
           ToShard.Handed _,
           ToShard.Condition _,
           ToShard.Release _,

@@ -1,7 +1,6 @@
 package io.kestrel.simulator.traps;
 
 import static io.kestrel.simulator.traps.LostNodeTest.QUICK;
-import static io.kestrel.simulator.traps.LostNodeTest.sibling;
 import static io.kestrel.simulator.traps.LostNodeTest.suspendC;
 import static io.kestrel.simulator.traps.Story.A;
 import static io.kestrel.simulator.traps.Story.ALICE;
@@ -16,21 +15,24 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The known issues of lost and slow nodes. */
 class OpenHealingBugsTest {
-
   @Test
   @ExpectedToFail(
-      value = "The silent node could be rebuilding from the lost one",
+      value = "Its sibling takes each stall for silence",
       withExceptions = AssertionError.class)
-  @FailsOnlyWith("\\[rebuilds]")
-  void aNodeIsRebuiltBesideADeadSiteWhileOneOfTheThirdIsSilent() {
+  @FailsOnlyWith("\\[its replicas]")
+  void aNodeThatMostlyStandsStillHandsItsPartitionsOver() {
     tell(
-        3,
+        2,
         QUICK,
         s -> {
           suspendC(s);
-          sibling(s, B).kill();
-          s.node(A).kill();
-          assertRebuilt(s);
+          for (int i = 0; i < 150; i++) {
+            s.node(A).pause();
+            s.run(300);
+            s.node(A).resume();
+            s.run(30);
+          }
+          assertThat(s.node(A).status().getFirst().replicas()).as("its replicas").isEmpty();
         });
   }
 
@@ -46,10 +48,5 @@ class OpenHealingBugsTest {
       s.run(20_000);
       assertThat(s.millisOf(s.first.register(ALICE, B))).as("the wait").isLessThan(150);
     });
-  }
-
-  private static void assertRebuilt(Story s) {
-    s.run(20_000);
-    assertThat(s.cluster.total("replicas_rebuilt_total")).as("rebuilds").isPositive();
   }
 }
