@@ -19,7 +19,7 @@ Reading the changed rows again only shrinks the window. That second reading is i
 ## The rule
 
 After its scan, a backup reads *rounds*: it asks all partitions at once for the rows that have changed since the last round. It ends with a round that was complete
-and took at most 0.5 s (260 ms and four round trips), or that found no row. A swap waits 0.55 s before it gives the new SIM its service, and so does any write that
+and took at most 0.5 s (260 ms and four round trips), or in which no partition has applied a step of a swap since the last round. A swap waits 0.55 s before it gives the new SIM its service, and so does any write that
 takes the old SIM out of its swap, whoever sends it. The swap waits once more before it answers. We first left that out, and a round then held the first step of a chain's next swap without the last step of the one before.
 
 If a round finds a step, that step was committed before the round ended. The step before it was then committed before the round began, and a fresh read has it too. The rule never looks
@@ -31,7 +31,7 @@ Each such round is also a point to which a continuous backup can be restored.
 
 - A swap takes 1.65 s longer. The new SIM works 0.55 s later.
 - It trusts two monotonic clocks to run at rates within 10%, as the lease on keys trusts them. If a machine's clock stands still during the last round, a swap can be torn as before. No SQN depends on it.
-- While rounds take over 0.5 s and rows keep changing, a backup does not end.
+- While rounds take over 0.5 s and each finds a step of a swap, a backup [does not end](bugs/backup-never-ends-behind-slow-links.md).
 - An export from the cluster keeps its rows in a temporary file until it knows which count. As JSON, that took 300,000 rows from 7.0 to 10.9 s of the command's CPU. As CSV, it takes 8.3 s against 7.2.
 - A site that is alone can run no round. Its partitions stopped when its links did, so `--local` can hold half of a swap if one of them lagged by 0.55 s just then.
 

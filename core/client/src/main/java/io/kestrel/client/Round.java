@@ -15,7 +15,7 @@ import java.util.stream.IntStream;
  *
  * <p>Their answers are still of different moments. But a {@link SimSwap} pauses between its steps
  * for longer than a quick round takes. If such a round finds a step, the one before was committed
- * when the round began, and is found too. See journal/backup-cut.md.
+ * when the round began, and is found too. A round that finds no new step may be slow. See journal/backup-cut.md.
  *
  * @param rows each changed row as it is now, which replaces any earlier reading of it
  * @param whole whether a copy may end with this round
@@ -53,8 +53,9 @@ public record Round(
     }
     boolean empty = rows.subscribers().isEmpty() && rows.deleted().isEmpty();
     boolean complete = answers.stream().noneMatch(each -> each.more() || each.reset());
-    return new Round(
-        answers, rows, locations, complete && (empty || tookNanos <= timings.roundNanos()));
+    boolean swapping = !empty && answers.stream().anyMatch(Feed.Changes::swapping);
+    boolean quick = tookNanos <= timings.roundNanos();
+    return new Round(answers, rows, locations, complete && (quick || !swapping));
   }
 
   public List<FeedPosition> next() {

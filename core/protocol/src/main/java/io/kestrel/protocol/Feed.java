@@ -71,6 +71,7 @@ public sealed interface Feed extends Request.Partitioned {
    * @param boundSeq that of a subscriber with offset 0; every bound rises with it
    * @param surcharge none from a node of release 0.8.0
    * @param announced what a restore may raise the surcharge to, with no further notice
+   * @param swapping whether an entry since the position may have been a step of a SIM swap
    */
   record Changes(
       FeedPosition next,
@@ -83,13 +84,14 @@ public sealed interface Feed extends Request.Partitioned {
       long catalogueDigest,
       byte[] records,
       Surcharge surcharge,
-      Surcharge announced)
+      Surcharge announced, boolean swapping)
       implements Answer.OfFeed {
     static final int TAG = 90;
     private static final int SURCHARGE = 1;
     private static final int TOTAL_SURCHARGE = 2;
     private static final int ANNOUNCED = 3;
     private static final int TOTAL_ANNOUNCED = 4;
+private static final int NO_SWAP = 5;
 
     /** Decodes them, which is no work for a thread that serves Diameter. */
     public List<FeedEvent.Dated> events() {
@@ -113,7 +115,7 @@ public sealed interface Feed extends Request.Partitioned {
           in.getLong(),
           in.getBytes(),
           new Surcharge(in.getAdded(SURCHARGE, 0), in.getAdded(TOTAL_SURCHARGE, 0)),
-          new Surcharge(in.getAdded(ANNOUNCED, 0), in.getAdded(TOTAL_ANNOUNCED, 0)));
+          new Surcharge(in.getAdded(ANNOUNCED, 0), in.getAdded(TOTAL_ANNOUNCED, 0)), in.getAdded(NO_SWAP, 0) == 0);
     }
 
     @Override
@@ -124,7 +126,7 @@ public sealed interface Feed extends Request.Partitioned {
       out.putAdded(SURCHARGE, surcharge.seqs(), 0)
           .putAdded(TOTAL_SURCHARGE, surcharge.totalSeqs(), 0)
           .putAdded(ANNOUNCED, announced.seqs(), 0)
-          .putAdded(TOTAL_ANNOUNCED, announced.totalSeqs(), 0);
+          .putAdded(TOTAL_ANNOUNCED, announced.totalSeqs(), 0).putAdded(NO_SWAP, swapping ? 0 : 1, 0);
     }
   }
 }

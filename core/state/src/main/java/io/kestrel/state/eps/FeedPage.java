@@ -91,7 +91,7 @@ public final class FeedPage {
         state.items.digest(),
         out.toBytes(),
         state.epochs.surcharge(),
-        state.subscribers.coverage.announced());
+        state.subscribers.coverage.announced(), journal.swapIndex() > from.index());
   }
 
   private boolean hasEventsAfter(long index) {

@@ -83,33 +83,9 @@ class OpenProvisioningBugsTest {
     });
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "Only a quick round is known to hold no half of a swap: journal/backup-cut.md",
-      withExceptions = AssertionError.class)
-  @FailsOnlyWith("\\[the round is whole]")
-  void aBackupEndsBehindSlowLinksWhileRowsChange() {
-    tell(s -> {
-      slowDown(s, B);
-      List<FeedPosition> before = read(s, Round.now(1)).next();
-      all(s, A, List.of(put(SIM, SIM)));
-      assertThat(read(s, before).whole()).as("the round is whole").isTrue();
-      all(s, A, List.of(delete(SIM)));
-      s.network.setDetour(B, 0);
-    });
-  }
-
   static void slowDown(Story s, int site) {
     s.network.setDetour(site, 250 * MS);
     s.run(8000);
-  }
-
-  private static Round read(Story s, List<FeedPosition> positions) {
-    long beganNanos = s.world.nowNanos();
-    Feed.Read read = Round.reads(positions).getFirst();
-    Call call = (client, done) -> client.call(read, client.nowNanos(), done);
-    var changes = (Feed.Changes) all(s, B, List.of(call)).getFirst();
-    return Round.of(List.of(changes), s.world.nowNanos() - beganNanos, Timings.DEFAULT);
   }
 
   private static boolean isOnTheFirstNode(Story s, int sim) {

@@ -1,5 +1,7 @@
 package io.kestrel.simulator.traps;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
+import io.kestrel.testing.FailsOnlyWith;
 import static io.kestrel.check.TestSubscribers.packedMsisdn;
 import static io.kestrel.simulator.traps.LostNumbersTest.all;
 import static io.kestrel.simulator.traps.LostNumbersTest.put;
@@ -37,7 +39,40 @@ class RoundsBesideSwapsTest {
     Story.tellOfPartitions(PARTITIONS, Tuning.DEFAULT, s -> new Telling(s).play());
   }
 
-  private static final class Telling {
+  @Test
+  void aBackupEndsBehindSlowLinksWhileRowsChange() {
+    Story.tellOfPartitions(PARTITIONS, Tuning.DEFAULT, s -> {
+      OpenProvisioningBugsTest.slowDown(s, B);
+      var reader = new Telling(s);
+      reader.read();
+      all(s, A, List.of(put(FIRST, FIRST)));
+      long beganNanos = s.world.nowNanos();
+      Round round = reader.read();
+      assertThat(s.world.nowNanos() - beganNanos).isGreaterThan(Timings.DEFAULT.roundNanos());
+      assertThat(round.rows().subscribers()).isNotEmpty();
+      assertThat(round.whole()).as("the round is whole").isTrue();
+      all(s, A, List.of(LostNumbersTest.delete(FIRST)));
+      s.network.setDetour(B, 0);
+    });
+  }
+
+  @Test
+  @ExpectedToFail(value = "A slow round may hold half of a swap: journal/backup-cut.md", withExceptions = AssertionError.class)
+  @FailsOnlyWith("\\[the round is whole]")
+  void itAlsoEndsWhileEachRoundFindsASwap() {
+    Story.tellOfPartitions(PARTITIONS, Tuning.DEFAULT, s -> {
+      all(s, A, List.of(put(FIRST, FIRST), stock(FIRST + 1)));
+      OpenProvisioningBugsTest.slowDown(s, B);
+      var reader = new Telling(s);
+      reader.read();
+      assertThat(all(s, A, List.of(NumberMovesInASwapTest.swap(FIRST)))).containsExactly(Answer.DONE);
+      assertThat(reader.read().whole()).as("the round is whole").isTrue();
+      all(s, A, List.of(LostNumbersTest.delete(FIRST), LostNumbersTest.delete(FIRST + 1)));
+      s.network.setDetour(B, 0);
+    });
+  }
+
+private static final class Telling {
     private final Story s;
     private final Map<Long, Subscriber> copy = new HashMap<>();
     private List<FeedPosition> positions = Round.now(PARTITIONS);
