@@ -15,7 +15,8 @@ import java.util.stream.IntStream;
  *
  * <p>Their answers are still of different moments. But a {@link SimSwap} pauses between its steps
  * for longer than a quick round takes. If such a round finds a step, the one before was committed
- * when the round began, and is found too. A round that finds no new step may be slow. See journal/backup-cut.md.
+ * when the round began, and is found too. A round that finds no new step may be slow. See
+ * journal/backup-cut.md.
  *
  * @param rows each changed row as it is now, which replaces any earlier reading of it
  * @param whole whether a copy may end with this round

@@ -84,14 +84,15 @@ public sealed interface Feed extends Request.Partitioned {
       long catalogueDigest,
       byte[] records,
       Surcharge surcharge,
-      Surcharge announced, boolean swapping)
+      Surcharge announced,
+      boolean swapping)
       implements Answer.OfFeed {
     static final int TAG = 90;
     private static final int SURCHARGE = 1;
     private static final int TOTAL_SURCHARGE = 2;
     private static final int ANNOUNCED = 3;
     private static final int TOTAL_ANNOUNCED = 4;
-private static final int NO_SWAP = 5;
+    private static final int NO_SWAP = 5;
 
     /** Decodes them, which is no work for a thread that serves Diameter. */
     public List<FeedEvent.Dated> events() {
@@ -115,7 +116,8 @@ private static final int NO_SWAP = 5;
           in.getLong(),
           in.getBytes(),
           new Surcharge(in.getAdded(SURCHARGE, 0), in.getAdded(TOTAL_SURCHARGE, 0)),
-          new Surcharge(in.getAdded(ANNOUNCED, 0), in.getAdded(TOTAL_ANNOUNCED, 0)), in.getAdded(NO_SWAP, 0) == 0);
+          new Surcharge(in.getAdded(ANNOUNCED, 0), in.getAdded(TOTAL_ANNOUNCED, 0)),
+          in.getAdded(NO_SWAP, 0) == 0);
     }
 
     @Override
@@ -126,7 +128,8 @@ private static final int NO_SWAP = 5;
       out.putAdded(SURCHARGE, surcharge.seqs(), 0)
           .putAdded(TOTAL_SURCHARGE, surcharge.totalSeqs(), 0)
           .putAdded(ANNOUNCED, announced.seqs(), 0)
-          .putAdded(TOTAL_ANNOUNCED, announced.totalSeqs(), 0).putAdded(NO_SWAP, swapping ? 0 : 1, 0);
+          .putAdded(TOTAL_ANNOUNCED, announced.totalSeqs(), 0)
+          .putAdded(NO_SWAP, swapping ? 0 : 1, 0);
     }
   }
 }

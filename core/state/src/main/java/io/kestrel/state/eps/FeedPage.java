@@ -91,7 +91,8 @@ public final class FeedPage {
         state.items.digest(),
         out.toBytes(),
         state.epochs.surcharge(),
-        state.subscribers.coverage.announced(), journal.swapIndex() > from.index());
+        state.subscribers.coverage.announced(),
+        journal.swapIndex() > from.index());
   }
 
   private boolean hasEventsAfter(long index) {

@@ -72,7 +72,9 @@ final class Provisioner {
     }
     int row = table.findOrAdd(wanted.imsi());
     long formerKeys = table.keysFingerprint(row);
-    if (wanted.status() == SimStatus.SWAPPING || request.date().writer() == WriteDate.SWAP || mayBeInASwap(entry, row)) {
+    if (wanted.status() == SimStatus.SWAPPING
+        || request.date().writer() == WriteDate.SWAP
+        || mayBeInASwap(entry, row)) {
       table.journal.onStepOfSwap(entry);
     }
     if (created) {
@@ -146,10 +148,12 @@ final class Provisioner {
 
   /** An agent of 0.8.0 does not say which of its writes are steps. */
   private boolean mayBeInASwap(Applying entry, int row) {
-    return !entry.since(Level.V8) || (state.subscribers.has(row, Flag.PROVISIONED) && state.statusOf(row) == SimStatus.SWAPPING);
+    return !entry.since(Level.V8)
+        || (state.subscribers.has(row, Flag.PROVISIONED)
+            && state.statusOf(row) == SimStatus.SWAPPING);
   }
 
-private boolean isAsRead(long imsi, WriteDate date) {
+  private boolean isAsRead(long imsi, WriteDate date) {
     int row = state.subscribers.find(imsi);
     return date.mayReplace(
         () -> row == SubscriberTable.NO_ROW ? null : state.records.subscriber(row, true));
@@ -202,9 +206,11 @@ private boolean isAsRead(long imsi, WriteDate date) {
     if (!cutOff(row, entry, request.routedAway())) {
       return Refusal.BUSY.answer();
     }
-    if (mayBeInASwap(entry, row)) { table.journal.onStepOfSwap(entry); }
-retireSim(row, entry);
-state.registrations.withdraw(row, entry); // Also where none served it, for stragglers.
+    if (mayBeInASwap(entry, row)) {
+      table.journal.onStepOfSwap(entry);
+    }
+    retireSim(row, entry);
+    state.registrations.withdraw(row, entry); // Also where none served it, for stragglers.
     state.messageWaiting.onNumberLost(row, entry);
     state.messageWaiting.onDeleted(row, entry);
     for (Owed owed : state.notices.of(request.imsi())) {

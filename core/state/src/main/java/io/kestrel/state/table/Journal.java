@@ -57,7 +57,7 @@ public final class Journal {
   private long watchedNanos;
 
   /** This replica's own. A snapshot does not have it. */
- private long swapIndex = Long.MAX_VALUE;
+  private long swapIndex = Long.MAX_VALUE;
 
   Journal(Memory memory, IntToLongFunction imsis) {
     this.imsis = imsis;
@@ -70,7 +70,7 @@ public final class Journal {
   /** Keeps the events that this reader wants, from the next entry on. */
   public void watch(Feed reader, long appliedIndex, Clock replicaClock) {
     clock = replicaClock;
- swapIndex = Math.min(swapIndex, appliedIndex);
+    swapIndex = Math.min(swapIndex, appliedIndex);
     keepsItems = reader.partition() == Feed.CATALOGUE_PARTITION;
     if (!provisioning.isOpen()) {
       provisioning.beginAfter(appliedIndex);
@@ -145,12 +145,16 @@ public final class Journal {
     return row / ROWS_A_MARK < touches.size() ? touches.getLong(row / ROWS_A_MARK, 0) : 0;
   }
 
-  public void onStepOfSwap(Applying entry) { swapIndex = entry.index(); }
+  public void onStepOfSwap(Applying entry) {
+    swapIndex = entry.index();
+  }
 
-/** No later entry was a step of a SIM swap. */
-public long swapIndex() { return swapIndex; }
+  /** No later entry was a step of a SIM swap. */
+  public long swapIndex() {
+    return swapIndex;
+  }
 
-public long catalogueIndex() {
+  public long catalogueIndex() {
     return catalogueIndex;
   }
 

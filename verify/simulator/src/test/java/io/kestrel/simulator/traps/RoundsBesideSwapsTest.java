@@ -1,7 +1,5 @@
 package io.kestrel.simulator.traps;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
-import io.kestrel.testing.FailsOnlyWith;
 import static io.kestrel.check.TestSubscribers.packedMsisdn;
 import static io.kestrel.simulator.traps.LostNumbersTest.all;
 import static io.kestrel.simulator.traps.LostNumbersTest.put;
@@ -19,6 +17,7 @@ import io.kestrel.protocol.Subscriber;
 import io.kestrel.protocol.Timings;
 import io.kestrel.simulator.traffic.Mme;
 import io.kestrel.simulator.traps.LostNumbersTest.Call;
+import io.kestrel.testing.FailsOnlyWith;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -27,6 +26,7 @@ import java.util.Objects;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A reader asks the partitions at different moments, while a number passes along a row of SIMs. */
 class RoundsBesideSwapsTest {
@@ -41,38 +41,47 @@ class RoundsBesideSwapsTest {
 
   @Test
   void aBackupEndsBehindSlowLinksWhileRowsChange() {
-    Story.tellOfPartitions(PARTITIONS, Tuning.DEFAULT, s -> {
-      OpenProvisioningBugsTest.slowDown(s, B);
-      var reader = new Telling(s);
-      reader.read();
-      all(s, A, List.of(put(FIRST, FIRST)));
-      long beganNanos = s.world.nowNanos();
-      Round round = reader.read();
-      assertThat(s.world.nowNanos() - beganNanos).isGreaterThan(Timings.DEFAULT.roundNanos());
-      assertThat(round.rows().subscribers()).isNotEmpty();
-      assertThat(round.whole()).as("the round is whole").isTrue();
-      all(s, A, List.of(LostNumbersTest.delete(FIRST)));
-      s.network.setDetour(B, 0);
-    });
+    Story.tellOfPartitions(
+        PARTITIONS,
+        Tuning.DEFAULT,
+        s -> {
+          OpenProvisioningBugsTest.slowDown(s, B);
+          var reader = new Telling(s);
+          reader.read();
+          all(s, A, List.of(put(FIRST, FIRST)));
+          long beganNanos = s.world.nowNanos();
+          Round round = reader.read();
+          assertThat(s.world.nowNanos() - beganNanos).isGreaterThan(Timings.DEFAULT.roundNanos());
+          assertThat(round.rows().subscribers()).isNotEmpty();
+          assertThat(round.whole()).as("the round is whole").isTrue();
+          all(s, A, List.of(LostNumbersTest.delete(FIRST)));
+          s.network.setDetour(B, 0);
+        });
   }
 
   @Test
-  @ExpectedToFail(value = "A slow round may hold half of a swap: journal/backup-cut.md", withExceptions = AssertionError.class)
+  @ExpectedToFail(
+      value = "A slow round may hold half of a swap: journal/backup-cut.md",
+      withExceptions = AssertionError.class)
   @FailsOnlyWith("\\[the round is whole]")
   void itAlsoEndsWhileEachRoundFindsASwap() {
-    Story.tellOfPartitions(PARTITIONS, Tuning.DEFAULT, s -> {
-      all(s, A, List.of(put(FIRST, FIRST), stock(FIRST + 1)));
-      OpenProvisioningBugsTest.slowDown(s, B);
-      var reader = new Telling(s);
-      reader.read();
-      assertThat(all(s, A, List.of(NumberMovesInASwapTest.swap(FIRST)))).containsExactly(Answer.DONE);
-      assertThat(reader.read().whole()).as("the round is whole").isTrue();
-      all(s, A, List.of(LostNumbersTest.delete(FIRST), LostNumbersTest.delete(FIRST + 1)));
-      s.network.setDetour(B, 0);
-    });
+    Story.tellOfPartitions(
+        PARTITIONS,
+        Tuning.DEFAULT,
+        s -> {
+          all(s, A, List.of(put(FIRST, FIRST), stock(FIRST + 1)));
+          OpenProvisioningBugsTest.slowDown(s, B);
+          var reader = new Telling(s);
+          reader.read();
+          assertThat(all(s, A, List.of(NumberMovesInASwapTest.swap(FIRST))))
+              .containsExactly(Answer.DONE);
+          assertThat(reader.read().whole()).as("the round is whole").isTrue();
+          all(s, A, List.of(LostNumbersTest.delete(FIRST), LostNumbersTest.delete(FIRST + 1)));
+          s.network.setDetour(B, 0);
+        });
   }
 
-private static final class Telling {
+  private static final class Telling {
     private final Story s;
     private final Map<Long, Subscriber> copy = new HashMap<>();
     private List<FeedPosition> positions = Round.now(PARTITIONS);

@@ -1,0 +1,39 @@
+package io.kestrel.operator.transfer;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kestrel.backup.Archive;
+import io.kestrel.backup.RestoreRule;
+import io.kestrel.backup.RestoreRule.Restore;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Two followers have copied one cluster, and each folder is restored into a new one. */
+class SharedLedgerTest extends WrittenFolder {
+  private static final int SERVED_SECONDS = 86_400;
+
+  @Test
+  void aSharedLedgerOrTheFirstJumpTakesTheSecondRestorePastTheFirst(@TempDir Path other)
+      throws IOException {
+    piece(full(FIRST, 0, row(1, 0, false)), 1, true, 0);
+    Restore first =
+        new RestorePlan(read(null), List.of(), "first", List.of()).at(NOON.plusSeconds(60), 0);
+    long issuedSeqs =
+        first.jump() + RestoreRule.STEP + SERVED_SECONDS * RestoreRule.SEQS_PER_SECOND;
+
+    folder = other;
+    archive = new Archive(other);
+    piece(full(FIRST, 0, row(1, 0, false)), 1, true, 0);
+    assertThat(secondJump(List.of(first), 0)).isGreaterThanOrEqualTo(issuedSeqs);
+    assertThat(secondJump(List.of(), first.jump())).isGreaterThanOrEqualTo(issuedSeqs);
+  }
+
+  private long secondJump(List<Restore> ledger, long extraJump) throws IOException {
+    return new RestorePlan(read(null), ledger, "second", List.of())
+        .at(NOON.plusSeconds(60 + SERVED_SECONDS), extraJump)
+        .jump();
+  }
+}
