@@ -38,6 +38,9 @@ import org.jspecify.annotations.Nullable;
 final class OpenSwap {
   private static final int MAX_READINGS = 32;
 
+  /** A step that no caller could have given up is guarded only by its version. */
+  private static final WriteDate UNDATED = new WriteDate(WriteDate.PROMPT.index(), WriteDate.SWAP);
+
   /** The default profile cannot be deleted, so a dead SIM keeps no other in use. */
   private static final Subscriber NO_SERVICE =
       new Subscriber(0, Digits.NONE, new byte[0], 0, 0, Profile.DEFAULT.name(), false, List.of());
@@ -139,12 +142,18 @@ final class OpenSwap {
     return sim.subscriber().imsi() == oldImsi && sim.version() == haltedVersion;
   }
 
-  /** For the caller that has just taken step 2 on these readings. */
-  void finish(SubscriberState old, SubscriberState next, Consumer<Answer> failed, Runnable then) {
+  /** For the caller that has just taken step 2 on these readings. The date is for the new SIM. */
+  void finish(
+      SubscriberState old,
+      SubscriberState next,
+      WriteDate date,
+      Consumer<Answer> failed,
+      Runnable then) {
     boolean wasActive = old.subscriber().status() == SimStatus.ACTIVE;
     var settling = new Settling(wasActive ? Stranded.IS_UNDONE : Stranded.STAYS, failed, then);
     settling.heldVersion = next.version();
     settling.chosen = next.subscriber();
+    settling.callersDate = date;
     settling.rest();
   }
 
@@ -178,6 +187,11 @@ final class OpenSwap {
 
     /** The new SIM as the caller has judged it. */
     private @Nullable Subscriber chosen;
+
+    /**
+     * Without a reservation, step 3 is the first that can yield to a later write of the new SIM.
+     */
+    private WriteDate callersDate = UNDATED;
 
     Settling(Stranded stranded, Consumer<Answer> failed, Runnable then) {
       this.stranded = stranded;
@@ -246,6 +260,7 @@ final class OpenSwap {
       put(
           next,
           next.subscriber().withServiceOf(from).becoming(SimStatus.ACTIVE, reservation),
+          isReserved(next) ? UNDATED : callersDate,
           refused -> {
             if (isTransient(refused) || hasNumberOf(old, next)) {
               failed.accept(Refusal.FATE_UNKNOWN.answer());
@@ -356,15 +371,23 @@ final class OpenSwap {
       put(sim, sim.subscriber(), failed, stored);
     }
 
-    /** A step has no caller who could have given it up, so only its version guards it. */
     private void put(
         SubscriberState read, Subscriber wanted, Consumer<Answer> refused, Runnable stored) {
+      put(read, wanted, UNDATED, refused, stored);
+    }
+
+    private void put(
+        SubscriberState read,
+        Subscriber wanted,
+        WriteDate date,
+        Consumer<Answer> refused,
+        Runnable stored) {
       call(
           new Provision.Put(
               wanted.withKeys(new byte[0]).withSeq(0),
               read.version(),
               client.isRoutedAway(wanted.imsi()),
-              new WriteDate(WriteDate.PROMPT.index(), WriteDate.SWAP).over(read.subscriber())),
+              date.over(read.subscriber())),
           answer -> {
             if (answer instanceof Answer.Stored) {
               stored.run();

@@ -6,6 +6,7 @@ import io.kestrel.protocol.Refusal;
 import io.kestrel.protocol.SimStatus;
 import io.kestrel.protocol.Subscriber;
 import io.kestrel.protocol.SubscriberState;
+import io.kestrel.protocol.WriteDate;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
@@ -30,6 +31,7 @@ public final class SimSwap {
   private static final int VERSIONS_THAT_HIDE_A_SWAP = 3;
 
   private final NodeClient client;
+  private final Writer writer;
   private final Provisioning provisioning;
   private final Provisioning.Condition condition;
   private final long oldImsi;
@@ -57,7 +59,8 @@ public final class SimSwap {
       long oldImsi,
       long newImsi) {
     this.client = client;
-    provisioning = new Provisioning(client, wanted, Writer.ofSwap(client, ageNanos));
+    writer = Writer.ofSwap(client, ageNanos);
+    provisioning = new Provisioning(client, wanted, writer);
     this.condition = condition;
     this.oldImsi = oldImsi;
     this.newImsi = newImsi;
@@ -118,7 +121,7 @@ public final class SimSwap {
     if (!why.isEmpty() || !(repeats || condition.holdsFor(old))) {
       refuse(sims, Refusal.CONFLICT, why, done);
     } else if (earlier == null) {
-      decide(old, next, done);
+      writer.date(newImsi, date -> decide(old, next, date, done), done);
     } else if (gaveWay) {
       earlier.settle(done, () -> client.afterSwapPause(() -> again(done)));
     } else {
@@ -147,7 +150,8 @@ public final class SimSwap {
   }
 
   /** It renews a reservation that it finds, which voids a release that is under way. */
-  private void decide(SubscriberState old, SubscriberState next, Consumer<Answer> done) {
+  private void decide(
+      SubscriberState old, SubscriberState next, WriteDate date, Consumer<Answer> done) {
     Subscriber to = next.subscriber();
     Runnable mark =
         () -> {
@@ -155,7 +159,7 @@ public final class SimSwap {
           provisioning.putOn(
               old,
               old.subscriber().becoming(SimStatus.SWAPPING, newImsi),
-              step(done, () -> open.finish(old, next, done, () -> onSettled(done))));
+              step(done, () -> open.finish(old, next, date, done, () -> onSettled(done))));
         };
     if (open.canReserve() && old.subscriber().status() == SimStatus.ACTIVE) {
       provisioning.putOn(next, to.becoming(to.status(), oldImsi), step(done, mark));

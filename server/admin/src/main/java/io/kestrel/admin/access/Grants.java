@@ -45,13 +45,21 @@ public record Grants(List<String> texts) {
       };
     }
 
-    private Stream<String> of(Subscriber subscriber) {
+    private Stream<String> added(Subscriber wanted, @Nullable Subscriber stored) {
+      List<?> held = stored == null ? List.of() : of(stored).toList();
+      return of(wanted)
+          .filter(value -> !held.contains(value))
+          .map(value -> value instanceof StaticAddress onApn ? onApn.address() : value.toString());
+    }
+
+    /** The same address on another APN is another one. */
+    private Stream<?> of(Subscriber subscriber) {
       return switch (this) {
         case MSISDN ->
             Stream.of(subscriber.msisdn()).filter(it -> it != Digits.NONE).map(Digits::unpack);
         case ICCID ->
             Stream.of(subscriber.attributes().text(Attribute.ICCID)).filter(it -> !it.isEmpty());
-        case ADDRESS -> subscriber.staticAddresses().stream().map(StaticAddress::address);
+        case ADDRESS -> subscriber.staticAddresses().stream();
         case PROFILE -> namedBy(subscriber, Item.Kind.PROFILE);
         case APN -> namedBy(subscriber, Item.Kind.APN);
         case AGREEMENT -> namedBy(subscriber, Item.Kind.AGREEMENT);
@@ -75,8 +83,7 @@ public record Grants(List<String> texts) {
   /** What the subscriber has already needs no grant. */
   public void require(Subscriber wanted, @Nullable Subscriber stored) {
     for (Kind kind : Kind.values()) {
-      List<String> held = stored == null ? List.of() : kind.of(stored).toList();
-      if (!kind.of(wanted).allMatch(value -> held.contains(value) || allow(kind, value))) {
+      if (!kind.added(wanted, stored).allMatch(value -> allow(kind, value))) {
         throw new ApiException(
             ApiException.FORBIDDEN, "this token has no grant for that " + kind.word());
       }

@@ -13,6 +13,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.kestrel.check.TestSubscribers;
 import io.kestrel.client.NodeClient;
 import io.kestrel.client.Provisioning;
+import io.kestrel.client.SimSwap;
 import io.kestrel.node.Tuning;
 import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.Attribute;
@@ -92,6 +93,25 @@ class AtomicSwapTest {
       s.run(UNTIL_THE_CLUSTER_FINISHES_MILLIS);
       assertThat(read(s, OLD).subscriber().status()).isEqualTo(SimStatus.SWAPPED);
       assertThat(read(s, NEW).subscriber().hasServiceOf(customer(OLD, hasNumbers))).isTrue();
+    });
+  }
+
+  @Test
+  void aSwapThatWasGivenUpUndoesNoBarOfItsNewSimBeforeFinalizing() {
+    Story.tellBeforeFinalizing(
+        4,
+        s -> {
+          add(s, true);
+          assertThatALateSwapYields(s);
+        });
+  }
+
+  @Test
+  void norDoesTheRepeatOfAnUnreservedOne() {
+    tell(s -> {
+      add(s, true);
+      leaveOpen(s, OLD, NEW);
+      assertThatALateSwapYields(s);
     });
   }
 
@@ -361,6 +381,28 @@ class AtomicSwapTest {
   }
 
   /** Runs a swap until it has been decided. */
+  private static void assertThatALateSwapYields(Story s) {
+    s.run(3000);
+    long sentNanos = s.world.nowNanos();
+    s.run(3000);
+    assertThat(all(s, B, List.of(bar(NEW)))).allMatch(Answer.Stored.class::isInstance);
+    Call late =
+        (client, done) -> {
+          long arrivedNanos = client.nowNanos() - (s.world.nowNanos() - sentNanos);
+          new SimSwap(
+                  client,
+                  () -> true,
+                  () -> client.nowNanos() - arrivedNanos,
+                  Provisioning.ALWAYS,
+                  packedImsi(OLD),
+                  packedImsi(NEW))
+              .start(done);
+        };
+    assertThat(all(s, A, List.of(late))).doesNotContain(Answer.DONE);
+    assertThat(read(s, NEW).subscriber().barred()).isTrue();
+    clear(s);
+  }
+
   private static List<Answer> begin(Story s, boolean hasNumbers) {
     add(s, hasNumbers);
     List<Answer> answers = new ArrayList<>();

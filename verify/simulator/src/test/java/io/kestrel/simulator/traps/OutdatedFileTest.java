@@ -11,10 +11,13 @@ import io.kestrel.node.Tuning;
 import io.kestrel.protocol.Topology;
 import io.kestrel.simulator.cluster.Cluster;
 import io.kestrel.simulator.cluster.NodeHost;
+import io.kestrel.testing.FailsOnlyWith;
 import java.util.List;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A cluster file lacks nodes that may still have partitions. */
 class OutdatedFileTest {
@@ -51,25 +54,17 @@ class OutdatedFileTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "A leaving node is forgotten once it has no link",
+      withExceptions = AssertionError.class)
+  @FailsOnlyWith("\\[replicas]")
+  void leavingNodesThatAreDownForAMomentAreNotReplaced() {
+    tell(2, QUICK, s -> omitLeavingNodes(s, NodeHost::kill));
+  }
+
+  @Test
   void norDoLeavingNodesThatStillRun() {
-    tell(
-        2,
-        QUICK,
-        s -> {
-          List<NodeHost> leaving = List.of(s.node(A), s.node(B));
-          List<NodeHost> misled =
-              s.cluster.nodes().stream().filter(node -> !leaving.contains(node)).toList();
-          long created = s.cluster.total("replicas_created_total");
-          Topology file = s.cluster.topology();
-          Topology marked = Cluster.withLeaving(Cluster.withLeaving(file, s.node(A)), s.node(B));
-          misled.forEach(node -> node.reconfigure(marked));
-          s.run(1000);
-          Topology outdated = Cluster.without(Cluster.without(file, s.node(A)), s.node(B));
-          misled.forEach(node -> node.reconfigure(outdated));
-          s.run(12_000);
-          assertThat(s.cluster.total("replicas_created_total")).as("replicas").isEqualTo(created);
-          s.copyFileOut();
-        });
+    tell(2, QUICK, s -> omitLeavingNodes(s, _ -> {}));
   }
 
   @Test
@@ -102,5 +97,24 @@ class OutdatedFileTest {
           s.run(5000);
           assertThat(s.cluster.serves(A)).isTrue();
         });
+  }
+
+  private static void omitLeavingNodes(Story s, Consumer<NodeHost> fault) {
+    List<NodeHost> leaving = List.of(s.node(A), s.node(B));
+    List<NodeHost> misled =
+        s.cluster.nodes().stream().filter(node -> !leaving.contains(node)).toList();
+    long created = s.cluster.total("replicas_created_total");
+    Topology file = s.cluster.topology();
+    Topology marked = Cluster.withLeaving(Cluster.withLeaving(file, s.node(A)), s.node(B));
+    misled.forEach(node -> node.reconfigure(marked));
+    leaving.forEach(fault);
+    s.run(1000);
+    Topology outdated = Cluster.without(Cluster.without(file, s.node(A)), s.node(B));
+    misled.forEach(node -> node.reconfigure(outdated));
+    s.run(500);
+    leaving.forEach(NodeHost::start);
+    s.run(12_000);
+    assertThat(s.cluster.total("replicas_created_total")).as("replicas").isEqualTo(created);
+    s.copyFileOut();
   }
 }
