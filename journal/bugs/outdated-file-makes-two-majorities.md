@@ -16,3 +16,6 @@ We then forgot a node as soon as it was `leaving`, and a third tester made two m
 An empty data folder remembers nobody, so it relies on the other hosts' files, as before.
 
 **Tests.** `OutdatedFileTest.itMakesNoSecondMajority` failed without the fix, for a reload, a restart and a reboot. `OutdatedClusterFileTest` has real processes, and `DeploymentTest.anOutdatedFileDropsNoNodeAndLetsNoReplacedHostBackIn` has `hss init`.
+
+**Still open.** The same tester had both leaving nodes down as the file arrived, and started them again: 59 ULRs and 5 bars were missing. Their siblings cannot tell that from the removal of a dead node. `hss init` could, if `remove-node` left it a note.
+`OutdatedFileTest.leavingNodesThatAreDownForAMomentAreNotReplaced` is expected to fail.
