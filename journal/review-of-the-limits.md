@@ -26,6 +26,8 @@ And a rebuild beside a dead site and a silent node is impossible only where the 
 |---|---|---|
 | A fifth MME; two lost disks | 33 MMEs cannot share 32 INDs. That it is five follows from our design. | `SqnLimitsTest` |
 | Three holders | The same INDs, in a split | `LostNodeTest.aThirdHolderLeavesTheVectorsToAnotherSiteWhileOneServes` |
+| A stand-in that can store nothing | It must answer, and then forgets. At a larger site a sibling could keep the slot, which would only narrow it. | `StandInIndsTest` |
+| An imported SQN with the mark | A bound that comes back, and the same real SQN. The odds are our choice. | `SqnMarkTest` |
 | An idle card | A reboot, and an old image of a site that served alone. The 960 are our choice. | `SqnLimitsTest` |
 | 500 restarts at a lone site (moved here) | The SEQs below the ceiling. The 500 are our choice. | `SqnLimitsTest` |
 | A reboot at a lone site | A reboot and an old disk | `UnservedTest` |

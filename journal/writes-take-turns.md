@@ -41,6 +41,7 @@ I had first blamed the clock's being read only once a turn. That is a hole too. 
 A put's or a deletion's entry has 8 more bytes. A replica keeps up to 2,048 small records. A write can wait a second for a loser that never returns.
 Each change of the catalogue reads once more under the lease, and once less before it. The lease passes on by polling also within one agent.
 
-## What no rule can do
+## What is left
 
 Two writes that arrive under half a second apart look the same whether two callers race or one gave up at once. Refusing the earlier would refuse most races.
+We took that for a limit. But applying them in the order of arrival would refuse none, so it is [an open bug](bugs/close-writes-change-places.md).

@@ -1,6 +1,6 @@
 # SMS centres that wait at the old HSS were not alerted once the range had moved
 
-**A limit**, which the manual states. The partial fix below was in 0.7.0, and was [taken out again](../one-owner.md), with its tests.
+**Open** for the centres whose requests our agents relay, and a limit for the others. The partial fix below was in 0.7.0, and was [taken out again](../one-owner.md), with its tests.
 
 **Found by** an independent tester of Diameter peers, on real processes.
 
@@ -20,6 +20,6 @@ Now such an entry only alerts the centres, if they are all that it concerns.
 The call is made once, and not while half of `maxInFlight` is in use, so a fault or an attach just then loses it too: only holding the answer would close that, and routed requests must not depend on our nodes.
 Nor is a centre listed for a phone that is still registered here from before a rollback. Alerting every centre for every phone of a range would need their SC-Addresses, and millions of false alerts. So the manual's step 3 still asks for a retry.
 
-**Tests.** `MigrationTest.theNodesHearOfACentreThatWaitsAtTheOldHss` was expected to fail. Its SRR lacked an SC-Address, and now has one. `alsoIfItBeganToWaitBeforeTheImport` is expected to fail.
+**Tests.** `MigrationTest.theNodesHearOfACentreThatWaitsAtTheOldHss` was expected to fail. Its SRR lacked an SC-Address, and now has one. Today `aCentreThatWaitsAtTheOldHssIsListedHere` is expected to fail.
 `DeparturesTest.aWaitingCentreDoesNotEndACancelThatAwaitsTheReset` failed with the agent's part alone.
 On real processes, the centres of an SRR and of an RDR each got their two ALRs after the move, and none without the fix. That of a single attempt got none.

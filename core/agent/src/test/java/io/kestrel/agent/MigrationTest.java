@@ -60,6 +60,29 @@ class MigrationTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "journal/bugs/routed-ulr-is-reported-once.md",
+      withExceptions = AssertionError.class)
+  @FailsOnlyWith("\\[the reports after the fault]")
+  void aReportThatTheNodesRefuseIsRepeated() {
+    rig.announceLevel8();
+    mme.write(mme.ulr(IMSI));
+    old.write(old.answer(old.read(), Result.SUCCESS));
+    assertThat(rig.reply(Refusal.BUSY.answer())).isInstanceOf(Request.RoutedUlr.class);
+    for (int step = 0; step < 50; step++) {
+      while (!rig.calls.isEmpty()) {
+        rig.reply(Refusal.BUSY.answer());
+      }
+      rig.advance(100 * MS);
+    }
+    rig.advance(15_000 * MS);
+    assertThat(rig.calls)
+        .extracting(ToNode.Call::request)
+        .as("the reports after the fault")
+        .hasAtLeastOneElementOfType(Request.RoutedUlr.class);
+  }
+
+  @Test
   void aUlrLeavesAtOnceAndChangesNothingHereIfItIsRefused() {
     rig.announceLevel8();
     mme.write(mme.ulr(IMSI));
@@ -134,16 +157,20 @@ class MigrationTest {
   }
 
   @Test
-  void aCentreThatWaitsAtTheOldHssIsNotListedHere() {
+  @ExpectedToFail(
+      value = "journal/bugs/centres-wait-at-the-old-hss.md",
+      withExceptions = AssertionError.class)
+  @FailsOnlyWith("\\[what the nodes are told]")
+  void aCentreThatWaitsAtTheOldHssIsListedHere() {
     TestPeer centre = askForTheNumber(Digits.pack(IMSI));
     old.write(old.answer(old.read(), Result.ABSENT_USER));
     assertThat(centre.result()).isEqualTo(Result.ABSENT_USER);
-    assertThat(rig.calls).isEmpty();
+    assertThat(rig.calls).as("what the nodes are told").isNotEmpty();
   }
 
   @ParameterizedTest
   @EnumSource
-  void norIsOneThatReportsAFailedTextThere(DeliveryCause cause) {
+  void aReportOfAFailedTextIsOnlyRelayed(DeliveryCause cause) {
     TestPeer centre = rig.open("smsc");
     centre.write(
         centre

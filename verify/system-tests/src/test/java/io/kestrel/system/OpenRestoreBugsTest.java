@@ -58,7 +58,7 @@ class OpenRestoreBugsTest {
   @Test
   void eachPhoneHasTheLastMmeThatTheBackupSaw() {
     for (int i = 0; i < SUBSCRIBERS; i++) {
-      assertThat(restored.get(i).mme()).isEqualTo(backedUp.get(i).mme());
+      assertThat(restored.get(i).mme()).isNotNull().isEqualTo(backedUp.get(i).mme());
     }
   }
 

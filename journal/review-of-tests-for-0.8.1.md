@@ -1,0 +1,35 @@
+# Review of the tests that were replaced for 0.8.1
+
+A model that had written none of these changes read them. It ran the tests that it changed and the audit's own, but no campaign or drill.
+
+## Tightened
+
+| Test | What was loose | Now |
+|---|---|---|
+| Expected failures outside the simulator | Any failed assertion counted as the known bug. | Each names its message with `@FailsOnlyWith`, and `FailsOnlyWithTest` refuses one that does not. The annotation has a module of its own, since the launcher's build compiles no tests. |
+| `LostNodeTest.aStandInKeepsThePartitionThroughAPowerCutAtBothSites` | It rightly needs an operator, since those nodes cannot tell an old image. But no expected failure showed the same wait beside a stand-in that has run on. | `aRebootBesideARunningStandInNeedsNoOperator` does. |
+| `SimSwapTrapsTest.aSuspendedSiteOutwaitsTheSlowestLinks` | No case was left of a frozen node whose links are cut. | It has cuts of 1.5 and 2.5 s. Those over 3 s are the limit. |
+| `OutdatedClusterFileTest` | It ignored whether the node started. | The start must succeed. |
+| `eachPhoneHasTheLastMmeThatTheBackupSaw` | A phone with no MME on both sides passed. | Each must have one. |
+| The drills' calls in a calm | Any number of swaps could time out, unreported. | Each swap may do so once, and is counted. A doctored record shows that a second time fails. |
+
+## Right as they are
+
+| Change | Why |
+|---|---|
+| `SickTargetTest` marks its target as leaving first. | The file is refused otherwise. The held request and the total time are the same. |
+| A lone node may wait 3 s after a long absence. | The story holds both ends of the wait, and the simulator measures the absence itself, where it used to take the node's word. |
+| A reboot in the first minute of a loss waits for a waiver. | It demands the refusal, the awaited site, and service after the waiver. |
+| The stories of long stalls, of a stand-in in a split, and of hung connections | They kept their assertions. |
+| `BorderTest` | Unknown IMSIs now pass for no partner, where one was allowed. A hub that only logs must leave its line in the log. |
+| `TwoFoldersTest`, in place of two stories of unnoted restores | Its random histories have both kinds of restore. They always name the other folder, so they say nothing of an operator who does not. |
+| A cut line of 0.7.0's ledger, and a restore that was given up | Both now demand a question to the operator, and that a plain restore gets none. |
+| The audit's reasons, numbers in doubt, overloads and Cx; `RandomRun`, `VolteRun`, `ReadBudgetTest`, `OtpPeer`, `TsharkTest`; the drills' patience | Each is stricter. |
+| The audit's LIRs and late reports | They follow the new rules exactly once the upgrade is finalized. |
+| The audit's 503 beside a silent site | It is looser, as the promise is. The call must have waited, and must have taken effect. |
+| The audit's lost RTR, its PUR at a restarting site, and its ULR behind one that a lost cancel held | They are looser, but each has the cause of a listed case, and needs its reason and its time. |
+| `VectorCheck` counts a quick AIR in a stall as a possible failover. | A trace showed such failovers, and a test holds both edges. |
+
+## Still looser than the promise
+
+The simulator excuses a node's AIRs for the whole 3 s after a long absence or its first start, though a link ends that wait. Only `SimSwapTrapsTest.aLinkEndsThatWaitEvenIfItIsCutBeforeAnOwnerHasAnswered` holds that.
