@@ -6,10 +6,10 @@
 
 **Cause.** The window counts calls. A window of such answers is over the 16 MiB that ended a connection, and the 64 MiB that end a link. Requests that had been read also kept starting while their peer was behind.
 
-**Fix.** Each connection paces its SARs, UDRs and SNRs, which wait at their gate meanwhile. 768 may always be open. Each answer allows three times those that were open as its call began, up to 48 MiB at the size of the last answers. None starts while the socket is behind.
+**Fix.** Each connection paces its SARs, UDRs and SNRs, which wait at their gate meanwhile. 768 may always be open. Each answer allows three times those that were open as its call began, up to 48 MiB at the size of the last answers. Answers that were written while the socket was behind count too.
 A connection now ends at 64 MiB.
 
-**What failed.** Pacing to 8 MiB, within the former limit. Nothing was reset, but 85 to 90% of 8,000 UDRs were shed, since each round of about 200 waits for another site.
+**What failed.** Pacing to 8 MiB, within the former limit. Nothing was reset, but 85 to 90% of 8,000 UDRs were shed, since each round of about 200 waits for another site. Starting nothing once 1 MiB was unsent: a tester, a model, paused a server's reading for 2 s, and 1,032 of its 1,800 SNRs were shed.
 
 **Test.** The agent's `LargeAnswersTest.aBurstIsAnsweredInPartsThatFitTheSocketsQueue` and `aServerThatIsBehindWaitsAlone` failed without the fix.
 

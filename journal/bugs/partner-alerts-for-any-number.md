@@ -8,7 +8,7 @@
 
 **What failed.** We let a realm alert only for blocks of numbers that our centres had asked it about, and undid that, since it [refused rightful alerts](rightful-alerts-are-refused.md).
 
-**Fix.** From level 8, each number in an ALR needs [the country code of the partner's networks](../partners-rights-from-settings.md), or a prefix in its route's `numbers`.
+**Fix.** From level 8, each number in an ALR needs [the country code of the partner's networks](../partners-rights-from-settings.md), or a prefix in its route's `numbers`. A reviewing model noticed that this refused the dummy MSISDN of a subscriber without a number, which now passes.
 
 **Test.** `BorderTest.andOnlyOfItsOwnNumbers` failed without the fix. `aRouteSaysWhichNumbersAreItsPartners` has the settings.
 

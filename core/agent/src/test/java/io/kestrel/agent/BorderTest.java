@@ -361,6 +361,7 @@ class BorderTest {
   @ParameterizedTest
   @CsvSource({
     ", , 49170000001, true",
+    ", , 000000000000000, true",
     "23201, , 43660000001, true",
     "90128, , 88239000001, false",
     "*, , 33600000001, false",

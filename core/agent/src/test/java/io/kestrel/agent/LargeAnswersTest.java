@@ -55,9 +55,9 @@ class LargeAnswersTest {
   @Test
   void aServerThatIsBehindWaitsAlone() {
     server.writable = false;
-    ask(server, 200);
-    answerAll(LARGE);
-    assertThat(served).isEqualTo(1);
+    ask(server, 2200);
+    assertThat(answerAll(LARGE) + answerAll(LARGE) + answerAll(LARGE))
+        .isBetween(QUEUE_BYTES / 2, QUEUE_BYTES);
 
     TestPeer other = open("other");
     ask(other, 1);
@@ -66,7 +66,7 @@ class LargeAnswersTest {
 
     server.writable = true;
     answerAll(LARGE);
-    assertThat(served).isEqualTo(200);
+    assertThat(served).isEqualTo(2200);
   }
 
   @Test

@@ -17,6 +17,9 @@ import java.util.stream.Stream;
  * names, from plmns, and from the realms to which our MMEs send ULRs.
  */
 public final class RealmRights {
+  /** It stands in for a subscriber without a number, and so is nobody's. */
+  private static final long DUMMY_MSISDN = Digits.pack("000000000000000");
+
   private final Supplier<Evidence> evidence;
 
   /** Release 0.8.0 cannot read a route's {@link Route.Partner}, so only level 8 demands one. */
@@ -59,7 +62,7 @@ public final class RealmRights {
             ? Stream.concat(spellings(route).stream(), listedNetworks(route, settings))
                 .flatMap(plmn -> CountryCodes.of(plmn).stream())
             : stated.stream();
-    return prefixes.anyMatch(Digits.unpack(msisdn)::startsWith);
+    return msisdn == DUMMY_MSISDN || prefixes.anyMatch(Digits.unpack(msisdn)::startsWith);
   }
 
   /** Where the ULRs have gone. An RSR's User-Id may have only five digits. */

@@ -23,6 +23,9 @@ public final class LargeAnswers {
   private int most = LEAST;
   private int largestBytes;
 
+  /** What has been written since the socket last kept up. */
+  private long behindBytes;
+
   public LargeAnswers(BooleanSupplier writable) {
     this.writable = writable;
   }
@@ -50,10 +53,12 @@ public final class LargeAnswers {
    */
   public void onAnswer(int bytes, int countAtBegin) {
     largestBytes = Math.max(bytes, largestBytes - largestBytes / FADING_ANSWERS);
+    behindBytes = writable.getAsBoolean() ? 0 : behindBytes + bytes;
     most = Math.min(MAX_BYTES / largestBytes, LEAST + GROWTH * countAtBegin);
   }
 
   boolean hasRoom() {
-    return open < most && writable.getAsBoolean();
+    return open < most
+        && (writable.getAsBoolean() || behindBytes + (long) open * largestBytes < MAX_BYTES);
   }
 }
