@@ -212,6 +212,19 @@ class WritesTest {
     assertThat(node.profiles).noneMatch(copies -> copies.get("gold").roaming());
   }
 
+  @ParameterizedTest
+  @CsvSource({"profiles/trial", "profiles/default/apns/corp"})
+  void soItDoesToADeletionThatFoundNothing(String path) throws Exception {
+    finalizeUpgrade();
+    try (Socket held = sendHead(path, "{}")) {
+      Thread.sleep(600);
+      assertThat(status("DELETE", path, "")).isEqualTo(404);
+      assertThat(sendBody(held, "{}")).contains("HTTP/1.1 503");
+    }
+    assertThat(status("DELETE", path, "")).isEqualTo(404);
+    assertThat(status("PUT", path, "{}")).isEqualTo(200);
+  }
+
   /** Returns once the agent waits for the body. */
   private Socket sendHead(String path, String body) throws IOException {
     var caller = new Socket(InetAddress.getLoopbackAddress(), agent.port);
@@ -278,6 +291,26 @@ class WritesTest {
     assertThat(status(method, ALICE, body)).isEqualTo(200);
     assertThat(status(method, ALICE, "{" + " ".repeat(64 << 10) + "}")).isEqualTo(413);
     assertThat(status(method, ALICE, "{'x': '" + "x".repeat(64 << 10) + "'}")).isEqualTo(413);
+  }
+
+  /** After a rollback, release 0.8.0 could not export a reserved SIM. */
+  @Test
+  void aSwapWorksBeforeTheUpgradeIsFinalizedAndReservesNothing() {
+    cluster().raiseLevel(Level.V7);
+    assertThat(status("PUT", "subscribers/" + OTHER_IMSI, "{'status': 'stock'}")).isEqualTo(201);
+    assertThat(status("PATCH", ALICE, "{'msisdn': '4477', 'barred': true}")).isEqualTo(200);
+    for (int call = 0; call < 2; call++) {
+      assertThat(status("POST", ALICE + ":swap", "{'to': '" + OTHER_IMSI + "'}")).isEqualTo(200);
+      assertThat(stored())
+          .extracting(Subscriber::status, Subscriber::msisdn)
+          .containsExactly(SimStatus.SWAPPED, Digits.NONE);
+      assertThat(node.subscribers.get(Digits.pack(OTHER_IMSI)))
+          .extracting(Subscriber::status, Subscriber::msisdn, Subscriber::barred)
+          .containsExactly(SimStatus.ACTIVE, Digits.pack("4477"), true);
+    }
+    assertThat(node.served)
+        .noneMatch(one ->
+            one instanceof Provision.Put put && put.subscriber().reservedFor() != Digits.NONE);
   }
 
   @Test

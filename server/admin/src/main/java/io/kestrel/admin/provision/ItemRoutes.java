@@ -114,7 +114,15 @@ public final class ItemRoutes {
       }
       // Any later change waits for the lease. One that has begun is finished.
       new Caller(http).require();
-      return new Versioned(change.apply(lease, copies), versions.renew(lease, List.of(ref)));
+      try {
+        return new Versioned(change.apply(lease, copies), versions.renew(lease, List.of(ref)));
+      } catch (ApiException e) {
+        // Its caller takes 404 for "deleted", so an earlier PUT must yield to it.
+        if (e.status() == ApiException.NOT_FOUND) {
+          versions.renew(lease, List.of(ref));
+        }
+        throw e;
+      }
     });
   }
 
