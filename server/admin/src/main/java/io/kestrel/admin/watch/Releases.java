@@ -15,6 +15,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.BinaryOperator;
 import java.util.stream.Collectors;
 
 /** How far an upgrade has got: each process's release, and the level, as the shards report them. */
@@ -85,13 +86,12 @@ public final class Releases {
 
   /** Of two reports on a process that is restarting, the older release counts. */
   private void hear(Running one) {
-    heard.merge(nameOf(one.process()), one.release(), Releases::likelier);
-  }
-
-  /** An old process reports a newer one with the highest level that it knows itself. */
-  private static Release likelier(Release one, Release other) {
-    boolean lower = !one.level().atLeast(other.level());
-    return one.version().equals(other.version()) == lower ? other : one;
+    // An old process reports this release with the highest level that it knows itself.
+    boolean isCurrent = one.release().version().equals(Release.CURRENT.version());
+    heard.merge(
+        nameOf(one.process()),
+        isCurrent ? Release.CURRENT : one.release(),
+        BinaryOperator.minBy(Comparator.comparing(Release::level)));
   }
 
   /** An agent inside a node has the node's id. */

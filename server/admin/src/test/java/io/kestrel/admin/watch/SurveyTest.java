@@ -49,6 +49,9 @@ class SurveyTest {
             List.of(new Running(A, asTheOldSeeIt), new Running(B, Release.PREVIOUS)));
     assertThat(seenFromA(Map.of(A, upgraded, B, old)).releases().behind(Level.V8))
         .isEqualTo("b-node1 (0.8.0)");
+    assertThat(seenFromA(Map.of(B, old)).releases().behind(Level.V8))
+        .as("with no report from an upgraded node")
+        .isEqualTo("b-node1 (0.8.0)");
   }
 
   @Test
