@@ -159,7 +159,7 @@ final class AuditFile implements AutoCloseable {
         lost.addAndGet(pushedOut);
         LOG.error("The audit log is full: {} recent lines were deleted", pushedOut);
       }
-    } catch (IOException | RuntimeException e) {
+    } catch (RuntimeException e) {
       LOG.error("Cannot rotate the audit log: {}", e.getMessage());
     }
   }

@@ -6,6 +6,7 @@ import ch.qos.logback.core.ContextBase;
 import ch.qos.logback.core.FileAppender;
 import ch.qos.logback.core.rolling.FixedWindowRollingPolicy;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -25,13 +26,15 @@ public record AuditPlace(Path file, long fileBytes, int oldFiles) {
   /**
    * The lines of the file that the next rotation deletes, unless that has been kept long enough.
    */
-  long linesAtStake() throws IOException {
+  long linesAtStake() {
     Path oldest = Path.of(file + "." + oldFiles);
     if (oldest.toFile().lastModified() < Instant.now().minus(KEPT).toEpochMilli()) {
       return 0;
     }
     try (Stream<String> lines = Files.lines(oldest, ISO_8859_1)) {
       return lines.count();
+    } catch (IOException | UncheckedIOException _) {
+      return 1; // No empty file is rotated.
     }
   }
 

@@ -56,6 +56,19 @@ class AuditFileTest {
     }
   }
 
+  /** A folder stands for it, since root can read any file. */
+  @Test
+  void anOldestFileThatCannotBeReadStopsNoRotation(@TempDir Path folder) throws IOException {
+    Path log = Files.writeString(folder.resolve("audit.log"), "full\n");
+    Path oldest = Files.createDirectory(folder.resolve("audit.log.1"));
+    try (var file = new AuditFile(new AuditPlace(log, 1, 1))) {
+      file.append("new\n".getBytes(UTF_8));
+      assertThat(log).hasContent("new");
+      assertThat(oldest).hasContent("full");
+      assertThat(file.lost()).isOne();
+    }
+  }
+
   @Test
   void noLineIsPushedOutUncounted(@TempDir Path folder) throws IOException {
     try (var file = new AuditFile(new AuditPlace(folder.resolve("audit.log"), 50, 1))) {
