@@ -168,6 +168,7 @@ final class Mender {
       new Provisioning(client)
           .takeNumberFrom(
               former,
+              keeper,
               stored.msisdn(),
               answer -> {
                 openChecks--;

@@ -12,6 +12,7 @@ import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.Digits;
 import io.kestrel.protocol.Provision;
 import io.kestrel.protocol.Request;
+import io.kestrel.protocol.SimStatus;
 import io.kestrel.protocol.Subscriber;
 import io.kestrel.protocol.SubscriberState;
 import io.kestrel.protocol.ToAgent;
@@ -28,6 +29,7 @@ import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class ProvisioningTest {
@@ -184,6 +186,19 @@ class ProvisioningTest {
     assertThat(world.answers).hasExactlyElementsOfTypes(Answer.Stored.class);
   }
 
+  /** The mender has seen both with the number, and the second has no reservation. */
+  @ParameterizedTest
+  @CsvSource({"SWAPPING, 0010102, 100, 100", "SWAPPED, 0010102, 0, 100", "SWAPPING, 0010103, 100, 0", "ACTIVE, '', 100, 0"})
+  void mendingTakesNoNumberFromTheNewSimOfASwap(SimStatus status, String successor, long keepersNumber, long left) {
+    world.put(1, 101, ALWAYS);
+    long next = Digits.pack("0010102");
+    world.put(next, 100, ALWAYS);
+    world.records.put(1L, subscriber(1, keepersNumber).becoming(status, Digits.pack(successor)));
+    world.provisioning.takeNumberFrom(next, 1, 100, world.answers::add);
+    world.settle();
+    assertThat(world.records.get(next).msisdn()).isEqualTo(left);
+  }
+
   @Test
   void noRaceGivesANumberTwoHoldersOrAHolderWithoutItsClaim() {
     assertThat(IntStream.range(0, SEEDS).filter(seed -> !new World(true).survives(seed))).isEmpty();
@@ -192,7 +207,7 @@ class ProvisioningTest {
   @Test
   void theRacesCatchANodeWhoseDisownRaisesNoVersion() {
     assertThat(IntStream.range(0, SEEDS).filter(seed -> !new World(false).survives(seed)))
-        .isNotEmpty();
+        .hasSizeGreaterThan(SEEDS / 3);
   }
 
   private static Subscriber subscriber(long imsi, long msisdn) {
@@ -250,10 +265,12 @@ class ProvisioningTest {
         if (started < 40 && (shard.calls.isEmpty() || random.nextInt(4) == 0)) {
           started++;
           Subscriber wanted = subscriber(1 + random.nextInt(4), 100 + random.nextInt(2));
+          // It remembers a lost race and pauses for it, so no two requests share one.
+          var request = new Provisioning(rig.client);
           switch (random.nextInt(3)) {
-            case 0 -> provisioning.put(wanted, ALWAYS, answers::add);
-            case 1 -> provisioning.putLikelyNew(wanted, answers::add);
-            default -> provisioning.delete(wanted.imsi(), ALWAYS, answers::add);
+            case 0 -> request.put(wanted, ALWAYS, answers::add);
+            case 1 -> request.putLikelyNew(wanted, answers::add);
+            default -> request.delete(wanted.imsi(), ALWAYS, answers::add);
           }
         } else if (!stragglers.isEmpty() && random.nextInt(8) == 0) {
           serve(stragglers.get(random.nextInt(stragglers.size())));
