@@ -50,7 +50,9 @@ final class Turns {
 
   private static Answer claim(
       PartitionState state, Applying entry, Provision.ClaimNumber claim, long nowNanos) {
-    Answer answer = applyInTurn(state, entry, claim, claim.turn());
+    // Its first answer may have been lost. Those that wait are then waiting for it.
+    boolean stands = state.numbers.find(claim.msisdn()).imsi() == claim.imsi();
+    Answer answer = applyInTurn(state, entry, claim, stands ? Turn.NONE : claim.turn());
     if (answer instanceof Answer.Claim standing && standing.imsi() == claim.imsi()) {
       state.claimOrder.onStored(claim.key(), claim.turn(), 0, entry.index(), nowNanos);
     } else {

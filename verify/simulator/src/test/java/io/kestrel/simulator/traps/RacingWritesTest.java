@@ -164,6 +164,19 @@ class RacingWritesTest {
             .delete(packedImsi(SIM), Provisioning.ALWAYS, done);
   }
 
+  /** Its first answer may have been lost. */
+  @Test
+  void theRepeatOfAClaimThatStandsWaitsForNobody() {
+    tell(s -> {
+      long key = packedMsisdn(SIM);
+      var claim = new Provision.ClaimNumber(key, 1, 0, Turn.of(4, 0, Turn.PERSISTS));
+      ask(s, A, claim);
+      ask(s, A, new Provision.ClaimNumber(key, 2, 0, Turn.of(2, 1000 * MS, Turn.PERSISTS)));
+      assertThat(ask(s, A, claim))
+          .isInstanceOfSatisfying(Answer.Claim.class, held -> assertThat(held.imsi()).isOne());
+    });
+  }
+
   private static Answer ask(Story s, int site, Request request) {
     Call call = (client, done) -> client.call(request, client.nowNanos(), done);
     return all(s, site, List.of(call)).getFirst();
