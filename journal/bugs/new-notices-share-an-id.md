@@ -10,3 +10,7 @@
 **Fix.** From level 8, each new row has a provisional id of its own. That mends all nine look-ups at once. Earlier entries replay as they did.
 
 **Tests.** `OwedNoticesTest.theDebtsThatOneEntryAddsAreToldApart` and `anRtrIsReaddressedInTheEntryThatOwesItAndAPnr`.
+
+**Why the random logs missed it.** `RandomCommands` gave each S-CSCF one host, and seldom kept a subscriber in the IMS for long. Now a third of `ReplicaAgreementTest`'s seeds dwell on the IMS, and they take less time than the others.
+More hosts and more IMS commands alone caught the planted bug in 3 of 300 such seeds. With notices that are soon settled, and fewer requests that are refused, it is 27 of 300, three of them among the test's own.
+Without the bug, 6,680 seeds at level 8 and 4,085 at level 7 threw nothing, and the replicas agreed.

@@ -156,22 +156,33 @@ public final class Provisioning {
    */
   void takeNumberFrom(long imsi, long keeper, long msisdn, Consumer<Answer> done) {
     // The keeper is read last: without a reservation, only the old SIM shows a swap.
-    ifHolder(imsi, msisdn, done, read -> ifHolder(keeper, msisdn, done, kept -> {
-      if (OpenSwap.of(client, read.subscriber()) != null
-          || new OpenSwap(client, keeper, imsi).hasReached(SimStatus.SWAPPING, kept)) {
-        done.accept(Refusal.SWAPPED.answer());
-      } else {
-        put(read.subscriber().withoutNumber(), asRead(read), done);
-      }
-    }));
+    ifHolder(
+        imsi,
+        msisdn,
+        done,
+        read ->
+            ifHolder(
+                keeper,
+                msisdn,
+                done,
+                kept -> {
+                  if (OpenSwap.of(client, read.subscriber()) != null
+                      || new OpenSwap(client, keeper, imsi).hasReached(SimStatus.SWAPPING, kept)) {
+                    done.accept(Refusal.SWAPPED.answer());
+                  } else {
+                    put(read.subscriber().withoutNumber(), asRead(read), done);
+                  }
+                }));
   }
 
-  private void ifHolder(long imsi, long msisdn, Consumer<Answer> otherwise, Consumer<SubscriberState> then) {
+  private void ifHolder(
+      long imsi, long msisdn, Consumer<Answer> otherwise, Consumer<SubscriberState> then) {
     client.call(
         Provision.Get.beforeWrite(imsi),
         client.nowNanos(),
         answer -> {
-          if (answer instanceof Answer.Found(SubscriberState read) && read.subscriber().msisdn() == msisdn) {
+          if (answer instanceof Answer.Found(SubscriberState read)
+              && read.subscriber().msisdn() == msisdn) {
             then.accept(read);
           } else {
             otherwise.accept(answer);

@@ -188,8 +188,14 @@ class ProvisioningTest {
 
   /** The mender has seen both with the number, and the second has no reservation. */
   @ParameterizedTest
-  @CsvSource({"SWAPPING, 0010102, 100, 100", "SWAPPED, 0010102, 0, 100", "SWAPPING, 0010103, 100, 0", "ACTIVE, '', 100, 0"})
-  void mendingTakesNoNumberFromTheNewSimOfASwap(SimStatus status, String successor, long keepersNumber, long left) {
+  @CsvSource({
+    "SWAPPING, 0010102, 100, 100",
+    "SWAPPED, 0010102, 0, 100",
+    "SWAPPING, 0010103, 100, 0",
+    "ACTIVE, '', 100, 0"
+  })
+  void mendingTakesNoNumberFromTheNewSimOfASwap(
+      SimStatus status, String successor, long keepersNumber, long left) {
     world.put(1, 101, ALWAYS);
     long next = Digits.pack("0010102");
     world.put(next, 100, ALWAYS);

@@ -53,10 +53,12 @@ final class RandomCommands {
   private static final List<Long> IMSIS = fourFrom("001010000000001");
   private static final List<Host> MMES = hosts("mme1", "mme2", "MME2", "mme3", "mme4");
   private static final List<Host> CENTRES = hosts("smsc1", "smsc2", "smsc3");
+  private static final List<Host> SCSCFS = hosts("a.scscf1", "b.scscf1", "c.scscf1", "a.scscf2");
   private static final List<String> PROFILES = List.of("default", "gold", "iot");
 
   private final SplittableRandom random;
   private final PartitionState state;
+  private boolean dwellsOnIms;
 
   /** The state supplies the versions and ids without which most commands would be refused. */
   RandomCommands(SplittableRandom random, PartitionState state) {
@@ -64,7 +66,18 @@ final class RandomCommands {
     this.state = state;
   }
 
+  /** From now on, most commands are of the IMS, whose deep states an even mix seldom reaches. */
+  void dwellOnIms() {
+    dwellsOnIms = true;
+  }
+
   Command next() {
+    if (favoursIms()) {
+      // An RTR that is owed holds its S-CSCF back.
+      return state.notices.size() > 0 && random.nextBoolean()
+          ? new Command.Settle(site(), settlement())
+          : new Command.Call(site(), random.nextInt(12) == 0 ? put(imsi()) : ofIms(imsi()));
+    }
     return switch (random.nextInt(20)) {
       case 0, 1, 2 -> new Command.Settle(site(), settlement());
       case 3 -> {
@@ -113,21 +126,23 @@ final class RandomCommands {
   }
 
   private Request.Change ofIms(long imsi) {
-    var user = new ImsRequest.User(imsi, 0, 0, (long) random.nextInt(20) << 40, rarely());
-    Host host = oneOf(hosts("scscf1", "scscf2"));
-    var scscf = new Scscf("sip:" + host.name(), host);
+    var user =
+        new ImsRequest.User(
+            imsi, 0, 0, (long) random.nextInt(favoursIms() ? 1 << 20 : 20) << 40, rarely());
+    Host host = oneOf(SCSCFS);
+    var scscf = new Scscf("sip:" + host.name().substring("a.".length()), host);
     var restoration =
         new ImsRequest.Restoration(
-            random.nextBoolean(), rarely(), rarely(), new byte[random.nextInt(3) * 50]);
-    return switch (random.nextInt(14)) {
+            random.nextBoolean(), rarely(), hinders(), new byte[random.nextInt(3) * 50]);
+    return switch (random.nextInt(15)) {
       case 8 -> new ImsRequest.Reassign(new ImsRequest.Locate(user, false));
       case 9 -> new ImsRequest.SetStnSr(user, rarely(), oneOf(NUMBERS));
       case 10, 11 ->
           new ImsRequest.Update(user, host.key(), rarely(), random.nextInt(9), document());
       case 12, 13 ->
           new ImsRequest.Subscribe(user, rarely(), random.nextInt(9), List.of(subscription()));
-      case 0 -> {
-        var domains = new ImsService.Domains("ims", rarely() ? "numbers" : "ims");
+      case 0, 14 -> {
+        var domains = new ImsService.Domains("ims", random.nextBoolean() ? "numbers" : "ims");
         var service =
             new ImsService(
                 "volte",
@@ -201,21 +216,7 @@ final class RandomCommands {
       case 3, 4, 5, 6 -> report();
       case 7 -> new Request.Retransmitted(report());
       case 8, 9 -> new Request.RouteSms(imsi, Digits.NONE, List.of(centre()), rarely(), true);
-      case 10, 11 ->
-          new Provision.Put(
-              subscriber(imsi)
-                  .withImsData(
-                      hasTariffs() && rarely()
-                          ? new ImsData(
-                              null,
-                              oneOf(NUMBERS),
-                              List.of(document()),
-                              List.of(subscription()),
-                              oneOf(List.of(ImsData.Extent.values())))
-                          : null),
-              state.eps.records.version(imsi),
-              random.nextInt(4) == 0,
-              new WriteDate(rarely() ? random.nextInt(600) : Long.MAX_VALUE, random.nextInt(3)));
+      case 10, 11 -> put(imsi);
       case 12 ->
           new Provision.Delete(
               imsi,
@@ -227,6 +228,23 @@ final class RandomCommands {
               : new Provision.Disown(imsi, oneOf(NUMBERS));
       default -> rareChange(imsi);
     };
+  }
+
+  private Provision.Put put(long imsi) {
+    return new Provision.Put(
+        subscriber(imsi)
+            .withImsData(
+                hasTariffs() && rarely()
+                    ? new ImsData(
+                        null,
+                        oneOf(NUMBERS),
+                        List.of(document()),
+                        List.of(subscription()),
+                        oneOf(List.of(ImsData.Extent.values())))
+                    : null),
+        state.eps.records.version(imsi),
+        random.nextInt(4) == 0,
+        new WriteDate(rarely() ? random.nextInt(600) : Long.MAX_VALUE, random.nextInt(3)));
   }
 
   private Request.Change rareChange(long imsi) {
@@ -296,7 +314,7 @@ final class RandomCommands {
   private Attributes some(Map<Attribute, String> values) {
     Attributes some = new Attributes(values);
     for (Attribute each : some.values().keySet()) {
-      some = hasTariffs() && rarely() ? some : some.without(each);
+      some = hasTariffs() && hinders() ? some : some.without(each);
     }
     return some;
   }
@@ -348,11 +366,14 @@ final class RandomCommands {
 
   private Settlement settlement() {
     var batch = new Settlement(0);
-    for (Owed notice : someOf(state.notices.saved.all())) {
+    List<Owed> all = state.notices.saved.all();
+    for (Owed notice : favoursIms() ? all : someOf(all)) {
       if (state.notices.isWaiting(state.notices.find(notice.imsi(), notice.id())) && !rarely()) {
         batch.claims.add(new Settlement.Claim(notice.imsi(), notice.id(), route()));
       } else {
-        batch.addEnd(notice.id(), oneOf(List.of(CopyOutcome.values())));
+        batch.addEnd(
+            notice.id(),
+            favoursIms() ? CopyOutcome.ACCEPTED : oneOf(List.of(CopyOutcome.values())));
       }
     }
     return batch;
@@ -360,15 +381,15 @@ final class RandomCommands {
 
   private Subscriber subscriber(long imsi) {
     byte[] keys = new byte[Subscriber.KEYS_BYTES];
-    Arrays.fill(keys, (byte) (rarely() ? 1 : 0));
+    Arrays.fill(keys, (byte) (hinders() ? 1 : 0));
     return new Subscriber(
         imsi,
-        rarely() ? Digits.NONE : oneOf(NUMBERS),
+        hinders() ? Digits.NONE : steadyForIms(NUMBERS),
         keys,
         0,
         rarely() ? random.nextLong(1L << 30) : 0,
-        oneOf(PROFILES),
-        rarely(),
+        steadyForIms(PROFILES),
+        hinders(),
         rarely() ? List.of(new StaticAddress("apn1", "10.0.0.1")) : List.of(),
         some(Map.of(Attribute.ROAMING, "eu", Attribute.EXTRA_APNS, "corp", Attribute.UPLINK, "5")));
   }
@@ -379,7 +400,7 @@ final class RandomCommands {
             .map(id -> new Apn(id, "apn" + id, 2, 9, 8, false, true, 1000, 1000))
             .toList();
     return new Profile(
-        oneOf(PROFILES),
+        steadyForIms(PROFILES),
         1000,
         1000,
         rarely() ? 1 : 0,
@@ -406,7 +427,21 @@ final class RandomCommands {
   }
 
   private long imsi() {
-    return oneOf(IMSIS);
+    return steadyForIms(IMSIS);
+  }
+
+  /** The IMS forgets a subscriber whose number or service changes. */
+  private <T> T steadyForIms(List<T> choices) {
+    return favoursIms() ? choices.getFirst() : oneOf(choices);
+  }
+
+  /** For a rare choice that would have the IMS refuse its requests. */
+  private boolean hinders() {
+    return rarely() && !favoursIms();
+  }
+
+  private boolean favoursIms() {
+    return dwellsOnIms && !rarely();
   }
 
   private int site() {

@@ -55,6 +55,9 @@ class ReplicaAgreementTest {
     PartitionMachine steady = Logged.newMachine();
     PartitionMachine rebuilt = Logged.newMachine();
     var commands = new RandomCommands(random, steady.state());
+    if (seed % 3 == 0) {
+      commands.dwellOnIms();
+    }
     for (long index = 1; index <= ENTRIES; index++) {
       if (random.nextInt(20) == 0) {
         Snapshots.copy(random.nextBoolean() ? steady : rebuilt, rebuilt);
