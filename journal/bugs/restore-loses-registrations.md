@@ -40,4 +40,4 @@ MME whose cancel was still owed when the cluster was lost knows the phone too, a
 cancelled then, if it is another. That would miss each phone that moved after the backup. Cancelling at every MME would miss none, but takes
 8 billion CLRs for 40 million phones and 200 MMEs. The MME that is left keeps a context with no phone in it, to which no text is routed.
 
-**Test.** `RestoredRegistrationsTest.aSingleFileNamesNoMmeThatThePhoneMayHaveLeft` shows the safe answer. `OpenRestoreBugsTest.theCancelsOfReplacedMmesAreStillOwed` is expected to fail: such a cancel could wait for the phone's next ULR, which is not built.
+**Test.** `RestoredRegistrationsTest.aSingleFileNamesNoMmeThatThePhoneMayHaveLeft` shows the safe answer. `RestoredFolderTest.theCancelsOfReplacedMmesAreStillOwed` is expected to fail: such a cancel could wait for the phone's next ULR, which is not built.

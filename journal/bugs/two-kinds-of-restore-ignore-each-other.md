@@ -10,4 +10,4 @@
 
 **Cost.** A rehearsal from a copy that lies beside the real ledger is written there too. A ledger that lies elsewhere must be named, as for single files.
 
-**Test.** `OpenRestoreBugsTest.aLaterRestoreFromASingleFileJumpsPastIt`, and `ArchiveTest.aRestoreFromASingleFileCountsAsANoteDoes`.
+**Test.** `RestoredFolderTest.aLaterRestoreFromASingleFileJumpsPastIt`, and `ArchiveTest.aRestoreFromASingleFileCountsAsANoteDoes`.

@@ -247,6 +247,36 @@ public sealed interface Maintenance extends Request {
   }
 
   /**
+   * Renews a lost cluster's debt that is no cut-off, unless its peer has the subscriber now.
+   * Answered with {@link Answer.Done}.
+   */
+  record Renew(long imsi, Debt debt) implements Maintenance, Keyed, EpsChange {
+    @Override
+    public long key() {
+      return imsi;
+    }
+
+    @Override
+    public Operation operation() {
+      return Operation.RENEW;
+    }
+
+    @Override
+    public Level level() {
+      return Level.V8;
+    }
+
+    static Renew decode(Decoder in) {
+      return new Renew(in.getLong(), Debt.decode(in));
+    }
+
+    @Override
+    public void encode(Encoder out) {
+      operation().begin(out).putLong(imsi).put(debt);
+    }
+  }
+
+  /**
    * Adds MMEs that may serve subscribers who have never registered here, as after a restore.
    * Answered with {@link Answer.Done}, or refused as a conflict if they are too many.
    *

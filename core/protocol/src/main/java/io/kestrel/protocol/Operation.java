@@ -95,6 +95,7 @@ public enum Operation {
   SUSPECT(41, WRITE, APPLIES_AGAIN, TOLD_ONCE_IT_EXPIRES, PLAIN, Maintenance.Suspect::decode),
   END_SUSPICION(
       42, WRITE, APPLIES_AGAIN, TOLD_ONCE_IT_EXPIRES, PLAIN, Maintenance.EndSuspicion::decode),
+  RENEW(177, WRITE, HARMLESS, TOLD_AT_ONCE, PLAIN, Maintenance.Renew::decode),
   LOCATE(96, WRITE, HARMLESS, TOLD_AT_ONCE, PLAIN, Maintenance.Locate::decode),
   BACKED_UP(95, WRITE, HARMLESS, TOLD_AT_ONCE, PLAIN, Maintenance.BackedUp::decode),
   COVER(97, WRITE, HARMLESS, TOLD_AT_ONCE, PLAIN, Maintenance.Cover::decode),

@@ -34,6 +34,7 @@ public sealed interface Request extends Encodable
           Provision.Get,
           Provision.Put,
           Provision.Delete,
+          Maintenance.Renew,
           Maintenance.Cancel {
     long key();
   }
@@ -106,6 +107,7 @@ public sealed interface Request extends Encodable
           Provision.DeleteProfile,
           Maintenance.Forget,
           Maintenance.Cancel,
+          Maintenance.Renew,
           Maintenance.ShareHsses,
           Maintenance.Release,
           Maintenance.ChangeHome,

@@ -5,8 +5,8 @@ import io.kestrel.codec.Encodable;
 import io.kestrel.codec.Encoder;
 import java.util.List;
 
-/** Subscribers that were cut off or barred, and an MME that has yet to confirm it. */
-public record Uncancelled(Host mme, List<Long> imsis) implements Encodable {
+/** The subscribers for each of which a peer is owed the same. */
+public record Uncancelled(Debt debt, List<Long> imsis) implements Encodable {
   /**
    * In the place of the MMEs that the Reset of a range will find. No real host ends so (RFC 2606).
    */
@@ -15,16 +15,30 @@ public record Uncancelled(Host mme, List<Long> imsis) implements Encodable {
   /** The same for a SIM that is to lose its service whatever its record says by then. */
   public static final Host REVOKED_AT_RESET = new Host("revoked-at-reset.invalid", "invalid");
 
+  /** They were cut off or barred, and the MME has yet to confirm it. */
+  public Uncancelled(Host mme, List<Long> imsis) {
+    this(new Debt(mme, Debt.Cause.CUT_OFF), imsis);
+  }
+
+  public boolean isCutOff() {
+    return debt.cause() == Debt.Cause.CUT_OFF;
+  }
+
+  /** That of a cut-off. */
+  public Host mme() {
+    return debt.peer();
+  }
+
   public static boolean awaitsReset(Host mme) {
     return mme.key() == AT_RESET.key() || mme.key() == REVOKED_AT_RESET.key();
   }
 
   public static Uncancelled decode(Decoder in) {
-    return new Uncancelled(Host.decode(in), in.getAll(Decoder::getLong));
+    return new Uncancelled(Debt.decode(in), in.getAll(Decoder::getLong));
   }
 
   @Override
   public void encode(Encoder out) {
-    out.put(mme).putAll(imsis, out::putLong);
+    out.put(debt).putAll(imsis, out::putLong);
   }
 }

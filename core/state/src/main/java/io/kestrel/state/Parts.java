@@ -5,7 +5,9 @@ import io.kestrel.codec.Encoder;
 import io.kestrel.codec.Level;
 import io.kestrel.codec.MalformedException;
 import io.kestrel.protocol.Answer;
+import io.kestrel.protocol.Debt;
 import io.kestrel.protocol.ImsRequest;
+import io.kestrel.protocol.Maintenance;
 import io.kestrel.protocol.Provision;
 import io.kestrel.protocol.Request;
 import io.kestrel.state.entry.Applying;
@@ -39,6 +41,8 @@ final class Parts {
           state.ims.repository.put(entry, put.subscriber(), () -> state.eps.apply(entry, put));
       case Provision.Delete delete ->
           state.ims.repository.provision(entry, delete.key(), () -> state.eps.apply(entry, delete));
+      case Maintenance.Renew(long imsi, Debt debt) when debt.cause().isOfRtr() ->
+          state.ims.scscfNotices.renew(entry, imsi, debt);
       case Request.EpsChange eps -> state.eps.apply(entry, eps);
       case ImsRequest.ImsChange ims -> state.ims.apply(entry, ims);
     };

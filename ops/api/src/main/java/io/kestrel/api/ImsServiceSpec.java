@@ -69,7 +69,7 @@ public record ImsServiceSpec(
         criteria.servesUnregistered());
   }
 
-  private static String domain(String field, @Nullable String text) {
+  static String domain(String field, @Nullable String text) {
     if (text == null || !text.matches(DOMAIN)) {
       throw ApiException.invalid(
           field + " must be a domain name, such as ims.mnc001.mcc001.3gppnetwork.org");

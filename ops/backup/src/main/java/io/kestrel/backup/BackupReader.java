@@ -1,6 +1,7 @@
 package io.kestrel.backup;
 
 import io.kestrel.codec.Decoder;
+import io.kestrel.protocol.Debt;
 import io.kestrel.protocol.Host;
 import io.kestrel.protocol.Item;
 import io.kestrel.protocol.ServiceCentre;
@@ -21,6 +22,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
@@ -29,8 +31,10 @@ import java.util.Map;
 import java.util.NoSuchElementException;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import javax.crypto.Cipher;
 import org.agrona.collections.Long2ObjectHashMap;
+import org.agrona.collections.LongArrayList;
 import org.agrona.collections.LongHashSet;
 import org.jspecify.annotations.Nullable;
 
@@ -60,7 +64,10 @@ public final class BackupReader implements Iterator<BackupReader.Entry> {
   private final Set<Item.Ref> deletedItems = new HashSet<>();
   private final Map<Item.Ref, Item> items = new TreeMap<>();
   private final Deque<Entry> entries = new ArrayDeque<>();
-  private final Long2ObjectHashMap<Set<Host>> uncancelled = new Long2ObjectHashMap<>();
+  private final Long2ObjectHashMap<Set<Debt>> uncancelled = new Long2ObjectHashMap<>();
+
+  /** Dead MMEs are owed millions of cancels, so equal sets are kept once. */
+  private final Map<Set<Debt>, Set<Debt>> sharedDebts = new HashMap<>();
 
   /** Those of the last frame of rows. */
   private final LongHashSet barred = new LongHashSet();
@@ -151,7 +158,7 @@ public final class BackupReader implements Iterator<BackupReader.Entry> {
     return inverse(waiting);
   }
 
-  /** The cut-offs that were owed, by MME. Complete once every entry has been read. */
+  /** The CLRs and RTRs that were owed. Complete once every entry has been read. */
   public List<Uncancelled> uncancelled() {
     return inverse(uncancelled).entrySet().stream()
         .map(at -> new Uncancelled(at.getKey(), at.getValue()))
@@ -184,7 +191,7 @@ public final class BackupReader implements Iterator<BackupReader.Entry> {
   private static <T> Map<T, List<Long>> inverse(Map<Long, ? extends Collection<T>> byImsi) {
     Map<T, List<Long>> byPeer = new LinkedHashMap<>();
     byImsi.forEach((imsi, peers) ->
-        peers.forEach(peer -> byPeer.computeIfAbsent(peer, _ -> new ArrayList<>()).add(imsi)));
+        peers.forEach(peer -> byPeer.computeIfAbsent(peer, _ -> new LongArrayList()).add(imsi)));
     return byPeer;
   }
 
@@ -242,11 +249,18 @@ public final class BackupReader implements Iterator<BackupReader.Entry> {
 
   private void owe(Uncancelled debts) {
     for (long imsi : debts.imsis()) {
-      uncancelled.computeIfAbsent(imsi, _ -> new HashSet<>()).add(debts.mme());
+      setDebts(
+          imsi,
+          Stream.concat(
+              uncancelled.getOrDefault(imsi, Set.of()).stream(), Stream.of(debts.debt())));
       if (barred.contains(imsi)) {
         owedBars.add(imsi);
       }
     }
+  }
+
+  private void setDebts(long imsi, Stream<Debt> debts) {
+    uncancelled.put(imsi, sharedDebts.computeIfAbsent(Set.copyOf(debts.toList()), first -> first));
   }
 
   private void readRegistrations(Decoder frame) {
@@ -256,10 +270,15 @@ public final class BackupReader implements Iterator<BackupReader.Entry> {
       int number = (int) frame.getVarLong();
       ServingNode mme = number == 0 ? null : part.nodes.get(number - 1);
       registrations.accept(imsi, mme);
-      Set<Host> owed = uncancelled.get(imsi);
+      Set<Debt> owed = uncancelled.get(imsi);
       // No MME is owed the withdrawal of a phone that it serves. Release 0.8.0 left that unsaid.
       if (mme != null && owed != null && !owedBars.contains(imsi)) {
-        owed.removeIf(host -> host.key() == mme.host().key() || Uncancelled.awaitsReset(host));
+        setDebts(
+            imsi,
+            owed.stream()
+                .filter(debt ->
+                    debt.peer().key() != mme.host().key()
+                        && !Uncancelled.awaitsReset(debt.peer())));
       }
     }
   }

@@ -204,6 +204,7 @@ final class Routes {
     http.post("/v1/subscribers/{imsi}/cancel", cancels::cancel);
     http.post("/v1/unlocated", cancels::suspect);
     http.post("/v1/unlocated/cancels", cancels::renew);
+    http.post("/v1/unlocated/debts", cancels::renewDebts);
     http.post(WaitingTexts.PATH, cancels::awaitTexts);
     http.post(LocatedPhones.PATH, cancels::locate);
     http.delete("/v1/unlocated", cancels::endSuspicion);

@@ -89,7 +89,7 @@ class RightsTest {
       O        POST,DELETE surcharge unlocated
       O        POST sites/{site}/waive cluster/finalize partitions/{partition}/claims reset
       O        POST cluster/undos
-      O        POST unlocated/registrations unlocated/cancels unlocated/centres
+      O        POST unlocated/registrations unlocated/cancels unlocated/centres unlocated/debts
       """;
 
   private final NodeClient client = PlayedAgent.clientOf(1);

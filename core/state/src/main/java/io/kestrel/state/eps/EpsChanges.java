@@ -5,6 +5,7 @@ import io.kestrel.codec.Encoder;
 import io.kestrel.codec.Level;
 import io.kestrel.codec.MalformedException;
 import io.kestrel.protocol.Absence;
+import io.kestrel.protocol.Debt;
 import io.kestrel.protocol.Host;
 import io.kestrel.protocol.ImsiRange;
 import io.kestrel.protocol.Item;
@@ -98,6 +99,7 @@ public final class EpsChanges {
       case Maintenance.Cancel cancel when !cancel.owedTo().isEmpty() ->
           out.putByte(76).putLong(cancel.imsi()).putAll(cancel.owedTo(), out::put);
       case Maintenance.Cancel cancel -> out.putByte(40).putLong(cancel.imsi());
+      case Maintenance.Renew renew -> out.putByte(177).putLong(renew.imsi()).put(renew.debt());
       case Maintenance.ShareHsses share -> out.putByte(47).putAll(share.names(), out::put);
       case Maintenance.Release release ->
           out.putByte(45)
@@ -185,6 +187,7 @@ public final class EpsChanges {
       case 22 -> new Request.EnforceBar(in.getLong(), in.getLong());
       case 40 -> new Maintenance.Cancel(in.getLong());
       case 76 -> new Maintenance.Cancel(in.getLong(), in.getAll(Host::decode));
+      case 177 -> new Maintenance.Renew(in.getLong(), Debt.decode(in));
       case 41 -> new Maintenance.Suspect(in.getShort(), in.getAll(Host::decode));
       case 96 ->
           new Maintenance.Locate(

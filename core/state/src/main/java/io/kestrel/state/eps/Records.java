@@ -4,6 +4,7 @@ import io.kestrel.codec.Encoder;
 import io.kestrel.codec.Level;
 import io.kestrel.protocol.Activity;
 import io.kestrel.protocol.Answer;
+import io.kestrel.protocol.Debt;
 import io.kestrel.protocol.Digits;
 import io.kestrel.protocol.Host;
 import io.kestrel.protocol.ImsData;
@@ -29,6 +30,8 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.function.IntToLongFunction;
 import java.util.function.Supplier;
@@ -44,6 +47,7 @@ public final class Records {
 
   private final EpsPart state;
   private IntFunction<ImsData> imsData = _ -> ImsData.NONE;
+  private @Nullable Function<Owed, Debt> debtOfRtr;
 
   private Supplier<Level> level = () -> Level.OLDEST;
 
@@ -52,7 +56,8 @@ public final class Records {
   }
 
   /** Names the source of what a backup holds for the IMS. */
-  public void includeImsData(IntFunction<ImsData> source) {
+  public void includeImsData(IntFunction<ImsData> source, Function<Owed, Debt> rtrs) {
+    debtOfRtr = rtrs;
     imsData = source;
   }
 
@@ -144,13 +149,13 @@ public final class Records {
     int end = Math.min(table.size(), from + Math.clamp(scan.rows(), 1, Provision.Scan.MAX_ROWS));
     List<SubscriberState> found = new ArrayList<>();
     List<Subscriber> deleted = new ArrayList<>();
-    Map<Host, List<Long>> uncancelled = new LinkedHashMap<>();
+    Map<Debt, List<Long>> uncancelled = new LinkedHashMap<>();
     var measured = new Encoder();
     int row = from;
     for (int bytes = 0; row < end && bytes < Provision.Scan.FULL_BYTES; row++) {
       measured.clear();
-      for (Host mme : mmesThatServeWrongly(row, scan.withKeys())) {
-        uncancelled.computeIfAbsent(mme, _ -> new ArrayList<>()).add(table.imsi(row));
+      for (Debt debt : debts(row, scan.withKeys())) {
+        uncancelled.computeIfAbsent(debt, _ -> new ArrayList<>()).add(table.imsi(row));
         bytes += DEBT_BYTES;
       }
       if (table.has(row, Flag.PROVISIONED)) {
@@ -217,23 +222,23 @@ public final class Records {
         state.cards.addTo(state.planOf(row).plan.own(), row));
   }
 
-  /** An MME that was merely replaced no longer has the phone, so it is not among them. */
-  private List<Host> mmesThatServeWrongly(int row, boolean forBackup) {
-    List<Host> deferred =
-        forBackup && level.get().atLeast(Level.V8) ? state.unlocated.deferred(row) : List.of();
-    List<Owed> owed = state.notices.of(state.subscribers.imsi(row));
-    if (owed.isEmpty()) {
-      return deferred;
+  private List<Debt> debts(int row, boolean forBackup) {
+    boolean all = forBackup && level.get().atLeast(Level.V8);
+    List<Debt> debts = new ArrayList<>(0);
+    if (all) {
+      state.unlocated.deferred(row).forEach(mme -> debts.add(new Debt(mme, Debt.Cause.CUT_OFF)));
     }
-    boolean barred = state.subscribers.has(row, Flag.BARRED);
-    return Stream.concat(
-            deferred.stream(),
-            owed.stream()
-                .filter(one ->
-                    one.kind() == Owed.Kind.WITHDRAWAL
-                        || (barred && one.kind() == Owed.Kind.UPDATE))
-                .map(Owed::target))
-        .toList();
+    for (Owed owed : state.notices.of(state.subscribers.imsi(row))) {
+      if (owed.kind() == Owed.Kind.WITHDRAWAL
+          || (owed.kind() == Owed.Kind.UPDATE && state.subscribers.has(row, Flag.BARRED))) {
+        debts.add(new Debt(owed.target(), Debt.Cause.CUT_OFF));
+      } else if (all && owed.isOverdue()) {
+        debts.add(new Debt(owed.target(), Debt.Cause.NEW_MME));
+      } else if (all && owed.kind().isRtr()) {
+        debts.add(Objects.requireNonNull(debtOfRtr).apply(owed));
+      }
+    }
+    return debts;
   }
 
   /** Those on the list, and those whose alert has yet to be accepted. */

@@ -388,6 +388,16 @@ public final class Registrations {
     return Answer.DONE;
   }
 
+  Answer renewCancel(Applying entry, long imsi, Host replaced) {
+    ServingNode serving = mme(state.subscribers.findOrAdd(imsi));
+    if ((serving == null || !isSame(serving.host(), replaced))
+        && !state.notices.isOwedToMme(imsi, replaced.key())) {
+      long carrier = Carrier.of(Carrier.ANY_ROUTE, entry.site());
+      state.notices.owe(imsi, Owed.Kind.CANCEL, replaced, carrier, 0, Withdrawn.NOTHING);
+    }
+    return Answer.DONE;
+  }
+
   void withdrawAt(int row, Applying entry, Host suspect) {
     if (hasRegistered(row)) {
       // The row's own carrier leads to another MME.

@@ -137,8 +137,23 @@ final class ImsTable {
   }
 
   boolean hasRoomFor(Scscf scscf, ImsService service) {
-    return scscfs.hasRoomFor(scscf)
-        && (domains.size() <= DOMAINS.max() || domains.contains(service.domains()));
+    return scscfs.hasRoomFor(scscf) && hasRoomFor(service.domains());
+  }
+
+  boolean hasRoomFor(ImsService.Domains more) {
+    return domains.size() <= DOMAINS.max() || domains.contains(more);
+  }
+
+  /** The {@link #topic} of identities that have no number. */
+  long topicOf(ImsService.Domains known) {
+    return (long) placeOf(known) << Digits.BITS | Digits.NONE;
+  }
+
+  private int placeOf(ImsService.Domains known) {
+    if (!domains.contains(known)) {
+      domains.add(known);
+    }
+    return domains.indexOf(known);
   }
 
   void assign(
@@ -151,13 +166,10 @@ final class ImsTable {
       id = scscfs.acquire(scscf);
     }
     clear(row, entry);
-    if (!domains.contains(profile.service().domains())) {
-      domains.add(profile.service().domains());
-    }
     rows.put(row, SCSCF, id);
     rows.put(row, STATE, state.ordinal());
     rows.put(row, MSISDN, profile.msisdn());
-    rows.put(row, DOMAINS, domains.indexOf(profile.service().domains()));
+    rows.put(row, DOMAINS, placeOf(profile.service().domains()));
   }
 
   /** The SEQ and the note of the keys stay. */

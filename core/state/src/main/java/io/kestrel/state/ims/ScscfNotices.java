@@ -4,6 +4,8 @@ import static io.kestrel.codec.Level.V8;
 
 import io.kestrel.codec.Decoder;
 import io.kestrel.codec.Encoder;
+import io.kestrel.protocol.Answer;
+import io.kestrel.protocol.Debt;
 import io.kestrel.protocol.Digits;
 import io.kestrel.protocol.Host;
 import io.kestrel.protocol.ImsIdentities;
@@ -12,6 +14,7 @@ import io.kestrel.protocol.ImsRegistration;
 import io.kestrel.protocol.ImsRegistration.State;
 import io.kestrel.protocol.Notice;
 import io.kestrel.protocol.Notice.Termination.Reason;
+import io.kestrel.protocol.Refusal;
 import io.kestrel.protocol.Scscf;
 import io.kestrel.protocol.SimStatus;
 import io.kestrel.state.entry.Applying;
@@ -21,6 +24,8 @@ import io.kestrel.state.notice.ScscfDebts;
 import io.kestrel.state.notice.Withdrawn;
 import io.kestrel.state.table.SubscriberTable;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 
 /**
  * Owes the RTRs and PPRs that keep each S-CSCF current (TS 29.228 6.1.3 and 6.2.2). It compares
@@ -31,6 +36,15 @@ public final class ScscfNotices {
 
   /** With about 256 steps every 100 ms in a cluster, S-CSCFs get about 10,000 notices a second. */
   private static final int SWEEP_NOTICES = 4;
+
+  private static final Map<Owed.Kind, Debt.Cause> CAUSES =
+      Map.of(
+          Owed.Kind.TERMINATION,
+          Debt.Cause.PERMANENT_TERMINATION,
+          Owed.Kind.REPLACEMENT,
+          Debt.Cause.NEW_SERVER_ASSIGNED,
+          Owed.Kind.SERVER_CHANGE,
+          Debt.Cause.SERVER_CHANGE);
 
   private final ImsPart state;
 
@@ -142,6 +156,39 @@ public final class ScscfNotices {
     return owed.kind() == Owed.Kind.PUSH && profile.identities().equals(known)
         ? new Notice.Push(profile)
         : new Notice.Termination(named, Reason.SERVER_CHANGE);
+  }
+
+  /** An RTR as a backup holds it. */
+  public Debt debtOf(Owed rtr) {
+    return new Debt(
+        rtr.target(),
+        Objects.requireNonNull(CAUSES.get(rtr.kind())),
+        state.table.identities(rtr.imsi(), rtr.topic()).domains());
+  }
+
+  /** The number may have passed on, so the RTR names only the identities of the IMSI. */
+  public Answer renew(Applying entry, long imsi, Debt rtr) {
+    int row = state.subscribers.findOrAdd(imsi);
+    Scscf serving = state.table.scscf(row);
+    if (serving != null && isHostOf(entry, serving, rtr.peer())) {
+      return Answer.DONE;
+    }
+    if (!state.table.hasRoomFor(rtr.domains())) {
+      return Refusal.BUSY.answer();
+    }
+    state.table.rows.growTo(row + 1); // A table with no rows saves no domains.
+    state.notices.oweInIms(
+        imsi,
+        CAUSES.keySet().stream()
+            .filter(kind -> CAUSES.get(kind) == rtr.cause())
+            .findAny()
+            .orElseThrow(),
+        rtr.peer(),
+        state.table.topicOf(rtr.domains()),
+        Carrier.of(Carrier.ANY_ROUTE, entry.site()),
+        0,
+        Withdrawn.NOTHING);
+    return Answer.DONE;
   }
 
   private boolean keepsNumber(int row, long msisdn) {

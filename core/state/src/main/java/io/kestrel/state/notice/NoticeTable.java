@@ -44,6 +44,7 @@ public final class NoticeTable {
   private static final int INSISTENT = 1 << 9;
   private static final int HELD = 1 << 10;
   private static final int ACCEPTED_ONCE = 1 << 11;
+  private static final int OVERDUE = 1 << 12;
   private static final int LEAST_BUCKETS = 64;
 
   /** A table that has grown past this gives its memory back when it is empty. */
@@ -81,7 +82,8 @@ public final class NoticeTable {
   }
 
   /**
-   * The listener gets the IMSI of each withdrawal, update or alert that begins or ends to be owed.
+   * The listener gets the IMSI of each withdrawal, overdue cancel, update, RTR or alert that begins
+   * or ends to be owed.
    */
   public void watchDebts(LongConsumer listener) {
     backedUpDebts = listener;
@@ -151,7 +153,7 @@ public final class NoticeTable {
         carrier(row),
         answerIndex(row),
         isInsistent(row),
-        withdrawn.getOrDefault(row, Withdrawn.NOTHING),
+        isOverdue(row) ? Owed.OVERDUE : withdrawn.getOrDefault(row, Withdrawn.NOTHING),
         topic(row));
   }
 
@@ -281,7 +283,21 @@ public final class NoticeTable {
     onDebtChanged(row);
     if (kind.countsSilences()) {
       withdrawn.put(row, gone);
+    } else if (gone.silences() > 0) {
+      setOverdue(row);
     }
+  }
+
+  /** Of a cancel that is owed. See {@link Owed#isOverdue}. */
+  void setOverdue(int row) {
+    if (!isOverdue(row)) {
+      rows.putShort(row, KIND, rows.getShort(row, KIND) | OVERDUE);
+      onDebtChanged(row);
+    }
+  }
+
+  private boolean isOverdue(int row) {
+    return (rows.getShort(row, KIND) & OVERDUE) != 0;
   }
 
   /** Of an update that is owed. */
@@ -315,7 +331,11 @@ public final class NoticeTable {
 
   private void onDebtChanged(int row) {
     Owed.Kind kind = kind(row);
-    if ((kind == Owed.Kind.WITHDRAWAL || kind == Owed.Kind.UPDATE || kind == Owed.Kind.ALERT)
+    if ((kind == Owed.Kind.WITHDRAWAL
+            || kind == Owed.Kind.UPDATE
+            || kind == Owed.Kind.ALERT
+            || kind.isRtr()
+            || isOverdue(row))
         && isOwed(row)) {
       backedUpDebts.accept(imsi(row));
     }

@@ -77,6 +77,17 @@ public record Owed(
     }
   }
 
+  /** How a cancel says that it is overdue. */
+  static final Withdrawn OVERDUE = Withdrawn.NOTHING.withSilences(1);
+
+  /**
+   * Whether it is a cancel of which a copy has failed. Most end at once, and no backup hears of
+   * those.
+   */
+  public boolean isOverdue() {
+    return kind == Kind.CANCEL && withdrawn.equals(OVERDUE);
+  }
+
   /** What stands for a number in place of an IMSI. It is negative, and its own inverse. */
   public static long subjectOf(long msisdn) {
     return ~msisdn;

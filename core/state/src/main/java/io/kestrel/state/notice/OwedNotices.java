@@ -516,6 +516,12 @@ public final class OwedNotices {
         flags &= ~LiveCopies.FINAL; // The next copy asks for the new registration.
       }
     }
+    if (!outcome.endsDebt()
+        && entry.since(V8)
+        && table.isOwed(row)
+        && table.kind(row) == Owed.Kind.CANCEL) {
+      table.setOverdue(row);
+    }
     boolean awaited = (flags & LiveCopies.AWAITED) != 0;
     boolean outdated = (flags & LiveCopies.OUTDATED) != 0;
     if (table.isInsistent(row) && outcome == CopyOutcome.ACCEPTED && !outdated) {

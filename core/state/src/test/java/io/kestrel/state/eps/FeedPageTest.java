@@ -228,13 +228,13 @@ class FeedPageTest {
         into.put("centres of " + one.subscriber().imsi(), one.waitingCentres());
       }
       page.deleted().forEach(one -> into.put(one.imsi(), one.seq() - boundSeq));
-      Map<String, Set<Long>> debts = new HashMap<>();
+      Map<String, Set<Object>> debts = new HashMap<>();
       for (Uncancelled owed : page.uncancelled()) {
         owed.imsis()
             .forEach(imsi ->
                 debts
                     .computeIfAbsent("debts of " + imsi, _ -> new HashSet<>())
-                    .add(owed.mme().key()));
+                    .add(List.of(owed.mme().key(), owed.debt().cause())));
       }
       into.putAll(debts);
     }

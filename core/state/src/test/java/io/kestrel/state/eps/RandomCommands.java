@@ -9,6 +9,7 @@ import io.kestrel.protocol.Attribute;
 import io.kestrel.protocol.Attributes;
 import io.kestrel.protocol.CatalogueApn;
 import io.kestrel.protocol.CopyOutcome;
+import io.kestrel.protocol.Debt;
 import io.kestrel.protocol.Digits;
 import io.kestrel.protocol.FeedPosition;
 import io.kestrel.protocol.Hashes;
@@ -256,7 +257,10 @@ final class RandomCommands {
               : new Request.RegisteredElsewhere(imsi, oneOf(MMES).key(), random.nextBoolean());
       case 2 -> new Provision.ClaimNumber(oneOf(NUMBERS), imsi, random.nextInt(4));
       case 3 -> new Provision.DeleteProfile(0, oneOf(PROFILES), random.nextBoolean());
-      case 4 -> new Maintenance.Cancel(imsi, random.nextBoolean() ? List.of() : someOf(MMES));
+      case 4 ->
+          state.level().atLeast(Level.V8) && rarely()
+              ? new Maintenance.Renew(imsi, new Debt(oneOf(MMES), Debt.Cause.NEW_MME))
+              : new Maintenance.Cancel(imsi, random.nextBoolean() ? List.of() : someOf(MMES));
       case 5 -> new Maintenance.Forget(0, oneOf(rarely() ? CENTRES : MMES).key());
       case 6 -> new Maintenance.Suspect(0, someOf(MMES), ranges());
       case 7 ->

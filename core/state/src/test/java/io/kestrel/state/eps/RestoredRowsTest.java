@@ -6,15 +6,18 @@ import static io.kestrel.state.eps.Phones.imsi;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.protocol.Answer;
+import io.kestrel.protocol.CopyOutcome;
 import io.kestrel.protocol.Digits;
 import io.kestrel.protocol.Host;
 import io.kestrel.protocol.ImsData;
 import io.kestrel.protocol.ImsiRange;
 import io.kestrel.protocol.Maintenance;
+import io.kestrel.protocol.Notice;
 import io.kestrel.protocol.Provision;
 import io.kestrel.protocol.ServingNode;
 import io.kestrel.protocol.ShSubscription;
 import io.kestrel.protocol.Subscriber;
+import io.kestrel.protocol.Uncancelled;
 import io.kestrel.state.table.ShardTables;
 import io.kestrel.testing.FailsOnlyWith;
 import java.util.List;
@@ -51,6 +54,31 @@ class RestoredRowsTest {
     assertThat(phones.call(new Provision.Delete(imsi(1), 0, 7))).isEqualTo(Answer.DONE);
 
     assertThat(phones.state().endedKeysIndex(imsi(1))).isEqualTo(deletion);
+  }
+
+  @Test
+  void aCancelThatAReplacedMmeHasMissedIsStillOwed() {
+    var lost = new Phones();
+    lost.add(1);
+    lost.register(1, FIRST, 0);
+    lost.register(1, SECOND, 0);
+    lost.answer(1, CopyOutcome.UNWRITTEN);
+    lost.reload();
+    List<Uncancelled> saved =
+        lost.state()
+            .eps
+            .records
+            .scan(new Provision.Scan(0, 0, 9, true, true), _ -> 0)
+            .uncancelled();
+
+    List.of(1, 2).forEach(phones::add);
+    phones.register(2, FIRST, 0);
+    for (Uncancelled owed : saved) {
+      List.of(1, 2).forEach(phone -> phones.call(new Maintenance.Renew(imsi(phone), owed.debt())));
+    }
+    assertThat(phones.targets(1)).containsExactly(FIRST);
+    assertThat(phones.notices(1)).containsExactly(new Notice.Cancel(false));
+    assertThat(phones.owed(2)).as("for a phone that has returned").isEmpty();
   }
 
   @Test

@@ -5,8 +5,10 @@ import io.kestrel.api.AdminClient;
 import io.kestrel.api.LocatedPhones;
 import io.kestrel.api.MmeList;
 import io.kestrel.api.OwedCancels;
+import io.kestrel.api.RenewedDebts;
 import io.kestrel.api.WaitingTexts;
 import io.kestrel.backup.BackupReader;
+import io.kestrel.protocol.Debt;
 import io.kestrel.protocol.Host;
 import io.kestrel.protocol.ServingNode;
 import io.kestrel.protocol.Uncancelled;
@@ -15,6 +17,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 import org.agrona.collections.Long2ObjectHashMap;
@@ -46,6 +49,7 @@ final class MmeRestorer {
     List<Uncancelled> debts =
         Stream.of(backup.facts(), end.facts())
             .flatMap(facts -> facts.uncancelled().stream())
+            .filter(Uncancelled::isCutOff)
             .distinct()
             .toList();
     registrations.forEachLong(
@@ -63,13 +67,35 @@ final class MmeRestorer {
     renewCancels(debts);
     renewCancels(ServiceLosses.of(backup, registrations));
     awaitTexts(end.facts(), false);
-    phones.entrySet().stream()
-        .flatMap(at -> batches(at.getValue()).map(some -> LocatedPhones.of(at.getKey(), some)))
+    post(
+        LocatedPhones.PATH,
+        phones.entrySet().stream()
+            .flatMap(
+                at -> batches(at.getValue()).map(some -> LocatedPhones.of(at.getKey(), some))));
+    awaitTexts(end.facts(), true);
+    // S-CSCFs are restored as of the chosen time, and MMEs as of the end.
+    renew(backup.facts(), Debt.Cause::isOfRtr);
+    // A phone has had days to return to an MME that a single file shows as replaced.
+    if (backup.choice() != null) {
+      renew(end.facts(), cause -> cause != Debt.Cause.CUT_OFF);
+    }
+  }
+
+  private void renew(BackupReader facts, Predicate<Debt.Cause> wanted) {
+    post(
+        RenewedDebts.PATH,
+        facts.uncancelled().stream()
+            .filter(owed -> wanted.test(owed.debt().cause()))
+            .flatMap(
+                owed -> batches(owed.imsis()).map(some -> RenewedDebts.of(owed.debt(), some))));
+  }
+
+  private void post(String path, Stream<?> bodies) {
+    bodies
         .gather(
             Gatherers.mapConcurrent(
-                CALLS_AT_ONCE, some -> api.call("POST", LocatedPhones.PATH, some, JsonNode.class)))
+                CALLS_AT_ONCE, body -> api.call("POST", path, body, JsonNode.class)))
         .forEach(_ -> {});
-    awaitTexts(end.facts(), true);
   }
 
   private void awaitTexts(BackupReader facts, boolean alert) {

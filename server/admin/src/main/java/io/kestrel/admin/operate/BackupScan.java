@@ -123,7 +123,9 @@ final class BackupScan {
     backup.writeWaiting(page.subscribers());
     if (!page.uncancelled().isEmpty()) {
       backup.writeUncancelled(page.uncancelled());
-      page.uncancelled().forEach(debts -> owed.add(debts.mme()));
+      page.uncancelled().stream()
+          .filter(Uncancelled::isCutOff)
+          .forEach(debts -> owed.add(debts.mme()));
     }
   }
 

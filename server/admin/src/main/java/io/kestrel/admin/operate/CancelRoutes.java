@@ -11,6 +11,7 @@ import io.kestrel.api.Fields;
 import io.kestrel.api.LocatedPhones;
 import io.kestrel.api.MmeList;
 import io.kestrel.api.OwedCancels;
+import io.kestrel.api.RenewedDebts;
 import io.kestrel.api.WaitingTexts;
 import io.kestrel.codec.Level;
 import io.kestrel.protocol.Answer;
@@ -57,6 +58,13 @@ public final class CancelRoutes {
         .askAll(owed.imsis().stream().map(imsi -> new Maintenance.Cancel(imsi, mme)).toList())
         .forEach(answer -> Refusals.expect(answer, Answer.Mmes.class));
     http.json(MmeList.of(mme));
+  }
+
+  public void renewDebts(Context http) {
+    List<Maintenance.Renew> calls = Bodies.parse(http, RenewedDebts.class).toRequests();
+    cluster.require(Level.V8, "Restoring these requests");
+    cluster.askAll(calls).forEach(answer -> Refusals.expect(answer, Answer.Done.class));
+    http.json(Map.of());
   }
 
   public void locate(Context http) {

@@ -593,6 +593,26 @@ paths:
       responses:
         "200": {description: Done, content: {application/json: {schema: {type: object}}}}
         default: {$ref: "#/components/responses/Error"}
+  /v1/unlocated/debts:
+    post:
+      x-roles: [operator]
+      summary: Owe a replaced MME a CLR, or an S-CSCF an RTR, for each of these subscribers that it does not serve, as a restore does
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [peer, cause, imsis]
+              properties:
+                peer: {type: object, properties: {host: {type: string}, realm: {type: string}}}
+                cause: {type: string, enum: [NEW_MME, PERMANENT_TERMINATION, NEW_SERVER_ASSIGNED, SERVER_CHANGE]}
+                homeDomain: {type: string, description: Needed for an RTR}
+                numberDomain: {type: string, description: Needed for an RTR}
+                imsis: {type: array, items: {type: string}}
+      responses:
+        "200": {description: Done, content: {application/json: {schema: {type: object}}}}
+        default: {$ref: "#/components/responses/Error"}
   /v1/unlocated/cancels:
     post:
       x-roles: [operator]

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.kestrel.api.AdminClient;
 import io.kestrel.api.SubscriberView;
 import io.kestrel.backup.RestoreRule;
-import io.kestrel.testing.FailsOnlyWith;
 import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.List;
@@ -13,11 +12,10 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** The known issues of a restore from a folder. */
+/** What a restore from a folder gives back of its MMEs. */
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
-class OpenRestoreBugsTest {
+class RestoredFolderTest {
   private static final int SUBSCRIBERS = 90;
 
   private List<SubscriberView.State> backedUp;
@@ -49,8 +47,6 @@ class OpenRestoreBugsTest {
   }
 
   @Test
-  @ExpectedToFail(value = "A backup holds only cut-offs", withExceptions = AssertionError.class)
-  @FailsOnlyWith("\\[the cancels owed].*to match")
   void theCancelsOfReplacedMmesAreStillOwed() {
     assertThat(restored).as("the cancels owed").anyMatch(state -> !state.noticesOwed().isEmpty());
   }
