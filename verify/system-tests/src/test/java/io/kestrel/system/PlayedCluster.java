@@ -137,6 +137,11 @@ final class PlayedCluster implements AutoCloseable {
     surcharges.put(partition, surcharges.getOrDefault(partition, Surcharge.NONE).plus(1 << 20));
   }
 
+  /** A mark that is drawn at random fits one of a test's SQNs now and then. */
+  void setSqnMark(long drawn) {
+    claims.put(1L, new Answer.Claim(drawn, 1));
+  }
+
   /** Another cluster, with the same master key. */
   void foundAnew() {
     subscribers.clear();

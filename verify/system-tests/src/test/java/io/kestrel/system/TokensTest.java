@@ -124,6 +124,10 @@ class TokensTest {
             .doesNotContain("001010000000002");
         assertThat(each.waitFor()).isOne();
       }
+      try (AdminClient admin = lab.api()) {
+        // A restore is refused beside a follower that has stopped.
+        admin.call("DELETE", "/v1/backup/cursor", null, JsonNode.class);
+      }
       lab.ok(
           "restore --overwrite --key", lab.dir.resolve("deployment/authority/backup.key"), backup);
       assertThat(call(revoked, "GET", "token", null)).startsWith("401");

@@ -1,0 +1,9 @@
+# `RoundTripTest` failed by chance
+
+**Found by** a full run of the tests.
+
+**How it showed.** One subscriber's SQN was 31 after the import. A second run passed.
+
+**Cause,** inferred from the code. Each cluster draws its mark of shown SQNs at random, and one of the test's SQNs had it. The import then rightly sent no SQN, and the played node, unlike a real one, stored that 0.
+
+**Fix.** The test sets the mark, so every run has the same inputs. Its assertions are unchanged.
