@@ -36,6 +36,7 @@ And a rebuild beside a dead site and a silent node is impossible only where the 
 | Old keys at a suspended site | A split, with and without a suspension | `SimSwapTrapsTest` |
 | A card beyond the jump | One file for two futures | `LostHistoryTest` |
 | What followed a backup | The same | `RestoredRegistrationsTest` |
+| Two folders with no ledger in common | A first restore and a second. The clock parts their jumps, but a card can outrun any rate that its range allows. | `SharedLedgerTest` |
 | A lost node or a reboot before a suspension | A change that only the dead site has, and none | `LostNodeTest`, `SecondFaultTest` |
 | Two silent nodes at sites of two | Each pair's view | `LostNodeTest.twoLiveSitesThatAreCutAcrossKeepOneHistory` |
 | An old release after finalizing (moved here) | It cannot apply the new entries. | `LinksTest.theLastReleaseIsSpokenToUntilTheLevelHasRisen` |
