@@ -130,16 +130,7 @@ public final class Registrations {
     }
     // Where we have lost track, the new SIM may have attached unseen.
     int row = state.subscribers.find(request.imsi());
-    return row != SubscriberTable.NO_ROW
-        && mme(row) == null
-        && hasRegistered(row)
-        && (state.unlocated.isLocated(row) || insistsByOwnCarrier(row));
-  }
-
-  /** After a waiver, the MME that the row named counts, but not each that is merely suspected. */
-  private boolean insistsByOwnCarrier(int row) {
-    return state.notices.of(state.subscribers.imsi(row)).stream()
-        .anyMatch(owed -> owed.insistent() && owed.carrier() == state.subscribers.carrier(row));
+    return row != SubscriberTable.NO_ROW && mme(row) == null && hasRegistered(row);
   }
 
   /** Whether its MME may still serve a revoked SIM, while another has registered the IMSI. */
@@ -401,7 +392,8 @@ public final class Registrations {
   void withdrawAt(int row, Applying entry, Host suspect) {
     if (hasRegistered(row)) {
       // The row's own carrier leads to another MME.
-      long carrier = Carrier.of(Carrier.ANY_ROUTE, Carrier.site(state.subscribers.carrier(row)));
+      long route = entry.since(Level.V8) ? Carrier.NO_ULR : Carrier.ANY_ROUTE;
+      long carrier = Carrier.of(route, Carrier.site(state.subscribers.carrier(row)));
       state.notices.owe(
           state.subscribers.imsi(row),
           Owed.Kind.WITHDRAWAL,

@@ -11,6 +11,9 @@ public final class Carrier {
   /** The bit of a route through a relay, which may change the order of messages. */
   public static final long RELAYED = 1;
 
+  /** In place of a route: the MME has sent no ULR. Any route will do, and none keeps order. */
+  public static final long NO_ULR = Long.MAX_VALUE >>> 2;
+
   private Carrier() {}
 
   public static long of(long route, int site) {

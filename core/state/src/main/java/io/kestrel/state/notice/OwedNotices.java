@@ -194,11 +194,15 @@ public final class OwedNotices {
     return row != NONE && table.isInsistent(row);
   }
 
-  /** Whether another MME has yet to accept the withdrawal of a SIM that was revoked. */
+  /**
+   * Whether another MME has yet to accept the withdrawal of a SIM that was revoked. One that is
+   * merely suspected does not count, or any absent MME would keep every new SIM out.
+   */
   public boolean insistsOnWithdrawalElsewhere(long imsi, long hostKey) {
     for (int row = table.first(imsi); row != NONE; row = table.after(row)) {
       if (table.isInsistent(row)
           && table.kind(row) == Owed.Kind.WITHDRAWAL
+          && Carrier.route(table.carrier(row)) != Carrier.NO_ULR
           && table.target(row).key() != hostKey) {
         return true;
       }

@@ -365,7 +365,7 @@ class UnlocatedTest {
         .singleElement()
         .satisfies(owed -> {
           assertThat(owed.target()).isEqualTo(SECOND);
-          assertThat(Carrier.route(owed.carrier())).isEqualTo(Carrier.ANY_ROUTE);
+          assertThat(Carrier.route(owed.carrier())).isEqualTo(Carrier.NO_ULR);
         });
     assertThat(phones.route(1)).isInstanceOf(Answer.SmsRoute.class);
   }
@@ -449,6 +449,28 @@ class UnlocatedTest {
     assertThat(phones.targets(1)).containsExactlyInAnyOrder(FIRST, SECOND);
     assertThat(phones.targets(2)).containsExactlyInAnyOrder(FIRST, SECOND);
     assertThat(phones.targets(3)).containsExactly(FIRST);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void afterAWaiverANewSimWaitsForItsFormerMmeButForNoMereSuspect(boolean finished) {
+    phones.add(1);
+    phones.register(1, FIRST, 0);
+    phones.coverWaiver();
+    suspect(List.of(), FIRST, SECOND);
+    writeKeys(1, 1, false);
+    if (finished) {
+      phones.call(new Maintenance.EndSuspicion(0));
+    }
+    phones.reload();
+    assertThat(List.of(FIRST, SECOND))
+        .as("the MMEs whose ULR waits for the other one")
+        .filteredOn(host -> {
+          var mme = new ServingNode(host, Digits.NONE);
+          var ulr = new Request.UpdateLocation(imsi(1), mme, 1, 2, false, 0, 0);
+          return phones.state().eps.registrations.mayBringOldSim(ulr);
+        })
+        .containsExactly(SECOND);
   }
 
   @Test
