@@ -6,8 +6,8 @@
 
 **Cause.** Events are made from the row, and such a ULR counts as having come before the row's own.
 
-**Fix.** Its entry gives two events: the ULR itself, and the registration that stands, so that a reader's mirror ends right. The rings are each replica's own, so this needs no level.
+**What failed.** We gave its entry two events: the ULR itself, and the registration that stands. Both had one type, IMSI and index, which marks a repeat. A second tester showed that a reader which drops repeats then keeps the replaced MME. We undid that.
 
-**Cost.** The later ULR appears twice.
+**What stands.** Such a ULR changes no registration, so it has no event, and its device does not show. That would need a type of its own.
 
 **Test.** `OvertakenUlrFeedTest`.

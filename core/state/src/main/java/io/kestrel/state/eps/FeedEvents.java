@@ -4,7 +4,6 @@ import io.kestrel.codec.Encoder;
 import io.kestrel.protocol.Digits;
 import io.kestrel.protocol.FeedEvent.Kind;
 import io.kestrel.protocol.FeedRecord;
-import io.kestrel.protocol.Request;
 import io.kestrel.protocol.ServingNode;
 import io.kestrel.state.entry.Applying;
 import io.kestrel.state.table.Journal;
@@ -28,27 +27,6 @@ final class FeedEvents {
     boolean same = state.activities.device(row) == formerDevice;
     record(index, row, same ? Kind.REGISTERED : Kind.NEW_DEVICE, same ? Digits.NONE : formerDevice);
     return state.subscribers.journal.registrations.isOpen();
-  }
-
-  /**
-   * The row never holds such a ULR. Its own registration follows, so that a reader ends with that.
-   */
-  void onOvertakenUlr(long index, int row, Request.UpdateLocation ulr) {
-    long stored = state.activities.device(row);
-    long device = ulr.device() == Digits.NONE ? stored : ulr.device();
-    Journal journal = state.subscribers.journal;
-    Encoder out =
-        journal.begin(
-            journal.registrations,
-            index,
-            device == stored ? Kind.REGISTERED : Kind.NEW_DEVICE,
-            ulr.imsi());
-    if (out != null) {
-      FeedRecord.putRegistration(
-          out, ulr.mme(), device, device == stored ? Digits.NONE : stored, ulr.visit());
-      journal.registrations.add(index, out);
-      onUlr(index, row, device);
-    }
   }
 
   void onDeparture(long index, int row) {

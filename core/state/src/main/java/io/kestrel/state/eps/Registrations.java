@@ -238,15 +238,9 @@ public final class Registrations {
         || profileRefusal(row, request) != null) {
       return updateLocation(entry, request);
     }
-    boolean isNews = watched && !applied.isCopy(row, entry, request);
-    Answer answer =
-        isAttachedAt(row, host)
-            ? accept(row, entry, request, true)
-            : acceptAndCancel(row, entry, request);
-    if (isNews && answer instanceof Answer.Done) {
-      state.feed.onOvertakenUlr(entry.index(), row, request);
-    }
-    return answer;
+    return isAttachedAt(row, host)
+        ? accept(row, entry, request, true)
+        : acceptAndCancel(row, entry, request);
   }
 
   private Answer acceptAndCancel(int row, Applying entry, Request.UpdateLocation request) {

@@ -23,7 +23,7 @@ class OvertakenUlrFeedTest implements Journal.Clock {
 
   @ParameterizedTest
   @EnumSource(names = {"DEVICES", "REGISTRATIONS"})
-  void theFeedHasItAndThenTheRegistrationThatStands(Feed.Scope scope) {
+  void noEventTakesAReaderBackToItsMme(Feed.Scope scope) {
     phones.add(1);
     phones.register(1, SECOND, 0);
     FeedPosition before = read(scope, FeedPosition.NOW, 2).next();
@@ -42,7 +42,7 @@ class OvertakenUlrFeedTest implements Journal.Clock {
     assertThat(phones.apply(new Command.Overtaken(0, ulr))).isEqualTo(Answer.DONE);
 
     assertThat(new String(read(scope, before, 3).records(), ISO_8859_1))
-        .containsSubsequence(FIRST.name(), SECOND.name());
+        .doesNotContain(FIRST.name());
   }
 
   @Override
