@@ -6,7 +6,7 @@
 
 **Likely cause**, from reading the code. `ReplicaMap.learn` goes back to a lower generation only if that announces SERVING. In a split it is ISOLATED, so an agent that has heard the successor's generation keeps to a replica that is GONE.
 
-**Fix.** An agent remembers each shard at home that last said that it authenticates. Where no site offers a replica, it asks one of those, whatever its generation.
+**Fix.** An agent remembers each shard at home that last said that it authenticates. Where no site offers a replica, it asks one of those, whatever its generation, unless it [lacks a change of keys](former-holder-as-a-last-resort.md).
 
 **What failed.** The tester's aimed script missed at all 8 moments, and the simulator at about 140. So we have shown this cause, but not that it was the tester's.
 

@@ -1,5 +1,6 @@
 package io.kestrel.client;
 
+import io.kestrel.codec.Endpoint;
 import static io.kestrel.codec.Endpoint.SITES;
 
 import io.kestrel.codec.MalformedException;
@@ -35,6 +36,30 @@ final class ReplicaMap {
 
     /** What each shard that has a copy last said of it, whatever its generation. */
     final Map<ShardLink, ToAgent.Hosting> copies = new LinkedHashMap<>();
+
+    /** The latest change of keys that a copy has named since one served, and whose that is. */
+    long latestKeysIndex;
+
+    @Nullable Endpoint hasLatestKeys;
+
+    void noteKeys(ShardLink from, ToAgent.Hosting hosting) {
+      boolean leads =
+          from == shard
+              && (hosting.readiness() == Readiness.SERVING
+                  || hosting.keysIndex() == latestKeysIndex);
+      if (leads || hosting.keysIndex() > latestKeysIndex) {
+        latestKeysIndex = hosting.keysIndex();
+        hasLatestKeys = from.link.peer();
+      }
+    }
+
+    /** Whether a sibling, even one that has stopped since, has replaced keys that this one has. */
+    boolean hasReplacedKeys(ShardLink holder) {
+      ToAgent.Hosting copy = copies.get(holder);
+      return copy != null
+          && copy.keysIndex() < latestKeysIndex
+          && !holder.link.peer().equals(hasLatestKeys);
+    }
 
     /** The shards in reach whose copies are such. */
     Stream<ShardLink> holders(Predicate<ToAgent.Hosting> such) {
@@ -114,6 +139,7 @@ final class ReplicaMap {
     } else {
       replica.copies.put(from, hosting);
     }
+    replica.noteKeys(from, hosting);
     ShardLink unaware = replica.unaware;
     if (replica.readiness == Readiness.GONE && unaware != null && replica.served != null) {
       replica.unaware = null;
@@ -174,8 +200,10 @@ final class ReplicaMap {
     if (home != null || (excludedSites & 1 << homeSite) != 0) {
       return home != null && home.isConnected() ? home : null;
     }
-    return at(partition, homeSite)
+    Replica replica = at(partition, homeSite);
+    return replica
         .holders(copy -> copy.readiness().compareTo(Readiness.ISOLATED) >= 0)
+        .filter(holder -> !replica.hasReplacedKeys(holder))
         .findFirst()
         .orElse(null);
   }
@@ -288,7 +316,10 @@ final class ReplicaMap {
   private @Nullable ShardLink fit(int partition, int site, Readiness least, int excludedSites) {
     Replica replica = at(partition, site);
     boolean fit = (excludedSites & 1 << site) == 0 && replica.readiness.compareTo(least) >= 0;
-    return fit ? replica.shard : null;
+    ShardLink shard = fit ? replica.shard : null;
+    return shard != null && replica.readiness != Readiness.SERVING && replica.hasReplacedKeys(shard)
+        ? null
+        : shard;
   }
 
   private Replica at(int partition, int site) {

@@ -1,5 +1,7 @@
 package io.kestrel.client;
 
+import org.junit.jupiter.api.Test;
+import io.kestrel.protocol.ToAgent;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.protocol.Readiness;
@@ -19,9 +21,44 @@ class LastIssuerTest {
     first.host(1, Readiness.ISOLATED);
     successor.host(2, successors);
 
-    rig.client.call(new Request.Authenticate(11, 7, 0, 1, 0, new byte[0]), rig.nowNanos, _ -> {});
-    rig.run(10);
+    authenticate(rig);
 
     assertThat(first.calls).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"RECOVERING", "GONE"})
+  void butNotIfItsSuccessorHasReplacedKeys(Readiness successors) {
+    var rig = new Rig();
+    Rig.Shard first = rig.serving(0);
+    Rig.Shard successor = rig.open(0);
+    successor.say(withNewKeys(2, Readiness.SERVING));
+    first.host(1, Readiness.ISOLATED);
+    successor.host(2, successors);
+
+    authenticate(rig);
+
+    assertThat(first.calls).isEmpty();
+  }
+
+  @Test
+  void norIfANewAgentHearsOfThoseKeysFromARebootedSuccessor() {
+    var rig = new Rig();
+    Rig.Shard first = rig.open(0);
+    first.host(1, Readiness.ISOLATED);
+    rig.open(0).say(withNewKeys(0, Readiness.RECOVERING));
+
+    authenticate(rig);
+
+    assertThat(first.calls).isEmpty();
+  }
+
+  private static ToAgent.Hosting withNewKeys(long generation, Readiness readiness) {
+    return new ToAgent.Hosting(0, generation, readiness, false, 9, 0, ToAgent.Extent.NONE);
+  }
+
+  private static void authenticate(Rig rig) {
+    rig.client.call(new Request.Authenticate(11, 7, 0, 1, 0, new byte[0]), rig.nowNanos, _ -> {});
+    rig.run(10);
   }
 }
