@@ -99,7 +99,8 @@ final class Partition implements Checkpoints.Subject {
             shard.store,
             id,
             shard.pace.suspendNanos(),
-            shard.settings.tuning().patience().urgentNanos());
+            shard.settings.tuning().patience().urgentNanos(),
+            shard.settings.topology().nodesAt(context.site()).size() > 1);
     keys = new KeyWatch(context, log, downtime, this::checkKeys);
     var authentication =
         new Authentication(

@@ -6,7 +6,7 @@ import io.kestrel.store.Store;
 import io.kestrel.store.Witness;
 
 /**
- * A replica that was paused or down may have been suspended, and keys replaced without it. It then
+ * A replica that was paused or down may have been suspended or given up, and keys replaced without it. It then
  * waits for links before it takes itself for cut off: until a dial could have been answered, and if
  * one was, until that link is due.
  *
@@ -28,12 +28,13 @@ public final class Downtime {
   private boolean mayHearOldLinks;
 
   public Downtime(
-      Context context, Store store, int partition, long suspendNanos, long giveUpNanos) {
+      Context context, Store store, int partition, long suspendNanos, long giveUpNanos, boolean hasSiblings) {
     this.context = context;
     this.store = store;
     note = Witness.LANE_NOTES_END + partition;
-    harmlessNanos = Math.max(context.timings.callNanos(), suspendNanos / 2);
     awaitedNanos = Math.min(suspendNanos, giveUpNanos) / 2;
+    harmlessNanos =
+        Math.max(context.timings.callNanos(), hasSiblings ? awaitedNanos : suspendNanos / 2);
   }
 
   void onStart() {

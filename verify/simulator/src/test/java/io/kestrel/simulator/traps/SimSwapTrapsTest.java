@@ -1,5 +1,6 @@
 package io.kestrel.simulator.traps;
 
+import io.kestrel.simulator.cluster.Host;
 import static io.kestrel.simulator.traps.Story.A;
 import static io.kestrel.simulator.traps.Story.B;
 import static io.kestrel.simulator.traps.Story.C;
@@ -121,6 +122,31 @@ class SimSwapTrapsTest {
           s.node(C).start();
           s.agent(C).restart();
           assertNoOldKeysThoughLinksTake(0, s, card);
+        });
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {200, 400})
+  void soDoesANodeThatRestartsSoonAfterItsStandbyTookOver(int oneWayMillis) {
+    tell(
+        2,
+        StandbyTest.STANDBYS.suspendingAfter(20_000 * MS),
+        s -> {
+          new Card(s, 1).put(0).attach(C);
+          s.cluster.nodes(B).forEach(Host::kill);
+          s.run(22_000);
+          s.node(C).kill();
+          s.run(4000);
+          Card card = new Card(s, 2).put(0);
+          s.network.separate(
+              List.of(s.node(C).toString(), s.agent(C).toString()),
+              List.of(LostNodeTest.sibling(s, C).toString()));
+          setDelayOfC(s, oneWayMillis);
+          s.world.after(7000 * MS, () -> setDelayOfC(s, 0));
+          s.world.after(7000 * MS, s.network::rejoin);
+          s.node(C).start();
+          s.agent(C).restart();
+          assertNoOldKeysThoughLinksTake(7000, s, card);
         });
   }
 
