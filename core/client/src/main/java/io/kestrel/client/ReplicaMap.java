@@ -1,8 +1,8 @@
 package io.kestrel.client;
 
-import io.kestrel.codec.Endpoint;
 import static io.kestrel.codec.Endpoint.SITES;
 
+import io.kestrel.codec.Endpoint;
 import io.kestrel.codec.MalformedException;
 import io.kestrel.protocol.Maintenance;
 import io.kestrel.protocol.Readiness;

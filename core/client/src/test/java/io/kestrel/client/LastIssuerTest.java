@@ -1,11 +1,11 @@
 package io.kestrel.client;
 
-import org.junit.jupiter.api.Test;
-import io.kestrel.protocol.ToAgent;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.protocol.Readiness;
 import io.kestrel.protocol.Request;
+import io.kestrel.protocol.ToAgent;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 

@@ -6,9 +6,9 @@ import io.kestrel.store.Store;
 import io.kestrel.store.Witness;
 
 /**
- * A replica that was paused or down may have been suspended or given up, and keys replaced without it. It then
- * waits for links before it takes itself for cut off: until a dial could have been answered, and if
- * one was, until that link is due.
+ * A replica that was paused or down may have been suspended or given up, and keys replaced without
+ * it. It then waits for links before it takes itself for cut off: until a dial could have been
+ * answered, and if one was, until that link is due.
  *
  * <p>The time at which it last ran is in the witness, since a machine's processes share their
  * monotonic clock. A time from another clock, or none, counts as long ago.
@@ -28,7 +28,12 @@ public final class Downtime {
   private boolean mayHearOldLinks;
 
   public Downtime(
-      Context context, Store store, int partition, long suspendNanos, long giveUpNanos, boolean hasSiblings) {
+      Context context,
+      Store store,
+      int partition,
+      long suspendNanos,
+      long giveUpNanos,
+      boolean hasSiblings) {
     this.context = context;
     this.store = store;
     note = Witness.LANE_NOTES_END + partition;

@@ -15,12 +15,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.simulator.cluster.Host;
 import io.kestrel.simulator.world.Disk;
+import io.kestrel.testing.FailsOnlyWith;
 import java.util.List;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A node that is given up is no lost disk. Beside a dead site, the other may still lose one. */
 class GivenUpNodeTest {
@@ -292,6 +294,33 @@ class GivenUpNodeTest {
           s.cluster.nodes(B).forEach(Host::losePower);
           s.run(1000);
           s.cluster.nodes(B).forEach(Host::start);
+          s.run(10_000);
+          assertThat(s.succeed(s.query(A)).value()).isEqualTo(s.second.number());
+          assertThat(s.cluster.total("replicas_after_loss"))
+              .as("replicas that report a loss")
+              .isZero();
+        });
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A returned original finds no standby: journal/bugs/two-promotions-report-a-loss.md",
+      withExceptions = AssertionError.class)
+  @FailsOnlyWith("\\[replicas that report a loss]")
+  void norIfThatRebootPromotesAStandbyToo() {
+    tell(
+        2,
+        STANDBYS,
+        s -> {
+          moveBesideDeadC(s);
+          s.node(A).pause();
+          awaitCount(s, "standbys_promoted_total");
+          s.run(300);
+          s.node(A).resume();
+          s.runUpTo(150);
+          s.node(B).losePower();
+          s.run(8000);
+          s.node(B).start();
           s.run(10_000);
           assertThat(s.succeed(s.query(A)).value()).isEqualTo(s.second.number());
           assertThat(s.cluster.total("replicas_after_loss"))

@@ -1,6 +1,5 @@
 package io.kestrel.simulator.traps;
 
-import io.kestrel.simulator.cluster.Host;
 import static io.kestrel.simulator.traps.Story.A;
 import static io.kestrel.simulator.traps.Story.B;
 import static io.kestrel.simulator.traps.Story.C;
@@ -13,6 +12,7 @@ import io.kestrel.check.Sims;
 import io.kestrel.node.Tuning;
 import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.Refusal;
+import io.kestrel.simulator.cluster.Host;
 import io.kestrel.simulator.traffic.Reply;
 import io.kestrel.testing.FailsOnlyWith;
 import java.util.List;
