@@ -68,7 +68,7 @@ Site c is dead. A cut leaves a1 with b2, and a2 with b1. Then a2 rebuilds a1's p
 Our first design allowed that. Majorities in each site do not prevent it: take {a2, a3, b1} and {a1, b2, b3}. A majority of both sites together does, but its voters forget at a restart.
 
 So a rebuild from one site needs *every* shard of that site to answer after it has seen the new replica announced, and none may be beginning one itself. Of two that try, at least one sees the other, and the replica on disk is the memory.
-No clock is involved. The price: while a node of b is silent, a rebuilds nothing beside a dead c. An alarm says to replace or remove that node. Larger sites have since got [a vote](rebuild-by-majority.md).
+No clock is involved. The price: while a node of b is silent, a rebuilds nothing beside a dead c. An alarm says to replace or remove that node. We tried [a vote](rebuild-by-majority.md) for larger sites, and undid it.
 
 One assumption remains. A node that was given up still has its old replica until it reaches its successor or another site. An old disk image that is booted at the other site meanwhile could recover from it.
 

@@ -193,14 +193,6 @@ final class PartitionEnvironment extends GroupCommit.Writer implements Environme
   }
 
   @Override
-  public boolean hasNoSuccessor(int site) {
-    Endpoint source = host(site);
-    return source != null
-        && shard.placement.canvass.hasNoSuccessor(
-            source, partition.id(), partition.nanosSinceStart());
-  }
-
-  @Override
   public boolean isWaking() {
     return partition.tenure.is(Dormancy.WAKING);
   }

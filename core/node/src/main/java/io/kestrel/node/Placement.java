@@ -26,7 +26,7 @@ final class Placement {
   /** The operator has told this node to give its partitions away. A restart ends that. */
   boolean drained;
 
-  final Canvass canvass;
+  final Canvass canvass = new Canvass();
 
   private final Context context;
   private final Endpoint self;
@@ -55,7 +55,6 @@ final class Placement {
     this.hosted = hosted;
     self = context.self;
     this.neighbours = neighbours;
-    canvass = new Canvass(context, topology, neighbours, partition -> hosted[partition] != null);
     reconfigure(topology);
   }
 
@@ -75,15 +74,6 @@ final class Placement {
             .sorted(Comparator.comparingInt(Endpoint::thread).thenComparingInt(Endpoint::process))
             .toList();
     absentees.reconfigure(topology);
-    canvass.reconfigure(topology);
-  }
-
-  void tick() {
-    for (int site = 0; site < Endpoint.SITES; site++) {
-      if (others.get(site).stream().allMatch(this::hasJustListed)) {
-        canvass.onWholeSiteHeard(site);
-      }
-    }
   }
 
   /**
@@ -213,9 +203,8 @@ final class Placement {
   /**
    * Whether every silent sibling is given up, and one site has all that those had. The silent node
    * may be alive, and a sibling of our source may be about to rebuild from it, which would split
-   * the partition's history. So each of those must have seen our replica, and have begun none,
-   * unless a {@link Canvass} rules that out. Only a shard that remembers the lost replica can vouch
-   * for the source.
+   * the partition's history. So each of those must have seen our replica, and have begun none. Only
+   * a shard that remembers the lost replica can vouch for the source.
    */
   private boolean mayCopyFromOneSite(int partition, long announcedNanos) {
     Neighbour source = absentees.isAnyGivenUp() ? neighbours.soleSource(partition) : null;
@@ -225,8 +214,7 @@ final class Placement {
         && others.get(self.site()).stream()
             .allMatch(shard -> neighbours.hasListed(shard) || isGivenUp(shard, partition))
         && rosters.listEveryNode()
-        && (nanosSinceAllAnswered(source.endpoint().site()) < announcedNanos
-            || canvass.hasNoSuccessor(source.endpoint(), partition, announcedNanos))
+        && nanosSinceAllAnswered(source.endpoint().site()) < announcedNanos
         && !neighbours.isAskingAt(source.endpoint().site(), partition);
   }
 

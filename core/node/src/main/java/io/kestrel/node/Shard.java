@@ -329,7 +329,6 @@ public final class Shard implements Core {
       services.absentees.tick(services.stopping, services.placement.drained);
       context.follower.tick();
       services.neighbours.look();
-      services.placement.tick();
       services.neighbours.recollection.save(store);
       services.rosters.forgetNeedlessNodes(services.placement::isServedAtOurSite);
       partitions.fetchMissing();
@@ -449,9 +448,6 @@ public final class Shard implements Core {
           partition.lane.offer(records, restarts);
         }
       }
-      case ToShard.Hosting hosting ->
-          services.placement.canvass.onReplica(sender.endpoint(), hosting.partition());
-      case ToShard.SoleHolder word -> services.placement.canvass.onMessage(sender, word);
       case ToShard.Want want -> partitions.onWant(sender, want.partition());
       case ToShard.Handed handed -> partitions.onHanded(sender, handed);
       case ToShard.Condition condition -> services.health.onCondition(sender.endpoint(), condition);
@@ -465,6 +461,7 @@ public final class Shard implements Core {
           ToShard.Age _,
           ToShard.Remembered _,
           ToShard.KeysChecked _,
+          ToShard.Hosting _,
           ToShard.Dropped _,
           ToShard.Holds _,
           ToShard.Listed _,

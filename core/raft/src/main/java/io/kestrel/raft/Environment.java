@@ -119,11 +119,6 @@ public interface Environment {
     return doubt();
   }
 
-  /** Whether a site's replica surely has none, though it cannot tell that itself. */
-  default boolean hasNoSuccessor(int site) {
-    return false;
-  }
-
   /** Shared by the replicas of a thread. */
   Transfers transfers();
 

@@ -141,8 +141,7 @@ final class Sources {
         && (report.shortfall() == Shortfall.LACKING
             || (report.shortfall() == Shortfall.MAY_BE_OUTLIVED
                 && !agreed
-                && env.doubt() != Doubt.NONE
-                && !env.hasNoSuccessor(site)));
+                && env.doubt() != Doubt.NONE));
   }
 
   private boolean fallShortOfTheWitness() {

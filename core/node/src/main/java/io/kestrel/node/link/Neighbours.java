@@ -137,7 +137,6 @@ public final class Neighbours {
       case ToShard.Replication _,
           ToShard.CheckKeys _,
           ToShard.Want _,
-          ToShard.SoleHolder _,
           ToShard.Handed _,
           ToShard.Condition _,
           ToShard.Release _,

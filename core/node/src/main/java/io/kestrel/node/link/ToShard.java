@@ -3,7 +3,6 @@ package io.kestrel.node.link;
 import io.kestrel.codec.Decoder;
 import io.kestrel.codec.Encodable;
 import io.kestrel.codec.Encoder;
-import io.kestrel.codec.Endpoint;
 import io.kestrel.codec.MalformedException;
 import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.Readiness;
@@ -366,20 +365,6 @@ public sealed interface ToShard extends Encodable {
     }
   }
 
-  /**
-   * Asks whether no other shard of the holder's site can have had the partition after it. It comes
-   * back only if that is agreed. From level 8 on.
-   *
-   * @param askedNanos by the asker's clock
-   */
-  record SoleHolder(int partition, Endpoint holder, long askedNanos, boolean agreed)
-      implements ToShard {
-    @Override
-    public void encode(Encoder out) {
-      out.putByte(33).putShort(partition).put(holder).putLong(askedNanos).putBoolean(agreed);
-    }
-  }
-
   /** Tag 0 is {@link LastEnvelopes}' own. */
   static ToShard decode(int tag, Decoder in) {
     return switch (tag) {
@@ -422,7 +407,6 @@ public sealed interface ToShard extends Encodable {
               in.getShort(),
               in.getBoolean() ? Position.decode(in) : null,
               new Descent(in.getLong(), in.getBoolean()));
-      case 33 -> new SoleHolder(in.getShort(), Endpoint.decode(in), in.getLong(), in.getBoolean());
       case 45 -> Condition.decode(in);
       default -> throw MalformedException.unknown("ToShard", tag);
     };

@@ -1,6 +1,7 @@
 package io.kestrel.simulator.traps;
 
 import static io.kestrel.simulator.traps.LostNodeTest.QUICK;
+import static io.kestrel.simulator.traps.LostNodeTest.sibling;
 import static io.kestrel.simulator.traps.LostNodeTest.suspendC;
 import static io.kestrel.simulator.traps.Story.A;
 import static io.kestrel.simulator.traps.Story.ALICE;
@@ -15,6 +16,40 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The known issues of lost and slow nodes. */
 class OpenHealingBugsTest {
+  @Test
+  @ExpectedToFail(
+      value = "The silent node could be rebuilding from the lost one",
+      withExceptions = AssertionError.class)
+  @FailsOnlyWith("\\[rebuilds]")
+  void aNodeIsRebuiltBesideADeadSiteWhileOneOfTheThirdIsSilent() {
+    tell(
+        3,
+        QUICK,
+        s -> {
+          suspendC(s);
+          sibling(s, B).kill();
+          assertALostNodeIsRebuilt(s);
+        });
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The silent node could be rebuilding from the lost one",
+      withExceptions = AssertionError.class)
+  @FailsOnlyWith("\\[rebuilds]")
+  void aSecondLostNodeIsRebuiltBesideADeadSite() {
+    tell(
+        3,
+        QUICK,
+        s -> {
+          suspendC(s);
+          s.node(B).kill();
+          s.run(20_000);
+          s.succeed(s.first.register(ALICE, A));
+          assertALostNodeIsRebuilt(s);
+        });
+  }
+
   @Test
   @ExpectedToFail(
       value = "Its sibling takes each stall for silence",
@@ -48,5 +83,12 @@ class OpenHealingBugsTest {
       s.run(20_000);
       assertThat(s.millisOf(s.first.register(ALICE, B))).as("the wait").isLessThan(150);
     });
+  }
+
+  private static void assertALostNodeIsRebuilt(Story s) {
+    long before = s.cluster.total("replicas_rebuilt_total");
+    s.node(A).kill();
+    s.run(20_000);
+    assertThat(s.cluster.total("replicas_rebuilt_total")).as("rebuilds").isGreaterThan(before);
   }
 }
