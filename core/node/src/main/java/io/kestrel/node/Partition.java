@@ -573,7 +573,6 @@ final class Partition implements Checkpoints.Subject {
     announcedDoubt = doubt();
     announcedExtent = extent();
     announcedKeptLane = issuesFromAKeptLane();
-    shard.placement.canvass.onReplica(context.self, id);
     shard.neighbours.broadcast(hosting);
     shard.agents.broadcast(announcedToAgents());
   }

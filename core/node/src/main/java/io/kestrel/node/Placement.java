@@ -26,8 +26,6 @@ final class Placement {
   /** The operator has told this node to give its partitions away. A restart ends that. */
   boolean drained;
 
-  final Canvass canvass = new Canvass();
-
   private final Context context;
   private final Endpoint self;
   private final Neighbours neighbours;
