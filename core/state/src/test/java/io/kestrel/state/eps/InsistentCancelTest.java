@@ -87,11 +87,7 @@ class InsistentCancelTest {
 
   @Test
   void whenThatMmeHadYetToHearThatTheSimHadLeft() {
-    phones.add(1);
-    phones.register(1, FIRST, 0);
-    phones.register(1, SECOND, 0);
-    phones.answer(1, CopyOutcome.UNWRITTEN);
-    writeNewKeys();
+    leaveAnAbsentMmeAndGetNewKeys();
     assertThat(ulr(FIRST)).isEqualTo(Refusal.NOTICE_IN_FLIGHT.answer());
   }
 
@@ -217,6 +213,41 @@ class InsistentCancelTest {
     phones.answer(1, CopyOutcome.ACCEPTED);
     assertThat(ulr(FIRST)).isEqualTo(Refusal.OLD_COPY.answer());
     phones.register(1, FIRST, 0);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A backup does not say that a replaced MME's cancel is a revoked SIM's",
+      withExceptions = AssertionError.class)
+  @FailsOnlyWith("\\[the old SIM's ULR].*Done.*to be an instance of")
+  void whenARestoreHasRenewedTheCancelOfAnMmeThatTheSimHadLeft() {
+    leaveAnAbsentMmeAndGetNewKeys();
+    phones.call(new Maintenance.Forget(0, SECOND.key()));
+    phones.register(1, SECOND, 0);
+    phones.answer(1, CopyOutcome.UNWRITTEN);
+    Answer.Page backup =
+        phones.state().eps.records.scan(new Provision.Scan(0, 0, 9, true, true), _ -> 0);
+    assertThat(backup.uncancelled()).hasSize(1);
+
+    var heir = new Phones();
+    heir.call(new Provision.Put(backup.subscribers().getFirst().subscriber(), 0));
+    heir.call(new Maintenance.Suspect(0, List.of(FIRST, SECOND)));
+    backup.uncancelled().forEach(owed -> heir.call(new Maintenance.Renew(imsi(1), owed.debt())));
+    heir.register(1, SECOND, 0);
+    heir.answer(1, CopyOutcome.UNWRITTEN);
+    assertThat(heir.targets(1)).containsExactly(FIRST);
+
+    assertThat(heir.call(request(1, FIRST, 0)))
+        .as("the old SIM's ULR")
+        .isInstanceOf(Answer.Refused.class);
+  }
+
+  private void leaveAnAbsentMmeAndGetNewKeys() {
+    phones.add(1);
+    phones.register(1, FIRST, 0);
+    phones.register(1, SECOND, 0);
+    phones.answer(1, CopyOutcome.UNWRITTEN);
+    writeNewKeys();
   }
 
   private void importUnderRoute() {

@@ -4,15 +4,19 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.api.OwedCancels;
+import io.kestrel.api.RenewedDebts;
 import io.kestrel.backup.Span;
+import io.kestrel.protocol.Debt;
 import io.kestrel.protocol.Digits;
 import io.kestrel.protocol.FeedEvent;
 import io.kestrel.protocol.Host;
+import io.kestrel.protocol.ImsService;
 import io.kestrel.protocol.Profile;
 import io.kestrel.protocol.ServingNode;
 import io.kestrel.protocol.SimStatus;
 import io.kestrel.protocol.Subscriber;
 import io.kestrel.protocol.Uncancelled;
+import io.kestrel.testing.FailsOnlyWith;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.List;
@@ -20,6 +24,7 @@ import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A restore cancels exactly the SIMs that it takes service from. */
 class RestoredCancelsTest extends WrittenFolder {
@@ -88,6 +93,38 @@ class RestoredCancelsTest extends WrittenFolder {
         true,
         0,
         part -> part.writeUncancelled(List.of(new Uncancelled(MME, List.of(Digits.pack(imsi))))));
+    assertThat(callsOfARestoreToTheFirstSecond())
+        .anyMatch(call -> call.startsWith(OwedCancels.PATH + " ") && call.contains(imsi));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A restore renews every RTR that was owed at the chosen time",
+      withExceptions = AssertionError.class)
+  @FailsOnlyWith("\\[the debts renewed].*PERMANENT_TERMINATION")
+  void anEarlierTimeOwesNoRtrThatWasAnsweredBeforeTheEnd() throws IOException {
+    Subscriber user = row(Digits.pack("001010000000001"), 0, false);
+    var rtr =
+        new Debt(
+            new Host("scscf1", "realm"),
+            Debt.Cause.PERMANENT_TERMINATION,
+            new ImsService.Domains("ims.example", "ims.example"));
+    Span span = full(FIRST, 0, user);
+    piece(
+        span,
+        1,
+        true,
+        0,
+        part -> part.writeUncancelled(List.of(new Uncancelled(rtr, List.of(user.imsi())))));
+    piece(span, 2, true, 0, user);
+    assertThat(read(null).facts().uncancelled()).isEmpty();
+
+    assertThat(callsOfARestoreToTheFirstSecond())
+        .as("the debts renewed")
+        .noneMatch(call -> call.startsWith(RenewedDebts.PATH));
+  }
+
+  private List<String> callsOfARestoreToTheFirstSecond() throws IOException {
     List<String> calls = new CopyOnWriteArrayList<>();
     try (var agent =
         new PlayedAgent(call -> {
@@ -97,8 +134,7 @@ class RestoredCancelsTest extends WrittenFolder {
         })) {
       new MmeRestorer(agent.api, read(NOON.plusSeconds(1)), _ -> {}).run();
     }
-    assertThat(calls)
-        .anyMatch(call -> call.startsWith(OwedCancels.PATH + " ") && call.contains(imsi));
+    return calls;
   }
 
   private List<Long> losers(Instant until) throws IOException {
