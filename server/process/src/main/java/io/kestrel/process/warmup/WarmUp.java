@@ -7,6 +7,7 @@ import io.kestrel.diameter.peer.Connection;
 import io.kestrel.diameter.peer.Peer;
 import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.Profile;
+import io.kestrel.protocol.Refusal;
 import io.kestrel.protocol.Subscriber;
 import io.kestrel.transport.Reactor;
 import io.kestrel.transport.diameter.DiameterSockets;
@@ -213,7 +214,9 @@ public final class WarmUp {
 
   /** A cluster that has only just started may be busy, so what it refuses is sent again. */
   private void onStored(int index, Answer answer) {
-    if (!(answer instanceof Answer.Refused)) {
+    // A conflict means that an earlier put, whose fate was unknown, has stored it.
+    boolean stored = !(answer instanceof Answer.Refused) || Refusal.CONFLICT.matches(answer);
+    if (stored && unstored.get(index)) {
       unstored.clear(index);
       provisioned.incrementAndGet();
     }
