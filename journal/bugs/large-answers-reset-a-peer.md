@@ -15,4 +15,9 @@ A connection now ends at 64 MiB.
 
 **Cost.** A burst of 2,000 on a quiet connection takes two rounds of answers instead of one. A peer that does not read can hold four times the memory.
 
-**Still open.** If hundreds of calls with small answers are open, and the next answers are suddenly large, they can overflow the queue: `aBurstFitsAlsoIfItsAnswersSuddenlyGrow` is expected to fail. Two or more connections that burst at once could fill a link. ULRs are not paced. To close these, the nodes would have to hold answers back.
+**Answers that suddenly grow.** Pacing goes by earlier answers, so hundreds of calls can be open when the next ones turn out large. Several connections can also fill one link together.
+So once 56 MiB wait, the agent refuses in place of each further answer, and a node does so for each of over 1 KiB. The result is 3002, since the request may have taken effect. The connection, and all that is queued, stays.
+To keep to 768 calls always would be simpler, but would hold a connection to about 6,000 UDRs a second. `aBurstFitsAlsoIfItsAnswersSuddenlyGrow` failed without this. The node's half has only `CallsTest` and `LinksTest`, which came with it.
+
+**Two faults of the pacing,** found by a developer, a model, in reading it again. SCTP's queue had kept its own limit of 16 MiB; both transports now share one constant, which no test has run over SCTP.
+And the requests that waited for a peer to read made their gate think itself overloaded, so that it cut others' bursts short. They no longer count (`aServerThatIsBehindIsNoOverload` failed before).

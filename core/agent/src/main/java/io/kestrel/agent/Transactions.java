@@ -231,6 +231,8 @@ final class Transactions {
       // It might arrive after its entry is quiet, and so behind a final cancel.
       peers.metrics().count(AgentMetrics.Event.ANSWER_TOO_LATE);
       answer = original.timeOut();
+    } else if (!(answer instanceof Answer.Refused) && original.link.connection().isNearlyFull()) {
+      answer = original.timeOut(); // A reset would lose all that is queued.
     }
     for (Transaction next = original; next != null; next = next.retry) {
       if (next.retry != null) {

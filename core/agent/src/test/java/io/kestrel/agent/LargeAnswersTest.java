@@ -19,10 +19,8 @@ import io.kestrel.protocol.ImsRequest;
 import io.kestrel.protocol.ImsService;
 import io.kestrel.protocol.RepositoryData;
 import io.kestrel.protocol.ShAnswer;
-import io.kestrel.testing.FailsOnlyWith;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Bursts of UDRs. A socket is reset once 64 MiB wait for it. */
 class LargeAnswersTest {
@@ -32,6 +30,7 @@ class LargeAnswersTest {
 
   private final Rig rig = new Rig(PeerRule.of("*.ims.example", Role.APPLICATION_SERVER));
   private final TestPeer server = open("tas");
+  private int answered;
   private int served;
 
   @Test
@@ -70,14 +69,25 @@ class LargeAnswersTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Only earlier answers tell how large the next will be",
-      withExceptions = AssertionError.class)
-  @FailsOnlyWith("\\[the bytes queued].*to be less than")
   void aBurstFitsAlsoIfItsAnswersSuddenlyGrow() {
     ask(server, 3000);
     answerAll(10);
     assertThat(answerAll(LARGE)).as("the bytes queued").isLessThan(QUEUE_BYTES);
+    answerAll(LARGE);
+    assertThat(answered).isEqualTo(3000);
+    assertThat(served).isGreaterThan(2000);
+  }
+
+  @Test
+  void aServerThatIsBehindIsNoOverload() {
+    server.writable = false;
+    ask(server, 2200);
+    for (int turn = 0; turn < 200; turn++) {
+      answerAll(LARGE);
+      rig.advance(10 * MS);
+      assertThat(rig.agent.metrics().gauges().overloaded()).isFalse();
+    }
+    assertThat(server.inbox).filteredOn(each -> !each.isRequest()).hasSize(2200 - answered);
   }
 
   private static void ask(TestPeer peer, int requests) {
@@ -110,9 +120,12 @@ class LargeAnswersTest {
       while (!server.inbox.isEmpty()) {
         Message answer = server.read();
         bytes += answer.length();
+        server.queuedBytes = bytes;
+        answered++;
         served += Result.orNone(answer).isSuccess() ? 1 : 0;
       }
     }
+    server.queuedBytes = 0;
     return bytes;
   }
 

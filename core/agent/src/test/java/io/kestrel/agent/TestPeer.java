@@ -28,6 +28,7 @@ final class TestPeer implements Connection {
   boolean tls;
   boolean writable = true;
   boolean behind;
+  long queuedBytes;
   boolean isKeptRead;
   boolean delivers = true;
   boolean closed;
@@ -186,6 +187,11 @@ final class TestPeer implements Connection {
   @Override
   public boolean isBehind() {
     return behind;
+  }
+
+  @Override
+  public long queuedBytes() {
+    return queuedBytes;
   }
 
   @Override

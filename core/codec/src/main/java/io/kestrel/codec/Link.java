@@ -43,6 +43,11 @@ public interface Link {
     return !isWritable();
   }
 
+  /** Whether the queue is so near its hard bound that only small messages may join it. */
+  default boolean isNearlyClosed() {
+    return false;
+  }
+
   /** Closes the link. {@link Core#onClose} follows as an event of its own. */
   void close();
 

@@ -1,5 +1,6 @@
 package io.kestrel.node;
 
+import io.kestrel.codec.Encoder;
 import io.kestrel.codec.Link;
 import io.kestrel.node.context.Context;
 import io.kestrel.node.context.Stat;
@@ -19,6 +20,7 @@ import java.util.function.Consumer;
 /** Gathers the calls for partitions, and serves them in order once their rows are in the cache. */
 final class Calls {
   private static final int AT_ONCE = 32;
+  private static final int SMALL_BYTES = 1024;
 
   private record Pending(
       Calls calls, Link link, long id, long arrivedNanos, Request request, int partition)
@@ -37,7 +39,7 @@ final class Calls {
     }
 
     private void reply(Answer answer) {
-      link.send(new ToAgent.Reply(id, answer));
+      link.send(new ToAgent.Reply(id, fitting(answer, link.isNearlyClosed())));
     }
   }
 
@@ -52,6 +54,13 @@ final class Calls {
     context = shard.context;
     this.partitions = partitions;
     lookahead = shard.tables.lookahead;
+  }
+
+  /** A large answer is withheld rather than close a link, which carries others' calls too. */
+  static Answer fitting(Answer answer, boolean nearlyClosed) {
+    return nearlyClosed && Encoder.bytesOf(answer).length > SMALL_BYTES
+        ? Refusal.FATE_UNKNOWN.answer()
+        : answer;
   }
 
   void add(Link link, ToNode.Call call, int partition) {

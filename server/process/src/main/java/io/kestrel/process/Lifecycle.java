@@ -98,6 +98,7 @@ final class Lifecycle {
         } catch (TimeoutException _) {
           continue;
         } catch (ExecutionException e) {
+          // Even an error in a parser: the same file is about to reach every other process.
           refuse(service, requireNonNullElse(e.getCause(), e));
         } catch (ConfigException
             | IOException

@@ -182,6 +182,7 @@ public final class Gate {
       return Verdict.REFUSE;
     }
     if (backlog.size() == 0) {
+      backlog.selfMade = false;
       backlogs.add(backlog);
     }
     backlog.add(request, arrival, memory);
@@ -218,13 +219,20 @@ public final class Gate {
     boolean mayBeAWave = !overloaded || nowNanos - overloadStartNanos < LONGEST_WAVE_NANOS;
     wavePlaces = lastResort && mayBeAWave ? room.callsIn(WAVE_BACKLOG_NANOS) : 0;
     long longestNanos = 0;
+    int waitingForUs = 0;
     int refusals = REFUSED_WINDOWS * room.window();
     for (int left = backlogs.size(); left > 0; left--) {
       WaitingRequests backlog = backlogs.remove();
-      longestNanos = Math.max(longestNanos, backlog.waitNanos(nowNanos));
+      backlog.selfMade |= !mayStart(backlog.sender) && backlog.sender.isBehind();
+      long waitNanos = backlog.waitNanos(nowNanos);
+      int before = backlog.size();
       for (; refusals > 0 && hasExpired(backlog, nowNanos); refusals--) {
-        refused++;
         pass(backlog, Verdict.REFUSE);
+      }
+      if (!backlog.selfMade) {
+        longestNanos = Math.max(longestNanos, waitNanos);
+        refused += before - backlog.size();
+        waitingForUs += backlog.size();
       }
       if (backlog.size() > 0) {
         backlogs.add(backlog);
@@ -233,7 +241,7 @@ public final class Gate {
     late = longestNanos > delayNanos;
     promptNanos = late ? promptNanos : nowNanos;
     if (longestNanos > patienceNanos
-        || (longestNanos > PACED_NANOS && waiting > room.callsIn(BACKLOG_NANOS))
+        || (longestNanos > PACED_NANOS && waitingForUs > room.callsIn(BACKLOG_NANOS))
         || nowNanos - promptNanos > LONGEST_LATE_NANOS) {
       beginOverload(nowNanos);
     }

@@ -2,6 +2,7 @@ package io.kestrel.agent.overload;
 
 import io.kestrel.diameter.Command;
 import io.kestrel.diameter.Message;
+import io.kestrel.diameter.peer.Connection;
 import java.util.function.BooleanSupplier;
 
 /**
@@ -10,7 +11,7 @@ import java.util.function.BooleanSupplier;
  */
 public final class LargeAnswers {
   /** Below the queues that end a connection or a link. Much less would idle for round trips. */
-  private static final int MAX_BYTES = 48 << 20;
+  private static final int MAX_BYTES = Connection.MAX_QUEUED_BYTES / 4 * 3;
 
   /** So many fit whatever their size. */
   private static final int LEAST = MAX_BYTES / Message.MAX_BYTES;
@@ -53,12 +54,15 @@ public final class LargeAnswers {
    */
   public void onAnswer(int bytes, int countAtBegin) {
     largestBytes = Math.max(bytes, largestBytes - largestBytes / FADING_ANSWERS);
-    behindBytes = writable.getAsBoolean() ? 0 : behindBytes + bytes;
+    behindBytes = isBehind() ? behindBytes + bytes : 0;
     most = Math.min(MAX_BYTES / largestBytes, LEAST + GROWTH * countAtBegin);
   }
 
+  boolean isBehind() {
+    return !writable.getAsBoolean();
+  }
+
   boolean hasRoom() {
-    return open < most
-        && (writable.getAsBoolean() || behindBytes + (long) open * largestBytes < MAX_BYTES);
+    return open < most && (!isBehind() || behindBytes + (long) open * largestBytes < MAX_BYTES);
   }
 }

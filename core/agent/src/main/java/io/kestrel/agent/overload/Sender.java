@@ -33,6 +33,10 @@ public final class Sender {
     return pacer == null || pacer.hasRoom();
   }
 
+  boolean isBehind() {
+    return pacer != null && pacer.isBehind();
+  }
+
   boolean isSample(int endToEndId, long nowNanos) {
     return repeats != null && repeats.isSample(endToEndId, nowNanos);
   }

@@ -47,6 +47,9 @@ final class WaitingRequests {
 
   final Sender sender;
 
+  /** Whether these have waited for their sender to read, which says nothing of our load. */
+  boolean selfMade;
+
   private final ArrayDeque<ByteBuffer> blocks = new ArrayDeque<>(1);
   private int head;
   private int size;

@@ -9,6 +9,9 @@ import java.util.Optional;
 public interface Connection {
   String UNKNOWN_ADDRESS = "an unknown address";
 
+  /** A connection ends once more than this waits for its peer. */
+  int MAX_QUEUED_BYTES = 64 << 20;
+
   /** A connection's events, on the thread that owns it. */
   interface Listener {
     /**
@@ -73,6 +76,16 @@ public interface Connection {
 
   /** False while the queue is long: hold back whatever can wait or be dropped. */
   boolean isWritable();
+
+  /** About how much has been sent, and has yet to reach the kernel. */
+  default long queuedBytes() {
+    return 0;
+  }
+
+  /** Whether the room that is left must be kept for refusals. */
+  default boolean isNearlyFull() {
+    return queuedBytes() > MAX_QUEUED_BYTES / 8 * 7;
+  }
 
   /** Whether earlier messages still wait for the peer, so that one more would wait long. */
   default boolean isBehind() {

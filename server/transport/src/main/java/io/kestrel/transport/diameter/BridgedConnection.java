@@ -29,7 +29,6 @@ final class BridgedConnection extends SimpleChannelInboundHandler<ByteBuf> imple
   private static final int READS_PER_BATCH = 256;
   private static final long TICK_NANOS = 5_000_000;
   private static final long CLOSE_SECONDS = 2;
-  private static final long MAX_QUEUED_BYTES = 16 << 20;
   private static final WriteBufferWaterMark LONG_QUEUE =
       new WriteBufferWaterMark(256 << 10, 1 << 20);
 
@@ -149,7 +148,7 @@ final class BridgedConnection extends SimpleChannelInboundHandler<ByteBuf> imple
 
   @Override
   public void send(MessageWriter message) {
-    if (channel.isOpen() && channel.bytesBeforeWritable() > MAX_QUEUED_BYTES) {
+    if (queuedBytes() > MAX_QUEUED_BYTES) {
       fail("it does not read");
     }
     if (!closing) {
@@ -173,6 +172,11 @@ final class BridgedConnection extends SimpleChannelInboundHandler<ByteBuf> imple
   @Override
   public boolean isWritable() {
     return channel.isWritable();
+  }
+
+  @Override
+  public long queuedBytes() {
+    return channel.isOpen() ? channel.bytesBeforeWritable() : 0;
   }
 
   @Override

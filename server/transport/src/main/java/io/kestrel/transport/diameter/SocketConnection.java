@@ -37,7 +37,6 @@ final class SocketConnection implements Connection {
 
   private static final WriteBufferWaterMark LONG_QUEUE =
       new WriteBufferWaterMark(256 << 10, 1 << 20);
-  private static final long MAX_QUEUED_BYTES = 64 << 20;
 
   private static final long BEHIND_BYTES = 64 << 10;
 
@@ -165,6 +164,11 @@ final class SocketConnection implements Connection {
   @Override
   public boolean isWritable() {
     return channel.isWritable() && gatheredBytes < LONG_QUEUE.high();
+  }
+
+  @Override
+  public long queuedBytes() {
+    return channel.isOpen() ? channel.bytesBeforeWritable() + gatheredBytes : 0;
   }
 
   @Override

@@ -90,6 +90,10 @@ final class Outbox {
     return !closed && full;
   }
 
+  boolean isNearlyClosed() {
+    return isFull() && size() > HARD_BOUND_BYTES / 8 * 7;
+  }
+
   /** Senders read the flags for each message, so they are written only when they change. */
   private void noteSize() {
     boolean now = bytes.readableBytes() >= SOFT_BOUND_BYTES;

@@ -72,6 +72,11 @@ final class TrunkLink implements Link {
     return !closed && trunk.outbox.isFull();
   }
 
+  @Override
+  public boolean isNearlyClosed() {
+    return trunk.outbox.isNearlyClosed();
+  }
+
   /** The trunk's other links close with it. */
   @Override
   public void close() {

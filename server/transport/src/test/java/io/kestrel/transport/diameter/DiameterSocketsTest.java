@@ -297,6 +297,25 @@ class DiameterSocketsTest {
   }
 
   @Test
+  void aQueueThatStopsWhenNearlyFullIsDeliveredWhole() throws Exception {
+    try (Socket peer = connect(listener.address())) {
+      Echo server = accepted.take();
+      var sent = new CompletableFuture<Integer>();
+      reactor.execute(() -> {
+        int id = 0;
+        while (id < 2000 && !server.connection.isNearlyFull()) {
+          server.connection.send(raw(message(id++, 60_000)));
+        }
+        sent.complete(id);
+      });
+      assertThat(sent.get()).isBetween(900, 1100);
+      for (int id = 0; id < sent.get(); id++) {
+        assertThat(read(peer).hopByHopId()).isEqualTo(id);
+      }
+    }
+  }
+
+  @Test
   void closingDeliversWhatWasSent() throws Exception {
     try (Socket peer = connect(listener.address())) {
       Echo server = accepted.take();

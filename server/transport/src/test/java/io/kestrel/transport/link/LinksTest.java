@@ -34,6 +34,7 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -368,13 +369,19 @@ class LinksTest {
     var thaw = new Semaphore(0);
     node.reactor.execute(thaw::acquireUninterruptibly);
     var writable = new LinkedBlockingQueue<Boolean>();
+    var warned = new AtomicBoolean();
     byte[] body = new byte[4 << 20];
     for (int i = 0; i < 24; i++) {
       agent.send(out -> out.putBytes(body));
-      agent.reactor.execute(() -> writable.add(agent.link.isWritable()));
+      agent.reactor.execute(() -> {
+        warned.compareAndSet(false, agent.link.isNearlyClosed());
+        writable.add(agent.link.isWritable());
+      });
       boolean roomLeft = writable.take();
       assertThat(roomLeft && i >= 8).isFalse();
+      assertThat(warned.get() && i < 12).isFalse();
     }
+    assertThat(warned).isTrue();
     assertThat(agent.next()).isEqualTo("close");
     thaw.release();
     agent.awaitComplaint("does not keep up");

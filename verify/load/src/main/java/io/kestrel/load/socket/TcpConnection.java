@@ -60,7 +60,7 @@ final class TcpConnection implements Connection {
 
   @Override
   public boolean isWritable() {
-    return !closed && queuedBytes() < LONG_QUEUE_BYTES;
+    return !closed && unsentBytes() < LONG_QUEUE_BYTES;
   }
 
   @Override
@@ -106,7 +106,7 @@ final class TcpConnection implements Connection {
   /** False once the connection has gone. */
   boolean write() {
     try {
-      if (!closed && queuedBytes() > 0) {
+      if (!closed && unsentBytes() > 0) {
         int end = unsent.position();
         writtenBytes += channel.write(unsent.flip().position(writtenBytes));
         // Moving a long queue after each short write would cost more than the writes.
@@ -117,20 +117,20 @@ final class TcpConnection implements Connection {
           unsent.limit(unsent.capacity()).position(end);
         }
       }
-      if (closing && !closed && queuedBytes() == 0) {
+      if (closing && !closed && unsentBytes() == 0) {
         channel.setOption(StandardSocketOptions.SO_LINGER, -1);
         reset();
       }
     } catch (IOException e) {
       reset();
     }
-    if (queuedBytes() > MAX_QUEUE_BYTES || closing && sockets.clock.getAsLong() > closeByNanos) {
+    if (unsentBytes() > MAX_QUEUE_BYTES || closing && sockets.clock.getAsLong() > closeByNanos) {
       reset();
     }
     return !closed;
   }
 
-  private int queuedBytes() {
+  private int unsentBytes() {
     return unsent.position() - writtenBytes;
   }
 }
