@@ -41,7 +41,22 @@ I had first blamed the clock's being read only once a turn. That is a hole too. 
 A put's or a deletion's entry has 8 more bytes. A replica keeps up to 2,048 small records. A write can wait a second for a loser that never returns.
 Each change of the catalogue reads once more under the lease, and once less before it. The lease passes on by polling also within one agent.
 
-## What is left
+## Stamps
 
-Two writes that arrive under half a second apart look the same whether two callers race or one gave up at once. Refusing the earlier would refuse most races.
-We took that for a limit. But applying them in the order of arrival would refuse none, so it is [an open bug](bugs/close-writes-change-places.md).
+The half second of the first rule let [an abandoned write undo a later one](bugs/close-writes-change-places.md). A replica's own clock cannot do much better, since each delay of an entry makes its write look later.
+
+- Heartbeats between agents and shards carry a `ClusterClock`. Each thread counts on its monotonic clock, and catches up with the highest time that it hears. So it lags by what the quickest heartbeats took, and a stall adds nothing.
+- A request's stamp is that time at its arrival. Loads and swaps have one too. A write yields to each higher stamp that has taken effect since it arrived (`RecentStamps`), and waits for each lower one that is open. That replaces the 0.125 s above.
+- A single write or a change of the catalogue sends an `Announcement` to all three sites as it arrives. It is first tried a round trip later, when those with lower stamps have arrived too.
+
+Stamps only add refusals, and the rule of half a second stays. It covers an agent that has just started, and has yet to hear the cluster's time.
+
+| Option that lost, on paper | Why |
+|---|---|
+| Allow one round trip in place of 0.5 s | The bug stays, only shorter. Each stall of that length would refuse a write that merely follows another. |
+| Answer 200 to an overtaken write | Besides the reason above, a stamp that is too low would then lose an acknowledged write, where now it refuses one. |
+| Yield, and announce nothing | A writer far from the owner would lose most races. |
+
+**Costs.** A single write waits up to a round trip and 10 ms longer, less if it claims a number meanwhile. It makes six more calls, none of them logged. An entry has 8 more bytes.
+Writes of one subscriber follow each other strictly: nine writers got 5 to 6 a second with 30 ms between the sites. A write that is held up for more than its wait gets 503 if a rival passes it.
+One whose body stalls holds the later writes of its subscriber, or of the catalogue, for up to 3.5 s.

@@ -8,6 +8,7 @@ import io.kestrel.codec.Invariant;
 import io.kestrel.codec.Level;
 import io.kestrel.codec.Link;
 import io.kestrel.protocol.Answer;
+import io.kestrel.protocol.ClusterClock;
 import io.kestrel.protocol.Contact;
 import io.kestrel.protocol.ListeningClock;
 import io.kestrel.protocol.Operation;
@@ -17,12 +18,12 @@ import io.kestrel.protocol.Timings;
 import io.kestrel.protocol.ToAgent;
 import io.kestrel.protocol.ToNode;
 import io.kestrel.protocol.Topology;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.Set;
 import java.util.function.BiConsumer;
@@ -39,7 +40,7 @@ import org.jspecify.annotations.Nullable;
  * means that no attempt took effect.
  */
 public final class NodeClient implements Core {
-  private record Pause(long untilNanos, Runnable next) {}
+  private record Pause(long untilNanos, long number, Runnable next) {}
 
   private final int site;
   private final Timings timings;
@@ -48,12 +49,18 @@ public final class NodeClient implements Core {
   private final Window window;
   private final ReadPace readPace;
   private final ClusterLevel level = new ClusterLevel(_ -> {});
+  private final ClusterClock clusterClock = new ClusterClock();
   private final ListeningClock listening = new ListeningClock();
   private final List<ShardLink> shards = new ArrayList<>();
   private final IdentityHashMap<Link, ShardLink> shardsByLink = new IdentityHashMap<>();
   private final Set<ToNode.Reaches> reached = new LinkedHashSet<>();
 
-  private final Queue<Pause> pauses = new ArrayDeque<>();
+  private final Queue<Pause> pauses =
+      new PriorityQueue<>((one, other) ->
+          Long.signum(
+              one.untilNanos == other.untilNanos
+                  ? one.number - other.number
+                  : one.untilNanos - other.untilNanos));
   private final List<ToNode.Sample> samples = new ArrayList<>();
   private BiConsumer<Link, ToAgent.Deliver> notices = (_, _) -> {};
   private LongPredicate routedAway = _ -> false;
@@ -63,6 +70,7 @@ public final class NodeClient implements Core {
   private Topology topology;
   private long nowNanos;
   private long lastTurnNanos;
+  private long pausesBegun;
 
   /** How much longer heartbeats may be from before our last pause. */
   private long backlogNanos;
@@ -220,7 +228,15 @@ public final class NodeClient implements Core {
 
   /** Runs a {@link SimSwap}'s next step, once no {@link Round} can hold it without the last. */
   void afterSwapPause(Runnable next) {
-    pauses.add(new Pause(nowNanos + timings.swapPauseNanos(), next));
+    after(timings.swapPauseNanos(), next);
+  }
+
+  void after(long nanos, Runnable next) {
+    pauses.add(new Pause(nowNanos + nanos, pausesBegun++, next));
+  }
+
+  long clusterTimeAt(long nanos) {
+    return clusterClock.at(nanos);
   }
 
   /** The shards show it in their status. */
@@ -305,7 +321,13 @@ public final class NodeClient implements Core {
       case ToAgent.Present present -> Objects.requireNonNull(agents).onPresent(shard, present);
       case ToAgent.Passed passed -> Objects.requireNonNull(agents).onPassed(shard, passed);
       case ToAgent.Hosting hosting -> onHosting(shard, hosting);
-      case ToAgent.Heartbeat(long nanos, boolean hearsYou, long echoNanos, boolean overloaded) -> {
+      case ToAgent.Heartbeat(
+              long nanos,
+              boolean hearsYou,
+              long echoNanos,
+              boolean overloaded,
+              long clusterTime) -> {
+        clusterClock.hear(clusterTime);
         shard.siteOverloaded = overloaded;
         // One that waited out a pause of ours would make every new call look as old as the pause.
         boolean fresh = backlogNanos == 0 && !endsAPause();
@@ -357,6 +379,7 @@ public final class NodeClient implements Core {
     backlogNanos = endsAPause() ? timings.suspectNanos() : Math.max(0, backlogNanos - turnNanos);
     lastTurnNanos = nowNanos;
     listening.advance(nowNanos);
+    clusterClock.endTurn(nowNanos);
     sinceHeartbeatNanos += turnNanos;
     if (sinceHeartbeatNanos >= timings.heartbeatNanos()) {
       sinceHeartbeatNanos = nowNanos - Timings.beatOf(nowNanos, timings.heartbeatNanos());
@@ -484,7 +507,13 @@ public final class NodeClient implements Core {
         }
       }
       shard.link.sendBeat(
-          new ToNode.Heartbeat(nowNanos, translated, missedSites, overloaded, reloadRefused));
+          new ToNode.Heartbeat(
+              nowNanos,
+              translated,
+              missedSites,
+              overloaded,
+              reloadRefused,
+              clusterClock.at(nowNanos)));
     }
     samples.clear();
   }

@@ -15,7 +15,6 @@ import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -58,7 +57,7 @@ public final class Provisioning {
 
   /** For one write, which arrives now. */
   public Provisioning(NodeClient client) {
-    this(client, () -> true, Writer.single(client, ageFromNow(client)));
+    this(client, () -> true, Writer.single(new Arrival(client, client.nowNanos())));
   }
 
   /**
@@ -110,7 +109,11 @@ public final class Provisioning {
         subscriber.imsi(),
         date ->
             client.call(
-                new Provision.Put(subscriber, read.version(), away, date.over(read.subscriber())),
+                new Provision.Put(
+                    subscriber,
+                    read.version(),
+                    away,
+                    date.over(read.subscriber()).in(writer.turn())),
                 client.nowNanos(),
                 done),
         done);
@@ -229,14 +232,16 @@ public final class Provisioning {
       @Override
       void writeOn(int version) {
         // Also where there is none, to void a creation that is still on its way.
-        commit(new Provision.Delete(imsi, version, usedSeq, client.isRoutedAway(imsi))::dated);
+        onceHeard(() ->
+            commit(new Provision.Delete(imsi, version, usedSeq, client.isRoutedAway(imsi))::dated));
       }
     }.begin();
   }
 
-  private static LongSupplier ageFromNow(NodeClient client) {
-    long arrivedNanos = client.nowNanos();
-    return () -> client.nowNanos() - arrivedNanos;
+  /** Has later writes of a subscriber wait for this request, until the result is run. */
+  public Runnable announce(long imsi) {
+    Announcement announcement = writer.announcement(imsi);
+    return announcement == null ? () -> {} : announcement.begin();
   }
 
   /** Reads a version and writes on it, again if another writer comes between. */
@@ -283,7 +288,23 @@ public final class Provisioning {
     }
 
     final void begin() {
+      Runnable withdraw = announce(imsi);
+      Consumer<Answer> caller = done;
+      done =
+          answer -> {
+            withdraw.run();
+            caller.accept(answer);
+          };
       read(false);
+    }
+
+    final void onceHeard(Runnable next) {
+      Announcement announcement = writer.announcement(imsi);
+      if (announcement == null) {
+        next.run();
+      } else {
+        announcement.onceHeard(next);
+      }
     }
 
     final void read(boolean fresh) {
@@ -463,7 +484,9 @@ public final class Provisioning {
       Consumer<Answer> next =
           claimed -> {
             if (claimed instanceof Answer.Done) {
-              newClaims().confirm(() -> commit(put::dated), () -> giveUp(Refusal.BUSY.answer()));
+              onceHeard(() ->
+                  newClaims()
+                      .confirm(() -> commit(put::dated), () -> giveUp(Refusal.BUSY.answer())));
             } else {
               giveUp(claimed);
             }

@@ -9,7 +9,6 @@ import io.kestrel.protocol.SubscriberState;
 import io.kestrel.protocol.WriteDate;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
-import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -47,19 +46,15 @@ public final class SimSwap {
   /** The old SIM's version on which this call has sent step 2, or 0. */
   private int decidedOn;
 
-  /**
-   * It begins only while it is {@code wanted}, and if the old SIM meets the {@code condition}.
-   * {@code ageNanos} is the age of its request.
-   */
+  /** It begins only while it is {@code wanted}, and if the old SIM meets the {@code condition}. */
   public SimSwap(
-      NodeClient client,
+      Arrival arrival,
       BooleanSupplier wanted,
-      LongSupplier ageNanos,
       Provisioning.Condition condition,
       long oldImsi,
       long newImsi) {
-    this.client = client;
-    writer = Writer.ofSwap(client, ageNanos);
+    client = arrival.client;
+    writer = Writer.ofSwap(arrival);
     provisioning = new Provisioning(client, wanted, writer);
     this.condition = condition;
     this.oldImsi = oldImsi;

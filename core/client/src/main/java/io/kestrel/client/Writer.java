@@ -3,18 +3,22 @@ package io.kestrel.client;
 import io.kestrel.codec.Endpoint;
 import io.kestrel.codec.Level;
 import io.kestrel.protocol.Answer;
+import io.kestrel.protocol.ClusterClock;
+import io.kestrel.protocol.Digits;
 import io.kestrel.protocol.Provision;
 import io.kestrel.protocol.Turn;
 import io.kestrel.protocol.WriteDate;
 import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.function.Consumer;
-import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Dates the writes of one request. Its caller may have given up unseen, as behind a proxy, and made
- * a later change. So a write that is over half a second old yields to all that have been committed
- * since it arrived, but for the rivals that its {@link Turn} lets it follow. It is used on the
- * client's thread alone.
+ * a later change. So a write yields to those that arrived after it. From level 8 on, its {@link
+ * Turn} shows which those are. Below, it yields only once it is over half a second old. It is used
+ * on the client's thread alone.
  */
 public final class Writer {
   private static final long UNKNOWN = -1;
@@ -23,7 +27,8 @@ public final class Writer {
   public static final long PATIENCE_NANOS = 20_000_000_000L;
 
   private final NodeClient client;
-  private final LongSupplier requestAgeNanos;
+  private final Arrival arrival;
+  private final Map<Long, Announcement> announcements = new HashMap<>();
   private final int number;
 
   /** For each partition, the last entry that came before the writes. */
@@ -35,38 +40,37 @@ public final class Writer {
   private long lastVersion = UNKNOWN;
   private boolean followsSwap;
   private int flags = Turn.PERSISTS;
-  private long ticket;
   private boolean hasLost;
   private int sitesAsked;
 
-  private Writer(NodeClient client, LongSupplier requestAgeNanos, int number) {
-    this.client = client;
-    this.requestAgeNanos = requestAgeNanos;
+  private Writer(Arrival arrival, int number) {
+    client = arrival.client;
+    this.arrival = arrival;
     this.number = number;
     indexes = new long[client.topology().partitions()];
     Arrays.fill(indexes, UNKNOWN);
   }
 
   /** For one write, through all its attempts. */
-  public static Writer single(NodeClient client, LongSupplier ageNanos) {
-    return new Writer(client, ageNanos, WriteDate.NOBODY);
+  public static Writer single(Arrival arrival) {
+    return new Writer(arrival, WriteDate.NOBODY);
   }
 
   /** For one whose condition fails once a rival has won, so that nobody need wait for it. */
-  public static Writer conditional(NodeClient client, LongSupplier ageNanos) {
-    Writer writer = single(client, ageNanos);
+  public static Writer conditional(Arrival arrival) {
+    Writer writer = single(arrival);
     writer.flags = 0;
     return writer;
   }
 
   /** For a bulk load, whose rows all arrive when it begins, and do not yield to each other. */
-  public static Writer ofLoad(NodeClient client, LongSupplier ageNanos, int random) {
-    return new Writer(client, ageNanos, 1 + Math.floorMod(random, WriteDate.SWAP - 1));
+  public static Writer ofLoad(Arrival arrival, int random) {
+    return new Writer(arrival, 1 + Math.floorMod(random, WriteDate.SWAP - 1));
   }
 
   /** Swaps do not yield to each other: the status of their SIMs puts them in order. */
-  static Writer ofSwap(NodeClient client, LongSupplier ageNanos) {
-    return new Writer(client, ageNanos, WriteDate.SWAP);
+  static Writer ofSwap(Arrival arrival) {
+    return new Writer(arrival, WriteDate.SWAP);
   }
 
   /** Replicas can date only the last minute, so a load asks them all as it begins. */
@@ -83,14 +87,20 @@ public final class Writer {
 
   /** That of an attempt which is sent now. */
   Turn turn() {
-    long ageNanos = requestAgeNanos.getAsLong();
-    ticket = ticket == 0 ? client.nowNanos() - ageNanos : ticket;
-    return takesTurns() ? Turn.of(ticket, ageNanos, flags) : Turn.NONE;
+    return takesTurns() ? arrival.turn(flags) : Turn.stampedOnly(stamp());
+  }
+
+  /** Null for a load or a swap, which wait for nobody. */
+  @Nullable Announcement announcement(long imsi) {
+    return number == WriteDate.NOBODY
+        ? announcements.computeIfAbsent(
+            imsi, _ -> new Announcement(arrival, imsi, false, flags & Turn.PERSISTS))
+        : null;
   }
 
   void onLost(WriteDate attempt) {
     hasLost = number == WriteDate.NOBODY;
-    if (attempt.index() == WriteDate.PROMPT.index()) {
+    if (attempt.isPrompt()) {
       flags |= Turn.RACED;
     }
   }
@@ -103,14 +113,14 @@ public final class Writer {
   }
 
   boolean awaitsItsTurn() {
-    return takesTurns() && requestAgeNanos.getAsLong() < PATIENCE_NANOS;
+    return takesTurns() && arrival.ageNanos() < PATIENCE_NANOS;
   }
 
   /** Without turns, a write that learns in time that it has lost a race counts as arriving anew. */
   void onRead(int version) {
     if (isPrompt() && lastVersion != UNKNOWN && version > lastVersion) {
       flags |= Turn.RACED;
-      datedAgeNanos = takesTurns() ? 0 : requestAgeNanos.getAsLong();
+      datedAgeNanos = takesTurns() ? 0 : arrival.ageNanos();
     }
     lastVersion = Math.max(lastVersion, version); // A near copy may be behind an earlier read.
   }
@@ -148,7 +158,7 @@ public final class Writer {
     }
     client.callSite(
         sitesAsked++,
-        new Provision.DateWrite(partition, ageNanos()),
+        question(partition),
         answer -> {
           if (answer instanceof Answer.Dated(long index) && index > indexes[partition]) {
             indexes[partition] = index;
@@ -161,7 +171,7 @@ public final class Writer {
 
   private void ask(int partition, Consumer<WriteDate> dated, Consumer<Answer> refused) {
     client.call(
-        new Provision.DateWrite(partition, ageNanos()),
+        question(partition),
         client.nowNanos(),
         answer -> {
           if (answer instanceof Answer.Dated(long index)) {
@@ -171,6 +181,14 @@ public final class Writer {
             refused.accept(answer);
           }
         });
+  }
+
+  private Provision.DateWrite question(int partition) {
+    return new Provision.DateWrite(partition, ageNanos(), Digits.NONE, stamp());
+  }
+
+  private long stamp() {
+    return client.level().atLeast(Level.V8) ? arrival.stamp() : ClusterClock.NONE;
   }
 
   private WriteDate dateIn(int partition) {
@@ -190,6 +208,6 @@ public final class Writer {
   }
 
   private long ageNanos() {
-    return requestAgeNanos.getAsLong() - datedAgeNanos;
+    return arrival.ageNanos() - datedAgeNanos;
   }
 }

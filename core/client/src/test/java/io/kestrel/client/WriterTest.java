@@ -14,7 +14,7 @@ import org.junit.jupiter.api.Test;
 class WriterTest {
   private final NodeClient client = new NodeClient(0, new Topology(1, List.of()), Timings.DEFAULT);
   private long ageNanos;
-  private final Writer writer = Writer.single(client, () -> ageNanos);
+  private final Writer writer = Writer.single(new Arrival(client, 0, () -> ageNanos));
 
   @Test
   void aWriteThatKeepsLosingRacesInTimeKeepsItsTurn() {
@@ -37,7 +37,7 @@ class WriterTest {
   @Test
   void beforeLevel7NoNodeIsAskedForADate() {
     assertThat(isPromptAfter(5000, 1)).isTrue();
-    Writer.ofLoad(client, () -> ageNanos, 0).askEveryPartition();
+    Writer.ofLoad(new Arrival(client, 0, () -> ageNanos), 0).askEveryPartition();
     assertThat(client.inFlight()).isZero();
   }
 

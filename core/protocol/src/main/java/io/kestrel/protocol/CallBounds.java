@@ -116,6 +116,7 @@ public final class CallBounds {
           Provision.GetItems _,
           Provision.Scan _,
           Feed.Watch _,
+          Provision.Announce _,
           Maintenance.GetStatus _,
           Maintenance.DrainNode _,
           Maintenance.Forget _,

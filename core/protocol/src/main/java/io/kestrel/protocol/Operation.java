@@ -71,6 +71,7 @@ public enum Operation {
   PUT(11, WRITE, HARMLESS, TOLD_ONCE_IT_EXPIRES, PLAIN, Provision.Put::decode),
   DELETE(12, WRITE, HARMLESS, TOLD_ONCE_IT_EXPIRES, PLAIN, Provision.Delete::decode),
   DATE_WRITE(80, READ, HARMLESS, TOLD_AT_ONCE, PLAIN, Provision.DateWrite::decode),
+  ANNOUNCE_WRITE(183, LOCAL_READ, HARMLESS, TOLD_AT_ONCE, PLAIN, Provision.Announce::decode),
   PUT_ITEMS(13, WRITE, APPLIES_AGAIN, TOLD_ONCE_IT_EXPIRES, PLAIN, Provision.PutProfile::decode),
   DELETE_ITEM(
       14, WRITE, APPLIES_AGAIN, TOLD_ONCE_IT_EXPIRES, PLAIN, Provision.DeleteProfile::decode),

@@ -21,6 +21,7 @@ public sealed interface Provision extends Request {
   record ClaimNumber(long msisdn, long imsi, int takeOverVersion, Turn turn)
       implements Provision, Keyed, CommonChange {
     private static final int TURN = 1;
+    private static final int STAMP = 2;
 
     public ClaimNumber(long msisdn, long imsi, int takeOverVersion) {
       this(msisdn, imsi, takeOverVersion, Turn.NONE);
@@ -42,13 +43,16 @@ public sealed interface Provision extends Request {
 
     static ClaimNumber decode(Decoder in) {
       return new ClaimNumber(
-          in.getLong(), in.getLong(), in.getInt(), Turn.unpack(in.getAdded(TURN, 0)));
+          in.getLong(),
+          in.getLong(),
+          in.getInt(),
+          Turn.unpack(in.getAdded(TURN, 0), in.getAdded(STAMP, ClusterClock.NONE)));
     }
 
     @Override
     public void encode(Encoder out) {
       operation().begin(out).putLong(msisdn).putLong(imsi).putInt(takeOverVersion);
-      out.putAdded(TURN, turn.pack(), 0);
+      out.putAdded(TURN, turn.pack(), 0).putAdded(STAMP, turn.stamp(), ClusterClock.NONE);
     }
   }
 
@@ -216,14 +220,13 @@ public sealed interface Provision extends Request {
    * call. Answered with {@link Answer.Dated}. It needs level 7.
    *
    * @param claim from level 8 on, a key of this partition's claims, or none. The call is refused as
-   *     a straggler if a request that arrived half a second later may have claimed it.
+   *     a straggler if a request that arrived later may have claimed it.
+   * @param stamp as in a {@link Turn}
    */
-  record DateWrite(int partition, long ageNanos, long claim) implements Provision, Partitioned {
+  record DateWrite(int partition, long ageNanos, long claim, long stamp)
+      implements Provision, Partitioned {
     private static final int CLAIM = 1;
-
-    public DateWrite(int partition, long ageNanos) {
-      this(partition, ageNanos, Digits.NONE);
-    }
+    private static final int STAMP = 2;
 
     @Override
     public Operation operation() {
@@ -231,7 +234,11 @@ public sealed interface Provision extends Request {
     }
 
     static DateWrite decode(Decoder in) {
-      return new DateWrite(in.getShort(), in.getLong(), in.getAdded(CLAIM, Digits.NONE));
+      return new DateWrite(
+          in.getShort(),
+          in.getLong(),
+          in.getAdded(CLAIM, Digits.NONE),
+          in.getAdded(STAMP, ClusterClock.NONE));
     }
 
     @Override
@@ -240,7 +247,31 @@ public sealed interface Provision extends Request {
           .begin(out)
           .putShort(partition)
           .putLong(ageNanos)
-          .putAdded(CLAIM, claim, Digits.NONE);
+          .putAdded(CLAIM, claim, Digits.NONE)
+          .putAdded(STAMP, stamp, ClusterClock.NONE);
+    }
+  }
+
+  /**
+   * Tells one replica that a write has reached its agent, so that later ones wait for it. Without
+   * {@link Turn#PERSISTS}, it says that they need not. It needs level 8.
+   *
+   * @param ofClaim whether the key is a claim's, and no IMSI
+   */
+  record Announce(long key, boolean ofClaim, Turn turn) implements Provision, Keyed {
+    @Override
+    public Operation operation() {
+      return Operation.ANNOUNCE_WRITE;
+    }
+
+    static Announce decode(Decoder in) {
+      return new Announce(in.getLong(), in.getBoolean(), Turn.unpack(in.getLong(), in.getLong()));
+    }
+
+    @Override
+    public void encode(Encoder out) {
+      operation().begin(out).putLong(key).putBoolean(ofClaim);
+      out.putLong(turn.pack()).putLong(turn.stamp());
     }
   }
 

@@ -31,6 +31,7 @@ public sealed interface Request extends Encodable
           PeerReport,
           Provision.ClaimNumber,
           Provision.Disown,
+          Provision.Announce,
           Provision.Get,
           Provision.Put,
           Provision.Delete,

@@ -15,10 +15,13 @@ public sealed interface ToAgent extends Encodable {
    * The sender's clock: first on a new link, then at every heartbeat interval.
    *
    * @param siteOverloaded whether an agent of the sender's site says that it is
+   * @param clusterTime that of its {@link ClusterClock}
    */
-  record Heartbeat(long nanos, boolean hearsYou, long echoNanos, boolean siteOverloaded)
+  record Heartbeat(
+      long nanos, boolean hearsYou, long echoNanos, boolean siteOverloaded, long clusterTime)
       implements ToAgent {
     private static final int SITE_OVERLOADED = 1;
+    private static final int CLUSTER_TIME = 2;
 
     /** In place of the time in the agent's last heartbeat, before there is one. */
     public static final long NO_ECHO = 0;
@@ -27,15 +30,24 @@ public sealed interface ToAgent extends Encodable {
       this(nanos, hearsYou, NO_ECHO, false);
     }
 
+    public Heartbeat(long nanos, boolean hearsYou, long echoNanos, boolean siteOverloaded) {
+      this(nanos, hearsYou, echoNanos, siteOverloaded, ClusterClock.NONE);
+    }
+
     static Heartbeat decode(Decoder in) {
       return new Heartbeat(
-          in.getLong(), in.getBoolean(), in.getLong(), in.getAdded(SITE_OVERLOADED, 0) != 0);
+          in.getLong(),
+          in.getBoolean(),
+          in.getLong(),
+          in.getAdded(SITE_OVERLOADED, 0) != 0,
+          in.getAdded(CLUSTER_TIME, ClusterClock.NONE));
     }
 
     @Override
     public void encode(Encoder out) {
       out.putByte(1).putLong(nanos).putBoolean(hearsYou).putLong(echoNanos);
       out.putAdded(SITE_OVERLOADED, siteOverloaded ? 1 : 0, 0);
+      out.putAdded(CLUSTER_TIME, clusterTime, ClusterClock.NONE);
     }
   }
 

@@ -16,15 +16,22 @@ public sealed interface ToNode extends Encodable {
    * @param missedSites a bit for each site with a shard that the agent cannot use
    * @param overloaded whether it is refusing new attaches for want of capacity
    * @param reloadRefused whether its process has refused the configuration in its files
+   * @param clusterTime that of its {@link ClusterClock}
    */
   record Heartbeat(
-      long nanos, List<Sample> samples, int missedSites, boolean overloaded, boolean reloadRefused)
+      long nanos,
+      List<Sample> samples,
+      int missedSites,
+      boolean overloaded,
+      boolean reloadRefused,
+      long clusterTime)
       implements ToNode {
     private static final int OVERLOADED = 1;
     private static final int RELOAD_REFUSED = 2;
+    private static final int CLUSTER_TIME = 3;
 
     public Heartbeat(long nanos) {
-      this(nanos, List.of(), 0, false, false);
+      this(nanos, List.of(), 0, false, false, ClusterClock.NONE);
     }
 
     static Heartbeat decode(Decoder in) {
@@ -33,7 +40,8 @@ public sealed interface ToNode extends Encodable {
           in.getAll(Sample::decode),
           in.getByte(),
           in.getAdded(OVERLOADED, 0) != 0,
-          in.getAdded(RELOAD_REFUSED, 0) != 0);
+          in.getAdded(RELOAD_REFUSED, 0) != 0,
+          in.getAdded(CLUSTER_TIME, ClusterClock.NONE));
     }
 
     @Override
@@ -41,6 +49,7 @@ public sealed interface ToNode extends Encodable {
       out.putByte(1).putLong(nanos).putAll(samples, out::put).putByte(missedSites);
       out.putAdded(OVERLOADED, overloaded ? 1 : 0, 0);
       out.putAdded(RELOAD_REFUSED, reloadRefused ? 1 : 0, 0);
+      out.putAdded(CLUSTER_TIME, clusterTime, ClusterClock.NONE);
     }
   }
 

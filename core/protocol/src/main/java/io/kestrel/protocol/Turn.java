@@ -4,11 +4,13 @@ package io.kestrel.protocol;
  * Tells the replicas when a write of the API arrived, so that rivals take effect in that order. It
  * needs level 8.
  *
- * @param ticket the same in all attempts of one request, and 0 only in {@link #NONE}
+ * @param ticket the same in all attempts of one request, or 0 if it takes no turn
  * @param ageMillis how long its agent had had the request when it sent this attempt
+ * @param stamp the {@link ClusterClock}'s time at its arrival. A load's rows and a swap's first
+ *     steps have nothing else: they wait for nobody, but earlier writes yield to them.
  */
-public record Turn(int ticket, int ageMillis, int flags) {
-  public static final Turn NONE = new Turn(0, 0, 0);
+public record Turn(int ticket, int ageMillis, int flags, long stamp) {
+  public static final Turn NONE = new Turn(0, 0, 0, ClusterClock.NONE);
 
   /** It tries again if it loses, so later writes wait for it. */
   public static final int PERSISTS = 1;
@@ -23,17 +25,22 @@ public record Turn(int ticket, int ageMillis, int flags) {
   private static final int MAX_AGE_MILLIS = -1 >>> FLAG_BITS;
   private static final long MILLI = 1_000_000;
 
-  public static Turn of(long ticket, long ageNanos, int flags) {
-    return new Turn((int) ticket | 1, Math.clamp(ageNanos / MILLI, 0, MAX_AGE_MILLIS), flags);
+  public static Turn of(long ticket, long ageNanos, int flags, long stamp) {
+    return new Turn(
+        (int) ticket | 1, Math.clamp(ageNanos / MILLI, 0, MAX_AGE_MILLIS), flags, stamp);
   }
 
-  public static Turn unpack(long bits) {
+  public static Turn stampedOnly(long stamp) {
+    return new Turn(0, 0, 0, stamp);
+  }
+
+  public static Turn unpack(long bits, long stamp) {
     int low = (int) bits;
-    return bits == 0
-        ? NONE
-        : new Turn((int) (bits >>> Integer.SIZE), low >>> FLAG_BITS, low & (1 << FLAG_BITS) - 1);
+    return new Turn(
+        (int) (bits >>> Integer.SIZE), low >>> FLAG_BITS, low & (1 << FLAG_BITS) - 1, stamp);
   }
 
+  /** All but the stamp. */
   public long pack() {
     return (long) ticket << Integer.SIZE | (long) ageMillis << FLAG_BITS | flags;
   }
@@ -47,7 +54,7 @@ public record Turn(int ticket, int ageMillis, int flags) {
   }
 
   public Turn with(int flag) {
-    return new Turn(ticket, ageMillis, flags | flag);
+    return new Turn(ticket, ageMillis, flags | flag, stamp);
   }
 
   /** It arrived no sooner, if this attempt was sent no sooner than that. */

@@ -34,6 +34,7 @@ public record WriteDate(long index, int writer, long basis, Turn turn) {
   private static final int WRITER = 2;
   private static final int BASIS = 3;
   private static final int TURN = 4;
+  private static final int STAMP = 5;
 
   public WriteDate(long index, int writer) {
     this(index, writer, UNREAD, Turn.NONE);
@@ -46,6 +47,20 @@ public record WriteDate(long index, int writer, long basis, Turn turn) {
   /** The same, but it yields to no entry up to this one. */
   public WriteDate past(long entry) {
     return new WriteDate(Math.max(index, entry), writer, basis, turn);
+  }
+
+  /** The same, but one that is prompt yields to the writes after this entry. */
+  public WriteDate promptUpTo(long entry) {
+    return isPrompt() ? new WriteDate(entry, writer, basis, turn) : this;
+  }
+
+  /** The same, but it yields to every write after this entry, even to a swap's. */
+  public WriteDate yieldingAfter(long entry) {
+    return new WriteDate(entry, NOBODY, basis, turn);
+  }
+
+  public boolean isPrompt() {
+    return index == PROMPT.index;
   }
 
   /** The date of a write that replaces this record, or none. */
@@ -66,13 +81,14 @@ public record WriteDate(long index, int writer, long basis, Turn turn) {
         in.getAdded(INDEX, PROMPT.index),
         (int) in.getAdded(WRITER, NOBODY),
         in.getAdded(BASIS, UNREAD),
-        Turn.unpack(in.getAdded(TURN, 0)));
+        Turn.unpack(in.getAdded(TURN, 0), in.getAdded(STAMP, ClusterClock.NONE)));
   }
 
   void putAdded(Encoder out) {
     out.putAdded(INDEX, index, PROMPT.index)
         .putAdded(WRITER, writer, NOBODY)
         .putAdded(BASIS, basis, UNREAD)
-        .putAdded(TURN, turn.pack(), 0);
+        .putAdded(TURN, turn.pack(), 0)
+        .putAdded(STAMP, turn.stamp(), ClusterClock.NONE);
   }
 }

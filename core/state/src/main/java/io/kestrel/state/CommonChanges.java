@@ -60,7 +60,7 @@ final class CommonChanges {
             .putLong(claim.msisdn())
             .putLong(claim.imsi())
             .putInt(claim.takeOverVersion());
-        yield inTurn ? out.putLong(claim.turn().pack()) : out;
+        yield inTurn ? out.putLong(claim.turn().pack()).putLong(claim.turn().stamp()) : out;
       }
       case Maintenance.Drain drain ->
           out.putByte(17)
@@ -104,7 +104,7 @@ final class CommonChanges {
               in.getLong(),
               in.getLong(),
               in.getInt(),
-              tag == 8 ? Turn.NONE : Turn.unpack(in.getLong()));
+              tag == 8 ? Turn.NONE : Turn.unpack(in.getLong(), in.getLong()));
       case 17 -> new Maintenance.Drain(in.getShort(), in.getByte(), in.getBoolean());
       case 60 ->
           new Maintenance.RaiseSurcharge(in.getShort(), Surcharge.decode(in), in.getBoolean());

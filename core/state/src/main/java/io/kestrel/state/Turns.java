@@ -33,15 +33,19 @@ final class Turns {
       WriteDate date,
       long nowNanos) {
     Turn turn = date.turn();
-    if (turn.isNone() && date.writer() != WriteDate.SWAP) {
-      return Parts.apply(state, entry, write);
-    }
     long formerIndex = lastWrite(state.subscribers, imsi);
     Answer answer = applyInTurn(state, entry, write, turn);
-    if (lastWrite(state.subscribers, imsi) == entry.index()) {
+    boolean stored = lastWrite(state.subscribers, imsi) == entry.index();
+    if (stored) {
+      state.writeOrder.stamps.add(imsi, turn.stamp(), entry.index());
+    }
+    if (turn.isNone() && date.writer() != WriteDate.SWAP) {
+      return answer;
+    }
+    if (stored) {
       state.writeOrder.onStored(imsi, turn, formerIndex, entry.index(), nowNanos);
     } else if (Refusal.CONFLICT.matches(answer)) {
-      state.writeOrder.onLost(imsi, turn, nowNanos);
+      state.writeOrder.onWaiting(imsi, turn, nowNanos);
     } else {
       state.writeOrder.onRefused(imsi, turn);
     }
@@ -54,9 +58,10 @@ final class Turns {
     boolean stands = state.numbers.find(claim.msisdn()).imsi() == claim.imsi();
     Answer answer = applyInTurn(state, entry, claim, stands ? Turn.NONE : claim.turn());
     if (answer instanceof Answer.Claim standing && standing.imsi() == claim.imsi()) {
+      state.claimOrder.stamps.add(claim.key(), claim.turn().stamp(), entry.index());
       state.claimOrder.onStored(claim.key(), claim.turn(), 0, entry.index(), nowNanos);
     } else {
-      state.claimOrder.onLost(claim.key(), claim.turn(), nowNanos);
+      state.claimOrder.onWaiting(claim.key(), claim.turn(), nowNanos);
     }
     return answer;
   }

@@ -15,8 +15,8 @@ public final class WriteOrder {
 
   private record Ticket(long key, int number) {}
 
-  /** A request that has yet to take effect. It {@code waits} if it has lost, and will try again. */
-  private record Open(long key, long arrivedNanos, long seenNanos, boolean waits) {}
+  /** A request that has yet to take effect. It {@code waits} if later ones must let it go first. */
+  private record Open(long key, long stamp, long arrivedNanos, long seenNanos, boolean waits) {}
 
   /**
    * The writes of one key that have taken effect, by their entries.
@@ -28,6 +28,8 @@ public final class WriteOrder {
   private record Stored(
       long unknownIndex, long swapIndex, long lastIndex, long arrivedNanos, long seenNanos) {}
 
+  public final RecentStamps stamps = new RecentStamps();
+
   private final SequencedMap<Ticket, Open> open = new LinkedHashMap<>();
   private final SequencedMap<Long, Stored> stored = new LinkedHashMap<>();
 
@@ -36,6 +38,7 @@ public final class WriteOrder {
 
   /** The state has just been loaded, from entries whose times this replica does not know. */
   public void begin(long nowNanos) {
+    stamps.begin(nowNanos);
     open.clear();
     stored.clear();
     forgottenNanos = nowNanos;
@@ -49,7 +52,8 @@ public final class WriteOrder {
     open.replaceAll((_, write) ->
         write.seenNanos - beganNanos < 0
             ? write
-            : new Open(write.key, write.arrivedNanos + nanos, write.seenNanos, write.waits));
+            : new Open(
+                write.key, write.stamp, write.arrivedNanos + nanos, write.seenNanos, write.waits));
     stored.replaceAll((_, writes) ->
         writes.seenNanos - beganNanos < 0
             ? writes
@@ -67,7 +71,8 @@ public final class WriteOrder {
     keepOpen(key, turn, nowNanos, known != null && known.waits);
   }
 
-  void onLost(long key, Turn turn, long nowNanos) {
+  /** It has lost a race, or has been announced. */
+  public void onWaiting(long key, Turn turn, long nowNanos) {
     keepOpen(key, turn, nowNanos, turn.has(Turn.PERSISTS));
   }
 
@@ -93,15 +98,13 @@ public final class WriteOrder {
     }
   }
 
-  /**
-   * Whether a write of this key that arrived before one time has been seen waiting since another.
-   */
-  public boolean hasWaiting(long key, long arrivedNanos, long seenNanos) {
+  /** Whether a write of this key with an earlier stamp has been seen waiting since then. */
+  public boolean hasWaiting(long key, Turn turn, long seenNanos) {
     for (Open write : open.sequencedValues().reversed()) {
       if (write.seenNanos - seenNanos < 0) {
         return false;
       }
-      if (write.waits && write.key == key && write.arrivedNanos - arrivedNanos < 0) {
+      if (write.waits && write.key == key && write.stamp < turn.stamp()) {
         return true;
       }
     }
@@ -127,7 +130,8 @@ public final class WriteOrder {
 
   private void keepOpen(long key, Turn turn, long nowNanos, boolean waits) {
     long arrivedNanos = close(key, turn, nowNanos);
-    open.put(new Ticket(key, turn.ticket()), new Open(key, arrivedNanos, nowNanos, waits));
+    open.put(
+        new Ticket(key, turn.ticket()), new Open(key, turn.stamp(), arrivedNanos, nowNanos, waits));
     if (open.size() > MOST_REMEMBERED) {
       open.pollFirstEntry();
     }

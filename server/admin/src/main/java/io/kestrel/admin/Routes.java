@@ -133,10 +133,10 @@ final class Routes {
     http.post("/v1/subscribers/{imsi}:swap", new SwapRoute(cluster)::post);
     http.get("/v1/partitions/{partition}/subscribers", list::ofPartition);
     http.get("/v1/subscribers/{imsi}", subscribers::get);
-    http.put("/v1/subscribers/{imsi}", subscribers::put);
-    http.patch("/v1/subscribers/{imsi}", subscribers::patch);
-    http.delete("/v1/subscribers/{imsi}", subscribers::delete);
-    http.put("/v1/subscribers/{imsi}/tombstone", subscribers::putTombstone);
+    http.put("/v1/subscribers/{imsi}", subscribers.inTurn(subscribers::put));
+    http.patch("/v1/subscribers/{imsi}", subscribers.inTurn(subscribers::patch));
+    http.delete("/v1/subscribers/{imsi}", subscribers.inTurn(subscribers::delete));
+    http.put("/v1/subscribers/{imsi}/tombstone", subscribers.inTurn(subscribers::putTombstone));
     http.get("/v1/numbers/{msisdn}", subscribers::getByNumber);
     http.post("/v1/subscribers:bulk", new BulkRoute(cluster)::post);
     http.post("/v1/subscribers:check", new CheckRoute(cluster)::post);

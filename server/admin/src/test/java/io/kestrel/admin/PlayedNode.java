@@ -72,6 +72,7 @@ class PlayedNode implements Link {
       case Provision.Get _, Provision.Put _, Maintenance.Forget _, Maintenance.Drain _
           when !script.isEmpty() ->
           script.remove();
+      case Provision.Announce _ -> Answer.DONE;
       case Request.FindNumber find -> claim(find.msisdn());
       case Provision.ClaimNumber(long key, long claimant, int takeOverVersion, _) -> {
         Answer.Claim held = claim(key);

@@ -11,7 +11,6 @@ import io.kestrel.protocol.Refusal;
 import io.kestrel.protocol.Request;
 import io.kestrel.protocol.Subscriber;
 import io.kestrel.protocol.SubscriberState;
-import io.kestrel.protocol.Timings;
 import io.kestrel.protocol.Topology;
 import io.kestrel.protocol.WriteDate;
 import java.util.List;
@@ -78,13 +77,11 @@ final class StoringNode extends PlayedNode {
       case Provision.Get get -> get(get.imsi());
       case Provision.Put put -> put(put);
       case Provision.ClaimNumber claim when !claim.turn().isNone() -> {
-        claimArrivals.merge(claim.key(), claim.turn().latestArrival(askedNanos), Math::max);
+        claimArrivals.merge(claim.key(), claim.turn().stamp(), Math::max);
         yield super.serve(claim);
       }
-      case Provision.DateWrite(_, long ageNanos, long claim)
-          when claimArrivals.containsKey(claim)
-              && claimArrivals.get(claim) - (askedNanos - ageNanos)
-                  > Timings.DEFAULT.stragglerNanos() ->
+      case Provision.DateWrite(_, _, long claim, long stamp)
+          when claimArrivals.getOrDefault(claim, 0L) > stamp ->
           Refusal.STRAGGLER.answer();
       case Provision.DateWrite date ->
           new Answer.Dated(

@@ -197,6 +197,7 @@ final class PlayedCluster implements AutoCloseable {
           put.expectedVersion() == version(put.subscriber().imsi())
               ? store(put.subscriber())
               : Refusal.CONFLICT.answer();
+      case Provision.Announce _ -> Answer.DONE;
       case Provision.DateWrite _ -> new Answer.Dated(1);
       default -> Refusal.NOT_HERE.answer();
     };

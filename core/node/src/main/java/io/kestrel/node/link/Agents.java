@@ -4,6 +4,7 @@ import io.kestrel.codec.Endpoint;
 import io.kestrel.codec.Link;
 import io.kestrel.codec.PeerClock;
 import io.kestrel.node.context.Context;
+import io.kestrel.protocol.ClusterClock;
 import io.kestrel.protocol.Contact;
 import io.kestrel.protocol.Host;
 import io.kestrel.protocol.Notice;
@@ -148,6 +149,7 @@ public final class Agents {
     }
   }
 
+  private final ClusterClock clusterClock = new ClusterClock();
   private final Context context;
   private final Map<Link, Agent> agents = new LinkedHashMap<>();
   private final Long2ObjectHashMap<Route> byConnection = new Long2ObjectHashMap<>();
@@ -184,6 +186,7 @@ public final class Agents {
   public void onHeartbeat(Link link, ToNode.Heartbeat heartbeat) {
     Agent agent = agent(link);
     agent.clock.observe(heartbeat.nanos(), context.nowNanos());
+    clusterClock.hear(heartbeat.clusterTime());
     agent.echoNanos = heartbeat.nanos();
     agent.missedSites = heartbeat.missedSites();
     agent.overloaded = heartbeat.overloaded();
@@ -270,6 +273,7 @@ public final class Agents {
   }
 
   public void endTurn() {
+    clusterClock.endTurn(context.nowNanos());
     junction.endTurn();
   }
 
@@ -288,7 +292,11 @@ public final class Agents {
     for (Agent agent : agents.values()) {
       agent.link.sendBeat(
           new ToAgent.Heartbeat(
-              context.nowNanos(), agent.contact.isHeard(), agent.echoNanos, overloaded));
+              context.nowNanos(),
+              agent.contact.isHeard(),
+              agent.echoNanos,
+              overloaded,
+              clusterClock.at(context.nowNanos())));
     }
   }
 

@@ -118,20 +118,20 @@ public final class Procedures {
               () -> log.state().eps.records.items(get.selection(), context.level()));
       case Provision.DateWrite date ->
           read(true, arrivedNanos, reply, () -> turns.date(date, arrivedNanos));
+      case Provision.Announce write -> reply.accept(turns.hear(write));
       case Provision.Put put ->
           provision(
               turns.place(put, arrivedNanos),
               put.subscriber().keys().length > 0,
               arrivedNanos,
-              paced(put.key(), put.date().turn(), arrivedNanos, reply));
+              paced(put.key(), put.date().turn(), reply));
       case Provision.Delete delete ->
           provision(
               turns.place(delete, arrivedNanos),
               true,
               arrivedNanos,
-              paced(delete.key(), delete.date().turn(), arrivedNanos, reply));
-      case Provision.ClaimNumber claim ->
-          change(turns.place(claim, arrivedNanos), arrivedNanos, reply);
+              paced(delete.key(), delete.date().turn(), reply));
+      case Provision.ClaimNumber claim -> change(turns.place(claim), arrivedNanos, reply);
       case ImsRequest.Query query -> query(query, arrivedNanos, reply);
       case ImsRequest.Challenge mar ->
           behindRtr(
@@ -276,8 +276,8 @@ public final class Procedures {
   /**
    * A write that has lost tries again at once, so it hears of that late while others come first.
    */
-  private Consumer<Answer> paced(long imsi, Turn turn, long arrivedNanos, Consumer<Answer> reply) {
-    BooleanSupplier due = () -> turn.isNone() || !turns.isBehind(imsi, turn, arrivedNanos);
+  private Consumer<Answer> paced(long imsi, Turn turn, Consumer<Answer> reply) {
+    BooleanSupplier due = () -> turn.isNone() || !turns.isBehind(imsi, turn);
     return answer -> {
       if (Refusal.CONFLICT.matches(answer) && !due.getAsBoolean()) {
         hold(turns.restNanos(), due, () -> reply.accept(answer));

@@ -7,12 +7,15 @@ import io.kestrel.protocol.Provision;
 import io.kestrel.protocol.Refusal;
 import io.kestrel.protocol.Turn;
 import io.kestrel.protocol.WriteDate;
+import io.kestrel.state.RecentStamps;
 import io.kestrel.state.WriteOrder;
 
 /**
- * Puts the API's writes of one key in the order of their arrival. One that has lost a race may
- * overwrite those that arrived up to half a second after it, in which time no caller gives up.
- * Later ones wait for it, so that it need not yield to them.
+ * Puts the API's writes of one key in the order of their stamps. A write waits for the earlier ones
+ * that this replica has heard of, and yields to a later one that has taken effect.
+ *
+ * <p>Stamps mislead while an agent has yet to hear the cluster's time. So a write also yields to
+ * those that may have arrived over half a second after it, by this replica's own clock.
  */
 final class WriteTurns {
   private final Context context;
@@ -47,10 +50,10 @@ final class WriteTurns {
     return delete.dated(place(delete.key(), delete.date(), sentNanos));
   }
 
-  Provision.ClaimNumber place(Provision.ClaimNumber claim, long sentNanos) {
+  Provision.ClaimNumber place(Provision.ClaimNumber claim) {
     return claim.turn().isNone()
         ? claim
-        : claim.in(place(log.state().claimOrder, claim.key(), claim.turn(), sentNanos));
+        : claim.in(place(log.state().claimOrder, claim.key(), claim.turn()));
   }
 
   private WriteDate place(long imsi, WriteDate date, long sentNanos) {
@@ -62,27 +65,48 @@ final class WriteTurns {
     WriteOrder order = log.state().writeOrder;
     long rivalsNanos =
         turn.earliestArrival(sentNanos) - errorNanos() + (turn.has(Turn.RACED) ? youthNanos() : 0);
-    return order
-        .pass(imsi, date.past(log.indexAt(rivalsNanos)), rivalsNanos)
-        .in(place(order, imsi, turn, sentNanos));
+    long overtakenAfter =
+        overtakenAfter(
+            order,
+            imsi,
+            turn.stamp(),
+            turn.earliestArrival(sentNanos),
+            date.isPrompt() ? 0 : date.index());
+    // Its version may have been read at a replica that is ahead of this one.
+    WriteDate placed =
+        overtakenAfter == RecentStamps.NOT_OVERTAKEN
+            ? order
+                .pass(imsi, date.past(log.indexAt(rivalsNanos)), rivalsNanos)
+                .promptUpTo(log.appliedIndex())
+            : date.yieldingAfter(overtakenAfter);
+    return placed.in(place(order, imsi, turn));
+  }
+
+  Answer hear(Provision.Announce write) {
+    WriteOrder order = write.ofClaim() ? log.state().claimOrder : log.state().writeOrder;
+    order.onWaiting(write.key(), write.turn(), context.nowNanos());
+    return Answer.DONE;
+  }
+
+  private long overtakenAfter(
+      WriteOrder order, long key, long stamp, long arrivedNanos, long earlierIndex) {
+    return order.stamps.overtakenAfter(
+        key, stamp, arrivedNanos, Math.max(earlierIndex, log.indexAt(arrivedNanos)));
   }
 
   /** A deferred write is logged all the same, so that the other replicas learn that it waits. */
-  private Turn place(WriteOrder order, long key, Turn turn, long sentNanos) {
+  private Turn place(WriteOrder order, long key, Turn turn) {
     order.onProposed(key, turn, context.nowNanos());
-    return isBehind(order, key, turn, sentNanos) ? turn.with(Turn.DEFERRED) : turn;
+    return isBehind(order, key, turn) ? turn.with(Turn.DEFERRED) : turn;
   }
 
-  boolean isBehind(long imsi, Turn turn, long sentNanos) {
-    return isBehind(log.state().writeOrder, imsi, turn, sentNanos);
+  boolean isBehind(long imsi, Turn turn) {
+    return isBehind(log.state().writeOrder, imsi, turn);
   }
 
-  /** Close rivals need no order. One that has not tried again for a second has gone. */
-  private boolean isBehind(WriteOrder order, long key, Turn turn, long sentNanos) {
-    return order.hasWaiting(
-        key,
-        turn.earliestArrival(sentNanos) - youthNanos() / 4,
-        context.nowNanos() - 2 * youthNanos());
+  /** One that has not been heard of for a second has gone. */
+  private boolean isBehind(WriteOrder order, long key, Turn turn) {
+    return order.hasWaiting(key, turn, context.nowNanos() - 2 * youthNanos());
   }
 
   /** How long a deferred write rests before it shows again that it waits. */
@@ -90,19 +114,21 @@ final class WriteTurns {
     return youthNanos() / 4;
   }
 
-  /**
-   * No caller has given up a write that is still young, so all that is committed came before it.
-   */
+  /** If a write is still young, all that is committed came before it, but for later stamps. */
   Answer date(Provision.DateWrite write, long sentNanos) {
-    long arrivedNanos = sentNanos - write.ageNanos();
-    if (context.nanosSince(arrivedNanos) <= youthNanos()) {
-      return new Answer.Dated(log.appliedIndex());
-    }
     tick();
-    return write.claim() == Digits.NONE
-            || log.state()
-                .claimOrder
-                .allArrivedBefore(write.claim(), arrivedNanos - errorNanos() + youthNanos())
+    long arrivedNanos = sentNanos - write.ageNanos();
+    boolean ofClaim = write.claim() != Digits.NONE;
+    WriteOrder order = ofClaim ? log.state().claimOrder : log.state().writeOrder;
+    long overtakenAfter = overtakenAfter(order, write.claim(), write.stamp(), arrivedNanos, 0);
+    if (ofClaim && overtakenAfter != RecentStamps.NOT_OVERTAKEN) {
+      return Refusal.STRAGGLER.answer();
+    }
+    if (context.nanosSince(arrivedNanos) <= youthNanos()) {
+      return new Answer.Dated(Math.min(log.appliedIndex(), overtakenAfter));
+    }
+    return !ofClaim
+            || order.allArrivedBefore(write.claim(), arrivedNanos - errorNanos() + youthNanos())
         ? new Answer.Dated(log.indexAt(arrivedNanos))
         : Refusal.STRAGGLER.answer();
   }

@@ -225,7 +225,9 @@ public final class EpsChanges {
     if (level.atLeast(Level.V7)) {
       out.putLong(date.index()).putInt(date.writer()).putLong(date.basis());
     }
-    return level.atLeast(Level.V8) ? out.putLong(date.turn().pack()) : out;
+    return level.atLeast(Level.V8)
+        ? out.putLong(date.turn().pack()).putLong(date.turn().stamp())
+        : out;
   }
 
   private static WriteDate readDate(Decoder in, Level level) {
@@ -234,7 +236,7 @@ public final class EpsChanges {
             in.getLong(),
             in.getInt(),
             in.getLong(),
-            level.atLeast(Level.V8) ? Turn.unpack(in.getLong()) : Turn.NONE)
+            level.atLeast(Level.V8) ? Turn.unpack(in.getLong(), in.getLong()) : Turn.NONE)
         : WriteDate.PROMPT;
   }
 

@@ -117,6 +117,11 @@ final class Provisioner {
 
   Answer delete(Applying entry, Provision.Delete request) {
     boolean existed = state.subscribers.find(request.imsi()) != SubscriberTable.NO_ROW;
+    if (existed
+        && entry.since(Level.V8)
+        && state.records.version(request.imsi()) != request.expectedVersion()) {
+      return Refusal.CONFLICT.answer(); // As a put, it yields only to what it has read.
+    }
     if (existed && isOvertaken(request.imsi(), request.date())) {
       return Refusal.STRAGGLER.answer();
     }

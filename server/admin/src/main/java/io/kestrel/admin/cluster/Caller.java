@@ -58,9 +58,9 @@ public final class Caller {
     }
   }
 
-  /** How long ago its request began to arrive. */
-  public long ageNanos() {
-    return System.nanoTime() - arrivedNanos;
+  /** When its request began to arrive. */
+  public long arrivedNanos() {
+    return arrivedNanos;
   }
 
   public boolean isWaiting() {

@@ -1,6 +1,7 @@
 package io.kestrel.admin.cluster;
 
 import io.kestrel.api.ApiException;
+import io.kestrel.client.Arrival;
 import io.kestrel.client.NodeClient;
 import io.kestrel.client.Provisioning;
 import io.kestrel.client.SimSwap;
@@ -21,7 +22,6 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
@@ -45,7 +45,7 @@ public class Cluster {
   private final NodeClient client;
   private final List<String> siteNames;
   private final int site;
-  private final Semaphore profileQueue = new Semaphore(1, true);
+  private final ArrivalQueue leaseQueue = new ArrivalQueue();
   private volatile Topology topology;
   private volatile Roster roster = new Roster("", List.of());
   private volatile List<String> obstaclesToFinalizing = List.of();
@@ -208,30 +208,46 @@ public class Cluster {
     return reactor;
   }
 
+  public Arrival arrivalOf(Caller caller) {
+    return arrivalAt(caller.arrivedNanos());
+  }
+
+  public Arrival arrivalAt(long nanos) {
+    return new Arrival(client, nanos, () -> System.nanoTime() - nanos);
+  }
+
+  /** Announces a write for as long as the work takes. {@code announce} gives what ends that. */
+  public void announcing(Supplier<Runnable> announce, Runnable work) {
+    CompletableFuture<Runnable> end = CompletableFuture.supplyAsync(announce, reactor);
+    try {
+      work.run();
+    } finally {
+      reactor.execute(end.join());
+    }
+  }
+
   /** For use inside an {@link Operation} alone. */
   public Provisioning provisioning(Caller caller, boolean conditional) {
     return new Provisioning(
         client,
         caller::isWaiting,
-        conditional
-            ? Writer.conditional(client, caller::ageNanos)
-            : Writer.single(client, caller::ageNanos));
+        conditional ? Writer.conditional(arrivalOf(caller)) : Writer.single(arrivalOf(caller)));
   }
 
   /** The same for a bulk load, which calls it as it begins. */
   public Provisioning provisioningOfLoad(Caller caller) {
-    Writer writer = Writer.ofLoad(client, caller::ageNanos, ThreadLocalRandom.current().nextInt());
+    Writer writer = Writer.ofLoad(arrivalOf(caller), ThreadLocalRandom.current().nextInt());
     reactor.execute(writer::askEveryPartition);
     return new Provisioning(client, caller::isWaiting, writer);
   }
 
   public SimSwap swap(Caller caller, Provisioning.Condition condition, long oldImsi, long newImsi) {
-    return new SimSwap(client, caller::isWaiting, caller::ageNanos, condition, oldImsi, newImsi);
+    return new SimSwap(arrivalOf(caller), caller::isWaiting, condition, oldImsi, newImsi);
   }
 
   /** Where this agent's requests queue, so that one at most polls for the lease. */
-  public Semaphore profileQueue() {
-    return profileQueue;
+  public ArrivalQueue leaseQueue() {
+    return leaseQueue;
   }
 
   /** It is asked for once: it never changes, and another cluster takes a restart of the agent. */

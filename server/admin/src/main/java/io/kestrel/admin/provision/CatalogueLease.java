@@ -5,6 +5,8 @@ import io.kestrel.admin.cluster.CatalogueCopies;
 import io.kestrel.admin.cluster.Cluster;
 import io.kestrel.admin.cluster.Refusals;
 import io.kestrel.api.ApiException;
+import io.kestrel.client.Announcement;
+import io.kestrel.client.Arrival;
 import io.kestrel.codec.Level;
 import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.Digits;
@@ -18,8 +20,6 @@ import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
-import java.util.function.LongSupplier;
-import java.util.function.Supplier;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -59,12 +59,11 @@ final class CatalogueLease implements AutoCloseable {
 
   /** For work that begins now. */
   static <T> T hold(Cluster cluster, Function<CatalogueLease, T> work) {
-    long beganNanos = System.nanoTime();
-    return hold(cluster, () -> System.nanoTime() - beganNanos, work);
+    return hold(cluster, cluster.arrivalAt(System.nanoTime()), work);
   }
 
-  /** Waits for the turn of a request of this age, and holds it for the work. */
-  static <T> T hold(Cluster cluster, LongSupplier ageNanos, Function<CatalogueLease, T> work) {
+  /** Waits for the turn of a request, and holds it for the work. */
+  static <T> T hold(Cluster cluster, Arrival arrival, Function<CatalogueLease, T> work) {
     Function<CatalogueLease, T> use =
         taken -> {
           try (taken) {
@@ -73,17 +72,12 @@ final class CatalogueLease implements AutoCloseable {
         };
     // The next request must ask before this one ends, or a later one elsewhere would pass it.
     return cluster.level().atLeast(Level.V8)
-        ? use.apply(queued(cluster, () -> take(cluster, ageNanos)))
-        : queued(cluster, () -> use.apply(take(cluster, ageNanos)));
+        ? use.apply(cluster.leaseQueue().with(arrival, () -> take(cluster, arrival)))
+        : cluster.leaseQueue().with(arrival, () -> use.apply(take(cluster, arrival)));
   }
 
-  private static <T> T queued(Cluster cluster, Supplier<T> work) {
-    cluster.profileQueue().acquireUninterruptibly();
-    try {
-      return work.get();
-    } finally {
-      cluster.profileQueue().release();
-    }
+  static Announcement announcementOf(Arrival arrival) {
+    return Announcement.ofClaim(arrival, KEY);
   }
 
   /** It changes whenever the lease is taken, renewed or given back. */
@@ -91,7 +85,8 @@ final class CatalogueLease implements AutoCloseable {
     return cluster.ask(new Request.FindNumber(KEY, true), Answer.Claim.class);
   }
 
-  private static CatalogueLease take(Cluster cluster, LongSupplier ageNanos) {
+  private static CatalogueLease take(Cluster cluster, Arrival arrival) {
+    cluster.leaseQueue().awaitFirstPlace(arrival);
     // Then only earlier requests come first, so the wait ends.
     boolean inTurn = cluster.level().atLeast(Level.V8);
     // The directory keeps it in the place of an IMSI.
@@ -106,13 +101,10 @@ final class CatalogueLease implements AutoCloseable {
       int takeOver = nowNanos - seenNanos > TAKEOVER_CALLS * callNanos ? seenVersion : NO_TAKEOVER;
       var wish = new Provision.ClaimNumber(KEY, self, takeOver);
       Cluster.Operation ask =
-          done ->
-              cluster
-                  .call(inTurn ? wish.in(Turn.of(self, ageNanos.getAsLong(), Turn.PERSISTS)) : wish)
-                  .start(done);
+          done -> cluster.call(inTurn ? wish.in(arrival.turn(Turn.PERSISTS)) : wish).start(done);
       Answer answer = cluster.repeatAll(List.of(ask)).getFirst();
       if (Refusal.CONFLICT.matches(answer)) {
-        LockSupport.parkNanos(POLL_NANOS);
+        rest(cluster, arrival);
         continue;
       }
       Answer.Claim claim = Refusals.expect(answer, Answer.Claim.class);
@@ -124,10 +116,16 @@ final class CatalogueLease implements AutoCloseable {
         seenVersion = claim.version();
         seenNanos = cluster.nowNanos();
       }
-      LockSupport.parkNanos(POLL_NANOS);
+      rest(cluster, arrival);
     }
     throw new ApiException(
         ApiException.UNAVAILABLE, "other agents keep changing the catalogue: send it again");
+  }
+
+  /** An earlier request may have joined the queue meanwhile. */
+  private static void rest(Cluster cluster, Arrival arrival) {
+    LockSupport.parkNanos(POLL_NANOS);
+    cluster.leaseQueue().awaitFirstPlace(arrival);
   }
 
   List<Answer.Items> read(Selection selection) {

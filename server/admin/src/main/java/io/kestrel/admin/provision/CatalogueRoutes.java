@@ -40,7 +40,10 @@ public final class CatalogueRoutes {
 
   /** Creates or replaces the items, once all have been checked. Others stay. */
   public void put(Context http) {
-    var versions = new ItemVersions(cluster, new Caller(http));
+    ItemVersions.serve(cluster, new Caller(http), versions -> put(http, versions));
+  }
+
+  private void put(Context http, ItemVersions versions) {
     Bodies.useHuge(
         http,
         ObjectNode.class,

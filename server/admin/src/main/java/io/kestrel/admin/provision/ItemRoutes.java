@@ -1,6 +1,7 @@
 package io.kestrel.admin.provision;
 
 import io.javalin.http.Context;
+import io.javalin.http.HandlerType;
 import io.kestrel.admin.access.AuditLog;
 import io.kestrel.admin.cluster.Caller;
 import io.kestrel.admin.cluster.Cluster;
@@ -19,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.BiFunction;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -45,6 +47,10 @@ public final class ItemRoutes {
   }
 
   public void put(Context http) {
+    serve(http, versions -> put(http, versions));
+  }
+
+  private void put(Context http, ItemVersions versions) {
     ItemSpec spec =
         Bodies.parse(
             http,
@@ -53,11 +59,13 @@ public final class ItemRoutes {
     if (spec.name() != null && !ItemSpec.named(kind, spec.name()).equals(ref(http))) {
       throw ApiException.invalid("name differs from the one in the path");
     }
-    show(http, change(http, (lease, copies) -> store(lease, copies, http, spec)));
+    show(http, change(http, versions, (lease, copies) -> store(lease, copies, http, spec)));
   }
 
   public void delete(Context http) {
-    http.json(Map.of("deleted", change(http, this::delete).item.name()));
+    serve(
+        http,
+        versions -> http.json(Map.of("deleted", change(http, versions, this::delete).item.name())));
   }
 
   private Item delete(CatalogueLease lease, ItemCopies copies) {
@@ -77,22 +85,30 @@ public final class ItemRoutes {
   }
 
   public void putApn(Context http) {
+    serve(http, versions -> putApn(http, versions));
+  }
+
+  private void putApn(Context http, ItemVersions versions) {
     ApnSpec apn = Bodies.parse(http, ApnSpec.class);
     if (apn.name() != null && !apn.name().equals(http.pathParam("apn"))) {
       throw ApiException.invalid("name differs from the one in the path");
     }
-    replaceApn(http, List.of(apn.named(http.pathParam("apn"))));
+    replaceApn(http, versions, List.of(apn.named(http.pathParam("apn"))));
   }
 
   public void deleteApn(Context http) {
-    replaceApn(http, List.of());
+    serve(http, versions -> replaceApn(http, versions, List.of()));
+  }
+
+  private void serve(Context http, Consumer<ItemVersions> request) {
+    ItemVersions.serve(cluster, new Caller(http), request);
   }
 
   /** Reads the item that the path names, and changes it if the request's condition holds. */
-  private Versioned change(Context http, BiFunction<CatalogueLease, ItemCopies, Item> change) {
+  private Versioned change(
+      Context http, ItemVersions versions, BiFunction<CatalogueLease, ItemCopies, Item> change) {
     Item.Ref ref = ref(http);
     Condition condition = Condition.of(http);
-    var versions = new ItemVersions(cluster, new Caller(http));
     return versions.inTurn(lease -> {
       long version = ItemVersions.read(cluster, ref);
       if (!condition.namesAnETag()) {
@@ -118,7 +134,7 @@ public final class ItemRoutes {
         return new Versioned(change.apply(lease, copies), versions.renew(lease, List.of(ref)));
       } catch (ApiException e) {
         // Its caller takes 404 for "deleted", so an earlier PUT must yield to it.
-        if (e.status() == ApiException.NOT_FOUND) {
+        if (e.status() == ApiException.NOT_FOUND && http.method() == HandlerType.DELETE) {
           versions.renew(lease, List.of(ref));
         }
         throw e;
@@ -127,7 +143,7 @@ public final class ItemRoutes {
   }
 
   /** Puts one APN or none in the place of the one that the path names, or else at the end. */
-  private void replaceApn(Context http, List<ApnSpec> replacement) {
+  private void replaceApn(Context http, ItemVersions versions, List<ApnSpec> replacement) {
     if (Condition.of(http).absent()) {
       throw ApiException.invalid(
           "an APN takes no If-None-Match: give its profile's ETag in If-Match");
@@ -136,6 +152,7 @@ public final class ItemRoutes {
     Versioned changed =
         change(
             http,
+            versions,
             (lease, copies) -> {
               var profile = (Profile) existing(copies);
               List<ApnSpec> apns =

@@ -4,6 +4,8 @@ import io.kestrel.admin.cluster.Caller;
 import io.kestrel.admin.cluster.Cluster;
 import io.kestrel.admin.cluster.Refusals;
 import io.kestrel.api.ApiException;
+import io.kestrel.client.Announcement;
+import io.kestrel.client.Arrival;
 import io.kestrel.codec.Level;
 import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.Digits;
@@ -14,7 +16,9 @@ import io.kestrel.protocol.Request;
 import io.kestrel.protocol.Turn;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -33,11 +37,19 @@ final class ItemVersions {
   private static final long NEVER_CHANGED = Digits.NONE;
 
   private final Cluster cluster;
-  private final Caller caller;
+  private final Arrival arrival;
+  private final Announcement announcement;
 
-  ItemVersions(Cluster cluster, Caller caller) {
+  private ItemVersions(Cluster cluster, Caller caller) {
     this.cluster = cluster;
-    this.caller = caller;
+    arrival = cluster.arrivalOf(caller);
+    announcement = CatalogueLease.announcementOf(arrival);
+  }
+
+  /** Serves a request. Later ones wait for it from now on, also while its body is parsed. */
+  static void serve(Cluster cluster, Caller caller, Consumer<ItemVersions> request) {
+    var versions = new ItemVersions(cluster, caller);
+    cluster.announcing(versions.announcement::begin, () -> request.accept(versions));
   }
 
   static long read(Cluster cluster, Item.Ref ref) {
@@ -51,7 +63,8 @@ final class ItemVersions {
 
   /** Holds the lease for the work, once the requests that arrived earlier have had it. */
   <T> T inTurn(Function<CatalogueLease, T> work) {
-    return CatalogueLease.hold(cluster, caller::ageNanos, work);
+    cluster.runAll(List.of(done -> announcement.onceHeard(() -> done.accept(Answer.DONE))));
+    return CatalogueLease.hold(cluster, arrival, work);
   }
 
   /** Throws if the caller may have given this request up, and then changed one of these items. */
@@ -72,14 +85,12 @@ final class ItemVersions {
         Stream.concat(Stream.of(WHOLE), refs.stream()).map(ItemVersions::find).toList();
     List<Answer.Claim> claims = claimsIn(lease.write(finds.stream()));
     long version = ThreadLocalRandom.current().nextLong(1, 1L << Digits.BITS);
+    Turn turn = CompletableFuture.supplyAsync(() -> arrival.turn(0), cluster.reactor()).join();
     Stream<Request> renewals =
         IntStream.range(0, finds.size())
             .mapToObj(at ->
                 new Provision.ClaimNumber(
-                    finds.get(at).key(),
-                    version,
-                    claims.get(at).version(),
-                    Turn.of(version, caller.ageNanos(), 0)));
+                    finds.get(at).key(), version, claims.get(at).version(), turn));
     if (claimsIn(lease.write(renewals)).stream().anyMatch(claim -> claim.imsi() != version)) {
       throw inDoubt();
     }
@@ -101,7 +112,9 @@ final class ItemVersions {
     long key = find(ref).key();
     int partition = cluster.topology().partitionOf(key);
     return done ->
-        cluster.call(new Provision.DateWrite(partition, caller.ageNanos(), key)).start(done);
+        cluster
+            .call(new Provision.DateWrite(partition, arrival.ageNanos(), key, arrival.stamp()))
+            .start(done);
   }
 
   private static List<Answer.Claim> claimsIn(List<Answer> answers) {

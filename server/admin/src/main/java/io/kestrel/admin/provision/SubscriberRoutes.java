@@ -3,6 +3,7 @@ package io.kestrel.admin.provision;
 import static java.util.Objects.requireNonNull;
 
 import io.javalin.http.Context;
+import io.javalin.http.Handler;
 import io.javalin.http.HandlerType;
 import io.javalin.http.HttpStatus;
 import io.kestrel.admin.access.AuditLog;
@@ -30,6 +31,7 @@ import io.kestrel.protocol.Subscriber;
 import io.kestrel.protocol.SubscriberState;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -60,6 +62,15 @@ public final class SubscriberRoutes {
       throw Refusals.explain(Refusal.USER_UNKNOWN.answer());
     }
     show(http, state);
+  }
+
+  /** Later writes of its subscriber wait for this one, also while its body is parsed. */
+  public Handler inTurn(Consumer<Context> write) {
+    return http -> {
+      long imsi = imsi(http);
+      Provisioning provisioning = provisioning(http);
+      cluster.announcing(() -> provisioning.announce(imsi), () -> write.accept(http));
+    };
   }
 
   public void put(Context http) {

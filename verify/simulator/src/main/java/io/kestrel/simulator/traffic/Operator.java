@@ -3,6 +3,7 @@ package io.kestrel.simulator.traffic;
 import io.kestrel.check.Outcome;
 import io.kestrel.check.Procedure;
 import io.kestrel.check.TestSubscribers;
+import io.kestrel.client.Arrival;
 import io.kestrel.client.NodeClient;
 import io.kestrel.client.Provisioning;
 import io.kestrel.client.Writer;
@@ -170,7 +171,11 @@ public final class Operator {
         TestSubscribers.packedImsi(customer),
         site,
         (client, done) ->
-            new Provisioning(client, () -> true, Writer.single(client, ageNanos))
+            new Provisioning(
+                    client,
+                    () -> true,
+                    Writer.single(
+                        new Arrival(client, client.nowNanos() - ageNanos.getAsLong(), ageNanos)))
                 .sharingAddresses()
                 .put(subscriber(customer, line, 0), Provisioning.ALWAYS, done));
   }

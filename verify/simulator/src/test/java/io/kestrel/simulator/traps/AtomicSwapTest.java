@@ -11,6 +11,7 @@ import static io.kestrel.simulator.traps.Story.B;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.check.TestSubscribers;
+import io.kestrel.client.Arrival;
 import io.kestrel.client.NodeClient;
 import io.kestrel.client.Provisioning;
 import io.kestrel.client.SimSwap;
@@ -390,9 +391,8 @@ class AtomicSwapTest {
         (client, done) -> {
           long arrivedNanos = client.nowNanos() - (s.world.nowNanos() - sentNanos);
           new SimSwap(
-                  client,
+                  new Arrival(client, arrivedNanos),
                   () -> true,
-                  () -> client.nowNanos() - arrivedNanos,
                   Provisioning.ALWAYS,
                   packedImsi(OLD),
                   packedImsi(NEW))

@@ -10,6 +10,7 @@ import static io.kestrel.simulator.traps.Story.B;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.check.TestSubscribers;
+import io.kestrel.client.Arrival;
 import io.kestrel.client.Provisioning;
 import io.kestrel.client.SimSwap;
 import io.kestrel.node.Tuning;
@@ -154,9 +155,8 @@ class NumberMovesInASwapTest {
     return (client, done) -> {
       long beganNanos = client.nowNanos();
       new SimSwap(
-              client,
+              new Arrival(client, beganNanos),
               () -> true,
-              () -> client.nowNanos() - beganNanos,
               Provisioning.ALWAYS,
               packedImsi(from),
               packedImsi(to))

@@ -14,6 +14,8 @@ import static io.kestrel.simulator.traps.Story.tell;
 import static io.kestrel.simulator.world.World.MS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kestrel.client.Arrival;
+import io.kestrel.client.NodeClient;
 import io.kestrel.client.Provisioning;
 import io.kestrel.client.Writer;
 import io.kestrel.protocol.Answer;
@@ -23,16 +25,17 @@ import io.kestrel.protocol.Refusal;
 import io.kestrel.protocol.Request;
 import io.kestrel.protocol.Turn;
 import io.kestrel.simulator.traps.LostNumbersTest.Call;
-import io.kestrel.testing.FailsOnlyWith;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
-import java.util.function.LongFunction;
+import java.util.function.Function;
 import java.util.function.LongSupplier;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
-/** Writes of one subscriber take turns, and none undoes one that arrived half a second later. */
+/** Writes of one subscriber take turns, and none undoes one that arrived later. */
 class RacingWritesTest {
   /** The checker does not watch subscribers from here on. */
   private static final int SIM = 500;
@@ -68,7 +71,7 @@ class RacingWritesTest {
           };
       Call abandoned =
           (client, done) ->
-              new Provisioning(client, race, Writer.single(client, age))
+              new Provisioning(client, race, Writer.single(arrival(client, beganNanos, s)))
                   .delete(packedImsi(SIM), Provisioning.ALWAYS, done);
       all(s, B, List.of(abandoned));
       s.run(2000);
@@ -82,10 +85,6 @@ class RacingWritesTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/close-writes-change-places.md",
-      withExceptions = AssertionError.class)
-  @FailsOnlyWith("\\[the later write]")
   void norDoesOneThatReachedTheSameAgentAFifthOfASecondEarlier() {
     tell(s -> {
       all(s, A, List.of(put(SIM, SIM)));
@@ -97,6 +96,29 @@ class RacingWritesTest {
           .as("the later write")
           .allMatch(Answer.Found.class::isInstance);
       all(s, A, List.of(delete(SIM)));
+    });
+  }
+
+  /** Two agents know the order to within the time that a heartbeat takes between them. */
+  @ParameterizedTest
+  @CsvSource({"0, 0, 1", "1, 1, 1", "0, 1, 50", "1, 0, 50", "1, 2, 50", "2, 1, 50"})
+  void norDoesAWriteOrALoadsRowThatArrivedAMomentEarlier(int held, int other, int millis) {
+    tell(s -> {
+      for (Function<Arrival, Writer> writer :
+          List.<Function<Arrival, Writer>>of(Writer::single, load -> Writer.ofLoad(load, 1))) {
+        all(s, A, List.of(put(SIM, SIM)));
+        long arrivedNanos = s.world.nowNanos();
+        s.run(millis);
+        assertThat(all(s, other, List.of(put(SIM, SIM)))).allMatch(Answer.Stored.class::isInstance);
+        Call late =
+            (client, done) ->
+                new Provisioning(client, () -> true, writer.apply(arrival(client, arrivedNanos, s)))
+                    .delete(packedImsi(SIM), Provisioning.ALWAYS, done);
+        assertThat(all(s, held, List.of(late))).allMatch(Refusal.STRAGGLER::matches);
+        assertThat(all(s, held, List.of(delete(SIM))))
+            .as("its repeat")
+            .containsExactly(Answer.DONE);
+      }
     });
   }
 
@@ -138,29 +160,40 @@ class RacingWritesTest {
     tell(s -> {
       long key = packedMsisdn(SIM);
       var held = (Answer.Claim) ask(s, A, new Provision.ClaimNumber(key, 1, 0));
-      ask(s, B, new Provision.ClaimNumber(key, 2, 0, Turn.of(2, 1000 * MS, Turn.PERSISTS)));
+      ask(
+          s,
+          B,
+          new Provision.ClaimNumber(key, 2, 0, Turn.of(2, 1000 * MS, Turn.PERSISTS, 1000 * MS)));
       ask(s, A, new Provision.ClaimNumber(key, Digits.NONE, held.version()));
-      var later = new Provision.ClaimNumber(key, 3, 0, Turn.of(4, 0, Turn.PERSISTS));
+      var later = new Provision.ClaimNumber(key, 3, 0, Turn.of(4, 0, Turn.PERSISTS, 2000 * MS));
       assertThat(ask(s, C, later)).matches(Refusal.CONFLICT::matches);
       s.run(1000);
       long arrivedNanos = s.world.nowNanos();
-      assertThat(((Answer.Claim) ask(s, C, later.in(Turn.of(6, 0, 0)))).imsi()).isEqualTo(3);
+      assertThat(((Answer.Claim) ask(s, C, later.in(Turn.of(6, 0, 0, 3000 * MS)))).imsi())
+          .isEqualTo(3);
       s.run(5000);
-      LongFunction<Answer> earlierBy =
-          millis ->
+      BiFunction<Integer, Long, Answer> earlierBy =
+          (millis, stamp) ->
               ask(
                   s,
                   B,
-                  new Provision.DateWrite(0, s.world.nowNanos() - arrivedNanos + millis * MS, key));
-      assertThat(earlierBy.apply(200)).isInstanceOf(Answer.Dated.class);
-      assertThat(earlierBy.apply(501)).matches(Refusal.STRAGGLER::matches);
+                  new Provision.DateWrite(
+                      0, s.world.nowNanos() - arrivedNanos + millis * MS, key, stamp));
+      assertThat(earlierBy.apply(1, 2999 * MS)).matches(Refusal.STRAGGLER::matches);
+      assertThat(earlierBy.apply(200, 3001 * MS)).isInstanceOf(Answer.Dated.class);
+      assertThat(earlierBy.apply(501, 3001 * MS))
+          .as("whatever its stamp")
+          .matches(Refusal.STRAGGLER::matches);
     });
+  }
+
+  private static Arrival arrival(NodeClient client, long worldNanos, Story s) {
+    return new Arrival(client, client.nowNanos() - (s.world.nowNanos() - worldNanos));
   }
 
   private static Call deletionThatArrivedAt(long arrivedNanos, Story s) {
     return (client, done) ->
-        new Provisioning(
-                client, () -> true, Writer.single(client, () -> s.world.nowNanos() - arrivedNanos))
+        new Provisioning(client, () -> true, Writer.single(arrival(client, arrivedNanos, s)))
             .delete(packedImsi(SIM), Provisioning.ALWAYS, done);
   }
 
@@ -169,9 +202,12 @@ class RacingWritesTest {
   void theRepeatOfAClaimThatStandsWaitsForNobody() {
     tell(s -> {
       long key = packedMsisdn(SIM);
-      var claim = new Provision.ClaimNumber(key, 1, 0, Turn.of(4, 0, Turn.PERSISTS));
+      var claim = new Provision.ClaimNumber(key, 1, 0, Turn.of(4, 0, Turn.PERSISTS, 2000 * MS));
       ask(s, A, claim);
-      ask(s, A, new Provision.ClaimNumber(key, 2, 0, Turn.of(2, 1000 * MS, Turn.PERSISTS)));
+      ask(
+          s,
+          A,
+          new Provision.ClaimNumber(key, 2, 0, Turn.of(2, 1000 * MS, Turn.PERSISTS, 1000 * MS)));
       assertThat(ask(s, A, claim))
           .isInstanceOfSatisfying(Answer.Claim.class, held -> assertThat(held.imsi()).isOne());
     });
