@@ -495,6 +495,7 @@ final class Partition implements Checkpoints.Subject {
     keys.tick(
         inTouch && !isApart(),
         ownerServes
+            || shard.siteKeys.areLaterThanThoseOf(this)
             || (!log.wasEverCurrent() && shard.neighbours.anotherSiteServes(id))
             || shard.neighbours.anotherSiteHasKeysAfter(id, log.state().keysIndex()));
   }

@@ -51,6 +51,7 @@ final class Services {
   final Placement placement;
   final Health health;
   final DiskDamage damage;
+  final SiteKeys siteKeys;
   final List<Partition> hosted = new ArrayList<>();
   final @Nullable Partition[] hostedById;
 
@@ -104,6 +105,7 @@ final class Services {
         new Placement(context, settings.topology(), neighbours, absentees, rosters, hostedById);
     health = new Health(context, neighbours, tuning.settleNanos(), say);
     damage = new DiskDamage(context, hosted, this::sayOnce);
+    siteKeys = new SiteKeys(this);
     health.reconfigure(settings.topology());
   }
 

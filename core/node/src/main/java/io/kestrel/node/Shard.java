@@ -298,6 +298,8 @@ public final class Shard implements Core {
     if (opened.vouched()) {
       services.neighbours.lineage.onVouchedStart(store.diskId(), opened.lastBatch());
       services.neighbours.recollection.load(store);
+    } else {
+      services.siteKeys.forgetAll();
     }
     partitions.start(opened.vouched(), !opened.damage().isEmpty());
     // A folder that the operator has emptied leaves nothing to set aside.
@@ -330,6 +332,7 @@ public final class Shard implements Core {
       context.follower.tick();
       services.neighbours.look();
       services.neighbours.recollection.save(store);
+      services.siteKeys.tick();
       services.rosters.forgetNeedlessNodes(services.placement::isServedAtOurSite);
       partitions.fetchMissing();
       askForMending();
@@ -457,6 +460,9 @@ public final class Shard implements Core {
         Partition partition = partitions.get(question.partition());
         sender.send(new ToShard.KeysChecked(partition != null && partition.hasEnded(question)));
       }
+      case ToShard.KeysChanged news -> services.siteKeys.learn(news.change());
+      case ToShard.Hosting hosting when sender.endpoint().site() == context.site() ->
+          services.siteKeys.learn(hosting);
       case ToShard.Heartbeat _,
           ToShard.Age _,
           ToShard.Remembered _,

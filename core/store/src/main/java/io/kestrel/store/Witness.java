@@ -33,8 +33,11 @@ public interface Witness {
   /** The next say when each partition last trusted its keys. */
   int KEY_NOTES_END = LANE_NOTES_END + POSITION_NOTES / 2;
 
-  /** The rest are four for each partition: the generations last seen at each site, and a time. */
-  int NOTES = KEY_NOTES_END + 2 * POSITION_NOTES;
+  /** The next are four for each partition: the generations last seen at each site, and a time. */
+  int SEEN_NOTES_END = KEY_NOTES_END + 2 * POSITION_NOTES;
+
+  /** The rest are two for each: this site's last change of keys, and the generation that had it. */
+  int NOTES = SEEN_NOTES_END + POSITION_NOTES;
 
   long get(Slot slot);
 

@@ -136,6 +136,7 @@ public final class Neighbours {
       case ToShard.KeysChecked checked -> from.onKeysChecked(checked.ended());
       case ToShard.Replication _,
           ToShard.CheckKeys _,
+          ToShard.KeysChanged _,
           ToShard.Want _,
           ToShard.Handed _,
           ToShard.Condition _,

@@ -5,6 +5,7 @@ import io.kestrel.codec.Encodable;
 import io.kestrel.codec.Encoder;
 import io.kestrel.codec.MalformedException;
 import io.kestrel.protocol.Answer;
+import io.kestrel.protocol.KeyChange;
 import io.kestrel.protocol.Readiness;
 import io.kestrel.protocol.Relief;
 import io.kestrel.protocol.Request;
@@ -365,6 +366,14 @@ public sealed interface ToShard extends Encodable {
     }
   }
 
+  /** A copy at our site has this change, which the receiver's may lack. From level 8 on. */
+  record KeysChanged(KeyChange change) implements ToShard {
+    @Override
+    public void encode(Encoder out) {
+      out.putByte(50).put(change);
+    }
+  }
+
   /** Tag 0 is {@link LastEnvelopes}' own. */
   static ToShard decode(int tag, Decoder in) {
     return switch (tag) {
@@ -408,6 +417,7 @@ public sealed interface ToShard extends Encodable {
               in.getBoolean() ? Position.decode(in) : null,
               new Descent(in.getLong(), in.getBoolean()));
       case 45 -> Condition.decode(in);
+      case 50 -> new KeysChanged(KeyChange.decode(in));
       default -> throw MalformedException.unknown("ToShard", tag);
     };
   }

@@ -56,7 +56,8 @@ public final class KeyWatch {
    * Keeps the lease.
    *
    * @param nowInTouch whether another site is heard
-   * @param knowsBetterSite whether another site is heard, authenticates, and surely has later keys
+   * @param knowsBetterSite whether another site is heard, authenticates, and surely has later keys,
+   *     or our own has had them
    */
   public void tick(boolean nowInTouch, boolean knowsBetterSite) {
     if (!context.dials.haveBegun()) {

@@ -3,7 +3,9 @@ package io.kestrel.simulator.cluster;
 import io.kestrel.check.TestSubscribers;
 import io.kestrel.codec.Decoder;
 import io.kestrel.codec.Encodable;
+import io.kestrel.codec.Endpoint;
 import io.kestrel.codec.Invariant;
+import io.kestrel.node.link.ToShard;
 import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.Readiness;
 import io.kestrel.protocol.Refusal;
@@ -19,7 +21,8 @@ import java.util.function.LongToIntFunction;
 /**
  * Promise 4, on one link from a shard to an agent: a replica that runs and hears no other site
  * sends no AIR away. That holds for a stand-in too, and whatever has become of the rest of its
- * site, where the checker demands nothing.
+ * site, where the checker demands nothing. Only one that lacks a sibling's change of keys is
+ * excused.
  */
 final class SplitWatch {
   private static final int CALL_TAG = 2;
@@ -37,10 +40,14 @@ final class SplitWatch {
       Timings.DEFAULT.relinkNanos() + Timings.DEFAULT.keyLeaseNanos();
 
   private final SimProcess node;
+  private final Endpoint shard;
+  private final AnnouncedKeys keys;
   private final Map<Integer, Long> aloneSinceNanos = new HashMap<>();
   private final Map<Long, Integer> partitionsOfAirs = new HashMap<>();
 
-  SplitWatch(SimProcess node) {
+  SplitWatch(SimProcess node, Endpoint shard, AnnouncedKeys keys) {
+    this.shard = shard;
+    this.keys = keys;
     this.node = node;
   }
 
@@ -57,6 +64,7 @@ final class SplitWatch {
 
   void onSent(Encodable message) {
     if (message instanceof ToAgent.Hosting hosting) {
+      keys.note(shard, hosting.partition(), hosting.keysIndex());
       node.absences()
           .setBehind(
               hosting.partition(), !hosting.cutOff() && hosting.readiness() == Readiness.ISOLATED);
@@ -65,6 +73,8 @@ final class SplitWatch {
       } else {
         aloneSinceNanos.remove(hosting.partition());
       }
+    } else if (message instanceof ToShard.Hosting hosting) {
+      keys.note(shard, hosting.partition(), hosting.keysIndex());
     } else if (message instanceof ToAgent.Reply(long id, Answer answer)) {
       Integer partition = partitionsOfAirs.remove(id);
       if (partition != null && Refusal.NOT_HERE.matches(answer)) {
@@ -76,7 +86,7 @@ final class SplitWatch {
   /** A replica announces a change at its next tick. */
   private void onSentAway(int partition) {
     Long sinceNanos = aloneSinceNanos.get(partition);
-    if (sinceNanos != null && hasHadTimeToAsk()) {
+    if (sinceNanos != null && hasHadTimeToAsk() && !keys.lacksASiblings(shard, partition)) {
       node.after(
           5 * Timings.TICK_NANOS,
           () ->

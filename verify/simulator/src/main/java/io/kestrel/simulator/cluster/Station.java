@@ -144,7 +144,7 @@ final class Station {
     private final Socket socket;
     private final Endpoint peer;
     private final Release peerRelease;
-    private final SplitWatch splits = new SplitWatch(process);
+    private final SplitWatch splits = new SplitWatch(process, self, mesh.keys());
     private long unwrittenBytes;
     private int silentSweeps;
     private boolean closed;
