@@ -3,12 +3,14 @@ package io.kestrel.agent;
 import io.kestrel.agent.border.HomeNetworks;
 import io.kestrel.agent.border.RealmRights;
 import io.kestrel.agent.messages.DigitAvps;
+import io.kestrel.agent.messages.Plmn;
 import io.kestrel.agent.messages.RequestFields;
 import io.kestrel.agent.overload.Arrival;
 import io.kestrel.agent.peers.Origin;
 import io.kestrel.agent.peers.PeerLink;
 import io.kestrel.agent.peers.Peers;
 import io.kestrel.agent.settings.AgentSettings;
+import io.kestrel.agent.settings.PeerRule;
 import io.kestrel.agent.settings.Role;
 import io.kestrel.agent.settings.Route;
 import io.kestrel.agent.watch.AgentMetrics;
@@ -45,13 +47,17 @@ final class OtherHss {
   /** Hears of the request in hand as it takes a route. A partner's MME cannot claim IMSIs so. */
   void onRouted(PeerLink link, Origin origin, Route route) {
     RequestFields fields = link.fields();
-    if (route.isByImsi()
-        || !HomeNetworks.haveHost(fields.hostNetwork(), origin.rule(), peers.settings())) {
-      return;
-    }
-    if (link.handler().registersSender()) {
+    if (!route.isByImsi() && link.handler().registersSender() && isOurs(link, origin.rule())) {
       realms.onUlr(fields.imsi(), route.forRealm(fields.destinationRealm()));
     }
+  }
+
+  private boolean isOurs(PeerLink link, PeerRule sender) {
+    int inHost = link.fields().hostNetwork();
+    int named = inHost == Plmn.NO_NETWORK ? Plmn.networkIn(link.fields().originRealm()) : inHost;
+    return link.rule().screening() == null
+        && sender.screening() == null
+        && HomeNetworks.haveHost(named, sender, peers.settings());
   }
 
   /** Relays the CLR, IDR, DSR, RSR or ALR whose fields the link holds, or throws. */
@@ -73,9 +79,8 @@ final class OtherHss {
     if (route == null
         || !route.leadsTo(link.host())
         || !mayUseName(link, fields.originHost())
-        || (route.isByImsi()
-            ? resetsAsPartner(link, request)
-            : !isOfRealm(route, fields, request))) {
+        || resetsAsPartner(link, route, request)
+        || (!route.isByImsi() && !isOfRealm(route, fields, request))) {
       peers
           .log()
           .add(
@@ -85,6 +90,14 @@ final class OtherHss {
                       link.host(),
                       fields.originHost(),
                       fields.originRealm()));
+      throw new DiameterException(Result.AUTHORIZATION_REJECTED);
+    }
+    if (!route.isByImsi() && !link.maySpeakForHss(fields.originHost())) {
+      peers
+          .log()
+          .add(
+              "Refused a %s from %s behind %s: its entry must allow an HSS, and the relay's plmns must cover it"
+                  .formatted(request.command().abbreviation(), fields.originHost(), link.host()));
       throw new DiameterException(Result.AUTHORIZATION_REJECTED);
     }
     if (!link.isWithinOwnRate(arrival)) {
@@ -121,7 +134,10 @@ final class OtherHss {
         .filter(each ->
             HssRoutes.fits(
                 each, peers.settings(), application, fields.originRealm(), fields.imsi()))
-        .map(each -> each.forRealm(fields.originRealm()))
+        .map(each ->
+            each.isDefault()
+                ? RealmRights.narrow(each, fields.originRealm(), application, routes)
+                : each)
         .reduce((first, next) -> next.isByImsi() && !first.isByImsi() ? next : first)
         .or(() ->
             routes.stream()
@@ -131,10 +147,11 @@ final class OtherHss {
         .orElse(null);
   }
 
-  /** The HSS that we replace may have any names but those of a partner's. */
-  private boolean resetsAsPartner(PeerLink link, Message request) {
+  /** The HSS that we replace, and one on the default route, may use no other partner's name. */
+  private boolean resetsAsPartner(PeerLink link, Route own, Message request) {
     String origin = link.fields().originHost();
     return request.command() == Command.RESET
+        && (own.isByImsi() || !peers.settings().routes().contains(own))
         && peers.settings().routes().stream()
             .anyMatch(route ->
                 !route.isByImsi()

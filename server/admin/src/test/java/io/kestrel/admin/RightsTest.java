@@ -143,6 +143,7 @@ class RightsTest {
           profile:gold         | profile:gol          | 'profile':'gold'
           apn:Corp             | profile:*            | 'extraApns':['corp']
           agreement:*          | agreement:asia       | 'roaming':'europe'
+          agreement:*          | agreement:europe     | 'roaming':true
           address:192.0.2.0/25 | address:192.0.2.0/30 | 'staticAddresses':{'internet':'192.0.2.9'}
           """)
   void aTenantGivesOnlyWhatIsGrantedToIt(String fitting, String other, String field)
@@ -198,6 +199,15 @@ class RightsTest {
     assertThat(status(PlayedAgent.TOKEN, "PATCH", AdminClient.subscriberPath(OWN), body))
         .isEqualTo(200);
     assertThat(Files.readString(agent.auditLog)).contains("mmtel", "onward", "4499");
+  }
+
+  @Test
+  void aChangesQueryIsAuditedUnlessItWasRefused() throws Exception {
+    assertThat(status(PlayedAgent.TOKEN, "POST", "/v1/subscribers:bulk?verbatim=true", ""))
+        .isEqualTo(200);
+    assertThat(status(PlayedAgent.TOKEN, "POST", "/v1/subscribers:bulk?k=secret", ""))
+        .isEqualTo(400);
+    assertThat(Files.readString(agent.auditLog)).contains("verbatim=true").doesNotContain("secret");
   }
 
   @Test

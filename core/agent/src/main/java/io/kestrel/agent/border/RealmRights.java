@@ -81,10 +81,21 @@ public final class RealmRights {
 
   /** An MME resets the phones of the HSS that an RSR names (TS 29.272 5.2.4.1.2). */
   public static boolean hasHost(Route route, String host) {
-    int network = Plmn.networkIn(host);
-    return route.leadsTo(host)
-        || Domains.has(route.realm(), host)
-        || (network != Plmn.NO_NETWORK && network == Plmn.networkIn(route.realm()));
+    return route.leadsTo(host) || Domains.has(route.realm(), host) || hasNetworkOf(route, host);
+  }
+
+  /** What a default route is to a realm. It takes no other spelling of one that has its own. */
+  public static Route narrow(Route fallback, String realm, int application, List<Route> routes) {
+    return routes.stream()
+        .filter(each -> each.namesRealm() && each.carries(application))
+        .filter(each -> hasNetworkOf(each, realm) || realm.equalsIgnoreCase(each.realm() + "."))
+        .findFirst()
+        .orElseGet(() -> fallback.forRealm(realm));
+  }
+
+  private static boolean hasNetworkOf(Route route, String name) {
+    int network = Plmn.networkIn(name);
+    return network != Plmn.NO_NETWORK && network == Plmn.networkIn(route.realm());
   }
 
   /**

@@ -5,6 +5,7 @@ import io.kestrel.agent.messages.Plmn;
 import io.kestrel.agent.settings.AgentSettings;
 import io.kestrel.agent.settings.PeerRule;
 import io.kestrel.agent.settings.Role;
+import io.kestrel.agent.settings.Route;
 import io.kestrel.agent.settings.Screening;
 import io.kestrel.diameter.Avp;
 import io.kestrel.diameter.AvpReader;
@@ -108,11 +109,21 @@ public final class Screen {
     }
     if (request.command().isFromHss()) {
       heading.readSubscriber(request);
-      if (heading.imsi() != Digits.NONE && !Plmn.isOfAny(heading.imsi(), networks)) {
+      if (heading.imsi() != Digits.NONE
+          && !Plmn.isOfAny(heading.imsi(), networks)
+          && !isListedFor(realm, request.applicationId(), heading.imsi())) {
         return "its realm does not fit the IMSI";
       }
     }
     return null;
+  }
+
+  private boolean isListedFor(String realm, int application, long imsi) {
+    return settings.routes().stream()
+        .filter(route -> route.carries(application) && route.matches(realm, imsi, Digits.NONE))
+        .limit(1)
+        .flatMap(route -> route.partner().plmns().stream())
+        .anyMatch(plmn -> plmn.equals(Route.Partner.ANY) || Plmn.isOf(imsi, plmn));
   }
 
   /** A listed host is ours unless its entry or its name says that it is another network's. */

@@ -117,6 +117,15 @@ final class Origins {
     return rule != null && rule.has(application) && hasSpoken(hostKey);
   }
 
+  /** An HSS that is no relay may have other names than that of its CER, as we do. */
+  boolean maySpeakForHss(String host) {
+    if (!mayRelay || Hashes.hostKey(host) == peerHost().key()) {
+      return true;
+    }
+    PeerRule rule = rights().ruleFor(host);
+    return rule != null && rule.has(Role.HSS);
+  }
+
   Host peerHost() {
     return Objects.requireNonNull(peerHost);
   }

@@ -193,6 +193,10 @@ public final class PeerLink implements Peer.Handler {
     return origins.of(request, application, opened().origin);
   }
 
+  public boolean maySpeakForHss(String host) {
+    return origins.maySpeakForHss(host);
+  }
+
   /** Counts a request against the rate of the peer's own entry, unless it is beyond that. */
   public boolean isWithinOwnRate(Arrival arrival) {
     return opened().origin.sender().isWithin(rule().maxRequestsPerSecond(), arrival);

@@ -3,7 +3,6 @@ package io.kestrel.admin.access;
 import static java.util.Objects.requireNonNull;
 
 import io.javalin.http.Context;
-import io.javalin.http.HttpStatus;
 import io.kestrel.api.ApiException;
 import io.kestrel.api.Json;
 import io.kestrel.protocol.Digits;
@@ -78,6 +77,14 @@ public final class AuditLog implements AutoCloseable {
 
     public void add(int status, @Nullable Object detail) {
       file.append(line(status, detail));
+    }
+
+    /** A query that was refused may hold anything, even a secret. */
+    private void takeQuery(Context http) {
+      String asked = http.queryString();
+      if (http.status().isSuccess() && asked != null) {
+        query = shortened(asked);
+      }
     }
 
     private byte[] line(int status, @Nullable Object detail) {
@@ -155,6 +162,7 @@ public final class AuditLog implements AutoCloseable {
               unlisted -> addOnlyLine(http, new FailedLogin(http.attribute(EXPIRED), unlisted)));
     } else if (begun != null) {
       if (open.remove(begun)) {
+        begun.takeQuery(http);
         begun.add(http.statusCode(), http.attribute(DETAIL));
       }
     } else if (http.attribute(POLLED) == null) {
@@ -164,11 +172,7 @@ public final class AuditLog implements AutoCloseable {
 
   private void addOnlyLine(Context http, @Nullable Object detail) {
     var trail = new Trail(http);
-    String query = http.queryString();
-    // A query that was refused may hold anything, even a secret.
-    if (http.statusCode() == HttpStatus.OK.getCode() && query != null) {
-      trail.query = shortened(query);
-    }
+    trail.takeQuery(http);
     file.appendOrLose(trail.line(http.statusCode(), detail));
   }
 

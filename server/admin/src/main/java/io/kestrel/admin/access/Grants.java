@@ -62,7 +62,10 @@ public record Grants(List<String> texts) {
         case ADDRESS -> subscriber.staticAddresses().stream();
         case PROFILE -> namedBy(subscriber, Item.Kind.PROFILE);
         case APN -> namedBy(subscriber, Item.Kind.APN);
-        case AGREEMENT -> namedBy(subscriber, Item.Kind.AGREEMENT);
+        case AGREEMENT ->
+            subscriber.attributes().text(Attribute.ROAMING).equals("true")
+                ? Stream.of(AccessToken.ANY) // It allows more than any agreement.
+                : namedBy(subscriber, Item.Kind.AGREEMENT);
       };
     }
   }

@@ -1,6 +1,7 @@
 package io.kestrel.admin.operate;
 
 import io.javalin.http.Context;
+import io.kestrel.admin.access.AuditLog;
 import io.kestrel.admin.cluster.Caller;
 import io.kestrel.admin.cluster.Cluster;
 import io.kestrel.admin.cluster.Refusals;
@@ -90,6 +91,7 @@ public final class CancelRoutes {
 
   public void suspect(Context http) {
     List<Host> mmes = Bodies.parse(http, MmeList.class).toHosts();
+    AuditLog.announce(http, MmeList.of(mmes));
     suspect(mmes, List.of(), List.of());
     http.json(MmeList.of(mmes));
   }

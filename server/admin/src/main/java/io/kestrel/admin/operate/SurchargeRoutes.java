@@ -3,6 +3,7 @@ package io.kestrel.admin.operate;
 import static java.util.Objects.requireNonNullElse;
 
 import io.javalin.http.Context;
+import io.kestrel.admin.access.AuditLog;
 import io.kestrel.admin.cluster.Caller;
 import io.kestrel.admin.cluster.Cluster;
 import io.kestrel.admin.cluster.Refusals;
@@ -46,6 +47,7 @@ public final class SurchargeRoutes {
   /** It raises every card, so each continuous backup must first know of it. */
   public void raise(Context http) throws InterruptedException {
     Least body = Bodies.parse(http, Least.class);
+    AuditLog.announce(http, body);
     long total =
         Fields.inRange("totalSeqs", requireNonNullElse(body.totalSeqs(), -1L), 0, MAX_SEQS);
     var least =
