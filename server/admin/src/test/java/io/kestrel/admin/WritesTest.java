@@ -212,6 +212,13 @@ class WritesTest {
     assertThat(node.profiles).noneMatch(copies -> copies.get("gold").roaming());
   }
 
+  @Test
+  void aChangeOfTheCatalogueCountsAsNoUndo() throws Exception {
+    String before = send("GET", "cluster/id", "").body();
+    assertThat(status("PUT", GOLD, "{}")).isEqualTo(200);
+    assertThat(send("GET", "cluster/id", "").body()).contains("undos").isEqualTo(before);
+  }
+
   @ParameterizedTest
   @CsvSource({"profiles/trial", "profiles/default/apns/corp"})
   void soItDoesToADeletionThatFoundNothing(String path) throws Exception {

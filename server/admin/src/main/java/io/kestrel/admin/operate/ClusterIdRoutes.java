@@ -1,5 +1,6 @@
 package io.kestrel.admin.operate;
 
+import io.kestrel.protocol.Digits;
 import io.javalin.http.Context;
 import io.kestrel.admin.cluster.Cluster;
 import io.kestrel.admin.cluster.SqnMark;
@@ -10,10 +11,8 @@ import io.kestrel.protocol.Request;
 
 /** What tells an import that the rows which it has stored may be gone. */
 public final class ClusterIdRoutes {
-  /**
-   * The count is the version of a claim on this key of the number directory. No digits pack to it.
-   */
-  private static final long KEY = 2;
+  /** The count is the version of a claim on this key of the number directory. */
+  private static final long KEY = Digits.keyOf("undos");
 
   private final Cluster cluster;
 
