@@ -94,8 +94,10 @@ public final class SimSwap {
     } else if (old == null || next == null) {
       String imsi = Digits.unpack(old == null ? oldImsi : newImsi);
       refuse(sims, Refusal.USER_UNKNOWN, "no such subscriber: " + imsi, done);
+    } else if (open.hasReached(SimStatus.SWAPPING, old)) {
+      repeatUnreserved(sims, old, next, done);
     } else if (!open.hasReached(SimStatus.SWAPPED, old)) {
-      judge(sims, old, next, done);
+      begin(sims, old, next, done);
     } else if (next.subscriber().status() == SimStatus.STOCK) {
       // A backup may have read the new SIM before the swap, and the old one after it.
       String advice = ", which is in stock: set its status, number and plan yourself";
@@ -105,18 +107,33 @@ public final class SimSwap {
     }
   }
 
-  private void judge(
+  private void begin(
+      OpenSwap.Sims sims, SubscriberState old, SubscriberState next, Consumer<Answer> done) {
+    Subscriber from = old.subscriber();
+    String why = from.status() == SimStatus.ACTIVE ? objectionTo(old, next) : unfit(from);
+    if (!why.isEmpty() || !condition.holdsFor(old)) {
+      refuse(sims, Refusal.CONFLICT, why, done);
+    } else {
+      onceFree(OpenSwap.of(client, from), next, done, date -> reserve(next, done, () -> decide(old, next, date, done)));
+    }
+  }
+
+  private void repeatUnreserved(
       OpenSwap.Sims sims, SubscriberState old, SubscriberState next, Consumer<Answer> done) {
     String why = objectionTo(old, next);
-    boolean repeats = open.hasReached(SimStatus.SWAPPING, old);
-    OpenSwap earlier = repeats ? null : OpenSwap.of(client, old.subscriber());
-    if (earlier == null && next.subscriber().reservedFor() != oldImsi) {
-      earlier = OpenSwap.of(client, next.subscriber());
-    }
-    if (!why.isEmpty() || !(repeats || condition.holdsFor(old))) {
+    if (!why.isEmpty()) {
       refuse(sims, Refusal.CONFLICT, why, done);
-    } else if (earlier == null) {
-      writer.date(newImsi, date -> decide(old, next, date, done), done);
+    } else {
+      onceFree(null, next, done, date -> open.afterItsCaller(next, () -> decide(old, next, date, done)));
+    }
+  }
+
+  /** Dates the write of the new SIM, unless another swap holds either SIM and must end first. */
+  private void onceFree(@Nullable OpenSwap ofOld, SubscriberState next, Consumer<Answer> done, Consumer<WriteDate> dated) {
+    OpenSwap earlier =
+        ofOld == null && !open.isReserved(next) ? OpenSwap.of(client, next.subscriber()) : ofOld;
+    if (earlier == null) {
+      writer.date(newImsi, dated, done);
     } else if (gaveWay) {
       earlier.settle(done, () -> client.afterSwapPause(() -> again(done)));
     } else {
@@ -127,12 +144,9 @@ public final class SimSwap {
   }
 
   private String objectionTo(SubscriberState old, SubscriberState next) {
-    Subscriber from = old.subscriber();
     Subscriber to = next.subscriber();
     chosen = chosen == null ? to : chosen;
-    if (from.status() != SimStatus.ACTIVE && !open.hasReached(SimStatus.SWAPPING, old)) {
-      return unfit(from);
-    } else if (to.status() == SimStatus.SWAPPING || to.status() == SimStatus.SWAPPED) {
+    if (to.status() == SimStatus.SWAPPING || to.status() == SimStatus.SWAPPED) {
       return unfit(to);
     } else if (to.msisdn() != Digits.NONE) {
       return Digits.unpack(newImsi) + " has a number of its own";
@@ -145,24 +159,22 @@ public final class SimSwap {
   }
 
   /** It renews a reservation that it finds, which voids a release that is under way. */
+  private void reserve(SubscriberState next, Consumer<Answer> done, Runnable then) {
+    Subscriber to = next.subscriber();
+    if (open.canReserve()) {
+      provisioning.putOn(next, to.becoming(to.status(), oldImsi), step(done, then));
+    } else {
+      then.run();
+    }
+  }
+
   private void decide(
       SubscriberState old, SubscriberState next, WriteDate date, Consumer<Answer> done) {
-    Subscriber to = next.subscriber();
-    Runnable mark =
-        () -> {
-          decidedOn = old.version();
-          provisioning.putOn(
-              old,
-              old.subscriber().becoming(SimStatus.SWAPPING, newImsi),
-              step(done, () -> open.finish(old, next, date, done, () -> onSettled(done))));
-        };
-    if (open.canReserve() && old.subscriber().status() == SimStatus.ACTIVE) {
-      provisioning.putOn(next, to.becoming(to.status(), oldImsi), step(done, mark));
-    } else if (old.subscriber().status() == SimStatus.SWAPPING) {
-      open.afterItsCaller(next, mark);
-    } else {
-      mark.run();
-    }
+    decidedOn = old.version();
+    provisioning.putOn(
+        old,
+        old.subscriber().becoming(SimStatus.SWAPPING, newImsi),
+        step(done, () -> open.finish(old, next, date, done, () -> onSettled(done))));
   }
 
   private void onSettled(Consumer<Answer> done) {

@@ -88,7 +88,6 @@ public final class ChangesCommand extends EveryAgentCommand {
   private void readFromAny(List<AdminClient> agents) throws IOException, InterruptedException {
     beganNanos = System.nanoTime();
     for (int at = 0; ; at = (at + 1) % agents.size()) {
-      var _ = givesUpNow();
       try {
         run(agents.get(at));
         return;
@@ -103,17 +102,22 @@ public final class ChangesCommand extends EveryAgentCommand {
     }
   }
 
-  private boolean givesUpNow() {
-    if (!cursor.equals(ChangeLines.NOW) || System.nanoTime() - beganNanos <= NOW_LASTS.toNanos()) {
-      return false;
-    }
-    warn("hss: no agent has told what changed since the start, so the whole state follows");
-    cursor = "";
-    return true;
-  }
-
   @Override
   protected void run(AdminClient agent) throws IOException, InterruptedException {
+    do {
+      if (hasNowPassed()) {
+        warn("hss: no agent has told what changed since the start, so the whole state follows");
+        cursor = "";
+      }
+    } while (!readToTheEnd(agent));
+  }
+
+  private boolean hasNowPassed() {
+    return cursor.equals(ChangeLines.NOW) && System.nanoTime() - beganNanos > NOW_LASTS.toNanos();
+  }
+
+  /** Returns false if the answer began too late to be of "now". */
+  private boolean readToTheEnd(AdminClient agent) throws IOException, InterruptedException {
     String path =
         "%s?follow=%s&cursor=%s%s"
             .formatted(
@@ -123,14 +127,14 @@ public final class ChangesCommand extends EveryAgentCommand {
                 include == null ? "" : "&include=" + include.name().toLowerCase(Locale.ROOT));
     unprinted.reset(); // They will come again.
     try (var lines = new ArrivingLines(agent, path)) {
-      for (Optional<String> line = lines.next(); !givesUpNow(); line = lines.next()) {
+      for (Optional<String> line = lines.next(); !hasNowPassed(); line = lines.next()) {
         if (line.isEmpty()) {
-          return;
+          return true;
         }
         take(line.get());
       }
     }
-    run(agent);
+    return false;
   }
 
   private void take(String line) throws IOException {

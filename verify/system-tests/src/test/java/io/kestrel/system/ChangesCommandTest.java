@@ -1,5 +1,6 @@
 package io.kestrel.system;
 
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -93,6 +94,22 @@ class ChangesCommandTest {
 
     assertThat(run.output()).contains("the output takes no more lines");
     assertThat(Files.size(output) % EVENT.length()).isZero();
+  }
+
+  @Test
+  void theOutputIsOnDiskBeforeItsCursor() throws Exception {
+    assumeTrue(Run.of(List.of("sh", "-c", "strace true")).exitCode() == 0, "it needs strace");
+    Path calls = work.resolve("calls");
+    String script =
+        """
+        exec strace -f -y -o "$3" -e trace=fsync,fdatasync,/rename "$0" changes \
+          --admin "$1" --token-file "$2" --cursor-file "$3.cursor" > "$3.jsonl"
+        """;
+
+    Run run = Run.of(List.of("sh", "-c", script, System.getProperty("hss.launcher"), url, token.toString(), calls.toString()));
+
+    assertThat(run.exitCode()).as(run.output()).isZero();
+    assertThat(Files.readString(calls)).containsSubsequence("sync(1<", "calls.cursor.part");
   }
 
   private void serve(HttpExchange call) throws IOException {
