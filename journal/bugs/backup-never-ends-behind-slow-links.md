@@ -12,6 +12,8 @@ After a snapshot, a replica takes the entry of its first reader for a step.
 
 **Cost.** Below level 8 every write counts as a step, since an agent of 0.8.0 does not mark its own.
 
-**Still open.** Swaps that follow each other with no break of one round still hold such a backup up. Rows keep no earlier versions, so it cannot leave the last steps out.
+**Swaps with no break** still held such a backup up. From level 8 on, a reader whose round fails only for that asks for a `SwapBreak`: for about 4 s no swap begins, and those under way end.
+The rule for a whole round is unchanged, so a lost request only delays the backup. The cost is that, beside such a reader, a swap can wait up to 15 s before it begins.
+Having each step name the entry that it follows would need no wait. It lost on paper: call-offs, deletions and chains would each need a case, and a reader whose answers are far apart would still not end.
 
-**Test.** `RoundsBesideSwapsTest.aBackupEndsBehindSlowLinksWhileRowsChange`. `itAlsoEndsWhileEachRoundFindsASwap` is expected to fail.
+**Test.** `RoundsBesideSwapsTest.aBackupEndsBehindSlowLinksWhileRowsChange`. `itAlsoEndsWhileSwapsFollowEachOther` replaced an expected failure, which had demanded a whole round at once after a single swap.

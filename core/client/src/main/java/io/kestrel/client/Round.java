@@ -53,10 +53,19 @@ public record Round(
       }
     }
     boolean empty = rows.subscribers().isEmpty() && rows.deleted().isEmpty();
-    boolean complete = answers.stream().noneMatch(each -> each.more() || each.reset());
+    boolean complete = isComplete(answers);
     boolean swapping = !empty && answers.stream().anyMatch(Feed.Changes::swapping);
     boolean quick = tookNanos <= timings.roundNanos();
     return new Round(answers, rows, locations, complete && (quick || !swapping));
+  }
+
+  /** Whether only the steps of swaps keep it from being whole. See {@link SwapBreak}. */
+  public boolean needsABreak() {
+    return !whole && isComplete(answers);
+  }
+
+  private static boolean isComplete(List<Feed.Changes> answers) {
+    return answers.stream().noneMatch(each -> each.more() || each.reset());
   }
 
   public List<FeedPosition> next() {

@@ -30,6 +30,7 @@ public final class SimSwap {
   private static final int VERSIONS_THAT_HIDE_A_SWAP = 3;
 
   private final NodeClient client;
+  private final Arrival arrival;
   private final Writer writer;
   private final Provisioning provisioning;
   private final Provisioning.Condition condition;
@@ -54,6 +55,7 @@ public final class SimSwap {
       long oldImsi,
       long newImsi) {
     client = arrival.client;
+    this.arrival = arrival;
     writer = Writer.ofSwap(arrival);
     provisioning = new Provisioning(client, wanted, writer);
     this.condition = condition;
@@ -69,7 +71,7 @@ public final class SimSwap {
   public void start(Consumer<Answer> done) {
     provisioning.expectWrite(oldImsi);
     provisioning.expectWrite(newImsi);
-    read(done);
+    SwapBreak.await(arrival, () -> read(done));
   }
 
   /** Empty if it is the caller's condition that does not hold. */
@@ -114,7 +116,11 @@ public final class SimSwap {
     if (!why.isEmpty() || !condition.holdsFor(old)) {
       refuse(sims, Refusal.CONFLICT, why, done);
     } else {
-      onceFree(OpenSwap.of(client, from), next, done, date -> reserve(next, done, () -> decide(old, next, date, done)));
+      onceFree(
+          OpenSwap.of(client, from),
+          next,
+          done,
+          date -> reserve(next, done, () -> decide(old, next, date, done)));
     }
   }
 
@@ -124,12 +130,17 @@ public final class SimSwap {
     if (!why.isEmpty()) {
       refuse(sims, Refusal.CONFLICT, why, done);
     } else {
-      onceFree(null, next, done, date -> open.afterItsCaller(next, () -> decide(old, next, date, done)));
+      onceFree(
+          null, next, done, date -> open.afterItsCaller(next, () -> decide(old, next, date, done)));
     }
   }
 
   /** Dates the write of the new SIM, unless another swap holds either SIM and must end first. */
-  private void onceFree(@Nullable OpenSwap ofOld, SubscriberState next, Consumer<Answer> done, Consumer<WriteDate> dated) {
+  private void onceFree(
+      @Nullable OpenSwap ofOld,
+      SubscriberState next,
+      Consumer<Answer> done,
+      Consumer<WriteDate> dated) {
     OpenSwap earlier =
         ofOld == null && !open.isReserved(next) ? OpenSwap.of(client, next.subscriber()) : ofOld;
     if (earlier == null) {

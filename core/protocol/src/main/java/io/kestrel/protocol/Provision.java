@@ -254,7 +254,8 @@ public sealed interface Provision extends Request {
 
   /**
    * Tells one replica that a write has reached its agent, so that later ones wait for it. Without
-   * {@link Turn#PERSISTS}, it says that they need not. It needs level 8.
+   * {@link Turn#PERSISTS}, it says that they need not. The answer is a conflict if an earlier write
+   * waits. It needs level 8.
    *
    * @param ofClaim whether the key is a claim's, and no IMSI
    */

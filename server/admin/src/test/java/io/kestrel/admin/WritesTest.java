@@ -214,9 +214,9 @@ class WritesTest {
 
   @Test
   void aChangeOfTheCatalogueCountsAsNoUndo() throws Exception {
-    String before = send("GET", "cluster/id", "").body();
+    String before = send("GET", "cluster/id", "").join().body();
     assertThat(status("PUT", GOLD, "{}")).isEqualTo(200);
-    assertThat(send("GET", "cluster/id", "").body()).contains("undos").isEqualTo(before);
+    assertThat(send("GET", "cluster/id", "").join().body()).contains("undos").isEqualTo(before);
   }
 
   @ParameterizedTest

@@ -1,8 +1,8 @@
 package io.kestrel.system;
 
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
@@ -106,7 +106,16 @@ class ChangesCommandTest {
           --admin "$1" --token-file "$2" --cursor-file "$3.cursor" > "$3.jsonl"
         """;
 
-    Run run = Run.of(List.of("sh", "-c", script, System.getProperty("hss.launcher"), url, token.toString(), calls.toString()));
+    Run run =
+        Run.of(
+            List.of(
+                "sh",
+                "-c",
+                script,
+                System.getProperty("hss.launcher"),
+                url,
+                token.toString(),
+                calls.toString()));
 
     assertThat(run.exitCode()).as(run.output()).isZero();
     assertThat(Files.readString(calls)).containsSubsequence("sync(1<", "calls.cursor.part");

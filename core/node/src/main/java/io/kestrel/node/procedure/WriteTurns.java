@@ -85,7 +85,7 @@ final class WriteTurns {
   Answer hear(Provision.Announce write) {
     WriteOrder order = write.ofClaim() ? log.state().claimOrder : log.state().writeOrder;
     order.onWaiting(write.key(), write.turn(), context.nowNanos());
-    return Answer.DONE;
+    return isBehind(order, write.key(), write.turn()) ? Refusal.CONFLICT.answer() : Answer.DONE;
   }
 
   private long overtakenAfter(

@@ -3,6 +3,7 @@ package io.kestrel.admin.cluster;
 import io.kestrel.api.ApiException;
 import io.kestrel.backup.Baselines;
 import io.kestrel.client.Round;
+import io.kestrel.client.SwapBreak;
 import io.kestrel.codec.Decoder;
 import io.kestrel.codec.Encodable;
 import io.kestrel.codec.Encoder;
@@ -56,6 +57,9 @@ public final class Rounds {
             cluster.timings());
     if (round.isLost()) {
       throw lost();
+    }
+    if (round.needsABreak()) {
+      cluster.reactor().execute(() -> SwapBreak.askFor(cluster.arrivalAt(System.nanoTime())));
     }
     positions = round.next();
     baselines = Baselines.ofAnswers(round.answers());

@@ -1,11 +1,11 @@
 package io.kestrel.admin.operate;
 
-import io.kestrel.protocol.Digits;
 import io.javalin.http.Context;
 import io.kestrel.admin.cluster.Cluster;
 import io.kestrel.admin.cluster.SqnMark;
 import io.kestrel.api.ClusterId;
 import io.kestrel.protocol.Answer;
+import io.kestrel.protocol.Digits;
 import io.kestrel.protocol.Provision;
 import io.kestrel.protocol.Request;
 

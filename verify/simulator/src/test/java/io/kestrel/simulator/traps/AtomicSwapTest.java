@@ -474,15 +474,22 @@ class AtomicSwapTest {
     var data =
         new ImsData(null, stnSr, List.of(), List.of(), ImsData.Extent.ITS_DOCUMENTS_AND_STN_SR);
     return (client, done) ->
-        get(OLD).accept(client, answer -> {
-          SubscriberState read = ((Answer.Found) answer).state();
-          Subscriber was = read.subscriber().unreserved();
-          if (was.status() == SimStatus.SWAPPED) {
-            done.accept(Refusal.SWAPPED.answer()); // As the API's ServiceRules do.
-          } else {
-            new Provisioning(client).put(with(was, false, was.attributes()).withImsData(data), Provisioning.asRead(read), done);
-          }
-        });
+        get(OLD)
+            .accept(
+                client,
+                answer -> {
+                  SubscriberState read = ((Answer.Found) answer).state();
+                  Subscriber was = read.subscriber().unreserved();
+                  if (was.status() == SimStatus.SWAPPED) {
+                    done.accept(Refusal.SWAPPED.answer()); // As the API's ServiceRules do.
+                  } else {
+                    new Provisioning(client)
+                        .put(
+                            with(was, false, was.attributes()).withImsData(data),
+                            Provisioning.asRead(read),
+                            done);
+                  }
+                });
   }
 
   /** As the API makes a PATCH. */

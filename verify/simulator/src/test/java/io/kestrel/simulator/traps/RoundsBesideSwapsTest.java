@@ -6,9 +6,12 @@ import static io.kestrel.simulator.traps.LostNumbersTest.put;
 import static io.kestrel.simulator.traps.NumberMovesInASwapTest.stock;
 import static io.kestrel.simulator.traps.Story.A;
 import static io.kestrel.simulator.traps.Story.B;
+import static io.kestrel.simulator.world.World.MS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kestrel.client.Arrival;
 import io.kestrel.client.Round;
+import io.kestrel.client.SwapBreak;
 import io.kestrel.node.Tuning;
 import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.Feed;
@@ -17,7 +20,6 @@ import io.kestrel.protocol.Subscriber;
 import io.kestrel.protocol.Timings;
 import io.kestrel.simulator.traffic.Mme;
 import io.kestrel.simulator.traps.LostNumbersTest.Call;
-import io.kestrel.testing.FailsOnlyWith;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -26,7 +28,6 @@ import java.util.Objects;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A reader asks the partitions at different moments, while a number passes along a row of SIMs. */
 class RoundsBesideSwapsTest {
@@ -60,25 +61,8 @@ class RoundsBesideSwapsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A slow round may hold half of a swap: journal/backup-cut.md",
-      withExceptions = AssertionError.class)
-  @FailsOnlyWith("\\[the round is whole]")
-  void itAlsoEndsWhileEachRoundFindsASwap() {
-    Story.tellOfPartitions(
-        PARTITIONS,
-        Tuning.DEFAULT,
-        s -> {
-          all(s, A, List.of(put(FIRST, FIRST), stock(FIRST + 1)));
-          OpenProvisioningBugsTest.slowDown(s, B);
-          var reader = new Telling(s);
-          reader.read();
-          assertThat(all(s, A, List.of(NumberMovesInASwapTest.swap(FIRST))))
-              .containsExactly(Answer.DONE);
-          assertThat(reader.read().whole()).as("the round is whole").isTrue();
-          all(s, A, List.of(LostNumbersTest.delete(FIRST), LostNumbersTest.delete(FIRST + 1)));
-          s.network.setDetour(B, 0);
-        });
+  void itAlsoEndsWhileSwapsFollowEachOther() {
+    Story.tellOfPartitions(PARTITIONS, Tuning.DEFAULT, s -> new Telling(s).playBehindSlowLinks());
   }
 
   private static final class Telling {
@@ -102,11 +86,48 @@ class RoundsBesideSwapsTest {
         assertThat(round).as("rounds until every swap has ended").isLessThan(1000);
         if (read().whole()) {
           wholeRounds++;
-          checkCopy();
+          checkCopy(FIRST);
         }
       }
       assertThat(wholeRounds).isPositive();
       all(s, B, IntStream.rangeClosed(FIRST, LAST).mapToObj(LostNumbersTest::delete).toList());
+    }
+
+    /** Two swaps arrive each second, so that without a break each round would find a step. */
+    void playBehindSlowLinks() {
+      int swaps = 50;
+      read();
+      List<Answer> answers = new ArrayList<>();
+      List<Integer> sims = IntStream.range(FIRST, FIRST + 2 * swaps).boxed().toList();
+      all(s, A, sims.stream().map(sim -> sim % 2 == 0 ? put(sim, sim) : stock(sim)).toList());
+      OpenProvisioningBugsTest.slowDown(s, B);
+      read();
+      for (int each = 0; each < swaps; each++) {
+        Call swap = NumberMovesInASwapTest.swap(FIRST + 2 * each);
+        s.world.after(each * 500 * MS, () -> s.agent(A).administer(swap, answers::add));
+      }
+      for (long wholeNanos = s.world.nowNanos(); answers.size() < swaps; ) {
+        Round round = read();
+        if (round.needsABreak()) {
+          s.agent(B)
+              .administer(
+                  (client, done) -> {
+                    SwapBreak.askFor(new Arrival(client, client.nowNanos()));
+                    done.accept(Answer.DONE);
+                  },
+                  _ -> {});
+        }
+        assertThat(s.world.nowNanos() - wholeNanos)
+            .as("the time without a whole round")
+            .isLessThan(15_000 * MS);
+        if (round.whole()) {
+          wholeNanos = s.world.nowNanos();
+          IntStream.range(0, swaps).forEach(each -> checkCopy(FIRST + 2 * each));
+        }
+      }
+      assertThat(answers).containsOnly(Answer.DONE);
+      s.network.setDetour(B, 0);
+      all(s, A, sims.stream().map(LostNumbersTest::delete).toList());
     }
 
     private void swapOn() {
@@ -143,9 +164,9 @@ class RoundsBesideSwapsTest {
       return round;
     }
 
-    private void checkCopy() {
+    private void checkCopy(int number) {
       assertThat(copy.values())
-          .filteredOn(sim -> sim.msisdn() == packedMsisdn(FIRST))
+          .filteredOn(sim -> sim.msisdn() == packedMsisdn(number))
           .extracting(Subscriber::status)
           .as("the SIMs that have the number")
           .isNotEmpty()
