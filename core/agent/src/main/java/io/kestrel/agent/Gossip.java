@@ -8,7 +8,9 @@ import io.kestrel.codec.Encoder;
 import io.kestrel.codec.Endpoint;
 import io.kestrel.codec.Level;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Gatherers;
 
 /** Shares the {@link Evidence} with the agents of other processes, from level 8. */
@@ -18,11 +20,30 @@ final class Gossip {
   /** The repeat mends what a full queue has dropped. */
   private static final long REPEAT_NANOS = 60_000_000_000L;
 
+  private static final long ASK_NANOS = 500_000_000;
+
+  /** An agent that has not been told by then may be alone, and judges by what it knows. */
+  private static final long ALONE_NANOS = 3_000_000_000L;
+
+  /** What a parcel says besides its facts. */
+  private enum Sequel {
+    NONE,
+    QUESTION,
+    END
+  }
+
+  private static final Sequel[] SEQUELS = Sequel.values();
+
   private final Endpoint self;
   private final Peers peers;
   private final AgentLinks links;
-  private List<AgentLinks.Way> toldAll = List.of();
+  private final Set<AgentLinks.Way> asked = new HashSet<>();
+  private final Set<AgentLinks.Way> toldBy = new HashSet<>();
+  private long askedNanos;
   private long repeatedNanos;
+  private long linkedNanos;
+  private boolean linked;
+  private boolean informed;
 
   Gossip(Endpoint self, Peers peers, AgentLinks links) {
     this.self = self;
@@ -40,27 +61,45 @@ final class Gossip {
     }
   }
 
-  /** The first threads of two processes tell each other all that they know when they meet. */
+  /** The first thread of a process asks that of each other for all it knows, until it is told. */
   void poll() {
     tellNews();
-    if (self.thread() != 0 || !isOn()) {
+    if (self.thread() != 0) {
       return;
     }
-    if (Math.abs(peers.nowNanos() - repeatedNanos) >= REPEAT_NANOS) {
-      repeatedNanos = peers.nowNanos();
-      toldAll = List.of();
+    long nowNanos = peers.nowNanos();
+    if (Math.abs(nowNanos - repeatedNanos) >= REPEAT_NANOS) {
+      repeatedNanos = nowNanos;
+      toldBy.clear();
     }
-    List<AgentLinks.Way> firsts =
-        links.best().values().stream().filter(way -> way.agent().thread() == 0).toList();
-    List<AgentLinks.Way> met = firsts.stream().filter(way -> !toldAll.contains(way)).toList();
-    toldAll = firsts;
-    if (!met.isEmpty()) {
-      tell(peers.evidence().all(), met);
+    if (Math.abs(nowNanos - askedNanos) >= ASK_NANOS) {
+      askedNanos = nowNanos;
+      asked.clear();
     }
+    List<AgentLinks.Way> awaited =
+        links.best().values().stream()
+            .filter(way -> isOn() && way.agent().thread() == 0 && !toldBy.contains(way))
+            .toList();
+    send(Sequel.QUESTION, List.of(), awaited.stream().filter(asked::add).toList());
+    reviewStart(nowNanos, awaited.isEmpty() && !toldBy.isEmpty());
   }
 
-  void onParcel(Decoder parcel) {
+  private void reviewStart(long nowNanos, boolean toldByAll) {
+    linkedNanos = linked ? linkedNanos : nowNanos;
+    linked |= peers.client().hasHeardAShard();
+    informed |= toldByAll || nowNanos - linkedNanos >= ALONE_NANOS;
+    peers.evidence().setAwaited(!informed && (isOn() || !linked));
+  }
+
+  void onParcel(AgentLinks.Way way, Decoder parcel) {
+    Sequel sequel = parcel.getEnum(SEQUELS);
     parcel.getAll(Evidence.Fact::decode).forEach(peers.evidence()::merge);
+    if (sequel == Sequel.QUESTION) {
+      tell(peers.evidence().all(), List.of(way));
+      send(Sequel.END, List.of(), List.of(way));
+    } else if (sequel == Sequel.END) {
+      toldBy.add(way);
+    }
   }
 
   private boolean isOn() {
@@ -70,10 +109,15 @@ final class Gossip {
   private static void tell(List<Evidence.Fact> facts, Collection<AgentLinks.Way> ways) {
     facts.stream()
         .gather(Gatherers.windowFixed(FACTS_A_PARCEL))
-        .forEach(some -> {
-          Encoder out = new Encoder().putEnum(OtherAgents.Parcel.EVIDENCE);
-          byte[] parcel = out.putAll(some, out::put).toBytes();
-          ways.forEach(way -> way.send(parcel, false));
-        });
+        .forEach(some -> send(Sequel.NONE, some, ways));
+  }
+
+  private static void send(
+      Sequel sequel, List<Evidence.Fact> facts, Collection<AgentLinks.Way> ways) {
+    if (!ways.isEmpty()) {
+      Encoder out = new Encoder().putEnum(OtherAgents.Parcel.EVIDENCE).putEnum(sequel);
+      byte[] parcel = out.putAll(facts, out::put).toBytes();
+      ways.forEach(way -> way.send(parcel, false));
+    }
   }
 }

@@ -165,7 +165,7 @@ final class OtherAgents implements AgentLinks.Listener {
     Parcel type = parcel.getEnum(PARCELS);
     switch (type) {
       case CLOCK -> clocks.onReading(way.agent(), parcel, peers.nowNanos());
-      case EVIDENCE -> gossip.onParcel(parcel);
+      case EVIDENCE -> gossip.onParcel(way, parcel);
       case TIMED_ANSWER -> {
         long id = parcel.getLong();
         boolean inTime = peers.nowNanos() - clocks.getDeadline(parcel, peers.nowNanos()) < 0;

@@ -143,6 +143,7 @@ class RightsTest {
           profile:gold         | profile:gol          | 'profile':'gold'
           apn:Corp             | profile:*            | 'extraApns':['corp']
           agreement:*          | agreement:asia       | 'roaming':'europe'
+          rate:5000000         | rate:500000          | 'uplinkBitsPerSecond':5000000
           agreement:*          | agreement:europe     | 'roaming':true
           address:192.0.2.0/25 | address:192.0.2.0/30 | 'staticAddresses':{'internet':'192.0.2.9'}
           """)

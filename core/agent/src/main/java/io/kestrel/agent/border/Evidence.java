@@ -3,6 +3,8 @@ package io.kestrel.agent.border;
 import io.kestrel.codec.Decoder;
 import io.kestrel.codec.Encodable;
 import io.kestrel.codec.Encoder;
+import io.kestrel.diameter.DiameterException;
+import io.kestrel.diameter.Result;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.EnumMap;
@@ -53,10 +55,23 @@ public final class Evidence {
 
   private final Map<Kind, Map<Long, Fact>> facts = new EnumMap<>(Kind.class);
   private final Queue<Fact> news = new ConcurrentLinkedQueue<>();
+  private volatile boolean awaited;
 
   public Evidence() {
     for (Kind kind : KINDS) {
       facts.put(kind, new ConcurrentHashMap<>());
+    }
+  }
+
+  /** Says whether this process has just started, and has yet to hear what the others know. */
+  public void setAwaited(boolean awaited) {
+    this.awaited = awaited;
+  }
+
+  /** Has a partner try again or elsewhere, in place of a verdict that rests on ignorance. */
+  void requireHeard() {
+    if (awaited) {
+      throw new DiameterException(Result.UNABLE_TO_DELIVER);
     }
   }
 

@@ -46,6 +46,7 @@ public final class RealmRights {
     if (!seen.isEmpty()) {
       return seen.stream().anyMatch(route.realm()::equalsIgnoreCase);
     }
+    evidence.get().requireHeard();
     return Plmn.isOfAny(imsi, spellings(route))
         || route.partner().plmns().contains(Route.Partner.ANY)
         || (!level.get().atLeast(Level.V8) && mayHaveUnnamed(route, imsi, settings));

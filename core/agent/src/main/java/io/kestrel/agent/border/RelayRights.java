@@ -75,6 +75,9 @@ public final class RelayRights {
     if (!isNobodys(hostName)) {
       return true;
     }
+    if (isHeldToItsHosts()) {
+      evidence.requireHeard();
+    }
     long key = Hashes.hostKey(hostName);
     RelayRights holder = ofRelay(evidence.nameOf(Evidence.Kind.RELAY_OF_HOST, key));
     if (holder == null || (holder.isPartners() && !isPartners())) {

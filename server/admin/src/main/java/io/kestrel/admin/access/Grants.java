@@ -30,7 +30,9 @@ public record Grants(List<String> texts) {
     ADDRESS,
     PROFILE,
     APN,
-    AGREEMENT;
+    AGREEMENT,
+    /** Each different one takes a place among a partition's plans. */
+    RATE;
 
     private String word() {
       return name().toLowerCase(Locale.ROOT);
@@ -38,10 +40,11 @@ public record Grants(List<String> texts) {
 
     private Predicate<String> parse(String granted) {
       return switch (this) {
-        case MSISDN, ICCID -> beginsWith(granted);
+        case MSISDN, ICCID -> beginsWith(digits(granted));
         case ADDRESS -> liesIn(granted);
         case PROFILE, AGREEMENT -> Fields.name("a name", granted)::equals;
         case APN -> Fields.apn(granted)::equals;
+        case RATE -> digits(granted)::equals;
       };
     }
 
@@ -66,6 +69,10 @@ public record Grants(List<String> texts) {
             subscriber.attributes().text(Attribute.ROAMING).equals("true")
                 ? Stream.of(AccessToken.ANY) // It allows more than any agreement.
                 : namedBy(subscriber, Item.Kind.AGREEMENT);
+        case RATE ->
+            Stream.of(Attribute.UPLINK, Attribute.DOWNLINK)
+                .map(subscriber.attributes()::text)
+                .filter(it -> !it.isEmpty());
       };
     }
   }
@@ -105,7 +112,7 @@ public record Grants(List<String> texts) {
       }
     }
     throw ApiException.invalid(
-        "each must be * or begin with msisdn:, iccid:, address:, profile:, apn: or agreement:");
+        "each must be * or begin with msisdn:, iccid:, address:, profile:, apn:, agreement: or rate:");
   }
 
   private static Stream<String> namedBy(Subscriber subscriber, Item.Kind kind) {
@@ -115,10 +122,14 @@ public record Grants(List<String> texts) {
   }
 
   private static Predicate<String> beginsWith(String prefix) {
-    if (!prefix.matches("[0-9]{1,20}")) {
-      throw ApiException.invalid("a prefix must be 1 to 20 digits");
-    }
     return value -> value.startsWith(prefix);
+  }
+
+  private static String digits(String text) {
+    if (!text.matches("[0-9]{1,20}")) {
+      throw ApiException.invalid("a prefix or rate must be 1 to 20 digits");
+    }
+    return text;
   }
 
   private static Predicate<String> liesIn(String text) {

@@ -782,7 +782,7 @@ components:
         role: {type: string, enum: [monitor, care, provisioning, backup, operator]}
         expires: {type: string, format: date-time, description: No later than the expiry of the caller's token}
         imsiPrefixes: {type: array, maxItems: 16, items: {type: string, pattern: "^[0-9]{5,15}$"}, description: "For care and provisioning. Leave it out for all subscribers"}
-        grants: {type: array, maxItems: 256, items: {type: string}, description: "What a tenant may give its subscribers: msisdn:PREFIX, iccid:PREFIX, address:RANGE, profile:NAME, apn:NAME, agreement:NAME, KIND:* or *. Leave it out for nothing"}
+        grants: {type: array, maxItems: 256, items: {type: string}, description: "What a tenant may give its subscribers: msisdn:PREFIX, iccid:PREFIX, address:RANGE, profile:NAME, apn:NAME, agreement:NAME, rate:BITS, KIND:* or *. Leave it out for nothing"}
         createdBy: {type: string, readOnly: true}
         secret: {type: string, readOnly: true}
     Surcharge:
