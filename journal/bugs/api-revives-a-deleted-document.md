@@ -8,6 +8,6 @@
 
 **Fix.** From level 8 on, a subscriber remembers its last 16 deletions. Such a document comes back only with the number 0.
 
-**Cost.** The marks are in no backup, and do not follow a swap. A stale write with the number 0 still passes, as a PUR would: it is the same as a creation.
+**Cost.** The marks do not follow a swap, and were [at first in no backup](restore-forgets-deleted-documents.md). A stale write with the number 0 still passes, as a PUR would: it is the same as a creation.
 
 **Test.** `RepositoryTest.theOperatorRevivesNoDeletedDocument` failed without the fix.

@@ -14,5 +14,20 @@
 
 **What failed.** At first such a ULR was refused at once. Two seeds of 200 then failed: in a healthy cluster, a new SIM that attached right after its keys were acknowledged was refused.
 
-**What stays.** The old SIM gets through if its ULR, or a failover of it, is still under way as the withdrawal is accepted. An IMSI that has not registered since a restore or a migration is cancelled at every listed MME. The rule is not applied to it, since one dead MME among 200 would lock every such new SIM out.
-That is a cost and no proof, so this second case is an open bug: `InsistentCancelTest.norDoesOneThatHasYetToRegisterAfterARestore` is expected to fail.
+**What stays.** The old SIM gets through if its ULR, or a failover of it, is still under way as the withdrawal is accepted.
+
+## After a restore or a migration
+
+An IMSI that has not registered here is cancelled at every listed MME. At first the rule was not applied to it, since one dead MME among 200 would lock every such new SIM out. That was a cost and no proof.
+
+**Fix.** New keys or a deletion mark such a row, and its ULRs then wait for every MME that is owed the withdrawal. A plain `hss subscriber cancel` leaves no mark. Before the range's Reset, the first ULR also lists the MME of the last one that an agent relayed to the old HSS.
+
+**Cost.** While any listed MME is away, such a new SIM gets 3004, until that MME returns or `hss forget`. That includes a SIM in stock whose keys are corrected between any Reset and its `--finish`. One more bit for each row.
+
+**Rejected.** To wait only for the MME that the backup names would miss a phone that moved after the backup's end.
+
+**Test.** `InsistentCancelTest.norDoesOneThatHasYetToRegisterAfterARestore` was expected to fail. `norDoesAMigrationWhoseResetIsYetToCome` and `RevokedSimTest.soDoThoseOfAnotherMme` are new.
+Five stories of `RevokedSimTest` began with the very ULR that is now refused. They now reach their state by a move before the new keys.
+
+**Still open.** Before a range's Reset no MME is listed. If no agent relayed the old SIM's last ULR either, its MME is unknown, and only the MME that asks is cancelled. `norDoesOneWhoseMmeNoAgentHasSeen` is expected to fail.
+A fix must refuse the new SIM until the Reset. It was not built, since `UnlocatedTest.aUlrBeforeTheResetOfItsRangeDoesNotHideAReplacedSim` demands that the same ULR succeeds.

@@ -15,6 +15,6 @@
 - A phone that leaves an MME which is away costs the continuous backup a row, where it cost a registration. We have not measured the follower in such a storm.
 - A phone that went back to that MME after the folder's end is cancelled there, and attaches again at its next contact. A single file may be days old, so it gives back RTRs only.
 - A cancel whose first copy was still under way at the end is lost, with the rest of those seconds.
-- A renewed RTR names only the identities of the IMSI, as one after a deletion does. PPRs and PNRs are still not held.
+- A renewed RTR names only the identities of the IMSI, as one after a deletion does. PPRs and PNRs [came later](restore-forgets-pprs-and-pnrs.md).
 
-**Test.** `RestoredRowsTest.aCancelThatAReplacedMmeHasMissedIsStillOwed` and `RestoredRtrTest`. On real processes, `RestoredFolderTest.theCancelsOfReplacedMmesAreStillOwed` was expected to fail. No test restores an RTR on real processes.
+**Test.** `RestoredRowsTest.aCancelThatAReplacedMmeHasMissedIsStillOwed` and `RestoredImsTest`. On real processes, `RestoredFolderTest.theCancelsOfReplacedMmesAreStillOwed` was expected to fail. No test restores an RTR on real processes.

@@ -60,8 +60,13 @@ public final class CallBounds {
       case Maintenance.Cover report ->
           require("a follower", report.follower() > 0 && report.stored().isSound());
       case Maintenance.ChangeHome change -> change.plmns().forEach(CallBounds::digits);
-      case Maintenance.Renew renew ->
-          require("a cause", renew.debt().cause() != Debt.Cause.CUT_OFF);
+      case Maintenance.Renew renew -> {
+        require("a cause", renew.debt().cause() != Debt.Cause.CUT_OFF);
+        digits(renew.debt().formerNumber());
+        if (renew.debt().subscription() != null) {
+          subscription(renew.debt().subscription());
+        }
+      }
       case Maintenance.Locate locate -> {
         digits(locate.mme().smsNumber());
         locate.imsis().forEach(CallBounds::digits);

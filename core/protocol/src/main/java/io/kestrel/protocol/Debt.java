@@ -3,28 +3,47 @@ package io.kestrel.protocol;
 import io.kestrel.codec.Decoder;
 import io.kestrel.codec.Encodable;
 import io.kestrel.codec.Encoder;
+import org.jspecify.annotations.Nullable;
 
 /**
- * A CLR or an RTR that a peer is owed, as a backup holds it.
+ * A request that a peer is owed, as a backup holds it.
  *
  * @param domains those of an RTR's identities, which a deleted subscriber no longer has
+ * @param subscription that of a PNR, which may have ended. Its number is 0, so that many share it.
+ * @param formerNumber the one that a PNR is about, or {@link #PRESENT_NUMBER}
  */
-public record Debt(Host peer, Cause cause, ImsService.Domains domains) implements Encodable {
+public record Debt(
+    Host peer,
+    Cause cause,
+    ImsService.Domains domains,
+    @Nullable ShSubscription subscription,
+    long formerNumber)
+    implements Encodable {
+  public static final long PRESENT_NUMBER = Digits.NONE;
   public static final ImsService.Domains NO_DOMAINS = new ImsService.Domains("", "");
 
   /** Before level 8 there were only cut-offs, each as its MME. This host announces any other. */
   private static final Host OTHER_CAUSE = new Host("cause.invalid", "invalid");
 
-  /** The order is part of the formats. The last three are RTRs' reasons (TS 29.229 6.3.17). */
+  /** The order is part of the formats. */
   public enum Cause {
     CUT_OFF,
     NEW_MME,
+    // The reasons of an RTR (TS 29.229 6.3.17).
     PERMANENT_TERMINATION,
     NEW_SERVER_ASSIGNED,
-    SERVER_CHANGE;
+    SERVER_CHANGE,
+    /** A {@link #NEW_MME} for a SIM that was replaced or deleted, so its MME's ULRs wait. */
+    OLD_SIM,
+    /** A {@link #CUT_OFF} of such a SIM, for which every MME's ULRs wait. */
+    OLD_SIM_CUT_OFF,
+    /** A PPR. */
+    NEW_PROFILE,
+    /** A PNR. */
+    NEW_DATA;
 
     public boolean isOfRtr() {
-      return this != CUT_OFF && this != NEW_MME;
+      return this == PERMANENT_TERMINATION || this == NEW_SERVER_ASSIGNED || this == SERVER_CHANGE;
     }
   }
 
@@ -32,11 +51,28 @@ public record Debt(Host peer, Cause cause, ImsService.Domains domains) implement
     this(mme, cause, NO_DOMAINS);
   }
 
+  public Debt(Host peer, Cause cause, ImsService.Domains domains) {
+    this(peer, cause, domains, null, PRESENT_NUMBER);
+  }
+
+  public static Debt ofPnr(ShSubscription wish, long formerNumber) {
+    var shared =
+        new ShSubscription(
+            wish.server(),
+            ShSubscription.identityOf(Digits.pack("0"), wish.publicIdentity()),
+            wish.data(),
+            wish.serviceIndication(),
+            ShSubscription.NEVER);
+    return new Debt(wish.server(), Cause.NEW_DATA, NO_DOMAINS, shared, formerNumber);
+  }
+
   public static Debt decode(Decoder in) {
     Host first = Host.decode(in);
-    return first.equals(OTHER_CAUSE)
-        ? new Debt(Host.decode(in), in.getEnum(Cause.values()), ImsService.Domains.decode(in))
-        : new Debt(first, Cause.CUT_OFF);
+    if (!first.equals(OTHER_CAUSE)) {
+      return new Debt(first, Cause.CUT_OFF);
+    }
+    var debt = new Debt(Host.decode(in), in.getEnum(Cause.values()), ImsService.Domains.decode(in));
+    return debt.cause == Cause.NEW_DATA ? ofPnr(ShSubscription.decode(in), in.getLong()) : debt;
   }
 
   @Override
@@ -45,6 +81,9 @@ public record Debt(Host peer, Cause cause, ImsService.Domains domains) implement
       out.put(peer);
     } else {
       out.put(OTHER_CAUSE).put(peer).putEnum(cause).put(domains);
+    }
+    if (subscription != null) {
+      out.put(subscription).putLong(formerNumber);
     }
   }
 }

@@ -62,6 +62,19 @@ public record ImsData(
     return new ImsData(registration, stnSr, documents, own, extent);
   }
 
+  public ImsData withRegistration(@Nullable ImsRegistration other) {
+    return new ImsData(other, stnSr, documents, subscriptions, extent);
+  }
+
+  public ImsData withDocuments(List<RepositoryData> others) {
+    return new ImsData(registration, stnSr, others, subscriptions, extent);
+  }
+
+  /** A backup holds each remembered deletion as an empty document. */
+  public ImsData withoutDeletions() {
+    return withDocuments(documents.stream().filter(each -> !each.isEmpty()).toList());
+  }
+
   public ImsData replacingAll() {
     return new ImsData(registration, stnSr, documents, subscriptions);
   }

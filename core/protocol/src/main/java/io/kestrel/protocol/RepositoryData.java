@@ -84,9 +84,10 @@ public record RepositoryData(
         && text.chars().allMatch(each -> each >= ' ' && each <= '~');
   }
 
-  /** Whether one subscriber can have them all. */
+  /** Whether one subscriber can have them all. It remembers as many deletions again. */
   public static boolean fit(List<RepositoryData> documents) {
-    return documents.size() <= MAX_DOCUMENTS
+    long deletions = documents.stream().filter(RepositoryData::isEmpty).count();
+    return Math.max(deletions, documents.size() - deletions) <= MAX_DOCUMENTS
         && documents.stream().mapToLong(RepositoryData::plainBytes).sum() <= MAX_BYTES;
   }
 

@@ -21,7 +21,7 @@ public record Uncancelled(Debt debt, List<Long> imsis) implements Encodable {
   }
 
   public boolean isCutOff() {
-    return debt.cause() == Debt.Cause.CUT_OFF;
+    return debt.cause() == Debt.Cause.CUT_OFF || debt.cause() == Debt.Cause.OLD_SIM_CUT_OFF;
   }
 
   /** That of a cut-off. */

@@ -51,7 +51,7 @@ public final class PartitionState {
     eps = new EpsPart(tables, subscribers, epochs, notices, this::onSubscriber);
     ims = new ImsPart(tables, subscribers, epochs, notices, eps.items, eps);
     eps.records.goByLevel(this::level);
-    eps.records.includeImsData(ims::dataOf, ims.scscfNotices::debtOf);
+    eps.records.includeImsData(ims::forBackup, ims::debtOf);
   }
 
   /** Whether a change to the catalogue has yet to reach some subscribers' peers. */

@@ -43,6 +43,10 @@ final class Parts {
           state.ims.repository.provision(entry, delete.key(), () -> state.eps.apply(entry, delete));
       case Maintenance.Renew(long imsi, Debt debt) when debt.cause().isOfRtr() ->
           state.ims.scscfNotices.renew(entry, imsi, debt);
+      case Maintenance.Renew(long imsi, Debt debt) when debt.cause() == Debt.Cause.NEW_PROFILE ->
+          state.ims.scscfNotices.renewPush(entry, imsi, debt.peer());
+      case Maintenance.Renew(long imsi, Debt debt) when debt.cause() == Debt.Cause.NEW_DATA ->
+          state.ims.repository.renew(entry, imsi, debt);
       case Request.EpsChange eps -> state.eps.apply(entry, eps);
       case ImsRequest.ImsChange ims -> state.ims.apply(entry, ims);
     };

@@ -8,6 +8,7 @@ import io.kestrel.protocol.Digits;
 import io.kestrel.protocol.ImsData;
 import io.kestrel.protocol.Item;
 import io.kestrel.protocol.Profile;
+import io.kestrel.protocol.RepositoryData;
 import io.kestrel.protocol.SimStatus;
 import io.kestrel.protocol.Subscriber;
 import java.util.ArrayList;
@@ -55,6 +56,10 @@ public final class ServiceRules {
     }
     checkSwap(wanted, stored);
     ImsData ims = wanted.imsData();
+    if (ims != null && ims.documents().size() > RepositoryData.MAX_DOCUMENTS) {
+      throw ApiException.invalid(
+          "ims: repositoryData takes " + RepositoryData.MAX_DOCUMENTS + " documents");
+    }
     if (ims != null
         && !ims.forNumber(wanted.msisdn()).subscriptions().equals(ims.subscriptions())) {
       throw ApiException.invalid(

@@ -8,6 +8,7 @@ import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.time.Instant;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
@@ -32,6 +33,7 @@ public final class Archive {
       DateTimeFormatter.ofPattern("uuuuMMdd'T'HHmmss'Z'").withZone(ZoneOffset.UTC);
 
   private static final String FOLLOWER = "follower";
+  private static final String PLACE = "place";
 
   private record Name(Path file, String stem, int number, String cluster, String kind) {}
 
@@ -65,7 +67,27 @@ public final class Archive {
         .filter(id -> !id.isEmpty());
   }
 
-  /** The same, which is drawn if need be. Call it under the lock. */
+  /** The same, unless this is a copy of the folder that the number stands for, or has moved. */
+  public Optional<String> ownFollowerId() throws IOException {
+    Path file = folder.resolve(PLACE);
+    return Files.exists(file) && Files.readString(file).equals(place())
+        ? followerId()
+        : Optional.empty();
+  }
+
+  /** A cluster is about to know this very folder by its number. */
+  public void notePlace() throws IOException {
+    Files.writeString(folder.resolve(PLACE), place());
+  }
+
+  private String place() throws IOException {
+    return folder.toRealPath()
+        + " "
+        + Files.readAttributes(folder, BasicFileAttributes.class).fileKey()
+        + "\n";
+  }
+
+  /** The number, which is drawn if need be. Call it under the lock. */
   public String nameFollower() throws IOException {
     if (followerId().isEmpty()) {
       int drawn = ThreadLocalRandom.current().nextInt(100_000_000, 1_000_000_000);
@@ -75,6 +97,7 @@ public final class Archive {
           StandardOpenOption.CREATE,
           StandardOpenOption.SYNC);
     }
+    notePlace();
     return followerId().orElseThrow();
   }
 

@@ -195,7 +195,7 @@ final class Ending {
    * Its ULR may be the old SIM's, so it must not take the place of another MME's.
    */
   private boolean hasOnlyNowHeardOfASwap(int customer) {
-    return customers.mayHaveBeenRevoked(customer)
+    return customers.mayHaveLostASim(customer)
         && clients.mmes().getFirst().belief(customer).wasCancelledSinceAsking()
         && clients.mmes().stream().skip(1).anyMatch(mme -> mme.belief(customer).lastHeardSuccess());
   }

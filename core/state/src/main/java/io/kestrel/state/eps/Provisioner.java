@@ -85,6 +85,10 @@ final class Provisioner {
         if (!cutOff(row, entry, request.routedAway())) {
           return Refusal.BUSY.answer();
         }
+      } else if (!request.routedAway()
+          && !profile.roamingRule().equals("true")
+          && !state.unlocated.cancelAbroad(row, entry)) {
+        return Refusal.BUSY.answer();
       }
       create(row, entry, wanted);
     } else if (entry.since(V5) && endsService(entry, row, profile, wanted)) {
@@ -92,7 +96,7 @@ final class Provisioner {
         return Refusal.BUSY.answer();
       }
       if (!request.routedAway() && !wanted.keepsKeysOf(state.records.subscriber(row, true))) {
-        retireSim(row, entry);
+        retireSim(row, entry, false);
       }
       change(row, entry, wanted);
     } else {
@@ -214,7 +218,7 @@ final class Provisioner {
     if (mayBeInASwap(entry, row)) {
       table.journal.onStepOfSwap(entry);
     }
-    retireSim(row, entry);
+    retireSim(row, entry, request.routedAway());
     state.registrations.withdraw(row, entry); // Also where none served it, for stragglers.
     state.messageWaiting.onNumberLost(row, entry);
     state.messageWaiting.onDeleted(row, entry);
@@ -248,6 +252,9 @@ final class Provisioner {
     state.subscribers.raiseVersion(row); // This voids a creation that is still on its way.
     if (state.unlocated.isUnlocated(row, entry)) {
       state.unlocated.revoke(row, entry);
+      if (entry.since(Level.V8) && !routedAway) {
+        state.unlocated.retire(row);
+      }
     }
     return Refusal.USER_UNKNOWN.answer();
   }
@@ -273,6 +280,7 @@ final class Provisioner {
       state.unlocated.defer(row, entry);
       if (mmes.getFirst().key() == Uncancelled.REVOKED_AT_RESET.key()) {
         state.unlocated.revoke(row, entry);
+        state.unlocated.retire(row);
       }
       return new Answer.Mmes(List.of());
     }
@@ -294,13 +302,16 @@ final class Provisioner {
   }
 
   /** Once it is cut off. A ULR needs no vector, so the old SIM's must not excuse its MME. */
-  private void retireSim(int row, Applying entry) {
+  private void retireSim(int row, Applying entry, boolean routedAway) {
     if (entry.since(V6)) {
       state.unlocated.revoke(row, entry);
       state.notices.insist(state.subscribers.imsi(row));
     }
     if (entry.since(Level.V8)) {
       oweCancelsAnew(state.subscribers.imsi(row));
+      if (!routedAway) {
+        state.unlocated.retire(row);
+      }
     }
   }
 

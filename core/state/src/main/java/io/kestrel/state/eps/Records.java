@@ -47,7 +47,7 @@ public final class Records {
 
   private final EpsPart state;
   private IntFunction<ImsData> imsData = _ -> ImsData.NONE;
-  private @Nullable Function<Owed, Debt> debtOfRtr;
+  private @Nullable Function<Owed, Debt> debtOfIms;
 
   private Supplier<Level> level = () -> Level.OLDEST;
 
@@ -56,8 +56,8 @@ public final class Records {
   }
 
   /** Names the source of what a backup holds for the IMS. */
-  public void includeImsData(IntFunction<ImsData> source, Function<Owed, Debt> rtrs) {
-    debtOfRtr = rtrs;
+  public void includeImsData(IntFunction<ImsData> source, Function<Owed, Debt> debts) {
+    debtOfIms = debts;
     imsData = source;
   }
 
@@ -155,6 +155,9 @@ public final class Records {
     for (int bytes = 0; row < end && bytes < Provision.Scan.FULL_BYTES; row++) {
       measured.clear();
       for (Debt debt : debts(row, scan.withKeys())) {
+        if (debt.subscription() != null && !uncancelled.containsKey(debt)) {
+          measured.put(debt); // Each row may have its own.
+        }
         uncancelled.computeIfAbsent(debt, _ -> new ArrayList<>()).add(table.imsi(row));
         bytes += DEBT_BYTES;
       }
@@ -229,13 +232,17 @@ public final class Records {
       state.unlocated.deferred(row).forEach(mme -> debts.add(new Debt(mme, Debt.Cause.CUT_OFF)));
     }
     for (Owed owed : state.notices.of(state.subscribers.imsi(row))) {
-      if (owed.kind() == Owed.Kind.WITHDRAWAL
+      if (all && owed.holdsOtherMmesBack() && state.registrations.awaitsNewSim(row)) {
+        debts.add(new Debt(owed.target(), Debt.Cause.OLD_SIM_CUT_OFF));
+      } else if (owed.kind() == Owed.Kind.WITHDRAWAL
           || (owed.kind() == Owed.Kind.UPDATE && state.subscribers.has(row, Flag.BARRED))) {
         debts.add(new Debt(owed.target(), Debt.Cause.CUT_OFF));
+      } else if (all && owed.insistent()) {
+        debts.add(new Debt(owed.target(), Debt.Cause.OLD_SIM));
       } else if (all && owed.isOverdue()) {
         debts.add(new Debt(owed.target(), Debt.Cause.NEW_MME));
-      } else if (all && owed.kind().isRtr()) {
-        debts.add(Objects.requireNonNull(debtOfRtr).apply(owed));
+      } else if (all && (owed.kind().isForScscf() || owed.kind() == Owed.Kind.NOTIFICATION)) {
+        debts.add(Objects.requireNonNull(debtOfIms).apply(owed));
       }
     }
     return debts;

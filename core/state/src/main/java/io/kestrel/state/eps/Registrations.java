@@ -5,6 +5,7 @@ import static io.kestrel.codec.Level.V6;
 
 import io.kestrel.codec.Level;
 import io.kestrel.protocol.Answer;
+import io.kestrel.protocol.Debt;
 import io.kestrel.protocol.Digits;
 import io.kestrel.protocol.Host;
 import io.kestrel.protocol.Maintenance;
@@ -128,9 +129,13 @@ public final class Registrations {
     if (!state.notices.insistsOnWithdrawalElsewhere(request.imsi(), request.mme().host().key())) {
       return false;
     }
-    // Where we have lost track, the new SIM may have attached unseen.
     int row = state.subscribers.find(request.imsi());
-    return row != SubscriberTable.NO_ROW && mme(row) == null && hasRegistered(row);
+    return row != SubscriberTable.NO_ROW && awaitsNewSim(row);
+  }
+
+  /** Where we have lost track, a SIM that was only cancelled has insistent withdrawals too. */
+  boolean awaitsNewSim(int row) {
+    return mme(row) == null && (hasRegistered(row) || state.unlocated.isRetired(row));
   }
 
   /** Whether its MME may still serve a revoked SIM, while another has registered the IMSI. */
@@ -373,12 +378,20 @@ public final class Registrations {
     return Answer.DONE;
   }
 
-  Answer renewCancel(Applying entry, long imsi, Host replaced) {
-    ServingNode serving = mme(state.subscribers.findOrAdd(imsi));
-    if ((serving == null || !isSame(serving.host(), replaced))
-        && !state.notices.isOwedToMme(imsi, replaced.key())) {
+  Answer renewCancel(Applying entry, long imsi, Debt debt) {
+    int row = state.subscribers.findOrAdd(imsi);
+    Host former = debt.peer();
+    ServingNode serving = mme(row);
+    if (serving != null && isSame(serving.host(), former)) {
+      return Answer.DONE;
+    }
+    if (!state.notices.isOwedToMme(imsi, former.key())) {
       long carrier = Carrier.of(Carrier.ANY_ROUTE, entry.site());
-      state.notices.owe(imsi, Owed.Kind.CANCEL, replaced, carrier, 0, Withdrawn.NOTHING);
+      state.notices.owe(imsi, Owed.Kind.CANCEL, former, carrier, 0, Owed.OVERDUE);
+    }
+    if (debt.cause() != Debt.Cause.NEW_MME) {
+      state.notices.insist(imsi, former.key());
+      state.unlocated.retire(row);
     }
     return Answer.DONE;
   }

@@ -43,6 +43,12 @@ final class Roaming {
     return mme.visitedPlmn() == ServingNode.NO_PLMN && state.planOf(row).tariff.agreement() != null;
   }
 
+  /** Whether the MME's realm names another network than the IMSI's. */
+  static boolean isForeign(Host mme, long imsi) {
+    Matcher realm = REALM.matcher(mme.realm());
+    return realm.matches() && isForeign(realm, imsi);
+  }
+
   static long placeOf(EpsPart state, int row) {
     ServingNode mme =
         state.subscribers.has(row, Flag.ROAMING) ? state.registrations.mme(row) : null;

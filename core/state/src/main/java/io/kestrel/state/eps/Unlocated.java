@@ -61,6 +61,9 @@ final class Unlocated {
    */
   private BitSet revoked = new BitSet();
 
+  /** The rows whose SIM was replaced or deleted before any ULR had named its MME. */
+  private BitSet retired = new BitSet();
+
   /** The rows that another HSS has had, until the Reset of their range. */
   private BitSet routed = new BitSet();
 
@@ -119,17 +122,22 @@ final class Unlocated {
   }
 
   /**
-   * The first ULR for a revoked row lists its MME, whose withdrawal then holds it back. Returns
-   * false if there is no room for that.
+   * The first ULR for a revoked row lists its MME, and the one at which another HSS last saw a
+   * retired SIM. Their withdrawals then hold it back. Returns false if there is no room for that.
    */
   boolean tellBeforeUlr(int row, Applying entry, Host mme) {
     // A SIM that no other HSS has had is attached nowhere, unless we have lost track of it.
     if (!revoked.get(row) || isLocated(row) || !(cutOff.get(row) || routed.get(row))) {
       return true;
     }
+    LastMmes.Place last = retired.get(row) ? state.lastMmes.of(state.subscribers.imsi(row)) : null;
     return (cutOff.get(row) || cancelEverywhere(row, entry))
-        && (mmes.containsKey(mme.key())
-            || (mmes.size() < ShardTables.MAX_MMES && list(mme, entry)));
+        && listIfItFits(mme, entry)
+        && (last == null || listIfItFits(last.mme(), entry));
+  }
+
+  private boolean listIfItFits(Host mme, Applying entry) {
+    return mmes.containsKey(mme.key()) || (mmes.size() < ShardTables.MAX_MMES && list(mme, entry));
   }
 
   /** Returns false if too many notices are owed to tell the MME what it has missed. */
@@ -220,6 +228,15 @@ final class Unlocated {
     }
   }
 
+  /** The SIM is gone for good, so the next one waits for every MME that may have it. */
+  void retire(int row) {
+    mark(retired, row, !state.registrations.hasRegistered(row));
+  }
+
+  boolean isRetired(int row) {
+    return retired.get(row);
+  }
+
   /**
    * While another HSS has the row, a write only copies what that HSS has enforced itself.
    *
@@ -268,6 +285,7 @@ final class Unlocated {
                     .anyMatch(Owed::insistent));
     cutOff.clear(row);
     unreleased.clear(row);
+    retired.set(row, staysRevoked && (retired.get(row) || state.registrations.hasRegistered(row)));
     onCopied(row, true);
     if (staysRevoked) {
       mark(unheard, row, true);
@@ -302,6 +320,23 @@ final class Unlocated {
     mark(unheard, row, false);
     cutOff.set(row, entry.since(V6));
     return mmes();
+  }
+
+  /**
+   * A new row may be a subscriber that was lost, whose phone is where it may no longer roam.
+   * Returns false, and changes nothing, if too many notices are owed.
+   */
+  boolean cancelAbroad(int row, Applying entry) {
+    if (!entry.since(V8) || state.epochs.surcharge().seqs() == 0 || !isUnlocated(row, entry)) {
+      return true;
+    }
+    long imsi = state.subscribers.imsi(row);
+    List<Host> abroad = mmes().stream().filter(mme -> Roaming.isForeign(mme, imsi)).toList();
+    if (!abroad.isEmpty() && !hasRoomToCancel(row, entry)) {
+      return false;
+    }
+    abroad.forEach(mme -> tell(mme, row, entry));
+    return true;
   }
 
   /** Leaves a cut-off to the Reset of the row's range. */
@@ -357,17 +392,19 @@ final class Unlocated {
   }
 
   boolean hasMarksOfFormat8() {
-    return !doubted.isEmpty() || !unreleased.isEmpty();
+    return !doubted.isEmpty() || !unreleased.isEmpty() || !retired.isEmpty();
   }
 
   void saveMarksOfFormat8(Encoder out) {
     put(doubted, out);
     put(unreleased, out);
+    put(retired, out);
   }
 
   void loadMarksOfFormat8(Decoder in) {
     doubted = rowsIn(in);
     unreleased = rowsIn(in);
+    retired = rowsIn(in);
   }
 
   boolean isUnlocated(int row, Applying entry) {

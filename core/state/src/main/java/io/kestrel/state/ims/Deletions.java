@@ -13,8 +13,8 @@ import java.util.Objects;
 final class Deletions {
   private static final int FIRST_CHUNK = 120;
 
-  /** Stands for deletions of which nothing is known. No document has this name. */
-  private static final RepositoryData UNKNOWN = new RepositoryData("", 0, 0, new byte[0]);
+  /** Stands for deletions of which nothing is known. No real one has the number 0. */
+  private static final RepositoryData UNKNOWN = RepositoryData.empty("*", 0);
 
   final Blobs marks;
 
@@ -33,7 +33,7 @@ final class Deletions {
     mark(row, UNKNOWN);
   }
 
-  private void mark(int row, RepositoryData deleted) {
+  void mark(int row, RepositoryData deleted) {
     List<RepositoryData> all = Repository.read(marks, row);
     all.removeIf(each -> each.serviceIndication().equals(deleted.serviceIndication()));
     all.add(deleted);

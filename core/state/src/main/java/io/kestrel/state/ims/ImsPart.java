@@ -5,6 +5,7 @@ import io.kestrel.codec.Encoder;
 import io.kestrel.codec.Level;
 import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.Attribute;
+import io.kestrel.protocol.Debt;
 import io.kestrel.protocol.Digits;
 import io.kestrel.protocol.ImsAnswer;
 import io.kestrel.protocol.ImsData;
@@ -15,11 +16,13 @@ import io.kestrel.protocol.ImsService;
 import io.kestrel.protocol.Item;
 import io.kestrel.protocol.Profile;
 import io.kestrel.protocol.Refusal;
+import io.kestrel.protocol.RepositoryData;
 import io.kestrel.protocol.Request;
 import io.kestrel.protocol.Scscf;
 import io.kestrel.protocol.ShSubscription;
 import io.kestrel.protocol.SimStatus;
 import io.kestrel.state.entry.Applying;
+import io.kestrel.state.notice.Owed;
 import io.kestrel.state.notice.OwedNotices;
 import io.kestrel.state.part.Chunks;
 import io.kestrel.state.part.EpsAccess;
@@ -205,6 +208,24 @@ public final class ImsPart implements Part<ImsRequest.ImsChange> {
               held.expirySeconds()));
     }
     return new ImsData(queries.registration(row), eps.ownStnSr(row), repository.of(row), wishes);
+  }
+
+  /** The same with the deletions that are remembered. */
+  public ImsData forBackup(int row) {
+    ImsData data = dataOf(row);
+    List<RepositoryData> all = Repository.read(deletions.marks, row);
+    all.removeIf(mark -> Repository.find(data.documents(), mark.serviceIndication()) != null);
+    all.addAll(data.documents());
+    return data.withDocuments(all);
+  }
+
+  /** A notice of Cx or Sh as a backup holds it. */
+  public Debt debtOf(Owed owed) {
+    return switch (owed.kind()) {
+      case NOTIFICATION -> repository.debtOf(owed);
+      case PUSH -> new Debt(owed.target(), Debt.Cause.NEW_PROFILE);
+      default -> scscfNotices.debtOf(owed);
+    };
   }
 
   /** A swap copies the data, which from then on may be neither changed nor read here. */

@@ -6,12 +6,14 @@ import io.kestrel.codec.Decoder;
 import io.kestrel.codec.Encoder;
 import io.kestrel.codec.Level;
 import io.kestrel.protocol.Answer;
+import io.kestrel.protocol.Debt;
 import io.kestrel.protocol.Digits;
 import io.kestrel.protocol.ImsAnswer.Outcome;
 import io.kestrel.protocol.ImsData;
 import io.kestrel.protocol.ImsRegistration;
 import io.kestrel.protocol.ImsRegistration.State;
 import io.kestrel.protocol.Notice;
+import io.kestrel.protocol.Refusal;
 import io.kestrel.protocol.RepositoryData;
 import io.kestrel.protocol.ShSubscription;
 import io.kestrel.protocol.ShSubscription.Data;
@@ -130,6 +132,11 @@ public final class Repository {
     Answer answer = provision(entry, wanted.imsi(), write);
     if (answer instanceof Answer.Stored) {
       row = state.subscribers.find(wanted.imsi());
+      for (RepositoryData mark : given.documents()) {
+        if (replacesAll && mark.isEmpty() && entry.since(V8)) {
+          state.deletions.mark(row, mark);
+        }
+      }
       for (RepositoryData former : stored) {
         if (find(all, former.serviceIndication()) == null) {
           state.deletions.add(entry, row, former);
@@ -190,6 +197,31 @@ public final class Repository {
             ended ? null : state.queries.registration(row), Digits.NONE, changed, List.of()),
         held == null ? ShSubscription.NEVER : held.expirySeconds(),
         ended);
+  }
+
+  Debt debtOf(Owed pnr) {
+    Subject subject = state.subscriptions.subjectOf(pnr);
+    long number = ShSubscriptions.numberOf(pnr);
+    int row = state.subscribers.find(pnr.imsi());
+    boolean lasts = row != SubscriberTable.NO_ROW && state.subscribers.msisdn(row) == number;
+    return Debt.ofPnr(
+        new ShSubscription(
+            pnr.target(), subject.uri(), subject.data(), subject.serviceIndication(), 0),
+        lasts ? Debt.PRESENT_NUMBER : number);
+  }
+
+  /** If the subscription is not stored, the PNR tells of its end. */
+  public Answer renew(Applying entry, long imsi, Debt pnr) {
+    long present = state.subscribers.msisdn(state.subscribers.findOrAdd(imsi));
+    long number = pnr.formerNumber() == Debt.PRESENT_NUMBER ? present : pnr.formerNumber();
+    if (number != Digits.NONE && pnr.subscription() != null) {
+      Held held = Held.of(pnr.subscription().forNumber(number), number, entry.site());
+      if (!state.subscriptions.admit(entry, held.subject())) {
+        return Refusal.BUSY.answer();
+      }
+      state.subscriptions.owe(imsi, number, held);
+    }
+    return Answer.DONE;
   }
 
   /** A list that the caller may change. */

@@ -159,7 +159,7 @@ public final class ScscfNotices {
   }
 
   /** An RTR as a backup holds it. */
-  public Debt debtOf(Owed rtr) {
+  Debt debtOf(Owed rtr) {
     return new Debt(
         rtr.target(),
         Objects.requireNonNull(CAUSES.get(rtr.kind())),
@@ -188,6 +188,15 @@ public final class ScscfNotices {
         Carrier.of(Carrier.ANY_ROUTE, entry.site()),
         0,
         Withdrawn.NOTHING);
+    return Answer.DONE;
+  }
+
+  public Answer renewPush(Applying entry, long imsi, Host scscf) {
+    int row = state.subscribers.find(imsi);
+    Scscf serving = row == SubscriberTable.NO_ROW ? null : state.table.scscf(row);
+    if (serving != null && isHostOf(entry, serving, scscf)) {
+      owe(entry, row, Owed.Kind.PUSH);
+    }
     return Answer.DONE;
   }
 

@@ -186,7 +186,12 @@ final class ShSubscriptions {
     return new Held(subjectOf(pnr), pnr.target(), 0, 0, 0).findIn(of(row));
   }
 
-  /** For a subscription that is, or has been, stored. */
+  /** Returns false if there is no room for it. */
+  boolean admit(Applying entry, Subject subject) {
+    return subjects.admit(entry, subject, List.of());
+  }
+
+  /** For a subject that is admitted, as those of all stored subscriptions are. */
   void owe(long imsi, long msisdn, Held held) {
     long topic = (long) subjects.numberOf(held.subject) << Digits.BITS | msisdn;
     notices.oweInIms(

@@ -82,8 +82,8 @@ public final class NoticeTable {
   }
 
   /**
-   * The listener gets the IMSI of each withdrawal, overdue cancel, update, RTR or alert that begins
-   * or ends to be owed.
+   * The listener gets the IMSI of each notice that begins or ends to be owed. A cancel counts only
+   * if it is overdue or insistent.
    */
   public void watchDebts(LongConsumer listener) {
     backedUpDebts = listener;
@@ -256,6 +256,9 @@ public final class NoticeTable {
   }
 
   void setCarrier(int row, long carrier) {
+    if (Carrier.route(carrier(row)) == Carrier.NO_ULR) {
+      onDebtChanged(row); // It may now hold other MMEs back.
+    }
     rows.putLong(row, CARRIER, carrier);
   }
 
@@ -265,6 +268,9 @@ public final class NoticeTable {
 
   /** Of a notice that is owed. It lasts when another debt takes this one's place. */
   void setInsistent(int row, boolean insistent) {
+    if (insistent != isInsistent(row)) {
+      backedUpDebts.accept(imsi(row));
+    }
     rows.putShort(
         row,
         KIND,
@@ -330,13 +336,7 @@ public final class NoticeTable {
   }
 
   private void onDebtChanged(int row) {
-    Owed.Kind kind = kind(row);
-    if ((kind == Owed.Kind.WITHDRAWAL
-            || kind == Owed.Kind.UPDATE
-            || kind == Owed.Kind.ALERT
-            || kind.isRtr()
-            || isOverdue(row))
-        && isOwed(row)) {
+    if ((kind(row) != Owed.Kind.CANCEL || isOverdue(row) || isInsistent(row)) && isOwed(row)) {
       backedUpDebts.accept(imsi(row));
     }
   }

@@ -78,7 +78,7 @@ public record Owed(
   }
 
   /** How a cancel says that it is overdue. */
-  static final Withdrawn OVERDUE = Withdrawn.NOTHING.withSilences(1);
+  public static final Withdrawn OVERDUE = Withdrawn.NOTHING.withSilences(1);
 
   /**
    * Whether it is a cancel of which a copy has failed. Most end at once, and no backup hears of
@@ -86,6 +86,11 @@ public record Owed(
    */
   public boolean isOverdue() {
     return kind == Kind.CANCEL && withdrawn.equals(OVERDUE);
+  }
+
+  /** Whether its MME may hand a revoked SIM's context to another. */
+  public boolean holdsOtherMmesBack() {
+    return insistent && kind == Kind.WITHDRAWAL && Carrier.route(carrier) != Carrier.NO_ULR;
   }
 
   /** What stands for a number in place of an IMSI. It is negative, and its own inverse. */

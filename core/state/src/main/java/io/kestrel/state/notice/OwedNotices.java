@@ -195,14 +195,13 @@ public final class OwedNotices {
   }
 
   /**
-   * Whether another MME has yet to accept the withdrawal of a SIM that was revoked. One that is
-   * merely suspected does not count, or any absent MME would keep every new SIM out.
+   * Whether another MME has yet to accept the withdrawal of a SIM that was revoked. Once a ULR has
+   * named the SIM's MME, one that is merely suspected does not count.
    */
   public boolean insistsOnWithdrawalElsewhere(long imsi, long hostKey) {
     for (int row = table.first(imsi); row != NONE; row = table.after(row)) {
       if (table.isInsistent(row)
-          && table.kind(row) == Owed.Kind.WITHDRAWAL
-          && Carrier.route(table.carrier(row)) != Carrier.NO_ULR
+          && table.read(row).holdsOtherMmesBack()
           && table.target(row).key() != hostKey) {
         return true;
       }

@@ -131,10 +131,6 @@ class InsistentCancelTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/replaced-sim-attaches-elsewhere.md",
-      withExceptions = AssertionError.class)
-  @FailsOnlyWith("\\[the old SIM's ULR]")
   void norDoesOneThatHasYetToRegisterAfterARestore() {
     phones.add(1);
     phones.call(new Maintenance.Suspect(0, List.of(SECOND), List.of()));
@@ -216,10 +212,6 @@ class InsistentCancelTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A backup does not say that a replaced MME's cancel is a revoked SIM's",
-      withExceptions = AssertionError.class)
-  @FailsOnlyWith("\\[the old SIM's ULR].*Done.*to be an instance of")
   void whenARestoreHasRenewedTheCancelOfAnMmeThatTheSimHadLeft() {
     leaveAnAbsentMmeAndGetNewKeys();
     phones.call(new Maintenance.Forget(0, SECOND.key()));
@@ -240,6 +232,58 @@ class InsistentCancelTest {
     assertThat(heir.call(request(1, FIRST, 0)))
         .as("the old SIM's ULR")
         .isInstanceOf(Answer.Refused.class);
+  }
+
+  @Test
+  void thatCancelIsInTheBackupAtOnceAndInTheNextClustersToo() {
+    phones.add(1);
+    phones.register(1, FIRST, 0);
+    phones.register(1, SECOND, 0);
+    writeNewKeys();
+
+    assertThat(phones.restored().restored().owed(1))
+        .extracting(Owed::target, Owed::kind, Owed::insistent)
+        .containsExactlyInAnyOrder(
+            tuple(FIRST, Owed.Kind.CANCEL, true), tuple(SECOND, Owed.Kind.WITHDRAWAL, true));
+  }
+
+  @Test
+  void aRestoreDoesNotLetTheOldSimEscapeToAnotherMme() {
+    phones.add(1);
+    phones.register(1, FIRST, 0);
+    writeNewKeys();
+    assertOthersWaitForFirst(phones.restored().restored());
+  }
+
+  @Test
+  void norDoesAMigrationWhoseResetIsYetToCome() {
+    importUnderRoute();
+    phones.call(new Request.RoutedUlr(imsi(1), FIRST));
+    writeNewKeys();
+    ulr(SECOND);
+    assertThat(phones.targets(1)).containsExactlyInAnyOrder(FIRST, SECOND);
+    assertOthersWaitForFirst(phones);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/replaced-sim-attaches-elsewhere.md",
+      withExceptions = AssertionError.class)
+  @FailsOnlyWith("\\[the old SIM's ULR]")
+  void norDoesOneWhoseMmeNoAgentHasSeen() {
+    importUnderRoute();
+    writeNewKeys();
+    ulr(SECOND);
+    phones.answer(1, CopyOutcome.ACCEPTED);
+    assertThat(ulr(SECOND)).as("the old SIM's ULR").isNotEqualTo(Answer.DONE);
+  }
+
+  private static void assertOthersWaitForFirst(Phones some) {
+    some.reload();
+    assertThat(some.state().eps.registrations.mayBringOldSim(request(1, SECOND, 0))).isTrue();
+    assertThat(some.call(request(1, SECOND, 0))).isEqualTo(Refusal.NOTICE_IN_FLIGHT.answer());
+    some.answer(1, CopyOutcome.ACCEPTED);
+    some.register(1, SECOND, 0);
   }
 
   private void leaveAnAbsentMmeAndGetNewKeys() {

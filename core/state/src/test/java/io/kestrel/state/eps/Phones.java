@@ -18,6 +18,7 @@ import io.kestrel.protocol.Subscriber;
 import io.kestrel.state.Logged;
 import io.kestrel.state.PartitionMachine;
 import io.kestrel.state.PartitionState;
+import io.kestrel.state.Restores;
 import io.kestrel.state.Snapshots;
 import io.kestrel.state.entry.Command;
 import io.kestrel.state.entry.EntryTimes;
@@ -146,6 +147,13 @@ final class Phones {
   /** Replaces the state by its own snapshot. */
   void reload() {
     Snapshots.copy(machine, machine);
+  }
+
+  /** A new partition with the rows and the debts of this one's backup. */
+  Phones restored() {
+    var heir = new Phones();
+    Restores.changesFor(state()).forEach(heir::call);
+    return heir;
   }
 
   Answer call(Request.Change request) {

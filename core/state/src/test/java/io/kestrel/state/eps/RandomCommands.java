@@ -42,6 +42,7 @@ import io.kestrel.state.entry.Command;
 import io.kestrel.state.entry.Settlement;
 import io.kestrel.state.notice.Owed;
 import java.util.Arrays;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
@@ -259,7 +260,7 @@ final class RandomCommands {
       case 3 -> new Provision.DeleteProfile(0, oneOf(PROFILES), random.nextBoolean());
       case 4 ->
           state.level().atLeast(Level.V8) && rarely()
-              ? new Maintenance.Renew(imsi, new Debt(oneOf(MMES), Debt.Cause.NEW_MME))
+              ? new Maintenance.Renew(imsi, debt())
               : new Maintenance.Cancel(imsi, random.nextBoolean() ? List.of() : someOf(MMES));
       case 5 -> new Maintenance.Forget(0, oneOf(rarely() ? CENTRES : MMES).key());
       case 6 -> new Maintenance.Suspect(0, someOf(MMES), ranges());
@@ -474,5 +475,14 @@ final class RandomCommands {
 
   private static List<Host> hosts(String... names) {
     return Stream.of(names).map(name -> new Host(name, "realm")).toList();
+  }
+
+  private Debt debt() {
+    Debt.Cause cause = oneOf(List.copyOf(EnumSet.complementOf(EnumSet.of(Debt.Cause.CUT_OFF))));
+    return cause == Debt.Cause.NEW_DATA
+        ? Debt.ofPnr(
+            new ShSubscription(oneOf(CENTRES), "tel:+1", ShSubscription.Data.SCSCF_NAME, "", 0),
+            rarely() ? Digits.pack("4477") : Debt.PRESENT_NUMBER)
+        : new Debt(oneOf(MMES), cause, new ImsService.Domains("ims", "ims"));
   }
 }

@@ -19,10 +19,8 @@ import io.kestrel.protocol.ShSubscription;
 import io.kestrel.protocol.Subscriber;
 import io.kestrel.protocol.Uncancelled;
 import io.kestrel.state.table.ShardTables;
-import io.kestrel.testing.FailsOnlyWith;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a restore's writes do to a row that exists already. */
 class RestoredRowsTest {
@@ -128,18 +126,14 @@ class RestoredRowsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A backup holds no notice of the IMS",
-      withExceptions = AssertionError.class)
-  @FailsOnlyWith("\\[the notices owed].*but was: \\[]")
   void aPnrThatWasOwedStillIs() {
     restore(WISH);
     restore(WISH);
-    var heir = new Phones();
 
-    heir.call(new Provision.Put(phones.state().eps.records.forBackup(0), 0));
+    Phones heir = phones.restored();
 
     assertThat(heir.targets(1)).as("the notices owed").isEqualTo(phones.targets(1));
+    assertThat(heir.targets(1)).containsExactly(SECOND);
   }
 
   private Answer locate(int phone, Host mme) {

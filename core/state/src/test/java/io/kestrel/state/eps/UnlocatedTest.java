@@ -22,6 +22,7 @@ import io.kestrel.protocol.Request;
 import io.kestrel.protocol.ServiceCentre;
 import io.kestrel.protocol.ServingNode;
 import io.kestrel.protocol.Subscriber;
+import io.kestrel.protocol.Surcharge;
 import io.kestrel.protocol.Uncancelled;
 import io.kestrel.state.notice.Carrier;
 import io.kestrel.testing.FailsOnlyWith;
@@ -301,6 +302,21 @@ class UnlocatedTest {
     suspect(List.of(), FIRST);
     writeKeys(1, 1, false);
     assertThat(phones.targets(1)).as("the cancels owed").containsExactly(FIRST);
+  }
+
+  @Test
+  void addingOneWithoutRoamingCancelsItOnlyAbroad() {
+    var abroad = new Host("mme3", "epc.mnc001.mcc208.3gppnetwork.org");
+    phones.putProfile("home", 1, false, true);
+    suspect(List.of(), FIRST, abroad);
+    phones.put(1, "home", false);
+    assertThat(phones.owed(1)).as("while no subscriber has been lost").isEmpty();
+
+    phones.call(new Maintenance.RaiseSurcharge(0, new Surcharge(1 << 25, 1 << 25), true));
+    phones.put(2, "home", false);
+    phones.add(3);
+    assertThat(phones.targets(2)).containsExactly(abroad);
+    assertThat(phones.owed(3)).isEmpty();
   }
 
   @Test

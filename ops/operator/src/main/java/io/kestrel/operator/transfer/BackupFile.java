@@ -311,9 +311,13 @@ final class BackupFile {
         });
   }
 
+  boolean isOfEarlierTime() {
+    return choice != null && !choice.latest().equals(data);
+  }
+
   /** Every reading up to a folder's end, if its data is of an earlier time. */
   void forEachLatest(Consumer<BackupReader.Entry> action) throws IOException {
-    if (choice != null && !choice.latest().equals(data)) {
+    if (choice != null && isOfEarlierTime()) {
       verify(choice.latest(), verified.first, (row, _) -> action.accept(row));
     }
   }

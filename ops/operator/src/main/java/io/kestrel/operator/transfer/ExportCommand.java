@@ -18,6 +18,7 @@ import io.kestrel.importer.TransportKey;
 import io.kestrel.importer.write.RowWriter;
 import io.kestrel.operator.ApiCommand;
 import io.kestrel.protocol.Digits;
+import io.kestrel.protocol.ImsData;
 import io.kestrel.protocol.Item;
 import io.kestrel.protocol.Profile;
 import io.kestrel.protocol.SimStatus;
@@ -30,6 +31,7 @@ import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -165,15 +167,16 @@ public final class ExportCommand extends ApiCommand {
           entries -> {
             for (Iterator<BackupReader.Entry> each = entries.iterator(); each.hasNext(); ) {
               Subscriber subscriber = each.next().subscriber();
-              if (subscriber.imsData() != null) {
+              ImsData data =
+                  Objects.requireNonNullElse(subscriber.imsData(), ImsData.NONE).withoutDeletions();
+              if (!data.isEmpty()) {
                 target
                     .out()
                     .write(
                         Json.bytes(
                             new ImsRow(
                                 Digits.unpack(subscriber.imsi()),
-                                ImsDataSpec.of(
-                                    subscriber.imsData().forNumber(subscriber.msisdn())))));
+                                ImsDataSpec.of(data.forNumber(subscriber.msisdn())))));
                 target.out().write('\n');
                 written++;
               }

@@ -150,12 +150,15 @@ public final class RestoreCommand extends ApiCommand {
       record.append(restore, masterKeyId);
     }
     raiseSurcharge(api, restore.surcharge());
-    if (!new Restorer(api, backup, 0, this::warn).write(backup.items())) {
+    var rows = new Restorer(api, backup, 0, this::warn);
+    PeerRestorer peers = restoring ? new PeerRestorer(api, backup, this::warn) : null;
+    if (!(peers == null ? rows : rows.amending(peers::atLastScscf)).write(backup.items())) {
       fail();
     }
-    if (restoring) {
-      new MmeRestorer(api, backup, this::warn).run();
+    if (peers != null) {
+      peers.run();
       if (isFolder() && !new Archive(file).hasFilled(startOf(api).cluster())) {
+        new Archive(file).notePlace();
         new Archive(file).followerId().ifPresent(id -> enrol(api, id));
       }
     }
@@ -200,9 +203,12 @@ public final class RestoreCommand extends ApiCommand {
     }
   }
 
-  /** The cluster waits for every follower but this folder's, which gets a note. */
+  /**
+   * The cluster waits for every follower but this folder's, which gets a note. A note in a copy
+   * would not reach it.
+   */
   private void raiseSurcharge(AdminClient api, Surcharge least) throws IOException {
-    Optional<String> follower = isFolder() ? new Archive(file).followerId() : Optional.empty();
+    Optional<String> follower = isFolder() ? new Archive(file).ownFollowerId() : Optional.empty();
     String[] headers =
         follower.stream().flatMap(id -> Stream.of(BackupPiece.FOLLOWER, id)).toArray(String[]::new);
     api.call("POST", "/v1/surcharge", least, Surcharge.class, headers);

@@ -25,18 +25,15 @@ import io.kestrel.protocol.Subscriber;
 import io.kestrel.protocol.Surcharge;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.time.Duration;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
-import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 import org.agrona.collections.Long2LongHashMap;
@@ -50,11 +47,6 @@ final class Restorer {
   private static final int DELETES_AT_ONCE = 512;
   private static final int TRIES_OF_A_ROW = 4;
 
-  /** A deletion or other keys wait until a silent site is suspended, which takes a minute. */
-  private static final Duration PATIENCE = Duration.ofMinutes(3);
-
-  private static final Duration PAUSE = Duration.ofSeconds(1);
-
   private final AdminClient api;
   private final BackupFile backup;
   private final long extraSeqs;
@@ -66,7 +58,8 @@ final class Restorer {
   /** What clears the data of an overwritten subscriber. Null keeps it, and suits any level. */
   private final @Nullable ImsData noImsData;
 
-  private final AtomicBoolean hasWaited = new AtomicBoolean();
+  private final Patience patience;
+  private UnaryOperator<Subscriber> amendment = row -> row;
   private volatile boolean whole = true;
   private Baselines surcharges = new Baselines(List.of());
 
@@ -79,6 +72,7 @@ final class Restorer {
     this.backup = backup;
 
     this.warnings = warnings;
+    patience = new Patience(api, warnings);
     ClusterStatus status = api.status();
     overwrites = status.subscribers() > 0;
     boolean mayHaveSome =
@@ -87,10 +81,16 @@ final class Restorer {
     noImsData = mayHaveSome ? ImsData.NONE : null;
   }
 
+  Restorer amending(UnaryOperator<Subscriber> eachRow) {
+    amendment = eachRow;
+    return this;
+  }
+
   /** Whether all went back as it was. */
   boolean write(List<Item> items) throws IOException {
     if (!items.isEmpty()) {
-      api.putCatalogue(CatalogueSpec.show(List.of(Item.Kind.values()), items), true);
+      patience.get(
+          () -> api.putCatalogue(CatalogueSpec.show(List.of(Item.Kind.values()), items), true));
     }
     surcharges = readSurcharges();
     if (backup.deleted() > 0) {
@@ -106,7 +106,8 @@ final class Restorer {
     partitionsWithAddresses.stream()
         .gather(
             Gatherers.mapConcurrent(
-                NumberMending.PARTITIONS_AT_ONCE, partition -> NumberMending.mend(api, partition)))
+                NumberMending.PARTITIONS_AT_ONCE,
+                partition -> patience.get(() -> NumberMending.mend(api, partition))))
         .forEach(_ -> {});
     if (!readSurcharges().equals(surcharges)) {
       throw new ApiException(
@@ -117,7 +118,7 @@ final class Restorer {
   }
 
   private Baselines readSurcharges() {
-    return Baselines.ofSurcharges(surchargesOf(api));
+    return Baselines.ofSurcharges(patience.get(() -> surchargesOf(api)));
   }
 
   static List<Surcharge> surchargesOf(AdminClient api) {
@@ -227,13 +228,16 @@ final class Restorer {
       Consumer<BulkResult.LineError> refusals)
       throws IOException {
     var stored = new MutableLong();
-    patiently(() -> {
+    patience.get(() -> {
       try {
         return backup.read(
             task,
             entries -> {
               Iterator<SubscriberWrite> rows =
-                  select.apply(subscribers(entries, false)).skip(stored.get()).iterator();
+                  select
+                      .apply(subscribers(entries, false).map(amendment))
+                      .skip(stored.get())
+                      .iterator();
               while (rows.hasNext()) {
                 api.restore(BackupFile.stream(rows).limit(BulkResult.MAX_ERRORS).iterator())
                     .errors()
@@ -246,30 +250,6 @@ final class Restorer {
         throw new UncheckedIOException(e);
       }
     });
-  }
-
-  /** To write a row again raises nothing, whereas each run of the command costs a jump. */
-  private <T> T patiently(Supplier<T> write) {
-    long firstRefusalNanos = 0;
-    for (int tries = 0; ; tries++) {
-      try {
-        return write.get();
-      } catch (ApiException e) {
-        firstRefusalNanos = tries == 0 ? System.nanoTime() : firstRefusalNanos;
-        if (e.status() != ApiException.UNAVAILABLE
-            || System.nanoTime() - firstRefusalNanos > PATIENCE.toNanos()
-            || Thread.currentThread().isInterrupted()
-            || !api.isAlive()) {
-          throw e;
-        }
-        if (!hasWaited.getAndSet(true)) {
-          warnings.accept(
-              "The cluster holds a write back, as it does until a silent site is suspended. Trying for up to %d minutes."
-                  .formatted(PATIENCE.toMinutes()));
-        }
-        LockSupport.parkNanos(PAUSE.toNanos());
-      }
-    }
   }
 
   private void warnOfOtherHolder(long imsi, long holder) {
@@ -342,7 +322,7 @@ final class Restorer {
             + ServiceRules.VERBATIM
             + "=true";
     var tombstone = new Tombstone(Fields.sqnOf(seqToWrite(deleted)));
-    return patiently(() -> api.call("PUT", path, tombstone, JsonNode.class));
+    return patience.call("PUT", path, tombstone);
   }
 
   private static Stream<Subscriber> subscribers(

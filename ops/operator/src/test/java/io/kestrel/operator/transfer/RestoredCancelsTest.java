@@ -3,6 +3,8 @@ package io.kestrel.operator.transfer;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kestrel.api.ApiException;
+import io.kestrel.api.LocatedPhones;
 import io.kestrel.api.OwedCancels;
 import io.kestrel.api.RenewedDebts;
 import io.kestrel.backup.Span;
@@ -16,7 +18,6 @@ import io.kestrel.protocol.ServingNode;
 import io.kestrel.protocol.SimStatus;
 import io.kestrel.protocol.Subscriber;
 import io.kestrel.protocol.Uncancelled;
-import io.kestrel.testing.FailsOnlyWith;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.List;
@@ -24,11 +25,14 @@ import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A restore cancels exactly the SIMs that it takes service from. */
 class RestoredCancelsTest extends WrittenFolder {
   private static final Host MME = new Host("mme1", "realm");
+  private static final long IMSI = Digits.pack("001010000000001");
+  private static final String SUSPECTS = "/v1/unlocated";
+
+  private final List<String> heldBack = new CopyOnWriteArrayList<>();
 
   @Test
   void aLaterRegistrationSettlesACutOffButNoBar() throws IOException {
@@ -98,10 +102,6 @@ class RestoredCancelsTest extends WrittenFolder {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A restore renews every RTR that was owed at the chosen time",
-      withExceptions = AssertionError.class)
-  @FailsOnlyWith("\\[the debts renewed].*PERMANENT_TERMINATION")
   void anEarlierTimeOwesNoRtrThatWasAnsweredBeforeTheEnd() throws IOException {
     Subscriber user = row(Digits.pack("001010000000001"), 0, false);
     var rtr =
@@ -124,15 +124,65 @@ class RestoredCancelsTest extends WrittenFolder {
         .noneMatch(call -> call.startsWith(RenewedDebts.PATH));
   }
 
+  @Test
+  void norACutOffThatWasConfirmedByThen() throws IOException {
+    Span span = full(FIRST, 0, row(IMSI, 0, false));
+    piece(
+        span,
+        1,
+        true,
+        0,
+        part -> part.writeUncancelled(List.of(new Uncancelled(MME, List.of(IMSI)))));
+    piece(span, 2, true, 0, part -> part.writeRegistrations(attached(IMSI)));
+
+    assertThat(pathsOf(callsOfARestoreToTheFirstSecond()))
+        .containsExactly(SUSPECTS, LocatedPhones.PATH);
+  }
+
+  @Test
+  void aPhoneIsLocatedBeforeTheCutOffOfItsFormerMmeCanPreventThat() throws IOException {
+    var missed = new Uncancelled(new Host("former", "realm"), List.of(IMSI));
+    Span span = full(FIRST, 0, row(IMSI, 0, false));
+    piece(span, 1, true, 0, part -> part.writeUncancelled(List.of(missed)));
+    piece(span, 2, true, 0, part -> part.writeRegistrations(attached(IMSI)));
+
+    assertThat(pathsOf(callsOfARestoreToTheFirstSecond()))
+        .containsExactly(SUSPECTS, LocatedPhones.PATH, OwedCancels.PATH);
+  }
+
+  @Test
+  void aCallThatGets503IsSentAgain() throws IOException {
+    piece(
+        full(FIRST, 0, row(IMSI, 0, false)),
+        1,
+        true,
+        0,
+        part -> part.writeRegistrations(attached(IMSI)));
+    heldBack.add(LocatedPhones.PATH);
+
+    assertThat(pathsOf(callsOfARestoreToTheFirstSecond()))
+        .containsExactly(SUSPECTS, LocatedPhones.PATH, LocatedPhones.PATH);
+  }
+
+  private static List<String> pathsOf(List<String> calls) {
+    return calls.stream().map(call -> call.substring(0, call.indexOf(' '))).toList();
+  }
+
   private List<String> callsOfARestoreToTheFirstSecond() throws IOException {
     List<String> calls = new CopyOnWriteArrayList<>();
     try (var agent =
         new PlayedAgent(call -> {
+          if (call.getRequestMethod().equals("GET")) {
+            return Map.of();
+          }
           calls.add(
               call.getRequestURI() + " " + new String(call.getRequestBody().readAllBytes(), UTF_8));
+          if (heldBack.remove(call.getRequestURI().getPath())) {
+            throw new ApiException(ApiException.UNAVAILABLE, "send it again");
+          }
           return Map.of();
         })) {
-      new MmeRestorer(agent.api, read(NOON.plusSeconds(1)), _ -> {}).run();
+      new PeerRestorer(agent.api, read(NOON.plusSeconds(1)), _ -> {}).run();
     }
     return calls;
   }

@@ -108,7 +108,7 @@ public final class CheckRoute {
   /** Without the sequence numbers and the expiries, which no write takes back. */
   private static Set<Object> shDataOf(ImsData data) {
     Set<Object> parts = new HashSet<>(Set.of(data.stnSr()));
-    data.documents().forEach(document -> parts.add(document.numbered(0)));
+    data.withoutDeletions().documents().forEach(document -> parts.add(document.numbered(0)));
     data.subscriptions()
         .forEach(
             one -> parts.add(List.of(one.server().key(), one.data(), one.serviceIndication())));

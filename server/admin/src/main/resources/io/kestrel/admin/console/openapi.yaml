@@ -596,7 +596,7 @@ paths:
   /v1/unlocated/debts:
     post:
       x-roles: [operator]
-      summary: Owe a replaced MME a CLR, or an S-CSCF an RTR, for each of these subscribers that it does not serve, as a restore does
+      summary: Owe a peer a request for each of these subscribers, as a restore does. A CLR or an RTR is left out if the peer serves the subscriber, and a PPR if it does not.
       requestBody:
         required: true
         content:
@@ -606,7 +606,9 @@ paths:
               required: [peer, cause, imsis]
               properties:
                 peer: {type: object, properties: {host: {type: string}, realm: {type: string}}}
-                cause: {type: string, enum: [NEW_MME, PERMANENT_TERMINATION, NEW_SERVER_ASSIGNED, SERVER_CHANGE]}
+                cause: {type: string, enum: [NEW_MME, PERMANENT_TERMINATION, NEW_SERVER_ASSIGNED, SERVER_CHANGE, OLD_SIM, OLD_SIM_CUT_OFF, NEW_PROFILE, NEW_DATA]}
+                subscription: {type: object, description: "Needed for NEW_DATA, a PNR. As in a subscriber's ims."}
+                formerMsisdn: {type: string, description: For a PNR about a number that the subscriber has lost}
                 homeDomain: {type: string, description: Needed for an RTR}
                 numberDomain: {type: string, description: Needed for an RTR}
                 imsis: {type: array, items: {type: string}}

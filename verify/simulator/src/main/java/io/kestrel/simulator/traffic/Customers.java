@@ -100,11 +100,6 @@ public final class Customers {
     return explanations.values().stream().allMatch(Explanations::isIdle);
   }
 
-  /** Whether a deletion or a cancel by the operator can have taken effect. */
-  public boolean mayHaveBeenRevoked(int customer) {
-    return revoked.contains(customer);
-  }
-
   /** The same, or a change of its keys. */
   public boolean mayHaveLostASim(int customer) {
     return revoked.contains(customer) || rekeyed.contains(customer);

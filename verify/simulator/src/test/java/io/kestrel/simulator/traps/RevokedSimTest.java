@@ -21,6 +21,7 @@ import io.kestrel.simulator.traffic.Reply;
 import io.kestrel.simulator.traffic.Unchecked;
 import java.util.List;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -35,6 +36,17 @@ class RevokedSimTest {
       assertThat(card.route()).isInstanceOf(Answer.Absent.class);
       Unchecked.answerFor(s.first, Card.INDEX, Result.SUCCESS);
       s.succeed(register(s.first));
+    });
+  }
+
+  @Test
+  void soDoThoseOfAnotherMme() {
+    swap((s, _) -> {
+      s.assertFails(register(s.second));
+      s.assertFails(register(s.second));
+      Unchecked.answerFor(s.first, Card.INDEX, Result.SUCCESS);
+      s.run(10_000);
+      s.succeed(register(s.second));
     });
   }
 
@@ -63,7 +75,7 @@ class RevokedSimTest {
 
   @Test
   void theFailoverOfItsRefusedUlrDoesNotDisplaceTheNewSim() {
-    swap((s, card) -> {
+    swapAfterAMove((s, card) -> {
       s.succeed(register(s.second));
       Unchecked.answerFor(s.first, Card.INDEX, Result.SUCCESS);
       MessageWriter ulr = Unchecked.ulr(s.first, Card.INDEX);
@@ -76,7 +88,7 @@ class RevokedSimTest {
 
   @Test
   void itsUlrDoesNotDisplaceTheNewSim() {
-    swap((s, card) -> {
+    swapAfterAMove((s, card) -> {
       s.succeed(register(s.second));
       Unchecked.answerFor(s.first, Card.INDEX, Result.SUCCESS);
       s.await(register(s.first));
@@ -91,7 +103,7 @@ class RevokedSimTest {
   /** Until that MME has accepted the cancel, its ULR may be the old SIM's. */
   @Test
   void theNewSimMovesThereAtItsSecondAttempt() {
-    swap((s, card) -> {
+    swapAfterAMove((s, card) -> {
       s.succeed(register(s.second));
       Unchecked.answerFor(s.first, Card.INDEX, Result.SUCCESS);
       assertThat(card.fetchAs(host(s.first).key(), A, 1)).isNotEmpty();
@@ -106,7 +118,7 @@ class RevokedSimTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void norDoesOneThatWasWaitingWhenThatRegistered(boolean retransmitted) {
-    swap((s, card) -> {
+    swapAfterAMove((s, card) -> {
       Unchecked.answerFor(s.first, Card.INDEX, Result.SUCCESS);
       s.stallTo(s.first, A);
       Reply old = register(s.first);
@@ -136,7 +148,7 @@ class RevokedSimTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void butStillToARegistrationBesideThatText(boolean textFirst) {
-    swap((s, card) -> {
+    swapAfterAMove((s, card) -> {
       Unchecked.answerFor(s.first, Card.INDEX, Result.SUCCESS);
       s.stallTo(s.first, A);
       Reply old = register(s.first);
@@ -168,11 +180,30 @@ class RevokedSimTest {
   }
 
   private static void swap(BiConsumer<Story, Card> plot) {
+    swap(
+        s -> s.succeed(s.operator.call(A, new Maintenance.Suspect(0, List.of(host(s.first))))),
+        plot);
+  }
+
+  /** The old SIM had left the first MME, whose cancel thus holds no other MME back. */
+  private static void swapAfterAMove(BiConsumer<Story, Card> plot) {
+    swap(
+        s -> {
+          s.succeed(register(s.first));
+          s.succeed(register(s.second));
+        },
+        (s, card) -> {
+          s.run(75_000); // A retransmission yields to any change of the last 70 s.
+          plot.accept(s, card);
+        });
+  }
+
+  private static void swap(Consumer<Story> before, BiConsumer<Story, Card> plot) {
     tell(s -> {
       new Card(s, 1).put(0);
       Unchecked.answerFor(s.first, Card.INDEX, Result.TOO_BUSY);
       Unchecked.answerFor(s.second, Card.INDEX, Result.SUCCESS);
-      s.succeed(s.operator.call(A, new Maintenance.Suspect(0, List.of(host(s.first)))));
+      before.accept(s);
       Card card = new Card(s, 2).put(0);
       s.run(500);
       plot.accept(s, card);

@@ -1,6 +1,5 @@
 package io.kestrel.operator.transfer;
 
-import com.fasterxml.jackson.databind.JsonNode;
 import io.kestrel.api.AdminClient;
 import io.kestrel.api.LocatedPhones;
 import io.kestrel.api.MmeList;
@@ -11,44 +10,57 @@ import io.kestrel.backup.BackupReader;
 import io.kestrel.protocol.Debt;
 import io.kestrel.protocol.Host;
 import io.kestrel.protocol.ServingNode;
+import io.kestrel.protocol.Subscriber;
 import io.kestrel.protocol.Uncancelled;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiPredicate;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.agrona.collections.LongArrayList;
 
-/** Tells a new cluster what the lost one knew of its MMEs. */
-final class MmeRestorer {
+/**
+ * Tells a new cluster what the lost one knew of its peers. They do not go back in time, so that is
+ * as of the backup's end, with what an earlier time takes away.
+ */
+final class PeerRestorer {
   /** With the longest names, this many fit one body. */
   private static final int MMES_A_CALL = 100;
 
   private static final int IMSIS_A_CALL = 2000;
   private static final int CALLS_AT_ONCE = 16;
 
-  private final AdminClient api;
+  private final Patience api;
   private final BackupFile backup;
+  private final BackupFile.End end;
+  private final ImsLosses ims;
   private final Consumer<String> warnings;
 
-  MmeRestorer(AdminClient api, BackupFile backup, Consumer<String> warnings) {
-    this.api = api;
+  PeerRestorer(AdminClient api, BackupFile backup, Consumer<String> warnings) throws IOException {
+    this.api = new Patience(api, warnings);
     this.backup = backup;
     this.warnings = warnings;
+    end = backup.end();
+    ims = new ImsLosses(backup, end.facts().items());
+  }
+
+  Subscriber atLastScscf(Subscriber row) {
+    return ims.atLastScscf(row);
   }
 
   void run() throws IOException {
     Map<ServingNode, LongArrayList> phones = new HashMap<>();
-    BackupFile.End end = backup.end();
     Long2ObjectHashMap<ServingNode> registrations = end.registrations();
-    // The peers do not go back in time, so what they were owed at the end is owed too.
+    // No registration shows whether a SIM that awaits its range's Reset is attached.
     List<Uncancelled> debts =
-        Stream.of(backup.facts(), end.facts())
-            .flatMap(facts -> facts.uncancelled().stream())
+        Stream.concat(
+                backup.facts().uncancelled().stream()
+                    .filter(owed -> Uncancelled.awaitsReset(owed.mme())),
+                end.facts().uncancelled().stream())
             .filter(Uncancelled::isCutOff)
             .distinct()
             .toList();
@@ -64,37 +76,40 @@ final class MmeRestorer {
             .filter(host -> !Uncancelled.awaitsReset(host))
             .distinct()
             .toList());
-    renewCancels(debts);
-    renewCancels(ServiceLosses.of(backup, registrations));
+    renewCancels(debts, (mme, imsi) -> !hasLeft(imsi, mme));
+    renewCancels(ServiceLosses.of(backup, registrations), (_, _) -> true);
     awaitTexts(end.facts(), false);
     post(
         LocatedPhones.PATH,
         phones.entrySet().stream()
             .flatMap(
                 at -> batches(at.getValue()).map(some -> LocatedPhones.of(at.getKey(), some))));
+    renewCancels(debts, (mme, imsi) -> hasLeft(imsi, mme));
     awaitTexts(end.facts(), true);
-    // S-CSCFs are restored as of the chosen time, and MMEs as of the end.
-    renew(backup.facts(), Debt.Cause::isOfRtr);
     // A phone has had days to return to an MME that a single file shows as replaced.
-    if (backup.choice() != null) {
-      renew(end.facts(), cause -> cause != Debt.Cause.CUT_OFF);
-    }
+    renew(
+        end.facts().uncancelled().stream()
+            .filter(owed -> owed.debt().cause() != Debt.Cause.CUT_OFF)
+            .filter(owed -> backup.choice() != null || owed.debt().cause() != Debt.Cause.NEW_MME));
+    renew(ims.debts().stream());
   }
 
-  private void renew(BackupReader facts, Predicate<Debt.Cause> wanted) {
+  /** A subscriber that is owed a cut-off takes no registration, so this one's must come second. */
+  private boolean hasLeft(long imsi, Host mme) {
+    ServingNode last = end.registrations().get(imsi);
+    return last != null && last.host().key() != mme.key();
+  }
+
+  private void renew(Stream<Uncancelled> debts) {
     post(
         RenewedDebts.PATH,
-        facts.uncancelled().stream()
-            .filter(owed -> wanted.test(owed.debt().cause()))
-            .flatMap(
-                owed -> batches(owed.imsis()).map(some -> RenewedDebts.of(owed.debt(), some))));
+        debts.flatMap(
+            owed -> batches(owed.imsis()).map(some -> RenewedDebts.of(owed.debt(), some))));
   }
 
   private void post(String path, Stream<?> bodies) {
     bodies
-        .gather(
-            Gatherers.mapConcurrent(
-                CALLS_AT_ONCE, body -> api.call("POST", path, body, JsonNode.class)))
+        .gather(Gatherers.mapConcurrent(CALLS_AT_ONCE, body -> api.call("POST", path, body)))
         .forEach(_ -> {});
   }
 
@@ -104,11 +119,7 @@ final class MmeRestorer {
         .forEach((centre, imsis) ->
             batches(imsis)
                 .forEach(some ->
-                    api.call(
-                        "POST",
-                        WaitingTexts.PATH,
-                        WaitingTexts.of(centre, alert, some),
-                        JsonNode.class)));
+                    api.call("POST", WaitingTexts.PATH, WaitingTexts.of(centre, alert, some))));
   }
 
   /** They go on serving their phones, so a bar or a deletion must still reach them. */
@@ -116,19 +127,18 @@ final class MmeRestorer {
     if (mmes.isEmpty()) {
       warnings.accept(
           "The backup names no MME. The phones that you bar or delete are detached at 'hss reset'.");
-      api.call("POST", "/v1/unlocated", MmeList.of(List.of()), MmeList.class);
+      api.call("POST", "/v1/unlocated", MmeList.of(List.of()));
     }
     for (List<Host> some : mmes.stream().gather(Gatherers.windowFixed(MMES_A_CALL)).toList()) {
-      api.call("POST", "/v1/unlocated", MmeList.of(some), MmeList.class);
+      api.call("POST", "/v1/unlocated", MmeList.of(some));
     }
   }
 
   /** If an MME has had its cancel since the backup, a rightful SIM only attaches once more. */
-  private void renewCancels(List<Uncancelled> debts) {
+  private void renewCancels(List<Uncancelled> debts, BiPredicate<Host, Long> wanted) {
     for (Uncancelled owed : debts) {
-      batches(owed.imsis())
-          .forEach(some ->
-              api.call("POST", OwedCancels.PATH, OwedCancels.of(owed.mme(), some), JsonNode.class));
+      batches(owed.imsis().stream().filter(imsi -> wanted.test(owed.mme(), imsi)).toList())
+          .forEach(some -> api.call("POST", OwedCancels.PATH, OwedCancels.of(owed.mme(), some)));
     }
   }
 

@@ -1,0 +1,26 @@
+package io.kestrel.backup;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class CopiedFolderTest {
+  @Test
+  void aCopyDoesNotSpeakForTheFollowerOfItsOriginal(@TempDir Path original, @TempDir Path copy)
+      throws IOException {
+    String id = new Archive(original).nameFollower();
+    try (DirectoryStream<Path> files = Files.newDirectoryStream(original)) {
+      for (Path file : files) {
+        Files.copy(file, copy.resolve(file.getFileName()));
+      }
+    }
+
+    assertThat(new Archive(original).ownFollowerId()).contains(id);
+    assertThat(new Archive(copy).ownFollowerId()).isEmpty();
+  }
+}

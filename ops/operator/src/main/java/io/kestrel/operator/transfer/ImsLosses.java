@@ -1,0 +1,162 @@
+package io.kestrel.operator.transfer;
+
+import static java.util.Objects.requireNonNullElse;
+
+import io.kestrel.backup.BackupReader;
+import io.kestrel.codec.Encoder;
+import io.kestrel.protocol.Attribute;
+import io.kestrel.protocol.Debt;
+import io.kestrel.protocol.Debt.Cause;
+import io.kestrel.protocol.Hashes;
+import io.kestrel.protocol.Host;
+import io.kestrel.protocol.ImsData;
+import io.kestrel.protocol.ImsRegistration;
+import io.kestrel.protocol.ImsService;
+import io.kestrel.protocol.Item;
+import io.kestrel.protocol.Plan;
+import io.kestrel.protocol.Profile;
+import io.kestrel.protocol.ShSubscription;
+import io.kestrel.protocol.Subscriber;
+import io.kestrel.protocol.Uncancelled;
+import java.io.IOException;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.agrona.collections.Long2LongHashMap;
+import org.agrona.collections.Long2ObjectHashMap;
+import org.agrona.collections.LongArrayList;
+import org.jspecify.annotations.Nullable;
+
+/** Finds what a restore to an earlier time undoes of that which the IMS last knew. */
+final class ImsLosses {
+  /** A subscriber as its S-CSCF had it at the backup's end. */
+  private record Known(
+      ImsRegistration registration, ImsService service, long keyHash, long msisdn) {}
+
+  private final BackupFile backup;
+  private final Function<Plan, Optional<ImsService>> services;
+  private final Long2ObjectHashMap<Known> users = new Long2ObjectHashMap<>();
+  private final Long2LongHashMap documentHashes = new Long2LongHashMap(0);
+
+  ImsLosses(BackupFile backup, List<Item> lastItems) throws IOException {
+    this.backup = backup;
+    services = servicesIn(backup.items());
+    Function<Plan, Optional<ImsService>> lastServices = servicesIn(lastItems);
+    Map<ImsRegistration, ImsRegistration> shared = new HashMap<>();
+    backup.forEachLatest(entry -> {
+      Subscriber row = entry.subscriber();
+      users.remove(row.imsi());
+      documentHashes.remove(row.imsi());
+      ImsRegistration at = dataOf(row).registration();
+      ImsService service =
+          at == null
+              ? null
+              : lastServices.apply(row.plan()).or(() -> services.apply(row.plan())).orElse(null);
+      if (at != null && service != null) {
+        users.put(
+            row.imsi(),
+            new Known(
+                shared.computeIfAbsent(at, _ -> at), service, Hashes.of(row.keys()), row.msisdn()));
+      }
+      if (!dataOf(row).documents().isEmpty()) {
+        documentHashes.put(row.imsi(), documentHashOf(row));
+      }
+    });
+  }
+
+  /** With the S-CSCF that had it at the end, unless that must drop it. */
+  Subscriber atLastScscf(Subscriber row) {
+    if (!backup.isOfEarlierTime()) {
+      return row;
+    }
+    Known last = users.get(row.imsi());
+    ImsRegistration kept =
+        last == null || reasonOfRtr(row, last) != null ? null : last.registration;
+    return Objects.equals(kept, dataOf(row).registration())
+        ? row
+        : row.withImsData(dataOf(row).withRegistration(kept));
+  }
+
+  /** The RTRs, PPRs and PNRs that writes of the same changes would have caused. */
+  List<Uncancelled> debts() throws IOException {
+    Map<Debt, List<Long>> owed = new HashMap<>();
+    if (backup.isOfEarlierTime()) {
+      backup.forEach(
+          "Compare",
+          entry ->
+              debtsOf(entry)
+                  .forEach(debt ->
+                      owed.computeIfAbsent(debt, _ -> new LongArrayList())
+                          .add(entry.subscriber().imsi())));
+    }
+    return owed.entrySet().stream().map(at -> new Uncancelled(at.getKey(), at.getValue())).toList();
+  }
+
+  private Stream<Debt> debtsOf(BackupReader.Entry restored) {
+    Subscriber row = restored.subscriber();
+    Known last = users.get(row.imsi());
+    Debt ofScscf = last == null ? null : debtOfScscf(restored, last);
+    return Stream.concat(
+        Stream.ofNullable(ofScscf),
+        dataOf(row).subscriptions().stream()
+            .filter(wish ->
+                wish.data() == ShSubscription.Data.REPOSITORY_DATA
+                    ? documentHashes.get(row.imsi()) != documentHashOf(row)
+                    : ofScscf != null && ofScscf.cause().isOfRtr())
+            .map(wish -> Debt.ofPnr(wish, Debt.PRESENT_NUMBER)));
+  }
+
+  private @Nullable Debt debtOfScscf(BackupReader.Entry restored, Known last) {
+    if (last.registration.state() == ImsRegistration.State.AUTHENTICATING) {
+      return null;
+    }
+    Subscriber row = restored.subscriber();
+    Host scscf = last.registration.scscf().host();
+    Cause reason = restored.deleted() ? Cause.PERMANENT_TERMINATION : reasonOfRtr(row, last);
+    if (reason != null) {
+      return new Debt(scscf, reason, last.service.domains());
+    }
+    return services.apply(row.plan()).equals(Optional.of(last.service))
+        ? null
+        : new Debt(scscf, Cause.NEW_PROFILE);
+  }
+
+  private @Nullable Cause reasonOfRtr(Subscriber row, Known last) {
+    ImsService service = services.apply(row.plan()).orElse(null);
+    if (service == null || row.barred() || Hashes.of(row.keys()) != last.keyHash) {
+      return Cause.PERMANENT_TERMINATION;
+    }
+    return row.msisdn() == last.msisdn && service.domains().equals(last.service.domains())
+        ? null
+        : Cause.SERVER_CHANGE;
+  }
+
+  /** A plan without APNs gives none. */
+  private static Function<Plan, Optional<ImsService>> servicesIn(List<Item> items) {
+    Map<Item.Ref, Item> catalogue =
+        items.stream().collect(Collectors.toMap(Item::ref, item -> item));
+    Map<Plan, Optional<ImsService>> found = new HashMap<>();
+    return plan ->
+        found.computeIfAbsent(
+            plan,
+            _ ->
+                Optional.ofNullable(plan.resolve(catalogue::get))
+                    .filter(profile -> !profile.apns().isEmpty())
+                    .map(Profile::attributes)
+                    .map(all ->
+                        (ImsService) catalogue.get(Item.Kind.IMS.named(all.text(Attribute.IMS)))));
+  }
+
+  private static ImsData dataOf(Subscriber row) {
+    return requireNonNullElse(row.imsData(), ImsData.NONE);
+  }
+
+  private static long documentHashOf(Subscriber row) {
+    return Hashes.of(Encoder.bytesOf(out -> dataOf(row).documents().forEach(out::put))) | 1;
+  }
+}

@@ -1,0 +1,126 @@
+package io.kestrel.operator.transfer;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kestrel.backup.Span;
+import io.kestrel.protocol.Attribute;
+import io.kestrel.protocol.Attributes;
+import io.kestrel.protocol.Debt;
+import io.kestrel.protocol.Debt.Cause;
+import io.kestrel.protocol.Digits;
+import io.kestrel.protocol.Host;
+import io.kestrel.protocol.ImsData;
+import io.kestrel.protocol.ImsRegistration;
+import io.kestrel.protocol.ImsService;
+import io.kestrel.protocol.Item;
+import io.kestrel.protocol.Profile;
+import io.kestrel.protocol.RepositoryData;
+import io.kestrel.protocol.Scscf;
+import io.kestrel.protocol.ShSubscription;
+import io.kestrel.protocol.Subscriber;
+import io.kestrel.protocol.Uncancelled;
+import java.io.IOException;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** A restore to an earlier time leaves the IMS as if the operator had written those changes. */
+class ImsLossesTest extends WrittenFolder {
+  private static final Host SCSCF = new Host("scscf", "ims");
+  private static final ImsService.Domains DOMAINS = new ImsService.Domains("ims", "ims");
+  private static final ImsData REGISTERED =
+      ImsData.NONE.withRegistration(
+          new ImsRegistration(ImsRegistration.State.REGISTERED, new Scscf("sip:scscf", SCSCF)));
+  private static final Subscriber USER = user("4477", 0, false);
+
+  private ImsLosses losses;
+
+  @Test
+  void aLaterRegistrationStays() throws IOException {
+    assertThat(debts(USER, USER.withImsData(REGISTERED), "aaa://first")).isEmpty();
+    assertThat(losses.atLastScscf(USER).imsData()).isEqualTo(REGISTERED);
+  }
+
+  @Test
+  void soDoesALaterDeregistration() throws IOException {
+    assertThat(debts(USER.withImsData(REGISTERED), USER, "aaa://first")).isEmpty();
+    assertThat(losses.atLastScscf(USER.withImsData(REGISTERED)).imsData()).isEqualTo(ImsData.NONE);
+  }
+
+  @Test
+  void aSimThatWasBarredThenIsDeregistered() throws IOException {
+    assertDeregistered(user("4477", 0, true), Cause.PERMANENT_TERMINATION);
+  }
+
+  @Test
+  void soIsOneThatHadOtherKeys() throws IOException {
+    assertDeregistered(user("4477", 1, false), Cause.PERMANENT_TERMINATION);
+  }
+
+  @Test
+  void orAnotherNumber() throws IOException {
+    assertDeregistered(user("4478", 0, false), Cause.SERVER_CHANGE);
+  }
+
+  @Test
+  void orThatDidNotExist() throws IOException {
+    assertDeregistered(row(2, 0, false), Cause.PERMANENT_TERMINATION);
+  }
+
+  @Test
+  void aServiceThatGoesBackIsPushed() throws IOException {
+    assertThat(debts(USER, USER.withImsData(REGISTERED), "aaa://second"))
+        .containsExactly(new Debt(SCSCF, Cause.NEW_PROFILE));
+  }
+
+  @Test
+  void aDocumentThatGoesBackIsNotified() throws IOException {
+    var wish =
+        new ShSubscription(
+            new Host("tas", "ims"),
+            "tel:+4477",
+            ShSubscription.Data.REPOSITORY_DATA,
+            "a",
+            ShSubscription.NEVER);
+    RepositoryData document = RepositoryData.of("a", 0, "<ServiceData/>");
+    var data = new ImsData(null, Digits.NONE, List.of(document), List.of(wish));
+    Subscriber last = USER.withImsData(data.withDocuments(List.of(document.numbered(1))));
+
+    assertThat(debts(USER.withImsData(data), last, "aaa://first"))
+        .containsExactly(Debt.ofPnr(wish, Debt.PRESENT_NUMBER));
+  }
+
+  private void assertDeregistered(Subscriber then, Cause reason) throws IOException {
+    assertThat(debts(then, USER.withImsData(REGISTERED), "aaa://first"))
+        .containsExactly(new Debt(SCSCF, reason, DOMAINS));
+    assertThat(losses.atLastScscf(then.withImsData(REGISTERED)).imsData()).isEqualTo(ImsData.NONE);
+  }
+
+  private List<Debt> debts(Subscriber then, Subscriber last, String lastChargingAddress)
+      throws IOException {
+    Span span = full(FIRST, 0, then);
+    piece(span, 1, true, 0, part -> part.writeItems(catalogue("aaa://first")));
+    piece(span, 2, true, 0, last);
+    losses = new ImsLosses(read(NOON.plusSeconds(1)), catalogue(lastChargingAddress));
+    return losses.debts().stream().map(Uncancelled::debt).toList();
+  }
+
+  private static List<Item> catalogue(String chargingAddress) {
+    return List.of(
+        new ImsService(
+            "volte",
+            DOMAINS,
+            ImsService.Capabilities.ANY,
+            List.of(),
+            List.of(),
+            List.of(chargingAddress),
+            List.of(),
+            false),
+        Profile.DEFAULT.with(Profile.DEFAULT.apns(), Attributes.NONE.with(Attribute.IMS, "volte")));
+  }
+
+  private static Subscriber user(String number, int key, boolean barred) {
+    byte[] keys = new byte[Subscriber.KEYS_BYTES];
+    keys[0] = (byte) key;
+    return new Subscriber(1, Digits.pack(number), keys, 0, 0, "default", barred, List.of());
+  }
+}
