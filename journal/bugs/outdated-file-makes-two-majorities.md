@@ -13,9 +13,23 @@ It is forgotten once the site serves every partition without it, as it does at t
 We then forgot a node as soon as it was `leaving`, and a third tester made two majorities of such nodes. A leaving node is now remembered for as long as it has a link (`OutdatedFileTest.norDoLeavingNodesThatStillRun`).
 
 **Cost.** With an outdated file, the omitted nodes' partitions are refused until the right one is back. A dead node is removed only if its siblings have read the file in which it is `leaving`.
-An empty data folder remembers nobody, so it relies on the other hosts' files, as before.
 
 **Tests.** `OutdatedFileTest.itMakesNoSecondMajority` failed without the fix, for a reload, a restart and a reboot. `OutdatedClusterFileTest` has real processes, and `DeploymentTest.anOutdatedFileDropsNoNodeAndLetsNoReplacedHostBackIn` has `hss init`.
 
-**Still open.** The same tester had both leaving nodes down as the file arrived, and started them again: 59 ULRs and 5 bars were missing. Their siblings cannot tell that from the removal of a dead node. `hss init` could, if `remove-node` left it a note.
-`OutdatedFileTest.leavingNodesThatAreDownForAMomentAreNotReplaced` is expected to fail.
+## Leaving nodes that were down
+
+**How it showed.** The same tester had both leaving nodes down as the file arrived, and started them again: 59 ULRs and 5 bars were missing. Their siblings took that for the removal of two dead nodes, granted each other's empty replicas, and went on with the third site.
+
+**What we rejected.** A fence in the returning node. It may never have read the file in which it is leaving, or one that has any sibling. Two such nodes see just what two sites see beside a dead third, and must go on.
+A note from `remove-node` for `hss init` would miss every file that is copied by hand. So it is the new side that must not begin.
+
+**Fix.** Each node remembers the nodes of all sites, leaving or not, and tells the others, so an empty folder learns them too. No place is vacant while nodes that the file lacks may have the partition at two sites (`Rosters.mayLackAMajority`).
+With one such node, its successor waits while another site recovers too, as it does for a silent sibling (`Sources`).
+
+**What failed.** At first only the recovery waited. Nothing was lost, but the third site had by then stored the generations of the two empty replicas, and never heard the old ones again once the right file was back.
+An empty folder begins its replicas before it has any link, so it now drops them when it learns better.
+
+**Cost.** Two dead nodes that share a partition can no longer be edited out of the file, which `remove-node` always refused. They must be replaced. One such node beside another site's recovery needs a waiver.
+So can a lost disk, if a host that slept through a removal at that site boots at the same time.
+
+**Tests.** In `OutdatedFileTest`, `leavingNodesThatAreDownForAMomentAreNotReplaced`, the 12 orders of `droppedNodesThatReturnLoseNoChange`, and `aDroppedNodeAndALostDiskWaitUntilItIsBackOrWaived`.

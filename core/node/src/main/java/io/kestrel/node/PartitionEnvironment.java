@@ -193,6 +193,11 @@ final class PartitionEnvironment extends GroupCommit.Writer implements Environme
   }
 
   @Override
+  public boolean hasDroppedNode(int site) {
+    return shard.rosters.lackANodeAt(site);
+  }
+
+  @Override
   public boolean isWaking() {
     return partition.tenure.is(Dormancy.WAKING);
   }

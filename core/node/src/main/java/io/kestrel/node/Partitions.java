@@ -159,6 +159,7 @@ final class Partitions implements Replay {
       Partition partition = hosted.get(i);
       if (partition.isSuperseded()
           || isReplacedWhileApart(partition)
+          || hasBegunTooSoon(partition)
           || retirees.isOutdone(partition)
           || (partition.move.isStranded() && retirees.takes(partition))) {
         giveWay(partition);
@@ -393,6 +394,13 @@ final class Partitions implements Replay {
     return partition.isApart()
         && !shard.placement.isHere(partition.id())
         && shard.neighbours.servesAt(shard.context.site(), partition.id());
+  }
+
+  /** An empty disk learns only from other hosts of the nodes that its cluster file lacks. */
+  private boolean hasBegunTooSoon(Partition partition) {
+    return partition.replica.generation() == 0
+        && partition.replica.lastIndex() == 0
+        && shard.rosters.mayLackAMajority(partition.id());
   }
 
   /** A successor has every change but those that a waiver gave up. */

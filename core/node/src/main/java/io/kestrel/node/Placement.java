@@ -74,15 +74,8 @@ final class Placement {
     absentees.reconfigure(topology);
   }
 
-  /**
-   * A node that the cluster file has just dropped does not count, though its link is still open.
-   */
-  boolean isServedAtOurSite(int partition) {
-    Neighbour holder = siblingWith(partition);
-    return (holder != null
-            && others.get(self.site()).contains(holder.endpoint())
-            && neighbours.servesAt(self.site(), partition))
-        || hosts(partition, one -> one.announced().readiness() == Readiness.SERVING);
+  boolean isServedHere(int partition) {
+    return hosts(partition, one -> one.announced().readiness() == Readiness.SERVING);
   }
 
   Endpoint homeOf(int partition) {
@@ -153,6 +146,9 @@ final class Placement {
 
   /** The same for a replica that this shard has announced for so long. */
   boolean isVacant(int partition, long announcedNanos) {
+    if (rosters.mayLackAMajority(partition)) {
+      return false;
+    }
     Neighbour holder = siblingWith(partition);
     return isOnNoSibling(partition)
         || (holder == null && mayCopyFromOneSite(partition, announcedNanos))

@@ -100,7 +100,7 @@ final class Services {
     absentees =
         new Absentees(
             context, neighbours, tuning.patience(), tuning.suspendNanos(), tuning.settleNanos());
-    rosters = new Rosters(context.site(), settings.topology(), neighbours, say);
+    rosters = new Rosters(context, settings.topology(), neighbours, say);
     placement =
         new Placement(context, settings.topology(), neighbours, absentees, rosters, hostedById);
     health = new Health(context, neighbours, tuning.settleNanos(), say);

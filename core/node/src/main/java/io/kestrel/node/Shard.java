@@ -89,10 +89,10 @@ public final class Shard implements Core {
   }
 
   /**
-   * Has the ids of this site's nodes outlast the process, since its next cluster file may be an
-   * outdated one. Call it before the start, with what {@code keep} was last given.
+   * Has the list of nodes outlast the process, since its next cluster file may be an outdated one.
+   * Call it before the start, with what {@code keep} was last given.
    */
-  public void rememberNodes(Set<Integer> kept, Consumer<Set<Integer>> keep) {
+  public void rememberNodes(Set<KnownNode> kept, Consumer<Set<KnownNode>> keep) {
     services.rosters.recall(kept, keep);
   }
 
@@ -333,7 +333,7 @@ public final class Shard implements Core {
       services.neighbours.look();
       services.neighbours.recollection.save(store);
       services.siteKeys.tick();
-      services.rosters.forgetNeedlessNodes(services.placement::isServedAtOurSite);
+      services.rosters.forgetNeedlessNodes(services.placement::isServedHere);
       partitions.fetchMissing();
       askForMending();
     }

@@ -85,6 +85,9 @@ public interface Environment {
   /** Whether every other shard of this site has just answered, and none has a log beyond ours. */
   boolean hasBestLogOfSite();
 
+  /** Whether a site may have a copy on a node that the cluster file has dropped. */
+  boolean hasDroppedNode(int site);
+
   /** Whether this was a dormant copy, and has yet to be granted its site's place. */
   boolean isWaking();
 

@@ -390,7 +390,10 @@ final class Recovery {
     Arrays.fill(reports, null);
     // A first try knows of no waiver yet, and in the wide range it would pass one.
     long base = taken.isEmpty() ? generation : Generation.widened(generation, env.level());
-    hardState.setGeneration(peers.self, Generation.after(base, env.isAwayFromHome(), env.random()));
+    // A dropped node that is listed again must retire, and not take us for a second process.
+    boolean standsIn =
+        env.isAwayFromHome() || (env.doubt() == Doubt.LOST && env.hasDroppedNode(peers.self));
+    hardState.setGeneration(peers.self, Generation.after(base, standsIn, env.random()));
     taken.add(hardState.generation(peers.self));
     ask();
   }

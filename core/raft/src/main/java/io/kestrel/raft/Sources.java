@@ -55,7 +55,7 @@ final class Sources {
   void onAgreed() {
     agreed = true;
     needsNoSibling =
-        env.hasBestLogOfSite() || reports().anyMatch(one -> one.excusedSite() == peers.self);
+        hasHeardEverySibling() || reports().anyMatch(one -> one.excusedSite() == peers.self);
   }
 
   /** Whether an acknowledged change may be in none of the logs that have been reported. */
@@ -153,7 +153,12 @@ final class Sources {
 
   /** A node that was given up is no lost disk. What it holds counts once another site's may be. */
   private boolean mayNeedASibling() {
-    return !needsNoSibling && env.doubt() == Doubt.LOST && !env.hasBestLogOfSite();
+    return !needsNoSibling && env.doubt() == Doubt.LOST && !hasHeardEverySibling();
+  }
+
+  /** One that was dropped may run again, and only a replica that has recovered fences it. */
+  private boolean hasHeardEverySibling() {
+    return env.hasBestLogOfSite() && !env.hasDroppedNode(peers.self);
   }
 
   /** Until one is, this may be a founding, and a witness may be that of an earlier cluster. */

@@ -401,6 +401,11 @@ final class Trio {
     }
 
     @Override
+    public boolean hasDroppedNode(int anySite) {
+      return false;
+    }
+
+    @Override
     public boolean hasBestLogOfSite() {
       return true;
     }

@@ -2,6 +2,7 @@ package io.kestrel.process;
 
 import static java.util.stream.Collectors.toUnmodifiableSet;
 
+import io.kestrel.node.KnownNode;
 import io.kestrel.store.Folder;
 import java.io.IOException;
 import java.util.Set;
@@ -9,16 +10,18 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /**
- * The ids of the nodes that this one's site has had, in case it starts from an outdated cluster
- * file. Each is an empty file in the data folder, so there is nothing to damage.
+ * The nodes that the cluster has had, in case it starts from an outdated cluster file. Each is an
+ * empty file in the data folder, so there is nothing to damage.
  */
 final class KnownNodes {
   private static final String PREFIX = "known-node-";
-  private static final Pattern NAME = Pattern.compile(PREFIX + "([1-9]\\d{0,8})");
+  private static final String EXCUSED = "-excused";
+  private static final Pattern NAME =
+      Pattern.compile(PREFIX + "([0-2])-([1-9]\\d{0,8})(" + EXCUSED + ")?");
 
   private final Folder folder;
-  private Set<Integer> stored;
-  private volatile Set<Integer> ids;
+  private Set<KnownNode> stored;
+  private volatile Set<KnownNode> nodes;
 
   KnownNodes(Folder folder) throws IOException {
     this.folder = folder;
@@ -26,34 +29,42 @@ final class KnownNodes {
         folder.list().stream()
             .map(NAME::matcher)
             .filter(Matcher::matches)
-            .map(name -> Integer.valueOf(name.group(1)))
+            .map(name ->
+                new KnownNode(
+                    Integer.parseInt(name.group(1)),
+                    Integer.parseInt(name.group(2)),
+                    name.group(3) != null))
             .collect(toUnmodifiableSet());
-    ids = stored;
+    nodes = stored;
   }
 
-  Set<Integer> ids() {
-    return ids;
+  Set<KnownNode> nodes() {
+    return nodes;
   }
 
   /** Any thread may call this. The next {@link #store} writes them. */
-  void set(Set<Integer> next) {
-    ids = next;
+  void set(Set<KnownNode> next) {
+    nodes = next;
   }
 
   synchronized void store() throws IOException {
-    Set<Integer> next = ids;
+    Set<KnownNode> next = nodes;
     if (next.equals(stored)) {
       return;
     }
-    for (int id : next) {
-      folder.create(PREFIX + id, 0).close();
+    for (KnownNode node : next) {
+      folder.create(nameOf(node), 0).close();
     }
-    for (int id : stored) {
-      if (!next.contains(id)) {
-        folder.delete(PREFIX + id);
+    for (KnownNode node : stored) {
+      if (!next.contains(node)) {
+        folder.delete(nameOf(node));
       }
     }
     folder.syncNames();
     stored = next;
+  }
+
+  private static String nameOf(KnownNode node) {
+    return PREFIX + node.site() + "-" + node.id() + (node.excused() ? EXCUSED : "");
   }
 }

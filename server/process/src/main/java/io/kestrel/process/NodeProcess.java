@@ -5,6 +5,7 @@ import io.kestrel.config.ClusterConfig;
 import io.kestrel.config.ConfigException;
 import io.kestrel.config.Configuration;
 import io.kestrel.config.Member;
+import io.kestrel.node.KnownNode;
 import io.kestrel.node.Shard;
 import io.kestrel.node.ShardSettings;
 import io.kestrel.node.SupersededException;
@@ -202,8 +203,8 @@ final class NodeProcess implements Service {
     shards.tell(Shard::rewriteFiles);
   }
 
-  private void keepNodes(Set<Integer> ids) {
-    data.knownNodes.set(ids);
+  private void keepNodes(Set<KnownNode> nodes) {
+    data.knownNodes.set(nodes);
     Thread.startVirtualThread(this::storeNodes);
   }
 
@@ -271,7 +272,7 @@ final class NodeProcess implements Service {
     return CompletableFuture.supplyAsync(
         () -> {
           var core = new Shard(settings, store, new BufferedDrbg(), LOG::info);
-          core.rememberNodes(data.knownNodes.ids(), index == 0 ? this::keepNodes : _ -> {});
+          core.rememberNodes(data.knownNodes.nodes(), index == 0 ? this::keepNodes : _ -> {});
           core.report(vitals::latest);
           core.limitRebuilds(() -> vitals.roomBytes() / folders.size());
           subscribersRead.addAndGet(

@@ -9,6 +9,7 @@ import io.kestrel.protocol.Contact;
 import io.kestrel.raft.Envelope;
 import io.kestrel.raft.Position;
 import java.util.ArrayDeque;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -38,7 +39,7 @@ public final class Neighbour {
   ToShard.@Nullable Missed missed;
   ToShard.@Nullable Missed toldMissed;
   final Echoes echoes = new Echoes();
-  ToShard.Roster roster = new ToShard.Roster(List.of(), List.of());
+  ToShard.Roster roster = new ToShard.Roster(List.of(), List.of(), List.of());
   final LastEnvelopes received;
 
   /** By partition, as {@link ToShard.Holds} has told us, and as we have told it. */
@@ -144,6 +145,10 @@ public final class Neighbour {
                       partition, new ToShard.Holds(partition, null, Descent.UNKNOWN))));
       toldLogs = ours;
     }
+  }
+
+  public boolean mayHostAny() {
+    return !listed || Arrays.stream(hosted).anyMatch(Objects::nonNull);
   }
 
   /** Whether it has a replica, or one that has retired. */

@@ -16,6 +16,7 @@ import io.kestrel.raft.Message;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -25,6 +26,7 @@ import java.util.Set;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The links to other shards, and the way to each partition's replica at each site. */
@@ -48,6 +50,7 @@ public final class Neighbours {
 
   private Set<Integer> namedNodes = Set.of();
   private Set<Integer> namedHosts = Set.of();
+  private List<Set<Integer>> rememberedNodes = Collections.nCopies(SITES, Set.of());
 
   public Neighbours(Context context, int partitions) {
     this.context = context;
@@ -429,6 +432,11 @@ public final class Neighbours {
     return namedHosts;
   }
 
+  /** The nodes of a site that any neighbour remembers, whether or not its file has them. */
+  public Set<Integer> rememberedNodes(int site) {
+    return rememberedNodes.get(site);
+  }
+
   public Collection<Neighbour> all() {
     return neighbours.values();
   }
@@ -453,6 +461,10 @@ public final class Neighbours {
   private void gatherRosters() {
     namedNodes = gather(ToShard.Roster::nodes);
     namedHosts = gather(ToShard.Roster::hosts);
+    rememberedNodes =
+        IntStream.range(0, SITES)
+            .mapToObj(site -> gather(roster -> roster.rememberedAt(site)))
+            .toList();
   }
 
   private Set<Integer> gather(Function<ToShard.Roster, List<Integer>> part) {

@@ -131,11 +131,34 @@ public sealed interface ToShard extends Encodable {
    * follows each change.
    *
    * @param hosts those of them on which the sender has last seen a replica
+   * @param remembered by site, all nodes that may have one, even if they are leaving or the file
+   *     has dropped them
    */
-  record Roster(List<Integer> nodes, List<Integer> hosts) implements ToShard {
+  record Roster(List<Integer> nodes, List<Integer> hosts, List<List<Integer>> remembered)
+      implements ToShard {
+    private static final int REMEMBERED = 1;
+
+    private static Roster decode(Decoder in) {
+      return new Roster(
+          ids(in), ids(in), in.getAdded(REMEMBERED, all -> all.getAll(Roster::ids), List.of()));
+    }
+
+    List<Integer> rememberedAt(int site) {
+      return site < remembered.size() ? remembered.get(site) : List.of();
+    }
+
+    private static List<Integer> ids(Decoder in) {
+      return in.getAll(Decoder::getInt);
+    }
+
     @Override
     public void encode(Encoder out) {
       out.putByte(9).putAll(nodes, out::putInt).putAll(hosts, out::putInt);
+      if (!remembered.isEmpty()) {
+        out.putAdded(
+            REMEMBERED,
+            Encoder.bytesOf(all -> all.putAll(remembered, ids -> all.putAll(ids, all::putInt))));
+      }
     }
   }
 
@@ -399,7 +422,7 @@ public sealed interface ToShard extends Encodable {
       case 6 -> new Want(in.getShort());
       case 7 -> new Release(in.getShort(), in.getBytes(), in.getAdded(Release.REPORTED, 0) != 0);
       case 8 -> new Bequeathed(in.getShort(), Bequest.decode(in));
-      case 9 -> new Roster(in.getAll(Decoder::getInt), in.getAll(Decoder::getInt));
+      case 9 -> Roster.decode(in);
       case 10 -> Detour.decode(in);
       case 11 -> new Return(in.getLong(), Answer.decode(in));
       case 12 -> new Seen(in.getByte(), in.getShort(), in.getLong());

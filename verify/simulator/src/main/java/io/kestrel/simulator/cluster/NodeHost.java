@@ -2,6 +2,7 @@ package io.kestrel.simulator.cluster;
 
 import io.kestrel.codec.Endpoint;
 import io.kestrel.codec.Invariant;
+import io.kestrel.node.KnownNode;
 import io.kestrel.node.Shard;
 import io.kestrel.node.ShardSettings;
 import io.kestrel.node.StoredLog;
@@ -41,7 +42,7 @@ public final class NodeHost extends Host {
   private final List<byte[]> keys = new ArrayList<>(List.of(new byte[Keyring.KEY_BYTES]));
   private final Keyring keyring = new Keyring(keys.getLast(), List.of());
   private List<StoredLog> earlierLogs = List.of();
-  private Set<Integer> knownNodes = Set.of();
+  private Set<KnownNode> knownNodes = Set.of();
   private boolean founding;
   private boolean replaced;
   private boolean mayBeWaived;

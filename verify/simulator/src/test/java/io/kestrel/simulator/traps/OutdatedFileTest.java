@@ -4,20 +4,21 @@ import static io.kestrel.simulator.traps.LostNodeTest.QUICK;
 import static io.kestrel.simulator.traps.Story.A;
 import static io.kestrel.simulator.traps.Story.ALICE;
 import static io.kestrel.simulator.traps.Story.B;
+import static io.kestrel.simulator.traps.Story.C;
 import static io.kestrel.simulator.traps.Story.tell;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.node.Tuning;
 import io.kestrel.protocol.Topology;
 import io.kestrel.simulator.cluster.Cluster;
+import io.kestrel.simulator.cluster.Host;
 import io.kestrel.simulator.cluster.NodeHost;
-import io.kestrel.testing.FailsOnlyWith;
 import java.util.List;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A cluster file lacks nodes that may still have partitions. */
 class OutdatedFileTest {
@@ -36,11 +37,7 @@ class OutdatedFileTest {
               Cluster.without(Cluster.without(s.cluster.topology(), s.node(A)), s.node(B));
           long created = s.cluster.total("replicas_created_total");
           for (NodeHost node : misled) {
-            switch (how) {
-              case "restart" -> node.kill();
-              case "reboot" -> node.losePower();
-              default -> {}
-            }
+            stop(node, how);
             node.reconfigure(outdated);
           }
           misled.forEach(NodeHost::start);
@@ -54,10 +51,6 @@ class OutdatedFileTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A leaving node is forgotten once it has no link",
-      withExceptions = AssertionError.class)
-  @FailsOnlyWith("\\[replicas]")
   void leavingNodesThatAreDownForAMomentAreNotReplaced() {
     tell(2, QUICK, s -> omitLeavingNodes(s, NodeHost::kill));
   }
@@ -65,6 +58,86 @@ class OutdatedFileTest {
   @Test
   void norDoLeavingNodesThatStillRun() {
     tell(2, QUICK, s -> omitLeavingNodes(s, _ -> {}));
+  }
+
+  /** Only the two that are dropped have the second ULR, and they keep their file and one agent. */
+  @ParameterizedTest
+  @CsvSource({
+    "kill, reload", "kill, restart", "kill, reboot", "kill, wipe",
+    "pause, reload", "pause, restart", "pause, reboot", "pause, wipe",
+    "power, reload", "power, wipe", "cut, reload", "cut, wipe"
+  })
+  void droppedNodesThatReturnLoseNoChange(String absence, String others) {
+    tell(
+        2,
+        QUICK,
+        s -> {
+          List<Host> dropped = List.of(s.node(A), s.node(B));
+          List<Host> misled =
+              s.cluster.hosts().stream()
+                  .filter(host -> !dropped.contains(host) && !host.equals(s.agent(A)))
+                  .toList();
+          s.succeed(s.first.register(ALICE, A));
+          s.run(500);
+          s.node(C).kill();
+          s.succeed(s.second.register(ALICE, A));
+          switch (absence) {
+            case "kill" -> dropped.forEach(Host::kill);
+            case "pause" -> dropped.forEach(Host::pause);
+            case "power" -> dropped.forEach(Host::losePower);
+            default -> s.cutOff(s.node(A), s.node(B), s.agent(A));
+          }
+          Topology file = s.cluster.topology();
+          Topology marked = Cluster.withLeaving(Cluster.withLeaving(file, s.node(A)), s.node(B));
+          misled.forEach(host -> host.reconfigure(marked));
+          s.run(3000);
+          Topology without = Cluster.without(Cluster.without(file, s.node(A)), s.node(B));
+          for (Host host : misled) {
+            stop(host, others);
+            host.reconfigure(without);
+          }
+          misled.forEach(Host::start);
+          s.runUpTo(3000);
+          dropped.forEach(Host::resume);
+          dropped.forEach(Host::start);
+          s.run(8000);
+          s.assertFails(s.query(C));
+
+          s.copyFileOut();
+          s.assertRegisteredAt(s.second);
+        });
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aDroppedNodeAndALostDiskWaitUntilItIsBackOrWaived(boolean returns) {
+    tell(
+        2,
+        QUICK,
+        s -> {
+          s.succeed(s.first.register(ALICE, A));
+          s.run(500);
+          NodeHost dropped = s.node(A);
+          dropped.kill();
+          s.node(B).losePower();
+          s.run(100);
+          Topology file = s.cluster.topology();
+          s.cluster.hosts().forEach(host -> host.reconfigure(Cluster.withLeaving(file, dropped)));
+          s.cluster.hosts().forEach(host -> host.reconfigure(Cluster.without(file, dropped)));
+          s.wipe(B);
+          s.run(5000);
+          s.assertFails(s.query(C));
+          assertThat(s.cluster.awaitsItsLostDisk(A)).as("the alarm").isTrue();
+
+          if (returns) {
+            s.copyFileOut();
+            s.runUpTo(3000);
+          } else {
+            s.cluster.remove(dropped);
+            s.waiveLostDisksOnAlarm(A);
+          }
+          s.assertRegisteredAt(s.first);
+        });
   }
 
   @Test
@@ -97,6 +170,18 @@ class OutdatedFileTest {
           s.run(5000);
           assertThat(s.cluster.serves(A)).isTrue();
         });
+  }
+
+  /** Site c keeps its disks in any case. */
+  private static void stop(Host host, String how) {
+    switch (how) {
+      case "restart" -> host.kill();
+      case "reboot", "wipe" -> host.losePower();
+      default -> {}
+    }
+    if (how.equals("wipe") && host instanceof NodeHost node && node.site() != C) {
+      node.wipe();
+    }
   }
 
   private static void omitLeavingNodes(Story s, Consumer<NodeHost> fault) {
