@@ -2,6 +2,7 @@ package io.kestrel.client;
 
 import io.kestrel.codec.Level;
 import io.kestrel.protocol.Answer;
+import io.kestrel.protocol.Digits;
 import io.kestrel.protocol.Provision;
 import io.kestrel.protocol.Refusal;
 import io.kestrel.protocol.Request;
@@ -13,10 +14,16 @@ import java.util.function.Consumer;
  * Claims a subscriber's static addresses one by one, as {@link Provisioning} claims its number. The
  * answer is {@link Answer.Done}, the {@link Answer.Claim} of another holder, or a transient
  * refusal.
+ *
+ * <p>Holders that share an address claim further places for it, so that each is still found once
+ * the others have given it up.
  */
 final class AddressClaims {
   private static final int MAX_RACES = 8;
   private static final int UNCLAIMED = 0;
+
+  /** Each holder tries them in turn, and 0.8.0 let any number of subscribers share an address. */
+  private static final int PLACES = 4;
 
   private final NodeClient client;
   private final long imsi;
@@ -38,35 +45,66 @@ final class AddressClaims {
     if (addresses.isEmpty() || !client.level().atLeast(Level.V8)) {
       done.accept(Answer.DONE);
     } else {
-      claim(addresses.getFirst(), UNCLAIMED, () -> claim(addresses.subList(1, addresses.size())));
+      claim(
+          addresses.getFirst(), 0, UNCLAIMED, () -> claim(addresses.subList(1, addresses.size())));
     }
   }
 
-  private void claim(StaticAddress fixed, int takeOverVersion, Runnable next) {
+  private void claim(StaticAddress fixed, int place, int takeOverVersion, Runnable next) {
     call(
-        new Provision.ClaimNumber(fixed.key(), imsi, takeOverVersion),
+        new Provision.ClaimNumber(keyOf(fixed, place), imsi, takeOverVersion),
         answer -> {
           var claim = (Answer.Claim) answer;
-          if (claim.imsi() == imsi) {
+          if (claim.imsi() == imsi && (mayShare || claim.version() == 1)) {
             next.run();
-          } else if (++races > MAX_RACES) {
+          } else if (claim.imsi() == imsi) {
+            checkFrom(place + 1, fixed, next);
+          } else if (++races > MAX_RACES + place) {
             done.accept(Refusal.BUSY.answer());
           } else {
-            takeOver(fixed, claim, next);
+            takeOver(fixed, place, claim, next);
           }
         });
   }
 
   /** The first look spares a holder's version. The second follows any put that was on its way. */
-  private void takeOver(StaticAddress fixed, Answer.Claim rival, Runnable next) {
-    Runnable held =
-        mayShare ? next : () -> done.accept(new Answer.Claim(rival.imsi(), rival.version(), fixed));
-    Runnable take = () -> look(fixed, rival, held, () -> claim(fixed, rival.version(), next));
+  private void takeOver(StaticAddress fixed, int place, Answer.Claim rival, Runnable next) {
+    Runnable share = place + 1 < PLACES ? () -> claim(fixed, place + 1, UNCLAIMED, next) : next;
+    Runnable held = mayShare ? share : () -> yieldTo(rival, fixed);
+    Runnable take =
+        () -> look(fixed, rival, held, () -> claim(fixed, place, rival.version(), next));
     look(
         fixed,
         rival,
         held,
         () -> call(new Provision.Disown(rival.imsi(), fixed.key()), _ -> take.run()));
+  }
+
+  /** Places are taken in order, and never freed. */
+  private void checkFrom(int place, StaticAddress fixed, Runnable free) {
+    call(
+        new Request.FindNumber(keyOf(fixed, place), true),
+        answer -> {
+          var claim = (Answer.Claim) answer;
+          Runnable further = () -> checkFrom(place + 1, fixed, free);
+          if (claim.imsi() == Digits.NONE) {
+            free.run();
+          } else {
+            look(
+                fixed,
+                claim,
+                claim.imsi() == imsi ? further : () -> yieldTo(claim, fixed),
+                further);
+          }
+        });
+  }
+
+  private void yieldTo(Answer.Claim holder, StaticAddress fixed) {
+    done.accept(new Answer.Claim(holder.imsi(), holder.version(), fixed));
+  }
+
+  private static long keyOf(StaticAddress fixed, int place) {
+    return place == 0 ? fixed.key() : Digits.keyOf("holder " + place + " of " + fixed.key());
   }
 
   private void look(StaticAddress fixed, Answer.Claim rival, Runnable held, Runnable free) {

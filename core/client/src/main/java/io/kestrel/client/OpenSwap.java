@@ -254,8 +254,12 @@ final class OpenSwap {
     }
 
     private void copy(SubscriberState old, SubscriberState next) {
+      // Equal data must be sent too, since a SIM drops its own as it gets a number.
+      boolean anyHasData = !old.ims().ofNumber().isEmpty() || !next.ims().ofNumber().isEmpty();
       Subscriber from =
-          lacksImsData(old, next) ? old.subscriber().withImsData(old.ims()) : old.subscriber();
+          anyHasData && !hasTakenImsData(old, next)
+              ? old.subscriber().withImsData(old.ims())
+              : old.subscriber();
       long reservation = canReserve() ? oldImsi : Digits.NONE;
       put(
           next,

@@ -258,6 +258,25 @@ class AtomicSwapTest {
     });
   }
 
+  /** A restore leaves the two SIMs of an open swap so. */
+  @Test
+  void aDocumentMovesToASimThatHasTheSameButNoNumber() {
+    tell(s -> {
+      add(s, true);
+      var data =
+          new ImsData(
+              null,
+              Digits.NONE,
+              List.of(RepositoryData.of("a", 0, "<ServiceData><x/></ServiceData>")),
+              List.of());
+      for (int sim : List.of(OLD, NEW)) {
+        all(s, A, List.of(edit(sim, was -> with(was, false, was.attributes()).withImsData(data))));
+      }
+      assertThat(all(s, A, List.of(swap(OLD)))).containsExactly(Answer.DONE);
+      assertThat(read(s, NEW).ims().documents()).isEqualTo(data.documents());
+    });
+  }
+
   @Test
   void noRoundOfABackupFitsBetweenTwoSteps() {
     tell(s -> {

@@ -16,10 +16,15 @@ import io.kestrel.protocol.StaticAddress;
 import io.kestrel.protocol.Subscriber;
 import io.kestrel.protocol.SubscriberState;
 import io.kestrel.simulator.traps.LostNumbersTest.Call;
+import io.kestrel.testing.FailsOnlyWith;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A restore writes its rows in any order, and then has their addresses claimed. */
 class RestoredAddressTest {
@@ -43,6 +48,36 @@ class RestoredAddressTest {
           .as("the write of a second holder")
           .allMatch(Answer.Claim.class::isInstance);
     });
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {2, 4})
+  void theLastOfSeveralHoldersKeepsItToItself(int holders) {
+    tell(s -> {
+      var fixed = List.of(new StaticAddress("internet", "10.45.0.1"));
+      List<Integer> others = IntStream.range(NEW + 1, NEW + holders).boxed().toList();
+      all(s, A, others.stream().map(NumberMovesInASwapTest::stock).toList());
+      others.forEach(other -> restore(s, other, sim -> with(sim, fixed)));
+      restore(s, OLD, sim -> with(sim, fixed));
+      others.forEach(other -> restore(s, other, sim -> with(sim, List.of())));
+      for (int taker : List.of(others.getFirst(), NEW)) {
+        Subscriber row = with(read(s, taker).subscriber(), fixed);
+        Call write = (client, done) -> new Provisioning(client).put(row, Provisioning.ALWAYS, done);
+        assertThat(all(s, A, List.of(write)))
+            .as("the write of a second holder")
+            .allMatch(Answer.Claim.class::isInstance);
+      }
+      all(s, A, others.stream().map(LostNumbersTest::delete).toList());
+    });
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/parted-address-is-given-out-again.md",
+      withExceptions = AssertionError.class)
+  @FailsOnlyWith("\\[the write of a second holder]")
+  void soDoesTheLastOfFive() {
+    theLastOfSeveralHoldersKeepsItToItself(5);
   }
 
   private static void tell(Consumer<Story> plot) {
