@@ -39,6 +39,8 @@ class GossipTest {
       passParcels(started, running);
       passParcels(running, started);
     }
+    var line = new Switchboard.Line(started.agent, Runnable::run);
+    started.agent.join(new Switchboard(List.of(line)), (_, _, _) -> {});
     purge(partner);
     assertThat(results()).containsExactly(Result.AUTHORIZATION_REJECTED);
   }

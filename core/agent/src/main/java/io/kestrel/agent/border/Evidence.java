@@ -107,6 +107,13 @@ public final class Evidence {
     return fits;
   }
 
+  public void takeOver(Evidence earlier) {
+    earlier.all().forEach(this::merge);
+    if (earlier.awaited) {
+      awaited = true;
+    }
+  }
+
   public boolean hasNews() {
     return !news.isEmpty();
   }

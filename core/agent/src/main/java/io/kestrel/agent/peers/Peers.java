@@ -96,9 +96,10 @@ public final class Peers {
     return links.stream().filter(PeerLink::isOpen).toList();
   }
 
-  /** Joins the other threads of the process. */
-  public void share(Evidence evidence) {
-    this.evidence = evidence;
+  /** Joins the other threads of the process. Other agents may have told this one much already. */
+  public void share(Evidence common) {
+    common.takeOver(evidence);
+    evidence = common;
   }
 
   public Evidence evidence() {
