@@ -6,7 +6,8 @@
 
 **Cause.** An owner kept four times the retained entries for a follower that lags. Those seeds retain so few that more commit while the state travels. So the follower was too far behind as soon as it had the state.
 
-**Fix.** A follower that is in touch may always lag by a window, which is as much as can commit in one round trip.
+**Fix.** A follower that is in touch may always lag by four windows. One can commit in each round trip, and even a small state takes several.
+We first allowed one window, and two of 7,549 later seeds failed in the same way.
 Real processes retain four windows and allow sixteen, so nothing changes for them.
 
 **What remains.** A transfer still starts over if 65,536 entries of its partition commit meanwhile. At three times the peak we estimate that at over 40 s, and a transfer at a few seconds.

@@ -17,7 +17,7 @@ A node that has already asked in vain holds an AIR for one lease, whatever short
 
 **What no fix can remove.** In its first 2.5 s, a node sees the same in a split and on a slow link. It must not use old keys in the second case, so it waits in both. A restart during the wait begins it again.
 A sweep from seed 301, stopped after seed 1425, found three runs in which the new check misjudged a downtime: one left behind, one start that died at once, and one such restart. We mended the check.
-The third run then failed later, with an AIR refused 3.9 s after a start. An answered dial may have lengthened the wait, which the check does not know of. We have not traced that.
+The third run then failed later, with an AIR refused 3.9 s after a start. An answered dial had lengthened the wait, which the check [did not know of](../sweeps-before-0.8.1.md#seeds-20001-to-27549).
 
 **Tests.** `FormerHolderTest` and `SimSwapTrapsTest.soItDoesLateInASplit` were expected to fail. `soDoesOneThatRanOnWithAFullDiskUntilItsRestart` failed without its fix.
 `aSuspendedSiteOutwaitsTheSlowestLinks` had used a cut of 3.5 or 5.5 s for a slow link, and now has slow links. `LinksTest.aLinkIsMadeAtARoundTripThatAnOpenOneBears` has the transport's part.

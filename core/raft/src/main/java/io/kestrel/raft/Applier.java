@@ -109,8 +109,8 @@ final class Applier<R> {
   void trim(long unneededIndex) {
     boolean tooLarge =
         hardState.log.oversizeBytes() > OVERSIZE_LAG_FACTOR * pace.retainedOversizeBytes();
-    // A window's worth can commit in one round trip, so with less no follower need ever catch up.
-    long lag = Math.max(LAG_FACTOR * pace.retainedEntries(), pace.windowEntries());
+    // A window's worth can commit in each round trip, and even a small state takes several.
+    long lag = LAG_FACTOR * Math.max(pace.retainedEntries(), pace.windowEntries());
     long bound = appliedIndex - (tooLarge ? 0 : lag);
     hardState.log.trimTo(Math.min(appliedIndex, Math.max(unneededIndex, bound)));
   }

@@ -39,14 +39,17 @@ class TransferTest {
     assertThat(trio.events.containsKey(Environment.Event.STATE_SENT)).isEqualTo(bytes > 100);
   }
 
-  @Test
-  void oneStateIsEnoughThoughMoreCommitsMeanwhileThanIsKeptForAnAbsentFollower() {
+  @ParameterizedTest
+  @ValueSource(ints = {1, 300})
+  void oneStateIsEnoughThoughMoreCommitsMeanwhileThanIsKeptForAnAbsentFollower(int flushMillis) {
     trio = new Trio(1, Trio.MINUTE, 2);
     missChanges(100);
+    trio.sites[2].flushNanos = flushMillis * MS;
     for (int i = 0; i < 600; i++) {
       trio.propose(0);
       trio.run(5 * MS);
     }
+    trio.run(10_000 * MS);
     assertThat(trio.events).containsEntry(Environment.Event.STATE_SENT, 1);
   }
 

@@ -203,6 +203,7 @@ final class Trio {
     private boolean saving;
     private boolean wanted;
     private boolean flushing;
+    long flushNanos = MS;
     private boolean finishing;
     private boolean witnessed;
 
@@ -288,7 +289,7 @@ final class Trio {
         boolean saved = saving;
         saving = false;
         later(
-            MS,
+            flushNanos,
             () -> {
               disk.addAll(batch);
               witnessed = true;

@@ -150,7 +150,23 @@ final class Ending {
       int shift = round;
       requireForAll("an authentication", each -> mme.authenticate(each, (each + shift) % SITES, 1));
     }
-    requireForAll("a registration", each -> mme.register(each, each % SITES));
+    IntFunction<Reply> register = each -> mme.register(each, each % SITES);
+    List<Reply> replies = forEachSubscriber(register);
+    for (int each = 0; each < replies.size(); each++) {
+      Reply reply = replies.get(each);
+      if (reply.outcome() == Outcome.REFUSED
+          && each < Workload.DELETABLE
+          && mme.belief(each).wasCancelledAsItAsked()) {
+        outwaitARefusal();
+        reply = register.apply(each);
+      }
+      simulation.requireSuccess("a registration of subscriber " + each, reply);
+    }
+  }
+
+  private void outwaitARefusal() {
+    cluster.tally().add("a new SIM is refused once", 1);
+    simulation.world().run(LINGER_NANOS);
   }
 
   /** Each customer can take texts again, which makes every alert due. */
@@ -164,8 +180,7 @@ final class Ending {
     for (int i = 0; i < all.size(); i++) {
       Reply reply = attaches.get(i);
       if (reply.outcome() == Outcome.REFUSED && hasOnlyNowHeardOfASwap(all.get(i))) {
-        cluster.tally().add("a new SIM is refused once", 1);
-        simulation.world().run(LINGER_NANOS);
+        outwaitARefusal();
         reply = send(all.get(i), attach);
       }
       if (simulation.await(reply).outcome() == Outcome.REFUSED
@@ -196,7 +211,7 @@ final class Ending {
    */
   private boolean hasOnlyNowHeardOfASwap(int customer) {
     return customers.mayHaveLostASim(customer)
-        && clients.mmes().getFirst().belief(customer).wasCancelledSinceAsking()
+        && clients.mmes().getFirst().belief(customer).wasCancelledAsItAsked()
         && clients.mmes().stream().skip(1).anyMatch(mme -> mme.belief(customer).lastHeardSuccess());
   }
 

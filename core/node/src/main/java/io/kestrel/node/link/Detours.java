@@ -6,9 +6,11 @@ import io.kestrel.node.context.Context;
 import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.Refusal;
 import io.kestrel.protocol.Request;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
@@ -20,11 +22,12 @@ import org.jspecify.annotations.Nullable;
 public final class Detours {
   private static final int MAX_OPEN = 1 << 16;
 
-  private record Open(Neighbour to, long arrivedNanos, Consumer<Answer> reply) {}
+  private record Open(Neighbour to, Request.Authenticate air, long arrivedNanos, Consumer<Answer> reply) {}
 
   private final Context context;
   private final Neighbours neighbours;
   private final Map<Long, Open> open = new LinkedHashMap<>();
+  private final Set<Long> unsent = new HashSet<>();
   private long lastId;
 
   public Detours(Context context, Neighbours neighbours) {
@@ -47,11 +50,13 @@ public final class Detours {
       long arrivedNanos,
       Consumer<Answer> reply) {
     Neighbour to = wayFor(partition, keysIndex, missedSites);
-    if (to == null || !to.isWritable() || to.contact.isReplaying() || open.size() == MAX_OPEN) {
+    if (to == null || !to.isWritable() || open.size() == MAX_OPEN) {
       reply.accept(Refusal.NOT_HERE.answer());
     } else {
-      open.put(++lastId, new Open(to, arrivedNanos, reply));
-      to.send(new ToShard.Detour(lastId, context.nanosSince(arrivedNanos), air));
+      var call = new Open(to, air, arrivedNanos, reply);
+      open.put(++lastId, call);
+      unsent.add(lastId);
+      sendIfDue(lastId, call);
     }
   }
 
@@ -67,12 +72,23 @@ public final class Detours {
   public void tick() {
     for (long id : List.copyOf(open.keySet())) {
       Open call = open.get(id);
-      if (call != null
-          && (!call.to.contact.isGood()
-              || context.nanosSince(call.arrivedNanos) > context.timings.callNanos())) {
+      if (call == null) {
+        continue;
+      }
+      if (call.to.contact.isGood() && context.nanosSince(call.arrivedNanos) <= context.timings.callNanos()) {
+        sendIfDue(id, call);
+      } else {
         open.remove(id);
+        unsent.remove(id);
         call.reply.accept(Refusal.NOT_HERE.answer());
       }
+    }
+  }
+
+  /** A link that replays may yet prove to be cut, and vectors that nobody gets still take INDs. */
+  private void sendIfDue(long id, Open call) {
+    if (!call.to.contact.isReplaying() && unsent.remove(id)) {
+      call.to.send(new ToShard.Detour(id, context.nanosSince(call.arrivedNanos), call.air));
     }
   }
 

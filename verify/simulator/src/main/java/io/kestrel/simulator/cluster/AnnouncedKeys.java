@@ -3,6 +3,7 @@ package io.kestrel.simulator.cluster;
 import io.kestrel.codec.Endpoint;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.stream.Stream;
 
 /** The last change of keys that each shard has ever announced for each partition. */
 final class AnnouncedKeys {
@@ -13,9 +14,16 @@ final class AnnouncedKeys {
   }
 
   boolean lacksASiblings(Endpoint shard, int partition) {
+    return ahead(shard, partition).anyMatch(other -> other.site() == shard.site());
+  }
+
+  boolean lacksAny(Endpoint shard, int partition) {
+    return ahead(shard, partition).findAny().isPresent();
+  }
+
+  private Stream<Endpoint> ahead(Endpoint shard, int partition) {
     Map<Endpoint, Long> all = indexes.getOrDefault(partition, Map.of());
     long own = all.getOrDefault(shard, 0L);
-    return all.entrySet().stream()
-        .anyMatch(other -> other.getKey().site() == shard.site() && other.getValue() > own);
+    return all.keySet().stream().filter(other -> all.getOrDefault(other, 0L) > own);
   }
 }

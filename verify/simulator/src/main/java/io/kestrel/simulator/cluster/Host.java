@@ -196,10 +196,13 @@ public abstract sealed class Host permits NodeHost, AgentHost {
     world.trace(() -> name + " " + what);
   }
 
-  /** After this its site may be suspended soon. A program measures it from tick to tick. */
+  /** After this it may soon be suspended or given up. A program measures it from tick to tick. */
   private long longDowntimeNanos() {
-    long nanos = Math.max(Timings.DEFAULT.callNanos(), mesh.shape().tuning().suspendNanos() / 2);
-    return nanos - 5 * Timings.TICK_NANOS;
+    long nanos = mesh.shape().tuning().suspendNanos();
+    if (topology.nodesAt(site).size() > 1) {
+      nanos = Math.min(nanos, mesh.shape().tuning().patience().urgentNanos());
+    }
+    return Math.max(Timings.DEFAULT.callNanos(), nanos / 2) - 5 * Timings.TICK_NANOS;
   }
 
   private void stall() {

@@ -65,9 +65,12 @@ final class SplitWatch {
   void onSent(Encodable message) {
     if (message instanceof ToAgent.Hosting hosting) {
       keys.note(shard, hosting.partition(), hosting.keysIndex());
-      node.absences()
-          .setBehind(
-              hosting.partition(), !hosting.cutOff() && hosting.readiness() == Readiness.ISOLATED);
+      // A stop hides whether a replica that was behind still is.
+      boolean stops = hosting.readiness() == Readiness.GONE && !hosting.extent().isNone();
+      if (!stops) {
+        boolean lags = hosting.readiness() == Readiness.ISOLATED || keys.lacksAny(shard, hosting.partition());
+        node.absences().setBehind(hosting.partition(), lags && !hosting.cutOff());
+      }
       if (hosting.cutOff() && hosting.readiness() == Readiness.ISOLATED) {
         aloneSinceNanos.putIfAbsent(hosting.partition(), node.clockNanos());
       } else {
@@ -98,7 +101,7 @@ final class SplitWatch {
 
   private boolean hasHadTimeToAsk() {
     return node.hasRunSteadilyFor(AFTER_PAUSE_NANOS)
-        && node.absences().ranSinceLongOneNanos() > AFTER_PAUSE_NANOS;
+        && node.absences().ranSinceItsWaitNanos() > Timings.DEFAULT.keyLeaseNanos();
   }
 
   void onClosed() {

@@ -95,6 +95,7 @@ final class Station {
           if (peer.site() != self.site() && self.role() == Endpoint.Role.NODE) {
             long roundTripNanos = queuedNanos + 2 * mesh.shape().oneWayNanos();
             for (Station end : List.of(this, other)) { // Real nodes dial each other.
+              end.process.absences().onDialAnswered(roundTripNanos);
               end.loop.execute(() -> end.core.onDialAnswered(roundTripNanos));
             }
           }

@@ -111,6 +111,7 @@ final class Search {
     return open.size()
         + doubts.entrySet().stream()
             .filter(doubt -> doubt.getValue() >= nanos && !(doubt.getKey() instanceof Step.Query))
+            .filter(doubt -> !(doubt.getKey() instanceof Step.CutOffUnlocated))
             .count();
   }
 
@@ -222,6 +223,10 @@ final class Search {
               }
               if (mayAnswer(state, call, step, effect)) {
                 next.accept(state.after(call, effect.account(), effect.answer()));
+              }
+              // The try that its agent gave up can store the centre after the one that answers.
+              if (step instanceof Step.Query && state.mayHaveApplied(call)) {
+                next.accept(state.afterACopy(call, effect.account()));
               }
               if (step.mayHappenTwice() && state.allows(call, Step.DONE)) {
                 next.accept(state.after(call, effect.account(), Step.DONE).guessed());

@@ -44,6 +44,17 @@ record State(Account account, Set<Fate> fates, int guesses) {
     return without(call).allowing(call, answer).with(next);
   }
 
+  boolean mayHaveApplied(long call) {
+    return fates.stream().anyMatch(fate -> fate.call == call && fate.answer != null);
+  }
+
+  /** A further copy of the call has led to this account, and its answer goes to nobody. */
+  State afterACopy(long call, Account next) {
+    Set<Fate> applied = new HashSet<>(fates);
+    applied.remove(new Fate(call, null));
+    return new State(next, applied, guesses + 1);
+  }
+
   State guessed() {
     return new State(account, fates, guesses + 1);
   }

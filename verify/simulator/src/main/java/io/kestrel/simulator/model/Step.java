@@ -129,6 +129,21 @@ public sealed interface Step {
     }
   }
 
+  /**
+   * After a loss of changes a phone may be at any MME, until its next ULR. A write that restricts it
+   * then detaches it everywhere.
+   */
+  record CutOffUnlocated() implements Step {
+    @Override
+    public Effect applyToKnown(Account account) {
+      Profile profile = account.entitlement().atHome();
+      boolean restricted =
+          account.provisioned().barred() || profile.apns().isEmpty() || !profile.roaming()
+              || profile.attributes().has(Attribute.ROAMING);
+      return done(restricted ? account.with(Attachment.NONE) : account);
+    }
+  }
+
   /** The operator drops the alerts that are owed, and the centres that wait. The flags stay. */
   record ForgetAlerts() implements Step {
     @Override

@@ -39,6 +39,7 @@ public final class Belief {
 
   private long doubtEndsNanos = Long.MIN_VALUE;
   private long askedNanos;
+  private long cancelledNanos = Long.MIN_VALUE;
   private long firstAskedNanos = Long.MAX_VALUE;
 
   /** When it sent the ULR that last succeeded. */
@@ -67,8 +68,9 @@ public final class Belief {
     this.outwaited = outwaited;
   }
 
-  public boolean wasCancelledSinceAsking() {
-    return cancelledSinceAsking;
+  /** Whether a CLR has come since its last ULR, or too shortly before for the log to have the CLA. */
+  public boolean wasCancelledAsItAsked() {
+    return cancelledSinceAsking || cancelledNanos > askedNanos - Timings.GATHER_NANOS - Timings.DEFAULT.roundTripNanos();
   }
 
   public boolean hasPutOffAWithdrawalSince(long nanos) {
@@ -202,14 +204,17 @@ public final class Belief {
     return registeredNanos;
   }
 
-  void onRequest(Message request) {
+  void onRequest(Message request, long nowNanos) {
     if (!removesMsisdn && View.hasFlag(request, Avp.DSR_FLAGS, MSISDN_WITHDRAWN)) {
       throw new Violation("SUBSCRIPTION a DSR used a feature that its MME lacks");
     }
     // No notice is owed to an MME before it has asked for the phone.
     anyOrder |= outwaited.test(firstAskedNanos);
     switch (request.command()) {
-      case CANCEL_LOCATION -> onCancelled();
+      case CANCEL_LOCATION -> {
+        cancelledNanos = nowNanos;
+        onCancelled();
+      }
       case INSERT_SUBSCRIBER_DATA -> {
         changedSinceAsking = true;
         boolean changes = view != null && !view.items().equals(view.insert(request).items());

@@ -77,6 +77,15 @@ public final class ClockJumps {
     checker.excuseOrder(subscriber);
   }
 
+  /** A PUR that looks older by a jump can count as having come just before its MME's last ULR. */
+  Outcome believed(Event.Sent sent, Outcome outcome) {
+    return sent.procedure() == Procedure.PURGE
+            && outcome == Outcome.SUCCESS
+            && jumps.stream().anyMatch(jump -> jump.atNanos >= sent.nanos())
+        ? Outcome.IN_DOUBT
+        : outcome;
+  }
+
   void onSent(Event.Sent sent) {
     if (expected && sent.procedure() == Procedure.REGISTER) {
       underWay.put(sent.call(), sent);

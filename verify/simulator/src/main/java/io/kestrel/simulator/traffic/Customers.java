@@ -44,11 +44,13 @@ public final class Customers {
   private final Map<Integer, Explanations> explanations = new LinkedHashMap<>();
   private final Set<Integer> revoked = new HashSet<>();
   private final Set<Integer> rekeyed = new HashSet<>();
+  private final LostLocations locations;
 
   public Customers(World world, Cluster cluster, Clients clients) {
     this.world = world;
     this.cluster = cluster;
     this.clients = clients;
+    locations = new LostLocations(cluster);
     deletedSims = new DeletedSims(world, clients.mmes());
     clients.centre().onCustomerAlert(this::onAlert);
     clients.mmes().forEach(mme -> mme.onRejection(customer -> onRejection(customer, mme)));
@@ -147,6 +149,7 @@ public final class Customers {
               Step.Withdraw _,
               Step.Reject _,
               Step.Detach _,
+              Step.CutOffUnlocated _,
               Step.TrustMove _,
               Step.Age _ ->
               throw new IllegalArgumentException(step + " is no one customer's request");
@@ -155,6 +158,7 @@ public final class Customers {
       deletedSims.onDeletionSent(customer, reply);
     } else if (step instanceof Step.Register ulr) {
       deletedSims.onUlrSent(customer, mme(ulr.mme()), reply);
+      locations.onUlrSent(customer, reply);
     }
     follow(customer, step, reply);
     return reply;
@@ -239,7 +243,9 @@ public final class Customers {
     }
     long call = of(customer).begin(step, world.nowNanos());
     world.trace(() -> "@%d subscriber=%d %s is sent".formatted(call, customer, step));
+    allowACutOff(customer, step);
     reply.then(_ -> {
+      allowACutOff(customer, step);
       world.trace(() ->
           "@%d subscriber=%d %s %s".formatted(call, customer, reply.outcome(), reply.summary()));
       if ((step instanceof Step.Delete || step instanceof Step.Cancel)
@@ -255,6 +261,13 @@ public final class Customers {
         throw violation("SERVICE", customer, "got " + reply.summary() + " for " + step);
       }
     });
+  }
+
+  private void allowACutOff(int customer, Step step) {
+    if (step instanceof Step.Put && locations.isLost(customer)) {
+      Explanations model = of(customer);
+      model.inDoubt(model.begin(new Step.CutOffUnlocated(), world.nowNanos()), world.nowNanos());
+    }
   }
 
   private boolean explains(Explanations model, long call, Step step, Reply reply) {

@@ -124,7 +124,7 @@ public final class History {
     if (excused) {
       mark(Fault.DISTURBED, sent.site());
     }
-    check(new Event.Ended(world.nowNanos(), call, outcome, value));
+    check(new Event.Ended(world.nowNanos(), call, jumps.believed(sent, outcome), value));
     jumps.onEnded(sent, outcome);
     if (excused) {
       mark(Fault.SERVING, sent.site());

@@ -242,7 +242,7 @@ public final class Mme {
       onRejection.accept(subscriber);
       return Result.COMMAND_UNSUPPORTED;
     }
-    belief(subscriber).onRequest(request);
+    belief(subscriber).onRequest(request, world.nowNanos());
     if (request.command() == Command.CANCEL_LOCATION) {
       history.cancelled(subscriber, number);
       if (belief(subscriber).hasHadAnIdrThrice()

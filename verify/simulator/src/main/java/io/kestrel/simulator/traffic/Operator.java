@@ -233,13 +233,18 @@ public final class Operator {
     return TestSubscribers.packedMsisdn(subscriber);
   }
 
+  /** An agent that was finalized too early may have shut every node out. */
+  private static Level levelOfShards(NodeClient client) {
+    return client.hasHeardAShard() ? client.level() : Level.OLDEST;
+  }
+
   private Reply run(
       int site, BiConsumer<NodeClient, Consumer<Answer>> call, Function<Answer, Outcome> judge) {
     Reply reply = new Reply();
     cluster
         .firstAgent(site)
         .administer(
-            call.andThen((client, _) -> levels.put(site, client.level())),
+            call.andThen((client, _) -> levels.put(site, levelOfShards(client))),
             answer -> {
               Outcome outcome = judge.apply(answer);
               String summary =

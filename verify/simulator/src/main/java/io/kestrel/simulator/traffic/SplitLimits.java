@@ -15,8 +15,8 @@ final class SplitLimits {
   /** A lane keeps this many epochs for restarts. */
   private static final int SAFE_RESTARTS = 3;
 
-  /** The promised 3 s, and time for the refusal to reach its MME. */
-  private static final long ASKING_NANOS = 3100 * World.MS;
+  /** Time for a refusal to reach its MME. */
+  private static final long REFUSAL_NANOS = 100 * World.MS;
 
   private final Tuning tuning;
   private final long[] spentSeqs;
@@ -57,6 +57,6 @@ final class SplitLimits {
     }
     int partition = cluster.topology().partitionOf(TestSubscribers.packedImsi(air.subject()));
     NodeHost node = cluster.holder(air.site(), partition);
-    return node.isUp() && node.process().absences().ranSinceLongOneNanos() < ASKING_NANOS;
+    return node.isUp() && node.process().absences().ranSinceItsWaitNanos() < REFUSAL_NANOS;
   }
 }

@@ -19,12 +19,26 @@ public final class Absences {
   private long skippedNanos;
   private long lastAbsenceNanos;
   private long ranNanos;
+  private long waitNanos = Timings.DEFAULT.relinkNanos();
 
   Absences(World world) {
     this.world = world;
   }
 
-  public long ranSinceLongOneNanos() {
+  /** Negative while a node may still wait for news of keys. */
+  public long ranSinceItsWaitNanos() {
+    return ranSinceLongOneNanos() - waitNanos;
+  }
+
+  /** A site that answers within the 3 s is awaited until its link is due. */
+  public void onDialAnswered(long roundTripNanos) {
+    if (ranSinceLongOneNanos() < Timings.DEFAULT.relinkNanos()) {
+      waitNanos =
+          Math.max(waitNanos, ranSinceLongOneNanos() + Timings.DEFAULT.restOfLinkingNanos(roundTripNanos));
+    }
+  }
+
+  private long ranSinceLongOneNanos() {
     return ranNanos + (still ? 0 : world.nowNanos() - sinceNanos);
   }
 
@@ -42,7 +56,7 @@ public final class Absences {
   void onClockJump(long nanos) {
     skippedNanos += nanos;
     if (!still && nanos > LONG_FREEZE_NANOS) {
-      ranNanos = 0;
+      beginWait();
       sinceNanos = world.nowNanos();
     }
   }
@@ -64,8 +78,8 @@ public final class Absences {
     long behindNanos =
         sinceNanos - behindSinceNanos.values().stream().reduce(sinceNanos, Math::min);
     behindSinceNanos.clear();
-    if (ranNanos < Timings.DEFAULT.relinkNanos()) {
-      ranNanos = 0; // Its dials died with it.
+    if (ranNanos < waitNanos) {
+      beginWait(); // Its dials died with it.
     }
     onRun(longNanos - behindNanos);
   }
@@ -74,9 +88,16 @@ public final class Absences {
   private void onRun(long longNanos) {
     if (still) {
       lastAbsenceNanos = world.nowNanos() - sinceNanos + skippedNanos;
-      ranNanos = lastAbsenceNanos > longNanos ? 0 : ranNanos;
+      if (lastAbsenceNanos > longNanos) {
+        beginWait();
+      }
       sinceNanos = world.nowNanos();
       still = false;
     }
+  }
+
+  private void beginWait() {
+    ranNanos = 0;
+    waitNanos = Timings.DEFAULT.relinkNanos();
   }
 }

@@ -5,6 +5,7 @@ import static io.kestrel.simulator.traps.Story.ALICE;
 import static io.kestrel.simulator.traps.Story.B;
 import static io.kestrel.simulator.traps.Story.C;
 import static io.kestrel.simulator.traps.Story.tell;
+import static io.kestrel.simulator.world.World.MS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.aka.Sqn;
@@ -37,6 +38,22 @@ class DetourTest {
           .as("the order of issue")
           .isNotEmpty()
           .isSorted();
+    });
+  }
+
+  /** The links fall silent, and then bring old heartbeats for a round trip. */
+  @Test
+  void anAirWaitsWhileALinkThatHasJustSlowedDownProvesItself() {
+    tell(s -> {
+      s.node(C).setFull(true);
+      s.run(2000);
+      List<Reply> replies = new ArrayList<>();
+      s.network.setDetour(C, 230 * MS);
+      keepFetching(s, 1500, replies);
+      s.run(2000);
+      s.network.setDetour(C, 0);
+      s.node(C).setFull(false);
+      assertThat(replies).hasSize(150).filteredOn(reply -> !reply.succeeded()).isEmpty();
     });
   }
 
