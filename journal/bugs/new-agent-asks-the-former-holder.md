@@ -1,11 +1,19 @@
-# An agent that never heard a stand-in gets vectors of replaced keys
+# An agent that never heard a stand-in got vectors of replaced keys
 
-**Found by** a developer, a model, as what [an earlier fix](former-holder-as-a-last-resort.md) leaves open. The test below shows whom the agent asks. It does not run real processes.
+**Found by** a developer, a model, as what [an earlier fix](former-holder-as-a-last-resort.md) left open. It was shown in the simulator, and not on real processes.
 
-**How it shows.** A node freezes and its sibling stands in. New keys or deletions are acknowledged. The site is cut off, the node wakes, and the stand-in stops or reboots. An agent that has never heard the stand-in, such as one that has just started, sends AIRs to the former holder, which has the old keys.
+**How it showed.** A node is lost and its sibling stands in. New keys or deletions are acknowledged. The site is cut off, the node returns, and the stand-in stops or reboots. An agent that has never heard the stand-in, such as one that has just started, got vectors of the old keys from the former holder.
+A replica that had [retired and returned](split-after-a-pause.md) gave them too. One that is still retired gives no vector.
 
-**Cause.** `ReplicaMap` learns of a change of keys only from the copies that name it, and keeps that in memory. Until the stand-in speaks, the former holder looks like the current one.
+**Cause.** Only agents remembered a sibling's change of keys, each for itself. A node compared its keys with other sites' alone.
 
-**Not fixed.** No fix has been tried. To wait for every sibling would refuse AIRs in any split with a dead node, in which a site must authenticate. A short wait would only help where the stand-in is about to speak.
+**Fix.** The node refuses. In `SiteKeys`, every shard keeps the last change that any copy at its site has applied, and tells the siblings whose copies lack it. So does an agent. The note is in the witness, so it outlasts a restart, and a node that reboots in a split gives no vector anyway.
+A note is dropped while a copy at the site is current, since a waiver can lower the index. A replica ignores its own generation's note, since a restart can undo a change that was never acknowledged.
 
-**Test.** `LastIssuerTest.norIfThatSuccessorHasYetToTellTheNewAgent` is expected to fail. Its stand-in is connected, and speaks just after the AIR.
+**What we rejected.** An agent that waits for every sibling. That refuses AIRs in any split with a dead node, and a short wait helps only if the stand-in is about to speak.
+
+**Cost.** The former holder refuses all AIRs of that partition until a link returns, as the agents that knew already did. Two more kinds of message, from level 8 on, and 64 KiB of the witness.
+
+**What no fix can remove.** The former holder may reach no process that has heard of the change. It then has the same disk, witness and messages as if its sibling had died before any keys changed, and in that case it must authenticate.
+
+**Tests.** In `FormerHoldersKeysTest`, four stories gave a vector of the old keys before the fix. A fifth has the agent's part, and a sixth is the control. They replace an expected failure in `LastIssuerTest`, which demanded that the agent should not ask.

@@ -420,6 +420,9 @@ public final class NodeClient implements Core {
   private void onHosting(ShardLink shard, ToAgent.Hosting hosting) {
     shard.demoted |= hosting.readiness() == Readiness.ISOLATED;
     ShardLink superseded = replicas.learn(shard, hosting);
+    if (level().atLeast(Level.V8)) {
+      replicas.tellOfReplacedKeys(hosting.partition());
+    }
     if (superseded != null) {
       dispatcher.abandon(superseded, call -> call.partition == hosting.partition(), nowNanos);
     }

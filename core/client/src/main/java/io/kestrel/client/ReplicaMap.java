@@ -4,9 +4,11 @@ import static io.kestrel.codec.Endpoint.SITES;
 
 import io.kestrel.codec.Endpoint;
 import io.kestrel.codec.MalformedException;
+import io.kestrel.protocol.KeyChange;
 import io.kestrel.protocol.Maintenance;
 import io.kestrel.protocol.Readiness;
 import io.kestrel.protocol.ToAgent;
+import io.kestrel.protocol.ToNode;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -41,6 +43,7 @@ final class ReplicaMap {
     long latestKeysIndex;
 
     @Nullable Endpoint hasLatestKeys;
+    long generationOfLatestKeys;
 
     void noteKeys(ShardLink from, ToAgent.Hosting hosting) {
       boolean leads =
@@ -50,6 +53,7 @@ final class ReplicaMap {
       if (leads || hosting.keysIndex() > latestKeysIndex) {
         latestKeysIndex = hosting.keysIndex();
         hasLatestKeys = from.link.peer();
+        generationOfLatestKeys = hosting.generation();
       }
     }
 
@@ -146,6 +150,15 @@ final class ReplicaMap {
       var _ = learn(unaware, replica.served);
     }
     return higher ? previous : null;
+  }
+
+  /** We may be the last at our site to know, and other agents would ask those shards. */
+  void tellOfReplacedKeys(int partition) {
+    Replica home = at(partition, homeSite);
+    var change = new KeyChange(partition, home.generationOfLatestKeys, home.latestKeysIndex);
+    home.copies.keySet().stream()
+        .filter(home::hasReplacedKeys)
+        .forEach(holder -> holder.link.send(new ToNode.KeysChanged(change)));
   }
 
   void forget(ShardLink closed) {

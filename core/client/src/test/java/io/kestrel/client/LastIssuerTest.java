@@ -5,11 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.kestrel.protocol.Readiness;
 import io.kestrel.protocol.Request;
 import io.kestrel.protocol.ToAgent;
-import io.kestrel.testing.FailsOnlyWith;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A split has come before a replica's successor could recover. */
 class LastIssuerTest {
@@ -53,23 +51,6 @@ class LastIssuerTest {
     authenticate(rig);
 
     assertThat(first.calls).isEmpty();
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "Only the successor tells an agent of its keys",
-      withExceptions = AssertionError.class)
-  @FailsOnlyWith("\\[the calls to the former holder].*Expecting empty")
-  void norIfThatSuccessorHasYetToTellTheNewAgent() {
-    var rig = new Rig();
-    Rig.Shard first = rig.open(0);
-    Rig.Shard successor = rig.open(0);
-    first.host(1, Readiness.ISOLATED);
-
-    authenticate(rig);
-    successor.say(withNewKeys(0, Readiness.RECOVERING));
-
-    assertThat(first.calls).as("the calls to the former holder").isEmpty();
   }
 
   private static ToAgent.Hosting withNewKeys(long generation, Readiness readiness) {

@@ -395,6 +395,7 @@ public final class Shard implements Core {
         services.agents.onReaches(link, reaches);
       }
       case ToNode.BetweenAgents between -> services.agents.onBetweenAgents(link, between);
+      case ToNode.KeysChanged news -> services.siteKeys.learn(news.change());
       case ToNode.Tried tried -> services.agents.onTried(tried);
       case ToNode.Disconnected disconnected -> {
         calls.serve();

@@ -153,6 +153,14 @@ public sealed interface ToNode extends Encodable {
     }
   }
 
+  /** A copy at the shard's site has this change, which its own lacks. From level 8 on. */
+  record KeysChanged(KeyChange change) implements ToNode {
+    @Override
+    public void encode(Encoder out) {
+      out.putByte(50).put(change);
+    }
+  }
+
   /** From level 7, what agents send to reach each other through the shard. */
   sealed interface BetweenAgents extends ToNode {}
 
@@ -187,6 +195,7 @@ public sealed interface ToNode extends Encodable {
       case 5 -> new Delivered(in.getShort(), in.getLong(), in.getEnum(Delivered.OUTCOMES));
       case 6 -> new Tried(in.getLong(), in.getLong(), in.getEnum(Tried.FATES), in.getLong());
       case 40 -> new Join();
+      case 50 -> new KeysChanged(KeyChange.decode(in));
       case Link.PARCEL -> new Pass(in.getVarLong(), in.getBoolean(), in.getBytes());
       default -> throw MalformedException.unknown("ToNode", tag);
     };

@@ -22,7 +22,8 @@ import org.jspecify.annotations.Nullable;
 public final class Detours {
   private static final int MAX_OPEN = 1 << 16;
 
-  private record Open(Neighbour to, Request.Authenticate air, long arrivedNanos, Consumer<Answer> reply) {}
+  private record Open(
+      Neighbour to, Request.Authenticate air, long arrivedNanos, Consumer<Answer> reply) {}
 
   private final Context context;
   private final Neighbours neighbours;
@@ -75,7 +76,8 @@ public final class Detours {
       if (call == null) {
         continue;
       }
-      if (call.to.contact.isGood() && context.nanosSince(call.arrivedNanos) <= context.timings.callNanos()) {
+      if (call.to.contact.isGood()
+          && context.nanosSince(call.arrivedNanos) <= context.timings.callNanos()) {
         sendIfDue(id, call);
       } else {
         open.remove(id);

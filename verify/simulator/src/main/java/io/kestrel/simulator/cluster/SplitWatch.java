@@ -68,7 +68,8 @@ final class SplitWatch {
       // A stop hides whether a replica that was behind still is.
       boolean stops = hosting.readiness() == Readiness.GONE && !hosting.extent().isNone();
       if (!stops) {
-        boolean lags = hosting.readiness() == Readiness.ISOLATED || keys.lacksAny(shard, hosting.partition());
+        boolean lags =
+            hosting.readiness() == Readiness.ISOLATED || keys.lacksAny(shard, hosting.partition());
         node.absences().setBehind(hosting.partition(), lags && !hosting.cutOff());
       }
       if (hosting.cutOff() && hosting.readiness() == Readiness.ISOLATED) {

@@ -130,15 +130,17 @@ public sealed interface Step {
   }
 
   /**
-   * After a loss of changes a phone may be at any MME, until its next ULR. A write that restricts it
-   * then detaches it everywhere.
+   * After a loss of changes a phone may be at any MME, until its next ULR. A write that restricts
+   * it then detaches it everywhere.
    */
   record CutOffUnlocated() implements Step {
     @Override
     public Effect applyToKnown(Account account) {
       Profile profile = account.entitlement().atHome();
       boolean restricted =
-          account.provisioned().barred() || profile.apns().isEmpty() || !profile.roaming()
+          account.provisioned().barred()
+              || profile.apns().isEmpty()
+              || !profile.roaming()
               || profile.attributes().has(Attribute.ROAMING);
       return done(restricted ? account.with(Attachment.NONE) : account);
     }

@@ -68,9 +68,12 @@ public final class Belief {
     this.outwaited = outwaited;
   }
 
-  /** Whether a CLR has come since its last ULR, or too shortly before for the log to have the CLA. */
+  /**
+   * Whether a CLR has come since its last ULR, or too shortly before for the log to have the CLA.
+   */
   public boolean wasCancelledAsItAsked() {
-    return cancelledSinceAsking || cancelledNanos > askedNanos - Timings.GATHER_NANOS - Timings.DEFAULT.roundTripNanos();
+    return cancelledSinceAsking
+        || cancelledNanos > askedNanos - Timings.GATHER_NANOS - Timings.DEFAULT.roundTripNanos();
   }
 
   public boolean hasPutOffAWithdrawalSince(long nanos) {

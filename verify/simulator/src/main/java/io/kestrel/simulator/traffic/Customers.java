@@ -102,7 +102,7 @@ public final class Customers {
     return explanations.values().stream().allMatch(Explanations::isIdle);
   }
 
-  /** The same, or a change of its keys. */
+  /** Whether a deletion, a cancel by the operator or a change of keys can have taken effect. */
   public boolean mayHaveLostASim(int customer) {
     return revoked.contains(customer) || rekeyed.contains(customer);
   }

@@ -34,7 +34,9 @@ public final class Absences {
   public void onDialAnswered(long roundTripNanos) {
     if (ranSinceLongOneNanos() < Timings.DEFAULT.relinkNanos()) {
       waitNanos =
-          Math.max(waitNanos, ranSinceLongOneNanos() + Timings.DEFAULT.restOfLinkingNanos(roundTripNanos));
+          Math.max(
+              waitNanos,
+              ranSinceLongOneNanos() + Timings.DEFAULT.restOfLinkingNanos(roundTripNanos));
     }
   }
 

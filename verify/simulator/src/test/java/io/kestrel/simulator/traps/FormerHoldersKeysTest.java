@@ -35,10 +35,22 @@ class FormerHoldersKeysTest {
     assertRefusedAfter(
         3,
         (s, standIn) -> {
+          s.agent(A).kill();
           standIn.losePower();
           s.cluster.nodes(A).stream()
               .filter(one -> !one.equals(standIn))
               .forEach(NodeHost::restart);
+        });
+  }
+
+  @Test
+  void soDoesAnAgentThatHeardTheStandIn() {
+    assertRefusedAfter(
+        2,
+        (s, standIn) -> {
+          standIn.losePower();
+          s.node(A).start();
+          s.run(1000);
         });
   }
 
@@ -90,7 +102,6 @@ class FormerHoldersKeysTest {
           Card card = new Card(s, 2).put(0);
           s.run(300);
           s.network.isolate(A);
-          s.agent(A).kill();
           inTheSplit.accept(s, standIn);
           assertThat(askANewAgent(s, old)).as("vectors of the old keys").isEmpty();
 
@@ -109,6 +120,7 @@ class FormerHoldersKeysTest {
   }
 
   private static void wakeBesideItsReboot(Story s, NodeHost standIn) {
+    s.agent(A).kill();
     standIn.losePower();
     standIn.start();
     s.node(A).start();
