@@ -11,8 +11,8 @@
 
 **Fix.** That part is undone: a routed ULR owes no cancel, no CLR passes a route, and no routed ULR waits. Any bounded wait has the same hole. See [the other ways](../cancels-across-two-hsses.md).
 
-**Cost.** The MME that a phone leaves in a rollback keeps an unused context again, as in 0.8.0.
+**Cost.** The MME that a phone leaves in a rollback kept an unused context again, as in 0.8.0, until the CLR was made to ask the agents.
 
 **Wrong guess.** We took the first way for a limit of agents that are cut off. And the simulator's story missed the second, since it ran the rollback's Reset after the split.
 
-**Tests.** `RollbacksTest.aRoutedUlrOwesNoCancelSinceThePhoneMayReturnUnseen` and the simulator's `RollbackTest.aPhoneThatLeavesAndReturnsByTheOldHssIsCancelledNowhere`.
+**Tests.** `RollbacksTest.aRoutedUlrOwesOnlyAPartingCancelSinceThePhoneMayReturnUnseen` and the simulator's `RollbackTest.aPhoneThatLeavesAndReturnsByTheOldHssIsNotCancelledAfterThat`.

@@ -3,7 +3,10 @@ package io.kestrel.agent;
 import io.kestrel.agent.app.PeerRequests;
 import io.kestrel.agent.messages.AnswerEncoder;
 import io.kestrel.agent.messages.RequestEncoder;
+import io.kestrel.agent.migration.Common;
 import io.kestrel.agent.migration.Migration;
+import io.kestrel.agent.migration.Returns;
+import io.kestrel.agent.migration.Roster;
 import io.kestrel.agent.overload.Admission;
 import io.kestrel.agent.overload.Arrival;
 import io.kestrel.agent.peers.PeerDialler;
@@ -50,6 +53,7 @@ import org.jspecify.annotations.Nullable;
 public final class Agent implements Core {
   private static final long POLL_NANOS = 50_000_000;
 
+  final Common common;
   private final AgentMetrics metrics = new AgentMetrics();
   private final List<Reset> resets = new ArrayList<>();
   private final Endpoint self;
@@ -115,10 +119,11 @@ public final class Agent implements Core {
     requests = new RequestEncoder(self, settings.hssHost(), origin, random);
     Transactions transactions =
         new Transactions(peers, client, admission, new AnswerEncoder(origin), timings, wallMillis);
-    migration = new Migration(peers, client);
+    long run = random.nextLong();
+    common = new Common(new Roster(self, run), new Returns());
+    migration = new Migration(peers, client, () -> switchboard.common(), wallMillis);
     homeChanges = new HomeChanges(client);
     client.onRetired(this::forget);
-    client.deliverTo(new Notices(peers, client, requests, wallMillis)::deliver);
     table = new RouteTable(settings, timings.roundTripNanos());
     var rejections = new Rejections(transactions, origin);
     relay =
@@ -129,7 +134,9 @@ public final class Agent implements Core {
             relayed -> switchboard.carry(this, relayed),
             () -> switchboard.lastRelays,
             new Switchboard.View(this, () -> switchboard));
-    otherAgents = new OtherAgents(self, client, peers, relay);
+    otherAgents = new OtherAgents(self, client, peers, relay, () -> switchboard.common(), run);
+    client.deliverTo(
+        new Notices(peers, client, requests, otherAgents.ballots, wallMillis)::deliver);
     peerRequests = new OwnRequests(relay, requests, client::nowNanos);
     var hssRoutes = new HssRoutes(peers, transactions, admission, table, relay, migration);
     router =
@@ -163,6 +170,11 @@ public final class Agent implements Core {
 
   public void reconfigure(Topology topology) {
     client.reconfigure(topology);
+  }
+
+  /** Takes the first thread of each agent in the cluster file. */
+  public void expectAgents(List<Endpoint> agents) {
+    common.roster().expect(agents);
   }
 
   /** Applies new settings, with the same names. Peers that are no longer allowed are closed. */
@@ -291,6 +303,7 @@ public final class Agent implements Core {
       peers.stopRouteTargets();
     }
     peerRequests.poll();
+    migration.poll(nowNanos, self.thread() == 0);
     homeChanges.poll(nowNanos);
     traces.poll(nowNanos);
     log.poll(nowNanos);

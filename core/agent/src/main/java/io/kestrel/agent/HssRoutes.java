@@ -1,6 +1,7 @@
 package io.kestrel.agent;
 
 import io.kestrel.agent.messages.RequestFields;
+import io.kestrel.agent.migration.Returns;
 import io.kestrel.agent.overload.Admission;
 import io.kestrel.agent.overload.Arrival;
 import io.kestrel.agent.peers.Origin;
@@ -14,6 +15,7 @@ import io.kestrel.agent.watch.AgentMetrics;
 import io.kestrel.diameter.Avp;
 import io.kestrel.diameter.Command;
 import io.kestrel.diameter.Message;
+import io.kestrel.diameter.Result;
 import io.kestrel.protocol.Digits;
 import io.kestrel.protocol.Hashes;
 import java.util.List;
@@ -58,7 +60,10 @@ final class HssRoutes {
         RouteTable.Entry entry = table.toHss().get(route);
         Relayed relayed = prepare(link, request);
         relay.onHeard(link, origin, request.applicationId());
-        relayed.watcher = listener.onRouted(link, origin, entry.route());
+        Result busy =
+            Transaction.busy(
+                origin.rule(), transactions.workOf(request.command()), request.isRetransmitted());
+        relayed.watcher = listener.onRouted(link, origin, entry.route(), busy);
         relayed.gate = admission.routeGate(gate);
         relayed.gate.enter();
         forward(relayed, entry, link.fields().destinationHost());
@@ -125,7 +130,7 @@ final class HssRoutes {
         fields.has(Avp.OC_SUPPORTED_FEATURES));
     if (fromHss || request.command() == Command.UPDATE_LOCATION) {
       String mme = fromHss ? fields.destinationHost() : fields.originHost();
-      relayed.subject = Hashes.mix(fields.imsi()) + Hashes.hostKey(mme);
+      relayed.subject = Returns.subject(fields.imsi(), Hashes.hostKey(mme));
     }
     if (fromHss) {
       relayed.itinerary.name(fields.destinationHost(), Hashes.hostKey(fields.destinationHost()));

@@ -3,6 +3,8 @@ package io.kestrel.agent;
 import io.kestrel.agent.app.DiameterApp;
 import io.kestrel.agent.messages.NoticeResults;
 import io.kestrel.agent.messages.RequestEncoder;
+import io.kestrel.agent.migration.Ballots;
+import io.kestrel.agent.migration.Returns;
 import io.kestrel.agent.peers.PeerLink;
 import io.kestrel.agent.peers.Peers;
 import io.kestrel.agent.watch.AgentMetrics;
@@ -38,9 +40,16 @@ final class Notices {
   private final NodeClient client;
   private final RequestEncoder requests;
   private final LongSupplier wallMillis;
+  private final Ballots ballots;
   private final LastPnrs lastPnrs;
 
-  Notices(Peers peers, NodeClient client, RequestEncoder requests, LongSupplier wallMillis) {
+  Notices(
+      Peers peers,
+      NodeClient client,
+      RequestEncoder requests,
+      Ballots ballots,
+      LongSupplier wallMillis) {
+    this.ballots = ballots;
     this.wallMillis = wallMillis;
     lastPnrs = new LastPnrs(client);
     this.peers = peers;
@@ -49,6 +58,10 @@ final class Notices {
   }
 
   void deliver(Link shard, ToAgent.Deliver deliver) {
+    if (deliver.notice() instanceof Notice.Cancel clr && clr.isParting()) {
+      askFirst(shard, deliver, clr.roster());
+      return;
+    }
     if (!(deliver.notice() instanceof Notice.Changed pnr)) {
       write(shard, deliver);
       return;
@@ -67,37 +80,57 @@ final class Notices {
     }
   }
 
+  private void askFirst(Link shard, ToAgent.Deliver deliver, int roster) {
+    PeerLink link = peers.find(deliver.connection());
+    if (link == null) {
+      drop(shard, deliver);
+      return;
+    }
+    ballots.ask(
+        Returns.subject(deliver.imsi(), targetOf(deliver, link).key()),
+        roster,
+        ended -> {
+          if (!send(shard, deliver, ended)) {
+            ended.run();
+            drop(shard, deliver);
+          }
+        },
+        () -> shard.send(deliver.ended(CopyOutcome.HELD)));
+  }
+
   private static Host targetOf(ToAgent.Deliver deliver, PeerLink link) {
     return Objects.requireNonNullElse(deliver.behindRelay(), link.peerHost());
   }
 
   private void write(Link shard, ToAgent.Deliver deliver) {
-    PeerLink link = peers.find(deliver.connection());
-    DiameterApp app = peers.applications().senderOf(deliver.notice());
-    Application application = app.application();
     if (belongsToOtherHss(deliver)) {
       // A cancel or bar stays owed: if the route is taken out again, nothing else names its MME.
       boolean isMoot =
           deliver.notice() instanceof Notice.Update update && !update.subscription().barred();
       shard.send(deliver.ended(isMoot ? CopyOutcome.ACCEPTED : CopyOutcome.HELD));
-      return;
+    } else if (!send(shard, deliver, () -> {})) {
+      drop(shard, deliver);
     }
+  }
+
+  /** Returns whether it was written. If so, {@code answered} runs once its peer has answered. */
+  private boolean send(Link shard, ToAgent.Deliver deliver, Runnable answered) {
+    PeerLink link = peers.find(deliver.connection());
     if (link == null) {
-      drop(shard, deliver);
-      return;
+      return false;
     }
-    Copy copy = new Copy(app, shard, link, deliver);
-    Host target = copy.target();
-    if (!link.mayDeliver(target.name(), application)) {
+    DiameterApp app = peers.applications().senderOf(deliver.notice());
+    Application application = app.application();
+    Copy copy = new Copy(app, shard, link, deliver, answered);
+    if (!link.mayDeliver(copy.target().name(), application)) {
       copy.noteUnfit(0);
-      drop(shard, deliver);
-      return;
+      return false;
     }
     if (!link.takes(application) || !canSendNow(link, deliver)) {
-      drop(shard, deliver);
-      return;
+      return false;
     }
     app.write(deliver.notice(), deliver.imsi(), copy);
+    return true;
   }
 
   /** One owner at a time: while an IMSI is routed away, only the other HSS speaks to its MMEs. */
@@ -137,11 +170,13 @@ final class Notices {
     private final Link shard;
     private final PeerLink link;
     private final ToAgent.Deliver deliver;
+    private final Runnable answered;
     private final long sentNanos = client.nowNanos();
     private CopyOutcome worst = CopyOutcome.ACCEPTED;
     private int unanswered;
 
-    Copy(DiameterApp app, Link shard, PeerLink link, ToAgent.Deliver deliver) {
+    Copy(DiameterApp app, Link shard, PeerLink link, ToAgent.Deliver deliver, Runnable answered) {
+      this.answered = answered;
       this.app = app;
       this.shard = shard;
       this.link = link;
@@ -236,6 +271,7 @@ final class Notices {
       worst = outcome.compareTo(worst) > 0 ? outcome : worst;
       if (--unanswered == 0) {
         shard.send(deliver.ended(worst));
+        answered.run();
       }
     }
   }

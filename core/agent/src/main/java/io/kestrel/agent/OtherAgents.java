@@ -1,5 +1,7 @@
 package io.kestrel.agent;
 
+import io.kestrel.agent.migration.Ballots;
+import io.kestrel.agent.migration.Common;
 import io.kestrel.agent.peers.Peers;
 import io.kestrel.agent.peers.Ways;
 import io.kestrel.agent.watch.AgentMetrics;
@@ -18,6 +20,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.agrona.collections.LongHashSet;
 import org.jspecify.annotations.Nullable;
@@ -58,7 +61,8 @@ final class OtherAgents implements AgentLinks.Listener {
      */
     TIMED_ANSWER,
     /** Another HSS's request has left for its host, so no ULA need wait for it any more. */
-    SENT
+    SENT,
+    BALLOT
   }
 
   private static final Parcel[] PARCELS = Parcel.values();
@@ -90,16 +94,25 @@ final class OtherAgents implements AgentLinks.Listener {
   private final Directory directory;
   private final AgentLinks links;
   private final Gossip gossip;
+  final Ballots ballots;
   private long lastId;
   private long sweptNanos;
 
-  OtherAgents(Endpoint self, NodeClient client, Peers peers, Relay relay) {
+  OtherAgents(
+      Endpoint self,
+      NodeClient client,
+      Peers peers,
+      Relay relay,
+      Supplier<Common> common,
+      long run) {
     this.peers = peers;
     this.relay = relay;
     this.client = client;
     directory = new Directory(self, this::tellTime);
     links = new AgentLinks(self, this);
     gossip = new Gossip(self, peers, links);
+    ballots =
+        new Ballots(self, client, links, common, () -> new Encoder().putEnum(Parcel.BALLOT), run);
     client.linkAgents(links);
   }
 
@@ -152,6 +165,7 @@ final class OtherAgents implements AgentLinks.Listener {
     directory.publish(new Listing(open, peers.ways().codes(), dismisses), nowNanos);
     directory.onWays(links.best());
     gossip.poll();
+    ballots.poll();
     endStranded();
     if (Math.abs(nowNanos - sweptNanos) >= SWEEP_NANOS) {
       sweptNanos = nowNanos;
@@ -171,6 +185,7 @@ final class OtherAgents implements AgentLinks.Listener {
         boolean inTime = peers.nowNanos() - clocks.getDeadline(parcel, peers.nowNanos()) < 0;
         onOutcome(id, inTime ? Relayed.Fate.ANSWERED : Relayed.Fate.SILENT, parcel);
       }
+      case BALLOT -> ballots.onParcel(way, parcel);
       case SENT -> onSent(parcel.getLong());
       case LISTING -> directory.onListing(way.agent(), parcel);
       case REQUEST, TIMED_REQUEST -> {

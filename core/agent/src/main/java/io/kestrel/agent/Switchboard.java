@@ -1,6 +1,7 @@
 package io.kestrel.agent;
 
 import io.kestrel.agent.border.Evidence;
+import io.kestrel.agent.migration.Common;
 import io.kestrel.agent.overload.Repeats;
 import io.kestrel.agent.peers.Ways;
 import io.kestrel.agent.routing.Reach;
@@ -49,6 +50,11 @@ public final class Switchboard {
 
   public Switchboard(List<Line> lines) {
     this.lines = List.copyOf(lines);
+  }
+
+  /** It is the first thread's, which answers other agents even before the threads have joined. */
+  Common common() {
+    return lines.getFirst().agent.common;
   }
 
   /** Whether a dialled peer falls to this agent. Each is dialled once a process. */

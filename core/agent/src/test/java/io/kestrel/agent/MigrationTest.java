@@ -60,10 +60,6 @@ class MigrationTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/routed-ulr-is-reported-once.md",
-      withExceptions = AssertionError.class)
-  @FailsOnlyWith("\\[the reports after the fault]")
   void aReportThatTheNodesRefuseIsRepeated() {
     rig.announceLevel8();
     mme.write(mme.ulr(IMSI));

@@ -13,15 +13,32 @@ public sealed interface Notice extends Encodable {
    * CLR, of type SUBSCRIPTION_WITHDRAWAL or else MME_UPDATE_PROCEDURE.
    *
    * @param reattach whether the phone is to attach again at once (TS 29.272 7.3.152)
+   * @param roster marks a parting cancel, for a phone that has left this MME by another HSS. It
+   *     stands for the runs of all agents at that time, which alone would know of a return.
    */
-  record Cancel(boolean withdrawal, boolean reattach) implements Notice {
+  record Cancel(boolean withdrawal, boolean reattach, int roster) implements Notice {
+    public static final int NO_ROSTER = 0;
+
+    private static final int ROSTER = 1;
+
+    public Cancel(boolean withdrawal, boolean reattach) {
+      this(withdrawal, reattach, NO_ROSTER);
+    }
+
     public Cancel(boolean withdrawal) {
       this(withdrawal, false);
     }
 
+    public boolean isParting() {
+      return roster != NO_ROSTER;
+    }
+
     @Override
     public void encode(Encoder out) {
-      out.putByte(1).putBoolean(withdrawal).putBoolean(reattach);
+      out.putByte(1)
+          .putBoolean(withdrawal)
+          .putBoolean(reattach)
+          .putAdded(ROSTER, Integer.toUnsignedLong(roster), NO_ROSTER);
     }
   }
 
@@ -140,7 +157,9 @@ public sealed interface Notice extends Encodable {
   static Notice decode(Decoder in) {
     int tag = in.getByte();
     return switch (tag) {
-      case 1 -> new Cancel(in.getBoolean(), in.getBoolean());
+      case 1 ->
+          new Cancel(
+              in.getBoolean(), in.getBoolean(), (int) in.getAdded(Cancel.ROSTER, Cancel.NO_ROSTER));
       case 2 -> new Update(Subscription.decode(in), in.getInt(), in.getAll(Decoder::getInt));
       case 3 ->
           new Alert(

@@ -430,8 +430,25 @@ public sealed interface Request extends Encodable
   /**
    * Word that another HSS has accepted a ULR which took an IMSI's route. From level 8 on, it
    * replaces {@link RegisteredElsewhere}. Answered with {@link Answer.Done}.
+   *
+   * @param roster as in {@link Notice.Cancel}, when the ULR came
+   * @param wallMillis the agent's time of day then
    */
-  record RoutedUlr(long imsi, Host mme) implements Keyed, EpsChange {
+  record RoutedUlr(long imsi, Host mme, int roster, long wallMillis, Timing timing)
+      implements Keyed, EpsChange {
+    /** What may have come between the ULR and this word. */
+    public enum Timing {
+      PROMPT,
+      /** Other routed ULRs. */
+      REPEATED,
+      /** Anything, since the range may have been here. */
+      UNDATED
+    }
+
+    public RoutedUlr(long imsi, Host mme) {
+      this(imsi, mme, Notice.Cancel.NO_ROSTER, 0, Timing.PROMPT);
+    }
+
     @Override
     public long key() {
       return imsi;
@@ -452,12 +469,19 @@ public sealed interface Request extends Encodable
     }
 
     static RoutedUlr decode(Decoder in) {
-      return new RoutedUlr(in.getLong(), Host.decode(in));
+      return new RoutedUlr(
+          in.getLong(), Host.decode(in), in.getInt(), in.getLong(), in.getEnum(Timing.values()));
     }
 
     @Override
     public void encode(Encoder out) {
-      operation().begin(out).putLong(imsi).put(mme);
+      operation()
+          .begin(out)
+          .putLong(imsi)
+          .put(mme)
+          .putInt(roster)
+          .putLong(wallMillis)
+          .putEnum(timing);
     }
   }
 

@@ -3,10 +3,12 @@ package io.kestrel.process;
 import io.kestrel.agent.Agent;
 import io.kestrel.agent.Switchboard;
 import io.kestrel.agent.settings.AgentSettings;
+import io.kestrel.codec.Endpoint;
 import io.kestrel.codec.Level;
 import io.kestrel.config.ClusterConfig;
 import io.kestrel.config.ConfigException;
 import io.kestrel.config.Configuration;
+import io.kestrel.config.Member;
 import io.kestrel.protocol.Topology;
 import io.kestrel.transport.Reactor;
 import java.io.IOException;
@@ -44,6 +46,7 @@ final class AgentCores {
               new BufferedDrbg(),
               System::currentTimeMillis,
               LoggerFactory.getLogger(Agent.class)::info);
+      agent.expectAgents(firstThreads(cluster));
       agent.doubt(cluster.unprovenPeers());
       links.start(reactor, agent, self);
       agents.add(reactor, agent);
@@ -86,6 +89,7 @@ final class AgentCores {
       reloadDiameter.run();
       agents.tell(agent -> {
         agent.reconfigure(topology);
+        agent.expectAgents(firstThreads(next.cluster()));
         agent.doubt(next.cluster().unprovenPeers());
         agent.reconfigure(settings);
       });
@@ -94,6 +98,13 @@ final class AgentCores {
 
   void setReloadRefused(boolean refused) {
     admin.setReloadRefused(refused);
+  }
+
+  private static List<Endpoint> firstThreads(ClusterConfig cluster) {
+    return cluster.members().stream()
+        .filter(Member::hasAgent)
+        .map(member -> member.agentEndpoint(0))
+        .toList();
   }
 
   private void checkPeers(Configuration configuration) {

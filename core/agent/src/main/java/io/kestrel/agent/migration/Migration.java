@@ -9,7 +9,6 @@ import io.kestrel.agent.settings.PeerRule;
 import io.kestrel.agent.settings.Role;
 import io.kestrel.agent.settings.Route;
 import io.kestrel.client.NodeClient;
-import io.kestrel.codec.Level;
 import io.kestrel.diameter.Avp;
 import io.kestrel.diameter.DiameterException;
 import io.kestrel.diameter.Message;
@@ -18,10 +17,11 @@ import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.Host;
 import io.kestrel.protocol.ImsiRange;
 import io.kestrel.protocol.Maintenance;
-import io.kestrel.protocol.Request;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -50,25 +50,56 @@ public final class Migration implements RelayListener {
   private int shared;
 
   private final FormerNumbers formerNumbers;
+  private final Reports reports;
+  private final RoutedUlrs ulrs;
+  private final Supplier<Common> common;
   private final Peers peers;
   private final NodeClient client;
 
-  public Migration(Peers peers, NodeClient client) {
+  public Migration(
+      Peers peers, NodeClient client, Supplier<Common> common, LongSupplier wallMillis) {
+    this.common = common;
     this.client = client;
     this.peers = peers;
     formerNumbers = new FormerNumbers(peers, client);
+    reports = new Reports(client);
+    ulrs = new RoutedUlrs(client, reports, common, wallMillis);
+  }
+
+  /** The first thread of a process speaks for its routes. */
+  public void poll(long nowNanos, boolean isFirst) {
+    if (isFirst) {
+      common.get().roster().onRoutes(routed(), nowNanos);
+    }
+    ulrs.poll(nowNanos);
+    reports.poll(nowNanos);
   }
 
   @Override
-  public @Nullable Watcher onRouted(PeerLink link, Origin origin, Route route) {
+  public @Nullable Watcher onRouted(PeerLink link, Origin origin, Route route, Result busy) {
     if (!route.isByImsi() || !link.handler().registersSender()) {
       return null;
     }
     if (mmes.size() < MAX_MMES) {
       mmes.add(origin.host());
     }
-    var ulr = new Request.RoutedUlr(link.fields().imsi(), origin.host());
-    return (ula, exit) -> onUla(ulr, ula, exit);
+    RoutedUlrs.Ulr ulr = ulrs.open(link.fields().imsi(), origin.host());
+    return new Watcher() {
+      @Override
+      public void beforeSending(Runnable send, Exit exit) {
+        ulr.sendOnceClear(send, exit, busy);
+      }
+
+      @Override
+      public void onAnswer(Message ula, Exit exit) {
+        onUla(ulr, ula, exit);
+      }
+
+      @Override
+      public void onEnd() {
+        ulr.close();
+      }
+    };
   }
 
   @Override
@@ -81,11 +112,12 @@ public final class Migration implements RelayListener {
     peers.open().forEach(link -> link.forgetMme(hostKey));
   }
 
-  private void onUla(Request.RoutedUlr ulr, Message ula, Exit exit) {
+  private void onUla(RoutedUlrs.Ulr ulr, Message ula, Exit exit) {
     if (!Result.orNone(ula).isSuccess()) {
       exit.pass(ula);
-    } else if (peers.settings().routesAway(ulr.imsi())) {
-      noteUla(ulr, ula);
+    } else if (peers.settings().routesAway(ulr.imsi)) {
+      ulr.onAccepted();
+      noteName(ula);
       exit.pass(ula);
     } else {
       // The range has moved here. This ULA would leave its MME unknown to us, perhaps after the
@@ -94,10 +126,7 @@ public final class Migration implements RelayListener {
     }
   }
 
-  /** The range may have been here before. If the report is lost, its Reset does the same. */
-  private void noteUla(Request.RoutedUlr ulr, Message ula) {
-    client.call(
-        client.level().atLeast(Level.V8) ? ulr : ulr.withHostKey(), client.nowNanos(), _ -> {});
+  private void noteName(Message ula) {
     if (answered.size() < MAX_NAMES) {
       try {
         answered.add(
@@ -129,7 +158,11 @@ public final class Migration implements RelayListener {
         Stream.concat(peers.open().stream().map(PeerLink::peerHost), listed)
             .filter(host -> isFormerHss(host.name(), settings))
             .toList(),
-        settings.routes().stream().filter(Route::isByImsi).map(Route::range).toList());
+        routed());
+  }
+
+  private List<ImsiRange> routed() {
+    return peers.settings().routes().stream().filter(Route::isByImsi).map(Route::range).toList();
   }
 
   private static boolean isFormerHss(String host, AgentSettings settings) {

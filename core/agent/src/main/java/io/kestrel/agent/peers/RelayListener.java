@@ -3,14 +3,23 @@ package io.kestrel.agent.peers;
 import io.kestrel.agent.settings.Route;
 import io.kestrel.diameter.DiameterException;
 import io.kestrel.diameter.Message;
+import io.kestrel.diameter.Result;
 import org.jspecify.annotations.Nullable;
 
 /** Hears of the requests that take a route to another HSS, and may vet their answers. */
 public interface RelayListener {
   /** Takes the answer to one request, and ends it by one call to the exit, now or later. */
   interface Watcher {
+    /** Runs {@code send} when the request may leave, or refuses it. */
+    default void beforeSending(Runnable send, Exit exit) {
+      send.run();
+    }
+
     /** The answer is valid during this call alone. */
     void onAnswer(Message answer, Exit exit);
+
+    /** The request is over, with or without an answer. */
+    default void onEnd() {}
   }
 
   /** The way back to a request's sender. */
@@ -21,7 +30,7 @@ public interface RelayListener {
   }
 
   /** The link holds the request. With null, its answer is passed on unseen. */
-  @Nullable Watcher onRouted(PeerLink link, Origin origin, Route route);
+  @Nullable Watcher onRouted(PeerLink link, Origin origin, Route route, Result busy);
 
   /** A request names only a number. {@code holder} is the IMSI that has it here, if any. */
   Watcher onRoutedByNumber(long msisdn, long holder);

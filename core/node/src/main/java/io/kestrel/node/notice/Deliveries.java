@@ -168,7 +168,16 @@ public final class Deliveries implements OwedNotices.Listener {
         context.nowNanos() + leftNanos,
         table.imsi(row),
         table.target(row),
-        table.kind(row) == Owed.Kind.CANCEL ? CANCEL : log.state().notice(table.read(row)));
+        table.kind(row) == Owed.Kind.CANCEL ? cancelOf(row) : log.state().notice(table.read(row)));
+  }
+
+  private Notice cancelOf(int row) {
+    int roster = log().state().eps.rollbacks.partings.rosterOf(row);
+    return roster == Notice.Cancel.NO_ROSTER ? CANCEL : new Notice.Cancel(false, false, roster);
+  }
+
+  private boolean isParting(int row) {
+    return log().state().eps.rollbacks.partings.isParting(row);
   }
 
   @Override
@@ -180,8 +189,10 @@ public final class Deliveries implements OwedNotices.Listener {
     int failures =
         Math.min(
             table.failures(row), table.isInsistent(row) ? INSISTENT_FAILURES : Integer.MAX_VALUE);
-    // A debt's first copy takes no turn.
-    if (last == CopyOutcome.HELD && !table.isHeld(row) && failures > 0) {
+    if (!last.endsDebt() && isParting(row)) {
+      backlog.onRepeated(table.target(row).key(), table.kind(row), false);
+    } else if (last == CopyOutcome.HELD && !table.isHeld(row) && failures > 0) {
+      // A debt's first copy takes no turn.
       backlog.onTurnWasted(table.target(row).key(), table.kind(row));
     }
     table.setHeld(row, last == CopyOutcome.HELD);
@@ -223,7 +234,7 @@ public final class Deliveries implements OwedNotices.Listener {
         table().target(row).key(),
         table().kind(row),
         Carrier.site(carrier) == Carrier.site(table().carrier(row)));
-    if (notices().scscfs.isIgnored(row)) {
+    if (waitOf(row) == Backlog.Wait.IGNORED) {
       backlog.onRepeated(table().target(row).key(), table().kind(row), true);
     }
     if (outcome == CopyOutcome.REJECTED) {
@@ -273,9 +284,11 @@ public final class Deliveries implements OwedNotices.Listener {
       return true;
     }
     context.count(Stat.NOTICES_CLAIMED);
+    // A ULA can overtake a parting cancel, while the agents are asked about that.
+    long way = route.name() | (isParting(row) ? Carrier.RELAYED : 0);
     settler()
         .addClaim(
-            new Settlement.Claim(table().imsi(row), table().id(row), route.name()),
+            new Settlement.Claim(table().imsi(row), table().id(row), way),
             () -> rests.add(notice, 1, context.nowNanos()));
     return true;
   }
@@ -358,7 +371,7 @@ public final class Deliveries implements OwedNotices.Listener {
   }
 
   private Backlog.Wait waitOf(int row) {
-    if (notices().scscfs.isIgnored(row)) {
+    if (notices().scscfs.isIgnored(row) || isParting(row)) {
       return Backlog.Wait.IGNORED;
     }
     return table().isHeld(row) ? Backlog.Wait.HELD : Backlog.Wait.USUAL;

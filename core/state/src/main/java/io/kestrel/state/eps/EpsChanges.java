@@ -110,7 +110,13 @@ public final class EpsChanges {
           out.putByte(ulr.late() ? 71 : 46).putLong(ulr.imsi()).putLong(ulr.hostKey());
       case Maintenance.ChangeHome home ->
           out.putByte(157).putShort(home.partition()).putAll(home.plmns(), out::putLong);
-      case Request.RoutedUlr ulr -> out.putByte(156).putLong(ulr.imsi()).put(ulr.mme());
+      case Request.RoutedUlr ulr ->
+          out.putByte(156)
+              .putLong(ulr.imsi())
+              .put(ulr.mme())
+              .putInt(ulr.roster())
+              .putLong(ulr.wallMillis())
+              .putEnum(ulr.timing());
       case Maintenance.Suspect suspect when !suspect.ranges().isEmpty() ->
           out.putByte(44)
               .putShort(suspect.partition())
@@ -203,7 +209,13 @@ public final class EpsChanges {
           new Maintenance.Release(
               in.getShort(), in.getAll(ImsiRange::decode), in.getAll(ImsiRange::decode));
       case 46, 71 -> new Request.RegisteredElsewhere(in.getLong(), in.getLong(), tag == 71);
-      case 156 -> new Request.RoutedUlr(in.getLong(), Host.decode(in));
+      case 156 ->
+          new Request.RoutedUlr(
+              in.getLong(),
+              Host.decode(in),
+              in.getInt(),
+              in.getLong(),
+              in.getEnum(Request.RoutedUlr.Timing.values()));
       case 157 -> new Maintenance.ChangeHome(in.getShort(), in.getAll(Decoder::getLong));
       case 47 -> new Maintenance.ShareHsses(in.getAll(Host::decode));
 

@@ -6,6 +6,9 @@ import io.kestrel.protocol.Host;
 import io.kestrel.protocol.ServingNode;
 import io.kestrel.state.entry.Applying;
 import io.kestrel.state.notice.Carrier;
+import io.kestrel.state.notice.Owed;
+import io.kestrel.state.notice.OwedNotices;
+import io.kestrel.state.notice.Withdrawn;
 import io.kestrel.state.part.Chunks;
 import io.kestrel.state.table.Catalogue;
 import io.kestrel.state.table.ShardTables;
@@ -26,20 +29,20 @@ final class LastMmes {
   private static final Column MME = SparseTable.KEY.next(Catalogue.ID_BITS);
   private static final Column SITE = MME.next(2);
   private static final Column INDEX = SITE.next(44);
+  private static final Column STAMP = INDEX.next(44);
 
   /**
    * One phone's place.
    *
    * @param site where the MME's last ULR came in
    * @param index the entry of that ULR
+   * @param stamp the time of day of a routed ULR, or the roster of a {@linkplain Partings parting}
    */
-  record Place(Host mme, int site, long index) {
-    long carrier() {
-      return Carrier.of(Carrier.ANY_ROUTE, site);
-    }
-
-    long answerIndex(Applying entry) {
-      return index > entry.quietIndex() ? index : 0;
+  record Place(Host mme, int site, long index, long stamp) {
+    void cancel(long imsi, OwedNotices notices, Applying entry) {
+      long carrier = Carrier.of(Carrier.ANY_ROUTE, site);
+      long answerIndex = index > entry.quietIndex() ? index : 0;
+      notices.owe(imsi, Owed.Kind.CANCEL, mme, carrier, answerIndex, Withdrawn.NOTHING);
     }
 
     boolean isAt(Host other) {
@@ -52,14 +55,18 @@ final class LastMmes {
 
   LastMmes(ShardTables tables, Catalogue<ServingNode> mmes) {
     this.mmes = mmes;
-    phones = new SparseTable(INDEX, tables.memory);
+    phones = new SparseTable(STAMP, tables.memory);
   }
 
   @Nullable Place of(long imsi) {
     int id = phones.rows.size() == 0 ? Catalogue.NONE : (int) phones.get(imsi, MME);
     return id == Catalogue.NONE
         ? null
-        : new Place(mmes.get(id).host(), (int) phones.get(imsi, SITE), phones.get(imsi, INDEX));
+        : new Place(
+            mmes.get(id).host(),
+            (int) phones.get(imsi, SITE),
+            phones.get(imsi, INDEX),
+            phones.get(imsi, STAMP));
   }
 
   void put(long imsi, Place place) {
@@ -69,6 +76,7 @@ final class LastMmes {
       phones.put(imsi, MME, mmes.acquire(named));
       phones.put(imsi, SITE, place.site());
       phones.put(imsi, INDEX, place.index());
+      phones.put(imsi, STAMP, place.stamp() & STAMP.max());
     }
   }
 

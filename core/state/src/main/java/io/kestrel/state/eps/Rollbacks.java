@@ -7,11 +7,11 @@ import io.kestrel.protocol.ImsiRange;
 import io.kestrel.protocol.Maintenance;
 import io.kestrel.protocol.Notice;
 import io.kestrel.protocol.Request;
+import io.kestrel.protocol.Request.RoutedUlr.Timing;
 import io.kestrel.protocol.ServingNode;
 import io.kestrel.protocol.Uncancelled;
 import io.kestrel.state.entry.Applying;
 import io.kestrel.state.eps.LastMmes.Place;
-import io.kestrel.state.notice.Carrier;
 import io.kestrel.state.notice.NoticeTable;
 import io.kestrel.state.notice.Owed;
 import io.kestrel.state.notice.Withdrawn;
@@ -26,16 +26,18 @@ import java.util.function.Predicate;
 /**
  * The subscribers that have gone back to another HSS. Their phones move unseen there, so what we
  * knew of them must not be taken for true when their range returns. A range has one owner at a
- * time: agents hold our cancels back while its route stands, and its release drops them. Only a ULR
- * that we serve ourselves shows for certain which MME has lost, so nothing else owes a cancel.
+ * time: agents hold our cancels back while its route stands, and its release drops them. {@link
+ * Partings} are the one exception.
  */
 public final class Rollbacks {
   private static final int MAX_LISTED = 4096;
 
+  public final Partings partings;
   private final EpsPart state;
 
   Rollbacks(EpsPart state) {
     this.state = state;
+    partings = new Partings(state);
   }
 
   /** Whether a ULR at the other HSS would change anything here. */
@@ -51,7 +53,10 @@ public final class Rollbacks {
   /** Whether this word needs an entry. */
   public boolean isNews(Request.RoutedUlr ulr) {
     Place last = state.lastMmes.of(ulr.imsi());
-    return last == null || !last.isAt(ulr.mme()) || concerns(ulr.imsi());
+    return last == null
+        || !last.isAt(ulr.mme())
+        || concerns(ulr.imsi())
+        || partings.has(ulr.imsi());
   }
 
   /** What a release of these ranges would drop. A bar that its MME has yet to hear counts too. */
@@ -61,6 +66,7 @@ public final class Rollbacks {
     int count = 0;
     for (int row = 1; row < table.end(); row++) {
       if (table.isOwed(row)
+          && !partings.isParting(row)
           && cutsOff(table.kind(row), table.imsi(row))
           && ImsiRange.anyHas(ranges, table.imsi(row))
           && ++count <= MAX_LISTED) {
@@ -79,49 +85,49 @@ public final class Rollbacks {
   }
 
   Answer onRouted(Applying entry, Request.RoutedUlr ulr) {
-    var place = new Place(ulr.mme(), entry.site(), entry.index());
     int row = state.subscribers.index.find(ulr.imsi());
-    if (row != SubscriberTable.NO_ROW && hasRegisteredSince(row, entry)) {
-      // Either ULR may be the later one, so this MME may be the winner.
-      drop(
-          ulr.imsi(),
-          owed ->
-              owed.kind() == Owed.Kind.CANCEL && !owed.insistent() && place.isAt(owed.target()));
-    } else {
+    boolean hasRow = row != SubscriberTable.NO_ROW;
+    if (hasRow && hasRegisteredSince(row, entry)) {
+      spare(ulr); // Either ULR may be the later one, so this MME may be the winner.
+      return Answer.DONE;
+    }
+    if (ulr.timing() != Timing.UNDATED) {
       if (concerns(ulr.imsi())) {
+        partings.remember(row);
         onRegistered(entry, ulr.withHostKey());
       }
-      state.lastMmes.put(ulr.imsi(), place);
+      partings.onRouted(entry, ulr);
+    } else if (!hasRow || !isLocated(row, entry)) {
+      spare(ulr);
+      partings.onReturned(ulr.imsi(), ulr.mme());
+    }
+    // A wrong clock can only make us cancel the wrong one of two former MMEs.
+    Place last = state.lastMmes.of(ulr.imsi());
+    if (ulr.timing() == Timing.PROMPT || last == null || last.stamp() <= ulr.wallMillis()) {
+      state.lastMmes.put(
+          ulr.imsi(), new Place(ulr.mme(), entry.site(), entry.index(), ulr.wallMillis()));
     }
     return Answer.DONE;
   }
 
-  /** The phone registers here for the first time since another HSS had it. */
+  private void spare(Request.RoutedUlr ulr) {
+    drop(
+        ulr.imsi(),
+        owed ->
+            owed.kind() == Owed.Kind.CANCEL
+                && !owed.insistent()
+                && owed.target().key() == ulr.mme().key());
+  }
+
+  /** The phone registers here, perhaps for the first time since another HSS had it. */
   void onArrived(long imsi, Host mme, Applying entry) {
+    partings.onArrived(imsi, mme, entry);
     Place last = state.lastMmes.of(imsi);
     if (last != null) {
       state.lastMmes.remove(imsi);
       if (!last.isAt(mme) && !state.notices.isOwedToMme(imsi, last.mme().key())) {
-        state.notices.owe(
-            imsi,
-            Owed.Kind.CANCEL,
-            last.mme(),
-            last.carrier(),
-            last.answerIndex(entry),
-            Withdrawn.NOTHING);
+        last.cancel(imsi, state.notices, entry);
       }
-    }
-  }
-
-  /** A phone that sends no ULR while its range is away is still at this MME on its return. */
-  private void rememberMme(int row) {
-    long imsi = state.subscribers.imsi(row);
-    long index = state.subscribers.registeredIndex(row);
-    Place last = state.lastMmes.of(imsi);
-    ServingNode mme = state.registrations.mme(row);
-    if (mme != null && (last == null || last.index() < index)) {
-      int site = Carrier.site(state.subscribers.carrier(row));
-      state.lastMmes.put(imsi, new Place(mme.host(), site, index));
     }
   }
 
@@ -192,11 +198,11 @@ public final class Rollbacks {
       long imsi = state.subscribers.imsi(row);
       if (ImsiRange.anyHas(release.named(), imsi) && ImsiRange.anyHas(release.routed(), imsi)) {
         if (entry.since(Level.V8)) {
-          rememberMme(row);
+          partings.remember(row);
         }
         loseTrack(row, entry);
         if (entry.since(Level.V7)) {
-          drop(imsi, owed -> owed.kind() == Owed.Kind.CANCEL);
+          drop(imsi, owed -> owed.kind() == Owed.Kind.CANCEL && !partings.isParting(owed));
         }
       }
     }

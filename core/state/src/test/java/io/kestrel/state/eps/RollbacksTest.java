@@ -15,18 +15,21 @@ import io.kestrel.protocol.Maintenance;
 import io.kestrel.protocol.Notice;
 import io.kestrel.protocol.PeerReport;
 import io.kestrel.protocol.Request;
+import io.kestrel.protocol.Request.RoutedUlr.Timing;
 import io.kestrel.protocol.ServiceCentre;
 import io.kestrel.protocol.ServingNode;
 import io.kestrel.protocol.Uncancelled;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A phone goes back to the other HSS, by a Reset of its range or by its own ULR there. */
 class RollbacksTest {
   private static final int PHONE = 10;
+  private static final int ROSTER = -7;
   private static final List<ImsiRange> RANGE = List.of(ImsiRange.of("00101", "00101"));
   private static final ServiceCentre CENTRE =
       new ServiceCentre(new Host("smsc", "realm"), Digits.pack("4477"));
@@ -204,14 +207,57 @@ class RollbacksTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void aRoutedUlrOwesNoCancelSinceThePhoneMayReturnUnseen(boolean afterTheReset) {
+  void aRoutedUlrOwesOnlyAPartingCancelSinceThePhoneMayReturnUnseen(boolean afterTheReset) {
     phones.add(PHONE);
     phones.register(PHONE, FIRST, 0);
     if (afterTheReset) {
       goBack(true);
     }
     phones.call(new Request.RoutedUlr(imsi(PHONE), SECOND));
+    assertThat(phones.owed(PHONE)).as("with no roster").isEmpty();
+    report(SECOND, 0, Timing.PROMPT);
+    goBack(true);
+    phones.reload();
+    assertThat(phones.targets(PHONE)).containsExactly(FIRST);
+    assertThat(phones.state().eps.rollbacks.partings.rosterOf(1)).isEqualTo(ROSTER);
+    assertThat(phones.state().eps.rollbacks.cancels(RANGE).owed()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "PROMPT, false",
+    "PROMPT, true",
+    "REPEATED, false",
+    "UNDATED, false",
+    "UNDATED, true"
+  })
+  void wordOfAReturnEndsThePartingInEitherOrder(Timing timing, boolean overtakes) {
+    phones.add(PHONE);
+    phones.register(PHONE, FIRST, 0);
+    for (Host mme : overtakes ? List.of(FIRST, SECOND) : List.of(SECOND, FIRST)) {
+      report(mme, 0, mme.equals(FIRST) ? timing : Timing.PROMPT);
+    }
     assertThat(phones.owed(PHONE)).isEmpty();
+  }
+
+  @Test
+  void anUndatedReportEndsNeitherARegistrationNorACancelOfOurs() {
+    phones.add(PHONE);
+    phones.register(PHONE, SECOND, 0);
+    phones.register(PHONE, FIRST, 0);
+    report(SECOND, 0, Timing.UNDATED);
+    assertThat(phones.state().eps.registrations.hasRegistered(0)).isTrue();
+    assertThat(phones.targets(PHONE)).containsExactly(SECOND);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1000, 3000})
+  void theLaterOfTwoRoutedUlrsNamesTheMmeToCancel(long millis) {
+    phones.add(PHONE);
+    report(FIRST, 2000, Timing.PROMPT);
+    report(SECOND, millis, Timing.UNDATED);
+    phones.register(PHONE, new Host("third", "realm"), 0);
+    assertThat(phones.targets(PHONE)).containsExactly(millis < 2000 ? FIRST : SECOND);
   }
 
   @Test
@@ -234,6 +280,10 @@ class RollbacksTest {
     phones.register(PHONE, FIRST, 0);
     phones.call(new Request.RoutedUlr(imsi(PHONE), SECOND));
     assertThat(phones.owed(PHONE)).isEmpty();
+  }
+
+  private void report(Host mme, long wallMillis, Timing timing) {
+    phones.call(new Request.RoutedUlr(imsi(PHONE), mme, ROSTER, wallMillis, timing));
   }
 
   private void leaveACentreWaiting() {

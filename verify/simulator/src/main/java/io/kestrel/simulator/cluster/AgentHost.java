@@ -29,6 +29,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -188,6 +189,7 @@ public final class AgentHost extends Host {
             world.random().split(),
             () -> world.nowNanos() / World.MS,
             this::trace);
+    agent.expectAgents(allAgents());
     agent.dismissPeersWhile(dismissesPeers);
     front = new Front(agent, loop, new Station(mesh, self, release(), loop, agent));
     front.station.dial(topology().endpoints());
@@ -216,6 +218,13 @@ public final class AgentHost extends Host {
         operator.station.dial(next.endpoints());
       });
     }
+  }
+
+  private List<Endpoint> allAgents() {
+    return IntStream.range(0, Endpoint.SITES * mesh.shape().agentsPerSite())
+        .mapToObj(
+            i -> new Endpoint(Endpoint.Role.AGENT, i % Endpoint.SITES, 1 + i / Endpoint.SITES, 0))
+        .toList();
   }
 
   private static PeerRule rule(

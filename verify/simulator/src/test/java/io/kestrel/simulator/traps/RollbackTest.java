@@ -12,16 +12,22 @@ import io.kestrel.diameter.Avp;
 import io.kestrel.protocol.ImsiRange;
 import io.kestrel.protocol.Maintenance;
 import io.kestrel.simulator.cluster.AgentHost;
+import io.kestrel.simulator.cluster.NodeHost;
 import io.kestrel.simulator.traffic.Mme;
+import io.kestrel.simulator.traffic.Reply;
 import io.kestrel.simulator.traffic.Unchecked;
-import io.kestrel.testing.FailsOnlyWith;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** A range has one owner at a time. While the old HSS has it, no MME hears of it from us. */
+/**
+ * A range has one owner at a time. While the old HSS has it, only an MME that a phone has left
+ * there hears of it from us.
+ */
 class RollbackTest {
   private static final List<ImsiRange> RANGE = List.of(ImsiRange.of(imsi(ALICE), imsi(ALICE)));
 
@@ -57,13 +63,21 @@ class RollbackTest {
     });
   }
 
-  @Test
-  void aPhoneThatLeavesAndReturnsByTheOldHssIsCancelledNowhere() {
+  @ParameterizedTest
+  @CsvSource({"1, false", "300, false", "1, true", "300, true", "2000, true"})
+  void aPhoneThatLeavesAndReturnsByTheOldHssIsNotCancelledAfterThat(int millis, boolean cutOff) {
     tell(s -> {
       List<String> heard = leaveByTheOldHss(s);
-      s.runUpTo(2000);
-      s.network.isolate(C);
-      registerAtTheOldHss(s, s.first, C);
+      s.runUpTo(millis);
+      if (cutOff) {
+        s.network.isolate(C);
+      }
+      if (!s.await(ulrToTheOldHss(s.first, C)).succeeded()) {
+        assertThat(cutOff).as("the agent never heard of the CLR's end").isTrue();
+        s.run(10_000);
+        registerAtTheOldHss(s, s.first, C);
+      }
+      heard.clear();
       s.run(5000);
       s.heal();
       takeTheRangeAgain(s);
@@ -72,29 +86,113 @@ class RollbackTest {
     });
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "neither HSS can cancel it safely: journal/bugs/change-of-hss-cancels-no-mme.md",
-      withExceptions = AssertionError.class)
-  @FailsOnlyWith("what the former MME heard")
-  void theMmeThatAPhoneLeavesByTheOldHssIsCancelled() {
+  @ParameterizedTest
+  @CsvSource({"false, false", "false, true", "true, false"})
+  void norIfTheNodesHearOfItsReturnLateOrNever(boolean agentDies, boolean rangeReturnsFirst) {
     tell(s -> {
-      List<String> heard = leaveByTheOldHss(s);
+      List<String> heard = goBack(s, 0);
+      s.succeed(s.operator.call(A, new Maintenance.Release(0, RANGE, RANGE)));
+      s.network.isolate(C);
+      s.run(1000);
+      registerAtTheOldHss(s, s.second, B);
+      registerAtTheOldHss(s, s.first, C);
+      s.run(3000);
+      if (agentDies) {
+        s.agent(C).restart();
+      }
+      if (rangeReturnsFirst) {
+        takeTheRangeAgain(s);
+      }
+      s.heal();
       s.run(15_000);
+      takeTheRangeAgain(s);
+      assertThat(heard).isEmpty();
+      visitBothMmes(s);
+    });
+  }
+
+  @Test
+  void aReturnByAnotherAgentIsRefusedWhileTheCancelIsStuckOnItsWay() {
+    tell(s -> {
+      List<String> heard = goBack(s, 0);
+      s.stallTo(s.first, A);
+      registerAtTheOldHss(s, s.second, B);
+      s.run(500);
+      assertThat(Unchecked.summary(s.await(ulrToTheOldHss(s.first, C)))).contains("3004");
+      s.heal();
+      registerAtTheOldHss(s, s.first, C);
+      assertThat(heard).containsExactly("CLR");
+      takeTheRangeAgain(s);
+      assertThat(heard).containsExactly("CLR");
+      visitBothMmes(s);
+    });
+  }
+
+  @ParameterizedTest
+  @CsvSource({"13000, 1", "0, 2"})
+  void theMmeThatAPhoneLeavesByTheOldHssIsCancelled(int millisSinceOurUla, int copies) {
+    tell(s -> {
+      List<String> heard = goBack(s, millisSinceOurUla);
+      registerAtTheOldHss(s, s.second, B);
+      s.run(500);
       assertThat(heard).as("what the former MME heard").containsExactly("CLR");
+      s.run(20_000);
+      takeTheRangeAgain(s);
+      assertThat(heard).as("a copy that may have overtaken our ULA is repeated").hasSize(copies);
+      visitBothMmes(s);
+    });
+  }
+
+  @Test
+  void andSoItIsOnceAllNodesHaveStartedAgain() {
+    tell(s -> {
+      List<String> heard = goBack(s, 13_000);
+      s.cluster.nodes().forEach(NodeHost::kill);
+      s.run(1000);
+      assertThat(s.millisOf(ulrToTheOldHss(s.second, B))).isLessThan(20);
+      s.run(5000);
+      s.heal();
+      s.awaitCancel(s.first);
+      assertThat(heard).containsExactly("CLR");
+      takeTheRangeAgain(s);
+      visitBothMmes(s);
+    });
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void andWhenItReturnsFromAnAbsenceThatOutlastsTheReset(boolean agentRestarts) {
+    tell(s -> {
+      goBack(s, 0);
+      s.first.port().setAway(true);
+      registerAtTheOldHss(s, s.second, B);
+      s.run(1000);
+      s.succeed(s.operator.call(A, new Maintenance.Release(0, RANGE, RANGE)));
+      if (agentRestarts) {
+        s.agent(C).restart();
+        s.run(3000);
+        registerAtTheOldHss(s, s.second, B);
+      }
+      s.first.port().setAway(false);
+      s.awaitCancel(s.first);
       takeTheRangeAgain(s);
       visitBothMmes(s);
     });
   }
 
   private static List<String> leaveByTheOldHss(Story s) {
-    Unchecked.connectOldHss(s.world, s.cluster.agents());
-    s.succeed(s.first.register(ALICE, A));
-    route(s, imsi(ALICE));
-    s.run(500);
-    List<String> heard = listen(s.first);
+    List<String> heard = goBack(s, 0);
     registerAtTheOldHss(s, s.second, B);
     return heard;
+  }
+
+  private static List<String> goBack(Story s, int millisSinceOurUla) {
+    Unchecked.connectOldHss(s.world, s.cluster.agents());
+    s.succeed(s.first.register(ALICE, A));
+    s.run(millisSinceOurUla);
+    route(s, imsi(ALICE));
+    s.run(500);
+    return listen(s.first);
   }
 
   private static List<String> parkACancelAndGoBack(Story s) {
@@ -126,8 +224,12 @@ class RollbackTest {
   }
 
   private static void registerAtTheOldHss(Story s, Mme mme, int site) {
+    s.succeed(ulrToTheOldHss(mme, site));
+  }
+
+  private static Reply ulrToTheOldHss(Mme mme, int site) {
     var ulr = Unchecked.ulr(mme, ALICE).putText(Avp.DESTINATION_HOST, AgentHost.OLD_HSS);
-    s.succeed(Unchecked.send(mme.port(), site, ulr));
+    return Unchecked.send(mme.port(), site, ulr);
   }
 
   private static void route(Story s, String imsis) {

@@ -1,0 +1,4 @@
+package io.kestrel.agent.migration;
+
+/** What the threads of one agent process share for a migration. */
+public record Common(Roster roster, Returns returns) {}

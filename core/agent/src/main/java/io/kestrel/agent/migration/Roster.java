@@ -1,0 +1,134 @@
+package io.kestrel.agent.migration;
+
+import io.kestrel.client.AgentLinks;
+import io.kestrel.codec.Decoder;
+import io.kestrel.codec.Encoder;
+import io.kestrel.codec.Endpoint;
+import io.kestrel.protocol.Hashes;
+import io.kestrel.protocol.ImsiRange;
+import io.kestrel.protocol.Notice;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Supplier;
+
+/**
+ * What one agent process knows of them all: their runs and their routes. A run is a time in which a
+ * process has forgotten no routed ULR that the nodes lack. The first threads tell each other, and
+ * any thread may ask.
+ */
+public final class Roster {
+  /** The repeat mends what a full queue has dropped. */
+  private static final long REPEAT_NANOS = 1_000_000_000;
+
+  private record Routes(List<ImsiRange> ranges, long sinceNanos) {
+    boolean haveHad(long imsi, long nanos) {
+      return nanos - sinceNanos >= 0 && ImsiRange.anyHas(ranges, imsi);
+    }
+  }
+
+  private final Map<Endpoint, Long> runs = new HashMap<>();
+
+  /** Only of those that are in reach, and have spoken since they were not. */
+  private final Map<Endpoint, Routes> routes = new HashMap<>();
+
+  private final Endpoint self;
+  private List<Endpoint> listed = List.of();
+  private Set<Endpoint> others = Set.of();
+  private List<AgentLinks.Way> told = List.of();
+  private Routes own = new Routes(List.of(), 0);
+  private long run;
+  private long toldNanos;
+  private boolean changed;
+
+  public Roster(Endpoint self, long run) {
+    this.self = self;
+    this.run = run;
+  }
+
+  /** Takes the first thread of each agent in the cluster file. */
+  public synchronized void expect(List<Endpoint> agents) {
+    listed = agents.stream().filter(agent -> !agent.equals(self)).toList();
+    findOthers();
+  }
+
+  synchronized void onRoutes(List<ImsiRange> ranges, long nowNanos) {
+    if (!ranges.equals(own.ranges)) {
+      own = new Routes(ranges, nowNanos);
+      changed = true;
+    }
+  }
+
+  synchronized void beginAnotherRun() {
+    run = Hashes.mix(run + 1);
+    changed = true;
+  }
+
+  /** Stands for the runs that were last heard of, if each process has been. */
+  synchronized int mark() {
+    long sum = run;
+    for (Endpoint other : others) {
+      Long its = runs.get(other);
+      if (its == null) {
+        return Notice.Cancel.NO_ROSTER;
+      }
+      sum += its;
+    }
+    return markOf(sum);
+  }
+
+  static int markOf(long sumOfRuns) {
+    return (int) Hashes.mix(sumOfRuns) | 1;
+  }
+
+  synchronized long run() {
+    return run;
+  }
+
+  /** The first thread of each other process that is listed or in reach. */
+  synchronized Set<Endpoint> others() {
+    return others;
+  }
+
+  /** Whether it is known that no agent has served the IMSI since then. */
+  synchronized boolean isRoutedSince(long imsi, long nanos) {
+    return own.haveHad(imsi, nanos)
+        && routes.keySet().containsAll(others)
+        && routes.values().stream().allMatch(each -> each.haveHad(imsi, nanos));
+  }
+
+  synchronized void tell(
+      Map<Endpoint, AgentLinks.Way> best, Supplier<Encoder> parcels, long nowNanos) {
+    List<AgentLinks.Way> ways = new ArrayList<>(best.values());
+    ways.removeIf(way -> way.agent().thread() != 0 || !way.isGood());
+    boolean all = changed || (!own.ranges.isEmpty() && nowNanos - toldNanos >= REPEAT_NANOS);
+    for (AgentLinks.Way way : ways) {
+      if (all || !told.contains(way)) {
+        Encoder out = parcels.get().putLong(run);
+        out.putAll(own.ranges, out::put).putLong(nowNanos - own.sinceNanos);
+        way.send(out.toBytes(), false);
+      }
+    }
+    changed = false;
+    toldNanos = all ? nowNanos : toldNanos;
+    if (!ways.equals(told)) {
+      told = ways;
+      findOthers();
+    }
+    routes.keySet().retainAll(ways.stream().map(AgentLinks.Way::agent).toList());
+  }
+
+  /** The parcel's delay makes the routes look younger, which is safe. */
+  synchronized void onTold(Endpoint agent, Decoder in, long nowNanos) {
+    runs.put(agent, in.getLong());
+    routes.put(agent, new Routes(in.getAll(ImsiRange::decode), nowNanos - in.getLong()));
+  }
+
+  private void findOthers() {
+    others = new LinkedHashSet<>(listed);
+    told.forEach(way -> others.add(way.agent()));
+  }
+}
