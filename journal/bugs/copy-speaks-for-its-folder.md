@@ -2,7 +2,7 @@
 
 **Found by** a reader of the code, a model.
 
-**How it showed.** A follower is stopped, and a copy of its folder is restored over the running cluster. That cluster is then lost, and the original is restored. It knows nothing of the first jump, and so begins among the SQNs that followed it.
+**How it showed.** A follower is stopped, and a copy of its folder is restored over the running cluster. That cluster is then lost, and the original is restored. It knows nothing of the first jump. On real processes it began only 1,536 SEQs above the first restore, which one restart of a node would have passed.
 
 **Cause.** A restore waits for every follower but its own folder's, which gets a note instead. A copy has the same number in its file `follower`, but keeps the note to itself.
 
