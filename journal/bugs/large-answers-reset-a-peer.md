@@ -21,3 +21,6 @@ To keep to 768 calls always would be simpler, but would hold a connection to abo
 
 **Two faults of the pacing,** found by a developer, a model, in reading it again. SCTP's queue had kept its own limit of 16 MiB; both transports now share one constant, which no test has run over SCTP.
 And the requests that waited for a peer to read made their gate think itself overloaded, so that it cut others' bursts short. They no longer count (`aServerThatIsBehindIsNoOverload` failed before).
+
+**Several servers at once.** An independent tester of rights and peers, a model, had four servers burst 2,000 such UDRs each. A light MME's ULRs waited behind them, and some got 3002. The 48 MiB now hold for a thread's connections together, though each may always have 1 MiB open.
+`severalServersTogetherHaveNoMoreOpenThanOne` failed before. In one run each of five bursts, on a busy machine, the slowest attach fell from 1.8 to 1.2 s, and refused ULRs from 2 to 0. The cost: 22% of the UDRs were shed, where 6% were.

@@ -90,6 +90,17 @@ class LargeAnswersTest {
     assertThat(server.inbox).filteredOn(each -> !each.isRequest()).hasSize(2200 - answered);
   }
 
+  /** Other peers' calls wait behind all that is open. */
+  @Test
+  void severalServersTogetherHaveNoMoreOpenThanOne() {
+    List<TestPeer> servers = List.of(server, open("second"), open("third"), open("fourth"));
+    servers.forEach(each -> ask(each, 1));
+    answerAll(LARGE);
+    servers.forEach(each -> ask(each, 700));
+    rig.advance(MS);
+    assertThat(rig.calls.size() * LARGE).isBetween(QUEUE_BYTES / 2, QUEUE_BYTES);
+  }
+
   private static void ask(TestPeer peer, int requests) {
     for (int i = 0; i < requests; i++) {
       peer.write(

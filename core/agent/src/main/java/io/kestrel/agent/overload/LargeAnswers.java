@@ -19,7 +19,17 @@ public final class LargeAnswers {
   private static final int GROWTH = 3;
   private static final int FADING_ANSWERS = 64;
 
+  /** A connection with less open than this waits for no other. */
+  private static final int FREE_BYTES = 1 << 20;
+
+  /** What all of a thread's connections expect. Other peers' answers wait behind it. */
+  public static final class Total {
+    private long bytes;
+  }
+
+  private final Total total;
   private final BooleanSupplier writable;
+  private long expectedBytes;
   private int open;
   private int most = LEAST;
   private int largestBytes;
@@ -27,7 +37,8 @@ public final class LargeAnswers {
   /** What has been written since the socket last kept up. */
   private long behindBytes;
 
-  public LargeAnswers(BooleanSupplier writable) {
+  public LargeAnswers(Total total, BooleanSupplier writable) {
+    this.total = total;
     this.writable = writable;
   }
 
@@ -41,11 +52,14 @@ public final class LargeAnswers {
   /** Counts a call until its {@link #end}, and paces its sender from now on. Returns the count. */
   public int begin(Sender sender) {
     sender.pacer = this;
-    return ++open;
+    open++;
+    recount();
+    return open;
   }
 
   public void end() {
     open--;
+    recount();
   }
 
   /**
@@ -56,6 +70,13 @@ public final class LargeAnswers {
     largestBytes = Math.max(bytes, largestBytes - largestBytes / FADING_ANSWERS);
     behindBytes = isBehind() ? behindBytes + bytes : 0;
     most = Math.min(MAX_BYTES / largestBytes, LEAST + GROWTH * countAtBegin);
+    recount();
+  }
+
+  private void recount() {
+    total.bytes -= expectedBytes;
+    expectedBytes = (long) open * largestBytes;
+    total.bytes += expectedBytes;
   }
 
   boolean isBehind() {
@@ -63,6 +84,8 @@ public final class LargeAnswers {
   }
 
   boolean hasRoom() {
-    return open < most && (!isBehind() || behindBytes + (long) open * largestBytes < MAX_BYTES);
+    return open < most
+        && (expectedBytes < FREE_BYTES || total.bytes < MAX_BYTES)
+        && (!isBehind() || behindBytes + expectedBytes < MAX_BYTES);
   }
 }

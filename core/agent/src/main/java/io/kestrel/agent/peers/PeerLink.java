@@ -103,7 +103,7 @@ public final class PeerLink implements Peer.Handler {
     peer = new Peer(connection, peers.localNode(), this, peers::nowNanos, random);
     delivery = new DeliveryWatch(connection, peers.nowNanos());
     carriage = new Carriage(connection);
-    largeAnswers = new LargeAnswers(connection::isWritable);
+    largeAnswers = new LargeAnswers(peers.largeAnswers, connection::isWritable);
     refusalLoggedNanos = peers.nowNanos() - REFUSAL_LINE_NANOS;
   }
 

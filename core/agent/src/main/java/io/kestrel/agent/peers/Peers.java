@@ -3,6 +3,7 @@ package io.kestrel.agent.peers;
 import io.kestrel.agent.app.Applications;
 import io.kestrel.agent.app.DiameterApp;
 import io.kestrel.agent.border.Evidence;
+import io.kestrel.agent.overload.LargeAnswers;
 import io.kestrel.agent.settings.AgentSettings;
 import io.kestrel.agent.settings.DialledPeer;
 import io.kestrel.agent.settings.PeerRule;
@@ -57,6 +58,7 @@ public final class Peers {
   private final RandomGenerator random;
   private final Requests requests;
   private AgentSettings settings;
+  final LargeAnswers.Total largeAnswers = new LargeAnswers.Total();
   private Evidence evidence = new Evidence();
   private List<String> doubted = List.of();
   private boolean isAtLevel6;
