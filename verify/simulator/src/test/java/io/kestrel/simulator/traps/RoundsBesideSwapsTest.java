@@ -104,7 +104,7 @@ class RoundsBesideSwapsTest {
       read();
       for (int each = 0; each < swaps; each++) {
         Call swap = NumberMovesInASwapTest.swap(FIRST + 2 * each);
-        s.world.after(each * 500 * MS, () -> s.agent(A).administer(swap, answers::add));
+        s.world.after(each * 500L * MS, () -> s.agent(A).administer(swap, answers::add));
       }
       for (long wholeNanos = s.world.nowNanos(); answers.size() < swaps; ) {
         Round round = read();
