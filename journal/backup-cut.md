@@ -33,7 +33,7 @@ Each such round is also a point to which a continuous backup can be restored.
 - It trusts two monotonic clocks to run at rates within 10%, as the lease on keys trusts them. If a machine's clock stands still during the last round, a swap can be torn as before. No SQN depends on it.
 - While rounds take over 0.5 s and find steps of swaps, [new swaps wait](bugs/backup-never-ends-behind-slow-links.md) for a few seconds.
 - An export from the cluster keeps its rows in a temporary file until it knows which count. As JSON, that took 300,000 rows from 7.0 to 10.9 s of the command's CPU. As CSV, it takes 8.3 s against 7.2.
-- A site that is alone can run no round. Its partitions stopped when its links did, so `--local` can hold half of a swap if one of them lagged by 0.55 s just then.
+- A site that is alone can run no round. So `--local` [mends halves of swaps](bugs/local-backup-holds-half-a-swap.md) in another way.
 
 ## Checks
 

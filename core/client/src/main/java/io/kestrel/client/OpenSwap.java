@@ -95,6 +95,10 @@ final class OpenSwap {
         || (next.subscriber().hasServiceOf(active) && !lacksImsData(old, next));
   }
 
+  static Subscriber retired(Subscriber old, long newImsi) {
+    return old.withServiceOf(NO_SERVICE).becoming(SimStatus.SWAPPED, newImsi);
+  }
+
   boolean hasReached(SimStatus status, @Nullable SubscriberState old) {
     return old != null
         && old.subscriber().status() == status
@@ -185,6 +189,9 @@ final class OpenSwap {
     /** The new SIM's version before the caller's step 2, or after its step 3. Otherwise 0. */
     private int heldVersion;
 
+    /** A version of the new SIM that is known to have the service, or 0. */
+    private int copiedVersion;
+
     /** The new SIM as the caller has judged it. */
     private @Nullable Subscriber chosen;
 
@@ -265,6 +272,7 @@ final class OpenSwap {
           next,
           next.subscriber().withServiceOf(from).becoming(SimStatus.ACTIVE, reservation),
           isReserved(next) ? UNDATED : callersDate,
+          old.version(),
           refused -> {
             if (isTransient(refused) || hasNumberOf(old, next)) {
               failed.accept(Refusal.FATE_UNKNOWN.answer());
@@ -277,6 +285,7 @@ final class OpenSwap {
             }
           },
           () -> {
+            copiedVersion = next.version() + 1;
             heldVersion = isReserved(next) ? 0 : next.version() + 1;
             retire(old);
           });
@@ -308,17 +317,16 @@ final class OpenSwap {
     private void retire(SubscriberState old) {
       moved = true;
       Subscriber dead =
-          old.subscriber()
-              .withServiceOf(NO_SERVICE)
-              .becoming(SimStatus.SWAPPED, newImsi)
+          retired(old.subscriber(), newImsi)
               .withImsData(old.ims().ofNumber().isEmpty() ? null : ImsData.NONE);
       Runnable retired =
           () -> {
             sinceRetiring = new SwapPause(client);
             next();
           };
+      Runnable write = () -> put(old, dead, UNDATED, copiedVersion, failed, retired);
       var pause = new SwapPause(client);
-      Runnable end = () -> pause.then(() -> put(old, dead, failed, retired));
+      Runnable end = () -> pause.then(write);
       // An unreserved SIM may have passed its claims on since.
       List<Long> keys = new ArrayList<>(old.subscriber().claimedKeys());
       keys.removeAll(passedKeys);
@@ -377,13 +385,14 @@ final class OpenSwap {
 
     private void put(
         SubscriberState read, Subscriber wanted, Consumer<Answer> refused, Runnable stored) {
-      put(read, wanted, UNDATED, refused, stored);
+      put(read, wanted, UNDATED, 0, refused, stored);
     }
 
     private void put(
         SubscriberState read,
         Subscriber wanted,
         WriteDate date,
+        int otherVersion,
         Consumer<Answer> refused,
         Runnable stored) {
       call(
@@ -391,7 +400,7 @@ final class OpenSwap {
               wanted.withKeys(new byte[0]).withSeq(0),
               read.version(),
               client.isRoutedAway(wanted.imsi()),
-              date.over(read.subscriber())),
+              date.over(read.subscriber()), canReserve() ? otherVersion : 0),
           answer -> {
             if (answer instanceof Answer.Stored) {
               stored.run();

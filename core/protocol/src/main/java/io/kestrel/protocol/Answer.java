@@ -355,6 +355,13 @@ public sealed interface Answer extends Encodable {
     }
   }
 
+  record SwapSteps(List<SwapStep> steps) implements Answer {
+    @Override
+    public void encode(Encoder out) {
+      out.putByte(184).putAll(steps, out::put);
+    }
+  }
+
   /** The last entry that came before a write. See {@link Provision.DateWrite}. */
   record Dated(long index) implements Answer {
     @Override
@@ -405,6 +412,7 @@ public sealed interface Answer extends Encodable {
       case 6 -> Absent.decode(in);
       case 7 -> new Claim(in.getLong(), in.getInt());
       case 8 -> new Found(SubscriberState.decode(in));
+      case 184 -> new SwapSteps(in.getAll(SwapStep::decode));
       case 80 -> new Dated(in.getLong());
       case Feed.Changes.TAG -> Feed.Changes.decode(in);
       case 100 ->

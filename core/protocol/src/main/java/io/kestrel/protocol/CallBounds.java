@@ -122,6 +122,7 @@ public final class CallBounds {
           Provision.Scan _,
           Feed.Watch _,
           Provision.Announce _,
+          Provision.GetSwapSteps _,
           Maintenance.GetStatus _,
           Maintenance.DrainNode _,
           Maintenance.Forget _,

@@ -72,6 +72,7 @@ public enum Operation {
   DELETE(12, WRITE, HARMLESS, TOLD_ONCE_IT_EXPIRES, PLAIN, Provision.Delete::decode),
   DATE_WRITE(80, READ, HARMLESS, TOLD_AT_ONCE, PLAIN, Provision.DateWrite::decode),
   ANNOUNCE_WRITE(183, LOCAL_READ, HARMLESS, TOLD_AT_ONCE, PLAIN, Provision.Announce::decode),
+  GET_SWAP_STEPS(184, LOCAL_READ, HARMLESS, TOLD_AT_ONCE, PLAIN, Provision.GetSwapSteps::decode),
   PUT_ITEMS(13, WRITE, APPLIES_AGAIN, TOLD_ONCE_IT_EXPIRES, PLAIN, Provision.PutProfile::decode),
   DELETE_ITEM(
       14, WRITE, APPLIES_AGAIN, TOLD_ONCE_IT_EXPIRES, PLAIN, Provision.DeleteProfile::decode),

@@ -121,9 +121,17 @@ public sealed interface Provision extends Request {
    * have been claimed since that version was read. Answered with {@link Answer.Stored}.
    *
    * @param routedAway whether a route gives the IMSI to another HSS, which serves its phone
+   * @param otherVersion that of the {@link SwapStep} which it is, or 0
    */
-  record Put(Subscriber subscriber, int expectedVersion, boolean routedAway, WriteDate date)
+  record Put(Subscriber subscriber, int expectedVersion, boolean routedAway, WriteDate date, int otherVersion)
       implements Provision, Keyed, EpsChange {
+    /** The date has the lower fields. */
+    private static final int OTHER_VERSION = 6;
+
+    public Put(Subscriber subscriber, int expectedVersion, boolean routedAway, WriteDate date) {
+      this(subscriber, expectedVersion, routedAway, date, 0);
+    }
+
     public Put(Subscriber subscriber, int expectedVersion, boolean routedAway) {
       this(subscriber, expectedVersion, routedAway, WriteDate.PROMPT);
     }
@@ -133,7 +141,7 @@ public sealed interface Provision extends Request {
     }
 
     public Put dated(WriteDate next) {
-      return new Put(subscriber, expectedVersion, routedAway, next);
+      return new Put(subscriber, expectedVersion, routedAway, next, otherVersion);
     }
 
     @Override
@@ -152,13 +160,31 @@ public sealed interface Provision extends Request {
     }
 
     static Put decode(Decoder in) {
-      return new Put(Subscriber.decode(in), in.getInt(), in.getBoolean(), WriteDate.getAdded(in));
+      return new Put(Subscriber.decode(in), in.getInt(), in.getBoolean(), WriteDate.getAdded(in), (int) in.getAdded(OTHER_VERSION, 0));
     }
 
     @Override
     public void encode(Encoder out) {
       operation().begin(out).put(subscriber).putInt(expectedVersion).putBoolean(routedAway);
       date.putAdded(out);
+      out.putAdded(OTHER_VERSION, otherVersion, 0);
+    }
+  }
+
+  /** Answered with {@link Answer.SwapSteps}, from the replica's own copy. It needs level 8. */
+  record GetSwapSteps(int partition) implements Provision, Partitioned {
+    @Override
+    public Operation operation() {
+      return Operation.GET_SWAP_STEPS;
+    }
+
+    static GetSwapSteps decode(Decoder in) {
+      return new GetSwapSteps(in.getShort());
+    }
+
+    @Override
+    public void encode(Encoder out) {
+      operation().begin(out).putShort(partition);
     }
   }
 

@@ -46,6 +46,7 @@ public sealed interface Request extends Encodable
           Feed,
           Provision.DeleteProfile,
           Provision.GetItems,
+          Provision.GetSwapSteps,
           Provision.DateWrite,
           Provision.Scan,
           Provision.Search,

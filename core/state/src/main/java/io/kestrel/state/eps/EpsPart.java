@@ -1,5 +1,6 @@
 package io.kestrel.state.eps;
 
+import io.kestrel.protocol.SwapStep;
 import static io.kestrel.codec.Level.V6;
 import static io.kestrel.codec.Level.V7;
 
@@ -51,12 +52,14 @@ public final class EpsPart implements Part<Request.EpsChange>, EpsAccess {
   private static final int SENT_APNS = 159;
   private static final int ARRIVALS = 161;
   private static final int HOME_SWEEP = 160;
+  private static final int RECENT_SWAPS = 184;
 
   public final Registrations registrations = new Registrations(this);
   public final MessageWaiting messageWaiting;
   public final Items items;
   public final Records records = new Records(this);
   public final Activities activities;
+  public final RecentSwaps swaps = new RecentSwaps(this);
   public final Searches searches = new Searches(this);
   public final Rollbacks rollbacks = new Rollbacks(this);
   public final RecentRegistrations recent = new RecentRegistrations();
@@ -185,7 +188,7 @@ public final class EpsPart implements Part<Request.EpsChange>, EpsAccess {
       case Maintenance.Locate locate -> registrations.locate(entry, locate);
       case Maintenance.EndSuspicion _ -> unlocated.end();
       case Provision.Disown disown -> provisioner.disown(entry, disown);
-      case Provision.Put put -> provisioner.put(entry, put);
+      case Provision.Put put -> swaps.put(entry, put);
       case Provision.Delete delete -> provisioner.delete(entry, delete);
       case Provision.PutProfile put -> catalogueChanges.put(entry, put.items());
       case Provision.DeleteProfile delete ->
@@ -204,6 +207,7 @@ public final class EpsPart implements Part<Request.EpsChange>, EpsAccess {
     provisioner.passLostVersions(entry, mayCoverWaiver);
     if (entry.since(Level.V8) && epochs.hasJumpedFrom(before)) {
       unlocated.onLoss();
+      swaps.onLoss();
     }
   }
 
@@ -236,6 +240,7 @@ public final class EpsPart implements Part<Request.EpsChange>, EpsAccess {
       if (homeSweep.isUnderWay()) {
         chunks.add(HOME_SWEEP, homeSweep::save);
       }
+      chunks.addAll(RECENT_SWAPS, swaps.all());
       chunks.addAll(SENT_APNS, sentApns.saved());
       if (!sentApns.arrivals.isEmpty()) {
         chunks.add(ARRIVALS, out -> RowSets.put(sentApns.arrivals, out));
@@ -258,6 +263,7 @@ public final class EpsPart implements Part<Request.EpsChange>, EpsAccess {
       }
       case UNLOCATED_SCOPE -> unlocated.loadScope(in);
       case UNLOCATED_MARKS -> unlocated.loadMarksOfFormat8(in);
+      case RECENT_SWAPS -> in.getAll(SwapStep::decode).forEach(swaps::add);
       case SENT_APNS -> sentApns.load(in);
       case HOME_SWEEP -> homeSweep.load(in);
       case ARRIVALS -> sentApns.arrivals.or(RowSets.rowsIn(in));

@@ -1,5 +1,13 @@
 package io.kestrel.admin.operate;
 
+import io.kestrel.admin.cluster.Refusals;
+import java.security.SecureRandom;
+import java.util.stream.IntStream;
+import java.util.List;
+import io.kestrel.protocol.Provision;
+import io.kestrel.protocol.Subscriber;
+import io.kestrel.protocol.SwapStep;
+import io.kestrel.client.HalfSwaps;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.javalin.http.Context;
@@ -89,7 +97,11 @@ public final class BackupRoute {
               source.topology().partitions(),
               backup,
               mark::putOn);
-      scan.copy();
+      var halves = new HalfSwaps(local && level.atLeast(Level.V8) ? swapSteps(source) : List.of());
+      scan.copy(halves);
+      for (Subscriber old : halves.reopened(imsi -> readLocally(source, imsi), BackupRoute::randomKeys)) {
+        backup.rewriteSubscribers(List.of(mark.putOn(old)), List.of());
+      }
       if (rounds.isPresent()) {
         scan.copyAgain(rounds.get());
       }
@@ -111,6 +123,24 @@ public final class BackupRoute {
     } finally {
       running.release();
     }
+  }
+
+  private static List<SwapStep> swapSteps(Cluster copy) {
+    return IntStream.range(0, copy.topology().partitions())
+        .mapToObj(at -> copy.ask(new Provision.GetSwapSteps(at), Answer.SwapSteps.class))
+        .flatMap(answer -> answer.steps().stream())
+        .toList();
+  }
+
+  private static Answer readLocally(Cluster copy, long imsi) {
+    Answer answer = copy.askAll(List.of(new Provision.Get(imsi, false))).getFirst();
+    return answer instanceof Answer.Missing ? answer : Refusals.expect(answer, Answer.Found.class);
+  }
+
+  private static byte[] randomKeys() {
+    byte[] keys = new byte[Subscriber.KEYS_BYTES];
+    new SecureRandom().nextBytes(keys);
+    return keys;
   }
 
   /** No swap runs before level 7, or at a site that is alone. */

@@ -1,5 +1,7 @@
 package io.kestrel.admin.operate;
 
+import io.kestrel.protocol.SubscriberState;
+import io.kestrel.client.HalfSwaps;
 import io.kestrel.admin.cluster.CatalogueCalls;
 import io.kestrel.admin.cluster.Refusals;
 import io.kestrel.admin.cluster.Rounds;
@@ -59,7 +61,7 @@ final class BackupScan {
     this.mark = mark;
   }
 
-  void copy() throws IOException {
+  void copy(HalfSwaps halves) throws IOException {
     copyCatalogue(IntStream.range(0, partitions));
     Deque<Provision.Scan> due = new ArrayDeque<>();
     IntStream.range(0, partitions).forEach(partition -> due.add(scan(partition, 0)));
@@ -71,7 +73,7 @@ final class BackupScan {
       }
       Reading oldest = open.remove();
       Answer.Page page = withItsItems(oldest.scan, oldest.answer.get());
-      backup.writeSubscribers(marked(page), page.deleted());
+      backup.writeSubscribers(marked(page, halves::mend), page.deleted());
       copyMmes(page, List.of());
       if (page.nextRow() >= 0) {
         due.add(scan(oldest.scan.partition(), page.nextRow()));
@@ -105,12 +107,12 @@ final class BackupScan {
   }
 
   void copy(Round round) throws IOException {
-    backup.rewriteSubscribers(marked(round.rows()), round.rows().deleted());
+    backup.rewriteSubscribers(marked(round.rows(), SubscriberState::subscriber), round.rows().deleted());
     copyMmes(round.rows(), round.locations());
   }
 
-  private List<Subscriber> marked(Answer.Page page) {
-    return page.subscribers().stream().map(row -> row.subscriber().unreserved()).map(mark).toList();
+  private List<Subscriber> marked(Answer.Page page, Function<SubscriberState, Subscriber> record) {
+    return page.subscribers().stream().map(record).map(Subscriber::unreserved).map(mark).toList();
   }
 
   private void copyMmes(Answer.Page page, List<FeedEvent.Location> moves) throws IOException {

@@ -1,5 +1,6 @@
 package io.kestrel.admin.operate;
 
+import io.kestrel.client.HalfSwaps;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.api.ProfileSpec;
@@ -44,7 +45,7 @@ class BackupScanTest {
             1,
             backup,
             row -> row)
-        .copy();
+        .copy(new HalfSwaps(List.of()));
     backup.finish();
 
     var reader = new BackupReader(new ByteArrayInputStream(bytes.toByteArray()), keys.getPrivate());

@@ -1,5 +1,19 @@
 package io.kestrel.simulator.traps;
 
+import io.kestrel.simulator.traps.LostNumbersTest.Call;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import static java.util.stream.Collectors.joining;
+import static org.assertj.core.api.Assertions.tuple;
+import org.assertj.core.groups.Tuple;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.Map;
+import io.kestrel.protocol.Subscriber;
+import io.kestrel.protocol.SimStatus;
+import io.kestrel.protocol.Provision;
+import io.kestrel.client.HalfSwaps;
 import static io.kestrel.check.TestSubscribers.packedImsi;
 import static io.kestrel.check.TestSubscribers.packedMsisdn;
 import static io.kestrel.simulator.traps.LostNodeTest.sibling;
@@ -30,37 +44,91 @@ class OpenProvisioningBugsTest {
   /** The checker does not watch subscribers from here on. */
   private static final int SIM = 500;
 
+  @ParameterizedTest
+  @CsvSource({"CS, false", "CS, true", "SC, false", "CSC, false", "SCS, true"})
+  void aLoneSitesBackupHoldsNoHalfOfASwap(String copies, boolean deletes) {
+    assertThatTheLastSimHasTheNumber(copies, deletes);
+  }
+
   @Test
   @ExpectedToFail(
-      value = "A site that is alone can run no round: journal/backup-cut.md",
+      value = "journal/bugs/local-backup-holds-half-a-swap.md",
       withExceptions = AssertionError.class)
-  @FailsOnlyWith("\\[the numbers of both SIMs]")
-  void aLoneSiteHoldsNoHalfOfASwap() {
-    Story.tellOfPartitions(
-        4,
-        Tuning.DEFAULT,
-        s -> {
-          int old =
-              IntStream.iterate(SIM, sim -> sim + 1)
-                  .filter(sim -> isOnTheFirstNode(s, sim) && !isOnTheFirstNode(s, sim + 1))
-                  .findFirst()
-                  .orElseThrow();
-          all(s, A, List.of(put(old, SIM), stock(old + 1)));
-          s.run(500);
-          s.cutOff(sibling(s, C));
-          s.run(2000);
-          assertThat(all(s, A, List.of(swap(old)))).containsExactly(Answer.DONE);
-          s.run(500);
-          s.network.isolate(C);
-          s.network.rejoin();
-          s.run(5000);
-          assertThat(readLocally(s, C, List.of(old, old + 1)))
-              .map(answer -> ((Answer.Found) answer).state().subscriber().msisdn())
-              .as("the numbers of both SIMs")
-              .contains(packedMsisdn(SIM));
-          s.heal();
-          all(s, A, List.of(delete(old), delete(old + 1)));
-        });
+  @FailsOnlyWith("\\[the SIMs with the number]")
+  void norASwapWithoutTheOneBeforeIt() {
+    assertThatTheLastSimHasTheNumber("SSC", false);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aSwapToASimThatTheLoneSiteLacksIsOpenAgain(boolean deletes) {
+    Story.tellOfPartitions(4, Tuning.DEFAULT, s -> {
+      List<Integer> sims = simsWith(s, "CS");
+      all(s, A, List.of(put(sims.getFirst(), SIM)));
+      assertThat(holdersInTheBackup(s, sims, () -> {
+            all(s, A, List.of(stock(sims.getLast())));
+            swapAlong(s, sims, deletes);
+          }))
+          .containsExactly(tuple(packedImsi(sims.getFirst()), SimStatus.SWAPPING));
+    });
+  }
+
+  private static void assertThatTheLastSimHasTheNumber(String copies, boolean deletes) {
+    Story.tellOfPartitions(4, Tuning.DEFAULT, s -> {
+      List<Integer> sims = simsWith(s, copies);
+      int first = sims.getFirst();
+      all(s, A, sims.stream().map(sim -> sim == first ? put(sim, SIM) : stock(sim)).toList());
+      assertThat(holdersInTheBackup(s, sims, () -> swapAlong(s, sims, deletes)))
+          .as("the SIMs with the number")
+          .containsExactly(tuple(packedImsi(sims.getLast()), SimStatus.ACTIVE));
+    });
+  }
+
+  /** SIMs in a row. Each letter says whether site C's copy of one will be current or stale. */
+  private static List<Integer> simsWith(Story s, String copies) {
+    return IntStream.range(SIM, 2 * SIM)
+        .mapToObj(first -> IntStream.range(first, first + copies.length()).boxed().toList())
+        .filter(sims -> sims.stream().map(sim -> isOnTheFirstNode(s, sim) ? "C" : "S").collect(joining()).equals(copies))
+        .findFirst()
+        .orElseThrow();
+  }
+
+  private static void swapAlong(Story s, List<Integer> sims, boolean deletes) {
+    for (int old : sims.subList(0, sims.size() - 1)) {
+      assertThat(all(s, A, List.of(swap(old)))).containsExactly(Answer.DONE);
+      all(s, A, deletes ? List.of(delete(old)) : List.of());
+    }
+  }
+
+  /** One node of site C misses the changes, and then the site is alone. */
+  private static List<Tuple> holdersInTheBackup(Story s, List<Integer> sims, Runnable changes) {
+    s.run(500);
+    s.cutOff(sibling(s, C));
+    s.run(2000);
+    changes.run();
+    s.run(500);
+    s.network.isolate(C);
+    s.network.rejoin();
+    s.run(5000);
+    List<Call> questions =
+        IntStream.range(0, 4)
+            .<Call>mapToObj(at -> (client, done) -> client.callSite(C, new Provision.GetSwapSteps(at), done))
+            .toList();
+    var halves = new HalfSwaps(all(s, C, questions).stream().flatMap(got -> ((Answer.SwapSteps) got).steps().stream()).toList());
+    Map<Long, Answer> copy = new HashMap<>();
+    List<Subscriber> rows = new ArrayList<>();
+    for (int sim : sims) {
+      Answer read = readLocally(s, C, List.of(sim)).getFirst();
+      copy.put(packedImsi(sim), read);
+      if (read instanceof Answer.Found found) {
+        rows.add(halves.mend(found.state()));
+      }
+    }
+    rows.addAll(halves.reopened(copy::get, () -> new byte[Subscriber.KEYS_BYTES]));
+    assertThat(rows).allMatch(row -> row.keys().length > 0 && row.seq() > 0);
+    s.heal();
+    all(s, A, sims.stream().map(LostNumbersTest::delete).toList());
+    return rows.stream().filter(row -> row.msisdn() == packedMsisdn(SIM)).map(row -> tuple(row.imsi(), row.status())).toList();
   }
 
   @Test

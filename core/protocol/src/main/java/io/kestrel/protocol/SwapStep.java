@@ -1,0 +1,28 @@
+package io.kestrel.protocol;
+
+import io.kestrel.codec.Decoder;
+import io.kestrel.codec.Encodable;
+import io.kestrel.codec.Encoder;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A SIM has taken its service from another, or given it up to another.
+ *
+ * @param otherVersion from this version on, the other SIM shows the step before
+ * @param givenUp the SIM as it was just before, without its keys; or null if it took the service
+ */
+public record SwapStep(long imsi, long otherImsi, int otherVersion, @Nullable Subscriber givenUp)
+    implements Encodable {
+  public static SwapStep decode(Decoder in) {
+    return new SwapStep(
+        in.getLong(), in.getLong(), in.getInt(), in.getBoolean() ? Subscriber.decode(in) : null);
+  }
+
+  @Override
+  public void encode(Encoder out) {
+    out.putLong(imsi).putLong(otherImsi).putInt(otherVersion).putBoolean(givenUp != null);
+    if (givenUp != null) {
+      out.put(givenUp);
+    }
+  }
+}

@@ -1,0 +1,24 @@
+# A lone site's backup held half of a swap
+
+**Fixed** from level 8 on, but for the cases below.
+
+**Found by** the developer of [the rounds](../backup-cut.md), a model, as one of their costs.
+
+**How it showed.** We stopped one of a site's two nodes, swapped 24 SIMs, killed the other sites, and restored a backup that was taken with `--local`. With 0.8.0, 6 numbers were in neither SIM, and 10 old SIMs were active beside their new ones.
+
+**Cause.** The site's partitions had stopped at different times. No restore could have mended it, since the last step erases the service from the old SIM.
+
+**Fix.** The step that gives a SIM the service, and the one that takes it away, each name the other SIM's version. A partition keeps its last 64 KiB of them, with the service that was given up (`RecentSwaps`).
+The backup completes each row that is older than such a step (`HalfSwaps`). If the site lacks the new SIM altogether, the old one goes back into its swap, which the restore names. In the same run, 19 swaps were then whole, and 5 had not begun.
+
+Waiting for all three sites before each step lost on paper. It stops swaps while a node is down, and a site that returns can still catch up by halves.
+
+**Cost.** Up to 64 KiB a partition. Until later swaps push them out, those hold numbers, plans and Sh data even of subscribers that have been deleted. They hold no keys.
+
+**Still open.**
+
+- If a number moved twice, and the site missed both SIMs of the first swap, the first SIM is active beside the last. The restore names one of them.
+- A swap that has been pushed out is not mended, nor is one that a restore left open and that was finished without copying again.
+- `hss export --local` is not mended.
+
+**Test.** `OpenProvisioningBugsTest.aLoneSitesBackupHoldsNoHalfOfASwap` and `aSwapToASimThatTheLoneSiteLacksIsOpenAgain`. `norASwapWithoutTheOneBeforeIt` is expected to fail.
