@@ -1,5 +1,9 @@
 package io.kestrel.operator;
 
+import com.fasterxml.jackson.databind.node.TextNode;
+import io.kestrel.api.SubscriberPage;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import java.net.URLEncoder;
 import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -385,11 +389,29 @@ public final class SubscriberCommand {
       String old = imsiOf(api, from);
       var swap = new Swap(imsiOf(api, to));
       if (from.startsWith("+") && old.equals(swap.to())) {
-        say(old + " has " + from + " already"); // The cluster takes any step that is left.
+        old = swappingTo(api, from, old);
+      }
+      if (old == null) {
+        say(swap.to() + " has " + from + " already");
         return;
       }
       api.call("POST", AdminClient.subscriberPath(old) + ":swap", swap, JsonNode.class);
       say("Swapped " + old + " to " + swap.to());
+    }
+
+    /** The number leads to the new SIM before the swap has ended. */
+    private static @Nullable String swappingTo(AdminClient api, String number, String newImsi) {
+      String path = "/v1/subscribers?status=swapping&numberPrefix=" + URLEncoder.encode(number, UTF_8);
+      for (String cursor = ""; cursor != null; ) {
+        SubscriberPage page = api.call("GET", path + cursor, null, SubscriberPage.class);
+        for (SubscriberView sim : page.subscribers()) {
+          if (TextNode.valueOf(newImsi).equals(sim.attributes().get(Attribute.SWAPPED_TO.field))) {
+            return sim.imsi();
+          }
+        }
+        cursor = page.next() == null ? null : "&cursor=" + page.next();
+      }
+      return null;
     }
   }
 
