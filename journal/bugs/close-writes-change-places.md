@@ -13,6 +13,9 @@
 **On real processes.** A PATCH whose body was held back while a later one was acknowledged got 503 in 30 of 30 tries. The gaps were 10 ms at one agent and 50 ms across two.
 Nine writers then raced on one subscriber and on one profile. With 30 ms between the sites, all 540 writes succeeded. With none, 3 got 503, so we added a margin of 10 ms to the wait.
 
+**A fault of the first fix.** A request that was stamped late got what its agent's clock had caught up meanwhile, and could pass one that had arrived a millisecond after it. A simulated run on another developer's branch showed that.
+The clock now remembers what it showed at each recent moment (`ClusterClockTest`).
+
 **Test.** `RacingWritesTest.norDoesOneThatReachedTheSameAgentAFifthOfASecondEarlier` was an expected failure. `norDoesAWriteOrALoadsRowThatArrivedAMomentEarlier` has gaps of 1 ms at one agent, and 50 ms across two.
 
 **A lead that was mostly no bug.** Each 404 of a change of the catalogue drew a new version. For a DELETE it must: its caller takes 404 for "deleted", so an abandoned PUT has to yield, even one with an ETag.

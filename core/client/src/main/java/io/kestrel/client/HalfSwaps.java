@@ -25,7 +25,10 @@ public final class HalfSwaps {
 
   public HalfSwaps(List<SwapStep> steps) {
     for (SwapStep step : steps) {
-      lastByOtherSim.merge(step.otherImsi(), step, (one, other) -> one.otherVersion() > other.otherVersion() ? one : other);
+      lastByOtherSim.merge(
+          step.otherImsi(),
+          step,
+          (one, other) -> one.otherVersion() > other.otherVersion() ? one : other);
     }
   }
 

@@ -400,7 +400,8 @@ final class OpenSwap {
               wanted.withKeys(new byte[0]).withSeq(0),
               read.version(),
               client.isRoutedAway(wanted.imsi()),
-              date.over(read.subscriber()), canReserve() ? otherVersion : 0),
+              date.over(read.subscriber()),
+              canReserve() ? otherVersion : 0),
           answer -> {
             if (answer instanceof Answer.Stored) {
               stored.run();

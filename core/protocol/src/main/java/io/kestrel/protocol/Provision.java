@@ -123,7 +123,12 @@ public sealed interface Provision extends Request {
    * @param routedAway whether a route gives the IMSI to another HSS, which serves its phone
    * @param otherVersion that of the {@link SwapStep} which it is, or 0
    */
-  record Put(Subscriber subscriber, int expectedVersion, boolean routedAway, WriteDate date, int otherVersion)
+  record Put(
+      Subscriber subscriber,
+      int expectedVersion,
+      boolean routedAway,
+      WriteDate date,
+      int otherVersion)
       implements Provision, Keyed, EpsChange {
     /** The date has the lower fields. */
     private static final int OTHER_VERSION = 6;
@@ -160,7 +165,12 @@ public sealed interface Provision extends Request {
     }
 
     static Put decode(Decoder in) {
-      return new Put(Subscriber.decode(in), in.getInt(), in.getBoolean(), WriteDate.getAdded(in), (int) in.getAdded(OTHER_VERSION, 0));
+      return new Put(
+          Subscriber.decode(in),
+          in.getInt(),
+          in.getBoolean(),
+          WriteDate.getAdded(in),
+          (int) in.getAdded(OTHER_VERSION, 0));
     }
 
     @Override

@@ -1,13 +1,11 @@
 package io.kestrel.operator;
 
-import com.fasterxml.jackson.databind.node.TextNode;
-import io.kestrel.api.SubscriberPage;
 import static java.nio.charset.StandardCharsets.UTF_8;
-import java.net.URLEncoder;
 import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.fasterxml.jackson.databind.node.TextNode;
 import io.kestrel.aka.Sqn;
 import io.kestrel.api.AdminClient;
 import io.kestrel.api.ApiException;
@@ -18,6 +16,7 @@ import io.kestrel.api.JsonAttributes;
 import io.kestrel.api.LastRefusal;
 import io.kestrel.api.MmeList;
 import io.kestrel.api.SubscriberAtSites;
+import io.kestrel.api.SubscriberPage;
 import io.kestrel.api.SubscriberView;
 import io.kestrel.api.SubscriberWrite;
 import io.kestrel.api.Swap;
@@ -25,6 +24,7 @@ import io.kestrel.api.Written;
 import io.kestrel.protocol.Attribute;
 import io.kestrel.protocol.Digits;
 import java.io.IOException;
+import java.net.URLEncoder;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -401,7 +401,8 @@ public final class SubscriberCommand {
 
     /** The number leads to the new SIM before the swap has ended. */
     private static @Nullable String swappingTo(AdminClient api, String number, String newImsi) {
-      String path = "/v1/subscribers?status=swapping&numberPrefix=" + URLEncoder.encode(number, UTF_8);
+      String path =
+          "/v1/subscribers?status=swapping&numberPrefix=" + URLEncoder.encode(number, UTF_8);
       for (String cursor = ""; cursor != null; ) {
         SubscriberPage page = api.call("GET", path + cursor, null, SubscriberPage.class);
         for (SubscriberView sim : page.subscribers()) {

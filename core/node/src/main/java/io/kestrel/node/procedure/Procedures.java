@@ -78,7 +78,8 @@ public final class Procedures {
           read(find.fresh(), arrivedNanos, reply, () -> log.state().numbers.find(find.msisdn()));
       case Provision.Get get ->
           read(get.fresh(), arrivedNanos, reply, () -> log.state().get(get, nextSeq));
-      case Provision.GetSwapSteps _ -> reply.accept(new Answer.SwapSteps(log.state().eps.swaps.all()));
+      case Provision.GetSwapSteps _ ->
+          reply.accept(new Answer.SwapSteps(log.state().eps.swaps.all()));
       case Provision.Scan scan ->
           read(
               scan.fresh(), arrivedNanos, reply, () -> log.state().eps.records.scan(scan, nextSeq));

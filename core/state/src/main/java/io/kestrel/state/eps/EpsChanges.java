@@ -61,7 +61,14 @@ public final class EpsChanges {
       case Provision.Disown disown ->
           out.putByte(9).putLong(disown.imsi()).putLong(disown.msisdn());
       case Provision.Put put when put.otherVersion() != 0 && level.atLeast(Level.V8) ->
-          write(put.date(), level, out.putByte(184).put(put.subscriber()).putInt(put.expectedVersion()).putBoolean(put.routedAway())).putInt(put.otherVersion());
+          write(
+                  put.date(),
+                  level,
+                  out.putByte(184)
+                      .put(put.subscriber())
+                      .putInt(put.expectedVersion())
+                      .putBoolean(put.routedAway()))
+              .putInt(put.otherVersion());
       case Provision.Put put ->
           write(
               put.date(),
@@ -181,7 +188,12 @@ public final class EpsChanges {
       case 11, 48 ->
           new Provision.Put(Subscriber.decode(in), in.getInt(), tag == 48, readDate(in, level));
       case 184 ->
-          new Provision.Put(Subscriber.decode(in), in.getInt(), in.getBoolean(), readDate(in, level), in.getInt());
+          new Provision.Put(
+              Subscriber.decode(in),
+              in.getInt(),
+              in.getBoolean(),
+              readDate(in, level),
+              in.getInt());
       case 12 ->
           new Provision.Delete(
               in.getLong(), in.getInt(), Provision.Delete.NO_SEQ, false, readDate(in, level));

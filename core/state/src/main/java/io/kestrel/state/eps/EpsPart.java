@@ -1,6 +1,5 @@
 package io.kestrel.state.eps;
 
-import io.kestrel.protocol.SwapStep;
 import static io.kestrel.codec.Level.V6;
 import static io.kestrel.codec.Level.V7;
 
@@ -17,6 +16,7 @@ import io.kestrel.protocol.Request;
 import io.kestrel.protocol.ServiceCentre;
 import io.kestrel.protocol.ServingNode;
 import io.kestrel.protocol.SimStatus;
+import io.kestrel.protocol.SwapStep;
 import io.kestrel.state.entry.Applying;
 import io.kestrel.state.notice.OwedNotices;
 import io.kestrel.state.notice.Withdrawn;

@@ -38,7 +38,11 @@ public final class RecentSwaps {
   private SwapStep stepOf(Provision.Put put, int row) {
     Subscriber sim = put.subscriber();
     return sim.status() == SimStatus.SWAPPED
-        ? new SwapStep(sim.imsi(), sim.successor(), put.otherVersion(), state.records.forBackup(row).withKeys(new byte[0]).withSeq(0))
+        ? new SwapStep(
+            sim.imsi(),
+            sim.successor(),
+            put.otherVersion(),
+            state.records.forBackup(row).withKeys(new byte[0]).withSeq(0))
         : new SwapStep(sim.imsi(), sim.reservedFor(), put.otherVersion(), null);
   }
 

@@ -1,36 +1,36 @@
 package io.kestrel.admin.operate;
 
-import io.kestrel.admin.cluster.Refusals;
-import java.security.SecureRandom;
-import java.util.stream.IntStream;
-import java.util.List;
-import io.kestrel.protocol.Provision;
-import io.kestrel.protocol.Subscriber;
-import io.kestrel.protocol.SwapStep;
-import io.kestrel.client.HalfSwaps;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.javalin.http.Context;
 import io.kestrel.admin.access.QueryParameters;
 import io.kestrel.admin.cluster.Cluster;
 import io.kestrel.admin.cluster.Permit;
+import io.kestrel.admin.cluster.Refusals;
 import io.kestrel.admin.cluster.Rounds;
 import io.kestrel.admin.cluster.SqnMark;
 import io.kestrel.api.AdminClient;
 import io.kestrel.api.ApiException;
 import io.kestrel.backup.BackupWriter;
 import io.kestrel.backup.Baselines;
+import io.kestrel.client.HalfSwaps;
 import io.kestrel.codec.Level;
 import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.Host;
 import io.kestrel.protocol.Maintenance;
+import io.kestrel.protocol.Provision;
+import io.kestrel.protocol.Subscriber;
+import io.kestrel.protocol.SwapStep;
 import java.io.IOException;
 import java.security.PublicKey;
+import java.security.SecureRandom;
 import java.time.Instant;
+import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Semaphore;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -99,7 +99,8 @@ public final class BackupRoute {
               mark::putOn);
       var halves = new HalfSwaps(local && level.atLeast(Level.V8) ? swapSteps(source) : List.of());
       scan.copy(halves);
-      for (Subscriber old : halves.reopened(imsi -> readLocally(source, imsi), BackupRoute::randomKeys)) {
+      for (Subscriber old :
+          halves.reopened(imsi -> readLocally(source, imsi), BackupRoute::randomKeys)) {
         backup.rewriteSubscribers(List.of(mark.putOn(old)), List.of());
       }
       if (rounds.isPresent()) {

@@ -1,12 +1,11 @@
 package io.kestrel.admin.operate;
 
-import io.kestrel.protocol.SubscriberState;
-import io.kestrel.client.HalfSwaps;
 import io.kestrel.admin.cluster.CatalogueCalls;
 import io.kestrel.admin.cluster.Refusals;
 import io.kestrel.admin.cluster.Rounds;
 import io.kestrel.api.ApiException;
 import io.kestrel.backup.BackupWriter;
+import io.kestrel.client.HalfSwaps;
 import io.kestrel.client.Round;
 import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.FeedEvent;
@@ -16,6 +15,7 @@ import io.kestrel.protocol.Provision;
 import io.kestrel.protocol.Request;
 import io.kestrel.protocol.Selection;
 import io.kestrel.protocol.Subscriber;
+import io.kestrel.protocol.SubscriberState;
 import io.kestrel.protocol.Uncancelled;
 import java.io.IOException;
 import java.util.ArrayDeque;
@@ -107,7 +107,8 @@ final class BackupScan {
   }
 
   void copy(Round round) throws IOException {
-    backup.rewriteSubscribers(marked(round.rows(), SubscriberState::subscriber), round.rows().deleted());
+    backup.rewriteSubscribers(
+        marked(round.rows(), SubscriberState::subscriber), round.rows().deleted());
     copyMmes(round.rows(), round.locations());
   }
 

@@ -1,12 +1,12 @@
 package io.kestrel.admin.operate;
 
-import io.kestrel.client.HalfSwaps;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.api.ProfileSpec;
 import io.kestrel.backup.BackupKeys;
 import io.kestrel.backup.BackupReader;
 import io.kestrel.backup.BackupWriter;
+import io.kestrel.client.HalfSwaps;
 import io.kestrel.codec.Level;
 import io.kestrel.protocol.Activity;
 import io.kestrel.protocol.Answer;

@@ -1,19 +1,5 @@
 package io.kestrel.simulator.traps;
 
-import io.kestrel.simulator.traps.LostNumbersTest.Call;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import static java.util.stream.Collectors.joining;
-import static org.assertj.core.api.Assertions.tuple;
-import org.assertj.core.groups.Tuple;
-import java.util.ArrayList;
-import java.util.HashMap;
-import java.util.Map;
-import io.kestrel.protocol.Subscriber;
-import io.kestrel.protocol.SimStatus;
-import io.kestrel.protocol.Provision;
-import io.kestrel.client.HalfSwaps;
 import static io.kestrel.check.TestSubscribers.packedImsi;
 import static io.kestrel.check.TestSubscribers.packedMsisdn;
 import static io.kestrel.simulator.traps.LostNodeTest.sibling;
@@ -28,14 +14,28 @@ import static io.kestrel.simulator.traps.Story.ALICE;
 import static io.kestrel.simulator.traps.Story.C;
 import static io.kestrel.simulator.traps.Story.tell;
 import static io.kestrel.simulator.world.World.MS;
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
 
+import io.kestrel.client.HalfSwaps;
 import io.kestrel.node.Tuning;
 import io.kestrel.protocol.Answer;
+import io.kestrel.protocol.Provision;
+import io.kestrel.protocol.SimStatus;
+import io.kestrel.protocol.Subscriber;
+import io.kestrel.simulator.traps.LostNumbersTest.Call;
 import io.kestrel.testing.FailsOnlyWith;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
+import org.assertj.core.groups.Tuple;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The known issues of writes and backups that need faults. */
@@ -62,33 +62,47 @@ class OpenProvisioningBugsTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void aSwapToASimThatTheLoneSiteLacksIsOpenAgain(boolean deletes) {
-    Story.tellOfPartitions(4, Tuning.DEFAULT, s -> {
-      List<Integer> sims = simsWith(s, "CS");
-      all(s, A, List.of(put(sims.getFirst(), SIM)));
-      assertThat(holdersInTheBackup(s, sims, () -> {
-            all(s, A, List.of(stock(sims.getLast())));
-            swapAlong(s, sims, deletes);
-          }))
-          .containsExactly(tuple(packedImsi(sims.getFirst()), SimStatus.SWAPPING));
-    });
+    Story.tellOfPartitions(
+        4,
+        Tuning.DEFAULT,
+        s -> {
+          List<Integer> sims = simsWith(s, "CS");
+          all(s, A, List.of(put(sims.getFirst(), SIM)));
+          assertThat(
+                  holdersInTheBackup(
+                      s,
+                      sims,
+                      () -> {
+                        all(s, A, List.of(stock(sims.getLast())));
+                        swapAlong(s, sims, deletes);
+                      }))
+              .containsExactly(tuple(packedImsi(sims.getFirst()), SimStatus.SWAPPING));
+        });
   }
 
   private static void assertThatTheLastSimHasTheNumber(String copies, boolean deletes) {
-    Story.tellOfPartitions(4, Tuning.DEFAULT, s -> {
-      List<Integer> sims = simsWith(s, copies);
-      int first = sims.getFirst();
-      all(s, A, sims.stream().map(sim -> sim == first ? put(sim, SIM) : stock(sim)).toList());
-      assertThat(holdersInTheBackup(s, sims, () -> swapAlong(s, sims, deletes)))
-          .as("the SIMs with the number")
-          .containsExactly(tuple(packedImsi(sims.getLast()), SimStatus.ACTIVE));
-    });
+    Story.tellOfPartitions(
+        4,
+        Tuning.DEFAULT,
+        s -> {
+          List<Integer> sims = simsWith(s, copies);
+          int first = sims.getFirst();
+          all(s, A, sims.stream().map(sim -> sim == first ? put(sim, SIM) : stock(sim)).toList());
+          assertThat(holdersInTheBackup(s, sims, () -> swapAlong(s, sims, deletes)))
+              .as("the SIMs with the number")
+              .containsExactly(tuple(packedImsi(sims.getLast()), SimStatus.ACTIVE));
+        });
   }
 
   /** SIMs in a row. Each letter says whether site C's copy of one will be current or stale. */
   private static List<Integer> simsWith(Story s, String copies) {
     return IntStream.range(SIM, 2 * SIM)
         .mapToObj(first -> IntStream.range(first, first + copies.length()).boxed().toList())
-        .filter(sims -> sims.stream().map(sim -> isOnTheFirstNode(s, sim) ? "C" : "S").collect(joining()).equals(copies))
+        .filter(sims ->
+            sims.stream()
+                .map(sim -> isOnTheFirstNode(s, sim) ? "C" : "S")
+                .collect(joining())
+                .equals(copies))
         .findFirst()
         .orElseThrow();
   }
@@ -112,9 +126,14 @@ class OpenProvisioningBugsTest {
     s.run(5000);
     List<Call> questions =
         IntStream.range(0, 4)
-            .<Call>mapToObj(at -> (client, done) -> client.callSite(C, new Provision.GetSwapSteps(at), done))
+            .<Call>mapToObj(
+                at -> (client, done) -> client.callSite(C, new Provision.GetSwapSteps(at), done))
             .toList();
-    var halves = new HalfSwaps(all(s, C, questions).stream().flatMap(got -> ((Answer.SwapSteps) got).steps().stream()).toList());
+    var halves =
+        new HalfSwaps(
+            all(s, C, questions).stream()
+                .flatMap(got -> ((Answer.SwapSteps) got).steps().stream())
+                .toList());
     Map<Long, Answer> copy = new HashMap<>();
     List<Subscriber> rows = new ArrayList<>();
     for (int sim : sims) {
@@ -128,7 +147,10 @@ class OpenProvisioningBugsTest {
     assertThat(rows).allMatch(row -> row.keys().length > 0 && row.seq() > 0);
     s.heal();
     all(s, A, sims.stream().map(LostNumbersTest::delete).toList());
-    return rows.stream().filter(row -> row.msisdn() == packedMsisdn(SIM)).map(row -> tuple(row.imsi(), row.status())).toList();
+    return rows.stream()
+        .filter(row -> row.msisdn() == packedMsisdn(SIM))
+        .map(row -> tuple(row.imsi(), row.status()))
+        .toList();
   }
 
   @Test
