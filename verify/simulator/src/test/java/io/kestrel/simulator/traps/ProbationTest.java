@@ -33,13 +33,35 @@ import org.junit.jupiter.params.provider.ValueSource;
 class ProbationTest {
   @ParameterizedTest
   @ValueSource(ints = {500, 1500})
-  void aNodeWithLongStallsHandsItsPartitionsOver(int meanMillis) {
+  void aNodeWithLongStallsHandsItsPartitionsOver(int stallMillis) {
+    tell(
+        2,
+        QUICK,
+        s -> {
+          suspendC(s);
+          for (long at = 0; at < 27_000; at += 3L * stallMillis) {
+            s.world.after(at * MS, s.node(A)::pause);
+            s.world.after((at + stallMillis) * MS, s.node(A)::resume);
+          }
+          s.run(30_000);
+          assertThat(s.node(A).status().getFirst().replicas()).as("its replicas").isEmpty();
+        });
+  }
+
+  /** Two pauses are forgiven, and the third can come late. So the time counts from that one. */
+  @ParameterizedTest
+  @ValueSource(ints = {500, 1500})
+  void soDoesOneWhoseStallsComeAtRandom(int meanMillis) {
     tell(
         2,
         QUICK,
         s -> {
           suspendC(s);
           s.node(A).setStalls(meanMillis * MS);
+          for (int pauses = 0, stillMillis = 0; pauses < 3; s.run(10)) {
+            stillMillis = s.node(A).process().isPaused() ? stillMillis + 10 : 0;
+            pauses += stillMillis == 210 ? 1 : 0;
+          }
           s.run(30_000);
           assertThat(s.node(A).status().getFirst().replicas()).as("its replicas").isEmpty();
         });
