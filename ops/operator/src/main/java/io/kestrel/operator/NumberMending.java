@@ -26,7 +26,7 @@ public final class NumberMending {
     for (NumberClaims.Shared each :
         results.stream().flatMap(result -> result.shared().stream()).toList()) {
       command.warn(
-          "+%s belongs to both %s, which gets its texts, and %s. Change one's number, and run 'hss subscriber mend-numbers'."
+          "+%s belongs to both %s, which gets its texts, and %s. If one is 'swapping', repeat its swap. Otherwise change one's number, and run 'hss subscriber mend-numbers'."
               .formatted(each.msisdn(), each.holder(), each.other()));
       command.fail();
     }

@@ -350,6 +350,14 @@ class ConsoleTest {
   }
 
   @Test
+  void aSpreadsheetsDecimalIsNoFurtherDigit() throws Exception {
+    find(imsi(98), imsi(98));
+    browser.enter("[name=msisdn]", "447700900125.0");
+    browser.await("#outcome", "digits");
+    assertThat(api.get(imsi(98)).msisdn()).isNotEqualTo("4477009001250");
+  }
+
+  @Test
   void aSiteThatIsRebuildingCountsNobody() throws Exception {
     browser.intercept(
         """

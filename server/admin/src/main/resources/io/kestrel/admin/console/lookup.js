@@ -15,7 +15,9 @@ import { call, callTagged, FORBIDDEN, hasStatus, NOT_FOUND, UNAVAILABLE } from "
 
 /** A number without the marks that people write into one, such as a "(0)" after the country code. Every field reads numbers so. @param {string} typed */
 export function plainNumber(typed) {
-  return typed.replace(/(?<=\d\s*)\(0\)|[\s\p{Cf}\p{Pd}().]/gu, "");
+  const dotted = typed.replace(/(?<=\d\s*)\(0\)|[\s\p{Cf}\p{Pd}()]/gu, "");
+  // A spreadsheet's ".0" is no further digit, so it stays and is refused.
+  return /^\+?\d+\.00?$/.test(dotted) ? dotted : dotted.replaceAll(".", "");
 }
 
 /** Tries digits as an IMSI, then as an MSISDN, which a plus sign asks for. 00 may begin either. @param {string} typed @returns {Promise<Found>} */
