@@ -11,6 +11,8 @@
 **Fix.** The step that gives a SIM the service, and the one that takes it away, each name the other SIM's version. A partition keeps its last 64 KiB of them, with the service that was given up (`RecentSwaps`).
 The backup completes each row that is older than such a step (`HalfSwaps`). If the site lacks the new SIM altogether, the old one goes back into its swap, which the restore names. In the same run, 19 swaps were then whole, and 5 had not begun.
 
+At first a site that had rebooted refused to list its steps, so it could not be backed up at all. `LastSiteTest` showed that.
+
 Waiting for all three sites before each step lost on paper. It stops swaps while a node is down, and a site that returns can still catch up by halves.
 
 **Cost.** Up to 64 KiB a partition. Until later swaps push them out, those hold numbers, plans and Sh data even of subscribers that have been deleted. They hold no keys.

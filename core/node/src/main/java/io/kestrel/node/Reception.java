@@ -100,6 +100,7 @@ final class Reception {
           GET_LOCALLY,
           GET_ITEMS_LOCALLY,
           GET_MMES_LOCALLY,
+          GET_SWAP_STEPS,
           GET_SURCHARGE_LOCALLY,
           GUESS_NUMBER ->
           isWhole() && !shard.neighbours.reachesAnotherSite(id);
