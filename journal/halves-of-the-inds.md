@@ -71,3 +71,19 @@ The host stole up to 13% of the time, so the waits of those runs rank nothing.
 | The stand-in is lost too, and the third holder is in a split | If the first holder is alive with its MMEs, cards can refuse its vectors. | Three issuers need 15 INDs. Outside a split the third leaves its AIRs to a site whose half is not shared, so two such sites do not pass them to each other. |
 | The ring overflows, the process restarts, and the node is cut off before it has reported | It has changed halves unseen, so its stand-in takes the same. | Staying would spoil vectors in the far commoner case that nobody replaces it. The first start after 0.7.0 is the same. |
 | A reboot, and then a rebuild | The stand-in returns to the half from before the reboot, without its table. | That disk has used all ten INDs. |
+
+## One remedy for the three open cases
+
+The overflow, the rebuild after a reboot and the [empty disk after a merge](bugs/merged-table-meets-an-empty-disk.md) each begin with a lane that leaves its half, in case it has lost slots.
+`experiments/one-half/flush-first.patch` has every lane flush a slot before the answer, and keep its half through any restart or reboot.
+
+In the simulator, no card then refused a vector in those three stories. But a full disk can flush nothing, and a split still demands its vectors. In `aLaneChangesHalvesIfTheWitnessHasOverflowedToo`, one restart then gave a held vector's IND to the very next MME.
+A power cut would do the same, and so would an old image. That breaks the promise for a single restart in order to keep it for several, and every AIR would wait for the disk. It was left out.
+
+These were weighed, and not built.
+
+| Design | Would end | Why not |
+|---|---|---|
+| Stream the table to another site, which gives it to a successor | The rebuild and the merge, for slots that were given outside a split | Every empty disk would become a merge, with held vectors at both ends. A slot from a split, which the opposite order protects today, could then go to the first other MME. It also takes 20 bytes a subscriber. |
+| Spill the ring to a file beside the witness, by row | The overflow | It grows to 16 bytes a subscriber on a memory file system that the host needs, just while the node's disk is out of order. |
+| Keep the half through a reboot that followed an orderly stop | The rebuild and the merge, after planned reboots | Images are taken after such a stop too, and power cuts would remain. |

@@ -5,6 +5,7 @@
 | e0b31d5a | 301 to 6,000 | 61 | 1131, 4470, 4601, 5079 |
 | 8016aea2, with the check below and the [fix of a false alarm](bugs/sound-disk-is-called-damaged.md) | 6,001 to 16,000 | 106 | 7936, 9697, 11966, 14808 |
 | 0707d0a8 | 20,001 to 27,549 | 79 | 20, [below](#seeds-20001-to-27549) |
+| e31948a8 | 30,001 to 33,000 | 31 | 30575, 32090 |
 
 Any change deals new runs, so a seed fails only at its commit.
 
@@ -25,6 +26,12 @@ Each seed in the table was replayed at its commit with the remedies, and then pa
 
 Two seeds have no remedy here. In **25988**, an AIR waited for keys after a restart, and then for the lane's first flush on a slow disk, until its time was up. A restarting node may refuse until that flush, and the check does not know it.
 In **20724**, a leaving node was removed as all machines lost power, and one partition then waited at every site for the node that the cluster file lacked.
+
+## Seeds 30,001 to 33,000
+
+**30575** refused AIRs within the stated 3 s. The check's excuse for that had never been given the cluster, so it excused nothing. The seed passes with it.
+
+**32090** has no remedy. A partition had come to a node 0.1 s before that restarted, and a split followed. The replica had not yet been current there, so it waited 3 s for keys.
 
 ## Still failing
 

@@ -67,6 +67,7 @@ public final class History {
   /** Follows the cluster's nodes from now on. */
   public void watch(Cluster cluster) {
 
+    limits.watch(cluster);
     cluster.onNodeEnd(this::onNodeEnd);
     cluster.onRebuild(node -> slots.onGivenUp(node.site()));
   }
