@@ -10,6 +10,6 @@
 **Fix.** Siblings tell each other of which recovered replica each has a sound copy, and whether it is the original. A promoted copy reports `LOST_UNLESS_FOUND`, which counts as a loss.
 It withdraws that once the original and its standby are both there, and no sibling has a better log. The two recoveries then take the small step of two reboots. An empty or damaged disk is nobody's copy, so it withdraws nothing. This waits for level 8.
 
-**Cost.** A promoted copy that restarts before it has recovered forgets whose it was, and still counts as a loss. So does a rebuild without a standby, which is an empty disk. [Two promotions at once](two-promotions-report-a-loss.md) can still raise the alarm.
+**Cost.** A promoted copy that restarts before it has recovered forgets whose it was, and still counts as a loss. So does a rebuild without a standby, which is an empty disk. [Two promotions at once](two-promotions-report-a-loss.md) took a further fix.
 
 **Tests.** `GivenUpNodeTest.noLossIsReportedIfTheOtherSiteRebootsAsTheNodeWakes` was expected to fail. `ifTheNodeComesLaterALossIsReportedOnlyForAnEmptyDisk` has the withdrawal, and shows that an emptied disk still takes the jump.

@@ -1,5 +1,7 @@
 package io.kestrel.node;
 
+import java.util.List;
+import io.kestrel.node.link.Descent;
 import io.kestrel.codec.Endpoint;
 import io.kestrel.codec.Level;
 import io.kestrel.codec.Link;
@@ -29,7 +31,16 @@ final class Retirees {
   /** A return copies the partition in memory, so a tick begins no more after this much. */
   private static final long RETURN_BYTES_PER_TICK = 16 << 20;
 
+  /**
+   * A promoted standby that was dropped, since its original had all its log. That may have been
+   * fenced unawares, and must then learn that nothing is missing.
+   *
+   * @param doubtedNanos when the original last did not serve, in listening time
+   */
+  private record Yielded(Descent descent, long doubtedNanos) {}
+
   private final Services shard;
+  private final Map<Integer, Yielded> yielded = new TreeMap<>();
   private final Map<Integer, Partition> retirees = new TreeMap<>();
   private long returnedBytes;
 
@@ -84,6 +95,7 @@ final class Retirees {
   void tick() {
     returnedBytes = 0;
     retirees.values().removeIf(this::dropIfSucceeded);
+    List.copyOf(yielded.keySet()).forEach(id -> yielded.computeIfPresent(id, this::renewed));
     retirees.values().forEach(this::vouchFor);
     retirees.values().forEach(Partition::watchLinks);
     for (Partition partition : shard.hosted) {
@@ -100,9 +112,10 @@ final class Retirees {
       return;
     }
     Map<Integer, ToShard.Holds> logs = new TreeMap<>();
+    yielded.forEach((id, one) -> logs.put(id, new ToShard.Holds(id, null, one.descent)));
     retirees.forEach((id, retiree) -> logs.put(id, holds(retiree)));
     for (Partition partition : shard.hosted) {
-      if (sibling.hasACopy(partition.id())) {
+      if (sibling.hasACopy(partition.id()) || !sibling.descent(partition.id()).equals(Descent.UNKNOWN)) {
         logs.put(partition.id(), holds(partition));
       }
     }
@@ -220,8 +233,11 @@ final class Retirees {
   private boolean dropIfSucceeded(Partition retiree) {
     int id = retiree.id();
     Neighbour successor = shard.placement.siblingWith(id);
-    ToShard.Hosting hosting = successor == null ? null : successor.hosting(id);
-    Position theirs = successor == null ? null : successor.usableLog(id);
+    if (successor == null) {
+      return false;
+    }
+    ToShard.Hosting hosting = successor.hosting(id);
+    Position theirs = successor.usableLog(id);
     if (hosting == null || theirs == null || hosting.readiness() == Readiness.RECOVERING) {
       return false;
     }
@@ -234,12 +250,27 @@ final class Retirees {
     }
     if (ahead || hosting.waiver() > retiree.replica.waiver()) {
       shard.store.setAside(); // It may be the last to have what the cluster has given up.
+    } else if (retiree.tenure.descent().pairsWith(successor.descent(id))) {
+      yielded.put(id, new Yielded(retiree.tenure.descent(), shard.context.listenedNanos()));
     }
     shard.context.count(Stat.REPLICAS_DROPPED);
     close(retiree);
     shard.erase(id);
     shard.agents.broadcast(new ToAgent.Hosting(id, 0, Readiness.GONE));
     return true;
+  }
+
+  /** It lasts while the original is the site's only copy, and has not been serving for a while. */
+  private @Nullable Yielded renewed(int id, Yielded one) {
+    boolean hasAnotherCopy =
+        shard.hostedById[id] != null
+            || shard.neighbours.siblings().stream()
+                .anyMatch(sibling -> sibling.generation(id) >= 0 && !one.descent.pairsWith(sibling.descent(id)));
+    long nowNanos = shard.context.listenedNanos();
+    if (hasAnotherCopy || nowNanos - one.doubtedNanos > shard.context.timings.callNanos()) {
+      return null;
+    }
+    return shard.neighbours.servesAt(shard.context.site(), id) ? one : new Yielded(one.descent, nowNanos);
   }
 
   private void close(Partition retiree) {

@@ -43,7 +43,7 @@ public final class Neighbour {
   final LastEnvelopes received;
 
   /** By partition, as {@link ToShard.Holds} has told us, and as we have told it. */
-  final Map<Integer, ToShard.Holds> logs = new HashMap<>();
+  private final Map<Integer, ToShard.Holds> logs = new HashMap<>();
 
   private Map<Integer, ToShard.Holds> toldLogs = Map.of();
   private final Outgoing outgoing;
@@ -133,6 +133,10 @@ public final class Neighbour {
     return hosting != null && hosting.generation() == 0 && hosting.keysIndex() == 0;
   }
 
+  void onHolds(ToShard.Holds holds) {
+    logs.compute(holds.partition(), (id, _) -> holds.equals(ToShard.Holds.nothing(id)) ? null : holds);
+  }
+
   /** Sends what has changed since the last call. */
   public void tellLogs(Map<Integer, ToShard.Holds> ours) {
     if (!ours.equals(toldLogs)) {
@@ -142,7 +146,7 @@ public final class Neighbour {
           .forEach(partition ->
               send(
                   ours.getOrDefault(
-                      partition, new ToShard.Holds(partition, null, Descent.UNKNOWN))));
+                      partition, ToShard.Holds.nothing(partition))));
       toldLogs = ours;
     }
   }
@@ -153,7 +157,7 @@ public final class Neighbour {
 
   /** Whether it has a replica, or one that has retired. */
   public boolean hasACopy(int partition) {
-    return hosted[partition] != null || (!logs.isEmpty() && logs.containsKey(partition));
+    return hosted[partition] != null || (!logs.isEmpty() && lastOf(partition) != null);
   }
 
   /** Whether it has a copy that is not known to end at this position, or before it. */

@@ -119,8 +119,7 @@ public final class Neighbours {
       }
       case ToShard.Seen seen -> recollection.onTold(seen);
       case ToShard.Missed missed -> from.missed = missed;
-      case ToShard.Holds holds ->
-          from.logs.compute(holds.partition(), (_, _) -> holds.last() == null ? null : holds);
+      case ToShard.Holds holds -> from.onHolds(holds);
       case ToShard.Listed _ -> from.listed = true;
       case ToShard.Roster roster -> {
         from.roster = roster;

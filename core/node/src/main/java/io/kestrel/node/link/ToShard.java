@@ -376,9 +376,14 @@ public sealed interface ToShard extends Encodable {
   /**
    * Where the log on the sender's disk ends, for a sibling. From level 8 on.
    *
-   * @param last null takes it back
+   * @param last null if it has none
+   * @param descent of that log, or of one that it has dropped since its pair had all of it
    */
   record Holds(int partition, @Nullable Position last, Descent descent) implements ToShard {
+    static Holds nothing(int partition) {
+      return new Holds(partition, null, Descent.UNKNOWN);
+    }
+
     @Override
     public void encode(Encoder out) {
       out.putByte(32).putShort(partition).putBoolean(last != null);

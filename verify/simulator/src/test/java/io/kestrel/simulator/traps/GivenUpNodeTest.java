@@ -15,14 +15,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.simulator.cluster.Host;
 import io.kestrel.simulator.world.Disk;
-import io.kestrel.testing.FailsOnlyWith;
 import java.util.List;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A node that is given up is no lost disk. Beside a dead site, the other may still lose one. */
 class GivenUpNodeTest {
@@ -302,12 +300,9 @@ class GivenUpNodeTest {
         });
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "A returned original finds no standby: journal/bugs/two-promotions-report-a-loss.md",
-      withExceptions = AssertionError.class)
-  @FailsOnlyWith("\\[replicas that report a loss]")
-  void norIfThatRebootPromotesAStandbyToo() {
+  @ParameterizedTest
+  @CsvSource({"300, 150, 8000", "0, 300, 8000", "150, 300, 8000", "300, 600, 8000", "300, 300, 2500", "200, 300, 1000"})
+  void norIfThatRebootPromotesAStandbyToo(int wakeMillis, int cutMillis, int offMillis) {
     tell(
         2,
         STANDBYS,
@@ -315,11 +310,11 @@ class GivenUpNodeTest {
           moveBesideDeadC(s);
           s.node(A).pause();
           awaitCount(s, "standbys_promoted_total");
-          s.run(300);
+          s.run(wakeMillis);
           s.node(A).resume();
-          s.runUpTo(150);
+          s.runUpTo(cutMillis);
           s.node(B).losePower();
-          s.run(8000);
+          s.run(offMillis);
           s.node(B).start();
           s.run(10_000);
           assertThat(s.succeed(s.query(A)).value()).isEqualTo(s.second.number());
