@@ -30,4 +30,5 @@ Two majorities also meet only if they count the same nodes. Each voter counted b
 The vote did not even cover the likeliest case. If the second node was lost after the first had been rebuilt, no voter had heard that whole site since, and nothing was rebuilt.
 
 All that it gained was the end of a refusal, which an operator can end too. So we undid it and did not patch it. Another attempt needs an agreed list of voters, and must pass `SilentPairTest`.
+[Siblings that remember grants](siblings-remember-grants.md) would tell a site with priority that the other has not rebuilt first. But the silent node would miss this grant, and later vouch for the lost node, so we did not build that.
 The refusal is an expected failure in `OpenHealingBugsTest`.

@@ -8,6 +8,6 @@
 
 **Remedy.** [The steps](../../docs/scaling.md#upgrade-across-wire-versions) now put the suspension off first. The new release cannot mend it alone: the old one does the suspending. To speak both versions [was not tried](upgrade-refuses-ulrs.md).
 
-**Test.** `SecondFaultTest.aSuspendedSiteAndOneSurvivorGoOn` is expected to fail.
+**Test.** `SecondFaultTest.aSuspendedSiteAndOneSurvivorCannotGoOnUnlessTheOtherStaysOff` shows why they wait.
 
 **State.** No fix of the code was built. The only sound one is to speak both versions, which is left to try.

@@ -4,12 +4,10 @@ import static io.kestrel.raft.Trio.MINUTE;
 import static io.kestrel.raft.Trio.MS;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.kestrel.testing.FailsOnlyWith;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Cases that the replicas which are left cannot tell from another, with the opposite remedy. */
 class SecondFaultTest {
@@ -167,18 +165,35 @@ class SecondFaultTest {
     assertThat(trio.change(B).applied).isTrue();
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "a suspended site counts for nothing: journal/bugs/two-sites-wait-for-an-operator.md",
-      withExceptions = AssertionError.class)
-  @FailsOnlyWith("\\[the change is applied].*was false")
-  void aSuspendedSiteAndOneSurvivorGoOn() {
+  /**
+   * The waiver stands for any way in which A and C could go on. B and the image are the same in both
+   * histories, so the reboot that needs no operator in one loses a change in the other.
+   */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aSuspendedSiteAndOneSurvivorCannotGoOnUnlessTheOtherStaysOff(boolean goOn) {
     trio.cutOff[C] = true;
     trio.run(MINUTE + 1000 * MS);
     trio.cutOff[B] = true;
     trio.run(1000 * MS);
+    List<byte[]> image = List.copyOf(trio.sites[A].disk);
     trio.cutOff[C] = false;
     trio.run(2 * MINUTE);
-    assertThat(trio.change(A).applied).as("the change is applied").isTrue();
+    assertThat(trio.sites[A].replica.awaitedSites()).isEqualTo(1 << B);
+    if (goOn) {
+      trio.waive(B, A, C);
+    }
+    trio.run(4000 * MS);
+    Trio.Fate change = trio.change(A);
+    assertThat(change.applied).isEqualTo(goOn);
+
+    trio.cutOff[C] = true;
+    trio.witnesses[A] = Position.START;
+    trio.insert(A, image, false);
+    trio.run(1000 * MS);
+    trio.cutOff[B] = false;
+    trio.run(4000 * MS);
+    assertThat(trio.change(B).applied).as("a change after the reboot").isTrue();
+    assertThat(trio.sites[B].values).doesNotContain(change.value);
   }
 }
