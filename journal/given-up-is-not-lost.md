@@ -36,7 +36,7 @@ The reporter judges its own siblings. We first meant to pass on what nodes remem
 
 ## Cost
 
-- Beside a suspended site, a lost disk waits while any node of its source's site is silent. [So does a reboot](bugs/old-image-follows-a-given-up-node.md).
+- Beside a suspended site, a lost disk waits while any node of its source's site is silent, unless [its siblings vouch](siblings-remember-grants.md). [So does a reboot](bugs/old-image-follows-a-given-up-node.md).
 - A reboot at one site during a rebuild at the other waits for the silent node, its removal or a waiver.
 - Two lost disks wait for a waiver if a witness shows that changes are gone. They used to go on by themselves.
 - The source of a move keeps its memory and disk until the target has recovered.

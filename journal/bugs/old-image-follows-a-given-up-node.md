@@ -7,13 +7,16 @@
 **Cause.** A source says when a silent sibling may have taken its place. Only a disk that was known to be lost waited on that, and an old image looks like a reboot.
 
 **Fix.** Every recovery waits on it, with RECOVERY_BLOCKED, until the silent node answers or is removed, or the operator gives a waiver.
+At first that stopped every reboot beside a suspended site and a lost node. Now the rebooted node's [siblings vouch](../siblings-remember-grants.md) that there was no stand-in.
 
-**Cost.** Beside a suspended site, a reboot at one site now waits while any node of the other is silent, though its disk may be whole.
+**Still open.** They do not if the source is recovering too, or if a sibling of the rebooted node is silent. The first could go by the source's generation from before its reboot, which its report lacks. We did not try that.
+
+**Cost.** If every node of the site has rebooted, nobody remembers, and it waits though its disks may be whole.
 So `LostNodeTest.aStandInKeepsThePartitionThroughAPowerCutAtBothSites` now has the operator remove the lost node. Its nodes see just what those of this bug see.
 
 **What failed.** A tester found that `hss cluster remove-node` then refused, since it wanted the site to serve. For a silent node it is now enough that the site's other nodes have every partition whole (`ClusterEditorTest`).
 
-**What we rejected.** Letting a sibling that has not rebooted vouch: it may have been cut off when the stand-in began.
+**What we rejected.** Letting a sibling vouch by what it has seen: it may have been cut off when the stand-in began.
 
-**Tests.** In `GivenUpNodeTest`, `norOneWhoseSiblingHasRebootedToo` and `soARebootBesideASilentNodeWaitsUntilItIsWaived` failed without the fix.
-`LostNodeTest.aRebootBesideARunningStandInNeedsNoOperator` shows the cost where the stand-in has run on, and is expected to fail.
+**Tests.** In `GivenUpNodeTest`, `norOneWhoseSiblingHasRebootedToo` and `soASitesPowerCutBesideASilentNodeWaitsUntilItIsWaived` are the two histories that nobody can tell apart. `norOneWhoseSiblingWasCutOffAsTheStandInBegan` tries the siblings' word.
+`LostNodeTest.aRebootBesideARunningStandInNeedsNoOperator` failed without that word. `OpenHealingBugsTest.twoRebootsBesideASilentNodeNeedNoOperator` is expected to fail.

@@ -198,6 +198,21 @@ final class PartitionEnvironment extends GroupCommit.Writer implements Environme
   }
 
   @Override
+  public boolean displacesNobody() {
+    return shard.placement.displacesNobody(partition.id(), partition.replica.stored());
+  }
+
+  @Override
+  public void onceSiblingsKnow(Runnable answer) {
+    shard.grants.onceNoted(partition, answer);
+  }
+
+  @Override
+  public boolean hadNoSuccessor(int site, long generation) {
+    return shard.grants.endWith(partition.id(), site, generation);
+  }
+
+  @Override
   public boolean isWaking() {
     return partition.tenure.is(Dormancy.WAKING);
   }

@@ -178,13 +178,21 @@ final class Placement {
         && neighbours.siblings().stream().noneMatch(one -> one.mayBeAheadOf(partition, ours));
   }
 
+  /** Whether every other shard of this site has just said that its disk has no such replica. */
+  boolean displacesNobody(int partition, Position ours) {
+    return isOnNoSibling(partition)
+        && isAheadOnNoSibling(partition, ours)
+        && !rosters.lackANodeAt(self.site())
+        && neighbours.siblings().stream().allMatch(Neighbour::canWrite);
+  }
+
   /** Whether the shard that should have the partition is this one, or has just answered. */
   boolean isPlacedInReach(int partition) {
     Endpoint shard = shardOf(partition);
     return shard.equals(self) || hasJustListed(shard);
   }
 
-  private boolean haveAllListed() {
+  boolean haveAllListed() {
     return others.get(self.site()).stream().allMatch(neighbours::hasListed)
         && rosters.listEveryNode();
   }

@@ -49,6 +49,7 @@ final class Services {
   final Absentees absentees;
   final Rosters rosters;
   final Placement placement;
+  final Grants grants;
   final Health health;
   final DiskDamage damage;
   final SiteKeys siteKeys;
@@ -106,6 +107,7 @@ final class Services {
     health = new Health(context, neighbours, tuning.settleNanos(), say);
     damage = new DiskDamage(context, hosted, this::sayOnce);
     siteKeys = new SiteKeys(this);
+    grants = new Grants(this, settings.topology().partitions());
     health.reconfigure(settings.topology());
   }
 

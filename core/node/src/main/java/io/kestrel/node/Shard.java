@@ -227,6 +227,7 @@ public final class Shard implements Core {
       }
       if (link.peer().site() == self.site()) {
         partitions.retirees.tell(services.neighbours.at(link));
+        services.grants.tell(services.neighbours.at(link));
       }
       link.send(new ToShard.Listed());
     }
@@ -331,6 +332,7 @@ public final class Shard implements Core {
       services.absentees.tick(services.stopping, services.placement.drained);
       context.follower.tick();
       services.neighbours.look();
+      services.grants.tick();
       services.neighbours.recollection.save(store);
       services.siteKeys.tick();
       services.rosters.forgetNeedlessNodes(services.placement::isServedHere);
@@ -452,6 +454,8 @@ public final class Shard implements Core {
           partition.lane.offer(records, restarts);
         }
       }
+      case ToShard.Granted granted -> services.grants.onGranted(sender, granted);
+      case ToShard.Noted _ -> services.grants.release();
       case ToShard.Want want -> partitions.onWant(sender, want.partition());
       case ToShard.Handed handed -> partitions.onHanded(sender, handed);
       case ToShard.Condition condition -> services.health.onCondition(sender.endpoint(), condition);

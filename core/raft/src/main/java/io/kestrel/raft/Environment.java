@@ -88,6 +88,15 @@ public interface Environment {
   /** Whether a site may have a copy on a node that the cluster file has dropped. */
   boolean hasDroppedNode(int site);
 
+  /** Whether every other shard of this site has just said that it lacks the replica. */
+  boolean displacesNobody();
+
+  /** Runs this, if ever, once every other shard of this site knows the generations stored here. */
+  void onceSiblingsKnow(Runnable answer);
+
+  /** Whether those shards are sure that a site's replica of this generation has had no successor. */
+  boolean hadNoSuccessor(int site, long generation);
+
   /** Whether this was a dormant copy, and has yet to be granted its site's place. */
   boolean isWaking();
 

@@ -1,5 +1,6 @@
 package io.kestrel.raft;
 
+import io.kestrel.codec.Endpoint;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -24,6 +25,10 @@ final class Inbox<R> {
   private final Founding founding;
   private final Election election;
   private final Standings<R> standings;
+
+  // By site: the last generation to take part, and our last grant that our siblings have noted.
+  private final long[] activeGenerations = new long[Endpoint.SITES];
+  private final long[] notedGrants = new long[Endpoint.SITES];
 
   Inbox(
       Environment env,
@@ -71,7 +76,7 @@ final class Inbox<R> {
     // so.
     if (envelope.message() instanceof Message.Ask ask
         && !(outlived && Generation.isOfAStandIn(envelope.toGeneration()))) {
-      peers.reply(site, recovery.onAsk(envelope, ask), sender);
+      onAsk(envelope, ask, sender);
     } else if (outlived) {
       onLaterGeneration(envelope);
     } else if (envelope.message() instanceof Message.Waive proposal) {
@@ -84,6 +89,7 @@ final class Inbox<R> {
       recovery.learn(site, envelope.fromGeneration());
       if (envelope.toGeneration() == own
           && envelope.fromGeneration() == hardState.generation(site)) {
+        activeGenerations[site] = envelope.fromGeneration();
         receiveCurrent(envelope);
         return true;
       } else if (!(envelope.message() instanceof Message.Outdated)) {
@@ -92,6 +98,30 @@ final class Inbox<R> {
       }
     }
     return false;
+  }
+
+  /**
+   * A grant that no third site stores must outlast this disk before the asker may go by it. Any one
+   * since the site last took part shows that its former replica is outlived.
+   */
+  private void onAsk(Envelope envelope, Message.Ask ask, Consumer<Envelope> sender) {
+    int site = envelope.from();
+    long before = hardState.generation(site);
+    Message.Report report = recovery.onAsk(envelope, ask);
+    if (hardState.suspension.latest() != peers.third(site)
+        || report.shortfall() != Shortfall.NONE
+        || notedGrants[site] > activeGenerations[site]) {
+      peers.reply(site, report, sender);
+      return;
+    }
+    long granted = hardState.generation(site) > before ? hardState.generation(site) : 0;
+    peers.reply(
+        site,
+        report,
+        answer -> env.onceSiblingsKnow(() -> {
+          notedGrants[site] = Math.max(notedGrants[site], granted);
+          sender.accept(answer);
+        }));
   }
 
   private void onLaterGeneration(Envelope envelope) {

@@ -1,5 +1,6 @@
 package io.kestrel.raft;
 
+import java.util.List;
 import io.kestrel.codec.Decoder;
 import io.kestrel.codec.Encoder;
 import io.kestrel.codec.Endpoint;
@@ -398,6 +399,11 @@ public final class Replica<R> {
   /** The last generation that this disk has taken, agreed or not. */
   public long storedGeneration() {
     return hardState.generation(peers.self);
+  }
+
+  /** The same for each site. */
+  public List<Long> generations() {
+    return hardState.generations();
   }
 
   /** The generation whose place this replica's recovery has taken. */

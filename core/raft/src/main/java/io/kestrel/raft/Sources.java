@@ -139,9 +139,23 @@ final class Sources {
     return report != null
         && !isExcused.test(site)
         && (report.shortfall() == Shortfall.LACKING
-            || (report.shortfall() == Shortfall.MAY_BE_OUTLIVED
-                && !agreed
-                && env.doubt() != Doubt.NONE));
+            || (!agreed && env.doubt() != Doubt.NONE && mayBeOutlived(site, report)));
+  }
+
+  /**
+   * Our siblings would know of a successor. But the source's silent sibling would not know of us, so
+   * their word is no help to a replica that takes another's place.
+   */
+  private boolean mayBeOutlived(int site, Message.Report report) {
+    boolean isLatest =
+        report.doubt() == Doubt.NONE && env.hadNoSuccessor(site, hardState.generation(site));
+    if (report.shortfall() == Shortfall.MAY_BE_OUTLIVED) {
+      return !(isLatest && env.displacesNobody());
+    }
+    // A successor that was dropped from the cluster file could go on with the one that we displace.
+    return report.excusedSite() == peers.third(site)
+        && env.hasDroppedNode(site)
+        && !(isLatest || env.displacesNobody());
   }
 
   private boolean fallShortOfTheWitness() {

@@ -407,6 +407,21 @@ final class Trio {
     }
 
     @Override
+    public boolean displacesNobody() {
+      return true;
+    }
+
+    @Override
+    public void onceSiblingsKnow(Runnable answer) {
+      answer.run();
+    }
+
+    @Override
+    public boolean hadNoSuccessor(int anySite, long generation) {
+      return false;
+    }
+
+    @Override
     public boolean hasBestLogOfSite() {
       return true;
     }

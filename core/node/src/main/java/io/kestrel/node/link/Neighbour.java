@@ -36,6 +36,7 @@ public final class Neighbour {
   int nearSites;
   long stampNanos;
   boolean listed;
+  int unnotedGrants;
   ToShard.@Nullable Missed missed;
   ToShard.@Nullable Missed toldMissed;
   final Echoes echoes = new Echoes();
@@ -101,6 +102,15 @@ public final class Neighbour {
     outgoing.partition = partition;
     outgoing.envelope = envelope;
     link.send(outgoing);
+  }
+
+  public void tell(ToShard.Granted granted) {
+    unnotedGrants++;
+    send(granted);
+  }
+
+  public boolean hasNotedAllGrants() {
+    return unnotedGrants == 0;
   }
 
   public KeyCheck ask(ToShard.CheckKeys question) {

@@ -120,6 +120,7 @@ public final class Neighbours {
       case ToShard.Seen seen -> recollection.onTold(seen);
       case ToShard.Missed missed -> from.missed = missed;
       case ToShard.Holds holds -> from.onHolds(holds);
+      case ToShard.Noted _ -> from.unnotedGrants--;
       case ToShard.Listed _ -> from.listed = true;
       case ToShard.Roster roster -> {
         from.roster = roster;
@@ -139,6 +140,7 @@ public final class Neighbours {
       case ToShard.Replication _,
           ToShard.CheckKeys _,
           ToShard.KeysChanged _,
+          ToShard.Granted _,
           ToShard.Want _,
           ToShard.Handed _,
           ToShard.Condition _,

@@ -1,5 +1,6 @@
 package io.kestrel.node.link;
 
+import java.util.stream.IntStream;
 import io.kestrel.codec.Decoder;
 import io.kestrel.codec.Encodable;
 import io.kestrel.codec.Encoder;
@@ -402,6 +403,40 @@ public sealed interface ToShard extends Encodable {
     }
   }
 
+  /**
+   * By site, the highest generation that a replica at the sender's site has stored. It is for a
+   * sibling, which answers with {@link Noted}. From level 8 on.
+   *
+   * @param complete it comes from a replica that has been current, whose disk thus was no old one
+   */
+  record Granted(int partition, List<Long> generations, boolean complete) implements ToShard {
+    private static Granted decode(Decoder in) {
+      return new Granted(in.getShort(), List.of(in.getLong(), in.getLong(), in.getLong()), in.getBoolean());
+    }
+
+    public Granted with(Granted other) {
+      List<Long> highest =
+          IntStream.range(0, generations.size())
+              .mapToObj(site -> Math.max(generations.get(site), other.generations.get(site)))
+              .toList();
+      return new Granted(partition, highest, complete || other.complete);
+    }
+
+    @Override
+    public void encode(Encoder out) {
+      out.putByte(33).putShort(partition);
+      generations.forEach(out::putLong);
+      out.putBoolean(complete);
+    }
+  }
+
+  record Noted() implements ToShard {
+    @Override
+    public void encode(Encoder out) {
+      out.putByte(34);
+    }
+  }
+
   /** Tag 0 is {@link LastEnvelopes}' own. */
   static ToShard decode(int tag, Decoder in) {
     return switch (tag) {
@@ -444,6 +479,8 @@ public sealed interface ToShard extends Encodable {
               in.getShort(),
               in.getBoolean() ? Position.decode(in) : null,
               new Descent(in.getLong(), in.getBoolean()));
+      case 33 -> Granted.decode(in);
+      case 34 -> new Noted();
       case 45 -> Condition.decode(in);
       case 50 -> new KeysChanged(KeyChange.decode(in));
       default -> throw MalformedException.unknown("ToShard", tag);

@@ -1,5 +1,9 @@
 package io.kestrel.simulator.traps;
 
+import io.kestrel.simulator.traffic.Reply;
+import io.kestrel.simulator.cluster.NodeHost;
+import io.kestrel.simulator.cluster.Cluster;
+import io.kestrel.protocol.Topology;
 import static io.kestrel.simulator.traps.LostNodeTest.QUICK;
 import static io.kestrel.simulator.traps.LostNodeTest.loseForGood;
 import static io.kestrel.simulator.traps.LostNodeTest.sibling;
@@ -122,7 +126,7 @@ class GivenUpNodeTest {
   }
 
   @Test
-  void soARebootBesideASilentNodeWaitsUntilItIsWaived() {
+  void soASitesPowerCutBesideASilentNodeWaitsUntilItIsWaived() {
     tell(
         2,
         QUICK,
@@ -130,12 +134,77 @@ class GivenUpNodeTest {
           moveBesideDeadC(s);
           sibling(s, A).kill();
           s.run(1000);
-          s.reboot(B);
+          s.cluster.nodes(B).forEach(Host::losePower);
+          s.cluster.nodes(B).forEach(Host::start);
           s.run(4000);
           assertThat(s.cluster.awaitsItsLostDisk(B)).as("the alarm").isTrue();
           s.waiveAnyLostDisk(B);
           s.run(4000);
           assertThat(s.succeed(s.query(B)).value()).isEqualTo(s.second.number());
+        });
+  }
+
+  /** The sibling stops hearing the others at some moment of the stand-in's start. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 100, 200, 300, 400})
+  void norOneWhoseSiblingWasCutOffAsTheStandInBegan(int afterMillis) {
+    tell(
+        2,
+        QUICK,
+        s -> {
+          suspendC(s);
+          s.succeed(s.first.register(ALICE, B));
+          List<Disk.Copy> image = s.node(B).copyDisks();
+          s.node(A).kill();
+          awaitCount(s, "replicas_rebuilt_total");
+          s.run(afterMillis);
+          s.runUpTo(100);
+          s.cutOff(sibling(s, B));
+          s.run(3000);
+          boolean moved = s.await(s.second.register(ALICE, B)).succeeded();
+          sibling(s, A).losePower();
+          s.node(B).losePower();
+          s.restore(B, image);
+          s.network.rejoin();
+          s.node(A).start();
+          s.run(4000);
+          Reply route = s.await(s.query(B));
+          assertThat(moved && route.succeeded()).as("a route from the old image").isFalse();
+          s.assertRegisteredAt(moved ? s.second : s.first);
+        });
+  }
+
+  /** The two that are dropped have the change, and could go on together. */
+  @Test
+  void itIsNotCopiedOnceItsStandInAndTheirSourceAreDroppedFromTheFile() {
+    tell(
+        2,
+        QUICK,
+        s -> {
+          s.succeed(s.first.register(ALICE, B));
+          suspendC(s);
+          s.node(A).kill();
+          awaitGrant(s);
+          s.run(40);
+          s.cutOff(sibling(s, B));
+          s.run(3000);
+          s.succeed(s.second.register(ALICE, B));
+          List<NodeHost> dropped = List.of(sibling(s, A), s.node(B));
+          dropped.forEach(Host::losePower);
+          Topology file = s.cluster.topology();
+          for (NodeHost node : dropped) {
+            for (NodeHost misled : List.of(s.node(A), sibling(s, B))) {
+              misled.start();
+              misled.reconfigure(Cluster.withLeaving(file, node));
+              misled.reconfigure(Cluster.without(file, node));
+            }
+            file = Cluster.without(file, node);
+          }
+          s.network.rejoin();
+          s.run(6000);
+          s.assertFails(s.query(B));
+          s.copyFileOut();
+          s.assertRegisteredAt(s.second);
         });
   }
 

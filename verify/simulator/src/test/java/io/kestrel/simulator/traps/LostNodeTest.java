@@ -17,13 +17,11 @@ import io.kestrel.protocol.Maintenance;
 import io.kestrel.protocol.Surcharge;
 import io.kestrel.simulator.cluster.Host;
 import io.kestrel.simulator.cluster.NodeHost;
-import io.kestrel.testing.FailsOnlyWith;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A site gives a silent node up, and rebuilds its partition on another. */
 class LostNodeTest {
@@ -109,10 +107,6 @@ class LostNodeTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/old-image-follows-a-given-up-node.md",
-      withExceptions = AssertionError.class)
-  @FailsOnlyWith("\\[the SRR after the reboot]")
   void aRebootBesideARunningStandInNeedsNoOperator() {
     tell(
         2,
@@ -125,6 +119,31 @@ class LostNodeTest {
           s.reboot(B);
           s.run(3000);
           assertThat(s.await(s.query(A)).succeeded()).as("the SRR after the reboot").isTrue();
+        });
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void norDoRebootsInTurnAndALostDisk(boolean rebuilt) {
+    tell(
+        2,
+        QUICK,
+        s -> {
+          suspendC(s);
+          loseForGood(rebuilt ? s.node(A) : sibling(s, A));
+          s.run(5000);
+          s.succeed(s.first.register(ALICE, A));
+          for (NodeHost node : List.of(sibling(s, B), s.node(B), sibling(s, B))) {
+            node.losePower();
+            s.run(4000);
+            node.start();
+            s.run(3000);
+            s.succeed(s.query(A));
+          }
+          s.node(B).losePower();
+          s.wipe(B);
+          s.run(3000);
+          assertThat(s.succeed(s.query(B)).value()).isEqualTo(s.first.number());
         });
   }
 

@@ -85,6 +85,26 @@ class OpenHealingBugsTest {
     });
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/old-image-follows-a-given-up-node.md",
+      withExceptions = AssertionError.class)
+  @FailsOnlyWith("\\[the SRR after the reboots]")
+  void twoRebootsBesideASilentNodeNeedNoOperator() {
+    tell(
+        2,
+        QUICK,
+        s -> {
+          suspendC(s);
+          sibling(s, A).kill();
+          s.succeed(s.first.register(ALICE, A));
+          s.reboot(A);
+          s.reboot(B);
+          s.run(3000);
+          assertThat(s.await(s.query(A)).succeeded()).as("the SRR after the reboots").isTrue();
+        });
+  }
+
   private static void assertALostNodeIsRebuilt(Story s) {
     long before = s.cluster.total("replicas_rebuilt_total");
     s.node(A).kill();
