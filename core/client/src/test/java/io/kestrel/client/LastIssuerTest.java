@@ -53,6 +53,22 @@ class LastIssuerTest {
     assertThat(first.calls).isEmpty();
   }
 
+  @Test
+  void aReplicaThatLostItsLinkInAPauseIsAskedOnItsNewOne() {
+    var rig = new Rig();
+    Rig.Shard paused = rig.serving(0);
+    Rig.Shard successor = rig.open(0);
+    rig.client.onClose(paused);
+    successor.host(2, Readiness.RECOVERING);
+    successor.host(2, Readiness.GONE);
+    Rig.Shard woken = rig.open(0);
+    woken.host(0, Readiness.ISOLATED);
+
+    authenticate(rig);
+
+    assertThat(woken.calls).hasSize(1);
+  }
+
   private static ToAgent.Hosting withNewKeys(long generation, Readiness readiness) {
     return new ToAgent.Hosting(0, generation, readiness, false, 9, 0, ToAgent.Extent.NONE);
   }
