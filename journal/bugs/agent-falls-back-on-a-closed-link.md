@@ -1,6 +1,6 @@
 # An agent fell back on a closed link
 
-**Found by** the simulator, when a change elsewhere dealt new timings. No release had it.
+**Found by** the simulator, when a change elsewhere dealt new timings.
 
 **How it showed.** A node woke from a pause as its standby was promoted, and the site was then cut off. Its AIRs got 4181, though the woken node could give vectors.
 

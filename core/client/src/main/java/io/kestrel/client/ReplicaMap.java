@@ -145,7 +145,10 @@ final class ReplicaMap {
     }
     replica.noteKeys(from, hosting);
     ShardLink unaware = replica.unaware;
-    if (replica.readiness == Readiness.GONE && unaware != null && unaware.isConnected() && replica.served != null) {
+    if (replica.readiness == Readiness.GONE
+        && unaware != null
+        && unaware.isConnected()
+        && replica.served != null) {
       replica.unaware = null;
       var _ = learn(unaware, replica.served);
     }

@@ -1,9 +1,9 @@
 package io.kestrel.node;
 
+import io.kestrel.codec.Level;
 import io.kestrel.codec.MalformedException;
 import io.kestrel.node.link.Neighbour;
 import io.kestrel.node.link.ToShard;
-import io.kestrel.codec.Level;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import org.jspecify.annotations.Nullable;
@@ -33,7 +33,8 @@ final class Grants {
   /** An asker whose answer is dropped asks again. */
   void tick() {
     shard.hosted.forEach(this::publish);
-    held.removeIf(one -> shard.context.nanosSince(one.sinceNanos) > shard.context.timings.callNanos());
+    held.removeIf(
+        one -> shard.context.nanosSince(one.sinceNanos) > shard.context.timings.callNanos());
     release();
   }
 
@@ -78,7 +79,11 @@ final class Grants {
 
   private void publish(Partition partition) {
     int id = partition.id();
-    var granted = new ToShard.Granted(id, partition.replica.generations(), !partition.replica.isRecovering() && partition.log.wasEverCurrent());
+    var granted =
+        new ToShard.Granted(
+            id,
+            partition.replica.generations(),
+            !partition.replica.isRecovering() && partition.log.wasEverCurrent());
     if (isInForce() && !granted.equals(told[id])) {
       told[id] = granted;
       learn(granted);

@@ -1,11 +1,10 @@
 package io.kestrel.node;
 
-import java.util.List;
-import io.kestrel.node.link.Descent;
 import io.kestrel.codec.Endpoint;
 import io.kestrel.codec.Level;
 import io.kestrel.codec.Link;
 import io.kestrel.node.context.Stat;
+import io.kestrel.node.link.Descent;
 import io.kestrel.node.link.Neighbour;
 import io.kestrel.node.link.ToShard;
 import io.kestrel.protocol.Readiness;
@@ -13,6 +12,7 @@ import io.kestrel.protocol.ToAgent;
 import io.kestrel.raft.Position;
 import io.kestrel.raft.Replica;
 import java.util.Comparator;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -115,7 +115,8 @@ final class Retirees {
     yielded.forEach((id, one) -> logs.put(id, new ToShard.Holds(id, null, one.descent)));
     retirees.forEach((id, retiree) -> logs.put(id, holds(retiree)));
     for (Partition partition : shard.hosted) {
-      if (sibling.hasACopy(partition.id()) || !sibling.descent(partition.id()).equals(Descent.UNKNOWN)) {
+      if (sibling.hasACopy(partition.id())
+          || !sibling.descent(partition.id()).equals(Descent.UNKNOWN)) {
         logs.put(partition.id(), holds(partition));
       }
     }
@@ -265,12 +266,15 @@ final class Retirees {
     boolean hasAnotherCopy =
         shard.hostedById[id] != null
             || shard.neighbours.siblings().stream()
-                .anyMatch(sibling -> sibling.generation(id) >= 0 && !one.descent.pairsWith(sibling.descent(id)));
+                .anyMatch(sibling ->
+                    sibling.generation(id) >= 0 && !one.descent.pairsWith(sibling.descent(id)));
     long nowNanos = shard.context.listenedNanos();
     if (hasAnotherCopy || nowNanos - one.doubtedNanos > shard.context.timings.callNanos()) {
       return null;
     }
-    return shard.neighbours.servesAt(shard.context.site(), id) ? one : new Yielded(one.descent, nowNanos);
+    return shard.neighbours.servesAt(shard.context.site(), id)
+        ? one
+        : new Yielded(one.descent, nowNanos);
   }
 
   private void close(Partition retiree) {

@@ -94,7 +94,9 @@ public interface Environment {
   /** Runs this, if ever, once every other shard of this site knows the generations stored here. */
   void onceSiblingsKnow(Runnable answer);
 
-  /** Whether those shards are sure that a site's replica of this generation has had no successor. */
+  /**
+   * Whether those shards are sure that a site's replica of this generation has had no successor.
+   */
   boolean hadNoSuccessor(int site, long generation);
 
   /** Whether this was a dormant copy, and has yet to be granted its site's place. */

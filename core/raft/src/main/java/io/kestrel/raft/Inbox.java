@@ -118,10 +118,11 @@ final class Inbox<R> {
     peers.reply(
         site,
         report,
-        answer -> env.onceSiblingsKnow(() -> {
-          notedGrants[site] = Math.max(notedGrants[site], granted);
-          sender.accept(answer);
-        }));
+        answer ->
+            env.onceSiblingsKnow(() -> {
+              notedGrants[site] = Math.max(notedGrants[site], granted);
+              sender.accept(answer);
+            }));
   }
 
   private void onLaterGeneration(Envelope envelope) {

@@ -1,10 +1,10 @@
 package io.kestrel.raft;
 
-import java.util.List;
 import io.kestrel.codec.Decoder;
 import io.kestrel.codec.Encoder;
 import io.kestrel.codec.Endpoint;
 import io.kestrel.codec.MalformedException;
+import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 

@@ -143,8 +143,8 @@ final class Sources {
   }
 
   /**
-   * Our siblings would know of a successor. But the source's silent sibling would not know of us, so
-   * their word is no help to a replica that takes another's place.
+   * Our siblings would know of a successor. But the source's silent sibling would not know of us,
+   * so their word is no help to a replica that takes another's place.
    */
   private boolean mayBeOutlived(int site, Message.Report report) {
     boolean isLatest =

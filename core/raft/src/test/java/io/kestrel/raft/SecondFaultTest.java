@@ -166,8 +166,8 @@ class SecondFaultTest {
   }
 
   /**
-   * The waiver stands for any way in which A and C could go on. B and the image are the same in both
-   * histories, so the reboot that needs no operator in one loses a change in the other.
+   * The waiver stands for any way in which A and C could go on. B and the image are the same in
+   * both histories, so the reboot that needs no operator in one loses a change in the other.
    */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})

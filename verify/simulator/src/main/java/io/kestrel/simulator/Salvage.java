@@ -5,13 +5,12 @@ import static io.kestrel.simulator.world.World.MS;
 import static io.kestrel.simulator.world.World.SECOND;
 
 import io.kestrel.protocol.Readiness;
-import io.kestrel.protocol.ReplicaStatus;
 import io.kestrel.simulator.cluster.Cluster;
 import io.kestrel.simulator.cluster.Host;
+import io.kestrel.simulator.cluster.NodeHost;
 import io.kestrel.simulator.traffic.Violation;
 import io.kestrel.simulator.world.World;
 import java.util.List;
-import java.util.Optional;
 import java.util.stream.IntStream;
 
 /**
@@ -25,38 +24,52 @@ record Salvage(World world, Cluster cluster, int site) {
   /** Call it once the faults are repaired. */
   void run() {
     cluster.agents().forEach(Host::kill); // Answers are no longer promised to be right.
-    List<Long> before = readDisks();
+    readDisks();
+    List<NodeHost> keepers = partitions().mapToObj(this::keeperOf).toList();
+    List<Long> before = partitions().mapToObj(p -> storedIndex(keepers.get(p), p)).toList();
     List<Integer> waived =
-        partitions().filter(p -> before.get(p) > 0 && isWaived(p)).boxed().toList();
+        partitions()
+            .filter(p -> storedIndex(cluster.holder(site, p), p) > 0 && isWaived(p))
+            .boxed()
+            .toList();
     cluster.tally().add("checked: waived copies kept", waived.size());
     cluster.network().heal();
     for (long nanos = 0; nanos < MEETING_NANOS; nanos += STEP_NANOS) {
       world.run(STEP_NANOS);
-      for (int partition : waived) {
-        require(
-            partition,
-            replica(partition).filter(r -> r.readiness() == Readiness.SERVING).isEmpty());
-      }
+      waived.forEach(p -> require(p, !serves(keepers.get(p), p)));
     }
-    List<Long> after = readDisks();
-    waived.forEach(partition -> require(partition, after.get(partition) >= before.get(partition)));
+    readDisks();
+    waived.forEach(p -> require(p, storedIndex(keepers.get(p), p) >= before.get(p)));
   }
 
-  /**
-   * How far each partition gets from the site's own disks, even if a sibling has had its node stop.
-   */
-  private List<Long> readDisks() {
+  /** Each node reads its own disks, even if a sibling has had it stop. */
+  private void readDisks() {
     cluster.network().isolate(site);
     cluster.nodes(site).forEach(Host::restart);
     world.run(SECOND);
-    return partitions()
-        .mapToObj(p ->
-            cluster.holder(site, p).storedLogs().stream()
-                .filter(log -> log.partition() == p)
-                .mapToLong(log -> log.committed().index())
-                .max()
-                .orElse(0))
-        .toList();
+  }
+
+  /** The partition's home, unless a stand-in has more of it. */
+  private NodeHost keeperOf(int partition) {
+    return cluster.nodes(site).stream()
+        .reduce(
+            cluster.holder(site, partition),
+            (best, node) ->
+                storedIndex(node, partition) > storedIndex(best, partition) ? node : best);
+  }
+
+  private static long storedIndex(NodeHost node, int partition) {
+    return node.storedLogs().stream()
+        .filter(log -> log.partition() == partition)
+        .mapToLong(log -> log.committed().index())
+        .max()
+        .orElse(0);
+  }
+
+  private static boolean serves(NodeHost node, int partition) {
+    return node.status().stream()
+        .flatMap(shard -> shard.replicas().stream())
+        .anyMatch(one -> one.partition() == partition && one.readiness() == Readiness.SERVING);
   }
 
   private boolean isWaived(int partition) {
@@ -71,10 +84,6 @@ record Salvage(World world, Cluster cluster, int site) {
           "WAIVER site %d discarded its copy of partition %d%s"
               .formatted(site, partition, cluster.describe()));
     }
-  }
-
-  private Optional<ReplicaStatus> replica(int partition) {
-    return cluster.replica(site, partition);
   }
 
   private IntStream partitions() {

@@ -144,7 +144,8 @@ public final class Neighbour {
   }
 
   void onHolds(ToShard.Holds holds) {
-    logs.compute(holds.partition(), (id, _) -> holds.equals(ToShard.Holds.nothing(id)) ? null : holds);
+    logs.compute(
+        holds.partition(), (id, _) -> holds.equals(ToShard.Holds.nothing(id)) ? null : holds);
   }
 
   /** Sends what has changed since the last call. */
@@ -153,10 +154,8 @@ public final class Neighbour {
       Stream.concat(toldLogs.keySet().stream(), ours.keySet().stream())
           .distinct()
           .filter(partition -> !Objects.equals(ours.get(partition), toldLogs.get(partition)))
-          .forEach(partition ->
-              send(
-                  ours.getOrDefault(
-                      partition, ToShard.Holds.nothing(partition))));
+          .forEach(
+              partition -> send(ours.getOrDefault(partition, ToShard.Holds.nothing(partition))));
       toldLogs = ours;
     }
   }

@@ -1,6 +1,5 @@
 package io.kestrel.node.link;
 
-import java.util.stream.IntStream;
 import io.kestrel.codec.Decoder;
 import io.kestrel.codec.Encodable;
 import io.kestrel.codec.Encoder;
@@ -14,6 +13,7 @@ import io.kestrel.raft.Bequest;
 import io.kestrel.raft.Envelope;
 import io.kestrel.raft.Position;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** What shards say to each other. */
@@ -411,7 +411,8 @@ public sealed interface ToShard extends Encodable {
    */
   record Granted(int partition, List<Long> generations, boolean complete) implements ToShard {
     private static Granted decode(Decoder in) {
-      return new Granted(in.getShort(), List.of(in.getLong(), in.getLong(), in.getLong()), in.getBoolean());
+      return new Granted(
+          in.getShort(), List.of(in.getLong(), in.getLong(), in.getLong()), in.getBoolean());
     }
 
     public Granted with(Granted other) {

@@ -1,9 +1,5 @@
 package io.kestrel.simulator.traps;
 
-import io.kestrel.simulator.traffic.Reply;
-import io.kestrel.simulator.cluster.NodeHost;
-import io.kestrel.simulator.cluster.Cluster;
-import io.kestrel.protocol.Topology;
 import static io.kestrel.simulator.traps.LostNodeTest.QUICK;
 import static io.kestrel.simulator.traps.LostNodeTest.loseForGood;
 import static io.kestrel.simulator.traps.LostNodeTest.sibling;
@@ -17,7 +13,11 @@ import static io.kestrel.simulator.traps.Story.tell;
 import static io.kestrel.simulator.world.World.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kestrel.protocol.Topology;
+import io.kestrel.simulator.cluster.Cluster;
 import io.kestrel.simulator.cluster.Host;
+import io.kestrel.simulator.cluster.NodeHost;
+import io.kestrel.simulator.traffic.Reply;
 import io.kestrel.simulator.world.Disk;
 import java.util.List;
 import java.util.function.Consumer;
@@ -370,7 +370,14 @@ class GivenUpNodeTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"300, 150, 8000", "0, 300, 8000", "150, 300, 8000", "300, 600, 8000", "300, 300, 2500", "200, 300, 1000"})
+  @CsvSource({
+    "300, 150, 8000",
+    "0, 300, 8000",
+    "150, 300, 8000",
+    "300, 600, 8000",
+    "300, 300, 2500",
+    "200, 300, 1000"
+  })
   void norIfThatRebootPromotesAStandbyToo(int wakeMillis, int cutMillis, int offMillis) {
     tell(
         2,
