@@ -13,3 +13,5 @@
 **Cost.** An agent that starts alone refuses those requests for 3 s. Then it judges by what it knows, since a cut-off site must authenticate.
 
 **Tests.** Both of `GossipTest` failed without the fix.
+
+**A regression,** found by a tester of the fix, a model: the 3 s began only with the first link to a node. With all nodes down, a partner's routed requests were refused for good. The wait now also runs from the start (`withoutNodesTheWaitIsNoLonger`).

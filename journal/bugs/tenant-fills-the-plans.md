@@ -11,3 +11,5 @@
 **What lost.** A quota for each tenant: the nodes do not know whose a plan is. A tenant with `rate:*`, or hundreds of grants, is trusted with the table.
 
 **Test.** `RightsTest.aTenantGivesOnlyWhatIsGrantedToIt` failed for that row without the fix.
+
+A tester of the fix, a model, then copied a held downlink rate to the uplink. Each direction now counts by itself (`GrantsTest`).

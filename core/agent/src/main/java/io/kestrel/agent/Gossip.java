@@ -41,9 +41,10 @@ final class Gossip {
   private final Set<AgentLinks.Way> toldBy = new HashSet<>();
   private long askedNanos;
   private long repeatedNanos;
-  private long linkedNanos;
+  private long waitNanos;
+  private boolean polled;
   private boolean linked;
-  private boolean informed;
+  private boolean told;
 
   Gossip(Endpoint self, Peers peers, AgentLinks links) {
     this.self = self;
@@ -84,11 +85,15 @@ final class Gossip {
     reviewStart(nowNanos, awaited.isEmpty() && !toldBy.isEmpty());
   }
 
+  /** The wait begins at the start, and once more with the first link to a shard. */
   private void reviewStart(long nowNanos, boolean toldByAll) {
-    linkedNanos = linked ? linkedNanos : nowNanos;
-    linked |= peers.client().hasHeardAShard();
-    informed |= toldByAll || nowNanos - linkedNanos >= ALONE_NANOS;
-    peers.evidence().setAwaited(!informed && (isOn() || !linked));
+    if (!polled || (!linked && peers.client().hasHeardAShard())) {
+      polled = true;
+      linked = peers.client().hasHeardAShard();
+      waitNanos = nowNanos;
+    }
+    told |= toldByAll;
+    peers.evidence().setAwaited(!told && nowNanos - waitNanos < ALONE_NANOS && (isOn() || !linked));
   }
 
   void onParcel(AgentLinks.Way way, Decoder parcel) {

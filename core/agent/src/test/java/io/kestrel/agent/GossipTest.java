@@ -3,6 +3,7 @@ package io.kestrel.agent;
 import static io.kestrel.agent.Rig.MS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kestrel.agent.settings.AgentSettings;
 import io.kestrel.agent.settings.Role;
 import io.kestrel.codec.Endpoint;
 import io.kestrel.diameter.Command;
@@ -54,6 +55,19 @@ class GossipTest {
     assertThat(started.calls).hasSize(1);
   }
 
+  @Test
+  void withoutNodesTheWaitIsNoLonger() {
+    Rig alone = new Rig(settings(), false);
+    alone.advance(3100 * MS);
+    TestPeer relay = alone.open(PARTNER);
+    purge(relay);
+    alone.advance(2000 * MS);
+    assertThat(relay.inbox)
+        .filteredOn(each -> !each.isRequest())
+        .map(Result::of)
+        .containsExactly(Result.TOO_BUSY);
+  }
+
   private List<Result> results() {
     return partner.inbox.stream().filter(each -> !each.isRequest()).map(Result::of).toList();
   }
@@ -70,9 +84,13 @@ class GossipTest {
     relay.write(relay.request(Command.PURGE_UE, Rig.IMSI));
   }
 
-  private static Rig newRig() {
+  private static AgentSettings settings() {
     var relay = new Entry(PARTNER, Role.RELAY, Role.MME).plmns(List.of("26201")).rule();
-    var rig = new Rig(Rig.settings(List.of(relay, Rig.ANYONE), List.of(), List.of()));
+    return Rig.settings(List.of(relay, Rig.ANYONE), List.of(), List.of());
+  }
+
+  private static Rig newRig() {
+    var rig = new Rig(settings());
     rig.announceLevel8();
     rig.advance(100 * MS);
     return rig;

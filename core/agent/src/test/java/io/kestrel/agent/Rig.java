@@ -70,6 +70,10 @@ final class Rig implements Link {
   }
 
   Rig(AgentSettings settings) {
+    this(settings, true);
+  }
+
+  Rig(AgentSettings settings, boolean hasANode) {
     Topology topology = new Topology(1, List.of(new Topology.Node(0, 1, 1, false)));
     Endpoint self = new Endpoint(Endpoint.Role.AGENT, 0, 1, 0);
     agent =
@@ -82,9 +86,11 @@ final class Rig implements Link {
             () -> 1_000_000 + nowNanos / MS,
             log::add);
     agent.setTime(nowNanos);
-    agent.onOpen(this);
-    tell(new ToAgent.Heartbeat(nowNanos, true));
-    tell(new ToAgent.Hosting(0, 1, Readiness.SERVING));
+    if (hasANode) {
+      agent.onOpen(this);
+      tell(new ToAgent.Heartbeat(nowNanos, true));
+      tell(new ToAgent.Hosting(0, 1, Readiness.SERVING));
+    }
     agent.endTurn();
   }
 

@@ -213,8 +213,10 @@ final class ReplicaMap {
    */
   private @Nullable ShardLink lastResort(int partition, int excludedSites) {
     ShardLink home = fit(partition, homeSite, Readiness.ISOLATED, excludedSites);
-    if (home != null || (excludedSites & 1 << homeSite) != 0) {
-      return home != null && home.isConnected() ? home : null;
+    if (home != null && home.isConnected()) {
+      return home;
+    } else if ((excludedSites & 1 << homeSite) != 0) {
+      return null;
     }
     Replica replica = at(partition, homeSite);
     return replica

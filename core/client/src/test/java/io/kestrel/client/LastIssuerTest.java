@@ -8,6 +8,7 @@ import io.kestrel.protocol.ToAgent;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A split has come before a replica's successor could recover. */
 class LastIssuerTest {
@@ -67,6 +68,24 @@ class LastIssuerTest {
     authenticate(rig);
 
     assertThat(woken.calls).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void afterItsSuccessorHasDiedItIsAskedUnlessKeysHaveChanged(boolean changed) {
+    var rig = new Rig();
+    Rig.Shard successor = rig.open(0);
+    successor.host(2, Readiness.ISOLATED);
+    if (changed) {
+      successor.say(withNewKeys(2, Readiness.ISOLATED));
+    }
+    rig.client.onClose(successor);
+    Rig.Shard first = rig.open(0);
+    first.host(1, Readiness.ISOLATED);
+
+    authenticate(rig);
+
+    assertThat(first.calls).hasSize(changed ? 0 : 1);
   }
 
   private static ToAgent.Hosting withNewKeys(long generation, Readiness readiness) {

@@ -9,6 +9,7 @@ import io.kestrel.protocol.Digits;
 import io.kestrel.protocol.Item;
 import io.kestrel.protocol.StaticAddress;
 import io.kestrel.protocol.Subscriber;
+import java.math.BigInteger;
 import java.net.InetAddress;
 import java.util.Arrays;
 import java.util.List;
@@ -44,7 +45,7 @@ public record Grants(List<String> texts) {
         case ADDRESS -> liesIn(granted);
         case PROFILE, AGREEMENT -> Fields.name("a name", granted)::equals;
         case APN -> Fields.apn(granted)::equals;
-        case RATE -> digits(granted)::equals;
+        case RATE -> new BigInteger(digits(granted)).toString()::equals;
       };
     }
 
@@ -52,7 +53,12 @@ public record Grants(List<String> texts) {
       List<?> held = stored == null ? List.of() : of(stored).toList();
       return of(wanted)
           .filter(value -> !held.contains(value))
-          .map(value -> value instanceof StaticAddress onApn ? onApn.address() : value.toString());
+          .map(value ->
+              switch (value) {
+                case StaticAddress onApn -> onApn.address();
+                case Rate rate -> rate.bits();
+                default -> value.toString();
+              });
     }
 
     /** The same address on another APN is another one. */
@@ -71,11 +77,13 @@ public record Grants(List<String> texts) {
                 : namedBy(subscriber, Item.Kind.AGREEMENT);
         case RATE ->
             Stream.of(Attribute.UPLINK, Attribute.DOWNLINK)
-                .map(subscriber.attributes()::text)
-                .filter(it -> !it.isEmpty());
+                .map(way -> new Rate(way, subscriber.attributes().text(way)))
+                .filter(it -> !it.bits().isEmpty());
       };
     }
   }
+
+  private record Rate(Attribute direction, String bits) {}
 
   private record Grant(Kind kind, Predicate<String> covers) {}
 
