@@ -34,3 +34,17 @@ So can a lost disk, if a host that slept through a removal at that site boots at
 
 **Tests.** In `OutdatedFileTest`, `leavingNodesThatAreDownForAMomentAreNotReplaced`, the 12 orders of `droppedNodesThatReturnLoseNoChange`, and `aDroppedNodeAndALostDiskWaitUntilItIsBackOrWaived`.
 On real processes, 54 of 100 SRRs named a replaced MME before the fix, and none after it.
+
+## Nodes that are listed again
+
+**Found by** an independent tester of that fix, a model, on real processes.
+
+**How it showed.** Two nodes were down, and the file dropped each in turn. Once both were listed again, `CHANGES_LOST` rose. Before finalizing, their partitions stayed blocked, and the waiver lost 26 ULRs.
+
+**Cause.** Each sibling began an empty replica that could not recover, and the third site's grant fenced the real copy.
+
+**Fix.** Such a replica begins only once the sites that it needs have the partition (`Rosters.wouldFenceInVain`). `OutdatedFileTest.nodesThatAreDroppedInTurnAndListedAgainLoseNothing` failed without that.
+
+**Cost.** Beside a dead site that is not suspended, a dead node must be replaced and not edited out.
+
+**Still open.** Beside another site's empty disk it still begins, since a waiver needs a replica. The node that returns then counts as lost: `aNodeThatIsListedAgainBesideALostDiskReportsNoLoss` is expected to fail. We have tried no fix.

@@ -328,6 +328,11 @@ final class Partitions implements Replay {
         || !(arrivals.hasStandby(id) || hasRoomFor(id))) {
       return;
     }
+    if (shard.rosters.wouldFenceInVain(id)) {
+      shard.sayOnce(
+          "partitions of a node that the cluster file lacks wait for another site; if that is lost, list the node again and replace it");
+      return;
+    }
     boolean away = !home.equals(shard.context.self);
     if (away) {
       shard.absentees.onRebuild(home);

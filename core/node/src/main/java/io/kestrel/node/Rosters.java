@@ -131,6 +131,17 @@ final class Rosters {
                 other -> other != site && lackANodeAt(other) && !isAccountedFor(other, partition));
   }
 
+  /**
+   * Whether a new replica would fence a dropped sibling, and yet could not recover, since a site
+   * that it needs lacks the partition. That sibling may be listed again with the better copy.
+   */
+  boolean wouldFenceInVain(int partition) {
+    return dropped.stream().anyMatch(node -> node.site() == site)
+        && !neighbours.haveSuspendedUs(partition)
+        && neighbours.soleSource(partition) == null
+        && sites().anyMatch(other -> other != site && listedHost(other, partition) == null);
+  }
+
   void send(Neighbour to) {
     to.send(rosterOf(to.endpoint().site()));
   }

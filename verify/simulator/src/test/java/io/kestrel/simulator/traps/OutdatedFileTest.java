@@ -8,17 +8,20 @@ import static io.kestrel.simulator.traps.Story.C;
 import static io.kestrel.simulator.traps.Story.tell;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kestrel.codec.Release;
 import io.kestrel.node.Tuning;
 import io.kestrel.protocol.Topology;
 import io.kestrel.simulator.cluster.Cluster;
 import io.kestrel.simulator.cluster.Host;
 import io.kestrel.simulator.cluster.NodeHost;
+import io.kestrel.testing.FailsOnlyWith;
 import java.util.List;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A cluster file lacks nodes that may still have partitions. */
 class OutdatedFileTest {
@@ -121,9 +124,7 @@ class OutdatedFileTest {
           dropped.kill();
           s.node(B).losePower();
           s.run(100);
-          Topology file = s.cluster.topology();
-          s.cluster.hosts().forEach(host -> host.reconfigure(Cluster.withLeaving(file, dropped)));
-          s.cluster.hosts().forEach(host -> host.reconfigure(Cluster.without(file, dropped)));
+          dropByHand(s, dropped);
           s.wipe(B);
           s.run(5000);
           s.assertFails(s.query(C));
@@ -136,6 +137,68 @@ class OutdatedFileTest {
             s.cluster.remove(dropped);
             s.waiveLostDisksOnAlarm(A);
           }
+          s.assertRegisteredAt(s.first);
+        });
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void nodesThatAreDroppedInTurnAndListedAgainLoseNothing(boolean finalized) {
+    Story.tellAt(
+        finalized ? Release.CURRENT : Release.PREVIOUS,
+        2,
+        QUICK,
+        s -> {
+          s.succeed(s.first.register(ALICE, A));
+          List<NodeHost> down = List.of(s.node(A), s.node(B));
+          down.forEach(Host::kill);
+          for (NodeHost node : down) {
+            s.run(100);
+            dropByHand(s, node);
+            s.run(3000);
+          }
+          s.copyFileOut();
+          s.assertRegisteredAt(s.first);
+          assertThat(s.replica(C).epoch()).as("a loss's jump").isLessThan(1024);
+        });
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Its empty successor has fenced it, and is no copy that could vouch for it",
+      withExceptions = AssertionError.class)
+  @FailsOnlyWith("\\[a loss's jump]")
+  void aNodeThatIsListedAgainBesideALostDiskReportsNoLoss() {
+    tell(
+        2,
+        QUICK,
+        s -> {
+          s.node(A).kill();
+          s.node(B).losePower();
+          s.run(100);
+          dropByHand(s, s.node(A));
+          s.wipe(B);
+          s.run(3000);
+          s.copyFileOut();
+          s.heal();
+          assertThat(s.replica(C).epoch()).as("a loss's jump").isLessThan(1024);
+        });
+  }
+
+  @Test
+  void aPowerCutJustAsAnEmptiedNodeIsRemovedNeedsNoOperator() {
+    tell(
+        2,
+        Tuning.DEFAULT,
+        s -> {
+          s.succeed(s.first.register(ALICE, A));
+          NodeHost removed = s.node(C);
+          s.cluster.markLeaving(removed);
+          s.copyFileOut();
+          s.run(5000);
+          s.cluster.nodes().forEach(Host::losePower);
+          s.cluster.remove(removed);
+          s.copyFileOut();
           s.assertRegisteredAt(s.first);
         });
   }
@@ -170,6 +233,12 @@ class OutdatedFileTest {
           s.run(5000);
           assertThat(s.cluster.serves(A)).isTrue();
         });
+  }
+
+  private static void dropByHand(Story s, NodeHost node) {
+    Topology file = s.cluster.topology();
+    s.cluster.hosts().forEach(host -> host.reconfigure(Cluster.withLeaving(file, node)));
+    s.cluster.hosts().forEach(host -> host.reconfigure(Cluster.without(file, node)));
   }
 
   /** Site c keeps its disks in any case. */
