@@ -48,3 +48,9 @@ On real processes, 54 of 100 SRRs named a replaced MME before the fix, and none 
 **Cost.** Beside a dead site that is not suspended, a dead node must be replaced and not edited out.
 
 **Still open.** Beside another site's empty disk it still begins, since a waiver needs a replica. The node that returns then counts as lost: `aNodeThatIsListedAgainBesideALostDiskReportsNoLoss` is expected to fail. We have tried no fix.
+
+## A power cut as a node is removed
+
+**Found by** the simulator, in seed 20724. A leaving node had given everything away, but still had a link as all machines lost power. Its sibling then took it for a silent one, and no site recovered.
+
+**Fix.** A leaving node with no replica is excused too. With that change alone the seed passes. The test is `OutdatedFileTest.aPowerCutJustAsAnEmptiedNodeIsRemovedNeedsNoOperator`.
