@@ -8,6 +8,8 @@
 
 **Fix.** A follower writes its folder's path and inode to the file `place`. A restore names the follower only if they still hold.
 
+**A hole in that fix**, found by an independent tester of restores, a model. A rehearsal from the copy wrote the copy's own place, which then held for every cluster. A later restore from the original began 33 million SEQs too low. Each line of `place` now names the cluster that knows the folder there.
+
 **Cost.** A folder that was moved, or is mounted elsewhere, counts as a copy. Its follower must then run, or be given up, for a restore over that cluster.
 
 **What stays.** A copy knows nothing that followed it, so restores into new clusters have [the limit of two folders](two-folders-repeat-sqns.md).

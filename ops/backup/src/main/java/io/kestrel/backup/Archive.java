@@ -67,21 +67,26 @@ public final class Archive {
         .filter(id -> !id.isEmpty());
   }
 
-  /** The same, unless this is a copy of the folder that the number stands for, or has moved. */
-  public Optional<String> ownFollowerId() throws IOException {
-    Path file = folder.resolve(PLACE);
-    return Files.exists(file) && Files.readString(file).equals(place())
-        ? followerId()
-        : Optional.empty();
+  /** The same, unless that cluster knows the number as that of a folder in another place. */
+  public Optional<String> ownFollowerId(String cluster) throws IOException {
+    return isKnownHere(cluster) ? followerId() : Optional.empty();
   }
 
   /** A cluster is about to know this very folder by its number. */
-  public void notePlace() throws IOException {
-    Files.writeString(folder.resolve(PLACE), place());
+  public void notePlace(String cluster) throws IOException {
+    if (!isKnownHere(cluster)) {
+      Files.writeString(
+          folder.resolve(PLACE), place(cluster), StandardOpenOption.CREATE, StandardOpenOption.APPEND);
+    }
   }
 
-  private String place() throws IOException {
-    return folder.toRealPath()
+  private boolean isKnownHere(String cluster) throws IOException {
+    Path file = folder.resolve(PLACE);
+    return Files.exists(file) && Files.readString(file).contains(place(cluster));
+  }
+
+  private String place(String cluster) throws IOException {
+    return cluster + " " + folder.toRealPath()
         + " "
         + Files.readAttributes(folder, BasicFileAttributes.class).fileKey()
         + "\n";
@@ -97,7 +102,6 @@ public final class Archive {
           StandardOpenOption.CREATE,
           StandardOpenOption.SYNC);
     }
-    notePlace();
     return followerId().orElseThrow();
   }
 

@@ -71,6 +71,7 @@ final class Follower {
     if (spans.isEmpty() || !spans.getLast().cluster().equals(cluster)) {
       return null;
     }
+    archive.notePlace(cluster);
     Span last = spans.getLast();
     return last.savedCursor().map(cursor -> new Trail(last, cursor, agents)).orElse(null);
   }
@@ -92,6 +93,7 @@ final class Follower {
       prune();
       BackupPiece.Start start = start();
       Span span = archive.begin(start.cluster(), Instant.now());
+      archive.notePlace(start.cluster());
       if (download(span, running)) {
         var trail = new Trail(span, start.cursor(), agents);
         if (isCaughtUp(trail)) {
