@@ -172,6 +172,9 @@ public final class PartitionMachine implements StateMachine<Answer> {
       Level ordered = EntryTimes.read(in, entry);
       Level written = Entries.readLevel(in);
       Command command = Entries.read(in, written);
+      if (written.atLeast(Level.V8) && !state.level.atLeast(Level.V8)) {
+        state.eps.registrations.markReplacedSims();
+      }
       if (written.atLeast(state.level)) {
         state.level = written;
       }

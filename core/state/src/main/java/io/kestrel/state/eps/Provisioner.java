@@ -309,7 +309,7 @@ final class Provisioner {
     }
     if (entry.since(Level.V8)) {
       oweCancelsAnew(state.subscribers.imsi(row));
-      if (!routedAway) {
+      if (!routedAway || state.registrations.hasRegistered(row)) {
         state.unlocated.retire(row);
       }
     }

@@ -66,6 +66,10 @@ public final class Records {
     level = source;
   }
 
+  boolean isAt(Level least) {
+    return level.get().atLeast(least);
+  }
+
   public Subscription subscription(int row) {
     SubscriberTable table = state.subscribers;
     ServingNode mme = state.registrations.mme(row);

@@ -61,7 +61,7 @@ final class Unlocated {
    */
   private BitSet revoked = new BitSet();
 
-  /** The rows whose SIM was replaced or deleted before any ULR had named its MME. */
+  /** The rows whose SIM was replaced or deleted, until the next ULR. */
   private BitSet retired = new BitSet();
 
   /** The rows that another HSS has had, until the Reset of their range. */
@@ -114,6 +114,7 @@ final class Unlocated {
 
   void onUlr(int row) {
     doubted.clear(row);
+    retired.clear(row);
   }
 
   /** Whether we know of the row's last ULR. */
@@ -230,7 +231,7 @@ final class Unlocated {
 
   /** The SIM is gone for good, so the next one waits for every MME that may have it. */
   void retire(int row) {
-    mark(retired, row, !state.registrations.hasRegistered(row));
+    mark(retired, row, state.registrations.mme(row) == null);
   }
 
   boolean isRetired(int row) {

@@ -169,6 +169,30 @@ class InsistentCancelTest {
   }
 
   @Test
+  void andOneThatIsCancelledAgainWhileAListedMmeIsAway() {
+    phones.add(1);
+    phones.call(new Maintenance.Suspect(0, List.of(SECOND), List.of()));
+    phones.call(new Maintenance.Cancel(imsi(1)));
+    phones.answer(1, CopyOutcome.ACCEPTED);
+    phones.call(new Maintenance.Suspect(0, List.of(FIRST), List.of()));
+    phones.register(1, SECOND, 0);
+    phones.call(new Maintenance.Cancel(imsi(1)));
+    assertThat(phones.targets(1)).contains(FIRST);
+    assertThat(ulr(new Host("third", FIRST.realm()))).isEqualTo(Answer.DONE);
+  }
+
+  @Test
+  void aSimThatWasReplacedAtLevel7DoesNotEscapeAtLevel8() {
+    phones.level = Level.V7;
+    phones.add(1);
+    phones.register(1, FIRST, 0);
+    writeNewKeys();
+    phones.level = Level.V8;
+    phones.add(2);
+    assertOthersWaitForFirst(phones);
+  }
+
+  @Test
   void aCancelThatWasRestingIsSentAsTheKeysChange() {
     phones.add(1);
     phones.register(1, FIRST, 0);
