@@ -76,7 +76,10 @@ public final class Archive {
   public void notePlace(String cluster) throws IOException {
     if (!isKnownHere(cluster)) {
       Files.writeString(
-          folder.resolve(PLACE), place(cluster), StandardOpenOption.CREATE, StandardOpenOption.APPEND);
+          folder.resolve(PLACE),
+          place(cluster),
+          StandardOpenOption.CREATE,
+          StandardOpenOption.APPEND);
     }
   }
 
@@ -86,7 +89,9 @@ public final class Archive {
   }
 
   private String place(String cluster) throws IOException {
-    return cluster + " " + folder.toRealPath()
+    return cluster
+        + " "
+        + folder.toRealPath()
         + " "
         + Files.readAttributes(folder, BasicFileAttributes.class).fileKey()
         + "\n";

@@ -135,13 +135,16 @@ public final class Registrations {
 
   /** Where we have lost track, a SIM that was only cancelled has insistent withdrawals too. */
   boolean awaitsNewSim(int row) {
-    return mme(row) == null && (state.records.isAt(Level.V8) ? state.unlocated.isRetired(row) : hasRegistered(row));
+    return mme(row) == null
+        && (state.records.isAt(Level.V8) ? state.unlocated.isRetired(row) : hasRegistered(row));
   }
 
   /** Call it just before level 8 begins. Until then, only its withdrawal shows a replaced SIM. */
   public void markReplacedSims() {
     for (int row = 0; row < state.subscribers.size() && state.notices.size() > 0; row++) {
-      if (awaitsNewSim(row) && state.notices.of(state.subscribers.imsi(row)).stream().anyMatch(Owed::holdsOtherMmesBack)) {
+      if (awaitsNewSim(row)
+          && state.notices.of(state.subscribers.imsi(row)).stream()
+              .anyMatch(Owed::holdsOtherMmesBack)) {
         state.unlocated.retire(row);
       }
     }

@@ -25,11 +25,13 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.function.ObjLongConsumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.agrona.collections.Long2LongHashMap;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.agrona.collections.LongArrayList;
+import org.agrona.collections.LongHashSet;
 import org.jspecify.annotations.Nullable;
 
 /** Finds what a restore to an earlier time undoes of that which the IMS last knew. */
@@ -42,14 +44,19 @@ final class ImsLosses {
   private final Function<Plan, Optional<ImsService>> services;
   private final Long2ObjectHashMap<Known> users = new Long2ObjectHashMap<>();
   private final Long2LongHashMap documentHashes = new Long2LongHashMap(0);
+  private final LongHashSet registeredNumbers = new LongHashSet();
+  private final OwedPnrs pnrs;
 
-  ImsLosses(BackupFile backup, List<Item> lastItems) throws IOException {
+  ImsLosses(BackupFile backup, List<Item> lastItems, List<Uncancelled> lastDebts)
+      throws IOException {
     this.backup = backup;
+    pnrs = new OwedPnrs(lastDebts);
     services = servicesIn(backup.items());
     Function<Plan, Optional<ImsService>> lastServices = servicesIn(lastItems);
     Map<ImsRegistration, ImsRegistration> shared = new HashMap<>();
     backup.forEachLatest(entry -> {
       Subscriber row = entry.subscriber();
+      pnrs.onLatest(row);
       users.remove(row.imsi());
       documentHashes.remove(row.imsi());
       ImsRegistration at = dataOf(row).registration();
@@ -67,6 +74,7 @@ final class ImsLosses {
         documentHashes.put(row.imsi(), documentHashOf(row));
       }
     });
+    users.values().forEach(user -> registeredNumbers.add(user.msisdn));
   }
 
   /** With the S-CSCF that had it at the end, unless that must drop it. */
@@ -84,16 +92,24 @@ final class ImsLosses {
 
   /** The RTRs, PPRs and PNRs that writes of the same changes would have caused. */
   List<Uncancelled> debts() throws IOException {
-    Map<Debt, List<Long>> owed = new HashMap<>();
-    if (backup.isOfEarlierTime()) {
-      backup.forEach(
-          "Compare",
-          entry ->
-              debtsOf(entry)
-                  .forEach(debt ->
-                      owed.computeIfAbsent(debt, _ -> new LongArrayList())
-                          .add(entry.subscriber().imsi())));
+    if (!backup.isOfEarlierTime()) {
+      return pnrs.atTheEnd;
     }
+    Map<Debt, List<Long>> owed = new HashMap<>();
+    ObjLongConsumer<Debt> owe =
+        (debt, imsi) -> owed.computeIfAbsent(debt, _ -> new LongArrayList()).add(imsi);
+    Map<Long, Long> holders = new HashMap<>();
+    LongHashSet numbers = pnrs.numbers();
+    backup.forEach(
+        "Compare",
+        entry -> {
+          Subscriber row = entry.subscriber();
+          debtsOf(entry).forEach(debt -> owe.accept(debt, row.imsi()));
+          if (numbers.contains(row.msisdn())) {
+            holders.put(row.msisdn(), row.imsi());
+          }
+        });
+    pnrs.handTo(holders, owe);
     return owed.entrySet().stream().map(at -> new Uncancelled(at.getKey(), at.getValue())).toList();
   }
 
@@ -101,13 +117,16 @@ final class ImsLosses {
     Subscriber row = restored.subscriber();
     Known last = users.get(row.imsi());
     Debt ofScscf = last == null ? null : debtOfScscf(restored, last);
+    boolean servedByAnotherSim =
+        registeredNumbers.contains(row.msisdn()) && (last == null || last.msisdn != row.msisdn());
+    boolean deregisters = servedByAnotherSim || (ofScscf != null && ofScscf.cause().isOfRtr());
     return Stream.concat(
         Stream.ofNullable(ofScscf),
         dataOf(row).subscriptions().stream()
             .filter(wish ->
                 wish.data() == ShSubscription.Data.REPOSITORY_DATA
                     ? documentHashes.get(row.imsi()) != documentHashOf(row)
-                    : ofScscf != null && ofScscf.cause().isOfRtr())
+                    : deregisters)
             .map(wish -> Debt.ofPnr(wish, Debt.PRESENT_NUMBER)));
   }
 

@@ -45,7 +45,7 @@ final class PeerRestorer {
     this.backup = backup;
     this.warnings = warnings;
     end = backup.end();
-    ims = new ImsLosses(backup, end.facts().items());
+    ims = new ImsLosses(backup, end.facts().items(), end.facts().uncancelled());
   }
 
   Subscriber atLastScscf(Subscriber row) {
@@ -77,7 +77,8 @@ final class PeerRestorer {
             .distinct()
             .toList());
     renewCancels(debts, (mme, imsi) -> !hasLeft(imsi, mme));
-    renewCancels(ServiceLosses.of(backup, registrations), (_, _) -> true);
+    List<Uncancelled> losses = ServiceLosses.of(backup, end);
+    renewCancels(losses.stream().filter(Uncancelled::isCutOff).toList(), (_, _) -> true);
     awaitTexts(end.facts(), false);
     post(
         LocatedPhones.PATH,
@@ -89,8 +90,9 @@ final class PeerRestorer {
     // A phone has had days to return to an MME that a single file shows as replaced.
     renew(
         end.facts().uncancelled().stream()
-            .filter(owed -> owed.debt().cause() != Debt.Cause.CUT_OFF)
+            .filter(owed -> owed.debt().cause() != Debt.Cause.NEW_DATA)
             .filter(owed -> backup.choice() != null || owed.debt().cause() != Debt.Cause.NEW_MME));
+    renew(losses.stream());
     renew(ims.debts().stream());
   }
 
@@ -103,8 +105,10 @@ final class PeerRestorer {
   private void renew(Stream<Uncancelled> debts) {
     post(
         RenewedDebts.PATH,
-        debts.flatMap(
-            owed -> batches(owed.imsis()).map(some -> RenewedDebts.of(owed.debt(), some))));
+        debts
+            .filter(owed -> owed.debt().cause() != Debt.Cause.CUT_OFF)
+            .flatMap(
+                owed -> batches(owed.imsis()).map(some -> RenewedDebts.of(owed.debt(), some))));
   }
 
   private void post(String path, Stream<?> bodies) {

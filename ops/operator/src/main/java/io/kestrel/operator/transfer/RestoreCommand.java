@@ -208,7 +208,8 @@ public final class RestoreCommand extends ApiCommand {
    * would not reach it.
    */
   private void raiseSurcharge(AdminClient api, Surcharge least) throws IOException {
-    Optional<String> follower = isFolder() ? new Archive(file).ownFollowerId(startOf(api).cluster()) : Optional.empty();
+    Optional<String> follower =
+        isFolder() ? new Archive(file).ownFollowerId(startOf(api).cluster()) : Optional.empty();
     String[] headers =
         follower.stream().flatMap(id -> Stream.of(BackupPiece.FOLLOWER, id)).toArray(String[]::new);
     api.call("POST", "/v1/surcharge", least, Surcharge.class, headers);

@@ -1,8 +1,9 @@
 package io.kestrel.operator.transfer;
 
 import io.kestrel.backup.BackupReader;
+import io.kestrel.protocol.Debt;
+import io.kestrel.protocol.Debt.Cause;
 import io.kestrel.protocol.Hashes;
-import io.kestrel.protocol.Host;
 import io.kestrel.protocol.Item;
 import io.kestrel.protocol.Plan;
 import io.kestrel.protocol.Profile;
@@ -10,6 +11,7 @@ import io.kestrel.protocol.ServingNode;
 import io.kestrel.protocol.Subscriber;
 import io.kestrel.protocol.Uncancelled;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -17,6 +19,7 @@ import java.util.stream.Collectors;
 import org.agrona.collections.Long2LongHashMap;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.agrona.collections.LongArrayList;
+import org.jspecify.annotations.Nullable;
 
 /** Finds the attached SIMs that a restore to an earlier time takes service from. */
 final class ServiceLosses {
@@ -32,29 +35,29 @@ final class ServiceLosses {
     catalogue = items.stream().collect(Collectors.toMap(Item::ref, item -> item));
   }
 
-  /** {@code mmes} says where each phone was at the backup's end. */
-  static List<Uncancelled> of(BackupFile backup, Long2ObjectHashMap<ServingNode> mmes)
-      throws IOException {
+  static List<Uncancelled> of(BackupFile backup, BackupFile.End end) throws IOException {
+    Long2ObjectHashMap<ServingNode> mmes = end.registrations();
+    Long2ObjectHashMap<List<Debt>> cancels = plainCancels(end.facts());
     var latest = new ServiceLosses(backup.items());
     Map<Standing, Standing> shared = new HashMap<>();
     backup.forEachLatest(entry -> {
       Subscriber row = entry.subscriber();
-      if (mmes.containsKey(row.imsi())) {
+      if (mmes.containsKey(row.imsi()) || cancels.containsKey(row.imsi())) {
         latest.standings.put(
             row.imsi(),
             shared.computeIfAbsent(new Standing(row.plan(), row.barred()), first -> first));
         latest.keyHashes.put(row.imsi(), keyHashOf(row));
       }
     });
-    Map<Host, List<Long>> losers = new HashMap<>();
+    Map<Debt, List<Long>> losers = new HashMap<>();
     if (!latest.standings.isEmpty()) {
       backup.forEach(
           "Compare",
           entry -> {
             long imsi = entry.subscriber().imsi();
             ServingNode mme = mmes.get(imsi);
-            if (mme != null && latest.losesService(entry, mme)) {
-              losers.computeIfAbsent(mme.host(), _ -> new LongArrayList()).add(imsi);
+            for (Debt debt : latest.debtsOf(entry, mme, cancels.getOrDefault(imsi, List.of()))) {
+              losers.computeIfAbsent(debt, _ -> new LongArrayList()).add(imsi);
             }
           });
     }
@@ -63,13 +66,40 @@ final class ServiceLosses {
         .toList();
   }
 
-  private boolean losesService(BackupReader.Entry restored, ServingNode mme) {
+  /** An MME that is still owed one may have the SIM too. */
+  private static Long2ObjectHashMap<List<Debt>> plainCancels(BackupReader end) {
+    var cancels = new Long2ObjectHashMap<List<Debt>>();
+    for (Uncancelled owed : end.uncancelled()) {
+      Cause cause = owed.debt().cause();
+      if ((cause == Cause.CUT_OFF || cause == Cause.NEW_MME)
+          && !Uncancelled.awaitsReset(owed.mme())) {
+        for (long imsi : owed.imsis()) {
+          cancels.computeIfAbsent(imsi, _ -> new ArrayList<>(1)).add(owed.debt());
+        }
+      }
+    }
+    return cancels;
+  }
+
+  private List<Debt> debtsOf(
+      BackupReader.Entry restored, @Nullable ServingNode mme, List<Debt> cancels) {
     Subscriber row = restored.subscriber();
+    boolean replaced = restored.deleted() || keyHashes.get(row.imsi()) != keyHashOf(row);
+    List<Debt> debts = new ArrayList<>(replaced ? cancels : List.of());
+    if (mme != null && (replaced || losesService(row, mme))) {
+      debts.add(new Debt(mme.host(), Cause.CUT_OFF));
+    }
+    return replaced ? debts.stream().map(ServiceLosses::ofOldSim).distinct().toList() : debts;
+  }
+
+  private static Debt ofOldSim(Debt cancel) {
+    return new Debt(
+        cancel.peer(), cancel.cause() == Cause.CUT_OFF ? Cause.OLD_SIM_CUT_OFF : Cause.OLD_SIM);
+  }
+
+  private boolean losesService(Subscriber row, ServingNode mme) {
     Standing last = standings.get(row.imsi());
-    if (restored.deleted()
-        || last == null
-        || keyHashes.get(row.imsi()) != keyHashOf(row)
-        || (row.barred() && !last.barred)) {
+    if (last == null || (row.barred() && !last.barred)) {
       return true;
     }
     // The catalogue is put back too, so even the same plan may give less.

@@ -31,6 +31,14 @@ class ImsLossesTest extends WrittenFolder {
       ImsData.NONE.withRegistration(
           new ImsRegistration(ImsRegistration.State.REGISTERED, new Scscf("sip:scscf", SCSCF)));
   private static final Subscriber USER = user("4477", 0, false);
+  private static final ShSubscription OF_STATE =
+      new ShSubscription(
+          new Host("tas", "ims"),
+          "tel:+4477",
+          ShSubscription.Data.IMS_USER_STATE,
+          "",
+          ShSubscription.NEVER);
+  private static final Debt PNR = Debt.ofPnr(OF_STATE, Debt.PRESENT_NUMBER);
 
   private ImsLosses losses;
 
@@ -89,6 +97,38 @@ class ImsLossesTest extends WrittenFolder {
         .containsExactly(Debt.ofPnr(wish, Debt.PRESENT_NUMBER));
   }
 
+  @Test
+  void soIsTheStateOfANumberWhoseSwapIsUndone() throws IOException {
+    assertThat(debtsOfUndoneSwap("4477", REGISTERED)).contains(new Uncancelled(PNR, List.of(1L)));
+  }
+
+  @Test
+  void aPnrThatWasOwedGoesBackWithItsNumber() throws IOException {
+    assertThat(debtsOfUndoneSwap("4477", ImsData.NONE, new Uncancelled(PNR, List.of(2L))))
+        .containsExactly(new Uncancelled(PNR, List.of(1L)));
+  }
+
+  @Test
+  void orNamesTheNumberIfNoSimHadIt() throws IOException {
+    assertThat(debtsOfUndoneSwap("4478", ImsData.NONE, new Uncancelled(PNR, List.of(2L))))
+        .containsExactly(new Uncancelled(Debt.ofPnr(OF_STATE, Digits.pack("4478")), List.of(2L)));
+  }
+
+  private List<Uncancelled> debtsOfUndoneSwap(String lastNumber, ImsData last, Uncancelled... owed)
+      throws IOException {
+    var newSim =
+        new Subscriber(2, Digits.pack(lastNumber), USER.keys(), 0, 0, "default", false, List.of());
+    Span span =
+        full(
+            FIRST,
+            0,
+            USER.withImsData(new ImsData(null, Digits.NONE, List.of(), List.of(OF_STATE))));
+    piece(span, 1, true, 0, part -> part.writeItems(catalogue("aaa://first")));
+    piece(span, 2, true, 0, user("4400", 0, false), newSim.withImsData(last));
+    return new ImsLosses(read(NOON.plusSeconds(1)), catalogue("aaa://first"), List.of(owed))
+        .debts();
+  }
+
   private void assertDeregistered(Subscriber then, Cause reason) throws IOException {
     assertThat(debts(then, USER.withImsData(REGISTERED), "aaa://first"))
         .containsExactly(new Debt(SCSCF, reason, DOMAINS));
@@ -100,7 +140,7 @@ class ImsLossesTest extends WrittenFolder {
     Span span = full(FIRST, 0, then);
     piece(span, 1, true, 0, part -> part.writeItems(catalogue("aaa://first")));
     piece(span, 2, true, 0, last);
-    losses = new ImsLosses(read(NOON.plusSeconds(1)), catalogue(lastChargingAddress));
+    losses = new ImsLosses(read(NOON.plusSeconds(1)), catalogue(lastChargingAddress), List.of());
     return losses.debts().stream().map(Uncancelled::debt).toList();
   }
 

@@ -82,8 +82,35 @@ class RestoredCancelsTest extends WrittenFolder {
         row(5, 99, true));
     piece(span, 3, true, 0, part -> part.writeRegistrations(attached(1, 2, 3, 4, 5, 6)));
 
-    assertThat(losers(NOON.plusSeconds(1))).containsExactlyInAnyOrder(1L, 2L, 3L, 4L);
-    assertThat(losers(null)).isEmpty();
+    assertThat(losers(NOON.plusSeconds(1), Debt.Cause.CUT_OFF)).containsExactlyInAnyOrder(2L, 4L);
+    assertThat(losers(NOON.plusSeconds(1), Debt.Cause.OLD_SIM_CUT_OFF))
+        .containsExactlyInAnyOrder(1L, 3L);
+    assertThat(losers(null, Debt.Cause.values())).isEmpty();
+  }
+
+  @Test
+  void theCancelsThatWereOwedForASimThatItReplacesBecomeInsistent() throws IOException {
+    byte[] otherKeys = new byte[Subscriber.KEYS_BYTES];
+    otherKeys[0] = 1;
+    Span span = full(FIRST, 0, row(1, 0, false), row(2, 0, false));
+    piece(span, 1, true, 0);
+    piece(
+        span,
+        2,
+        true,
+        0,
+        part -> {
+          part.rewriteSubscribers(
+              List.of(row(1, 0, false).withKeys(otherKeys), row(2, 0, false)), List.of());
+          part.writeUncancelled(
+              List.of(
+                  new Uncancelled(MME, List.of(1L, 2L)),
+                  new Uncancelled(
+                      new Debt(new Host("former", "realm"), Debt.Cause.NEW_MME), List.of(1L, 2L))));
+        });
+
+    assertThat(losers(NOON.plusSeconds(1), Debt.Cause.OLD_SIM_CUT_OFF)).containsExactly(1L);
+    assertThat(losers(NOON.plusSeconds(1), Debt.Cause.OLD_SIM)).containsExactly(1L);
   }
 
   @Test
@@ -187,9 +214,10 @@ class RestoredCancelsTest extends WrittenFolder {
     return calls;
   }
 
-  private List<Long> losers(Instant until) throws IOException {
+  private List<Long> losers(Instant until, Debt.Cause... causes) throws IOException {
     BackupFile backup = read(until);
-    return ServiceLosses.of(backup, backup.end().registrations()).stream()
+    return ServiceLosses.of(backup, backup.end()).stream()
+        .filter(owed -> List.of(causes).contains(owed.debt().cause()))
         .flatMap(owed -> owed.imsis().stream())
         .toList();
   }
