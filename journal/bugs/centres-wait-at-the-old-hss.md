@@ -1,6 +1,6 @@
 # SMS centres that wait at the old HSS were not alerted once the range had moved
 
-**Open** for the centres whose requests our agents relay, and a limit for the others. The partial fix below was in 0.7.0, and was [taken out again](../one-owner.md), with its tests.
+**Fixed** for the centres whose requests our agents relay, and a limit for the others.
 
 **Found by** an independent tester of Diameter peers, on real processes.
 
@@ -8,18 +8,13 @@
 
 **Cause.** The old HSS has the list and never sees the phone again. We see the phone and had no list. No command of S6a or S6c reads that list, and no import format has it.
 
-**Fix.** When an agent passes on a 5550, or the success of an RDR for a failed text, it also asks the nodes to list that centre, as for an SRR of our own. The answer does not wait for that.
-An RDR's cause is not stored, since we would not hear when a full memory has room again. Only a ULA, a Reset or a change of number then leads to an alert, and empties the list. The centre's retry leads to none, so alerts cannot loop.
+**Fix.** From level 8, an agent that passes on a 5550, or the success of an RDR for a failed text, reports that centre until the nodes have it. They keep it by IMSI, or by number if no IMSI is known, so it needs no import.
+The phone's first ULR here alerts it. The range's Reset alerts those of a number, and those of a phone that is still registered here from before a rollback.
 
-**What failed.** The agent's part alone lost a cancel. A waiting centre makes the old HSS's next ULA an entry in the log, and that entry cleared an `hss subscriber cancel` that awaited the range's Reset.
-Now such an entry only alerts the centres, if they are all that it concerns.
+**What failed.** 0.7.0 put these centres on the subscriber's own list, which [filled with those that the old HSS had served](served-centres-fill-the-list.md). The new list is apart, and its oldest centre gives way.
 
-**Cost.** A query and an entry for each centre that is listed. If the phone attaches at the old HSS, both of us alert the centre.
+**Cost.** A query for each such answer, and an entry for each new centre. Each IMSI or number takes 36 bytes and a place in an index, which are never freed or backed up. A centre that the old HSS has served gets a needless alert.
 
-**Why the rest has no fix.** Before the import there is no row, and an SRR by number and its 5550 need not name an IMSI. A centre with another way to the old HSS is never seen.
-The call is made once, and not while half of `maxInFlight` is in use, so a fault or an attach just then loses it too: only holding the answer would close that, and routed requests must not depend on our nodes.
-Nor is a centre listed for a phone that is still registered here from before a rollback. Alerting every centre for every phone of a range would need their SC-Addresses, and millions of false alerts. So the manual's step 3 still asks for a retry.
+**Why the rest has no fix.** A centre with another way to the old HSS is never seen, and an agent can die with its report. Alerting every centre for every phone of a range would need their SC-Addresses, and millions of false alerts.
 
-**Tests.** `MigrationTest.theNodesHearOfACentreThatWaitsAtTheOldHss` was expected to fail. Its SRR lacked an SC-Address, and now has one. Today `aCentreThatWaitsAtTheOldHssIsListedHere` is expected to fail.
-`DeparturesTest.aWaitingCentreDoesNotEndACancelThatAwaitsTheReset` failed with the agent's part alone.
-On real processes, the centres of an SRR and of an RDR each got their two ALRs after the move, and none without the fix. That of a single attempt got none.
+**Tests.** `MigrationTest.aCentreThatWaitsAtTheOldHssIsListedHere` was expected to fail. `WaitsElsewhereTest` is new.

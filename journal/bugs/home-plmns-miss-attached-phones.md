@@ -6,10 +6,12 @@
 
 **Cause.** The agent judged each ULR once, and the nodes kept that verdict.
 
-**Fix.** From level 8 on, an agent whose reload changes the list logs it in every partition, and again once its earlier ULRs have ended. A sweep then judges each phone by the network of its last ULR, which the row already had. Any other change of a row judges it first.
+**Fix.** From level 8 on, the agents log a new list in every partition, and again once their earlier ULRs have ended. A sweep then judges each phone by the network of its last ULR, which the row already had. Any other change of a row judges it first.
 
-**What was not done.** An agent that *starts* with another list tells nobody, since one stale file would then cancel a whole network's phones. And a phone that a restore has located at home has no network until its next ULR.
+**What failed.** At first any reload did that at once, so one mistaken file swept all sites. A start did nothing, for fear of a stale file, so a change by restarts was missed. Now both wait until all agents in reach, at two sites or more, have the same list. Each partition keeps its last list, so a plain restart costs only two queries there.
 
-**Cost.** One sweep of all rows for each such reload, and an IDR for each phone that changes sides.
+**Open.** A phone that a restore has located at home has no network until its next ULR, since backups hold only a roamer's. To take it for a roamer would cancel phones that are still at home. We have not tried to add the network to backups.
+
+**Cost.** Two sweeps of all rows for each change, and an IDR for each phone that changes sides.
 
 **Tests.** `TariffsTest.aBanGoesByTheNewHomePlmns` and `aNetworkThatLeavesHomePlmnsGetsItsAgreement`, and `HomeNetworkTest`. They replace an expected failure, which asked for the network in a field that this fix does not need.

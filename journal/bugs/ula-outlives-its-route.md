@@ -6,11 +6,11 @@
 
 **Cause.** The old HSS's ULA was reported to the nodes only if the route still stood at its return. It was passed on in any case.
 
-**Fix.** Such a ULA is not passed on. The MME gets 3002, and its next ULR is served here.
+**Fix.** Such a ULA is not passed on. At first the MME got 3002. Now the agent serves the same ULR here, with its original time of arrival, so the rules for late ULRs hold.
 
 **What failed.** To spare a first migration those refusals, we first asked the owner, and passed the ULA on unless another MME was registered here. A [cancel that rests](rollback-cancels-a-quick-return.md)
 then hit 4 of 200 phones, so we also looked at what was owed. Then a ULA that came after the range's Reset undid a bar, and left a phone without texts. Refusing all is less code than either attempt.
 
-**Cost.** The ULRs that are at the old HSS during the reload fail once.
+**Cost.** A copy of each routed ULR. One that the old HSS kept for over a second is too old to serve, and fails once.
 
-**Test.** `MigrationTest.aUlaThatOutlivesItsRouteIsNotPassedOn`, which failed without the fix. `aUlrThatOutlivesItsRouteIsServedHere` shows the cost, and is expected to fail.
+**Test.** `MigrationTest.aUlrThatOutlivesItsRouteIsServedHere` was expected to fail.

@@ -122,7 +122,7 @@ public final class Agent implements Core {
     long run = random.nextLong();
     common = new Common(new Roster(self, run), new Returns());
     migration = new Migration(peers, client, () -> switchboard.common(), wallMillis);
-    homeChanges = new HomeChanges(client);
+    homeChanges = new HomeChanges(client, common.roster(), settings.homePlmns());
     client.onRetired(this::forget);
     table = new RouteTable(settings, timings.roundTripNanos());
     var rejections = new Rejections(transactions, origin);
@@ -304,7 +304,9 @@ public final class Agent implements Core {
     }
     peerRequests.poll();
     migration.poll(nowNanos, self.thread() == 0);
-    homeChanges.poll(nowNanos);
+    if (self.thread() == 0) {
+      homeChanges.poll(nowNanos);
+    }
     traces.poll(nowNanos);
     log.poll(nowNanos);
     for (Reset reset : List.copyOf(resets)) {

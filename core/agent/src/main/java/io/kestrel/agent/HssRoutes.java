@@ -1,5 +1,6 @@
 package io.kestrel.agent;
 
+import io.kestrel.agent.app.Handler;
 import io.kestrel.agent.messages.RequestFields;
 import io.kestrel.agent.migration.Returns;
 import io.kestrel.agent.overload.Admission;
@@ -15,10 +16,12 @@ import io.kestrel.agent.watch.AgentMetrics;
 import io.kestrel.diameter.Avp;
 import io.kestrel.diameter.Command;
 import io.kestrel.diameter.Message;
-import io.kestrel.diameter.Result;
 import io.kestrel.protocol.Digits;
 import io.kestrel.protocol.Hashes;
+import io.kestrel.protocol.Host;
+import io.kestrel.protocol.ServiceCentre;
 import java.util.List;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Sends S6a and S6c requests on to another HSS, and that one's on to our peers. */
@@ -46,7 +49,13 @@ final class HssRoutes {
   }
 
   /** Sends the request in hand along one of the routes, when that has room for it. */
-  void forward(PeerLink link, Origin origin, Message request, Arrival arrival, int route) {
+  void forward(
+      PeerLink link,
+      Origin origin,
+      Message request,
+      Arrival arrival,
+      int route,
+      BiConsumer<Message, Arrival> again) {
     int gate = Forwarder.GATE + 1 + route;
     switch (admission.admitToRoute(
         origin.sender(),
@@ -60,10 +69,12 @@ final class HssRoutes {
         RouteTable.Entry entry = table.toHss().get(route);
         Relayed relayed = prepare(link, request);
         relay.onHeard(link, origin, request.applicationId());
-        Result busy =
-            Transaction.busy(
-                origin.rule(), transactions.workOf(request.command()), request.isRetransmitted());
-        relayed.watcher = listener.onRouted(link, origin, entry.route(), busy);
+        relayed.watcher =
+            listener.onRouted(
+                link,
+                origin,
+                entry.route(),
+                () -> fallbacks(origin, request, arrival.afresh(), again));
         relayed.gate = admission.routeGate(gate);
         relayed.gate.enter();
         forward(relayed, entry, link.fields().destinationHost());
@@ -79,6 +90,14 @@ final class HssRoutes {
             relay.shed);
       }
     }
+  }
+
+  private static RelayListener.Fallbacks fallbacks(
+      Origin origin, Message ulr, Arrival arrival, BiConsumer<Message, Arrival> again) {
+    byte[] kept = ulr.copy();
+    return new RelayListener.Fallbacks(
+        Transaction.busy(origin.rule(), Handler.Work.UPDATE, ulr.isRetransmitted()),
+        () -> again.accept(new Message().wrap(kept, 0), arrival));
   }
 
   /** The position of the first route that fits, or -1. */
@@ -157,6 +176,9 @@ final class HssRoutes {
     private final String realm;
     private final String named;
     private final long number;
+    private final String sender;
+    private final String sendersRealm;
+    private final long waitingAddress;
 
     ByNumber(PeerLink link, Message request, int first) {
       this.first = first;
@@ -165,6 +187,9 @@ final class HssRoutes {
       realm = link.fields().destinationRealm();
       named = link.fields().destinationHost();
       number = link.fields().msisdn();
+      sender = link.fields().originHost();
+      sendersRealm = link.fields().originRealm();
+      waitingAddress = link.handler().waitingAddress();
     }
 
     /** A number that is not ours may be one that has yet to move. */
@@ -175,7 +200,11 @@ final class HssRoutes {
 
     @Override
     public void forward(long imsi) {
-      prepared.watcher = listener.onRoutedByNumber(number, imsi);
+      ServiceCentre waiting =
+          waitingAddress == Digits.NONE
+              ? null
+              : new ServiceCentre(new Host(sender, sendersRealm), waitingAddress);
+      prepared.watcher = listener.onRoutedByNumber(number, imsi, waiting);
       HssRoutes.this.forward(
           prepared,
           entries.get(imsi == Digits.NONE ? first : find(settings, application, realm, imsi)),

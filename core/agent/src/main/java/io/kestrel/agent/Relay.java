@@ -469,7 +469,7 @@ final class Relay {
     return relayedBytes <= MAX_RELAYED_BYTES && relayed.request.length() <= Message.MAX_BYTES;
   }
 
-  private void release(Relayed relayed) {
+  void release(Relayed relayed) {
     if (relayed.watcher != null) {
       relayed.watcher.onEnd();
     }

@@ -6,15 +6,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.agent.settings.AgentSettings;
 import io.kestrel.agent.settings.Limits;
+import io.kestrel.codec.Endpoint;
 import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.Digits;
 import io.kestrel.protocol.Maintenance;
 import io.kestrel.protocol.Refusal;
 import io.kestrel.protocol.Request;
-import io.kestrel.testing.FailsOnlyWith;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class HomeNetworkTest {
   private static final int TWO_DIGITS = 0x00f110;
@@ -56,15 +55,25 @@ class HomeNetworkTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/home-plmns-miss-attached-phones.md",
-      withExceptions = AssertionError.class)
-  @FailsOnlyWith("\\[what the nodes are told].*not to be empty")
   void soIsTheListThatAnAgentStartsWith() {
     Rig rig = new Rig(settings("epc.example", "20810"));
     rig.announceLevel8();
     rig.advance(100 * MS);
-    assertThat(rig.calls).as("what the nodes are told").isNotEmpty();
+    assertThat(rig.homes)
+        .flatExtracting(Maintenance.ChangeHome::plmns)
+        .containsExactly(Digits.pack("20810"));
+  }
+
+  @Test
+  void butNoListThatAnotherSiteHasYetToConfirm() {
+    Rig rig = new Rig(settings("epc.example", "20801"));
+    rig.agent.expectAgents(List.of(new Endpoint(Endpoint.Role.AGENT, 1, 1, 0)));
+    rig.announceLevel8();
+    rig.advance(3000 * MS);
+    rig.agent.reconfigure(settings("epc.example", "20810"));
+    rig.advance(3000 * MS);
+    assertThat(rig.homes).isEmpty();
+    assertThat(rig.calls).isEmpty();
   }
 
   private static AgentSettings settings(String realm, String... homePlmns) {

@@ -25,17 +25,16 @@ import io.kestrel.protocol.PeerReport.DeliveryCause;
 import io.kestrel.protocol.Profile;
 import io.kestrel.protocol.Refusal;
 import io.kestrel.protocol.Request;
+import io.kestrel.protocol.ServiceCentre;
 import io.kestrel.protocol.Subscriber;
 import io.kestrel.protocol.SubscriberState;
 import io.kestrel.protocol.Subscription;
 import io.kestrel.protocol.ToAgent;
 import io.kestrel.protocol.ToNode;
-import io.kestrel.testing.FailsOnlyWith;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A range that has gone back to the old HSS. */
 class MigrationTest {
@@ -121,26 +120,14 @@ class MigrationTest {
   }
 
   @Test
-  void aUlaThatOutlivesItsRouteIsNotPassedOn() {
-    mme.write(mme.ulr(IMSI));
-    takeTheRouteOut();
-    old.write(old.answer(old.read(), Result.SUCCESS));
-    assertThat(mme.result()).isEqualTo(Result.UNABLE_TO_DELIVER);
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "journal/bugs/ula-outlives-its-route.md",
-      withExceptions = AssertionError.class)
-  @FailsOnlyWith("\\[what the nodes are asked]")
   void aUlrThatOutlivesItsRouteIsServedHere() {
     mme.write(mme.ulr(IMSI));
     takeTheRouteOut();
     old.write(old.answer(old.read(), Result.SUCCESS));
-    assertThat(rig.calls)
-        .extracting(ToNode.Call::request)
-        .as("what the nodes are asked")
-        .hasAtLeastOneElementOfType(Request.UpdateLocation.class);
+    assertThat(mme.inbox).as("the old HSS's ULA").isEmpty();
+    assertThat(rig.reply(Rig.registered())).isInstanceOf(Request.UpdateLocation.class);
+    assertThat(mme.result()).isEqualTo(Result.SUCCESS);
+    assertThat(mme.inbox).isEmpty();
   }
 
   @Test
@@ -153,20 +140,20 @@ class MigrationTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/centres-wait-at-the-old-hss.md",
-      withExceptions = AssertionError.class)
-  @FailsOnlyWith("\\[what the nodes are told]")
   void aCentreThatWaitsAtTheOldHssIsListedHere() {
+    rig.announceLevel8();
     TestPeer centre = askForTheNumber(Digits.pack(IMSI));
     old.write(old.answer(old.read(), Result.ABSENT_USER));
     assertThat(centre.result()).isEqualTo(Result.ABSENT_USER);
-    assertThat(rig.calls).as("what the nodes are told").isNotEmpty();
+    var waiting = new ServiceCentre(new Host(centre.host, Rig.REALM), Digits.pack(CENTRE));
+    assertThat(rig.reply(Answer.DONE))
+        .isEqualTo(new Request.RoutedWait(Digits.pack(IMSI), false, waiting, false));
   }
 
   @ParameterizedTest
   @EnumSource
-  void aReportOfAFailedTextIsOnlyRelayed(DeliveryCause cause) {
+  void soIsOneThatReportsAFailedText(DeliveryCause cause) {
+    rig.announceLevel8();
     TestPeer centre = rig.open("smsc");
     centre.write(
         centre
@@ -182,7 +169,9 @@ class MigrationTest {
             .endGroup());
     old.write(old.answer(old.read(), Result.SUCCESS));
     assertThat(centre.result()).isEqualTo(Result.SUCCESS);
-    assertThat(rig.calls).isEmpty();
+    assertThat(rig.calls)
+        .hasSize(cause == DeliveryCause.DELIVERED ? 0 : 1)
+        .allMatch(call -> call.request() instanceof Request.RoutedWait);
   }
 
   @Test

@@ -21,6 +21,7 @@ import io.kestrel.protocol.CopyOutcome;
 import io.kestrel.protocol.Digits;
 import io.kestrel.protocol.Hashes;
 import io.kestrel.protocol.Host;
+import io.kestrel.protocol.Maintenance;
 import io.kestrel.protocol.Notice;
 import io.kestrel.protocol.Profile;
 import io.kestrel.protocol.Readiness;
@@ -53,6 +54,11 @@ final class Rig implements Link {
 
   final Agent agent;
   final ArrayDeque<ToNode.Call> calls = new ArrayDeque<>();
+
+  /** The homePlmns that the agent has started with. The shard answers these by itself. */
+  final List<Maintenance.ChangeHome> homes = new ArrayList<>();
+
+  private final ArrayDeque<ToAgent> replies = new ArrayDeque<>();
 
   /** What the shard was told, but for heartbeats. */
   final List<ToNode> told = new ArrayList<>();
@@ -220,6 +226,9 @@ final class Rig implements Link {
       agent.setTime(nowNanos);
       tell(new ToAgent.Heartbeat(nowNanos, true));
       agent.endTurn();
+      while (!replies.isEmpty()) {
+        tell(replies.remove());
+      }
     }
   }
 
@@ -235,7 +244,12 @@ final class Rig implements Link {
       return;
     }
     ToNode decoded = ToNode.decode(new Decoder(bytes));
-    if (decoded instanceof ToNode.Call call) {
+    if (decoded instanceof ToNode.Call call
+        && call.request() instanceof Maintenance.ChangeHome home
+        && !home.anew()) {
+      homes.add(home);
+      replies.add(new ToAgent.Reply(call.id(), Answer.DONE));
+    } else if (decoded instanceof ToNode.Call call) {
       calls.add(call);
     } else if (!(decoded instanceof ToNode.Heartbeat)) {
       told.add(decoded);

@@ -59,6 +59,10 @@ public final class CallBounds {
           within("an age", report.ageNanos(), 0, Long.MAX_VALUE / 2);
       case Maintenance.Cover report ->
           require("a follower", report.follower() > 0 && report.stored().isSound());
+      case Request.RoutedWait wait -> {
+        digits(wait.key());
+        digits(wait.centre().address());
+      }
       case Maintenance.ChangeHome change -> change.plmns().forEach(CallBounds::digits);
       case Maintenance.Renew renew -> {
         require("a cause", renew.debt().cause() != Debt.Cause.CUT_OFF);

@@ -137,9 +137,14 @@ public sealed interface Maintenance extends Request {
    * Answer.Done}.
    *
    * @param plmns each as MCC and MNC, in {@link Digits}
+   * @param anew whether to do so even if the partition has these already
    */
-  record ChangeHome(int partition, List<Long> plmns)
+  record ChangeHome(int partition, List<Long> plmns, boolean anew)
       implements Maintenance, Partitioned, EpsChange {
+    public ChangeHome(int partition, List<Long> plmns) {
+      this(partition, plmns, true);
+    }
+
     @Override
     public Operation operation() {
       return Operation.CHANGE_HOME;
@@ -151,12 +156,12 @@ public sealed interface Maintenance extends Request {
     }
 
     static ChangeHome decode(Decoder in) {
-      return new ChangeHome(in.getShort(), in.getAll(Decoder::getLong));
+      return new ChangeHome(in.getShort(), in.getAll(Decoder::getLong), in.getBoolean());
     }
 
     @Override
     public void encode(Encoder out) {
-      operation().begin(out).putShort(partition).putAll(plmns, out::putLong);
+      operation().begin(out).putShort(partition).putAll(plmns, out::putLong).putBoolean(anew);
     }
   }
 

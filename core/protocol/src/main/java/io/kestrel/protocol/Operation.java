@@ -94,6 +94,7 @@ public enum Operation {
   REGISTERED_ELSEWHERE(
       46, WRITE, APPLIES_AGAIN, TOLD_AT_ONCE, PLAIN, Request.RegisteredElsewhere::decode),
   ACCEPTED_ELSEWHERE(156, WRITE, APPLIES_AGAIN, TOLD_AT_ONCE, PLAIN, Request.RoutedUlr::decode),
+  WAITS_ELSEWHERE(159, WRITE, HARMLESS, TOLD_AT_ONCE, PLAIN, Request.RoutedWait::decode),
   SUSPECT(41, WRITE, APPLIES_AGAIN, TOLD_ONCE_IT_EXPIRES, PLAIN, Maintenance.Suspect::decode),
   END_SUSPICION(
       42, WRITE, APPLIES_AGAIN, TOLD_ONCE_IT_EXPIRES, PLAIN, Maintenance.EndSuspicion::decode),

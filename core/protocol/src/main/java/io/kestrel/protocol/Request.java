@@ -25,6 +25,7 @@ public sealed interface Request extends Encodable
           NoteDenial,
           RegisteredElsewhere,
           RoutedUlr,
+          RoutedWait,
           RouteSms,
           FindNumber,
           Retransmitted,
@@ -99,6 +100,7 @@ public sealed interface Request extends Encodable
           NoteDenial,
           RegisteredElsewhere,
           RoutedUlr,
+          RoutedWait,
           RouteSms,
           Retransmitted,
           PeerReport,
@@ -425,6 +427,35 @@ public sealed interface Request extends Encodable
     @Override
     public void encode(Encoder out) {
       operation().begin(out).putLong(imsi).putLong(hostKey).putBoolean(late);
+    }
+  }
+
+  /**
+   * Word that another HSS has left an SMS centre waiting. Answered with {@link Answer.Done}.
+   *
+   * @param key the IMSI, or the number if no IMSI is known
+   * @param moved whether the IMSI's route has since been taken out
+   */
+  record RoutedWait(long key, boolean byNumber, ServiceCentre centre, boolean moved)
+      implements Keyed, EpsChange {
+    @Override
+    public Operation operation() {
+      return Operation.WAITS_ELSEWHERE;
+    }
+
+    @Override
+    public Level level() {
+      return Level.V8;
+    }
+
+    static RoutedWait decode(Decoder in) {
+      return new RoutedWait(
+          in.getLong(), in.getBoolean(), ServiceCentre.decode(in), in.getBoolean());
+    }
+
+    @Override
+    public void encode(Encoder out) {
+      operation().begin(out).putLong(key).putBoolean(byNumber).put(centre).putBoolean(moved);
     }
   }
 

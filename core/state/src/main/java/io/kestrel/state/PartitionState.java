@@ -48,7 +48,7 @@ public final class PartitionState {
     epochs = new Epochs(tables.rules);
     notices = new OwedNotices(tables, listener);
     notices.table.watchDebts(subscribers::onChanged);
-    eps = new EpsPart(tables, subscribers, epochs, notices, this::onSubscriber);
+    eps = new EpsPart(tables, subscribers, epochs, notices, this::onSubscriber, numbers);
     ims = new ImsPart(tables, subscribers, epochs, notices, eps.items, eps);
     eps.records.goByLevel(this::level);
     eps.records.includeImsData(ims::forBackup, ims::debtOf);

@@ -5,6 +5,7 @@ import io.kestrel.agent.settings.AgentSettings;
 import io.kestrel.agent.settings.PeerRule;
 import io.kestrel.codec.Level;
 import io.kestrel.protocol.Answer;
+import io.kestrel.protocol.Digits;
 import io.kestrel.protocol.Host;
 import io.kestrel.protocol.Refusal;
 import io.kestrel.protocol.Request;
@@ -73,6 +74,11 @@ public interface Handler extends RequestFields.Body {
 
   /** Whether its success makes the sender the node that serves the subscriber. */
   boolean registersSender();
+
+  /** The SC-Address that it may leave waiting for an alert, or {@link Digits#NONE}. */
+  default long waitingAddress() {
+    return Digits.NONE;
+  }
 
   /** The usual ones should be shared, so that a request leaves no garbage. */
   Asked asked();

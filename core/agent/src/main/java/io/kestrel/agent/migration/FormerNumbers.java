@@ -54,7 +54,7 @@ final class FormerNumbers {
         });
   }
 
-  private static long subjectOf(Message answer) {
+  static long subjectOf(Message answer) {
     try {
       AvpReader avps = answer.avps();
       return avps.find(Avp.USER_NAME) ? Digits.pack(avps.text()) : Digits.NONE;

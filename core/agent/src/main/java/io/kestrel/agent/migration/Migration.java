@@ -14,9 +14,11 @@ import io.kestrel.diameter.DiameterException;
 import io.kestrel.diameter.Message;
 import io.kestrel.diameter.Result;
 import io.kestrel.protocol.Answer;
+import io.kestrel.protocol.Digits;
 import io.kestrel.protocol.Host;
 import io.kestrel.protocol.ImsiRange;
 import io.kestrel.protocol.Maintenance;
+import io.kestrel.protocol.ServiceCentre;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -50,8 +52,8 @@ public final class Migration implements RelayListener {
   private int shared;
 
   private final FormerNumbers formerNumbers;
-  private final Reports reports;
   private final RoutedUlrs ulrs;
+  private final RoutedTexts texts;
   private final Supplier<Common> common;
   private final Peers peers;
   private final NodeClient client;
@@ -62,8 +64,8 @@ public final class Migration implements RelayListener {
     this.client = client;
     this.peers = peers;
     formerNumbers = new FormerNumbers(peers, client);
-    reports = new Reports(client);
-    ulrs = new RoutedUlrs(client, reports, common, wallMillis);
+    texts = new RoutedTexts(peers, client);
+    ulrs = new RoutedUlrs(client, common, wallMillis);
   }
 
   /** The first thread of a process speaks for its routes. */
@@ -72,14 +74,22 @@ public final class Migration implements RelayListener {
       common.get().roster().onRoutes(routed(), nowNanos);
     }
     ulrs.poll(nowNanos);
-    reports.poll(nowNanos);
+    texts.poll(nowNanos);
   }
 
   @Override
-  public @Nullable Watcher onRouted(PeerLink link, Origin origin, Route route, Result busy) {
-    if (!route.isByImsi() || !link.handler().registersSender()) {
+  public @Nullable Watcher onRouted(
+      PeerLink link, Origin origin, Route route, Supplier<Fallbacks> ofUlr) {
+    if (!route.isByImsi()) {
       return null;
     }
+    if (!link.handler().registersSender()) {
+      long address = link.handler().waitingAddress();
+      return address == Digits.NONE
+          ? null
+          : watchText(link.fields().imsi(), new ServiceCentre(origin.host(), address));
+    }
+    Fallbacks fallbacks = ofUlr.get();
     if (mmes.size() < MAX_MMES) {
       mmes.add(origin.host());
     }
@@ -87,12 +97,12 @@ public final class Migration implements RelayListener {
     return new Watcher() {
       @Override
       public void beforeSending(Runnable send, Exit exit) {
-        ulr.sendOnceClear(send, exit, busy);
+        ulr.sendOnceClear(send, exit, fallbacks.busy());
       }
 
       @Override
       public void onAnswer(Message ula, Exit exit) {
-        onUla(ulr, ula, exit);
+        onUla(ulr, ula, exit, fallbacks.serveHere());
       }
 
       @Override
@@ -103,8 +113,20 @@ public final class Migration implements RelayListener {
   }
 
   @Override
-  public Watcher onRoutedByNumber(long msisdn, long holder) {
-    return (answer, exit) -> formerNumbers.vet(msisdn, holder, answer, exit);
+  public Watcher onRoutedByNumber(long msisdn, long holder, @Nullable ServiceCentre waiting) {
+    return (answer, exit) -> {
+      if (waiting != null) {
+        texts.onAnswer(holder, msisdn, waiting, answer);
+      }
+      formerNumbers.vet(msisdn, holder, answer, exit);
+    };
+  }
+
+  private Watcher watchText(long imsi, ServiceCentre waiting) {
+    return (answer, exit) -> {
+      texts.onAnswer(imsi, Digits.NONE, waiting, answer);
+      exit.pass(answer);
+    };
   }
 
   public void forget(long hostKey) {
@@ -112,7 +134,7 @@ public final class Migration implements RelayListener {
     peers.open().forEach(link -> link.forgetMme(hostKey));
   }
 
-  private void onUla(RoutedUlrs.Ulr ulr, Message ula, Exit exit) {
+  private void onUla(RoutedUlrs.Ulr ulr, Message ula, Exit exit, Runnable serveHere) {
     if (!Result.orNone(ula).isSuccess()) {
       exit.pass(ula);
     } else if (peers.settings().routesAway(ulr.imsi)) {
@@ -122,7 +144,8 @@ public final class Migration implements RelayListener {
     } else {
       // The range has moved here. This ULA would leave its MME unknown to us, perhaps after the
       // range's Reset.
-      exit.refuse(new DiameterException(Result.UNABLE_TO_DELIVER));
+      exit.drop();
+      serveHere.run();
     }
   }
 

@@ -20,7 +20,7 @@ final class Reports {
     Request request(boolean repeated);
 
     /** The nodes have it, or else never will. */
-    void onEnd(boolean stored);
+    default void onEnd(boolean stored) {}
   }
 
   private record Failed(Report report, long nanos) {}

@@ -16,9 +16,9 @@ import java.util.Set;
 import java.util.function.Supplier;
 
 /**
- * What one agent process knows of them all: their runs and their routes. A run is a time in which a
- * process has forgotten no routed ULR that the nodes lack. The first threads tell each other, and
- * any thread may ask.
+ * What one agent process knows of them all: their runs, routes and homePlmns. A run is a time in
+ * which a process has forgotten no routed ULR that the nodes lack. The first threads tell each
+ * other, and any thread may ask.
  */
 public final class Roster {
   /** The repeat mends what a full queue has dropped. */
@@ -35,11 +35,13 @@ public final class Roster {
   /** Only of those that are in reach, and have spoken since they were not. */
   private final Map<Endpoint, Routes> routes = new HashMap<>();
 
+  private final Map<Endpoint, List<Long>> homes = new HashMap<>();
   private final Endpoint self;
   private List<Endpoint> listed = List.of();
   private Set<Endpoint> others = Set.of();
   private List<AgentLinks.Way> told = List.of();
   private Routes own = new Routes(List.of(), 0);
+  private List<Long> home = List.of();
   private long run;
   private long toldNanos;
   private boolean changed;
@@ -60,6 +62,22 @@ public final class Roster {
       own = new Routes(ranges, nowNanos);
       changed = true;
     }
+  }
+
+  public synchronized void onHome(List<Long> plmns) {
+    home = plmns;
+    changed = true;
+  }
+
+  /** Whether an agent in reach has other homePlmns. */
+  public synchronized boolean isHomeDisputed() {
+    return told.stream().anyMatch(way -> !homes.getOrDefault(way.agent(), home).equals(home));
+  }
+
+  /** Whether all in reach have ours, and one of them is at another site. */
+  public synchronized boolean isHomeAgreed() {
+    return told.stream().allMatch(way -> home.equals(homes.get(way.agent())))
+        && (others.isEmpty() || told.stream().anyMatch(way -> way.agent().site() != self.site()));
   }
 
   synchronized void beginAnotherRun() {
@@ -108,6 +126,7 @@ public final class Roster {
     for (AgentLinks.Way way : ways) {
       if (all || !told.contains(way)) {
         Encoder out = parcels.get().putLong(run);
+        out.putAll(home, out::putLong);
         out.putAll(own.ranges, out::put).putLong(nowNanos - own.sinceNanos);
         way.send(out.toBytes(), false);
       }
@@ -124,6 +143,7 @@ public final class Roster {
   /** The parcel's delay makes the routes look younger, which is safe. */
   synchronized void onTold(Endpoint agent, Decoder in, long nowNanos) {
     runs.put(agent, in.getLong());
+    homes.put(agent, in.getAll(Decoder::getLong));
     routes.put(agent, new Routes(in.getAll(ImsiRange::decode), nowNanos - in.getLong()));
   }
 

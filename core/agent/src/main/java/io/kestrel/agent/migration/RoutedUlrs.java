@@ -32,9 +32,9 @@ final class RoutedUlrs {
   private final LongSupplier wallMillis;
   private List<Waiting> waiting = new ArrayList<>();
 
-  RoutedUlrs(NodeClient client, Reports reports, Supplier<Common> common, LongSupplier wallMillis) {
+  RoutedUlrs(NodeClient client, Supplier<Common> common, LongSupplier wallMillis) {
     this.client = client;
-    this.reports = reports;
+    reports = new Reports(client);
     this.common = common;
     this.wallMillis = wallMillis;
   }
@@ -46,6 +46,7 @@ final class RoutedUlrs {
   }
 
   void poll(long nowNanos) {
+    reports.poll(nowNanos);
     while (!lingering.isEmpty() && nowNanos - lingering.element().untilNanos >= 0) {
       returns().withdraw(lingering.remove().subject);
     }

@@ -146,6 +146,10 @@ public final class Procedures {
           assign(sar.via(routes.applyAsLong(sar.connection())), arrivedNanos, reply);
       case Request.RegisteredElsewhere ulr ->
           changeIf(() -> log.state().eps.rollbacks.concerns(ulr.imsi()), ulr, arrivedNanos, reply);
+      case Request.RoutedWait wait ->
+          changeIf(() -> log.state().eps.waitsElsewhere.isNews(wait), wait, arrivedNanos, reply);
+      case Maintenance.ChangeHome home when !home.anew() ->
+          changeIf(() -> !log.state().eps.homeSweep.has(home.plmns()), home, arrivedNanos, reply);
       case Request.RoutedUlr ulr ->
           changeIf(() -> log.state().eps.rollbacks.isNews(ulr), ulr, arrivedNanos, reply);
       case Request.NoteDenial note when !log.state().eps.activities.isNews(note) ->

@@ -117,6 +117,12 @@ public final class EpsChanges {
               .putAll(release.routed(), out::put);
       case Request.RegisteredElsewhere ulr ->
           out.putByte(ulr.late() ? 71 : 46).putLong(ulr.imsi()).putLong(ulr.hostKey());
+      case Request.RoutedWait wait ->
+          out.putByte(159)
+              .putLong(wait.key())
+              .putBoolean(wait.byNumber())
+              .put(wait.centre())
+              .putBoolean(wait.moved());
       case Maintenance.ChangeHome home ->
           out.putByte(157).putShort(home.partition()).putAll(home.plmns(), out::putLong);
       case Request.RoutedUlr ulr ->
@@ -232,6 +238,9 @@ public final class EpsChanges {
               in.getInt(),
               in.getLong(),
               in.getEnum(Request.RoutedUlr.Timing.values()));
+      case 159 ->
+          new Request.RoutedWait(
+              in.getLong(), in.getBoolean(), ServiceCentre.decode(in), in.getBoolean());
       case 157 -> new Maintenance.ChangeHome(in.getShort(), in.getAll(Decoder::getLong));
       case 47 -> new Maintenance.ShareHsses(in.getAll(Host::decode));
 

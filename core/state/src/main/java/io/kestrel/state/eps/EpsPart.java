@@ -27,10 +27,12 @@ import io.kestrel.state.part.Part;
 import io.kestrel.state.table.Catalogue;
 import io.kestrel.state.table.Epochs;
 import io.kestrel.state.table.Journal;
+import io.kestrel.state.table.NumberDirectory;
 import io.kestrel.state.table.ShardTables;
 import io.kestrel.state.table.SubscriberTable;
 import io.kestrel.state.tariff.Items;
 import io.kestrel.state.tariff.Tariff;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** What a partition holds for S6a and S6c, and the way from each change to its rule. */
@@ -76,9 +78,10 @@ public final class EpsPart implements Part<Request.EpsChange>, EpsAccess {
   final CatalogueChanges catalogueChanges = new CatalogueChanges(this);
   final Plans plans;
   final Cards cards;
-  final HomeSweep homeSweep = new HomeSweep(this);
+  public final HomeSweep homeSweep = new HomeSweep(this);
   final SentApns sentApns = new SentApns();
   final LastMmes lastMmes;
+  public final WaitsElsewhere waitsElsewhere;
   final Catalogue<ServingNode> mmes;
   private final StnSrs stnSrs;
 
@@ -90,7 +93,8 @@ public final class EpsPart implements Part<Request.EpsChange>, EpsAccess {
       SubscriberTable subscribers,
       Epochs epochs,
       OwedNotices notices,
-      Changes changes) {
+      Changes changes,
+      NumberDirectory numbers) {
     this.changes = changes;
     this.subscribers = subscribers;
     this.epochs = epochs;
@@ -101,6 +105,7 @@ public final class EpsPart implements Part<Request.EpsChange>, EpsAccess {
     cards = new Cards(tables.memory);
     stnSrs = new StnSrs(tables);
     mmes = newMmes(tables);
+    waitsElsewhere = new WaitsElsewhere(this, numbers, tables.memory);
     lastMmes = new LastMmes(tables, newMmes(tables));
     activities = new Activities(tables, subscribers, newMmes(tables));
   }
@@ -178,7 +183,11 @@ public final class EpsPart implements Part<Request.EpsChange>, EpsAccess {
       }
       case Maintenance.Forget forget -> forget(entry, forget.hostKey());
       case Maintenance.Cancel cancel -> provisioner.cancel(entry, cancel);
-      case Maintenance.Suspect suspect -> unlocated.suspect(entry, suspect);
+      case Maintenance.Suspect suspect -> {
+        Answer answer = unlocated.suspect(entry, suspect);
+        yield answer instanceof Answer.Done ? waitsElsewhere.onReset(entry, suspect) : answer;
+      }
+      case Request.RoutedWait wait -> waitsElsewhere.add(entry, wait);
       case Maintenance.ShareHsses share -> formerHsses.add(share.names());
       case Maintenance.Release release -> rollbacks.release(entry, release);
       case Request.RegisteredElsewhere ulr -> rollbacks.onRegistered(entry, ulr);
@@ -237,7 +246,8 @@ public final class EpsPart implements Part<Request.EpsChange>, EpsAccess {
       chunks.addRows(StnSrs.CHUNK, stnSrs.table.rows);
       activities.save(chunks);
       lastMmes.save(chunks);
-      if (homeSweep.isUnderWay()) {
+      waitsElsewhere.save(chunks);
+      if (homeSweep.isUnderWay() || !homeSweep.has(List.of())) {
         chunks.add(HOME_SWEEP, homeSweep::save);
       }
       chunks.addAll(RECENT_SWAPS, swaps.all());
@@ -285,6 +295,7 @@ public final class EpsPart implements Part<Request.EpsChange>, EpsAccess {
         return cards.load(kind, in)
             || activities.load(kind, in)
             || lastMmes.load(kind, in)
+            || waitsElsewhere.load(kind, in)
             || subscribers.journal.load(kind, in)
             || subscribers.coverage.load(kind, in);
       }
@@ -320,6 +331,7 @@ public final class EpsPart implements Part<Request.EpsChange>, EpsAccess {
         + stnSrs.table.bytes()
         + activities.bytes()
         + lastMmes.bytes()
+        + waitsElsewhere.bytes()
         + plans.wideIds.bytes()
         + items.bytes();
   }
@@ -331,6 +343,7 @@ public final class EpsPart implements Part<Request.EpsChange>, EpsAccess {
     stnSrs.table.close();
     activities.close();
     lastMmes.close();
+    waitsElsewhere.close();
     subscribers.journal.close();
     subscribers.coverage.close();
     plans.wideIds.close();
@@ -344,6 +357,7 @@ public final class EpsPart implements Part<Request.EpsChange>, EpsAccess {
   private Answer forget(Applying entry, long hostKey) {
     unlocated.forget(hostKey);
     lastMmes.forget(hostKey);
+    waitsElsewhere.forget(hostKey);
     int places = 0;
     if (entry.since(V6)) {
       retiredMmes.add(hostKey, records.namedMmes());

@@ -14,7 +14,7 @@ import java.util.List;
 import java.util.Objects;
 
 /** Brings each attached phone's mark of roaming in line with a change of homePlmns. */
-final class HomeSweep {
+public final class HomeSweep {
   private final EpsPart state;
   private List<Long> plmns = List.of();
 
@@ -23,6 +23,11 @@ final class HomeSweep {
 
   HomeSweep(EpsPart state) {
     this.state = state;
+  }
+
+  /** Whether the last sweep went by these. */
+  public boolean has(List<Long> homePlmns) {
+    return plmns.equals(homePlmns);
   }
 
   Answer begin(List<Long> homePlmns) {

@@ -1,5 +1,8 @@
 package io.kestrel.state.eps;
 
+import static java.util.stream.Collectors.counting;
+import static java.util.stream.Collectors.groupingBy;
+
 import io.kestrel.codec.Encoder;
 import io.kestrel.codec.Level;
 import io.kestrel.protocol.Activity;
@@ -23,6 +26,7 @@ import io.kestrel.protocol.TariffFeatures;
 import io.kestrel.protocol.Uncancelled;
 import io.kestrel.state.notice.Owed;
 import io.kestrel.state.notice.Withdrawn;
+import io.kestrel.state.table.ShardTables;
 import io.kestrel.state.table.SubscriberTable;
 import io.kestrel.state.table.SubscriberTable.Flag;
 import io.kestrel.state.tariff.Tariff;
@@ -196,6 +200,12 @@ public final class Records {
         Stream.concat(serving, state.unlocated.mmes().stream()).distinct().toList());
   }
 
+  /** Only before level 8 could one take over half of the places. */
+  boolean isAnMmeOverItsQuota() {
+    return namedMmes().collect(groupingBy(Host::key, counting())).values().stream()
+        .anyMatch(places -> places > ShardTables.MAX_MMES / 2);
+  }
+
   Stream<Host> namedMmes() {
     return state.mmes.held().map(ServingNode::host);
   }
@@ -243,7 +253,7 @@ public final class Records {
         debts.add(new Debt(owed.target(), Debt.Cause.CUT_OFF));
       } else if (all && owed.insistent()) {
         debts.add(new Debt(owed.target(), Debt.Cause.OLD_SIM));
-      } else if (all && owed.isOverdue()) {
+      } else if (all && owed.isOverdue() && !state.rollbacks.partings.isParting(owed)) {
         debts.add(new Debt(owed.target(), Debt.Cause.NEW_MME));
       } else if (all && (owed.kind().isForScscf() || owed.kind() == Owed.Kind.NOTIFICATION)) {
         debts.add(Objects.requireNonNull(debtOfIms).apply(owed));

@@ -523,8 +523,11 @@ public final class Registrations {
     if (!entry.since(Level.V8) || state.mmes.room() > ShardTables.MAX_MMES / 2 || holds(mme)) {
       return state.mmes.hasRoomFor(mme);
     }
-    return state.records.namedMmes().filter(host -> isSame(host, mme.host())).count()
-        < state.mmes.room();
+    long places = state.records.namedMmes().filter(host -> isSame(host, mme.host())).count();
+    int room = state.mmes.room();
+    return places < room
+        || (places < Math.min(room + state.mmes.reserve(), ShardTables.MAX_MMES / 2)
+            && state.records.isAnMmeOverItsQuota());
   }
 
   /** Tells each waiting ULR that would have left no trace, had it come just before this one. */

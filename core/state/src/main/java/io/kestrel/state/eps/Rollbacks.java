@@ -121,6 +121,7 @@ public final class Rollbacks {
 
   /** The phone registers here, perhaps for the first time since another HSS had it. */
   void onArrived(long imsi, Host mme, Applying entry) {
+    state.waitsElsewhere.alert(imsi, entry);
     partings.onArrived(imsi, mme, entry);
     Place last = state.lastMmes.of(imsi);
     if (last != null) {

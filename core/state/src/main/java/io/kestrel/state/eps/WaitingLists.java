@@ -40,12 +40,7 @@ final class WaitingLists {
           .limit(MAX_HOSTS - FIRST_PLACES)
           .toList();
 
-  final Catalogue<ServiceCentre> centres =
-      new Catalogue<>(
-          MAX_CENTRES,
-          centre -> centre.host().fingerprint() + centre.address(),
-          centre -> centre,
-          new PeerKeys());
+  final Catalogue<ServiceCentre> centres = newCentres();
   final Rows further;
   private final KeyIndex index;
   private final SubscriberTable subscribers;
@@ -233,5 +228,13 @@ final class WaitingLists {
       int own = index.find(row);
       further.put(own < 0 ? index.add(row) : own, FURTHER_PLACES.get(place - FIRST_PLACES), id);
     }
+  }
+
+  static Catalogue<ServiceCentre> newCentres() {
+    return new Catalogue<>(
+        MAX_CENTRES,
+        centre -> centre.host().fingerprint() + centre.address(),
+        centre -> centre,
+        new PeerKeys());
   }
 }

@@ -92,6 +92,11 @@ public final class Catalogue<T extends Encodable> {
     return capacity - heldValues;
   }
 
+  /** How many values {@link #acquire} takes beyond its room. */
+  public int reserve() {
+    return Math.min(capacity / 2, (1 << ID_BITS) - 1 - capacity);
+  }
+
   public boolean hasRoomFor(T value) {
     return values.size() < capacity || !unheld.isEmpty() || find(value) != NONE;
   }
@@ -100,7 +105,7 @@ public final class Catalogue<T extends Encodable> {
   public int acquire(T value) {
     int id = find(value);
     if (id == NONE) {
-      check(hasRoomFor(value), "a catalogue is asked for room first");
+      check(hasRoomFor(value) || room() > -reserve(), "a catalogue is asked for room first");
       id = unheld.isEmpty() ? append(value) : reuse(unheld.nextSetBit(0), value);
     }
     hold(id);

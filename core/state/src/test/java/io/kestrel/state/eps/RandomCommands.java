@@ -254,7 +254,7 @@ final class RandomCommands {
       case 0 -> new Request.EnforceBar(imsi, oneOf(MMES).key());
       case 1 ->
           state.level().atLeast(Level.V8)
-              ? new Request.RoutedUlr(imsi, oneOf(MMES))
+              ? routed(imsi)
               : new Request.RegisteredElsewhere(imsi, oneOf(MMES).key(), random.nextBoolean());
       case 2 -> new Provision.ClaimNumber(oneOf(NUMBERS), imsi, random.nextInt(4));
       case 3 -> new Provision.DeleteProfile(0, oneOf(PROFILES), random.nextBoolean());
@@ -484,5 +484,22 @@ final class RandomCommands {
             new ShSubscription(oneOf(CENTRES), "tel:+1", ShSubscription.Data.SCSCF_NAME, "", 0),
             rarely() ? Digits.pack("4477") : Debt.PRESENT_NUMBER)
         : new Debt(oneOf(MMES), cause, new ImsService.Domains("ims", "ims"));
+  }
+
+  private Request.Change routed(long imsi) {
+    if (random.nextBoolean()) {
+      return new Request.RoutedUlr(
+          imsi,
+          oneOf(MMES),
+          random.nextInt(3),
+          random.nextInt(3),
+          oneOf(List.of(Request.RoutedUlr.Timing.values())));
+    }
+    boolean byNumber = random.nextBoolean();
+    return new Request.RoutedWait(
+        byNumber ? oneOf(NUMBERS) : imsi,
+        byNumber,
+        new ServiceCentre(oneOf(MMES), oneOf(NUMBERS)),
+        random.nextBoolean());
   }
 }

@@ -1,5 +1,6 @@
 package io.kestrel.state.eps;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
 import io.kestrel.codec.Level;
@@ -8,9 +9,7 @@ import io.kestrel.protocol.Hashes;
 import io.kestrel.protocol.Request;
 import io.kestrel.protocol.ServingNode;
 import io.kestrel.state.table.ShardTables;
-import io.kestrel.testing.FailsOnlyWith;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class TableOfMmesTest {
   private final Phones phones = new Phones();
@@ -32,8 +31,6 @@ class TableOfMmesTest {
   }
 
   @Test
-  @ExpectedToFail(value = "the quota takes no place back", withExceptions = AssertionError.class)
-  @FailsOnlyWith("\\[the other MME's ULR].*BUSY")
   void alsoIfTheTableWasFilledBeforeLevel8() {
     phones.level = Level.V7;
     oneMmeGivesAnotherNumberInEachUlr();
@@ -41,5 +38,7 @@ class TableOfMmesTest {
     assertThatCode(() -> phones.register(0, Phones.SECOND, 0))
         .as("the other MME's ULR")
         .doesNotThrowAnyException();
+    phones.reload();
+    assertThat(phones.state().eps.records.mmes().hosts()).contains(Phones.SECOND);
   }
 }

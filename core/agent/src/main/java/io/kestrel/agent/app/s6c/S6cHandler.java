@@ -57,6 +57,24 @@ final class S6cHandler implements Handler {
   }
 
   @Override
+  public long waitingAddress() {
+    return mayWait() && !fields.common.isFaulty(Avp.SC_ADDRESS)
+        ? fields.centreAddress
+        : Digits.NONE;
+  }
+
+  private boolean mayWait() {
+    return fields.has(Avp.SC_ADDRESS)
+        && switch (S6cCommand.of(command)) {
+          case SRR ->
+              (fields.flags & SRR_SINGLE_ATTEMPT) == 0 && !fields.has(Avp.SM_DELIVERY_NOT_INTENDED);
+          case RDR ->
+              (fields.flags & RDR_SINGLE_ATTEMPT) == 0
+                  && fields.deliveryCause != PeerReport.DeliveryCause.DELIVERED;
+        };
+  }
+
+  @Override
   public Asked asked() {
     return S6cAnswers.of(S6cCommand.of(command), fields);
   }
@@ -77,12 +95,8 @@ final class S6cHandler implements Handler {
 
   /** An SRR, for whichever IMSI turns out to have the number. */
   private LongFunction<Request> routeSms(Host centre) {
-    boolean mayWait =
-        fields.has(Avp.SC_ADDRESS)
-            && (fields.flags & SRR_SINGLE_ATTEMPT) == 0
-            && !fields.has(Avp.SM_DELIVERY_NOT_INTENDED);
     List<ServiceCentre> waiting =
-        mayWait ? List.of(centre.asCentre(fields.centreAddress)) : List.of();
+        mayWait() ? List.of(centre.asCentre(fields.centreAddress)) : List.of();
     long msisdn = fields.common.msisdn();
     boolean priority = (fields.flags & SRR_PRIORITY) != 0;
     return imsi -> new Request.RouteSms(imsi, msisdn, waiting, priority);
