@@ -24,7 +24,7 @@ A repeated report may be older than a registration here. It ends one only if eve
 
 None was measured.
 
-- Each routed ULR that changes the MME is an entry, also in a first migration.
+- Each routed ULR is an entry, also in a first migration.
 - Each routed IMSI takes 21 bytes and a place in an index, and twice that after a rollback. They are never freed, and backups hold neither them nor parting cancels.
 - A parting cancel takes a round trip more, and three messages for each other agent process.
 - A phone that returns through an agent which was cut off between its vote and the CLA gets 3004 for up to 12 s.

@@ -21,17 +21,29 @@ public final class Ballots {
     ROSTER,
     QUESTION,
     VOTE,
-    END
+    END,
+    /** A voter still waits for the end, which may have been lost or have overtaken the question. */
+    REMINDER
   }
+
+  private record Promise(Endpoint asker, long subject, long id, long remindNanos) {}
+
+  private static final long REMIND_NANOS = 500_000_000;
 
   private static final Word[] WORDS = Word.values();
 
   private final LinkedHashMap<Long, Ballot> open = new LinkedHashMap<>();
+
+  /** Until when the CLR of each ballot that was won may arrive, unless it is answered. */
+  private final LinkedHashMap<Long, Long> sent = new LinkedHashMap<>();
+
+  private final ArrayDeque<Promise> promises = new ArrayDeque<>();
   private final Endpoint self;
   private final NodeClient client;
   private final AgentLinks links;
   private final Supplier<Common> common;
   private final Supplier<Encoder> parcels;
+  private final long firstId;
   private long lastId;
 
   /**
@@ -52,6 +64,7 @@ public final class Ballots {
     this.links = links;
     this.common = common;
     this.parcels = parcels;
+    this.firstId = firstId;
     lastId = firstId;
   }
 
@@ -79,6 +92,16 @@ public final class Ballots {
     while (!open.isEmpty() && nowNanos - open.firstEntry().getValue().untilNanos >= 0) {
       open.firstEntry().getValue().close(false);
     }
+    while (!sent.isEmpty() && nowNanos - sent.firstEntry().getValue() >= 0) {
+      sent.pollFirstEntry();
+    }
+    while (!promises.isEmpty() && nowNanos - promises.getFirst().remindNanos >= 0) {
+      Promise due = promises.removeFirst();
+      if (common.get().returns().stands(due.subject, due.id)) {
+        say(due.asker, Word.REMINDER, due.subject, due.id);
+        remindLater(due.asker, due.subject, due.id);
+      }
+    }
     if (self.thread() == 0 && client.level().atLeast(Level.V8)) {
       common.get().returns().expire(nowNanos);
       roster().tell(links.best(), () -> begin(Word.ROSTER), nowNanos);
@@ -93,6 +116,14 @@ public final class Ballots {
         long id = in.getLong();
         Encoder vote = begin(Word.VOTE).putLong(id).putBoolean(fence(subject, id));
         way.send(vote.putLong(roster().run()).toBytes(), false);
+        remindLater(way.agent(), subject, id);
+      }
+      case REMINDER -> {
+        long subject = in.getLong();
+        long id = in.getLong();
+        if (hasEnded(id)) {
+          say(way.agent(), Word.END, subject, id);
+        }
       }
       case VOTE -> {
         Ballot ballot = open.get(in.getLong());
@@ -101,6 +132,24 @@ public final class Ballots {
         }
       }
       case END -> common.get().returns().lift(in.getLong(), in.getLong());
+    }
+  }
+
+  /** The CLR of an earlier run may still be on its way. */
+  private boolean hasEnded(long id) {
+    return Long.compareUnsigned(id - firstId, lastId - firstId) <= 0
+        && !open.containsKey(id)
+        && !sent.containsKey(id);
+  }
+
+  private void remindLater(Endpoint asker, long subject, long id) {
+    promises.add(new Promise(asker, subject, id, client.nowNanos() + REMIND_NANOS));
+  }
+
+  private void say(Endpoint agent, Word word, long subject, long id) {
+    AgentLinks.Way way = links.best().get(agent);
+    if (way != null) {
+      way.send(begin(word).putLong(subject).putLong(id).toBytes(), false);
     }
   }
 
@@ -153,6 +202,7 @@ public final class Ballots {
     void close(boolean won) {
       open.remove(id);
       if (won) {
+        sent.put(id, client.nowNanos() + client.timings().quietNanos());
         agreed.accept(this::end);
       } else {
         end();
@@ -161,16 +211,11 @@ public final class Ballots {
     }
 
     void tell(Word word) {
-      byte[] parcel = begin(word).putLong(subject).putLong(id).toBytes();
-      for (Endpoint voter : voters) {
-        AgentLinks.Way way = links.best().get(voter);
-        if (way != null) {
-          way.send(parcel, false);
-        }
-      }
+      voters.forEach(voter -> say(voter, word, subject, id));
     }
 
     private void end() {
+      sent.remove(id);
       common.get().returns().lift(subject, id);
       tell(Word.END);
     }

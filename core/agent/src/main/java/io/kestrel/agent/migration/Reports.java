@@ -35,8 +35,9 @@ final class Reports {
     this.client = client;
   }
 
-  void add(Report report) {
-    send(report, false);
+  /** The first try yields to any registration here since that time. */
+  void add(Report report, long sinceNanos) {
+    send(report, false, sinceNanos);
   }
 
   void poll(long nowNanos) {
@@ -50,14 +51,14 @@ final class Reports {
         && !failed.isEmpty()
         && nowNanos - failed.getFirst().nanos >= SETTLE_NANOS) {
       repeating++;
-      send(failed.removeFirst().report, true);
+      send(failed.removeFirst().report, true, nowNanos);
     }
   }
 
-  private void send(Report report, boolean repeated) {
+  private void send(Report report, boolean repeated, long sinceNanos) {
     client.call(
         report.request(repeated),
-        client.nowNanos(),
+        sinceNanos,
         answer -> {
           repeating -= repeated ? 1 : 0;
           if (answer instanceof Answer.Done) {

@@ -45,6 +45,10 @@ public final class Returns {
     return true;
   }
 
+  synchronized boolean stands(long subject, long ballot) {
+    return endNanos.containsKey(new Fence(subject, ballot));
+  }
+
   synchronized void lift(long subject, long ballot) {
     if (endNanos.remove(new Fence(subject, ballot)) != null) {
       fenced.decrementAndGet(subject);

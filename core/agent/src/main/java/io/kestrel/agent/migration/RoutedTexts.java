@@ -37,10 +37,12 @@ final class RoutedTexts {
       return;
     }
     long imsi = holder == Digits.NONE ? routedSubjectOf(answer) : holder;
-    reports.add(_ ->
-        imsi == Digits.NONE
-            ? new Request.RoutedWait(msisdn, true, centre, false)
-            : new Request.RoutedWait(imsi, false, centre, !peers.settings().routesAway(imsi)));
+    reports.add(
+        _ ->
+            imsi == Digits.NONE
+                ? new Request.RoutedWait(msisdn, true, centre, false)
+                : new Request.RoutedWait(imsi, false, centre, !peers.settings().routesAway(imsi)),
+        client.nowNanos());
   }
 
   private long routedSubjectOf(Message answer) {

@@ -90,7 +90,7 @@ final class RoutedUlrs {
 
     void onAccepted() {
       returns().object(subject);
-      reports.add(this);
+      reports.add(this, arrivedNanos);
     }
 
     /** Its MME has been answered. */

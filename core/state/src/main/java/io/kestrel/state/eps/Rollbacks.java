@@ -32,6 +32,9 @@ import java.util.function.Predicate;
 public final class Rollbacks {
   private static final int MAX_LISTED = 4096;
 
+  /** No prompt report is overtaken by so much. */
+  private static final long WRONG_CLOCK_MILLIS = 30_000;
+
   public final Partings partings;
   private final EpsPart state;
 
@@ -55,6 +58,7 @@ public final class Rollbacks {
     Place last = state.lastMmes.of(ulr.imsi());
     return last == null
         || !last.isAt(ulr.mme())
+        || last.stamp() < ulr.wallMillis()
         || concerns(ulr.imsi())
         || partings.has(ulr.imsi());
   }
@@ -103,11 +107,17 @@ public final class Rollbacks {
     }
     // A wrong clock can only make us cancel the wrong one of two former MMEs.
     Place last = state.lastMmes.of(ulr.imsi());
-    if (ulr.timing() == Timing.PROMPT || last == null || last.stamp() <= ulr.wallMillis()) {
+    if (last == null || isLater(ulr, last)) {
       state.lastMmes.put(
           ulr.imsi(), new Place(ulr.mme(), entry.site(), entry.index(), ulr.wallMillis()));
     }
     return Answer.DONE;
+  }
+
+  private static boolean isLater(Request.RoutedUlr ulr, Place last) {
+    long behindMillis = last.stamp() - ulr.wallMillis();
+    return behindMillis <= 0
+        || (ulr.timing() == Timing.PROMPT && behindMillis > WRONG_CLOCK_MILLIS);
   }
 
   private void spare(Request.RoutedUlr ulr) {

@@ -251,11 +251,11 @@ class RollbacksTest {
   }
 
   @ParameterizedTest
-  @ValueSource(longs = {1000, 3000})
-  void theLaterOfTwoRoutedUlrsNamesTheMmeToCancel(long millis) {
+  @CsvSource({"1000, UNDATED", "3000, UNDATED", "1990, PROMPT", "2010, PROMPT"})
+  void theLaterOfTwoRoutedUlrsNamesTheMmeToCancel(long millis, Timing timing) {
     phones.add(PHONE);
     report(FIRST, 2000, Timing.PROMPT);
-    report(SECOND, millis, Timing.UNDATED);
+    report(SECOND, millis, timing);
     phones.register(PHONE, new Host("third", "realm"), 0);
     assertThat(phones.targets(PHONE)).containsExactly(millis < 2000 ? FIRST : SECOND);
   }

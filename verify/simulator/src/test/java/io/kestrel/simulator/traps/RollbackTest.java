@@ -143,6 +143,42 @@ class RollbackTest {
     });
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {800, 1800})
+  void aSlowUlaOfTheOldHssEndsNoRegistrationThatWasMadeHereMeanwhile(int millis) {
+    tell(s -> {
+      var old = Unchecked.connectOldHss(s.world, s.cluster.agents());
+      s.agent(A).routeAway(imsi(ALICE), imsi(ALICE));
+      s.run(1000);
+      old.sockets(A).forEach(socket -> socket.setStalled(true));
+      Reply routed = ulrToTheOldHss(s.first, A);
+      s.run(300);
+      s.succeed(s.second.register(ALICE, B));
+      List<String> heard = listen(s.second);
+      s.run(millis - 400);
+      s.heal();
+      s.succeed(routed);
+      s.run(5000);
+      takeTheRangeAgain(s);
+      assertThat(heard).isEmpty();
+      s.assertRegisteredAt(s.second);
+    });
+  }
+
+  @Test
+  void anAgentThatSleptThroughABallotRefusesNoReturn() {
+    tell(s -> {
+      leaveByTheOldHss(s);
+      s.agent(C).pause();
+      s.run(5000);
+      s.agent(C).resume();
+      s.run(1500);
+      registerAtTheOldHss(s, s.first, C);
+      takeTheRangeAgain(s);
+      visitBothMmes(s);
+    });
+  }
+
   @Test
   void andSoItIsOnceAllNodesHaveStartedAgain() {
     tell(s -> {
