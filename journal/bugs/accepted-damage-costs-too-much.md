@@ -11,3 +11,5 @@
 **Cost.** A damaged span makes the restore read the one before it too. A raise in the damaged piece itself is lost, and the warning says so.
 
 **Test.** `DamagedFolderTest`.
+
+The tester's script restores copies of its folder into a running cluster. A copy now counts as another folder, so that is refused while the original's follower is stopped. With that follower given up first, all four of its cases restore.

@@ -1,12 +1,12 @@
 package io.kestrel.agent;
 
 import io.kestrel.agent.app.PeerRequests;
+import io.kestrel.agent.ballot.Common;
+import io.kestrel.agent.ballot.Returns;
+import io.kestrel.agent.ballot.Roster;
 import io.kestrel.agent.messages.AnswerEncoder;
 import io.kestrel.agent.messages.RequestEncoder;
-import io.kestrel.agent.migration.Common;
 import io.kestrel.agent.migration.Migration;
-import io.kestrel.agent.migration.Returns;
-import io.kestrel.agent.migration.Roster;
 import io.kestrel.agent.overload.Admission;
 import io.kestrel.agent.overload.Arrival;
 import io.kestrel.agent.peers.PeerDialler;

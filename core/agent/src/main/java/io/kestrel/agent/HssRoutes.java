@@ -1,8 +1,8 @@
 package io.kestrel.agent;
 
 import io.kestrel.agent.app.Handler;
+import io.kestrel.agent.ballot.Returns;
 import io.kestrel.agent.messages.RequestFields;
-import io.kestrel.agent.migration.Returns;
 import io.kestrel.agent.overload.Admission;
 import io.kestrel.agent.overload.Arrival;
 import io.kestrel.agent.peers.Origin;

@@ -1,10 +1,10 @@
 package io.kestrel.agent;
 
 import io.kestrel.agent.app.DiameterApp;
+import io.kestrel.agent.ballot.Ballots;
+import io.kestrel.agent.ballot.Returns;
 import io.kestrel.agent.messages.NoticeResults;
 import io.kestrel.agent.messages.RequestEncoder;
-import io.kestrel.agent.migration.Ballots;
-import io.kestrel.agent.migration.Returns;
 import io.kestrel.agent.peers.PeerLink;
 import io.kestrel.agent.peers.Peers;
 import io.kestrel.agent.watch.AgentMetrics;

@@ -1,7 +1,7 @@
 package io.kestrel.agent;
 
-import io.kestrel.agent.migration.Ballots;
-import io.kestrel.agent.migration.Common;
+import io.kestrel.agent.ballot.Ballots;
+import io.kestrel.agent.ballot.Common;
 import io.kestrel.agent.peers.Peers;
 import io.kestrel.agent.peers.Ways;
 import io.kestrel.agent.watch.AgentMetrics;

@@ -1,7 +1,7 @@
 package io.kestrel.agent;
 
+import io.kestrel.agent.ballot.Common;
 import io.kestrel.agent.border.Evidence;
-import io.kestrel.agent.migration.Common;
 import io.kestrel.agent.overload.Repeats;
 import io.kestrel.agent.peers.Ways;
 import io.kestrel.agent.routing.Reach;

@@ -1,5 +1,6 @@
 package io.kestrel.agent.migration;
 
+import io.kestrel.agent.ballot.Common;
 import io.kestrel.agent.peers.Origin;
 import io.kestrel.agent.peers.PeerLink;
 import io.kestrel.agent.peers.Peers;

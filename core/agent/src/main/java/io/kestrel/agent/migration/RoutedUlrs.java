@@ -1,5 +1,7 @@
 package io.kestrel.agent.migration;
 
+import io.kestrel.agent.ballot.Common;
+import io.kestrel.agent.ballot.Returns;
 import io.kestrel.agent.peers.RelayListener;
 import io.kestrel.client.NodeClient;
 import io.kestrel.codec.Level;

@@ -1,4 +1,4 @@
-package io.kestrel.agent.migration;
+package io.kestrel.agent.ballot;
 
 import io.kestrel.client.AgentLinks;
 import io.kestrel.codec.Decoder;
@@ -57,7 +57,7 @@ public final class Roster {
     findOthers();
   }
 
-  synchronized void onRoutes(List<ImsiRange> ranges, long nowNanos) {
+  public synchronized void onRoutes(List<ImsiRange> ranges, long nowNanos) {
     if (!ranges.equals(own.ranges)) {
       own = new Routes(ranges, nowNanos);
       changed = true;
@@ -80,13 +80,13 @@ public final class Roster {
         && (others.isEmpty() || told.stream().anyMatch(way -> way.agent().site() != self.site()));
   }
 
-  synchronized void beginAnotherRun() {
+  public synchronized void beginAnotherRun() {
     run = Hashes.mix(run + 1);
     changed = true;
   }
 
   /** Stands for the runs that were last heard of, if each process has been. */
-  synchronized int mark() {
+  public synchronized int mark() {
     long sum = run;
     for (Endpoint other : others) {
       Long its = runs.get(other);
@@ -102,7 +102,7 @@ public final class Roster {
     return (int) Hashes.mix(sumOfRuns) | 1;
   }
 
-  synchronized long run() {
+  public synchronized long run() {
     return run;
   }
 
@@ -112,7 +112,7 @@ public final class Roster {
   }
 
   /** Whether it is known that no agent has served the IMSI since then. */
-  synchronized boolean isRoutedSince(long imsi, long nanos) {
+  public synchronized boolean isRoutedSince(long imsi, long nanos) {
     return own.haveHad(imsi, nanos)
         && routes.keySet().containsAll(others)
         && routes.values().stream().allMatch(each -> each.haveHad(imsi, nanos));

@@ -1,4 +1,4 @@
-package io.kestrel.agent.migration;
+package io.kestrel.agent.ballot;
 
 /** What the threads of one agent process share for a migration. */
 public record Common(Roster roster, Returns returns) {}

@@ -1,4 +1,5 @@
-package io.kestrel.agent.migration;
+package io.kestrel.agent.ballot;
+import java.util.ArrayDeque;
 
 import io.kestrel.client.AgentLinks;
 import io.kestrel.client.NodeClient;

@@ -1,4 +1,4 @@
-package io.kestrel.agent.migration;
+package io.kestrel.agent.ballot;
 
 import io.kestrel.protocol.Hashes;
 import java.util.LinkedHashMap;
@@ -21,16 +21,16 @@ public final class Returns {
   }
 
   /** The phone may be at the MME, until a matching {@link #withdraw}. */
-  synchronized void object(long subject) {
+  public synchronized void object(long subject) {
     objections.incrementAndGet(subject);
   }
 
-  synchronized void withdraw(long subject) {
+  public synchronized void withdraw(long subject) {
     objections.decrementAndGet(subject);
   }
 
   /** Whether a CLR may be on its way. */
-  synchronized boolean isFenced(long subject) {
+  public synchronized boolean isFenced(long subject) {
     return fenced.containsKey(subject);
   }
 
