@@ -9,9 +9,13 @@ import java.util.Deque;
 public final class RecentStamps {
   public static final long NOT_OVERTAKEN = Long.MAX_VALUE;
 
-  private static final int MOST_REMEMBERED = 128;
+  private static final int ALWAYS_REMEMBERED = 128;
+  private static final int MOST_REMEMBERED = 8192;
 
-  private record Write(long key, long stamp, long index) {}
+  /** Longer than a race takes, so that a load's rows do not push its stamps out. */
+  private static final long KEPT_NANOS = 5_000_000_000L;
+
+  private record Write(long key, long stamp, long index, long seenNanos) {}
 
   private final Deque<Write> writes = new ArrayDeque<>();
   private long beganNanos;
@@ -22,9 +26,14 @@ public final class RecentStamps {
     beganNanos = nowNanos;
   }
 
-  void add(long key, long stamp, long index) {
-    writes.add(new Write(key, stamp, index));
-    if (writes.size() > MOST_REMEMBERED) {
+  void add(long key, long stamp, long index, long nowNanos) {
+    writes.add(new Write(key, stamp, index, nowNanos));
+    forgetOld(nowNanos);
+  }
+
+  public void forgetOld(long nowNanos) {
+    while (writes.size() > MOST_REMEMBERED
+        || (writes.size() > ALWAYS_REMEMBERED && nowNanos - writes.element().seenNanos > KEPT_NANOS)) {
       Write oldest = writes.remove();
       forgottenStamp = Math.max(forgottenStamp, oldest.stamp);
       forgottenIndex = oldest.index;

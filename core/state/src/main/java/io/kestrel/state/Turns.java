@@ -37,7 +37,7 @@ final class Turns {
     Answer answer = applyInTurn(state, entry, write, turn);
     boolean stored = lastWrite(state.subscribers, imsi) == entry.index();
     if (stored) {
-      state.writeOrder.stamps.add(imsi, turn.stamp(), entry.index());
+      state.writeOrder.stamps.add(imsi, turn.stamp(), entry.index(), nowNanos);
     }
     if (turn.isNone() && date.writer() != WriteDate.SWAP) {
       return answer;
@@ -58,7 +58,7 @@ final class Turns {
     boolean stands = state.numbers.find(claim.msisdn()).imsi() == claim.imsi();
     Answer answer = applyInTurn(state, entry, claim, stands ? Turn.NONE : claim.turn());
     if (answer instanceof Answer.Claim standing && standing.imsi() == claim.imsi()) {
-      state.claimOrder.stamps.add(claim.key(), claim.turn().stamp(), entry.index());
+      state.claimOrder.stamps.add(claim.key(), claim.turn().stamp(), entry.index(), nowNanos);
       state.claimOrder.onStored(claim.key(), claim.turn(), 0, entry.index(), nowNanos);
     } else {
       state.claimOrder.onWaiting(claim.key(), claim.turn(), nowNanos);

@@ -40,6 +40,7 @@ final class WriteTurns {
       log.state().claimOrder.onPause(tickedNanos, gapNanos);
     }
     tickedNanos = context.nowNanos();
+    log.state().writeOrder.stamps.forgetOld(tickedNanos);
   }
 
   Provision.Put place(Provision.Put put, long sentNanos) {

@@ -1,5 +1,8 @@
 package io.kestrel.simulator.traps;
 
+import static io.kestrel.simulator.world.World.MS;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import io.kestrel.testing.FailsOnlyWith;
 import static io.kestrel.check.TestSubscribers.packedImsi;
 import static io.kestrel.check.TestSubscribers.packedMsisdn;
 import static io.kestrel.simulator.traps.LostNumbersTest.all;
@@ -482,6 +485,34 @@ class AtomicSwapTest {
 
   private static Call call(Request request) {
     return (client, done) -> client.call(request, client.nowNanos(), done);
+  }
+
+  @Test
+  @ExpectedToFail(value = "journal/bugs/number-reads-go-back-in-a-swap.md", withExceptions = AssertionError.class)
+  @FailsOnlyWith("\\[the bars that were read]")
+  void aBarThatWasReadByNumberStays() {
+    Story.tell(s -> {
+      for (int millis = 600; millis < 1600; millis += 50) {
+        int old = millis;
+        all(s, A, List.of(LostNumbersTest.put(old, old), stock(old + 1)));
+        List<Answer> answers = new ArrayList<>();
+        s.agent(A).administer(swap(old), answers::add);
+        s.world.after(millis * MS, () -> s.agent(B).administer(bar(old), answers::add));
+        var find = new Request.FindNumber(packedMsisdn(old), true);
+        Call byNumber =
+            (client, done) -> client.call(find, client.nowNanos(), claim ->
+                client.call(new Provision.Get(((Answer.Claim) claim).imsi(), true), client.nowNanos(), done));
+        List<Boolean> bars = new ArrayList<>();
+        while (answers.size() < 2) {
+          if (all(s, A, List.of(byNumber)).getFirst() instanceof Answer.Found(SubscriberState read)
+              && read.subscriber().msisdn() == packedMsisdn(old)) {
+            bars.add(read.subscriber().barred());
+          }
+        }
+        assertThat(bars).as("the bars that were read").isSorted();
+        all(s, A, List.of(delete(old), delete(old + 1)));
+      }
+    });
   }
 
   private static Call bar(int sim) {

@@ -6,6 +6,8 @@ import static io.kestrel.simulator.traps.LostNumbersTest.all;
 import static io.kestrel.simulator.traps.LostNumbersTest.delete;
 import static io.kestrel.simulator.traps.LostNumbersTest.put;
 import static io.kestrel.simulator.traps.LostNumbersTest.readLocally;
+import static io.kestrel.simulator.traps.NumberMovesInASwapTest.stock;
+import static io.kestrel.simulator.traps.NumberMovesInASwapTest.swap;
 import static io.kestrel.simulator.traps.OpenProvisioningBugsTest.slowDown;
 import static io.kestrel.simulator.traps.Story.A;
 import static io.kestrel.simulator.traps.Story.B;
@@ -25,6 +27,12 @@ import io.kestrel.protocol.Refusal;
 import io.kestrel.protocol.Request;
 import io.kestrel.protocol.Turn;
 import io.kestrel.simulator.traps.LostNumbersTest.Call;
+import io.kestrel.client.SimSwap;
+import io.kestrel.client.SwapBreak;
+import io.kestrel.node.Tuning;
+import io.kestrel.testing.FailsOnlyWith;
+import java.util.stream.IntStream;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiFunction;
@@ -135,6 +143,65 @@ class RacingWritesTest {
       assertThat(answers).allMatch(Answer.Stored.class::isInstance);
       all(s, A, List.of(delete(SIM)));
     });
+  }
+
+  @Test
+  void aLoadOfOthersMakesNoWriteYieldToAnEarlierOne() {
+    Story.tellOfPartitions(1, Tuning.DEFAULT, s -> {
+      all(s, A, List.of(put(SIM, SIM)));
+      s.run(1000);
+      s.agent(A).administer(put(SIM, SIM), _ -> {});
+      s.run(5);
+      long arrivedNanos = s.world.nowNanos();
+      s.run(5);
+      assertThat(all(s, A, IntStream.rangeClosed(SIM + 1, SIM + 200).mapToObj(RacingWritesTest::rowThatBuries).toList()))
+          .noneMatch(Refusal.STRAGGLER::matches);
+      assertThat(all(s, A, List.of(deletionThatArrivedAt(arrivedNanos, s)))).containsExactly(Answer.DONE);
+    });
+  }
+
+  @Test
+  @ExpectedToFail(value = "journal/bugs/loads-and-swaps-take-no-turns.md", withExceptions = AssertionError.class)
+  @FailsOnlyWith("\\[the two answers]")
+  void aLoadsRowWaitsForAnEarlierWrite() {
+    tell(s -> assertThatNeitherYields(s, put(SIM, SIM), 5, rowThatBuries(SIM)));
+  }
+
+  @Test
+  @ExpectedToFail(value = "journal/bugs/loads-and-swaps-take-no-turns.md", withExceptions = AssertionError.class)
+  @FailsOnlyWith("\\[the two answers]")
+  void aSwapFollowsAnEarlierWrite() {
+    tell(s -> assertThatNeitherYields(s, put(SIM, SIM), 5, swap(SIM)));
+  }
+
+  @Test
+  @ExpectedToFail(value = "journal/bugs/loads-and-swaps-take-no-turns.md", withExceptions = AssertionError.class)
+  @FailsOnlyWith("\\[the two answers]")
+  void aWriteFollowsASwapThatWaitsForABreak() {
+    Call inABreak =
+        (client, done) -> {
+          SwapBreak.askFor(new Arrival(client, client.nowNanos() - MS));
+          new SimSwap(new Arrival(client, client.nowNanos()), () -> true, Provisioning.ALWAYS, packedImsi(SIM), packedImsi(SIM + 1)).start(done);
+        };
+    tell(s -> assertThatNeitherYields(s, inABreak, 1500, put(SIM, SIM)));
+  }
+
+  private static void assertThatNeitherYields(Story s, Call first, int millis, Call second) {
+    all(s, A, List.of(put(SIM, SIM), stock(SIM + 1)));
+    s.run(1000);
+    List<Answer> answers = new ArrayList<>();
+    s.agent(A).administer(first, answers::add);
+    s.run(millis);
+    s.agent(A).administer(second, answers::add);
+    assertThat(s.world.runUntil(() -> answers.size() == 2, 60_000 * MS)).isTrue();
+    assertThat(answers).as("the two answers").noneMatch(Refusal.STRAGGLER::matches);
+    all(s, A, List.of(delete(SIM), delete(SIM + 1)));
+  }
+
+  private static Call rowThatBuries(int sim) {
+    return (client, done) ->
+        new Provisioning(client, () -> true, Writer.ofLoad(new Arrival(client, client.nowNanos()), 1))
+            .bury(packedImsi(sim), 1, done);
   }
 
   @Test

@@ -1,0 +1,19 @@
+# Loads and swaps take no turns
+
+**Open.** No fix was built. Nothing is lost, and the refused request can be repeated.
+
+**Found by** independent testers of writes and of restores, both models.
+
+| How it shows | Cause | Expected failure in `RacingWritesTest` |
+|---|---|---|
+| A PATCH gets 503 if a load's row of its subscriber arrives 5 ms later: 16 of 16. | The PATCH waits out its announcement, and a row waits for nobody. | `aLoadsRowWaitsForAnEarlierWrite` |
+| A swap gets 503 if it arrives 50 ms after a PATCH of its old SIM: 12 of 12, against 1 of 12 on 0.8.0. | A swap is dated by the log's index at its arrival, so it yields even to a lower stamp. | `aSwapFollowsAnEarlierWrite` |
+| A swap that waits for a backup's break gets 503 after a bar that arrived 1.5 s later: 7 of 9. | A swap announces nothing, so the bar passes it. | `aWriteFollowsASwapThatWaitsForABreak` |
+
+**What lost, on paper.**
+
+- Dating a swap anew after its break lets an abandoned swap undo an acknowledged write.
+- Letting rows and swaps pass every lower stamp trusts stamps alone. They mislead while an agent has yet to hear the cluster's time, and these writes carry no age to check them by.
+- An announcement of the swap lapses after 3.5 s, and a break can take 15.
+
+**What a fix could be.** Rows and a swap's first steps get a whole [turn](../writes-take-turns.md), with an age, and a waiting swap renews its announcement.
