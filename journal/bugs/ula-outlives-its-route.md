@@ -6,11 +6,14 @@
 
 **Cause.** The old HSS's ULA was reported to the nodes only if the route still stood at its return. It was passed on in any case.
 
-**Fix.** Such a ULA is not passed on. At first the MME got 3002. Now the agent serves the same ULR here, with its original time of arrival, so the rules for late ULRs hold.
+**Fix.** Such a ULA is not passed on. The MME gets 3002, and its next ULR is served here.
 
 **What failed.** To spare a first migration those refusals, we first asked the owner, and passed the ULA on unless another MME was registered here. A [cancel that rests](rollback-cancels-a-quick-return.md)
 then hit 4 of 200 phones, so we also looked at what was owed. Then a ULA that came after the range's Reset undid a bar, and left a phone without texts. Refusing all is less code than either attempt.
 
-**Cost.** A copy of each routed ULR. One that the old HSS kept for over a second is too old to serve, and fails once.
+**Cost.** The ULRs that are at the old HSS during the reload fail once.
 
-**Test.** `MigrationTest.aUlrThatOutlivesItsRouteIsServedHere` was expected to fail.
+**Test.** `MigrationTest.aUlaThatOutlivesItsRouteIsNotPassedOn`, which failed without the fix. `aUlrThatOutlivesItsRouteIsServedHere` shows the cost, and is expected to fail.
+
+**A fix of the cost, undone.** The agent served the same ULR here, with its original time of arrival. An independent tester of that fix, a model, had it beat a later ULR that the old HSS had accepted meanwhile: for 25 of 200 phones, the later MME got our CLR.
+A late ULR yields only to registrations that were made here. It would have to yield to routed ones too, whose reports may still be on their way. One refusal is the lesser fault.

@@ -1,6 +1,5 @@
 package io.kestrel.agent;
 
-import io.kestrel.agent.app.Handler;
 import io.kestrel.agent.ballot.Returns;
 import io.kestrel.agent.messages.RequestFields;
 import io.kestrel.agent.overload.Admission;
@@ -16,12 +15,12 @@ import io.kestrel.agent.watch.AgentMetrics;
 import io.kestrel.diameter.Avp;
 import io.kestrel.diameter.Command;
 import io.kestrel.diameter.Message;
+import io.kestrel.diameter.Result;
 import io.kestrel.protocol.Digits;
 import io.kestrel.protocol.Hashes;
 import io.kestrel.protocol.Host;
 import io.kestrel.protocol.ServiceCentre;
 import java.util.List;
-import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Sends S6a and S6c requests on to another HSS, and that one's on to our peers. */
@@ -49,13 +48,7 @@ final class HssRoutes {
   }
 
   /** Sends the request in hand along one of the routes, when that has room for it. */
-  void forward(
-      PeerLink link,
-      Origin origin,
-      Message request,
-      Arrival arrival,
-      int route,
-      BiConsumer<Message, Arrival> again) {
+  void forward(PeerLink link, Origin origin, Message request, Arrival arrival, int route) {
     int gate = Forwarder.GATE + 1 + route;
     switch (admission.admitToRoute(
         origin.sender(),
@@ -69,12 +62,10 @@ final class HssRoutes {
         RouteTable.Entry entry = table.toHss().get(route);
         Relayed relayed = prepare(link, request);
         relay.onHeard(link, origin, request.applicationId());
-        relayed.watcher =
-            listener.onRouted(
-                link,
-                origin,
-                entry.route(),
-                () -> fallbacks(origin, request, arrival.afresh(), again));
+        Result busy =
+            Transaction.busy(
+                origin.rule(), transactions.workOf(request.command()), request.isRetransmitted());
+        relayed.watcher = listener.onRouted(link, origin, entry.route(), busy);
         relayed.gate = admission.routeGate(gate);
         relayed.gate.enter();
         forward(relayed, entry, link.fields().destinationHost());
@@ -90,14 +81,6 @@ final class HssRoutes {
             relay.shed);
       }
     }
-  }
-
-  private static RelayListener.Fallbacks fallbacks(
-      Origin origin, Message ulr, Arrival arrival, BiConsumer<Message, Arrival> again) {
-    byte[] kept = ulr.copy();
-    return new RelayListener.Fallbacks(
-        Transaction.busy(origin.rule(), Handler.Work.UPDATE, ulr.isRetransmitted()),
-        () -> again.accept(new Message().wrap(kept, 0), arrival));
   }
 
   /** The position of the first route that fits, or -1. */

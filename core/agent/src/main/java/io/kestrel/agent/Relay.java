@@ -469,7 +469,7 @@ final class Relay {
     return relayedBytes <= MAX_RELAYED_BYTES && relayed.request.length() <= Message.MAX_BYTES;
   }
 
-  void release(Relayed relayed) {
+  private void release(Relayed relayed) {
     if (relayed.watcher != null) {
       relayed.watcher.onEnd();
     }

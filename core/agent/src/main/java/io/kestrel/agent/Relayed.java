@@ -169,11 +169,6 @@ final class Relayed implements Consumer<@Nullable Message>, RelayListener.Exit {
     home.fail(this, fault);
   }
 
-  @Override
-  public void drop() {
-    home.release(this);
-  }
-
   void end(Fate fate, @Nullable Message answer) {
     if (wayHome == null) {
       home.finish(this, fate, answer);

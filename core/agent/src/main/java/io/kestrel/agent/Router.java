@@ -58,12 +58,6 @@ final class Router {
     }
   }
 
-  private void dispatchAgain(PeerLink link, Message request, Arrival arrival) {
-    if (!link.isGone()) {
-      dispatch(link, request, arrival);
-    }
-  }
-
   private void dispatch(PeerLink link, Message request, Arrival arrival) {
     if ((link.isScreened() || link.relays(request.applicationId()))
         && forwarder.takes(link, request, arrival)) {
@@ -111,13 +105,7 @@ final class Router {
       fields.requireSound(GUARDED);
       Origin origin = transactions.authorise(link, request.command());
       otherHss.onRouted(link, origin, settings.routes().get(route));
-      hssRoutes.forward(
-          link,
-          origin,
-          proxiable(request),
-          arrival,
-          route,
-          (kept, then) -> dispatchAgain(link, kept, then));
+      hssRoutes.forward(link, origin, proxiable(request), arrival, route);
     } else if (settings.servesRealm(fields.destinationRealm())
         || settings.isOurHost(fields.destinationHost())) {
       // Any other Destination-Host in our realm is one that an MME remembered, and is served too.

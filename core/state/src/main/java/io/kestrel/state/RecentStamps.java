@@ -33,7 +33,8 @@ public final class RecentStamps {
 
   public void forgetOld(long nowNanos) {
     while (writes.size() > MOST_REMEMBERED
-        || (writes.size() > ALWAYS_REMEMBERED && nowNanos - writes.element().seenNanos > KEPT_NANOS)) {
+        || (writes.size() > ALWAYS_REMEMBERED
+            && nowNanos - writes.element().seenNanos > KEPT_NANOS)) {
       Write oldest = writes.remove();
       forgottenStamp = Math.max(forgottenStamp, oldest.stamp);
       forgottenIndex = oldest.index;

@@ -1,5 +1,4 @@
 package io.kestrel.agent.ballot;
-import java.util.ArrayDeque;
 
 import io.kestrel.client.AgentLinks;
 import io.kestrel.client.NodeClient;
@@ -7,6 +6,7 @@ import io.kestrel.codec.Decoder;
 import io.kestrel.codec.Encoder;
 import io.kestrel.codec.Endpoint;
 import io.kestrel.codec.Level;
+import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
 import java.util.Set;
 import java.util.function.Consumer;

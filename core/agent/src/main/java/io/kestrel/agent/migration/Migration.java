@@ -79,8 +79,7 @@ public final class Migration implements RelayListener {
   }
 
   @Override
-  public @Nullable Watcher onRouted(
-      PeerLink link, Origin origin, Route route, Supplier<Fallbacks> ofUlr) {
+  public @Nullable Watcher onRouted(PeerLink link, Origin origin, Route route, Result busy) {
     if (!route.isByImsi()) {
       return null;
     }
@@ -90,7 +89,6 @@ public final class Migration implements RelayListener {
           ? null
           : watchText(link.fields().imsi(), new ServiceCentre(origin.host(), address));
     }
-    Fallbacks fallbacks = ofUlr.get();
     if (mmes.size() < MAX_MMES) {
       mmes.add(origin.host());
     }
@@ -98,12 +96,12 @@ public final class Migration implements RelayListener {
     return new Watcher() {
       @Override
       public void beforeSending(Runnable send, Exit exit) {
-        ulr.sendOnceClear(send, exit, fallbacks.busy());
+        ulr.sendOnceClear(send, exit, busy);
       }
 
       @Override
       public void onAnswer(Message ula, Exit exit) {
-        onUla(ulr, ula, exit, fallbacks.serveHere());
+        onUla(ulr, ula, exit);
       }
 
       @Override
@@ -135,7 +133,7 @@ public final class Migration implements RelayListener {
     peers.open().forEach(link -> link.forgetMme(hostKey));
   }
 
-  private void onUla(RoutedUlrs.Ulr ulr, Message ula, Exit exit, Runnable serveHere) {
+  private void onUla(RoutedUlrs.Ulr ulr, Message ula, Exit exit) {
     if (!Result.orNone(ula).isSuccess()) {
       exit.pass(ula);
     } else if (peers.settings().routesAway(ulr.imsi)) {
@@ -145,8 +143,7 @@ public final class Migration implements RelayListener {
     } else {
       // The range has moved here. This ULA would leave its MME unknown to us, perhaps after the
       // range's Reset.
-      exit.drop();
-      serveHere.run();
+      exit.refuse(new DiameterException(Result.UNABLE_TO_DELIVER));
     }
   }
 

@@ -27,11 +27,6 @@ public final class Arrival {
     return this;
   }
 
-  /** The same times, for a request that has yet to pass a gate. */
-  public Arrival afresh() {
-    return new Arrival().of(arrivedNanos, readNanos, echoNanos, heldUp);
-  }
-
   /** The earliest time at which it can have reached our socket. */
   public long arrivedNanos() {
     return arrivedNanos;

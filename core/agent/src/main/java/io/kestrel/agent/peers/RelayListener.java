@@ -5,7 +5,6 @@ import io.kestrel.diameter.DiameterException;
 import io.kestrel.diameter.Message;
 import io.kestrel.diameter.Result;
 import io.kestrel.protocol.ServiceCentre;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Hears of the requests that take a route to another HSS, and may vet their answers. */
@@ -29,21 +28,10 @@ public interface RelayListener {
     void pass(Message answer);
 
     void refuse(DiameterException fault);
-
-    /** It will be answered in another way. */
-    void drop();
   }
 
-  /**
-   * What else may become of a ULR.
-   *
-   * @param busy the result with which to put it off
-   * @param serveHere treats it as if it had had no route
-   */
-  record Fallbacks(Result busy, Runnable serveHere) {}
-
   /** The link holds the request. With null, its answer is passed on unseen. */
-  @Nullable Watcher onRouted(PeerLink link, Origin origin, Route route, Supplier<Fallbacks> ofUlr);
+  @Nullable Watcher onRouted(PeerLink link, Origin origin, Route route, Result busy);
 
   /** A request names only a number. {@code holder} is the IMSI that has it here, if any. */
   Watcher onRoutedByNumber(long msisdn, long holder, @Nullable ServiceCentre waiting);

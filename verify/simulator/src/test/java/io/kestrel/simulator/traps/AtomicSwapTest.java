@@ -1,8 +1,5 @@
 package io.kestrel.simulator.traps;
 
-import static io.kestrel.simulator.world.World.MS;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import io.kestrel.testing.FailsOnlyWith;
 import static io.kestrel.check.TestSubscribers.packedImsi;
 import static io.kestrel.check.TestSubscribers.packedMsisdn;
 import static io.kestrel.simulator.traps.LostNumbersTest.all;
@@ -11,6 +8,7 @@ import static io.kestrel.simulator.traps.NumberMovesInASwapTest.stock;
 import static io.kestrel.simulator.traps.NumberMovesInASwapTest.swap;
 import static io.kestrel.simulator.traps.Story.A;
 import static io.kestrel.simulator.traps.Story.B;
+import static io.kestrel.simulator.world.World.MS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.check.TestSubscribers;
@@ -37,6 +35,7 @@ import io.kestrel.protocol.Timings;
 import io.kestrel.simulator.traps.LostNumbersTest.Call;
 import io.kestrel.simulator.traps.SwapModel.Act;
 import io.kestrel.simulator.traps.SwapModel.Sim;
+import io.kestrel.testing.FailsOnlyWith;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -48,6 +47,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A SIM swap is all or nothing, whatever else is written meanwhile. */
 class AtomicSwapTest {
@@ -488,7 +488,9 @@ class AtomicSwapTest {
   }
 
   @Test
-  @ExpectedToFail(value = "journal/bugs/number-reads-go-back-in-a-swap.md", withExceptions = AssertionError.class)
+  @ExpectedToFail(
+      value = "journal/bugs/number-reads-go-back-in-a-swap.md",
+      withExceptions = AssertionError.class)
   @FailsOnlyWith("\\[the bars that were read]")
   void aBarThatWasReadByNumberStays() {
     Story.tell(s -> {
@@ -500,8 +502,15 @@ class AtomicSwapTest {
         s.world.after(millis * MS, () -> s.agent(B).administer(bar(old), answers::add));
         var find = new Request.FindNumber(packedMsisdn(old), true);
         Call byNumber =
-            (client, done) -> client.call(find, client.nowNanos(), claim ->
-                client.call(new Provision.Get(((Answer.Claim) claim).imsi(), true), client.nowNanos(), done));
+            (client, done) ->
+                client.call(
+                    find,
+                    client.nowNanos(),
+                    claim ->
+                        client.call(
+                            new Provision.Get(((Answer.Claim) claim).imsi(), true),
+                            client.nowNanos(),
+                            done));
         List<Boolean> bars = new ArrayList<>();
         while (answers.size() < 2) {
           if (all(s, A, List.of(byNumber)).getFirst() instanceof Answer.Found(SubscriberState read)

@@ -19,7 +19,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.kestrel.client.Arrival;
 import io.kestrel.client.NodeClient;
 import io.kestrel.client.Provisioning;
+import io.kestrel.client.SimSwap;
+import io.kestrel.client.SwapBreak;
 import io.kestrel.client.Writer;
+import io.kestrel.node.Tuning;
 import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.Digits;
 import io.kestrel.protocol.Provision;
@@ -27,21 +30,18 @@ import io.kestrel.protocol.Refusal;
 import io.kestrel.protocol.Request;
 import io.kestrel.protocol.Turn;
 import io.kestrel.simulator.traps.LostNumbersTest.Call;
-import io.kestrel.client.SimSwap;
-import io.kestrel.client.SwapBreak;
-import io.kestrel.node.Tuning;
 import io.kestrel.testing.FailsOnlyWith;
-import java.util.stream.IntStream;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Writes of one subscriber take turns, and none undoes one that arrived later. */
 class RacingWritesTest {
@@ -147,41 +147,63 @@ class RacingWritesTest {
 
   @Test
   void aLoadOfOthersMakesNoWriteYieldToAnEarlierOne() {
-    Story.tellOfPartitions(1, Tuning.DEFAULT, s -> {
-      all(s, A, List.of(put(SIM, SIM)));
-      s.run(1000);
-      s.agent(A).administer(put(SIM, SIM), _ -> {});
-      s.run(5);
-      long arrivedNanos = s.world.nowNanos();
-      s.run(5);
-      assertThat(all(s, A, IntStream.rangeClosed(SIM + 1, SIM + 200).mapToObj(RacingWritesTest::rowThatBuries).toList()))
-          .noneMatch(Refusal.STRAGGLER::matches);
-      assertThat(all(s, A, List.of(deletionThatArrivedAt(arrivedNanos, s)))).containsExactly(Answer.DONE);
-    });
+    Story.tellOfPartitions(
+        1,
+        Tuning.DEFAULT,
+        s -> {
+          all(s, A, List.of(put(SIM, SIM)));
+          s.run(1000);
+          s.agent(A).administer(put(SIM, SIM), _ -> {});
+          s.run(5);
+          long arrivedNanos = s.world.nowNanos();
+          s.run(5);
+          assertThat(
+                  all(
+                      s,
+                      A,
+                      IntStream.rangeClosed(SIM + 1, SIM + 200)
+                          .mapToObj(RacingWritesTest::rowThatBuries)
+                          .toList()))
+              .noneMatch(Refusal.STRAGGLER::matches);
+          assertThat(all(s, A, List.of(deletionThatArrivedAt(arrivedNanos, s))))
+              .containsExactly(Answer.DONE);
+        });
   }
 
   @Test
-  @ExpectedToFail(value = "journal/bugs/loads-and-swaps-take-no-turns.md", withExceptions = AssertionError.class)
+  @ExpectedToFail(
+      value = "journal/bugs/loads-and-swaps-take-no-turns.md",
+      withExceptions = AssertionError.class)
   @FailsOnlyWith("\\[the two answers]")
   void aLoadsRowWaitsForAnEarlierWrite() {
     tell(s -> assertThatNeitherYields(s, put(SIM, SIM), 5, rowThatBuries(SIM)));
   }
 
   @Test
-  @ExpectedToFail(value = "journal/bugs/loads-and-swaps-take-no-turns.md", withExceptions = AssertionError.class)
+  @ExpectedToFail(
+      value = "journal/bugs/loads-and-swaps-take-no-turns.md",
+      withExceptions = AssertionError.class)
   @FailsOnlyWith("\\[the two answers]")
   void aSwapFollowsAnEarlierWrite() {
     tell(s -> assertThatNeitherYields(s, put(SIM, SIM), 5, swap(SIM)));
   }
 
   @Test
-  @ExpectedToFail(value = "journal/bugs/loads-and-swaps-take-no-turns.md", withExceptions = AssertionError.class)
+  @ExpectedToFail(
+      value = "journal/bugs/loads-and-swaps-take-no-turns.md",
+      withExceptions = AssertionError.class)
   @FailsOnlyWith("\\[the two answers]")
   void aWriteFollowsASwapThatWaitsForABreak() {
     Call inABreak =
         (client, done) -> {
           SwapBreak.askFor(new Arrival(client, client.nowNanos() - MS));
-          new SimSwap(new Arrival(client, client.nowNanos()), () -> true, Provisioning.ALWAYS, packedImsi(SIM), packedImsi(SIM + 1)).start(done);
+          new SimSwap(
+                  new Arrival(client, client.nowNanos()),
+                  () -> true,
+                  Provisioning.ALWAYS,
+                  packedImsi(SIM),
+                  packedImsi(SIM + 1))
+              .start(done);
         };
     tell(s -> assertThatNeitherYields(s, inABreak, 1500, put(SIM, SIM)));
   }
@@ -200,7 +222,8 @@ class RacingWritesTest {
 
   private static Call rowThatBuries(int sim) {
     return (client, done) ->
-        new Provisioning(client, () -> true, Writer.ofLoad(new Arrival(client, client.nowNanos()), 1))
+        new Provisioning(
+                client, () -> true, Writer.ofLoad(new Arrival(client, client.nowNanos()), 1))
             .bury(packedImsi(sim), 1, done);
   }
 
