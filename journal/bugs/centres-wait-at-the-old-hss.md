@@ -18,3 +18,5 @@ The phone's first ULR here alerts it. The range's Reset alerts those of a number
 **Why the rest has no fix.** A centre with another way to the old HSS is never seen, and an agent can die with its report. Alerting every centre for every phone of a range would need their SC-Addresses, and millions of false alerts.
 
 **Tests.** `MigrationTest.aCentreThatWaitsAtTheOldHssIsListedHere` was expected to fail. `WaitsElsewhereTest` is new.
+
+**A gap,** found by an independent tester of the fix, a model: a SIM swap after the move alerted none of these centres, since they waited for the old IMSI. They now go with the number, as our own list does (`theyAreAlertedWhenTheNumberGoesToAnotherSim`).

@@ -13,3 +13,5 @@
 **Cost.** One probe every 15 s during a long call.
 
 **Test.** `AdminClientTest.callsWithoutALimitEndWhenTheirAgentFallsSilent`.
+
+**A regression.** A later fix had a restore repeat its refused calls while the agent is alive. That probe waited for another minute, as a rerun of the tester's script showed. It now waits 10 s, and `AdminClientTest` holds that.

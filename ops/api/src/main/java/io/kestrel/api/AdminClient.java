@@ -44,6 +44,7 @@ public final class AdminClient implements AutoCloseable {
   public static final String READS_FORMAT_5 = "Hss-Reads-Format-5";
 
   private static final Duration CALL_TIMEOUT = Duration.ofSeconds(60);
+  private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(10);
   private static final Duration NO_TIMEOUT = ChronoUnit.FOREVER.getDuration();
   private static final int CHUNK_BYTES = 64 * 1024;
   private static final long CHUNK_NANOS = 10_000_000;
@@ -92,16 +93,16 @@ public final class AdminClient implements AutoCloseable {
 
   /** Whether the agent answers, and every partition is served at its site. */
   public boolean isReady() {
-    return answers("/readyz");
+    return answers("/readyz", CALL_TIMEOUT);
   }
 
   public boolean isAlive() {
-    return answers("/healthz");
+    return answers("/healthz", PROBE_TIMEOUT);
   }
 
-  private boolean answers(String path) {
+  private boolean answers(String path, Duration timeout) {
     try {
-      call("GET", path, null, JsonNode.class);
+      read("GET", open("GET", path, jsonOrNothing(null), timeout), JsonNode.class);
       return true;
     } catch (ApiException e) {
       return false;

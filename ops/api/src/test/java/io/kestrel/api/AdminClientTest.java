@@ -18,6 +18,7 @@ import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
@@ -160,6 +161,16 @@ class AdminClientTest {
             .hasMessageContaining("silent for 2 s");
         assertThatThrownBy(backup::get).hasMessageContaining("silent for 2 s");
       }
+    }
+  }
+
+  @Test
+  void aProbeOfASilentAgentEndsLongBeforeACallWould() throws Exception {
+    try (var agent = new ServerSocket(0, 9, InetAddress.getLoopbackAddress());
+        var api = new AdminClient(URI.create("http://127.0.0.1:" + agent.getLocalPort()), "t")) {
+      assertThat(CompletableFuture.supplyAsync(api::isAlive))
+          .succeedsWithin(Duration.ofSeconds(40))
+          .isEqualTo(false);
     }
   }
 

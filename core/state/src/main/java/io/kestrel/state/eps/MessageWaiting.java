@@ -26,6 +26,7 @@ import io.kestrel.store.Memory;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Where a text goes, and who is alerted when it could not (TS 29.338 5.2, TS 23.040 3.2.6). */
@@ -265,7 +266,9 @@ public final class MessageWaiting {
     if (!entry.since(V6) || msisdn == Digits.NONE) {
       return;
     }
-    List<ServiceCentre> centres = lists.of(row);
+    List<ServiceCentre> elsewhere = state.waitsElsewhere.take(state.subscribers.imsi(row));
+    List<ServiceCentre> centres =
+        Stream.concat(lists.of(row).stream(), elsewhere.stream()).toList();
     if (!centres.isEmpty()) {
       awaitedNumbers.add(new AwaitedNumbers.Awaited(msisdn, centres));
     }

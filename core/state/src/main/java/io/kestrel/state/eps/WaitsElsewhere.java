@@ -20,6 +20,7 @@ import io.kestrel.state.table.SubscriberTable;
 import io.kestrel.store.Column;
 import io.kestrel.store.Memory;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -93,12 +94,18 @@ public final class WaitsElsewhere {
   }
 
   void alert(long subject, Applying entry) {
-    if (subjects.rows.size() > 0) {
-      for (ServiceCentre centre : of(subject)) {
-        state.notices.oweAlert(subject, centre, entry.site(), Notice.Alert.NO_TIME, entry);
-      }
-      put(subject, Stream.empty());
+    for (ServiceCentre centre : take(subject)) {
+      state.notices.oweAlert(subject, centre, entry.site(), Notice.Alert.NO_TIME, entry);
     }
+  }
+
+  List<ServiceCentre> take(long subject) {
+    if (subjects.rows.size() == 0) {
+      return Collections.emptyList();
+    }
+    List<ServiceCentre> waiting = of(subject);
+    put(subject, Stream.empty());
+    return waiting;
   }
 
   void forget(long hostKey) {

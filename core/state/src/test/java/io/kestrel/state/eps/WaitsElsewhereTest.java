@@ -11,6 +11,7 @@ import io.kestrel.protocol.Maintenance;
 import io.kestrel.protocol.Provision;
 import io.kestrel.protocol.Request;
 import io.kestrel.protocol.ServiceCentre;
+import io.kestrel.protocol.Subscriber;
 import io.kestrel.state.notice.Owed;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -56,6 +57,18 @@ class WaitsElsewhereTest {
     phones.call(new Request.RoutedWait(imsi(PHONE + 1), false, centre(1), true));
     assertThat(phones.targets(PHONE)).containsExactly(centre(1).host());
     assertThat(phones.owed(PHONE + 1)).as("for an IMSI that is not ours").isEmpty();
+  }
+
+  @Test
+  void theyAreAlertedWhenTheNumberGoesToAnotherSim() {
+    phones.call(new Request.RoutedWait(imsi(PHONE), false, centre(1), false));
+    long number = Digits.pack("4477009");
+    byte[] keys = new byte[Subscriber.KEYS_BYTES];
+    var sim = new Subscriber(imsi(PHONE), number, keys, 0, 0, "default", false, List.of());
+    phones.call(new Provision.Put(sim, phones.state().eps.records.version(imsi(PHONE))));
+    phones.delete(PHONE);
+    phones.call(new Provision.Disown(imsi(PHONE), number));
+    assertThat(phones.state().notices.of(Owed.subjectOf(number))).hasSize(1);
   }
 
   private static ServiceCentre centre(int number) {
