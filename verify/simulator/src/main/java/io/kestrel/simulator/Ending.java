@@ -155,8 +155,8 @@ final class Ending {
     for (int each = 0; each < replies.size(); each++) {
       Reply reply = replies.get(each);
       if (reply.outcome() == Outcome.REFUSED
-          && each < Workload.DELETABLE
-          && mme.belief(each).wasCancelledAsItAsked()) {
+          && clients.operator().mayHaveDeleted(each)
+          && hasOnlyNowHeardOfASwap(each)) {
         outwaitARefusal();
         reply = register.apply(each);
       }
@@ -179,7 +179,9 @@ final class Ending {
     attaches.forEach(simulation::await);
     for (int i = 0; i < all.size(); i++) {
       Reply reply = attaches.get(i);
-      if (reply.outcome() == Outcome.REFUSED && hasOnlyNowHeardOfASwap(all.get(i))) {
+      if (reply.outcome() == Outcome.REFUSED
+          && customers.mayHaveLostASim(all.get(i))
+          && hasOnlyNowHeardOfASwap(all.get(i))) {
         outwaitARefusal();
         reply = send(all.get(i), attach);
       }
@@ -209,10 +211,9 @@ final class Ending {
    * An MME that the operator has forgotten, or never listed, is told of a swap when it next asks.
    * Its ULR may be the old SIM's, so it must not take the place of another MME's.
    */
-  private boolean hasOnlyNowHeardOfASwap(int customer) {
-    return customers.mayHaveLostASim(customer)
-        && clients.mmes().getFirst().belief(customer).wasCancelledAsItAsked()
-        && clients.mmes().stream().skip(1).anyMatch(mme -> mme.belief(customer).lastHeardSuccess());
+  private boolean hasOnlyNowHeardOfASwap(int phone) {
+    return clients.mmes().getFirst().belief(phone).wasCancelledAsItAsked()
+        && clients.mmes().stream().skip(1).anyMatch(mme -> mme.belief(phone).lastHeardSuccess());
   }
 
   /** A new SIM's ULR waits only so long for the old one's MME to accept its withdrawal. */

@@ -36,7 +36,7 @@ record Salvage(World world, Cluster cluster, int site) {
     cluster.network().heal();
     for (long nanos = 0; nanos < MEETING_NANOS; nanos += STEP_NANOS) {
       world.run(STEP_NANOS);
-      waived.forEach(p -> require(p, !serves(keepers.get(p), p)));
+      waived.forEach(p -> require(p, cluster.nodes(site).stream().noneMatch(n -> serves(n, p))));
     }
     readDisks();
     waived.forEach(p -> require(p, storedIndex(keepers.get(p), p) >= before.get(p)));

@@ -7,6 +7,7 @@ import io.kestrel.check.Procedure;
 import io.kestrel.protocol.Timings;
 import io.kestrel.simulator.world.World;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -25,12 +26,22 @@ public final class ClockJumps {
   /** Time for a process to read its peers' clocks again. */
   private static final long MISREAD_NANOS = 400 * World.MS;
 
+  /** Requests that are this close may change places even with no jump. */
+  private static final long UNORDERED_NANOS = 500 * World.MS;
+
   private record Jump(long atNanos, long byNanos) {}
+
+  private record Stay(int subscriber, int mme) {
+    static Stay of(Event.Sent sent) {
+      return new Stay(sent.subject(), sent.party());
+    }
+  }
 
   private final World world;
   private final Checker checker;
   private final Map<Long, Event.Sent> underWay = new LinkedHashMap<>();
   private final List<Jump> jumps = new ArrayList<>();
+  private final Map<Stay, Long> ulrEndedNanos = new HashMap<>();
   private boolean expected;
   private long misreadUntilNanos;
   private long misreadByNanos;
@@ -81,9 +92,19 @@ public final class ClockJumps {
   Outcome believed(Event.Sent sent, Outcome outcome) {
     return sent.procedure() == Procedure.PURGE
             && outcome == Outcome.SUCCESS
-            && jumps.stream().anyMatch(jump -> jump.atNanos >= sent.nanos())
+            && mayLookOlderThanItsUlr(sent)
         ? Outcome.IN_DOUBT
         : outcome;
+  }
+
+  private boolean mayLookOlderThanItsUlr(Event.Sent pur) {
+    long agedNanos =
+        jumps.stream().filter(jump -> jump.atNanos >= pur.nanos()).mapToLong(Jump::byNanos).sum();
+    Stay stay = Stay.of(pur);
+    long endedNanos = ulrEndedNanos.getOrDefault(stay, Long.MIN_VALUE);
+    return agedNanos > 0
+        && (endedNanos >= pur.nanos() - agedNanos - UNORDERED_NANOS
+            || underWay.values().stream().map(Stay::of).anyMatch(stay::equals));
   }
 
   void onSent(Event.Sent sent) {
@@ -107,6 +128,7 @@ public final class ClockJumps {
 
   private void release(Event.Sent sent) {
     underWay.remove(sent.call());
+    ulrEndedNanos.put(Stay.of(sent), world.nowNanos());
     checker.release(sent, world.nowNanos());
   }
 }

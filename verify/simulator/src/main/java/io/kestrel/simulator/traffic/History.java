@@ -120,6 +120,7 @@ public final class History {
     // The checker demands nothing of a disturbed site, which is the way to excuse one call.
     boolean excused =
         sent.procedure() == Procedure.AUTHENTICATE
+            && outcome != Outcome.SUCCESS
             && !disturbedSites.get(sent.site())
             && limits.excuse(sent, value);
     if (excused) {

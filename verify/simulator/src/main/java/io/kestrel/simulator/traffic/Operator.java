@@ -22,8 +22,10 @@ import io.kestrel.simulator.model.Line;
 import io.kestrel.simulator.model.Step;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -49,6 +51,7 @@ public final class Operator {
   private final Phones phones;
   private final TestSubscribers rule = new TestSubscribers(Phones.KEY_SEED);
   private final Map<Integer, Level> levels = new HashMap<>();
+  private final Set<Integer> deleted = new HashSet<>();
   private long lastOrderId;
   private boolean hasWaived;
   private @Nullable IntConsumer ambush;
@@ -79,8 +82,13 @@ public final class Operator {
 
   public Reply delete(int subscriber, int site) {
     long call = history.sent(Procedure.DELETE, subscriber, 0, site);
+    deleted.add(subscriber);
     return record(
         change(TestSubscribers.packedImsi(subscriber), site, remove(subscriber)), List.of(call));
+  }
+
+  public boolean mayHaveDeleted(int subscriber) {
+    return deleted.contains(subscriber);
   }
 
   /** Gives a contender a number in place of any other. */

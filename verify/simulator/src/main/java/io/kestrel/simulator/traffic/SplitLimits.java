@@ -47,7 +47,8 @@ final class SplitLimits {
     // An AIR that fails over spends its SEQs twice.
     boolean outOfRoom =
         2 * spentSeqs[air.subject()] >= tuning.windowSeqs() || restarts[air.site()] > SAFE_RESTARTS;
-    return (outOfRoom && tuning.windowSeqs() < Tuning.DEFAULT.windowSeqs()) || asksForKeys(air);
+    return (outOfRoom && tuning.windowSeqs() < Tuning.DEFAULT.windowSeqs())
+        || (resultCode == Result.AUTHENTICATION_DATA_UNAVAILABLE.code() && asksForKeys(air));
   }
 
   /** Whether the subscriber's own node has just come back from a long freeze or absence. */
