@@ -33,3 +33,33 @@ A model that had written none of these changes read them. It ran the tests that 
 ## Still looser than the promise
 
 The simulator excuses a node's AIRs for the whole 3 s after a long absence or its first start, though a link ends that wait. Only `SimSwapTrapsTest.aLinkEndsThatWaitEvenIfItIsCutBeforeAnOwnerHasAnswered` holds that.
+
+## A second review, of 0707d0a8 to 30ef92e5
+
+Another model that had written none of these changes read them. It replayed no seed of the sweeps, and ran no planted bug.
+
+| Tightened | What was loose | Now |
+|---|---|---|
+| `Ending` | Two plain subscribers could be refused once after any CLR. | A deletion must have been sent, and another MME must have the phone. |
+| `ClockJumps` | Any PUR that met any jump could be lost. | The jumps must date it to within 0.5 s of its own MME's ULR. |
+| `SplitLimits` | The wait for keys excused every result but 3004, even silence. A successful AIR also marked its site as disturbed. | It excuses only 4181, and a success marks nothing. |
+| `Salvage` | A waived home could serve if a stand-in had the better copy. | No node of that site may. |
+
+| Right as it is | Why |
+|---|---|
+| `Ending`'s refusal after new keys, or just after the CLR | The limit names new keys, and the manual the 0.1 s. The retry must succeed. |
+| An answered dial, half the give-up time, and a sibling's keys | The manual stated each already. |
+| An SRR's abandoned try, and an agent without shards | The first costs a spare alert, and only while the SRR is open. The second was the model's mistake. |
+| `RevokedSimTest`, `RollbackTest`, `RacingWritesTest`, `GivenUpNodeTest` | Each had relied on the bug, and its new form demands the fix. |
+| `AtomicSwapTest`, `RestoredRowsTest`, `OpenProvisioningBugsTest` | They now take the product's own path, and assert as much or more. |
+| `RoundsBesideSwapsTest` | Nothing promises that the first round is whole. It demands whole rounds amid swaps, whose lack was the bug. |
+
+The new limits each rest on two histories that look the same: a former holder's keys, the three waits beside a suspended site, a single file's repeats, a lost subscriber's keys, and a silent agent in a rollback. We read those arguments, and found no gap.
+The limit on the order of writes became narrower. That a new SIM waits for every listed MME after a restore is the cost of a fix.
+One new corner case was a weaker promise, and is now [a known issue](bugs/restart-at-a-lone-site-fails-airs.md).
+
+Still looser than their causes:
+
+- After a loss, `CutOffUnlocated` lets any write detach a restricted customer, even one that was refused or took nothing away.
+- A replica counts as behind while it lacks keys that any shard has ever announced, even one that it could not hear.
+- `ProbationTest`'s random stalls get their 30 s from the third pause on, where the manual forgives one. Only regular stalls keep the old bound.

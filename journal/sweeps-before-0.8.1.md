@@ -31,7 +31,7 @@ In **20724**, a leaving node was removed as all machines lost power, and one par
 
 **30575** refused AIRs within the stated 3 s. The check's excuse for that had never been given the cluster, so it excused nothing. The seed passes with it.
 
-**32090** has no remedy. A partition had come to a node 0.1 s before that restarted, and a split followed. The replica had not yet been current there, so it waited 3 s for keys.
+**32090** is [an open bug](bugs/restart-at-a-lone-site-fails-airs.md), as is 25988. A partition had come to a node 0.1 s before that restarted, and a split followed. The replica had not yet been current there, so it waited 3 s for keys.
 
 ## Still failing
 

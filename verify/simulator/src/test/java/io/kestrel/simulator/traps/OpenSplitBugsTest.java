@@ -1,0 +1,65 @@
+package io.kestrel.simulator.traps;
+
+import static io.kestrel.simulator.traps.Story.A;
+import static io.kestrel.simulator.traps.Story.ALICE;
+import static io.kestrel.simulator.traps.Story.C;
+import static io.kestrel.simulator.traps.Story.tell;
+import static io.kestrel.simulator.world.World.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kestrel.protocol.Readiness;
+import io.kestrel.simulator.cluster.NodeHost;
+import io.kestrel.simulator.traffic.Reply;
+import io.kestrel.testing.FailsOnlyWith;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** The known issues of a node that restarts at a lone site. */
+class OpenSplitBugsTest {
+  private static final String NOTE = "journal/bugs/restart-at-a-lone-site-fails-airs.md";
+
+  @Test
+  @ExpectedToFail(value = NOTE, withExceptions = AssertionError.class)
+  @FailsOnlyWith("\\[the AIR after the restart]")
+  void aPartitionThatHasJustArrivedAuthenticates() {
+    tell(s -> {
+      NodeHost old = s.node(C);
+      s.network.cut(A, C); // The new replica recovers from B, and is never current.
+      s.cluster.markLeaving(old);
+      NodeHost fresh = s.cluster.addNode(C);
+      fresh.start();
+      s.copyFileOut();
+      s.world.poll(() -> s.cluster.replica(C, 0).isPresent(), 5 * SECOND);
+      for (int i = 0; i < 3000 && s.replica(C).readiness() == Readiness.RECOVERING; i++) {
+        s.run(1);
+      }
+      fresh.kill();
+      s.network.isolate(C);
+      old.kill();
+      fresh.start();
+      assertNoWaitOf(3000, s);
+    });
+  }
+
+  @Test
+  @ExpectedToFail(value = NOTE, withExceptions = AssertionError.class)
+  @FailsOnlyWith("\\[the AIR after the restart]")
+  void soDoesOneOnASlowDisk() {
+    tell(s -> {
+      s.network.isolate(C);
+      s.run(2000);
+      s.node(C).kill();
+      s.node(C).setSlow(8 * SECOND);
+      s.node(C).start();
+      assertNoWaitOf(20_000, s);
+    });
+  }
+
+  private static void assertNoWaitOf(int millis, Story s) {
+    s.run(200);
+    Reply air = s.await(s.first.fetch(ALICE, C, 1));
+    s.run(millis);
+    s.seqFrom(C);
+    assertThat(air.succeeded()).as("the AIR after the restart").isTrue();
+  }
+}
