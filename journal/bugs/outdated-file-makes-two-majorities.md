@@ -54,3 +54,5 @@ On real processes, 54 of 100 SRRs named a replaced MME before the fix, and none 
 **Found by** the simulator, in seed 20724. A leaving node had given everything away, but still had a link as all machines lost power. Its sibling then took it for a silent one, and no site recovered.
 
 **Fix.** A leaving node with no replica is excused too. With that change alone the seed passes. The test is `OutdatedFileTest.aPowerCutJustAsAnEmptiedNodeIsRemovedNeedsNoOperator`.
+
+**Not tried.** By reasoning, two different files that each remove the other's nodes, beside a suspended site, could get round the fence.
