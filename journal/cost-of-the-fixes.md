@@ -19,3 +19,19 @@ The host stole so much that these runs rank nothing, and the generator wrote 1.7
 Our guess is the second sync of each batch, for its receipt. That was not timed by itself. The fixes stay, and the runs need repeating on a quiet host.
 
 A rolling upgrade from 0.8.0 to 4bffdc7d, its rollback, and the upgrade again with finalizing failed none of 751,494 requests, at 1,900 a second.
+
+## Again, on a quieter host
+
+The same command, with 7b60357d for the fixes. No run broke a promise, and no measured AIR or ULR failed.
+
+| Times the peak | Code | % on time | ULR p50, ms | CPU time stolen, % |
+|---|---|---|---|---|
+| 6 | 0.8.0 | 81.7, 99.7, 99.3 | 80, 70, 71 | 21.4, 0.2, 2.6 |
+| | Fixes | 96.6, 95.4, 99.5 | 76, 76, 72 | 0.7, 1.3, 0.1 |
+| 8 | 0.8.0 | 66.9, 97.5, 81.7 | 84, 72, 78 | 8.1, 0.1, 1.3 |
+| | Fixes | 76.6, 55.5, 97.0 | 81, 88, 74 | 0.2, 3.1, 0.0 |
+
+The first run of 0.8.0 ranks nothing, since its load could not be offered. In the others the generator wrote 0.8 to 1.4 ms late at p99.
+The quietest run of each differs by 2 ms, and by half a percent of the attaches. With a little theft the fixes did clearly worse. We have not traced why.
+
+The rolling upgrade, rollback and finalizing, to 4188bc1c, failed none of 755,006 requests.

@@ -63,3 +63,6 @@ Still looser than their causes:
 - After a loss, `CutOffUnlocated` lets any write detach a restricted customer, even one that was refused or took nothing away.
 - A replica counts as behind while it lacks keys that any shard has ever announced, even one that it could not hear.
 - `ProbationTest`'s random stalls get their 30 s from the third pause on, where the manual forgives one. Only regular stalls keep the old bound.
+
+The tighter `Salvage` failed seed 30 on top of 8d8c1df4, and passes now only since later changes shifted that seed's draws. In its trace, two waived nodes exit, and the third then rebuilds a partition of its own from the other sites.
+That looks lawful if a sibling's disk kept the waived copy, which the run ended too soon to show. So the check may now be too strict.
