@@ -1,6 +1,6 @@
 # An address that two had shared was given to a third
 
-**Fixed** for up to four holders.
+**Fixed** from level 8 on.
 
 **Found by** an independent tester of the operator's tools, a model, on real processes.
 
@@ -8,9 +8,12 @@
 
 **Cause.** An address had one claim, which the restore left with the other holder. Once that one had given the address up, the claim led to nobody.
 
-**Fix.** A holder that may share takes the next free of four claims. Any other write of an address that was ever claimed also looks at those, which costs it one more read.
+**Fix.** A holder that may share takes a further claim. Any other write of an address that was ever claimed looks at all of those.
 
-**Still open.** A fifth holder gets no claim. We set that bound since each holder tries the places in turn, and data from 0.8.0 can have thousands on one address.
-By the code, a SIM swap of one of the holders also loses a claim, since it passes on only the first place. `hss subscriber mend-numbers` mends both, once the holders are parted.
+The first fix had four places in a row, since each holder tried them in turn, and data from 0.8.0 can have thousands on one address. A fifth holder got no claim, and a SIM swap took the first place from whoever had it.
+The places now form a binary tree, in which each IMSI has its own path (`FurtherHolders`). A swap passes on only the old SIM's own claim, and otherwise its new SIM joins the tree.
 
-**Test.** `RestoredAddressTest.theLastOfSeveralHoldersKeepsItToItself`. `soDoesTheLastOfFive` is expected to fail.
+**Cost.** A holder makes about log2(n) claims. A write of an address that n subscribers once shared makes up to 3n reads, 256 at once. For one that was never shared it is one more read.
+By the code, a dry run looks only at the first claim, so it can pass a row that the load then refuses.
+
+**Test.** `RestoredAddressTest.theLastOfSeveralHoldersKeepsItToItself` and `soDoesEitherHolderAfterASwap`.

@@ -15,15 +15,12 @@ import java.util.function.Consumer;
  * answer is {@link Answer.Done}, the {@link Answer.Claim} of another holder, or a transient
  * refusal.
  *
- * <p>Holders that share an address claim further places for it, so that each is still found once
- * the others have given it up.
+ * <p>A holder that shares an address joins its {@link FurtherHolders}, so that it is still found
+ * once the others have given the address up.
  */
 final class AddressClaims {
   private static final int MAX_RACES = 8;
   private static final int UNCLAIMED = 0;
-
-  /** Each holder tries them in turn, and 0.8.0 let any number of subscribers share an address. */
-  private static final int PLACES = 4;
 
   private final NodeClient client;
   private final long imsi;
@@ -45,34 +42,34 @@ final class AddressClaims {
     if (addresses.isEmpty() || !client.level().atLeast(Level.V8)) {
       done.accept(Answer.DONE);
     } else {
-      claim(
-          addresses.getFirst(), 0, UNCLAIMED, () -> claim(addresses.subList(1, addresses.size())));
+      claim(addresses.getFirst(), UNCLAIMED, () -> claim(addresses.subList(1, addresses.size())));
     }
   }
 
-  private void claim(StaticAddress fixed, int place, int takeOverVersion, Runnable next) {
+  private void claim(StaticAddress fixed, int takeOverVersion, Runnable next) {
     call(
-        new Provision.ClaimNumber(keyOf(fixed, place), imsi, takeOverVersion),
+        new Provision.ClaimNumber(fixed.key(), imsi, takeOverVersion),
         answer -> {
           var claim = (Answer.Claim) answer;
           if (claim.imsi() == imsi && (mayShare || claim.version() == 1)) {
             next.run();
           } else if (claim.imsi() == imsi) {
-            checkFrom(place + 1, fixed, next);
-          } else if (++races > MAX_RACES + place) {
+            furtherHolders(fixed, next).search();
+          } else if (++races > MAX_RACES) {
             done.accept(Refusal.BUSY.answer());
           } else {
-            takeOver(fixed, place, claim, next);
+            takeOver(fixed, claim, next);
           }
         });
   }
 
   /** The first look spares a holder's version. The second follows any put that was on its way. */
-  private void takeOver(StaticAddress fixed, int place, Answer.Claim rival, Runnable next) {
-    Runnable share = place + 1 < PLACES ? () -> claim(fixed, place + 1, UNCLAIMED, next) : next;
-    Runnable held = mayShare ? share : () -> yieldTo(rival, fixed);
-    Runnable take =
-        () -> look(fixed, rival, held, () -> claim(fixed, place, rival.version(), next));
+  private void takeOver(StaticAddress fixed, Answer.Claim rival, Runnable next) {
+    Runnable held =
+        mayShare
+            ? () -> furtherHolders(fixed, next).join()
+            : () -> done.accept(new Answer.Claim(rival.imsi(), rival.version(), fixed));
+    Runnable take = () -> look(fixed, rival, held, () -> claim(fixed, rival.version(), next));
     look(
         fixed,
         rival,
@@ -80,42 +77,14 @@ final class AddressClaims {
         () -> call(new Provision.Disown(rival.imsi(), fixed.key()), _ -> take.run()));
   }
 
-  /** Places are taken in order, and never freed. */
-  private void checkFrom(int place, StaticAddress fixed, Runnable free) {
-    call(
-        new Request.FindNumber(keyOf(fixed, place), true),
-        answer -> {
-          var claim = (Answer.Claim) answer;
-          Runnable further = () -> checkFrom(place + 1, fixed, free);
-          if (claim.imsi() == Digits.NONE) {
-            free.run();
-          } else {
-            look(
-                fixed,
-                claim,
-                claim.imsi() == imsi ? further : () -> yieldTo(claim, fixed),
-                further);
-          }
-        });
-  }
-
-  private void yieldTo(Answer.Claim holder, StaticAddress fixed) {
-    done.accept(new Answer.Claim(holder.imsi(), holder.version(), fixed));
-  }
-
-  private static long keyOf(StaticAddress fixed, int place) {
-    return place == 0 ? fixed.key() : Digits.keyOf("holder " + place + " of " + fixed.key());
+  private FurtherHolders furtherHolders(StaticAddress fixed, Runnable next) {
+    return new FurtherHolders(client, fixed, imsi, done, next);
   }
 
   private void look(StaticAddress fixed, Answer.Claim rival, Runnable held, Runnable free) {
     call(
         Provision.Get.beforeWrite(rival.imsi()),
-        answer -> {
-          boolean has =
-              answer instanceof Answer.Found found
-                  && found.state().subscriber().claimedKeys().contains(fixed.key());
-          (has ? held : free).run();
-        });
+        answer -> (FurtherHolders.shows(answer, fixed) ? held : free).run());
   }
 
   private void call(Request request, Consumer<Answer> served) {

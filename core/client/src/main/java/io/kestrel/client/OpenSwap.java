@@ -345,7 +345,30 @@ final class OpenSwap {
             passClaims(old, keys.subList(1, keys.size()), passed);
           };
       askForClaim(
-          new Request.FindNumber(key, true), rest, claim -> passClaim(old, key, claim, rest));
+          new Request.FindNumber(key, true),
+          rest,
+          claim -> {
+            if (key == old.subscriber().msisdn() || claim.imsi() == oldImsi || !canReserve()) {
+              passClaim(old, key, claim, rest);
+            } else {
+              // The second time voids a write whose search of the holders has missed the first.
+              shareAddress(old, key, () -> shareAddress(old, key, rest));
+            }
+          });
+    }
+
+    /** Another holder of the address must keep its claim. */
+    private void shareAddress(SubscriberState old, long key, Runnable claimed) {
+      Consumer<Answer> done =
+          answer -> {
+            if (answer instanceof Answer.Done) {
+              claimed.run();
+            } else {
+              failed.accept(answer);
+            }
+          };
+      new AddressClaims(client, newImsi, true, done)
+          .claim(old.subscriber().staticAddresses().stream().filter(it -> it.key() == key).toList());
     }
 
     /** The swap must still be open after the claim was read, or a later one may have moved it. */

@@ -1,5 +1,7 @@
 package io.kestrel.simulator.traps;
 
+import static io.kestrel.simulator.traps.NumberMovesInASwapTest.swap;
+import org.junit.jupiter.params.provider.CsvSource;
 import static io.kestrel.check.TestSubscribers.packedImsi;
 import static io.kestrel.simulator.traps.LostNumbersTest.all;
 import static io.kestrel.simulator.traps.LostNumbersTest.delete;
@@ -41,17 +43,12 @@ class RestoredAddressTest {
       Subscriber holder = read(s, OLD).subscriber();
       Call claim = (client, done) -> Provisioning.mendNumber(client, holder, done);
       all(s, A, List.of(claim));
-      Subscriber second = with(read(s, NEW).subscriber(), fixed);
-      Call write =
-          (client, done) -> new Provisioning(client).put(second, Provisioning.ALWAYS, done);
-      assertThat(all(s, A, List.of(write)))
-          .as("the write of a second holder")
-          .allMatch(Answer.Claim.class::isInstance);
+      assertThatItIsRefused(s, NEW, fixed);
     });
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {2, 4})
+  @ValueSource(ints = {2, 4, 5, 40})
   void theLastOfSeveralHoldersKeepsItToItself(int holders) {
     tell(s -> {
       var fixed = List.of(new StaticAddress("internet", "10.45.0.1"));
@@ -60,24 +57,42 @@ class RestoredAddressTest {
       others.forEach(other -> restore(s, other, sim -> with(sim, fixed)));
       restore(s, OLD, sim -> with(sim, fixed));
       others.forEach(other -> restore(s, other, sim -> with(sim, List.of())));
-      for (int taker : List.of(others.getFirst(), NEW)) {
-        Subscriber row = with(read(s, taker).subscriber(), fixed);
-        Call write = (client, done) -> new Provisioning(client).put(row, Provisioning.ALWAYS, done);
-        assertThat(all(s, A, List.of(write)))
-            .as("the write of a second holder")
-            .allMatch(Answer.Claim.class::isInstance);
-      }
+      assertThatItIsRefused(s, others.getFirst(), fixed);
+      assertThatItIsRefused(s, NEW, fixed);
+      restore(s, OLD, sim -> with(sim, List.of()));
+      assertThat(give(s, NEW, fixed)).as("once it is free").isInstanceOf(Answer.Stored.class);
       all(s, A, others.stream().map(LostNumbersTest::delete).toList());
     });
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "journal/bugs/parted-address-is-given-out-again.md",
-      withExceptions = AssertionError.class)
-  @FailsOnlyWith("\\[the write of a second holder]")
-  void soDoesTheLastOfFive() {
-    theLastOfSeveralHoldersKeepsItToItself(5);
+  @ParameterizedTest
+  @CsvSource({"true, true", "true, false", "false, true", "false, false"})
+  void soDoesEitherHolderAfterASwap(boolean swapsTheFirst, boolean newSimKeepsIt) {
+    tell(s -> {
+      var fixed = List.of(new StaticAddress("internet", "10.45.0.1"));
+      int other = NEW + 1;
+      int taker = NEW + 2;
+      all(s, A, List.of(put(other, other), stock(taker)));
+      for (int holder : swapsTheFirst ? List.of(OLD, other) : List.of(other, OLD)) {
+        restore(s, holder, sim -> with(sim, fixed));
+      }
+      assertThat(all(s, A, List.of(swap(OLD)))).containsExactly(Answer.DONE);
+      restore(s, newSimKeepsIt ? other : NEW, sim -> with(sim, List.of()));
+      assertThatItIsRefused(s, taker, fixed);
+      all(s, A, List.of(delete(other), delete(taker)));
+    });
+  }
+
+  private static void assertThatItIsRefused(Story s, int taker, List<StaticAddress> fixed) {
+    assertThat(give(s, taker, fixed))
+        .as("the write of a second holder")
+        .isInstanceOf(Answer.Claim.class);
+  }
+
+  private static Answer give(Story s, int sim, List<StaticAddress> fixed) {
+    Subscriber row = with(read(s, sim).subscriber(), fixed);
+    Call write = (client, done) -> new Provisioning(client).put(row, Provisioning.ALWAYS, done);
+    return all(s, A, List.of(write)).getFirst();
   }
 
   private static void tell(Consumer<Story> plot) {
