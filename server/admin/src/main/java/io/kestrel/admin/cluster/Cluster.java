@@ -1,5 +1,6 @@
 package io.kestrel.admin.cluster;
 
+import io.kestrel.client.ServiceCheck;
 import io.kestrel.api.ApiException;
 import io.kestrel.client.Arrival;
 import io.kestrel.client.NodeClient;
@@ -272,6 +273,11 @@ public class Cluster {
   /** See {@link Provisioning#mendNumber}. */
   public Operation mendNumber(Subscriber stored) {
     return done -> Provisioning.mendNumber(client, stored, done);
+  }
+
+  /** See {@link ServiceCheck#confirm}. */
+  public Answer confirmService(Subscriber read) {
+    return repeatAll(List.of(done -> ServiceCheck.confirm(client, read, done))).getFirst();
   }
 
   public boolean isReady() {

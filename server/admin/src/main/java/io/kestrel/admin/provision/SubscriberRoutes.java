@@ -38,6 +38,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads and changes one subscriber. */
 public final class SubscriberRoutes {
+  private static final int LOOKUPS_IN_A_SWAP = 10;
 
   private final Cluster cluster;
 
@@ -55,13 +56,27 @@ public final class SubscriberRoutes {
 
   public void getByNumber(Context http) {
     long msisdn = Fields.msisdn(http.pathParam("msisdn"));
+    for (int tries = 0; tries < LOOKUPS_IN_A_SWAP; tries++) {
+      SubscriberState state = holderOf(http, msisdn);
+      Answer current = cluster.confirmService(state.subscriber());
+      if (!Refusal.CONFLICT.matches(current)) {
+        Refusals.expect(current, Answer.Done.class);
+        show(http, state);
+        return;
+      }
+    }
+    throw new ApiException(
+        ApiException.UNAVAILABLE, "a SIM swap is moving a change of this number: ask again");
+  }
+
+  private SubscriberState holderOf(Context http, long msisdn) {
     SubscriberState state =
         Claimants.of(cluster, List.of(msisdn), imsi -> new Provision.Get(imsi, true)).get(msisdn);
     if (state == null || !Holder.of(http).sees(state.subscriber().imsi())) {
       cluster.requireSoundNumbers();
       throw Refusals.explain(Refusal.USER_UNKNOWN.answer());
     }
-    show(http, state);
+    return state;
   }
 
   /** Later writes of its subscriber wait for this one, also while its body is parsed. */
