@@ -2,7 +2,6 @@ package io.kestrel.client;
 
 import io.kestrel.codec.Level;
 import io.kestrel.protocol.Answer;
-import io.kestrel.protocol.Digits;
 import io.kestrel.protocol.Provision;
 import io.kestrel.protocol.Refusal;
 import io.kestrel.protocol.Request;

@@ -368,7 +368,8 @@ final class OpenSwap {
             }
           };
       new AddressClaims(client, newImsi, true, done)
-          .claim(old.subscriber().staticAddresses().stream().filter(it -> it.key() == key).toList());
+          .claim(
+              old.subscriber().staticAddresses().stream().filter(it -> it.key() == key).toList());
     }
 
     /** The swap must still be open after the claim was read, or a later one may have moved it. */

@@ -87,10 +87,13 @@ public final class Writer {
 
   /** That of an attempt which is sent now. */
   Turn turn() {
-    return takesTurns() ? arrival.turn(flags) : Turn.stampedOnly(stamp());
+    if (!client.level().atLeast(Level.V8)) {
+      return Turn.NONE;
+    }
+    return takesTurns() ? arrival.turn(flags) : Turn.withoutTicket(arrival.ageNanos(), stamp());
   }
 
-  /** Null for a load or a swap, which wait for nobody. */
+  /** Null for a load or a swap, for which nobody waits. */
   @Nullable Announcement announcement(long imsi) {
     return number == WriteDate.NOBODY
         ? announcements.computeIfAbsent(

@@ -7,7 +7,8 @@ package io.kestrel.protocol;
  * @param ticket the same in all attempts of one request, or 0 if it takes no turn
  * @param ageMillis how long its agent had had the request when it sent this attempt
  * @param stamp the {@link ClusterClock}'s time at its arrival. A load's rows and a swap's first
- *     steps have nothing else: they wait for nobody, but earlier writes yield to them.
+ *     steps have it and an age, but no ticket: they wait for earlier writes, and none waits for
+ *     them.
  */
 public record Turn(int ticket, int ageMillis, int flags, long stamp) {
   public static final Turn NONE = new Turn(0, 0, 0, ClusterClock.NONE);
@@ -30,8 +31,8 @@ public record Turn(int ticket, int ageMillis, int flags, long stamp) {
         (int) ticket | 1, Math.clamp(ageNanos / MILLI, 0, MAX_AGE_MILLIS), flags, stamp);
   }
 
-  public static Turn stampedOnly(long stamp) {
-    return new Turn(0, 0, 0, stamp);
+  public static Turn withoutTicket(long ageNanos, long stamp) {
+    return new Turn(0, of(0, ageNanos, 0, stamp).ageMillis, 0, stamp);
   }
 
   public static Turn unpack(long bits, long stamp) {
@@ -47,6 +48,10 @@ public record Turn(int ticket, int ageMillis, int flags, long stamp) {
 
   public boolean isNone() {
     return ticket == 0;
+  }
+
+  public boolean isStamped() {
+    return stamp != ClusterClock.NONE;
   }
 
   public boolean has(int flag) {

@@ -283,7 +283,7 @@ public final class Procedures {
    * A write that has lost tries again at once, so it hears of that late while others come first.
    */
   private Consumer<Answer> paced(long imsi, Turn turn, Consumer<Answer> reply) {
-    BooleanSupplier due = () -> turn.isNone() || !turns.isBehind(imsi, turn);
+    BooleanSupplier due = () -> !turn.isStamped() || !turns.isBehind(imsi, turn);
     return answer -> {
       if (Refusal.CONFLICT.matches(answer) && !due.getAsBoolean()) {
         hold(turns.restNanos(), due, () -> reply.accept(answer));

@@ -60,7 +60,7 @@ final class WriteTurns {
   private WriteDate place(long imsi, WriteDate date, long sentNanos) {
     Turn turn = date.turn();
     if (turn.isNone()) {
-      return date;
+      return turn.isStamped() ? follow(imsi, date, sentNanos) : date;
     }
     tick();
     WriteOrder order = log.state().writeOrder;
@@ -81,6 +81,21 @@ final class WriteTurns {
                 .promptUpTo(log.appliedIndex())
             : date.yieldingAfter(overtakenAfter);
     return placed.in(place(order, imsi, turn));
+  }
+
+  /** A load's row or a swap's step waits for the earlier single writes, and then passes them. */
+  private WriteDate follow(long imsi, WriteDate date, long sentNanos) {
+    tick();
+    Turn turn = date.turn();
+    WriteOrder order = log.state().writeOrder;
+    long arrivedNanos = turn.earliestArrival(sentNanos);
+    WriteDate passed = order.pass(imsi, date, arrivedNanos - errorNanos() + youthNanos());
+    // Few rows have anything to pass, so the others are spared the search of the stamps.
+    boolean passes =
+        passed.index() != date.index()
+            && overtakenAfter(order, imsi, turn.stamp(), arrivedNanos, date.index())
+                == RecentStamps.NOT_OVERTAKEN;
+    return (passes ? passed : date).in(isBehind(imsi, turn) ? turn.with(Turn.DEFERRED) : turn);
   }
 
   Answer hear(Provision.Announce write) {

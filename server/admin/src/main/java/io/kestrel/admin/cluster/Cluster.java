@@ -1,10 +1,10 @@
 package io.kestrel.admin.cluster;
 
-import io.kestrel.client.ServiceCheck;
 import io.kestrel.api.ApiException;
 import io.kestrel.client.Arrival;
 import io.kestrel.client.NodeClient;
 import io.kestrel.client.Provisioning;
+import io.kestrel.client.ServiceCheck;
 import io.kestrel.client.SimSwap;
 import io.kestrel.client.Writer;
 import io.kestrel.codec.Endpoint;

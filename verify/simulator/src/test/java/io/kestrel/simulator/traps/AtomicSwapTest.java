@@ -1,6 +1,5 @@
 package io.kestrel.simulator.traps;
 
-import io.kestrel.client.ServiceCheck;
 import static io.kestrel.check.TestSubscribers.packedImsi;
 import static io.kestrel.check.TestSubscribers.packedMsisdn;
 import static io.kestrel.simulator.traps.LostNumbersTest.all;
@@ -16,6 +15,7 @@ import io.kestrel.check.TestSubscribers;
 import io.kestrel.client.Arrival;
 import io.kestrel.client.NodeClient;
 import io.kestrel.client.Provisioning;
+import io.kestrel.client.ServiceCheck;
 import io.kestrel.client.SimSwap;
 import io.kestrel.node.Tuning;
 import io.kestrel.protocol.Answer;
@@ -36,7 +36,6 @@ import io.kestrel.protocol.Timings;
 import io.kestrel.simulator.traps.LostNumbersTest.Call;
 import io.kestrel.simulator.traps.SwapModel.Act;
 import io.kestrel.simulator.traps.SwapModel.Sim;
-import io.kestrel.testing.FailsOnlyWith;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -48,7 +47,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A SIM swap is all or nothing, whatever else is written meanwhile. */
 class AtomicSwapTest {

@@ -171,19 +171,11 @@ class RacingWritesTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/loads-and-swaps-take-no-turns.md",
-      withExceptions = AssertionError.class)
-  @FailsOnlyWith("\\[the two answers]")
   void aLoadsRowWaitsForAnEarlierWrite() {
     tell(s -> assertThatNeitherYields(s, put(SIM, SIM), 5, rowThatBuries(SIM)));
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/loads-and-swaps-take-no-turns.md",
-      withExceptions = AssertionError.class)
-  @FailsOnlyWith("\\[the two answers]")
   void aSwapFollowsAnEarlierWrite() {
     tell(s -> assertThatNeitherYields(s, put(SIM, SIM), 5, swap(SIM)));
   }
@@ -216,7 +208,10 @@ class RacingWritesTest {
     s.run(millis);
     s.agent(A).administer(second, answers::add);
     assertThat(s.world.runUntil(() -> answers.size() == 2, 60_000 * MS)).isTrue();
-    assertThat(answers).as("the two answers").noneMatch(Refusal.STRAGGLER::matches);
+    assertThat(answers)
+        .as("the two answers")
+        .noneMatch(Refusal.STRAGGLER::matches)
+        .noneMatch(Refusal.BUSY::matches);
     all(s, A, List.of(delete(SIM), delete(SIM + 1)));
   }
 

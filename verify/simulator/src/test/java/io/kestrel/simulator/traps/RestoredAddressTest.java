@@ -1,12 +1,11 @@
 package io.kestrel.simulator.traps;
 
-import static io.kestrel.simulator.traps.NumberMovesInASwapTest.swap;
-import org.junit.jupiter.params.provider.CsvSource;
 import static io.kestrel.check.TestSubscribers.packedImsi;
 import static io.kestrel.simulator.traps.LostNumbersTest.all;
 import static io.kestrel.simulator.traps.LostNumbersTest.delete;
 import static io.kestrel.simulator.traps.LostNumbersTest.put;
 import static io.kestrel.simulator.traps.NumberMovesInASwapTest.stock;
+import static io.kestrel.simulator.traps.NumberMovesInASwapTest.swap;
 import static io.kestrel.simulator.traps.Story.A;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -18,15 +17,14 @@ import io.kestrel.protocol.StaticAddress;
 import io.kestrel.protocol.Subscriber;
 import io.kestrel.protocol.SubscriberState;
 import io.kestrel.simulator.traps.LostNumbersTest.Call;
-import io.kestrel.testing.FailsOnlyWith;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A restore writes its rows in any order, and then has their addresses claimed. */
 class RestoredAddressTest {
