@@ -66,3 +66,17 @@ Still looser than their causes:
 
 The tighter `Salvage` failed seed 30 on top of 8d8c1df4, and passes now only since later changes shifted that seed's draws. In its trace, two waived nodes exit, and the third then rebuilds a partition of its own from the other sites.
 That looks lawful if a sibling's disk kept the waived copy, which the run ended too soon to show. So the check may now be too strict.
+
+## A third review, of 30ef92e5 to b92ef7a9
+
+A third model that had written none of these changes read the lines that they replaced in existing tests. It did not review the changes to the checkers, or replay seed 30, so the doubts above stand.
+
+| Change | Verdict |
+|---|---|
+| `HomeNetworkTest`, `MigrationTest`, `TableOfMmesTest` | Each expected failure now demands the fix. The test of a failed text's report had relied on the bug. |
+| `RollbacksTest`, `CopiedFolderTest`, `RestoredCancelsTest` | Each keeps its old cases, and asserts more. |
+| The agent's `Rig` | It keeps an agent's plain reports of `homePlmns` apart from its other calls. A test that demands no calls does not see those, unless it checks `homes` too. |
+
+It also replaced one assertion. `OutdatedFileTest.droppedNodesThatReturnLoseNoChange` demanded that an SRR fails, which nothing promises. In 1 of 456 other tellings it was served, and named the right MME.
+Only the two dropped nodes served then. They were still the partition's majority, and their successors had no replica. We did not trace the SRR's way to them.
+The test now demands that no other node serves, and that any answer names the last MME.

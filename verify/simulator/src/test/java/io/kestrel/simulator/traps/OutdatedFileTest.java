@@ -10,10 +10,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.codec.Release;
 import io.kestrel.node.Tuning;
+import io.kestrel.protocol.Readiness;
 import io.kestrel.protocol.Topology;
 import io.kestrel.simulator.cluster.Cluster;
 import io.kestrel.simulator.cluster.Host;
 import io.kestrel.simulator.cluster.NodeHost;
+import io.kestrel.simulator.traffic.Reply;
 import io.kestrel.testing.FailsOnlyWith;
 import java.util.List;
 import java.util.function.Consumer;
@@ -104,7 +106,17 @@ class OutdatedFileTest {
           dropped.forEach(Host::resume);
           dropped.forEach(Host::start);
           s.run(8000);
-          s.assertFails(s.query(C));
+          // The dropped nodes are still a majority and may answer. No other node may serve.
+          Reply srr = s.await(s.query(C));
+          if (srr.succeeded()) {
+            assertThat(srr.value()).as("the registered MME").isEqualTo(s.second.number());
+          }
+          assertThat(s.cluster.nodes())
+              .filteredOn(misled::contains)
+              .flatExtracting(NodeHost::status)
+              .flatExtracting(shard -> shard.replicas())
+              .as("the replicas of the misled nodes")
+              .noneMatch(replica -> replica.readiness() == Readiness.SERVING);
 
           s.copyFileOut();
           s.assertRegisteredAt(s.second);
