@@ -13,6 +13,9 @@ import org.jspecify.annotations.Nullable;
  */
 public record SwapStep(long imsi, long otherImsi, int otherVersion, @Nullable Subscriber givenUp)
     implements Encodable {
+  /** Stands for the steps that later ones have pushed out. */
+  public static final SwapStep FORGOTTEN = new SwapStep(Digits.NONE, Digits.NONE, 0, null);
+
   public static SwapStep decode(Decoder in) {
     return new SwapStep(
         in.getLong(), in.getLong(), in.getInt(), in.getBoolean() ? Subscriber.decode(in) : null);

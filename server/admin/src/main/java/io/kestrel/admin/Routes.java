@@ -23,6 +23,7 @@ import io.kestrel.admin.operate.ForgetRoute;
 import io.kestrel.admin.operate.NodeRoutes;
 import io.kestrel.admin.operate.SiteRoutes;
 import io.kestrel.admin.operate.SurchargeRoutes;
+import io.kestrel.admin.operate.TornSwapsRoute;
 import io.kestrel.admin.operate.WaiveRoute;
 import io.kestrel.admin.provision.Bodies;
 import io.kestrel.admin.provision.BulkRoute;
@@ -48,6 +49,7 @@ import io.kestrel.api.ItemSpec;
 import io.kestrel.api.LocatedPhones;
 import io.kestrel.api.Rewritten;
 import io.kestrel.api.TokenSpec;
+import io.kestrel.api.TornSwaps;
 import io.kestrel.api.WaitingTexts;
 import io.kestrel.protocol.Item;
 import java.io.IOException;
@@ -128,6 +130,7 @@ final class Routes {
           }
         });
     http.get("/v1/subscribers:count", search::count);
+    http.get(TornSwaps.PATH, new TornSwapsRoute(cluster)::get);
     http.get(Rewritten.PATH, new RewrittenRoute(cluster)::get);
     http.get("/v1/iccids/{iccid}", request -> subscribers.get(request, search.imsiOfCard(request)));
     http.post("/v1/subscribers/{imsi}:swap", new SwapRoute(cluster)::post);

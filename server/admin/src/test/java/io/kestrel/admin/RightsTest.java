@@ -68,6 +68,7 @@ class RightsTest {
       CPORcp   GET subscribers subscribers:count iccids/{iccid} profiles
       CPORcp   GET subscribers/{imsi} subscribers/{imsi}/sites numbers/{msisdn} numbers/{msisdn}/sites
       CPOR     GET partitions/{partition}/subscribers subscribers:rewritten changes
+      CPOBR GET subscribers:torn
       CPOR     GET catalogue profiles/{name} apns apns/{name} ims ims/{name} roaming roaming/{name}
       CPOcp    PATCH subscribers/{imsi}
       CPOcp    POST subscribers/{imsi}/cancel

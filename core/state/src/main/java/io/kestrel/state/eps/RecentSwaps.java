@@ -11,6 +11,7 @@ import io.kestrel.state.table.SubscriberTable;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
+import java.util.stream.Stream;
 
 /** The last steps of SIM swaps, by which a backup mends a site's stale copy of the other SIM. */
 public final class RecentSwaps {
@@ -19,6 +20,7 @@ public final class RecentSwaps {
   private final EpsPart state;
   private final Queue<SwapStep> steps = new ArrayDeque<>();
   private int bytes;
+  private boolean hasForgotten;
 
   RecentSwaps(EpsPart state) {
     this.state = state;
@@ -47,10 +49,15 @@ public final class RecentSwaps {
   }
 
   void add(SwapStep step) {
+    if (step.equals(SwapStep.FORGOTTEN)) {
+      hasForgotten = true;
+      return;
+    }
     steps.add(step);
     bytes += Encoder.bytesOf(step).length;
     while (bytes > MOST_BYTES && steps.size() > 1) {
       bytes -= Encoder.bytesOf(steps.remove()).length;
+      hasForgotten = true;
     }
   }
 
@@ -61,6 +68,8 @@ public final class RecentSwaps {
   }
 
   public List<SwapStep> all() {
-    return List.copyOf(steps);
+    return hasForgotten
+        ? Stream.concat(Stream.of(SwapStep.FORGOTTEN), steps.stream()).toList()
+        : List.copyOf(steps);
   }
 }

@@ -110,6 +110,10 @@ public final class BackupCommand extends ApiCommand {
     long began = System.nanoTime();
     Instant time = Instant.now();
     ClusterStatus status = api.status();
+    for (String torn : source.tornSwaps(api, status, true)) {
+      warn(torn);
+      fail();
+    }
     String masterKeyId = LedgerOption.masterKeyId(status);
     try (var backup = PrivateFile.createNew(file);
         TerminalProgress progress = TerminalProgress.ofBytes("Backup", -1);

@@ -137,6 +137,10 @@ public final class ExportCommand extends ApiCommand {
   @Override
   protected void run(AdminClient api) throws IOException {
     ClusterStatus status = api.status();
+    for (String torn : source.tornSwaps(api, status, false)) {
+      warn(torn);
+      fail();
+    }
     write(
         List.of(),
         status.subscribers(),

@@ -1,7 +1,13 @@
 package io.kestrel.operator.transfer;
 
+import io.kestrel.api.AdminClient;
 import io.kestrel.api.ApiException;
 import io.kestrel.api.ClusterStatus;
+import io.kestrel.api.TornSwaps;
+import io.kestrel.codec.Level;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
 import picocli.CommandLine.Option;
 
 /** Whether a backup or an export reads one site's copy, which no other site confirms. */
@@ -15,6 +21,25 @@ final class LocalOption {
   static String mayLack(ClusterStatus status, String when) {
     return "This is site %s's own copy. It lacks any change that the other sites stored %s: new subscribers, bars, deletions and SIM swaps too."
         .formatted(status.seenFrom(), when);
+  }
+
+  /** What the file will lack of SIM swaps. Ask first, since a node may catch up as it is read. */
+  List<String> tornSwaps(AdminClient api, ClusterStatus status, boolean getsMended) {
+    if (!local || Objects.requireNonNullElse(status.level(), 0) < Level.V8.number()) {
+      return List.of();
+    }
+    TornSwaps torn = api.call("GET", TornSwaps.PATH, null, TornSwaps.class);
+    String advice =
+        getsMended
+            ? " may lack an earlier SIM swap, which a node of this site missed. After a restore, check it and the SIMs that it replaced."
+            : " lacks its half of a SIM swap, which a node of this site missed. Correct its row, or export a backup that was taken with --local.";
+    List<String> warnings = new ArrayList<>();
+    (getsMended ? torn.doubtful() : torn.sims()).forEach(imsi -> warnings.add(imsi + advice));
+    if (torn.incomplete()) {
+      warnings.add(
+          "A node of this site may have been behind, and older SIM swaps are no longer remembered. Check both SIMs of any swap that it may have missed.");
+    }
+    return warnings;
   }
 
   ApiException withRemedy(ApiException e, ClusterStatus status) {

@@ -20,7 +20,6 @@ import io.kestrel.protocol.Host;
 import io.kestrel.protocol.Maintenance;
 import io.kestrel.protocol.Provision;
 import io.kestrel.protocol.Subscriber;
-import io.kestrel.protocol.SwapStep;
 import java.io.IOException;
 import java.security.PublicKey;
 import java.security.SecureRandom;
@@ -30,7 +29,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Semaphore;
 import java.util.function.Supplier;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -97,7 +95,7 @@ public final class BackupRoute {
               source.topology().partitions(),
               backup,
               mark::putOn);
-      var halves = new HalfSwaps(local && level.atLeast(Level.V8) ? swapSteps(source) : List.of());
+      var halves = new HalfSwaps(local ? TornSwapsRoute.stepsIn(source) : List.of());
       scan.copy(halves);
       for (Subscriber old :
           halves.reopened(imsi -> readLocally(source, imsi), BackupRoute::randomKeys)) {
@@ -124,13 +122,6 @@ public final class BackupRoute {
     } finally {
       running.release();
     }
-  }
-
-  private static List<SwapStep> swapSteps(Cluster copy) {
-    return IntStream.range(0, copy.topology().partitions())
-        .mapToObj(at -> copy.ask(new Provision.GetSwapSteps(at), Answer.SwapSteps.class))
-        .flatMap(answer -> answer.steps().stream())
-        .toList();
   }
 
   private static Answer readLocally(Cluster copy, long imsi) {

@@ -154,6 +154,13 @@ paths:
       responses:
         "200": {description: "subscribers, deleted (IMSIs), cursor and whole", content: {application/json: {schema: {type: object}}}}
         default: {$ref: "#/components/responses/Error"}
+  /v1/subscribers:torn:
+    get:
+      x-roles: [care, provisioning, operator, backup, read-only]
+      summary: For a local backup or export, the SIMs that lack a step of their swap in the copy at this agent's site
+      responses:
+        "200": {description: "sims (IMSIs), doubtful (those that a backup may not mend) and incomplete (there may be others)", content: {application/json: {schema: {type: object}}}}
+        default: {$ref: "#/components/responses/Error"}
   /v1/subscribers:bulk:
     post:
       x-roles: [provisioning, operator]

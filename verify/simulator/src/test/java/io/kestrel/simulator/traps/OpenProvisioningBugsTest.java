@@ -19,11 +19,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
 import io.kestrel.client.HalfSwaps;
+import io.kestrel.client.MissedSteps;
 import io.kestrel.node.Tuning;
 import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.Provision;
 import io.kestrel.protocol.SimStatus;
 import io.kestrel.protocol.Subscriber;
+import io.kestrel.protocol.SwapStep;
 import io.kestrel.simulator.traps.LostNumbersTest.Call;
 import io.kestrel.testing.FailsOnlyWith;
 import java.util.ArrayList;
@@ -80,6 +82,15 @@ class OpenProvisioningBugsTest {
         });
   }
 
+  @Test
+  void aRememberedSwapRevivesNoDeletedSubscriber() {
+    var open =
+        new Subscriber(
+            packedImsi(SIM), packedMsisdn(SIM), new byte[0], 0, 0, "default", false, List.of());
+    var halves = new HalfSwaps(List.of(new SwapStep(open.imsi(), packedImsi(SIM + 1), 3, open)));
+    assertThat(halves.reopened(_ -> new Answer.Missing(5, 1), () -> new byte[0])).isEmpty();
+  }
+
   private static void assertThatTheLastSimHasTheNumber(String copies, boolean deletes) {
     Story.tellOfPartitions(
         4,
@@ -129,22 +140,31 @@ class OpenProvisioningBugsTest {
             .<Call>mapToObj(
                 at -> (client, done) -> client.callSite(C, new Provision.GetSwapSteps(at), done))
             .toList();
-    var halves =
-        new HalfSwaps(
-            all(s, C, questions).stream()
-                .flatMap(got -> ((Answer.SwapSteps) got).steps().stream())
-                .toList());
+    List<SwapStep> steps =
+        all(s, C, questions).stream()
+            .flatMap(got -> ((Answer.SwapSteps) got).steps().stream())
+            .toList();
+    var halves = new HalfSwaps(steps);
+    Map<Long, Integer> versions = new HashMap<>();
     Map<Long, Answer> copy = new HashMap<>();
     List<Subscriber> rows = new ArrayList<>();
     for (int sim : sims) {
       Answer read = readLocally(s, C, List.of(sim)).getFirst();
       copy.put(packedImsi(sim), read);
       if (read instanceof Answer.Found found) {
+        versions.put(packedImsi(sim), found.state().version());
         rows.add(halves.mend(found.state()));
       }
     }
     rows.addAll(halves.reopened(copy::get, () -> new byte[Subscriber.KEYS_BYTES]));
     assertThat(rows).allMatch(row -> row.keys().length > 0 && row.seq() > 0);
+    MissedSteps missed = MissedSteps.of(steps, versions);
+    assertThat(missed.sims()).as("those that an export names").isNotEmpty();
+    if (versions.size() == sims.size()) {
+      assertThat(missed.doubtful().size() + 1L)
+          .as("a backup names a SIM for each holder too many")
+          .isEqualTo(rows.stream().filter(row -> row.msisdn() == packedMsisdn(SIM)).count());
+    }
     s.heal();
     all(s, A, sims.stream().map(LostNumbersTest::delete).toList());
     return rows.stream()
