@@ -91,6 +91,7 @@ Each file records one design decision: the problem, the options with their numbe
 ## Provisioning and backups
 
 - [How the API refuses what it does not understand](api-contract.md)
+- [Clients that are generated from the API's description](generated-clients.md)
 - [The round trips of a write](round-trips-of-a-write.md)
 - [Tariffs, roaming agreements and a larger catalogue](tariffs.md)
 - [A SIM swap across three partitions](sim-swap.md)

@@ -35,9 +35,20 @@ final class Contract {
   private final JsonNode document;
 
   Contract() throws IOException {
-    try (InputStream in = requireNonNull(getClass().getResourceAsStream("console/openapi.yaml"))) {
-      document = new YAMLMapper().readTree(in);
+    document = document();
+  }
+
+  /** The published description, with the calls that it leaves out. */
+  static JsonNode document() throws IOException {
+    var yaml = new YAMLMapper();
+    try (InputStream published = open("console/openapi.yaml");
+        InputStream internal = open("internal-calls.yaml")) {
+      return yaml.readerForUpdating(yaml.readTree(published)).readValue(internal);
     }
+  }
+
+  private static InputStream open(String file) {
+    return requireNonNull(Contract.class.getResourceAsStream(file));
   }
 
   void admit(Context http) throws IOException {

@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import com.fasterxml.jackson.dataformat.yaml.YAMLMapper;
 import io.kestrel.admin.access.AuditPlace;
 import io.kestrel.admin.access.Token;
 import io.kestrel.admin.cluster.AgentThread;
@@ -112,17 +111,14 @@ class AdminServerTest {
   @Test
   void everyRouteIsDocumentedAndGuarded() throws IOException {
     List<String> documented = new ArrayList<>();
-    try (AdminClient api = as("none")) {
-      new YAMLMapper()
-          .readTree(api.download("GET", "/openapi.yaml", null))
-          .path("paths")
-          .properties()
-          .forEach(path ->
-              path.getValue()
-                  .fieldNames()
-                  .forEachRemaining(method ->
-                      documented.add(method.toUpperCase(Locale.ROOT) + " " + path.getKey())));
-    }
+    Contract.document()
+        .path("paths")
+        .properties()
+        .forEach(path ->
+            path.getValue()
+                .fieldNames()
+                .forEachRemaining(method ->
+                    documented.add(method.toUpperCase(Locale.ROOT) + " " + path.getKey())));
     documented.removeIf(entry -> entry.startsWith("PARAMETERS"));
     assertThat(server.routes()).containsExactlyInAnyOrderElementsOf(documented);
     for (String route : documented) {

@@ -11,16 +11,18 @@ info:
 security: [{token: []}]
 paths:
   /healthz:
-    get: {summary: The process is alive, security: [], responses: {"200": {description: Alive}}}
+    get: {operationId: healthzGet, summary: The process is alive, security: [], responses: {"200": {description: Alive}}}
   /readyz:
     get:
+      operationId: readyzGet
       summary: Every partition is served, at this site or through another, and the Diameter threads run
       security: []
       responses: {"200": {description: Ready}, "503": {$ref: "#/components/responses/Error"}}
   /metrics:
-    get: {summary: Metrics for Prometheus, security: [], responses: {"200": {description: The text format}}}
+    get: {operationId: metricsGet, summary: Metrics for Prometheus, security: [], responses: {"200": {description: The text format}}}
   /v1/status:
     get:
+      operationId: v1StatusGet
       x-roles: [monitor, care, provisioning, backup, operator, read-only]
       x-polled: true
       summary: Sites, links, ownership, routes and alarms
@@ -29,6 +31,7 @@ paths:
         default: {$ref: "#/components/responses/Error"}
   /v1/peers:
     get:
+      operationId: v1PeersGet
       x-roles: [monitor, care, provisioning, backup, operator, read-only]
       x-polled: true
       summary: The Diameter peers of every agent in reach, and those that have gone in the last day
@@ -37,6 +40,7 @@ paths:
         default: {$ref: "#/components/responses/Error"}
   /v1/token:
     get:
+      operationId: v1TokenGet
       x-roles: [monitor, care, provisioning, backup, operator, read-only]
       x-tenants: true
       x-polled: true
@@ -46,12 +50,14 @@ paths:
         default: {$ref: "#/components/responses/Error"}
   /v1/tokens:
     get:
+      operationId: v1TokensGet
       x-roles: [operator]
       summary: List the cluster's tokens, without their secrets
       responses:
         "200": {description: Done, content: {application/json: {schema: {type: object, properties: {tokens: {type: array, items: {$ref: "#/components/schemas/Token"}}}}}}}
         default: {$ref: "#/components/responses/Error"}
     post:
+      operationId: v1TokensPost
       x-roles: [operator]
       summary: Create a token. Only this answer has its secret. If the answer is lost, revoke the name and create it again
       requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/Token"}}}}
@@ -61,6 +67,7 @@ paths:
   /v1/tokens/{name}:
     parameters: [{$ref: "#/components/parameters/name"}]
     delete:
+      operationId: v1TokensNameDelete
       x-roles: [operator]
       summary: Revoke a token, those that it has created, and theirs, which the answer lists as alsoRevoked. From the answer on, no agent takes them
       responses:
@@ -68,6 +75,7 @@ paths:
         default: {$ref: "#/components/responses/Error"}
   /v1/traffic:
     get:
+      operationId: v1TrafficGet
       x-roles: [monitor, care, provisioning, backup, operator, read-only]
       x-polled: true
       summary: This agent's counts and waits, by command and by peer
@@ -76,6 +84,7 @@ paths:
         default: {$ref: "#/components/responses/Error"}
   /v1/subscribers:
     get:
+      operationId: v1SubscribersGet
       x-roles: [care, provisioning, operator, read-only]
       x-tenants: true
       summary: List subscribers, a page at a time. A site that is cut off answers 503, unless local is true
@@ -95,6 +104,7 @@ paths:
         default: {$ref: "#/components/responses/Error"}
   /v1/subscribers:count:
     get:
+      operationId: v1SubscribersCountGet
       x-roles: [care, provisioning, operator, read-only]
       x-tenants: true
       summary: Count the subscribers that pass all the filters
@@ -113,6 +123,7 @@ paths:
   /v1/iccids/{iccid}:
     parameters: [{name: iccid, in: path, required: true, schema: {type: string}}]
     get:
+      operationId: v1IccidsIccidGet
       x-roles: [care, provisioning, operator, read-only]
       x-tenants: true
       summary: Find the subscriber of a card. If it has several, the answer is 409
@@ -122,6 +133,7 @@ paths:
   /v1/subscribers/{imsi}:swap:
     parameters: [{$ref: "#/components/parameters/imsi"}]
     post:
+      operationId: v1SubscribersImsiSwapPost
       x-roles: [provisioning, operator]
       x-tenants: true
       summary: Move the number, plan, bar and addresses to an IMSI that is stored without a number, and cancel this SIM. It can be repeated
@@ -134,6 +146,7 @@ paths:
   /v1/partitions/{partition}/subscribers:
     parameters: [{$ref: "#/components/parameters/partition"}]
     get:
+      operationId: v1PartitionsPartitionSubscribersGet
       x-roles: [care, provisioning, operator, read-only]
       summary: List one partition's subscribers, so that several can be read at once
       parameters:
@@ -145,6 +158,7 @@ paths:
         default: {$ref: "#/components/responses/Error"}
   /v1/subscribers:rewritten:
     get:
+      operationId: v1SubscribersRewrittenGet
       x-roles: [care, provisioning, operator, read-only]
       summary: >-
         For an export, the subscribers that have changed since a cursor. Take one before listing, and afterwards
@@ -154,15 +168,9 @@ paths:
       responses:
         "200": {description: "subscribers, deleted (IMSIs), cursor and whole", content: {application/json: {schema: {type: object}}}}
         default: {$ref: "#/components/responses/Error"}
-  /v1/subscribers:torn:
-    get:
-      x-roles: [care, provisioning, operator, backup, read-only]
-      summary: For a local backup or export, the SIMs that lack a step of their swap in the copy at this agent's site
-      responses:
-        "200": {description: "sims (IMSIs), doubtful (those that a backup may not mend) and incomplete (there may be others)", content: {application/json: {schema: {type: object}}}}
-        default: {$ref: "#/components/responses/Error"}
   /v1/subscribers:bulk:
     post:
+      operationId: v1SubscribersBulkPost
       x-roles: [provisioning, operator]
       summary: Write a stream of subscribers, one JSON object a line, each with its imsi
       parameters:
@@ -170,24 +178,28 @@ paths:
         - {$ref: "#/components/parameters/verbatim"}
       requestBody:
         required: true
-        content: {application/x-ndjson: {schema: {$ref: "#/components/schemas/SubscriberWrite"}}}
+        description: A SubscriberWrite on each line
+        content: {application/x-ndjson: {schema: {type: string}}}
       responses:
         "200": {description: Done, content: {application/json: {schema: {$ref: "#/components/schemas/BulkResult"}}}}
         default: {$ref: "#/components/responses/Error"}
   /v1/subscribers:check:
     post:
+      operationId: v1SubscribersCheckPost
       x-roles: [provisioning, operator]
       x-changes-nothing: true
       summary: For each of up to 10,000 lines of a bulk load, the stored subscriber, whether the keys differ, and who has the number
       requestBody:
         required: true
-        content: {application/x-ndjson: {schema: {$ref: "#/components/schemas/SubscriberWrite"}}}
+        description: A SubscriberWrite on each line
+        content: {application/x-ndjson: {schema: {type: string}}}
       responses:
         "200": {description: Done, content: {application/json: {schema: {type: object}}}}
         default: {$ref: "#/components/responses/Error"}
   /v1/subscribers/{imsi}:
     parameters: [{$ref: "#/components/parameters/imsi"}]
     get:
+      operationId: v1SubscribersImsiGet
       x-roles: [care, provisioning, operator, read-only]
       x-tenants: true
       summary: Read a subscriber. The ETag is a keyed hash of its version and its record
@@ -195,6 +207,7 @@ paths:
         "200": {description: Done, content: {application/json: {schema: {$ref: "#/components/schemas/Subscriber"}}}}
         default: {$ref: "#/components/responses/Error"}
     put:
+      operationId: v1SubscribersImsiPut
       x-roles: [provisioning, operator]
       x-tenants: true
       summary: Create or replace a subscriber. Absent keys are kept; other absent fields get defaults
@@ -209,6 +222,7 @@ paths:
         "201": {description: Created, content: {application/json: {schema: {$ref: "#/components/schemas/Written"}}}}
         default: {$ref: "#/components/responses/Error"}
     patch:
+      operationId: v1SubscribersImsiPatch
       x-roles: [care, provisioning, operator]
       x-tenants: true
       summary: Change the given fields, to bar, swap the SIM or change the number. A null field is refused. The role care may give only barred.
@@ -222,6 +236,7 @@ paths:
         "200": {description: Done, content: {application/json: {schema: {$ref: "#/components/schemas/Written"}}}}
         default: {$ref: "#/components/responses/Error"}
     delete:
+      operationId: v1SubscribersImsiDelete
       x-roles: [provisioning, operator]
       x-tenants: true
       summary: Delete a subscriber. Its SQN is remembered
@@ -234,6 +249,7 @@ paths:
   /v1/subscribers/{imsi}/sites:
     parameters: [{$ref: "#/components/parameters/imsi"}]
     get:
+      operationId: v1SubscribersImsiSitesGet
       x-roles: [care, provisioning, operator, read-only]
       x-tenants: true
       summary: The subscriber's owner, and each site's copy
@@ -243,6 +259,7 @@ paths:
   /v1/subscribers/{imsi}/trace:
     parameters: [{$ref: "#/components/parameters/imsi"}]
     post:
+      operationId: v1SubscribersImsiTracePost
       x-roles: [care, provisioning, operator]
       x-changes-nothing: true
       summary: Record the subscriber's Diameter messages at this agent, masked, and answer at the end
@@ -254,6 +271,7 @@ paths:
   /v1/numbers/{msisdn}:
     parameters: [{$ref: "#/components/parameters/msisdn"}]
     get:
+      operationId: v1NumbersMsisdnGet
       x-roles: [care, provisioning, operator, read-only]
       x-tenants: true
       summary: Find the subscriber who has a number
@@ -263,6 +281,7 @@ paths:
   /v1/numbers/{msisdn}/sites:
     parameters: [{$ref: "#/components/parameters/msisdn"}]
     get:
+      operationId: v1NumbersMsisdnSitesGet
       x-roles: [care, provisioning, operator, read-only]
       x-tenants: true
       summary: Each site's copy of the subscriber who has a number there. A site that is cut off answers too
@@ -271,6 +290,7 @@ paths:
         default: {$ref: "#/components/responses/Error"}
   /v1/profiles:
     get:
+      operationId: v1ProfilesGet
       x-roles: [care, provisioning, operator, read-only]
       x-tenants: true
       summary: List the profiles
@@ -280,12 +300,14 @@ paths:
   /v1/profiles/{name}:
     parameters: [{$ref: "#/components/parameters/name"}]
     get:
+      operationId: v1ProfilesNameGet
       x-roles: [care, provisioning, operator, read-only]
       summary: Read a profile
       responses:
         "200": {description: Done, content: {application/json: {schema: {$ref: "#/components/schemas/Profile"}}}}
         default: {$ref: "#/components/responses/Error"}
     put:
+      operationId: v1ProfilesNamePut
       x-roles: [provisioning, operator]
       summary: Create or replace a profile in every partition
       parameters:
@@ -299,6 +321,7 @@ paths:
         "200": {description: Done, content: {application/json: {schema: {$ref: "#/components/schemas/Profile"}}}}
         default: {$ref: "#/components/responses/Error"}
     delete:
+      operationId: v1ProfilesNameDelete
       x-roles: [provisioning, operator]
       summary: Delete a profile that nobody has
       parameters:
@@ -309,6 +332,7 @@ paths:
   /v1/profiles/{name}/apns/{apn}:
     parameters: [{$ref: "#/components/parameters/name"}, {$ref: "#/components/parameters/apn"}]
     put:
+      operationId: v1ProfilesNameApnsApnPut
       x-roles: [provisioning, operator]
       summary: Add or replace an APN
       parameters:
@@ -320,6 +344,7 @@ paths:
         "200": {description: Done, content: {application/json: {schema: {$ref: "#/components/schemas/Profile"}}}}
         default: {$ref: "#/components/responses/Error"}
     delete:
+      operationId: v1ProfilesNameApnsApnDelete
       x-roles: [provisioning, operator]
       summary: Remove an APN. If the profile has none of that name, the answer is 404
       parameters:
@@ -329,6 +354,7 @@ paths:
         default: {$ref: "#/components/responses/Error"}
   /v1/apns:
     get:
+      operationId: v1ApnsGet
       x-roles: [care, provisioning, operator, read-only]
       summary: List the APNs that profiles and subscribers can add by name
       responses:
@@ -337,12 +363,14 @@ paths:
   /v1/apns/{name}:
     parameters: [{$ref: "#/components/parameters/name"}]
     get:
+      operationId: v1ApnsNameGet
       x-roles: [care, provisioning, operator, read-only]
       summary: Read an APN of the catalogue
       responses:
         "200": {description: Done, content: {application/json: {schema: {$ref: "#/components/schemas/Apn"}}}}
         default: {$ref: "#/components/responses/Error"}
     put:
+      operationId: v1ApnsNamePut
       x-roles: [provisioning, operator]
       summary: Create or replace an APN of the catalogue in every partition
       parameters:
@@ -355,6 +383,7 @@ paths:
         "200": {description: Done, content: {application/json: {schema: {$ref: "#/components/schemas/Apn"}}}}
         default: {$ref: "#/components/responses/Error"}
     delete:
+      operationId: v1ApnsNameDelete
       x-roles: [provisioning, operator]
       summary: Delete an APN of the catalogue that no profile or subscriber names
       parameters:
@@ -364,6 +393,7 @@ paths:
         default: {$ref: "#/components/responses/Error"}
   /v1/ims:
     get:
+      operationId: v1ImsGet
       x-roles: [care, provisioning, operator, read-only]
       summary: List the IMS services
       responses:
@@ -372,12 +402,14 @@ paths:
   /v1/ims/{name}:
     parameters: [{$ref: "#/components/parameters/name"}]
     get:
+      operationId: v1ImsNameGet
       x-roles: [care, provisioning, operator, read-only]
       summary: Read an IMS service
       responses:
         "200": {description: Done, content: {application/json: {schema: {$ref: "#/components/schemas/ImsService"}}}}
         default: {$ref: "#/components/responses/Error"}
     put:
+      operationId: v1ImsNamePut
       x-roles: [provisioning, operator]
       summary: Create or replace an IMS service in every partition
       parameters:
@@ -390,6 +422,7 @@ paths:
         "200": {description: Done, content: {application/json: {schema: {$ref: "#/components/schemas/ImsService"}}}}
         default: {$ref: "#/components/responses/Error"}
     delete:
+      operationId: v1ImsNameDelete
       x-roles: [provisioning, operator]
       summary: Delete an IMS service that no profile names
       parameters:
@@ -399,6 +432,7 @@ paths:
         default: {$ref: "#/components/responses/Error"}
   /v1/roaming:
     get:
+      operationId: v1RoamingGet
       x-roles: [care, provisioning, operator, read-only]
       summary: List the roaming agreements
       responses:
@@ -407,12 +441,14 @@ paths:
   /v1/roaming/{name}:
     parameters: [{$ref: "#/components/parameters/name"}]
     get:
+      operationId: v1RoamingNameGet
       x-roles: [care, provisioning, operator, read-only]
       summary: Read a roaming agreement
       responses:
         "200": {description: Done, content: {application/json: {schema: {$ref: "#/components/schemas/Agreement"}}}}
         default: {$ref: "#/components/responses/Error"}
     put:
+      operationId: v1RoamingNamePut
       x-roles: [provisioning, operator]
       summary: Create or replace a roaming agreement in every partition
       parameters:
@@ -425,6 +461,7 @@ paths:
         "200": {description: Done, content: {application/json: {schema: {$ref: "#/components/schemas/Agreement"}}}}
         default: {$ref: "#/components/responses/Error"}
     delete:
+      operationId: v1RoamingNameDelete
       x-roles: [provisioning, operator]
       summary: Delete a roaming agreement that no profile or subscriber names
       parameters:
@@ -434,12 +471,14 @@ paths:
         default: {$ref: "#/components/responses/Error"}
   /v1/catalogue:
     get:
+      operationId: v1CatalogueGet
       x-roles: [care, provisioning, operator, read-only]
       summary: Read the whole catalogue
       responses:
         "200": {description: Done, content: {application/json: {schema: {$ref: "#/components/schemas/Catalogue"}}}}
         default: {$ref: "#/components/responses/Error"}
     put:
+      operationId: v1CataloguePut
       x-roles: [provisioning, operator]
       summary: Check many items, and then create or replace them. Others stay. After a 503, some may be stored
       parameters:
@@ -453,12 +492,14 @@ paths:
   /v1/sites/{site}/drain:
     parameters: [{$ref: "#/components/parameters/site"}]
     put:
+      operationId: v1SitesSiteDrainPut
       x-roles: [operator]
       summary: Move ownership away from a site
       responses:
         "200": {description: Done}
         default: {$ref: "#/components/responses/Error"}
     delete:
+      operationId: v1SitesSiteDrainDelete
       x-roles: [operator]
       summary: Let ownership return
       responses:
@@ -468,6 +509,7 @@ paths:
     parameters:
       - {name: node, in: path, required: true, description: "A node, such as a-node2", schema: {type: string}}
     put:
+      operationId: v1NodesNodeDrainPut
       x-roles: [operator]
       summary: Have a node give its partitions to the other nodes of its site, until its next start
       description: It answers at once, with the node's `site` and its number as `node`. The status shows when its shards have no replicas left.
@@ -475,6 +517,7 @@ paths:
         "200": {description: Done}
         default: {$ref: "#/components/responses/Error"}
     delete:
+      operationId: v1NodesNodeDrainDelete
       x-roles: [operator]
       summary: Let the partitions return
       responses:
@@ -483,6 +526,7 @@ paths:
   /v1/sites/{site}/waive:
     parameters: [{$ref: "#/components/parameters/site"}]
     post:
+      operationId: v1SitesSiteWaivePost
       x-roles: [operator]
       summary: Let the partitions that wait for a site's silent nodes or lost disks go on without them
       description: For silent nodes, both other sites must agree. 409 means that nothing was done, and 503 that the outcome is partly unknown. The answer counts the `partitions`, and those `ofSilentNodes`. Until an upgrade from 0.7.0 is finalized, `mendsNumbers` is false, and the caller must POST each partition's claims.
@@ -494,6 +538,7 @@ paths:
         default: {$ref: "#/components/responses/Error"}
   /v1/cluster/finalize:
     post:
+      operationId: v1ClusterFinalizePost
       x-roles: [operator]
       summary: End an upgrade by raising the feature level. No host can be rolled back afterwards
       description: 409 means that nothing was done, and names what is in the way. After 503 the level may be rising, so repeat the call. The answer has the `level`, and the processes that are `absent`.
@@ -505,6 +550,7 @@ paths:
   /v1/partitions/{partition}/claims:
     parameters: [{$ref: "#/components/parameters/partition"}]
     post:
+      operationId: v1PartitionsPartitionClaimsPost
       x-roles: [operator]
       summary: Have the numbers of a partition's subscribers lead to them again, after changes were lost
       description: The answer counts those `checked` and `restored`. `shared` lists each `msisdn` that both its `holder` and an `other` IMSI have.
@@ -515,6 +561,7 @@ paths:
     parameters:
       - {name: host, in: path, required: true, description: The peer's Origin-Host, schema: {type: string}}
     delete:
+      operationId: v1PeersHostNoticesDelete
       x-roles: [operator]
       summary: Drop the notices that are owed to a peer that is gone for good
       description: The answer has the number `dropped`, which is a lower bound unless `exact` is true.
@@ -526,6 +573,7 @@ paths:
   /v1/audit/{partition}:
     parameters: [{$ref: "#/components/parameters/partition"}]
     get:
+      operationId: v1AuditPartitionGet
       x-roles: [operator, read-only]
       summary: Compare the three sites' copies of a partition, and list its static addresses with their faults
       responses:
@@ -533,6 +581,7 @@ paths:
         default: {$ref: "#/components/responses/Error"}
   /v1/backup:
     post:
+      operationId: v1BackupPost
       x-roles: [backup, operator]
       x-changes-nothing: true
       summary: Stream a backup, encrypted to the agent's backup key
@@ -547,106 +596,31 @@ paths:
   /v1/subscribers/{imsi}/cancel:
     parameters: [{$ref: "#/components/parameters/imsi"}]
     post:
+      operationId: v1SubscribersImsiCancelPost
       x-roles: [care, provisioning, operator]
       x-tenants: true
       summary: Detach the phone, and list the MMEs that are being told
       responses:
         "200": {description: Done, content: {application/json: {schema: {$ref: "#/components/schemas/MmeList"}}}}
         default: {$ref: "#/components/responses/Error"}
-  /v1/subscribers/{imsi}/tombstone:
-    parameters: [{$ref: "#/components/parameters/imsi"}]
-    put:
-      x-roles: [operator]
-      summary: Leave the IMSI deleted, with this SQN used, as a restore does. With verbatim=true, any SQN is taken.
-      parameters:
-        - {$ref: "#/components/parameters/verbatim"}
-      requestBody: {required: true, content: {application/json: {schema: {type: object, required: [sqn], properties: {sqn: {type: integer, format: int64}}}}}}
-      responses:
-        "200": {description: Done, content: {application/json: {schema: {type: object, properties: {deleted: {type: string}}}}}}
-        default: {$ref: "#/components/responses/Error"}
   /v1/unlocated:
-    post:
-      x-roles: [operator]
-      summary: Add MMEs that may serve subscribers who have not registered here
-      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/MmeList"}}}}
-      responses:
-        "200": {description: Done, content: {application/json: {schema: {$ref: "#/components/schemas/MmeList"}}}}
-        default: {$ref: "#/components/responses/Error"}
     delete:
+      operationId: v1UnlocatedDelete
       x-roles: [operator]
       summary: Declare that every attached phone has registered here
       responses:
         "200": {description: Done, content: {application/json: {schema: {$ref: "#/components/schemas/MmeList"}}}}
         default: {$ref: "#/components/responses/Error"}
-  /v1/unlocated/registrations:
-    post:
-      x-roles: [operator]
-      summary: For a restore, give phones that have not registered here the MME that the lost cluster last knew
-      requestBody:
-        required: true
-        description: mme (host and realm), smsNumber, features, visitedPlmn and imsis
-        content: {application/json: {schema: {type: object}}}
-      responses:
-        "200": {description: Done, content: {application/json: {schema: {type: object}}}}
-        default: {$ref: "#/components/responses/Error"}
-  /v1/unlocated/centres:
-    post:
-      x-roles: [operator]
-      summary: For a restore, let an SMS centre wait for phones that have no MME or, with alert, have it try them again
-      requestBody:
-        required: true
-        description: centre (host and realm), address, alert and imsis
-        content: {application/json: {schema: {type: object}}}
-      responses:
-        "200": {description: Done, content: {application/json: {schema: {type: object}}}}
-        default: {$ref: "#/components/responses/Error"}
-  /v1/unlocated/debts:
-    post:
-      x-roles: [operator]
-      summary: Owe a peer a request for each of these subscribers, as a restore does. A CLR or an RTR is left out if the peer serves the subscriber, and a PPR if it does not.
-      requestBody:
-        required: true
-        content:
-          application/json:
-            schema:
-              type: object
-              required: [peer, cause, imsis]
-              properties:
-                peer: {type: object, properties: {host: {type: string}, realm: {type: string}}}
-                cause: {type: string, enum: [NEW_MME, PERMANENT_TERMINATION, NEW_SERVER_ASSIGNED, SERVER_CHANGE, OLD_SIM, OLD_SIM_CUT_OFF, NEW_PROFILE, NEW_DATA]}
-                subscription: {type: object, description: "Needed for NEW_DATA, a PNR. As in a subscriber's ims."}
-                formerMsisdn: {type: string, description: For a PNR about a number that the subscriber has lost}
-                homeDomain: {type: string, description: Needed for an RTR}
-                numberDomain: {type: string, description: Needed for an RTR}
-                imsis: {type: array, items: {type: string}}
-      responses:
-        "200": {description: Done, content: {application/json: {schema: {type: object}}}}
-        default: {$ref: "#/components/responses/Error"}
-  /v1/unlocated/cancels:
-    post:
-      x-roles: [operator]
-      summary: Owe one MME a cancel for each of these subscribers that has not registered here, as a restore does
-      requestBody:
-        required: true
-        content:
-          application/json:
-            schema:
-              type: object
-              required: [mme, imsis]
-              properties:
-                mme: {type: object, properties: {host: {type: string}, realm: {type: string}}}
-                imsis: {type: array, items: {type: string}}
-      responses:
-        "200": {description: Done, content: {application/json: {schema: {$ref: "#/components/schemas/MmeList"}}}}
-        default: {$ref: "#/components/responses/Error"}
   /v1/backup/cursor:
     get:
+      operationId: v1BackupCursorGet
       x-roles: [backup, operator]
       summary: The cluster's id, and the cursor that a continuous backup takes before a full one
       responses:
         "200": {description: "cluster and cursor", content: {application/json: {schema: {type: object}}}}
         default: {$ref: "#/components/responses/Error"}
     delete:
+      operationId: v1BackupCursorDelete
       x-roles: [backup, operator]
       summary: Say that a continuous backup follows no more, which ends its alarms and frees the cards that wait for it
       parameters:
@@ -656,6 +630,7 @@ paths:
         default: {$ref: "#/components/responses/Error"}
   /v1/backup/changes:
     get:
+      operationId: v1BackupChangesGet
       x-roles: [backup, operator]
       x-polled: true
       summary: >-
@@ -670,21 +645,14 @@ paths:
         default: {$ref: "#/components/responses/Error"}
   /v1/surcharge:
     get:
+      operationId: v1SurchargeGet
       x-roles: [provisioning, operator, read-only]
       summary: The SEQs that are added to every written sqn, since a restore or a waiver
       responses:
         "200": {description: The highest of any partition, content: {application/json: {schema: {$ref: "#/components/schemas/Surcharge"}}}}
         default: {$ref: "#/components/responses/Error"}
-    post:
-      x-roles: [operator]
-      summary: Raise the surcharge to at least this, as a restore does. Every SEQ rises with the total. 409 if a continuous backup is behind for 10 s
-      parameters:
-        - {name: Hss-Follower, in: header, description: "The number of a folder that has a note of this restore, and is not waited for", schema: {type: string}}
-      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/Surcharge"}}}}
-      responses:
-        "200": {description: The highest of any partition, content: {application/json: {schema: {$ref: "#/components/schemas/Surcharge"}}}}
-        default: {$ref: "#/components/responses/Error"}
     delete:
+      operationId: v1SurchargeDelete
       x-roles: [operator]
       summary: Declare that no subscriber or sqn that a restore or a waiver lost will be written again
       responses:
@@ -692,20 +660,15 @@ paths:
         default: {$ref: "#/components/responses/Error"}
   /v1/cluster/id:
     get:
+      operationId: v1ClusterIdGet
       x-roles: [provisioning, operator, read-only]
       summary: A random id, which tells this cluster from one that was founded from the same files
       responses:
         "200": {description: The same at every site, content: {application/json: {schema: {type: object, required: [id], properties: {id: {type: string}, undos: {type: integer}}}}}}
         default: {$ref: "#/components/responses/Error"}
-  /v1/cluster/undos:
-    post:
-      x-roles: [operator]
-      summary: Say that subscribers will be put back from a backup, so that no earlier import is resumed
-      responses:
-        "200": {description: "As GET /v1/cluster/id, whose undos has risen", content: {application/json: {schema: {type: object}}}}
-        default: {$ref: "#/components/responses/Error"}
   /v1/surcharge/partitions:
     get:
+      operationId: v1SurchargePartitionsGet
       x-roles: [provisioning, operator, read-only]
       summary: Each partition's surcharge. A restore or a waiver raises the totalSeqs of those that it touches
       responses:
@@ -713,6 +676,7 @@ paths:
         default: {$ref: "#/components/responses/Error"}
   /v1/changes:
     get:
+      operationId: v1ChangesGet
       x-roles: [care, provisioning, operator, read-only]
       x-streams: true
       summary: The change feed, in order for each subscriber and at least once
@@ -721,10 +685,11 @@ paths:
         - {name: include, in: query, description: "Also registrations, or only those with another device. A cursor remembers it", schema: {type: string, enum: [registrations, devices]}}
         - {name: follow, in: query, description: "Keep the answer open once the reader is current", schema: {type: boolean}}
       responses:
-        "200": {description: One object a line, content: {application/x-ndjson: {schema: {$ref: "#/components/schemas/ChangeLine"}}}}
+        "200": {description: A ChangeLine on each line, content: {application/x-ndjson: {schema: {type: string, format: binary}}}}
         default: {$ref: "#/components/responses/Error"}
   /v1/cancels:
     get:
+      operationId: v1CancelsGet
       x-roles: [operator, read-only]
       summary: The cancels and bars of these IMSIs that their MMEs have yet to accept, at most 4,096 for each partition
       parameters:
@@ -734,6 +699,7 @@ paths:
         default: {$ref: "#/components/responses/Error"}
   /v1/reset:
     get:
+      operationId: v1ResetGet
       x-roles: [operator, read-only]
       summary: This agent's name, those of all agents, and its routes to another HSS that overlap the prefixes
       parameters:
@@ -743,6 +709,7 @@ paths:
         "200": {description: Done, content: {application/json: {schema: {type: object}}}}
         default: {$ref: "#/components/responses/Error"}
     post:
+      operationId: v1ResetPost
       x-roles: [operator]
       summary: Send a Reset to each MME that this agent can reach, and answer at the end
       parameters:
@@ -782,6 +749,8 @@ components:
       headers:
         Hss-Refusal: {description: "The status again. A failure without it is not the agent's, and leaves a change in doubt", schema: {type: integer}}
       content: {application/json: {schema: {type: object, properties: {error: {type: string}}}}}
+  # A generated client sends each default, and a Java one an empty list or map for each that is unset.
+  # So no field of a request has a default, and each optional list or map is a $ref inside an allOf.
   schemas:
     Token:
       type: object
@@ -790,8 +759,8 @@ components:
         name: {type: string}
         role: {type: string, enum: [monitor, care, provisioning, backup, operator]}
         expires: {type: string, format: date-time, description: No later than the expiry of the caller's token}
-        imsiPrefixes: {type: array, maxItems: 16, items: {type: string, pattern: "^[0-9]{5,15}$"}, description: "For care and provisioning. Leave it out for all subscribers"}
-        grants: {type: array, maxItems: 256, items: {type: string}, description: "What a tenant may give its subscribers: msisdn:PREFIX, iccid:PREFIX, address:RANGE, profile:NAME, apn:NAME, agreement:NAME, rate:BITS, KIND:* or *. Leave it out for nothing"}
+        imsiPrefixes: {allOf: [{$ref: "#/components/schemas/ImsiPrefixes"}], maxItems: 16, description: "For care and provisioning. Leave it out for all subscribers"}
+        grants: {allOf: [{$ref: "#/components/schemas/Texts"}], maxItems: 256, description: "What a tenant may give its subscribers: msisdn:PREFIX, iccid:PREFIX, address:RANGE, profile:NAME, apn:NAME, agreement:NAME, rate:BITS, KIND:* or *. Leave it out for nothing"}
         createdBy: {type: string, readOnly: true}
         secret: {type: string, readOnly: true}
     Surcharge:
@@ -811,30 +780,9 @@ components:
       type: object
       description: What the IMS has written. Lists and searches leave it out, and a write without it keeps it
       properties:
-        repositoryData:
-          type: array
-          maxItems: 16
-          description: A write changes only those that it names
-          items:
-            type: object
-            properties:
-              serviceIndication: {type: string}
-              sequenceNumber: {type: integer, description: "For a new document, 0 by default. A change needs the stored one's next, or the write gets 409"}
-              serviceData: {type: string, description: "The ServiceData element with its tags, or empty to delete the document. All may have 40,000 bytes together"}
+        repositoryData: {allOf: [{$ref: "#/components/schemas/RepositoryData"}]}
         stnSr: {type: string, description: "It replaces the profile's. Empty, it gives that back"}
-        subscriptions:
-          type: array
-          maxItems: 32
-          description: A write adds to them
-          items:
-            type: object
-            properties:
-              host: {type: string}
-              realm: {type: string}
-              publicIdentity: {type: string}
-              data: {type: string, enum: [repository-data, ims-user-state, scscf-name]}
-              serviceIndication: {type: string}
-              expires: {type: string, format: date-time}
+        subscriptions: {allOf: [{$ref: "#/components/schemas/Subscriptions"}]}
         registration:
           type: object
           description: A write sets it only for a subscriber that has never had an S-CSCF in this cluster
@@ -855,8 +803,8 @@ components:
         sqn: {type: integer, format: int64, description: "The highest SQN used so far. The stored one never falls, and one that this cluster showed raises nothing"}
         profile: {type: string}
         barred: {type: boolean}
-        staticAddresses: {$ref: "#/components/schemas/Addresses"}
-        extraApns: {$ref: "#/components/schemas/ExtraApns"}
+        staticAddresses: {allOf: [{$ref: "#/components/schemas/Addresses"}]}
+        extraApns: {allOf: [{$ref: "#/components/schemas/ExtraApns"}]}
         roaming: {$ref: "#/components/schemas/Roaming"}
         uplinkBitsPerSecond: {$ref: "#/components/schemas/OwnRate"}
         downlinkBitsPerSecond: {$ref: "#/components/schemas/OwnRate"}
@@ -871,9 +819,9 @@ components:
           type: object
           description: Only in a bulk merge. The row is refused unless this holds for the record that it would change
           properties:
-            exists: {type: boolean, enum: [true], description: The row adds nobody}
-            profiles: {type: array, items: {type: string}, description: The only ones that the row may replace}
-            staticAddresses: {type: array, items: {$ref: "#/components/schemas/Addresses"}, description: The only sets that the row may replace}
+            exists: {type: boolean, description: "Only true, which says that the row adds nobody"}
+            profiles: {allOf: [{$ref: "#/components/schemas/Texts"}], description: The only ones that the row may replace}
+            staticAddresses: {allOf: [{$ref: "#/components/schemas/AddressesList"}], description: The only sets that the row may replace}
     Subscriber:
       type: object
       properties:
@@ -964,41 +912,34 @@ components:
       type: object
       properties:
         name: {type: string}
-        uplinkBitsPerSecond: {type: integer, format: int64, default: 100000000}
-        downlinkBitsPerSecond: {type: integer, format: int64, default: 200000000}
-        accessRestrictions: {type: integer, default: 0, description: The bits of Access-Restriction-Data}
-        deniedRats: {$ref: "#/components/schemas/Rats"}
+        uplinkBitsPerSecond: {type: integer, format: int64, description: By default 100000000}
+        downlinkBitsPerSecond: {type: integer, format: int64, description: By default 200000000}
+        accessRestrictions: {type: integer, description: "The bits of Access-Restriction-Data. By default 0"}
+        deniedRats: {allOf: [{$ref: "#/components/schemas/Rats"}]}
         roaming: {$ref: "#/components/schemas/Roaming"}
-        sms: {type: boolean, default: true}
+        sms: {type: boolean, description: By default true}
         ims: {type: string, description: "The name of an IMS service. Without one, Cx does not know the subscribers"}
-        periodicUpdateSeconds: {type: integer, default: 3240}
-        apns: {type: array, maxItems: 50, description: The first is the default, items: {$ref: "#/components/schemas/Apn"}}
-        extraApns: {$ref: "#/components/schemas/ExtraApns"}
+        periodicUpdateSeconds: {type: integer, description: By default 3240}
+        apns: {allOf: [{$ref: "#/components/schemas/ApnList"}], maxItems: 50, description: The first is the default}
+        extraApns: {allOf: [{$ref: "#/components/schemas/ExtraApns"}]}
         chargingCharacteristics: {$ref: "#/components/schemas/FourHexDigits"}
         apnOiReplacement: {$ref: "#/components/schemas/Domain"}
         stnSr: {type: string, description: Up to 15 digits from the country code on}
-        mpsPriority: {type: array, items: {type: string, enum: [cs, eps, messaging]}}
-        barring:
-          type: array
-          items:
-            type: string
-            enum: [roamer-home-apns, roamer-visited-apns, outgoing, international, international-except-home, inter-zonal,
-                   inter-zonal-except-home, international-except-home-and-inter-zonal]
-        zoneCodes: {type: array, maxItems: 10, items: {$ref: "#/components/schemas/FourHexDigits"}}
+        mpsPriority: {allOf: [{$ref: "#/components/schemas/MpsPriority"}]}
+        barring: {allOf: [{$ref: "#/components/schemas/Barring"}]}
+        zoneCodes: {allOf: [{$ref: "#/components/schemas/FourHexDigitsList"}], maxItems: 10}
         rfsp: {type: integer, minimum: 1, maximum: 256}
         ueUsageType: {type: integer, minimum: 0, maximum: 255}
-        edrx:
-          type: object
-          description: The eDRX value of TS 24.008 10.5.5.32, for wb-eutran, nb-iot or lte-m
-          additionalProperties: {type: integer, minimum: 0, maximum: 15}
+        edrx: {allOf: [{$ref: "#/components/schemas/Edrx"}]}
     ExtraApns: {type: array, maxItems: 16, description: Names of APNs in the catalogue, items: {type: string}}
     Roaming:
       description: "Everywhere, nowhere, or by the agreement of this name. A profile's default is true. A subscriber's overrides it, unless it is empty"
-      oneOf: [{type: boolean}, {type: string}]
-    SimStatus: {type: string, enum: [active, stock, swapping, swapped], default: active}
+      # A Java client fails on a oneOf, since it can read true as a string too.
+      anyOf: [{type: boolean}, {type: string}]
+    SimStatus: {type: string, enum: [active, stock, swapping, swapped], description: A new subscriber is active unless this says otherwise}
     OwnRate:
       description: In place of the profile's. An empty string removes it
-      oneOf: [{type: integer, format: int64, minimum: 1}, {type: string, maxLength: 0}]
+      anyOf: [{type: integer, format: int64, minimum: 1}, {type: string, maxLength: 0}]
     FourHexDigits: {type: string, pattern: "^[0-9a-fA-F]{4}$"}
     Domain: {type: string, maxLength: 100}
     Rats:
@@ -1016,33 +957,33 @@ components:
       properties:
         name: {type: string}
         default: {type: string, enum: [allow, deny], description: For the networks that no partner has}
-        partners: {type: array, items: {$ref: "#/components/schemas/Partner"}}
+        partners: {allOf: [{$ref: "#/components/schemas/PartnerList"}]}
     Partner:
       type: object
       required: [plmns]
       properties:
         plmns: {type: array, maxItems: 2000, description: No other partner may have one of them, items: {type: string, pattern: "^[0-9]{5,6}$"}}
-        deny: {type: boolean, default: false}
-        apns: {type: array, minItems: 1, maxItems: 100, description: The only ones that are sent there. Absent for all, items: {type: string}}
+        deny: {type: boolean, description: By default false}
+        apns: {allOf: [{$ref: "#/components/schemas/Texts"}], minItems: 1, maxItems: 100, description: The only ones that are sent there. Absent for all}
         maxUplink: {type: integer, format: int64, minimum: 1, description: "In bit/s, for the subscriber and each APN"}
         maxDownlink: {type: integer, format: int64, minimum: 1}
-        deniedRats: {$ref: "#/components/schemas/Rats"}
-        localBreakout: {type: array, maxItems: 100, description: The APNs that may use the partner's gateways, items: {type: string}}
+        deniedRats: {allOf: [{$ref: "#/components/schemas/Rats"}]}
+        localBreakout: {allOf: [{$ref: "#/components/schemas/Texts"}], maxItems: 100, description: The APNs that may use the partner's gateways}
     Apn:
       type: object
       properties:
         name: {type: string}
         contextId: {type: integer, description: "Kept by name, or the next free one"}
-        pdnType: {type: string, enum: [ipv4, ipv6, ipv4v6, ipv4-or-ipv6, non-ip], default: ipv4v6}
-        qci: {type: integer, minimum: 1, maximum: 254, default: 9, description: Not a GBR class}
-        priorityLevel: {type: integer, minimum: 1, maximum: 15, default: 8}
-        mayPreempt: {type: boolean, default: false}
-        preemptable: {type: boolean, default: true}
-        uplinkBitsPerSecond: {type: integer, format: int64, default: 100000000}
-        downlinkBitsPerSecond: {type: integer, format: int64, default: 200000000}
+        pdnType: {type: string, enum: [ipv4, ipv6, ipv4v6, ipv4-or-ipv6, non-ip], description: By default ipv4v6}
+        qci: {type: integer, minimum: 1, maximum: 254, description: "Not a GBR class. By default 9"}
+        priorityLevel: {type: integer, minimum: 1, maximum: 15, description: By default 8}
+        mayPreempt: {type: boolean, description: By default false}
+        preemptable: {type: boolean, description: By default true}
+        uplinkBitsPerSecond: {type: integer, format: int64, description: By default 100000000}
+        downlinkBitsPerSecond: {type: integer, format: int64, description: By default 200000000}
         chargingCharacteristics: {$ref: "#/components/schemas/FourHexDigits"}
         apnOiReplacement: {$ref: "#/components/schemas/Domain"}
-        localBreakout: {type: boolean, default: false, description: In every visited network}
+        localBreakout: {type: boolean, description: "In every visited network. By default false"}
         gateway: {type: string, description: "A static PDN gateway, as an IP address or a host name"}
         scefId: {$ref: "#/components/schemas/Domain"}
         scefRealm: {$ref: "#/components/schemas/Domain"}
@@ -1053,21 +994,65 @@ components:
         name: {type: string}
         domain: {type: string, description: "The home domain, of the identities that come from the IMSI"}
         numberDomain: {type: string, description: "The domain of the number's SIP URI; by default, the home domain"}
-        mandatoryCapabilities: {type: array, maxItems: 32, items: {type: integer}}
-        optionalCapabilities: {type: array, maxItems: 32, items: {type: integer}}
-        servers: {type: array, maxItems: 32, items: {type: string}, description: The SIP URIs of S-CSCFs that the I-CSCF is to prefer}
-        visitedNetworks: {type: array, maxItems: 1000, items: {type: string}, description: "Where a phone may register, beside the home domain; with none, anywhere"}
-        onlineCharging: {type: array, maxItems: 2, items: {type: string}, description: Diameter URIs}
-        offlineCharging: {type: array, maxItems: 2, items: {type: string}, description: Diameter URIs}
-        filterCriteria: {type: array, items: {type: string}, description: "InitialFilterCriteria elements (TS 29.228 annex E), of 48,000 bytes in all"}
+        mandatoryCapabilities: {allOf: [{$ref: "#/components/schemas/Numbers"}], maxItems: 32}
+        optionalCapabilities: {allOf: [{$ref: "#/components/schemas/Numbers"}], maxItems: 32}
+        servers: {allOf: [{$ref: "#/components/schemas/Texts"}], maxItems: 32, description: The SIP URIs of S-CSCFs that the I-CSCF is to prefer}
+        visitedNetworks: {allOf: [{$ref: "#/components/schemas/Texts"}], maxItems: 1000, description: "Where a phone may register, beside the home domain; with none, anywhere"}
+        onlineCharging: {allOf: [{$ref: "#/components/schemas/Texts"}], maxItems: 2, description: Diameter URIs}
+        offlineCharging: {allOf: [{$ref: "#/components/schemas/Texts"}], maxItems: 2, description: Diameter URIs}
+        filterCriteria: {allOf: [{$ref: "#/components/schemas/Texts"}], description: "InitialFilterCriteria elements (TS 29.228 annex E), of 48,000 bytes in all"}
     Catalogue:
       type: object
       properties:
-        apns: {type: array, items: {$ref: "#/components/schemas/Apn"}}
-        roaming: {type: array, items: {$ref: "#/components/schemas/Agreement"}}
-        ims: {type: array, items: {$ref: "#/components/schemas/ImsService"}}
-        profiles: {type: array, items: {$ref: "#/components/schemas/Profile"}}
-        incomplete: {type: array, description: Items whose last change was interrupted, items: {type: string}}
+        apns: {allOf: [{$ref: "#/components/schemas/ApnList"}]}
+        roaming: {allOf: [{$ref: "#/components/schemas/AgreementList"}]}
+        ims: {allOf: [{$ref: "#/components/schemas/ImsServiceList"}]}
+        profiles: {allOf: [{$ref: "#/components/schemas/ProfileList"}]}
+        incomplete: {allOf: [{$ref: "#/components/schemas/Texts"}], description: Items whose last change was interrupted}
+    ImsiPrefixes: {type: array, items: {type: string, pattern: "^[0-9]{5,15}$"}}
+    Texts: {type: array, items: {type: string}}
+    AddressesList: {type: array, items: {$ref: "#/components/schemas/Addresses"}}
+    ApnList: {type: array, items: {$ref: "#/components/schemas/Apn"}}
+    MpsPriority: {type: array, items: {type: string, enum: [cs, eps, messaging]}}
+    FourHexDigitsList: {type: array, items: {$ref: "#/components/schemas/FourHexDigits"}}
+    PartnerList: {type: array, items: {$ref: "#/components/schemas/Partner"}}
+    Numbers: {type: array, items: {type: integer}}
+    AgreementList: {type: array, items: {$ref: "#/components/schemas/Agreement"}}
+    ImsServiceList: {type: array, items: {$ref: "#/components/schemas/ImsService"}}
+    ProfileList: {type: array, items: {$ref: "#/components/schemas/Profile"}}
+    RepositoryData:
+      type: array
+      maxItems: 16
+      description: A write changes only those that it names
+      items:
+        type: object
+        properties:
+          serviceIndication: {type: string}
+          sequenceNumber: {type: integer, description: "For a new document, 0 by default. A change needs the stored one's next, or the write gets 409"}
+          serviceData: {type: string, description: "The ServiceData element with its tags, or empty to delete the document. All may have 40,000 bytes together"}
+    Subscriptions:
+      type: array
+      maxItems: 32
+      description: A write adds to them
+      items:
+        type: object
+        properties:
+          host: {type: string}
+          realm: {type: string}
+          publicIdentity: {type: string}
+          data: {type: string, enum: [repository-data, ims-user-state, scscf-name]}
+          serviceIndication: {type: string}
+          expires: {type: string, format: date-time}
+    Barring:
+      type: array
+      items:
+        type: string
+        enum: [roamer-home-apns, roamer-visited-apns, outgoing, international, international-except-home, inter-zonal,
+               inter-zonal-except-home, international-except-home-and-inter-zonal]
+    Edrx:
+      type: object
+      description: The eDRX value of TS 24.008 10.5.5.32, for wb-eutran, nb-iot or lte-m
+      additionalProperties: {type: integer, minimum: 0, maximum: 15}
     Status:
       type: object
       properties:
