@@ -4,7 +4,7 @@
 
 **Moving here.** The nodes store the MME of each routed ULA by IMSI, since the import comes later. The first ULR here cancels it by the usual rules. An outdated entry costs one needless CLR.
 
-**Going back.** The report of another MME's ULR owes a *parting cancel*. That CLR must not follow the ULA of a quick return, which any agent may relay.
+**Going back.** 0.9.0 [sends no cancel](#deleted-in-090). In 0.8.1 the report of another MME's ULR owed a *parting cancel*. That CLR must not follow the ULA of a quick return, which any agent may relay.
 
 | Way to keep that order | Verdict |
 |---|---|
@@ -37,6 +37,21 @@ None was measured.
   For the same reason an agent routes as soon as it starts, though its last run may have agreed to a CLR that is still stuck on its way.
 - **Which of two ULRs came later,** one here and one routed, while the agents' routes differ. [Neither MME is cancelled](bugs/raced-report-cancels-the-winner.md).
 
+## Deleted in 0.9.0
+
+The ballots kept one hole, named above: an agent that restarted while the CLR was stuck relayed the phone's return, and the CLR detached it. They also refused routed ULRs, which must not depend on us.
+All that bought an earlier end to an unused context. The ULR was the old HSS's, and the rollback's Reset makes the former MME ask again before it serves the phone. So the parting cancel went, with the ballots.
+
+The state machine's rules did not change, so no level was needed. Only a report that bears a roster owes a parting cancel, and today's agents send none. The next ULR here still cancels the MME that was left, by the usual rules.
+
+| What 0.8.1 leaves or does | Today |
+|---|---|
+| A stored parting cancel, or a report that owes one | The replica that gets its copy logs it as accepted, and sends nothing. |
+| Its node gives our agent one | The same, at the agent. |
+| Its agent asks for our vote | We vote no, since we no longer remember returns. Silence would leave the other voters holding ULRs back until the ballot's end. |
+
+Dropping them all at the rise to level 9 was weighed. It would have needed a second set of rules, and a guard for the time before the rise as well.
+
 ## Tests
 
-`RollbackTest` catches the planted bug `ulr-elsewhere-owes-a-cancel`.
+`RollbackTest` catches the planted bug `ulr-elsewhere-owes-a-cancel`, which sends a stored parting cancel.

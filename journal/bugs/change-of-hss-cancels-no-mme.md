@@ -1,6 +1,6 @@
 # A phone that changed its HSS and its MME left the former MME uncancelled
 
-**Fixed.** For a range that goes back, the first fix [cancelled the winner](parting-cancel-hits-the-winner.md) and was undone. The second asks every agent before the CLR.
+**Fixed.** For a range that goes back, the first fix [cancelled the winner](parting-cancel-hits-the-winner.md) and was undone. The second asked every agent before the CLR, and [went too](../cancels-across-two-hsses.md#deleted-in-090).
 
 **Found by** an independent tester of the operator's procedures, for a range that moves here, and a reader of this journal, for one that goes back. Both are models.
 
@@ -10,4 +10,4 @@
 
 **Fix and cost.** See [cancels across two HSSes](../cancels-across-two-hsses.md).
 
-**Tests.** `UnlocatedTest.theMmeThatTheOtherHssHadRegisteredIsCancelled`. The simulator's `RollbackTest.theMmeThatAPhoneLeavesByTheOldHssIsCancelled` was expected to fail. Its other stories have the phone return beside splits, restarts and a stuck CLR.
+**Tests.** `UnlocatedTest.theMmeThatTheOtherHssHadRegisteredIsCancelled`. The simulator's `RollbackTest.theMmeThatAPhoneHasLeftByTheOldHssIsCancelledByItsNextUlrHere`.

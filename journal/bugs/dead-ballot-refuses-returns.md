@@ -8,4 +8,4 @@
 
 **Fix.** An agent that has agreed asks for the end twice a second.
 
-**Test.** `RollbackTest.anAgentThatSleptThroughABallotRefusesNoReturn`.
+**Test.** None is left, since 0.9.0 [has no ballots](../cancels-across-two-hsses.md#deleted-in-090).

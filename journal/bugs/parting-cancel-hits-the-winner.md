@@ -15,4 +15,4 @@
 
 **Wrong guess.** We took the first way for a limit of agents that are cut off. And the simulator's story missed the second, since it ran the rollback's Reset after the split.
 
-**Tests.** `RollbacksTest.aRoutedUlrOwesOnlyAPartingCancelSinceThePhoneMayReturnUnseen` and the simulator's `RollbackTest.aPhoneThatLeavesAndReturnsByTheOldHssIsNotCancelledAfterThat`.
+**Tests.** `RollbacksTest.onlyTheReportOf081OwesACancelWhichIsMarkedAsParting` and the simulator's `RollbackTest.aPhoneThatLeavesAndReturnsByTheOldHssIsNotCancelledAfterThat`.

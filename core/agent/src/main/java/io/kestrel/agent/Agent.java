@@ -1,9 +1,6 @@
 package io.kestrel.agent;
 
 import io.kestrel.agent.app.PeerRequests;
-import io.kestrel.agent.ballot.Common;
-import io.kestrel.agent.ballot.Returns;
-import io.kestrel.agent.ballot.Roster;
 import io.kestrel.agent.messages.AnswerEncoder;
 import io.kestrel.agent.messages.RequestEncoder;
 import io.kestrel.agent.migration.Migration;
@@ -14,6 +11,7 @@ import io.kestrel.agent.peers.PeerLink;
 import io.kestrel.agent.peers.Peers;
 import io.kestrel.agent.peers.Redialler;
 import io.kestrel.agent.peers.Ways;
+import io.kestrel.agent.roster.Roster;
 import io.kestrel.agent.routing.RouteTable;
 import io.kestrel.agent.settings.AgentSettings;
 import io.kestrel.agent.watch.AgentMetrics;
@@ -53,7 +51,7 @@ import org.jspecify.annotations.Nullable;
 public final class Agent implements Core {
   private static final long POLL_NANOS = 50_000_000;
 
-  final Common common;
+  final Roster roster;
   private final AgentMetrics metrics = new AgentMetrics();
   private final List<Reset> resets = new ArrayList<>();
   private final Endpoint self;
@@ -119,10 +117,9 @@ public final class Agent implements Core {
     requests = new RequestEncoder(self, settings.hssHost(), origin, random);
     Transactions transactions =
         new Transactions(peers, client, admission, new AnswerEncoder(origin), timings, wallMillis);
-    long run = random.nextLong();
-    common = new Common(new Roster(self, run), new Returns());
-    migration = new Migration(peers, client, () -> switchboard.common(), wallMillis);
-    homeChanges = new HomeChanges(client, common.roster(), settings.homePlmns());
+    roster = new Roster(self);
+    migration = new Migration(peers, client, () -> switchboard.roster(), wallMillis);
+    homeChanges = new HomeChanges(client, roster, settings.homePlmns());
     client.onRetired(this::forget);
     table = new RouteTable(settings, timings.roundTripNanos());
     var rejections = new Rejections(transactions, origin);
@@ -134,9 +131,8 @@ public final class Agent implements Core {
             relayed -> switchboard.carry(this, relayed),
             () -> switchboard.lastRelays,
             new Switchboard.View(this, () -> switchboard));
-    otherAgents = new OtherAgents(self, client, peers, relay, () -> switchboard.common(), run);
-    client.deliverTo(
-        new Notices(peers, client, requests, otherAgents.ballots, wallMillis)::deliver);
+    otherAgents = new OtherAgents(self, client, peers, relay, () -> switchboard.roster());
+    client.deliverTo(new Notices(peers, client, requests, wallMillis)::deliver);
     peerRequests = new OwnRequests(relay, requests, client::nowNanos);
     var hssRoutes = new HssRoutes(peers, transactions, admission, table, relay, migration);
     router =
@@ -174,7 +170,7 @@ public final class Agent implements Core {
 
   /** Takes the first thread of each agent in the cluster file. */
   public void expectAgents(List<Endpoint> agents) {
-    common.roster().expect(agents);
+    roster.expect(agents);
   }
 
   /** Applies new settings, with the same names. Peers that are no longer allowed are closed. */

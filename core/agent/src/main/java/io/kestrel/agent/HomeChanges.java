@@ -1,6 +1,6 @@
 package io.kestrel.agent;
 
-import io.kestrel.agent.ballot.Roster;
+import io.kestrel.agent.roster.Roster;
 import io.kestrel.client.NodeClient;
 import io.kestrel.codec.Level;
 import io.kestrel.protocol.Answer;

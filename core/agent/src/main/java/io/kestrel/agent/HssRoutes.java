@@ -1,6 +1,5 @@
 package io.kestrel.agent;
 
-import io.kestrel.agent.ballot.Returns;
 import io.kestrel.agent.messages.RequestFields;
 import io.kestrel.agent.overload.Admission;
 import io.kestrel.agent.overload.Arrival;
@@ -15,7 +14,6 @@ import io.kestrel.agent.watch.AgentMetrics;
 import io.kestrel.diameter.Avp;
 import io.kestrel.diameter.Command;
 import io.kestrel.diameter.Message;
-import io.kestrel.diameter.Result;
 import io.kestrel.protocol.Digits;
 import io.kestrel.protocol.Hashes;
 import io.kestrel.protocol.Host;
@@ -62,10 +60,7 @@ final class HssRoutes {
         RouteTable.Entry entry = table.toHss().get(route);
         Relayed relayed = prepare(link, request);
         relay.onHeard(link, origin, request.applicationId());
-        Result busy =
-            Transaction.busy(
-                origin.rule(), transactions.workOf(request.command()), request.isRetransmitted());
-        relayed.watcher = listener.onRouted(link, origin, entry.route(), busy);
+        relayed.watcher = listener.onRouted(link, origin, entry.route());
         relayed.gate = admission.routeGate(gate);
         relayed.gate.enter();
         forward(relayed, entry, link.fields().destinationHost());
@@ -132,7 +127,7 @@ final class HssRoutes {
         fields.has(Avp.OC_SUPPORTED_FEATURES));
     if (fromHss || request.command() == Command.UPDATE_LOCATION) {
       String mme = fromHss ? fields.destinationHost() : fields.originHost();
-      relayed.subject = Returns.subject(fields.imsi(), Hashes.hostKey(mme));
+      relayed.subject = Hashes.mix(fields.imsi()) + Hashes.hostKey(mme);
     }
     if (fromHss) {
       relayed.itinerary.name(fields.destinationHost(), Hashes.hostKey(fields.destinationHost()));

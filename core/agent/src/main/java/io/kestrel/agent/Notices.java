@@ -1,8 +1,6 @@
 package io.kestrel.agent;
 
 import io.kestrel.agent.app.DiameterApp;
-import io.kestrel.agent.ballot.Ballots;
-import io.kestrel.agent.ballot.Returns;
 import io.kestrel.agent.messages.NoticeResults;
 import io.kestrel.agent.messages.RequestEncoder;
 import io.kestrel.agent.peers.PeerLink;
@@ -40,16 +38,9 @@ final class Notices {
   private final NodeClient client;
   private final RequestEncoder requests;
   private final LongSupplier wallMillis;
-  private final Ballots ballots;
   private final LastPnrs lastPnrs;
 
-  Notices(
-      Peers peers,
-      NodeClient client,
-      RequestEncoder requests,
-      Ballots ballots,
-      LongSupplier wallMillis) {
-    this.ballots = ballots;
+  Notices(Peers peers, NodeClient client, RequestEncoder requests, LongSupplier wallMillis) {
     this.wallMillis = wallMillis;
     lastPnrs = new LastPnrs(client);
     this.peers = peers;
@@ -59,7 +50,8 @@ final class Notices {
 
   void deliver(Link shard, ToAgent.Deliver deliver) {
     if (deliver.notice() instanceof Notice.Cancel clr && clr.isParting()) {
-      askFirst(shard, deliver, clr.roster());
+      shard.send(
+          deliver.ended(CopyOutcome.ACCEPTED)); // The phone may have returned, so it ends unsent.
       return;
     }
     if (!(deliver.notice() instanceof Notice.Changed pnr)) {
@@ -80,24 +72,6 @@ final class Notices {
     }
   }
 
-  private void askFirst(Link shard, ToAgent.Deliver deliver, int roster) {
-    PeerLink link = peers.find(deliver.connection());
-    if (link == null) {
-      drop(shard, deliver);
-      return;
-    }
-    ballots.ask(
-        Returns.subject(deliver.imsi(), targetOf(deliver, link).key()),
-        roster,
-        ended -> {
-          if (!send(shard, deliver, ended)) {
-            ended.run();
-            drop(shard, deliver);
-          }
-        },
-        () -> shard.send(deliver.ended(CopyOutcome.HELD)));
-  }
-
   private static Host targetOf(ToAgent.Deliver deliver, PeerLink link) {
     return Objects.requireNonNullElse(deliver.behindRelay(), link.peerHost());
   }
@@ -108,20 +82,20 @@ final class Notices {
       boolean isMoot =
           deliver.notice() instanceof Notice.Update update && !update.subscription().barred();
       shard.send(deliver.ended(isMoot ? CopyOutcome.ACCEPTED : CopyOutcome.HELD));
-    } else if (!send(shard, deliver, () -> {})) {
+    } else if (!send(shard, deliver)) {
       drop(shard, deliver);
     }
   }
 
-  /** Returns whether it was written. If so, {@code answered} runs once its peer has answered. */
-  private boolean send(Link shard, ToAgent.Deliver deliver, Runnable answered) {
+  /** Returns whether it was written. */
+  private boolean send(Link shard, ToAgent.Deliver deliver) {
     PeerLink link = peers.find(deliver.connection());
     if (link == null) {
       return false;
     }
     DiameterApp app = peers.applications().senderOf(deliver.notice());
     Application application = app.application();
-    Copy copy = new Copy(app, shard, link, deliver, answered);
+    Copy copy = new Copy(app, shard, link, deliver);
     if (!link.mayDeliver(copy.target().name(), application)) {
       copy.noteUnfit(0);
       return false;
@@ -170,13 +144,11 @@ final class Notices {
     private final Link shard;
     private final PeerLink link;
     private final ToAgent.Deliver deliver;
-    private final Runnable answered;
     private final long sentNanos = client.nowNanos();
     private CopyOutcome worst = CopyOutcome.ACCEPTED;
     private int unanswered;
 
-    Copy(DiameterApp app, Link shard, PeerLink link, ToAgent.Deliver deliver, Runnable answered) {
-      this.answered = answered;
+    Copy(DiameterApp app, Link shard, PeerLink link, ToAgent.Deliver deliver) {
       this.app = app;
       this.shard = shard;
       this.link = link;
@@ -271,7 +243,6 @@ final class Notices {
       worst = outcome.compareTo(worst) > 0 ? outcome : worst;
       if (--unanswered == 0) {
         shard.send(deliver.ended(worst));
-        answered.run();
       }
     }
   }

@@ -1,9 +1,8 @@
 package io.kestrel.agent;
 
-import io.kestrel.agent.ballot.Ballots;
-import io.kestrel.agent.ballot.Common;
 import io.kestrel.agent.peers.Peers;
 import io.kestrel.agent.peers.Ways;
+import io.kestrel.agent.roster.Roster;
 import io.kestrel.agent.watch.AgentMetrics;
 import io.kestrel.client.AgentLinks;
 import io.kestrel.client.NodeClient;
@@ -62,7 +61,7 @@ final class OtherAgents implements AgentLinks.Listener {
     TIMED_ANSWER,
     /** Another HSS's request has left for its host, so no ULA need wait for it any more. */
     SENT,
-    BALLOT
+    ROSTER
   }
 
   private static final Parcel[] PARCELS = Parcel.values();
@@ -94,25 +93,20 @@ final class OtherAgents implements AgentLinks.Listener {
   private final Directory directory;
   private final AgentLinks links;
   private final Gossip gossip;
-  final Ballots ballots;
+  private final Supplier<Roster> roster;
+  private final boolean isFirstThread;
   private long lastId;
   private long sweptNanos;
 
-  OtherAgents(
-      Endpoint self,
-      NodeClient client,
-      Peers peers,
-      Relay relay,
-      Supplier<Common> common,
-      long run) {
+  OtherAgents(Endpoint self, NodeClient client, Peers peers, Relay relay, Supplier<Roster> roster) {
     this.peers = peers;
     this.relay = relay;
     this.client = client;
     directory = new Directory(self, this::tellTime);
     links = new AgentLinks(self, this);
     gossip = new Gossip(self, peers, links);
-    ballots =
-        new Ballots(self, client, links, common, () -> new Encoder().putEnum(Parcel.BALLOT), run);
+    this.roster = roster;
+    isFirstThread = self.thread() == 0;
     client.linkAgents(links);
   }
 
@@ -165,7 +159,9 @@ final class OtherAgents implements AgentLinks.Listener {
     directory.publish(new Listing(open, peers.ways().codes(), dismisses), nowNanos);
     directory.onWays(links.best());
     gossip.poll();
-    ballots.poll();
+    if (isFirstThread && client.level().atLeast(Level.V8)) {
+      roster.get().tell(links.best(), OtherAgents::rosterParcel, nowNanos);
+    }
     endStranded();
     if (Math.abs(nowNanos - sweptNanos) >= SWEEP_NANOS) {
       sweptNanos = nowNanos;
@@ -185,7 +181,8 @@ final class OtherAgents implements AgentLinks.Listener {
         boolean inTime = peers.nowNanos() - clocks.getDeadline(parcel, peers.nowNanos()) < 0;
         onOutcome(id, inTime ? Relayed.Fate.ANSWERED : Relayed.Fate.SILENT, parcel);
       }
-      case BALLOT -> ballots.onParcel(way, parcel);
+      case ROSTER ->
+          roster.get().onParcel(way, parcel, OtherAgents::rosterParcel, peers.nowNanos());
       case SENT -> onSent(parcel.getLong());
       case LISTING -> directory.onListing(way.agent(), parcel);
       case REQUEST, TIMED_REQUEST -> {
@@ -206,6 +203,10 @@ final class OtherAgents implements AgentLinks.Listener {
         .filter(request -> request.way.equals(way))
         .forEach(request -> stranded.add(request.id));
     endStranded();
+  }
+
+  private static Encoder rosterParcel() {
+    return new Encoder().putEnum(Parcel.ROSTER);
   }
 
   private void endStranded() {

@@ -138,11 +138,7 @@ final class Relay {
     relayed.itinerary.start(relayed.request.length(), peers.nowNanos());
     if (fits) {
       peers.metrics().count(AgentMetrics.Event.FORWARDED);
-      if (relayed.watcher == null) {
-        advance(relayed);
-      } else {
-        relayed.watcher.beforeSending(() -> advance(relayed), relayed);
-      }
+      advance(relayed);
     } else {
       giveUp(relayed);
     }
@@ -470,9 +466,6 @@ final class Relay {
   }
 
   private void release(Relayed relayed) {
-    if (relayed.watcher != null) {
-      relayed.watcher.onEnd();
-    }
     if (relayed.sender != null) {
       relayed.sender.end();
       if (relayed.isFromHss()) {

@@ -1,9 +1,9 @@
 package io.kestrel.agent;
 
-import io.kestrel.agent.ballot.Common;
 import io.kestrel.agent.border.Evidence;
 import io.kestrel.agent.overload.Repeats;
 import io.kestrel.agent.peers.Ways;
+import io.kestrel.agent.roster.Roster;
 import io.kestrel.agent.routing.Reach;
 import io.kestrel.protocol.Hashes;
 import java.util.List;
@@ -53,8 +53,8 @@ public final class Switchboard {
   }
 
   /** It is the first thread's, which answers other agents even before the threads have joined. */
-  Common common() {
-    return lines.getFirst().agent.common;
+  Roster roster() {
+    return lines.getFirst().agent.roster;
   }
 
   /** Whether a dialled peer falls to this agent. Each is dialled once a process. */

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.agent.settings.AgentSettings;
 import io.kestrel.agent.settings.Role;
+import io.kestrel.codec.Encoder;
 import io.kestrel.codec.Endpoint;
 import io.kestrel.diameter.Command;
 import io.kestrel.diameter.Result;
@@ -66,6 +67,20 @@ class GossipTest {
         .filteredOn(each -> !each.isRequest())
         .map(Result::of)
         .containsExactly(Result.TOO_BUSY);
+  }
+
+  @Test
+  void anAgentOf081IsRefusedItsPartingCancel() {
+    var other = new Endpoint(Endpoint.Role.AGENT, 2, 9, 0);
+    running.tell(new ToAgent.Present(other, WAY, ToAgent.Present.State.HEARD));
+    // Its parcel 8 holds a question, with a subject and an id, or the vote on that id, with a run.
+    byte[] question = new Encoder().putByte(8).putByte(1).putLong(77).putLong(5).toBytes();
+    running.tell(new ToAgent.Passed(WAY, false, question));
+    running.advance(100 * MS);
+    assertThat(running.told(ToNode.Pass.class))
+        .extracting(ToNode.Pass::parcel)
+        .contains(
+            new Encoder().putByte(8).putByte(2).putLong(5).putBoolean(false).putLong(0).toBytes());
   }
 
   private List<Result> results() {

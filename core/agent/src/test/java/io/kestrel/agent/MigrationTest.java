@@ -154,6 +154,14 @@ class MigrationTest {
   }
 
   @Test
+  void aPartingCancelOf081EndsUnsentEvenOnceTheRouteIsOut() {
+    takeTheRouteOut();
+    rig.deliver(1, mme, 400 * MS, new Notice.Cancel(false, false, 7));
+    assertThat(mme.inbox).isEmpty();
+    assertThat(rig.outcomes()).containsExactly(CopyOutcome.ACCEPTED);
+  }
+
+  @Test
   void aCentreThatWaitsAtTheOldHssIsListedHere() {
     rig.announceLevel8();
     TestPeer centre = askForTheNumber(Digits.pack(IMSI));

@@ -13,8 +13,8 @@ public sealed interface Notice extends Encodable {
    * CLR, of type SUBSCRIPTION_WITHDRAWAL or else MME_UPDATE_PROCEDURE.
    *
    * @param reattach whether the phone is to attach again at once (TS 29.272 7.3.152)
-   * @param roster marks a parting cancel, for a phone that has left this MME by another HSS. It
-   *     stands for the runs of all agents at that time, which alone would know of a return.
+   * @param roster 0.8.1's nodes set it for a parting cancel, to an MME that the phone has left by
+   *     another HSS. The phone may have returned, so we send none.
    */
   record Cancel(boolean withdrawal, boolean reattach, int roster) implements Notice {
     public static final int NO_ROSTER = 0;

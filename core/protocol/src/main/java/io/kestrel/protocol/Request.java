@@ -463,8 +463,8 @@ public sealed interface Request extends Encodable
    * Word that another HSS has accepted a ULR which took an IMSI's route. From level 8 on, it
    * replaces {@link RegisteredElsewhere}. Answered with {@link Answer.Done}.
    *
-   * @param roster as in {@link Notice.Cancel}, when the ULR came
-   * @param wallMillis the agent's time of day then
+   * @param roster 0.8.1's agents set it, to ask for a {@linkplain Notice.Cancel parting cancel}
+   * @param wallMillis the agent's time of day when the ULR came
    */
   record RoutedUlr(long imsi, Host mme, int roster, long wallMillis, Timing timing)
       implements Keyed, EpsChange {
@@ -478,7 +478,11 @@ public sealed interface Request extends Encodable
     }
 
     public RoutedUlr(long imsi, Host mme) {
-      this(imsi, mme, Notice.Cancel.NO_ROSTER, 0, Timing.PROMPT);
+      this(imsi, mme, 0, Timing.PROMPT);
+    }
+
+    public RoutedUlr(long imsi, Host mme, long wallMillis, Timing timing) {
+      this(imsi, mme, Notice.Cancel.NO_ROSTER, wallMillis, timing);
     }
 
     @Override

@@ -1,15 +1,16 @@
 package io.kestrel.agent.migration;
 
-import io.kestrel.agent.ballot.Common;
 import io.kestrel.agent.peers.Origin;
 import io.kestrel.agent.peers.PeerLink;
 import io.kestrel.agent.peers.Peers;
 import io.kestrel.agent.peers.RelayListener;
+import io.kestrel.agent.roster.Roster;
 import io.kestrel.agent.settings.AgentSettings;
 import io.kestrel.agent.settings.PeerRule;
 import io.kestrel.agent.settings.Role;
 import io.kestrel.agent.settings.Route;
 import io.kestrel.client.NodeClient;
+import io.kestrel.codec.Level;
 import io.kestrel.diameter.Avp;
 import io.kestrel.diameter.DiameterException;
 import io.kestrel.diameter.Message;
@@ -19,6 +20,8 @@ import io.kestrel.protocol.Digits;
 import io.kestrel.protocol.Host;
 import io.kestrel.protocol.ImsiRange;
 import io.kestrel.protocol.Maintenance;
+import io.kestrel.protocol.Request;
+import io.kestrel.protocol.Request.RoutedUlr.Timing;
 import io.kestrel.protocol.ServiceCentre;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -46,6 +49,8 @@ public final class Migration implements RelayListener {
   public record Seen(
       List<Host> mmes, List<Host> answered, List<Host> configured, List<ImsiRange> routed) {}
 
+  private record Ulr(long imsi, Host mme, long arrivedNanos, long wallMillis) {}
+
   private final Set<Host> mmes = new LinkedHashSet<>();
   private final Set<Host> answered = new LinkedHashSet<>();
 
@@ -53,33 +58,35 @@ public final class Migration implements RelayListener {
   private int shared;
 
   private final FormerNumbers formerNumbers;
-  private final RoutedUlrs ulrs;
+  private final Reports ulrs;
   private final RoutedTexts texts;
-  private final Supplier<Common> common;
+  private final Supplier<Roster> roster;
+  private final LongSupplier wallMillis;
   private final Peers peers;
   private final NodeClient client;
 
   public Migration(
-      Peers peers, NodeClient client, Supplier<Common> common, LongSupplier wallMillis) {
-    this.common = common;
+      Peers peers, NodeClient client, Supplier<Roster> roster, LongSupplier wallMillis) {
+    this.roster = roster;
+    this.wallMillis = wallMillis;
     this.client = client;
     this.peers = peers;
     formerNumbers = new FormerNumbers(peers, client);
     texts = new RoutedTexts(peers, client);
-    ulrs = new RoutedUlrs(client, common, wallMillis);
+    ulrs = new Reports(client);
   }
 
   /** The first thread of a process speaks for its routes. */
   public void poll(long nowNanos, boolean isFirst) {
     if (isFirst) {
-      common.get().roster().onRoutes(routed(), nowNanos);
+      roster.get().onRoutes(routed(), nowNanos);
     }
     ulrs.poll(nowNanos);
     texts.poll(nowNanos);
   }
 
   @Override
-  public @Nullable Watcher onRouted(PeerLink link, Origin origin, Route route, Result busy) {
+  public @Nullable Watcher onRouted(PeerLink link, Origin origin, Route route) {
     if (!route.isByImsi()) {
       return null;
     }
@@ -92,23 +99,9 @@ public final class Migration implements RelayListener {
     if (mmes.size() < MAX_MMES) {
       mmes.add(origin.host());
     }
-    RoutedUlrs.Ulr ulr = ulrs.open(link.fields().imsi(), origin.host());
-    return new Watcher() {
-      @Override
-      public void beforeSending(Runnable send, Exit exit) {
-        ulr.sendOnceClear(send, exit, busy);
-      }
-
-      @Override
-      public void onAnswer(Message ula, Exit exit) {
-        onUla(ulr, ula, exit);
-      }
-
-      @Override
-      public void onEnd() {
-        ulr.close();
-      }
-    };
+    var ulr =
+        new Ulr(link.fields().imsi(), origin.host(), client.nowNanos(), wallMillis.getAsLong());
+    return (ula, exit) -> onUla(ulr, ula, exit);
   }
 
   @Override
@@ -133,11 +126,11 @@ public final class Migration implements RelayListener {
     peers.open().forEach(link -> link.forgetMme(hostKey));
   }
 
-  private void onUla(RoutedUlrs.Ulr ulr, Message ula, Exit exit) {
+  private void onUla(Ulr ulr, Message ula, Exit exit) {
     if (!Result.orNone(ula).isSuccess()) {
       exit.pass(ula);
     } else if (peers.settings().routesAway(ulr.imsi)) {
-      ulr.onAccepted();
+      ulrs.add(repeated -> reportOf(ulr, repeated), ulr.arrivedNanos);
       noteName(ula);
       exit.pass(ula);
     } else {
@@ -145,6 +138,20 @@ public final class Migration implements RelayListener {
       // range's Reset.
       exit.refuse(new DiameterException(Result.UNABLE_TO_DELIVER));
     }
+  }
+
+  private Request reportOf(Ulr ulr, boolean repeated) {
+    if (!client.level().atLeast(Level.V8)) {
+      return new Request.RegisteredElsewhere(ulr.imsi, ulr.mme.key(), repeated);
+    }
+    return new Request.RoutedUlr(
+        ulr.imsi, ulr.mme, ulr.wallMillis, repeated ? ageOf(ulr) : Timing.PROMPT);
+  }
+
+  private Timing ageOf(Ulr ulr) {
+    return roster.get().isRoutedSince(ulr.imsi, ulr.arrivedNanos)
+        ? Timing.REPEATED
+        : Timing.UNDATED;
   }
 
   private void noteName(Message ula) {

@@ -18,9 +18,6 @@ final class Reports {
 
   interface Report {
     Request request(boolean repeated);
-
-    /** The nodes have it, or else never will. */
-    default void onEnd(boolean stored) {}
   }
 
   private record Failed(Report report, long nanos) {}
@@ -62,12 +59,11 @@ final class Reports {
         answer -> {
           repeating -= repeated ? 1 : 0;
           if (answer instanceof Answer.Done) {
-            report.onEnd(true);
             return;
           }
           failed.add(new Failed(report, client.nowNanos()));
           if (failed.size() > MAX_KEPT) {
-            failed.removeFirst().report.onEnd(false);
+            failed.removeFirst();
           }
         });
   }

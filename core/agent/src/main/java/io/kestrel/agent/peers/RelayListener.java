@@ -3,7 +3,6 @@ package io.kestrel.agent.peers;
 import io.kestrel.agent.settings.Route;
 import io.kestrel.diameter.DiameterException;
 import io.kestrel.diameter.Message;
-import io.kestrel.diameter.Result;
 import io.kestrel.protocol.ServiceCentre;
 import org.jspecify.annotations.Nullable;
 
@@ -11,16 +10,8 @@ import org.jspecify.annotations.Nullable;
 public interface RelayListener {
   /** Takes the answer to one request, and ends it by one call to the exit, now or later. */
   interface Watcher {
-    /** Runs {@code send} when the request may leave, or refuses it. */
-    default void beforeSending(Runnable send, Exit exit) {
-      send.run();
-    }
-
     /** The answer is valid during this call alone. */
     void onAnswer(Message answer, Exit exit);
-
-    /** The request is over, with or without an answer. */
-    default void onEnd() {}
   }
 
   /** The way back to a request's sender. */
@@ -31,7 +22,7 @@ public interface RelayListener {
   }
 
   /** The link holds the request. With null, its answer is passed on unseen. */
-  @Nullable Watcher onRouted(PeerLink link, Origin origin, Route route, Result busy);
+  @Nullable Watcher onRouted(PeerLink link, Origin origin, Route route);
 
   /** A request names only a number. {@code holder} is the IMSI that has it here, if any. */
   Watcher onRoutedByNumber(long msisdn, long holder, @Nullable ServiceCentre waiting);

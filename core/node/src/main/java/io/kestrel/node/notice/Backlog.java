@@ -62,10 +62,7 @@ public final class Backlog {
     /** Those that a route holds back. They reach no peer, so they must not take its turns. */
     final Line held = new Line();
 
-    /**
-     * Those that an S-CSCF has ignored, and parting cancels that have failed. They may fail for
-     * days, so the same goes for them.
-     */
+    /** Those that an S-CSCF has ignored. They may fail for days, so the same goes for them. */
     final Line ignored = new Line();
 
     final List<Line> lines = List.of(usual, held, ignored);

@@ -143,6 +143,11 @@ public final class Deliveries implements OwedNotices.Listener {
       return;
     }
     NoticeTable table = table();
+    if (log.state().eps.rollbacks.leftMmes.isParting(row)) {
+      onEnded(
+          table.id(row), CopyOutcome.ACCEPTED); // The phone may have returned, so it ends unsent.
+      return;
+    }
     Agents.Route route = agents.route(Carrier.route(carrier));
     if (route == null && anyRoute) {
       route = agents.toward(table.target(row).key(), table.kind(row), 0);
@@ -168,16 +173,7 @@ public final class Deliveries implements OwedNotices.Listener {
         context.nowNanos() + leftNanos,
         table.imsi(row),
         table.target(row),
-        table.kind(row) == Owed.Kind.CANCEL ? cancelOf(row) : log.state().notice(table.read(row)));
-  }
-
-  private Notice cancelOf(int row) {
-    int roster = log().state().eps.rollbacks.partings.rosterOf(row);
-    return roster == Notice.Cancel.NO_ROSTER ? CANCEL : new Notice.Cancel(false, false, roster);
-  }
-
-  private boolean isParting(int row) {
-    return log().state().eps.rollbacks.partings.isParting(row);
+        table.kind(row) == Owed.Kind.CANCEL ? CANCEL : log.state().notice(table.read(row)));
   }
 
   @Override
@@ -189,9 +185,7 @@ public final class Deliveries implements OwedNotices.Listener {
     int failures =
         Math.min(
             table.failures(row), table.isInsistent(row) ? INSISTENT_FAILURES : Integer.MAX_VALUE);
-    if (!last.endsDebt() && isParting(row)) {
-      backlog.onRepeated(table.target(row).key(), table.kind(row), false);
-    } else if (last == CopyOutcome.HELD && !table.isHeld(row) && failures > 0) {
+    if (last == CopyOutcome.HELD && !table.isHeld(row) && failures > 0) {
       // A debt's first copy takes no turn.
       backlog.onTurnWasted(table.target(row).key(), table.kind(row));
     }
@@ -284,11 +278,9 @@ public final class Deliveries implements OwedNotices.Listener {
       return true;
     }
     context.count(Stat.NOTICES_CLAIMED);
-    // A ULA can overtake a parting cancel, while the agents are asked about that.
-    long way = route.name() | (isParting(row) ? Carrier.RELAYED : 0);
     settler()
         .addClaim(
-            new Settlement.Claim(table().imsi(row), table().id(row), way),
+            new Settlement.Claim(table().imsi(row), table().id(row), route.name()),
             () -> rests.add(notice, 1, context.nowNanos()));
     return true;
   }
@@ -371,7 +363,7 @@ public final class Deliveries implements OwedNotices.Listener {
   }
 
   private Backlog.Wait waitOf(int row) {
-    if (notices().scscfs.isIgnored(row) || isParting(row)) {
+    if (notices().scscfs.isIgnored(row)) {
       return Backlog.Wait.IGNORED;
     }
     return table().isHeld(row) ? Backlog.Wait.HELD : Backlog.Wait.USUAL;

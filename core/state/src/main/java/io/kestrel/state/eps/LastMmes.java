@@ -36,7 +36,7 @@ final class LastMmes {
    *
    * @param site where the MME's last ULR came in
    * @param index the entry of that ULR
-   * @param stamp the time of day of a routed ULR, or the roster of a {@linkplain Partings parting}
+   * @param stamp the time of day of a routed ULR, or the roster of a {@linkplain LeftMmes parting}
    */
   record Place(Host mme, int site, long index, long stamp) {
     void cancel(long imsi, OwedNotices notices, Applying entry) {

@@ -253,7 +253,7 @@ public final class Records {
         debts.add(new Debt(owed.target(), Debt.Cause.CUT_OFF));
       } else if (all && owed.insistent()) {
         debts.add(new Debt(owed.target(), Debt.Cause.OLD_SIM));
-      } else if (all && owed.isOverdue() && !state.rollbacks.partings.isParting(owed)) {
+      } else if (all && owed.isOverdue() && !state.rollbacks.leftMmes.isParting(owed)) {
         debts.add(new Debt(owed.target(), Debt.Cause.NEW_MME));
       } else if (all && (owed.kind().isForScscf() || owed.kind() == Owed.Kind.NOTIFICATION)) {
         debts.add(Objects.requireNonNull(debtOfIms).apply(owed));

@@ -26,8 +26,7 @@ import java.util.function.Predicate;
 /**
  * The subscribers that have gone back to another HSS. Their phones move unseen there, so what we
  * knew of them must not be taken for true when their range returns. A range has one owner at a
- * time: agents hold our cancels back while its route stands, and its release drops them. {@link
- * Partings} are the one exception.
+ * time: agents hold our cancels back while its route stands, and its release drops them.
  */
 public final class Rollbacks {
   private static final int MAX_LISTED = 4096;
@@ -35,12 +34,12 @@ public final class Rollbacks {
   /** No prompt report is overtaken by so much. */
   private static final long WRONG_CLOCK_MILLIS = 30_000;
 
-  public final Partings partings;
+  public final LeftMmes leftMmes;
   private final EpsPart state;
 
   Rollbacks(EpsPart state) {
     this.state = state;
-    partings = new Partings(state);
+    leftMmes = new LeftMmes(state);
   }
 
   /** Whether a ULR at the other HSS would change anything here. */
@@ -60,7 +59,7 @@ public final class Rollbacks {
         || !last.isAt(ulr.mme())
         || last.stamp() < ulr.wallMillis()
         || concerns(ulr.imsi())
-        || partings.has(ulr.imsi());
+        || leftMmes.has(ulr.imsi());
   }
 
   /** What a release of these ranges would drop. A bar that its MME has yet to hear counts too. */
@@ -70,7 +69,7 @@ public final class Rollbacks {
     int count = 0;
     for (int row = 1; row < table.end(); row++) {
       if (table.isOwed(row)
-          && !partings.isParting(row)
+          && !leftMmes.isParting(row)
           && cutsOff(table.kind(row), table.imsi(row))
           && ImsiRange.anyHas(ranges, table.imsi(row))
           && ++count <= MAX_LISTED) {
@@ -97,13 +96,13 @@ public final class Rollbacks {
     }
     if (ulr.timing() != Timing.UNDATED) {
       if (concerns(ulr.imsi())) {
-        partings.remember(row);
+        leftMmes.remember(row);
         onRegistered(entry, ulr.withHostKey());
       }
-      partings.onRouted(entry, ulr);
+      leftMmes.onRouted(entry, ulr);
     } else if (!hasRow || !isLocated(row, entry)) {
       spare(ulr);
-      partings.onReturned(ulr.imsi(), ulr.mme());
+      leftMmes.onReturned(ulr.imsi(), ulr.mme());
     }
     // A wrong clock can only make us cancel the wrong one of two former MMEs.
     Place last = state.lastMmes.of(ulr.imsi());
@@ -132,7 +131,7 @@ public final class Rollbacks {
   /** The phone registers here, perhaps for the first time since another HSS had it. */
   void onArrived(long imsi, Host mme, Applying entry) {
     state.waitsElsewhere.alert(imsi, entry);
-    partings.onArrived(imsi, mme, entry);
+    leftMmes.onArrived(imsi, mme, entry);
     Place last = state.lastMmes.of(imsi);
     if (last != null) {
       state.lastMmes.remove(imsi);
@@ -209,11 +208,11 @@ public final class Rollbacks {
       long imsi = state.subscribers.imsi(row);
       if (ImsiRange.anyHas(release.named(), imsi) && ImsiRange.anyHas(release.routed(), imsi)) {
         if (entry.since(Level.V8)) {
-          partings.remember(row);
+          leftMmes.remember(row);
         }
         loseTrack(row, entry);
         if (entry.since(Level.V7)) {
-          drop(imsi, owed -> owed.kind() == Owed.Kind.CANCEL && !partings.isParting(owed));
+          drop(imsi, owed -> owed.kind() == Owed.Kind.CANCEL && !leftMmes.isParting(owed));
         }
       }
     }

@@ -207,7 +207,7 @@ class RollbacksTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void aRoutedUlrOwesOnlyAPartingCancelSinceThePhoneMayReturnUnseen(boolean afterTheReset) {
+  void onlyTheReportOf081OwesACancelWhichIsMarkedAsParting(boolean afterTheReset) {
     phones.add(PHONE);
     phones.register(PHONE, FIRST, 0);
     if (afterTheReset) {
@@ -219,7 +219,7 @@ class RollbacksTest {
     goBack(true);
     phones.reload();
     assertThat(phones.targets(PHONE)).containsExactly(FIRST);
-    assertThat(phones.state().eps.rollbacks.partings.rosterOf(1)).isEqualTo(ROSTER);
+    assertThat(phones.state().eps.rollbacks.leftMmes.isParting(1)).isTrue();
     assertThat(phones.state().eps.rollbacks.cancels(RANGE).owed()).isEmpty();
   }
 

@@ -68,7 +68,7 @@ public final class Mme {
     port.serve(host(number), this::onRequest);
   }
 
-  static String host(int number) {
+  public static String host(int number) {
     return "mme" + number + "." + REALM;
   }
 

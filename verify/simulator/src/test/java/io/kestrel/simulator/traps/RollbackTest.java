@@ -9,8 +9,12 @@ import static io.kestrel.simulator.traps.Story.tell;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.diameter.Avp;
+import io.kestrel.protocol.Digits;
+import io.kestrel.protocol.Host;
 import io.kestrel.protocol.ImsiRange;
 import io.kestrel.protocol.Maintenance;
+import io.kestrel.protocol.Request;
+import io.kestrel.protocol.Request.RoutedUlr.Timing;
 import io.kestrel.simulator.cluster.AgentHost;
 import io.kestrel.simulator.cluster.NodeHost;
 import io.kestrel.simulator.traffic.Mme;
@@ -24,10 +28,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/**
- * A range has one owner at a time. While the old HSS has it, only an MME that a phone has left
- * there hears of it from us.
- */
+/** A range has one owner at a time. While the old HSS has it, no MME hears of it from us. */
 class RollbackTest {
   private static final List<ImsiRange> RANGE = List.of(ImsiRange.of(imsi(ALICE), imsi(ALICE)));
 
@@ -72,12 +73,7 @@ class RollbackTest {
       if (cutOff) {
         s.network.isolate(C);
       }
-      if (!s.await(ulrToTheOldHss(s.first, C)).succeeded()) {
-        assertThat(cutOff).as("the agent never heard of the CLR's end").isTrue();
-        s.run(10_000);
-        registerAtTheOldHss(s, s.first, C);
-      }
-      heard.clear();
+      registerAtTheOldHss(s, s.first, C);
       s.run(5000);
       s.heal();
       takeTheRangeAgain(s);
@@ -112,34 +108,50 @@ class RollbackTest {
   }
 
   @Test
-  void aReturnByAnotherAgentIsRefusedWhileTheCancelIsStuckOnItsWay() {
+  void norIfItsMmeHearsLateAndTheAgentOfItsReturnHasJustRestarted() {
     tell(s -> {
-      List<String> heard = goBack(s, 0);
+      List<String> heard = goBack(s, 13_000);
       s.stallTo(s.first, A);
       registerAtTheOldHss(s, s.second, B);
       s.run(500);
-      assertThat(Unchecked.summary(s.await(ulrToTheOldHss(s.first, C)))).contains("3004");
-      s.heal();
+      s.agent(C).restart();
+      s.run(3000);
       registerAtTheOldHss(s, s.first, C);
-      assertThat(heard).containsExactly("CLR");
+      s.heal();
       takeTheRangeAgain(s);
-      assertThat(heard).containsExactly("CLR");
+      assertThat(heard).isEmpty();
       visitBothMmes(s);
     });
   }
 
   @ParameterizedTest
-  @CsvSource({"13000, 1", "0, 2"})
-  void theMmeThatAPhoneLeavesByTheOldHssIsCancelled(int millisSinceOurUla, int copies) {
+  @CsvSource({"0, false", "13000, false", "0, true"})
+  void aPartingCancelOf081EndsUnsent(int millisSinceOurUla, boolean rangeReturnsFirst) {
     tell(s -> {
       List<String> heard = goBack(s, millisSinceOurUla);
-      registerAtTheOldHss(s, s.second, B);
+      s.first.port().setAway(rangeReturnsFirst);
       s.run(500);
-      assertThat(heard).as("what the former MME heard").containsExactly("CLR");
-      s.run(20_000);
-      takeTheRangeAgain(s);
-      assertThat(heard).as("a copy that may have overtaken our ULA is repeated").hasSize(copies);
+      long imsi = Digits.pack(imsi(ALICE));
+      var elsewhere = new Host(Mme.host(s.second.number()), "realm");
+      s.succeed(s.operator.call(A, new Request.RoutedUlr(imsi, elsewhere, 7, 1, Timing.PROMPT)));
+      s.run(1000);
+      route(s, "999");
+      s.first.port().setAway(false);
+      s.run(30_000);
+      assertThat(heard).isEmpty();
+      assertThat(s.replica(A).noticesOwed()).isZero();
       visitBothMmes(s);
+    });
+  }
+
+  @Test
+  void theMmeThatAPhoneHasLeftByTheOldHssIsCancelledByItsNextUlrHere() {
+    tell(s -> {
+      List<String> heard = leaveByTheOldHss(s);
+      takeTheRangeAgain(s);
+      assertThat(heard).isEmpty();
+      s.succeed(s.second.register(ALICE, B));
+      s.awaitCancel(s.first);
     });
   }
 
@@ -166,52 +178,18 @@ class RollbackTest {
   }
 
   @Test
-  void anAgentThatSleptThroughABallotRefusesNoReturn() {
+  void aUlrIsRoutedWhileAllNodesAreDownAndReportedOnceTheyHaveStarted() {
     tell(s -> {
-      leaveByTheOldHss(s);
-      s.agent(C).pause();
-      s.run(5000);
-      s.agent(C).resume();
-      s.run(1500);
-      registerAtTheOldHss(s, s.first, C);
-      takeTheRangeAgain(s);
-      visitBothMmes(s);
-    });
-  }
-
-  @Test
-  void andSoItIsOnceAllNodesHaveStartedAgain() {
-    tell(s -> {
-      List<String> heard = goBack(s, 13_000);
+      goBack(s, 13_000);
       s.cluster.nodes().forEach(NodeHost::kill);
       s.run(1000);
       assertThat(s.millisOf(ulrToTheOldHss(s.second, B))).isLessThan(20);
       s.run(5000);
       s.heal();
-      s.awaitCancel(s.first);
-      assertThat(heard).containsExactly("CLR");
+      s.run(15_000);
       takeTheRangeAgain(s);
-      visitBothMmes(s);
-    });
-  }
-
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void andWhenItReturnsFromAnAbsenceThatOutlastsTheReset(boolean agentRestarts) {
-    tell(s -> {
-      goBack(s, 0);
-      s.first.port().setAway(true);
-      registerAtTheOldHss(s, s.second, B);
-      s.run(1000);
-      s.succeed(s.operator.call(A, new Maintenance.Release(0, RANGE, RANGE)));
-      if (agentRestarts) {
-        s.agent(C).restart();
-        s.run(3000);
-        registerAtTheOldHss(s, s.second, B);
-      }
-      s.first.port().setAway(false);
-      s.awaitCancel(s.first);
-      takeTheRangeAgain(s);
+      s.succeed(s.first.register(ALICE, A));
+      s.awaitCancel(s.second);
       visitBothMmes(s);
     });
   }

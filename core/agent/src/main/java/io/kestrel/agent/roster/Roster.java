@@ -1,12 +1,10 @@
-package io.kestrel.agent.ballot;
+package io.kestrel.agent.roster;
 
 import io.kestrel.client.AgentLinks;
 import io.kestrel.codec.Decoder;
 import io.kestrel.codec.Encoder;
 import io.kestrel.codec.Endpoint;
-import io.kestrel.protocol.Hashes;
 import io.kestrel.protocol.ImsiRange;
-import io.kestrel.protocol.Notice;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -16,13 +14,20 @@ import java.util.Set;
 import java.util.function.Supplier;
 
 /**
- * What one agent process knows of them all: their runs, routes and homePlmns. A run is a time in
- * which a process has forgotten no routed ULR that the nodes lack. The first threads tell each
+ * What one agent process knows of them all: their routes and homePlmns. The first threads tell each
  * other, and any thread may ask.
  */
 public final class Roster {
   /** The repeat mends what a full queue has dropped. */
   private static final long REPEAT_NANOS = 1_000_000_000;
+
+  // The words of a parcel. Only 0.8.1 asks, whether it may send a parting cancel.
+  private static final int TELLING = 0;
+  private static final int QUESTION = 1;
+  private static final int VOTE = 2;
+
+  /** In place of the number by which 0.8.1 told one run of a process from the next. */
+  private static final long NO_RUN = 0;
 
   private record Routes(List<ImsiRange> ranges, long sinceNanos) {
     boolean haveHad(long imsi, long nanos) {
@@ -30,25 +35,24 @@ public final class Roster {
     }
   }
 
-  private final Map<Endpoint, Long> runs = new HashMap<>();
-
   /** Only of those that are in reach, and have spoken since they were not. */
   private final Map<Endpoint, Routes> routes = new HashMap<>();
 
   private final Map<Endpoint, List<Long>> homes = new HashMap<>();
   private final Endpoint self;
   private List<Endpoint> listed = List.of();
+
+  /** The first thread of each other process that is listed or in reach. */
   private Set<Endpoint> others = Set.of();
+
   private List<AgentLinks.Way> told = List.of();
   private Routes own = new Routes(List.of(), 0);
   private List<Long> home = List.of();
-  private long run;
   private long toldNanos;
   private boolean changed;
 
-  public Roster(Endpoint self, long run) {
+  public Roster(Endpoint self) {
     this.self = self;
-    this.run = run;
   }
 
   /** Takes the first thread of each agent in the cluster file. */
@@ -80,37 +84,6 @@ public final class Roster {
         && (others.isEmpty() || told.stream().anyMatch(way -> way.agent().site() != self.site()));
   }
 
-  public synchronized void beginAnotherRun() {
-    run = Hashes.mix(run + 1);
-    changed = true;
-  }
-
-  /** Stands for the runs that were last heard of, if each process has been. */
-  public synchronized int mark() {
-    long sum = run;
-    for (Endpoint other : others) {
-      Long its = runs.get(other);
-      if (its == null) {
-        return Notice.Cancel.NO_ROSTER;
-      }
-      sum += its;
-    }
-    return markOf(sum);
-  }
-
-  static int markOf(long sumOfRuns) {
-    return (int) Hashes.mix(sumOfRuns) | 1;
-  }
-
-  public synchronized long run() {
-    return run;
-  }
-
-  /** The first thread of each other process that is listed or in reach. */
-  synchronized Set<Endpoint> others() {
-    return others;
-  }
-
   /** Whether it is known that no agent has served the IMSI since then. */
   public synchronized boolean isRoutedSince(long imsi, long nanos) {
     return own.haveHad(imsi, nanos)
@@ -118,14 +91,15 @@ public final class Roster {
         && routes.values().stream().allMatch(each -> each.haveHad(imsi, nanos));
   }
 
-  synchronized void tell(
+  /** {@code parcels} begins one that will come to another's {@link #onParcel}. */
+  public synchronized void tell(
       Map<Endpoint, AgentLinks.Way> best, Supplier<Encoder> parcels, long nowNanos) {
     List<AgentLinks.Way> ways = new ArrayList<>(best.values());
     ways.removeIf(way -> way.agent().thread() != 0 || !way.isGood());
     boolean all = changed || (!own.ranges.isEmpty() && nowNanos - toldNanos >= REPEAT_NANOS);
     for (AgentLinks.Way way : ways) {
       if (all || !told.contains(way)) {
-        Encoder out = parcels.get().putLong(run);
+        Encoder out = parcels.get().putByte(TELLING).putLong(NO_RUN);
         out.putAll(home, out::putLong);
         out.putAll(own.ranges, out::put).putLong(nowNanos - own.sinceNanos);
         way.send(out.toBytes(), false);
@@ -140,9 +114,21 @@ public final class Roster {
     routes.keySet().retainAll(ways.stream().map(AgentLinks.Way::agent).toList());
   }
 
+  public synchronized void onParcel(
+      AgentLinks.Way way, Decoder in, Supplier<Encoder> parcels, long nowNanos) {
+    int word = in.getByte();
+    in.getLong(); // A run, or what the question is about.
+    if (word == TELLING) {
+      onTold(way.agent(), in, nowNanos);
+    } else if (word == QUESTION) {
+      // Silence would stop that cancel too, but the other voters would hold ULRs back meanwhile.
+      Encoder no = parcels.get().putByte(VOTE).putLong(in.getLong()).putBoolean(false);
+      way.send(no.putLong(NO_RUN).toBytes(), false);
+    }
+  }
+
   /** The parcel's delay makes the routes look younger, which is safe. */
-  synchronized void onTold(Endpoint agent, Decoder in, long nowNanos) {
-    runs.put(agent, in.getLong());
+  private void onTold(Endpoint agent, Decoder in, long nowNanos) {
     homes.put(agent, in.getAll(Decoder::getLong));
     routes.put(agent, new Routes(in.getAll(ImsiRange::decode), nowNanos - in.getLong()));
   }

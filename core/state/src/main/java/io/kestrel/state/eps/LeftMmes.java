@@ -13,29 +13,27 @@ import io.kestrel.state.notice.Owed;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The MME that a phone had here when its range went back. The other HSS does not know it, so we
- * cancel it once that has accepted another MME's ULR. The phone may return unseen by us, so this
- * parting cancel leaves only if all agents agree.
+ * The MME that a phone had here when its range went back. The other HSS does not know it, so the
+ * phone's next ULR here cancels it.
+ *
+ * <p>0.8.1's agents asked for that cancel as soon as the other HSS had accepted another MME's ULR.
+ * Their entries still owe such a <i>parting cancel</i>, but it ends unsent.
  */
-public final class Partings {
+public final class LeftMmes {
   private final EpsPart state;
 
-  Partings(EpsPart state) {
+  LeftMmes(EpsPart state) {
     this.state = state;
   }
 
-  /** As in {@link io.kestrel.protocol.Notice.Cancel}, for a row of the notices. */
-  public int rosterOf(int notice) {
+  /** Takes a row of the notices. */
+  public boolean isParting(int notice) {
     NoticeTable table = state.notices.table;
     if (table.kind(notice) != Owed.Kind.CANCEL || table.isInsistent(notice)) {
-      return NO_ROSTER;
+      return false;
     }
     Place left = of(table.imsi(notice));
-    return left != null && left.isAt(table.target(notice)) ? (int) left.stamp() : NO_ROSTER;
-  }
-
-  public boolean isParting(int notice) {
-    return rosterOf(notice) != NO_ROSTER;
+    return left != null && left.isAt(table.target(notice)) && (int) left.stamp() != NO_ROSTER;
   }
 
   boolean isParting(Owed owed) {
@@ -60,7 +58,6 @@ public final class Partings {
     }
   }
 
-  /** Each further ULR renews the roster of a cancel that an agent's restart has held up. */
   void onRouted(Applying entry, Request.RoutedUlr ulr) {
     long imsi = ulr.imsi();
     Place left = uncancelled(imsi);
