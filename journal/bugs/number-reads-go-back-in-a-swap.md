@@ -11,7 +11,7 @@
 **What lost, on paper.** Answering with the old SIM while the new one is reserved would hide a location or a document that the new SIM has acknowledged.
 
 **Fix.** A look-up that finds a reserved SIM also reads the old one, and answers only if both have the same service (`ServiceCheck`). If the swap has ended by then, it reads the new SIM again. Otherwise it begins anew, up to ten times.
-SRRs and the IMS's requests by number make no such check. They can miss a write only until it is acknowledged.
+SRRs and the IMS's requests by number make no such check. They can miss a write of the old SIM only until it is acknowledged. [They did miss the new SIM's](srr-misses-the-new-sim.md).
 
 **Cost.** One or two more reads during a swap. If the agents of both the write and the swap die, look-ups of that number get 503 until the cluster finishes the swap, after about ten seconds.
 

@@ -169,7 +169,6 @@ final class Transactions {
     new NumberedCall(client, msisdn) {
       @Override
       protected Request requestFor(long imsi) {
-        transaction.holder = imsi;
         return transaction.elsewhere != null && transaction.elsewhere.takes(imsi)
             ? lookUp(imsi, msisdn)
             : transaction.marked(request.apply(imsi));
@@ -182,6 +181,7 @@ final class Transactions {
 
       @Override
       protected void onResult(Answer answer) {
+        transaction.holder = holder();
         transaction.failAs(this);
         finish(transaction, answer);
       }

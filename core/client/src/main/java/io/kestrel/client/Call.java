@@ -4,6 +4,7 @@ import static io.kestrel.codec.Invariant.check;
 
 import io.kestrel.codec.Endpoint;
 import io.kestrel.protocol.Answer;
+import io.kestrel.protocol.Digits;
 import io.kestrel.protocol.ImsRequest;
 import io.kestrel.protocol.Maintenance;
 import io.kestrel.protocol.Operation;
@@ -71,6 +72,9 @@ public abstract class Call {
 
   protected boolean timedOut;
 
+  /** The new SIM, if the last reply was about one that is in a swap. */
+  long successor;
+
   static Call answering(Consumer<Answer> done) {
     return new Call() {
       @Override
@@ -106,6 +110,7 @@ public abstract class Call {
     answered = false;
     refusedAs = null;
     timedOut = false;
+    successor = Digits.NONE;
     return this;
   }
 

@@ -77,7 +77,7 @@ final class Dispatcher {
     calls.fetchExpected();
   }
 
-  void onReply(ShardLink from, long id, Answer answer, long nowNanos) {
+  void onReply(ShardLink from, long id, Answer answer, long successor, long nowNanos) {
     if (id == Window.PROBE_ID) {
       from.onTaken(from.probe);
       return;
@@ -92,6 +92,7 @@ final class Dispatcher {
       return;
     }
     from.onTaken(call.position);
+    call.successor = successor;
     endAttempt(call, from);
     if (Refusal.NOT_HERE.matches(answer)) {
       call.declinedSites |= 1 << from.link.peer().site();

@@ -310,7 +310,8 @@ public final class NodeClient implements Core {
     }
     shard.contact.onMessage();
     switch (ToAgent.decode(message)) {
-      case ToAgent.Reply(long id, Answer answer) -> dispatcher.onReply(shard, id, answer, nowNanos);
+      case ToAgent.Reply(long id, Answer answer, long successor) ->
+          dispatcher.onReply(shard, id, answer, successor, nowNanos);
       case ToAgent.Deliver deliver -> notices.accept(link, deliver);
       case ToAgent.Retired(long hostKey) -> retired.accept(hostKey);
       case ToAgent.Mend(int partition) -> {

@@ -6,7 +6,12 @@ import io.kestrel.protocol.Refusal;
 import io.kestrel.protocol.Request;
 import org.jspecify.annotations.Nullable;
 
-/** Reaches a subscriber by MSISDN. The local directory is a hint, which the record confirms. */
+/**
+ * Reaches a subscriber by MSISDN. The local directory is a hint, which the record confirms.
+ *
+ * <p>In a swap, the new SIM serves before the claim passes to it. So the old SIM's answer holds
+ * only if the new one, which is asked afterwards, lacks the number.
+ */
 public abstract class NumberedCall extends Call {
   private final NodeClient client;
   private final long msisdn;
@@ -15,6 +20,12 @@ public abstract class NumberedCall extends Call {
 
   /** The last claim whose subscriber was asked. */
   private Answer.@Nullable Claim followed;
+
+  private long holder;
+  private long oldSim;
+
+  /** The answer of a swap's old SIM, while its new one is asked. */
+  private @Nullable Answer ofOldSim;
 
   protected NumberedCall(NodeClient client, long msisdn) {
     this.client = client;
@@ -25,6 +36,11 @@ public abstract class NumberedCall extends Call {
   protected abstract Request requestFor(long imsi);
 
   protected abstract void onResult(Answer answer);
+
+  /** The subscriber whose answer the result is, if any was asked. */
+  protected final long holder() {
+    return holder;
+  }
 
   public final void start(long arrivedNanos) {
     finding = true;
@@ -37,17 +53,37 @@ public abstract class NumberedCall extends Call {
       finding = false;
       if (claim.imsi() != Digits.NONE && !claim.equals(followed)) {
         followed = claim;
-        client.call(this, requestFor(claim.imsi()), arrivedNanos);
+        ask(claim.imsi());
       } else if (fresh) {
         // A claim that has not changed stood while its subscriber lacked the number.
         onResult((client.doubtsNumbers() ? Refusal.BUSY : Refusal.USER_UNKNOWN).answer());
       } else {
         findAfresh();
       }
-    } else if (!finding && Refusal.USER_UNKNOWN.matches(answer)) {
-      findAfresh();
+    } else if (finding) {
+      onResult(answer);
+    } else if (Refusal.USER_UNKNOWN.matches(answer)) {
+      onLacksTheNumber();
+    } else if (successor != Digits.NONE) {
+      oldSim = holder;
+      ofOldSim = answer;
+      ask(successor);
     } else {
       onResult(answer);
+    }
+  }
+
+  private void ask(long imsi) {
+    holder = imsi;
+    client.call(this, requestFor(imsi), arrivedNanos);
+  }
+
+  private void onLacksTheNumber() {
+    if (ofOldSim == null) {
+      findAfresh();
+    } else {
+      holder = oldSim;
+      onResult(ofOldSim);
     }
   }
 

@@ -8,10 +8,12 @@ import io.kestrel.node.link.Neighbour;
 import io.kestrel.node.link.ToShard;
 import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.CallBounds;
+import io.kestrel.protocol.Digits;
 import io.kestrel.protocol.Refusal;
 import io.kestrel.protocol.Request;
 import io.kestrel.protocol.ToAgent;
 import io.kestrel.protocol.ToNode;
+import io.kestrel.state.eps.Searches;
 import io.kestrel.store.Lookahead;
 import java.util.ArrayList;
 import java.util.List;
@@ -39,7 +41,19 @@ final class Calls {
     }
 
     private void reply(Answer answer) {
-      link.send(new ToAgent.Reply(id, fitting(answer, link.isNearlyClosed())));
+      link.send(new ToAgent.Reply(id, fitting(answer, link.isNearlyClosed()), successor(answer)));
+    }
+
+    /** The usual AIR and ULR are spared the look. */
+    private long successor(Answer answer) {
+      if (answer instanceof Answer.Vectors || answer instanceof Answer.Registered) {
+        return Digits.NONE;
+      }
+      Partition here = calls.partitions.get(partition);
+      Searches searches = here == null ? null : here.log.state().eps.searches;
+      return searches != null && searches.anyIsSwapping() && request instanceof Request.Keyed keyed
+          ? searches.successorInASwap(keyed.key())
+          : Digits.NONE;
     }
   }
 

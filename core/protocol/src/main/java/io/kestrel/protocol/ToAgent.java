@@ -105,8 +105,16 @@ public sealed interface ToAgent extends Encodable {
     }
   }
 
-  record Reply(long id, Answer answer) implements ToAgent {
+  /** {@code successor} is the new SIM, if the one that was asked about is in a swap. */
+  record Reply(long id, Answer answer, long successor) implements ToAgent {
     private static final int TAG = 3;
+
+    /** The answer has the lower fields. */
+    private static final int SUCCESSOR = 200;
+
+    public Reply(long id, Answer answer) {
+      this(id, answer, Digits.NONE);
+    }
 
     /** Reads no more than the id, which is 0 if the message is no reply. */
     public static long idIn(Decoder message) {
@@ -115,7 +123,7 @@ public sealed interface ToAgent extends Encodable {
 
     @Override
     public void encode(Encoder out) {
-      out.putByte(TAG).putLong(id).put(answer);
+      out.putByte(TAG).putLong(id).put(answer).putAdded(SUCCESSOR, successor, Digits.NONE);
     }
   }
 
@@ -210,7 +218,8 @@ public sealed interface ToAgent extends Encodable {
               in.getVarLong(),
               in.getAdded(1, 0),
               new Extent(in.getAdded(2, 0), in.getAdded(3, 0)));
-      case Reply.TAG -> new Reply(in.getLong(), Answer.decode(in));
+      case Reply.TAG ->
+          new Reply(in.getLong(), Answer.decode(in), in.getAdded(Reply.SUCCESSOR, Digits.NONE));
       case 4 ->
           new Deliver(
               in.getShort(),

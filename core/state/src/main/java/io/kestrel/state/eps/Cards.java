@@ -41,12 +41,16 @@ final class Cards {
   }
 
   Attributes addTo(Attributes ofPlan, int row) {
-    long successor = successors.get(row, SUCCESSOR);
+    long successor = successor(row);
     return iccid(row) == Iccid.NONE && successor == Digits.NONE
         ? ofPlan
         : ofPlan
             .with(Attribute.ICCID, Iccid.unpack(iccid(row)))
             .with(Attribute.SWAPPED_TO, Digits.unpack(successor));
+  }
+
+  long successor(int row) {
+    return successors.get(row, SUCCESSOR);
   }
 
   void write(int row, Attributes attributes) {

@@ -61,6 +61,13 @@ public final class Searches {
     return state.plans.anyIsSwapping();
   }
 
+  public long successorInASwap(long imsi) {
+    int row = state.subscribers.find(imsi);
+    return row != SubscriberTable.NO_ROW && state.statusOf(row) == SimStatus.SWAPPING
+        ? state.cards.successor(row)
+        : Digits.NONE;
+  }
+
   private boolean matches(int row, SubscriberFilter filter) {
     SubscriberTable table = state.subscribers;
     if (!table.has(row, Flag.PROVISIONED)) {

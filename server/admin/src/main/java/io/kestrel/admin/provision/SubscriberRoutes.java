@@ -27,6 +27,7 @@ import io.kestrel.protocol.Digits;
 import io.kestrel.protocol.Item;
 import io.kestrel.protocol.Provision;
 import io.kestrel.protocol.Refusal;
+import io.kestrel.protocol.SimStatus;
 import io.kestrel.protocol.Subscriber;
 import io.kestrel.protocol.SubscriberState;
 import java.util.List;
@@ -76,7 +77,16 @@ public final class SubscriberRoutes {
       cluster.requireSoundNumbers();
       throw Refusals.explain(Refusal.USER_UNKNOWN.answer());
     }
-    return state;
+    // The new SIM of a swap serves before the claim passes to it.
+    SubscriberState next =
+        state.subscriber().status() == SimStatus.SWAPPING
+            ? find(state.subscriber().successor(), true)
+            : null;
+    return next != null
+            && next.subscriber().msisdn() == msisdn
+            && Holder.of(http).sees(next.subscriber().imsi())
+        ? next
+        : state;
   }
 
   /** Later writes of its subscriber wait for this one, also while its body is parsed. */

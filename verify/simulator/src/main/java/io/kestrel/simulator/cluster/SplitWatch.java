@@ -79,7 +79,7 @@ final class SplitWatch {
       }
     } else if (message instanceof ToShard.Hosting hosting) {
       keys.note(shard, hosting.partition(), hosting.keysIndex());
-    } else if (message instanceof ToAgent.Reply(long id, Answer answer)) {
+    } else if (message instanceof ToAgent.Reply(long id, Answer answer, _)) {
       Integer partition = partitionsOfAirs.remove(id);
       if (partition != null && Refusal.NOT_HERE.matches(answer)) {
         onSentAway(partition);

@@ -520,6 +520,25 @@ class AtomicSwapTest {
     });
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aLookUpByNumberFindsTheNewSimAsSoonAsItServes(boolean agentDies) {
+    tell(s -> {
+      begin(s, true);
+      assertThat(foundByNumber(s)).isEqualTo(packedImsi(OLD));
+      nanosOnceItIs(s, NEW, SimStatus.ACTIVE);
+      if (agentDies) {
+        s.agent(A).kill();
+      }
+      assertThat(foundByNumber(s)).isEqualTo(packedImsi(NEW));
+      s.run(UNTIL_THE_CLUSTER_FINISHES_MILLIS);
+    });
+  }
+
+  private static long foundByNumber(Story s) {
+    return ((Answer.Absent) all(s, B, List.of(LostNumbersTest.find(OLD))).getFirst()).imsi();
+  }
+
   private static boolean isConfirmed(Story s, Subscriber read) {
     Call check = (client, done) -> ServiceCheck.confirm(client, read, done);
     return all(s, A, List.of(check)).getFirst() instanceof Answer.Done;
