@@ -15,13 +15,15 @@ public enum Level {
   V6(6),
   /** Release 0.8.0. */
   V7(7),
-  V8(8);
+  /** Release 0.8.1. */
+  V8(8),
+  V9(9);
 
   /** The lowest at which this release runs a cluster. */
   public static final Level OLDEST = V6;
 
   /** The highest that this release knows. */
-  public static final Level LATEST = V8;
+  public static final Level LATEST = V9;
 
   private static final Level[] ALL = values();
 

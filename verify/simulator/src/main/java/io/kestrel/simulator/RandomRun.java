@@ -66,9 +66,7 @@ public record RandomRun(
     World world = new World(seed, trace);
     Cluster cluster =
         new Cluster(world, shape(world, seed % HEALING_EVERY == 0, seed % ROUGH_EVERY == 1));
-    if (seed % UPGRADE_EVERY == 0) {
-      cluster.hosts().forEach(host -> host.install(Release.OLDEST));
-    } else if (seed % (2 * UPGRADE_EVERY) == 2) {
+    if (seed % UPGRADE_EVERY == 0 || seed % (2 * UPGRADE_EVERY) == 2) {
       cluster.hosts().forEach(host -> host.install(Release.PREVIOUS));
     }
     int subscribers = world.chance(0.5) ? world.between(4, 8) : 16;

@@ -40,7 +40,8 @@ import org.junit.jupiter.params.provider.CsvSource;
   "0.6.0, 41, mme-0, 001010000000002, 0",
   "0.7.0-dev, 50, mme-2, 001010000000002, 1",
   "0.7.0, 77, mme-2, 001010000000002, 1",
-  "0.8.0, 171, mme-2, 001010000000002, 1"
+  "0.8.0, 171, mme-2, 001010000000002, 1",
+  "0.8.1, 118, mme-0, 001010000000002, 1"
 })
 @Timeout(value = 4, unit = TimeUnit.MINUTES, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class EarlierReleaseTest {
@@ -51,6 +52,9 @@ class EarlierReleaseTest {
   private static final String CHANGED = "001010000000099";
   private static final String SHOWN = "shown.json";
   private static final Set<String> RAISED_BY_A_START = Set.of("sqn", "nextSeq");
+
+  /** It is stored nowhere, but computed from the rest of the answer, with its {@code nextSeq}. */
+  private static final String DERIVED = "checksum";
 
   private final Path files;
   private final long highestSeqIssued;
@@ -97,10 +101,10 @@ class EarlierReleaseTest {
       }
       Future<Run> playing = lab.play(1, 90);
       for (int repeat = 0; repeat < 2; repeat++) {
-        assertThat(lab.ok("cluster finalize")).isEqualTo("The cluster is at level 8.");
+        assertThat(lab.ok("cluster finalize")).isEqualTo("The cluster is at level 9.");
       }
       assertThat(lab.run("status").output())
-          .contains("Feature level: 8")
+          .contains("Feature level: 9")
           .doesNotContain("NOT_FINALIZED");
       Run load = playing.get();
       assertThat(lab.ok("audit")).contains("Compared 99 ", " 0 differ");
@@ -156,7 +160,7 @@ class EarlierReleaseTest {
       shown.forEachEntry((name, value) -> {
         if (RAISED_BY_A_START.contains(name)) {
           assertThat(now.path(name).asLong()).as(path).isGreaterThanOrEqualTo(value.asLong());
-        } else {
+        } else if (!name.equals(DERIVED)) {
           assertStillShown(path + "/" + name, value, now.path(name));
         }
       });

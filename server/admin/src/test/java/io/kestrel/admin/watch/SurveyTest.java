@@ -46,7 +46,7 @@ class SurveyTest {
             List.of(),
             List.of(A),
             Level.V7,
-            List.of(new Running(A, asTheOldSeeIt), new Running(B, Release.PREVIOUS)));
+            List.of(new Running(A, asTheOldSeeIt), new Running(B, Release.of("0.8.0", 7))));
     assertThat(seenFromA(Map.of(A, upgraded, B, old)).releases().behind(Level.V8))
         .isEqualTo("b-node1 (0.8.0)");
     assertThat(seenFromA(Map.of(B, old)).releases().behind(Level.V8))

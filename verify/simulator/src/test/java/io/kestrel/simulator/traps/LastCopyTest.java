@@ -22,7 +22,7 @@ class LastCopyTest {
   void aRebootedStandInsIsReadAndNotThatOfTheNodeWhichItReplaced(
       boolean finalized, boolean bothReboot) {
     Story.tellAt(
-        finalized ? Release.CURRENT : Release.PREVIOUS,
+        finalized ? Release.CURRENT : Story.AT_LEVEL_7,
         2,
         QUICK,
         s -> {
@@ -63,7 +63,7 @@ class LastCopyTest {
   @Test
   void beforeFinalizingThatIsGoneAndTheEmptyOneIsNotRead() {
     Story.tellAt(
-        Release.PREVIOUS,
+        Story.AT_LEVEL_7,
         2,
         QUICK,
         s -> {

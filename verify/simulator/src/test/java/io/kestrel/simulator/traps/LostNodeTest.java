@@ -266,7 +266,7 @@ class LostNodeTest {
   @ValueSource(booleans = {false, true})
   void twoLiveSitesThatAreCutAcrossKeepOneHistory(boolean finalized) {
     Story.tellAt(
-        finalized ? Release.CURRENT : Release.PREVIOUS,
+        finalized ? Release.CURRENT : Story.AT_LEVEL_7,
         2,
         QUICK,
         s -> {

@@ -157,7 +157,7 @@ class OutdatedFileTest {
   @ValueSource(booleans = {false, true})
   void nodesThatAreDroppedInTurnAndListedAgainLoseNothing(boolean finalized) {
     Story.tellAt(
-        finalized ? Release.CURRENT : Release.PREVIOUS,
+        finalized ? Release.CURRENT : Story.AT_LEVEL_7,
         2,
         QUICK,
         s -> {

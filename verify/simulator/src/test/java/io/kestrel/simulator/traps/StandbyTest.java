@@ -137,7 +137,7 @@ class StandbyTest {
   @ValueSource(booleans = {false, true})
   void twoLiveSitesThatAreCutAcrossKeepOneHistory(boolean finalized) {
     Story.tellAt(
-        finalized ? Release.CURRENT : Release.PREVIOUS,
+        finalized ? Release.CURRENT : Story.AT_LEVEL_7,
         2,
         STANDBYS,
         s -> {

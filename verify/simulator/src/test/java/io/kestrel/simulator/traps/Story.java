@@ -121,6 +121,8 @@ final class Story {
     tell(shape(1, nodesPerSite, tuning), ALICE + 1, 1, Release.CURRENT, plot);
   }
 
+  static final Release AT_LEVEL_7 = Release.of("0.8.0", 7);
+
   /** The cluster begins on the last release. */
   static void tellOfAnUpgrade(int nodesPerSite, Tuning tuning, Consumer<Story> plot) {
     tell(shape(1, nodesPerSite, tuning), ALICE + 1, TELLINGS, Release.OLDEST, plot);
@@ -128,7 +130,7 @@ final class Story {
 
   /** The cluster stays at the last release's level. */
   static void tellBeforeFinalizing(int partitions, Consumer<Story> plot) {
-    tell(shape(partitions, 2, Tuning.DEFAULT), ALICE + 1, TELLINGS, Release.PREVIOUS, plot);
+    tell(shape(partitions, 2, Tuning.DEFAULT), ALICE + 1, TELLINGS, AT_LEVEL_7, plot);
   }
 
   /** The cluster stays at a release's level. */
