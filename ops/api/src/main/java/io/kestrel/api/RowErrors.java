@@ -11,6 +11,7 @@ public final class RowErrors {
   public static final String UNKNOWN_PROFILE = "no such profile";
   public static final String NUMBER_TAKEN = "the msisdn belongs to ";
   public static final String KEYS_MISSING = "a new subscriber needs k, and op or opc";
+  public static final String NO_SWAP = "status becomes swapping only by a swap";
 
   private RowErrors() {}
 
@@ -30,6 +31,12 @@ public final class RowErrors {
   public static String addressTaken(StaticAddress fixed, long holderImsi) {
     return "the static address %s on APN %s belongs to %s"
         .formatted(fixed.address(), fixed.apn(), Digits.unpack(holderImsi));
+  }
+
+  /** A refusal tells nothing of an earlier attempt whose fate is unknown. */
+  public static String afterDoubt(String refusal) {
+    return "the row may have been stored, but its repeat was refused: "
+        + refusal.replaceFirst("^not stored(, since|:) ", "");
   }
 
   public static String otherKeys(long imsi) {

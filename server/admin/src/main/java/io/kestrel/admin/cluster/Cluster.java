@@ -423,7 +423,9 @@ public class Cluster {
       Iterator<Answer> again = runAll(open.stream().map(calls::get).toList()).iterator();
       for (int i : open) {
         Answer next = again.next();
-        if (!Refusals.isBusy(next)) {
+        boolean hidesADoubt =
+            Refusal.STRAGGLER.matches(next) && Refusal.FATE_UNKNOWN.matches(answers.get(i));
+        if (!Refusals.isBusy(next) && !hidesADoubt) {
           answers.set(i, next);
         }
       }

@@ -81,6 +81,7 @@ final class BulkLoad {
     long answeredTurn;
     long retryNanos;
     @Nullable Answer conflict;
+    boolean mayBeStored;
     boolean settled;
     boolean created;
     boolean kept;
@@ -247,6 +248,7 @@ final class BulkLoad {
 
   private void onAnswer(Row row, Answer answer) {
     row.answeredTurn = ++turn;
+    row.mayBeStored |= Refusal.FATE_UNKNOWN.matches(answer);
     if (row.sentTurn >= narrowedTurn
         && (Refusals.isTransient(answer) || row.tookNanos > slowNanos)) {
       narrowedTurn = turn;
@@ -323,7 +325,8 @@ final class BulkLoad {
     }
     if (row.error != null) {
       if (failed++ < BulkResult.MAX_ERRORS) {
-        errors.add(new BulkResult.LineError(row.line, row.error));
+        String error = row.mayBeStored ? RowErrors.afterDoubt(row.error) : row.error;
+        errors.add(new BulkResult.LineError(row.line, error));
       }
     } else if (row.created) {
       created++;
