@@ -85,7 +85,7 @@ public final class ServiceRules {
         && (stored == null
             ? wanted.successor() == Digits.NONE
             : stored.status() != SimStatus.SWAPPING || stored.successor() != wanted.successor())) {
-      throw ApiException.invalid("status becomes swapping only by a swap");
+      throw ApiException.invalid(RowErrors.NO_SWAP);
     }
     // Its sender has not heard of the swap, and means the customer.
     if (stored != null

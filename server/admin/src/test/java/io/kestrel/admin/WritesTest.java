@@ -437,6 +437,32 @@ class WritesTest {
         .contains("\"created\":0", "\"updated\":2", "\"failed\":1");
   }
 
+  @ParameterizedTest
+  @CsvSource({"STRAGGLER", "SWAPPED", "NO_ROOM_FOR_PLAN"})
+  void aRowThatWasInDoubtIsNeverCalledNotStored(Refusal ofItsRepeat) {
+    node.script.addAll(List.of(Refusal.FATE_UNKNOWN.answer(), ofItsRepeat.answer()));
+    assertThat(send("POST", BULK, row(IMSI, "'barred': true")).join().body())
+        .contains("\"failed\":1", "may have been stored")
+        .doesNotContain("not stored");
+  }
+
+  @Test
+  void aReplacingRowKeepsAnAddressThatItShares() {
+    finalizeUpgrade();
+    String address = "'staticAddresses': {'internet': '10.0.0.1'}";
+    String rows = row(IMSI, address) + row(OTHER_IMSI, address);
+    for (String query : List.of("?existing=replace&verbatim=true", "?existing=replace")) {
+      assertThat(send("POST", BULK + query, rows).join().body()).contains("\"failed\":0");
+    }
+  }
+
+  @Test
+  void onlyASwapOrALoadLeavesASimSwapping() {
+    finalizeUpgrade();
+    String body = "{'status': 'swapping', 'swappedTo': '" + IMSI + "'}";
+    assertThat(status("PUT", "subscribers/" + OTHER_IMSI, body)).isEqualTo(400);
+  }
+
   @Test
   void aReplacingRowWhoseAnswerWasLostCountsAsAdded() {
     node.script.add(Refusal.FATE_UNKNOWN.answer());

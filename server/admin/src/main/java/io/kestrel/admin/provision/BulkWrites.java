@@ -124,7 +124,9 @@ final class BulkWrites {
       Consumer<Answer> otherwise =
           answer -> {
             mayHaveAddedUnread |= Refusal.FATE_UNKNOWN.matches(answer);
-            if (Refusal.CONFLICT.matches(answer)) {
+            // An address counts as added only if the subscriber lacks it.
+            if (Refusal.CONFLICT.matches(answer)
+                || (answer instanceof Answer.Claim holder && holder.address() != null)) {
               update(_ -> fresh, done, turn);
             } else {
               done.accept(answer);

@@ -226,6 +226,8 @@ public final class SubscriberRoutes {
     if (stored != null) {
       WriteIntent.checkStatus(body, wanted, stored.subscriber());
       WriteIntent.checkState(body, stored.ims());
+    } else if (wanted.status() == SimStatus.SWAPPING) {
+      throw ApiException.invalid(RowErrors.NO_SWAP);
     }
     Holder.of(http).requireOwn(wanted.imsData());
     Holder.of(http).grants().require(wanted, stored == null ? null : stored.subscriber());
