@@ -13,6 +13,8 @@ The backup completes each row that is older than such a step (`HalfSwaps`). If t
 
 At first a site that had rebooted refused to list its steps, so it could not be backed up at all. `LastSiteTest` showed that.
 
+An old SIM that had stopped at `swapping` had just the version that the first step names, and so counted as current. The restore then swapped again, and lifted a bar that the new SIM had got since. Such a SIM is now retired too.
+
 Waiting for all three sites before each step lost on paper. It stops swaps while a node is down, and a site that returns can still catch up by halves.
 
 **Cost.** Up to 64 KiB a partition. Until later swaps push them out, those hold numbers, plans and Sh data even of subscribers that have been deleted. They hold no keys.

@@ -40,7 +40,7 @@ public final class HalfSwaps {
       return sim;
     }
     found.add(sim.imsi());
-    if (row.version() >= step.otherVersion()) {
+    if (row.version() >= step.wholeVersion()) {
       return sim;
     }
     Subscriber mended =

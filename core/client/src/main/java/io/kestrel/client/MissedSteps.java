@@ -24,11 +24,11 @@ public record MissedSteps(Set<Long> sims, Set<Long> doubtful) {
         steps.stream().sorted(Comparator.comparingInt(SwapStep::otherVersion)).toList()) {
       long sim = step.otherImsi();
       int missed =
-          step.otherVersion() - mendedTo.getOrDefault(sim, versionsInTheCopy.getOrDefault(sim, 0));
+          step.wholeVersion() - mendedTo.getOrDefault(sim, versionsInTheCopy.getOrDefault(sim, 0));
       if (missed > 0) {
-        mendedTo.put(sim, step.otherVersion());
+        mendedTo.put(sim, step.wholeVersion());
       }
-      if (missed >= VERSIONS_THAT_HIDE_A_SWAP) {
+      if (missed - (step.wholeVersion() - step.otherVersion()) >= VERSIONS_THAT_HIDE_A_SWAP) {
         doubtful.add(sim);
       }
     }

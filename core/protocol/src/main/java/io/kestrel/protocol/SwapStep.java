@@ -16,6 +16,14 @@ public record SwapStep(long imsi, long otherImsi, int otherVersion, @Nullable Su
   /** Stands for the steps that later ones have pushed out. */
   public static final SwapStep FORGOTTEN = new SwapStep(Digits.NONE, Digits.NONE, 0, null);
 
+  /**
+   * From this version on, the other SIM needs no mending. An old SIM that has not changed since it
+   * was copied must still be retired, or a restore would copy it over the new SIM's later changes.
+   */
+  public int wholeVersion() {
+    return givenUp == null && !equals(FORGOTTEN) ? otherVersion + 1 : otherVersion;
+  }
+
   public static SwapStep decode(Decoder in) {
     return new SwapStep(
         in.getLong(), in.getLong(), in.getInt(), in.getBoolean() ? Subscriber.decode(in) : null);

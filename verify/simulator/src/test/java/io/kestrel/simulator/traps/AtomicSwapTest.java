@@ -292,7 +292,7 @@ class AtomicSwapTest {
     });
   }
 
-  private static long nanosOnceItIs(Story s, int sim, SimStatus status) {
+  static long nanosOnceItIs(Story s, int sim, SimStatus status) {
     for (int millis = 0;
         ((Answer.Found) LostNumbersTest.readLocally(s, A, List.of(sim)).getFirst())
                 .state()

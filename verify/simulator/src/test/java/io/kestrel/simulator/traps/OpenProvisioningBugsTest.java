@@ -83,6 +83,21 @@ class OpenProvisioningBugsTest {
   }
 
   @Test
+  void anOldSimThatStoppedAtSwappingIsRetired() {
+    Story.tellOfPartitions(
+        4,
+        Tuning.DEFAULT,
+        s -> {
+          List<Integer> sims = simsWith(s, "SC");
+          all(s, A, List.of(put(sims.getFirst(), SIM), stock(sims.getLast())));
+          s.agent(A).administer(swap(sims.getFirst()), _ -> {});
+          AtomicSwapTest.nanosOnceItIs(s, sims.getFirst(), SimStatus.SWAPPING);
+          assertThat(holdersInTheBackup(s, sims, () -> s.run(12_000)))
+              .containsExactly(tuple(packedImsi(sims.getLast()), SimStatus.ACTIVE));
+        });
+  }
+
+  @Test
   void aRememberedSwapRevivesNoDeletedSubscriber() {
     var open =
         new Subscriber(

@@ -1,0 +1,72 @@
+package io.kestrel.system;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.kestrel.api.AdminClient;
+import io.kestrel.api.ApiException;
+import io.kestrel.api.SubscriberWrite;
+import io.kestrel.api.Swap;
+import java.nio.file.Path;
+import java.util.stream.Gatherers;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** One node of the last site has missed chains of SIM swaps. */
+class TornCopyTest {
+  private static final String KEY = "11".repeat(16);
+  private static final int CHAINS = 60;
+  private static final int SIMS = 3;
+
+  @Test
+  void aLocalCopyThatIsNotWholeSaysSoAndFails(@TempDir Path work) throws Exception {
+    try (var lab = OperatedLab.ofTwoNodesASite(work.resolve("lab"), 1);
+        AdminClient api = lab.api()) {
+      api.bulk(IntStream.range(0, CHAINS * SIMS).mapToObj(TornCopyTest::card).iterator());
+      lab.ok("lab kill a-node2");
+      IntStream.range(0, CHAINS)
+          .boxed()
+          .gather(Gatherers.mapConcurrent(CHAINS, chain -> passOn(api, chain)))
+          .forEach(_ -> {});
+      lab.ok("lab kill b");
+      lab.ok("lab kill c");
+      lab.ok("lab start a-node2");
+
+      Run[] backup = new Run[1];
+      OperatedLab.await(
+          "the site can be read",
+          () -> {
+            backup[0] = lab.run("backup --local --age 1h", work.resolve("a.backup"));
+            return backup[0].output().contains("Wrote");
+          });
+      assertThat(backup[0].output()).contains("may lack an earlier SIM swap");
+      assertThat(backup[0].exitCode()).isEqualTo(1);
+      Run export = lab.run("export --local", work.resolve("a.csv"));
+      assertThat(export.output()).contains("lacks its half of a SIM swap");
+      assertThat(export.exitCode()).isEqualTo(1);
+    }
+  }
+
+  private static int passOn(AdminClient api, int chain) {
+    for (int sim = chain * SIMS; sim + 1 < (chain + 1) * SIMS; ) {
+      try {
+        String path = AdminClient.subscriberPath(imsi(sim)) + ":swap";
+        api.call("POST", path, new Swap(imsi(sim + 1)), JsonNode.class);
+        sim++;
+      } catch (ApiException e) {
+        assertThat(e.status()).as(e.reason()).isEqualTo(ApiException.UNAVAILABLE);
+      }
+    }
+    return chain;
+  }
+
+  private static SubscriberWrite card(int sim) {
+    String number = sim % SIMS == 0 ? "447711%06d".formatted(sim) : "";
+    return SubscriberWrite.of(imsi(sim), number, KEY, KEY, "8000", 0);
+  }
+
+  private static String imsi(int sim) {
+    return "00103%010d".formatted(sim);
+  }
+}
