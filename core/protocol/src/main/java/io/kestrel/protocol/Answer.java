@@ -385,19 +385,32 @@ public sealed interface Answer extends Encodable {
     }
   }
 
-  record Surcharged(Surcharge surcharge, long stalenessNanos) implements Answer {
+  /** It also names the continuous backups that follow the partition. */
+  record Surcharged(Surcharge surcharge, long stalenessNanos, List<Integer> followers)
+      implements Answer {
     /** The staleness of a copy that has not been current since its process started. */
     public static final long NEVER_CURRENT = Long.MAX_VALUE;
 
     private static final int STALENESS = 1;
+    private static final int FOLLOWERS = 2;
 
     public Surcharged(Surcharge surcharge) {
-      this(surcharge, 0);
+      this(surcharge, 0, List.of());
+    }
+
+    static Surcharged decode(Decoder in) {
+      return new Surcharged(
+          Surcharge.decode(in),
+          in.getAdded(STALENESS, 0),
+          in.getAdded(FOLLOWERS, all -> all.getAll(Decoder::getInt), List.of()));
     }
 
     @Override
     public void encode(Encoder out) {
       out.putByte(60).put(surcharge).putAdded(STALENESS, stalenessNanos, 0);
+      if (!followers.isEmpty()) {
+        out.putAdded(FOLLOWERS, Encoder.bytesOf(all -> all.putAll(followers, all::putInt)));
+      }
     }
   }
 
@@ -441,7 +454,7 @@ public sealed interface Answer extends Encodable {
       case 31 -> Reported.decode(in);
       case ImsAnswer.TAG -> ImsAnswer.decodeFields(in);
       case ShAnswer.TAG -> ShAnswer.decodeFields(in);
-      case 60 -> new Surcharged(Surcharge.decode(in), in.getAdded(Surcharged.STALENESS, 0));
+      case 60 -> Surcharged.decode(in);
       default -> throw MalformedException.unknown("Answer", tag);
     };
   }

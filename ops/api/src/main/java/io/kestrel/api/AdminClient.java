@@ -42,6 +42,7 @@ public final class AdminClient implements AutoCloseable {
 
   private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(5);
   public static final String READS_FORMAT_5 = "Hss-Reads-Format-5";
+  public static final String READS_FORMAT_6 = "Hss-Reads-Format-6";
 
   private static final Duration CALL_TIMEOUT = Duration.ofSeconds(60);
   private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(10);
@@ -261,7 +262,15 @@ public final class AdminClient implements AutoCloseable {
   }
 
   public Exchange backup(String query) {
-    return open("POST", "/v1/backup" + query, null, NO_TIMEOUT, READS_FORMAT_5, "true");
+    return open(
+        "POST",
+        "/v1/backup" + query,
+        null,
+        NO_TIMEOUT,
+        READS_FORMAT_5,
+        "true",
+        READS_FORMAT_6,
+        "true");
   }
 
   public static String subscriberPath(String imsi) {

@@ -47,12 +47,14 @@ final class BackupCipher {
     /** Since format 5. */
     BASELINES,
     CLUSTER,
-    WAITING
+    WAITING,
+    /** Since format 6. */
+    FOLLOWERS
   }
 
   static final byte[] MAGIC = "KHSSBACK".getBytes(US_ASCII);
 
-  private static final short VERSION = 5;
+  private static final short VERSION = 6;
   private static final int TIME_OFFSET = 10;
   private static final int CAPSULE_OFFSET = 18;
   private static final int HEADER_BYTES = 50;
@@ -83,7 +85,12 @@ final class BackupCipher {
 
   /** Until an upgrade is finalized, a backup stays one that the earlier release reads. */
   private static short versionAt(Level level) {
-    return level.atLeast(Level.V8) ? VERSION : (short) (level.atLeast(Level.V7) ? 4 : 3);
+    return switch (level) {
+      case V9 -> VERSION;
+      case V8 -> 5;
+      case V7 -> 4;
+      default -> 3;
+    };
   }
 
   static byte[] readHeader(InputStream in) throws IOException {

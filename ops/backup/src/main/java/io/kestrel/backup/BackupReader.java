@@ -78,6 +78,7 @@ public final class BackupReader implements Iterator<BackupReader.Entry> {
   private final Long2ObjectHashMap<List<ServiceCentre>> waiting = new Long2ObjectHashMap<>();
   private String cluster = "";
   private List<Host> mmes = List.of();
+  private List<Integer> followers = List.of();
   private Surcharge surcharge = Surcharge.NONE;
   private @Nullable Point point;
   private @Nullable Baselines baselines;
@@ -151,6 +152,11 @@ public final class BackupReader implements Iterator<BackupReader.Entry> {
   /** Known once every entry has been read. Empty before format 5, and in a local backup. */
   public String cluster() {
     return cluster;
+  }
+
+  /** The last that a part has stated. Empty before format 6. */
+  public List<Integer> followers() {
+    return followers;
   }
 
   /** The IMSIs that each SMS centre waited for. Complete once every entry has been read. */
@@ -227,6 +233,7 @@ public final class BackupReader implements Iterator<BackupReader.Entry> {
           waiting.put(frame.getLong(), frame.getAll(ServiceCentre::decode));
         }
       }
+      case FOLLOWERS -> followers = frame.getAll(Decoder::getInt);
       case END -> part.ended = true;
     }
   }

@@ -130,6 +130,14 @@ public final class BackupWriter {
     }
   }
 
+  /** The ids of the continuous backups that the cluster knows. Format 5 has none. */
+  public void writeFollowers(List<Integer> ids) throws IOException {
+    if (level.atLeast(Level.V9)) {
+      Encoder frame = new Encoder().putEnum(BackupCipher.Kind.FOLLOWERS);
+      write(frame.putAll(ids, frame::putInt));
+    }
+  }
+
   public void writePoint(Point point) throws IOException {
     write(new Encoder().putEnum(BackupCipher.Kind.POINT).put(point));
   }

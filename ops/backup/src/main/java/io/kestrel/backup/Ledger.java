@@ -1,16 +1,20 @@
 package io.kestrel.backup;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.SYNC;
+import static java.nio.file.StandardOpenOption.WRITE;
 import static java.util.Objects.requireNonNull;
 
 import io.kestrel.backup.RestoreRule.Restore;
 import io.kestrel.protocol.Surcharge;
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.time.Instant;
 import java.time.format.DateTimeParseException;
 import java.util.ArrayList;
@@ -39,6 +43,15 @@ public final class Ledger {
   /** Ends a line that may be torn, so that the next line's break does not make it look whole. */
   private static final String TORN = " (cut short?)";
 
+  /** With its follower's id, it stands for a folder in the place of a backup's id. */
+  private static final String FOLDER = "folder-";
+
+  private static final String ANY_CLUSTER = "-";
+
+  /** Ends each refusal for the restores that a ledger may lack. */
+  public static final String OR_JUMP =
+      ", or give --extra-jump: the sum of the jumps that the ledger lacks, or 0 if it lacks none";
+
   private final Path file;
 
   public Ledger(Path file) {
@@ -51,11 +64,12 @@ public final class Ledger {
 
   /** Why a restore of this backup needs the operator's word on its jump, if it does. */
   public Optional<String> doubtAbout(String backupId) throws IOException {
-    if (lines().stream().noneMatch(line -> line.backupId().equals(backupId))) {
+    if (!lists(backupId)) {
       return Optional.of(
           file
               + " is missing or does not list this backup, so earlier restores are unknown and SQNs could repeat."
-              + " Name its ledger with --ledger, or give --extra-jump: the sum of the jumps that the ledger lacks, or 0 if it lacks none");
+              + " Name its ledger with --ledger"
+              + OR_JUMP);
     }
     // Without a total, nothing shows whether a backup descends from a restore.
     long jumps =
@@ -103,6 +117,21 @@ public final class Ledger {
     }
   }
 
+  /** Notes a follower's folder, whose restores are from now on written here. */
+  public void enterFolder(String followerId) throws IOException {
+    if (!listsFolder(followerId)) {
+      append(new Restore(Instant.now(), FOLDER + followerId, 0), ANY_CLUSTER);
+    }
+  }
+
+  public boolean listsFolder(String followerId) throws IOException {
+    return lists(FOLDER + followerId);
+  }
+
+  private boolean lists(String backupId) throws IOException {
+    return lines().stream().anyMatch(line -> line.backupId().equals(backupId));
+  }
+
   /** Notes that a restore has loaded all, so that later backups need not jump over it again. */
   public void appendEnd(Restore restore, String masterKeyId) throws IOException {
     append(new Restore(Instant.now(), restore.backupId(), 0, restore.surcharge()), masterKeyId);
@@ -110,8 +139,6 @@ public final class Ledger {
 
   /** Puts the restore on disk. Nothing may be restored before this returns. */
   public void append(Restore restore, String masterKeyId) throws IOException {
-    String text = text();
-    String lead = text.isBlank() ? HEADING + "\n" : missingEnd(text);
     List<String> words =
         List.of(
             restore.time().toString().replace("Z", CHECKED_ZONE),
@@ -120,12 +147,14 @@ public final class Ledger {
             masterKeyId,
             "" + restore.surcharge().seqs(),
             "" + restore.surcharge().totalSeqs());
-    Files.writeString(
-        file,
-        lead + String.join(" ", words) + " " + checksum(words) + "\n",
-        StandardOpenOption.CREATE,
-        StandardOpenOption.APPEND,
-        StandardOpenOption.SYNC);
+    String line = String.join(" ", words) + " " + checksum(words) + "\n";
+    // Two followers may start at once. Closing any other handle of the file would end the lock.
+    try (var channel = FileChannel.open(file, CREATE, READ, WRITE, SYNC);
+        var _ = channel.lock()) {
+      String text = textOf(Channels.newInputStream(channel).readAllBytes());
+      String lead = text.isBlank() ? HEADING + "\n" : missingEnd(text);
+      Channels.newOutputStream(channel).write((lead + line).getBytes(UTF_8));
+    }
     try (var folder = FileChannel.open(requireNonNull(file.toAbsolutePath().getParent()))) {
       folder.force(true);
     }
@@ -211,9 +240,11 @@ public final class Ledger {
   }
 
   private String text() throws IOException {
-    return Files.notExists(file)
-        ? ""
-        : new String(Files.readAllBytes(file), UTF_8).replace("\ufeff", "");
+    return Files.notExists(file) ? "" : textOf(Files.readAllBytes(file));
+  }
+
+  private static String textOf(byte[] bytes) {
+    return new String(bytes, UTF_8).replace("\ufeff", "");
   }
 
   /** What a last line with no break needs before another can follow it. */

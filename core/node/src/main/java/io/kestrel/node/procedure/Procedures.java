@@ -102,7 +102,9 @@ public final class Procedures {
               reply,
               () ->
                   new Answer.Surcharged(
-                      log.state().epochs.surcharge(), get.fresh() ? 0 : log.stalenessNanos()));
+                      log.state().epochs.surcharge(),
+                      get.fresh() ? 0 : log.stalenessNanos(),
+                      List.copyOf(log.state().subscribers.coverage.followers())));
       case Maintenance.GetTokens(boolean fresh) ->
           read(
               fresh,

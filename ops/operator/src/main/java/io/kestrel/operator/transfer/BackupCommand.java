@@ -78,8 +78,8 @@ public final class BackupCommand extends ApiCommand {
   }
 
   private void follow() throws IOException, InterruptedException {
-    if (source.local || age != null || ledger.file != null) {
-      throw ApiException.invalid("--local, --age and --ledger do not go with --follow");
+    if (source.local || age != null) {
+      throw ApiException.invalid("--local and --age do not go with --follow");
     }
     if (Files.isRegularFile(file)) {
       throw ApiException.invalid("--follow needs a folder, and " + file + " is a file");
@@ -88,13 +88,28 @@ public final class BackupCommand extends ApiCommand {
     Folders.createPrivate(file);
     var archive = new Archive(file);
     try (var _ = archive.lock()) {
+      String id = archive.nameFollower();
+      enterInLedgers(id);
       new Follower(
               archive,
-              new Agents(agents, archive.nameFollower(), this::warn),
+              new Agents(agents, id, this::warn),
               Objects.requireNonNullElse(fullEvery, Duration.ofDays(1)),
               Objects.requireNonNullElse(keep, Duration.ofDays(7)),
               this::warn)
           .run(() -> say("following"));
+    }
+  }
+
+  /** A ledger that is out of reach must not stop the backup. */
+  private void enterInLedgers(String followerId) {
+    for (Path each : ledger.filesForFolder(file)) {
+      try {
+        new Ledger(each).enterFolder(followerId);
+      } catch (IOException e) {
+        warn(
+            "Cannot list the folder in %s, so its restore will need --extra-jump. Name another ledger with --ledger. %s"
+                .formatted(each, e));
+      }
     }
   }
 

@@ -85,6 +85,7 @@ final class BackupFile {
   private final Set<Plan> plans = new HashSet<>();
   private final Set<Long> sharedTotals = new HashSet<>();
   private final Map<String, Surcharge> noted = new HashMap<>();
+  private final Set<Integer> followers = new TreeSet<>();
   private final BackupReader facts;
   private final Verified verified;
   private boolean keepsMarks;
@@ -175,6 +176,11 @@ final class BackupFile {
   /** What it holds beside the subscribers, the catalogue and the surcharge. */
   BackupReader facts() {
     return facts;
+  }
+
+  /** The ids of the continuous backups that its clusters knew. */
+  Set<Integer> followers() {
+    return followers;
   }
 
   Surcharge surcharge() {
@@ -365,6 +371,7 @@ final class BackupFile {
           reader -> {
             wantedOf(reader)
                 .forEach(row -> rows.accept(row, requireNonNullElse(reader.baselines(), first)));
+            followers.addAll(reader.followers());
             Baselines last = requireNonNullElse(reader.baselines(), first);
             if (before == null && !first.equals(reader.firstBaselines())) {
               sharedTotals.add(first.highest().totalSeqs());

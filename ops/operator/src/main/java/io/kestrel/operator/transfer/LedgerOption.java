@@ -4,7 +4,9 @@ import static java.util.Objects.requireNonNullElse;
 
 import io.kestrel.api.ApiException;
 import io.kestrel.api.ClusterStatus;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -21,6 +23,13 @@ final class LedgerOption {
 
   Path fileFor(Path backup) {
     return requireNonNullElse(file, backup.resolveSibling(NAME));
+  }
+
+  /** A folder shares the ledger beside it, and that of any single files in it. */
+  List<Path> filesForFolder(Path folder) {
+    Path beside = fileFor(folder.toAbsolutePath().normalize());
+    Path inside = folder.resolve(NAME);
+    return file == null && Files.exists(inside) ? List.of(beside, inside) : List.of(beside);
   }
 
   static String masterKeyId(ClusterStatus status) {

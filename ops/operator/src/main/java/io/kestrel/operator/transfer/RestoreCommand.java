@@ -26,7 +26,9 @@ import java.time.format.DateTimeFormatter;
 import java.time.format.DateTimeParseException;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
@@ -97,7 +99,7 @@ public final class RestoreCommand extends ApiCommand {
       names = "--extra-jump",
       paramLabel = "SEQS",
       description =
-          "Jump this much further. Needed when the ledger does not list the backup, or has restores from before 0.7.0.")
+          "Jump this much further. Needed when the ledger does not list the backup or a folder of its cluster, or has restores from before 0.7.0.")
   @Nullable Long extraJump;
 
   @Override
@@ -109,7 +111,7 @@ public final class RestoreCommand extends ApiCommand {
     BackupFile backup = open();
     if (only == null) {
       plan(backup, "", List.of());
-      objectionToLedger(backup).ifPresent(this::warn);
+      objectionToLedger(backup, false).ifPresent(this::warn);
     }
     if (connection.isGiven() && (only != null || until != null || overwrite)) {
       try (AdminClient api = connection.open()) {
@@ -133,7 +135,8 @@ public final class RestoreCommand extends ApiCommand {
         status.alarms().stream().anyMatch(alarm -> alarm.name().equals("RESTORING"));
     checkCluster(api.list(null, 1).subscribers().isEmpty(), restoring, masterKeyId);
     BackupFile backup = open();
-    objectionToLedger(backup).ifPresent(RestoreCommand::refuse);
+    objectionToLedger(backup, originOf(backup).equals(startOf(api).cluster()))
+        .ifPresent(RestoreCommand::refuse);
     // This changes nothing. A line for a restore that may not write would tax every later one.
     raiseSurcharge(api, Surcharge.NONE);
     // A partition that has never served has no say in what was ended.
@@ -193,9 +196,11 @@ public final class RestoreCommand extends ApiCommand {
       refuse(
           "the cluster has subscribers: to put the backup's versions over them, or to finish an interrupted restore, add --overwrite");
     }
-    if (isFolder()
-        ? new Archive(file).listsCluster(masterKeyId)
-        : ledger().listsCluster(masterKeyId)) {
+    boolean known = isFolder() && new Archive(file).listsCluster(masterKeyId);
+    for (Ledger each : ledgers()) {
+      known |= each.listsCluster(masterKeyId);
+    }
+    if (known) {
       refuse(
           "the record of restores shows that this cluster's master key was in use before. If its disks were emptied since, "
               + FOUND_ANOTHER
@@ -336,15 +341,48 @@ public final class RestoreCommand extends ApiCommand {
     return Files.isDirectory(file);
   }
 
-  private Optional<String> objectionToLedger(BackupFile backup) throws IOException {
-    for (Ledger each : extraJump == null ? ledgers() : List.<Ledger>of()) {
+  private String originOf(BackupFile backup) throws IOException {
+    return isFolder() ? new Archive(file).spans().getLast().cluster() : backup.facts().cluster();
+  }
+
+  /** {@code inPlace} says that the backup's cluster still runs, so that no heir has served. */
+  private Optional<String> objectionToLedger(BackupFile backup, boolean inPlace)
+      throws IOException {
+    if (extraJump != null) {
+      return Optional.empty();
+    }
+    for (Ledger each : ledgers()) {
       Optional<String> doubt =
           isFolder() ? each.doubtAboutCuts() : each.doubtAbout(backup.facts().id());
       if (doubt.isPresent()) {
         return doubt;
       }
     }
-    return Optional.empty();
+    return inPlace ? Optional.empty() : doubtAboutFolders(backup);
+  }
+
+  /** Any folder of the backup's cluster, or a copy of it, may have been restored before. */
+  private Optional<String> doubtAboutFolders(BackupFile backup) throws IOException {
+    Map<String, String> folders = new LinkedHashMap<>();
+    if (isFolder()) {
+      folders.put(new Archive(file).followerId().orElse(""), "this folder");
+    }
+    for (int id : backup.followers()) {
+      folders.putIfAbsent("" + id, "the folder of the cluster's follower " + id);
+    }
+    for (Ledger each : ledgers()) {
+      for (String id : List.copyOf(folders.keySet())) {
+        if (each.listsFolder(id)) {
+          folders.remove(id);
+        }
+      }
+    }
+    return folders.values().stream()
+        .findFirst()
+        .map(folder ->
+            "%s is missing or does not list %s, so earlier restores are unknown and SQNs could repeat. Name the ledger that all followers share with --ledger%s"
+                .formatted(
+                    ledger.fileFor(file.toAbsolutePath().normalize()), folder, Ledger.OR_JUMP));
   }
 
   private Restore plan(BackupFile backup, String masterKeyId, List<Surcharge> ofCluster)
@@ -385,18 +423,11 @@ public final class RestoreCommand extends ApiCommand {
     return restore;
   }
 
-  /**
-   * A folder has notes of its own, but shares the ledger of any single files in it or beside it.
-   */
+  /** A folder has notes of its own, so it can do without a ledger that nobody has named. */
   private List<Ledger> ledgers() {
-    if (!isFolder() || ledger.file != null) {
-      return List.of(ledger());
-    }
-    Path folder = file.toAbsolutePath().normalize();
-    return Stream.of(ledger.fileFor(folder), folder.resolve(LedgerOption.NAME))
-        .filter(Files::exists)
-        .map(Ledger::new)
-        .toList();
+    return !isFolder() || ledger.file != null
+        ? List.of(ledger())
+        : ledger.filesForFolder(file).stream().filter(Files::exists).map(Ledger::new).toList();
   }
 
   private Ledger ledger() {

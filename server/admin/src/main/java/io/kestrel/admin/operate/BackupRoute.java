@@ -68,18 +68,14 @@ public final class BackupRoute {
       }
       SqnMark mark = source.sqnMark();
       Level level = cluster.level();
-      // A follower of 0.8.0 ends at a later header than its own, and does not say who it is.
-      Level ofHeader =
-          level.atLeast(Level.V8) && http.header(AdminClient.READS_FORMAT_5) == null
-              ? Level.V7
-              : level;
+      Level read = levelReadBy(http);
       var backup =
           new BackupWriter(
               http.contentType("application/octet-stream").res().getOutputStream(),
               key,
               began,
               level,
-              ofHeader);
+              level.atLeast(read) ? read : level);
       Optional<Rounds> rounds = roundsFromNow(local);
       backup.writeBaselines(
           rounds
@@ -110,6 +106,7 @@ public final class BackupRoute {
               .distinct()
               .toList());
       backup.writeSurcharge(new SurchargeRoutes(source).highest());
+      backup.writeFollowers(new FollowerReports(source).known());
       if (!local) {
         backup.writeCluster(SqnMark.idOf(cluster));
       }
@@ -122,6 +119,14 @@ public final class BackupRoute {
     } finally {
       running.release();
     }
+  }
+
+  /** An earlier release's follower ends at a later header than its own. */
+  private static Level levelReadBy(Context http) {
+    if (http.header(AdminClient.READS_FORMAT_6) != null) {
+      return Level.V9;
+    }
+    return http.header(AdminClient.READS_FORMAT_5) != null ? Level.V8 : Level.V7;
   }
 
   private static Answer readLocally(Cluster copy, long imsi) {
@@ -157,7 +162,7 @@ public final class BackupRoute {
     String site = copy.siteNames().get(copy.site());
     long ageSeconds = statedSeconds;
     for (Answer answer : copy.askEveryPartition(Maintenance.GetSurcharge::new)) {
-      if (!(answer instanceof Answer.Surcharged(_, long stalenessNanos))) {
+      if (!(answer instanceof Answer.Surcharged(_, long stalenessNanos, _))) {
         throw new ApiException(
             ApiException.UNAVAILABLE,
             "site %s cannot read all of its copy: a node is down, recovering, or of release 0.7.0. See 'hss status'"

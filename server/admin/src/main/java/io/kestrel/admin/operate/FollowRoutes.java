@@ -113,6 +113,7 @@ public final class FollowRoutes {
       throw Rounds.badCursor();
     }
     Rounds rounds = Rounds.at(cluster, from.positions);
+    List<Integer> followers = reports.known();
     long ageMillis = Math.clamp(System.currentTimeMillis() - from.wholeMillis, 0, MAX_AGE_MILLIS);
     int follower = reports.idOf(http.header(BackupPiece.FOLLOWER));
     if (follower != from.follower) {
@@ -149,6 +150,7 @@ public final class FollowRoutes {
         baselines != 0 && from.baselines == 0
             ? lessTotals(from.firstBounds, round)
             : from.firstBounds;
+    piece.writeFollowers(followers);
     piece.writePoint(new Point(label, now, round.whole(), lift(firstBounds, bounds)));
     piece.finish();
     var next =
