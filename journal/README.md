@@ -40,6 +40,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [S6a and S6c, read against the standards' text](reading-s6a.md)
 - [Cx](cx.md)
 - [Sh and restoration](sh.md)
+- [One mechanism for serving nodes](serving-nodes.md)
 
 ## Diameter peers
 

@@ -28,7 +28,8 @@
 
 -spec main([Folder :: string()]) -> no_return().
 main([Folder]) ->
-    [load(filename:join(Folder, Name)) || Name <- ["ietf.dia", "tgpp.dia", "s6a.dia", "s6c.dia", "cx.dia", "sh.dia"]],
+    [load(filename:join(Folder, Name)) || Name <- ["ietf.dia", "tgpp.dia", "s6a.dia", "s6c.dia", "cx.dia", "sh.dia",
+                 "slh.dia"]],
     ok = ssl:start(),
     ok = diameter:start(),
     serve().
@@ -87,6 +88,7 @@ run({call, Peer, Request, Avps}) ->
     Application = if Request == 'SRR'; Request == 'RDR'; Request == 'ALR' -> s6c;
                      Request == 'UAR'; Request == 'MAR'; Request == 'SAR'; Request == 'LIR' -> cx;
                      is_map_key('User-Identity', Avps) -> sh;
+                     Request == 'RIR' -> slh;
                      true -> s6a
                   end,
     #{} = diameter:call(Peer, Application, [Request | Avps], [{timeout, ?PATIENCE_MILLIS}]).
@@ -116,12 +118,12 @@ service(Host, Realm) ->
     [{'Origin-Host', Host}, {'Origin-Realm', Realm}, {'Vendor-Id', 0},
      {'Product-Name', "Erlang/OTP"}, {'Supported-Vendor-Id', [?TGPP]},
      {'Vendor-Specific-Application-Id',
-      [[{'Vendor-Id', ?TGPP}, {'Auth-Application-Id', [App:id()]}] || App <- [s6a, s6c, cx, sh]]},
+      [[{'Vendor-Id', ?TGPP}, {'Auth-Application-Id', [App:id()]}] || App <- [s6a, s6c, cx, sh, slh]]},
      {decode_format, map}, {string_decode, false}, {strict_arities, decode}, {strict_mbit, true},
      {restrict_connections, false}
      | [{application, [{alias, Dictionary}, {dictionary, Dictionary}, {module, ?MODULE},
                        {answer_errors, callback}, {request_errors, callback}]}
-        || Dictionary <- [diameter_gen_base_rfc6733, s6a, s6c, cx, sh]]].
+        || Dictionary <- [diameter_gen_base_rfc6733, s6a, s6c, cx, sh, slh]]].
 
 -spec transport([{atom(), term()}]) -> [diameter:transport_opt()].
 transport(Options) ->

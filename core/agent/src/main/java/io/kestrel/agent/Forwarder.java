@@ -74,6 +74,7 @@ final class Forwarder {
     boolean namesOther = !namesUs && !heading.destinationHost().isEmpty();
     Application served = Application.find(request.applicationId());
     if (served != null
+        && peers.applications().of(served).isOffered(settings)
         && isOursToServe(request, route, namesUs || staysAtHome(link, served, route), namesOther)) {
       return false;
     }

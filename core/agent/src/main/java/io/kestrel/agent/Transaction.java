@@ -197,7 +197,7 @@ final class Transaction extends Call implements Handler.Caller {
   /** Why the request has failed with this answer, or with none. */
   Reason reasonOf(@Nullable Answer answer) {
     if (!(answer instanceof Answer.Refused(Refusal told))) {
-      return answer == null ? Reason.UNCONFIRMED : Reason.INTERNAL_ERROR;
+      return answer == null ? Reason.UNCONFIRMED : Reason.UNDELIVERABLE;
     }
     Reason reason =
         timedOut ? Reason.TIMEOUT : Results.reasonOf(requireNonNullElse(refusedAs, told));

@@ -9,7 +9,8 @@ public enum Application {
   S6A(16777251, true),
   S6C(16777312, false),
   CX(16777216, true),
-  SH(16777217, true);
+  SH(16777217, true),
+  SLH(16777291, false);
 
   private static final Application[] ALL = values();
 

@@ -39,7 +39,7 @@ public final class ApplicationIds {
           new Named(16777266, "gxx"),
           new Named(16777267, "s9"),
           new Named(16777272, "s6b"),
-          new Named(16777291, "slh"),
+          new Named(Application.SLH.id(), "slh"),
           new Named(16777302, "sy"),
           new Named(16777303, "sd"),
           new Named(16777310, "s6m"),

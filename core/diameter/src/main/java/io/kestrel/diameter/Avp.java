@@ -168,6 +168,7 @@ public enum Avp {
   PDN_TYPE(1456, TGPP, Type.INT32, true),
   MEID(1471, TGPP, Type.OCTETS, true),
   SPECIFIC_APN_INFO(1472, TGPP, Type.GROUPED, true),
+  GMLC_NUMBER(1474, TGPP, Type.OCTETS, true),
   TELESERVICE_LIST(1486, TGPP, Type.GROUPED, true),
   TS_CODE(1487, TGPP, Type.OCTETS, true),
   SGSN_NUMBER(1489, TGPP, Type.OCTETS, true),

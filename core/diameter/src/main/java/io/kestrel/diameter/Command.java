@@ -1,8 +1,8 @@
 package io.kestrel.diameter;
 
 /**
- * A request and its answer: RFC 6733 section 5, TS 29.272 7.2.2, TS 29.338 5.3.2.2, TS 29.229 6.1
- * and TS 29.329 6.1.
+ * A request and its answer: RFC 6733 section 5, TS 29.272 7.2.2, TS 29.338 5.3.2.2, TS 29.229 6.1,
+ * TS 29.329 6.1 and TS 29.173 6.2.
  */
 public enum Command {
   CAPABILITIES_EXCHANGE(257, Application.BASE, "CER"),
@@ -30,6 +30,7 @@ public enum Command {
   PROFILE_UPDATE(307, Application.SH, "Sh-PUR"),
   SUBSCRIBE_NOTIFICATIONS(308, Application.SH, "SNR"),
   PUSH_NOTIFICATION(309, Application.SH, "PNR"),
+  LCS_ROUTING_INFO(8388622, Application.SLH, "RIR"),
   /** Any other. */
   UNKNOWN(0, Application.BASE, "other");
 
@@ -94,6 +95,7 @@ public enum Command {
           USER_DATA,
           PROFILE_UPDATE,
           SUBSCRIBE_NOTIFICATIONS,
+          LCS_ROUTING_INFO,
           CAPABILITIES_EXCHANGE,
           DEVICE_WATCHDOG,
           DISCONNECT_PEER,

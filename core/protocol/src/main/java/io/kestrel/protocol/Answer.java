@@ -26,6 +26,9 @@ public sealed interface Answer extends Encodable {
     ImsAnswer.Outcome outcome();
   }
 
+  /** The answers that name a serving node, or are for one. */
+  sealed interface OfNodes extends Answer permits ServingAnswer {}
+
   /** The answer of the change feed. */
   sealed interface OfFeed extends Answer permits Feed.Changes {}
 
@@ -452,6 +455,7 @@ public sealed interface Answer extends Encodable {
       case 30 -> new Mmes(in.getAll(Host::decode));
       case 55 -> new Cancels(in.getAll(Uncancelled::decode), in.getInt());
       case 31 -> Reported.decode(in);
+      case ServingAnswer.Located.TAG -> ServingAnswer.Located.decode(in);
       case ImsAnswer.TAG -> ImsAnswer.decodeFields(in);
       case ShAnswer.TAG -> ShAnswer.decodeFields(in);
       case 60 -> Surcharged.decode(in);

@@ -113,6 +113,7 @@ public final class CallBounds {
           Request.RegisteredElsewhere _,
           Request.RoutedUlr _,
           Request.FindNumber _,
+          ServingRequest.Locate _,
           ImsRequest.Query _,
           ImsRequest.Reassign _,
           ImsRequest.Unassign _,

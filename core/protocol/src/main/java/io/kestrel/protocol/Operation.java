@@ -58,6 +58,9 @@ public enum Operation {
   SET_STN_SR(118, WRITE, APPLIES_AGAIN, TOLD_ONCE_IT_YIELDS, PLAIN, ImsRequest.SetStnSr::decode),
   SNR(119, WRITE, APPLIES_AGAIN, TOLD_ONCE_IT_EXPIRES, PLAIN, ImsRequest.Subscribe::decode),
 
+  // SLh
+  RIR(230, READ, HARMLESS, TOLD_AT_ONCE, EAGER_AND_PATIENT, ServingRequest.Locate::decode),
+
   // Numbers. A late claim or disowning only makes a rival write start again.
   FIND_NUMBER(7, READ, HARMLESS, TOLD_AT_ONCE, PATIENT, Request.FindNumber::decode),
   GUESS_NUMBER(7, LOCAL_READ, HARMLESS, TOLD_AT_ONCE, PLAIN, Request.FindNumber::decode),

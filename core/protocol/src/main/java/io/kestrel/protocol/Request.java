@@ -19,6 +19,7 @@ public sealed interface Request extends Encodable
   sealed interface Keyed extends Request
       permits Authenticate,
           ImsRequest,
+          ServingRequest,
           UpdateLocation,
           HeldUp,
           EnforceBar,

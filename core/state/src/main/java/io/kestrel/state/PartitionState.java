@@ -4,6 +4,10 @@ import io.kestrel.codec.Level;
 import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.Notice;
 import io.kestrel.protocol.Provision;
+import io.kestrel.protocol.Refusal;
+import io.kestrel.protocol.ServingAnswer;
+import io.kestrel.protocol.ServingNode;
+import io.kestrel.protocol.ServingRequest;
 import io.kestrel.protocol.SubscriberState;
 import io.kestrel.protocol.TokenList;
 import io.kestrel.state.entry.Applying;
@@ -70,6 +74,17 @@ public final class PartitionState {
     return answer instanceof Answer.Found(SubscriberState found) && get.withNotices()
         ? new Answer.Found(found.with(ims.dataOf(subscribers.find(get.imsi()))))
         : answer;
+  }
+
+  /** RIR (TS 29.173 5.2.1.2). A barred phone is found too, since it may call for help. */
+  public Answer locate(ServingRequest.Locate rir) {
+    int row = subscribers.find(rir.imsi(), rir.msisdn());
+    if (row == SubscriberTable.NO_ROW) {
+      return Refusal.USER_UNKNOWN.answer();
+    }
+    ServingNode mme = eps.servingMme(row);
+    return new ServingAnswer.Located(
+        rir.imsi(), subscribers.msisdn(row), mme == null ? null : mme.host());
   }
 
   /** What to send for a notice that is still owed. */

@@ -71,6 +71,18 @@ public record DiameterConfig(
         screening);
   }
 
+  /** The same with one more entry, which counts before all others. */
+  public DiameterConfig withFirst(String host, Role... roles) {
+    return new DiameterConfig(
+        Stream.concat(Stream.of(entry(host, List.of(), roles)), peers.stream()).toList(),
+        dial,
+        routes,
+        otherRealms,
+        homePlmns,
+        limits,
+        screening);
+  }
+
   /** Describes each entry of the allow list that never counts, since the first match does. */
   public List<String> hiddenPeers() {
     List<PeerRule> rules = peers.stream().map(peer -> peer.toSetting(Screening.ENFORCE)).toList();

@@ -51,6 +51,7 @@ class TsharkTest extends LabTest {
     provokeProcedures();
     provokeTariffs();
     provokeSh();
+    provokeServingNodes();
     provokeOverload();
     provokeDialling();
     assertThat(idle.read().command()).isEqualTo(Command.DEVICE_WATCHDOG);
@@ -62,8 +63,8 @@ class TsharkTest extends LabTest {
         .contains("257", "280", "282", "317", "319", "320", "322", "309", "8388648");
     assertThat(messages.stream().filter(m -> !m.request()).map(Dissection::command).distinct())
         .contains(
-            "257", "280", "282", "316", "318", "321", "323", "306", "307", "308", "8388647",
-            "8388649");
+            "257", "280", "282", "316", "318", "321", "323", "306", "307", "308", "8388622",
+            "8388647", "8388649");
     assertThat(messages.stream().map(Dissection::result).distinct())
         .contains("2001", "3003", "3004", "5005", "E5001", "E5550");
     assertThat(messages.stream().flatMap(message -> message.avps().stream()).distinct())
@@ -162,6 +163,12 @@ class TsharkTest extends LabTest {
     server.get(about.apply("UDR").with("Data-Reference", List.of(10, 14, 26)));
     lab.admin("a", "DELETE", phone.path(), "");
     server.await("PNR");
+  }
+
+  private void provokeServingNodes() throws Exception {
+    Phone phone = lab.provision();
+    peer("tour-located", "a").get(ulr(phone));
+    peer("gmlc-tour", "a").get(Request.rir(phone));
   }
 
   private void provokeOverload() throws Exception {

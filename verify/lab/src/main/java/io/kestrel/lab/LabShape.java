@@ -109,6 +109,6 @@ public record LabShape(
         ClusterConfig.USUAL_REBUILD_SECONDS,
         standbys,
         sites,
-        peers.withIms(IMS_DOMAIN));
+        peers.withIms(IMS_DOMAIN).withFirst("gmlc*." + REALM, Role.GMLC));
   }
 }

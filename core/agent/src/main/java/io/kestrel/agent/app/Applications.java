@@ -18,7 +18,12 @@ public final class Applications {
   public Applications(List<DiameterApp> all) {
     this.all = all;
     all.forEach(app -> byId.put(app.application(), app));
-    all.forEach(app -> byNotices.put(app.notices(), app));
+    for (DiameterApp app : all) {
+      NoticeApplication notices = app.notices();
+      if (notices != null) {
+        byNotices.put(notices, app);
+      }
+    }
   }
 
   public List<DiameterApp> all() {

@@ -30,11 +30,12 @@ public interface DiameterApp {
 
   /** Whether our CER and CEA name it. */
   default boolean isOffered(AgentSettings settings) {
-    return true;
+    NoticeApplication ours = notices();
+    return (ours != null && ours.assumed) || settings.admitsAny(role());
   }
 
-  /** The shards' name for it. It writes the notices that have this one. */
-  NoticeApplication notices();
+  /** The shards' name for it, if it has notices. It writes those that have this one. */
+  @Nullable NoticeApplication notices();
 
   /** The admission class. Throws unless an HSS serves the command. */
   Handler.Work work(Command command);
@@ -48,5 +49,7 @@ public interface DiameterApp {
   void write(Notice notice, long imsi, Outbox out);
 
   /** What the nodes must do before the host's answer can end a notice; mostly null. */
-  @Nullable Request sequelTo(Notice notice, long imsi, long hostKey, Message answer);
+  default @Nullable Request sequelTo(Notice notice, long imsi, long hostKey, Message answer) {
+    return null;
+  }
 }

@@ -27,6 +27,7 @@ import io.kestrel.diameter.peer.RemoteNode;
 import io.kestrel.protocol.Digits;
 import io.kestrel.protocol.Hashes;
 import io.kestrel.protocol.Host;
+import io.kestrel.protocol.NoticeApplication;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -597,8 +598,9 @@ public final class PeerLink implements Peer.Handler {
     for (DiameterApp app : peers.applications().all()) {
       deliverable |= rule.has(app.role()) ? offered & app.application().bit() : 0;
       int bit = app.application().bit();
-      if (app.notices().assumed ? (offered & bit) == 0 : (deliverable & bit) != 0) {
-        peers.client().reaches(id, app.notices().exceptionKey);
+      NoticeApplication notices = app.notices();
+      if (notices != null && (notices.assumed ? (offered & bit) == 0 : (deliverable & bit) != 0)) {
+        peers.client().reaches(id, notices.exceptionKey);
       }
     }
     relayed.clear();

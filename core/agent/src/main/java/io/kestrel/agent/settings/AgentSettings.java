@@ -113,6 +113,15 @@ public record AgentSettings(
     return ruleFor(peers, host);
   }
 
+  public boolean admitsAny(Role role) {
+    for (PeerRule rule : peers) {
+      if (rule.has(role)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   /** The names cannot change without a restart. */
   public boolean hasNamesOf(AgentSettings other) {
     return hssHost.equals(other.hssHost)

@@ -7,7 +7,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * An entry of the allow list.
  *
- * @param host an Origin-Host, or "*." and a suffix; case does not count
+ * @param host an Origin-Host, or a pattern whose first label ends in "*", as in "aaa*.example";
+ *     case does not count
  * @param busyCode the result when nothing has happened and a retry is safe
  * @param fateUnknownCode the result when the change may have taken effect
  * @param requireTls whether plain connections are refused
@@ -45,7 +46,7 @@ public record PeerRule(
   public static final int DEFAULT_FATE_UNKNOWN_CODE = 3002;
 
   public PeerRule {
-    Checks.requireName(host.startsWith("*.") ? host.substring(2) : host);
+    Checks.requireName(host.replaceFirst("^([^.*]*)\\*\\.", "$1any."));
     Checks.require(
         !roles.isEmpty() || !applications.isEmpty(),
         "give the peer " + host + " at least one role, or applications");
@@ -120,13 +121,16 @@ public record PeerRule(
   }
 
   public boolean isWildcard() {
-    return host.startsWith("*");
+    return host.indexOf('*') >= 0;
   }
 
   public boolean matches(String name) {
-    int suffix = host.length() - 1;
-    return isWildcard()
-        ? name.regionMatches(true, name.length() - suffix, host, 1, suffix)
-        : host.equalsIgnoreCase(name);
+    int star = host.indexOf('*');
+    int suffix = host.length() - star - 1;
+    return star < 0
+        ? host.equalsIgnoreCase(name)
+        : name.length() >= star + suffix
+            && name.regionMatches(true, 0, host, 0, star)
+            && name.regionMatches(true, name.length() - suffix, host, star + 1, suffix);
   }
 }

@@ -10,6 +10,8 @@ public enum Role {
   CSCF,
   /** Send Sh requests, and so learn where subscribers are. */
   APPLICATION_SERVER,
+  /** Send SLh requests, and so learn where subscribers are. */
+  GMLC,
   /** Carry other hosts' requests, of the kinds that its other roles allow. */
   RELAY,
   /** Take the requests that a route sends away, and send its own to our MMEs through us. */

@@ -40,6 +40,7 @@ public final class Traces {
           Avp.EDRX_CYCLE_LENGTH_VALUE,
           Avp.LMSI,
           Avp.MSC_NUMBER,
+          Avp.GMLC_NUMBER,
           Avp.SC_ADDRESS,
           Avp.SM_RP_SMEA);
 

@@ -14,6 +14,7 @@ import io.kestrel.protocol.Provision;
 import io.kestrel.protocol.Refusal;
 import io.kestrel.protocol.Request;
 import io.kestrel.protocol.Scscf;
+import io.kestrel.protocol.ServingRequest;
 import io.kestrel.protocol.Turn;
 import io.kestrel.state.entry.Command;
 import java.util.ArrayList;
@@ -74,6 +75,8 @@ public final class Procedures {
       case PeerReport report -> report(report, Age.PROMPT, arrivedNanos, reply);
       case Request.Retransmitted copy -> report(copy.original(), Age.of(copy), arrivedNanos, reply);
       case Request.RouteSms srr -> routing.serve(srr, arrivedNanos, reply);
+      case ServingRequest.Locate rir ->
+          read(true, arrivedNanos, reply, () -> log.state().locate(rir));
       case Request.FindNumber find ->
           read(find.fresh(), arrivedNanos, reply, () -> log.state().numbers.find(find.msisdn()));
       case Provision.Get get ->

@@ -155,6 +155,12 @@ public final class SubscriberTable {
     return row != NO_ROW && has(row, Flag.PROVISIONED) ? row : NO_ROW;
   }
 
+  /** The same, if it has this number. Any will do for {@link Digits#NONE}. */
+  public int find(long imsi, long msisdn) {
+    int row = find(imsi);
+    return row != NO_ROW && (msisdn == Digits.NONE || msisdn == msisdn(row)) ? row : NO_ROW;
+  }
+
   /** Adds what an AIR reads of a subscriber's row, and the same row of the lane's table. */
   public void expectAir(long imsi, Rows lane, Lookahead lookahead) {
     lookahead.add(index, imsi, PROFILE.end(), lane);

@@ -63,6 +63,10 @@ public record Request(String name, Map<String, Object> avps) {
             Map.of("MME-SM-Delivery-Outcome", Map.of("SM-Delivery-Cause", cause)));
   }
 
+  public static Request rir(Phone phone) {
+    return about("RIR", phone).with("GMLC-Number", tbcd("99900300001"));
+  }
+
   /** What another HSS sends when the phone has moved. */
   public static Request clr(Phone phone, OtpPeer mme) {
     return about("CLR", phone).with("Destination-Host", mme.host()).with("Cancellation-Type", 0);

@@ -40,6 +40,7 @@ public final class TestLab {
       - {host: limited.REALM, roles: [mme], maxRequestsPerSecond: 1}
       - {host: limited-5012.REALM, roles: [mme], maxRequestsPerSecond: 1, busyCode: 5012}
       - {host: sms-only.REALM, roles: [sms-centre]}
+      - {host: 'gmlc*.REALM', roles: [gmlc]}
       - {host: dra-tls.REALM, roles: [relay, mme, sms-centre], requireTls: true}
       - {host: gentle.REALM, roles: [mme], busyCode: 5012, fateUnknownCode: 5012}
       - {host: old-hss.REALM, roles: [hss]}

@@ -2,7 +2,6 @@ package io.kestrel.agent.app.ims;
 
 import io.kestrel.agent.app.DiameterApp;
 import io.kestrel.agent.app.Handler;
-import io.kestrel.agent.settings.AgentSettings;
 import io.kestrel.agent.settings.Role;
 import io.kestrel.diameter.Application;
 import io.kestrel.diameter.Avp;
@@ -39,11 +38,6 @@ public abstract class ImsApp implements DiameterApp {
   @Override
   public final Role role() {
     return role;
-  }
-
-  @Override
-  public final boolean isOffered(AgentSettings settings) {
-    return settings.peers().stream().anyMatch(rule -> rule.has(role));
   }
 
   @Override

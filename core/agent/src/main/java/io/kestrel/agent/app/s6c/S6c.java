@@ -7,13 +7,10 @@ import io.kestrel.agent.settings.Role;
 import io.kestrel.diameter.Application;
 import io.kestrel.diameter.Avp;
 import io.kestrel.diameter.Command;
-import io.kestrel.diameter.Message;
 import io.kestrel.diameter.MessageWriter;
 import io.kestrel.protocol.Digits;
 import io.kestrel.protocol.Notice;
 import io.kestrel.protocol.NoticeApplication;
-import io.kestrel.protocol.Request;
-import org.jspecify.annotations.Nullable;
 
 /** Serves SRR and RDR, and sends ALR. */
 public final class S6c implements DiameterApp {
@@ -59,10 +56,5 @@ public final class S6c implements DiameterApp {
       alr.putInt32(Avp.MAXIMUM_UE_AVAILABILITY_TIME, alert.availableUntil());
     }
     out.send(alr);
-  }
-
-  @Override
-  public @Nullable Request sequelTo(Notice notice, long imsi, long hostKey, Message answer) {
-    return null;
   }
 }

@@ -9,12 +9,9 @@ import io.kestrel.agent.settings.Role;
 import io.kestrel.diameter.Application;
 import io.kestrel.diameter.Avp;
 import io.kestrel.diameter.Command;
-import io.kestrel.diameter.Message;
 import io.kestrel.diameter.MessageWriter;
 import io.kestrel.protocol.Notice;
 import io.kestrel.protocol.NoticeApplication;
-import io.kestrel.protocol.Request;
-import org.jspecify.annotations.Nullable;
 
 /** Serves UDR, PUR and SNR, and sends PNR. */
 public final class Sh extends ImsApp {
@@ -61,10 +58,5 @@ public final class Sh extends ImsApp {
             .endGroup();
     ShData.put(pnr, changed);
     out.send(pnr);
-  }
-
-  @Override
-  public @Nullable Request sequelTo(Notice notice, long imsi, long hostKey, Message answer) {
-    return null;
   }
 }

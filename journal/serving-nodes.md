@@ -1,0 +1,40 @@
+# One mechanism for "a node serves this subscriber"
+
+## Problem
+
+An MME and an S-CSCF each had their own registration, guard against late requests, notices and cut-off: about 660 and 1,000 lines. Texts over the IMS need an IP-SM-GW, Wi-Fi calling an AAA server,
+and 5G an AMF and an SMSF. Four more copies would repeat every bug that the first two have had, and most of those were in the parts that are alike.
+
+| | MME | S-CSCF | IP-SM-GW | AAA server | AMF | SMSF |
+|---|---|---|---|---|---|---|
+| A rival | Wins | Wins by a MAR | Wins | Is told the holder, unless it says that this has failed | Wins | Wins |
+| The one replaced gets | CLR | RTR | Nothing: Sh has no such request | RTR | A callback | Nothing |
+| A bar, new keys or a swap | CLR or IDR | RTR | It ends | RTR | A callback | It ends |
+| A changed subscription | IDR, DSR | PPR | A new number ends it | PPR | A callback | A callback |
+
+The AMF's and SMSF's columns are from memory of TS 29.503, and nothing of them is built.
+
+## What is shared
+
+A kind is a `NodeRules`: who may have such a node, a fingerprint of what the node is told, and its three notices if it has any. `Registrar` and `ServingTable` do the rest.
+
+| Concern | Rule |
+|---|---|
+| Late requests | A write yields if it has taken effect before, or may be older than the kind's or the operator's last write to the subscriber. It passes if it would change nothing. Cx and Sh use the same class, `RecentWrites`. |
+| Leaving | Only the stored node ends its registration. Leaving is noted even if nothing is stored, since the registration may still be on its way. |
+| Order of notices | That of an S-CSCF's: a node cannot take a subscriber back while its RTR may arrive, or before it has answered one that ends the service. |
+| Cut-off | After each put, and in a sweep after each change of the catalogue, the kind's two functions are asked again. No write needs to know the kinds. New keys and deletions always end a registration. |
+| Swap | The old SIM has no APN from the first step on, so it is cut off. The new SIM inherits nothing. |
+| Backups and the API | The registrations are a list in `ImsData`, which they already carry. A restore yields to any node that has written here. |
+| Memory | One table for each kind, with a place only for subscribers who have had such a node. A bit for each row spares all others the search. |
+
+## Options
+
+None of the rejected ones was built, so they have no numbers.
+
+| Question | Options | Chosen, and why |
+|---|---|---|
+| Where a registration lies | Columns of the hot row; a table beside it by row, as Cx has; a sparse table | Sparse. A table by row costs every subscriber of a partition once one uses it, and the hot row's flags are full. |
+| Whether the S-CSCF moves onto it | Now; never; only what needs no new format | The last. Its rows hold the IMS's SEQ and three states, and its rules differ by level for three releases whose logs must replay. Moving them would keep all of that and add a conversion. So it shares the guard against late writes and the order of notices, and keeps its table. |
+| Whether the MME does | | No. Its row is the way of every ULR. |
+| How a notice keeps order with an SAA | By the SAA's route, as on Cx; by sending it again after 12 s | Again. It happens only within 12 s of a SAR, and saves eight bytes and a rule about abandoned calls. |
