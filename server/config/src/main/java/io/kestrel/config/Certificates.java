@@ -1,7 +1,9 @@
 package io.kestrel.config;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
-import java.io.InputStream;
 import java.io.StringReader;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -9,11 +11,16 @@ import java.security.GeneralSecurityException;
 import java.security.PrivateKey;
 import java.security.PublicKey;
 import java.security.Signature;
+import java.security.cert.Certificate;
 import java.security.cert.CertificateException;
 import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
 import java.security.interfaces.RSAKey;
+import java.util.ArrayList;
+import java.util.Base64;
 import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.bouncycastle.asn1.ASN1Encodable;
 import org.bouncycastle.asn1.pkcs.PrivateKeyInfo;
 import org.bouncycastle.asn1.sec.SECObjectIdentifiers;
@@ -32,19 +39,39 @@ public final class Certificates {
           SECObjectIdentifiers.secp384r1,
           SECObjectIdentifiers.secp521r1);
 
+  /** The JDK takes every block of a PEM file for a certificate. RFC 7468 5.1 has the labels. */
+  private static final Pattern BLOCK =
+      Pattern.compile("-----BEGIN (?:X\\.?509 |TRUSTED )?CERTIFICATE-----([^-]*+)(-----END)?");
+
   private Certificates() {}
 
-  /** Those of a PEM file, in its order: at least one. */
+  /** Those of a file, in its order: at least one. Its keys, lists and comments are passed over. */
   public static List<X509Certificate> in(Path file) throws IOException {
-    try (InputStream in = Files.newInputStream(file)) {
-      var all = CertificateFactory.getInstance("X.509").generateCertificates(in);
+    byte[] bytes = Files.readAllBytes(file);
+    try {
+      var factory = CertificateFactory.getInstance("X.509");
+      List<Certificate> all = new ArrayList<>();
+      for (Matcher block = BLOCK.matcher(new String(bytes, ISO_8859_1)); block.find(); ) {
+        if (block.group(2) == null) {
+          throw new CertificateException("one is cut short");
+        }
+        byte[] der = Base64.getMimeDecoder().decode(block.group(1));
+        all.add(factory.generateCertificate(new ByteArrayInputStream(der)));
+      }
+      if (all.isEmpty()) { // It may be in DER or PKCS #7.
+        all.addAll(factory.generateCertificates(new ByteArrayInputStream(bytes)));
+      }
       if (all.isEmpty()) {
         throw new CertificateException("the file is empty");
       }
       return all.stream().map(X509Certificate.class::cast).toList();
-    } catch (CertificateException e) {
+    } catch (CertificateException | IllegalArgumentException e) {
       throw new IOException(file + " is not a certificate in PEM", e);
     }
+  }
+
+  public static boolean hasRevocationList(Path file) throws IOException {
+    return Files.readString(file, ISO_8859_1).contains("-----BEGIN X509 CRL-----");
   }
 
   /**

@@ -1,5 +1,6 @@
 package io.kestrel.config;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
@@ -16,6 +17,7 @@ import java.security.spec.RSAKeyGenParameterSpec;
 import java.time.Instant;
 import java.util.Base64;
 import java.util.Date;
+import java.util.List;
 import org.bouncycastle.asn1.x500.X500Name;
 import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
 import org.bouncycastle.jce.provider.BouncyCastleProvider;
@@ -53,6 +55,28 @@ class CertificatesTest {
   void anotherKeyIsRefused(String kind) throws Exception {
     var mixed = new KeyPair(generate(kind).getPublic(), generate(kind).getPrivate());
     assertThatThrownBy(() -> check(mixed, false)).hasMessageContaining("is not the key of");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"X509 CRL", "PRIVATE KEY", "CERTIFICATE REQUEST", "DH PARAMETERS"})
+  void whatIsNoCertificateIsPassedOver(String label) throws Exception {
+    check(generate("secp256r1"), false);
+    String certificate = Files.readString(dir.resolve("CERTIFICATE"));
+    String other = Files.readString(write(label, new byte[] {0x30, 0}));
+    for (String start : List.of("", "0 s:CN=hss\n", "\uFEFF", other)) {
+      Path bundle = dir.resolve("bundle");
+      Files.writeString(bundle, (start + certificate + other + certificate).replace("\n", "\r\n"));
+      assertThat(Certificates.in(bundle)).hasSize(2);
+    }
+    assertThatThrownBy(() -> Certificates.in(dir.resolve(label))).hasMessageContaining(label);
+  }
+
+  @Test
+  void aBundleThatIsCutShortIsRefused() throws Exception {
+    check(generate("secp256r1"), false);
+    String certificate = Files.readString(dir.resolve("CERTIFICATE"));
+    Path bundle = Files.writeString(dir.resolve("b"), certificate.substring(0, 93) + certificate);
+    assertThatThrownBy(() -> Certificates.in(bundle)).hasMessageContaining("not a certificate");
   }
 
   private static KeyPair generate(String kind) throws Exception {

@@ -3,7 +3,6 @@ package io.kestrel.process;
 import io.kestrel.codec.Core;
 import io.kestrel.codec.Endpoint;
 import io.kestrel.config.Address;
-import io.kestrel.config.Certificates;
 import io.kestrel.config.ClusterConfig;
 import io.kestrel.config.ConfigException;
 import io.kestrel.config.Configuration;
@@ -165,7 +164,7 @@ final class ClusterLinks {
 
   /** By key, since an authority's certificate can be renewed. */
   private static Set<PublicKey> authoritiesOf(Configuration configuration) throws IOException {
-    return Certificates.in(configuration.process().tls().ca()).stream()
+    return Authorities.in(configuration.process().tls().ca()).stream()
         .map(X509Certificate::getPublicKey)
         .collect(Collectors.toSet());
   }

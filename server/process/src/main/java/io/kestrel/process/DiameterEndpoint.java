@@ -136,6 +136,8 @@ final class DiameterEndpoint implements AutoCloseable {
 
   private static @Nullable DiameterTls loadTls(Configuration configuration) throws IOException {
     ProcessConfig.Tls files = configuration.process().diameterTls();
-    return files == null ? null : new DiameterTls(files.certificate(), files.key(), files.ca());
+    return files == null
+        ? null
+        : new DiameterTls(files.certificate(), files.key(), Authorities.in(files.ca()));
   }
 }

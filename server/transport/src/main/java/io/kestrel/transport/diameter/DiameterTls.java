@@ -6,14 +6,11 @@ import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslHandler;
 import java.io.IOException;
-import java.io.InputStream;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.KeyStore;
 import java.security.cert.Certificate;
 import java.security.cert.CertificateException;
-import java.security.cert.CertificateFactory;
 import java.security.cert.CertificateParsingException;
 import java.security.cert.X509Certificate;
 import java.util.Arrays;
@@ -35,17 +32,18 @@ public final class DiameterTls {
   private final SslContext client;
   private final X509TrustManager trust;
 
-  /** Reads PEM files: our certificate chain, its key, and the authorities that sign for peers. */
-  public DiameterTls(Path certificate, Path key, Path authorities) throws SSLException {
+  /** Reads our certificate chain and its key from PEM files. The authorities sign for peers. */
+  public DiameterTls(Path certificate, Path key, List<X509Certificate> authorities)
+      throws SSLException {
     server =
         SslContextBuilder.forServer(certificate.toFile(), key.toFile())
-            .trustManager(authorities.toFile())
+            .trustManager(authorities)
             .clientAuth(ClientAuth.REQUIRE)
             .build();
     client =
         SslContextBuilder.forClient()
             .keyManager(certificate.toFile(), key.toFile())
-            .trustManager(authorities.toFile())
+            .trustManager(authorities)
             .endpointIdentificationAlgorithm(null)
             .build();
     trust = trustIn(authorities);
@@ -75,18 +73,18 @@ public final class DiameterTls {
     return client.newHandler(channel.alloc());
   }
 
-  private static X509TrustManager trustIn(Path authorities) throws SSLException {
-    try (InputStream in = Files.newInputStream(authorities)) {
+  private static X509TrustManager trustIn(List<X509Certificate> authorities) throws SSLException {
+    try {
       KeyStore store = KeyStore.getInstance(KeyStore.getDefaultType());
       store.load(null, null);
-      for (Certificate each : CertificateFactory.getInstance("X.509").generateCertificates(in)) {
+      for (Certificate each : authorities) {
         store.setCertificateEntry("authority" + store.size(), each);
       }
       var factory = TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
       factory.init(store);
       return (X509TrustManager) factory.getTrustManagers()[0];
     } catch (IOException | GeneralSecurityException e) {
-      throw new SSLException("cannot read the authorities in " + authorities, e);
+      throw new SSLException("cannot use the authorities: " + e.getMessage(), e);
     }
   }
 

@@ -459,7 +459,7 @@ class DiameterSocketsTest {
     return new DiameterTls(
         pem(own.getCertificatePEM()),
         pem(own.getPrivateKeyPEM()),
-        pem(trusted.getCertificatePEM()));
+        List.of(trusted.getCertificate()));
   }
 
   private Path pem(String text) throws IOException {
