@@ -5,17 +5,15 @@ import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.SYNC;
 import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
-import static java.nio.file.StandardOpenOption.WRITE;
+import static java.util.Objects.requireNonNull;
 
 import io.kestrel.api.AdminClient;
 import io.kestrel.api.ApiException;
 import io.kestrel.api.ChangeLines;
 import io.kestrel.api.Json;
 import java.io.ByteArrayOutputStream;
-import java.io.FileDescriptor;
 import java.io.IOException;
 import java.net.URLEncoder;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -36,8 +34,6 @@ public final class ChangesCommand extends EveryAgentCommand {
 
   /** After this long, "now" is no longer the moment at which the command was started. */
   private static final Duration NOW_LASTS = Duration.ofSeconds(2);
-
-  private static final Path OUTPUT = Path.of("/dev/stdout");
 
   enum Include {
     DEVICES,
@@ -65,6 +61,7 @@ public final class ChangesCommand extends EveryAgentCommand {
   boolean fromNow;
 
   private final ByteArrayOutputStream unprinted = new ByteArrayOutputStream();
+  private @Nullable FeedOutput output;
   private String cursor = "";
   private long beganNanos;
 
@@ -76,6 +73,7 @@ public final class ChangesCommand extends EveryAgentCommand {
     if (cursor.isEmpty() && fromNow) {
       cursor = ChangeLines.NOW;
     }
+    output = FeedOutput.standard();
     List<AdminClient> agents = connection.openAll(others);
     try {
       readFromAny(agents);
@@ -153,31 +151,15 @@ public final class ChangesCommand extends EveryAgentCommand {
     }
   }
 
-  /**
-   * Each write ends with a line, so the next run can append to the output of one that was killed.
-   */
   private void print() throws IOException {
-    long before = Files.isRegularFile(OUTPUT) ? Files.size(OUTPUT) : -1;
-    unprinted.writeTo(System.out);
+    requireNonNull(output).print(unprinted.toByteArray());
     unprinted.reset();
-    if (System.out.checkError()) {
-      if (before >= 0) {
-        // A full disk takes a part of a line. These lines lie behind the cursor, so they come
-        // again.
-        try (var file = FileChannel.open(OUTPUT, WRITE)) {
-          file.truncate(before);
-        }
-      }
-      throw new IOException("the output takes no more lines");
-    }
   }
 
   private void keep(String next) throws IOException {
     if (cursorFile != null && !next.equals(cursor)) {
-      if (Files.isRegularFile(OUTPUT)) {
-        // A power cut must not keep the cursor and lose the lines before it.
-        FileDescriptor.out.sync();
-      }
+      // A power cut must not keep the cursor and lose the lines before it.
+      requireNonNull(output).sync();
       Path draft = cursorFile.resolveSibling(cursorFile.getFileName() + ".part");
       Files.writeString(draft, next + "\n", CREATE, TRUNCATE_EXISTING, SYNC);
       Files.move(draft, cursorFile, ATOMIC_MOVE);
