@@ -43,7 +43,7 @@ final class Open5gsDocument {
             .put("sst", 1)
             .put("default_indicator", true)
             .putArray("session");
-    for (Apn apn : profile.apns()) {
+    for (Apn apn : profile.apns().stream().limit(RowWriter.OPEN5GS_SESSIONS).toList()) {
       ObjectNode session =
           sessions
               .addObject()

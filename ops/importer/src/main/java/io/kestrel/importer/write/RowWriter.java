@@ -26,6 +26,9 @@ import org.jspecify.annotations.Nullable;
  * none can begin a spreadsheet's formula.
  */
 public final class RowWriter {
+  /** Open5GS refuses a subscriber with more (OGS_MAX_NUM_OF_SESS). */
+  public static final int OPEN5GS_SESSIONS = 4;
+
   private static final List<Attribute> OWN = Attribute.Scope.SUBSCRIBER.attributes();
 
   private final Format format;

@@ -10,7 +10,6 @@ import io.kestrel.api.ImsDataSpec;
 import io.kestrel.api.Json;
 import io.kestrel.api.SubscriberWrite;
 import io.kestrel.backup.BackupReader;
-import io.kestrel.codec.Level;
 import io.kestrel.config.setup.PrivateFile;
 import io.kestrel.importer.Format;
 import io.kestrel.importer.KnownCard;
@@ -20,17 +19,13 @@ import io.kestrel.operator.ApiCommand;
 import io.kestrel.protocol.Digits;
 import io.kestrel.protocol.ImsData;
 import io.kestrel.protocol.Item;
-import io.kestrel.protocol.Profile;
-import io.kestrel.protocol.SimStatus;
 import io.kestrel.protocol.Subscriber;
 import java.io.IOException;
 import java.io.OutputStreamWriter;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -76,11 +71,6 @@ public final class ExportCommand extends ApiCommand {
   @Mixin final TransportOptions transport = new TransportOptions();
 
   private long written;
-  private long barred;
-  private long inactive;
-  private final Map<Item.Ref, Item> catalogue = new HashMap<>();
-  private long simplified;
-  private long banned;
   private final SeenNumbers numbers = new SeenNumbers();
   private @Nullable KnownCard knownCard;
 
@@ -115,6 +105,7 @@ public final class ExportCommand extends ApiCommand {
           "give the key's --transport-check: nobody could read a file under a mistyped key");
     }
     BackupFile backup = BackupFile.of(backupFile, keyFiles);
+    var losses = new ExportLosses(format, backup.items());
     write(
         backup.items(),
         backup.subscribers(),
@@ -126,11 +117,14 @@ public final class ExportCommand extends ApiCommand {
                   for (Iterator<BackupReader.Entry> each = entries.iterator(); each.hasNext(); ) {
                     BackupReader.Entry entry = each.next();
                     if (!entry.deleted()) {
-                      copy(SubscriberWrite.of(entry.subscriber(), null), rows);
+                      SubscriberWrite row = SubscriberWrite.of(entry.subscriber(), null);
+                      copy(row, rows);
+                      losses.count(row);
                     }
                   }
                   return written;
                 }));
+    losses.warnings().forEach(this::warn);
     return exitCode();
   }
 
@@ -208,13 +202,6 @@ public final class ExportCommand extends ApiCommand {
     }
     rows.write(row);
     written++;
-    barred += Boolean.TRUE.equals(row.barred()) ? 1 : 0;
-    inactive += SimStatus.of(row.plan().own()) == SimStatus.ACTIVE ? 0 : 1;
-    Profile profile = format == Format.CSV ? null : row.plan().resolve(catalogue::get);
-    if (profile != null) {
-      banned += profile.roamingRule().equals("true") ? 0 : 1;
-      simplified += profile.withRoaming("true").level() == Level.V6 ? 0 : 1;
-    }
     if (format == Format.CSV || format == Format.OPEN5GS) {
       warnOfSecondHolder(row.imsi(), requireNonNullElse(row.msisdn(), ""));
     }
@@ -236,7 +223,6 @@ public final class ExportCommand extends ApiCommand {
 
   private void write(List<Item> items, long count, Optional<TransportKey> transportKey, Source rows)
       throws IOException {
-    items.forEach(item -> catalogue.put(item.ref(), item));
     try (var target = PrivateFile.createNew(file)) {
       var text = new OutputStreamWriter(target.out(), UTF_8);
       rows.copyTo(new RowWriter(format, text, items, count, transportKey));
@@ -247,26 +233,6 @@ public final class ExportCommand extends ApiCommand {
     if (knownCard != null) {
       say("An import of it needs this line in the file of its --known-card:");
       say(new String(Json.bytes(knownCard), UTF_8));
-    }
-    if (barred > 0 && (format == Format.VENDOR || format == Format.SRSRAN)) {
-      warn(
-          "This format has no place for bars: %,d barred subscribers are in the file as if they had service. A csv export lists them."
-              .formatted(barred));
-    }
-    if (inactive > 0 && format != Format.CSV) {
-      warn(
-          "This format has no place for a status: %,d SIMs that are in stock or swapped are in the file with their keys, and another HSS may serve them. A csv export lists them."
-              .formatted(inactive));
-    }
-    if (simplified > 0) {
-      warn(
-          "This format has no place for some fields of the tariffs of %,d subscribers. A csv export and 'hss catalogue export' hold all of them."
-              .formatted(simplified));
-    }
-    if (banned > 0) {
-      warn(
-          "This format has no place for a ban on roaming: %,d subscribers are in the file as if they may roam. A csv export names their profiles."
-              .formatted(banned));
     }
   }
 }

@@ -1,7 +1,6 @@
 package io.kestrel.operator.transfer;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import io.kestrel.api.SubscriberWrite;
@@ -30,17 +29,6 @@ import org.jspecify.annotations.Nullable;
 record FormatView(@Nullable String profile, boolean wholeProfile, List<StaticAddress> addresses) {
   private static final String IMSI = "001010000000001";
   private static final String KEY = "00".repeat(16);
-  private static final ReadOptions PLAIN =
-      new ReadOptions(
-          OptionalInt.empty(),
-          List.of(),
-          Optional.empty(),
-          Optional.empty(),
-          false,
-          Optional.empty(),
-          Optional.empty(),
-          0,
-          false);
 
   /** The profile is a resolved plan, so it names no APN of the catalogue. */
   static FormatView of(Format format, Profile profile, @Nullable Map<String, String> addresses)
@@ -51,14 +39,28 @@ record FormatView(@Nullable String profile, boolean wholeProfile, List<StaticAdd
             new SubscriberWrite(
                 IMSI, "", KEY, null, KEY, "8000", 0L, profile.name(), false, addresses, null));
     var file = new ByteArrayInputStream(text.toString().getBytes(UTF_8));
-    if (!(RowReader.open(format, file, PLAIN, (_, _) -> {}).next() instanceof Row.Good row)) {
+    if (!(RowReader.open(format, file, plain(format), (_, _) -> {}).next()
+        instanceof Row.Good row)) {
       return new FormatView(null, false, List.of());
     }
     Profile read = requireNonNullElse(row.profile(), Profile.DEFAULT);
     return new FormatView(
-        requireNonNull(row.write().profile()),
+        requireNonNullElse(row.write().profile(), read.name()),
         serviceOf(read).equals(serviceOf(profile)),
         row.write().addresses());
+  }
+
+  private static ReadOptions plain(Format format) {
+    return new ReadOptions(
+        format == Format.VENDOR ? OptionalInt.of(10) : OptionalInt.empty(),
+        List.of(),
+        Optional.empty(),
+        Optional.empty(),
+        false,
+        Optional.empty(),
+        Optional.empty(),
+        0,
+        false);
   }
 
   /** Without the name and the context ids, which an import makes up. */

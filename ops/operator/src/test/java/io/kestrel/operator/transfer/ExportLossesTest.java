@@ -1,0 +1,98 @@
+package io.kestrel.operator.transfer;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kestrel.api.Fields;
+import io.kestrel.api.Json;
+import io.kestrel.api.ProfileSpec;
+import io.kestrel.api.SubscriberWrite;
+import io.kestrel.importer.Format;
+import io.kestrel.importer.write.RowWriter;
+import io.kestrel.protocol.Profile;
+import java.io.IOException;
+import java.io.StringWriter;
+import java.util.List;
+import java.util.Optional;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class ExportLossesTest {
+  private static final String FIVE_APNS =
+      "'apns':[{'name':'a'},{'name':'b'},{'name':'c'},{'name':'d'},{'name':'e'}]";
+
+  /** Each row has a profile's fields, a subscriber's, and the formats that lose something. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      value = {
+        "|||",
+        "| 'barred':true | VENDOR SRSRAN | bars",
+        "| 'status':'stock' | VENDOR SRSRAN OPEN5GS | a status",
+        "| 'msisdn':'4477' | VENDOR SRSRAN | numbers",
+        "| 'roaming':false | VENDOR SRSRAN OPEN5GS | roaming",
+        "| 'uplinkBitsPerSecond':64000 | VENDOR SRSRAN | tariffs",
+        "| 'uplinkBitsPerSecond':3000000001 | VENDOR SRSRAN OPEN5GS | tariffs",
+        "| 'staticAddresses':{'internet':'10.0.0.1'} | VENDOR | addresses",
+        "| 'staticAddresses':{'internet':'2001:db8::'} | VENDOR SRSRAN | addresses",
+        "| 'ims':{'stnSr':'4477'} | CSV VENDOR SRSRAN OPEN5GS | Sh data",
+        "'apns':[] || VENDOR SRSRAN | without APNs",
+        "'sms':false || VENDOR SRSRAN | tariffs",
+        "'deniedRats':['nb-iot'] || VENDOR SRSRAN | tariffs",
+        "'barring':['outgoing'] || VENDOR SRSRAN OPEN5GS | tariffs",
+        "'periodicUpdateSeconds':59 || VENDOR SRSRAN OPEN5GS | tariffs",
+        "'apns':[{'name':'internet','qci':7}] || VENDOR | tariffs",
+        "'apns':[{'name':'corp'}] || VENDOR SRSRAN | tariffs",
+        "'apns':[{'name':'internet','pdnType':'non-ip'}] || VENDOR SRSRAN OPEN5GS | tariffs",
+        "'apns':[{'name':'internet','pdnType':'ipv4-or-ipv6'}] || VENDOR SRSRAN OPEN5GS | tariffs",
+        FIVE_APNS + " || VENDOR SRSRAN OPEN5GS | tariffs"
+      })
+  void eachLossIsCounted(String tariff, String own, String losers, String what) throws IOException {
+    for (Format format : Format.values()) {
+      var losses = new ExportLosses(format, List.of(profile("gold", tariff)));
+      losses.count(row("gold", own));
+      if (losers != null && losers.contains(format.name())) {
+        assertThat(losses.warnings()).as("%s", format).anyMatch(each -> each.contains(what));
+      } else {
+        assertThat(losses.warnings()).as("%s", format).isEmpty();
+      }
+    }
+  }
+
+  @Test
+  void open5gsGetsNoMoreSessionsThanItTakes() throws IOException {
+    List<Profile> catalogue = List.of(profile("gold", FIVE_APNS));
+    var text = new StringWriter();
+    new RowWriter(Format.OPEN5GS, text, catalogue, 1, Optional.empty()).write(row("gold", null));
+    assertThat(Json.MAPPER.readTree(text.toString()).at("/slice/0/session")).hasSize(4);
+    var losses = new ExportLosses(Format.OPEN5GS, catalogue);
+    losses.count(row("gold", null));
+    assertThat(losses.warnings()).anyMatch(each -> each.contains("more than 4 APNs: 1 "));
+  }
+
+  /** An import refuses any other name that its cluster lacks. */
+  @Test
+  void aChangedDefaultProfileIsNamedForCsv() throws IOException {
+    var losses = new ExportLosses(Format.CSV, List.of(profile("default", "'apns':[]")));
+    losses.count(row("default", null));
+    assertThat(losses.warnings()).singleElement().asString().contains("named default");
+  }
+
+  private static Profile profile(String name, String fields) {
+    return parse("{" + (fields == null ? "" : fields) + "}", ProfileSpec.class).toNamed(name);
+  }
+
+  private static SubscriberWrite row(String profile, String fields) {
+    String json =
+        "{'k':'%1$s','opc':'%1$s','profile':'%2$s'%3$s}"
+            .formatted("11".repeat(16), profile, fields == null ? "" : "," + fields);
+    long imsi = Fields.imsi("001010000000001");
+    return SubscriberWrite.of(parse(json, SubscriberWrite.class).toSubscriber(imsi), null);
+  }
+
+  private static <T> T parse(String json, Class<T> type) {
+    return Json.parse(json.replace('\'', '"').getBytes(UTF_8), type);
+  }
+}
