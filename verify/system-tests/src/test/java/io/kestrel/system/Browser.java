@@ -60,6 +60,10 @@ final class Browser implements AutoCloseable {
     driver.get(page.toString());
   }
 
+  void back() {
+    driver.navigate().back();
+  }
+
   WebElement find(String selector) {
     return driver.findElement(By.cssSelector(selector));
   }

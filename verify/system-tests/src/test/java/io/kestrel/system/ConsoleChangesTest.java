@@ -16,6 +16,8 @@ import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The console says "Saved" only for what it stored, and asks before it destroys. */
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
@@ -139,6 +141,133 @@ class ConsoleChangesTest {
     assertThat(browser.text("#listed, #matches")).isBlank();
   }
 
+  /** A browser keeps either the whole page, or else its fields. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void anEarlierPageOfTheTabKeepsNothingForTheNextUser(boolean keptWhole) throws Exception {
+    if (!keptWhole) {
+      browser.run("navigator.locks.request('held', () => new Promise(() => {}))");
+    }
+    find(number, customer);
+    browser.fill("#peer-filter", number);
+    browser.fill("#item-filter", number);
+    browser.fill("[name=ofPrefix]", number);
+    browser.open(lab.admin(1).resolve("/icon.svg"));
+    browser.open(lab.admin());
+    browser.await("#find", "Find");
+    browser.press("#sign-out");
+    browser.await("#sign-in", "Sign in");
+    browser.back();
+    browser.back();
+    assertThat(browser.text("body")).doesNotContain(customer);
+    browser.await("#sign-in", "Sign in");
+    browser.enter("#token", lab.token());
+    browser.await("#find", "Find");
+    String values = "[...document.querySelectorAll('input, textarea')].map(each => each.value)";
+    assertThat(browser.run("return document.body.textContent + " + values)).doesNotContain(number);
+  }
+
+  @Test
+  void anOpcAloneIsNotCalledSaved() throws Exception {
+    find(customer);
+    patch(customer, "barred", true);
+    patch(customer, "barred", false);
+    browser.enter("[name=opc]", "11".repeat(16));
+    outcomeFor(customer);
+    assertThat(browser.text("#outcome.good")).isEmpty();
+  }
+
+  /** A site's silence holds such a change up only until that site is suspended. */
+  @ParameterizedTest
+  @ValueSource(strings = {"#save", "#delete"})
+  @Order(Integer.MAX_VALUE - 1)
+  void aRepeatIsNotCalledDoneWhileASiteHasNotHeardOfIt(String button) throws Exception {
+    find(customer);
+    browser.run("window.confirm = () => true");
+    browser.fill("[name=k]", "22".repeat(16));
+    browser.fill("[name=opc]", "22".repeat(16));
+    lab.ok("lab split a,b c");
+    try {
+      OperatedLab.await(
+          "a and b own all",
+          () -> api.status().owners().stream().allMatch(site -> site == 0 || site == 1));
+      for (int tries = 0; tries < 2; tries++) {
+        browser.press(button);
+        assertThat(outcomeFor(customer)).contains("may or may not have been stored");
+      }
+    } finally {
+      lab.ok("lab heal");
+    }
+    OperatedLab.await(
+        "a repeat is confirmed",
+        () -> {
+          browser.press(button);
+          return outcomeFor(customer).contains("at two sites");
+        });
+    OperatedLab.await("c is back", () -> api.status().owners().contains(2));
+  }
+
+  @Test
+  void newKeysAndAnEmptiedNumberAreAskedAbout() throws Exception {
+    int version = api.get(customer).version();
+    find(customer);
+    browser.enter("[name=msisdn]", "");
+    assertThat(browser.awaitDialog().getText()).contains(number, "without a number");
+    browser.dialog().dismiss();
+    browser.fill("[name=msisdn]", number);
+    browser.fill("[name=k]", "33".repeat(16));
+    browser.enter("[name=opc]", "33".repeat(16));
+    assertThat(browser.dialog().getText()).contains("keys of " + customer);
+    browser.dialog().dismiss();
+    assertThat(api.get(customer).version()).isEqualTo(version);
+  }
+
+  @Test
+  void theFocusStaysAfterASave() throws Exception {
+    find(customer);
+    browser.enter("[name=uplink]", "64000");
+    assertThat(outcomeFor(customer)).contains("Saved");
+    OperatedLab.await(
+        "the field has the focus",
+        () -> browser.run("return document.activeElement.name").equals("uplink"));
+  }
+
+  @Test
+  void aNationalNumberGetsAHint() throws Exception {
+    browser.enter("#query", "07700 900123");
+    browser.await("#outcome", "country code");
+  }
+
+  @Test
+  void aCareDeskCountsButListsOnlyACardsImsis() throws Exception {
+    String card = "8944000000000000001";
+    patch(customer, "iccid", card);
+    patch(spare, "iccid", card);
+    signIn(lab.ok("token create counter --role care --expires 1h"));
+    browser.enter("[name=ofPrefix]", customer);
+    browser.await("#matches", "1 found");
+    assertThat(browser.text("#listed")).isBlank();
+    browser.fill("[name=ofPrefix]", "");
+    browser.enter("[name=ofIccid]", card);
+    browser.await("#matches", "2 found");
+    assertThat(browser.text("#listed")).contains(customer, spare);
+  }
+
+  @Test
+  void theCatalogueKeepsTypedTextAndAdmitsDoubt() throws Exception {
+    browser.press("#item-new");
+    browser.await("#item-save", "Save");
+    browser.fill("#item-json", "{\"sms\": false}");
+    browser.press("#item-new");
+    browser.dialog().dismiss();
+    assertThat(browser.find("#item-json").getDomProperty("value")).contains("sms");
+    browser.enter("#item-name", ".");
+    browser.await("#item-outcome", "A name needs");
+    browser.intercept("(call, send) => call.startsWith('PUT') ? Promise.reject() : send()");
+    browser.enter("#item-name", "lost");
+    browser.await("#item-outcome", "may or may not be stored");
+  }
+
   @Test
   void aNullInTheCatalogueOpensNoRoaming() throws Exception {
     browser.press("#item-new");
@@ -191,7 +320,11 @@ class ConsoleChangesTest {
   }
 
   private static void find(String imsi) throws Exception {
-    browser.enter("#query", imsi);
+    find(imsi, imsi);
+  }
+
+  private static void find(String query, String imsi) throws Exception {
+    browser.enter("#query", query);
     browser.await("#identity", imsi);
   }
 

@@ -181,6 +181,7 @@ class ConsoleTest {
           {error: 'the owner cannot be asked'}, {status: 503, headers: {'Hss-Refusal': '503'}})
         """);
     browser.await("#trouble", "the owner cannot be asked");
+    assertThat(browser.text("#trouble")).contains("cut off");
     assertThat(browser.text("#sign-out")).isNotEmpty();
   }
 
@@ -297,6 +298,7 @@ class ConsoleTest {
     lab.ok("subscriber set " + imsi(87) + " --barred false");
     browser.fill("[name=k]", KEY);
     browser.enter("[name=opc]", KEY);
+    browser.dialog().accept();
     browser.await("#outcome.bad", "Nothing was stored");
   }
 

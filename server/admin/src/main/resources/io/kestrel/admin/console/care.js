@@ -52,6 +52,7 @@ export async function listMatches(prefix = plainNumber(filter.ofPrefix.value)) {
       ["barred", filter.ofBar.value],
       ["status", filter.ofStatus.value],
       ["mme", filter.ofMme.value.trim()],
+      ["iccid", plainNumber(filter.ofIccid.value)],
       [prefix.startsWith("+") ? "numberPrefix" : "prefix", prefix],
     ].filter(([, value]) => value),
   );
@@ -62,7 +63,8 @@ export async function listMatches(prefix = plainNumber(filter.ofPrefix.value)) {
     /** @type {Subscriber[]} */
     const found = [];
     let next = "0-0";
-    while (next && found.length < MOST_ROWS) {
+    const mayList = document.body.dataset.role !== "care" || query.has("iccid");
+    while (mayList && next && found.length < MOST_ROWS) {
       const page = await call(`subscribers?limit=${MOST_ROWS - found.length}&cursor=${next}&${query}`);
       if (turn !== asked) {
         return;
@@ -71,10 +73,11 @@ export async function listMatches(prefix = plainNumber(filter.ofPrefix.value)) {
       next = page.next;
       fillTable("listed", ["IMSI", "MSISDN", "Profile", "Barred", "Status", "MME"], found.map(cellsOf));
     }
-    if (found.length === 0 && /^00[1-9]/.test(prefix)) {
+    const total = next ? (await call(`subscribers:count?${query}`, { signal: AbortSignal.timeout(COUNT_MILLIS) })).count : found.length;
+    if (total === 0 && turn === asked && /^00[1-9]/.test(prefix)) {
       return listMatches(prefix.replace("00", "+"));
     }
-    say(`${count(next ? (await call(`subscribers:count?${query}`, { signal: AbortSignal.timeout(COUNT_MILLIS) })).count : found.length)} found, ${found.length} shown.`);
+    say(`${count(total)} found, ${mayList ? `${found.length} shown` : "and the role care lists only by ICCID"}.`);
   } catch (error) {
     say(/** @type {Error} */ (error).message);
   }

@@ -1,6 +1,6 @@
 // @ts-check
 import { call, callTagged, hasStatus, NO_ANSWER, PRECONDITION_FAILED } from "./api.js";
-import { byId, count, element, fillTable } from "./dom.js";
+import { byId, count, element, fillTable, keepingFocus } from "./dom.js";
 
 const MAX_ROWS = 100;
 const MAX_SUMMARY_CHARS = 300;
@@ -22,15 +22,22 @@ const json = /** @type {HTMLTextAreaElement} */ (byId("item-json"));
 /** That of the item in the form; empty for a new one. */
 let etag = "";
 
+/** The kind of that item, and its text before any typing. */
+let opened = { kind: "", text: "" };
+
 export function startCataloguePanel() {
   kind.append(...Object.entries(KINDS).map(([path, { title }]) => new Option(title, path)));
   on(byId("item-search"), "submit", list);
-  on(kind, "change", () => {
+  on(kind, "change", async () => {
+    if (!mayDropText()) {
+      kind.value = opened.kind;
+      return "";
+    }
     byId("item-edit").hidden = true;
     byId("items").replaceChildren();
     return list();
   });
-  on(byId("item-new"), "click", async () => edit({ body: KINDS[kind.value].example, etag: "" }));
+  on(byId("item-new"), "click", async () => (mayDropText() ? edit({ body: KINDS[kind.value].example, etag: "" }) : ""));
   on(byId("item-edit"), "submit", save);
   on(byId("item-delete"), "click", remove);
 }
@@ -40,20 +47,30 @@ export function startCataloguePanel() {
  * @param {HTMLElement} target @param {string} type @param {() => Promise<string|void>} action gives what to say of it
  */
 function on(target, type, action) {
-  target.addEventListener(type, async (event) => {
+  target.addEventListener(type, (event) => {
     event.preventDefault();
-    panel.disabled = true;
-    say("Waiting…", "muted");
-    try {
-      say((await action()) ?? "", "good");
-    } catch (error) {
-      const advice = hasStatus(error, NO_ANSWER, PRECONDITION_FAILED) ? ". Press List and then its name, to edit what is stored" : "";
-      say(`${/** @type {Error} */ (error).message}${advice}.`, "bad");
-    } finally {
-      panel.disabled = false;
-    }
+    keepingFocus(() => run(action));
   });
   return target;
+}
+
+/** @param {() => Promise<string|void>} action */
+async function run(action) {
+  panel.disabled = true;
+  say("Waiting…", "muted");
+  try {
+    say((await action()) ?? "", "good");
+  } catch (error) {
+    const doubt = hasStatus(error, NO_ANSWER) && (action === save || action === remove) ? ", so the change may or may not be stored" : "";
+    const advice = hasStatus(error, NO_ANSWER, PRECONDITION_FAILED) ? ". Press List and then its name, to edit what is stored" : "";
+    say(`${/** @type {Error} */ (error).message}${doubt}${advice}.`, "bad");
+  } finally {
+    panel.disabled = false;
+  }
+}
+
+function mayDropText() {
+  return byId("item-edit").hidden || json.value === opened.text || confirm(`Drop your unsaved changes to ${nameField.value || "the new item"}?`);
 }
 
 /** @param {string} text @param {"good"|"bad"|"muted"} tone */
@@ -64,6 +81,10 @@ function say(text, tone) {
 
 /** @param {string} name */
 function pathOf(name) {
+  // These would make the path of another call.
+  if (/^\.*$|[/\\%]/.test(name.trim())) {
+    throw new Error("A name needs a letter or a digit, and takes no slash or percent sign");
+  }
   return `${kind.value}/${encodeURIComponent(name.trim())}`;
 }
 
@@ -73,7 +94,7 @@ async function list() {
   /** @type {{name: string}[]} */
   const found = answer[kind.value].filter((/** @type {object} */ item) => JSON.stringify(item).toLowerCase().includes(wanted));
   const rows = found.slice(0, MAX_ROWS).map(({ name, ...fields }) => [
-    on(element("button", "", name), "click", async () => edit(await callTagged(pathOf(name)))),
+    on(element("button", "", name), "click", async () => (mayDropText() ? edit(await callTagged(pathOf(name))) : "")),
     (answer.incomplete.includes(name) ? "Its last change reached only some partitions: save it again. " : "") + summary(fields),
   ]);
   fillTable("items", ["Name", "Fields"], rows);
@@ -99,6 +120,7 @@ function edit({ body: { name = "", ...fields }, etag: tag }) {
   nameField.value = name;
   nameField.readOnly = !!etag;
   json.value = JSON.stringify(fields, null, 2);
+  opened = { kind: kind.value, text: json.value };
   byId("item-delete").hidden = !etag;
   byId("item-edit").hidden = false;
 }

@@ -82,7 +82,8 @@ async function poll() {
     showSilence();
     if (hasStatus(error, UNAVAILABLE)) {
       showReach(() => false);
-      showTrouble(`What is shown is old. This agent says: ${/** @type {Error} */ (error).message}.`);
+      const old = byId("holder").hidden ? "" : ", so what is shown is old";
+      showTrouble(`This site is cut off, or its nodes do not answer${old}. Its agent says: ${/** @type {Error} */ (error).message}.`);
     }
     byId("sign-out").hidden = false;
   } finally {
@@ -100,6 +101,9 @@ byId("sign-in").addEventListener("submit", (event) => {
   poll();
 });
 byId("sign-out").addEventListener("click", () => signOut(""));
+// The tab may have another user by the time that Back leads here.
+addEventListener("pagehide", () => (document.body.hidden = true));
+addEventListener("pageshow", (event) => event.persisted && location.reload());
 startSubscriberPanel();
 startCataloguePanel();
 if (sessionStorage.getItem("token")) {

@@ -39,6 +39,15 @@ export function fillTable(id, heading, rows) {
   byId(id).replaceChildren(row("th", heading), ...rows.map((cells) => row("td", cells)));
 }
 
+/** A control loses the focus while it is disabled or hidden. @param {() => unknown} action */
+export async function keepingFocus(action) {
+  const focused = /** @type {HTMLElement} */ (document.activeElement);
+  await action();
+  if (document.activeElement === document.body) {
+    focused.focus({ preventScroll: true });
+  }
+}
+
 /** @param {number} value */
 export function count(value) {
   return Math.round(value).toLocaleString("en");

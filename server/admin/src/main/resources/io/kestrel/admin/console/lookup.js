@@ -43,8 +43,9 @@ export async function lookUp(typed) {
       certain &&= !hasStatus(error, UNAVAILABLE);
     }
   }
+  const hint = /^0[1-9]/.test(number) ? " A number begins with its country code, in place of the 0." : "";
   throw new Error(
-    certain ? `No subscriber has ${number}.` : `No site within reach has ${number}, and its owner cannot be asked.`,
+    certain ? `No subscriber has ${number}.${hint}` : `No site within reach has ${number}, and its owner cannot be asked.`,
   );
 }
 

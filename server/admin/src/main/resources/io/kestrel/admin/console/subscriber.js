@@ -1,7 +1,7 @@
 // @ts-check
-import { call, hasStatus, NO_ANSWER, NOT_FOUND, PRECONDITION_FAILED, UNAVAILABLE } from "./api.js";
+import { call, callTagged, hasStatus, NO_ANSWER, NOT_FOUND, PRECONDITION_FAILED, UNAVAILABLE } from "./api.js";
 import { clearMatches, listMatches, showCare } from "./care.js";
-import { byId, count, fillTable } from "./dom.js";
+import { byId, count, fillTable, keepingFocus } from "./dom.js";
 import { lookUp, plainNumber, read } from "./lookup.js";
 
 /**
@@ -101,7 +101,7 @@ export function startSubscriberPanel() {
 function on(id, type, action) {
   byId(id).addEventListener(type, (event) => {
     event.preventDefault();
-    action();
+    keepingFocus(action);
   });
 }
 
@@ -180,21 +180,28 @@ function fields() {
   };
 }
 
-/** Repository data goes with a number, and servers write it without changing the ETag. @param {string} msisdn */
-async function mayGiveUp(msisdn) {
+/** Repository data goes with a number, and servers write it without changing the ETag. @param {string} msisdn @param {string} next */
+async function mayGiveUp(msisdn, next) {
   panel.disabled = true;
   const lost = await call(`numbers/${msisdn}`).then(
     (/** @type {import("./lookup.js").Subscriber} */ now) => now.state.ims?.repositoryData?.map((each) => each.serviceIndication).join(", "),
     (error) => (hasStatus(error, NOT_FOUND) ? "" : "which cannot be read now"),
   );
   panel.disabled = false;
-  return !lost || confirm(`Give up +${msisdn}? Its repository data (${lost}), such as call settings, is gone for good.`);
+  const costs = [
+    !next && "The subscriber is left without a number, and another may take this one.",
+    lost && `Its repository data (${lost}), such as call settings, is gone for good.`,
+  ].filter(Boolean);
+  return costs.length === 0 || confirm(`Give up +${msisdn}? ${costs.join(" ")}`);
 }
 
 /** @param {Found} found @param {string} [status] */
 async function save({ subscriber: { imsi, msisdn }, etag }, status) {
   const body = { ...fields(), status };
-  if (msisdn && msisdn !== body.msisdn.replace("+", "") && !(await mayGiveUp(msisdn))) {
+  if (body.k && body.opc && !confirm(`Replace the keys of ${imsi}? The stored ones are gone for good, and a SIM that has them gets no service.`)) {
+    return;
+  }
+  if (msisdn && msisdn !== body.msisdn.replace("+", "") && !(await mayGiveUp(msisdn, body.msisdn))) {
     return;
   }
   const done = await change(imsi, "PATCH", { "If-Match": etag }, `Saved ${imsi} at two sites.`, body);
@@ -291,11 +298,13 @@ async function act(imsi, action) {
 async function change(imsi, method, headers, done, body) {
   beginChange(imsi);
   try {
-    await call(`subscribers/${imsi}`, { method, headers, body: JSON.stringify(body) });
-    return done;
+    return await call(`subscribers/${imsi}`, { method, headers, body: JSON.stringify(body) }).then(
+      () => done,
+      (error) => (hasStatus(error, PRECONDITION_FAILED) ? repeatIfHeld(imsi, body) : Promise.reject(error)),
+    );
   } catch (error) {
     if (hasStatus(error, PRECONDITION_FAILED)) {
-      return await judgeByRecord(imsi, body).catch(() => sayInDoubt(imsi, "It cannot be read again"));
+      return sayInDoubt(imsi, "Others keep changing it");
     }
     if (hasStatus(error, NO_ANSWER)) {
       return sayInDoubt(imsi, "No answer came");
@@ -315,23 +324,38 @@ function sayInDoubt(imsi, why) {
 
 /**
  * A 412 may answer the repeat of a call that was stored: a browser repeats one unasked if its connection is reset.
+ * A record that has the change proves nothing, since a site may not have heard of it. So the change is sent again, on that record.
  * @param {string} imsi @param {Change} [wanted] none for a deletion @returns {Promise<string|undefined>}
  */
-async function judgeByRecord(imsi, wanted) {
-  /** @type {import("./lookup.js").Subscriber|undefined} */
-  const now = await call(`subscribers/${imsi}`).catch((error) => (hasStatus(error, NOT_FOUND) ? undefined : Promise.reject(error)));
-  if (!now && !wanted) {
+async function repeatIfHeld(imsi, wanted) {
+  const path = `subscribers/${imsi}`;
+  /** @param {unknown} error */
+  const absent = (error) => (hasStatus(error, NOT_FOUND) ? undefined : Promise.reject(error));
+  let now, held;
+  try {
+    now = await callTagged(path).catch(absent);
+    held = now && wanted ? await holds(now.body, wanted) : !now && !wanted;
+  } catch {
+    return sayInDoubt(imsi, "It cannot be read again");
+  }
+  if (!held) {
+    return sayNotHeld(imsi, now?.body);
+  }
+  if (!now) {
+    await call(path, { method: "DELETE", headers: { "If-None-Match": "*" } }).catch(absent);
     return `Deleted ${imsi} at two sites, by this change or another.`;
   }
-  if (now && wanted && (await holds(now, wanted))) {
-    return `${shown ? "Saved" : "Added"} ${imsi} at two sites, by this change or another like it.`;
-  }
+  await call(path, { method: "PATCH", headers: { "If-Match": now.etag }, body: JSON.stringify(wanted) });
+  return `${shown ? "Saved" : "Added"} ${imsi} at two sites, by this change or another like it.`;
+}
+
+/** @param {string} imsi @param {import("./lookup.js").Subscriber} [now] @returns {undefined} */
+function sayNotHeld(imsi, now) {
   const why = !now ? "has been deleted" : shown ? "has changed since it was shown" : "already exists";
   // Every write raises the version. After more than one, an earlier of them may have been ours.
   const oneWrite = now?.version === (shown?.subscriber.version ?? 0) + 1;
   const text = oneWrite ? `Nothing was stored: ${imsi} ${why}.` : `${imsi} ${why}, and does not have your change now.`;
   say(`${text} Reload it, and then make your change.`, "bad", imsi);
-  return undefined;
 }
 
 /** @param {import("./lookup.js").Subscriber} now @param {Change} wanted */
