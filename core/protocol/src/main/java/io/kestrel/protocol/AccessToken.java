@@ -45,7 +45,9 @@ public record AccessToken(
     CARE,
     PROVISIONING,
     BACKUP,
-    OPERATOR;
+    OPERATOR,
+    EXPORT,
+    FEED;
 
     public String word() {
       return name().toLowerCase(Locale.ROOT);
@@ -63,6 +65,9 @@ public record AccessToken(
   }
 
   public Level level() {
+    if (role == Role.EXPORT || role == Role.FEED) {
+      return Level.V9;
+    }
     return grants.equals(ALL_GRANTS) ? Level.V7 : Level.V8;
   }
 
@@ -90,7 +95,7 @@ public record AccessToken(
 
   @Override
   public void encode(Encoder out) {
-    if (level() == Level.V8) {
+    if (!grants.equals(ALL_GRANTS)) {
       out.putString(HAS_GRANTS).putAll(grants, out::putString);
     }
     out.putString(name)

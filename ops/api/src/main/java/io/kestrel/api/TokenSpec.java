@@ -100,7 +100,8 @@ public record TokenSpec(
         .filter(each -> each.word().equalsIgnoreCase(role))
         .findAny()
         .orElseThrow(() ->
-            ApiException.invalid("role must be monitor, care, provisioning, backup or operator"));
+            ApiException.invalid(
+                "role must be monitor, care, export, feed, provisioning, backup or operator"));
   }
 
   /** An empty list, as from an unset variable, must not stand for everybody. */

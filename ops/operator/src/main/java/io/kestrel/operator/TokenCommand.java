@@ -43,7 +43,7 @@ public final class TokenCommand {
         names = "--role",
         required = true,
         paramLabel = "ROLE",
-        description = "monitor, care, provisioning, backup or operator.")
+        description = "monitor, care, export, feed, provisioning, backup or operator.")
     String role = "";
 
     @Option(

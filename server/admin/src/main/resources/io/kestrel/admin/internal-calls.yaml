@@ -3,7 +3,7 @@
 paths:
   /v1/subscribers:torn:
     get:
-      x-roles: [care, provisioning, operator, backup, read-only]
+      x-roles: [export, provisioning, operator, backup, read-only]
       summary: For a local backup or export, the SIMs that lack a step of their swap in the copy at this agent's site
       responses:
         "200": {description: "sims (IMSIs), doubtful (those that a backup may not mend) and incomplete (there may be others)", content: {application/json: {schema: {type: object}}}}

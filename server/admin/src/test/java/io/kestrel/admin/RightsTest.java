@@ -58,18 +58,22 @@ class RightsTest {
   private static final String KEY = "11".repeat(16);
 
   /**
-   * Who may make each call, apart from what openapi.yaml says: Monitor, Care, Provisioning, Backup,
-   * Operator, a Read-only file, and in lower case a tenant.
+   * Who may make each call, apart from what openapi.yaml says: Monitor, Care, Export, Feed,
+   * Provisioning, Backup, Operator, a Read-only file, and in lower case a tenant.
    */
   private static final String TABLE =
       """
-      MCPBORcp GET token
-      MCPBOR   GET status peers traffic
-      CPORcp   GET subscribers subscribers:count iccids/{iccid} profiles
+      MCEFPBORcp GET token
+      MCEFPBOR GET status peers traffic
+      EPORp    GET subscribers
+      CEPORcp  GET subscribers:count
+      CPORcp   GET iccids/{iccid} profiles
       CPORcp   GET subscribers/{imsi} subscribers/{imsi}/sites numbers/{msisdn} numbers/{msisdn}/sites
-      CPOR     GET partitions/{partition}/subscribers subscribers:rewritten changes
-      CPOBR GET subscribers:torn
-      CPOR     GET catalogue profiles/{name} apns apns/{name} ims ims/{name} roaming roaming/{name}
+      EPOR     GET partitions/{partition}/subscribers subscribers:rewritten
+      FPOR     GET changes
+      EPOBR    GET subscribers:torn
+      CEPOR    GET catalogue
+      CPOR     GET profiles/{name} apns apns/{name} ims ims/{name} roaming roaming/{name}
       CPOcp    PATCH subscribers/{imsi}
       CPOcp    POST subscribers/{imsi}/cancel
       CPO      POST subscribers/{imsi}/trace
@@ -228,26 +232,13 @@ class RightsTest {
         client.topology(),
         List.of(new Token("crm", PlayedAgent.TOKEN, true), new Token("noc", "reader", false)),
         Optional.empty());
-    Map<String, String> letters =
-        Map.of(
-            create("m", "monitor"),
-            "M",
-            create("c", "care"),
-            "C",
-            create("p", "provisioning"),
-            "P",
-            create("b", "backup"),
-            "B",
-            create("o", "operator"),
-            "O",
-            create("tc", "care", "00101"),
-            "c",
-            create("tp", "provisioning", "00109", "00101"),
-            "p",
-            PlayedAgent.TOKEN,
-            "O",
-            "reader",
-            "R");
+    client.raiseLevel(Level.V9);
+    Map<String, String> letters = new HashMap<>(Map.of(PlayedAgent.TOKEN, "O", "reader", "R"));
+    for (String role : "Monitor Care Export Feed Provisioning Backup Operator".split(" ", -1)) {
+      letters.put(create(role, role), role.substring(0, 1));
+    }
+    letters.put(create("tc", "care", "00101"), "c");
+    letters.put(create("tp", "provisioning", "00109", "00101"), "p");
     for (var route : allowed.entrySet()) {
       String[] call = route.getKey().replaceAll("\\{(?!imsi)\\w+}", "1").split(" ", -1);
       for (var token : letters.entrySet()) {
@@ -264,6 +255,29 @@ class RightsTest {
         }
       }
     }
+  }
+
+  @Test
+  void careListsByNoFilterButTheIccid() throws Exception {
+    for (String care : List.of(create("desk", "care"), create("mvno", "care", "00101"))) {
+      for (String query :
+          List.of("prefix=0", "barred=false", "status=active", "profile=default", "local=true")) {
+        assertThat(status(care, "GET", "/v1/subscribers?" + query, "")).isEqualTo(403);
+      }
+      for (String iccid : List.of("", "%20", "89", "*")) {
+        assertThat(status(care, "GET", "/v1/subscribers?iccid=" + iccid, "")).isEqualTo(400);
+      }
+    }
+  }
+
+  @Test
+  void theRolesOfLevel9WaitForIt() {
+    finalizeUpgrade();
+    assertThatThrownBy(() -> create("early", "feed")).hasMessageContaining("level 9");
+    client.raiseLevel(Level.V9);
+    var _ = create("billing", "feed");
+    assertThat(TokenList.decode(new Decoder(Encoder.bytesOf(stored)))).isEqualTo(stored);
+    assertThat(stored.level()).isEqualTo(Level.V9);
   }
 
   @Test

@@ -93,7 +93,18 @@ class TokensTest {
     succeed(create("noc", "monitor"), "peers");
     succeed(care, "subscriber set 001010000000001 --barred true");
     succeed(care, "subscriber show +999000000001");
-    succeed(care, "export", list);
+    for (Run run :
+        List.of(
+            Run.hss("export", with(care, list)),
+            Run.hss("export --local", with(care, list)),
+            Run.hss("changes", with(care)),
+            Run.hss("subscriber list --prefix 0", with(care)))) {
+      assertThat(run.output()).contains("role is care");
+    }
+    Path export = create("warehouse", "export");
+    succeed(export, "export", list);
+    succeed(export, "export --local", work.resolve("local.csv"));
+    succeed(export, "catalogue export");
     Path cards =
         Files.writeString(
             work.resolve("cards.csv"),
@@ -105,7 +116,7 @@ class TokensTest {
 
   @Test
   void aRevocationEndsAFeedAndAFollowerAndNoRestoreUndoesIt() throws Exception {
-    Path billing = create("billing", "care");
+    Path billing = create("billing", "feed");
     Path backup = work.resolve("early.backup");
     lab.ok("backup", backup);
     Process feed = Run.started("changes --follow --from-now", with(billing));

@@ -20,6 +20,10 @@ public final class Rights {
     if (call.path("x-roles").valueStream().map(JsonNode::asText).noneMatch(holder.role()::equals)) {
       throw holder.mayNot("call " + nameOf(http));
     }
+    String needed = call.path("x-only-by").path(holder.role()).asText();
+    if (!needed.isEmpty() && http.queryParam(needed) == null) {
+      throw holder.mayNot("call " + nameOf(http) + " except by " + needed);
+    }
     if (QueryParameters.isTrue(http, ServiceRules.VERBATIM)
         && !holder.is(AccessToken.Role.OPERATOR)) {
       throw holder.mayNot("write verbatim");

@@ -65,7 +65,7 @@ public final class TokenRoutes {
     TokenList list = read();
     AccessToken token = spec.toToken(TokenSecrets.hash(secret), maker.name(), cluster.level());
     new Grants(token.grants()).check();
-    cluster.require(token.level(), "A token with grants");
+    cluster.require(token.level(), token.level() == Level.V8 ? "A token with grants" : "This role");
     if (token.expiresMillis() <= System.currentTimeMillis()) {
       throw ApiException.invalid("expires lies in the past");
     }

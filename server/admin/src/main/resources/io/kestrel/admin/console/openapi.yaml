@@ -6,6 +6,7 @@ info:
     Any agent at any site serves it. A 2xx answer to a change means that two sites have it on disk.
     A 503 may be retried. No answer holds a key.
     A call is open only to the roles in its x-roles, and to a token with IMSI prefixes only if it has x-tenants.
+    A role in its x-only-by must give the query parameter that is named there.
     A read-write token in a file is an operator. A call with x-polled gets no line in the audit log, and one with x-streams gets one as it begins.
     The agent holds each request to this file. A query parameter, condition, body or field that is not listed gets 400.
 security: [{token: []}]
@@ -23,7 +24,7 @@ paths:
   /v1/status:
     get:
       operationId: v1StatusGet
-      x-roles: [monitor, care, provisioning, backup, operator, read-only]
+      x-roles: [monitor, care, export, feed, provisioning, backup, operator, read-only]
       x-polled: true
       summary: Sites, links, ownership, routes and alarms
       responses:
@@ -32,7 +33,7 @@ paths:
   /v1/peers:
     get:
       operationId: v1PeersGet
-      x-roles: [monitor, care, provisioning, backup, operator, read-only]
+      x-roles: [monitor, care, export, feed, provisioning, backup, operator, read-only]
       x-polled: true
       summary: The Diameter peers of every agent in reach, and those that have gone in the last day
       responses:
@@ -41,7 +42,7 @@ paths:
   /v1/token:
     get:
       operationId: v1TokenGet
-      x-roles: [monitor, care, provisioning, backup, operator, read-only]
+      x-roles: [monitor, care, export, feed, provisioning, backup, operator, read-only]
       x-tenants: true
       x-polled: true
       summary: The caller's own token
@@ -76,7 +77,7 @@ paths:
   /v1/traffic:
     get:
       operationId: v1TrafficGet
-      x-roles: [monitor, care, provisioning, backup, operator, read-only]
+      x-roles: [monitor, care, export, feed, provisioning, backup, operator, read-only]
       x-polled: true
       summary: This agent's counts and waits, by command and by peer
       responses:
@@ -85,7 +86,8 @@ paths:
   /v1/subscribers:
     get:
       operationId: v1SubscribersGet
-      x-roles: [care, provisioning, operator, read-only]
+      x-roles: [care, export, provisioning, operator, read-only]
+      x-only-by: {care: iccid}
       x-tenants: true
       summary: List subscribers, a page at a time. A site that is cut off answers 503, unless local is true
       parameters:
@@ -105,7 +107,7 @@ paths:
   /v1/subscribers:count:
     get:
       operationId: v1SubscribersCountGet
-      x-roles: [care, provisioning, operator, read-only]
+      x-roles: [care, export, provisioning, operator, read-only]
       x-tenants: true
       summary: Count the subscribers that pass all the filters
       parameters:
@@ -147,7 +149,7 @@ paths:
     parameters: [{$ref: "#/components/parameters/partition"}]
     get:
       operationId: v1PartitionsPartitionSubscribersGet
-      x-roles: [care, provisioning, operator, read-only]
+      x-roles: [export, provisioning, operator, read-only]
       summary: List one partition's subscribers, so that several can be read at once
       parameters:
         - {$ref: "#/components/parameters/local"}
@@ -159,7 +161,7 @@ paths:
   /v1/subscribers:rewritten:
     get:
       operationId: v1SubscribersRewrittenGet
-      x-roles: [care, provisioning, operator, read-only]
+      x-roles: [export, provisioning, operator, read-only]
       summary: >-
         For an export, the subscribers that have changed since a cursor. Take one before listing, and afterwards
         ask with each new cursor until the answer is whole. The last row of each IMSI then holds no half of a SIM swap
@@ -472,7 +474,7 @@ paths:
   /v1/catalogue:
     get:
       operationId: v1CatalogueGet
-      x-roles: [care, provisioning, operator, read-only]
+      x-roles: [care, export, provisioning, operator, read-only]
       summary: Read the whole catalogue
       responses:
         "200": {description: Done, content: {application/json: {schema: {$ref: "#/components/schemas/Catalogue"}}}}
@@ -678,7 +680,7 @@ paths:
   /v1/changes:
     get:
       operationId: v1ChangesGet
-      x-roles: [care, provisioning, operator, read-only]
+      x-roles: [feed, provisioning, operator, read-only]
       x-streams: true
       summary: The change feed, in order for each subscriber and at least once
       parameters:
@@ -758,7 +760,7 @@ components:
       required: [name, role, expires]
       properties:
         name: {type: string}
-        role: {type: string, enum: [monitor, care, provisioning, backup, operator]}
+        role: {type: string, enum: [monitor, care, export, feed, provisioning, backup, operator]}
         expires: {type: string, format: date-time, description: No later than the expiry of the caller's token}
         imsiPrefixes: {allOf: [{$ref: "#/components/schemas/ImsiPrefixes"}], maxItems: 16, description: "For care and provisioning. Leave it out for all subscribers"}
         grants: {allOf: [{$ref: "#/components/schemas/Texts"}], maxItems: 256, description: "What a tenant may give its subscribers: msisdn:PREFIX, iccid:PREFIX, address:RANGE, profile:NAME, apn:NAME, agreement:NAME, rate:BITS, KIND:* or *. Leave it out for nothing"}
