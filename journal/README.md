@@ -37,6 +37,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [The pace of IDRs and Resets](notice-pacing.md)
 - [A delivery report that comes late](late-reports.md)
 - [Reports of failed texts, and who is alerted](reports-and-alerts.md)
+- [How long a report of "absent" holds texts back](held-texts.md)
 - [S6a and S6c, read against the standards' text](reading-s6a.md)
 - [Cx](cx.md)
 - [Sh and restoration](sh.md)

@@ -109,7 +109,9 @@ final class Doorway {
     long nowNanos = client.nowNanos();
     Repeats repeats = admission.repeatsOf(origin.sender(), origin.hostKey(), nowNanos);
     repeats.onRefusal(request.endToEndId(), nowNanos);
-    Result result = Transaction.busy(origin.rule(), work, Transaction.mayBeACopy(request, arrival));
+    Result result =
+        Transaction.busy(
+            link, origin, request.command(), work, Transaction.mayBeACopy(request, arrival));
     if (result.code() == Result.TOO_BUSY.code()
         && (client.isOverloadedEverywhere()
             || repeats.wouldReturn(request.endToEndId(), nowNanos))) {

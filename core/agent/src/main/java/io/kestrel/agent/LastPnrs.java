@@ -53,7 +53,6 @@ final class LastPnrs {
   private static boolean renews(ShSubscription present, Notice.Changed pnr, Host server) {
     return present.server().key() == server.key()
         && present.data() == pnr.data()
-        && present.publicIdentity().equals(pnr.publicIdentity())
         && pnr.now().documents().stream()
             .allMatch(each -> each.serviceIndication().equals(present.serviceIndication()));
   }

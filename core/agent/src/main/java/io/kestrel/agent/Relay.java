@@ -7,6 +7,7 @@ import io.kestrel.agent.overload.Gate;
 import io.kestrel.agent.peers.Origin;
 import io.kestrel.agent.peers.PeerLink;
 import io.kestrel.agent.peers.Peers;
+import io.kestrel.agent.peers.RetryCodes;
 import io.kestrel.agent.peers.Ways;
 import io.kestrel.agent.routing.Itinerary;
 import io.kestrel.agent.routing.Reach;
@@ -86,6 +87,7 @@ final class Relay {
     relayed.sender = null;
     relayed.senderKey = 0;
     relayed.guest = false;
+    relayed.crossedOthers = false;
     relayed.hidesDoic = false;
     relayed.gate = null;
     relayed.watcher = null;
@@ -115,6 +117,7 @@ final class Relay {
     relayed.senderKey = link.peerHost().key();
     relayed.senderHopByHopId = request.hopByHopId();
     relayed.mayHaveActed = request.isRetransmitted();
+    relayed.crossedOthers = request.avps().find(Avp.ROUTE_RECORD);
     if (request.command() == Command.UPDATE_LOCATION
         || request.command() == Command.CANCEL_LOCATION) {
       // A late one would undo a newer registration.
@@ -166,7 +169,7 @@ final class Relay {
     }
     relayed.nextHop = link;
     relayed.nextHopsNotices = notices;
-    link.connection().send(request.setHopByHopId(link.nextHopByHopId()));
+    link.sendBy(request.setHopByHopId(link.nextHopByHopId()), relayed.deadlineNanos);
     link.carry(view, relayed.failOverNanos, relayed.failOverWithinNanos, relayed);
     return true;
   }
@@ -235,6 +238,8 @@ final class Relay {
     PeerLink sender = relayed.sender;
     if (sender == null) {
       relayed.asker.accept(Relayed.Fate.ANSWERED, answer);
+    } else if (needsOtherCode(sender, answer)) {
+      refuse(relayed, new DiameterException(Result.orNone(answer)));
     } else {
       out.beginLike(answer, relayed.senderHopByHopId);
       if (relayed.hidesDoic) {
@@ -360,7 +365,7 @@ final class Relay {
   private boolean hasSpareWay(Relayed relayed) {
     Itinerary itinerary = relayed.itinerary;
     if (!itinerary.isHostRouted()) {
-      return itinerary.spareTargets(reach, relayed.senderKey) > 0;
+      return spareTargets(relayed) > 0;
     }
     int relays = spareRelays(relayed) + (relayed.detour ? 1 : 0);
     int tries = 1 + MAX_RESENDS - relayed.resends;
@@ -369,8 +374,17 @@ final class Relay {
 
   private int spareRelays(Relayed relayed) {
     return relayed.purpose == Relayed.Purpose.APPLICATION && relayed.itinerary.hasRouteOfItsRealm()
-        ? relayed.itinerary.spareTargets(reach, relayed.senderKey)
+        ? spareTargets(relayed)
         : 0;
+  }
+
+  private int spareTargets(Relayed relayed) {
+    view.wrap(relayed.request.array(), 0);
+    return relayed.itinerary.spareTargets(
+        reach,
+        relayed.senderKey,
+        relayed.crossedOthers ? this::hasCrossed : _ -> false,
+        peers.nowNanos());
   }
 
   private boolean mayGoOn(Relayed relayed) {
@@ -442,10 +456,21 @@ final class Relay {
     if (relayed.refusal != null && isTrue(relayed.refusal, relayed)) {
       pass(relayed, relayed.refusal);
     } else if (withheld && relayed.sender != null && !relayed.mayHaveActed) {
-      fail(relayed, DiameterException.shed(Result.base(relayed.sender.rule().busyCode())));
+      Command command = view.wrap(relayed.request.array(), 0).command();
+      fail(
+          relayed,
+          DiameterException.shed(RetryCodes.busy(relayed.sender, relayed.sender.rule(), command)));
     } else {
       fail(relayed, undeliverable);
     }
+  }
+
+  private static boolean needsOtherCode(PeerLink sender, Message answer) {
+    if (!RetryCodes.needsOwn(sender, answer.command())) {
+      return false;
+    }
+    Result theirs = Result.orNone(answer);
+    return !RetryCodes.inPlaceOf(theirs, sender, answer.command()).equals(theirs);
   }
 
   /** Busy says that nothing has happened. */

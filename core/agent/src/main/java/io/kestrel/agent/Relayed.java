@@ -87,6 +87,9 @@ final class Relayed implements Consumer<@Nullable Message>, RelayListener.Exit {
   /** Whether an attempt, of ours or of its sender, may have been executed. */
   boolean mayHaveActed;
 
+  /** Whether it came with a Route-Record. */
+  boolean crossedOthers;
+
   /** Whether its HSS has since sent a ULA that no copy of it may follow. */
   boolean overtaken;
 

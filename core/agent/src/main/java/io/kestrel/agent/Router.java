@@ -104,6 +104,11 @@ final class Router {
       // The next hop must read what our guards have read.
       fields.requireSound(GUARDED);
       Origin origin = transactions.authorise(link, request.command());
+      if (link.isScreened()
+          && !link.screen()
+              .letsThrough(origin.host().name(), origin.rule(), settings.routes().get(route))) {
+        throw new DiameterException(Result.AUTHORIZATION_REJECTED);
+      }
       otherHss.onRouted(link, origin, settings.routes().get(route));
       hssRoutes.forward(link, origin, proxiable(request), arrival, route);
     } else if (settings.servesRealm(fields.destinationRealm())

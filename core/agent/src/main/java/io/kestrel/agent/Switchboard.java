@@ -21,8 +21,9 @@ public final class Switchboard {
   /** What one agent reaches, through the switchboard that it has at the time. */
   record View(Agent from, Supplier<Switchboard> board) implements Reach {
     @Override
-    public boolean hasPeer(long hostKey) {
-      return board.get().count(from, Ways.Kind.OWN, hostKey) > 0;
+    public boolean hasPeer(long hostKey, int application) {
+      return board.get().count(from, Ways.Kind.OWN, hostKey)
+          > board.get().count(from, Ways.asLacking(hostKey, application));
     }
 
     @Override
@@ -79,9 +80,13 @@ public final class Switchboard {
 
   /** How many such ways the threads and the other agents have. */
   private int count(Agent from, Ways.Kind kind, long hostKey) {
-    int count = from.otherAgents().count(Ways.code(kind, hostKey));
+    return count(from, Ways.code(kind, hostKey));
+  }
+
+  private int count(Agent from, long code) {
+    int count = from.otherAgents().count(code);
     for (int i = 0; i < lines.size(); i++) {
-      count += lines.get(i).agent.ways().count(kind, hostKey);
+      count += lines.get(i).agent.ways().count(code);
     }
     return count;
   }

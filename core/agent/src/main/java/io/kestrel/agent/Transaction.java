@@ -9,7 +9,7 @@ import io.kestrel.agent.messages.Results;
 import io.kestrel.agent.overload.Arrival;
 import io.kestrel.agent.peers.Origin;
 import io.kestrel.agent.peers.PeerLink;
-import io.kestrel.agent.settings.PeerRule;
+import io.kestrel.agent.peers.RetryCodes;
 import io.kestrel.client.Call;
 import io.kestrel.codec.Level;
 import io.kestrel.diameter.Avp;
@@ -179,9 +179,11 @@ final class Transaction extends Call implements Handler.Caller {
   }
 
   /** Busy says that nothing happened, which we cannot know of a retransmitted update. */
-  static Result busy(PeerRule rule, Handler.Work work, boolean retransmitted) {
-    boolean inDoubt = retransmitted && work == Handler.Work.UPDATE;
-    return Result.base(inDoubt ? rule.fateUnknownCode() : rule.busyCode());
+  static Result busy(
+      PeerLink link, Origin origin, Command command, Handler.Work work, boolean retransmitted) {
+    return retransmitted && work == Handler.Work.UPDATE
+        ? RetryCodes.fateUnknown(link, origin.rule(), command)
+        : RetryCodes.busy(link, origin.rule(), command);
   }
 
   static boolean mayBeACopy(Message request, Arrival arrival) {
@@ -190,7 +192,8 @@ final class Transaction extends Call implements Handler.Caller {
 
   Result resultOf(Answer answer) {
     return answer instanceof Answer.Refused(Refusal reason)
-        ? asked.resultOf(reason, busy(origin.rule(), asked.work(), retransmitted), fateUnknown())
+        ? asked.resultOf(
+            reason, busy(link, origin, command(), asked.work(), retransmitted), fateUnknown())
         : asked.resultOf(answer);
   }
 
@@ -212,6 +215,6 @@ final class Transaction extends Call implements Handler.Caller {
   }
 
   Result fateUnknown() {
-    return Result.base(origin.rule().fateUnknownCode());
+    return RetryCodes.fateUnknown(link, origin.rule(), command());
   }
 }

@@ -10,6 +10,7 @@ import io.kestrel.agent.overload.LargeAnswers;
 import io.kestrel.agent.peers.Origin;
 import io.kestrel.agent.peers.PeerLink;
 import io.kestrel.agent.peers.Peers;
+import io.kestrel.agent.peers.RetryCodes;
 import io.kestrel.agent.watch.AgentMetrics;
 import io.kestrel.client.NodeClient;
 import io.kestrel.client.NumberedCall;
@@ -138,13 +139,14 @@ final class Transactions {
   /** Answers a request that is at fault, or that cannot be routed. */
   void reject(
       PeerLink link, Envelope envelope, Command command, long subscriber, DiameterException fault) {
-    answers.begin(out, envelope, fault.result());
+    Result result = RetryCodes.inPlaceOf(fault.result(), link, command);
+    answers.begin(out, envelope, result);
     if (envelope.offersDoic()) {
       Admission.putFeatures(out);
     }
     fault.putDetails(out);
     link.connection().send(envelope.endAnswer(out));
-    link.metrics().record(command, fault.result(), 0);
+    link.metrics().record(command, result, 0);
     peers.traces().offer(subscriber, link.host(), false, out.array(), 0);
   }
 
@@ -242,20 +244,22 @@ final class Transactions {
         write(next, next.resultOf(answer), answer);
       }
     }
-    if (Refusal.NO_EPS_SUBSCRIPTION.matches(answer)) {
-      noteDenial(original);
+    if (answer instanceof Answer.Refused(Refusal reason)
+        && reason.deniesService()
+        && reason != Refusal.USER_UNKNOWN) {
+      noteDenial(original, reason);
     }
     spare.offer(original);
   }
 
   /** An AIR leaves no trace in the log, where a ULR's refusal is kept for customer care. */
-  private void noteDenial(Transaction denied) {
-    if (denied.command() == Command.AUTHENTICATION_INFORMATION && level().atLeast(Level.V7)) {
+  private void noteDenial(Transaction denied, Refusal reason) {
+    if (denied.command() == Command.AUTHENTICATION_INFORMATION) {
       long visit = Visit.of(wallMillis(), Plmn.digits(denied.visitedPlmn), Visit.NO_RAT);
-      client.call(
-          new Request.NoteDenial(denied.subscriber, denied.host(), visit),
-          client.nowNanos(),
-          _ -> {});
+      var note = new Request.NoteDenial(denied.subscriber, denied.host(), visit, reason);
+      if (level().atLeast(note.level())) {
+        client.call(note, client.nowNanos(), _ -> {});
+      }
     }
   }
 

@@ -397,6 +397,21 @@ class ApplicationRoutesTest {
   }
 
   @Test
+  void anIdentityThatARangeCannotReadFailsNoRequest() {
+    rig.agent.reconfigure(
+        settings(
+            new Route(
+                GX, "", ImsiRange.of("23415", "23415"), null, List.of(target("one", 1, 1)), false),
+            route("*", false, target("two", 1, 1))));
+    List<Supplier<MessageWriter>> requests =
+        List.of(
+            () -> ccr().putText(Avp.MSISDN, "447700900123"),
+            () -> ccr().putText(Avp.MSISDN, ""),
+            () -> ccr().putOctets(Avp.USER_IDENTITY, new byte[] {1, 2, 3}));
+    assertThat(requests.stream().map(request -> play(1, request).get(1))).containsOnly(1);
+  }
+
+  @Test
   void aDefaultRouteLeavesOurOwnRealmToUs() {
     int cx = ApplicationIds.parse("cx");
     rig.agent.reconfigure(

@@ -11,7 +11,7 @@ import java.util.Set;
 final class Entry {
   private final String host;
   private final Set<Role> roles;
-  private int busyCode = PeerRule.DEFAULT_BUSY_CODE;
+  private int busyCode = PeerRule.NO_CODE;
   private boolean requireTls;
   private boolean strictWatchdog;
   private int perSecond;
@@ -82,7 +82,7 @@ final class Entry {
         host,
         roles,
         busyCode,
-        PeerRule.DEFAULT_FATE_UNKNOWN_CODE,
+        PeerRule.NO_CODE,
         requireTls,
         strictWatchdog,
         perSecond,

@@ -56,7 +56,17 @@ class ExternalHubTest {
   }
 
   @Test
+  void onePartnersRequestsGoToNoOther() {
+    as(hub, "mme7.de.example", GERMAN).destinationRealm = FRENCH;
+    hub.write(hub.ulr("208010000000001", 0x62f210, 1004, 0x22));
+    assertThat(hub.result()).isEqualTo(Result.AUTHORIZATION_REJECTED);
+    assertThat(direct.inbox).isEmpty();
+    assertThat(rig.log.getLast()).contains("to another external peer");
+  }
+
+  @Test
   void aPartnersMmeGivesNoImsisAway() {
+    rig.agent.reconfigure(settings(Screening.LOG));
     as(hub, "mme7.de.example", GERMAN).destinationRealm = FRENCH;
     hub.write(hub.ulr("234150000000001", 0x62f210, 1004, 0x22));
     assertThat(direct.read().command()).isEqualTo(Command.UPDATE_LOCATION);
@@ -92,11 +102,15 @@ class ExternalHubTest {
   }
 
   private static AgentSettings settings(String... hubPlmns) {
+    return settings(Screening.ENFORCE, hubPlmns);
+  }
+
+  private static AgentSettings settings(Screening ofHub, String... hubPlmns) {
     return Rig.settings(
         Stream.of(
                 new Entry(HUB, Role.RELAY, Role.MME, Role.HSS)
                     .plmns(List.of(hubPlmns))
-                    .screening(Screening.ENFORCE),
+                    .screening(ofHub),
                 new Entry("smsc." + GERMAN, Role.SMS_CENTRE),
                 new Entry("secure." + GERMAN, Role.HSS).requireTls(true),
                 new Entry(DIRECT, Role.HSS).plmns(List.of("20801")).screening(Screening.LOG),

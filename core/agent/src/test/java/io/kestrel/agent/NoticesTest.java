@@ -298,7 +298,7 @@ class NoticesTest {
           1,
           server,
           400 * MS,
-          new Notice.Changed("tel:+4477", wish.data(), deleted, ShSubscription.NEVER, true));
+          new Notice.Changed("tel:+4477", wish.data(), deleted, ShSubscription.NEVER, true, false));
       sh.reply(new Answer.Claim(newSim.imsi(), 1));
       sh.reply(
           new Answer.Found(

@@ -9,6 +9,7 @@ import io.kestrel.agent.settings.Limits;
 import io.kestrel.agent.settings.PeerRule;
 import io.kestrel.agent.settings.Role;
 import io.kestrel.agent.settings.Route;
+import io.kestrel.diameter.Application;
 import io.kestrel.diameter.Avp;
 import io.kestrel.diameter.Command;
 import io.kestrel.diameter.Message;
@@ -78,6 +79,34 @@ class RelayFailoverTest {
     first.write(first.answer(first.read(), Result.SUCCESS));
     mme.inbox.removeIf(each -> each.command() == Command.DEVICE_WATCHDOG);
     assertThat(mme.result()).isEqualTo(Result.SUCCESS);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void norForOneThatLacksTheApplicationOrThatItHasCrossed(boolean crossed) {
+    TestPeer first = rig.open(FIRST);
+    MessageWriter ulr = mme.ulr(IMSI);
+    if (crossed) {
+      rig.open(SECOND);
+      ulr.putText(Avp.ROUTE_RECORD, SECOND);
+    } else {
+      TestPeer second = rig.accept(SECOND);
+      second.write(second.cer().putApplication(Application.S6C));
+    }
+    mme.write(ulr);
+    rig.advance(1800 * MS);
+    first.write(first.answer(first.read(), Result.SUCCESS));
+    mme.inbox.removeIf(each -> each.command() == Command.DEVICE_WATCHDOG);
+    assertThat(mme.result()).isEqualTo(Result.SUCCESS);
+  }
+
+  @Test
+  void oneThatWasTooLateToBeWrittenEndsAtOnce() {
+    TestPeer first = rig.open(FIRST);
+    mme.write(mme.ulr(IMSI));
+    assertThat(first.deadlineNanos - rig.nowNanos).isEqualTo(2000 * MS);
+    first.ifLate.accept(first.read());
+    assertThat(mme.result()).isEqualTo(Result.UNABLE_TO_DELIVER);
   }
 
   @Test

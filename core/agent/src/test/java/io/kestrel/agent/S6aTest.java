@@ -68,7 +68,14 @@ class S6aTest {
         .usingRecursiveComparison()
         .isEqualTo(
             new Request.Authenticate(
-                Digits.pack(IMSI), Hashes.hostKey(mme.host), 0x130014, 5, 1, auts));
+                Digits.pack(IMSI),
+                Hashes.hostKey(mme.host),
+                0x130014,
+                5,
+                1,
+                auts,
+                1_310410,
+                1_310410));
     Message aia = mme.read();
     assertThat(all(at(aia, Avp.AUTHENTICATION_INFO).group(), Avp.E_UTRAN_VECTOR)).hasSize(5);
     assertThat(at(aia, Avp.AUTHENTICATION_INFO, Avp.E_UTRAN_VECTOR, Avp.XRES).octets())
@@ -337,5 +344,21 @@ class S6aTest {
 
   private static List<String> ambr(Message ula, Avp rate) {
     return all(at(ula, Avp.SUBSCRIPTION_DATA, Avp.AMBR).group(), rate);
+  }
+
+  @Test
+  void anMmesNumberForSmsMayBeInAsciiAndAnUnreadableOneFailsNoAttach() {
+    for (String number : List.of("447700900000", "", "no number")) {
+      mme.write(mme.ulr(IMSI).putText(Avp.MME_NUMBER_FOR_MT_SMS, number));
+      var ulr = (Request.UpdateLocation) rig.reply(Rig.registered());
+      assertThat(ulr.mme().smsNumber()).isEqualTo(Digits.pack(number));
+      assertThat(mme.result()).isEqualTo(Result.SUCCESS);
+    }
+  }
+
+  @Test
+  void aPhoneThatItsMmeCallsReachableIsReadyForTexts() {
+    mme.write(mme.request(Command.NOTIFY, IMSI).putInt32(Avp.NOR_FLAGS, 1 << 3));
+    assertThat(((PeerReport.Notify) rig.reply(Answer.DONE)).readyForSm()).isTrue();
   }
 }

@@ -13,6 +13,7 @@ import io.kestrel.diameter.MessageWriter;
 import io.kestrel.diameter.Result;
 import io.kestrel.protocol.Absence;
 import io.kestrel.protocol.Answer;
+import io.kestrel.protocol.CallBounds;
 import io.kestrel.protocol.Digits;
 import io.kestrel.protocol.Hashes;
 import io.kestrel.protocol.Host;
@@ -26,6 +27,8 @@ import io.kestrel.protocol.ServingNode;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class S6cTest {
   private static final String MSISDN = "15550100123";
@@ -206,5 +209,66 @@ class S6cTest {
 
   private MessageWriter srr() {
     return smsc.request(Command.SEND_ROUTING_INFO_FOR_SM, IMSI).putTbcd(Avp.SC_ADDRESS, "4477");
+  }
+
+  @Test
+  void anSraHasThePriorityOfASubscriberWhoseTextsHaveOne() {
+    var mme = new ServingNode(new Host("mme", "realm"), Digits.pack("123"));
+    smsc.write(srr());
+    rig.reply(new Answer.SmsRoute(Digits.pack(IMSI), Digits.NONE, mme, Absence.UNEXPLAINED, 0, 6));
+    assertThat(at(smsc.read(), Avp.MPS_PRIORITY).int32()).isEqualTo(6);
+    smsc.write(srr());
+    rig.reply(new Answer.SmsRoute(Digits.pack(IMSI), Digits.NONE, mme, Absence.UNEXPLAINED, 0, 2));
+    assertThat(smsc.read().avps().find(Avp.MPS_PRIORITY)).isFalse();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"447700900000", "+447700900000"})
+  void numbersMayComeInAscii(String address) {
+    smsc.write(
+        smsc.request(Command.SEND_ROUTING_INFO_FOR_SM, IMSI)
+            .putText(Avp.MSISDN, MSISDN)
+            .putText(Avp.SC_ADDRESS, address));
+    var waiting = centre.host().asCentre(Digits.pack("447700900000"));
+    assertThat(rig.reply(ABSENT))
+        .isEqualTo(
+            new Request.RouteSms(Digits.pack(IMSI), Digits.pack(MSISDN), List.of(waiting), false));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "no number"})
+  void anUnreadableAddressFailsOnlyAReportThatMustStoreIt(String address) {
+    smsc.write(
+        smsc.request(Command.SEND_ROUTING_INFO_FOR_SM, IMSI).putText(Avp.SC_ADDRESS, address));
+    assertThat(((Request.RouteSms) rig.reply(ABSENT)).waitingCentre()).isEmpty();
+    assertThat(smsc.result()).isEqualTo(Result.ABSENT_USER);
+    smsc.write(rdrByImsi(address, PeerReport.DeliveryCause.ABSENT));
+    assertThat(smsc.result()).isEqualTo(Result.INVALID_AVP_VALUE);
+    smsc.write(rdrByImsi(address, PeerReport.DeliveryCause.DELIVERED));
+    CallBounds.check(rig.reply(Answer.DONE));
+    assertThat(smsc.result()).isEqualTo(Result.SUCCESS);
+  }
+
+  @Test
+  void theDummyNumberBesideAnImsiIsNoNumber() {
+    smsc.write(srr().putTbcd(Avp.MSISDN, "0".repeat(15)));
+    assertThat(((Request.RouteSms) rig.reply(ABSENT)).msisdn()).isEqualTo(Digits.NONE);
+    smsc.write(rdrByImsi("447700900000", PeerReport.DeliveryCause.ABSENT));
+    assertThat(((PeerReport.ReportDelivery) rig.reply(Answer.DONE)).msisdn())
+        .isEqualTo(Digits.NONE);
+  }
+
+  private MessageWriter rdrByImsi(String address, PeerReport.DeliveryCause cause) {
+    return smsc.request(Command.REPORT_SM_DELIVERY_STATUS)
+        .beginGroup(Avp.USER_IDENTIFIER)
+        .putText(Avp.USER_NAME, IMSI)
+        .putTbcd(Avp.MSISDN, "0".repeat(15))
+        .endGroup()
+        .putText(Avp.SC_ADDRESS, address)
+        .beginGroup(Avp.SM_DELIVERY_OUTCOME)
+        .beginGroup(Avp.MME_SM_DELIVERY_OUTCOME)
+        .putInt32(Avp.SM_DELIVERY_CAUSE, cause.ordinal())
+        .endGroup()
+        .endGroup();
   }
 }

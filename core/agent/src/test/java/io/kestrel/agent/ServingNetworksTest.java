@@ -10,6 +10,9 @@ import io.kestrel.diameter.Avp;
 import io.kestrel.diameter.Command;
 import io.kestrel.diameter.MessageWriter;
 import io.kestrel.diameter.Result;
+import io.kestrel.protocol.Digits;
+import io.kestrel.protocol.Refusal;
+import io.kestrel.protocol.Request;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -92,5 +95,25 @@ class ServingNetworksTest {
 
   private static PeerRule limitedTo(String host, String... plmns) {
     return new Entry(host, Role.MME).plmns(List.of(plmns)).rule();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "mme." + OURS + ", 00f110, '', ''",
+    "mme." + OURS + ", 02f810, '', ''",
+    "mme." + THEIRS + ", 130014, 310410, 310410",
+    "shared.example, 09f107, 90170, 90170",
+    "any." + THEIRS + ", 00f110, 310410, 310410",
+    "any." + THEIRS + ", 02f810, 310410, 310410",
+    "any." + THEIRS + ", 09f107, 90170, 310410",
+    "any." + THEIRS + ", 130062, 310260, 310260"
+  })
+  void aForeignHostIsJudgedByItsNameToo(String host, String plmn, String abroad, String own) {
+    relay.originHost = host;
+    relay.write(air(Integer.parseInt(plmn, 16), Avp.REQUESTED_UTRAN_GERAN_AUTHENTICATION_INFO));
+    var air = (Request.Authenticate) rig.reply(Refusal.ROAMING_NOT_ALLOWED.answer());
+    assertThat(air.abroad()).isEqualTo(Digits.pack(abroad));
+    assertThat(air.sendersNetwork()).isEqualTo(Digits.pack(own));
+    assertThat(relay.result()).isEqualTo(Result.ROAMING_NOT_ALLOWED);
   }
 }

@@ -13,6 +13,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.Function;
 
 /** The far end of a connection to the agent. */
@@ -33,6 +34,8 @@ final class TestPeer implements Connection {
   boolean delivers = true;
   boolean closed;
   int lastId;
+  long deadlineNanos;
+  Consumer<Message> ifLate;
   private final Rig rig;
 
   TestPeer(Rig rig, String host, Function<Connection, Connection.Listener> opened) {
@@ -172,6 +175,13 @@ final class TestPeer implements Connection {
     if (!closed) {
       inbox.add(message);
     }
+  }
+
+  @Override
+  public void sendBy(MessageWriter sent, long deadlineNanos, Consumer<Message> ifLate) {
+    this.deadlineNanos = deadlineNanos;
+    this.ifLate = ifLate;
+    send(sent);
   }
 
   @Override

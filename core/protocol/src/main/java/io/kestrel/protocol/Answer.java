@@ -103,29 +103,44 @@ public sealed interface Answer extends Encodable {
    * @param absence the stored {@link Absence}, which only a text with priority passes
    * @param mwdStatus the bits of {@link MwdStatus}
    */
-  record SmsRoute(long imsi, long msisdn, ServingNode mme, int absence, int mwdStatus)
+  record SmsRoute(
+      long imsi, long msisdn, ServingNode mme, int absence, int mwdStatus, int mpsPriority)
       implements Answer {
     private static final int MSISDN = 1;
     private static final int ABSENCE = 2;
+    private static final int MPS_PRIORITY = 3;
+
+    public SmsRoute(long imsi, long msisdn, ServingNode mme, int absence, int mwdStatus) {
+      this(imsi, msisdn, mme, absence, mwdStatus, 0);
+    }
 
     private static SmsRoute decode(Decoder in) {
       long imsi = in.getLong();
       ServingNode mme = ServingNode.decode(in);
       int mwdStatus = in.getByte();
       int absence = (int) in.getAdded(ABSENCE, Absence.UNEXPLAINED);
-      return new SmsRoute(imsi, in.getAdded(MSISDN, Digits.NONE), mme, absence, mwdStatus);
+      int mpsPriority = (int) in.getAdded(MPS_PRIORITY, 0);
+      return new SmsRoute(
+          imsi, in.getAdded(MSISDN, Digits.NONE), mme, absence, mwdStatus, mpsPriority);
     }
 
     @Override
     public void encode(Encoder out) {
       out.putByte(5).putLong(imsi).put(mme).putByte(mwdStatus);
       out.putAdded(MSISDN, msisdn, Digits.NONE).putAdded(ABSENCE, absence, Absence.UNEXPLAINED);
+      out.putAdded(MPS_PRIORITY, mpsPriority, 0);
     }
   }
 
   /** The subscriber cannot take a text now, for an {@link Absence}. */
-  record Absent(long imsi, long msisdn, int absence, int mwdStatus) implements Answer {
+  record Absent(long imsi, long msisdn, int absence, int mwdStatus, int mpsPriority)
+      implements Answer {
     private static final int MSISDN = 1;
+    private static final int MPS_PRIORITY = 2;
+
+    public Absent(long imsi, long msisdn, int absence, int mwdStatus) {
+      this(imsi, msisdn, absence, mwdStatus, 0);
+    }
 
     public boolean centreStored() {
       return (mwdStatus & MwdStatus.SC_ADDRESS_NOT_INCLUDED) == 0;
@@ -135,13 +150,14 @@ public sealed interface Answer extends Encodable {
       long imsi = in.getLong();
       int absence = in.getByte();
       int mwdStatus = in.getByte();
-      return new Absent(imsi, in.getAdded(MSISDN, Digits.NONE), absence, mwdStatus);
+      int mpsPriority = (int) in.getAdded(MPS_PRIORITY, 0);
+      return new Absent(imsi, in.getAdded(MSISDN, Digits.NONE), absence, mwdStatus, mpsPriority);
     }
 
     @Override
     public void encode(Encoder out) {
       out.putByte(6).putLong(imsi).putByte(absence).putByte(mwdStatus);
-      out.putAdded(MSISDN, msisdn, Digits.NONE);
+      out.putAdded(MSISDN, msisdn, Digits.NONE).putAdded(MPS_PRIORITY, mpsPriority, 0);
     }
   }
 

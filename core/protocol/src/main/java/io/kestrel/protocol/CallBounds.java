@@ -37,6 +37,8 @@ public final class CallBounds {
         within(
             "a count of vectors", air.utranVectors(), air.eutranVectors() > 0 ? 0 : 1, MAX_VECTORS);
         require("a host's key", air.hostKey() != 0);
+        digits(air.abroad());
+        digits(air.sendersNetwork());
         int length = air.resynchronisation().length;
         require("an AUTS", length == 0 || length == Vector.RESYNCHRONISATION_BYTES);
       }

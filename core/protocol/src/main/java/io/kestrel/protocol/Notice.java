@@ -120,10 +120,12 @@ public sealed interface Notice extends Encodable {
       ShSubscription.Data data,
       ImsData now,
       long expirySeconds,
-      boolean ended)
+      boolean ended,
+      boolean identityGone)
       implements Notice {
     private static final int EXPIRY = 1;
     private static final int ENDED = 2;
+    private static final int IDENTITY_GONE = 3;
 
     static Changed decode(Decoder in) {
       return new Changed(
@@ -131,7 +133,8 @@ public sealed interface Notice extends Encodable {
           in.getEnum(ShSubscription.Data.values()),
           ImsData.decode(in),
           in.getAdded(EXPIRY, ShSubscription.NEVER),
-          in.getAdded(ENDED, 0) != 0);
+          in.getAdded(ENDED, 0) != 0,
+          in.getAdded(IDENTITY_GONE, 0) != 0);
     }
 
     @Override
@@ -141,7 +144,8 @@ public sealed interface Notice extends Encodable {
           .putEnum(data)
           .put(now)
           .putAdded(EXPIRY, expirySeconds, ShSubscription.NEVER)
-          .putAdded(ENDED, ended ? 1 : 0, 0);
+          .putAdded(ENDED, ended ? 1 : 0, 0)
+          .putAdded(IDENTITY_GONE, identityGone ? 1 : 0, 0);
     }
   }
 

@@ -125,6 +125,8 @@ public sealed interface Request extends Encodable
    *
    * @param visitedPlmn the three octets of Visited-PLMN-Id, the first one highest
    * @param resynchronisation RAND then AUTS, or empty
+   * @param abroad where the phone would roam, as in {@link ServingNode#visitedPlmn}
+   * @param sendersNetwork the same, unless the sender's name shows another. Both must allow it.
    */
   record Authenticate(
       long imsi,
@@ -132,10 +134,43 @@ public sealed interface Request extends Encodable
       int visitedPlmn,
       int eutranVectors,
       int utranVectors,
-      byte[] resynchronisation)
+      byte[] resynchronisation,
+      int abroad,
+      int sendersNetwork)
       implements Keyed {
     /** Of each kind. */
     public static final int MAX_VECTORS = 5;
+
+    private static final int ABROAD = 1;
+    private static final int SENDERS_NETWORK = 2;
+
+    /** From a home network. */
+    public Authenticate(
+        long imsi,
+        long hostKey,
+        int visitedPlmn,
+        int eutranVectors,
+        int utranVectors,
+        byte[] resynchronisation) {
+      this(
+          imsi,
+          hostKey,
+          visitedPlmn,
+          eutranVectors,
+          utranVectors,
+          resynchronisation,
+          ServingNode.NO_PLMN,
+          ServingNode.NO_PLMN);
+    }
+
+    public boolean isFromHome() {
+      return abroad == ServingNode.NO_PLMN;
+    }
+
+    public Authenticate withCounts(int eutran, int utran) {
+      return new Authenticate(
+          imsi, hostKey, visitedPlmn, eutran, utran, resynchronisation, abroad, sendersNetwork);
+    }
 
     @Override
     public long key() {
@@ -149,7 +184,14 @@ public sealed interface Request extends Encodable
 
     static Authenticate decode(Decoder in) {
       return new Authenticate(
-          in.getLong(), in.getLong(), in.getInt(), in.getByte(), in.getByte(), in.getBytes());
+          in.getLong(),
+          in.getLong(),
+          in.getInt(),
+          in.getByte(),
+          in.getByte(),
+          in.getBytes(),
+          (int) in.getAdded(ABROAD, ServingNode.NO_PLMN),
+          (int) in.getAdded(SENDERS_NETWORK, ServingNode.NO_PLMN));
     }
 
     @Override
@@ -161,7 +203,9 @@ public sealed interface Request extends Encodable
           .putInt(visitedPlmn)
           .putByte(eutranVectors)
           .putByte(utranVectors)
-          .putBytes(resynchronisation);
+          .putBytes(resynchronisation)
+          .putAdded(ABROAD, abroad, ServingNode.NO_PLMN)
+          .putAdded(SENDERS_NETWORK, sendersNetwork, ServingNode.NO_PLMN);
     }
   }
 
@@ -375,7 +419,14 @@ public sealed interface Request extends Encodable
    * An AIR has been refused for want of an EPS subscription. Nobody waits for the answer. It needs
    * level 7.
    */
-  record NoteDenial(long imsi, Host mme, long visit) implements Keyed, EpsChange {
+  record NoteDenial(long imsi, Host mme, long visit, Refusal reason) implements Keyed, EpsChange {
+    private static final int REASON = 1;
+    private static final Refusal FIRST_REASON = Refusal.NO_EPS_SUBSCRIPTION;
+
+    public NoteDenial(long imsi, Host mme, long visit) {
+      this(imsi, mme, visit, FIRST_REASON);
+    }
+
     @Override
     public long key() {
       return imsi;
@@ -388,16 +439,23 @@ public sealed interface Request extends Encodable
 
     @Override
     public Level level() {
-      return Level.V7;
+      return reason == FIRST_REASON ? Level.V7 : Level.V9;
     }
 
     static NoteDenial decode(Decoder in) {
-      return new NoteDenial(in.getLong(), Host.decode(in), in.getLong());
+      return new NoteDenial(
+          in.getLong(),
+          Host.decode(in),
+          in.getLong(),
+          in.getAdded(REASON, added -> added.getEnum(Refusal.values()), FIRST_REASON));
     }
 
     @Override
     public void encode(Encoder out) {
       operation().begin(out).putLong(imsi).put(mme).putLong(visit);
+      if (reason != FIRST_REASON) {
+        out.putAdded(REASON, new Encoder().putEnum(reason).toBytes());
+      }
     }
   }
 

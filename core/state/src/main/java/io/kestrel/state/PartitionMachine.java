@@ -101,6 +101,7 @@ public final class PartitionMachine implements StateMachine<Answer> {
       case Command.Settle settle -> {
         state.notices.settle(entry, settle.batch());
         state.eps.registrations.detachUnheeded(entry);
+        state.eps.messageWaiting.endHolds(entry);
       }
       case Command.Disown disown ->
           state.notices.disown(entry, disown.afterIndex(), disown.lastIndex());

@@ -150,8 +150,8 @@ public record DiameterConfig(
       return new PeerRule(
           host,
           Set.copyOf(roles),
-          codeOr(busyCode, PeerRule.DEFAULT_BUSY_CODE),
-          codeOr(fateUnknownCode, PeerRule.DEFAULT_FATE_UNKNOWN_CODE),
+          code(busyCode),
+          code(fateUnknownCode),
           requireTls,
           strictWatchdog,
           maxRequestsPerSecond,
@@ -175,12 +175,13 @@ public record DiameterConfig(
     }
 
     /** Kamailio turns 3002 and 3004 into a 403, after which a phone does not try again. */
-    private int codeOr(@Nullable Integer given, int usual) {
+    private int code(@Nullable Integer given) {
       boolean onlyCscf =
           roles.contains(Role.CSCF)
               && !roles.contains(Role.MME)
               && !roles.contains(Role.SMS_CENTRE);
-      return requireNonNullElse(given, onlyCscf ? Result.UNABLE_TO_COMPLY.code() : usual);
+      return requireNonNullElse(
+          given, onlyCscf ? Result.UNABLE_TO_COMPLY.code() : PeerRule.NO_CODE);
     }
 
     private List<AddressRange> ranges() {

@@ -75,6 +75,11 @@ class ShTest extends LabTest {
   }
 
   @Test
+  void aUserWithoutAnScscfHasNoName() throws Exception {
+    assertThat(first.get(udr(12)).has("User-Data")).isFalse();
+  }
+
+  @Test
   void theServingMmeIsAskedAtWhicheverSiteItIs() throws Exception {
     Request all = udr(14, 15, 26).with("Requested-Domain", 1).with("Current-Location", 1);
     Avps detached = first.get(all);

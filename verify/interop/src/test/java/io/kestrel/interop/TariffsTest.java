@@ -127,11 +127,15 @@ class TariffsTest extends LabTest {
     agree(
         "{plmns: ['20801'], maxDownlink: 5000000, deniedRats: [nb-iot], localBreakout: [corp17]}");
     lab.admin("a", "PUT", "/v1/profiles/traveller", "roaming: europe");
-    Request attach = ulr(lab.provision("profile: traveller, extraApns: [corp17]"));
+    var phone = lab.provision("profile: traveller, extraApns: [corp17]");
+    Request attach = ulr(phone);
     Request inFrance = attach.with("Visited-PLMN-Id", hex("02f810"));
     OtpPeer mme = peerOfAnyNetwork("traveller", "b");
 
     assertThat(mme.ask(attach.with("Visited-PLMN-Id", hex("130014"))).result()).isEqualTo("E5004");
+    Request air = Request.air(phone, 1);
+    assertThat(mme.ask(air.with("Visited-PLMN-Id", hex("130014"))).result()).isEqualTo("E5004");
+    mme.get(air.with("Visited-PLMN-Id", hex("02f810")));
     assertThat(mme.ask(inFrance.with("RAT-Type", 1005)).result()).isEqualTo("E5421");
     Avps data = mme.get(inFrance).one("Subscription-Data");
     assertThat(data.number("AMBR/Max-Requested-Bandwidth-DL")).isEqualTo(5_000_000);

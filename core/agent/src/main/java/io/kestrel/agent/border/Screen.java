@@ -44,10 +44,7 @@ public final class Screen {
 
   public boolean passes(Message request, Heading heading) {
     PeerRule own = Objects.requireNonNullElse(settings.ruleFor(heading.originHost()), rule);
-    Screening screening =
-        rule.screening() == null || own.screening() == Screening.ENFORCE
-            ? own.screening()
-            : rule.screening();
+    Screening screening = screeningOf(own);
     if (screening == null) {
       return true;
     }
@@ -69,10 +66,30 @@ public final class Screen {
   }
 
   /**
+   * Whether a host on this connection may use a route to another HSS. We are no hub, so nothing
+   * from outside leaves for outside, where it would pass as ours.
+   */
+  public boolean letsThrough(String host, PeerRule own, Route route) {
+    Screening screening = screeningOf(own);
+    return screening == null
+        || route.isByImsi()
+        || route.via().stream()
+            .map(settings::ruleFor)
+            .noneMatch(next -> next != null && next.screening() != null)
+        || tolerates(screening, "to relay a request of " + host + " to another external peer");
+  }
+
+  /**
    * Notes that the peer, whose screening only logs, uses a name that a relay of ours has carried.
    */
   public void onBorrowedName(String host) {
     tolerates(Screening.LOG, host + " behind " + peer + ": a relay of ours has carried it");
+  }
+
+  private @Nullable Screening screeningOf(PeerRule own) {
+    return rule.screening() == null || own.screening() == Screening.ENFORCE
+        ? own.screening()
+        : rule.screening();
   }
 
   private boolean tolerates(Screening screening, String what) {
@@ -108,7 +125,9 @@ public final class Screen {
       }
     }
     if (request.command().isFromHss()) {
-      heading.readSubscriber(request);
+      if (!heading.readSubscriber(request)) {
+        return "its subscriber cannot be read";
+      }
       if (heading.imsi() != Digits.NONE
           && !Plmn.isOfAny(heading.imsi(), networks)
           && !isListedFor(realm, request.applicationId(), heading.imsi())) {

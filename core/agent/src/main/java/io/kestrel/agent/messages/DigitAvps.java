@@ -6,6 +6,7 @@ import io.kestrel.diameter.MessageWriter;
 import io.kestrel.diameter.Result;
 import io.kestrel.diameter.Tbcd;
 import io.kestrel.protocol.Digits;
+import java.nio.charset.StandardCharsets;
 import java.util.stream.LongStream;
 
 /**
@@ -32,6 +33,31 @@ public final class DigitAvps {
   public static long tbcd(AvpReader avp) {
     long packed = Tbcd.read(avp.array(), avp.dataOffset(), avp.dataLength());
     return checked(packed, packed < 10 ? 0 : width(packed) - 1, avp);
+  }
+
+  /** As {@link #numberOrNone}, but it throws if the AVP is no number. */
+  public static long number(AvpReader avp) {
+    long packed = numberOrNone(avp);
+    if (packed == Digits.NONE) {
+      throw avp.failure(Result.INVALID_AVP_VALUE);
+    }
+    return packed;
+  }
+
+  /**
+   * A number in TBCD, or in ASCII as some peers write it. Up to seven ASCII digits are valid TBCD
+   * too. They are read so, and thus go back to their peer as the same octets.
+   */
+  public static long numberOrNone(AvpReader avp) {
+    byte[] bytes = avp.array();
+    int start = avp.dataOffset();
+    int length = avp.dataLength();
+    long packed = Tbcd.read(bytes, start, length);
+    if (packed >= 10 && width(packed) - 1 <= Digits.MAX_DIGITS) {
+      return packed;
+    }
+    String text = new String(bytes, start, length, StandardCharsets.ISO_8859_1);
+    return Digits.pack(text, text.startsWith("+") ? 1 : 0, length);
   }
 
   public static MessageWriter putText(MessageWriter out, Avp avp, long digits) {

@@ -78,9 +78,20 @@ public final class Heading {
     require(hasDestinationRealm, Avp.DESTINATION_REALM);
   }
 
-  /** A second pass, for the IMSI and the number. An identity of any other form is passed over. */
-  public void readSubscriber(Message request) {
-    readSubscriber(request.avps(), false);
+  /**
+   * A second pass, for the IMSI and the number. An identity of any other form is passed over. So is
+   * a malformed group, which is not ours to judge, but the result is then false.
+   */
+  public boolean readSubscriber(Message request) {
+    boolean sound = true;
+    for (AvpReader avps = request.avps(); avps.next(); ) {
+      try {
+        readIdentity(avps, false);
+      } catch (DiameterException _) {
+        sound = false;
+      }
+    }
+    return sound;
   }
 
   public String originHost() {
@@ -129,26 +140,24 @@ public final class Heading {
     return msisdn;
   }
 
-  private void readSubscriber(AvpReader avps, boolean nested) {
-    while (avps.next()) {
-      switch (avps.avp()) {
-        case USER_NAME -> imsi = imsi == Digits.NONE ? imsiIn(avps) : imsi;
-        case MSISDN -> msisdn = DigitAvps.tbcd(avps);
-        case USER_IDENTIFIER, USER_IDENTITY -> {
-          if (!nested) {
-            readSubscriber(avps.group(), true);
-          }
+  private void readIdentity(AvpReader avps, boolean nested) {
+    switch (avps.avp()) {
+      case USER_NAME -> imsi = imsi == Digits.NONE ? imsiIn(avps) : imsi;
+      case MSISDN -> msisdn = DigitAvps.numberOrNone(avps);
+      case USER_IDENTIFIER, USER_IDENTITY -> {
+        for (AvpReader members = avps.group(); !nested && members.next(); ) {
+          readIdentity(members, true);
         }
-        case PUBLIC_IDENTITY -> readUri(avps);
-        default -> {
-          AvpReader data = SubscriptionId.data(avps, SubscriptionId.IMSI);
-          imsi = data == null ? imsi : digits(data);
-          data = SubscriptionId.data(avps, SubscriptionId.E164);
-          msisdn = data == null ? msisdn : digits(data);
-          data = SubscriptionId.data(avps, SubscriptionId.SIP_URI);
-          if (data != null) {
-            readUri(data);
-          }
+      }
+      case PUBLIC_IDENTITY -> readUri(avps);
+      default -> {
+        AvpReader data = SubscriptionId.data(avps, SubscriptionId.IMSI);
+        imsi = data == null ? imsi : digits(data);
+        data = SubscriptionId.data(avps, SubscriptionId.E164);
+        msisdn = data == null ? msisdn : digits(data);
+        data = SubscriptionId.data(avps, SubscriptionId.SIP_URI);
+        if (data != null) {
+          readUri(data);
         }
       }
     }

@@ -38,6 +38,9 @@ public final class RequestFields {
 
   private static final int LOWEST_PRIORITY = 15;
 
+  /** It stands for no number (TS 23.003 3.3). */
+  private static final long DUMMY_MSISDN = Digits.pack("000000000000000");
+
   private final boolean[] seen = new boolean[Avp.values().length];
   private final EnumSet<Avp> faulty = EnumSet.noneOf(Avp.class);
   private final Names names = new Names();
@@ -79,6 +82,9 @@ public final class RequestFields {
         fault = fault == null ? found : fault;
         faulty.add(avps.avp());
       }
+    }
+    if (msisdn == DUMMY_MSISDN && imsi != Digits.NONE) {
+      msisdn = Digits.NONE;
     }
     if (fault != null
         && (lacks(Avp.ORIGIN_HOST, originHost)
@@ -225,7 +231,7 @@ public final class RequestFields {
           readRepeated(avps);
       case ROUTE_RECORD -> routeRecords.add(names.read(avps, originHost).text);
       case USER_NAME -> noteImsi(avps, body.imsiIn(once(avps)));
-      case MSISDN -> msisdn = DigitAvps.tbcd(once(avps));
+      case MSISDN -> msisdn = DigitAvps.number(once(avps));
       case USER_IDENTIFIER -> readUserIdentifier(once(avps).group());
       case DRMP -> priority = once(avps).int32();
       case OC_SUPPORTED_FEATURES -> {
@@ -272,7 +278,7 @@ public final class RequestFields {
     while (members.next()) {
       switch (members.avp()) {
         case USER_NAME -> noteImsi(members, DigitAvps.text(members));
-        case MSISDN -> msisdn = DigitAvps.tbcd(members);
+        case MSISDN -> msisdn = DigitAvps.number(members);
         default -> members.ignore();
       }
     }

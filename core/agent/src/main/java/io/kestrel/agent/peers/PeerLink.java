@@ -10,6 +10,7 @@ import io.kestrel.agent.overload.LargeAnswers;
 import io.kestrel.agent.settings.DialledPeer;
 import io.kestrel.agent.settings.PeerRule;
 import io.kestrel.agent.settings.Role;
+import io.kestrel.agent.settings.Route;
 import io.kestrel.agent.watch.AgentMetrics;
 import io.kestrel.agent.watch.PeerMetrics;
 import io.kestrel.diameter.Application;
@@ -78,10 +79,16 @@ public final class PeerLink implements Peer.Handler {
   private boolean refused;
   private boolean gone;
   private boolean screened;
+  private boolean freeDiameter;
   private byte[] routeRecord = new byte[0];
 
   /** The applications of its entry that the peer has offered. */
   private final IntHashSet relayed = new IntHashSet();
+
+  /** What it has among the {@link Ways} for the applications of its routes that it lacks. */
+  private List<Long> lacking = List.of();
+
+  private final Consumer<Message> ifLate = this::onTooLate;
 
   private record Opened(
       RemoteNode remote, Origin origin, AgentMetrics.OpenPeer description, Screen screen) {}
@@ -255,6 +262,10 @@ public final class PeerLink implements Peer.Handler {
     return origins.isRelay();
   }
 
+  boolean isFreeDiameter() {
+    return freeDiameter;
+  }
+
   /** Of what this peer sends through us to others. */
   public Sequence sequence() {
     return sequence;
@@ -300,6 +311,18 @@ public final class PeerLink implements Peer.Handler {
   public void sendWatched(MessageWriter message) {
     connection.send(message);
     delivery.onSent(peers.nowNanos());
+  }
+
+  /** Sends a relayed request. If it is too late to write it, it ends as one with no answer. */
+  public void sendBy(MessageWriter request, long deadlineNanos) {
+    connection.sendBy(request, deadlineNanos, ifLate);
+  }
+
+  private void onTooLate(Message request) {
+    AwaitedAnswers.Awaited unsent = awaited.find(request);
+    if (unsent != null) {
+      awaited.end(unsent, null);
+    }
   }
 
   /** Names a host that has refused a notice, at most once a minute. */
@@ -611,13 +634,31 @@ public final class PeerLink implements Peer.Handler {
     peers.ways().setRelay(origin.hostKey(), description.relay());
     var screen = new Screen(remote.host(), rule, peers.settings(), this::onBreach);
     screened = screen.isNeeded();
+    freeDiameter = remote.product().equals("freeDiameter");
     host = remote.host();
     metrics = peers.metrics().forPeer(host);
     opened = new Opened(remote, origin, description, screen);
+    listLacking(origin.hostKey());
     peer.setStrictWatchdog(rule.strictWatchdog());
     peer.setWatchdogNanos(peers.localNode().watchdogNanos());
     lastOrigin = null;
     routeRecord = new MessageWriter().putText(Avp.ROUTE_RECORD, remote.host()).toBytes();
+  }
+
+  private void listLacking(long hostKey) {
+    lacking.forEach(code -> peers.ways().remove(code, this));
+    lacking =
+        peers.settings().routes().stream()
+            .filter(route -> route.leadsTo(host()))
+            .flatMap(route -> route.applications().stream())
+            .distinct()
+            .filter(each ->
+                !(Route.isOfHss(each)
+                    ? has(Role.HSS) && opened().remote.offers(each)
+                    : relays(each)))
+            .map(each -> Ways.asLacking(hostKey, each))
+            .toList();
+    lacking.forEach(code -> peers.ways().add(code, this));
   }
 
   private void onBreach(String line) {

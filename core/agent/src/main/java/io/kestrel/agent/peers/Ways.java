@@ -1,5 +1,6 @@
 package io.kestrel.agent.peers;
 
+import io.kestrel.protocol.Hashes;
 import io.kestrel.protocol.ToNode;
 import java.util.List;
 import java.util.Map;
@@ -41,6 +42,11 @@ public final class Ways {
     return code + 2;
   }
 
+  /** Stands for a connection with a route's target that does not take the route's application. */
+  public static long asLacking(long hostKey, int application) {
+    return Hashes.mix(hostKey + Hashes.mix(application));
+  }
+
   public boolean has(Kind kind, long hostKey) {
     return links.containsKey(code(kind, hostKey));
   }
@@ -50,8 +56,8 @@ public final class Ways {
     return relays.contains(hostKey);
   }
 
-  public int count(Kind kind, long hostKey) {
-    return all(kind, hostKey).size();
+  public int count(long code) {
+    return links.getOrDefault(code, List.of()).size();
   }
 
   /** The oldest first. */
@@ -71,7 +77,17 @@ public final class Ways {
   }
 
   void add(Kind kind, long hostKey, PeerLink link) {
-    links.computeIfAbsent(code(kind, hostKey), _ -> new CopyOnWriteArrayList<>()).add(link);
+    add(code(kind, hostKey), link);
+  }
+
+  void add(long code, PeerLink link) {
+    links.computeIfAbsent(code, _ -> new CopyOnWriteArrayList<>()).add(link);
+    codes = null;
+  }
+
+  void remove(long code, PeerLink link) {
+    links.computeIfPresent(
+        code, (_, leading) -> leading.remove(link) && leading.isEmpty() ? null : leading);
     codes = null;
   }
 

@@ -4,6 +4,7 @@ import io.kestrel.agent.settings.Route;
 import io.kestrel.diameter.Avp;
 import io.kestrel.diameter.AvpReader;
 import java.util.Objects;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -132,14 +133,17 @@ public final class Itinerary {
     return Objects.requireNonNull(named, "it names a host").key;
   }
 
-  /** How many untried targets are in reach. Only relays count if the request names a host. */
-  public int spareTargets(Reach reach, long senderKey) {
+  /** How many untried targets could take it now. Only relays count if the request names a host. */
+  public int spareTargets(Reach reach, long senderKey, Predicate<String> crossed, long nowNanos) {
     int count = 0;
     for (int i = 0; i < slots.length; i++) {
-      long key = slots[i].hop.key;
+      Hop spare = slots[i].hop;
       if (((tried | barred) >> i & 1) == 0
-          && key != senderKey
-          && (named == null ? reach.hasPeer(key) : reach.hasRelay(key))) {
+          && spare.key != senderKey
+          && spare.hasRoom()
+          && reach.hasPeer(spare.key, application)
+          && (named == null ? spare.abatement.percent(nowNanos) == 0 : reach.hasRelay(spare.key))
+          && !crossed.test(spare.host)) {
         count++;
       }
     }

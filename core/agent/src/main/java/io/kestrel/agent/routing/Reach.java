@@ -2,7 +2,8 @@ package io.kestrel.agent.routing;
 
 /** The connections that any thread of any agent in reach has. */
 public interface Reach {
-  boolean hasPeer(long hostKey);
+  /** Whether this target of a route is connected, and takes the application. */
+  boolean hasPeer(long hostKey, int application);
 
   /** Whether it is a peer that takes requests for other hosts. */
   boolean hasRelay(long hostKey);

@@ -42,8 +42,9 @@ public record PeerRule(
     List<Integer> applications,
     @Nullable Screening screening) {
   public static final String ANY_PLMN = "*";
-  public static final int DEFAULT_BUSY_CODE = 3004;
-  public static final int DEFAULT_FATE_UNKNOWN_CODE = 3002;
+
+  /** In place of a code: the usual one for such a peer. */
+  public static final int NO_CODE = 0;
 
   public PeerRule {
     Checks.requireName(host.replaceFirst("^([^.*]*)\\*\\.", "$1any."));
@@ -55,7 +56,7 @@ public record PeerRule(
         "S6a and S6c go by roles, so give " + host + " the role mme, sms-centre or hss instead");
     for (int code : new int[] {busyCode, fateUnknownCode}) {
       Checks.require(
-          code == 3002 || code == 3004 || code == 5012,
+          code == NO_CODE || code == 3002 || code == 3004 || code == 5012,
           "use 3002, 3004 or 5012 as a refusal's code, not " + code);
     }
     Checks.require(maxRequestsPerSecond >= 0, "a rate limit cannot be negative");
@@ -66,8 +67,8 @@ public record PeerRule(
     return new PeerRule(
         host,
         Set.of(roles),
-        DEFAULT_BUSY_CODE,
-        DEFAULT_FATE_UNKNOWN_CODE,
+        NO_CODE,
+        NO_CODE,
         false,
         false,
         0,

@@ -131,6 +131,12 @@ public record Route(
         || application == Application.S6C.id();
   }
 
+  public List<Integer> applications() {
+    return application == HSS
+        ? List.of(Application.S6A.id(), Application.S6C.id())
+        : List.of(application);
+  }
+
   public List<String> via() {
     return targets.stream().map(Target::host).toList();
   }

@@ -4,6 +4,7 @@ import io.kestrel.diameter.Message;
 import io.kestrel.diameter.MessageWriter;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Consumer;
 
 /** An ordered stream of messages to one peer. Sockets and the simulator implement it. */
 public interface Connection {
@@ -54,6 +55,14 @@ public interface Connection {
 
   /** Copies a whole message, to be written at the end of the turn. Does nothing once closed. */
   void send(MessageWriter message);
+
+  /**
+   * The same, unless the deadline passes first, as when the process is paused. Then the
+   * connection's one {@code ifLate} gets the message, in a later turn.
+   */
+  default void sendBy(MessageWriter message, long deadlineNanos, Consumer<Message> ifLate) {
+    send(message);
+  }
 
   /** The position in the stream, after the messages of all earlier turns. */
   default long writtenBytes() {

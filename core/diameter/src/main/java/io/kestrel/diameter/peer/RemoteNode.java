@@ -6,6 +6,7 @@ import io.kestrel.diameter.AvpReader;
 import io.kestrel.diameter.DiameterException;
 import io.kestrel.diameter.Message;
 import io.kestrel.diameter.Result;
+import java.nio.charset.StandardCharsets;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -16,13 +17,15 @@ import java.util.Set;
  * @param applications those of ours that it speaks
  * @param offered the ids of all that it named
  * @param relay whether it offered the relay application, which matches all (RFC 6733 2.4)
+ * @param product its Product-Name, or empty
  */
 public record RemoteNode(
     String host,
     String realm,
     List<Application> applications,
     Set<Integer> offered,
-    boolean relay) {
+    boolean relay,
+    String product) {
   private static final int RELAY = 0xffffffff;
   private static final int NO_INBAND_SECURITY = 0;
   private static final int TLS = 1;
@@ -36,6 +39,7 @@ public record RemoteNode(
     String realm = message.avps().require(Avp.ORIGIN_REALM).identity();
     Set<Integer> offered = new HashSet<>();
     Set<Integer> security = new HashSet<>();
+    String product = "";
     for (AvpReader avps = message.avps(); avps.next(); ) {
       switch (avps.avp()) {
         case AUTH_APPLICATION_ID, ACCT_APPLICATION_ID -> offered.add(avps.int32());
@@ -47,6 +51,7 @@ public record RemoteNode(
             }
           }
         }
+        case PRODUCT_NAME -> product = new String(avps.octets(), StandardCharsets.UTF_8);
         case INBAND_SECURITY_ID -> security.add(avps.int32());
         default -> avps.ignore();
       }
@@ -60,6 +65,6 @@ public record RemoteNode(
     boolean relay = offered.contains(RELAY);
     List<Application> common =
         local.applications().stream().filter(ours -> relay || offered.contains(ours.id())).toList();
-    return new RemoteNode(host, realm, common, offered, relay);
+    return new RemoteNode(host, realm, common, offered, relay, product);
   }
 }

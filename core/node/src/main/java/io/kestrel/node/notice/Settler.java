@@ -65,11 +65,16 @@ final class Settler {
       for (int left = failed.size(); left > 0; left--) {
         submit(failed.remove(), List.of());
       }
-      // Only an entry can end a copy whose time is up, and an idle partition has none.
-      if (isIdle() && log.isOwner() && log.state().notices.hasCopyUpTo(log.quietIndex())) {
+      // Only an entry can end a copy or a hold whose time is up, and an idle partition has none.
+      if (isIdle() && log.isOwner() && isAnyTimeUp()) {
         open();
       }
     }
+  }
+
+  private boolean isAnyTimeUp() {
+    return log.state().notices.hasCopyUpTo(log.quietIndex())
+        || log.state().eps.messageWaiting.hasHoldUpTo(log.retransmissionIndex());
   }
 
   private Settlement open() {

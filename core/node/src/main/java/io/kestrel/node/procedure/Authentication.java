@@ -44,6 +44,12 @@ public final class Authentication {
     int vectors() {
       return vectorsOf(request);
     }
+
+    Call asking(Request.Authenticate fewer) {
+      return vectorsOf(fewer) == vectors()
+          ? this
+          : new Call(fewer, arrivedNanos, reply, tries, hasStoredSlot);
+    }
   }
 
   /** A step of a walk that waits for another site. */
@@ -165,25 +171,27 @@ public final class Authentication {
     int row = state.subscribers.find(call.request.imsi());
     if (lane.hasLapsed(state.epochs)) {
       call.reply.accept(Refusal.NOT_HERE.answer());
-    } else if (finalRefusal(row) != null) {
+    } else if (finalRefusal(row, call.request) != null) {
       await(call, () -> askOwner(call));
     } else if (awaitsBackup(call.request.imsi())) {
       await(call, () -> farAhead.add(call));
     } else if (lane.isOpen() && lane.storesSlotsFirst() && !call.hasStoredSlot) {
       await(call, () -> storeSlot(call, row));
     } else if (lane.isOpen()) {
-      issue(call, state, row);
+      issue(call.asking(state.eps.visitorsVectors.allowed(row, call.request)), state, row);
     } else {
       lane.beginOpening(state.epochs); // Even if this call goes elsewhere: a split may follow.
       awaitEpoch(call, done -> lane.open(state.epochs, done));
     }
   }
 
-  private @Nullable Refusal finalRefusal(int row) {
+  private @Nullable Refusal finalRefusal(int row, Request.Authenticate air) {
     if (row == SubscriberTable.NO_ROW) {
       return Refusal.USER_UNKNOWN;
     }
-    return log.state().eps.profileOf(row).apns().isEmpty() ? Refusal.NO_EPS_SUBSCRIPTION : null;
+    return log.state().eps.profileOf(row).apns().isEmpty()
+        ? Refusal.NO_EPS_SUBSCRIPTION
+        : log.state().eps.visitorsVectors.refusal(row, air);
   }
 
   private void storeSlot(Call call, int row) {
@@ -237,7 +245,8 @@ public final class Authentication {
           if (!waiting.remove(call)) {
             return;
           }
-          Refusal refusal = finalRefusal(log.state().subscribers.find(call.request.imsi()));
+          Refusal refusal =
+              finalRefusal(log.state().subscribers.find(call.request.imsi()), call.request);
           if (!current && !log.wasEverCurrent()) {
             // After a start, the agent may reach other sites that this node has yet to hear.
             call.reply.accept(Refusal.NOT_HERE.answer());
@@ -372,13 +381,7 @@ public final class Authentication {
   }
 
   private static Request.Authenticate oneOfEachKind(Request.Authenticate air) {
-    return new Request.Authenticate(
-        air.imsi(),
-        air.hostKey(),
-        air.visitedPlmn(),
-        Math.min(1, air.eutranVectors()),
-        Math.min(1, air.utranVectors()),
-        air.resynchronisation());
+    return air.withCounts(Math.min(1, air.eutranVectors()), Math.min(1, air.utranVectors()));
   }
 
   private static int vectorsOf(Request.Authenticate air) {

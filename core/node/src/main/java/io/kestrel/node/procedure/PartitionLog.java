@@ -77,6 +77,10 @@ public final class PartitionLog {
     return timeline.quietIndex();
   }
 
+  public long retransmissionIndex() {
+    return timeline.retransmissionIndex();
+  }
+
   /** An entry that was committed by the given time, or 0. */
   public long indexAt(long nanos) {
     return timeline.indexAt(nanos);

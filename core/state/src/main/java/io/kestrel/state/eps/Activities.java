@@ -53,9 +53,7 @@ public final class Activities {
     int row = subscribers.find(note.imsi());
     return row != SubscriberTable.NO_ROW
         && Visit.epochSecond(note.visit()) - Visit.epochSecond(denials.get(row, DENIED_VISIT))
-            >= (denials.get(row, REASON) == Refusal.NO_EPS_SUBSCRIPTION.ordinal()
-                ? NEWS_SECONDS
-                : 0);
+            >= (denials.get(row, REASON) == note.reason().ordinal() ? NEWS_SECONDS : 0);
   }
 
   /** For a new or a deleted subscriber. Its memory is thus first touched by no ULR. */
@@ -89,8 +87,7 @@ public final class Activities {
 
   Answer note(Request.NoteDenial note) {
     if (isNews(note)) {
-      onDenied(
-          subscribers.find(note.imsi()), Refusal.NO_EPS_SUBSCRIPTION, note.mme(), note.visit());
+      onDenied(subscribers.find(note.imsi()), note.reason(), note.mme(), note.visit());
     }
     return Answer.DONE;
   }

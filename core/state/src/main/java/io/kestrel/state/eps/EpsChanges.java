@@ -14,6 +14,7 @@ import io.kestrel.protocol.Notice;
 import io.kestrel.protocol.PeerReport;
 import io.kestrel.protocol.Profile;
 import io.kestrel.protocol.Provision;
+import io.kestrel.protocol.Refusal;
 import io.kestrel.protocol.Request;
 import io.kestrel.protocol.ServiceCentre;
 import io.kestrel.protocol.ServingNode;
@@ -47,8 +48,13 @@ public final class EpsChanges {
                   .putInt(ulr.ratRestriction())
                   .putByte(ulr.flags()));
       case Request.NoteDenial note -> {
-        level.require(Level.V7);
-        yield out.putByte(100).putLong(note.imsi()).put(note.mme()).putLong(note.visit());
+        level.require(note.level());
+        boolean hasReason = note.level().atLeast(Level.V9);
+        out.putByte(hasReason ? 201 : 100)
+            .putLong(note.imsi())
+            .put(note.mme())
+            .putLong(note.visit());
+        yield hasReason ? out.putEnum(note.reason()) : out;
       }
       case PeerReport.Purge pur -> out.putByte(3).putLong(pur.imsi()).putLong(pur.hostKey());
       case Request.RouteSms srr ->
@@ -186,6 +192,9 @@ public final class EpsChanges {
               readActivity(in, level),
               readActivity(in, level));
       case 100 -> new Request.NoteDenial(in.getLong(), Host.decode(in), in.getLong());
+      case 201 ->
+          new Request.NoteDenial(
+              in.getLong(), Host.decode(in), in.getLong(), in.getEnum(Refusal.values()));
       case 5 ->
           new Request.RouteSms(
               in.getLong(), in.getLong(), in.getAll(ServiceCentre::decode), in.getBoolean());

@@ -55,12 +55,14 @@ public final class EpsPart implements Part<Request.EpsChange>, EpsAccess {
   private static final int ARRIVALS = 161;
   private static final int HOME_SWEEP = 160;
   private static final int RECENT_SWAPS = 184;
+  private static final int HELD_TEXTS = 201;
 
   public final Registrations registrations = new Registrations(this);
   public final MessageWaiting messageWaiting;
   public final Items items;
   public final Records records = new Records(this);
   public final Activities activities;
+  public final VisitorsVectors visitorsVectors = new VisitorsVectors(this);
   public final RecentSwaps swaps = new RecentSwaps(this);
   public final Searches searches = new Searches(this);
   public final Rollbacks rollbacks = new Rollbacks(this);
@@ -127,6 +129,11 @@ public final class EpsPart implements Part<Request.EpsChange>, EpsAccess {
   @Override
   public Profile profileOf(int row) {
     return planOf(row).tariff.profile();
+  }
+
+  @Override
+  public boolean isAt(Level least) {
+    return records.isAt(least);
   }
 
   @Override
@@ -251,6 +258,7 @@ public final class EpsPart implements Part<Request.EpsChange>, EpsAccess {
         chunks.add(HOME_SWEEP, homeSweep::save);
       }
       chunks.addAll(RECENT_SWAPS, swaps.all());
+      chunks.addAll(HELD_TEXTS, messageWaiting.held.all());
       chunks.addAll(SENT_APNS, sentApns.saved());
       if (!sentApns.arrivals.isEmpty()) {
         chunks.add(ARRIVALS, out -> RowSets.put(sentApns.arrivals, out));
@@ -274,6 +282,7 @@ public final class EpsPart implements Part<Request.EpsChange>, EpsAccess {
       case UNLOCATED_SCOPE -> unlocated.loadScope(in);
       case UNLOCATED_MARKS -> unlocated.loadMarksOfFormat8(in);
       case RECENT_SWAPS -> in.getAll(SwapStep::decode).forEach(swaps::add);
+      case HELD_TEXTS -> in.getAll(HeldTexts.Hold::decode).forEach(messageWaiting.held::add);
       case SENT_APNS -> sentApns.load(in);
       case HOME_SWEEP -> homeSweep.load(in);
       case ARRIVALS -> sentApns.arrivals.or(RowSets.rowsIn(in));

@@ -5,6 +5,7 @@ import static io.kestrel.codec.Level.V5;
 import static io.kestrel.codec.Level.V6;
 import static io.kestrel.codec.Level.V7;
 import static io.kestrel.codec.Level.V8;
+import static io.kestrel.codec.Level.V9;
 
 import io.kestrel.protocol.Absence;
 import io.kestrel.protocol.Answer;
@@ -22,6 +23,7 @@ import io.kestrel.state.notice.Carrier;
 import io.kestrel.state.notice.Owed;
 import io.kestrel.state.table.SubscriberTable;
 import io.kestrel.state.table.SubscriberTable.Flag;
+import io.kestrel.state.tariff.Tariff;
 import io.kestrel.store.Memory;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -32,6 +34,7 @@ import org.jspecify.annotations.Nullable;
 /** Where a text goes, and who is alerted when it could not (TS 29.338 5.2, TS 23.040 3.2.6). */
 public final class MessageWaiting {
   final AwaitedNumbers awaitedNumbers = new AwaitedNumbers();
+  final HeldTexts held = new HeldTexts();
   final WaitingLists lists;
   final Sightings sightings;
   private final EpsPart state;
@@ -53,7 +56,8 @@ public final class MessageWaiting {
     if (row == SubscriberTable.NO_ROW) {
       return Refusal.USER_UNKNOWN.answer();
     }
-    if (!state.profileOf(row).sms()) {
+    Tariff tariff = state.planOf(row).tariff;
+    if (!tariff.profile().sms()) {
       return Refusal.SMS_NOT_SUBSCRIBED.answer();
     }
     if (table.has(row, Flag.BARRED)) {
@@ -69,17 +73,46 @@ public final class MessageWaiting {
             | (notReachable ? MwdStatus.MNRF : 0)
             | (table.has(row, Flag.MEMORY_FULL) ? MwdStatus.MCEF : 0);
     long msisdn = table.msisdn(row);
+    int mps = state.records.isAt(V9) ? tariff.mpsPriority() : 0;
     if (table.has(row, Flag.PURGED)) {
-      return new Answer.Absent(request.imsi(), msisdn, Absence.PURGED, status);
+      return new Answer.Absent(request.imsi(), msisdn, Absence.PURGED, status, mps);
     }
     if (mme == null || !state.smsRegistrations.exists(row, mme)) {
-      return new Answer.Absent(request.imsi(), msisdn, Absence.DEREGISTERED, status);
+      return new Answer.Absent(request.imsi(), msisdn, Absence.DEREGISTERED, status, mps);
     }
     int absence = notReachable ? table.absence(row) : Absence.UNEXPLAINED;
     // A full memory alone does not hold a text back.
-    return notReachable && !request.priority()
-        ? new Answer.Absent(request.imsi(), msisdn, absence, status)
-        : new Answer.SmsRoute(request.imsi(), msisdn, mme, absence, status);
+    return notReachable && !request.priority() && isHeld(request.imsi())
+        ? new Answer.Absent(request.imsi(), msisdn, absence, status, mps)
+        : new Answer.SmsRoute(request.imsi(), msisdn, mme, absence, status, mps);
+  }
+
+  /** Before level 9, MNRF held texts back for as long as it was set. */
+  private boolean isHeld(long imsi) {
+    return held.has(imsi) || !state.records.isAt(V9);
+  }
+
+  /** Whether the next settlement with this horizon would end a hold. */
+  public boolean hasHoldUpTo(long retransmissionIndex) {
+    return held.hasAnyToEnd(retransmissionIndex);
+  }
+
+  /**
+   * SRRs get the MME again, and each waiting centre is asked to try it. If that fails, the MME will
+   * report the phone's return, so MNRF and the list stay.
+   */
+  public void endHolds(Applying entry) {
+    held.end(
+        entry.retransmissionIndex(),
+        imsi -> {
+          int row = state.subscribers.find(imsi);
+          if (row != SubscriberTable.NO_ROW
+              && isRegistered(row)
+              && state.subscribers.has(row, Flag.NOT_REACHABLE)
+              && !state.subscribers.has(row, Flag.MEMORY_FULL)) {
+            alertAll(row, entry, lists.of(row), Notice.Alert.NO_TIME);
+          }
+        });
   }
 
   /** Whether an SRR with this answer must go through the log, to store its SMS centre. */
@@ -154,6 +187,10 @@ public final class MessageWaiting {
     } else {
       table.setAbsence(row, report.absence());
     }
+    // One hold for each absence, or alerts and failed texts would follow each other without end.
+    if (!full && entry.since(V9) && isReachable(row)) {
+      held.add(new HeldTexts.Hold(report.imsi(), entry.index()));
+    }
     table.set(row, Flag.NOT_REACHABLE, !full);
     table.set(row, Flag.MEMORY_FULL, full || table.has(row, Flag.MEMORY_FULL));
     return null;
@@ -189,10 +226,13 @@ public final class MessageWaiting {
         : Answer.DONE;
   }
 
-  /** Whether an SRR without priority gets the serving MME. */
+  /** Whether nothing speaks against a text to the serving MME. */
   private boolean isReachable(int row) {
-    return !state.subscribers.has(row, Flag.NOT_REACHABLE)
-        && !state.subscribers.has(row, Flag.PURGED)
+    return !state.subscribers.has(row, Flag.NOT_REACHABLE) && isRegistered(row);
+  }
+
+  private boolean isRegistered(int row) {
+    return !state.subscribers.has(row, Flag.PURGED)
         && state.smsRegistrations.exists(row, state.registrations.mme(row));
   }
 
@@ -214,10 +254,15 @@ public final class MessageWaiting {
     table.set(row, Flag.MEMORY_FULL, false);
     List<ServiceCentre> centres = lists.of(row);
     if (!centres.isEmpty()) {
-      for (ServiceCentre centre : centres) {
-        state.notices.oweAlert(table.imsi(row), centre, entry.site(), availableUntil, entry);
-      }
+      alertAll(row, entry, centres, availableUntil);
       lists.clear(row);
+    }
+  }
+
+  private void alertAll(int row, Applying entry, List<ServiceCentre> centres, int availableUntil) {
+    long imsi = state.subscribers.imsi(row);
+    for (ServiceCentre centre : centres) {
+      state.notices.oweAlert(imsi, centre, entry.site(), availableUntil, entry);
     }
   }
 

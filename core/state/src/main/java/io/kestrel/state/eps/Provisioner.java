@@ -305,7 +305,7 @@ final class Provisioner {
   private void retireSim(int row, Applying entry, boolean routedAway) {
     if (entry.since(V6)) {
       state.unlocated.revoke(row, entry);
-      state.notices.insist(state.subscribers.imsi(row));
+      state.notices.insistOnAll(state.subscribers.imsi(row), state.unlocated.isLocated(row));
     }
     if (entry.since(Level.V8)) {
       oweCancelsAnew(state.subscribers.imsi(row));

@@ -276,6 +276,9 @@ public final class Registrations {
     SubscriberTable table = state.subscribers;
     int row = table.find(request.imsi());
     Refusal refusal = refusalUnlessServing(row, request.hostKey(), entry);
+    if (refusal != null && entry.since(Level.V9)) {
+      state.notices.onPurged(request.imsi(), request.hostKey(), entry);
+    }
     // A straggler is refused below, unless there is nothing left for it to undo.
     if (refusal != null && refusal != Refusal.BUSY) {
       return refusal.answer();
@@ -627,7 +630,8 @@ public final class Registrations {
     ServingNode mme = mme(row);
     if (mme != null) {
       dropUpdate(row);
-      owe(row, entry, kind, mme.host(), Withdrawn.NOTHING);
+      boolean purged = state.subscribers.has(row, Flag.PURGED) && entry.since(Level.V9);
+      owe(row, entry, kind, mme.host(), purged ? Owed.PURGED : Withdrawn.NOTHING);
     }
   }
 

@@ -225,7 +225,7 @@ final class Unlocated {
   void revoke(int row, Applying entry) {
     if (entry.since(V6) && !isLocated(row)) {
       mark(revoked, row, true);
-      state.notices.insist(state.subscribers.imsi(row));
+      state.notices.insistOnAll(state.subscribers.imsi(row), false);
     }
   }
 

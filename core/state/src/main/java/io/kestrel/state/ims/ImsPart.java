@@ -86,7 +86,7 @@ public final class ImsPart implements Part<ImsRequest.ImsChange> {
       Items items,
       EpsAccess eps) {
     repository = new Repository(this, tables.memory);
-    subscriptions = new ShSubscriptions(notices, tables.memory);
+    subscriptions = new ShSubscriptions(notices, eps::isAt, tables.memory);
     restorationInfo = new Blobs(FIRST_RESTORATION_CHUNK, tables.memory);
     table = new ImsTable(tables.memory);
     deletions = new Deletions(tables.memory);

@@ -195,8 +195,9 @@ public final class Repository {
         subject.data(),
         new ImsData(
             ended ? null : state.queries.registration(row), Digits.NONE, changed, List.of()),
-        held == null ? ShSubscription.NEVER : held.expirySeconds(),
-        ended);
+        held == null ? state.subscriptions.expiryOf(owed) : held.expirySeconds(),
+        ended,
+        ended && !(lasts && state.hasService(row)));
   }
 
   Debt debtOf(Owed pnr) {

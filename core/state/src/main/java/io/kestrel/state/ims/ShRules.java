@@ -100,9 +100,10 @@ final class ShRules {
   boolean changesNothing(int row, ImsRequest.Subscribe snr) {
     List<Held> all = state.subscriptions.of(row);
     for (ShSubscription wish : snr.subscriptions()) {
-      Held stored = Held.of(wish, state.subscribers.msisdn(row), 0).findIn(all);
+      Held held = Held.of(wish, state.subscribers.msisdn(row), 0);
+      Held stored = held.findIn(all);
       if (snr.ends()
-          ? stored != null
+          ? state.subscriptions.findAlike(held, all) != null
           : stored == null || stored.expirySeconds() != wish.expirySeconds()) {
         return false;
       }
@@ -117,7 +118,7 @@ final class ShRules {
     List<RepositoryData> named = new ArrayList<>();
     for (ShSubscription wish : snr.subscriptions()) {
       Held held = Held.of(wish, profile.msisdn(), entry.site());
-      all.removeIf(held::isSameAs);
+      all.removeIf(each -> state.subscriptions.areAlike(held, each));
       if (snr.ends()) {
         continue;
       }

@@ -1,12 +1,15 @@
 package io.kestrel.state.ims;
 
 import static io.kestrel.codec.Level.V8;
+import static io.kestrel.codec.Level.V9;
 
 import io.kestrel.codec.Decoder;
 import io.kestrel.codec.Encodable;
 import io.kestrel.codec.Encoder;
+import io.kestrel.codec.Level;
 import io.kestrel.protocol.Digits;
 import io.kestrel.protocol.Host;
+import io.kestrel.protocol.Notice;
 import io.kestrel.protocol.ShSubscription;
 import io.kestrel.state.entry.Applying;
 import io.kestrel.state.notice.Carrier;
@@ -22,6 +25,7 @@ import io.kestrel.store.Column;
 import io.kestrel.store.Memory;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -98,13 +102,15 @@ final class ShSubscriptions {
   }
 
   private final OwedNotices notices;
+  private final Predicate<Level> isAt;
   private final SparseTable places;
   private final Catalogue<Host> servers =
       new Catalogue<>(MAX_SERVERS, Host::fingerprint, same -> same, new PeerKeys());
 
   private final Subjects subjects = new Subjects(this::notifiedSubjects);
 
-  ShSubscriptions(OwedNotices notices, Memory memory) {
+  ShSubscriptions(OwedNotices notices, Predicate<Level> isAt, Memory memory) {
+    this.isAt = isAt;
     this.notices = notices;
     places = new SparseTable(EXPIRY, memory);
   }
@@ -123,6 +129,25 @@ final class ShSubscriptions {
               word >> SITE_BITS + Catalogue.ID_BITS + Subjects.BITS));
     }
     return held;
+  }
+
+  /**
+   * Whether a server means one subscription by both. From level 9 on the URI does not count, since
+   * all of a user's identities share its data.
+   */
+  boolean areAlike(Held one, Held other) {
+    return isAt.test(V9)
+        ? one.server.key() == other.server.key()
+            && one.subject.data == other.subject.data
+            && one.subject.serviceIndication.equals(other.subject.serviceIndication)
+        : one.isSameAs(other);
+  }
+
+  @Nullable Held findAlike(Held wanted, List<Held> all) {
+    Held same = wanted.findIn(all);
+    return same != null
+        ? same
+        : all.stream().filter(each -> areAlike(wanted, each)).findAny().orElse(null);
   }
 
   boolean haveBeenUsed() {
@@ -174,7 +199,7 @@ final class ShSubscriptions {
     for (Owed owed : notices.of(imsi)) {
       Held held =
           entry.since(V8) && owed.kind() == Owed.Kind.NOTIFICATION ? behind(row, owed) : null;
-      if (held != null && held.findIn(all) == null) {
+      if (held != null && findAlike(held, all) == null) {
         notices.remove(imsi, owed.id());
       }
     }
@@ -183,7 +208,7 @@ final class ShSubscriptions {
 
   /** The subscription for which a PNR is owed, unless that has ended. */
   @Nullable Held behind(int row, Owed pnr) {
-    return new Held(subjectOf(pnr), pnr.target(), 0, 0, 0).findIn(of(row));
+    return findAlike(new Held(subjectOf(pnr), pnr.target(), 0, 0, 0), of(row));
   }
 
   /** Returns false if there is no room for it. */
@@ -202,6 +227,15 @@ final class ShSubscriptions {
         Carrier.of(Carrier.ANY_ROUTE, held.site),
         0,
         Withdrawn.NOTHING);
+    if (held.expirySeconds != ShSubscription.NEVER && isAt.test(V9)) {
+      notices.limitPnr(imsi, held.server, topic, (int) Math.max(1, held.expirySeconds));
+    }
+  }
+
+  /** That of the subscription when the PNR became owed, which may have ended it. */
+  long expiryOf(Owed pnr) {
+    int seconds = notices.availableUntil(pnr);
+    return seconds == Notice.Alert.NO_TIME ? ShSubscription.NEVER : Integer.toUnsignedLong(seconds);
   }
 
   Subject subjectOf(Owed owed) {

@@ -45,6 +45,7 @@ public final class NoticeTable {
   private static final int HELD = 1 << 10;
   private static final int ACCEPTED_ONCE = 1 << 11;
   private static final int OVERDUE = 1 << 12;
+  private static final int PURGED = 1 << 13;
   private static final int LEAST_BUCKETS = 64;
 
   /** A table that has grown past this gives its memory back when it is empty. */
@@ -145,6 +146,7 @@ public final class NoticeTable {
   }
 
   public Owed read(int row) {
+    Withdrawn plain = isPurged(row) ? Owed.PURGED : withdrawn.getOrDefault(row, Withdrawn.NOTHING);
     return new Owed(
         id(row),
         imsi(row),
@@ -153,7 +155,7 @@ public final class NoticeTable {
         carrier(row),
         answerIndex(row),
         isInsistent(row),
-        isOverdue(row) ? Owed.OVERDUE : withdrawn.getOrDefault(row, Withdrawn.NOTHING),
+        isOverdue(row) ? plain.withSilences(1) : plain,
         topic(row));
   }
 
@@ -289,9 +291,23 @@ public final class NoticeTable {
     onDebtChanged(row);
     if (kind.countsSilences()) {
       withdrawn.put(row, gone);
-    } else if (gone.silences() > 0) {
+      return;
+    }
+    if (gone.silences() > 0) {
       setOverdue(row);
     }
+    if (gone.flags() == Owed.PURGED.flags()) {
+      setPurged(row);
+    }
+  }
+
+  /** Of a cancel or a withdrawal that is owed. See {@link Owed#PURGED}. */
+  void setPurged(int row) {
+    rows.putShort(row, KIND, rows.getShort(row, KIND) | PURGED);
+  }
+
+  boolean isPurged(int row) {
+    return (rows.getShort(row, KIND) & PURGED) != 0;
   }
 
   /** Of a cancel that is owed. See {@link Owed#isOverdue}. */
@@ -324,7 +340,7 @@ public final class NoticeTable {
     rows.putShort(row, KIND, rows.getShort(row, KIND) | ACCEPTED_ONCE);
   }
 
-  /** Of an alert that is owed, as in {@link Notice.Alert}. */
+  /** Of an alert that is owed, as in {@link Notice.Alert}. Of a PNR, its subscription's expiry. */
   int availableUntil(int row) {
     return availableUntil.get(row);
   }
@@ -345,7 +361,7 @@ public final class NoticeTable {
     onDebtChanged(row);
     if (kind(row).countsSilences()) {
       withdrawn.remove(row);
-    } else if (kind(row) == Owed.Kind.ALERT) {
+    } else if (!kind(row).isForMme()) {
       availableUntil.remove(row);
     }
     rows.putShort(row, KIND, kind(row).ordinal());

@@ -5,6 +5,7 @@ import io.kestrel.codec.Encodable;
 import io.kestrel.codec.Encoder;
 import io.kestrel.protocol.Host;
 import io.kestrel.protocol.NoticeApplication;
+import java.util.List;
 
 /**
  * A notice that is owed to a peer.
@@ -72,6 +73,10 @@ public record Owed(
       return this == UPDATE || isForScscf();
     }
 
+    boolean isCancel() {
+      return this == CANCEL || this == WITHDRAWAL;
+    }
+
     public boolean isForMme() {
       return application == NoticeApplication.S6A;
     }
@@ -80,12 +85,15 @@ public record Owed(
   /** How a cancel says that it is overdue. */
   public static final Withdrawn OVERDUE = Withdrawn.NOTHING.withSilences(1);
 
+  /** How a cancel or a withdrawal says that its MME has purged the subscriber. */
+  public static final Withdrawn PURGED = new Withdrawn(1, List.of());
+
   /**
    * Whether it is a cancel of which a copy has failed. Most end at once, and no backup hears of
    * those.
    */
   public boolean isOverdue() {
-    return kind == Kind.CANCEL && withdrawn.equals(OVERDUE);
+    return kind == Kind.CANCEL && withdrawn.silences() > 0;
   }
 
   /** Whether its MME may hand a revoked SIM's context to another. */

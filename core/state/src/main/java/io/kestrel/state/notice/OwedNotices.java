@@ -9,6 +9,7 @@ import static io.kestrel.state.notice.NoticeTable.NONE;
 
 import io.kestrel.protocol.CopyOutcome;
 import io.kestrel.protocol.Host;
+import io.kestrel.protocol.NoticeApplication;
 import io.kestrel.protocol.Request;
 import io.kestrel.protocol.ServiceCentre;
 import io.kestrel.state.entry.Applying;
@@ -165,11 +166,16 @@ public final class OwedNotices {
     return false;
   }
 
-  /** Has each cancel that is owed for this subscriber hold back the ULRs of its MME. */
-  public void insist(long imsi) {
+  /**
+   * Has each cancel that is owed for this subscriber hold back the ULRs of its MME.
+   *
+   * @param located whether we know of its last ULR. If so, an MME that has purged it has no SIM of
+   *     it to serve or to hand on (TS 29.272 5.2.1.3.2).
+   */
+  public void insistOnAll(long imsi, boolean located) {
     for (Owed owed : of(imsi)) {
-      if (owed.kind() == Owed.Kind.CANCEL || owed.kind() == Owed.Kind.WITHDRAWAL) {
-        int row = table.findForMme(imsi, owed.target().key());
+      int row = table.findForMme(imsi, owed.target().key());
+      if (owed.kind().isCancel() && !(located && table.isPurged(row))) {
         table.setInsistent(row, true);
         if (!isLive(row)) {
           onDebt(row); // It may rest for minutes, in which a new SIM would be refused there.
@@ -181,6 +187,22 @@ public final class OwedNotices {
   /** The same for one MME, which is owed a cancel. */
   public void insist(long imsi, long hostKey) {
     table.setInsistent(table.findForMme(imsi, hostKey), true);
+  }
+
+  /**
+   * An MME that is owed a cancel has purged the subscriber by itself. The cancel stays owed, and
+   * holds nothing back. A PUR that may have crossed a ULA says nothing.
+   */
+  public void onPurged(long imsi, long hostKey, Applying entry) {
+    int row = table.findForMme(imsi, hostKey);
+    if (row != NONE
+        && table.isOwed(row)
+        && table.kind(row).isCancel()
+        && table.answerIndex(row) <= entry.quietIndex()
+        && !entry.stale()) {
+      table.setInsistent(row, false);
+      table.setPurged(row);
+    }
   }
 
   /** Whether only a further copy can end the wait of the MME's ULRs, and none is under way. */
@@ -272,6 +294,12 @@ public final class OwedNotices {
     row = row == NONE ? add(imsi, server, topic) : row;
     table.setDebt(row, kind, server, carrier, answerIndex, gone);
     onDebt(row);
+  }
+
+  /** Gives a PNR that is owed its {@link #availableUntil}. */
+  public void limitPnr(long imsi, Host server, long topic, int expirySeconds) {
+    table.setAvailableUntil(
+        table.find(imsi, server.key(), NoticeApplication.SH, topic), expirySeconds);
   }
 
   /** As {@link ScscfDebts#holdsBack}, whichever way the answer takes. */

@@ -7,6 +7,7 @@ import io.kestrel.codec.Encodable;
 import io.kestrel.codec.Encoder;
 import io.kestrel.protocol.Digits;
 import io.kestrel.protocol.Host;
+import io.kestrel.protocol.Notice;
 import io.kestrel.protocol.ServingNode;
 import io.kestrel.state.table.ShardTables;
 import java.util.ArrayList;
@@ -28,7 +29,7 @@ public final class SavedNotices {
     }
   }
 
-  /** What level 7 has added to an alert. */
+  /** What level 7 has added to an alert, and level 9 to a PNR. */
   public record Alert(long imsi, long id, boolean acceptedOnce, int availableUntil)
       implements Encodable {
     public static Alert decode(Decoder in) {
@@ -83,7 +84,9 @@ public final class SavedNotices {
   public List<Alert> alerts() {
     List<Alert> saved = new ArrayList<>();
     for (int row = 1; row < table.end(); row++) {
-      if (table.isOwed(row) && table.kind(row) == Owed.Kind.ALERT) {
+      if (table.isOwed(row)
+          && (table.kind(row) == Owed.Kind.ALERT
+              || table.availableUntil(row) != Notice.Alert.NO_TIME)) {
         saved.add(
             new Alert(
                 table.imsi(row),

@@ -1,5 +1,6 @@
 package io.kestrel.state.part;
 
+import io.kestrel.codec.Level;
 import io.kestrel.protocol.Profile;
 import io.kestrel.protocol.ServingNode;
 import io.kestrel.protocol.SimStatus;
@@ -10,6 +11,9 @@ import org.jspecify.annotations.Nullable;
 public interface EpsAccess {
   /** With the subscriber's own attributes worked in. */
   Profile profileOf(int row);
+
+  /** Whether the partition has reached a level. */
+  boolean isAt(Level least);
 
   SimStatus statusOf(int row);
 

@@ -14,9 +14,15 @@ import org.jspecify.annotations.Nullable;
  * A resolved {@link io.kestrel.protocol.Plan}, with the bytes that go to an agent.
  *
  * @param features the {@link TariffFeatures} that an MME needs for all of it
+ * @param mpsPriority the profile's, which each SRR needs
  */
 public record Tariff(
-    Profile profile, byte[] encoded, int hash, int features, Item.@Nullable Ref agreement) {
+    Profile profile,
+    byte[] encoded,
+    int hash,
+    int features,
+    Item.@Nullable Ref agreement,
+    int mpsPriority) {
   static Tariff of(Profile profile) {
     Attributes attributes = profile.attributes();
     int features =
@@ -31,9 +37,8 @@ public record Tariff(
         encoded,
         Arrays.hashCode(encoded),
         features,
-        attributes.has(Attribute.ROAMING)
-            ? Item.Kind.AGREEMENT.named(profile.roamingRule())
-            : null);
+        attributes.has(Attribute.ROAMING) ? Item.Kind.AGREEMENT.named(profile.roamingRule()) : null,
+        attributes.bits(Attribute.MPS_PRIORITY));
   }
 
   static int barringFeatures(Attributes attributes) {

@@ -14,6 +14,7 @@ import io.kestrel.protocol.Digits;
 import io.kestrel.protocol.Host;
 import io.kestrel.protocol.ImsiRange;
 import io.kestrel.protocol.Maintenance;
+import io.kestrel.protocol.PeerReport;
 import io.kestrel.protocol.Provision;
 import io.kestrel.protocol.Refusal;
 import io.kestrel.protocol.Request;
@@ -32,7 +33,7 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 class InsistentCancelTest {
   private static final List<ImsiRange> RANGE = List.of(ImsiRange.of("00101", "00101"));
 
-  private final Phones phones = new Phones();
+  private Phones phones = new Phones();
 
   @Test
   void whenARestoreHasRenewedThatCancel() {
@@ -128,6 +129,54 @@ class InsistentCancelTest {
     writeNewKeys();
     phones.answer(1, CopyOutcome.UNWRITTEN);
     assertThat(ulr(SECOND)).isNotEqualTo(Answer.DONE);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"nothing", "deleted", "cancelled", "moved", "rekeyed"})
+  void anMmeThatHasPurgedThePhoneHoldsNoNewSimBack(String then) {
+    for (Host next : List.of(FIRST, SECOND)) {
+      phones = new Phones();
+      phones.add(1);
+      phones.register(1, FIRST, 0);
+      if (then.equals("rekeyed")) {
+        writeNewKeys();
+      }
+      phones.call(new PeerReport.Purge(imsi(1), FIRST.key()));
+      switch (then) {
+        case "deleted" -> phones.delete(1);
+        case "cancelled" -> phones.call(new Maintenance.Cancel(imsi(1), List.of()));
+        case "moved" -> {
+          phones.register(1, SECOND, 0);
+          phones.call(new PeerReport.Purge(imsi(1), SECOND.key()));
+        }
+        default -> {}
+      }
+      phones.answer(1, CopyOutcome.REFUSED);
+      phones.reload();
+      writeNewKeys();
+      phones.answer(1, CopyOutcome.REFUSED);
+      assertThat(phones.targets(1)).contains(FIRST);
+      assertThat(ulr(next)).isEqualTo(Answer.DONE);
+    }
+  }
+
+  @Test
+  void unlessItsPurMayHaveCrossedAUla() {
+    phones.add(1);
+    phones.registerAtOnce(1, FIRST, 0);
+    writeNewKeys();
+    phones.call(new PeerReport.Purge(imsi(1), FIRST.key()));
+    assertOthersWaitForFirst(phones);
+  }
+
+  @Test
+  void orALostUlrMayHaveFollowedIt() {
+    phones.add(1);
+    phones.register(1, FIRST, 0);
+    phones.call(new PeerReport.Purge(imsi(1), FIRST.key()));
+    phones.coverWaiver();
+    writeNewKeys();
+    assertOthersWaitForFirst(phones);
   }
 
   @Test

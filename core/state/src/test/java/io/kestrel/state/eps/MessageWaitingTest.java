@@ -10,9 +10,12 @@ import static io.kestrel.state.eps.OnePhone.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.protocol.Answer;
+import io.kestrel.protocol.Attribute;
+import io.kestrel.protocol.Attributes;
 import io.kestrel.protocol.Digits;
 import io.kestrel.protocol.Host;
 import io.kestrel.protocol.Maintenance;
+import io.kestrel.protocol.MwdStatus;
 import io.kestrel.protocol.Notice;
 import io.kestrel.protocol.PeerReport;
 import io.kestrel.protocol.Profile;
@@ -485,5 +488,54 @@ class MessageWaitingTest {
         .filter(owed -> owed.kind() == Owed.Kind.ALERT)
         .map(Owed::target)
         .toList();
+  }
+
+  @Test
+  void aReportOfAbsenceHoldsTextsBackOnceAndForAWhile() {
+    phone.register(FIRST);
+    phone.waitLong();
+    phone.report(CENTRE, ABSENT);
+    assertThat(phone.call(new Request.RouteSms(IMSI, Digits.NONE, List.of(TWIN), false)))
+        .isInstanceOf(Answer.Absent.class);
+    phone.reload();
+    phone.acceptNotices();
+    assertThat(phone.route()).isInstanceOf(Answer.Absent.class);
+    assertThat(alerted()).isEmpty();
+
+    phone.waitLong();
+    phone.acceptNotices();
+    assertThat(phone.route()).isInstanceOf(Answer.SmsRoute.class);
+    assertThat(((Answer.SmsRoute) phone.route()).mwdStatus() & MwdStatus.MNRF).isNotZero();
+    assertThat(alerted()).containsExactlyInAnyOrder(CENTRE.host(), TWIN.host());
+
+    phone.owed().forEach(owed -> phone.state().notices.remove(IMSI, owed.id()));
+    phone.report(CENTRE, ABSENT);
+    assertThat(phone.route()).isInstanceOf(Answer.SmsRoute.class);
+    phone.waitLong();
+    phone.acceptNotices();
+    assertThat(alerted()).isEmpty();
+    notifyReady(false);
+    assertThat(alerted()).containsExactlyInAnyOrder(CENTRE.host(), TWIN.host());
+  }
+
+  @Test
+  void theEndOfAHoldAlertsNobodyForAPurgedPhone() {
+    phone.register(FIRST);
+    phone.waitLong();
+    phone.report(CENTRE, ABSENT);
+    phone.call(new PeerReport.Purge(IMSI, FIRST.key()));
+    phone.waitLong();
+    phone.acceptNotices();
+    assertThat(phone.route()).isInstanceOf(Answer.Absent.class);
+    assertThat(alerted()).isEmpty();
+  }
+
+  @Test
+  void anSrrLearnsOfThePriorityService() {
+    var priority = Attributes.NONE.with(Attribute.MPS_PRIORITY, "eps,messaging");
+    phone.call(new Provision.PutProfile(0, Profile.DEFAULT.with(Profile.DEFAULT.apns(), priority)));
+    assertThat(((Answer.Absent) phone.route()).mpsPriority()).isEqualTo(6);
+    phone.register(FIRST);
+    assertThat(((Answer.SmsRoute) phone.route()).mpsPriority()).isEqualTo(6);
   }
 }

@@ -91,6 +91,50 @@ class TariffsTest {
   }
 
   @Test
+  void aNetworkGetsOnlyTheVectorsThatItMayUse() {
+    String eutran = DENIED_RATS.syntax.ofBits(1 << 4 | 1 << 6 | 0xfff << 13);
+    agree(
+        false,
+        of(PLMNS, FRANCE).with(DENIED_RATS, DENIED_RATS.syntax.ofBits(0b11 | 1 << 6)),
+        of(PLMNS, "26201").with(DENIED_RATS, eutran),
+        of(PLMNS, "26202").with(ALLOWED_APNS, "none"));
+    sell(of(ROAMING, "eu"));
+    phones.add(0);
+
+    assertThat(vectors(HOME, HOME, 2)).isEqualTo("2 and 5");
+    assertThat(vectors(FRANCE, FRANCE, 2)).isEqualTo("2 and 0");
+    assertThat(vectors(FRANCE, FRANCE, 0)).isEqualTo("RAT_NOT_ALLOWED");
+    assertThat(vectors("26201", "26201", 2)).isEqualTo("0 and 5");
+    assertThat(vectors("26201", FRANCE, 2)).isEqualTo("RAT_NOT_ALLOWED");
+    assertThat(
+            List.of(
+                vectors(SPAIN, SPAIN, 2), vectors(FRANCE, SPAIN, 2), vectors("26202", "26202", 2)))
+        .containsOnly("ROAMING_NOT_ALLOWED");
+    put(Profile.DEFAULT.withRoaming("false"));
+    assertThat(vectors(FRANCE, FRANCE, 2)).isEqualTo("ROAMING_NOT_ALLOWED");
+  }
+
+  private String vectors(String stated, String named, int eutran) {
+    var air =
+        new Request.Authenticate(
+            imsi(0),
+            1,
+            0,
+            eutran,
+            5,
+            new byte[0],
+            (int) Digits.pack(stated),
+            (int) Digits.pack(named));
+    VisitorsVectors rules = phones.state().eps.visitorsVectors;
+    int row = phones.state().subscribers.find(imsi(0));
+    Refusal refusal = rules.refusal(row, air);
+    Request.Authenticate allowed = rules.allowed(row, air);
+    return refusal != null
+        ? refusal.name()
+        : allowed.eutranVectors() + " and " + allowed.utranVectors();
+  }
+
+  @Test
   void aChangedAgreementReachesOnlyThePhonesThatItConcerns() {
     agree(true);
     sell(of(ROAMING, "eu"));

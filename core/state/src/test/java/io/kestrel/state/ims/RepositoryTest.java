@@ -194,4 +194,43 @@ class RepositoryTest {
     Answer answer = user.call(user.putOf(subscriber(imsi, NUMBER, 0, false).withImsData(data)));
     return answer instanceof Answer.Stored ? Outcome.SUCCESS : ((Answer.Ims) answer).outcome();
   }
+
+  @Test
+  void aPnrTellsTheEndOfTheUserFromThatOfADocument() {
+    user.succeed(user.pur(0, "a"));
+    user.succeed(user.snr(false));
+    user.succeed(user.pur(1, ""));
+    assertThat(onlyPnr().identityGone()).isFalse();
+    user.call(
+        new Provision.Delete(
+            IMSI, user.state().subscribers.version(user.state().subscribers.find(IMSI))));
+    assertThat(onlyPnr().identityGone()).isTrue();
+  }
+
+  @Test
+  void thePnrThatEndsASubscriptionKeepsItsExpiry() {
+    write(IMSI, List.of(document(DOCUMENT, 0, "a")), List.of(wish(DOCUMENT, 1000)));
+    user.succeed(user.pur(1, ""));
+    user.reload();
+    assertThat(onlyPnr().ended()).isTrue();
+    assertThat(onlyPnr().expirySeconds()).isEqualTo(1000);
+  }
+
+  @Test
+  void aServerHasOneSubscriptionByAnyOfTheUsersIdentities() {
+    ShSubscription usual = wish(DOCUMENT, NEVER);
+    String uri = usual.publicIdentity().startsWith("tel:") ? "sip:+1@ims" : "tel:+1";
+    var alias =
+        new ShSubscription(usual.server(), uri, usual.data(), DOCUMENT, NEVER).forNumber(NUMBER);
+    write(IMSI, List.of(document(DOCUMENT, 0, "a")), List.of(alias));
+    user.succeed(user.pur(1, "b"));
+    user.succeed(user.snr(false));
+    assertThat(user.data().subscriptions()).containsExactly(usual);
+    assertThat(onlyPnr().ended()).isFalse();
+
+    write(IMSI, List.of(), List.of(alias));
+    user.succeed(user.snr(true));
+    assertThat(user.data().subscriptions()).isEmpty();
+    assertThat(user.owed()).isEmpty();
+  }
 }

@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -153,6 +154,17 @@ final class BridgedConnection extends SimpleChannelInboundHandler<ByteBuf> imple
     }
     if (!closing) {
       lastWrite = channel.writeAndFlush(Unpooled.wrappedBuffer(message.toBytes()));
+    }
+  }
+
+  /** Its thread writes at once, so a fresh clock is enough. */
+  @Override
+  public void sendBy(MessageWriter message, long deadlineNanos, Consumer<Message> ifLate) {
+    if (System.nanoTime() - deadlineNanos < 0) {
+      send(message);
+    } else {
+      Message late = new Message().wrap(message.toBytes(), 0);
+      reactor.execute(() -> ifLate.accept(late));
     }
   }
 

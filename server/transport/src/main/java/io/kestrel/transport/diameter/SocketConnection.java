@@ -22,6 +22,7 @@ import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -52,6 +53,9 @@ final class SocketConnection implements Connection {
   private final ArrivalClock arrivals;
   private byte[] gathered = new byte[LEAST_GATHER_BYTES];
   private int gatheredBytes;
+  private final Deadlines deadlines = new Deadlines();
+  private final Consumer<Message> onLate = this::onLate;
+  private Consumer<Message> ifLate = _ -> {};
 
   /** The most that one turn has gathered lately. It fades, and the array then shrinks. */
   private int peakBytes;
@@ -137,6 +141,19 @@ final class SocketConnection implements Connection {
     }
     System.arraycopy(message.array(), 0, gathered, gatheredBytes, message.length());
     gatheredBytes = end;
+  }
+
+  @Override
+  public void sendBy(MessageWriter message, long deadlineNanos, Consumer<Message> ifLate) {
+    if (!closing) {
+      this.ifLate = ifLate;
+      deadlines.add(gatheredBytes, deadlineNanos);
+      send(message);
+    }
+  }
+
+  private void onLate(Message message) {
+    reactor.execute(() -> ifLate.accept(message));
   }
 
   @Override
@@ -249,12 +266,13 @@ final class SocketConnection implements Connection {
       return;
     }
     // A fresh clock: the process may have been paused since these messages were judged.
-    boolean late = System.nanoTime() - gatheredNanos > limitNanos;
-    int bytes = gatheredBytes;
+    long nowNanos = System.nanoTime();
+    boolean late = nowNanos - gatheredNanos > limitNanos;
+    int bytes = deadlines.cutLate(gathered, gatheredBytes, nowNanos, onLate);
     gatheredBytes = 0;
     if (late || channel.bytesBeforeWritable() > MAX_QUEUED_BYTES) {
       fail(late ? "we were too late to write to it" : "it does not read");
-    } else if (channel.isOpen()) {
+    } else if (channel.isOpen() && bytes > 0) {
       write(bytes);
     }
     peakBytes = Math.max(Math.max(bytes, LEAST_GATHER_BYTES), peakBytes - peakBytes / FADING_TURNS);

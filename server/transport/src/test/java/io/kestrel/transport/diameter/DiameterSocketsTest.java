@@ -36,6 +36,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -129,6 +130,27 @@ class DiameterSocketsTest {
         }
       });
       assertThatThrownBy(() -> peer.getInputStream().read()).hasMessageContaining("reset");
+    }
+  }
+
+  @Test
+  void aMessageWhoseDeadlinePassesDuringItsTurnIsLeftOut() throws Exception {
+    try (Socket peer = connect(listener.address())) {
+      Connection server = accepted.take().connection;
+      var late = new LinkedBlockingQueue<Integer>();
+      Consumer<Message> ifLate = message -> late.add(message.hopByHopId());
+      reactor.execute(() -> {
+        long soon = System.nanoTime() + MS;
+        server.sendBy(raw(message(1, 40)), soon, ifLate);
+        server.send(raw(message(2, 0)));
+        server.sendBy(raw(message(3, 0)), soon, ifLate);
+        server.sendBy(raw(message(4, 80)), soon + 60_000 * MS, ifLate);
+        while (System.nanoTime() - soon < 0) {
+          Thread.onSpinWait();
+        }
+      });
+      assertThat(List.of(read(peer).hopByHopId(), read(peer).hopByHopId())).containsExactly(2, 4);
+      assertThat(List.of(late.take(), late.take())).containsExactly(1, 3);
     }
   }
 

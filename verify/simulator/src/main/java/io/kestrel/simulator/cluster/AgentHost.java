@@ -232,8 +232,8 @@ public final class AgentHost extends Host {
     return new PeerRule(
         host,
         roles,
-        PeerRule.DEFAULT_BUSY_CODE,
-        PeerRule.DEFAULT_FATE_UNKNOWN_CODE,
+        PeerRule.NO_CODE,
+        PeerRule.NO_CODE,
         false,
         false,
         0,

@@ -1,5 +1,6 @@
 package io.kestrel.simulator.model;
 
+import io.kestrel.codec.Level;
 import io.kestrel.protocol.Attribute;
 import io.kestrel.protocol.Digits;
 import io.kestrel.protocol.Item;
@@ -183,6 +184,19 @@ public sealed interface Step {
     }
   }
 
+  /** A report holds texts back for a time. One from before level 9 then alerts nobody. */
+  record EndHold(boolean alerts) implements Step {
+    @Override
+    public Effect applyToKnown(Account account) {
+      Attachment at = account.attachment();
+      Waiting waiting = account.waiting();
+      return done(
+          waiting.held()
+              ? account.with(waiting.withoutHold(alerts && at.sms() && !at.purged()))
+              : account);
+    }
+  }
+
   /** The HSS may know that the phone's new MME had not had it lately. */
   record TrustMove() implements Step {
     @Override
@@ -310,7 +324,7 @@ public sealed interface Step {
         return new Effect(account, "e5557");
       }
       boolean registered = at.sms() && !at.purged();
-      if (registered && (priority || !waiting.notReachable())) {
+      if (registered && (priority || !waiting.held())) {
         return new Effect(account, routed(at.mme(), waiting.notReachable(), waiting.memoryFull()));
       }
       waiting = centre == NO_CENTRE ? waiting : waiting.with(centre);
@@ -326,20 +340,15 @@ public sealed interface Step {
    * is one that names a former MME, and its centre is told of the present one.
    *
    * @param mme the one that it names, or {@link #NO_MME}
-   * @param atLevel8 whether the cluster had that level when it was sent
+   * @param level the cluster's when it was sent
    */
   record Report(
-      long msisdn,
-      int centre,
-      DeliveryCause cause,
-      boolean singleAttempt,
-      int mme,
-      boolean atLevel8)
+      long msisdn, int centre, DeliveryCause cause, boolean singleAttempt, int mme, Level level)
       implements Step {
     public static final int NO_MME = -1;
 
     public Report(long msisdn, int centre, DeliveryCause cause, boolean singleAttempt, int mme) {
-      this(msisdn, centre, cause, singleAttempt, mme, true);
+      this(msisdn, centre, cause, singleAttempt, mme, Level.LATEST);
     }
 
     public Report(long msisdn, int centre, DeliveryCause cause, boolean singleAttempt) {
@@ -348,9 +357,9 @@ public sealed interface Step {
 
     @Override
     public List<Step> readings() {
-      return atLevel8
+      return level.atLeast(Level.V8)
           ? List.of(this)
-          : List.of(this, new Report(msisdn, centre, cause, singleAttempt, mme, true));
+          : List.of(this, new Report(msisdn, centre, cause, singleAttempt, mme));
     }
 
     @Override
@@ -358,6 +367,7 @@ public sealed interface Step {
       if (msisdn != account.provisioned().msisdn()) {
         return new Effect(account, UNKNOWN);
       }
+      boolean atLevel8 = level.atLeast(Level.V8);
       if (cause == DeliveryCause.DELIVERED) {
         Waiting reached = account.waiting().reachable(true);
         return done(

@@ -3,6 +3,7 @@ package io.kestrel.simulator.model;
 /**
  * Message-waiting data (TS 23.040 3.2.6). Each set has a bit for each SMS centre.
  *
+ * @param held whether a report of an absence still holds texts back
  * @param due the centres that are owed an alert, and have not had it
  * @param released the centres that were ever owed one, and so may get a copy
  * @param news what an MME has lately said, and a report of a failed text may be older than
@@ -11,6 +12,7 @@ package io.kestrel.simulator.model;
 public record Waiting(
     int centres,
     boolean notReachable,
+    boolean held,
     boolean memoryFull,
     int due,
     int released,
@@ -31,7 +33,8 @@ public record Waiting(
   }
 
   private static final int MAX_CENTRES = 4;
-  static final Waiting NONE = new Waiting(0, false, false, 0, 0, News.NONE, Arrival.SAME_MME);
+  static final Waiting NONE =
+      new Waiting(0, false, false, false, 0, 0, News.NONE, Arrival.SAME_MME);
 
   boolean has(int centre) {
     return (centres & 1 << centre) != 0;
@@ -42,15 +45,24 @@ public record Waiting(
     return Integer.bitCount(centres) == MAX_CENTRES ? this : withCentres(centres | 1 << centre);
   }
 
+  /** Each absence begins with a hold. */
   Waiting withFlags(boolean absent, boolean full) {
-    return new Waiting(centres, absent, full, due, released, news, arrival);
+    return new Waiting(
+        centres, absent, absent && (held || !notReachable), full, due, released, news, arrival);
+  }
+
+  /** The centres stay on the list, also if they are asked to try again. */
+  Waiting withoutHold(boolean alerts) {
+    int asked = alerts && !memoryFull ? centres : 0;
+    return new Waiting(
+        centres, notReachable, false, memoryFull, due | asked, released | asked, news, arrival);
   }
 
   /** The phone is back. Nobody is alerted while its memory stays full. */
   Waiting reachable(boolean memoryAvailable) {
     return memoryFull && !memoryAvailable
         ? withFlags(false, true)
-        : new Waiting(0, false, false, due | centres, released | centres, news, arrival);
+        : new Waiting(0, false, false, false, due | centres, released | centres, news, arrival);
   }
 
   Waiting heard(News latest, Arrival how) {
@@ -58,7 +70,7 @@ public record Waiting(
   }
 
   Waiting with(Arrival next) {
-    return new Waiting(centres, notReachable, memoryFull, due, released, news, next);
+    return new Waiting(centres, notReachable, held, memoryFull, due, released, news, next);
   }
 
   Waiting believingAtMost(News most) {
@@ -66,31 +78,31 @@ public record Waiting(
   }
 
   private Waiting withNews(News next) {
-    return new Waiting(centres, notReachable, memoryFull, due, released, next, arrival);
+    return new Waiting(centres, notReachable, held, memoryFull, due, released, next, arrival);
   }
 
   /** The centre is asked to try again, and stays on the list. */
   Waiting retrying(int centre) {
     int bit = 1 << centre;
     return new Waiting(
-        centres | bit, notReachable, memoryFull, due | bit, released | bit, news, arrival);
+        centres | bit, notReachable, held, memoryFull, due | bit, released | bit, news, arrival);
   }
 
   Waiting alerted(int centre) {
     return new Waiting(
-        centres, notReachable, memoryFull, due & ~(1 << centre), released, news, arrival);
+        centres, notReachable, held, memoryFull, due & ~(1 << centre), released, news, arrival);
   }
 
   Waiting deleted() {
-    return new Waiting(centres, false, false, 0, released, news, arrival);
+    return new Waiting(centres, false, false, false, 0, released, news, arrival);
   }
 
   Waiting forgotten() {
-    return new Waiting(0, notReachable, memoryFull, 0, released, news, arrival);
+    return new Waiting(0, notReachable, held, memoryFull, 0, released, news, arrival);
   }
 
   Waiting withoutAlerts() {
-    return new Waiting(centres, notReachable, memoryFull, 0, 0, news, arrival);
+    return new Waiting(centres, notReachable, held, memoryFull, 0, 0, news, arrival);
   }
 
   /**
@@ -102,6 +114,6 @@ public record Waiting(
   }
 
   private Waiting withCentres(int next) {
-    return new Waiting(next, notReachable, memoryFull, due, released, news, arrival);
+    return new Waiting(next, notReachable, held, memoryFull, due, released, news, arrival);
   }
 }

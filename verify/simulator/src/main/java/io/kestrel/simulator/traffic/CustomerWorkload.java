@@ -121,7 +121,7 @@ public final class CustomerWorkload extends Mix {
             cause,
             world.chance(0.1),
             named,
-            clients.operator().isAtLevel8(site));
+            clients.operator().level(site));
     change(customer, report, List.of(site));
   }
 

@@ -151,6 +151,7 @@ public final class Customers {
               Step.Detach _,
               Step.CutOffUnlocated _,
               Step.TrustMove _,
+              Step.EndHold _,
               Step.Age _ ->
               throw new IllegalArgumentException(step + " is no one customer's request");
         };

@@ -193,8 +193,8 @@ public final class Operator {
     return levels.getOrDefault(site, Level.OLDEST).atLeast(Level.V7);
   }
 
-  boolean isAtLevel8(int site) {
-    return levels.getOrDefault(site, Level.OLDEST).atLeast(Level.V8);
+  Level level(int site) {
+    return levels.getOrDefault(site, Level.OLDEST);
   }
 
   /** A profile that is in use counts as refused. */

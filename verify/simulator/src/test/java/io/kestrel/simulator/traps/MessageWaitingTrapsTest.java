@@ -50,6 +50,22 @@ class MessageWaitingTrapsTest {
   }
 
   @Test
+  void aReportThatNoMmeKnowsOfHoldsTextsBackOnlyForAWhile() {
+    tell(s -> {
+      SmsCentre centre = s.clients.centre();
+      registerLongAgo(s);
+      s.succeed(centre.reportAbsent(ALICE, B));
+      s.run(30_000);
+      s.wipe(A);
+      s.heal();
+      assertThat(centre.awaited()).isNotEmpty();
+      s.run(75_000);
+      assertThat(centre.awaited()).isEmpty();
+      s.succeed(centre.query(ALICE, C));
+    });
+  }
+
+  @Test
   void aRetransmittedDeliveryDoesNotLoseTheAlertForALaterText() {
     tell(s -> {
       SmsCentre centre = s.clients.centre();

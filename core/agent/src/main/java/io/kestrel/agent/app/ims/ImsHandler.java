@@ -179,7 +179,7 @@ public abstract class ImsHandler implements Handler {
   }
 
   protected final void readNumber(AvpReader avps) {
-    publicIdentity = PublicIdentity.ofNumber(DigitAvps.tbcd(avps));
+    publicIdentity = PublicIdentity.ofNumber(DigitAvps.number(avps));
     common.noteNumber(publicIdentity.msisdn());
   }
 

@@ -77,7 +77,7 @@ final class S6aFields {
           eutranVectors = readVectorRequest(common.once(avps).group());
       case REQUESTED_UTRAN_GERAN_AUTHENTICATION_INFO ->
           utranVectors = readVectorRequest(common.once(avps).group());
-      case MME_NUMBER_FOR_MT_SMS -> smsNumber = DigitAvps.tbcd(common.once(avps));
+      case MME_NUMBER_FOR_MT_SMS -> smsNumber = DigitAvps.numberOrNone(common.once(avps));
       case SMS_REGISTER_REQUEST -> smsRegisterRequest = common.once(avps).int32();
       case MAXIMUM_UE_AVAILABILITY_TIME -> availableUntil = common.once(avps).int32();
       case ALERT_REASON -> alertReason = common.once(avps).int32();

@@ -9,6 +9,7 @@ import io.kestrel.protocol.Digits;
 import io.kestrel.protocol.Hashes;
 import io.kestrel.protocol.Notice;
 import io.kestrel.protocol.PeerReport;
+import io.kestrel.protocol.Radios;
 import io.kestrel.protocol.Request;
 import io.kestrel.protocol.ServingNode;
 import io.kestrel.protocol.TariffFeatures;
@@ -28,25 +29,35 @@ final class S6aRequests {
 
   private static final int EMERGENCY = 1;
   private static final int NOR_READY_FOR_SM_AT_SGSN = 1 << 2;
+  private static final int NOR_REACHABLE = 1 << 3;
   private static final int NOR_READY_FOR_SM = 1 << 6;
   private static final int NOR_REMOVE_SMS_REGISTRATION = 1 << 9;
   private static final int MEMORY_AVAILABLE = 1;
 
   private S6aRequests() {}
 
-  static Request authenticate(S6aFields fields, long hostKey) {
+  static Request authenticate(S6aFields fields, long hostKey, AgentSettings settings) {
+    int stated =
+        ServingNetworks.isRoaming(fields, settings) ? partnerOf(fields) : ServingNode.NO_PLMN;
+    int named = ServingNetworks.otherNetworkOfSender(fields, settings);
     return new Request.Authenticate(
         fields.imsi(),
         hostKey,
         fields.visitedPlmn,
         fields.eutranVectors(),
         fields.utranVectors,
-        fields.has(Avp.RE_SYNCHRONIZATION_INFO) ? fields.resynchronisation : NO_RESYNCHRONISATION);
+        fields.has(Avp.RE_SYNCHRONIZATION_INFO) ? fields.resynchronisation : NO_RESYNCHRONISATION,
+        stated == ServingNode.NO_PLMN ? named : stated,
+        named == ServingNode.NO_PLMN ? stated : named);
+  }
+
+  private static int partnerOf(S6aFields fields) {
+    return (int) Math.max(NO_PARTNER, Plmn.digits(fields.visitedPlmn));
   }
 
   static Request updateLocation(S6aFields fields, Handler.Caller caller, AgentSettings settings) {
     long connection = caller.mmeConnection();
-    boolean offered = fields.has(Avp.MME_NUMBER_FOR_MT_SMS);
+    boolean offered = fields.has(Avp.MME_NUMBER_FOR_MT_SMS) && fields.smsNumber != Digits.NONE;
     boolean wanted = wantsSms(fields);
     boolean roaming = ServingNetworks.isRoaming(fields, settings);
     boolean noAttach = fields.rulesOutAttach((fields.flags & ULR_INITIAL_ATTACH) != 0, connection);
@@ -58,13 +69,11 @@ final class S6aRequests {
             .asMme(
                 wanted && offered ? fields.smsNumber : Digits.NONE,
                 tariffs ? fields.features.ofTariffs() : TariffFeatures.NONE,
-                tariffs && roaming
-                    ? (int) Math.max(NO_PARTNER, Plmn.digits(fields.visitedPlmn))
-                    : ServingNode.NO_PLMN),
+                tariffs && roaming ? partnerOf(fields) : ServingNode.NO_PLMN),
         caller.requestKey(),
         connection,
         caller.isRetransmitted(),
-        restrictionsOf(fields.ratType),
+        Radios.restrictionsOf(fields.ratType),
         (roaming ? Request.UpdateLocation.ROAMING : 0)
             | (fields.features.enforcesBars() ? 0 : Request.UpdateLocation.IGNORES_BARS)
             | (wanted && !offered ? Request.UpdateLocation.KEEPS_SMS : 0)
@@ -83,7 +92,7 @@ final class S6aRequests {
   static Request notification(S6aFields fields, long hostKey) {
     // TS 29.272 5.2.5.1.3: the Alert-Reason is enough, unless it is from a node's SGSN side.
     boolean ready =
-        (fields.flags & NOR_READY_FOR_SM) != 0
+        (fields.flags & (NOR_READY_FOR_SM | NOR_REACHABLE)) != 0
             || (fields.has(Avp.ALERT_REASON) && (fields.flags & NOR_READY_FOR_SM_AT_SGSN) == 0);
     boolean gateway =
         fields.has(Avp.MIP6_AGENT_INFO) && (fields.emergencyServices & EMERGENCY) == 0;
@@ -109,23 +118,5 @@ final class S6aRequests {
     return fields.features.mayTakeTexts()
         && (wish == SMS_REQUIRED
             || (wish == SMS_NO_PREFERENCE && (fields.flags & ULR_SMS_ONLY) != 0));
-  }
-
-  /** The bits of Access-Restriction-Data (TS 29.272 7.3.31) that bar a RAT-Type. */
-  private static int restrictionsOf(int ratType) {
-    return switch (ratType) {
-      case 1000 -> 1; // UTRAN
-      case 1001 -> 1 << 1; // GERAN
-      case 1002 -> 1 << 2; // GAN
-      case 1003 -> 1 << 3; // I-HSPA
-      case 1004 -> 1 << 4 | 1 << 12; // wideband E-UTRAN
-      case 1005 -> 1 << 6; // NB-IoT
-      case 1007 -> 1 << 4 | 1 << 11; // LTE-M
-      // The same three by satellite: in low, medium, geostationary or another orbit.
-      case 1011, 1012, 1013, 1014 -> 1 << (13 + ratType - 1011);
-      case 1021, 1022, 1023, 1024 -> 1 << (17 + ratType - 1021);
-      case 1031, 1032, 1033, 1034 -> 1 << (21 + ratType - 1031);
-      default -> 0;
-    };
   }
 }

@@ -6,6 +6,7 @@ import io.kestrel.agent.settings.AgentSettings;
 import io.kestrel.agent.settings.PeerRule;
 import io.kestrel.diameter.Avp;
 import io.kestrel.protocol.Digits;
+import io.kestrel.protocol.ServingNode;
 
 /**
  * The networks that a host may name (TS 29.272 5.2.3.1.3). KASME is bound to the network, so
@@ -41,6 +42,26 @@ final class ServingNetworks {
         Plmn.begins(visited, imsi)
             && (namesOurs(request, settings) || !HomeNetworks.haveImsi(imsi, settings));
     return !own && !Plmn.isAmong(visited, settings.homePlmns());
+  }
+
+  /**
+   * The network of a foreign sender that names a home network or another country's, as a hub or a
+   * "*" lets it. Else, or if its own entry lists what it names, {@link ServingNode#NO_PLMN}.
+   */
+  static int otherNetworkOfSender(S6aFields request, AgentSettings settings) {
+    int sender = networkOfSender(request);
+    if (sender == Plmn.NO_NETWORK) {
+      return ServingNode.NO_PLMN;
+    }
+    int visited = Plmn.network(request.visitedPlmn);
+    if (sender == visited || HomeNetworks.include(sender, settings)) {
+      return ServingNode.NO_PLMN;
+    }
+    PeerRule entry = settings.ruleFor(request.common.originHost());
+    boolean listed = entry != null && Plmn.isAmong(request.visitedPlmn, entry.plmns());
+    return listed || (sender / 1000 == visited / 1000 && isRoaming(request, settings))
+        ? ServingNode.NO_PLMN
+        : (int) Digits.pack(Plmn.spellings(sender).getFirst());
   }
 
   /** For the log, which tells the operator what to list. */

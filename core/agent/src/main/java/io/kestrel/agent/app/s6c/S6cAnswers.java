@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
 record S6cAnswers(S6cCommand kind, int identityDigits) implements Asked {
   private static final int ONLY_MCC_MNC = 1;
   private static final int MCC_MNC_DIGITS = 6;
+  private static final int MPS_FOR_MESSAGING = 1 << 2; // TS 29.272 7.3.131
   private static final S6cAnswers ROUTE = new S6cAnswers(S6cCommand.SRR, 0);
   private static final S6cAnswers REPORT = new S6cAnswers(S6cCommand.RDR, 0);
 
@@ -72,8 +73,17 @@ record S6cAnswers(S6cCommand kind, int identityDigits) implements Asked {
   private void putSra(MessageWriter out, Answer answer) {
     if (answer instanceof Answer.SmsRoute route) {
       putSra(out, route.imsi(), route.msisdn(), route.mme(), route.mwdStatus(), route.absence());
+      putPriority(out, route.mpsPriority());
     } else if (answer instanceof Answer.Absent absent) {
       putSra(out, absent.imsi(), absent.msisdn(), null, absent.mwdStatus(), absent.absence());
+      putPriority(out, absent.mpsPriority());
+    }
+  }
+
+  /** TS 29.338 5.2.1.3: for a subscriber whose texts have priority. */
+  private void putPriority(MessageWriter out, int mpsPriority) {
+    if (identityDigits == 0 && (mpsPriority & MPS_FOR_MESSAGING) != 0) {
+      out.putInt32(Avp.MPS_PRIORITY, mpsPriority);
     }
   }
 

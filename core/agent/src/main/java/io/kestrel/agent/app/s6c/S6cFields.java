@@ -4,16 +4,22 @@ import io.kestrel.agent.messages.DigitAvps;
 import io.kestrel.agent.messages.RequestFields;
 import io.kestrel.diameter.Avp;
 import io.kestrel.diameter.AvpReader;
+import io.kestrel.diameter.DiameterException;
 import io.kestrel.diameter.Result;
 import io.kestrel.protocol.Absence;
+import io.kestrel.protocol.Digits;
 import io.kestrel.protocol.Hashes;
 import io.kestrel.protocol.PeerReport;
+import org.jspecify.annotations.Nullable;
 
 /** The S6c AVPs of the request in hand. */
 final class S6cFields {
   final RequestFields common;
 
   long failedMmeKey;
+
+  /** Set if the SC-Address is no number. That fails only a request that must store it. */
+  @Nullable DiameterException centreFault;
 
   // Each of these is meaningful only if its AVP was seen.
   int flags;
@@ -28,13 +34,14 @@ final class S6cFields {
 
   void clear() {
     flags = 0;
+    centreFault = null;
     failedMmeKey = PeerReport.ReportDelivery.NO_MME;
   }
 
   void read(AvpReader avps) {
     switch (avps.avp()) {
       case SRR_FLAGS, RDR_FLAGS -> flags = common.once(avps).int32();
-      case SC_ADDRESS -> centreAddress = DigitAvps.tbcd(common.once(avps));
+      case SC_ADDRESS -> readCentre(common.once(avps));
       case SM_DELIVERY_NOT_INTENDED -> deliveryNotIntended = common.once(avps).int32();
       case SM_DELIVERY_OUTCOME -> readOutcome(common.once(avps).group());
       case SERVING_NODE, ADDITIONAL_SERVING_NODE -> readFailedNode(common.once(avps).group());
@@ -44,6 +51,13 @@ final class S6cFields {
 
   boolean has(Avp avp) {
     return common.has(avp);
+  }
+
+  private void readCentre(AvpReader address) {
+    centreAddress = DigitAvps.numberOrNone(address);
+    if (centreAddress == Digits.NONE) {
+      centreFault = address.failure(Result.INVALID_AVP_VALUE);
+    }
   }
 
   /** A node without an MME's name may be an SMS router, which tried an MME that it hides. */

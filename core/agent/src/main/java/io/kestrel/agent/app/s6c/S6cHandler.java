@@ -44,6 +44,9 @@ final class S6cHandler implements Handler {
   @Override
   public void validate() {
     fields.common.requireForSubscriber(S6cCommand.of(command).required);
+    if (fields.centreFault != null && command == Command.REPORT_SM_DELIVERY_STATUS && mayWait()) {
+      throw fields.centreFault;
+    }
   }
 
   @Override
@@ -96,7 +99,9 @@ final class S6cHandler implements Handler {
   /** An SRR, for whichever IMSI turns out to have the number. */
   private LongFunction<Request> routeSms(Host centre) {
     List<ServiceCentre> waiting =
-        mayWait() ? List.of(centre.asCentre(fields.centreAddress)) : List.of();
+        waitingAddress() != Digits.NONE
+            ? List.of(centre.asCentre(fields.centreAddress))
+            : List.of();
     long msisdn = fields.common.msisdn();
     boolean priority = (fields.flags & SRR_PRIORITY) != 0;
     return imsi -> new Request.RouteSms(imsi, msisdn, waiting, priority);

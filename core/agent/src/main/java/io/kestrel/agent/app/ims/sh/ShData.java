@@ -71,7 +71,7 @@ final class ShData {
                     : Reference.IMS_PUBLIC_IDENTITY,
                 "PublicIdentifiers");
           }
-          data.stored(found.data());
+          data.stored(found.data(), false);
           data.extensions(3, () -> data.fromMme(found, report));
         });
   }
@@ -81,9 +81,9 @@ final class ShData {
     data.put(
         out,
         () -> {
-          data.stored(changed.now());
-          // 6.1.4.1. An empty document says by itself that its subscription has ended.
-          if (changed.ended() && changed.now().documents().isEmpty()) {
+          data.stored(changed.now(), true);
+          // 6.1.4.1. A node of 0.8.1 says only that the subscription has ended.
+          if (changed.identityGone() || (changed.ended() && changed.now().documents().isEmpty())) {
             data.extensions(
                 2,
                 () ->
@@ -128,7 +128,7 @@ final class ShData {
     }
   }
 
-  private void stored(ImsData data) {
+  private void stored(ImsData data, boolean isChange) {
     for (RepositoryData document : data.documents()) {
       group(
           "RepositoryData",
@@ -153,8 +153,11 @@ final class ShData {
     group(
         "Sh-IMS-Data",
         () -> {
-          if (wanted.contains(Reference.SCSCF_NAME)) {
+          // In a PNR, an empty name says that there is none any more (6.1.4.1).
+          if (wanted.contains(Reference.SCSCF_NAME) && (registration != null || isChange)) {
             leaf("SCSCFName", registration == null ? "" : registration.scscf().name());
+          } else {
+            absent(Reference.SCSCF_NAME, "SCSCFName");
           }
           if (wanted.contains(Reference.IMS_USER_STATE)) {
             leaf("IMSUserState", stateOf(registration));
