@@ -2,6 +2,7 @@ package io.kestrel.protocol;
 
 import io.kestrel.codec.Decoder;
 import io.kestrel.codec.Encoder;
+import io.kestrel.codec.Level;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -85,7 +86,8 @@ public sealed interface Feed extends Request.Partitioned {
       byte[] records,
       Surcharge surcharge,
       Surcharge announced,
-      boolean swapping)
+      boolean swapping,
+      Level level)
       implements Answer.OfFeed {
     static final int TAG = 90;
     private static final int SURCHARGE = 1;
@@ -93,6 +95,7 @@ public sealed interface Feed extends Request.Partitioned {
     private static final int ANNOUNCED = 3;
     private static final int TOTAL_ANNOUNCED = 4;
     private static final int NO_SWAP = 5;
+    private static final int LEVEL = 6;
 
     /** Decodes them, which is no work for a thread that serves Diameter. */
     public List<FeedEvent.Dated> events() {
@@ -117,7 +120,8 @@ public sealed interface Feed extends Request.Partitioned {
           in.getBytes(),
           new Surcharge(in.getAdded(SURCHARGE, 0), in.getAdded(TOTAL_SURCHARGE, 0)),
           new Surcharge(in.getAdded(ANNOUNCED, 0), in.getAdded(TOTAL_ANNOUNCED, 0)),
-          in.getAdded(NO_SWAP, 0) == 0);
+          in.getAdded(NO_SWAP, 0) == 0,
+          Level.of((int) in.getAdded(LEVEL, Level.V8.number())));
     }
 
     @Override
@@ -129,7 +133,8 @@ public sealed interface Feed extends Request.Partitioned {
           .putAdded(TOTAL_SURCHARGE, surcharge.totalSeqs(), 0)
           .putAdded(ANNOUNCED, announced.seqs(), 0)
           .putAdded(TOTAL_ANNOUNCED, announced.totalSeqs(), 0)
-          .putAdded(NO_SWAP, swapping ? 0 : 1, 0);
+          .putAdded(NO_SWAP, swapping ? 0 : 1, 0)
+          .putAdded(LEVEL, level.number(), Level.V8.number());
     }
   }
 }

@@ -73,9 +73,13 @@ public final class PartitionMachine implements StateMachine<Answer> {
   @Override
   public Answer apply(long index, Decoder in) {
     expectedUlrs = 0;
+    boolean wasAt9 = state.level.atLeast(Level.V9);
     Command command = begin(index, in);
     state.subscribers.beginEntry(entry);
     state.notices.beginEntry(entry);
+    if (!wasAt9 && entry.since(Level.V9)) {
+      state.notices.table.makeCancelsOverdue();
+    }
     state.eps.registrations.detachUnheeded(entry);
     dating.learn(entry, command);
     Answer result = execute(command);

@@ -5,8 +5,9 @@ package io.kestrel.api;
  *
  * @param sealed the changes since the last cursor, in the format of a backup
  * @param whole whether a restore may stop after it
+ * @param fullBackupDue whether the cluster has risen to a level at which a backup holds more
  */
-public record BackupPiece(byte[] sealed, String cursor, boolean whole) {
+public record BackupPiece(byte[] sealed, String cursor, boolean whole, boolean fullBackupDue) {
   public static final String PATH = "/v1/backup/changes";
 
   /** The header with the id of the caller's folder. An agent of release 0.8.0 ignores it. */

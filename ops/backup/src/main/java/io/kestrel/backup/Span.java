@@ -80,7 +80,7 @@ public record Span(Path stem, int number, String cluster) {
         : Optional.empty();
   }
 
-  boolean isContinued() {
+  public boolean isContinued() {
     return head().filter(ChangesFile.Head::continued).isPresent();
   }
 

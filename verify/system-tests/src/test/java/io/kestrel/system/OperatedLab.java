@@ -127,6 +127,10 @@ final class OperatedLab implements AutoCloseable {
   }
 
   Future<Run> play(int seconds, int subscribers, int srrsPerSecond) throws IOException {
+    return play(seconds, subscribers, srrsPerSecond, 3);
+  }
+
+  Future<Run> play(int seconds, int subscribers, int srrsPerSecond, int mmes) throws IOException {
     Object[] sites =
         description().findValues("diameter").stream()
             .map(agents -> "--site=" + agents.get(0).asText())
@@ -134,12 +138,14 @@ final class OperatedLab implements AutoCloseable {
     var load =
         new FutureTask<>(() ->
             Run.launched(
-                "load --air 100 --ulr 50 --mmes 3 --threads 1 --warm-up 1 --seconds "
+                "load --air 100 --ulr 50 --threads 1 --warm-up 1 --seconds "
                     + seconds
                     + " --subscribers "
                     + subscribers
                     + " --srr "
-                    + srrsPerSecond,
+                    + srrsPerSecond
+                    + " --mmes "
+                    + mmes,
                 sites));
     Thread.ofPlatform().start(load);
     return load;

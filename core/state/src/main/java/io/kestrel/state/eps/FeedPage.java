@@ -92,7 +92,8 @@ public final class FeedPage {
         out.toBytes(),
         state.epochs.surcharge(),
         state.subscribers.coverage.announced(),
-        journal.swapIndex() > from.index());
+        journal.swapIndex() > from.index(),
+        state.records.level());
   }
 
   private boolean hasEventsAfter(long index) {

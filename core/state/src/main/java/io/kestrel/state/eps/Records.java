@@ -70,8 +70,12 @@ public final class Records {
     level = source;
   }
 
+  Level level() {
+    return level.get();
+  }
+
   boolean isAt(Level least) {
-    return level.get().atLeast(least);
+    return level().atLeast(least);
   }
 
   public Subscription subscription(int row) {

@@ -318,6 +318,15 @@ public final class NoticeTable {
     }
   }
 
+  /** No copy that failed before level 8 has left that mark, and an absent MME gets no other. */
+  public void makeCancelsOverdue() {
+    for (int row = 1; row < end(); row++) {
+      if (isOwed(row) && kind(row) == Owed.Kind.CANCEL) {
+        setOverdue(row);
+      }
+    }
+  }
+
   private boolean isOverdue(int row) {
     return (rows.getShort(row, KIND) & OVERDUE) != 0;
   }

@@ -5,6 +5,7 @@ import static io.kestrel.state.eps.Phones.SECOND;
 import static io.kestrel.state.eps.Phones.imsi;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kestrel.codec.Level;
 import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.CopyOutcome;
 import io.kestrel.protocol.Digits;
@@ -134,6 +135,19 @@ class RestoredRowsTest {
 
     assertThat(heir.targets(1)).as("the notices owed").isEqualTo(phones.targets(1));
     assertThat(heir.targets(1)).containsExactly(SECOND);
+  }
+
+  @Test
+  void soIsACancelThatFailedBeforeLevel8() {
+    phones.level = Level.V7;
+    phones.add(1);
+    phones.register(1, FIRST, 0);
+    phones.register(1, SECOND, 0);
+    phones.answer(1, CopyOutcome.UNWRITTEN);
+    phones.level = Level.LATEST;
+    phones.sweep();
+
+    assertThat(phones.restored().targets(1)).containsExactly(FIRST);
   }
 
   private Answer locate(int phone, Host mme) {

@@ -57,7 +57,7 @@ final class Follower {
     while (true) {
       prune();
       trail
-          .awaitEnd(Duration.between(Instant.now(), trail.span.began().plus(fullEvery)))
+          .awaitOutdated(Duration.between(Instant.now(), trail.span.began().plus(fullEvery)))
           .ifPresent(this::explain);
       Trail next = begin(trail);
       trail.handOver();

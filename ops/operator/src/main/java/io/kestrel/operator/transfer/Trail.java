@@ -9,6 +9,7 @@ import java.time.Duration;
 import java.time.temporal.ChronoUnit;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
@@ -21,12 +22,19 @@ final class Trail {
   private final Agents agents;
   private final CompletableFuture<Boolean> caughtUp = new CompletableFuture<>();
   private final FutureTask<Optional<String>> work;
+  private final CountDownLatch outdated = new CountDownLatch(1);
   private volatile boolean superseded;
 
   Trail(Span span, String cursor, Agents agents) {
     this.span = span;
     this.agents = agents;
-    work = new FutureTask<>(() -> follow(cursor));
+    work =
+        new FutureTask<>(() -> follow(cursor)) {
+          @Override
+          protected void done() {
+            outdated.countDown();
+          }
+        };
     Thread.ofPlatform().daemon().start(work);
   }
 
@@ -49,6 +57,12 @@ final class Trail {
     }
   }
 
+  /** The same, but it also returns once the cluster has called for a full backup. */
+  Optional<String> awaitOutdated(Duration limit) throws IOException, InterruptedException {
+    boolean _ = outdated.await(TimeUnit.NANOSECONDS.convert(limit), TimeUnit.NANOSECONDS);
+    return awaitEnd(Duration.ZERO);
+  }
+
   /** Ends it, once a later span has caught up. */
   void handOver() throws IOException, InterruptedException {
     superseded = true;
@@ -69,6 +83,9 @@ final class Trail {
         span.saveCursor(cursor, changes.end());
         if (piece.whole()) {
           caughtUp.complete(true);
+        }
+        if (piece.fullBackupDue()) {
+          outdated.countDown();
         }
       }
       changes.markContinued();

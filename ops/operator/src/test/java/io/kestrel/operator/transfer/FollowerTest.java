@@ -44,7 +44,7 @@ class FollowerTest extends WrittenFolder {
         if (askedForAFullBackup) {
           Files.createDirectories(Path.of(span.stem() + ".cursor.part"));
         }
-        yield new BackupPiece(new byte[1], "cursor", true);
+        yield new BackupPiece(new byte[1], "cursor", true, false);
       }
       default -> {
         askedForAFullBackup = true;

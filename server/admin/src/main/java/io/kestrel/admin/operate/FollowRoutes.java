@@ -48,6 +48,7 @@ public final class FollowRoutes {
    * @param wholeMillis the time of the last piece at which a restore may stop
    * @param baselines a hash of the last that a piece has stated, or 0
    * @param follower the id that the logs have been given, or 0
+   * @param level the lowest of any partition when the full backup began
    */
   private record Cursor(
       List<FeedPosition> positions,
@@ -55,10 +56,12 @@ public final class FollowRoutes {
       long catalogue,
       long wholeMillis,
       long baselines,
-      int follower)
+      int follower,
+      int level)
       implements Encodable {
     private static final int BASELINES = 1;
     private static final int FOLLOWER = 2;
+    private static final int LEVEL = 3;
 
     static Cursor decode(Decoder in) {
       return new Cursor(
@@ -67,7 +70,8 @@ public final class FollowRoutes {
           in.getLong(),
           in.getLong(),
           in.getAdded(BASELINES, 0),
-          (int) in.getAdded(FOLLOWER, 0));
+          (int) in.getAdded(FOLLOWER, 0),
+          (int) in.getAdded(LEVEL, Level.V8.number()));
     }
 
     @Override
@@ -77,7 +81,8 @@ public final class FollowRoutes {
           .putLong(catalogue)
           .putLong(wholeMillis)
           .putAdded(BASELINES, baselines, 0)
-          .putAdded(FOLLOWER, follower, 0);
+          .putAdded(FOLLOWER, follower, 0)
+          .putAdded(LEVEL, level, Level.V8.number());
     }
   }
 
@@ -101,7 +106,8 @@ public final class FollowRoutes {
             0,
             System.currentTimeMillis(),
             statesTotals ? OF_THE_FULL_BACKUP : 0,
-            0);
+            0,
+            levelOf(now));
     http.json(new BackupPiece.Start(SqnMark.idOf(cluster), Rounds.text(cursor)));
   }
 
@@ -160,15 +166,24 @@ public final class FollowRoutes {
             catalogue,
             round.whole() ? now.toEpochMilli() : from.wholeMillis,
             baselines,
-            follower);
+            follower,
+            from.level);
     Permit.of(http).require();
-    http.json(new BackupPiece(sealed.toByteArray(), Rounds.text(next), round.whole()));
+    http.json(
+        new BackupPiece(
+            sealed.toByteArray(), Rounds.text(next), round.whole(), levelOf(round) > from.level));
   }
 
   public void end(Context http) {
     cluster.require(Level.V7, "A continuous backup");
     reports.end(new Caller(http), reports.idOf(http.queryParam("follower")));
     http.json(Map.of("following", false));
+  }
+
+  private int levelOf(Round round) {
+    return round.answers().stream()
+        .mapToInt(one -> one.level().number())
+        .reduce(cluster.level().number(), Math::min);
   }
 
   private static List<Long> boundsOf(Round round) {

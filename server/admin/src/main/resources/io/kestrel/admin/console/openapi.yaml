@@ -644,7 +644,7 @@ paths:
         - {name: Hss-Follower, in: header, description: "The number of the caller's folder", schema: {type: string}}
         - {name: label, in: query, description: Sealed into the piece, schema: {type: string}}
       responses:
-        "200": {description: "sealed (base64), cursor and whole", content: {application/json: {schema: {type: object}}}}
+        "200": {description: "sealed (base64), cursor, whole and fullBackupDue", content: {application/json: {schema: {type: object}}}}
         default: {$ref: "#/components/responses/Error"}
   /v1/surcharge:
     get:
