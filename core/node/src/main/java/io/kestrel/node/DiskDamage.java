@@ -50,7 +50,7 @@ final class DiskDamage {
     }
     // A successor does not show that the disk is sound. All share its log, though not all can tell.
     for (Partition partition : hosted) {
-      if (partition.replica.isRecovering() && partition.move.releasedGeneration == 0) {
+      if (partition.replica.isRecovering()) {
         partition.tenure.distrust();
       }
     }

@@ -1,14 +1,15 @@
 package io.kestrel.node;
 
+import io.kestrel.codec.Level;
 import io.kestrel.node.context.Context;
 import io.kestrel.node.link.Neighbour;
+import io.kestrel.raft.Generation;
 import io.kestrel.raft.Replica;
 
 /**
- * Carries a running replica to a sibling. Unlike a {@link Move}, that works beside a suspended
- * site, and leaves the site able to authenticate in a split. The sibling gets a checkpoint and each
- * later record, so it is this replica after a restart. It stays one of the {@link Arrivals} until
- * this disk has dropped its own.
+ * Carries a running replica to a sibling, which is the only way in which one moves. The sibling gets
+ * a checkpoint and each later record, so it is this replica after a restart. It stays one of the
+ * {@link Arrivals} until this disk has dropped its own. See journal/one-way-to-move.md.
  */
 final class HandOver {
   private enum Stage {
@@ -46,21 +47,32 @@ final class HandOver {
   static boolean isPossible(Partition partition, Services shard, Neighbour target) {
     return Mirror.isPossible(partition, shard)
         && target.endpoint().equals(shard.placement.shardOf(partition.id()))
-        && isCalledFor(partition, shard)
+        && isSafe(partition, shard)
         && shard.neighbours.anotherSiteServes(partition.id());
   }
 
-  /**
-   * With three sites, a change of the cluster file is left to a move. So is the case that both
-   * others are drained, since they take ownership only for a move. That needs a link to each.
-   */
-  private static boolean isCalledFor(Partition partition, Services shard) {
-    int drainedOthers = partition.log.state().drainedSites() & ~(1 << shard.context.site());
+  /** A crash in its last step takes a recovery, which must find the sites that it needs. */
+  private static boolean isSafe(Partition partition, Services shard) {
     return shard.neighbours.soleSource(partition.id()) != null
-        || (Integer.bitCount(drainedOthers) < 2
-            && (shard.neighbours.reachesOneThroughTheOther(partition.id())
-                || (shard.neighbours.otherSitesServe(partition.id())
-                    && (shard.placement.drained || partition.standsIn()))));
+        || shard.neighbours.reachesOneThroughTheOther(partition.id())
+        || shard.neighbours.otherSitesServe(partition.id());
+  }
+
+  /**
+   * Whether a holder would answer a request for its replica with a hand-over. Beside two sites that
+   * serve, 0.8.1 does so only for a drain or as a stand-in, and else waits for a step that we lack.
+   */
+  static boolean isOfferedBy(Neighbour holder, int id, Services shard) {
+    if (holder.release().level().atLeast(shard.settings.release().level())) {
+      return shard.context.level().atLeast(Level.V7);
+    }
+    boolean standsIn =
+        Generation.isOfAStandIn(holder.generation(id))
+            && !holder.endpoint().equals(shard.placement.homeOf(id));
+    return shard.context.level().atLeast(Level.V7)
+        && (!shard.neighbours.otherSitesServe(id)
+            || (shard.neighbours.servesAt(shard.context.site(), id)
+                && (standsIn || shard.neighbours.isDrained(holder.endpoint()))));
   }
 
   boolean isLeaving() {
@@ -85,17 +97,19 @@ final class HandOver {
   /** Returns false to call it off, which is safe at any moment before the drop. */
   boolean tick() {
     if (context.nanosSince(wantedNanos) > context.timings.callNanos()
-        || partition.log.state().movingSite() == context.site()
         || (isLeaving()
             ? !shard.neighbours.anotherSiteServes(partition.id())
-            : partition.replica.suspendedSites() == 0 && !isCalledFor(partition, shard))
+            : partition.replica.suspendedSites() == 0 && !isSafe(partition, shard))
         || mirror.isBroken()) {
       return false;
     } else if (isStill()) {
       return context.nanosSince(stillNanos) < context.timings.electionNanos();
     }
     boolean follows = partition.replica.owner() != Replica.NO_OWNER && !partition.log.isOwner();
-    if (stage == Stage.COPYING && mirror.isStored() && follows) {
+    // A drained site takes ownership only from one that is leaving.
+    if (stage == Stage.COPYING
+        && mirror.isStored()
+        && (follows || (partition.log.isOwner() && partition.otherUndrainedSites() == 0))) {
       stage = Stage.LEAVING;
     } else if (stage == Stage.LEAVING && follows && partition.isAtRest()) {
       stage = Stage.STILL;

@@ -54,8 +54,7 @@ final class Mirror {
     return shard.context.level().atLeast(Level.V7)
         && partition.replica.owner() != Replica.NO_OWNER
         && !partition.replica.isBehind()
-        && partition.announced().readiness() == Readiness.SERVING
-        && partition.log.state().movingSite() != shard.context.site();
+        && partition.announced().readiness() == Readiness.SERVING;
   }
 
   /** Whether the sibling's disk has the checkpoint. */

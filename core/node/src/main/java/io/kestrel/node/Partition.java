@@ -32,7 +32,6 @@ import io.kestrel.raft.StateMachine;
 import io.kestrel.state.PartitionMachine;
 import io.kestrel.state.PartitionState;
 import io.kestrel.state.table.SubscriberTable;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** This site's replica of one partition: its log, state, lane and procedures, and its readiness. */
@@ -41,7 +40,6 @@ final class Partition implements Checkpoints.Subject {
   final PartitionMachine machine;
   final PartitionLog log;
   final Lane lane;
-  final Move move;
   final Deliveries deliveries;
   final Tenure tenure;
   final Reception reception;
@@ -49,6 +47,9 @@ final class Partition implements Checkpoints.Subject {
   boolean appliesSoon;
 
   @Nullable HandOver handOver;
+
+  /** The successor that has been offered its table of INDs. */
+  @Nullable Neighbour offeredTo;
 
   /** Feeds its standby, or the target of its hand-over. */
   @Nullable Mirror mirror;
@@ -92,7 +93,7 @@ final class Partition implements Checkpoints.Subject {
     replica = new Replica<>(id, context.site(), shard.pace, env, machine);
     log = new PartitionLog(context, replica, machine, timeline, shard.tables);
     ring = new SlotRing(id, shard.store, shard.log, env);
-    lane = new Lane(context, shard.memory, ring, this::unfencedNodes);
+    lane = new Lane(context, shard.memory, ring, () -> shard.placement.unfencedNodes(id));
     var downtime =
         new Downtime(
             context,
@@ -112,9 +113,6 @@ final class Partition implements Checkpoints.Subject {
             () -> shard.neighbours.anotherSiteRuns(id));
     procedures = new Procedures(context, log, lane, authentication, keys, deliveries::routeOf);
 
-    move =
-        new Move(
-            id, shard, replica, log, lane, () -> procedures.isIdle() && deliveries.isSettled());
     tenure = new Tenure(this, shard);
     upkeep = new Upkeep(this, shard);
     reception = new Reception(this, shard, procedures, upkeep);
@@ -141,8 +139,8 @@ final class Partition implements Checkpoints.Subject {
   }
 
   void start(boolean vouched) {
-
-    replica.start(vouched);
+    // In a move, 0.8.1 may have released this replica, and its successor take the next epoch.
+    replica.start(vouched && log.state().movingSite() != context.site());
     if (replica.isRecovering()) {
       ring.begin(lane);
     } else {
@@ -181,7 +179,6 @@ final class Partition implements Checkpoints.Subject {
   private void run() {
     startNanos = context.nowNanos();
     deliveries.start(log);
-    move.start();
     if (!replica.isRecovering()) {
       enter(Phase.RUNNING);
     }
@@ -214,7 +211,7 @@ final class Partition implements Checkpoints.Subject {
     upkeep.tick();
 
     ring.tick(mark.batch());
-    move.tick(phase != Phase.RUNNING);
+    shard.offers.watch(this);
     if (hasAServingSuccessor()) {
       enter(Phase.SUPERSEDED);
     }
@@ -320,19 +317,30 @@ final class Partition implements Checkpoints.Subject {
   boolean isFit() {
     return phase == Phase.RUNNING
         && !shard.stopping
-        && !move.isLeaving()
         && handOver == null
         && !shard.log.isStalled()
         && !shard.neighbours.isOutlying(id)
         && !isDrained();
   }
 
-  /** A drain yields when no other site could own, or a move would wait for a successor for ever. */
+  /** A drain yields when no other site could own, or a hand-over would wait for ever. */
   private boolean isDrained() {
-    int drained = log.state().drainedSites();
-    int moving = log.state().movingSite();
-    int unable = moving == PartitionState.NO_SITE ? drained : drained | 1 << moving;
-    return (drained & 1 << context.site()) != 0 && Integer.bitCount(unable) < Endpoint.SITES;
+    if ((log.state().drainedSites() & 1 << context.site()) == 0) {
+      return false;
+    }
+    int undrained = otherUndrainedSites();
+    for (int site = 0; site < Endpoint.SITES; site++) {
+      if ((undrained & 1 << site) != 0 && !shard.neighbours.isLeaving(site, id)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** A bit for each other site that is neither drained nor suspended. */
+  int otherUndrainedSites() {
+    int excluded = log.state().drainedSites() | replica.suspendedSites() | 1 << context.site();
+    return ~excluded & (1 << Endpoint.SITES) - 1;
   }
 
   /** Whether the shard could stop now without failing a request. */
@@ -541,12 +549,8 @@ final class Partition implements Checkpoints.Subject {
     return announced.readiness() == Readiness.SERVING ? log.state().numbers.doubt() : 0;
   }
 
-  private IntStream unfencedNodes() {
-    return move.unfencedNodes();
-  }
-
   private Readiness readiness() {
-    if (shard.stopping || move.isLeaving() || (handOver != null && handOver.isLeaving())) {
+    if (shard.stopping || (handOver != null && handOver.isLeaving())) {
       return Readiness.GONE;
     }
     if (phase != Phase.RUNNING) {

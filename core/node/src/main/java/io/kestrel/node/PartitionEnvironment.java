@@ -170,10 +170,9 @@ final class PartitionEnvironment extends GroupCommit.Writer implements Environme
   }
 
   @Override
-  public boolean mayReplace(long generation) {
+  public boolean mayReplace() {
     return shard.placement.isHere(partition.id())
-        && (generation <= partition.move.releasedGeneration
-            || shard.placement.isVacant(partition.id(), partition.nanosSinceStart()));
+        && shard.placement.isVacant(partition.id(), partition.nanosSinceStart());
   }
 
   @Override
@@ -263,12 +262,8 @@ final class PartitionEnvironment extends GroupCommit.Writer implements Environme
     partition.lane.setDamaged(true);
   }
 
-  /** A replica is released only when both other sites hold its log. */
   @Override
   public Doubt doubt() {
-    if (partition.move.releasedGeneration > 0) {
-      return Doubt.NONE;
-    }
     return partition.lane.isNew() || partition.lane.isDamaged() ? Doubt.LOST : Doubt.MAY_BE_OLD;
   }
 
@@ -290,8 +285,7 @@ final class PartitionEnvironment extends GroupCommit.Writer implements Environme
       return; // It may be an old disk as well as a move. It asks on, until the place is vacant.
     }
     boolean moved =
-        partition.log.state().movingSite() == shard.context.site()
-            || (shard.context.level().atLeast(Level.V7) && Generation.isOfAStandIn(generation))
+        (shard.context.level().atLeast(Level.V7) && Generation.isOfAStandIn(generation))
             || !shard.placement.isHere(partition.id())
             || !shard.placement.isOnNoSibling(partition.id());
     if (!moved && !shard.rosters.findAddedNode()) {

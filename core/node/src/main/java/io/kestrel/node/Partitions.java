@@ -49,7 +49,6 @@ final class Partitions implements Replay {
   private final Store store;
   private final @Nullable Partition[] byId;
   private final List<Partition> hosted;
-  private final LastOffers lastOffers;
   private final Arrivals arrivals;
   private final Standbys standbys;
 
@@ -79,7 +78,6 @@ final class Partitions implements Replay {
     byId = shard.hostedById;
     checkpoints = shard.checkpoints;
     hosted = shard.hosted;
-    lastOffers = new LastOffers(shard);
     arrivals = new Arrivals(shard, this::add);
     standbys = new Standbys(shard);
     retirees = new Retirees(shard);
@@ -160,16 +158,11 @@ final class Partitions implements Replay {
       if (partition.isSuperseded()
           || isReplacedWhileApart(partition)
           || hasBegunTooSoon(partition)
-          || retirees.isOutdone(partition)
-          || (partition.move.isStranded() && retirees.takes(partition))) {
+          || retirees.isOutdone(partition)) {
         giveWay(partition);
       } else if (partition.handOver != null && partition.handOver.isDone()) {
         drop(partition);
         shard.log.afterFlush(partition.handOver::onDropped);
-      } else if (partition.move.isStranded()) {
-        var release = new ToShard.Release(partition.id(), partition.lane.handOver(), false);
-        drop(partition);
-        onRelease(release, partition.replica.generation());
       } else if (rota.isDue(partition.id())) {
         partition.tick();
       } else {
@@ -177,7 +170,7 @@ final class Partitions implements Replay {
       }
     }
     retirees.tick();
-    lastOffers.tick();
+    shard.offers.tick();
     arrivals.tick();
     standbys.tick();
     // Only checkpoints can free what the log holds, and only they make up for the records that a
@@ -205,11 +198,7 @@ final class Partitions implements Replay {
 
   /** Starts the replicas that are placed here and that no sibling has, and asks for the others. */
   void fetchMissing() {
-    int moves =
-        (int)
-            hosted.stream()
-                .filter(one -> one.move.releasedGeneration > 0 && one.isRecovering())
-                .count();
+    int moves = 0;
     withoutRoom = 0;
     for (int id = 0; id < byId.length; id++) {
       if (retirees.has(id)) {
@@ -218,6 +207,11 @@ final class Partitions implements Replay {
         Neighbour holder = shard.placement.siblingWith(id);
         if (shard.placement.isVacant(id)) {
           fill(id);
+        } else if (holder != null && !HandOver.isOfferedBy(holder, id, shard)) {
+          shard.sayOnce(
+              "partitions wait to move here from node "
+                  + holder.endpoint().process()
+                  + " until it is upgraded; finish the upgrade and finalize it");
         } else if (holder != null && hasRoomFor(id) && moves++ < MAX_MOVES && probeDisk()) {
           holder.send(new ToShard.Want(id));
         }
@@ -259,9 +253,8 @@ final class Partitions implements Replay {
     }
     if (partition.handOver != null) {
       partition.handOver.onWant(sibling);
-    } else if (!HandOver.isPossible(partition, shard, sibling)) {
-      partition.move.onWant(sibling);
-    } else if (hosted.stream().filter(one -> one.handOver != null).count() < MAX_MOVES) {
+    } else if (HandOver.isPossible(partition, shard, sibling)
+ && hosted.stream().filter(one -> one.handOver != null).count() < MAX_MOVES) {
       partition.handOver = new HandOver(partition, shard, sibling);
     }
   }
@@ -278,20 +271,6 @@ final class Partitions implements Replay {
     }
   }
 
-  void onRelease(ToShard.Release release, long generation) {
-    int id = release.partition();
-    if (isMissing(id)) {
-      Partition partition = create(id);
-      partition.move.releasedGeneration = generation;
-      partition.move.releasedAsReported = release.reported();
-      Neighbour holder = shard.placement.siblingWith(id);
-      partition.move.releasedBy = holder == null ? 0 : holder.endpoint().process();
-      // These records reach the disk no later than the generation that fences their source.
-      partition.lane.takeOver(release.laneRecords());
-      partition.start(false);
-    }
-  }
-
   private boolean isWithheld(Partition partition) {
     return shard.absentees.isOnProbation(shard.placement.homeOf(partition.id()));
   }
@@ -305,19 +284,8 @@ final class Partitions implements Replay {
       Partition partition = retirees.bringBack(id);
       if (partition != null) {
         add(partition);
-        startAgain(partition);
+        partition.tenure.promote();
       }
-    }
-  }
-
-  /** The source of a move whose target has given way is no worse than an old disk. */
-  private void startAgain(Partition retiree) {
-    if (retiree.log.state().movingSite() == shard.context.site()
-        && shard.placement.isOnNoSibling(retiree.id())) {
-      retiree.replica.forgetGeneration();
-      retiree.tenure.rouse();
-    } else {
-      retiree.tenure.promote();
     }
   }
 
@@ -475,7 +443,7 @@ final class Partitions implements Replay {
     if (retires && partition.replica.isInstalling()) {
       return;
     }
-    lastOffers.add(partition.move.lastOffer());
+    shard.offers.add(partition);
     if (retires) {
       forget(partition);
       retirees.keepLane(partition);
@@ -484,7 +452,6 @@ final class Partitions implements Replay {
     } else {
       drop(partition);
     }
-    shard.log.afterFlush(partition.move::bequeath);
   }
 
   private void drop(Partition partition) {
@@ -494,7 +461,7 @@ final class Partitions implements Replay {
         && partition.replica.lastIndex() > 0
         && !isReplacedWhileApart(partition)
         && !hasAServingStandIn(partition.id())) {
-      store.setAside(); // It was not released in this run, so nothing shows who else has its log.
+      store.setAside(); // Nothing shows who else has its log.
     }
     remove(partition);
     shard.erase(partition.id());

@@ -56,12 +56,11 @@ final class Retirees {
 
   /**
    * Had a split come first, this replica would have gone on issuing, and its successor's recovery
-   * allows for that. Only a move or a hand-over begins at the very next epoch.
+   * allows for that. Only a hand-over begins at the very next epoch.
    */
   void keepLane(Partition superseded) {
     if (!superseded.replica.isRecovering()
-        && superseded.handOver == null
-        && superseded.log.state().movingSite() != shard.context.site()) {
+        && superseded.handOver == null) {
       superseded.lane.keep(superseded.log.state().epochs);
     }
   }
@@ -124,12 +123,10 @@ final class Retirees {
   }
 
   /**
-   * Whether a replica must make room for a sibling's. Both other sites hold a released log, and in
-   * a split the one that can authenticate stays.
+   * Whether a replica must make room for a sibling's. In a split the one that can authenticate stays.
    */
   boolean isOutdone(Partition partition) {
     if (partition.replica.owner() != Replica.NO_OWNER
-        || partition.move.releasedGeneration > 0
         || (!partition.isRecovering() && partition.isCutOff())
         || partition.issuesFromAKeptLane()) {
       return false;

@@ -50,6 +50,7 @@ final class Services {
   final Rosters rosters;
   final Placement placement;
   final Grants grants;
+  final Offers offers = new Offers(this);
   final Health health;
   final DiskDamage damage;
   final SiteKeys siteKeys;

@@ -20,7 +20,6 @@ import io.kestrel.protocol.Timings;
 import io.kestrel.protocol.ToAgent;
 import io.kestrel.protocol.ToNode;
 import io.kestrel.protocol.Topology;
-import io.kestrel.raft.Bequest;
 import io.kestrel.store.Opened;
 import io.kestrel.store.Store;
 import java.util.ArrayList;
@@ -439,19 +438,10 @@ public final class Shard implements Core {
   private void fromShard(Neighbour sender, Decoder message) {
     switch (services.neighbours.read(sender, message)) {
       case ToShard.Replication replication -> receive(sender, replication);
-
-      case ToShard.Release release ->
-          partitions.onRelease(release, sender.generation(release.partition()));
-      case ToShard.Bequeathed(int id, Bequest bequest) -> {
+      case ToShard.Offer(int id, int restarts, byte[] records, int piece) -> {
         Partition partition = partitions.get(id);
         if (partition != null) {
-          partition.replica.inherit(bequest);
-        }
-      }
-      case ToShard.Offer(int id, int restarts, byte[] records) -> {
-        Partition partition = partitions.get(id);
-        if (partition != null) {
-          partition.lane.offer(records, restarts);
+          partition.lane.offer(records, restarts, piece);
         }
       }
       case ToShard.Granted granted -> services.grants.onGranted(sender, granted);
@@ -470,6 +460,7 @@ public final class Shard implements Core {
           services.siteKeys.learn(hosting);
       case ToShard.Heartbeat _,
           ToShard.Age _,
+          ToShard.EarlierMove _,
           ToShard.Remembered _,
           ToShard.KeysChecked _,
           ToShard.Hosting _,

@@ -18,7 +18,6 @@ final class Upkeep {
   private final Replica<Answer> replica;
   private final PartitionLog log;
   private final Lane lane;
-  private final Move move;
   private final Chore laneChore;
   private final Chore sweepChore;
   private boolean sharesItsHalf;
@@ -27,7 +26,6 @@ final class Upkeep {
     this.shard = shard;
     context = shard.context;
     id = partition.id();
-    move = partition.move;
     replica = partition.replica;
     log = partition.log;
     lane = partition.lane;
@@ -76,11 +74,10 @@ final class Upkeep {
   }
 
   private void recoverLane() {
-    boolean released = move.followsAReportedLane();
     Command recovery =
-        lane.recovery(log.state().epochs, replica.waiver(), replica.overlap(), released);
+        lane.recovery(log.state().epochs, replica.waiver(), replica.overlap());
     if (recovery == null) {
-      laneChore.query(() -> lane.beginRecovery(log.state().epochs, released));
+      laneChore.query(() -> lane.beginRecovery(log.state().epochs));
     } else {
       laneChore.submit(recovery);
     }

@@ -71,10 +71,8 @@ public interface Environment {
   /** No site has a log, and this replica is about to begin the first. */
   void onFounding();
 
-  /**
-   * Whether this replica should live here, and may take the place of the one of that generation.
-   */
-  boolean mayReplace(long generation);
+  /** Whether this replica should live here, and may take the place of any other of its site. */
+  boolean mayReplace();
 
   /** Whether this replica belongs elsewhere, and its site may have another copy. */
   boolean mayHaveMoved();

@@ -50,7 +50,7 @@ public final class Generation {
   }
 
   /** Another name for the same life. It stays below any that a successor can have taken. */
-  static long renamed(long generation) {
+  private static long renamed(long generation) {
     return isWaiver(generation + 1) ? generation : generation + 1;
   }
 

@@ -20,7 +20,6 @@ final class Inbox<R> {
   private final Silence silence;
   private final Recovery recovery;
   private final Waiver waiver;
-  private final Departure departure;
   private final FarPeer farPeer;
   private final Founding founding;
   private final Election election;
@@ -41,7 +40,6 @@ final class Inbox<R> {
       Silence silence,
       Recovery recovery,
       Waiver waiver,
-      Departure departure,
       FarPeer farPeer,
       Founding founding,
       Election election,
@@ -56,7 +54,6 @@ final class Inbox<R> {
     this.silence = silence;
     this.recovery = recovery;
     this.waiver = waiver;
-    this.departure = departure;
     this.farPeer = farPeer;
     this.founding = founding;
     this.election = election;
@@ -142,9 +139,7 @@ final class Inbox<R> {
     if (envelope.message() instanceof Message.Departing) {
       silence.onDeparting(site);
       peers.send(site, new Message.Kept(hardState.settledIndex()));
-    } else if (envelope.message() instanceof Message.Kept kept) {
-      departure.onKept(site, kept);
-    } else if (!departure.isUnderWay()) {
+    } else if (!(envelope.message() instanceof Message.Kept)) {
       receiveInTerm(site, envelope);
     }
   }

@@ -294,7 +294,7 @@ public sealed interface Message extends Encodable {
     }
   }
 
-  /** The sender is in a {@link Departure}, and asks how much of the log the receiver holds. */
+  /** Only 0.8.1 sends it: the sender is giving its replica up, and asks how much we hold. */
   record Departing() implements Message {
     @Override
     public void encode(Encoder out) {

@@ -12,8 +12,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Brings back a replica whose disk may have forgotten something. It fences its former self with a
  * new generation, and learns from both peers what it may have voted for and acknowledged. One peer
- * is enough if it reports the other as suspended or waived, or if the former self has left a {@link
- * Bequest}. That peer may itself be an old copy, so a disk that is lost goes by it only if the
+ * is enough if it reports the other as suspended or waived. That peer may itself be an old copy, so a disk that is lost goes by it only if the
  * witness, a sibling or the operator vouches for it.
  */
 final class Recovery {
@@ -42,7 +41,6 @@ final class Recovery {
   /** The latest generation of our site that a peer has reported, and that this run did not take. */
   private long formerGeneration;
 
-  private @Nullable Bequest bequest;
   private boolean asking;
   private boolean pastUnseenTries;
   private boolean pastAbsentNode;
@@ -80,17 +78,6 @@ final class Recovery {
     ask();
   }
 
-  void inherit(Bequest left) {
-    if (hardState.hasRecoveryNote() && !pastAbsentNode) {
-      bequest = left;
-      peers.sites.forEach(site -> learn(site, left.generations().get(site)));
-    }
-  }
-
-  long formerGeneration() {
-    return formerGeneration;
-  }
-
   /** Whether it takes the place of a later replica, at a node of this site that is silent. */
   boolean displacesASuccessor() {
     return pastAbsentNode
@@ -106,13 +93,12 @@ final class Recovery {
   /** Whether a log has everything that this replica may once have acknowledged. */
   boolean allowsVoteFor(Position last) {
     for (Message.Report report : reports) {
-      if (report != null && isBoundByReports() && !last.reaches(report.last())) {
+      if (report != null && hardState.hasRecoveryNote() && !last.reaches(report.last())) {
         return false;
       }
     }
     return !asking
-        && !sources.mayLackChanges()
-        && (bequest == null || !hardState.hasRecoveryNote() || last.reaches(bequest.last()));
+        && !sources.mayLackChanges();
   }
 
   /**
@@ -252,7 +238,7 @@ final class Recovery {
       env.onWaived();
     } else if ((isCopy || known > inheritedGeneration)
         && !taken.contains(known)
-        && !env.mayReplace(known)) {
+        && !env.mayReplace()) {
       env.onSuperseded(known);
     } else if (env.mayHaveMoved() && hardState.log.lastIndex() == 0) {
       env.onSuperseded(known); // It has nothing to lose, and would hold up the copy that has.
@@ -301,7 +287,6 @@ final class Recovery {
       return false;
     }
     return other.excusedSite() == site
-        || (isHeir() && (!env.reaches(site) || env.isDisabled(site)))
         || (hardState.excusedSite() == site && other.lastChangeIndex() <= hardState.settledIndex())
         || (hardState.isWaived(site)
             && other.generations().get(site) == hardState.generation(site));
@@ -322,23 +307,10 @@ final class Recovery {
         && !Founding.areApart(report.last().term(), last.term());
   }
 
-  /** Whether the bequest is that of the very replica whose place we are granted. */
-  private boolean isHeir() {
-    return bequest != null && bequest.generations().get(peers.self) == formerGeneration;
-  }
-
-  /**
-   * A report only bounds what the former self acknowledged, and may name entries that die with its
-   * sender. An heir knows it exactly.
-   */
-  private boolean isBoundByReports() {
-    return hardState.hasRecoveryNote() && !isHeir();
-  }
-
   private boolean hasBestLog(int site) {
     Message.Report report = reports[site];
     Message.Report other = reports[peers.third(site)];
-    return isBoundByReports()
+    return hardState.hasRecoveryNote()
         && report != null
         && !hardState.log.last().reaches(report.last())
         && (other == null || !other.last().reaches(report.last()));
@@ -378,9 +350,6 @@ final class Recovery {
     asking = false;
     sources.onAgreed();
     long term = Math.max(highestTerm, hardState.term());
-    if (bequest != null) {
-      term = Math.max(term, bequest.term());
-    }
     hardState.vote(
         (waived || sources.areAccepted()) && term != 0 ? term + WAIVED_TERMS : term,
         HardState.FORGOTTEN);

@@ -28,7 +28,6 @@ public final class Replica<R> {
   private final Silence silence;
   private final Recovery recovery;
   private final Waiver waiver;
-  private final Departure departure;
   private final FarPeer farPeer;
   private final Election election;
   private final Standings<R> standings;
@@ -47,7 +46,6 @@ public final class Replica<R> {
     recovery = new Recovery(env, pace, hardState, peers, this::onNewGeneration);
     silence = new Silence(env, pace, peers);
     waiver = new Waiver(env, pace, hardState, peers, silence, recovery);
-    departure = new Departure(env, pace, hardState, peers);
     farPeer = new FarPeer(env, pace, hardState, peers);
     var founding = new Founding(env, hardState, peers);
     election = new Election(env, pace, hardState, peers, recovery, founding);
@@ -75,7 +73,6 @@ public final class Replica<R> {
             silence,
             recovery,
             waiver,
-            departure,
             farPeer,
             founding,
             election,
@@ -231,15 +228,10 @@ public final class Replica<R> {
         standings.leave(); // The waiver of a lost disk has it ask again.
       }
     }
-    departure.rollCall.tick();
     snapshotReceiver.tick();
     proposals.expire();
     queries.expire();
-    if (departure.isUnderWay()) {
-      if (!recovery.isAsking()) {
-        departure.ask();
-      }
-    } else if (standings.current() instanceof Leader leader) {
+    if (standings.current() instanceof Leader leader) {
       if (!leader.tick()) {
         standings.leave();
       }
@@ -278,48 +270,6 @@ public final class Replica<R> {
    */
   public void waive(int site, long orderId, long bornNanos) {
     waiver.order(site, orderId, bornNanos);
-  }
-
-  /** Begins a {@link Departure}, or calls it off. */
-  public void setDeparting(boolean departing) {
-    if (departing != departure.isUnderWay()) {
-      departure.setUnderWay(departing);
-      standings.leave();
-    }
-  }
-
-  /** Begins a {@link RollCall}. A site that knows a later generation supersedes this replica. */
-  public void confirmGeneration() {
-    standings.leave();
-    departure.rollCall.begin();
-  }
-
-  public boolean isConfirmingGeneration() {
-    return departure.rollCall.isOpen();
-  }
-
-  /** Whether that has gone far enough to keep out a successor that is still trying. */
-  public boolean hasFencedSuccessors() {
-    return departure.rollCall.hasAnAnswer();
-  }
-
-  /** Whether it is departing, and both other sites hold all that it has acknowledged. */
-  public boolean isDispensable() {
-    return departure.isCovered();
-  }
-
-  /**
-   * What a successor may go by, or null if this disk may have forgotten something. Give it out
-   * once, and only when no restart can bring this replica back.
-   */
-  public @Nullable Bequest bequest() {
-    return isRecovering()
-        ? null
-        : new Bequest(hardState.term(), hardState.generations(), hardState.log.last());
-  }
-
-  public void inherit(Bequest bequest) {
-    recovery.inherit(bequest);
   }
 
   public void close() {
@@ -406,12 +356,7 @@ public final class Replica<R> {
     return hardState.generations();
   }
 
-  /** The generation whose place this replica's recovery has taken. */
-  public long formerGeneration() {
-    return recovery.formerGeneration();
-  }
-
-  /** Whether that was a later one at a silent node, which explains a log that lacks entries. */
+  /** Whether it takes the place of a later replica at a silent node, and so may lack entries. */
   public boolean displacesASuccessor() {
     return recovery.displacesASuccessor();
   }
@@ -498,16 +443,11 @@ public final class Replica<R> {
     return standings.current() instanceof Leader leader ? leader.lagEntries() : 0;
   }
 
-  public boolean hasProposals() {
-    return !proposals.isEmpty();
-  }
-
   public boolean isIdle() {
     return proposals.isEmpty() && queries.isEmpty();
   }
 
   private void onNewGeneration(int site) {
-    departure.onNewGeneration(site);
     standings.onNewGeneration(site);
   }
 

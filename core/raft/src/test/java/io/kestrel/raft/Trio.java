@@ -442,7 +442,7 @@ final class Trio {
     }
 
     @Override
-    public boolean mayReplace(long generation) {
+    public boolean mayReplace() {
       return true;
     }
 

@@ -87,14 +87,14 @@ final class IndSlots {
     lastId = mme.id();
   }
 
-  /** Writes the records whose replay gives this table. */
-  void putRecords(Encoder out) {
+  /** Writes the records whose replay gives these rows of the table. */
+  void putRecords(Encoder out, int fromRow, int toRow) {
     // The id that is replayed last is the one that the next follows.
     for (int i = 0; i < hostKeys.size(); i++) {
       int id = (lastId + i) % hostKeys.size() + 1;
       out.put(new LaneRecord.MmeId(id, hostKeys.get(id)));
     }
-    for (int row = 0; row < rows.size(); row++) {
+    for (int row = fromRow; row < toRow; row++) {
       for (int half = 0; half < 2; half++) {
         if (rows.getShort(row, baseOf(half)) != 0) {
           out.put(recordOf(row, half));

@@ -39,8 +39,8 @@ public final class Lane {
    */
   private static final int EMPTY_DISK_RESTARTS = 1 << 16;
 
-  /** With both halves in use, the records of this many rows just fit one message. */
-  private static final int MAX_HANDOVER_ROWS = 500_000;
+  /** The records of this many rows take about a megabyte. */
+  private static final int ROWS_PER_PIECE = 1 << 15;
 
   private static final Column LAST_SEQ = Column.at(0, 48);
 
@@ -78,7 +78,7 @@ public final class Lane {
   private long keptEpoch = NOT_KEPT;
 
   /** What a predecessor has offered, and its count of restarts. */
-  private byte[] offered = {};
+  private final List<byte[]> offered = new ArrayList<>();
 
   private int offeredRestarts;
 
@@ -176,19 +176,15 @@ public final class Lane {
     }
   }
 
-  /**
-   * Begins a recovery from a current read of the log.
-   *
-   * @param released the last lane to issue has stopped, and a table that came is that one's
-   */
-  public void beginRecovery(Epochs epochs, boolean released) {
+  /** Begins a recovery from a current read of the log. */
+  public void beginRecovery(Epochs epochs) {
     formerRestarts = lastRestarts(epochs);
-    wantedRestarts = halves.next(formerRestarts, released && !isNew(), epochs);
+    wantedRestarts = halves.next(formerRestarts, false, epochs);
     recoveryId = context.random.nextLong(1, Long.MAX_VALUE);
   }
 
   /** The command that ends a recovery which has begun. It may be submitted more than once. */
-  public @Nullable Command recovery(Epochs epochs, long waiver, Overlap overlap, boolean released) {
+  public @Nullable Command recovery(Epochs epochs, long waiver, Overlap overlap) {
     return formerRestarts < 0
         ? null
         : new Command.RecoverLane(
@@ -197,7 +193,7 @@ public final class Lane {
             waiver,
             recoveryId,
             overlap,
-            released,
+            false,
             halves.issuers(wantedRestarts, epochs));
   }
 
@@ -216,7 +212,7 @@ public final class Lane {
     open = false;
     // With another count, some lane has issued since that table, or the log has missed a restart.
     if (isNew() && formerRestarts > 0 && offeredRestarts == formerRestarts) {
-      takeOver(offered);
+      offered.forEach(this::takeOver);
     }
     floorSeq = epochs.epoch() * epochs.windowSeqs();
     int restarts = epochs.restarts(context.site());
@@ -225,27 +221,23 @@ public final class Lane {
     boolean tableLost = written.restarts() == 0 && formerRestarts > 0;
     restarts += (wrongHalf ? 1 : 0) + (tableLost ? EMPTY_DISK_RESTARTS : 0);
     write(new LaneRecord.Epoch(epochs.epoch(), restarts));
-    merge(offered, offeredRestarts);
-    offered = new byte[0];
+    offered.forEach(piece -> merge(piece, offeredRestarts));
+    offered.clear();
   }
 
-  /** Whether the log knows of every epoch and restart, even one that is being written. */
-  public boolean isReported(Epochs epochs) {
-    return written.equals(durable) && report(epochs) == null;
-  }
-
-  /** The records that tell a successor who holds which IND, or none if there are too many. */
-  public byte[] handOver() {
-    Encoder out = new Encoder();
-    if (rows.size() <= MAX_HANDOVER_ROWS) {
-      slots.putRecords(out);
-      out.put(written);
+  /** The records that tell a successor who holds which IND. Each piece can be read by itself. */
+  public List<byte[]> table() {
+    List<byte[]> pieces = new ArrayList<>();
+    for (int row = 0; row == 0 || row < rows.size(); row += ROWS_PER_PIECE) {
+      Encoder out = new Encoder();
+      slots.putRecords(out, row, Math.min(row + ROWS_PER_PIECE, rows.size()));
+      pieces.add(out.put(written).toBytes());
     }
-    return out.toBytes();
+    return pieces;
   }
 
   /** Makes a new lane what its predecessor would be after a reboot. It must still recover. */
-  public void takeOver(byte[] records) {
+  void takeOver(byte[] records) {
     for (Decoder in = new Decoder(records); in.remaining() > 0; ) {
       LaneRecord record = LaneRecord.decode(in);
       replay(record);
@@ -261,12 +253,15 @@ public final class Lane {
     return written.restarts() - (damaged ? written.restarts() % EMPTY_DISK_RESTARTS : 0);
   }
 
-  /** Takes the {@link #handOver} of a predecessor that could not release the partition. */
-  public void offer(byte[] records, int restarts) {
+  /** Takes one piece of the {@link #table} of a predecessor that could not hand over. */
+  public void offer(byte[] records, int restarts, int piece) {
     if (!isNew()) {
       merge(records, restarts);
     } else if (restarts >= offeredRestarts) {
-      offered = records;
+      if (piece == 0 || restarts > offeredRestarts) {
+        offered.clear();
+      }
+      offered.add(records);
       offeredRestarts = restarts;
     }
   }

@@ -5,6 +5,7 @@ import io.kestrel.codec.Encoder;
 import io.kestrel.codec.Endpoint;
 import io.kestrel.codec.Link;
 import io.kestrel.codec.MalformedException;
+import io.kestrel.codec.Release;
 import io.kestrel.protocol.Contact;
 import io.kestrel.raft.Envelope;
 import io.kestrel.raft.Position;
@@ -88,6 +89,10 @@ public final class Neighbour {
 
   public Endpoint endpoint() {
     return link.peer();
+  }
+
+  public Release release() {
+    return link.peerRelease();
   }
 
   public void send(ToShard message) {

@@ -144,8 +144,7 @@ public final class Neighbours {
           ToShard.Want _,
           ToShard.Handed _,
           ToShard.Condition _,
-          ToShard.Release _,
-          ToShard.Bequeathed _,
+          ToShard.EarlierMove _,
           ToShard.Offer _,
           ToShard.Detour _,
           ToShard.Return _ -> {}
@@ -373,6 +372,13 @@ public final class Neighbours {
     Neighbour host = host(site, partition);
     ToShard.Hosting hosting = host == null ? null : host.hosted[partition];
     return hosting != null && hosting.readiness() == Readiness.SERVING && isGood(host);
+  }
+
+  /** Whether a site's replica says that it is about to stop, or to go to another node. */
+  public boolean isLeaving(int site, int partition) {
+    Neighbour host = host(site, partition);
+    ToShard.Hosting hosting = host == null ? null : host.hosted[partition];
+    return hosting != null && hosting.readiness() == Readiness.GONE;
   }
 
   /** Whether another site's replica is reached, and has finished its recovery. */

@@ -9,7 +9,6 @@ import io.kestrel.protocol.KeyChange;
 import io.kestrel.protocol.Readiness;
 import io.kestrel.protocol.Relief;
 import io.kestrel.protocol.Request;
-import io.kestrel.raft.Bequest;
 import io.kestrel.raft.Envelope;
 import io.kestrel.raft.Position;
 import java.util.List;
@@ -105,25 +104,13 @@ public sealed interface ToShard extends Encodable {
   }
 
   /**
-   * The receiver may now take the partition over.
-   *
-   * @param reported whether the log surely knows every epoch that the sender's lane has used
+   * A step of a move that 0.8.1 began before the receiver was upgraded. It is passed over, and the
+   * replica is handed over once the sender is upgraded too.
    */
-  record Release(int partition, byte[] laneRecords, boolean reported) implements ToShard {
-    private static final int REPORTED = 1;
-
+  record EarlierMove(int tag, byte[] fields) implements ToShard {
     @Override
     public void encode(Encoder out) {
-      out.putByte(7).putShort(partition).putBytes(laneRecords);
-      out.putAdded(REPORTED, reported ? 1 : 0, 0);
-    }
-  }
-
-  /** The sender's disk has dropped its replica of a partition that the receiver is taking over. */
-  record Bequeathed(int partition, Bequest bequest) implements ToShard {
-    @Override
-    public void encode(Encoder out) {
-      out.putByte(8).putShort(partition).put(bequest);
+      out.putByte(tag).putRaw(fields, 0, fields.length);
     }
   }
 
@@ -196,11 +183,18 @@ public sealed interface ToShard extends Encodable {
     }
   }
 
-  /** Who holds which IND, from a replica that the receiver is rebuilding without its release. */
-  record Offer(int partition, int restarts, byte[] laneRecords) implements ToShard {
+  /**
+   * Who holds which IND, from a replica that the receiver is rebuilding.
+   *
+   * @param piece counts from 0, since a large table takes several messages
+   */
+  record Offer(int partition, int restarts, byte[] laneRecords, int piece) implements ToShard {
+    private static final int PIECE = 1;
+
     @Override
     public void encode(Encoder out) {
       out.putByte(13).putShort(partition).putInt(restarts).putBytes(laneRecords);
+      out.putAdded(PIECE, piece, 0);
     }
   }
 
@@ -461,13 +455,12 @@ public sealed interface ToShard extends Encodable {
       case 4 -> new Dropped(in.getShort());
       case 5 -> new Listed();
       case 6 -> new Want(in.getShort());
-      case 7 -> new Release(in.getShort(), in.getBytes(), in.getAdded(Release.REPORTED, 0) != 0);
-      case 8 -> new Bequeathed(in.getShort(), Bequest.decode(in));
+      case 7, 8 -> new EarlierMove(tag, in.getRaw(in.remaining()));
       case 9 -> Roster.decode(in);
       case 10 -> Detour.decode(in);
       case 11 -> new Return(in.getLong(), Answer.decode(in));
       case 12 -> new Seen(in.getByte(), in.getShort(), in.getLong());
-      case 13 -> new Offer(in.getShort(), in.getInt(), in.getBytes());
+      case 13 -> new Offer(in.getShort(), in.getInt(), in.getBytes(), (int) in.getAdded(Offer.PIECE, 0));
       case 14 -> new CheckKeys(in.getShort(), in.getLong(), in.getVarLong(), in.getLong());
       case 15 -> new KeysChecked(in.getBoolean());
       case 16 -> Age.decode(in);

@@ -3,29 +3,25 @@ package io.kestrel.node.lane;
 import static io.kestrel.codec.Endpoint.Role.NODE;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kestrel.codec.Decoder;
 import io.kestrel.codec.Encodable;
 import io.kestrel.codec.Encoder;
 import io.kestrel.codec.Endpoint;
 import io.kestrel.codec.Link;
 import io.kestrel.node.context.Context;
-import io.kestrel.node.link.ToShard;
 import io.kestrel.protocol.Timings;
 import io.kestrel.state.entry.Command;
 import io.kestrel.state.entry.Issuers;
 import io.kestrel.state.table.Epochs;
 import io.kestrel.store.Memory;
+import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class LaneTest implements LaneDisk {
   private final Encoder disk = new Encoder();
-  private final Lane lane =
-      new Lane(
-          new Context(new Endpoint(NODE, 0, 1, 0), Timings.DEFAULT, new SplittableRandom(1)),
-          new Memory(),
-          this,
-          IntStream::empty);
+  private final Lane lane = newLane();
 
   @Override
   public void writeBehind(Encodable record) {
@@ -43,25 +39,44 @@ class LaneTest implements LaneDisk {
   }
 
   @Test
-  void theFullestTableThatIsHandedOverFitsOneMessage() {
+  void aTableOfAnySizeIsOfferedInPiecesThatFitAMessage() {
     Encoder out = new Encoder();
     // The ids have wrapped round, so the one that was given last is not the highest.
     for (int i = 100; i < 100 + 8191; i++) {
       out.put(new LaneRecord.MmeId(i % 8191 + 1, i));
     }
-    for (int i = 0; i < 2 * 500_000; i++) {
+    for (int i = 0; i < 2 * 700_000; i++) {
       out.put(new LaneRecord.Slots(i / 2, i % 2, 8, 0));
     }
     byte[] records = out.put(new LaneRecord.Epoch(40, 3)).toBytes();
     lane.takeOver(records);
     assertThat(disk.toBytes()).isEqualTo(records);
-    assertThat(lane.handOver()).isEqualTo(records);
     assertThat(lane.isOpen()).isFalse();
-    assertThat(Encoder.bytesOf(new ToShard.Release(0, records, true)).length)
-        .isLessThan(Link.MAX_MESSAGE_BYTES);
 
-    lane.coverRows(500_001);
-    assertThat(lane.handOver()).isEmpty();
+    List<byte[]> pieces = lane.table();
+    assertThat(pieces).allMatch(piece -> piece.length < Link.MAX_MESSAGE_BYTES / 2);
+    Lane successor = newLane();
+    pieces.forEach(successor::takeOver);
+    assertThat(successor.table()).containsExactlyElementsOf(pieces);
+    assertThat(slotsIn(pieces)).isEqualTo(2 * 700_000);
+  }
+
+  private static int slotsIn(List<byte[]> pieces) {
+    int count = 0;
+    for (byte[] piece : pieces) {
+      for (var in = new Decoder(piece); in.remaining() > 0; ) {
+        count += LaneRecord.decode(in) instanceof LaneRecord.Slots ? 1 : 0;
+      }
+    }
+    return count;
+  }
+
+  private Lane newLane() {
+    return new Lane(
+        new Context(new Endpoint(NODE, 0, 1, 0), Timings.DEFAULT, new SplittableRandom(1)),
+        new Memory(),
+        this,
+        IntStream::empty);
   }
 
   @Test

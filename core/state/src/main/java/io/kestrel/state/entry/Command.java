@@ -180,7 +180,7 @@ public sealed interface Command {
     }
   }
 
-  /** Only one site at a time may give up its copy to move the partition to another node. */
+  /** Up to 0.8.1, a site took this lock before it gave up its copy to another node. */
   record BeginMove(int site) implements Command {}
 
   /** The move was called off. */
