@@ -301,6 +301,11 @@ final class Partitions implements Replay {
           "partitions of a node that the cluster file lacks wait for another site; if that is lost, list the node again and replace it");
       return;
     }
+    Neighbour source = shard.neighbours.soleSource(id);
+    if (source != null && shard.rosters.lackANodeAt(source.endpoint().site())) {
+      shard.sayOnce(
+          "a rebuild beside a suspended site waits while the cluster file lacks a node of the other site; list that node again, and start or replace it");
+    }
     boolean away = !home.equals(shard.context.self);
     if (away) {
       shard.absentees.onRebuild(home);

@@ -8,6 +8,7 @@ import io.kestrel.node.link.Neighbour;
 import io.kestrel.node.link.Neighbours;
 import io.kestrel.node.link.ToShard;
 import io.kestrel.protocol.Topology;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -41,6 +42,9 @@ final class Rosters {
 
   /** By site, when it last left a partition unserved, in listening time. */
   private final long[] unservedNanos = new long[Endpoint.SITES];
+
+  /** When another shard's file last had a node of our site that ours lacks, in listening time. */
+  private long namedNanos;
 
   private long lookedNanos;
   private boolean omitsANode;
@@ -104,10 +108,16 @@ final class Rosters {
       }
     }
     long proofNanos = 2 * context.timings.electionNanos();
-    List<KnownNode> needed =
-        dropped.stream()
-            .filter(node -> nowNanos - unservedNanos[node.site()] < proofNanos)
-            .toList();
+    List<Integer> named = unlisted(neighbours.namedNodes()).sorted().toList();
+    namedNanos = named.isEmpty() ? namedNanos : nowNanos;
+    List<KnownNode> needed = new ArrayList<>(dropped);
+    needed.removeIf(node ->
+        nowNanos - unservedNanos[node.site()] >= proofNanos
+            && !(node.site() == site && node.excused() && nowNanos - namedNanos < proofNanos));
+    // Such a node may go on with that shard, just when we no longer hear of it.
+    named.stream()
+        .filter(id -> !idsAt(site, needed.stream()).contains(id))
+        .forEach(id -> needed.add(new KnownNode(site, id, true)));
     if (!needed.equals(dropped)) {
       remember(needed);
       sendAll();

@@ -147,15 +147,16 @@ final class Sources {
    * so their word is no help to a replica that takes another's place.
    */
   private boolean mayBeOutlived(int site, Message.Report report) {
-    boolean isLatest =
-        report.doubt() == Doubt.NONE && env.hadNoSuccessor(site, hardState.generation(site));
     if (report.shortfall() == Shortfall.MAY_BE_OUTLIVED) {
-      return !(isLatest && env.displacesNobody());
+      return !(report.doubt() == Doubt.NONE
+          && env.hadNoSuccessor(site, hardState.generation(site))
+          && env.displacesNobody());
     }
-    // A successor that was dropped from the cluster file could go on with the one that we displace.
+    // One that our cluster file has dropped may run on with another file, beside the one that we
+    // displace. See journal/bugs/rival-files-make-two-histories.md.
     return report.excusedSite() == peers.third(site)
         && env.hasDroppedNode(site)
-        && !(isLatest || env.displacesNobody());
+        && !env.displacesNobody();
   }
 
   private boolean fallShortOfTheWitness() {

@@ -49,10 +49,10 @@ class IndSlotsTest implements LaneDisk {
     return slots;
   }
 
-  /** As a move does. */
+  /** As a rebuild does. */
   private void keepOnlyTheRecordsOf(IndSlots slots) {
     disk.clear();
-    for (Decoder in = new Decoder(Encoder.bytesOf(slots::putRecords)); in.remaining() > 0; ) {
+    for (Decoder in = new Decoder(Encoder.bytesOf(out -> slots.putRecords(out, 0, 1))); in.remaining() > 0; ) {
       writeBehind(LaneRecord.decode(in));
     }
   }

@@ -59,6 +59,47 @@ class RivalFilesTest {
         });
   }
 
+  /** A node is silent at each live site, and the operator has dealt with that of site b. */
+  @ParameterizedTest
+  @CsvSource({
+    "replace, false", "replace, true", "waive, false", "waive, true",
+    "relist, false", "relist, true"
+  })
+  void aSilentNodeThatIsRemovedHoldsARebuildUpUntilItIsReplacedOrWaived(
+      String remedy, boolean wasRebuilt) {
+    Story.tellOfPartitions(
+        4,
+        QUICK,
+        s -> {
+          s.succeed(s.first.register(ALICE, A));
+          suspendC(s);
+          NodeHost silent = sibling(s, B);
+          silent.kill();
+          s.run(wasRebuilt ? 6000 : 0);
+          s.node(A).kill();
+          s.run(5000);
+          if (!remedy.equals("replace")) {
+            drop(s, s.cluster.hosts().toArray(Host[]::new), List.of(silent));
+            s.run(5000);
+            assertThat(s.cluster.awaitsItsLostDisk(A)).as("the alarm").isTrue();
+          }
+          if (remedy.equals("waive")) {
+            s.cluster.remove(silent);
+            List.of(A, B).forEach(s::waiveLostDisksOnAlarm);
+          } else {
+            s.copyFileOut();
+            s.cluster.replace(silent).start();
+          }
+          s.run(8000);
+          assertThat(s.cluster.serves(B)).as("site b serves").isTrue();
+          assertThat(s.succeed(s.query(A)).value()).isEqualTo(s.first.number());
+          assertThat(s.cluster.total("replicas_after_loss")).isZero();
+          if (remedy.equals("waive")) {
+            s.cluster.replace(s.node(A));
+          }
+        });
+  }
+
   private static List<Host> nodesOf(Host[] side, String which) {
     return switch (which) {
       case "holder" -> List.of(side[0]);
