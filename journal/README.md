@@ -21,6 +21,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [The pace of a rebuild](rebuild-pace.md)
 - [A site that rebuilds a lost node](self-healing.md)
 - [Standbys inside a site](standbys.md)
+- [One way to move a replica](one-way-to-move.md)
 - [A node that is given up is no lost disk](given-up-is-not-lost.md)
 - [A slow node or a far site gives up its work](probation.md)
 - [Links that lose packets](lossy-links.md)

@@ -55,4 +55,4 @@ On real processes, 54 of 100 SRRs named a replaced MME before the fix, and none 
 
 **Fix.** A leaving node with no replica is excused too. With that change alone the seed passes. The test is `OutdatedFileTest.aPowerCutJustAsAnEmptiedNodeIsRemovedNeedsNoOperator`.
 
-**Not tried.** By reasoning, two different files that each remove the other's nodes, beside a suspended site, could get round the fence.
+Two files that each remove the other's nodes [got round the fence](rival-files-make-two-histories.md).

@@ -117,7 +117,7 @@ final class Arrivals {
       }
       case DROPPED -> {
         shard.context.count(Stat.REPLICAS_HANDED_OVER);
-        wake(arrival.partition).tenure.resume();
+        wake(arrival.partition).tenure.resume(sender.endpoint().process());
       }
       case BEGIN, STORED, FLUSHED, DISCARDED -> {}
     }

@@ -1,15 +1,14 @@
 package io.kestrel.node;
 
-import io.kestrel.codec.Level;
 import io.kestrel.node.context.Context;
 import io.kestrel.node.link.Neighbour;
 import io.kestrel.raft.Generation;
 import io.kestrel.raft.Replica;
 
 /**
- * Carries a running replica to a sibling, which is the only way in which one moves. The sibling gets
- * a checkpoint and each later record, so it is this replica after a restart. It stays one of the
- * {@link Arrivals} until this disk has dropped its own. See journal/one-way-to-move.md.
+ * Carries a running replica to a sibling, which is the only way in which one moves. The sibling
+ * gets a checkpoint and each later record, so it is this replica after a restart. It stays one of
+ * the {@link Arrivals} until this disk has dropped its own. See journal/one-way-to-move.md.
  */
 final class HandOver {
   private enum Stage {
@@ -53,9 +52,13 @@ final class HandOver {
 
   /** A crash in its last step takes a recovery, which must find the sites that it needs. */
   private static boolean isSafe(Partition partition, Services shard) {
-    return shard.neighbours.soleSource(partition.id()) != null
-        || shard.neighbours.reachesOneThroughTheOther(partition.id())
-        || shard.neighbours.otherSitesServe(partition.id());
+    return lacksASite(partition.id(), shard) || shard.neighbours.otherSitesServe(partition.id());
+  }
+
+  /** Whether one other site is suspended, or is reached only through the third. */
+  private static boolean lacksASite(int id, Services shard) {
+    return shard.neighbours.soleSource(id) != null
+        || shard.neighbours.reachesOneThroughTheOther(id);
   }
 
   /**
@@ -64,15 +67,14 @@ final class HandOver {
    */
   static boolean isOfferedBy(Neighbour holder, int id, Services shard) {
     if (holder.release().level().atLeast(shard.settings.release().level())) {
-      return shard.context.level().atLeast(Level.V7);
+      return true;
     }
     boolean standsIn =
         Generation.isOfAStandIn(holder.generation(id))
             && !holder.endpoint().equals(shard.placement.homeOf(id));
-    return shard.context.level().atLeast(Level.V7)
-        && (!shard.neighbours.otherSitesServe(id)
-            || (shard.neighbours.servesAt(shard.context.site(), id)
-                && (standsIn || shard.neighbours.isDrained(holder.endpoint()))));
+    return lacksASite(id, shard)
+        || (shard.neighbours.servesAt(shard.context.site(), id)
+            && (standsIn || shard.neighbours.isDrained(holder.endpoint())));
   }
 
   boolean isLeaving() {

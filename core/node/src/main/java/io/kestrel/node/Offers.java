@@ -8,8 +8,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The tables of INDs of replicas that have been rebuilt elsewhere, until their successors have read
- * them. A node that returns can hear from the other sites that it is superseded before it has a link
- * to its sibling.
+ * them. A node that returns can hear from the other sites that it is superseded before it has a
+ * link to its sibling.
  */
 final class Offers {
   private static final long KEEP_NANOS = 60_000_000_000L;

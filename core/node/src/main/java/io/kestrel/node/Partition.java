@@ -92,8 +92,9 @@ final class Partition implements Checkpoints.Subject {
     machine = new PartitionMachine(shard.tables, timeline, deliveries);
     replica = new Replica<>(id, context.site(), shard.pace, env, machine);
     log = new PartitionLog(context, replica, machine, timeline, shard.tables);
+    tenure = new Tenure(this, shard);
     ring = new SlotRing(id, shard.store, shard.log, env);
-    lane = new Lane(context, shard.memory, ring, () -> shard.placement.unfencedNodes(id));
+    lane = new Lane(context, shard.memory, ring, tenure::unfencedNodes);
     var downtime =
         new Downtime(
             context,
@@ -113,7 +114,6 @@ final class Partition implements Checkpoints.Subject {
             () -> shard.neighbours.anotherSiteRuns(id));
     procedures = new Procedures(context, log, lane, authentication, keys, deliveries::routeOf);
 
-    tenure = new Tenure(this, shard);
     upkeep = new Upkeep(this, shard);
     reception = new Reception(this, shard, procedures, upkeep);
     announced = new ToShard.Hosting(id, 0, Readiness.RECOVERING, 0, 0, 0);

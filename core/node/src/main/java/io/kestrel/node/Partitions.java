@@ -254,7 +254,7 @@ final class Partitions implements Replay {
     if (partition.handOver != null) {
       partition.handOver.onWant(sibling);
     } else if (HandOver.isPossible(partition, shard, sibling)
- && hosted.stream().filter(one -> one.handOver != null).count() < MAX_MOVES) {
+        && hosted.stream().filter(one -> one.handOver != null).count() < MAX_MOVES) {
       partition.handOver = new HandOver(partition, shard, sibling);
     }
   }

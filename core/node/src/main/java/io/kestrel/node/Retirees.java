@@ -59,8 +59,7 @@ final class Retirees {
    * allows for that. Only a hand-over begins at the very next epoch.
    */
   void keepLane(Partition superseded) {
-    if (!superseded.replica.isRecovering()
-        && superseded.handOver == null) {
+    if (!superseded.replica.isRecovering() && superseded.handOver == null) {
       superseded.lane.keep(superseded.log.state().epochs);
     }
   }
@@ -123,7 +122,8 @@ final class Retirees {
   }
 
   /**
-   * Whether a replica must make room for a sibling's. In a split the one that can authenticate stays.
+   * Whether a replica must make room for a sibling's. In a split the one that can authenticate
+   * stays.
    */
   boolean isOutdone(Partition partition) {
     if (partition.replica.owner() != Replica.NO_OWNER

@@ -3,6 +3,7 @@ package io.kestrel.node;
 import io.kestrel.codec.Level;
 import io.kestrel.node.link.Descent;
 import io.kestrel.raft.Doubt;
+import java.util.stream.IntStream;
 
 /** Takes a copy of a partition through its {@link Dormancy}, and knows whose copy it is. */
 final class Tenure {
@@ -14,6 +15,9 @@ final class Tenure {
   private Descent descent = Descent.UNKNOWN;
 
   private boolean isAccountedFor;
+
+  /** The id of the node that handed this replica over in this run, or 0. */
+  private int handedBy;
 
   Tenure(Partition partition, Services shard) {
     this.partition = partition;
@@ -48,9 +52,15 @@ final class Tenure {
   }
 
   /** Goes on where the sender of a {@link HandOver} has stopped. */
-  void resume() {
+  void resume(int senderNode) {
+    handedBy = senderNode;
     enter(Dormancy.AWAKE, RecordKind.WAKE);
     partition.resume();
+  }
+
+  /** The other nodes that may be issuing. One that has handed over has dropped its copy. */
+  IntStream unfencedNodes() {
+    return shard.placement.unfencedNodes(partition.id()).filter(id -> id != handedBy);
   }
 
   /**

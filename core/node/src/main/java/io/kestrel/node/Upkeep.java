@@ -74,8 +74,7 @@ final class Upkeep {
   }
 
   private void recoverLane() {
-    Command recovery =
-        lane.recovery(log.state().epochs, replica.waiver(), replica.overlap());
+    Command recovery = lane.recovery(log.state().epochs, replica.waiver(), replica.overlap());
     if (recovery == null) {
       laneChore.query(() -> lane.beginRecovery(log.state().epochs));
     } else {

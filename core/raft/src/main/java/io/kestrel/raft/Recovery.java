@@ -12,8 +12,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Brings back a replica whose disk may have forgotten something. It fences its former self with a
  * new generation, and learns from both peers what it may have voted for and acknowledged. One peer
- * is enough if it reports the other as suspended or waived. That peer may itself be an old copy, so a disk that is lost goes by it only if the
- * witness, a sibling or the operator vouches for it.
+ * is enough if it reports the other as suspended or waived. That peer may itself be an old copy, so
+ * a disk that is lost goes by it only if the witness, a sibling or the operator vouches for it.
  */
 final class Recovery {
   /** More terms than a waived site can have gone through unseen. */
@@ -97,8 +97,7 @@ final class Recovery {
         return false;
       }
     }
-    return !asking
-        && !sources.mayLackChanges();
+    return !asking && !sources.mayLackChanges();
   }
 
   /**

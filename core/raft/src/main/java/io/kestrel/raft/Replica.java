@@ -6,7 +6,6 @@ import io.kestrel.codec.Endpoint;
 import io.kestrel.codec.MalformedException;
 import java.util.List;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
 /**
  * One site's member of a partition's Raft group. It is replayed from disk, started, and then either

@@ -460,7 +460,8 @@ public sealed interface ToShard extends Encodable {
       case 10 -> Detour.decode(in);
       case 11 -> new Return(in.getLong(), Answer.decode(in));
       case 12 -> new Seen(in.getByte(), in.getShort(), in.getLong());
-      case 13 -> new Offer(in.getShort(), in.getInt(), in.getBytes(), (int) in.getAdded(Offer.PIECE, 0));
+      case 13 ->
+          new Offer(in.getShort(), in.getInt(), in.getBytes(), (int) in.getAdded(Offer.PIECE, 0));
       case 14 -> new CheckKeys(in.getShort(), in.getLong(), in.getVarLong(), in.getLong());
       case 15 -> new KeysChecked(in.getBoolean());
       case 16 -> Age.decode(in);

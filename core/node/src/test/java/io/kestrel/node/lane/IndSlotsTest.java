@@ -52,7 +52,8 @@ class IndSlotsTest implements LaneDisk {
   /** As a rebuild does. */
   private void keepOnlyTheRecordsOf(IndSlots slots) {
     disk.clear();
-    for (Decoder in = new Decoder(Encoder.bytesOf(out -> slots.putRecords(out, 0, 1))); in.remaining() > 0; ) {
+    for (Decoder in = new Decoder(Encoder.bytesOf(out -> slots.putRecords(out, 0, 1)));
+        in.remaining() > 0; ) {
       writeBehind(LaneRecord.decode(in));
     }
   }

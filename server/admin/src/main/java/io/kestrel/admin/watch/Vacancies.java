@@ -50,7 +50,7 @@ final class Vacancies {
               .formatted(what, name, name));
     } else if (!silentNodes(source).isEmpty()) {
       return Optional.of(
-          "%s. They are not rebuilt while its nodes %s are silent too: start, replace or remove those"
+          "%s. They are not rebuilt while its nodes %s are silent too: start those, or make sure that they are off and replace them"
               .formatted(what, silentNodes(source)));
     }
     return Optional.of(what + ". If this lasts over a minute, start or replace those nodes");

@@ -45,6 +45,9 @@ class CardTrapsTest {
       s.cluster.hosts().forEach(host -> host.reconfigure(s.cluster.topology()));
       s.run(60_000);
       s.heal();
+      s.run(1000);
+      s.seqFrom(C);
+      s.run(500);
       assertThat(s.replica(A).epoch() - before).isOne();
     });
   }

@@ -276,7 +276,7 @@ class GivenUpNodeTest {
         s -> {
           s.cluster.markLeaving(s.node(A));
           s.cluster.hosts().forEach(host -> host.reconfigure(s.cluster.topology()));
-          awaitCount(s, "replicas_retired");
+          awaitCount(s, "replicas_dropped_total");
           s.runUpTo(50);
           s.cluster.nodes().forEach(Host::losePower);
           s.heal();

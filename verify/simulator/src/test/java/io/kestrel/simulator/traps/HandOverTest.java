@@ -12,7 +12,9 @@ import static io.kestrel.simulator.world.World.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.aka.Sqn;
+import io.kestrel.codec.Release;
 import io.kestrel.node.Tuning;
+import io.kestrel.protocol.Maintenance;
 import io.kestrel.simulator.cluster.Host;
 import io.kestrel.simulator.cluster.NodeHost;
 import io.kestrel.simulator.traffic.Mme;
@@ -58,6 +60,54 @@ class HandOverTest {
           serveUntil(s, () -> isEmpty(s.node(A)) && isEmpty(s.node(B)));
           s.cluster.nodes().forEach(node -> node.setDrained(false));
         });
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void norDoesARemovalThoughNoOtherSiteWantsToOwn(boolean besideADeadSite) {
+    tell(
+        2,
+        QUICK,
+        s -> {
+          List.of(B, C)
+              .forEach(site -> s.succeed(s.operator.call(A, new Maintenance.Drain(0, site, true))));
+          if (besideADeadSite) {
+            suspendC(s);
+          }
+          NodeHost leaving = s.node(A);
+          s.cluster.markLeaving(leaving);
+          s.copyFileOut();
+          serveUntil(s, () -> isEmpty(leaving));
+          assertThat(s.cluster.total("replicas_handed_over_total")).isOne();
+          assertThat(s.replica(B).owner()).isEqualTo(A);
+          List.of(B, C)
+              .forEach(
+                  site -> s.succeed(s.operator.call(A, new Maintenance.Drain(0, site, false))));
+        });
+  }
+
+  @Test
+  void aMoveFromTheLastReleaseWaitsUntilThatNodeIsUpgraded() {
+    Story.tellAt(
+        Release.PREVIOUS,
+        2,
+        QUICK,
+        s -> {
+          NodeHost leaving = s.node(A);
+          upgrade(sibling(s, A));
+          s.cluster.markLeaving(leaving);
+          s.copyFileOut();
+          s.run(5000);
+          assertThat(isEmpty(leaving)).isFalse();
+          upgrade(leaving);
+          s.run(1000);
+          serveUntil(s, () -> isEmpty(leaving));
+        });
+  }
+
+  private static void upgrade(NodeHost node) {
+    node.install(Release.CURRENT);
+    node.restart();
   }
 
   @Test

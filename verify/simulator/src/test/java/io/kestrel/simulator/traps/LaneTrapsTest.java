@@ -32,7 +32,7 @@ import org.junit.jupiter.api.Test;
 /** Ways to repeat an SQN or spoil a held vector. */
 class LaneTrapsTest {
   @Test
-  void aReleasedReplicaIsStillSilentWhenItsLinksOpenLate() {
+  void aMovedReplicaIsStillSilentWhenItsLinksOpenLate() {
     tell(s -> {
       NodeHost old = s.node(A);
       NodeHost fresh = moveAndKill(s, old);
@@ -53,7 +53,7 @@ class LaneTrapsTest {
   }
 
   @Test
-  void aReplicaThatWasReleasedStaysSilentWhenItsMoveIsCalledOff() {
+  void aReplicaThatHasMovedStaysSilentWhenItsMoveIsCalledOff() {
     tell(s -> {
       NodeHost old = s.node(A);
       Topology before = s.cluster.topology();

@@ -8,9 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.codec.Release;
 import io.kestrel.protocol.Answer;
-import io.kestrel.protocol.Refusal;
 import io.kestrel.simulator.cluster.Host;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -45,12 +43,12 @@ class LastCopyTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void inTheMiddleOfAMoveTheSourcesIsRead(boolean reboots) {
+  void inTheMiddleOfAMoveOneCopyIsRead(boolean reboots) {
     Story.tell(
         2,
         QUICK,
         s -> {
-          Card card = cutOffInAMove(s, "replicas_retired");
+          Card card = cutOffInAMove(s);
           if (reboots) {
             s.run(500);
             s.cluster.nodes(A).forEach(Host::losePower);
@@ -60,27 +58,12 @@ class LastCopyTest {
         });
   }
 
-  @Test
-  void beforeFinalizingThatIsGoneAndTheEmptyOneIsNotRead() {
-    Story.tellAt(
-        Story.AT_LEVEL_7,
-        2,
-        QUICK,
-        s -> {
-          Card card = cutOffInAMove(s, "replicas_dropped_total");
-          s.run(4000);
-          assertThat(card.readLocally())
-              .matches(answer -> answer instanceof Answer.Found || Refusal.BUSY.matches(answer));
-          card.delete();
-        });
-  }
-
-  private static Card cutOffInAMove(Story s, String counter) {
+  private static Card cutOffInAMove(Story s) {
     Card card = new Card(s, 1).put(0);
     s.cluster.markLeaving(s.node(A));
     s.copyFileOut();
-    s.world.poll(() -> s.cluster.total(counter) > 0, 15 * SECOND);
-    assertThat(s.cluster.total(counter)).isPositive();
+    s.world.poll(() -> s.cluster.total("replicas_dropped_total") > 0, 15 * SECOND);
+    assertThat(s.cluster.total("replicas_dropped_total")).isPositive();
     s.network.isolate(A);
     return card;
   }

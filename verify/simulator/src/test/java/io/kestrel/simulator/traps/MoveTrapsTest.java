@@ -23,10 +23,10 @@ class MoveTrapsTest {
 
   @ParameterizedTest
   @ValueSource(ints = {A, B})
-  void theOtherTwoSitesGoOnAndFinishAMoveThatWasReleased(int lost) {
+  void theOtherTwoSitesGoOnAndFinishAMoveThatHasArrived(int lost) {
     tell(s -> {
       beginMove(s);
-      awaitRelease(s);
+      awaitArrival(s);
       s.runUpTo(100);
       s.cluster.hosts(lost).forEach(Host::pause);
       s.run(2500);
@@ -57,7 +57,7 @@ class MoveTrapsTest {
         SUBSCRIBERS,
         s -> {
           beginMove(s);
-          awaitRelease(s);
+          awaitArrival(s);
           s.node(A).setSlow(40 * MS);
           for (int subscriber = ALICE + 1; s.replica(C).term() == 0; subscriber++) {
             s.first.register(subscriber, A);
@@ -75,7 +75,7 @@ class MoveTrapsTest {
   /** The simulation's checker fails the story if an acknowledged registration is missing. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void whatIsAcknowledgedAroundTheReleaseOutlivesTheOwnersDisk(boolean oldNodeRestarts) {
+  void whatIsAcknowledgedAroundTheArrivalOutlivesTheOwnersDisk(boolean oldNodeRestarts) {
     tell(
         1,
         Tuning.DEFAULT,
@@ -83,7 +83,7 @@ class MoveTrapsTest {
         s -> {
           NodeHost old = s.node(C);
           beginMove(s);
-          awaitRelease(s);
+          awaitArrival(s);
           s.cluster.hosts(B).forEach(Host::kill);
           if (oldNodeRestarts) {
             old.restart();
@@ -101,7 +101,7 @@ class MoveTrapsTest {
   }
 
   @Test
-  void aMoveEndsThoughItsOldNodeRebootsBeforeTheRelease() {
+  void aMoveEndsThoughItsOldNodeRebootsBeforeTheEnd() {
     tell(s -> {
       NodeHost old = s.node(C);
       beginMove(s);
@@ -129,9 +129,9 @@ class MoveTrapsTest {
     added.start();
   }
 
-  private static void awaitRelease(Story s) {
+  private static void awaitArrival(Story s) {
     for (int millis = 0; s.cluster.replica(C, 0).isEmpty(); millis++) {
-      assertThat(millis).as("the wait for the release").isLessThan(10_000);
+      assertThat(millis).as("the wait for the replica").isLessThan(10_000);
       s.run(1);
     }
   }

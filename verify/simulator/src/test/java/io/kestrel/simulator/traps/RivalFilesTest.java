@@ -25,9 +25,14 @@ import org.junit.jupiter.params.provider.CsvSource;
 class RivalFilesTest {
   @ParameterizedTest
   @CsvSource({
-    "spare, after, false", "holder, after, false", "both, after, false",
-    "spare, after, true", "both, after, true",
-    "spare, before, false", "spare, before, true", "spare, restart, false"
+    "spare, after, false",
+    "holder, after, false",
+    "both, after, false",
+    "spare, after, true",
+    "both, after, true",
+    "spare, before, false",
+    "spare, before, true",
+    "spare, restart, false"
   })
   void atMostOneSideTakesChanges(String dropped, String when, boolean standbys) {
     tell(
@@ -62,8 +67,12 @@ class RivalFilesTest {
   /** A node is silent at each live site, and the operator has dealt with that of site b. */
   @ParameterizedTest
   @CsvSource({
-    "replace, false", "replace, true", "waive, false", "waive, true",
-    "relist, false", "relist, true"
+    "replace, false",
+    "replace, true",
+    "waive, false",
+    "waive, true",
+    "relist, false",
+    "relist, true"
   })
   void aSilentNodeThatIsRemovedHoldsARebuildUpUntilItIsReplacedOrWaived(
       String remedy, boolean wasRebuilt) {

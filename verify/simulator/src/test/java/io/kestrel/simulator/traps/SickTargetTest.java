@@ -13,9 +13,7 @@ import io.kestrel.node.Tuning;
 import io.kestrel.protocol.Readiness;
 import io.kestrel.protocol.ReplicaStatus;
 import io.kestrel.protocol.Topology;
-import io.kestrel.simulator.cluster.Cluster;
 import io.kestrel.simulator.cluster.NodeHost;
-import io.kestrel.simulator.world.Socket;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -65,7 +63,7 @@ class SickTargetTest {
           s.run(3000);
           reconfigureAll(s, before);
           s.run(15_000);
-          assertThat(readiness(old)).as("the released replica").containsExactly(Readiness.SERVING);
+          assertThat(readiness(old)).as("the replica").containsExactly(Readiness.SERVING);
           target.setSlow(0);
           s.run(30_000); // The flush that hangs must end first.
           reconfigureAll(s, s.cluster.topology());
@@ -73,7 +71,7 @@ class SickTargetTest {
   }
 
   @Test
-  void nothingIsReleasedToADiskThatHungWhileIdle() {
+  void nothingIsHandedToADiskThatHungWhileIdle() {
     tellMove(
         IMPATIENT,
         (s, old, target) -> {
@@ -90,12 +88,12 @@ class SickTargetTest {
   /** The target misses the new cluster file, and returns while the old replica serves again. */
   @ParameterizedTest
   @EnumSource
-  void aMoveWhoseTargetFailsAfterTheReleaseCanBeCalledOff(Failure failure) {
+  void aMoveWhoseTargetFailsAfterTheHandOverCanBeCalledOff(Failure failure) {
     tellMove(
         IMPATIENT,
         (s, old, target) -> {
           Topology before = s.cluster.topology();
-          failAfterRelease(s, old, target, failure);
+          failAfterHandOver(s, old, target, failure);
           s.cluster.hosts().stream()
               .filter(host -> !host.equals(target))
               .forEach(host -> host.reconfigure(before));
@@ -117,7 +115,7 @@ class SickTargetTest {
     tellMove(
         IMPATIENT,
         (s, old, target) -> {
-          failAfterRelease(s, old, target, failure);
+          failAfterHandOver(s, old, target, failure);
           s.reboot(A);
           s.run(2500);
           s.succeed(s.second.register(ALICE, A));
@@ -161,37 +159,7 @@ class SickTargetTest {
   }
 
   @Test
-  void norDoesARequestOfItsTargetThatArrivesAfterTheMoveHasEnded() {
-    tellMove(
-        Tuning.DEFAULT,
-        (s, old, target) -> {
-          Topology before = s.cluster.topology();
-          beginRemoval(s, old);
-          s.world.runUntil(() -> !readiness(target).isEmpty(), 5000 * MS);
-          s.run(55); // Its first request only learns which generation the second must name.
-          List<Socket> held =
-              s.network.sockets().stream()
-                  .filter(end -> end.owner().equals(target.process()))
-                  .filter(end -> end.peer().owner().site() != C)
-                  .toList();
-          held.forEach(Socket::hold);
-          s.run(120);
-          target.kill();
-          s.run(5);
-          old.reconfigure(Cluster.withLeaving(before, target));
-          old.reconfigure(Cluster.without(before, target));
-          s.run(1195);
-          assertThat(readiness(old)).containsExactly(Readiness.SERVING);
-          held.forEach(end -> end.setStalled(false));
-          s.run(3000);
-          assertThat(readiness(old)).containsExactly(Readiness.SERVING);
-          s.succeed(s.first.register(ALICE, C));
-          old.reconfigure(s.cluster.topology());
-        });
-  }
-
-  @Test
-  void aReleaseThatIsSlowToArriveStillHolds() {
+  void aLastStepThatIsSlowToArriveMovesItOnce() {
     tellMove(
         Tuning.DEFAULT,
         (s, old, target) -> {
@@ -223,7 +191,7 @@ class SickTargetTest {
         });
   }
 
-  private static void failAfterRelease(Story s, NodeHost old, NodeHost target, Failure failure) {
+  private static void failAfterHandOver(Story s, NodeHost old, NodeHost target, Failure failure) {
     s.succeed(s.first.register(ALICE, C));
     beginRemoval(s, old);
     s.world.runUntil(() -> !readiness(target).isEmpty(), 5000 * MS);
@@ -234,7 +202,7 @@ class SickTargetTest {
       case PAUSES -> target.pause();
     }
     s.run(5000);
-    assertThat(readiness(old)).containsExactly(Readiness.GONE);
+    assertThat(readiness(old)).isEmpty();
     assertThat(s.replica(A).suspendedSites()).as("suspended").isEqualTo(1 << C);
   }
 
