@@ -73,7 +73,8 @@ public final class ServiceRules {
       StaticAddresses.check(
           wanted.staticAddresses(),
           stored == null ? List.of() : stored.staticAddresses(),
-          wanted.soldPlan().resolve(catalogue));
+          wanted.soldPlan().resolve(catalogue),
+          stored == null ? null : stored.soldPlan().resolve(catalogue));
     }
   }
 

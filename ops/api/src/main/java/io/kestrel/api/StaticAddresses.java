@@ -42,12 +42,17 @@ public final class StaticAddresses {
     return unusable(fixed).or(() -> unsent(fixed, profile));
   }
 
-  /** Refuses the faults that a write would add, by a new address or by another profile. */
+  /**
+   * Refuses the faults that a write would add, by a new address or by another plan.
+   *
+   * @param earlier the plan under which the stored addresses stand
+   */
   static void check(
-      List<StaticAddress> wanted, List<StaticAddress> stored, @Nullable Profile profile) {
+      List<StaticAddress> wanted,
+      List<StaticAddress> stored,
+      @Nullable Profile profile,
+      @Nullable Profile earlier) {
     Set<String> seen = new HashSet<>();
-    // A profile without APNs cuts a subscriber off, and its addresses wait for its return.
-    boolean cutOff = profile != null && profile.apns().isEmpty();
     for (StaticAddress fixed : wanted) {
       if (!seen.add(fixed.apn() + " " + familyOf(fixed))) {
         throw ApiException.invalid(
@@ -57,11 +62,18 @@ public final class StaticAddresses {
         throw ApiException.invalid("a static address takes no brackets");
       }
       Optional<String> fault =
-          stored.contains(fixed) ? unsent(fixed, cutOff ? null : profile) : faultOf(fixed, profile);
+          stored.contains(fixed)
+              ? stranded(fixed, profile).filter(_ -> stranded(fixed, earlier).isEmpty())
+              : faultOf(fixed, profile);
       if (fault.isPresent()) {
         throw ApiException.invalid(fault.get());
       }
     }
+  }
+
+  /** A profile without APNs cuts a subscriber off, and its addresses wait for its return. */
+  private static Optional<String> stranded(StaticAddress fixed, @Nullable Profile profile) {
+    return profile != null && profile.apns().isEmpty() ? Optional.empty() : unsent(fixed, profile);
   }
 
   private static Optional<String> unusable(StaticAddress fixed) {

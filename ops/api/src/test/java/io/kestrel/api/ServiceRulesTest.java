@@ -145,11 +145,28 @@ class ServiceRulesTest {
     assertThatCode(() -> ServiceRules.check(wanted, null, _ -> PROFILE)).doesNotThrowAnyException();
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "'uplinkBitsPerSecond': 64000",
+        "'roaming': false",
+        "'profile': 'other'",
+        "'staticAddresses': {'gone': '10.0.0.1', 'internet': '10.0.0.2'}"
+      })
+  void anAddressWhoseApnHasLeftTheProfileBlocksNoChange(String field) {
+    Subscriber stored = subscriber("{'staticAddresses': {'gone': '10.0.0.1'}}");
+    Subscriber wanted = parse("{" + field + "}", SubscriberWrite.class).over(stored);
+    assertThatCode(() -> ServiceRules.check(wanted, stored, _ -> Profile.DEFAULT))
+        .doesNotThrowAnyException();
+  }
+
   @Test
   void anotherProfileMustHaveTheApnUnlessItCutsTheSubscriberOff() {
     Subscriber stored = subscriber("{'staticAddresses': {'four': '127.0.0.1'}}");
     Subscriber moved = parse("{'profile': 'other'}", SubscriberWrite.class).over(stored);
-    assertThatThrownBy(() -> ServiceRules.check(moved, stored, _ -> Profile.DEFAULT))
+    assertThatThrownBy(() ->
+            ServiceRules.check(
+                moved, stored, item -> item.name().equals("other") ? Profile.DEFAULT : PROFILE))
         .hasMessageContaining("lacks");
     assertThatCode(
             () -> {

@@ -18,10 +18,11 @@ export function showCare(subscriber) {
 }
 
 /** @param {Subscriber} subscriber */
-function linesAbout({ iccid, status, swappedTo, state }) {
+function linesAbout({ iccid, status, swappedTo, state, staticAddresses = {} }) {
   const refusal = state.lastRefusal;
   return [
     iccid && `ICCID ${iccid}`,
+    ...Object.entries(staticAddresses).map(([apn, address]) => `Static address on ${apn}: ${address}`),
     status === "stock" && "This SIM is in stock, and gets no service.",
     status === "swapping" && `Its swap to ${swappedTo} has not ended. Swap it again.`,
     status === "swapped" && `This SIM was swapped to ${swappedTo}.`,
