@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.JsonLocation;
 import com.fasterxml.jackson.core.JsonParseException;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
@@ -82,12 +83,19 @@ public final class Json {
       String name = syntax.getProcessor().getParsingContext().getCurrentName();
       return "the field " + printable(name) + " is there twice";
     }
+    String place = cause instanceof JsonParseException syntax ? placeOf(syntax.getLocation()) : "";
     if (e instanceof JsonMappingException at) {
       return at.getPath().isEmpty()
-          ? "expected one JSON object"
-          : "wrong JSON type or syntax in " + path(at);
+          ? "expected one JSON object" + place
+          : "wrong JSON type or syntax in " + path(at) + place;
     }
-    return "not valid JSON";
+    return "not valid JSON" + place;
+  }
+
+  /** A row of a bulk load is parsed alone, so the first line goes unnamed. */
+  private static String placeOf(JsonLocation at) {
+    return " at %scolumn %d (JSON takes no comments or trailing commas)"
+        .formatted(at.getLineNr() > 1 ? "line " + at.getLineNr() + ", " : "", at.getColumnNr());
   }
 
   public static <T> T parse(byte[] bytes, Class<T> type) {

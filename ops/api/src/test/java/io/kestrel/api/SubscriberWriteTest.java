@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.kestrel.protocol.Digits;
 import io.kestrel.protocol.Subscriber;
 import java.util.HexFormat;
@@ -86,5 +87,15 @@ class SubscriberWriteTest {
     assertThatThrownBy(() -> parse(json).toSubscriber(IMSI))
         .hasMessageContaining(message)
         .hasMessageNotContaining(K);
+  }
+
+  @Test
+  void aMistakeOfSyntaxHasItsLine() {
+    for (String mistake : List.of("}", "// none\n}", "\"extraApns\": [\"a\",]}", "\"k\": \"")) {
+      byte[] json = ("{\n\"barred\": true,\n" + mistake).getBytes(UTF_8);
+      for (Class<?> type : List.of(SubscriberWrite.class, ObjectNode.class)) {
+        assertThatThrownBy(() -> Json.parse(json, type)).hasMessageContaining("at line 3, column");
+      }
+    }
   }
 }
