@@ -310,6 +310,9 @@ class OperatorTest {
         .noneMatch(shard -> shard.counters().containsKey("backup_age_seconds"));
     assertThat(Files.readString(seen.resolve("_metrics")))
         .contains("hss_wait_seconds_bucket", "hss_shard_vectors_total")
+        .contains("# HELP hss_shard_vectors_total Authentication vectors")
+        .doesNotContainPattern("(?m)^# HELP \\S+ *$")
+        .doesNotContainPattern("(?m)^[^#].*\\n# TYPE")
         .doesNotContain(FIRST);
     for (String file : List.of("alerts.yaml", "grafana.json")) {
       assertThat(Files.readString(seen.resolve("_metrics")))

@@ -122,7 +122,8 @@ public final class AgentCounts implements MultiCollector {
   }
 
   private CounterSnapshot events() {
-    var counter = CounterSnapshot.builder().name("hss_agent_events");
+    var counter =
+        CounterSnapshot.builder().name("hss_agent_events").help(MetricHelp.of("agent_events"));
     for (AgentMetrics.Event event : AgentMetrics.Event.values()) {
       counter.dataPoint(
           point(
@@ -160,6 +161,7 @@ public final class AgentCounts implements MultiCollector {
   private static GaugeSnapshot gauge(String name, int value) {
     return GaugeSnapshot.builder()
         .name(name)
+        .help(MetricHelp.of(name))
         .dataPoint(GaugeSnapshot.GaugeDataPointSnapshot.builder().value(value).build())
         .build();
   }

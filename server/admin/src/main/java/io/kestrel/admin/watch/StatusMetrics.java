@@ -2,7 +2,7 @@ package io.kestrel.admin.watch;
 
 import io.kestrel.api.ClusterStatus;
 import io.kestrel.api.RouteStatus;
-import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.Counter;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 
@@ -67,7 +67,7 @@ final class StatusMetrics {
       add("route_target_failed_total", target.failed(), labels);
       add("route_target_open", target.open(), labels);
       add("route_target_reduction_percent", target.reductionPercent(), labels);
-      Gauge.builder("hss_route_target_wait_seconds", () -> target.waitMillis() / 1000)
+      MetricHelp.gauge("hss_route_target_wait_seconds", () -> target.waitMillis() / 1000)
           .tags(labels)
           .register(registry);
     }
@@ -83,9 +83,13 @@ final class StatusMetrics {
 
   private void add(String name, long value, String... labels) {
     if (name.endsWith("_total")) {
-      registry.counter("hss_" + name, labels).increment((double) value);
+      Counter.builder("hss_" + name)
+          .description(MetricHelp.of(name))
+          .tags(labels)
+          .register(registry)
+          .increment((double) value);
     } else {
-      Gauge.builder("hss_" + name, () -> value).tags(labels).register(registry);
+      MetricHelp.gauge("hss_" + name, () -> value).tags(labels).register(registry);
     }
   }
 }
