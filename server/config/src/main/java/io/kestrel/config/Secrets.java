@@ -8,10 +8,13 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.security.SecureRandom;
 import java.util.HexFormat;
 
-/** Master keys and tokens, each one line in a file that only its owner can read. */
+/** Master keys and tokens, each one line in a file that is closed to other users. */
 public final class Secrets {
   private static final int KEY_BYTES = 32;
   private static final int SHORTEST_TOKEN = 16;
+
+  /** Kubernetes gives a secret to root, and lets the pod read it by its group. */
+  private static final String MOUNTED_MODE = "r--r-----";
 
   private Secrets() {}
 
@@ -46,7 +49,8 @@ public final class Secrets {
   public static String read(Path file) {
     String text = YamlFile.textOf(file);
     try {
-      if (!PosixFilePermissions.toString(Files.getPosixFilePermissions(file)).endsWith("------")) {
+      String mode = PosixFilePermissions.toString(Files.getPosixFilePermissions(file));
+      if (!mode.endsWith("------") && !mode.equals(MOUNTED_MODE)) {
         throw new ConfigException(file + " is open to other users; run 'chmod 600 " + file + "'");
       }
     } catch (IOException e) {

@@ -13,6 +13,7 @@ import io.kestrel.config.MasterKey;
 import io.kestrel.config.Member;
 import io.kestrel.config.ProcessConfig;
 import io.kestrel.config.ProcessConfig.Access;
+import io.kestrel.config.Secrets;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -446,6 +447,13 @@ class DeploymentTest {
   void aLostAuthorityIsNotReplaced() throws Exception {
     Files.move(dir.resolve("out/authority"), dir.resolve("elsewhere"));
     assertThatThrownBy(this::update).hasMessageContaining("restore that folder");
+  }
+
+  @Test
+  void aSecretOfMode0440IsTaken() throws Exception {
+    byte[] key = Secrets.masterKey(masterKey());
+    Files.setPosixFilePermissions(masterKey(), PosixFilePermissions.fromString("r--r-----"));
+    assertThat(Secrets.masterKey(masterKey())).isEqualTo(key);
   }
 
   @Test
