@@ -349,6 +349,7 @@ class JoinedFilesTest extends Reading {
             false,
             Optional.empty(),
             Optional.empty(),
+            Optional.empty(),
             0,
             true);
     var in = new ByteArrayInputStream(file.text.getBytes(UTF_8));

@@ -50,6 +50,7 @@ abstract class Reading {
             false,
             knownCard.or(() -> transportKey.map(_ -> new KnownCard(IMSI, K, OP, null, null, null))),
             Optional.empty(),
+            Optional.empty(),
             seqJump,
             update);
     RowReader reader =

@@ -17,6 +17,7 @@ import io.kestrel.protocol.Profile;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
@@ -125,6 +126,11 @@ final class Draft {
     if (iccid != null) {
       keepIccid(iccid);
     }
+    options
+        .status()
+        .ifPresent(status ->
+            attributes.putIfAbsent(
+                Attribute.STATUS.field, TextNode.valueOf(status.name().toLowerCase(Locale.ROOT))));
     String name = options.profile().orElse(profile == null ? profileName : profile.name());
     var write =
         new SubscriberWrite(imsi, msisdn, k, op, opc, amf, sqn, name, barred, staticAddresses, line)

@@ -2,6 +2,7 @@ package io.kestrel.importer.read;
 
 import io.kestrel.importer.KnownCard;
 import io.kestrel.importer.TransportKey;
+import io.kestrel.protocol.SimStatus;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
@@ -15,6 +16,7 @@ import java.util.OptionalInt;
  * @param clearOpc whether the transport key covers K alone
  * @param knownCard proves the keys; needed with a transport key
  * @param profile given to every row, in place of what the file says
+ * @param status given to each row that states none
  * @param seqJump added to every row's SEQ
  * @param update whether stored subscribers get the rows' fields
  */
@@ -26,6 +28,7 @@ public record ReadOptions(
     boolean clearOpc,
     Optional<KnownCard> knownCard,
     Optional<String> profile,
+    Optional<SimStatus> status,
     long seqJump,
     boolean update) {
   /** Keeps OP out of logs. */

@@ -59,6 +59,7 @@ record FormatView(@Nullable String profile, boolean wholeProfile, List<StaticAdd
         false,
         Optional.empty(),
         Optional.empty(),
+        Optional.empty(),
         0,
         false);
   }

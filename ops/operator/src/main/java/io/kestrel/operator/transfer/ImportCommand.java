@@ -18,8 +18,7 @@ import io.kestrel.importer.read.ReadOptions;
 import io.kestrel.importer.read.RowReader;
 import io.kestrel.operator.ApiCommand;
 import io.kestrel.operator.TerminalProgress;
-import io.kestrel.protocol.Digits;
-import io.kestrel.protocol.Subscriber;
+import io.kestrel.protocol.SimStatus;
 import io.kestrel.protocol.Surcharge;
 import java.io.IOException;
 import java.nio.file.AccessMode;
@@ -28,7 +27,6 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.UUID;
@@ -49,6 +47,11 @@ public final class ImportCommand extends ApiCommand {
   enum Base {
     DECIMAL,
     HEX
+  }
+
+  enum Status {
+    STOCK,
+    ACTIVE
   }
 
   @Parameters(paramLabel = "FILE", arity = "1..*", description = "Each is read by its own header.")
@@ -109,6 +112,12 @@ public final class ImportCommand extends ApiCommand {
   @Nullable String profile;
 
   @Option(
+      names = "--status",
+      paramLabel = "stock|active",
+      description = "Give this status to each row that states none.")
+  @Nullable Status status;
+
+  @Option(
       names = "--seq-jump",
       paramLabel = "N",
       description =
@@ -163,7 +172,7 @@ public final class ImportCommand extends ApiCommand {
   }
 
   private void rehearse(@Nullable AdminClient api) throws IOException {
-    Consumer<SubscriberWrite> taken = show ? write -> say(describe(write)) : _ -> {};
+    Consumer<SubscriberWrite> taken = show ? write -> say(ShownRow.of(write, update)) : _ -> {};
     Checkpoint.Counts counts;
     try (TerminalProgress progress = TerminalProgress.ofBytes("Check", totalBytes());
         InputFiles input = input(progress, options());
@@ -270,6 +279,7 @@ public final class ImportCommand extends ApiCommand {
             transport.iv,
             clearOpc,
             profile,
+            status,
             seqJump)
         .toString();
   }
@@ -339,6 +349,7 @@ public final class ImportCommand extends ApiCommand {
               clearOpc,
               knownCards.isEmpty() ? Optional.empty() : Optional.of(readCard(knownCards.get(i))),
               Optional.ofNullable(profile),
+              Optional.ofNullable(status).map(given -> SimStatus.valueOf(given.name())),
               Fields.inRange("--seq-jump", seqJump, 0, Sqn.MAX_SEQ),
               update));
     }
@@ -347,26 +358,5 @@ public final class ImportCommand extends ApiCommand {
 
   private static KnownCard readCard(Path file) throws IOException {
     return Json.parse(Files.readAllBytes(file), KnownCard.class).checked();
-  }
-
-  private String describe(SubscriberWrite write) {
-    Subscriber row = write.toSubscriber(Fields.imsi(write.imsi()));
-    byte[] keys = row.keys();
-    String checks =
-        keys.length == 0
-            ? "none"
-            : TransportKey.checkValue(Arrays.copyOf(keys, keys.length / 2))
-                + "/"
-                + TransportKey.checkValue(Arrays.copyOfRange(keys, keys.length / 2, keys.length));
-    return "imsi=%s msisdn=%s keys=%s amf=%04x sqn=%d profile=%s barred=%s addresses=%s"
-        .formatted(
-            write.imsi(),
-            Digits.unpack(row.msisdn()),
-            checks,
-            row.amf(),
-            requireNonNullElse(write.sqn(), 0L),
-            update && write.profile() == null ? "as-stored" : row.profile(),
-            row.barred(),
-            requireNonNullElse(write.staticAddresses(), update ? "as-stored" : Map.of()));
   }
 }

@@ -176,21 +176,22 @@ final class KeptService extends JudgedRows {
         stored == null ? earlier : earlier.and(stored.profile(), stored.staticAddresses());
     var write =
         new SubscriberWrite(
-            w.imsi(),
-            w.msisdn(),
-            w.k(),
-            w.op(),
-            w.opc(),
-            w.amf(),
-            w.sqn(),
-            profile,
-            w.barred(),
-            addresses,
-            w.line(),
-            new IfStored(
-                stored == null ? null : true,
-                profile == null || !derivesProfiles ? null : known.profiles,
-                addresses == null ? null : known.addresses));
+                w.imsi(),
+                w.msisdn(),
+                w.k(),
+                w.op(),
+                w.opc(),
+                w.amf(),
+                w.sqn(),
+                profile,
+                w.barred(),
+                addresses,
+                w.line(),
+                new IfStored(
+                    stored == null ? null : true,
+                    profile == null || !derivesProfiles ? null : known.profiles,
+                    addresses == null ? null : known.addresses))
+            .with(w.attributes());
     if (stored == null || profile != null || addresses != null) {
       // A row that adds the subscriber sets what it leaves out, too.
       replaced.putLast(
