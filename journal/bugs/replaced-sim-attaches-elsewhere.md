@@ -29,5 +29,15 @@ An IMSI that has not registered here is cancelled at every listed MME. At first 
 **Test.** `InsistentCancelTest.norDoesOneThatHasYetToRegisterAfterARestore` was expected to fail. `norDoesAMigrationWhoseResetIsYetToCome` and `RevokedSimTest.soDoThoseOfAnotherMme` are new.
 Five stories of `RevokedSimTest` began with the very ULR that is now refused. They now reach their state by a move before the new keys.
 
-**Still open.** Before a range's Reset no MME is listed. If no agent relayed the old SIM's last ULR either, its MME is unknown, and only the MME that asks is cancelled. `norDoesOneWhoseMmeNoAgentHasSeen` is expected to fail.
-A fix must refuse the new SIM until the Reset. It was not built, since `UnlocatedTest.aUlrBeforeTheResetOfItsRangeDoesNotHideAReplacedSim` demands that the same ULR succeeds.
+## Before a range's Reset
+
+No MME is listed then. If no agent had relayed the old SIM's last ULR either, only the MME that asked was cancelled, and its next ULR got through.
+
+**Fix.** From level 9 on, such a ULR gets 3004 until the Reset. That needs three things at once: the SIM was replaced or deleted here, no MME has been told, and the row was written under a route. So keys that are corrected in plain use refuse nothing.
+Two neighbours had the same hole. A row that was imported before its route was made now counts by its relayed ULR. And a backup marks such a row by a third stand-in for an MME, so that a restore in the middle of a migration keeps the wait.
+
+**Rejected.** To accept the ULR and cancel that MME at the Reset would send the old SIM its texts until then.
+
+**What stays.** A row that was imported under no route, and whose ULRs crossed no agent, looks like any new SIM.
+
+**Tests.** `InsistentCancelTest.norDoesOneWhoseMmeNoAgentHasSeen` was expected to fail. Two of its neighbours let the ULR in after one CLA, and now need the Reset as well. `UnlocatedTest.aUlrBeforeTheResetOfItsRangeDoesNotHideAReplacedSim` now runs at level 8, since it demands that the same ULR succeeds.

@@ -15,6 +15,9 @@ public record Uncancelled(Debt debt, List<Long> imsis) implements Encodable {
   /** The same for a SIM that is to lose its service whatever its record says by then. */
   public static final Host REVOKED_AT_RESET = new Host("revoked-at-reset.invalid", "invalid");
 
+  /** The same for a replaced SIM that another HSS may have attached. It came with level 9. */
+  public static final Host REPLACED_AT_RESET = new Host("replaced-at-reset.invalid", "invalid");
+
   /** They were cut off or barred, and the MME has yet to confirm it. */
   public Uncancelled(Host mme, List<Long> imsis) {
     this(new Debt(mme, Debt.Cause.CUT_OFF), imsis);
@@ -30,7 +33,9 @@ public record Uncancelled(Debt debt, List<Long> imsis) implements Encodable {
   }
 
   public static boolean awaitsReset(Host mme) {
-    return mme.key() == AT_RESET.key() || mme.key() == REVOKED_AT_RESET.key();
+    return mme.key() == AT_RESET.key()
+        || mme.key() == REVOKED_AT_RESET.key()
+        || mme.key() == REPLACED_AT_RESET.key();
   }
 
   public static Uncancelled decode(Decoder in) {

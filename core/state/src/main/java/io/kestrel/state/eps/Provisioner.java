@@ -278,9 +278,12 @@ final class Provisioner {
   private Answer renew(int row, Applying entry, List<Host> mmes) {
     if (entry.since(Level.V8) && Uncancelled.awaitsReset(mmes.getFirst())) {
       state.unlocated.defer(row, entry);
-      if (mmes.getFirst().key() == Uncancelled.REVOKED_AT_RESET.key()) {
+      if (mmes.getFirst().key() != Uncancelled.AT_RESET.key()) {
         state.unlocated.revoke(row, entry);
         state.unlocated.retire(row);
+      }
+      if (mmes.getFirst().key() == Uncancelled.REPLACED_AT_RESET.key()) {
+        state.unlocated.onCopied(row, false);
       }
       return new Answer.Mmes(List.of());
     }

@@ -2,6 +2,7 @@ package io.kestrel.state.eps;
 
 import static io.kestrel.codec.Level.V6;
 import static io.kestrel.codec.Level.V8;
+import static io.kestrel.codec.Level.V9;
 import static io.kestrel.state.eps.RowSets.put;
 import static io.kestrel.state.eps.RowSets.rowsIn;
 
@@ -124,17 +125,34 @@ final class Unlocated {
 
   /**
    * The first ULR for a revoked row lists its MME, and the one at which another HSS last saw a
-   * retired SIM. Their withdrawals then hold it back. Returns false if there is no room for that.
+   * retired SIM. Their withdrawals then hold it back. Returns false if there is no room for that,
+   * or if only the Reset of its range can find the retired SIM's MME.
    */
   boolean tellBeforeUlr(int row, Applying entry, Host mme) {
     // A SIM that no other HSS has had is attached nowhere, unless we have lost track of it.
-    if (!revoked.get(row) || isLocated(row) || !(cutOff.get(row) || routed.get(row))) {
+    if (!revoked.get(row)
+        || isLocated(row)
+        || !(cutOff.get(row) || routed.get(row) || hidesOldSim(row))) {
       return true;
     }
     LastMmes.Place last = retired.get(row) ? state.lastMmes.of(state.subscribers.imsi(row)) : null;
+    if (last == null && hidesOldSim(row) && (mmes.isEmpty() || !isUnlocated(row, entry))) {
+      return false;
+    }
     return (cutOff.get(row) || cancelEverywhere(row, entry))
         && listIfItFits(mme, entry)
         && (last == null || listIfItFits(last.mme(), entry));
+  }
+
+  /**
+   * Whether another HSS may have attached a SIM that was then retired here, and no MME was told.
+   */
+  private boolean hidesOldSim(int row) {
+    return state.records.isAt(V9)
+        && revoked.get(row)
+        && retired.get(row)
+        && unheard.get(row)
+        && (routed.get(row) || state.lastMmes.of(state.subscribers.imsi(row)) != null);
   }
 
   private boolean listIfItFits(Host mme, Applying entry) {
@@ -349,6 +367,9 @@ final class Unlocated {
 
   /** What stands for a deferred cut-off in a backup. */
   List<Host> deferred(int row) {
+    if (hidesOldSim(row)) {
+      return List.of(Uncancelled.REPLACED_AT_RESET);
+    }
     return unheard.get(row)
         ? List.of(revoked.get(row) ? Uncancelled.REVOKED_AT_RESET : Uncancelled.AT_RESET)
         : List.of();

@@ -22,12 +22,10 @@ import io.kestrel.protocol.ServingNode;
 import io.kestrel.protocol.Subscriber;
 import io.kestrel.state.notice.Carrier;
 import io.kestrel.state.notice.Owed;
-import io.kestrel.testing.FailsOnlyWith;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A revoked SIM's ULR is held back until its MME has accepted the cancel. */
 class InsistentCancelTest {
@@ -49,7 +47,7 @@ class InsistentCancelTest {
     importUnderRoute();
     phones.delete(1);
     phones.add(1);
-    assertHeldBackUntilAnswered();
+    assertHeldBackUntilResetAndAnswered();
   }
 
   @ParameterizedTest
@@ -60,7 +58,7 @@ class InsistentCancelTest {
     phones.call(new Maintenance.Suspect(0, List.of(FIRST), named, named));
     phones.call(new Maintenance.EndSuspicion(0));
     writeNewKeys();
-    assertHeldBackUntilAnswered();
+    assertHeldBackUntilResetAndAnswered();
   }
 
   @Test
@@ -338,17 +336,43 @@ class InsistentCancelTest {
     assertOthersWaitForFirst(phones);
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "journal/bugs/replaced-sim-attaches-elsewhere.md",
-      withExceptions = AssertionError.class)
-  @FailsOnlyWith("\\[the old SIM's ULR]")
-  void norDoesOneWhoseMmeNoAgentHasSeen() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void norDoesOneWhoseMmeNoAgentHasSeen(boolean restored) {
     importUnderRoute();
     writeNewKeys();
-    ulr(SECOND);
-    phones.answer(1, CopyOutcome.ACCEPTED);
+    Phones some = restored ? phones.restored().restored() : phones;
+    some.call(request(1, SECOND, 0));
+    some.answer(1, CopyOutcome.ACCEPTED);
+    some.reload();
+    assertThat(some.call(request(1, SECOND, 0))).as("the old SIM's ULR").isNotEqualTo(Answer.DONE);
+
+    some.call(new Maintenance.Suspect(0, List.of(FIRST), RANGE));
+    some.call(request(1, SECOND, 0));
+    assertOthersWaitForFirst(some);
+  }
+
+  @Test
+  void norDoesOneThatWasImportedBeforeItsRouteWasMade() {
+    phones.add(1);
+    phones.call(new Request.RoutedUlr(imsi(1), FIRST));
+    writeNewKeys();
     assertThat(ulr(SECOND)).as("the old SIM's ULR").isNotEqualTo(Answer.DONE);
+    assertOthersWaitForFirst(phones);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void butNewKeysForASimThatNoOtherHssHasHadRefuseNoUlr(boolean restored) {
+    phones.add(1);
+    writeNewKeys();
+    (restored ? phones.restored() : phones).register(1, SECOND, 0);
+  }
+
+  @Test
+  void norDoesAMigrationThatKeepsTheKeys() {
+    importUnderRoute();
+    phones.register(1, SECOND, 0);
   }
 
   private static void assertOthersWaitForFirst(Phones some) {
@@ -388,6 +412,12 @@ class InsistentCancelTest {
   private static Request.UpdateLocation request(int phone, Host host, int flags) {
     var mme = new ServingNode(host, Digits.NONE);
     return new Request.UpdateLocation(imsi(phone), mme, -1, 2, false, 0, flags);
+  }
+
+  private void assertHeldBackUntilResetAndAnswered() {
+    assertThat(ulr(FIRST)).isEqualTo(Refusal.BUSY.answer());
+    phones.call(new Maintenance.Suspect(0, List.of(FIRST), RANGE));
+    assertHeldBackUntilAnswered();
   }
 
   private void assertHeldBackUntilAnswered() {

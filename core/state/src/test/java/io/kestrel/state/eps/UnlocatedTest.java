@@ -186,6 +186,7 @@ class UnlocatedTest {
 
   @Test
   void aUlrBeforeTheResetOfItsRangeDoesNotHideAReplacedSim() {
+    phones.level = Level.V8; // From level 9 on, that ULR waits for the Reset.
     writeKeys(10, 0, true);
     writeKeys(10, 1, false);
     assertHeldBack(10, SECOND);
