@@ -10,8 +10,9 @@
 
 **What failed.** At first any reload did that at once, so one mistaken file swept all sites. A start did nothing, for fear of a stale file, so a change by restarts was missed. Now both wait until all agents in reach, at two sites or more, have the same list. Each partition keeps its last list, so a plain restart costs only two queries there.
 
-**Open.** A phone that a restore has located at home has no network until its next ULR, since backups hold only a roamer's. To take it for a roamer would cancel phones that are still at home. We have not tried to add the network to backups.
+**After a restore.** A phone that a restore had located at home had no network until its next ULR, so the sweep missed it. Format 6 holds the network with the MME, which costs a phone no byte. The restore also judges it, since the new cluster's list may differ.
+A phone with no network, from an earlier backup, is taken for a roamer in an unknown network once any network but its IMSI's leaves the list. That state existed for ULRs from before level 7. It costs an IDR, or one attach if the phone may not roam everywhere. A list that only grows costs nothing.
 
 **Cost.** Two sweeps of all rows for each change, and an IDR for each phone that changes sides.
 
-**Tests.** `TariffsTest.aBanGoesByTheNewHomePlmns` and `aNetworkThatLeavesHomePlmnsGetsItsAgreement`, and `HomeNetworkTest`. They replace an expected failure, which asked for the network in a field that this fix does not need.
+**Tests.** `TariffsTest.aBanGoesByTheNewHomePlmns` and `aNetworkThatLeavesHomePlmnsGetsItsAgreement`, `HomeNetworkTest` and `RestoredNetworksTest`. They replace an expected failure, which asked for the network in a field that this fix does not need.

@@ -75,6 +75,7 @@ public final class CallBounds {
       }
       case Maintenance.Locate locate -> {
         digits(locate.mme().smsNumber());
+        digits(locate.homePlmn());
         locate.imsis().forEach(CallBounds::digits);
       }
       case Provision.DateWrite date -> within("an age", date.ageNanos(), 0, Long.MAX_VALUE / 2);

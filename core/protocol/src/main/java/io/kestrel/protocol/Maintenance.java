@@ -389,8 +389,15 @@ public sealed interface Maintenance extends Request {
    * Gives subscribers the MME that a lost cluster last knew for them, unless they have had one here
    * or have been cut off. Answered with {@link Answer.Done}.
    */
-  record Locate(int partition, ServingNode mme, List<Long> imsis)
+  record Locate(int partition, ServingNode mme, List<Long> imsis, int homePlmn)
       implements Maintenance, Partitioned, EpsChange {
+    private static final int HOME_PLMN = 1;
+
+    /** For roamers, whose MME names their network, and for phones whose network is unknown. */
+    public Locate(int partition, ServingNode mme, List<Long> imsis) {
+      this(partition, mme, imsis, ServingNode.NO_PLMN);
+    }
+
     @Override
     public Operation operation() {
       return Operation.LOCATE;
@@ -402,12 +409,21 @@ public sealed interface Maintenance extends Request {
     }
 
     static Locate decode(Decoder in) {
-      return new Locate(in.getShort(), ServingNode.decode(in), in.getAll(Decoder::getLong));
+      return new Locate(
+          in.getShort(),
+          ServingNode.decode(in),
+          in.getAll(Decoder::getLong),
+          (int) in.getAdded(HOME_PLMN, ServingNode.NO_PLMN));
     }
 
     @Override
     public void encode(Encoder out) {
-      operation().begin(out).putShort(partition).put(mme).putAll(imsis, out::putLong);
+      operation()
+          .begin(out)
+          .putShort(partition)
+          .put(mme)
+          .putAll(imsis, out::putLong)
+          .putAdded(HOME_PLMN, homePlmn, ServingNode.NO_PLMN);
     }
   }
 

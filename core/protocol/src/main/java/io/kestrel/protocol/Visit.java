@@ -22,6 +22,11 @@ public final class Visit {
         | Math.min(Integer.toUnsignedLong(ratType), NO_RAT);
   }
 
+  /** All that a backup holds of one. */
+  public static long inNetwork(long plmn) {
+    return of(0, plmn, NO_RAT);
+  }
+
   public static long epochSecond(long visit) {
     return visit >>> Integer.SIZE;
   }

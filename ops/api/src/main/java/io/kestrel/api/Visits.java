@@ -13,7 +13,9 @@ final class Visits {
   private Visits() {}
 
   static @Nullable String time(long visit) {
-    return visit == Visit.NONE ? null : Instant.ofEpochSecond(Visit.epochSecond(visit)).toString();
+    return Visit.epochSecond(visit) == 0
+        ? null
+        : Instant.ofEpochSecond(Visit.epochSecond(visit)).toString();
   }
 
   static @Nullable String plmn(long visit) {

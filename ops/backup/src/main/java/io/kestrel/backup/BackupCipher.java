@@ -49,7 +49,9 @@ final class BackupCipher {
     CLUSTER,
     WAITING,
     /** Since format 6. */
-    FOLLOWERS
+    FOLLOWERS,
+    /** In place of {@link #REGISTRATIONS}. */
+    WHEREABOUTS
   }
 
   static final byte[] MAGIC = "KHSSBACK".getBytes(US_ASCII);

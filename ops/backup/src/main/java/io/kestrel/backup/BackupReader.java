@@ -5,7 +5,6 @@ import io.kestrel.protocol.Debt;
 import io.kestrel.protocol.Host;
 import io.kestrel.protocol.Item;
 import io.kestrel.protocol.ServiceCentre;
-import io.kestrel.protocol.ServingNode;
 import io.kestrel.protocol.Subscriber;
 import io.kestrel.protocol.Surcharge;
 import io.kestrel.protocol.Uncancelled;
@@ -54,7 +53,7 @@ public final class BackupReader implements Iterator<BackupReader.Entry> {
 
   /** Hears of each registration as it is read. A later one replaces an earlier one. */
   public interface Registrations {
-    void accept(long imsi, @Nullable ServingNode mme);
+    void accept(long imsi, @Nullable Whereabouts at);
   }
 
   private final Iterator<InputStream> parts;
@@ -210,7 +209,8 @@ public final class BackupReader implements Iterator<BackupReader.Entry> {
       case MMES -> mmes = frame.getAll(Host::decode);
       case SURCHARGE -> surcharge = Surcharge.decode(frame);
       case UNCANCELLED -> frame.getAll(Uncancelled::decode).forEach(this::owe);
-      case REGISTRATIONS -> readRegistrations(frame);
+      case REGISTRATIONS -> readRegistrations(frame.getAll(Whereabouts::decodeFormat4), frame);
+      case WHEREABOUTS -> readRegistrations(frame.getAll(Whereabouts::decode), frame);
       case CATALOGUE -> {
         deletedItems.addAll(items.keySet());
         frame.getAll(Item.Ref::decode).forEach(deletedItems::remove);
@@ -270,21 +270,21 @@ public final class BackupReader implements Iterator<BackupReader.Entry> {
     uncancelled.put(imsi, sharedDebts.computeIfAbsent(Set.copyOf(debts.toList()), first -> first));
   }
 
-  private void readRegistrations(Decoder frame) {
-    part.nodes.addAll(frame.getAll(ServingNode::decode));
+  private void readRegistrations(List<Whereabouts> added, Decoder frame) {
+    part.nodes.addAll(added);
     while (frame.remaining() > 0) {
       long imsi = frame.getLong();
       int number = (int) frame.getVarLong();
-      ServingNode mme = number == 0 ? null : part.nodes.get(number - 1);
-      registrations.accept(imsi, mme);
+      Whereabouts at = number == 0 ? null : part.nodes.get(number - 1);
+      registrations.accept(imsi, at);
       Set<Debt> owed = uncancelled.get(imsi);
       // No MME is owed the withdrawal of a phone that it serves. Release 0.8.0 left that unsaid.
-      if (mme != null && owed != null && !owedBars.contains(imsi)) {
+      if (at != null && owed != null && !owedBars.contains(imsi)) {
         setDebts(
             imsi,
             owed.stream()
                 .filter(debt ->
-                    debt.peer().key() != mme.host().key()
+                    debt.peer().key() != at.mme().host().key()
                         && !Uncancelled.awaitsReset(debt.peer())));
       }
     }
@@ -294,7 +294,7 @@ public final class BackupReader implements Iterator<BackupReader.Entry> {
   private final class Part {
     private final DataInputStream in;
     private final byte[] header;
-    private final List<ServingNode> nodes = new ArrayList<>();
+    private final List<Whereabouts> nodes = new ArrayList<>();
     private @Nullable BackupCipher envelope;
     private long frames;
     private boolean ended;

@@ -12,6 +12,7 @@ import io.kestrel.protocol.Subscriber;
 import io.kestrel.protocol.SubscriberState;
 import io.kestrel.protocol.Surcharge;
 import io.kestrel.protocol.Uncancelled;
+import io.kestrel.protocol.Visit;
 import java.io.DataOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -39,7 +40,7 @@ public final class BackupWriter {
   private final Level level;
 
   /** Each is written once, and then named by its number. Number 0 is no MME. */
-  private final Map<ServingNode, Integer> nodes = new HashMap<>();
+  private final Map<Whereabouts, Integer> nodes = new HashMap<>();
 
   /** The time is when the first subscriber had yet to be read. */
   public BackupWriter(OutputStream out, PublicKey recipient, Instant taken, Level level)
@@ -86,22 +87,33 @@ public final class BackupWriter {
     if (!level.atLeast(Level.V7)) {
       return;
     }
-    List<ServingNode> added = new ArrayList<>();
+    List<Whereabouts> added = new ArrayList<>();
     var rows = new Encoder();
     for (FeedEvent.Location phone : phones) {
       int number =
           phone.mme().isEmpty() || phone.purged()
               ? 0
               : nodes.computeIfAbsent(
-                  phone.mme().getFirst(),
+                  whereaboutsOf(phone),
                   node -> {
                     added.add(node);
                     return nodes.size() + 1;
                   });
       rows.putLong(phone.imsi()).putVarLong(number);
     }
-    Encoder frame = new Encoder().putEnum(BackupCipher.Kind.REGISTRATIONS);
-    write(frame.putAll(added, frame::put).putRaw(rows.array(), 0, rows.size()));
+    var frame = new Encoder();
+    if (level.atLeast(Level.V9)) {
+      frame.putEnum(BackupCipher.Kind.WHEREABOUTS).putAll(added, frame::put);
+    } else {
+      frame.putEnum(BackupCipher.Kind.REGISTRATIONS).putAll(added, at -> frame.put(at.mme()));
+    }
+    write(frame.putRaw(rows.array(), 0, rows.size()));
+  }
+
+  private static Whereabouts whereaboutsOf(FeedEvent.Location phone) {
+    ServingNode mme = phone.mme().getFirst();
+    boolean roams = mme.visitedPlmn() != ServingNode.NO_PLMN;
+    return new Whereabouts(mme, roams ? ServingNode.NO_PLMN : (int) Visit.plmn(phone.visit()));
   }
 
   /** They hold for the rows that follow, also in later pieces. Format 4 has none. */

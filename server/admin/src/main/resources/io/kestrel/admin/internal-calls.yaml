@@ -33,7 +33,7 @@ paths:
       summary: For a restore, give phones that have not registered here the MME that the lost cluster last knew
       requestBody:
         required: true
-        description: mme (host and realm), smsNumber, features, visitedPlmn and imsis
+        description: mme (host and realm), smsNumber, features, visitedPlmn, imsis and, if known, homePlmn
         content: {application/json: {schema: {type: object}}}
       responses:
         "200": {description: Done, content: {application/json: {schema: {type: object}}}}

@@ -59,6 +59,12 @@ class RestoredFolderTest {
   }
 
   @Test
+  void andItsLastNetwork() {
+    assertThat(restored).extracting(SubscriberView.State::visitedPlmn).containsOnly("00101");
+    assertThat(restored).extracting(SubscriberView.State::registeredAt).containsOnlyNulls();
+  }
+
+  @Test
   void aLaterRestoreFromASingleFileJumpsPastIt() {
     assertThat(jumpOfTheFile).isGreaterThanOrEqualTo(2 * RestoreRule.STEP);
   }

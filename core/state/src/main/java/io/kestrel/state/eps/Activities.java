@@ -76,6 +76,12 @@ public final class Activities {
     }
   }
 
+  /** A restore gives back only the network. */
+  void onLocated(int row, long plmn) {
+    visits.growTo(row + 1);
+    visits.putLong(row, VISIT, Visit.inNetwork(plmn));
+  }
+
   void onDenied(int row, Refusal reason, Host mme, long visit) {
     if (row != SubscriberTable.NO_ROW && visit != Visit.NONE) {
       var named = new ServingNode(mme, Digits.NONE);

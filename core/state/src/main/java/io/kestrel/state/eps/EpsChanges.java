@@ -146,6 +146,12 @@ public final class EpsChanges {
               .putAll(suspect.routed(), out::put);
       case Maintenance.Suspect suspect ->
           out.putByte(41).putShort(suspect.partition()).putAll(suspect.mmes(), out::put);
+      case Maintenance.Locate locate when level.atLeast(Level.V9) ->
+          out.putByte(178)
+              .putShort(locate.partition())
+              .put(locate.mme())
+              .putAll(locate.imsis(), out::putLong)
+              .putInt(locate.homePlmn());
       case Maintenance.Locate locate ->
           out.putByte(96)
               .putShort(locate.partition())
@@ -226,6 +232,9 @@ public final class EpsChanges {
       case 76 -> new Maintenance.Cancel(in.getLong(), in.getAll(Host::decode));
       case 177 -> new Maintenance.Renew(in.getLong(), Debt.decode(in));
       case 41 -> new Maintenance.Suspect(in.getShort(), in.getAll(Host::decode));
+      case 178 ->
+          new Maintenance.Locate(
+              in.getShort(), ServingNode.decode(in), in.getAll(Decoder::getLong), in.getInt());
       case 96 ->
           new Maintenance.Locate(
               in.getShort(), ServingNode.decode(in), in.getAll(Decoder::getLong));

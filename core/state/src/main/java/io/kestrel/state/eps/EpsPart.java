@@ -199,7 +199,7 @@ public final class EpsPart implements Part<Request.EpsChange>, EpsAccess {
       case Maintenance.Release release -> rollbacks.release(entry, release);
       case Request.RegisteredElsewhere ulr -> rollbacks.onRegistered(entry, ulr);
       case Request.RoutedUlr ulr -> rollbacks.onRouted(entry, ulr);
-      case Maintenance.ChangeHome home -> homeSweep.begin(home.plmns());
+      case Maintenance.ChangeHome home -> homeSweep.begin(entry, home.plmns());
       case Maintenance.Renew renew -> registrations.renewCancel(entry, renew.imsi(), renew.debt());
       case Maintenance.Locate locate -> registrations.locate(entry, locate);
       case Maintenance.EndSuspicion _ -> unlocated.end();

@@ -2,8 +2,10 @@ package io.kestrel.state.eps;
 
 import io.kestrel.codec.Decoder;
 import io.kestrel.codec.Encoder;
+import io.kestrel.codec.Level;
 import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.Digits;
+import io.kestrel.protocol.Maintenance;
 import io.kestrel.protocol.Profile;
 import io.kestrel.protocol.ServingNode;
 import io.kestrel.protocol.Visit;
@@ -12,6 +14,7 @@ import io.kestrel.state.notice.Withdrawn;
 import io.kestrel.state.table.SubscriberTable.Flag;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.Stream;
 
 /** Brings each attached phone's mark of roaming in line with a change of homePlmns. */
 public final class HomeSweep {
@@ -20,6 +23,9 @@ public final class HomeSweep {
 
   /** It goes down, since later rows were registered by the new list. */
   private int rowsLeft;
+
+  /** The networks that the changes of this sweep have taken off the list. */
+  private List<Long> dropped = List.of();
 
   HomeSweep(EpsPart state) {
     this.state = state;
@@ -30,10 +36,28 @@ public final class HomeSweep {
     return plmns.equals(homePlmns);
   }
 
-  Answer begin(List<Long> homePlmns) {
+  Answer begin(Applying entry, List<Long> homePlmns) {
+    if (entry.since(Level.V9) && state.subscribers.size() > 0) {
+      dropped =
+          Stream.concat(dropped.stream(), plmns.stream())
+              .filter(plmn -> !homePlmns.contains(plmn))
+              .toList();
+    }
     plmns = homePlmns;
     rowsLeft = state.subscribers.size();
     return Answer.DONE;
+  }
+
+  /** The list may have changed since the backup. */
+  void onLocated(int row, Maintenance.Locate restored) {
+    int roamersPlmn = restored.mme().visitedPlmn();
+    int plmn = roamersPlmn == ServingNode.NO_PLMN ? restored.homePlmn() : roamersPlmn;
+    if (plmn != ServingNode.NO_PLMN) {
+      state.activities.onLocated(row, plmn);
+    }
+    if (isMisjudged(row)) {
+      rowsLeft = Math.max(rowsLeft, row + 1);
+    }
   }
 
   boolean isUnderWay() {
@@ -47,6 +71,9 @@ public final class HomeSweep {
       if (isMisjudged(row) && state.registrations.update(row, entry, Withdrawn.NOTHING)) {
         updates++;
       }
+    }
+    if (rowsLeft == 0) {
+      dropped = List.of();
     }
   }
 
@@ -74,11 +101,15 @@ public final class HomeSweep {
 
   void save(Encoder out) {
     out.putInt(rowsLeft).putAll(plmns, out::putLong);
+    if (!dropped.isEmpty()) {
+      out.putAll(dropped, out::putLong);
+    }
   }
 
   void load(Decoder in) {
     rowsLeft = in.getInt();
     plmns = in.getAll(Decoder::getLong);
+    dropped = in.remaining() > 0 ? in.getAll(Decoder::getLong) : List.of();
   }
 
   private boolean isMisjudged(int row) {
@@ -90,8 +121,14 @@ public final class HomeSweep {
       return plmns.contains((long) mme.visitedPlmn());
     }
     long plmn = Visit.plmn(state.activities.visit(row));
-    return plmn != Digits.NONE
-        && !plmns.contains(plmn)
-        && !Digits.unpack(state.subscribers.imsi(row)).startsWith(Digits.unpack(plmn));
+    if (plmn == Digits.NONE) {
+      // An earlier release's backup or ULR has left no network. It may be any that was dropped.
+      return dropped.stream().anyMatch(former -> !isOwn(row, former));
+    }
+    return !plmns.contains(plmn) && !isOwn(row, plmn);
+  }
+
+  private boolean isOwn(int row, long plmn) {
+    return Digits.unpack(state.subscribers.imsi(row)).startsWith(Digits.unpack(plmn));
   }
 }

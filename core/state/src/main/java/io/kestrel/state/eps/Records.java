@@ -176,7 +176,8 @@ public final class Records {
       if (table.has(row, Flag.PROVISIONED)) {
         found.add(
             scan.withKeys()
-                ? describe(forBackup(row), row, false, centresForBackup(row), nextSeq)
+                ? describe(
+                    forBackup(row), row, false, centresForBackup(row), lastVisit(row), nextSeq)
                 : describe(row, false, true, nextSeq));
         measured.putSized(found.getLast());
       } else if (table.hasOffset(row)) {
@@ -292,7 +293,12 @@ public final class Records {
   SubscriberState describe(
       int row, boolean withKeys, boolean withNotices, IntToLongFunction nextSeq) {
     return describe(
-        subscriber(row, withKeys), row, withNotices, state.messageWaiting.lists.of(row), nextSeq);
+        subscriber(row, withKeys),
+        row,
+        withNotices,
+        state.messageWaiting.lists.of(row),
+        withNotices ? state.activities.of(row) : Activity.NONE,
+        nextSeq);
   }
 
   private SubscriberState describe(
@@ -300,6 +306,7 @@ public final class Records {
       int row,
       boolean withNotices,
       List<ServiceCentre> centres,
+      Activity activity,
       IntToLongFunction nextSeq) {
     SubscriberTable table = state.subscribers;
     ServingNode mme = state.registrations.mme(row);
@@ -316,7 +323,14 @@ public final class Records {
         nextSeq.applyAsLong(row),
         owed,
         centres,
-        withNotices ? state.activities.of(row) : Activity.NONE);
+        activity);
+  }
+
+  /** A backup holds its network. */
+  private Activity lastVisit(int row) {
+    return isAt(Level.V9)
+        ? new Activity(Digits.NONE, state.activities.visit(row), List.of())
+        : Activity.NONE;
   }
 
   ServingNode shown(int row, ServingNode mme) {

@@ -387,6 +387,9 @@ public final class Registrations {
         setMme(row, state.mmes.acquire(mme));
         table.set(row, Flag.ROAMING, mme.visitedPlmn() != ServingNode.NO_PLMN);
         table.setRegisteredIndex(row, entry.index());
+        if (entry.since(Level.V9)) {
+          state.homeSweep.onLocated(row, request);
+        }
         state.feed.onDeparture(entry.index(), row);
       }
     }

@@ -13,12 +13,12 @@ import io.kestrel.backup.LastRows;
 import io.kestrel.backup.PrivateKeys;
 import io.kestrel.backup.RestoreRule.Restore;
 import io.kestrel.backup.Source;
+import io.kestrel.backup.Whereabouts;
 import io.kestrel.config.Secrets;
 import io.kestrel.operator.TerminalProgress;
 import io.kestrel.protocol.Item;
 import io.kestrel.protocol.Plan;
 import io.kestrel.protocol.Profile;
-import io.kestrel.protocol.ServingNode;
 import io.kestrel.protocol.Subscriber;
 import io.kestrel.protocol.Surcharge;
 import java.io.IOException;
@@ -59,7 +59,7 @@ final class BackupFile {
       };
 
   /** Where each phone was, and what the backup held beside the subscribers. */
-  record End(Long2ObjectHashMap<ServingNode> registrations, BackupReader facts) {}
+  record End(Long2ObjectHashMap<Whereabouts> registrations, BackupReader facts) {}
 
   /** A source that has been read, and the baselines at its two ends. */
   private record Verified(BackupReader reader, Baselines first, Baselines last) {}
@@ -296,8 +296,8 @@ final class BackupFile {
 
   /** How things stood with the peers at a folder's end, whichever time its data is of. */
   End end() throws IOException {
-    var mmes = new Long2ObjectHashMap<ServingNode>();
-    Map<ServingNode, ServingNode> shared = new HashMap<>();
+    var mmes = new Long2ObjectHashMap<Whereabouts>();
+    Map<Whereabouts, Whereabouts> shared = new HashMap<>();
     if (choice == null) {
       return new End(mmes, facts);
     }

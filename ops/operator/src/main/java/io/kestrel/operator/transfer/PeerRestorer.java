@@ -7,9 +7,9 @@ import io.kestrel.api.OwedCancels;
 import io.kestrel.api.RenewedDebts;
 import io.kestrel.api.WaitingTexts;
 import io.kestrel.backup.BackupReader;
+import io.kestrel.backup.Whereabouts;
 import io.kestrel.protocol.Debt;
 import io.kestrel.protocol.Host;
-import io.kestrel.protocol.ServingNode;
 import io.kestrel.protocol.Subscriber;
 import io.kestrel.protocol.Uncancelled;
 import java.io.IOException;
@@ -53,8 +53,8 @@ final class PeerRestorer {
   }
 
   void run() throws IOException {
-    Map<ServingNode, LongArrayList> phones = new HashMap<>();
-    Long2ObjectHashMap<ServingNode> registrations = end.registrations();
+    Map<Whereabouts, LongArrayList> phones = new HashMap<>();
+    Long2ObjectHashMap<Whereabouts> registrations = end.registrations();
     // No registration shows whether a SIM that awaits its range's Reset is attached.
     List<Uncancelled> debts =
         Stream.concat(
@@ -71,7 +71,7 @@ final class PeerRestorer {
                 backup.facts().mmes().stream(),
                 end.facts().mmes().stream(),
                 debts.stream().map(Uncancelled::mme),
-                phones.keySet().stream().map(ServingNode::host))
+                phones.keySet().stream().map(at -> at.mme().host()))
             .flatMap(hosts -> hosts)
             .filter(host -> !Uncancelled.awaitsReset(host))
             .distinct()
@@ -83,8 +83,10 @@ final class PeerRestorer {
     post(
         LocatedPhones.PATH,
         phones.entrySet().stream()
-            .flatMap(
-                at -> batches(at.getValue()).map(some -> LocatedPhones.of(at.getKey(), some))));
+            .flatMap(at ->
+                batches(at.getValue())
+                    .map(some ->
+                        LocatedPhones.of(at.getKey().mme(), at.getKey().homePlmn(), some))));
     renewCancels(debts, (mme, imsi) -> hasLeft(imsi, mme));
     awaitTexts(end.facts(), true);
     // A phone has had days to return to an MME that a single file shows as replaced.
@@ -98,8 +100,8 @@ final class PeerRestorer {
 
   /** A subscriber that is owed a cut-off takes no registration, so this one's must come second. */
   private boolean hasLeft(long imsi, Host mme) {
-    ServingNode last = end.registrations().get(imsi);
-    return last != null && last.host().key() != mme.key();
+    Whereabouts last = end.registrations().get(imsi);
+    return last != null && last.mme().host().key() != mme.key();
   }
 
   private void renew(Stream<Uncancelled> debts) {

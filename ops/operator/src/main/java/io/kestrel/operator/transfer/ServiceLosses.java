@@ -1,6 +1,7 @@
 package io.kestrel.operator.transfer;
 
 import io.kestrel.backup.BackupReader;
+import io.kestrel.backup.Whereabouts;
 import io.kestrel.protocol.Debt;
 import io.kestrel.protocol.Debt.Cause;
 import io.kestrel.protocol.Hashes;
@@ -36,7 +37,7 @@ final class ServiceLosses {
   }
 
   static List<Uncancelled> of(BackupFile backup, BackupFile.End end) throws IOException {
-    Long2ObjectHashMap<ServingNode> mmes = end.registrations();
+    Long2ObjectHashMap<Whereabouts> mmes = end.registrations();
     Long2ObjectHashMap<List<Debt>> cancels = plainCancels(end.facts());
     var latest = new ServiceLosses(backup.items());
     Map<Standing, Standing> shared = new HashMap<>();
@@ -55,7 +56,8 @@ final class ServiceLosses {
           "Compare",
           entry -> {
             long imsi = entry.subscriber().imsi();
-            ServingNode mme = mmes.get(imsi);
+            Whereabouts at = mmes.get(imsi);
+            ServingNode mme = at == null ? null : at.mme();
             for (Debt debt : latest.debtsOf(entry, mme, cancels.getOrDefault(imsi, List.of()))) {
               losers.computeIfAbsent(debt, _ -> new LongArrayList()).add(imsi);
             }

@@ -121,7 +121,11 @@ final class BackupScan {
         page.subscribers().stream()
             .map(row ->
                 new FeedEvent.Location(
-                    row.subscriber().imsi(), row.servingNode(), row.purged(), 0, 0));
+                    row.subscriber().imsi(),
+                    row.servingNode(),
+                    row.purged(),
+                    0,
+                    row.activity().visit()));
     backup.writeRegistrations(Stream.concat(moves.stream(), ofRows).toList());
     backup.writeWaiting(page.subscribers());
     if (!page.uncancelled().isEmpty()) {

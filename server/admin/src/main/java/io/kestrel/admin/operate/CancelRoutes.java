@@ -71,10 +71,12 @@ public final class CancelRoutes {
   public void locate(Context http) {
     LocatedPhones phones = Bodies.parse(http, LocatedPhones.class);
     ServingNode mme = phones.toNode();
+    int homePlmn = phones.toHomePlmn();
     List<Maintenance.Locate> calls = new ArrayList<>();
     phones.toImsis().stream()
         .collect(Collectors.groupingBy(cluster.topology()::partitionOf))
-        .forEach((partition, imsis) -> calls.add(new Maintenance.Locate(partition, mme, imsis)));
+        .forEach((partition, imsis) ->
+            calls.add(new Maintenance.Locate(partition, mme, imsis, homePlmn)));
     cluster.require(Level.V7, "Restoring registrations");
     cluster.askAll(calls).forEach(answer -> Refusals.expect(answer, Answer.Done.class));
     http.json(MmeList.of(List.of(mme.host())));
