@@ -1,6 +1,7 @@
 package io.kestrel.state.ims;
 
 import static io.kestrel.codec.Level.V8;
+import static io.kestrel.codec.Level.V9;
 
 import io.kestrel.codec.Decoder;
 import io.kestrel.codec.Encoder;
@@ -142,8 +143,22 @@ public final class Repository {
           state.deletions.add(entry, row, former);
         }
       }
+      boolean sparesPnrs = replacesAll && entry.since(V9);
+      if (sparesPnrs && given.registration() != null) {
+        // Before the backup's subscriptions, whose servers know it.
+        state.assignments.restore(entry, row, given.registration());
+      }
       state.subscriptions.set(entry, row, held);
-      adopt(entry, row, given, all, existed);
+      adopt(
+          entry,
+          row,
+          given,
+          all,
+          one ->
+              existed
+                  && (sparesPnrs && keepsNumber
+                      ? isNews(one, wanted.msisdn(), given, stored, all)
+                      : isWritten(one, given)));
     }
     return answer;
   }
@@ -305,24 +320,36 @@ public final class Repository {
     return state.subscriptions.behind(row, owed) != null;
   }
 
-  /** A restore creates its subscribers, and so does not send every server a PNR for each. */
+  private static boolean isWritten(Held held, ImsData given) {
+    return given.extent() == ImsData.Extent.ALL
+        || find(given.documents(), held.subject().serviceIndication()) != null;
+  }
+
+  /** Whether a restore changes the document, or ends the subscription. */
+  private static boolean isNews(
+      Held held,
+      long number,
+      ImsData given,
+      List<RepositoryData> stored,
+      List<RepositoryData> next) {
+    String name = held.subject().serviceIndication();
+    return !isAmong(held, given.subscriptions(), number)
+        || (held.subject().data() == Data.REPOSITORY_DATA
+            && !Objects.equals(find(stored, name), find(next, name)));
+  }
+
+  private static boolean isAmong(Held held, List<ShSubscription> wishes, long number) {
+    return wishes.stream().anyMatch(wish -> held.isSameAs(Held.of(wish, number, 0)));
+  }
+
   private void adopt(
-      Applying entry, int row, ImsData given, List<RepositoryData> next, boolean tells) {
-    store(
-        entry,
-        row,
-        next,
-        held ->
-            tells
-                && (given.extent() == ImsData.Extent.ALL
-                    || find(given.documents(), held.subject().serviceIndication()) != null));
+      Applying entry, int row, ImsData given, List<RepositoryData> next, Predicate<Held> toTell) {
+    store(entry, row, next, toTell);
     if (given.extent() == ImsData.Extent.ALL && entry.since(V8)) {
       // Only now, so that a server which has subscribed since hears of the change.
       long number = state.subscribers.msisdn(row);
-      List<Held> wished =
-          given.subscriptions().stream().map(wish -> Held.of(wish, number, 0)).toList();
       List<Held> kept = state.subscriptions.of(row);
-      kept.removeIf(held -> wished.stream().noneMatch(held::isSameAs));
+      kept.removeIf(held -> !isAmong(held, given.subscriptions(), number));
       state.subscriptions.set(entry, row, kept);
     }
     if (given.extent() != ImsData.Extent.ITS_DOCUMENTS) {

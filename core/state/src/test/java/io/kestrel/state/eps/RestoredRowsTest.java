@@ -35,7 +35,7 @@ class RestoredRowsTest {
   @Test
   void oneThatIsWrittenTwiceGetsItsMmeThoughItOwesAPnr() {
     restore(WISH);
-    restore(WISH);
+    restore();
     assertThat(phones.targets(1)).containsExactly(SECOND);
     phones.call(new Maintenance.Suspect(0, List.of(FIRST)));
 
@@ -129,7 +129,7 @@ class RestoredRowsTest {
   @Test
   void aPnrThatWasOwedStillIs() {
     restore(WISH);
-    restore(WISH);
+    restore();
 
     Phones heir = phones.restored();
 

@@ -7,8 +7,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.kestrel.protocol.CopyOutcome;
 import io.kestrel.protocol.ImsAnswer;
 import io.kestrel.protocol.ImsData;
+import io.kestrel.protocol.ImsRequest;
 import io.kestrel.protocol.Maintenance;
+import io.kestrel.protocol.Notice;
 import io.kestrel.protocol.Provision;
+import io.kestrel.protocol.ShSubscription;
+import io.kestrel.protocol.ShSubscription.Data;
+import io.kestrel.protocol.Subscriber;
 import io.kestrel.state.Restores;
 import io.kestrel.state.entry.Command;
 import io.kestrel.state.notice.Owed;
@@ -75,6 +80,50 @@ class RestoredImsTest {
     lost.answer(CopyOutcome.ACCEPTED);
     assertThat(lost.state().subscribers.journal.touchedIndex(0)).isGreaterThan(touched);
     assertThat(restored().owed()).isEmpty();
+  }
+
+  @Test
+  void butNoneIsOwedForWhatTheServersKnow() {
+    subscribeToAll();
+    assertThat(restored().owed()).as("in a new cluster").isEmpty();
+
+    lost.succeed(lost.putOf(backedUp()));
+    assertThat(lost.owed()).as("over the same row").isEmpty();
+  }
+
+  @Test
+  void onlyForTheDocumentThatARestorePutsBack() {
+    subscribeToAll();
+    Subscriber earlier = backedUp();
+    lost.succeed(lost.pur(1, "second"));
+    lost.answer(CopyOutcome.ACCEPTED);
+
+    lost.succeed(lost.putOf(earlier));
+    assertThat(lost.notices())
+        .singleElement()
+        .extracting(pnr -> ((Notice.Changed) pnr).data())
+        .isEqualTo(Data.REPOSITORY_DATA);
+  }
+
+  private void subscribeToAll() {
+    lost.register(FIRST);
+    lost.succeed(lost.pur(0, "first"));
+    ShSubscription ofDocument = lost.snr(false).subscriptions().getFirst();
+    List<ShSubscription> all =
+        List.of(
+            ofDocument,
+            wishOf(ofDocument, Data.IMS_USER_STATE),
+            wishOf(ofDocument, Data.SCSCF_NAME));
+    lost.succeed(new ImsRequest.Subscribe(lost.snr(false).user(), false, 0, all));
+    assertThat(backedUp().imsData().subscriptions()).hasSize(3);
+  }
+
+  private static ShSubscription wishOf(ShSubscription like, Data data) {
+    return new ShSubscription(like.server(), like.publicIdentity(), data, "", ShSubscription.NEVER);
+  }
+
+  private Subscriber backedUp() {
+    return ((Provision.Put) Restores.changesFor(lost.state()).getFirst()).subscriber();
   }
 
   @Test
