@@ -104,6 +104,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [How far a restore jumps, and who can read a backup](restore.md)
 - [A backup from the last site](local-backup.md)
 - [A backup of one moment, across 256 logs](backup-cut.md)
+- [Each part of the state backs itself up](parts-back-themselves-up.md), a design
 - [The change feed](change-feed.md)
 - [Continuous backup, and a restore to a time](continuous-backup.md)
 - [Tokens, roles and the audit log](rights.md)
