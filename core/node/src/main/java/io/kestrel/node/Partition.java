@@ -550,7 +550,7 @@ final class Partition implements Checkpoints.Subject {
   }
 
   private Readiness readiness() {
-    if (shard.stopping || (handOver != null && handOver.isLeaving())) {
+    if (shard.stopping || context.isWithdrawn() || (handOver != null && handOver.isLeaving())) {
       return Readiness.GONE;
     }
     if (phase != Phase.RUNNING) {

@@ -123,6 +123,13 @@ final class PartitionEnvironment extends GroupCommit.Writer implements Environme
   }
 
   @Override
+  public boolean hasWithdrawn(int site) {
+    return !shard.neighbours.withdrawals.isEmpty()
+        && shard.neighbours.withdrawals.generation(site, partition.id())
+            == partition.replica.generations().get(site);
+  }
+
+  @Override
   public @Nullable Endpoint host(int site) {
     Neighbour host = shard.neighbours.host(site, partition.id());
     return host == null ? null : host.endpoint();

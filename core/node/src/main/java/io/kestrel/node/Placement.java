@@ -113,6 +113,10 @@ final class Placement {
     return others.get(site).stream().mapToLong(neighbours::nanosSinceAnswered).max().orElse(0);
   }
 
+  boolean isLeaving() {
+    return !staying.contains(self);
+  }
+
   boolean isHere(int partition) {
     return shardOf(partition).equals(self);
   }

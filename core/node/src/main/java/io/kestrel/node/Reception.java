@@ -56,7 +56,9 @@ final class Reception {
   }
 
   void serve(Request request, long arrivedNanos, Consumer<Answer> reply) {
-    if (!partition.isRunning()
+    if (context.isWithdrawn()) {
+      reply.accept(Refusal.NOT_HERE.answer());
+    } else if (!partition.isRunning()
         && (readsTheLastCopy(request)
             || (request instanceof Request.Authenticate
                 && partition.isRecovering()

@@ -52,6 +52,7 @@ final class Services {
   final Grants grants;
   final Offers offers = new Offers(this);
   final Health health;
+  final Withdrawal withdrawal;
   final DiskDamage damage;
   final SiteKeys siteKeys;
   final List<Partition> hosted = new ArrayList<>();
@@ -106,6 +107,7 @@ final class Services {
     placement =
         new Placement(context, settings.topology(), neighbours, absentees, rosters, hostedById);
     health = new Health(context, neighbours, tuning.settleNanos(), say);
+    withdrawal = new Withdrawal(this);
     damage = new DiskDamage(context, hosted, this::sayOnce);
     siteKeys = new SiteKeys(this);
     grants = new Grants(this, settings.topology().partitions());

@@ -218,6 +218,9 @@ public final class Shard implements Core {
       partitions.retirees.announceTo(link);
     } else {
       services.neighbours.onOpen(link);
+      if (services.withdrawal.leaves(services.neighbours.at(link))) {
+        return;
+      }
       services.rosters.send(services.neighbours.at(link));
       partitions.all().forEach(partition -> link.send(partition.announced()));
       Endpoint self = services.settings.self();
@@ -316,6 +319,7 @@ public final class Shard implements Core {
   }
 
   private void tick() {
+    services.withdrawal.observe();
     if (context.nanosSince(pulseNanos) >= context.timings.pulseNanos()) {
       pulseNanos = Timings.beatOf(context.nowNanos(), context.timings.pulseNanos());
       services.neighbours.lineage.setFlushed(store.diskId(), services.log.flushedNumber());
@@ -327,6 +331,7 @@ public final class Shard implements Core {
     if (context.nanosSince(heartbeatNanos) >= context.timings.heartbeatNanos()) {
       heartbeatNanos = Timings.beatOf(context.nowNanos(), context.timings.heartbeatNanos());
       services.agents.sendHeartbeats();
+      services.withdrawal.tick();
       services.placement.drained = services.health.givesUp(Relief.PARTITIONS);
       services.absentees.tick(services.stopping, services.placement.drained);
       context.follower.tick();
@@ -449,6 +454,9 @@ public final class Shard implements Core {
       case ToShard.Want want -> partitions.onWant(sender, want.partition());
       case ToShard.Handed handed -> partitions.onHanded(sender, handed);
       case ToShard.Condition condition -> services.health.onCondition(sender.endpoint(), condition);
+      case ToShard.Ailing ailing -> services.withdrawal.onAiling(sender, ailing);
+      case ToShard.Prospect prospect ->
+          services.health.sickness.onProspect(sender.endpoint(), prospect);
       case ToShard.Detour detour -> calls.serve(sender, detour);
       case ToShard.Return back -> services.detours.onReturn(sender, back);
       case ToShard.CheckKeys question -> {
@@ -468,6 +476,8 @@ public final class Shard implements Core {
           ToShard.Holds _,
           ToShard.Listed _,
           ToShard.Missed _,
+          ToShard.Withdrawn _,
+          ToShard.Parted _,
           ToShard.Seen _,
           ToShard.Roster _ -> {}
     }

@@ -49,6 +49,9 @@ public interface Environment {
    */
   boolean isDisabled(int site);
 
+  /** Whether a site's replica has said that its node is sick, and that nobody need wait for it. */
+  boolean hasWithdrawn(int site);
+
   /** Tells apart the threads of a site: the one that has its replica, or null if none is known. */
   @Nullable Endpoint host(int site);
 

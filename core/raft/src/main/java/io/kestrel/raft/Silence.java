@@ -71,7 +71,9 @@ final class Silence {
   }
 
   boolean warrantsSuspension(int site) {
-    return env.nowNanos() - ableNanos[site] >= pace.suspendNanos();
+    long unableNanos = env.nowNanos() - ableNanos[site];
+    return unableNanos >= pace.suspendNanos()
+        || (unableNanos >= pace.electionNanos() && env.hasWithdrawn(site));
   }
 
   boolean hasLasted(int site, long nanos) {

@@ -359,6 +359,11 @@ final class Trio {
     }
 
     @Override
+    public boolean hasWithdrawn(int of) {
+      return false;
+    }
+
+    @Override
     public boolean isDisabled(int of) {
       return disabled[of];
     }

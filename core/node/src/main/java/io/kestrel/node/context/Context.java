@@ -28,6 +28,7 @@ public final class Context {
   private final ListeningClock listening = new ListeningClock();
   private long nowNanos;
   private Level level = Level.OLDEST;
+  private boolean withdrawn;
 
   public Context(Endpoint self, Timings timings, RandomGenerator random) {
     this.self = self;
@@ -53,6 +54,15 @@ public final class Context {
 
   public void setLevel(Level level) {
     this.level = level;
+  }
+
+  /** Whether this node is sick and acts as a lost one, so that its site rebuilds it. */
+  public boolean isWithdrawn() {
+    return withdrawn;
+  }
+
+  public void setWithdrawn(boolean withdrawn) {
+    this.withdrawn = withdrawn;
   }
 
   /** A time that stands still while this thread is paused. */

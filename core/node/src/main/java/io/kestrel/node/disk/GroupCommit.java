@@ -175,6 +175,10 @@ public final class GroupCommit {
     return !isSlow() && context.nanosSince(provenNanos) < Timings.SLOW_FLUSH_NANOS;
   }
 
+  public boolean wasLastFlushOverdue() {
+    return lastFlushNanos > context.timings.stallNanos();
+  }
+
   public boolean isSlow() {
     return meanFlushNanos > Timings.SLOW_FLUSH_NANOS;
   }

@@ -11,6 +11,7 @@ import io.kestrel.protocol.Relief;
 import io.kestrel.protocol.Topology;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /**
  * A shard's part in finding out that its node is slow, or its site far. Each measures itself in
@@ -19,6 +20,8 @@ import java.util.function.Consumer;
  */
 public final class Health {
   private static final long LEAST_WINDOW_NANOS = 250_000_000;
+
+  public final Sickness sickness;
 
   private final Context context;
   private final Neighbours neighbours;
@@ -29,6 +32,9 @@ public final class Health {
   private final Judge judge;
   private Relief relief = Relief.NONE;
   private boolean far;
+
+  /** As of the last window. */
+  private boolean othersCopy;
 
   /** The operator has told this node to give all its work away. A restart ends that. */
   private boolean drained;
@@ -42,10 +48,12 @@ public final class Health {
     long freshNanos = Judge.FRESH_WINDOWS * windowNanos;
     reports = new Reports(context.self, node -> neighbours.nanosSinceAnswered(node) < freshNanos);
     judge = new Judge(context, neighbours::isDrained, reports);
+    sickness = new Sickness(context, neighbours);
   }
 
   public void reconfigure(Topology topology) {
     reports.reconfigure(topology);
+    sickness.reconfigure(topology);
   }
 
   public void setDrained(boolean drained) {
@@ -53,13 +61,21 @@ public final class Health {
   }
 
   public boolean givesUp(Relief work) {
-    return drained || relief.includes(work) || (far && work == Relief.OWNERSHIP);
+    return drained
+        || sickness.isSick()
+        || relief.includes(work)
+        || (far && work == Relief.OWNERSHIP);
   }
 
   /** Takes the time since the last turn ended. Returns whether to call {@link #endWindow}. */
   public boolean onTurn(long turnNanos) {
     turns.add(turnNanos, context.total(Stat.CALLS));
     return turns.windowNanos() >= windowNanos;
+  }
+
+  /** See {@link Symptoms#observe}. */
+  public void observe(long flushingBatch, boolean snapshotsHang) {
+    sickness.observe(flushingBatch, snapshotsHang, othersCopy || turns.includeCopying());
   }
 
   /** This shard is sending or receiving a whole partition, which makes long turns. */
@@ -70,6 +86,10 @@ public final class Health {
   public void endWindow(long tableBytes, long roomBytes, boolean siteIsOverloaded) {
     int windows = (int) (turns.windowNanos() / windowNanos);
     turns.endWindow();
+    sickness.onWindow();
+    othersCopy =
+        Stream.concat(reports.ofOwnShards(), reports.ofNodes(_ -> true))
+            .anyMatch(Condition::copying);
     List<Long> roundTrips = neighbours.takeLeastRoundTrips();
     if (!context.level().atLeast(Level.V7)) {
       return;
@@ -105,11 +125,13 @@ public final class Health {
   }
 
   public List<Counter> counters() {
+    long leftWindows = Math.max(judge.leftWindows(), sickness.leftWindows());
     return List.of(
         new Counter("late_percent", turns.latePercent()),
         new Counter("busy_percent", turns.busy.percent()),
-        new Counter("probation_step", relief.step()),
-        new Counter("probation_left_seconds", judge.leftWindows() * windowNanos / 1_000_000_000),
+        new Counter("probation_step", (sickness.isSick() ? Relief.PARTITIONS : relief).step()),
+        new Counter("probation_left_seconds", leftWindows * windowNanos / 1_000_000_000),
+        new Counter("sick", sickness.isSick() ? 1 : 0),
         new Counter("site_far", far ? 1 : 0));
   }
 

@@ -87,8 +87,11 @@ public final class Absentees {
       nodes
           .get(context.site())
           .forEach((id, node) -> {
-            node.agreed = agree(id, node.own);
-            anyGivenUp |= node.agreed.atLeast(Presence.LOST);
+            node.agreed = hasWithdrawn(id, node) ? Presence.LONG_LOST : agree(id, node.own);
+            if (node.agreed.atLeast(Presence.LOST)) {
+              anyGivenUp = true;
+              node.backNanos = context.listenedNanos();
+            }
           });
     }
   }
@@ -119,6 +122,12 @@ public final class Absentees {
         && !isDrained
         && node.relapses > 0
         && context.listenedNanos() - node.backNanos < settleNanos << node.relapses;
+  }
+
+  /** Its own word needs neither a wait nor a vote. */
+  private boolean hasWithdrawn(int id, Watched node) {
+    return node.heardNanos != context.listenedNanos()
+        && neighbours.withdrawals.includeNode(context.site(), id);
   }
 
   private void listen() {

@@ -32,6 +32,9 @@ public final class Neighbour {
   /** Whether we have had its own. Until then our age would replace what it remembers. */
   boolean compared;
 
+  /** Whether one of us has withdrawn. See {@link Neighbours#part}. */
+  boolean parted;
+
   boolean flushesQuickly;
   boolean canWrite = true;
   int nearSites;

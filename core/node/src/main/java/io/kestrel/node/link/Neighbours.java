@@ -27,18 +27,23 @@ import java.util.function.Function;
 import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The links to other shards, and the way to each partition's replica at each site. */
 public final class Neighbours {
+  private static final ToShard PARTED = new ToShard.Parted();
+
   public final LatestHosts latestHosts;
   public final Recollection recollection;
   public final Lineage lineage;
+  public final Withdrawals withdrawals;
   private final Context context;
   private final int partitions;
   private final Map<Link, Neighbour> neighbours = new LinkedHashMap<>();
   private final Map<Endpoint, Neighbour> byEndpoint = new HashMap<>();
   private final List<Neighbour> siblings = new ArrayList<>();
+  private final Map<Link, Neighbour> parted = new LinkedHashMap<>();
 
   /** By site, then partition: the shard that has the highest generation. */
   private final @Nullable Neighbour[] hosts;
@@ -58,6 +63,7 @@ public final class Neighbours {
     latestHosts = new LatestHosts(partitions);
     recollection = new Recollection(context, partitions);
     lineage = new Lineage(context.random.nextLong(1, Long.MAX_VALUE));
+    withdrawals = new Withdrawals(context);
     hosts = new Neighbour[SITES * partitions];
   }
 
@@ -74,6 +80,9 @@ public final class Neighbours {
   }
 
   public void onClose(Link link) {
+    if (parted.remove(link) != null) {
+      return;
+    }
     siblings.remove(neighbours.get(link));
     byEndpoint.remove(link.peer(), neighbours.remove(link));
     gatherRosters();
@@ -85,8 +94,34 @@ public final class Neighbours {
     }
   }
 
+  /** From now on the link counts as closed, and carries only {@link ToShard.OfSickness}. */
+  public void part(Neighbour neighbour) {
+    if (!neighbour.parted) {
+      onClose(neighbour.link);
+      neighbour.parted = true;
+      parted.put(neighbour.link, neighbour);
+    }
+  }
+
+  public void tendParted() {
+    withdrawals.tick();
+    parted.keySet().forEach(link -> link.sendBeat(PARTED));
+  }
+
+  /** Only a new link ends a parting, since both ends have dropped messages. */
+  public void closeParted() {
+    List.copyOf(parted.keySet()).forEach(Link::close);
+  }
+
+  public void tellSite(ToShard.OfSickness message) {
+    Stream.concat(siblings.stream(), parted.values().stream())
+        .filter(one -> one.endpoint().site() == context.site())
+        .forEach(one -> one.send(message));
+  }
+
   public Neighbour at(Link link) {
-    return Objects.requireNonNull(neighbours.get(link));
+    Neighbour neighbour = neighbours.get(link);
+    return neighbour != null ? neighbour : Objects.requireNonNull(parted.get(link));
   }
 
   /** Reads a message, and acts on it if it is about the links themselves. */
@@ -96,6 +131,9 @@ public final class Neighbours {
       context.count(Stat.BYTES_FROM_SITES, Integer.BYTES + in.remaining());
     }
     ToShard message = from.received.read(in);
+    if (from.parted && !(message instanceof ToShard.OfSickness)) {
+      return PARTED;
+    }
     from.contact.onMessage();
     switch (message) {
       case ToShard.Heartbeat heartbeat -> {
@@ -121,7 +159,15 @@ public final class Neighbours {
       case ToShard.Missed missed -> from.missed = missed;
       case ToShard.Holds holds -> from.onHolds(holds);
       case ToShard.Noted _ -> from.unnotedGrants--;
-      case ToShard.Listed _ -> from.listed = true;
+      case ToShard.Listed _ -> {
+        from.listed = true;
+        withdrawals.onReturn(from.endpoint());
+      }
+      case ToShard.Withdrawn withdrawn -> {
+        withdrawals.onWithdrawn(from.endpoint(), withdrawn);
+        part(from);
+      }
+      case ToShard.Parted _ -> withdrawals.onHeard(from.endpoint());
       case ToShard.Roster roster -> {
         from.roster = roster;
         gatherRosters();
@@ -144,6 +190,8 @@ public final class Neighbours {
           ToShard.Want _,
           ToShard.Handed _,
           ToShard.Condition _,
+          ToShard.Ailing _,
+          ToShard.Prospect _,
           ToShard.EarlierMove _,
           ToShard.Offer _,
           ToShard.Detour _,

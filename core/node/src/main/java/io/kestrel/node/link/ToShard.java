@@ -64,11 +64,23 @@ public sealed interface ToShard extends Encodable {
       long waiver,
       long keysIndex)
       implements ToShard {
+    private static Hosting decode(Decoder in) {
+      return new Hosting(
+          in.getShort(),
+          in.getLong(),
+          in.getEnum(Readiness.values()),
+          in.getByte(),
+          in.getVarLong(),
+          in.getVarLong());
+    }
 
     @Override
     public void encode(Encoder out) {
-      out.putByte(3)
-          .putShort(partition)
+      encodeFields(out.putByte(3));
+    }
+
+    private void encodeFields(Encoder out) {
+      out.putShort(partition)
           .putLong(generation)
           .putEnum(readiness)
           .putByte(suspendedSites)
@@ -432,6 +444,64 @@ public sealed interface ToShard extends Encodable {
     }
   }
 
+  /** What a link still carries once one of its ends has withdrawn. All are from level 9 on. */
+  sealed interface OfSickness extends ToShard {}
+
+  /** The sender reads nothing else on this link any more, and the receiver takes it as closed. */
+  record Withdrawn(List<Hosting> replicas) implements OfSickness {
+    private static Withdrawn decode(Decoder in) {
+      return new Withdrawn(in.getAll(Hosting::decode));
+    }
+
+    @Override
+    public void encode(Encoder out) {
+      out.putByte(46).putAll(replicas, replica -> replica.encodeFields(out));
+    }
+  }
+
+  /** Keeps such a link open. */
+  record Parted() implements OfSickness {
+    @Override
+    public void encode(Encoder out) {
+      out.putByte(47);
+    }
+  }
+
+  /** From a shard that is troubled or sick, to all of its site. Other nodes give a prospect. */
+  record Ailing(long stampNanos, boolean sick, boolean withdrawn) implements OfSickness {
+    @Override
+    public void encode(Encoder out) {
+      out.putByte(48).putLong(stampNanos).putBoolean(sick).putBoolean(withdrawn);
+    }
+  }
+
+  /**
+   * How the site would fare without an {@link Ailing} node.
+   *
+   * @param well whether the sender's thread and disk have shown no trouble for seconds
+   * @param roomBytes the tables that it could take, with those of its standbys
+   * @param stage of the ailing node's partition that is least far
+   */
+  record Prospect(long echoNanos, boolean well, long roomBytes, Stage stage) implements OfSickness {
+    /** Of a rebuild. */
+    public enum Stage {
+      BLOCKED,
+      POSSIBLE,
+      /** The successor has its generation. */
+      BEGUN,
+      DONE;
+
+      public boolean atLeast(Stage other) {
+        return compareTo(other) >= 0;
+      }
+    }
+
+    @Override
+    public void encode(Encoder out) {
+      out.putByte(49).putLong(echoNanos).putBoolean(well).putLong(roomBytes).putEnum(stage);
+    }
+  }
+
   /** Tag 0 is {@link LastEnvelopes}' own. */
   static ToShard decode(int tag, Decoder in) {
     return switch (tag) {
@@ -444,14 +514,7 @@ public sealed interface ToShard extends Encodable {
               in.getVarLong(),
               in.getVarLong());
       case 2 -> new Replication(in.getShort(), Envelope.decode(in));
-      case 3 ->
-          new Hosting(
-              in.getShort(),
-              in.getLong(),
-              in.getEnum(Readiness.values()),
-              in.getByte(),
-              in.getVarLong(),
-              in.getVarLong());
+      case 3 -> Hosting.decode(in);
       case 4 -> new Dropped(in.getShort());
       case 5 -> new Listed();
       case 6 -> new Want(in.getShort());
@@ -477,6 +540,12 @@ public sealed interface ToShard extends Encodable {
       case 33 -> Granted.decode(in);
       case 34 -> new Noted();
       case 45 -> Condition.decode(in);
+      case 46 -> Withdrawn.decode(in);
+      case 47 -> new Parted();
+      case 48 -> new Ailing(in.getLong(), in.getBoolean(), in.getBoolean());
+      case 49 ->
+          new Prospect(
+              in.getLong(), in.getBoolean(), in.getLong(), in.getEnum(Prospect.Stage.values()));
       case 50 -> new KeysChanged(KeyChange.decode(in));
       default -> throw MalformedException.unknown("ToShard", tag);
     };

@@ -27,6 +27,9 @@ public final class Downtime {
   /** What was queued during a pause arrives after it. After a start, every link is new. */
   private boolean mayHearOldLinks;
 
+  /** The others do not wait for a replica that withdraws, however lately it was current. */
+  private boolean withdrew;
+
   public Downtime(
       Context context,
       Store store,
@@ -56,6 +59,13 @@ public final class Downtime {
   }
 
   void tick(boolean current, boolean inTouch) {
+    if (context.isWithdrawn()) {
+      withdrew = true;
+      store.setNote(note, 0);
+      beginWait();
+      return;
+    }
+    withdrew &= !current;
     if (context.listenedNanos() < answerDueNanos) {
       linkDueNanos = context.dials.linkDueNanos();
     }
@@ -80,7 +90,7 @@ public final class Downtime {
    * neither suspended nor given up. Below level 8, a node of release 0.8.0 may acknowledge them.
    */
   boolean isStillAwaited(long stalenessNanos) {
-    return context.level().atLeast(Level.V8) && stalenessNanos < awaitedNanos;
+    return context.level().atLeast(Level.V8) && stalenessNanos < awaitedNanos && !withdrew;
   }
 
   boolean awaitsLinks() {

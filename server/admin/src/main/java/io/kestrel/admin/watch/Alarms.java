@@ -36,6 +36,7 @@ final class Alarms {
     NODE_DRAINED("Restart them, or run `hss node undrain`."),
     NODE_SLOW(
         "Look for stolen CPU time, swapping or a CPU limit on its host, or a very busy peer."),
+    NODE_SICK("Check its disk and its host. It takes its work back once it is well."),
     SITE_FAR("Look for a rerouted or congested link between the sites."),
     SUSPENDED("Bring it back. Until then, registration needs both other sites."),
     NO_AGENT("Read the end of its agents' logs, and start them."),
@@ -336,13 +337,19 @@ final class Alarms {
 
   private void checkProbation(Site site) {
     for (Relief relief : List.of(Relief.OWNERSHIP, Relief.PEERS, Relief.PARTITIONS)) {
-      List<Integer> slow = nodesWhere(site, shard -> isAt(relief, shard));
+      List<Integer> slow =
+          nodesWhere(site, shard -> isAt(relief, shard) && shard.counter("sick") == 0);
       raiseIf(
           !slow.isEmpty(),
           Kind.NODE_SLOW,
           site.name(),
           "nodes " + slow + " are or were far slower than the rest, and give up " + relief.work());
     }
+    raiseFor(
+        site,
+        Kind.NODE_SICK,
+        "sick",
+        "have or had a disk or a thread that mostly stands still, and give up all their work");
     raiseFor(site, Kind.SITE_FAR, "site_far", "find both other sites far, and give up ownership");
     List<Integer> drained =
         nodesWhere(site, shard -> shard.counter("drained") > 0 && !isAt(Relief.PARTITIONS, shard));

@@ -212,6 +212,7 @@ class SurveyTest {
     "replicas_standing_in, STANDING_IN",
     "replicas_without_room, NO_ROOM",
     "probation_step, NODE_SLOW",
+    "sick, NODE_SICK",
     "site_far, SITE_FAR",
     "drained, NODE_DRAINED"
   })

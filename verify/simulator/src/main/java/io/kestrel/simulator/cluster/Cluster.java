@@ -183,8 +183,9 @@ public final class Cluster {
 
   /** Whether a node that was given up is still kept waiting for its share. */
   public boolean hasProbation() {
-    // A node that has lately been slow may be about to begin one.
-    return total("replicas_withheld") + total("probation_step") + total("late_percent") > 0;
+    // A node that has lately been slow, or stands still now, may be about to begin one.
+    return total("replicas_withheld") + total("probation_step") + total("late_percent") > 0
+        || nodes.stream().anyMatch(node -> node.isUp() && node.process().isPaused());
   }
 
   public boolean isServing() {

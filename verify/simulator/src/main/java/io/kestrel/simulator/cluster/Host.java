@@ -25,6 +25,7 @@ public abstract sealed class Host permits NodeHost, AgentHost {
   private boolean stopping;
   private long burstNanos;
   private boolean stalling;
+  private boolean mostlyStill;
   private boolean rebooted;
 
   Host(Mesh mesh, String role, int site, int id, Topology topology) {
@@ -110,6 +111,16 @@ public abstract sealed class Host permits NodeHost, AgentHost {
 
   /** The machine stands still a third of the time, in bursts of this mean. 0 ends that. */
   public void setStalls(long meanNanos) {
+    setStalls(meanNanos, false);
+  }
+
+  /** The same for nine tenths of the time. */
+  public void setLongStalls(long meanNanos) {
+    setStalls(meanNanos, true);
+  }
+
+  private void setStalls(long meanNanos, boolean mostly) {
+    mostlyStill = mostly;
     burstNanos = meanNanos;
     if (meanNanos > 0 && !stalling) {
       trace("is stalled in bursts of " + meanNanos + " ns");
@@ -213,7 +224,8 @@ public abstract sealed class Host permits NodeHost, AgentHost {
         process().pause();
         world.after(nanos, process()::resume);
       }
-      world.after(nanos + world.random().nextLong(4 * burstNanos), this::stall);
+      long mostRunNanos = mostlyStill ? burstNanos / 5 : 4 * burstNanos;
+      world.after(nanos + world.random().nextLong(mostRunNanos), this::stall);
     }
   }
 

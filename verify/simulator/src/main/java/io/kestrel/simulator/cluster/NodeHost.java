@@ -158,6 +158,11 @@ public final class NodeHost extends Host {
     disks.forEach(disk -> disk.setSlow(nanos));
   }
 
+  public void setHung(boolean hung) {
+    trace(hung ? "has a hung disk" : "has a disk that works again");
+    disks.forEach(disk -> disk.setHung(hung));
+  }
+
   /** Takes a new master key, keeps the old ones, and has every file written afresh. */
   public void rotateKey() {
     trace("gets a new master key");

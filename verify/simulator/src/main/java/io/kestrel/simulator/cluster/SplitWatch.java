@@ -67,6 +67,9 @@ final class SplitWatch {
       keys.note(shard, hosting.partition(), hosting.keysIndex());
       // A stop hides whether a replica that was behind still is.
       boolean stops = hosting.readiness() == Readiness.GONE && !hosting.extent().isNone();
+      if (hosting.readiness() != Readiness.GONE) {
+        node.absences().setWithdrawn(false);
+      }
       if (!stops) {
         boolean lags =
             hosting.readiness() == Readiness.ISOLATED || keys.lacksAny(shard, hosting.partition());
@@ -79,6 +82,8 @@ final class SplitWatch {
       }
     } else if (message instanceof ToShard.Hosting hosting) {
       keys.note(shard, hosting.partition(), hosting.keysIndex());
+    } else if (message instanceof ToShard.Withdrawn) {
+      node.absences().setWithdrawn(true);
     } else if (message instanceof ToAgent.Reply(long id, Answer answer, _)) {
       Integer partition = partitionsOfAirs.remove(id);
       if (partition != null && Refusal.NOT_HERE.matches(answer)) {

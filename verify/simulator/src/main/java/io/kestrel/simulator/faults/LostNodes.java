@@ -14,9 +14,12 @@ import java.util.function.Consumer;
 
 /**
  * Nodes that are silent for about as long as their site waits for them, alive or not, and those
- * that are drained or slow.
+ * that are drained, slow or sick.
  */
 final class LostNodes {
+  /** About when a node finds itself sick. */
+  private static final long SICK_NANOS = 4 * SECOND;
+
   private final World world;
   private final Cluster cluster;
   private final Outages outages;
@@ -71,7 +74,7 @@ final class LostNodes {
   }
 
   private void silence(NodeHost node, long nanos) {
-    switch (world.between(0, 12)) {
+    switch (world.between(0, 15)) {
       case 0 -> hosts.takeDown(node, nanos, Host::kill);
       case 1 -> hosts.takeDown(node, nanos, Host::losePower);
       case 2 -> data.loseMachine(node, nanos);
@@ -84,6 +87,12 @@ final class LostNodes {
         long burstNanos = world.roughly(5 * MS, 100 * MS);
         long noticedNanos = Math.max(9 * tuning.settleNanos() / 2, 3 * SECOND);
         empty(node, noticedNanos, nanos, on -> node.setStalls(on ? burstNanos : 0));
+      }
+      case 13 -> empty(node, SICK_NANOS, nanos, node::setHung);
+      case 14 -> empty(node, SICK_NANOS, nanos, on -> node.setSlow(on ? SECOND : 0));
+      case 15 -> {
+        long stillNanos = world.roughly(300 * MS, 3 * SECOND);
+        empty(node, SICK_NANOS, nanos, on -> node.setLongStalls(on ? stillNanos : 0));
       }
       case 4 -> separate(cluster.hosts().stream().filter(_ -> world.chance(0.5)).toList(), nanos);
       default -> {

@@ -19,6 +19,7 @@ public final class Absences {
   private long skippedNanos;
   private long lastAbsenceNanos;
   private long ranNanos;
+  private boolean withdrawn;
   private long waitNanos = Timings.DEFAULT.relinkNanos();
 
   Absences(World world) {
@@ -75,11 +76,21 @@ public final class Absences {
     }
   }
 
+  /** A node that tells the others to go on without it is absent until its replicas are back. */
+  public void setWithdrawn(boolean now) {
+    if (withdrawn && !now) {
+      beginWait();
+      sinceNanos = still ? sinceNanos : world.nowNanos();
+    }
+    withdrawn = now;
+  }
+
   /** The time for which the last process was behind at its end counts as downtime. */
   public void onStart(long longNanos) {
     long behindNanos =
         sinceNanos - behindSinceNanos.values().stream().reduce(sinceNanos, Math::min);
     behindSinceNanos.clear();
+    setWithdrawn(false);
     if (ranNanos < waitNanos) {
       beginWait(); // Its dials died with it.
     }

@@ -49,6 +49,7 @@ public final class Disk implements Folder, Witness {
   private final List<Consumer<Map<String, File>>> unsyncedNames = new ArrayList<>();
   private long stepsLeft = Long.MAX_VALUE;
   private long slowNanos;
+  private boolean hung;
   private boolean failing;
   private boolean full;
   private long capacityBytes = Long.MAX_VALUE;
@@ -162,6 +163,15 @@ public final class Disk implements Folder, Witness {
   /** Each job takes about this much longer. */
   public void setSlow(long nanos) {
     slowNanos = nanos;
+  }
+
+  /** No job ends meanwhile. */
+  public void setHung(boolean hung) {
+    this.hung = hung;
+  }
+
+  boolean isHung() {
+    return hung;
   }
 
   public void setFull(boolean full) {

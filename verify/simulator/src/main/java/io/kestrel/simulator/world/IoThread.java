@@ -40,6 +40,10 @@ public final class IoThread implements Executor {
   }
 
   private void finishJob() {
+    if (disk.isHung()) {
+      process.after(10 * World.MS, this::finishJob);
+      return;
+    }
     jobs.remove().run();
     for (int left = jobs.isEmpty() ? watchers.size() : 0; left > 0; left--) {
       watchers.remove().run();

@@ -52,27 +52,6 @@ class OpenHealingBugsTest {
 
   @Test
   @ExpectedToFail(
-      value = "Its sibling takes each stall for silence",
-      withExceptions = AssertionError.class)
-  @FailsOnlyWith("\\[its replicas]")
-  void aNodeThatMostlyStandsStillHandsItsPartitionsOver() {
-    tell(
-        2,
-        QUICK,
-        s -> {
-          suspendC(s);
-          for (int i = 0; i < 150; i++) {
-            s.node(A).pause();
-            s.run(300);
-            s.node(A).resume();
-            s.run(30);
-          }
-          assertThat(s.node(A).status().getFirst().replicas()).as("its replicas").isEmpty();
-        });
-  }
-
-  @Test
-  @ExpectedToFail(
       value = "A site is far only if both of its links are long",
       withExceptions = AssertionError.class)
   @FailsOnlyWith("\\[the wait]")

@@ -116,6 +116,11 @@ final class Story {
     return new Shape(partitions, nodesPerSite, 1, 1, 28 * MS, MS, tuning, 1 << 16, 1 << 20);
   }
 
+  /** For a story that takes most of a simulated minute. */
+  static void tellThrice(int partitions, int nodesPerSite, Tuning tuning, Consumer<Story> plot) {
+    tell(shape(partitions, nodesPerSite, tuning), ALICE + 1, 3, Release.CURRENT, plot);
+  }
+
   /** For a story that is too long to tell often. */
   static void tellOnce(int nodesPerSite, Tuning tuning, Consumer<Story> plot) {
     tell(shape(1, nodesPerSite, tuning), ALICE + 1, 1, Release.CURRENT, plot);
@@ -307,6 +312,7 @@ final class Story {
     network.rejoin();
     network.sockets().forEach(socket -> socket.setStalled(false));
     cluster.nodes().forEach(node -> node.setSlow(0));
+    cluster.nodes().forEach(node -> node.setHung(false));
     cluster.nodes().forEach(node -> node.setStalls(0));
     cluster.hosts().forEach(Host::resume);
     cluster.hosts().forEach(Host::start);
