@@ -99,6 +99,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [The round trips of a write](round-trips-of-a-write.md)
 - [Tariffs, roaming agreements and a larger catalogue](tariffs.md)
 - [A SIM swap across three partitions](sim-swap.md)
+- [Simpler writes: intents, stamps and one catalogue](writes-as-intents.md)
 - [What customer care is told](care-state.md)
 - [One winner among racing profile changes](profile-lease.md)
 - [What an import may take on trust](import-proof.md)

@@ -1,5 +1,7 @@
 # A swap that is all or nothing
 
+Release 0.9.0 has replaced this design by [logged intents](writes-as-intents.md).
+
 ## Problem
 
 In [the first design](sim-swap.md) a swap's steps belonged to its caller, and other writes landed between them. Testers lost [bars of the old SIM](bugs/swap-loses-a-bar.md)

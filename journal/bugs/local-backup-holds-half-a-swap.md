@@ -20,14 +20,15 @@ Waiting for all three sites before each step lost on paper. It stops swaps while
 **Cost.** Up to 64 KiB a partition. Until later swaps push them out, those hold numbers, plans and Sh data even of subscribers that have been deleted. They hold no keys.
 By the code, that data reaches only a local backup whose copy of the new SIM is older than the swap, and so lacks its deletion too. `aRememberedSwapRevivesNoDeletedSubscriber` checks the other case.
 
+**Chains.** If a number moved twice, and the site missed both SIMs of the first swap, the first SIM was active beside the last. From level 9 on, a new SIM also keeps the steps of the last eight swaps that brought the service to it.
+
 **Still open.**
 
-- If a number moved twice, and the site missed both SIMs of the first swap, the first SIM is active beside the last. The restore names one of them.
-- A swap that has been pushed out is not mended, nor is one that a restore left open and that was finished without copying again.
+- A swap that has been pushed out is not mended.
 - `hss export --local` is not mended.
 
-Both commands now ask what the copy lacks (`MissedSteps`), warn, and exit 1. Only the swap that a restore left open goes unnoticed.
+Both commands now ask what the copy lacks (`MissedSteps`), warn, and exit 1.
 A SIM that has missed three versions can hide a swap, but other writes raise versions too, so a warning can be needless.
-Mending the first case by its doubled number lost on paper: the copy does not show which holder is the later, nor whether the other was swapped or renumbered. No mending of these cases was built.
+Mending a chain by its doubled number lost on paper: the copy does not show which holder is the later, nor whether the other was swapped or renumbered.
 
-**Test.** `OpenProvisioningBugsTest.aLoneSitesBackupHoldsNoHalfOfASwap` and `aSwapToASimThatTheLoneSiteLacksIsOpenAgain`. `norASwapWithoutTheOneBeforeIt` is expected to fail.
+**Test.** `OpenProvisioningBugsTest.aLoneSitesBackupHoldsNoHalfOfASwap` and `aSwapToASimThatTheLoneSiteLacksIsOpenAgain`. `norASwapWithoutTheOneBeforeIt` has the chains, and `TornCopyTest` the warnings.

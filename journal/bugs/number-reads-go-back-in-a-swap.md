@@ -15,4 +15,4 @@ SRRs and the IMS's requests by number make no such check. They can miss a write 
 
 **Cost.** One or two more reads during a swap. If the agents of both the write and the swap die, look-ups of that number get 503 until the cluster finishes the swap, after about ten seconds.
 
-**Test.** `AtomicSwapTest.aBarThatWasReadByNumberStays`.
+Since a swap [locks its SIMs](../writes-as-intents.md), no write lands between its steps, and this check is gone.

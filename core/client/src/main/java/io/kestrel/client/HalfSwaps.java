@@ -45,7 +45,7 @@ public final class HalfSwaps {
     }
     Subscriber mended =
         step.givenUp() == null
-            ? OpenSwap.retired(sim, step.imsi())
+            ? sim.retired(step.imsi())
             : sim.withServiceOf(step.givenUp()).becoming(SimStatus.ACTIVE, Digits.NONE);
     return mended.withKeys(sim.keys()).withSeq(sim.seq());
   }

@@ -7,9 +7,12 @@ import io.kestrel.protocol.Provision;
 import io.kestrel.protocol.Refusal;
 import io.kestrel.protocol.Subscriber;
 import io.kestrel.protocol.SubscriberState;
+import io.kestrel.protocol.SwapIntent;
 import java.util.ArrayDeque;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Queue;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -32,7 +35,7 @@ final class Mender {
   private final NodeClient client;
   private final ReplicaMap replicas;
   private final Consumer<String> log;
-  private final AbandonedSwaps swaps;
+  private final Set<SwapIntent> finishing = new HashSet<>();
   private @Nullable Round round;
   private long dueNanos;
 
@@ -40,17 +43,21 @@ final class Mender {
     this.client = client;
     this.replicas = replicas;
     this.log = log;
-    swaps = new AbandonedSwaps(client);
   }
 
   /** One round serves all partitions, so only the first that is in doubt can start it. */
   void onAsked(int partition) {
     List<Maintenance.EndDoubt> doubts = replicas.doubts();
-    if (doubts.stream().noneMatch(doubt -> doubt.partition() == partition)) {
-      swaps.finishIn(partition);
-    } else if (round == null && doubts.getFirst().partition() == partition) {
+    if (round == null && !doubts.isEmpty() && doubts.getFirst().partition() == partition) {
       round = new Round(doubts);
       dueNanos = client.nowNanos();
+    }
+  }
+
+  /** If a step fails, the owner asks again. */
+  void finish(SwapIntent intent) {
+    if (finishing.add(intent)) {
+      new OpenSwap(client, intent, _ -> finishing.remove(intent)).finish();
     }
   }
 

@@ -20,16 +20,22 @@ public record MissedSteps(Set<Long> sims, Set<Long> doubtful) {
   public static MissedSteps of(List<SwapStep> steps, Map<Long, Integer> versionsInTheCopy) {
     Map<Long, Integer> mendedTo = new TreeMap<>();
     Set<Long> doubtful = new TreeSet<>();
+    // These have made no swap since their last step, or their lineage would show it.
+    Set<Long> accounted = new TreeSet<>();
     for (SwapStep step :
         steps.stream().sorted(Comparator.comparingInt(SwapStep::otherVersion)).toList()) {
       long sim = step.otherImsi();
-      int missed =
-          step.wholeVersion() - mendedTo.getOrDefault(sim, versionsInTheCopy.getOrDefault(sim, 0));
-      if (missed > 0) {
+      int known = mendedTo.getOrDefault(sim, versionsInTheCopy.getOrDefault(sim, 0));
+      if (step.wholeVersion() > known) {
         mendedTo.put(sim, step.wholeVersion());
       }
-      if (missed - (step.wholeVersion() - step.otherVersion()) >= VERSIONS_THAT_HIDE_A_SWAP) {
+      boolean gives = step.givenUp() == null;
+      if (!(gives && accounted.remove(sim))
+          && step.otherVersion() - known >= VERSIONS_THAT_HIDE_A_SWAP) {
         doubtful.add(sim);
+      }
+      if (step.isOfLineage()) {
+        accounted.add(sim);
       }
     }
     return new MissedSteps(mendedTo.keySet(), doubtful);

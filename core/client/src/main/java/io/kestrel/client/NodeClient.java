@@ -14,6 +14,7 @@ import io.kestrel.protocol.ListeningClock;
 import io.kestrel.protocol.Operation;
 import io.kestrel.protocol.Readiness;
 import io.kestrel.protocol.Request;
+import io.kestrel.protocol.SwapIntent;
 import io.kestrel.protocol.Timings;
 import io.kestrel.protocol.ToAgent;
 import io.kestrel.protocol.ToNode;
@@ -228,7 +229,11 @@ public final class NodeClient implements Core {
 
   /** Runs a {@link SimSwap}'s next step, once no {@link Round} can hold it without the last. */
   void afterSwapPause(Runnable next) {
-    after(timings.swapPauseNanos(), next);
+    afterSwapPause(nowNanos, next);
+  }
+
+  void afterSwapPause(long beganNanos, Runnable next) {
+    after(timings.swapPauseNanos() - (nowNanos - beganNanos), next);
   }
 
   void after(long nanos, Runnable next) {
@@ -317,6 +322,11 @@ public final class NodeClient implements Core {
       case ToAgent.Mend(int partition) -> {
         if (mender != null) {
           mender.onAsked(partition);
+        }
+      }
+      case ToAgent.FinishSwap(SwapIntent intent) -> {
+        if (mender != null) {
+          mender.finish(intent);
         }
       }
       case ToAgent.Present present -> Objects.requireNonNull(agents).onPresent(shard, present);

@@ -91,35 +91,6 @@ public final class Provisioning {
   }
 
   /**
-   * Dates a write that will come after a pause. A date that is asked for late errs on the early
-   * side.
-   */
-  void expectWrite(long imsi) {
-    writer.date(imsi, _ -> {}, _ -> {});
-  }
-
-  /** A step of a {@link SimSwap}, which keeps the number that was read. */
-  void putOn(SubscriberState read, Subscriber subscriber, Consumer<Answer> done) {
-    if (!wanted.getAsBoolean()) {
-      done.accept(Refusal.BUSY.answer());
-      return;
-    }
-    boolean away = client.isRoutedAway(subscriber.imsi());
-    writer.date(
-        subscriber.imsi(),
-        date ->
-            client.call(
-                new Provision.Put(
-                    subscriber,
-                    read.version(),
-                    away,
-                    date.over(read.subscriber()).in(writer.turn())),
-                client.nowNanos(),
-                done),
-        done);
-  }
-
-  /**
    * Has a stored subscriber's number and addresses lead to it, and leaves the record alone. The
    * answer is {@link Answer.Done} if the number had to be claimed; CONFLICT if there was nothing to
    * mend; the {@link Answer.Claim} of another subscriber who has it too; or a transient refusal.
@@ -169,13 +140,17 @@ public final class Provisioning {
                 msisdn,
                 done,
                 kept -> {
-                  if (OpenSwap.of(client, read.subscriber()) != null
-                      || new OpenSwap(client, keeper, imsi).hasReached(SimStatus.SWAPPING, kept)) {
+                  if (isInASwap(read.subscriber())
+                      || (isInASwap(kept.subscriber()) && kept.subscriber().successor() == imsi)) {
                     done.accept(Refusal.SWAPPED.answer());
                   } else {
                     put(read.subscriber().withoutNumber(), asRead(read), done);
                   }
                 }));
+  }
+
+  private static boolean isInASwap(Subscriber sim) {
+    return sim.status() == SimStatus.SWAPPING || sim.reservedFor() != Digits.NONE;
   }
 
   private void ifHolder(
@@ -202,12 +177,8 @@ public final class Provisioning {
       }
 
       @Override
-      void meet(OpenSwap swap, SubscriberState stored) {
-        if (stored.subscriber().status() == SimStatus.SWAPPING) {
-          writeOn(stored.version());
-        } else {
-          super.meet(swap, stored);
-        }
+      void meetSwap(SubscriberState stored) {
+        writeOn(stored.version()); // A lock does not cover the claims.
       }
 
       @Override
@@ -248,6 +219,7 @@ public final class Provisioning {
   private abstract class Write {
     private final long imsi;
     private final Condition condition;
+    private final SwapLocks locks = new SwapLocks(client);
     private Consumer<Answer> done;
     private int races;
     private WriteDate date = writer.undated();
@@ -263,28 +235,9 @@ public final class Provisioning {
     abstract void writeOn(int version);
 
     /** A write that finds its SIM in a swap comes after that swap. */
-    void meet(OpenSwap swap, SubscriberState stored) {
-      follow(swap, stored, () -> read(true));
-    }
-
-    final void follow(OpenSwap swap, SubscriberState stored, Runnable then) {
-      swap.settleOrHalt(
-          _ -> giveUp(Refusal.BUSY.answer()),
-          () -> afterRace(swap.isHaltedAt(stored) ? () -> writeOn(stored.version()) : then));
-    }
-
-    /** The write is acknowledged only once the swap has taken it to the new SIM. */
-    final void travelWith(OpenSwap swap) {
-      Consumer<Answer> caller = done;
-      done =
-          answer -> {
-            if (answer instanceof Answer.Stored) {
-              swap.settle(
-                  _ -> caller.accept(Refusal.FATE_UNKNOWN.answer()), () -> caller.accept(answer));
-            } else {
-              caller.accept(answer);
-            }
-          };
+    void meetSwap(SubscriberState stored) {
+      locks.ifFree(
+          stored.subscriber(), () -> writeOn(stored.version()), () -> read(true), this::giveUp);
     }
 
     final void begin() {
@@ -376,16 +329,16 @@ public final class Provisioning {
       } else if (!wanted.getAsBoolean()) {
         giveUp(Refusal.BUSY.answer());
       } else {
-        OpenSwap swap = stored == null ? null : OpenSwap.of(client, stored.subscriber());
-        if (swap != null) {
+        boolean inASwap = stored != null && isInASwap(stored.subscriber());
+        if (inASwap) {
           writer.onSwapMet(imsi);
         }
         writer.date(
             imsi,
             dated -> {
               date = dated.over(stored == null ? null : stored.subscriber());
-              if (stored != null && swap != null) {
-                meet(swap, stored);
+              if (stored != null && inASwap) {
+                meetSwap(stored);
               } else {
                 writeOn(version);
               }
@@ -413,56 +366,6 @@ public final class Provisioning {
         keepClaim(version);
       } else {
         claim(UNCLAIMED, version);
-      }
-    }
-
-    @Override
-    void meet(OpenSwap swap, SubscriberState stored) {
-      Subscriber old = stored.subscriber();
-      if (old.status() != SimStatus.SWAPPING) {
-        super.meet(swap, stored);
-      } else if (subscriber.status() == SimStatus.SWAPPING) {
-        swap.read(this::giveUp, sims -> join(swap, stored, sims.next()));
-      } else {
-        follow(
-            swap,
-            stored,
-            () -> {
-              if (subscriber.status() == SimStatus.ACTIVE) {
-                swap.read(this::giveUp, sims -> callOff(swap, sims));
-              } else {
-                read(true);
-              }
-            });
-      }
-    }
-
-    /** For a write that leaves the old SIM in its swap. */
-    private void join(OpenSwap swap, SubscriberState stored, @Nullable SubscriberState next) {
-      Subscriber old = stored.subscriber();
-      boolean reserved = swap.isReserved(next);
-      if (reserved
-          && subscriber.successor() == old.successor()
-          && subscriber.msisdn() == old.msisdn()
-          && subscriber.imsData() == null) {
-        travelWith(swap);
-        claimedNanos = client.nowNanos();
-        onClaimed(stored.version());
-      } else if (!reserved && subscriber.keys().length > 0) {
-        // A restore or an import puts back a whole record. Its claim may have passed on.
-        storedMsisdn = Digits.NONE;
-        writeOn(stored.version());
-      } else {
-        super.meet(swap, stored);
-      }
-    }
-
-    /** Whoever wanted the old SIM to keep its service must hear that it has not. */
-    private void callOff(OpenSwap swap, OpenSwap.Sims settled) {
-      if (swap.hasReached(SimStatus.SWAPPED, settled.old())) {
-        giveUp(Refusal.SWAPPED.answer());
-      } else {
-        read(true);
       }
     }
 

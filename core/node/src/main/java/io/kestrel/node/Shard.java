@@ -376,11 +376,10 @@ public final class Shard implements Core {
         .mapToInt(Partition::id)
         .min()
         .ifPresent(id -> services.agents.sendToOneProcess(new ToAgent.Mend(id)));
-    for (Partition partition : partitions.all()) {
-      if (swaps.isOverdue(partition, context.nowNanos())) {
-        services.agents.sendToOneProcess(new ToAgent.Mend(partition.id()));
-      }
-    }
+    swaps.look(
+        partitions.all(),
+        context.nowNanos(),
+        intent -> services.agents.sendToOneProcess(new ToAgent.FinishSwap(intent)));
   }
 
   private void fromAgent(Link link, ToNode message) {

@@ -1,24 +1,31 @@
 package io.kestrel.node;
 
+import io.kestrel.protocol.SwapIntent;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.Consumer;
 
-/** Notices a partition in which SIM swaps stay open for longer than their callers would need. */
+/** Notices the swaps that stay open for longer than their callers would need. */
 final class SwapWatch {
-  private static final long PATIENCE_NANOS = 8_000_000_000L;
+  private static final long PATIENCE_NANOS = 4_000_000_000L;
 
-  private final Map<Integer, Long> openSinceNanos = new HashMap<>();
+  private Map<SwapIntent, Long> openSinceNanos = Map.of();
 
-  /** True once in each such time, at the owner. */
-  boolean isOverdue(Partition partition, long nowNanos) {
-    if (partition.log.isOwner() && partition.log.state().eps.searches.anyIsSwapping()) {
-      long sinceNanos = openSinceNanos.computeIfAbsent(partition.id(), _ -> nowNanos);
-      return nowNanos - sinceNanos > PATIENCE_NANOS
-          && openSinceNanos.remove(partition.id(), sinceNanos);
+  /** Names each once in every such time, at the owner of either SIM. */
+  void look(Iterable<Partition> partitions, long nowNanos, Consumer<SwapIntent> overdue) {
+    Map<SwapIntent, Long> open = new HashMap<>();
+    for (Partition partition : partitions) {
+      if (!partition.log.isOwner()) {
+        continue;
+      }
+      for (SwapIntent intent : partition.log.state().eps.intents.open()) {
+        long sinceNanos = openSinceNanos.getOrDefault(intent, nowNanos);
+        boolean due = nowNanos - sinceNanos > PATIENCE_NANOS;
+        if (open.put(intent, due ? nowNanos : sinceNanos) == null && due) {
+          overdue.accept(intent);
+        }
+      }
     }
-    if (!openSinceNanos.isEmpty()) {
-      openSinceNanos.remove(partition.id());
-    }
-    return false;
+    openSinceNanos = open;
   }
 }

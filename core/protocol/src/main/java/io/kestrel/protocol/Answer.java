@@ -374,6 +374,27 @@ public sealed interface Answer extends Encodable {
     }
   }
 
+  /**
+   * What the old SIM of a swap hands over.
+   *
+   * @param sim its record, without its keys and with its Sh data
+   * @param lineage the steps by which the service came to it
+   */
+  record Given(Subscriber sim, int version, List<SwapStep> lineage) implements Answer {
+    static Given decode(Decoder in) {
+      return new Given(Subscriber.decode(in), in.getInt(), in.getAll(SwapStep::decode));
+    }
+
+    void putFields(Encoder out) {
+      out.put(sim).putInt(version).putAll(lineage, out::put);
+    }
+
+    @Override
+    public void encode(Encoder out) {
+      putFields(out.putByte(185));
+    }
+  }
+
   record SwapSteps(List<SwapStep> steps) implements Answer {
     @Override
     public void encode(Encoder out) {
@@ -445,6 +466,7 @@ public sealed interface Answer extends Encodable {
       case 7 -> new Claim(in.getLong(), in.getInt());
       case 8 -> new Found(SubscriberState.decode(in));
       case 184 -> new SwapSteps(in.getAll(SwapStep::decode));
+      case 185 -> Given.decode(in);
       case 80 -> new Dated(in.getLong());
       case Feed.Changes.TAG -> Feed.Changes.decode(in);
       case 100 ->

@@ -102,6 +102,15 @@ public final class CallBounds {
       case ImsRequest.Update pur -> document(pur.document());
       case ImsRequest.SetStnSr pur -> require("an STN-SR", ImsData.isStnSr(pur.stnSr()));
       case ImsRequest.Subscribe snr -> snr.subscriptions().forEach(CallBounds::subscription);
+      case Provision.Swap swap -> {
+        digits(swap.intent().oldImsi());
+        digits(swap.intent().newImsi());
+        require("a service", (swap.given() != null) == (swap.step() == SwapIntent.Step.TAKE));
+        if (swap.given() != null) {
+          require("a SIM", swap.given().version() > 0 && swap.given().sim().imsData() != null);
+          subscriber(swap.given().sim());
+        }
+      }
       case Provision.Put put -> subscriber(put.subscriber());
       case Provision.Delete delete ->
           within("a SEQ", delete.usedSeq(), Provision.Delete.NO_SEQ, Sqn.MAX_SEQ);

@@ -73,6 +73,7 @@ public enum Operation {
   GET_LOCALLY(10, LOCAL_READ, HARMLESS, TOLD_AT_ONCE, PLAIN, Provision.Get::decode),
   PUT(11, WRITE, HARMLESS, TOLD_ONCE_IT_EXPIRES, PLAIN, Provision.Put::decode),
   DELETE(12, WRITE, HARMLESS, TOLD_ONCE_IT_EXPIRES, PLAIN, Provision.Delete::decode),
+  SWAP(185, WRITE, HARMLESS, TOLD_ONCE_IT_EXPIRES, PLAIN, Provision.Swap::decode),
   DATE_WRITE(80, READ, HARMLESS, TOLD_AT_ONCE, PLAIN, Provision.DateWrite::decode),
   ANNOUNCE_WRITE(183, LOCAL_READ, HARMLESS, TOLD_AT_ONCE, PLAIN, Provision.Announce::decode),
   GET_SWAP_STEPS(184, LOCAL_READ, HARMLESS, TOLD_AT_ONCE, PLAIN, Provision.GetSwapSteps::decode),

@@ -5,6 +5,7 @@ import io.kestrel.codec.Encoder;
 import io.kestrel.codec.Level;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The requests that read and write subscribers, their numbers and the catalogue. */
 public sealed interface Provision extends Request {
@@ -178,6 +179,62 @@ public sealed interface Provision extends Request {
       operation().begin(out).put(subscriber).putInt(expectedVersion).putBoolean(routedAway);
       date.putAdded(out);
       out.putAdded(OTHER_VERSION, otherVersion, 0);
+    }
+  }
+
+  /**
+   * One step of a swap.
+   *
+   * @param given for TAKE, the old SIM's answer
+   * @param takenVersion for RETIRE, the new SIM's
+   */
+  record Swap(
+      SwapIntent intent,
+      SwapIntent.Step step,
+      boolean routedAway,
+      Answer.@Nullable Given given,
+      int takenVersion,
+      WriteDate date)
+      implements Provision, Keyed, EpsChange {
+    public Swap dated(WriteDate next) {
+      return new Swap(intent, step, routedAway, given, takenVersion, next);
+    }
+
+    @Override
+    public long key() {
+      return intent.imsiOf(step);
+    }
+
+    @Override
+    public Operation operation() {
+      return Operation.SWAP;
+    }
+
+    @Override
+    public Level level() {
+      return Level.V9;
+    }
+
+    public static Swap decode(Decoder in) {
+      return new Swap(
+          SwapIntent.decode(in),
+          in.getEnum(SwapIntent.Step.values()),
+          in.getBoolean(),
+          in.getBoolean() ? Answer.Given.decode(in) : null,
+          in.getInt(),
+          new WriteDate(
+              in.getLong(), in.getInt(), in.getLong(), Turn.unpack(in.getLong(), in.getLong())));
+    }
+
+    @Override
+    public void encode(Encoder out) {
+      operation().begin(out).put(intent).putEnum(step).putBoolean(routedAway);
+      out.putBoolean(given != null);
+      if (given != null) {
+        given.putFields(out);
+      }
+      out.putInt(takenVersion).putLong(date.index()).putInt(date.writer()).putLong(date.basis());
+      out.putLong(date.turn().pack()).putLong(date.turn().stamp());
     }
   }
 

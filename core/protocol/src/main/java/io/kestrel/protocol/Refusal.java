@@ -37,7 +37,7 @@ public enum Refusal {
   OLD_COPY,
   /** The partition's subscribers have too many different plans. It came with level 7. */
   NO_ROOM_FOR_PLAN,
-  /** A write came too late to call a SIM swap off. No node sends it. */
+  /** A SIM swap holds the subscriber, and has not ended in time. No node sends it. */
   SWAPPED,
   /** The call is beyond {@link CallBounds}. No node sends it. */
   OUT_OF_BOUNDS;

@@ -36,6 +36,7 @@ public sealed interface Request extends Encodable
           Provision.Announce,
           Provision.Get,
           Provision.Put,
+          Provision.Swap,
           Provision.Delete,
           Maintenance.Renew,
           Maintenance.Cancel {
@@ -97,6 +98,7 @@ public sealed interface Request extends Encodable
   /** A change that the rules of S6a and S6c apply. */
   sealed interface EpsChange extends Change
       permits UpdateLocation,
+          Provision.Swap,
           EnforceBar,
           NoteDenial,
           RegisteredElsewhere,

@@ -32,6 +32,10 @@ public record Subscriber(
     implements Encodable {
   public static final int KEYS_BYTES = 32;
 
+  /** The default profile cannot be deleted, so a dead SIM keeps no other in use. */
+  public static final Subscriber NO_SERVICE =
+      new Subscriber(0, Digits.NONE, new byte[0], 0, 0, Profile.DEFAULT.name(), false, List.of());
+
   // Level 6 has only the first of these flags.
   private static final int BARRED = 1;
   private static final int HAS_ATTRIBUTES = 2;
@@ -129,6 +133,11 @@ public record Subscriber(
         other.staticAddresses,
         other.attributes.with(Attribute.ICCID, attributes.text(Attribute.ICCID)),
         other.imsData == null ? null : other.imsData.ofNumber());
+  }
+
+  /** A write that leaves this card swapped to another. */
+  public Subscriber retired(long successor) {
+    return withServiceOf(NO_SERVICE).becoming(SimStatus.SWAPPED, successor);
   }
 
   /** The keys in the number directory of what nobody else may have: its number and addresses. */

@@ -16,6 +16,15 @@ public record SwapStep(long imsi, long otherImsi, int otherVersion, @Nullable Su
   /** Stands for the steps that later ones have pushed out. */
   public static final SwapStep FORGOTTEN = new SwapStep(Digits.NONE, Digits.NONE, 0, null);
 
+  /** Says only at which version the other SIM took the service. Its next step has the last word. */
+  public static SwapStep ofLineage(long oldImsi, long newImsi, int takenVersion) {
+    return new SwapStep(oldImsi, newImsi, takenVersion, Subscriber.NO_SERVICE);
+  }
+
+  public boolean isOfLineage() {
+    return givenUp != null && givenUp.imsi() == Digits.NONE;
+  }
+
   /**
    * From this version on, the other SIM needs no mending. An old SIM that has not changed since it
    * was copied must still be retired, or a restore would copy it over the new SIM's later changes.

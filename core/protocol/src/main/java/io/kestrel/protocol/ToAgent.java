@@ -105,6 +105,16 @@ public sealed interface ToAgent extends Encodable {
     }
   }
 
+  /** A swap has been open for longer than its caller would need. It needs level 9. */
+  record FinishSwap(SwapIntent intent) implements ToAgent {
+    private static final int TAG = 85;
+
+    @Override
+    public void encode(Encoder out) {
+      out.putByte(TAG).put(intent);
+    }
+  }
+
   /** {@code successor} is the new SIM, if the one that was asked about is in a swap. */
   record Reply(long id, Answer answer, long successor) implements ToAgent {
     private static final int TAG = 3;
@@ -218,6 +228,7 @@ public sealed interface ToAgent extends Encodable {
               in.getVarLong(),
               in.getAdded(1, 0),
               new Extent(in.getAdded(2, 0), in.getAdded(3, 0)));
+      case FinishSwap.TAG -> new FinishSwap(SwapIntent.decode(in));
       case Reply.TAG ->
           new Reply(in.getLong(), Answer.decode(in), in.getAdded(Reply.SUCCESSOR, Digits.NONE));
       case 4 ->

@@ -180,6 +180,9 @@ public final class PartitionMachine implements StateMachine<Answer> {
       if (written.atLeast(Level.V8) && !state.level.atLeast(Level.V8)) {
         state.eps.registrations.markReplacedSims();
       }
+      if (written.atLeast(Level.V9) && !state.level.atLeast(Level.V9)) {
+        state.eps.intents.adoptReservations();
+      }
       if (written.atLeast(state.level)) {
         state.level = written;
       }

@@ -6,9 +6,11 @@ import io.kestrel.codec.Level;
 import io.kestrel.codec.MalformedException;
 import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.Debt;
+import io.kestrel.protocol.Digits;
 import io.kestrel.protocol.ImsRequest;
 import io.kestrel.protocol.Maintenance;
 import io.kestrel.protocol.Provision;
+import io.kestrel.protocol.Refusal;
 import io.kestrel.protocol.Request;
 import io.kestrel.state.entry.Applying;
 import io.kestrel.state.eps.EpsChanges;
@@ -37,8 +39,21 @@ final class Parts {
         state.ims.scscfNotices.beginSweep(entry);
         yield state.eps.apply(entry, items);
       }
-      case Provision.Put put ->
-          state.ims.repository.put(entry, put.subscriber(), () -> state.eps.apply(entry, put));
+      case Provision.Put put when state.eps.intents.locks(put.key()) -> Refusal.CONFLICT.answer();
+      case Provision.Delete delete when state.eps.intents.locks(delete.key()) ->
+          Refusal.CONFLICT.answer();
+      case Provision.Swap step ->
+          state.eps.intents.apply(step, put -> put(state, entry, put), state.ims::dataOf);
+      case Provision.Put put -> {
+        Answer answer = put(state, entry, put);
+        if (answer instanceof Answer.Stored
+            && entry.since(Level.V9)
+            && put.subscriber().reservedFor() != Digits.NONE) {
+          // It was on its way as the upgrade was finalized.
+          state.eps.intents.adopt(state.subscribers.find(put.key()));
+        }
+        yield answer;
+      }
       case Provision.Delete delete ->
           state.ims.repository.provision(entry, delete.key(), () -> state.eps.apply(entry, delete));
       case Maintenance.Renew(long imsi, Debt debt) when debt.cause().isOfRtr() ->
@@ -50,6 +65,10 @@ final class Parts {
       case Request.EpsChange eps -> state.eps.apply(entry, eps);
       case ImsRequest.ImsChange ims -> state.ims.apply(entry, ims);
     };
+  }
+
+  private static Answer put(PartitionState state, Applying entry, Provision.Put put) {
+    return state.ims.repository.put(entry, put.subscriber(), () -> state.eps.apply(entry, put));
   }
 
   static Encoder write(Request.Change change, Level level, Encoder out) {

@@ -15,14 +15,15 @@ final class Turns {
   private Turns() {}
 
   static Answer apply(PartitionState state, Applying entry, Request.Change change, Dating clock) {
-    if (change instanceof Provision.Put put) {
-      return write(state, entry, put, put.key(), put.date(), clock.nowNanos());
-    } else if (change instanceof Provision.Delete delete) {
-      return write(state, entry, delete, delete.key(), delete.date(), clock.nowNanos());
-    } else if (change instanceof Provision.ClaimNumber claim && !claim.turn().isNone()) {
-      return claim(state, entry, claim, clock.nowNanos());
-    }
-    return Parts.apply(state, entry, change);
+    long nowNanos = clock.nowNanos();
+    return switch (change) {
+      case Provision.Put put -> write(state, entry, put, put.key(), put.date(), nowNanos);
+      case Provision.Delete gone -> write(state, entry, gone, gone.key(), gone.date(), nowNanos);
+      case Provision.Swap step -> write(state, entry, step, step.key(), step.date(), nowNanos);
+      case Provision.ClaimNumber claim when !claim.turn().isNone() ->
+          claim(state, entry, claim, nowNanos);
+      default -> Parts.apply(state, entry, change);
+    };
   }
 
   private static Answer write(

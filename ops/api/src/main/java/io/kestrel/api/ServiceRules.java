@@ -97,11 +97,15 @@ public final class ServiceRules {
             || !wanted.plan().equals(stored.plan())
             || !wanted.staticAddresses().equals(stored.staticAddresses())
             || addsTo(stored.imsData(), wanted.imsData()))) {
-      throw new ApiException(
-          ApiException.CONFLICT,
-          "this SIM has been swapped to %s, which has its service: change that one"
-              .formatted(Digits.unpack(stored.successor())));
+      throw swappedTo(stored.successor());
     }
+  }
+
+  public static ApiException swappedTo(long successor) {
+    return new ApiException(
+        ApiException.CONFLICT,
+        "this SIM has been swapped to %s, which has its service: change that one"
+            .formatted(Digits.unpack(successor)));
   }
 
   /** Release 0.8.0 left Sh data with some swapped SIMs, and an export of it can be merged back. */

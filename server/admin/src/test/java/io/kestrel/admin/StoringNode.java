@@ -76,6 +76,7 @@ final class StoringNode extends PlayedNode {
     return switch (request) {
       case Provision.Get get -> get(get.imsi());
       case Provision.Put put -> put(put);
+      case Provision.Swap _ -> Refusal.CONFLICT.answer(); // Its test ends the swap.
       case Provision.ClaimNumber claim when !claim.turn().isNone() -> {
         claimArrivals.merge(claim.key(), claim.turn().stamp(), Math::max);
         yield super.serve(claim);

@@ -300,24 +300,12 @@ class WritesTest {
     assertThat(status(method, ALICE, "{'x': '" + "x".repeat(64 << 10) + "'}")).isEqualTo(413);
   }
 
-  /** After a rollback, release 0.8.0 could not export a reserved SIM. */
   @Test
-  void aSwapWorksBeforeTheUpgradeIsFinalizedAndReservesNothing() {
-    cluster().raiseLevel(Level.V7);
-    assertThat(status("PUT", "subscribers/" + OTHER_IMSI, "{'status': 'stock'}")).isEqualTo(201);
-    assertThat(status("PATCH", ALICE, "{'msisdn': '4477', 'barred': true}")).isEqualTo(200);
-    for (int call = 0; call < 2; call++) {
-      assertThat(status("POST", ALICE + ":swap", "{'to': '" + OTHER_IMSI + "'}")).isEqualTo(200);
-      assertThat(stored())
-          .extracting(Subscriber::status, Subscriber::msisdn)
-          .containsExactly(SimStatus.SWAPPED, Digits.NONE);
-      assertThat(node.subscribers.get(Digits.pack(OTHER_IMSI)))
-          .extracting(Subscriber::status, Subscriber::msisdn, Subscriber::barred)
-          .containsExactly(SimStatus.ACTIVE, Digits.pack("4477"), true);
-    }
-    assertThat(node.served)
-        .noneMatch(one ->
-            one instanceof Provision.Put put && put.subscriber().reservedFor() != Digits.NONE);
+  void swapsArePausedUntilTheUpgradeIsFinalized() {
+    cluster().raiseLevel(Level.V8);
+    var answer = send("POST", ALICE + ":swap", "{'to': '" + OTHER_IMSI + "'}").join();
+    assertThat(answer.statusCode()).isEqualTo(503);
+    assertThat(answer.body()).contains("paused until the upgrade is finalized");
   }
 
   @Test
@@ -328,10 +316,54 @@ class WritesTest {
     assertThat(status("PATCH", ALICE, "{'msisdn': '4477'}")).isEqualTo(200);
     String to = "{'to': '" + OTHER_IMSI + "'}";
     assertThat(status("POST", ALICE + ":swap", to, "If-Match", shown)).isEqualTo(412);
+    assertThat(node.served).noneMatch(Provision.Swap.class::isInstance);
+    node.afterAnswer =
+        request -> {
+          if (request instanceof Provision.Swap) {
+            endSwap();
+          }
+        };
     String current = etagOf(send("GET", ALICE, ""));
     for (int call = 0; call < 2; call++) {
       assertThat(status("POST", ALICE + ":swap", to, "If-Match", current)).isEqualTo(200);
     }
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = ';',
+      quoteCharacter = '"',
+      value = {
+        "'barred': true;200;true",
+        "'barred': true, 'amf': '9000';409;false",
+        "'amf': '9000';200;false",
+        "'status': 'active';409;false",
+        "'status': 'stock';200;false",
+        "'msisdn': '4478';409;false"
+      })
+  void aChangeThatWaitsForASwapFollowsTheService(String fields, int status, boolean moves) {
+    finalizeUpgrade();
+    long other = Digits.pack(OTHER_IMSI);
+    assertThat(status("PUT", "subscribers/" + OTHER_IMSI, "{'status': 'stock'}")).isEqualTo(201);
+    node.store(node.subscribers.get(other).becoming(SimStatus.STOCK, Digits.pack(IMSI)));
+    node.store(stored().becoming(SimStatus.SWAPPING, other));
+    node.afterAnswer =
+        request -> {
+          if (request instanceof Provision.Get get
+              && get.imsi() == other
+              && stored().status() == SimStatus.SWAPPING) {
+            endSwap();
+          }
+        };
+    assertThat(status("PATCH", ALICE, "{" + fields + "}")).isEqualTo(status);
+    assertThat(node.subscribers.get(other).barred()).isEqualTo(moves);
+    assertThat(stored().barred()).isFalse();
+  }
+
+  private void endSwap() {
+    Subscriber next = node.subscribers.get(Digits.pack(OTHER_IMSI));
+    node.store(next.withServiceOf(stored()).becoming(SimStatus.ACTIVE, Digits.NONE));
+    node.store(stored().retired(next.imsi()));
   }
 
   @Test

@@ -8,6 +8,7 @@ import io.kestrel.api.ApiException;
 import io.kestrel.api.SubscriberWrite;
 import io.kestrel.api.Swap;
 import java.nio.file.Path;
+import java.util.Map;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -49,16 +50,27 @@ class TornCopyTest {
   }
 
   private static int passOn(AdminClient api, int chain) {
+    // A SIM that has missed so many versions may have missed a swap.
+    for (int write = 0; write < 3; ) {
+      String path = AdminClient.subscriberPath(imsi(chain * SIMS));
+      write += succeeds(() -> api.call("PATCH", path, Map.of(), JsonNode.class)) ? 1 : 0;
+    }
     for (int sim = chain * SIMS; sim + 1 < (chain + 1) * SIMS; ) {
-      try {
-        String path = AdminClient.subscriberPath(imsi(sim)) + ":swap";
-        api.call("POST", path, new Swap(imsi(sim + 1)), JsonNode.class);
-        sim++;
-      } catch (ApiException e) {
-        assertThat(e.status()).as(e.reason()).isEqualTo(ApiException.UNAVAILABLE);
-      }
+      String path = AdminClient.subscriberPath(imsi(sim)) + ":swap";
+      var swap = new Swap(imsi(sim + 1));
+      sim += succeeds(() -> api.call("POST", path, swap, JsonNode.class)) ? 1 : 0;
     }
     return chain;
+  }
+
+  private static boolean succeeds(Runnable call) {
+    try {
+      call.run();
+      return true;
+    } catch (ApiException e) {
+      assertThat(e.status()).as(e.reason()).isEqualTo(ApiException.UNAVAILABLE);
+      return false;
+    }
   }
 
   private static SubscriberWrite card(int sim) {

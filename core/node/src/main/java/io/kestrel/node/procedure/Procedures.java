@@ -138,6 +138,7 @@ public final class Procedures {
               true,
               arrivedNanos,
               paced(delete.key(), delete.date().turn(), reply));
+      case Provision.Swap step -> change(turns.place(step, arrivedNanos), arrivedNanos, reply);
       case Provision.ClaimNumber claim -> change(turns.place(claim), arrivedNanos, reply);
       case ImsRequest.Query query -> query(query, arrivedNanos, reply);
       case ImsRequest.Challenge mar ->

@@ -51,6 +51,10 @@ final class WriteTurns {
     return delete.dated(place(delete.key(), delete.date(), sentNanos));
   }
 
+  Provision.Swap place(Provision.Swap step, long sentNanos) {
+    return step.dated(place(step.key(), step.date(), sentNanos));
+  }
+
   Provision.ClaimNumber place(Provision.ClaimNumber claim) {
     return claim.turn().isNone()
         ? claim

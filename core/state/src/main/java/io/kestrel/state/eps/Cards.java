@@ -49,6 +49,12 @@ final class Cards {
             .with(Attribute.SWAPPED_TO, Digits.unpack(successor));
   }
 
+  IntStream rowsThatNameAnother() {
+    return IntStream.range(0, successors.rows.size())
+        .filter(at -> successors.rows.get(at, SUCCESSOR) != Digits.NONE)
+        .map(at -> (int) successors.rows.get(at, SparseTable.KEY));
+  }
+
   long successor(int row) {
     return successors.get(row, SUCCESSOR);
   }

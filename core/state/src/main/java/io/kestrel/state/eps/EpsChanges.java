@@ -66,6 +66,7 @@ public final class EpsChanges {
 
       case Provision.Disown disown ->
           out.putByte(9).putLong(disown.imsi()).putLong(disown.msisdn());
+      case Provision.Swap swap -> out.put(swap);
       case Provision.Put put when put.otherVersion() != 0 && level.atLeast(Level.V8) ->
           write(
                   put.date(),
@@ -215,6 +216,7 @@ public final class EpsChanges {
               in.getBoolean(),
               readDate(in, level),
               in.getInt());
+      case 185 -> Provision.Swap.decode(in);
       case 12 ->
           new Provision.Delete(
               in.getLong(), in.getInt(), Provision.Delete.NO_SEQ, false, readDate(in, level));

@@ -64,6 +64,7 @@ public final class EpsPart implements Part<Request.EpsChange>, EpsAccess {
   public final Activities activities;
   public final VisitorsVectors visitorsVectors = new VisitorsVectors(this);
   public final RecentSwaps swaps = new RecentSwaps(this);
+  public final SwapIntents intents = new SwapIntents(this);
   public final Searches searches = new Searches(this);
   public final Rollbacks rollbacks = new Rollbacks(this);
   public final RecentRegistrations recent = new RecentRegistrations();
@@ -205,6 +206,7 @@ public final class EpsPart implements Part<Request.EpsChange>, EpsAccess {
       case Maintenance.EndSuspicion _ -> unlocated.end();
       case Provision.Disown disown -> provisioner.disown(entry, disown);
       case Provision.Put put -> swaps.put(entry, put);
+      case Provision.Swap _ -> throw new IllegalArgumentException("a swap writes to every part");
       case Provision.Delete delete -> provisioner.delete(entry, delete);
       case Provision.PutProfile put -> catalogueChanges.put(entry, put.items());
       case Provision.DeleteProfile delete ->
@@ -259,6 +261,7 @@ public final class EpsPart implements Part<Request.EpsChange>, EpsAccess {
       }
       chunks.addAll(RECENT_SWAPS, swaps.all());
       chunks.addAll(HELD_TEXTS, messageWaiting.held.all());
+      intents.save(chunks);
       chunks.addAll(SENT_APNS, sentApns.saved());
       if (!sentApns.arrivals.isEmpty()) {
         chunks.add(ARRIVALS, out -> RowSets.put(sentApns.arrivals, out));
@@ -283,6 +286,7 @@ public final class EpsPart implements Part<Request.EpsChange>, EpsAccess {
       case UNLOCATED_MARKS -> unlocated.loadMarksOfFormat8(in);
       case RECENT_SWAPS -> in.getAll(SwapStep::decode).forEach(swaps::add);
       case HELD_TEXTS -> in.getAll(HeldTexts.Hold::decode).forEach(messageWaiting.held::add);
+      case SwapIntents.CHUNK -> intents.load(in);
       case SENT_APNS -> sentApns.load(in);
       case HOME_SWEEP -> homeSweep.load(in);
       case ARRIVALS -> sentApns.arrivals.or(RowSets.rowsIn(in));

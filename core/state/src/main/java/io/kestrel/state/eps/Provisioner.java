@@ -351,7 +351,9 @@ final class Provisioner {
     if (state.subscribers.msisdn(row) == request.msisdn()) {
       return Refusal.CONFLICT.answer();
     }
-    state.subscribers.raiseVersion(row);
+    if (!state.intents.locks(request.imsi())) {
+      state.subscribers.raiseVersion(row); // Otherwise the swap's end does.
+    }
     state.messageWaiting.onNumberTaken(row, entry, request.msisdn());
     return Answer.DONE;
   }

@@ -5,20 +5,22 @@ import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.Provision;
 import io.kestrel.protocol.SimStatus;
 import io.kestrel.protocol.Subscriber;
+import io.kestrel.protocol.SwapIntent;
 import io.kestrel.protocol.SwapStep;
 import io.kestrel.state.entry.Applying;
 import io.kestrel.state.table.SubscriberTable;
 import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.List;
-import java.util.Queue;
 import java.util.stream.Stream;
 
 /** The last steps of SIM swaps, by which a backup mends a site's stale copy of the other SIM. */
 public final class RecentSwaps {
   private static final int MOST_BYTES = 64 << 10;
+  private static final int MOST_INHERITED = 16;
 
   private final EpsPart state;
-  private final Queue<SwapStep> steps = new ArrayDeque<>();
+  private final Deque<SwapStep> steps = new ArrayDeque<>();
   private int bytes;
   private boolean hasForgotten;
 
@@ -46,6 +48,39 @@ public final class RecentSwaps {
             put.otherVersion(),
             state.records.forBackup(row).withKeys(new byte[0]).withSeq(0))
         : new SwapStep(sim.imsi(), sim.reservedFor(), put.otherVersion(), null);
+  }
+
+  /**
+   * The steps by which a SIM got its service, from the first SIM on. Its successor keeps them too,
+   * so a copy that has missed a whole chain of swaps can be mended from its last SIM.
+   */
+  List<SwapStep> lineageOf(long imsi) {
+    Deque<SwapStep> lineage = new ArrayDeque<>();
+    long taker = imsi;
+    for (SwapStep step : steps.reversed()) {
+      boolean took = step.givenUp() == null && step.imsi() == taker;
+      if (took && lineage.size() < MOST_INHERITED) {
+        lineage.addFirst(step);
+        steps.reversed().stream()
+            .filter(gave -> gave.givenUp() != null)
+            .filter(gave -> gave.imsi() == step.otherImsi() && gave.otherImsi() == step.imsi())
+            .findFirst()
+            .ifPresent(gave ->
+                lineage.addFirst(
+                    SwapStep.ofLineage(gave.imsi(), step.imsi(), gave.otherVersion())));
+        taker = step.otherImsi();
+      }
+    }
+    return List.copyOf(lineage);
+  }
+
+  /** For the new SIM, whose own step has just been added. */
+  void inherit(List<SwapStep> lineage, SwapIntent intent, int takenVersion) {
+    SwapStep own = steps.removeLast();
+    bytes -= Encoder.bytesOf(own).length;
+    lineage.forEach(this::add);
+    add(SwapStep.ofLineage(intent.oldImsi(), intent.newImsi(), takenVersion));
+    add(own);
   }
 
   void add(SwapStep step) {

@@ -4,6 +4,7 @@ import io.kestrel.codec.Level;
 import io.kestrel.protocol.Absence;
 import io.kestrel.protocol.AccessToken;
 import io.kestrel.protocol.Agreement;
+import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.Apn;
 import io.kestrel.protocol.Attribute;
 import io.kestrel.protocol.Attributes;
@@ -32,6 +33,7 @@ import io.kestrel.protocol.ShSubscription;
 import io.kestrel.protocol.StaticAddress;
 import io.kestrel.protocol.Subscriber;
 import io.kestrel.protocol.Surcharge;
+import io.kestrel.protocol.SwapIntent;
 import io.kestrel.protocol.TariffFeatures;
 import io.kestrel.protocol.TokenList;
 import io.kestrel.protocol.Visit;
@@ -88,8 +90,26 @@ final class RandomCommands {
       }
       case 4 -> random.nextBoolean() ? new Command.Overtaken(site(), ulr()) : new Command.Sweep();
       case 5 -> rarely() ? ofALane() : new Command.Sweep();
+      case 6 -> new Command.Call(site(), random.nextBoolean() ? stepOfASwap() : change());
       default -> new Command.Call(site(), change());
     };
+  }
+
+  private Provision.Swap stepOfASwap() {
+    List<SwapIntent> open = List.copyOf(state.eps.intents.open());
+    if (open.isEmpty()) {
+      long from = imsi();
+      long to = imsi();
+      var intent =
+          new SwapIntent(from, state.eps.records.version(from), to, state.eps.records.version(to));
+      return new Provision.Swap(intent, SwapIntent.Step.OPEN, false, null, 0, WriteDate.PROMPT);
+    }
+    SwapIntent.Step step = oneOf(List.of(SwapIntent.Step.values()));
+    Answer.Given given =
+        step == SwapIntent.Step.TAKE
+            ? new Answer.Given(put(imsi()).subscriber().withImsData(ImsData.NONE), 1, List.of())
+            : null;
+    return new Provision.Swap(oneOf(open), step, rarely(), given, 1, WriteDate.PROMPT);
   }
 
   private Command ofALane() {

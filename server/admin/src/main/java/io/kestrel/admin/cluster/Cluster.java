@@ -4,7 +4,6 @@ import io.kestrel.api.ApiException;
 import io.kestrel.client.Arrival;
 import io.kestrel.client.NodeClient;
 import io.kestrel.client.Provisioning;
-import io.kestrel.client.ServiceCheck;
 import io.kestrel.client.SimSwap;
 import io.kestrel.client.Writer;
 import io.kestrel.codec.Endpoint;
@@ -144,6 +143,16 @@ public class Cluster {
     }
   }
 
+  /** The same for a feature that the former release had, whose callers should try again. */
+  public void pauseUntil(Level level, String feature) {
+    if (!level().atLeast(level)) {
+      throw new ApiException(
+          ApiException.UNAVAILABLE,
+          "nothing was changed: %s are paused until the upgrade is finalized. Send it again after 'hss cluster finalize'"
+              .formatted(feature));
+    }
+  }
+
   public static ApiException unfinalized(Level level, String feature) {
     return new ApiException(
         ApiException.CONFLICT,
@@ -273,11 +282,6 @@ public class Cluster {
   /** See {@link Provisioning#mendNumber}. */
   public Operation mendNumber(Subscriber stored) {
     return done -> Provisioning.mendNumber(client, stored, done);
-  }
-
-  /** See {@link ServiceCheck#confirm}. */
-  public Answer confirmService(Subscriber read) {
-    return repeatAll(List.of(done -> ServiceCheck.confirm(client, read, done))).getFirst();
   }
 
   public boolean isReady() {

@@ -81,8 +81,8 @@ public final class Refusals {
       case KEYS_MISSING -> ApiException.invalid(RowErrors.KEYS_MISSING);
       case SWAPPED ->
           new ApiException(
-              ApiException.CONFLICT,
-              "not stored, since a swap has moved the service to the new SIM, and cannot be called off");
+              ApiException.UNAVAILABLE,
+              "not stored, since a SIM swap holds this subscriber: send it again. A swap that an upgrade has interrupted ends once that is finalized");
       case OUT_OF_BOUNDS -> ApiException.invalid("a value is beyond what the nodes can store");
       case NO_ROOM_FOR_PLAN ->
           new ApiException(

@@ -30,17 +30,17 @@ import io.kestrel.protocol.Refusal;
 import io.kestrel.protocol.SimStatus;
 import io.kestrel.protocol.Subscriber;
 import io.kestrel.protocol.SubscriberState;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** Reads and changes one subscriber. */
 public final class SubscriberRoutes {
-  private static final int LOOKUPS_IN_A_SWAP = 10;
-
   private final Cluster cluster;
 
   public SubscriberRoutes(Cluster cluster) {
@@ -56,18 +56,7 @@ public final class SubscriberRoutes {
   }
 
   public void getByNumber(Context http) {
-    long msisdn = Fields.msisdn(http.pathParam("msisdn"));
-    for (int tries = 0; tries < LOOKUPS_IN_A_SWAP; tries++) {
-      SubscriberState state = holderOf(http, msisdn);
-      Answer current = cluster.confirmService(state.subscriber());
-      if (!Refusal.CONFLICT.matches(current)) {
-        Refusals.expect(current, Answer.Done.class);
-        show(http, state);
-        return;
-      }
-    }
-    throw new ApiException(
-        ApiException.UNAVAILABLE, "a SIM swap is moving a change of this number: ask again");
+    show(http, holderOf(http, Fields.msisdn(http.pathParam("msisdn"))));
   }
 
   private SubscriberState holderOf(Context http, long msisdn) {
@@ -101,7 +90,7 @@ public final class SubscriberRoutes {
   public void put(Context http) {
     SubscriberWrite body = Bodies.parseSubscriber(http, true);
     Subscriber wanted = body.toSubscriber(imsi(http));
-    answer(http, onStored(http, stored -> plan(http, body, wanted, stored)));
+    answer(http, change(http, body, _ -> wanted));
   }
 
   public void patch(Context http) {
@@ -109,12 +98,37 @@ public final class SubscriberRoutes {
     if (Holder.of(http).is(AccessToken.Role.CARE) && !changes.setsOnlyTheBar()) {
       throw Holder.of(http).mayNot("change any field but barred");
     }
-    answer(
+    answer(http, change(http, changes, stored -> changes.over(requireNonNull(stored))));
+  }
+
+  /** A change of the service that has waited for its SIM's swap goes to the new SIM. */
+  private Answer change(
+      Context http, SubscriberWrite body, Function<@Nullable Subscriber, Subscriber> over) {
+    List<Subscriber> inASwap = new ArrayList<>();
+    return onStored(
         http,
-        onStored(
-            http,
-            stored ->
-                plan(http, changes, changes.over(requireNonNull(stored).subscriber()), stored)));
+        imsi(http),
+        stored -> {
+          Subscriber sim = stored == null ? null : stored.subscriber();
+          if (sim != null && sim.status() == SimStatus.SWAPPING) {
+            inASwap.add(sim);
+          } else if (sim != null
+              && sim.status() == SimStatus.SWAPPED
+              && !inASwap.isEmpty()
+              && WriteIntent.meansTheService(over.apply(inASwap.getLast()), inASwap.getLast())) {
+            return () -> changeSuccessor(http, body, over::apply, inASwap.getLast());
+          }
+          return plan(http, body, over.apply(sim), stored);
+        });
+  }
+
+  private Answer changeSuccessor(
+      Context http, SubscriberWrite body, UnaryOperator<Subscriber> over, Subscriber old) {
+    Holder.of(http).requireOwn(old.successor());
+    return onStored(
+        http,
+        old.successor(),
+        next -> plan(http, body, WriteIntent.moved(body, over, old, next), next));
   }
 
   public void delete(Context http) {
@@ -122,7 +136,7 @@ public final class SubscriberRoutes {
     Answer answer =
         Condition.of(http).isEmpty()
             ? delete(http, Provisioning.ALWAYS)
-            : onStored(http, stored -> () -> delete(http, Provisioning.asRead(stored)));
+            : onStored(http, imsi, stored -> () -> delete(http, Provisioning.asRead(stored)));
     Refusals.expect(answer, Answer.Done.class);
     http.json(Map.of("deleted", Digits.unpack(imsi)));
   }
@@ -155,13 +169,13 @@ public final class SubscriberRoutes {
    * saves a round trip. That copy may be stale, so no refusal rests on it.
    */
   private Answer onStored(
-      Context http, Function<@Nullable SubscriberState, Supplier<Answer>> plan) {
+      Context http, long imsi, Function<@Nullable SubscriberState, Supplier<Answer>> plan) {
     Condition condition = Condition.of(http);
     long beganNanos = System.nanoTime();
     for (boolean fresh = false;
         System.nanoTime() - beganNanos < Writer.PATIENCE_NANOS;
         fresh = true) {
-      SubscriberState stored = find(imsi(http), fresh);
+      SubscriberState stored = find(imsi, fresh);
       Supplier<Answer> checked;
       try {
         require(http, condition, stored);

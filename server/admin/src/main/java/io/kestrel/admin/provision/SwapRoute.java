@@ -34,6 +34,7 @@ public final class SwapRoute {
       throw ApiException.invalid("to must be another IMSI: for new keys alone, change k and opc");
     }
     cluster.require(Level.V7, "A SIM swap");
+    cluster.pauseUntil(Level.V9, "SIM swaps");
     AuditLog.announce(http, body);
     Condition condition = Condition.of(http);
     SimSwap swap =
@@ -46,7 +47,9 @@ public final class SwapRoute {
     if (Refusal.CONFLICT.matches(answer) && !swap.objection().isEmpty()) {
       throw new ApiException(ApiException.CONFLICT, swap.objection());
     }
-    if (Refusals.isTransient(answer) || Refusal.STRAGGLER.matches(answer)) {
+    if (Refusals.isTransient(answer)
+        || Refusal.STRAGGLER.matches(answer)
+        || Refusal.SWAPPED.matches(answer)) {
       throw new ApiException(
           ApiException.UNAVAILABLE, "the swap may have begun, and has not ended: send it again");
     }

@@ -1,7 +1,9 @@
 package io.kestrel.admin.provision;
 
+import io.kestrel.admin.cluster.SqnMark;
 import io.kestrel.api.ApiException;
 import io.kestrel.api.ImsDataSpec;
+import io.kestrel.api.ServiceRules;
 import io.kestrel.api.SubscriberWrite;
 import io.kestrel.protocol.Attribute;
 import io.kestrel.protocol.Digits;
@@ -9,7 +11,10 @@ import io.kestrel.protocol.ImsData;
 import io.kestrel.protocol.RepositoryData;
 import io.kestrel.protocol.SimStatus;
 import io.kestrel.protocol.Subscriber;
+import io.kestrel.protocol.SubscriberState;
 import java.util.Objects;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /** Refuses a write that would not do to the stored record what its sender means. */
 final class WriteIntent {
@@ -28,6 +33,33 @@ final class WriteIntent {
           ApiException.CONFLICT,
           "this would activate a SIM that is in stock or swapped: give its status");
     }
+  }
+
+  /** Whether a write of a SIM in a swap is meant for its customer, and not for its card. */
+  static boolean meansTheService(Subscriber wanted, Subscriber swapping) {
+    return wanted.status() == SimStatus.ACTIVE
+        || (wanted.status() == SimStatus.SWAPPING && !wanted.hasServiceOf(swapping));
+  }
+
+  /** Such a write, for the new SIM. Only a bar, a plan and addresses can follow the service. */
+  static Subscriber moved(
+      SubscriberWrite body,
+      UnaryOperator<Subscriber> over,
+      Subscriber old,
+      @Nullable SubscriberState next) {
+    if (next != null && next.subscriber().status() == SimStatus.ACTIVE) {
+      Subscriber service =
+          old.withServiceOf(next.subscriber()).becoming(SimStatus.SWAPPING, old.successor());
+      Subscriber wanted = over.apply(service);
+      if (wanted.status() == SimStatus.SWAPPING
+          && wanted.msisdn() == old.msisdn()
+          && wanted.imsData() == null
+          && (body.sqn() == null || SqnMark.mayBeOn(body.sqn()))
+          && wanted.changesNothingIn(old.withServiceOf(wanted))) {
+        return next.subscriber().withServiceOf(wanted).becoming(SimStatus.ACTIVE, Digits.NONE);
+      }
+    }
+    throw ServiceRules.swappedTo(old.successor());
   }
 
   /** A document that was only shown has an earlier number than the stored one, or its content. */

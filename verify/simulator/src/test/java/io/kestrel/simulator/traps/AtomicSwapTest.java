@@ -8,15 +8,15 @@ import static io.kestrel.simulator.traps.NumberMovesInASwapTest.stock;
 import static io.kestrel.simulator.traps.NumberMovesInASwapTest.swap;
 import static io.kestrel.simulator.traps.Story.A;
 import static io.kestrel.simulator.traps.Story.B;
-import static io.kestrel.simulator.world.World.MS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.check.TestSubscribers;
 import io.kestrel.client.Arrival;
 import io.kestrel.client.NodeClient;
 import io.kestrel.client.Provisioning;
-import io.kestrel.client.ServiceCheck;
 import io.kestrel.client.SimSwap;
+import io.kestrel.codec.Level;
+import io.kestrel.codec.Release;
 import io.kestrel.node.Tuning;
 import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.Attribute;
@@ -32,7 +32,10 @@ import io.kestrel.protocol.Request;
 import io.kestrel.protocol.SimStatus;
 import io.kestrel.protocol.Subscriber;
 import io.kestrel.protocol.SubscriberState;
+import io.kestrel.protocol.SwapIntent;
 import io.kestrel.protocol.Timings;
+import io.kestrel.protocol.WriteDate;
+import io.kestrel.simulator.cluster.Host;
 import io.kestrel.simulator.traps.LostNumbersTest.Call;
 import io.kestrel.simulator.traps.SwapModel.Act;
 import io.kestrel.simulator.traps.SwapModel.Sim;
@@ -73,16 +76,114 @@ class AtomicSwapTest {
 
   @ParameterizedTest
   @CsvSource({"500, true", "500, false", "501, true", "501, false"})
-  void aBarOfEitherSimHoldsAtTheNewOneWhenItIsAnswered(int sim, boolean hasNumbers) {
+  void aBarOfEitherSimWaitsForTheSwap(int sim, boolean hasNumbers) {
     tell(s -> {
       List<Answer> swapped = begin(s, hasNumbers);
       s.runUpTo(1000);
       assertThat(all(s, B, List.of(bar(sim)))).allMatch(Answer.Stored.class::isInstance);
-      assertThat(read(s, NEW).subscriber().barred()).isTrue();
+      assertThat(read(s, OLD).subscriber().status()).isEqualTo(SimStatus.SWAPPED);
       s.run(3000);
       assertThat(swapped).containsExactly(Answer.DONE);
       assertThat(all(s, B, List.of(swap(OLD)))).containsExactly(Answer.DONE);
-      assertThat(read(s, NEW).subscriber().barred()).isTrue();
+      assertThat(read(s, sim).subscriber().barred()).isTrue();
+    });
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {OLD, NEW})
+  void thePartitionsThemselvesRefuseAWriteOfALockedSim(int sim) {
+    tell(s -> {
+      begin(s, true);
+      SubscriberState read = read(s, sim);
+      Subscriber barred = with(read.subscriber(), true, read.subscriber().attributes());
+      Call put = call(new Provision.Put(barred, read.version()));
+      Call delete = call(new Provision.Delete(packedImsi(sim), read.version()));
+      assertThat(all(s, A, List.of(put, delete))).allMatch(Refusal.CONFLICT::matches);
+    });
+  }
+
+  @Test
+  void aSwapThatItsCallerNeverDecidedEndsForGood() {
+    tell(s -> {
+      add(s, true);
+      Map<Long, Sim> before = sims(s);
+      var intent =
+          new SwapIntent(
+              packedImsi(OLD), read(s, OLD).version(), packedImsi(NEW), read(s, NEW).version());
+      assertThat(take(s, intent, SwapIntent.Step.OPEN)).isInstanceOf(Answer.Stored.class);
+      s.run(UNTIL_THE_CLUSTER_FINISHES_MILLIS);
+      assertThat(read(s, NEW).subscriber().reservedFor()).isEqualTo(Digits.NONE);
+      assertThat(take(s, intent, SwapIntent.Step.GIVE)).matches(Refusal.CONFLICT::matches);
+      assertThat(sims(s)).isEqualTo(before);
+    });
+  }
+
+  private static Answer take(Story s, SwapIntent intent, SwapIntent.Step step) {
+    var request = new Provision.Swap(intent, step, false, null, 0, WriteDate.PROMPT);
+    return all(s, A, List.of(call(request))).getFirst();
+  }
+
+  /** The steps are the puts of release 0.8.1: it reserves, decides, copies and retires. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 4})
+  void finalizingEndsASwapThatTheFormerReleaseLeftOpen(int steps) {
+    Story.tellAt(
+        Release.PREVIOUS,
+        1,
+        Tuning.DEFAULT,
+        s -> {
+          add(s, true);
+          Subscriber old = read(s, OLD).subscriber();
+          Subscriber next = read(s, NEW).subscriber();
+          for (Subscriber step :
+              List.of(
+                      next.becoming(SimStatus.STOCK, old.imsi()),
+                      old.becoming(SimStatus.SWAPPING, next.imsi()),
+                      next.withServiceOf(old).becoming(SimStatus.ACTIVE, old.imsi()),
+                      old.retired(next.imsi()))
+                  .subList(0, steps)) {
+            int version = read(s, step.imsi() == old.imsi() ? OLD : NEW).version();
+            all(s, A, List.of(call(new Provision.Put(step, version))));
+            if (step.msisdn() == old.msisdn() && steps == 4) {
+              all(s, A, List.of(call(new Provision.ClaimNumber(old.msisdn(), next.imsi(), 1))));
+            }
+          }
+          assertThat(all(s, B, List.of(bar(NEW)))).allMatch(Refusal.SWAPPED::matches);
+          for (Host host : s.cluster.hosts()) {
+            host.install(Release.CURRENT);
+            host.restart();
+            s.run(2000);
+          }
+          all(
+              s,
+              A,
+              List.of((client, done) -> {
+                client.raiseLevel(Level.LATEST);
+                done.accept(Answer.DONE);
+              }));
+          s.run(UNTIL_THE_CLUSTER_FINISHES_MILLIS);
+          int holder = steps == 1 ? OLD : NEW;
+          assertThat(read(s, holder).subscriber().hasServiceOf(customer(OLD, true))).isTrue();
+          assertThat(foundByNumber(s)).isEqualTo(packedImsi(holder));
+          assertThat(all(s, B, List.of(bar(OLD), bar(NEW))))
+              .allMatch(Answer.Stored.class::isInstance);
+          clear(s);
+        });
+  }
+
+  @Test
+  void aSwapEndsThoughANodeRestartsOrASiteIsLostAtAnyStep() {
+    tell(s -> {
+      begin(s, true);
+      s.runUpTo(2000);
+      s.node(B).restart();
+      s.runUpTo(1000);
+      s.network.isolate(A);
+      s.run(UNTIL_THE_CLUSTER_FINISHES_MILLIS);
+      assertThat(read(s, OLD).subscriber().status()).isEqualTo(SimStatus.SWAPPED);
+      assertThat(foundByNumber(s)).isEqualTo(packedImsi(NEW));
+      assertThat(read(s, NEW).subscriber().reservedFor()).isEqualTo(Digits.NONE);
+      s.heal();
     });
   }
 
@@ -100,13 +201,11 @@ class AtomicSwapTest {
   }
 
   @Test
-  void aSwapThatWasGivenUpUndoesNoBarOfItsNewSimBeforeFinalizing() {
-    Story.tellBeforeFinalizing(
-        4,
-        s -> {
-          add(s, true);
-          assertThatALateSwapYields(s);
-        });
+  void aSwapThatWasGivenUpUndoesNoBarOfItsNewSim() {
+    tell(s -> {
+      add(s, true);
+      assertThatALateSwapYields(s);
+    });
   }
 
   @Test
@@ -116,19 +215,6 @@ class AtomicSwapTest {
       leaveOpen(s, OLD, NEW);
       assertThatALateSwapYields(s);
     });
-  }
-
-  @Test
-  void theSameHoldsBeforeAnUpgradeIsFinalized() {
-    Story.tellBeforeFinalizing(
-        4,
-        s -> {
-          for (boolean hasNumbers : List.of(true, false, true, false)) {
-            add(s, hasNumbers);
-            new Race(s).run(false);
-            clear(s);
-          }
-        });
   }
 
   @Test
@@ -177,24 +263,6 @@ class AtomicSwapTest {
       assertThat(all(s, A, List.of(swap(OLD)))).containsExactly(Answer.DONE);
       assertThat(read(s, NEW).subscriber().barred()).isTrue();
     });
-  }
-
-  @Test
-  void beforeFinalizingASwapStoresNothingThatTheFormerReleaseRefuses() {
-    Story.tellBeforeFinalizing(
-        4,
-        s -> {
-          List<Answer> answers = begin(s, true);
-          while (answers.isEmpty()) {
-            assertThat(read(s, NEW).subscriber().reservedFor()).isEqualTo(Digits.NONE);
-          }
-          assertThat(answers).containsExactly(Answer.DONE);
-          leaveOpen(s, RIVAL, SPARE);
-          assertThat(all(s, B, List.of(swap(RIVAL, SPARE), swap(RIVAL, SPARE))))
-              .containsOnly(Answer.DONE);
-          assertThat(read(s, SPARE).subscriber().hasServiceOf(customer(RIVAL, true))).isTrue();
-          clear(s);
-        });
   }
 
   @Test
@@ -486,40 +554,6 @@ class AtomicSwapTest {
     return (client, done) -> client.call(request, client.nowNanos(), done);
   }
 
-  @Test
-  void aBarThatWasReadByNumberStays() {
-    Story.tell(s -> {
-      for (int millis = 600; millis < 1600; millis += 50) {
-        int old = millis;
-        all(s, A, List.of(LostNumbersTest.put(old, old), stock(old + 1)));
-        List<Answer> answers = new ArrayList<>();
-        s.agent(A).administer(swap(old), answers::add);
-        s.world.after(millis * MS, () -> s.agent(B).administer(bar(old), answers::add));
-        var find = new Request.FindNumber(packedMsisdn(old), true);
-        Call byNumber =
-            (client, done) ->
-                client.call(
-                    find,
-                    client.nowNanos(),
-                    claim ->
-                        client.call(
-                            new Provision.Get(((Answer.Claim) claim).imsi(), true),
-                            client.nowNanos(),
-                            done));
-        List<Boolean> bars = new ArrayList<>();
-        while (answers.size() < 2) {
-          if (all(s, A, List.of(byNumber)).getFirst() instanceof Answer.Found(SubscriberState read)
-              && read.subscriber().msisdn() == packedMsisdn(old)
-              && isConfirmed(s, read.subscriber())) {
-            bars.add(read.subscriber().barred());
-          }
-        }
-        assertThat(bars).as("the bars that were read").isNotEmpty().isSorted();
-        all(s, A, List.of(delete(old), delete(old + 1)));
-      }
-    });
-  }
-
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
   void aLookUpByNumberFindsTheNewSimAsSoonAsItServes(boolean agentDies) {
@@ -537,11 +571,6 @@ class AtomicSwapTest {
 
   private static long foundByNumber(Story s) {
     return ((Answer.Absent) all(s, B, List.of(LostNumbersTest.find(OLD))).getFirst()).imsi();
-  }
-
-  private static boolean isConfirmed(Story s, Subscriber read) {
-    Call check = (client, done) -> ServiceCheck.confirm(client, read, done);
-    return all(s, A, List.of(check)).getFirst() instanceof Answer.Done;
   }
 
   private static Call bar(int sim) {

@@ -27,7 +27,6 @@ import io.kestrel.protocol.SimStatus;
 import io.kestrel.protocol.Subscriber;
 import io.kestrel.protocol.SwapStep;
 import io.kestrel.simulator.traps.LostNumbersTest.Call;
-import io.kestrel.testing.FailsOnlyWith;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -38,7 +37,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The known issues of writes and backups that need faults. */
 class OpenProvisioningBugsTest {
@@ -52,13 +50,10 @@ class OpenProvisioningBugsTest {
     assertThatTheLastSimHasTheNumber(copies, deletes);
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "journal/bugs/local-backup-holds-half-a-swap.md",
-      withExceptions = AssertionError.class)
-  @FailsOnlyWith("\\[the SIMs with the number]")
-  void norASwapWithoutTheOneBeforeIt() {
-    assertThatTheLastSimHasTheNumber("SSC", false);
+  @ParameterizedTest
+  @CsvSource({"SSC, false", "SSC, true", "SSSC, false", "CSSC, false", "SSCS, false"})
+  void norASwapWithoutTheOneBeforeIt(String copies, boolean deletes) {
+    assertThatTheLastSimHasTheNumber(copies, deletes);
   }
 
   @ParameterizedTest
