@@ -25,7 +25,7 @@ final class Browser implements AutoCloseable {
   private final ChromeDriver driver;
 
   /** Skips the test where there is no Chromium. */
-  Browser(Path profile) {
+  Browser(Path profile, String... flags) {
     Optional<File> chromium = onPath("chromium");
     Optional<File> chromedriver = onPath("chromedriver");
     if (chromium.isEmpty() || chromedriver.isEmpty()) {
@@ -44,7 +44,8 @@ final class Browser implements AutoCloseable {
                 "--disable-component-update",
                 "--disable-sync",
                 "--window-size=1200,1400",
-                "--user-data-dir=" + profile);
+                "--user-data-dir=" + profile)
+            .addArguments(flags);
     if (System.getProperty("user.name").equals("root")) {
       options.addArguments("--no-sandbox"); // It does not start as root otherwise.
     }

@@ -141,13 +141,25 @@ class ConsoleChangesTest {
     assertThat(browser.text("#listed, #matches")).isBlank();
   }
 
-  /** A browser keeps either the whole page, or else its fields. */
-  @ParameterizedTest
-  @ValueSource(booleans = {true, false})
-  void anEarlierPageOfTheTabKeepsNothingForTheNextUser(boolean keptWhole) throws Exception {
-    if (!keptWhole) {
-      browser.run("navigator.locks.request('held', () => new Promise(() => {}))");
+  @Test
+  void aPageThatTheBrowserKeptShowsNothingToTheNextUser() throws Exception {
+    leaveSignOutAndGoBack();
+  }
+
+  @Test
+  void theBrowserRestoresNoFieldForTheNextUser() throws Exception {
+    Browser usual = browser;
+    try (var other = new Browser(work.resolve("other"), "--disable-back-forward-cache")) {
+      browser = other;
+      browser.open(lab.admin());
+      signIn(lab.token());
+      leaveSignOutAndGoBack();
+    } finally {
+      browser = usual;
     }
+  }
+
+  private void leaveSignOutAndGoBack() throws Exception {
     find(number, customer);
     browser.fill("#peer-filter", number);
     browser.fill("#item-filter", number);
