@@ -3,6 +3,9 @@ realm: epc.mnc001.mcc001.3gppnetwork.org
 hssHost: hss.epc.mnc001.mcc001.3gppnetwork.org
 partitions: 96 # Fixed for the life of the cluster. Enough for 48 shards a site.
 roundTripMillis: 60 # The longest between two sites.
+# With true, two sites resume by themselves after a power cut. Set it only if no
+# disk or machine is ever put back to a snapshot or backup: see docs/install.md.
+trustDisks: false
 # Every node holds an agent, unless its site lists 'agents' that are processes of their own.
 sites:
   - name: a

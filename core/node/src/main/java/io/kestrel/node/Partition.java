@@ -28,6 +28,7 @@ import io.kestrel.raft.Generation;
 import io.kestrel.raft.Hearing;
 import io.kestrel.raft.Position;
 import io.kestrel.raft.Replica;
+import io.kestrel.raft.Start;
 import io.kestrel.raft.StateMachine;
 import io.kestrel.state.PartitionMachine;
 import io.kestrel.state.PartitionState;
@@ -36,12 +37,16 @@ import org.jspecify.annotations.Nullable;
 
 /** This site's replica of one partition: its log, state, lane and procedures, and its readiness. */
 final class Partition implements Checkpoints.Subject {
+  /** No election takes as long as so many calls, so later ones would wait in vain. */
+  private static final int BLOCKED_CALLS = 4;
+
   final Replica<Answer> replica;
   final PartitionMachine machine;
   final PartitionLog log;
   final Lane lane;
   final Deliveries deliveries;
   final Tenure tenure;
+  final Fork fork;
   final Reception reception;
 
   boolean appliesSoon;
@@ -114,6 +119,7 @@ final class Partition implements Checkpoints.Subject {
             () -> shard.neighbours.anotherSiteRuns(id));
     procedures = new Procedures(context, log, lane, authentication, keys, deliveries::routeOf);
 
+    fork = new Fork(id, context, log);
     upkeep = new Upkeep(this, shard);
     reception = new Reception(this, shard, procedures, upkeep);
     announced = new ToShard.Hosting(id, 0, Readiness.RECOVERING, 0, 0, 0);
@@ -138,9 +144,12 @@ final class Partition implements Checkpoints.Subject {
     return true;
   }
 
-  void start(boolean vouched) {
+  void start(Start kind) {
     // In a move, 0.8.1 may have released this replica, and its successor take the next epoch.
-    replica.start(vouched && log.state().movingSite() != context.site());
+    replica.start(log.state().movingSite() == context.site() ? Start.DOUBTFUL : kind);
+    if (replica.isTrusted()) {
+      lane.keepAfterReboot(log.state().epochs);
+    }
     if (replica.isRecovering()) {
       ring.begin(lane);
     } else {
@@ -196,6 +205,7 @@ final class Partition implements Checkpoints.Subject {
       return;
     }
     tenure.tick();
+    fork.tick();
     replica.tick();
     timeline.tick(replica.appliedIndex(), servingSites());
     watchOwner();
@@ -289,6 +299,10 @@ final class Partition implements Checkpoints.Subject {
 
   long nanosSinceStart() {
     return context.nanosSince(startNanos);
+  }
+
+  long ownerlessNanos() {
+    return context.listenedNanos() - ownedNanos;
   }
 
   boolean isAwayFromHome() {
@@ -497,7 +511,8 @@ final class Partition implements Checkpoints.Subject {
       ownedNanos = context.listenedNanos();
     }
     boolean inTouch = watchLinks();
-    log.setRefusing(!owned && (isCutOff() || isApart()));
+    boolean blocked = ownerlessNanos() > BLOCKED_CALLS * context.timings.callNanos();
+    log.setRefusing(!owned && (isCutOff() || isApart() || blocked));
     log.setBetterElsewhere(isLagging() && shard.neighbours.anotherSiteServes(id));
     boolean ownerServes = owned && !log.isOwner() && shard.neighbours.servesAt(replica.owner(), id);
     keys.tick(
@@ -556,7 +571,7 @@ final class Partition implements Checkpoints.Subject {
     if (phase != Phase.RUNNING) {
       return Readiness.RECOVERING;
     }
-    boolean ownerless = context.listenedNanos() - ownedNanos >= context.timings.callNanos();
+    boolean ownerless = ownerlessNanos() >= context.timings.callNanos();
     // Until it has once been current, it could neither send a copy nor disown it.
     boolean unready = isCutOff() || ownerless || isLagging() || !log.wasEverCurrent();
     return unready ? Readiness.ISOLATED : Readiness.SERVING;

@@ -307,6 +307,21 @@ final class PartitionEnvironment extends GroupCommit.Writer implements Environme
   }
 
   @Override
+  public void onLeftBehind() {
+    partition.fork.onLeftBehind();
+  }
+
+  @Override
+  public void onLostHistory() {
+    partition.fork.onLostHistory();
+  }
+
+  @Override
+  public boolean trustsDisks() {
+    return shard.settings.tuning().trustsDisks();
+  }
+
+  @Override
   public void onForeign() {
     throw SupersededException.byFounding(partition.id());
   }

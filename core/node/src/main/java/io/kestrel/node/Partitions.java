@@ -1,5 +1,7 @@
 package io.kestrel.node;
 
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
 import io.kestrel.codec.Decoder;
 import io.kestrel.codec.Encodable;
 import io.kestrel.codec.Endpoint;
@@ -13,6 +15,7 @@ import io.kestrel.protocol.Counter;
 import io.kestrel.protocol.Readiness;
 import io.kestrel.protocol.ToAgent;
 import io.kestrel.raft.Generation;
+import io.kestrel.raft.Start;
 import io.kestrel.store.Replay;
 import io.kestrel.store.Store;
 import java.util.ArrayList;
@@ -142,7 +145,7 @@ final class Partitions implements Replay {
     }
     for (Partition partition : hosted) {
       partition.tenure.noteDescent();
-      partition.start(vouched);
+      partition.start(vouched ? Start.VOUCHED : damaged ? Start.DOUBTFUL : Start.REBOOTED);
     }
     leftovers.stream().forEach(store::deleteSnapshot);
   }
@@ -224,6 +227,10 @@ final class Partitions implements Replay {
     return List.of(
         new Counter("replicas_standing_in", hosted.stream().filter(Partition::standsIn).count()),
         new Counter("replicas_withheld", hosted.stream().filter(this::isWithheld).count()),
+        new Counter(
+            "ownerless_seconds",
+            NANOSECONDS.toSeconds(
+                hosted.stream().mapToLong(Partition::ownerlessNanos).max().orElse(0))),
         new Counter("replicas_retired", retirees.size()),
         new Counter("drained", shard.placement.drained ? 1 : 0),
         new Counter("replicas_without_standby", standbys.missing()),
@@ -317,7 +324,7 @@ final class Partitions implements Replay {
     if (arrivals.hasStandby(id)) {
       arrivals.promote(id);
     } else {
-      create(id).start(false);
+      create(id).start(Start.DOUBTFUL);
     }
   }
 

@@ -28,6 +28,15 @@ public final class SupersededException extends RuntimeException {
         true);
   }
 
+  static SupersededException byLostHistory(int partition) {
+    return new SupersededException(
+        "this data folder holds acknowledged changes that the other sites lack (partition "
+            + partition
+            + "), since they went on from a disk that was old or lost; keep it: while both other"
+            + " sites serve, move it aside and start again with an empty one",
+        true);
+  }
+
   static SupersededException byProcess(int partition) {
     return new SupersededException(
         "another process has taken this node's place (partition "

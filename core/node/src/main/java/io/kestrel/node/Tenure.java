@@ -3,6 +3,7 @@ package io.kestrel.node;
 import io.kestrel.codec.Level;
 import io.kestrel.node.link.Descent;
 import io.kestrel.raft.Doubt;
+import io.kestrel.raft.Start;
 import java.util.stream.IntStream;
 
 /** Takes a copy of a partition through its {@link Dormancy}, and knows whose copy it is. */
@@ -78,7 +79,7 @@ final class Tenure {
     enter(
         Dormancy.WAKING,
         shard.context.level().atLeast(Level.V8) ? RecordKind.ROUSE : RecordKind.WAKE);
-    partition.start(false);
+    partition.start(Start.DOUBTFUL);
   }
 
   void tick() {
@@ -112,6 +113,7 @@ final class Tenure {
   void distrust() {
     descent = Descent.UNKNOWN;
     partition.lane.setDamaged(true);
+    partition.lane.stopKeeping();
   }
 
   /**

@@ -18,6 +18,7 @@ import io.kestrel.protocol.Topology;
  * @param suspendNanos how long a site's replica must be silent before it is suspended; the cluster
  *     file sets it
  * @param patience so it does this
+ * @param trustsDisks and this: whether an undamaged disk counts as whole after a reboot
  */
 public record Tuning(
     long windowSeqs,
@@ -29,7 +30,8 @@ public record Tuning(
     long maxLogBytes,
     long settleNanos,
     long suspendNanos,
-    Patience patience) {
+    Patience patience,
+    boolean trustsDisks) {
   public static final Tuning DEFAULT =
       new Tuning(1 << 14, 16, 16_384, 4096, 64L << 20, 16L << 30, 3_000_000_000L, 60_000_000_000L);
 
@@ -54,7 +56,8 @@ public record Tuning(
         maxLogBytes,
         settleNanos,
         suspendNanos,
-        Patience.DEFAULT);
+        Patience.DEFAULT,
+        false);
   }
 
   /** Gives fewer partitions more each, so that the cluster can do as much as with the default. */
@@ -70,7 +73,8 @@ public record Tuning(
         maxLogBytes,
         settleNanos,
         suspendNanos,
-        patience);
+        patience,
+        trustsDisks);
   }
 
   public Tuning suspendingAfter(long nanos) {
@@ -78,6 +82,14 @@ public record Tuning(
   }
 
   public Tuning waiting(long forASiteNanos, Patience forANode) {
+    return withSettings(forASiteNanos, forANode, trustsDisks);
+  }
+
+  public Tuning trustingDisks(boolean trusts) {
+    return withSettings(suspendNanos, patience, trusts);
+  }
+
+  private Tuning withSettings(long forASiteNanos, Patience forANode, boolean trusts) {
     return new Tuning(
         windowSeqs,
         ceilingEpochs,
@@ -88,6 +100,7 @@ public record Tuning(
         maxLogBytes,
         settleNanos,
         forASiteNanos,
-        forANode);
+        forANode,
+        trusts);
   }
 }

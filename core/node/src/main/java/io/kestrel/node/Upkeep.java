@@ -76,7 +76,7 @@ final class Upkeep {
   private void recoverLane() {
     Command recovery = lane.recovery(log.state().epochs, replica.waiver(), replica.overlap());
     if (recovery == null) {
-      laneChore.query(() -> lane.beginRecovery(log.state().epochs));
+      laneChore.query(() -> lane.beginRecovery(log.state().epochs, replica.isTrusted()));
     } else {
       laneChore.submit(recovery);
     }

@@ -115,9 +115,9 @@ final class Applier<R> {
     hardState.log.trimTo(Math.min(appliedIndex, Math.max(unneededIndex, bound)));
   }
 
-  void install(StateMachine.Sink state, Position position, int suspendedSite) {
+  void install(StateMachine.Sink state, Base base) {
     env.count(Environment.Event.STATE_INSTALLED);
-    hardState.reset(position, suspendedSite);
+    hardState.reset(base);
     onLoaded();
     state.install();
     proposals.onHistorySkipped();

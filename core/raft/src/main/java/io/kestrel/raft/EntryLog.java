@@ -50,6 +50,7 @@ final class EntryLog {
   private @Nullable Shelved lastRead;
   private @Nullable Page lastReadPage;
 
+  private final Eras eras = new Eras();
   private long baseIndex;
   private long baseTerm;
   private long lastIndex;
@@ -104,6 +105,15 @@ final class EntryLog {
         && termAt(position.index()) == position.term();
   }
 
+  /** Whether it is known not to have had an entry that another replica has committed. */
+  boolean lacks(Position committed) {
+    return committed.index() >= baseIndex ? !contains(committed) : eras.endedBefore(committed);
+  }
+
+  List<Position> eraEndsBefore(long index) {
+    return eras.endsBefore(index);
+  }
+
   Entry get(long index) {
     Page page = pageOf(index);
     return new Entry(page.bytes.array(), page.starts[slotOf(index)]);
@@ -124,6 +134,10 @@ final class EntryLog {
   /** Puts an entry at an index, dropping those from there on. */
   void put(long index, Entry entry) {
     check(index > baseIndex && index <= lastIndex + 1, "a log has no gap");
+    boolean beginsATerm = index <= lastIndex || entry.term() != lastTerm;
+    if (beginsATerm) {
+      eras.onPut(positionAt(index - 1), entry.term());
+    }
     Page page = lastPage;
     if (page == null || index <= lastIndex || slotOf(index) == 0) {
       page = endAt(index);
@@ -133,7 +147,7 @@ final class EntryLog {
     oversizeBytes -= page.oversizeBytes();
     entry.encode(page.bytes);
     oversizeBytes += page.oversizeBytes();
-    if (index <= lastIndex || entry.term() != lastTerm) {
+    if (beginsATerm) {
       lastTermAfter = index - 1;
       lastTerm = entry.term();
     }
@@ -148,7 +162,10 @@ final class EntryLog {
     }
   }
 
-  void reset(Position base) {
+  void reset(Position base, List<Position> eraEnds) {
+    eras.reset(eraEnds);
+    lastTerm = base.term();
+    lastTermAfter = base.index();
     drop(0, pages.size());
     lastPage = null;
     baseIndex = base.index();

@@ -147,6 +147,19 @@ public interface Environment {
    */
   void onWaived();
 
+  /**
+   * The other sites went on without an entry that this replica has committed. It follows nobody.
+   */
+  void onLeftBehind();
+
+  /**
+   * This owner has learned that its log went on without an entry that another site has committed.
+   */
+  void onLostHistory();
+
+  /** Whether the operator vouches that no disk is ever put back to an earlier state. */
+  boolean trustsDisks();
+
   /** Both other sites belong to another founding of the cluster. This process must stop. */
   void onForeign();
 
@@ -167,6 +180,7 @@ public interface Environment {
     STATE_INSTALLED,
     RECOVERY_BEGUN,
     RECOVERY_FROM_ONE_SITE,
+    RECOVERY_ON_TRUST,
     SITE_SUSPENDED,
     SITE_READMITTED,
     SITE_WAIVED,

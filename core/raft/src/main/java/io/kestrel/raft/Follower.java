@@ -1,5 +1,6 @@
 package io.kestrel.raft;
 
+import io.kestrel.codec.Level;
 import io.kestrel.codec.PeerClock;
 
 /** One term as the follower of a known owner. Nothing here outlives the term. */
@@ -25,6 +26,9 @@ final class Follower implements Standing {
   private long trimIndex;
   private boolean inStep;
 
+  /** Whether the owner is known to have all that we have committed. */
+  private boolean sharesOurHistory;
+
   Follower(
       int ownerSite,
       Environment env,
@@ -42,6 +46,9 @@ final class Follower implements Standing {
     this.applier = applier;
     this.snapshotReceiver = snapshotReceiver;
     acceptedNanos = env.nowNanos();
+    sharesOurHistory =
+        !env.level().atLeast(Level.V9)
+            || !Eras.isOfALaterEra(hardState.term(), hardState.log.last().term());
   }
 
   /** Whether we have all that the owner last called committed. */
@@ -63,6 +70,9 @@ final class Follower implements Standing {
 
   void onAppend(Message.AppendEntries append) {
     ownerClock.observe(append.ownerNanos(), env.nowNanos());
+    if (!sharesOurHistory && !checkHistory(append.previous())) {
+      return;
+    }
     ownerCommitIndex = append.commitIndex();
     everywhereIndex = append.everywhereIndex();
     unanimousIndex = append.unanimousIndex();
@@ -98,12 +108,23 @@ final class Follower implements Standing {
   }
 
   void onChunk(Message.Chunk chunk) {
-    Position position = chunk.position();
+    Position position = chunk.base().position();
+    if (!sharesOurHistory && !checkHistory(position)) {
+      return;
+    }
     if (position.index() > hardState.commitIndex() && !hardState.log.contains(position)) {
       snapshotReceiver.onChunk(ownerSite, chunk);
     } else {
       verifiedIndex = Math.max(verifiedIndex, position.index());
       accept();
+    }
+  }
+
+  void onHistory(Message.History history) {
+    if (history.lacksIt()) {
+      env.onLeftBehind();
+    } else {
+      sharesOurHistory = true;
     }
   }
 
@@ -125,6 +146,16 @@ final class Follower implements Standing {
 
   void tick() {
     applier.trim(trimIndex);
+  }
+
+  /** An owner of a later era did not have to ask us, so Raft does not promise that it has all. */
+  private boolean checkHistory(Position ofOwner) {
+    long committed = hardState.commitIndex();
+    sharesOurHistory = ofOwner.index() >= committed && hardState.log.contains(ofOwner);
+    if (!sharesOurHistory) {
+      peers.send(ownerSite, new Message.CheckHistory(hardState.log.positionAt(committed)));
+    }
+    return sharesOurHistory;
   }
 
   private void store(long index, Entry entry) {

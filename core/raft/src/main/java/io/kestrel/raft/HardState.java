@@ -5,6 +5,7 @@ import static io.kestrel.codec.Invariant.check;
 
 import io.kestrel.codec.Decoder;
 import io.kestrel.codec.Encoder;
+import io.kestrel.codec.Level;
 import io.kestrel.codec.MalformedException;
 import java.util.Arrays;
 import java.util.List;
@@ -23,6 +24,10 @@ final class HardState {
   private long term;
   private int votedFor = NOBODY;
   private boolean recoveryNote = true;
+
+  /** The recovery is for a reboot alone: this is the disk that the replica last served from. */
+  private boolean merelyRebooted;
+
   private long commitIndex;
   private long unanimousIndex;
 
@@ -77,6 +82,11 @@ final class HardState {
     return recoveryNote;
   }
 
+  /** Whether it has all that its site has acknowledged, unless it is an image or is damaged. */
+  boolean seemsWhole() {
+    return !recoveryNote || merelyRebooted;
+  }
+
   /** On a follower, the entries up to here are committed as soon as its own disk has them. */
   long commitIndex() {
     return commitIndex;
@@ -115,8 +125,19 @@ final class HardState {
   }
 
   void setRecoveryNote(boolean noted) {
+    if (!noted) {
+      setMerelyRebooted(false);
+    }
     recoveryNote = noted;
     writeBallot();
+  }
+
+  void setMerelyRebooted(boolean now) {
+    if (now != merelyRebooted && env.level().atLeast(Level.V9)) {
+      merelyRebooted = now;
+      ballots++;
+      env.write(new LogRecord.Rebooted(now));
+    }
   }
 
   void append(long index, Entry entry) {
@@ -156,10 +177,10 @@ final class HardState {
   }
 
   /** Replaces the log by a state that is on disk. */
-  void reset(Position base, int suspendedSite) {
-    log.reset(base);
-    suspension.reset(base.index(), suspendedSite);
-    commitIndex = base.index();
+  void reset(Base base) {
+    commitIndex = base.position().index();
+    log.reset(base.position(), base.eraEnds());
+    suspension.reset(commitIndex, base.suspendedSite());
     sealedIndex = commitIndex;
     durableIndex = commitIndex;
     sealedCommitIndex = commitIndex;
@@ -173,6 +194,14 @@ final class HardState {
     Arrays.setAll(generations, ballot.generations()::get);
   }
 
+  void replay(LogRecord.Rebooted record) {
+    merelyRebooted = record.merely();
+  }
+
+  Base baseAt(long index) {
+    return new Base(log.positionAt(index), suspension.at(index), log.eraEndsBefore(index));
+  }
+
   /** Counts everything that was replayed as durable. */
   void onReplayed() {
     noteSealed();
@@ -181,7 +210,7 @@ final class HardState {
 
   /** Writes everything that a state as of {@code appliedIndex} does not hold. */
   void save(Encoder out, long appliedIndex) {
-    saveHead(out, log.positionAt(appliedIndex), suspension.at(appliedIndex), commitIndex);
+    saveHead(out, baseAt(appliedIndex), commitIndex);
     out.putInt((int) (log.lastIndex() - appliedIndex));
     for (long index = appliedIndex + 1; index <= log.lastIndex(); index++) {
       out.put(log.get(index));
@@ -189,13 +218,22 @@ final class HardState {
   }
 
   /** The same as it will be after a {@link #reset}. */
-  void saveReplaced(Encoder out, Position base, int suspendedSite) {
-    saveHead(out, base, suspendedSite, base.index());
+  void saveReplaced(Encoder out, Base base) {
+    saveHead(out, base, base.position().index());
     out.putInt(0);
   }
 
   void load(Decoder in) {
     LogRecord head = LogRecord.decode(in);
+    if (head instanceof LogRecord.Rebooted rebooted) {
+      replay(rebooted);
+      head = LogRecord.decode(in);
+    }
+    List<Position> eraEnds = List.of();
+    if (head instanceof LogRecord.EraEnds eras) {
+      eraEnds = eras.all();
+      head = LogRecord.decode(in);
+    }
     int suspendedSite = NOBODY;
     if (head instanceof LogRecord.Suspended suspended) {
       suspendedSite = suspended.site();
@@ -209,16 +247,19 @@ final class HardState {
       throw new MalformedException("a checkpoint starts with a ballot");
     }
     replay(ballot);
-    reset(Position.decode(in), suspendedSite);
+    reset(new Base(Position.decode(in), suspendedSite, eraEnds));
     long committed = in.getLong();
     in.getAll(Entry::decode).forEach(entry -> put(log.lastIndex() + 1, entry));
     commit(committed);
   }
 
-  private void saveHead(Encoder out, Position base, int suspendedSite, long committed) {
-    out.put(new LogRecord.Suspended(suspendedSite))
+  private void saveHead(Encoder out, Base base, long committed) {
+    if (env.level().atLeast(Level.V9)) {
+      out.put(new LogRecord.Rebooted(merelyRebooted)).put(new LogRecord.EraEnds(base.eraEnds()));
+    }
+    out.put(new LogRecord.Suspended(base.suspendedSite()))
         .put(new LogRecord.Committed(committed, unanimousIndex));
-    out.put(ballot()).put(base).putLong(committed);
+    out.put(ballot()).put(base.position()).putLong(committed);
   }
 
   private void noteSealed() {

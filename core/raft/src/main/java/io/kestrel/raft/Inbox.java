@@ -173,6 +173,11 @@ final class Inbox<R> {
           proposals.onDeclined(declined.proposalId(), envelope.term(), _ -> false);
         }
       }
+      case Message.History history -> {
+        if (standings.current() instanceof Follower follower) {
+          follower.onHistory(history);
+        }
+      }
       case Message.Probe probe -> {
         long readIndex = leader != null && peers.counts(site) ? leader.readIndex() : 0;
         peers.send(site, new Message.Confirmed(probe.id(), readIndex));
@@ -204,6 +209,13 @@ final class Inbox<R> {
     switch (message) {
       case Message.Accepted accepted -> leader.onAccepted(site, accepted);
       case Message.Rejected rejected -> leader.feed(site).onRejected(rejected);
+      case Message.CheckHistory(Position committed) -> {
+        boolean lacksIt = hardState.log.lacks(committed);
+        if (lacksIt) {
+          env.onLostHistory();
+        }
+        peers.send(site, new Message.History(lacksIt));
+      }
       case Message.Missing _ -> leader.attendance.onMissedByFollower(peers.third(site));
       case Message.ChunkTaken taken -> leader.feed(site).onChunkTaken(taken);
       case Message.Forward forward -> {

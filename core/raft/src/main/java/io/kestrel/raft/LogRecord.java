@@ -79,6 +79,24 @@ sealed interface LogRecord extends Encodable {
     }
   }
 
+  /** Whether the recovery that is under way is for a reboot alone. From format 9 on. */
+  record Rebooted(boolean merely) implements LogRecord {
+
+    @Override
+    public void encode(Encoder out) {
+      out.putByte(20).putBoolean(merely);
+    }
+  }
+
+  /** Part of a checkpoint's head from format 9 on: see {@link Eras}. */
+  record EraEnds(List<Position> all) implements LogRecord {
+
+    @Override
+    public void encode(Encoder out) {
+      out.putByte(21).putAll(all, out::put);
+    }
+  }
+
   static LogRecord decode(Decoder in) {
     int tag = in.getByte();
     return switch (tag) {
@@ -102,6 +120,8 @@ sealed interface LogRecord extends Encodable {
               in.getBytes());
       case 6 -> new Suspended(in.getInt());
       case 7 -> new Continues(Position.decode(in));
+      case 20 -> new Rebooted(in.getBoolean());
+      case 21 -> new EraEnds(in.getAll(Position::decode));
       default -> throw MalformedException.unknown("LogRecord", tag);
     };
   }

@@ -145,10 +145,10 @@ public sealed interface Message extends Encodable {
     }
   }
 
-  /** Part of the state as of a position, at which one site or none is suspended. */
-  record Chunk(
-      long transfer, int number, boolean last, Position position, int suspendedSite, Decoder bytes)
+  /** Part of the whole state. */
+  record Chunk(long transfer, int number, boolean last, Base base, Decoder bytes)
       implements Message {
+    private static final int ERA_ENDS = 1;
 
     @Override
     public void encode(Encoder out) {
@@ -156,10 +156,24 @@ public sealed interface Message extends Encodable {
           .putLong(transfer)
           .putInt(number)
           .putBoolean(last)
-          .put(position)
-          .putInt(suspendedSite)
+          .put(base.position())
+          .putInt(base.suspendedSite())
           .putInt(bytes.remaining())
           .putRaw(bytes.array(), bytes.position(), bytes.remaining());
+      if (!base.eraEnds().isEmpty()) {
+        out.putAdded(ERA_ENDS, Encoder.bytesOf(ends -> ends.putAll(base.eraEnds(), ends::put)));
+      }
+    }
+
+    private static Chunk decode(Decoder in) {
+      long transfer = in.getLong();
+      int number = in.getInt();
+      boolean last = in.getBoolean();
+      Position position = Position.decode(in);
+      int suspendedSite = in.getInt();
+      Decoder bytes = in.getSized();
+      List<Position> ends = in.getAdded(ERA_ENDS, all -> all.getAll(Position::decode), List.of());
+      return new Chunk(transfer, number, last, new Base(position, suspendedSite, ends), bytes);
     }
   }
 
@@ -188,6 +202,7 @@ public sealed interface Message extends Encodable {
    * @param excusedSite one that the sender knows to be suspended, or none
    * @param lastChangeIndex its log has no Suspend or Readmit after this
    * @param unanimousIndex the asker's site has had the entries up to here on disk
+   * @param seemsWhole the sender's disk lacks nothing, unless it is an image
    */
   record Report(
       List<Long> generations,
@@ -196,9 +211,11 @@ public sealed interface Message extends Encodable {
       long lastChangeIndex,
       long unanimousIndex,
       Doubt doubt,
-      Shortfall shortfall)
+      Shortfall shortfall,
+      boolean seemsWhole)
       implements Message {
     private static final int SHORTFALL = 1;
+    private static final int SEEMS_WHOLE = 2;
 
     @Override
     public void encode(Encoder out) {
@@ -209,7 +226,8 @@ public sealed interface Message extends Encodable {
           .putLong(lastChangeIndex)
           .putLong(unanimousIndex)
           .putEnum(doubt)
-          .putAdded(SHORTFALL, shortfall.ordinal(), 0);
+          .putAdded(SHORTFALL, shortfall.ordinal(), 0)
+          .putAdded(SEEMS_WHOLE, seemsWhole ? 1 : 0, 0);
     }
   }
 
@@ -318,6 +336,22 @@ public sealed interface Message extends Encodable {
     }
   }
 
+  /** A follower from an earlier era names its last committed entry. From level 9 on. */
+  record CheckHistory(Position committed) implements ToLeader {
+    @Override
+    public void encode(Encoder out) {
+      out.putByte(60).put(committed);
+    }
+  }
+
+  /** Answers {@link CheckHistory}: whether the owner's log went on without that entry. */
+  record History(boolean lacksIt) implements Message {
+    @Override
+    public void encode(Encoder out) {
+      out.putByte(61).putBoolean(lacksIt);
+    }
+  }
+
   static Message decode(Decoder in) {
     int tag = in.getByte();
     return switch (tag) {
@@ -330,14 +364,7 @@ public sealed interface Message extends Encodable {
       case 7 -> new Confirmed(in.getLong(), in.getLong());
       case 8 -> new RequestVote(in.getBoolean(), Position.decode(in));
       case 9 -> new Vote(in.getBoolean(), Position.decode(in));
-      case 10 ->
-          new Chunk(
-              in.getLong(),
-              in.getInt(),
-              in.getBoolean(),
-              Position.decode(in),
-              in.getInt(),
-              in.getSized());
+      case 10 -> Chunk.decode(in);
       case 11 -> new ChunkTaken(in.getLong(), in.getInt());
       case 12 -> new Ask(in.getLong(), in.getAll(Decoder::getLong));
       case 13 ->
@@ -349,7 +376,8 @@ public sealed interface Message extends Encodable {
               in.getLong(),
               in.getEnum(Doubt.values()),
               in.getAdded(
-                  Report.SHORTFALL, field -> field.getEnum(Shortfall.values()), Shortfall.NONE));
+                  Report.SHORTFALL, field -> field.getEnum(Shortfall.values()), Shortfall.NONE),
+              in.getAdded(Report.SEEMS_WHOLE, 0) != 0);
       case 14 -> new Outdated();
       case 15 -> new Resigned();
       case 16 -> new Generations(in.getAll(Decoder::getLong));
@@ -361,6 +389,8 @@ public sealed interface Message extends Encodable {
       case 22 -> new Departing();
       case 23 -> new Kept(in.getLong());
       case 24 -> new Recovered();
+      case 60 -> new CheckHistory(Position.decode(in));
+      case 61 -> new History(in.getBoolean());
       default -> throw MalformedException.unknown("Message", tag);
     };
   }

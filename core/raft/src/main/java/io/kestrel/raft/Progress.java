@@ -184,8 +184,7 @@ final class Progress {
               env,
               pace,
               peers,
-              applier.position(),
-              hardState.suspension.at(applier.appliedIndex()),
+              hardState.baseAt(applier.appliedIndex()),
               applier.machine.snapshot());
       env.transfers().begin(site, transfer, env.nowNanos());
     }

@@ -13,12 +13,10 @@ import org.jspecify.annotations.Nullable;
  * Brings back a replica whose disk may have forgotten something. It fences its former self with a
  * new generation, and learns from both peers what it may have voted for and acknowledged. One peer
  * is enough if it reports the other as suspended or waived. That peer may itself be an old copy, so
- * a disk that is lost goes by it only if the witness, a sibling or the operator vouches for it.
+ * a disk that is lost goes by it only if the witness, a sibling or the operator vouches for it. See
+ * also {@link Trust}.
  */
 final class Recovery {
-  /** More terms than a waived site can have gone through unseen. */
-  private static final long WAIVED_TERMS = 1 << 20;
-
   /** An ask that would replace this is never granted, and only draws a report. */
   private static final long NO_GENERATION = -1;
 
@@ -30,6 +28,7 @@ final class Recovery {
   private final Message.@Nullable Report[] reports = new Message.Report[SITES];
   private final long[] replacedGenerations = new long[SITES];
   private final Sources sources;
+  private final Trust trust;
 
   /** The worst that each peer has reported. */
   private final Doubt[] doubts = {Doubt.NONE, Doubt.NONE, Doubt.NONE};
@@ -55,7 +54,13 @@ final class Recovery {
   private long askNanos;
 
   Recovery(
-      Environment env, Pace pace, HardState hardState, Peers peers, IntConsumer onNewGeneration) {
+      Environment env,
+      Pace pace,
+      HardState hardState,
+      Peers peers,
+      Trust trust,
+      IntConsumer onNewGeneration) {
+    this.trust = trust;
     this.env = env;
     this.pace = pace;
     this.hardState = hardState;
@@ -107,7 +112,9 @@ final class Recovery {
   int awaitedSites() {
     int awaited = 0;
     for (int site : peers.sites) {
-      if (asking ? reports[site] == null && !isExcused(site) : hasBestLog(site)) {
+      if (asking
+          ? isMissing(site) && !trust.excuses(site, reports[peers.third(site)])
+          : hasBestLog(site)) {
         awaited |= 1 << site;
       }
     }
@@ -154,6 +161,21 @@ final class Recovery {
     }
   }
 
+  /** Asks afresh if a trusted disk waits only for the log of a site that has fallen silent. */
+  boolean givesUpASource() {
+    if (asking || !trust.holds()) {
+      return false;
+    }
+    for (int site : peers.sites) {
+      if (hasBestLog(site) && trust.hasLost(site, reports[peers.third(site)])) {
+        asking = true;
+        forgetReports();
+        Arrays.fill(replacedGenerations, hardState.generation(peers.self));
+      }
+    }
+    return asking;
+  }
+
   void tick() {
     witness();
     // The best log reported may itself be lost, so the reports are renewed while we are behind.
@@ -187,7 +209,8 @@ final class Recovery {
         hardState.suspension.lastChangeIndex(),
         hardState.unanimousIndex(),
         ownDoubt(),
-        sources.shortfall(third));
+        sources.shortfall(third),
+        trust.seemsWhole());
   }
 
   void onReport(Envelope envelope, Message.Report report) {
@@ -224,6 +247,9 @@ final class Recovery {
     }
     if (!taken.contains(known)) {
       formerGeneration = Math.max(formerGeneration, known);
+      if (known > inheritedGeneration) {
+        hardState.setMerelyRebooted(false); // Another disk has had our place since.
+      }
     }
     if (known == own && !taken.isEmpty()) {
       if (envelope.fromGeneration() == hardState.generation(site)) {
@@ -291,6 +317,10 @@ final class Recovery {
             && other.generations().get(site) == hardState.generation(site));
   }
 
+  private boolean isMissing(int site) {
+    return reports[site] == null && !isExcused(site);
+  }
+
   private boolean knowsALaterWaiver(Message.Report report) {
     return IntStream.range(0, SITES)
         .anyMatch(site ->
@@ -321,6 +351,7 @@ final class Recovery {
 
   private void keep(int site, Message.Report report) {
     reports[site] = report;
+    trust.onReport();
     doubts[site] = doubts[site].then(report.doubt());
   }
 
@@ -346,11 +377,15 @@ final class Recovery {
       takeGenerationAbove(Generation.pastUnseenTries(own));
       return;
     }
+    boolean onTrust = peers.sites.stream().anyMatch(this::isMissing);
+    if (onTrust) {
+      env.count(Environment.Event.RECOVERY_ON_TRUST);
+    }
     asking = false;
     sources.onAgreed();
     long term = Math.max(highestTerm, hardState.term());
     hardState.vote(
-        (waived || sources.areAccepted()) && term != 0 ? term + WAIVED_TERMS : term,
+        (waived || onTrust || sources.areAccepted()) && term != 0 ? term + Eras.JUMP : term,
         HardState.FORGOTTEN);
   }
 

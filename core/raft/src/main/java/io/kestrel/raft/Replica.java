@@ -25,6 +25,7 @@ public final class Replica<R> {
   private final Applier<R> applier;
   private final SnapshotReceiver snapshotReceiver;
   private final Silence silence;
+  private final Trust trust;
   private final Recovery recovery;
   private final Waiver waiver;
   private final FarPeer farPeer;
@@ -42,8 +43,9 @@ public final class Replica<R> {
     queries = new Queries(env, pace);
     applier = new Applier<>(env, pace, hardState, machine, proposals);
     snapshotReceiver = new SnapshotReceiver(env, pace, peers, hardState, applier);
-    recovery = new Recovery(env, pace, hardState, peers, this::onNewGeneration);
     silence = new Silence(env, pace, peers);
+    trust = new Trust(env, pace, hardState, peers, silence);
+    recovery = new Recovery(env, pace, hardState, peers, trust, this::onNewGeneration);
     waiver = new Waiver(env, pace, hardState, peers, silence, recovery);
     farPeer = new FarPeer(env, pace, hardState, peers);
     var founding = new Founding(env, hardState, peers);
@@ -116,7 +118,8 @@ public final class Replica<R> {
       case LogRecord.Continues(Position last) -> {
         return last.index() < hardState.log.baseIndex() || hardState.log.contains(last);
       }
-      case LogRecord.Suspended _ ->
+      case LogRecord.Rebooted rebooted -> hardState.replay(rebooted);
+      case LogRecord.Suspended _, LogRecord.EraEnds _ ->
           throw new MalformedException("a checkpoint's head is in the log");
       case LogRecord.Committed committed -> {
         if (committed.index() > hardState.log.lastIndex()) {
@@ -132,22 +135,25 @@ public final class Replica<R> {
     return true;
   }
 
-  /** Ends the replay. A disk that is not vouched for may have forgotten votes and entries. */
-  public void start(boolean vouched) {
+  /** Ends the replay. */
+  public void start(Start kind) {
     snapshotReceiver.close();
     hardState.onReplayed();
     applier.applyCommitted();
     env.write(new LogRecord.Continues(hardState.log.last()));
     silence.start();
     election.postpone(NO_OWNER);
-    if (!vouched || hardState.hasRecoveryNote()) {
+    if (kind != Start.VOUCHED) {
+      hardState.setMerelyRebooted(kind == Start.REBOOTED && hardState.seemsWhole());
+    }
+    if (kind != Start.VOUCHED || hardState.hasRecoveryNote()) {
       recovery.begin();
     }
   }
 
   /** Starts from every record of a replica that has ended for good on another shard. */
   public void resume() {
-    start(true);
+    start(Start.VOUCHED);
     hardState.setGeneration(peers.self, Generation.handedOver(hardState.generation(peers.self)));
     peers.sendToBoth(new Message.Outdated()); // Its envelope tells the owner of the new name.
   }
@@ -219,6 +225,9 @@ public final class Replica<R> {
   /** Runs the timers. Call it a few times in each heartbeat interval. */
   public void tick() {
     silence.tick();
+    if (recovery.givesUpASource()) {
+      standings.leave();
+    }
     recovery.tick();
     hardState.noteUnanimous(unanimousIndex());
     if (waiver.isOrdered()) {
@@ -275,6 +284,11 @@ public final class Replica<R> {
     standings.leave();
     snapshotReceiver.close();
     failAll();
+  }
+
+  /** Whether it recovers from a disk for which the operator has vouched in advance. */
+  public boolean isTrusted() {
+    return trust.holds();
   }
 
   public boolean isRecovering() {

@@ -2,6 +2,7 @@ package io.kestrel.raft;
 
 import io.kestrel.codec.Decoder;
 import io.kestrel.codec.Encoder;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -9,8 +10,6 @@ import org.jspecify.annotations.Nullable;
  * only then takes the place of the state and the log.
  */
 final class SnapshotReceiver {
-  private record End(Position position, int suspendedSite) {}
-
   private final Environment env;
   private final Pace pace;
   private final Peers peers;
@@ -19,7 +18,7 @@ final class SnapshotReceiver {
   private StateMachine.@Nullable Sink sink;
 
   /** Set by the last chunk. */
-  private @Nullable End end;
+  private @Nullable Base end;
 
   private boolean saving;
   private int ownerSite;
@@ -49,7 +48,7 @@ final class SnapshotReceiver {
       accept(chunk.number(), chunk.bytes());
       confirm();
       if (chunk.last()) {
-        end = new End(chunk.position(), chunk.suspendedSite());
+        end = chunk.base();
         env.requestCheckpoint();
       }
     }
@@ -58,7 +57,7 @@ final class SnapshotReceiver {
   void replay(LogRecord.Received record) {
     accept(record.number(), new Decoder(record.bytes()));
     if (record.last()) {
-      end = new End(record.position(), record.suspendedSite());
+      end = new Base(record.position(), record.suspendedSite(), List.of());
       install();
     }
   }
@@ -69,7 +68,7 @@ final class SnapshotReceiver {
       return null;
     }
     saving = true;
-    hardState.saveReplaced(out, end.position, end.suspendedSite);
+    hardState.saveReplaced(out, end);
     return sink.snapshot();
   }
 
@@ -128,11 +127,11 @@ final class SnapshotReceiver {
 
   private void install() {
     StateMachine.Sink whole = sink;
-    End last = end;
+    Base last = end;
     sink = null;
     end = null;
     if (whole != null && last != null) {
-      applier.install(whole, last.position, last.suspendedSite);
+      applier.install(whole, last);
     }
   }
 }

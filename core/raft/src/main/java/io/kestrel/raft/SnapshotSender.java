@@ -11,7 +11,7 @@ final class SnapshotSender {
 
   final Position position;
   final @Nullable Endpoint receiver;
-  private final int suspendedSite;
+  private final Base base;
   private final int site;
   private final Environment env;
   private final Pace pace;
@@ -24,19 +24,13 @@ final class SnapshotSender {
   private long progressNanos;
 
   SnapshotSender(
-      int site,
-      Environment env,
-      Pace pace,
-      Peers peers,
-      Position position,
-      int suspendedSite,
-      StateMachine.Source source) {
+      int site, Environment env, Pace pace, Peers peers, Base base, StateMachine.Source source) {
     this.site = site;
     this.env = env;
     this.pace = pace;
     this.peers = peers;
-    this.position = position;
-    this.suspendedSite = suspendedSite;
+    this.base = base;
+    position = base.position();
     this.source = source;
     receiver = env.host(site);
     id = env.random().nextLong();
@@ -69,7 +63,7 @@ final class SnapshotSender {
     source.next(scratch);
     var bytes = new Decoder(scratch.array(), 0, scratch.size());
     sentNanos[sent % MAX_UNCONFIRMED] = env.nowNanos();
-    peers.send(site, new Message.Chunk(id, sent++, hasSentAll(), position, suspendedSite, bytes));
+    peers.send(site, new Message.Chunk(id, sent++, hasSentAll(), base, bytes));
   }
 
   /** A follower confirms the last chunk again and again while it waits for its disk. */

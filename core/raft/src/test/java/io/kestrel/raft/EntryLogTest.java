@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.kestrel.codec.Encoder;
 import java.util.Collections;
 import java.util.IdentityHashMap;
+import java.util.List;
 import java.util.Random;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
@@ -39,7 +40,7 @@ class EntryLogTest {
       long anyKept = random.nextLong(log.baseIndex(), log.lastIndex() + 1);
       int action = random.nextInt(actions);
       if (action == 0) {
-        log.reset(new Position(step, log.lastIndex() + random.nextInt(200)));
+        log.reset(new Position(step, log.lastIndex() + random.nextInt(200)), List.of());
         model.clear();
       } else if (action < 6) {
         long term = log.termAt(anyKept);

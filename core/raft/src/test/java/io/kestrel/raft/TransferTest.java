@@ -75,7 +75,13 @@ class TransferTest {
     trio.cutOff[2] = true;
     for (int i = 0; i < 4; i++) {
       var sender =
-          new SnapshotSender(2, owner, trio.pace, peers, Position.START, -1, owner.snapshot());
+          new SnapshotSender(
+              2,
+              owner,
+              trio.pace,
+              peers,
+              new Base(Position.START, -1, List.of()),
+              owner.snapshot());
       transfers.begin(2, sender, trio.now());
       sender.sendNext(new Encoder());
     }

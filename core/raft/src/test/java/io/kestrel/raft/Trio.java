@@ -47,6 +47,7 @@ final class Trio {
 
   final Random random;
   final Site[] sites = new Site[SITES];
+  boolean trustsDisks;
   final boolean[] cutOff = new boolean[SITES];
   final boolean[] disabled = new boolean[SITES];
   final Map<Environment.Event, Integer> events = new EnumMap<>(Environment.Event.class);
@@ -214,7 +215,7 @@ final class Trio {
       witnessed = vouched;
       replica = new Replica<>(0, site, pace, this, this);
       disk.forEach(this::replay);
-      replica.start(vouched);
+      replica.start(vouched ? Start.VOUCHED : Start.REBOOTED);
       later(0, this::tick);
     }
 
@@ -507,6 +508,19 @@ final class Trio {
     @Override
     public void onSuperseded(long generation) {
       throw new AssertionError("a site's one process has no successor");
+    }
+
+    @Override
+    public void onLeftBehind() {
+      throw new AssertionError("site " + site + " has committed an entry that the owner lacks");
+    }
+
+    @Override
+    public void onLostHistory() {}
+
+    @Override
+    public boolean trustsDisks() {
+      return trustsDisks;
     }
 
     @Override

@@ -76,6 +76,10 @@ public final class Entries {
         level.require(Level.V7);
         yield out.putByte(62).putLong(cover.waiver());
       }
+      case Command.CoverLoss _ -> {
+        level.require(Level.V9);
+        yield out.putByte(65);
+      }
       case Command.Disown(int site, long afterIndex, long lastIndex) -> {
         level.require(Level.V7);
         yield out.putByte(70).putByte(site).putLong(afterIndex).putLong(lastIndex);
@@ -128,6 +132,7 @@ public final class Entries {
               tag == 63,
               Issuers.decode(in, level));
       case 61 -> new Command.Walk(in.getLong(), in.getByte(), in.getLong());
+      case 65 -> new Command.CoverLoss();
       case 62 -> new Command.CoverWaiver(in.getLong());
       case 70 -> new Command.Disown(in.getByte(), in.getLong(), in.getLong());
       default -> readEarlier(tag, in);

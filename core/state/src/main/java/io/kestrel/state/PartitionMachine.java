@@ -119,6 +119,7 @@ public final class PartitionMachine implements StateMachine<Answer> {
       case Command.ReportEpoch report -> state.epochs.report(report);
       case Command.CoverWaiver cover ->
           coverLoss(NO_ID, () -> state.epochs.coverWaiver(cover.waiver()));
+      case Command.CoverLoss _ -> coverLoss(NO_ID, state.epochs::coverShownLoss);
       case Command.RecoverLane lane -> {
         coverLoss(lane.id(), () -> state.epochs.recover(entry, lane));
         endMove(lane.site());

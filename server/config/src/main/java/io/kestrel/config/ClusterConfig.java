@@ -28,6 +28,10 @@ import org.jspecify.annotations.Nullable;
  * @param suspendAfterSeconds how long a site or node must be silent before it is suspended
  * @param rebuildAfterSeconds how long a node must be silent before it is given up, or 0 for never
  * @param standbys whether another node of its site keeps a copy of each replica
+ * @param trustDisks the operator vouches that no disk is ever put back to an earlier state. Two
+ *     sites then resume by themselves after a power cut, and a lone one authenticates. It is off
+ *     because an old disk that is trusted loses changes and repeats SQNs. Turn it on where no
+ *     machine is ever restored from an image: see journal/trusted-disks.md
  */
 public record ClusterConfig(
     String realm,
@@ -37,6 +41,7 @@ public record ClusterConfig(
     @Default("" + ClusterConfig.USUAL_SUSPEND_SECONDS) int suspendAfterSeconds,
     @Default("" + ClusterConfig.USUAL_REBUILD_SECONDS) int rebuildAfterSeconds,
     @Default("false") boolean standbys,
+    @Default("false") boolean trustDisks,
     List<Site> sites,
     DiameterConfig diameter) {
 

@@ -143,6 +143,7 @@ final class NodeProcess implements Service {
     Restarts.refuseChange(
         "rebuildAfterSeconds", started, next, each -> each.cluster().rebuildAfter());
     Restarts.refuseChange("standbys", started, next, each -> each.cluster().standbys());
+    Restarts.refuseChange("trustDisks", started, next, each -> each.cluster().trustDisks());
     Restarts.refuseChange("witnessDir", started, next, Configuration::witnessDir);
     List<byte[]> masterKeys = next.masterKeys();
     long keyId = keys.currentId();
@@ -267,7 +268,8 @@ final class NodeProcess implements Service {
             () -> founding,
             Tuning.DEFAULT
                 .ofPartitions(started.cluster().partitions())
-                .waiting(started.cluster().suspendAfter().toNanos(), patience()),
+                .waiting(started.cluster().suspendAfter().toNanos(), patience())
+                .trustingDisks(started.cluster().trustDisks()),
             Release.CURRENT);
     return CompletableFuture.supplyAsync(
         () -> {

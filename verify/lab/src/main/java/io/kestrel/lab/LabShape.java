@@ -27,7 +27,8 @@ public record LabShape(
     int partitions,
     long wanDelayMicros,
     int basePort,
-    boolean standbys) {
+    boolean standbys,
+    boolean trustDisks) {
 
   public static final String HOST = "127.0.0.1";
   public static final String IMS_DOMAIN = "ims.mnc001.mcc001.3gppnetwork.org";
@@ -108,6 +109,7 @@ public record LabShape(
         ClusterConfig.USUAL_SUSPEND_SECONDS,
         ClusterConfig.USUAL_REBUILD_SECONDS,
         standbys,
+        trustDisks,
         sites,
         peers.withIms(IMS_DOMAIN).withFirst("gmlc*." + REALM, Role.GMLC));
   }

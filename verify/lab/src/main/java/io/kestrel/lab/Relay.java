@@ -35,7 +35,8 @@ public final class Relay {
       throws IOException, InterruptedException, GeneralSecurityException {
     LabShape hssShape = hss.folder().shape();
     var shape =
-        new LabShape(0, 0, 1, 1, 1, threads, 1, 0, hssShape.basePort() + hssShape.ports(), false);
+        new LabShape(
+            0, 0, 1, 1, 1, threads, 1, 0, hssShape.basePort() + hssShape.ports(), false, false);
     ClusterConfig cluster = routing(shape.cluster(), hss.folder().cluster());
     // Its agent keeps dialling the nodes' ports, so they must be no one else's.
     cluster.members().forEach(member -> Ports.requireFree(Ports.of(cluster, member)));
@@ -76,6 +77,7 @@ public final class Relay {
         plain.suspendAfterSeconds(),
         plain.rebuildAfterSeconds(),
         plain.standbys(),
+        plain.trustDisks(),
         plain.sites(),
         diameter);
   }

@@ -54,6 +54,11 @@ public final class ShapeOptions {
   boolean standbys;
 
   @Option(
+      names = "--trust-disks",
+      description = "An undamaged disk counts as whole after a reboot.")
+  boolean trustDisks;
+
+  @Option(
       names = "--agents-per-site",
       paramLabel = "A",
       description =
@@ -172,7 +177,8 @@ public final class ShapeOptions {
             : require("--partitions", partitions, 1, 4096),
         wanDelay.toNanos() / 1000,
         port,
-        standbys);
+        standbys,
+        trustDisks);
   }
 
   private int separateAgents() {

@@ -41,6 +41,9 @@ public record RandomRun(
     Map<String, Long> counts,
     Optional<RuntimeException> failure) {
 
+  /** From here on the cluster trusts its disks, and none is ever put back to an earlier state. */
+  public static final long FIRST_TRUSTING_SEED = 1_000_000_000;
+
   /** One seed in so many begins with the last release, and upgrades during its faults. */
   private static final int UPGRADE_EVERY = 4;
 
@@ -65,7 +68,13 @@ public record RandomRun(
   public static RandomRun of(long seed, World.@Nullable Trace trace) {
     World world = new World(seed, trace);
     Cluster cluster =
-        new Cluster(world, shape(world, seed % HEALING_EVERY == 0, seed % ROUGH_EVERY == 1));
+        new Cluster(
+            world,
+            shape(
+                world,
+                seed % HEALING_EVERY == 0,
+                seed % ROUGH_EVERY == 1,
+                seed >= FIRST_TRUSTING_SEED));
     if (seed % UPGRADE_EVERY == 0 || seed % (2 * UPGRADE_EVERY) == 2) {
       cluster.hosts().forEach(host -> host.install(Release.PREVIOUS));
     }
@@ -184,7 +193,7 @@ public record RandomRun(
     }
   }
 
-  private static Shape shape(World world, boolean healing, boolean rough) {
+  private static Shape shape(World world, boolean healing, boolean rough, boolean trusting) {
     return new Shape(
         world.pick(List.of(1, 1, 2, 2, 3, 4)),
         healing ? world.between(2, 4) : world.chance(0.3) ? 2 : 1,
@@ -192,7 +201,7 @@ public record RandomRun(
         world.chance(0.25) ? 2 : 1,
         world.chance(0.7) ? 28 * MS : world.roughly(MS / 2, 28 * MS),
         world.roughly(1, 2 * MS),
-        healing ? Tunings.drawImpatient(world) : Tunings.draw(world),
+        (healing ? Tunings.drawImpatient(world) : Tunings.draw(world)).trustingDisks(trusting),
         world.roughly(300, 1 << 16),
         world.chance(0.2) ? 8 << 10 : 1 << 20,
         rough ? 32 : 1);

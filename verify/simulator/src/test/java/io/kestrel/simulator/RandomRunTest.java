@@ -21,7 +21,9 @@ class RandomRunTest {
   void seedsKeepEveryPromiseAndReachEveryRarePath() {
     List<String> failures = new ArrayList<>();
     Sweep sweep = new Sweep(SEEDS, failures::add);
-    sweep.run(1, SEEDS, Math.min(4, Runtime.getRuntime().availableProcessors()));
+    int threads = Math.min(4, Runtime.getRuntime().availableProcessors());
+    sweep.run(1, SEEDS, threads);
+    sweep.run(RandomRun.FIRST_TRUSTING_SEED, RandomRun.FIRST_TRUSTING_SEED + SEEDS / 6, threads);
     assertThat(failures).isEmpty();
 
     Map<String, Long> counts = new TreeMap<>(sweep.counts());

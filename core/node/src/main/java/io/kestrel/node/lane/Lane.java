@@ -130,6 +130,16 @@ public final class Lane {
     keptEpoch = epochs.epoch();
   }
 
+  /** The same for a trusted disk, which lacks the slots of its last moments. */
+  public void keepAfterReboot(Epochs epochs) {
+    keep(epochs);
+    onSlotsLost();
+  }
+
+  public void stopKeeping() {
+    keptEpoch = NOT_KEPT;
+  }
+
   public boolean isKept(Epochs epochs) {
     return keptEpoch == epochs.epoch();
   }
@@ -177,9 +187,10 @@ public final class Lane {
   }
 
   /** Begins a recovery from a current read of the log. */
-  public void beginRecovery(Epochs epochs) {
+  public void beginRecovery(Epochs epochs, boolean isTrusted) {
     formerRestarts = lastRestarts(epochs);
-    wantedRestarts = halves.next(formerRestarts, false, epochs);
+    // A trusted lane that has opened in a split has changed halves for its reboot already.
+    wantedRestarts = halves.next(formerRestarts, isTrusted && open, epochs);
     recoveryId = context.random.nextLong(1, Long.MAX_VALUE);
   }
 

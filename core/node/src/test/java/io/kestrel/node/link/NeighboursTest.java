@@ -11,6 +11,7 @@ import io.kestrel.codec.Link;
 import io.kestrel.node.context.Context;
 import io.kestrel.protocol.Readiness;
 import io.kestrel.protocol.Timings;
+import io.kestrel.raft.Base;
 import io.kestrel.raft.Envelope;
 import io.kestrel.raft.Message;
 import io.kestrel.raft.Position;
@@ -97,7 +98,9 @@ class NeighboursTest {
         neighbours.read(one, new Decoder(Encoder.bytesOf(beat)));
       }
     }
-    var chunk = new Message.Chunk(1, 0, true, new Position(1, 1), -1, new Decoder(new byte[0]));
+    var chunk =
+        new Message.Chunk(
+            1, 0, true, new Base(new Position(1, 1), -1, List.of()), new Decoder(new byte[0]));
     neighbours.send(0, new Envelope(0, 1, 1, 7, 1, chunk));
     neighbours.send(0, new Envelope(0, 1, 1, 7, 1, new Message.Outdated()));
     assertThat(asked).containsExactly(direct, third);
@@ -107,7 +110,9 @@ class NeighboursTest {
   void aLongQueueDropsNoChunkOfARelayedState() {
     Endpoint target = host(1, 1, 7);
     writable = false;
-    var chunk = new Message.Chunk(1, 0, true, new Position(1, 1), -1, new Decoder(new byte[0]));
+    var chunk =
+        new Message.Chunk(
+            1, 0, true, new Base(new Position(1, 1), -1, List.of()), new Decoder(new byte[0]));
 
     neighbours.relay(
         new ToShard.Replication(0, new Envelope(2, 1, 1, 7, 1, new Message.Outdated())));

@@ -133,6 +133,9 @@ public sealed interface Command {
   /** Names the waivers so far, for one that no recovery follows. From level 7 on. */
   record CoverWaiver(long waiver) implements Command {}
 
+  /** A site has shown a committed entry that the log went on without. From level 9 on. */
+  record CoverLoss() implements Command {}
+
   /** A lane has taken an epoch by itself. */
   record ReportEpoch(int site, long epoch, int restarts, Issuers issuers) implements Command {
     public ReportEpoch(int site, long epoch, int restarts) {

@@ -149,6 +149,14 @@ public final class Epochs {
     }
   }
 
+  /** The same for a loss that a returning site has shown, however often it does. */
+  public void coverShownLoss() {
+    if (!hasUnwaivedLoss) {
+      hasUnwaivedLoss = true;
+      passLostHistory();
+    }
+  }
+
   /** Two lost disks count as a waiver. Recoveries that overlap jump once between them. */
   private void coverLoss(Applying entry, long waiver, Overlap overlap) {
     int[] sites =

@@ -201,8 +201,8 @@ public final class TestLab {
   private static LabShape shapeAt(int basePort) {
     // An emulated processor is slow, so the guest gets few processes.
     return Guest.INSIDE
-        ? new LabShape(0, 1, 1, 0, 1, 1, 3, 2000, basePort, false)
-        : new LabShape(0, 1, 1, 1, 1, 2, 8, 2000, basePort, false);
+        ? new LabShape(0, 1, 1, 0, 1, 1, 3, 2000, basePort, false, false)
+        : new LabShape(0, 1, 1, 1, 1, 2, 8, 2000, basePort, false, false);
   }
 
   private static ObjectNode read(Path file) throws IOException {

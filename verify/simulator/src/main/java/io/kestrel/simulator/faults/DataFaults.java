@@ -74,7 +74,9 @@ final class DataFaults {
 
   void damageLogEnd() {
     spoil(
+        new Backup(world.pick(backups).node, List.of()),
         false,
+        outages.drawNanos(),
         backup -> {
           backup.node.losePower();
           world.trace(() -> backup.node + " has the end of a log damaged");
@@ -140,7 +142,10 @@ final class DataFaults {
 
   private void spoil(Backup backup, boolean emptied, long downNanos, Consumer<Backup> how) {
     NodeHost node = backup.node;
-    if (outages.mayLoseADisk() && cluster.nodes().contains(node)) {
+    boolean mayBeOlder = !emptied && !backup.copies.isEmpty();
+    if (mayBeOlder && cluster.shape().tuning().trustsDisks()) {
+      hosts.takeDown(node, downNanos, Host::losePower);
+    } else if (outages.mayLoseADisk() && cluster.nodes().contains(node)) {
       outages.spoilData(node.site(), emptied);
       outages.disturb(node.site(), downNanos, () -> hosts.bringUp(node));
       if (world.chance(0.3)) {

@@ -53,6 +53,20 @@ final class HostFaults {
     }
   }
 
+  /** One site stays away for long, and the others lose their power within moments of it. */
+  void rebootBesideAnAbsentSite() {
+    int absent = site();
+    for (NodeHost node : cluster.nodes()) {
+      if (node.site() == absent) {
+        takeDown(node, world.roughly(3 * SECOND, 8 * SECOND), Host::losePower);
+      } else if (world.chance(0.7)) {
+        outages.injectAfter(
+            world.roughly(1, 300 * MS),
+            () -> takeDown(node, world.roughly(MS, SECOND), Host::losePower));
+      }
+    }
+  }
+
   /** The nodes of a site stay away for long enough to be suspended, while other faults go on. */
   void loseSiteForLong() {
     takeDown(

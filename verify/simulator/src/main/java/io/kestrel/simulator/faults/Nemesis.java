@@ -91,6 +91,10 @@ public final class Nemesis {
       mix.addAll(Collections.nCopies(weight, new Kind("slow links", network::slowLinks)));
       mix.addAll(Collections.nCopies(weight, new Kind("damaged log end", data::damageLogEnd)));
     }
+    if (cluster.shape().tuning().trustsDisks()) {
+      var cut = new Kind("power cut beside an absent site", hosts::rebootBesideAnAbsentSite);
+      mix.addAll(Collections.nCopies(1 + mix.size() / 6, cut));
+    }
     if (losesNodes) {
       var lost = new LostNodes(world, cluster, outages, hosts, data);
       mix.addAll(Collections.nCopies(1 + mix.size() / 2, new Kind("lost node", lost::begin)));
