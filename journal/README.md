@@ -24,6 +24,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [One way to move a replica](one-way-to-move.md)
 - [A node that is given up is no lost disk](given-up-is-not-lost.md)
 - [A slow node or a far site gives up its work](probation.md)
+- [A flapping node is judged by its record](flapping.md)
 - [A sick host is treated as a dead one](sick-hosts.md)
 - [Links that lose packets](lossy-links.md)
 - [A full disk](full-disk.md)

@@ -16,7 +16,7 @@ proposal id, so no codec on the request path changed. That path gains one compar
 which the price below would be paid. All that it must have first is the present generations, or it would believe a replaced process. It gets those in a message and
 echoes them once flushed. Carrying them in the entry would have lost them in a snapshot.
 
-**No suspension at shutdown, and no command for it.** A stop during a ten-second split would make the price due in a case that 0.6.0 survives. A command would save under a minute.
+**No suspension at shutdown, and no command for it.** A stop during a ten-second split would make the price due in a case that 0.6.0 survives. A command would save under a minute. [One came later](flapping.md).
 
 ## The minute
 

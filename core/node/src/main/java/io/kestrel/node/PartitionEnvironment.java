@@ -123,6 +123,11 @@ final class PartitionEnvironment extends GroupCommit.Writer implements Environme
   }
 
   @Override
+  public boolean isOrderedSuspended(int site) {
+    return shard.absentees.isOrderedSuspended(site);
+  }
+
+  @Override
   public boolean hasWithdrawn(int site) {
     return !shard.neighbours.withdrawals.isEmpty()
         && shard.neighbours.withdrawals.generation(site, partition.id())

@@ -429,6 +429,10 @@ public final class Shard implements Core {
         context.follower.onReport(report, services.settings.topology());
         link.send(new ToAgent.Reply(call.id(), Answer.DONE));
       }
+      case Maintenance.Suspend(int site) -> {
+        services.absentees.orderSuspension(site);
+        link.send(new ToAgent.Reply(call.id(), Answer.DONE));
+      }
       case Maintenance.Waive waive -> {
         partitions
             .all()

@@ -115,6 +115,7 @@ public final class CallBounds {
       case Provision.Delete delete ->
           within("a SEQ", delete.usedSeq(), Provision.Delete.NO_SEQ, Sqn.MAX_SEQ);
       case Maintenance.Drain drain -> within("a site", drain.site(), 0, Endpoint.SITES - 1);
+      case Maintenance.Suspend order -> within("a site", order.site(), 0, Endpoint.SITES - 1);
       case Maintenance.Waive waive -> within("a site", waive.site(), 0, Endpoint.SITES - 1);
       case Maintenance.RaiseSurcharge raise -> surcharge(raise.least());
       case Maintenance.AnnounceSurcharge raise -> surcharge(raise.least());

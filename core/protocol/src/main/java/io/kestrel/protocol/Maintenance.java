@@ -199,6 +199,27 @@ public sealed interface Maintenance extends Request {
   }
 
   /**
+   * Has the receiving shard's replicas suspend a site as soon as they may, if it is silent now.
+   * Answered with {@link Answer.Done} at once; {@link ReplicaStatus#suspendedSites} shows the
+   * outcome. From level 9 on.
+   */
+  record Suspend(int site) implements Maintenance {
+    @Override
+    public Operation operation() {
+      return Operation.SUSPEND;
+    }
+
+    static Suspend decode(Decoder in) {
+      return new Suspend(in.getByte());
+    }
+
+    @Override
+    public void encode(Encoder out) {
+      operation().begin(out).putByte(site);
+    }
+  }
+
+  /**
    * Lets the receiving shard's replicas give up their own site's lost disk, or a silent site, if
    * they wait for that. For a silent one, nothing happens unless the third site gets the same order
    * within {@link Timings#callNanos}. Answered with {@link Answer.Done} at once; {@link

@@ -132,6 +132,7 @@ public enum Operation {
   DRAIN(17, WRITE, APPLIES_AGAIN, TOLD_ONCE_IT_EXPIRES, PLAIN, Maintenance.Drain::decode),
   DRAIN_NODE(120, WRITE, HARMLESS, TOLD_AT_ONCE, PLAIN, Maintenance.DrainNode::decode),
   GET_STATUS(18, LOCAL_READ, HARMLESS, TOLD_AT_ONCE, PLAIN, _ -> new Maintenance.GetStatus()),
+  SUSPEND(150, WRITE, HARMLESS, TOLD_AT_ONCE, PLAIN, Maintenance.Suspend::decode),
   WAIVE(19, WRITE, HARMLESS, TOLD_AT_ONCE, PLAIN, Maintenance.Waive::decode),
   FORGET(21, WRITE, HARMLESS, TOLD_ONCE_IT_EXPIRES, PLAIN, Maintenance.Forget::decode);
 

@@ -52,6 +52,7 @@ final class Attendance {
     if (site == hardState.suspension.latest()
         && stored.equals(hardState.generations())
         && !env.isDisabled(site)
+        && !silence.isOnProbation(site)
         && mayChange(site)) {
       readmit();
     }

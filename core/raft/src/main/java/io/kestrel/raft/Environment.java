@@ -52,6 +52,9 @@ public interface Environment {
   /** Whether a site's replica has said that its node is sick, and that nobody need wait for it. */
   boolean hasWithdrawn(int site);
 
+  /** Whether the operator has just asked for a site to be suspended. */
+  boolean isOrderedSuspended(int site);
+
   /** Tells apart the threads of a site: the one that has its replica, or null if none is known. */
   @Nullable Endpoint host(int site);
 

@@ -20,6 +20,14 @@ public record Pace(
     int windowEntries,
     int retainedEntries,
     int spareEntries) {
+  /** A replica that was in touch so lately may assume that changes of keys still wait for it. */
+  public static final long AWAITED_NANOS = 6_000_000_000L;
+
+  /** Neither a site's record nor an operator has it suspended after a shorter silence. */
+  long soonestSuspensionNanos() {
+    return AWAITED_NANOS + expiryNanos;
+  }
+
   /**
    * How far an absent follower may lag in entries that stay on the heap, such as Sh documents: 64
    * MiB for a site.

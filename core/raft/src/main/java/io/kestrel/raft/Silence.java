@@ -2,6 +2,7 @@ package io.kestrel.raft;
 
 import static io.kestrel.codec.Endpoint.SITES;
 
+import io.kestrel.codec.Level;
 import java.util.Arrays;
 
 /** How long each peer has gone unheard, whoever owned the partition meanwhile. */
@@ -15,12 +16,15 @@ final class Silence {
   private final long[] ableNanos = new long[SITES];
 
   private final long[] departingNanos = new long[SITES];
+  private final AbsenceRecord[] records = new AbsenceRecord[SITES];
+  private long tickNanos;
   private long toldNanos;
 
   Silence(Environment env, Pace pace, Peers peers) {
     this.pace = pace;
     this.env = env;
     this.peers = peers;
+    Arrays.setAll(records, _ -> new AbsenceRecord(pace.suspendNanos(), pace.suspendNanos() / 2));
   }
 
   /** What came before this run is unknown, and does not count as silence. */
@@ -29,6 +33,7 @@ final class Silence {
     Arrays.fill(ableNanos, env.nowNanos());
     Arrays.fill(departingNanos, env.nowNanos() - pace.electionNanos());
     toldNanos = env.nowNanos();
+    tickNanos = env.nowNanos();
   }
 
   /** A replica that waits for its successor stores nothing either. */
@@ -59,6 +64,33 @@ final class Silence {
         onHeard(site);
       }
     }
+    long nanos = Math.min(env.nowNanos() - tickNanos, pace.electionNanos());
+    tickNanos = env.nowNanos();
+    for (int site : peers.sites) {
+      record(site, nanos);
+    }
+  }
+
+  /** A silence counts only beside the third site, since we may be the one that is cut off. */
+  private void record(int site, long nanos) {
+    if (unableNanos(site) < pace.electionNanos()) {
+      records[site].addPresent(nanos);
+    } else if (unableNanos(peers.third(site)) < pace.electionNanos()) {
+      if (env.isOrderedSuspended(site) || unableNanos(site) >= pace.suspendNanos()) {
+        records[site].addAbsent(pace.suspendNanos());
+      } else if (unableNanos(site) >= pace.expiryNanos()) {
+        records[site].addAbsent(nanos); // A shorter gap fails no change of keys.
+      }
+    }
+  }
+
+  private long unableNanos(int site) {
+    return env.nowNanos() - ableNanos[site];
+  }
+
+  /** Each readmission of a site that comes and goes would hold up changes of keys again. */
+  boolean isOnProbation(int site) {
+    return records[site].flapsWithin(pace.suspendNanos() / 6) && env.level().atLeast(Level.V9);
   }
 
   /** A follower tells its owner once the third site has been silent for long enough to suspend. */
@@ -71,8 +103,11 @@ final class Silence {
   }
 
   boolean warrantsSuspension(int site) {
-    long unableNanos = env.nowNanos() - ableNanos[site];
+    long unableNanos = unableNanos(site);
     return unableNanos >= pace.suspendNanos()
+        || (unableNanos >= pace.soonestSuspensionNanos()
+            && records[site].isFull()
+            && env.level().atLeast(Level.V9))
         || (unableNanos >= pace.electionNanos() && env.hasWithdrawn(site));
   }
 

@@ -360,6 +360,11 @@ final class Trio {
     }
 
     @Override
+    public boolean isOrderedSuspended(int of) {
+      return false;
+    }
+
+    @Override
     public boolean hasWithdrawn(int of) {
       return false;
     }

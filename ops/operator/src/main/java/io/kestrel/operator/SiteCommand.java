@@ -14,8 +14,13 @@ import picocli.CommandLine.Parameters;
 /** {@code hss site}. */
 @Command(
     name = "site",
-    description = "Drains a site, brings it back, or gives it up.",
-    subcommands = {SiteCommand.Drain.class, SiteCommand.Undrain.class, SiteCommand.Waive.class})
+    description = "Drains a site, brings it back, suspends it, or gives it up.",
+    subcommands = {
+      SiteCommand.Drain.class,
+      SiteCommand.Undrain.class,
+      SiteCommand.Suspend.class,
+      SiteCommand.Waive.class
+    })
 public final class SiteCommand {
   private SiteCommand() {}
 
@@ -68,6 +73,19 @@ public final class SiteCommand {
     protected void run(AdminClient api) {
       send(api, "DELETE", "drain");
       say("Ownership returns to site " + site + ".");
+    }
+  }
+
+  @Command(
+      name = "suspend",
+      description = "Has the other two sites stop waiting for a site's silent nodes now.")
+  static final class Suspend extends OfSite {
+    @Override
+    protected void run(AdminClient api) {
+      int partitions = send(api, "POST", "suspend").path("partitions").asInt();
+      say(
+          "Site %s is suspended in %d partitions, until it answers. They now need both other sites."
+              .formatted(site, partitions));
     }
   }
 

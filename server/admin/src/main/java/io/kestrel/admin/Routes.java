@@ -23,6 +23,7 @@ import io.kestrel.admin.operate.ForgetRoute;
 import io.kestrel.admin.operate.NodeRoutes;
 import io.kestrel.admin.operate.SiteRoutes;
 import io.kestrel.admin.operate.SurchargeRoutes;
+import io.kestrel.admin.operate.SuspendRoute;
 import io.kestrel.admin.operate.TornSwapsRoute;
 import io.kestrel.admin.operate.WaiveRoute;
 import io.kestrel.admin.provision.Bodies;
@@ -183,6 +184,7 @@ final class Routes {
     var nodes = new NodeRoutes(cluster);
     http.put("/v1/nodes/{node}/drain", nodes::drain);
     http.delete("/v1/nodes/{node}/drain", nodes::undrain);
+    http.post("/v1/sites/{site}/suspend", new SuspendRoute(cluster)::post);
     http.post("/v1/sites/{site}/waive", new WaiveRoute(cluster)::post);
     var id = new ClusterIdRoutes(cluster);
     http.get(ClusterId.PATH, id::get);

@@ -93,7 +93,7 @@ class RightsTest {
       O        PUT subscribers/{imsi}/tombstone
       O        POST,DELETE surcharge unlocated
       O        POST sites/{site}/waive cluster/finalize partitions/{partition}/claims reset
-      O        POST cluster/undos
+      O        POST cluster/undos sites/{site}/suspend
       O        POST unlocated/registrations unlocated/cancels unlocated/centres unlocated/debts
       """;
 

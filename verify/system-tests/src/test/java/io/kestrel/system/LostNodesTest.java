@@ -48,6 +48,18 @@ class LostNodesTest {
   }
 
   @Test
+  void anOperatorSuspendsOnlyASilentSiteBesideTwoThatServe() throws Exception {
+    try (var lab = OperatedLab.ofNodes(work.resolve("lab"), 20)) {
+      assertThat(lab.run("site suspend c").output()).contains("still answers");
+      lab.ok("lab kill c");
+      assertThat(lab.run("site suspend c").output()).contains("suspended in 8 partitions");
+      lab.ok("lab kill b");
+      assertThat(lab.run("site suspend b").output()).contains("both other sites must serve");
+      assertThat(lab.dir.resolve("data/a-node1/audit.log")).content().contains("/sites/c/suspend");
+    }
+  }
+
+  @Test
   void aReplacedHostStopsAndItsSuccessorServes() throws Exception {
     try (var lab = OperatedLab.ofNodes(work.resolve("lab"), 20)) {
       Path cluster = lab.dir.resolve(HOST + "cluster.yaml");

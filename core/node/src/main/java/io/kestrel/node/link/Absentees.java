@@ -4,6 +4,7 @@ import io.kestrel.codec.Endpoint;
 import io.kestrel.codec.Level;
 import io.kestrel.node.context.Context;
 import io.kestrel.protocol.Topology;
+import io.kestrel.raft.AbsenceRecord;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -21,6 +22,7 @@ public final class Absentees {
 
   /** One node, as this shard sees it. All times are listening times. */
   private static final class Watched {
+    final AbsenceRecord record;
     boolean everHeard;
     boolean saidFarewell;
     long heardNanos;
@@ -34,7 +36,8 @@ public final class Absentees {
     int relapses;
     long backNanos;
 
-    Watched(long nowNanos) {
+    Watched(long nowNanos, AbsenceRecord record) {
+      this.record = record;
       silentSinceNanos = nowNanos;
     }
   }
@@ -44,6 +47,12 @@ public final class Absentees {
   private final Patience patience;
   private final long plannedNanos;
   private final long settleNanos;
+  private final long forgivenNanos;
+
+  /** By site, until when an order to suspend it holds, in listening time. */
+  private final long[] orderedNanos = new long[Endpoint.SITES];
+
+  private long listenNanos;
 
   /** By site, then node. */
   private final List<Map<Integer, Watched>> nodes = new ArrayList<>();
@@ -61,6 +70,7 @@ public final class Absentees {
     this.neighbours = neighbours;
     this.patience = patience;
     this.settleNanos = settleNanos;
+    forgivenNanos = suspendNanos / 2;
     plannedNanos = Math.max(patience.urgentNanos(), suspendNanos);
     for (int site = 0; site < Endpoint.SITES; site++) {
       nodes.add(new TreeMap<>());
@@ -72,7 +82,12 @@ public final class Absentees {
       List<Integer> ids = topology.nodesAt(site).stream().map(Topology.Node::id).toList();
       Map<Integer, Watched> watched = nodes.get(site);
       watched.keySet().retainAll(ids);
-      ids.forEach(id -> watched.putIfAbsent(id, new Watched(context.listenedNanos())));
+      ids.forEach(id ->
+          watched.putIfAbsent(
+              id,
+              new Watched(
+                  context.listenedNanos(),
+                  new AbsenceRecord(patience.usualNanos(), forgivenNanos))));
     }
   }
 
@@ -94,6 +109,14 @@ public final class Absentees {
             }
           });
     }
+  }
+
+  public void orderSuspension(int site) {
+    orderedNanos[site] = context.listenedNanos() + context.timings.callNanos();
+  }
+
+  public boolean isOrderedSuspended(int site) {
+    return context.listenedNanos() < orderedNanos[site];
   }
 
   public boolean isAnyGivenUp() {
@@ -143,6 +166,11 @@ public final class Absentees {
     for (Map<Integer, Watched> site : nodes) {
       for (Watched node : site.values()) {
         node.silentSinceNanos = inTouch ? node.silentSinceNanos : nowNanos;
+        if (node.heardNanos == nowNanos) {
+          node.record.addPresent(nowNanos - listenNanos);
+        } else if (nowNanos - node.silentSinceNanos >= context.timings.callNanos()) {
+          node.record.addAbsent(nowNanos - listenNanos);
+        }
         node.own = judge(node, nowNanos);
         if (node.own != Presence.HEARD) {
           node.backNanos = nowNanos;
@@ -151,6 +179,7 @@ public final class Absentees {
         }
       }
     }
+    listenNanos = nowNanos;
   }
 
   private void hear(Endpoint shard, boolean stopping) {
@@ -170,7 +199,8 @@ public final class Absentees {
       return Presence.HEARD;
     } else if (patience.isEndless()) {
       return Presence.AWAY;
-    } else if (silentNanos >= patience.usualNanos()) {
+    } else if (silentNanos >= patience.usualNanos()
+        || (silentNanos >= patience.urgentNanos() && node.record.isFull())) {
       return Presence.LONG_LOST;
     }
     // A node that was stopped, or that starts together with this one, is probably on its way.

@@ -2,6 +2,7 @@ package io.kestrel.node.procedure;
 
 import io.kestrel.codec.Level;
 import io.kestrel.node.context.Context;
+import io.kestrel.raft.Pace;
 import io.kestrel.store.Store;
 import io.kestrel.store.Witness;
 
@@ -19,6 +20,9 @@ public final class Downtime {
   private final int note;
   private final long harmlessNanos;
   private final long awaitedNanos;
+
+  /** A replica that stops while it is in touch has so much less, as it may be suspended early. */
+  private final long discountNanos;
 
   // In listening time.
   private long answerDueNanos;
@@ -40,9 +44,10 @@ public final class Downtime {
     this.context = context;
     this.store = store;
     note = Witness.LANE_NOTES_END + partition;
-    awaitedNanos = Math.min(suspendNanos, giveUpNanos) / 2;
+    awaitedNanos = Math.min(Pace.AWAITED_NANOS, Math.min(suspendNanos, giveUpNanos) / 2);
     harmlessNanos =
         Math.max(context.timings.callNanos(), hasSiblings ? awaitedNanos : suspendNanos / 2);
+    discountNanos = harmlessNanos - Math.max(context.timings.callNanos(), awaitedNanos);
   }
 
   void onStart() {
@@ -79,9 +84,11 @@ public final class Downtime {
   }
 
   /** One that the others go on without, as with a full disk, is as good as down. */
-  void noteRunning(boolean leftBehind) {
-    if (!awaitsLinks() && !leftBehind) {
-      store.setNote(note, context.nowNanos());
+  void noteRunning(boolean leftBehind, boolean alone, boolean suspended) {
+    if (suspended && !alone) {
+      store.setNote(note, 0);
+    } else if (!awaitsLinks() && !leftBehind) {
+      store.setNote(note, context.nowNanos() - (alone ? 0 : discountNanos));
     }
   }
 

@@ -73,13 +73,16 @@ public final class KeyWatch {
     }
     boolean current = log.stalenessNanos() < leaseNanos;
     downtime.tick(current, nowInTouch);
-    downtime.noteRunning(!current && (knowsBetterSite || log.isBetterElsewhere()));
     if (!inTouch) {
       inTouchSinceNanos = context.nowNanos();
     }
     if (nowInTouch || !ticked || downtime.awaitsLinks()) {
       aloneSinceNanos = context.listenedNanos();
     }
+    downtime.noteRunning(
+        !current && (knowsBetterSite || log.isBetterElsewhere()),
+        !current && context.listenedNanos() - aloneSinceNanos >= leaseNanos,
+        log.isSuspended());
     long keysIndex = log.state().keysIndex();
     if (!ticked || (keysIndex != shownIndex && context.nanosSince(shownNanos) >= leaseNanos / 3)) {
       shownIndex = keysIndex;

@@ -165,6 +165,7 @@ public final class Procedures {
       case Maintenance.GetStatus _,
           Maintenance.BackedUp _,
           Maintenance.DrainNode _,
+          Maintenance.Suspend _,
           Maintenance.Waive _ ->
           reply.accept(Refusal.NOT_HERE.answer());
     }

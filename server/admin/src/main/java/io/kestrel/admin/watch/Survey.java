@@ -11,6 +11,7 @@ import io.kestrel.protocol.Readiness;
 import io.kestrel.protocol.ReplicaStatus;
 import io.kestrel.protocol.Topology;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -139,7 +140,7 @@ public final class Survey {
       List<Endpoint> placement = topology.placement(site);
       for (int partition : partitionsWith(site, awaited).toArray()) {
         ClusterStatus.Shard shard = shard(placement.get(partition));
-        if (shard.counter("disk_full") > 0 || shard.counter("disk_stalled") > 0) {
+        if (cannotWrite(shard)) {
           blockages.add(new Blockage(partition, placement.get(partition), false));
         }
       }
@@ -169,11 +170,39 @@ public final class Survey {
   }
 
   /** The partitions in which a replica that serves knows a site to be suspended. */
-  IntStream suspended(int site) {
+  public IntStream suspended(int site) {
     return partitionsWith(
         site,
         sitesBy((_, replica) ->
             replica.readiness() == Readiness.SERVING ? replica.suspendedSites() : 0));
+  }
+
+  /** The partitions of which a site has no replica that is heard, and on a disk that works. */
+  public IntStream absent(int site) {
+    if (isSilent(site) && isAlive(site)) {
+      return IntStream.empty(); // Only this agent misses it.
+    }
+    BitSet present = new BitSet();
+    reports.forEach((shard, report) -> {
+      if (shard.site() == site && !cannotWrite(shard(shard))) {
+        report.replicas().stream()
+            .filter(replica -> replica.readiness() != Readiness.GONE)
+            .forEach(replica -> present.set(replica.partition()));
+      }
+    });
+    return IntStream.range(0, topology.partitions()).filter(partition -> !present.get(partition));
+  }
+
+  /** The partitions that both other sites serve. */
+  public IntStream servedWithout(int site) {
+    int[] serving =
+        sitesBy((at, replica) -> replica.readiness() == Readiness.SERVING ? 1 << at : 0);
+    return IntStream.range(0, serving.length)
+        .filter(partition -> Integer.bitCount(serving[partition] | 1 << site) == Endpoint.SITES);
+  }
+
+  private static boolean cannotWrite(ClusterStatus.Shard shard) {
+    return shard.counter("disk_full") > 0 || shard.counter("disk_stalled") > 0;
   }
 
   String nodeName(Endpoint shard) {

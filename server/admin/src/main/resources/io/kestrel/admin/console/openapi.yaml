@@ -525,6 +525,16 @@ paths:
       responses:
         "200": {description: Done}
         default: {$ref: "#/components/responses/Error"}
+  /v1/sites/{site}/suspend:
+    parameters: [{$ref: "#/components/parameters/site"}]
+    post:
+      operationId: v1SitesSiteSuspendPost
+      x-roles: [operator]
+      summary: Suspend a site's silent nodes without the usual wait, so that new keys and deletions go on
+      description: It loses nothing, and the site is readmitted when it answers. The call can take 12 s. 409 means that nothing was done, and 503 that only some partitions are suspended. The answer counts the `partitions`.
+      responses:
+        "200": {description: Done}
+        default: {$ref: "#/components/responses/Error"}
   /v1/sites/{site}/waive:
     parameters: [{$ref: "#/components/parameters/site"}]
     post:

@@ -49,7 +49,7 @@ public abstract sealed class Host permits NodeHost, AgentHost {
       if (process != null && !rebooted) {
         next.keepClockOf(process);
       }
-      next.absences().onStart(longDowntimeNanos());
+      next.absences().onStart(longDowntimeNanos(next.absences().endedAlone()));
       process = next;
       rebooted = false;
       try {
@@ -208,9 +208,9 @@ public abstract sealed class Host permits NodeHost, AgentHost {
   }
 
   /** After this it may soon be suspended or given up. A program measures it from tick to tick. */
-  private long longDowntimeNanos() {
+  private long longDowntimeNanos(boolean wasCutOff) {
     long nanos = mesh.shape().tuning().suspendNanos();
-    if (topology.nodesAt(site).size() > 1) {
+    if (topology.nodesAt(site).size() > 1 || !wasCutOff) {
       nanos = Math.min(nanos, mesh.shape().tuning().patience().urgentNanos());
     }
     return Math.max(Timings.DEFAULT.callNanos(), nanos / 2) - 5 * Timings.TICK_NANOS;

@@ -70,6 +70,7 @@ final class SplitWatch {
       if (hosting.readiness() != Readiness.GONE) {
         node.absences().setWithdrawn(false);
       }
+      node.absences().setAlone(hosting.partition(), hosting.cutOff());
       if (!stops) {
         boolean lags =
             hosting.readiness() == Readiness.ISOLATED || keys.lacksAny(shard, hosting.partition());

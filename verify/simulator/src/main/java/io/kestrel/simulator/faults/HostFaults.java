@@ -73,6 +73,19 @@ final class HostFaults {
         List.copyOf(cluster.nodes(site())), world.roughly(2 * SECOND, 10 * SECOND), Host::kill);
   }
 
+  /** A site's nodes come and go. The operator may ask for their suspension, at any moment. */
+  void flap(Operator operator) {
+    int site = site();
+    long atNanos = 0;
+    for (int left = world.between(1, 3); left > 0; left--) {
+      long downNanos = world.roughly(2 * SECOND, 10 * SECOND);
+      outages.injectAfter(
+          atNanos, () -> takeDown(List.copyOf(cluster.nodes(site)), downNanos, Host::kill));
+      atNanos += downNanos + world.roughly(100 * MS, 2 * SECOND);
+    }
+    outages.injectAfter(world.random().nextLong(atNanos), () -> operator.suspend(site(), site));
+  }
+
   void stopGracefully() {
     takeDown(List.of(host()), Host::stop);
   }

@@ -65,6 +65,7 @@ public final class Nemesis {
       include(1, "graceful stop", hosts::stopGracefully);
       include(3, "pause", hosts::pause);
       include(3, "slow disk", hosts::slowDisk);
+      include(1, "flapping site", () -> hosts.flap(clients.operator()));
       include(2, "overload", overloads::begin);
       include(1, "failing disk", hosts::failDisk);
       include(2, "full disk", () -> hosts.fillDisk(history.slots()));

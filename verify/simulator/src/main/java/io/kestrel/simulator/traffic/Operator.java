@@ -137,6 +137,23 @@ public final class Operator {
         .toList();
   }
 
+  /** Tells every shard of the other two sites, whether or not this one is silent. */
+  public void suspend(int through, int site) {
+    cluster.topology().endpoints().stream()
+        .filter(shard -> shard.site() != site)
+        .forEach(shard ->
+            run(
+                through,
+                (client, done) -> {
+                  if (client.level().atLeast(Level.V9)) {
+                    client.callShard(shard, new Maintenance.Suspend(site), done);
+                  } else {
+                    done.accept(Refusal.BUSY.answer());
+                  }
+                },
+                Operator::outcome));
+  }
+
   public boolean hasWaived() {
     return hasWaived;
   }

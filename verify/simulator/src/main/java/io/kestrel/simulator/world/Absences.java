@@ -3,6 +3,7 @@ package io.kestrel.simulator.world;
 import io.kestrel.protocol.Timings;
 import java.util.HashMap;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** For how long a machine's program has run since it was last frozen or down for long. */
 public final class Absences {
@@ -13,6 +14,9 @@ public final class Absences {
 
   /** By partition, since when the other sites have gone on without its replica. */
   private final Map<Integer, Long> behindSinceNanos = new HashMap<>();
+
+  /** By partition, since when its replica has heard no other site. Null while it hears one. */
+  private final Map<Integer, @Nullable Long> aloneSinceNanos = new HashMap<>();
 
   private boolean still = true;
   private long sinceNanos;
@@ -76,6 +80,20 @@ public final class Absences {
     }
   }
 
+  public void setAlone(int partition, boolean alone) {
+    if (!alone || aloneSinceNanos.get(partition) == null) {
+      aloneSinceNanos.put(partition, alone ? Long.valueOf(world.nowNanos()) : null);
+    }
+  }
+
+  /** Whether the last process had been cut off for a lease, after its wait for links. */
+  public boolean endedAlone() {
+    long leaseNanos = Timings.DEFAULT.keyLeaseNanos() + 5 * Timings.TICK_NANOS;
+    return ranNanos - waitNanos > leaseNanos
+        && aloneSinceNanos.values().stream()
+            .allMatch(nanos -> nanos != null && sinceNanos - nanos > leaseNanos);
+  }
+
   /** A node that tells the others to go on without it is absent until its replicas are back. */
   public void setWithdrawn(boolean now) {
     if (withdrawn && !now) {
@@ -90,6 +108,7 @@ public final class Absences {
     long behindNanos =
         sinceNanos - behindSinceNanos.values().stream().reduce(sinceNanos, Math::min);
     behindSinceNanos.clear();
+    aloneSinceNanos.clear();
     setWithdrawn(false);
     if (ranNanos < waitNanos) {
       beginWait(); // Its dials died with it.
