@@ -33,10 +33,12 @@ record Salvage(World world, Cluster cluster, int site) {
             .boxed()
             .toList();
     cluster.tally().add("checked: waived copies kept", waived.size());
+    // A sibling that never had the partition may stand in, which takes nothing from any disk.
+    List<List<NodeHost>> holders = partitions().mapToObj(this::holdersOf).toList();
     cluster.network().heal();
     for (long nanos = 0; nanos < MEETING_NANOS; nanos += STEP_NANOS) {
       world.run(STEP_NANOS);
-      waived.forEach(p -> require(p, cluster.nodes(site).stream().noneMatch(n -> serves(n, p))));
+      waived.forEach(p -> require(p, holders.get(p).stream().noneMatch(n -> serves(n, p))));
     }
     readDisks();
     waived.forEach(p -> require(p, storedIndex(keepers.get(p), p) >= before.get(p)));
@@ -47,6 +49,10 @@ record Salvage(World world, Cluster cluster, int site) {
     cluster.network().isolate(site);
     cluster.nodes(site).forEach(Host::restart);
     world.run(SECOND);
+  }
+
+  private List<NodeHost> holdersOf(int partition) {
+    return cluster.nodes(site).stream().filter(node -> storedIndex(node, partition) > 0).toList();
   }
 
   /** The partition's home, unless a stand-in has more of it. */
