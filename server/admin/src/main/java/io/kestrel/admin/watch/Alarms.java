@@ -21,7 +21,6 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
-import java.util.stream.Collectors;
 
 /** What an operator should look at. The runbook has an entry for each kind. */
 final class Alarms {
@@ -43,7 +42,7 @@ final class Alarms {
     LINK_DOWN("Repair the network, or look for a refused certificate in the nodes' logs."),
     NO_OWNER("Restore a link between any two sites, or start a site that is down."),
     RECOVERING("Let this finish before any maintenance at another site."),
-    RECOVERY_BLOCKED("The runbook says what a waiver would lose in each case."),
+    RECOVERY_BLOCKED("Bring back what it names. That loses nothing."),
     CHANGES_LOST("Repeat the latest provisioning, and follow the runbook's other steps."),
     NUMBERS_IN_DOUBT("Wait until it ends, and then run `hss subscriber mend-numbers`."),
     REPLICATION_LAG("Check its disks, its CPU and the links' bandwidth, and slow any import."),
@@ -124,14 +123,14 @@ final class Alarms {
               + suspended
               + " partitions are suspended until they answer, so their nodes at other sites may reboot");
     }
-    alarms.checkBlockages(survey, sites);
+    alarms.raised.addAll(new Waits(survey, sites).alarms());
     alarms.checkBackup(sites);
     survey.releases().level().ifPresent(level -> alarms.checkLevel(level, survey.releases()));
     alarms.raiseIf(
         anyShardHas(sites, "replicas_after_loss"),
         Kind.CHANGES_LOST,
         "",
-        "a disk lost data while a second site was recovering, so what only those two had may be gone");
+        "the cluster went on from disks that were old or had lost data, so acknowledged changes may be gone");
     alarms.raiseIf(
         anyShardHas(sites, "replicas_in_doubt"),
         Kind.NUMBERS_IN_DOUBT,
@@ -197,60 +196,6 @@ final class Alarms {
     return sites.stream()
         .flatMap(site -> site.shards().stream())
         .anyMatch(shard -> shard.counter(counter) > 0);
-  }
-
-  /** A waiver is suggested only where two sites could agree to it. */
-  private void checkBlockages(Survey survey, List<Site> sites) {
-    List<Blockage> sick = survey.diskBlockages();
-    raiseIf(
-        !sick.isEmpty(),
-        Kind.RECOVERY_BLOCKED,
-        "",
-        describe(survey, sick) + ": make room on its disk, or repair it");
-    List<Blockage> all = survey.blockages();
-    List<Blockage> alone = all.stream().filter(each -> !each.waivable()).toList();
-    raiseIf(
-        !alone.isEmpty(),
-        Kind.RECOVERY_BLOCKED,
-        "",
-        describe(survey, alone)
-            + ": start them or restore a link, since one site alone cannot go on");
-    for (int site = 0; site < sites.size(); site++) {
-      int lost = site;
-      String name = sites.get(site).name();
-      List<Blockage> waivable =
-          all.stream().filter(each -> each.waivable() && each.awaited().site() == lost).toList();
-      String command =
-          "`hss site waive %s --confirm %s --accept-loss`, which may lose changes"
-              .formatted(name, name);
-      raiseIf(
-          !waivable.isEmpty(),
-          Kind.RECOVERY_BLOCKED,
-          name,
-          describe(survey, waivable)
-              + ": bring that back with its disk or, if it is lost for good, run "
-              + command);
-      long unvouched = survey.unvouched(site).count();
-      raiseIf(
-          unvouched > 0,
-          Kind.RECOVERY_BLOCKED,
-          name,
-          unvouched
-              + " partitions have lost their disk or cannot trust it, and the logs in reach may"
-              + " lack acknowledged changes: start every silent node, and make sure that each site"
-              + " runs the hosts and disks that served last; if they still wait, run "
-              + command);
-    }
-  }
-
-  private static String describe(Survey survey, List<Blockage> blockages) {
-    return blockages.stream().map(Blockage::partition).distinct().count()
-        + " partitions wait for "
-        + blockages.stream()
-            .map(each -> survey.nodeName(each.awaited()))
-            .distinct()
-            .sorted()
-            .collect(Collectors.joining(", "));
   }
 
   private void checkSite(Site site, List<ReplicaStatus> replicas) {

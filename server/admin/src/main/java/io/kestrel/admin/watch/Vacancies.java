@@ -43,7 +43,9 @@ final class Vacancies {
         "%d partitions of nodes %s take no changes, and only site %s has them"
             .formatted(alone.size(), silentNodes(site), sites.get(source).name());
     String name = sites.get(dead).name();
-    if (alone.stream().anyMatch(one -> one.suspendedSites() != 1 << dead)) {
+    if (Waits.mayBeARestart(sites)) {
+      return Optional.of(what + ". Start those nodes, unless they are restarting");
+    } else if (alone.stream().anyMatch(one -> one.suspendedSites() != 1 << dead)) {
       return Optional.of(
           ("%s. They are not rebuilt, since site %s was not suspended in time: bring either back"
                   + " with its disks, or run `hss cluster replace-node` and then waive site %s")

@@ -131,7 +131,16 @@ class SurveyTest {
     assertThat(blocked(survey))
         .singleElement()
         .asString()
-        .contains("1 partitions wait for c-node1", "hss site waive c --confirm c", "may lose");
+        .contains("1 partitions wait for c-node1", "hss site waive c --confirm c", "may lose")
+        .contains("ends the cluster's own tokens");
+  }
+
+  @Test
+  void noAlarmAdvisesAWaiverDuringARestart() {
+    Survey survey =
+        seenFromA(Map.of(A, awaiting(1 << 2, List.of(B), 29), B, awaiting(0, List.of(A), 29)));
+    assertThat(blocked(survey)).singleElement().asString().contains("wait for c-node1");
+    assertThat(survey.status().alarms().toString()).doesNotContain("waive");
   }
 
   @Test
@@ -272,10 +281,15 @@ class SurveyTest {
   }
 
   private static Answer.Status awaiting(int sites, List<Endpoint> heard) {
+    return awaiting(sites, heard, 60);
+  }
+
+  private static Answer.Status awaiting(int sites, List<Endpoint> heard, int seconds) {
     var replica =
         new ReplicaStatus(
             0, Readiness.RECOVERING, -1, 1, 1, 0, 0, 0, 0, 16, 0, sites, 0, 0, Level.LATEST);
-    return new Answer.Status(List.of(replica), List.of(), heard);
+    return new Answer.Status(
+        List.of(replica), List.of(new Counter("ownerless_seconds", seconds)), heard);
   }
 
   private static Survey seenFromA(List<Endpoint> heardByB) {
