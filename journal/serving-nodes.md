@@ -38,3 +38,17 @@ None of the rejected ones was built, so they have no numbers.
 | Whether the S-CSCF moves onto it | Now; never; only what needs no new format | The last. Its rows hold the IMS's SEQ and three states, and its rules differ by level for three releases whose logs must replay. Moving them would keep all of that and add a conversion. So it shares the guard against late writes and the order of notices, and keeps its table. |
 | Whether the MME does | | No. Its row is the way of every ULR. |
 | How a notice keeps order with an SAA | By the SAA's route, as on Cx; by sending it again after 12 s | Again. It happens only within 12 s of a SAR, and saves eight bytes and a rule about abandoned calls. |
+
+## SWx: a MAR that does not write
+
+TS 29.273 has the first MAR store its sender, and refuse any other. That would make a MAR a write, which a site that is cut off must refuse. But every site is to keep authenticating, and a MAR should cost about what an AIR does.
+
+| Option | Why not |
+|---|---|
+| Reserve the SEQ in the log, as Cx does | No vector in a split, and a round trip between sites for each MAR |
+| Answer from the lane, and write behind the answer | An entry for each MAR, and a SAR at another site could overtake it |
+| Let any server's SAR take the subscriber | A rival would never be told the holder, which is how AAA servers find each other |
+| **The SAR stores the server, and only a MAR with AAA-Failure-Indication writes** | Chosen |
+
+A MAR looks at the local copy. Only if that would refuse it does it ask the owner, since a stale refusal turns a phone away, while a stale vector registers nobody.
+The MAR is an AIR with one more field, so it passes the same guards on keys, epochs and backups.

@@ -29,7 +29,7 @@
 -spec main([Folder :: string()]) -> no_return().
 main([Folder]) ->
     [load(filename:join(Folder, Name)) || Name <- ["ietf.dia", "tgpp.dia", "s6a.dia", "s6c.dia", "cx.dia", "sh.dia",
-                 "slh.dia"]],
+                 "slh.dia", "swx.dia"]],
     ok = ssl:start(),
     ok = diameter:start(),
     serve().
@@ -85,7 +85,12 @@ run({stop, Peer}) ->
 run({call, Peer, Request, Avps}) ->
     %% A peer that has announced features repeats them in its answers.
     [persistent_term:put({features, Peer}, Features) || #{'Supported-Features' := Features} <- [Avps]],
+    Named = case Avps of
+                #{'Vendor-Specific-Application-Id' := [#{'Auth-Application-Id' := [16777265]}]} -> swx;
+                _ -> other
+            end,
     Application = if Request == 'SRR'; Request == 'RDR'; Request == 'ALR' -> s6c;
+                     Request == 'MAR' orelse Request == 'SAR', Named == swx -> swx;
                      Request == 'UAR'; Request == 'MAR'; Request == 'SAR'; Request == 'LIR' -> cx;
                      is_map_key('User-Identity', Avps) -> sh;
                      Request == 'RIR' -> slh;
@@ -118,12 +123,12 @@ service(Host, Realm) ->
     [{'Origin-Host', Host}, {'Origin-Realm', Realm}, {'Vendor-Id', 0},
      {'Product-Name', "Erlang/OTP"}, {'Supported-Vendor-Id', [?TGPP]},
      {'Vendor-Specific-Application-Id',
-      [[{'Vendor-Id', ?TGPP}, {'Auth-Application-Id', [App:id()]}] || App <- [s6a, s6c, cx, sh, slh]]},
+      [[{'Vendor-Id', ?TGPP}, {'Auth-Application-Id', [App:id()]}] || App <- [s6a, s6c, cx, sh, slh, swx]]},
      {decode_format, map}, {string_decode, false}, {strict_arities, decode}, {strict_mbit, true},
      {restrict_connections, false}
      | [{application, [{alias, Dictionary}, {dictionary, Dictionary}, {module, ?MODULE},
                        {answer_errors, callback}, {request_errors, callback}]}
-        || Dictionary <- [diameter_gen_base_rfc6733, s6a, s6c, cx, sh, slh]]].
+        || Dictionary <- [diameter_gen_base_rfc6733, s6a, s6c, cx, sh, slh, swx]]].
 
 -spec transport([{atom(), term()}]) -> [diameter:transport_opt()].
 transport(Options) ->

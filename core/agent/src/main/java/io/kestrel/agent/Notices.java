@@ -132,7 +132,8 @@ final class Notices {
    */
   private static boolean mayWait(Notice notice, Message answer) {
     if (!(notice instanceof Notice.Update update)) {
-      return notice.application() == NoticeApplication.CX;
+      return notice.application() == NoticeApplication.CX
+          || notice.application() == NoticeApplication.SWX;
     }
     return !update.subscription().barred()
         && NoticeResults.outcome(answer.command(), Result.orNone(answer)) != CopyOutcome.REJECTED;

@@ -7,6 +7,7 @@ import io.kestrel.agent.app.ims.sh.Sh;
 import io.kestrel.agent.app.s6a.S6a;
 import io.kestrel.agent.app.s6c.S6c;
 import io.kestrel.agent.app.slh.Slh;
+import io.kestrel.agent.app.swx.Swx;
 import java.util.List;
 
 /** The only class that names an application's package. */
@@ -15,6 +16,7 @@ final class Registry {
 
   /** In the order in which our CER and CEA offer them. */
   static Applications applications(PeerRequests peers) {
-    return new Applications(List.of(new S6a(), new S6c(), new Cx(peers), new Sh(peers), new Slh()));
+    return new Applications(
+        List.of(new S6a(), new S6c(), new Cx(peers), new Sh(peers), new Slh(), new Swx()));
   }
 }

@@ -10,6 +10,7 @@ import io.kestrel.agent.overload.Arrival;
 import io.kestrel.agent.peers.Origin;
 import io.kestrel.agent.peers.PeerLink;
 import io.kestrel.agent.peers.RetryCodes;
+import io.kestrel.agent.settings.Role;
 import io.kestrel.client.Call;
 import io.kestrel.codec.Level;
 import io.kestrel.diameter.Avp;
@@ -25,6 +26,7 @@ import io.kestrel.protocol.Hashes;
 import io.kestrel.protocol.Host;
 import io.kestrel.protocol.Refusal;
 import io.kestrel.protocol.Request;
+import io.kestrel.protocol.ServingAnswer;
 import java.util.function.BiConsumer;
 import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
@@ -120,6 +122,12 @@ final class Transaction extends Call implements Handler.Caller {
     return origin.host();
   }
 
+  /** A host behind a relay has only the roles that the relay has too. */
+  @Override
+  public boolean has(Role role) {
+    return origin.rule().has(role) && link.has(role);
+  }
+
   @Override
   public long mmeConnection() {
     return link.id();
@@ -191,6 +199,10 @@ final class Transaction extends Call implements Handler.Caller {
   }
 
   Result resultOf(Answer answer) {
+    if (answer instanceof ServingAnswer.ViaGateway route
+        && route.gateway().host().key() == origin.hostKey()) {
+      return Result.LOOP_DETECTED; // The gateway that a profile names lacks its role.
+    }
     return answer instanceof Answer.Refused(Refusal reason)
         ? asked.resultOf(
             reason, busy(link, origin, command(), asked.work(), retransmitted), fateUnknown())

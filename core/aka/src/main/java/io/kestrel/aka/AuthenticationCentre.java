@@ -14,6 +14,7 @@ import java.util.random.RandomGenerator;
 public final class AuthenticationCentre {
   private final RandomGenerator random;
   private final Milenage milenage = new Milenage();
+  private final AkaPrime akaPrime = new AkaPrime();
   private final List<Kasme> kasmes = new ArrayList<>();
 
   /** RAND comes from {@code random.nextLong}, which must be unpredictable in production. */
@@ -58,6 +59,12 @@ public final class AuthenticationCentre {
   /** Writes a vector with CK and IK. */
   public void utranVector(long sqn, int amf, byte[] out, int offset) {
     quintet(sqn, amf & ~Vector.SEPARATION_BIT, out, offset);
+  }
+
+  /** Writes a vector with CK' and IK', which are bound to the access network's name. */
+  public void akaPrimeVector(long sqn, int amf, byte[] accessNetwork, byte[] out, int offset) {
+    quintet(sqn, amf | Vector.SEPARATION_BIT, out, offset);
+    akaPrime.derive(accessNetwork, out, offset);
   }
 
   /** Returns SQN_MS from the 30 bytes of Re-Synchronization-Info, or -1 if MAC-S is wrong. */

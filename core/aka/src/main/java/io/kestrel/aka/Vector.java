@@ -19,7 +19,7 @@ public final class Vector {
   public static final int MAC_S = 22;
   public static final int RESYNCHRONISATION_BYTES = 30;
 
-  /** Set in the AMF of E-UTRAN vectors and of no others (TS 33.401 clause 6.1.2). */
+  /** Set in the AMF of vectors for E-UTRAN and EAP-AKA' alone (TS 33.401 6.1.2, TS 33.402 6.2). */
   public static final int SEPARATION_BIT = 0x8000;
 
   /** MAC-S is computed over this, whatever the AUTN had (TS 33.102 clause 6.3.3). */

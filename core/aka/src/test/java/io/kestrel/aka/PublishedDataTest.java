@@ -1,5 +1,6 @@
 package io.kestrel.aka;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
@@ -46,6 +47,24 @@ class PublishedDataTest {
       centre.eutranVector(number(row, 2), amf & ~Vector.SEPARATION_BIT, 0x00f110, vector, 0);
       assertThat(vector).startsWith(bytes(row, 1, 8, 13));
     }
+  }
+
+  /** The first case of RFC 5448 appendix C. */
+  @Test
+  void akaPrimeGivesThePublishedKeys() {
+    byte[] vector =
+        HexFormat.of()
+            .parseHex(
+                "00".repeat(Vector.AUTN)
+                    + "bb52e91c747a"
+                    + "00".repeat(10)
+                    + "5349fbe098649f948f5d2e973a81c00f"
+                    + "9744871ad32bf9bbd1dd5ce54e3e2e5a");
+
+    new AkaPrime().derive("WLAN".getBytes(UTF_8), vector, 0);
+
+    assertThat(HexFormat.of().formatHex(vector))
+        .endsWith("0093962d0dd84aa5684b045c9edffa04" + "ccfc230ca74fcc96c0a5d61164f5a76c");
   }
 
   @ParameterizedTest

@@ -5,7 +5,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** Reads what {@link Encoder} wrote. Reading past the end throws {@link MalformedException}. */
 public final class Decoder {
@@ -162,6 +164,10 @@ public final class Decoder {
     T value = length < 0 ? absent : read.apply(new Decoder(bytes, position, length));
     position = tail;
     return value;
+  }
+
+  public <T> @Nullable T getAddedOrNull(int field, Function<Decoder, T> read) {
+    return getAdded(field, in -> Optional.of(read.apply(in)), Optional.<T>empty()).orElse(null);
   }
 
   public void skip(int length) {

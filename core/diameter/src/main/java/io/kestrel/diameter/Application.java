@@ -10,7 +10,8 @@ public enum Application {
   S6C(16777312, false),
   CX(16777216, true),
   SH(16777217, true),
-  SLH(16777291, false);
+  SLH(16777291, false),
+  SWX(16777265, true);
 
   private static final Application[] ALL = values();
 

@@ -35,7 +35,7 @@ public final class ApplicationIds {
           new Named(16777252, "s13"),
           new Named(16777255, "slg"),
           new Named(16777264, "swm"),
-          new Named(16777265, "swx"),
+          new Named(Application.SWX.id(), "swx"),
           new Named(16777266, "gxx"),
           new Named(16777267, "s9"),
           new Named(16777272, "s6b"),

@@ -2,7 +2,7 @@ package io.kestrel.diameter;
 
 /**
  * A request and its answer: RFC 6733 section 5, TS 29.272 7.2.2, TS 29.338 5.3.2.2, TS 29.229 6.1,
- * TS 29.329 6.1 and TS 29.173 6.2.
+ * TS 29.329 6.1, TS 29.173 6.2 and TS 29.273 8.2.2.
  */
 public enum Command {
   CAPABILITIES_EXCHANGE(257, Application.BASE, "CER"),
@@ -31,6 +31,11 @@ public enum Command {
   SUBSCRIBE_NOTIFICATIONS(308, Application.SH, "SNR"),
   PUSH_NOTIFICATION(309, Application.SH, "PNR"),
   LCS_ROUTING_INFO(8388622, Application.SLH, "RIR"),
+  // SWx has the codes and abbreviations of Cx.
+  AAA_ASSIGNMENT(301, Application.SWX, "SWx-SAR"),
+  AAA_AUTH(303, Application.SWX, "SWx-MAR"),
+  AAA_TERMINATION(304, Application.SWX, "SWx-RTR"),
+  AAA_PUSH_PROFILE(305, Application.SWX, "SWx-PPR"),
   /** Any other. */
   UNKNOWN(0, Application.BASE, "other");
 
@@ -80,7 +85,9 @@ public enum Command {
           ALERT_SERVICE_CENTRE,
           REGISTRATION_TERMINATION,
           PUSH_PROFILE,
-          PUSH_NOTIFICATION ->
+          PUSH_NOTIFICATION,
+          AAA_TERMINATION,
+          AAA_PUSH_PROFILE ->
           true;
       case UPDATE_LOCATION,
           AUTHENTICATION_INFORMATION,
@@ -96,6 +103,8 @@ public enum Command {
           PROFILE_UPDATE,
           SUBSCRIBE_NOTIFICATIONS,
           LCS_ROUTING_INFO,
+          AAA_ASSIGNMENT,
+          AAA_AUTH,
           CAPABILITIES_EXCHANGE,
           DEVICE_WATCHDOG,
           DISCONNECT_PEER,

@@ -34,6 +34,7 @@ public record Result(int code, boolean experimental) {
   public static final Result ERROR_IN_ASSIGNMENT_TYPE = tgpp(5007);
   public static final Result TOO_MUCH_DATA = tgpp(5008);
   public static final Result OPERATION_NOT_ALLOWED = tgpp(5101);
+  public static final Result USER_DATA_CANNOT_BE_MODIFIED = tgpp(5103);
   public static final Result USER_DATA_CANNOT_BE_NOTIFIED = tgpp(5104);
   public static final Result UNKNOWN_EPS_SUBSCRIPTION = tgpp(5420);
   public static final Result RAT_NOT_ALLOWED = tgpp(5421);

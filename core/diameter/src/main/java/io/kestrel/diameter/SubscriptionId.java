@@ -9,9 +9,9 @@ public final class SubscriptionId {
   public static final int IMSI = 1;
   public static final int SIP_URI = 2;
 
-  private static final int CODE = 443;
-  private static final int DATA = 444;
-  private static final int TYPE = 450;
+  private static final int CODE = Avp.SUBSCRIPTION_ID.code;
+  private static final int DATA = Avp.SUBSCRIPTION_ID_DATA.code;
+  private static final int TYPE = Avp.SUBSCRIPTION_ID_TYPE.code;
 
   private SubscriptionId() {}
 

@@ -494,6 +494,8 @@ public sealed interface Answer extends Encodable {
       case 55 -> new Cancels(in.getAll(Uncancelled::decode), in.getInt());
       case 31 -> Reported.decode(in);
       case ServingAnswer.Located.TAG -> ServingAnswer.Located.decode(in);
+      case ServingAnswer.ViaGateway.TAG -> ServingAnswer.ViaGateway.decode(in);
+      case ServingAnswer.AaaProfile.TAG -> new ServingAnswer.AaaProfile(Subscription.decode(in));
       case ImsAnswer.TAG -> ImsAnswer.decodeFields(in);
       case ShAnswer.TAG -> ShAnswer.decodeFields(in);
       case 60 -> Surcharged.decode(in);

@@ -1,5 +1,6 @@
 package io.kestrel.protocol;
 
+import io.kestrel.codec.Level;
 import io.kestrel.codec.MalformedException;
 import io.kestrel.diameter.Avp;
 import io.kestrel.diameter.MessageWriter;
@@ -92,6 +93,11 @@ public enum Attribute {
   UPLINK(12, "uplinkBitsPerSecond", Syntax.RATE, Wire.NONE, Scope.SUBSCRIBER),
   DOWNLINK(13, "downlinkBitsPerSecond", Syntax.RATE, Wire.NONE, Scope.SUBSCRIBER),
   IMS(40, "ims", Syntax.NAME.naming(Item.Kind.IMS), Wire.NONE, Scope.PROFILE),
+  // These came with level 9.
+  SMS_GATEWAY(60, "smsGateway", Syntax.HOST, Wire.NONE, Scope.PROFILE),
+  SMS_GATEWAY_NUMBER(61, "smsGatewayNumber", Syntax.E164, Wire.NONE, Scope.PROFILE),
+  DENY_WIFI(62, "denyWifi", Syntax.FLAG, Wire.NONE, Scope.PROFILE),
+
   ICCID(50, "iccid", Syntax.ICCID, Wire.NONE, Scope.SUBSCRIBER),
   /** See {@link SimStatus}. */
   STATUS(51, "status", Syntax.STATUS, Wire.NONE, Scope.SUBSCRIBER),
@@ -164,6 +170,11 @@ public enum Attribute {
   /** The bit of DSR-Flags that withdraws it from a profile (7.3.25), or 0. */
   public int dsrFlag() {
     return wire.dsrFlag;
+  }
+
+  /** The lowest level that can hold it. */
+  Level level() {
+    return tag >= SMS_GATEWAY.tag ? Level.V9 : Level.V7;
   }
 
   /** The one of {@link TariffFeatures} without which it is not sent, if any. */

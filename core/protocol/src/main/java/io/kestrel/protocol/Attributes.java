@@ -58,6 +58,14 @@ public record Attributes(Map<Attribute, String> values) implements Encodable {
     return has(attribute) ? with(attribute, "") : this;
   }
 
+  public Attributes only(Attribute... kept) {
+    Attributes some = NONE;
+    for (Attribute each : kept) {
+      some = some.with(each, text(each));
+    }
+    return some;
+  }
+
   /** The items of the catalogue that they name. */
   public List<Item.Ref> references() {
     List<Item.Ref> named = new ArrayList<>();

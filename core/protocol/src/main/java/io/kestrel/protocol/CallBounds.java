@@ -37,6 +37,13 @@ public final class CallBounds {
         within(
             "a count of vectors", air.utranVectors(), air.eutranVectors() > 0 ? 0 : 1, MAX_VECTORS);
         require("a host's key", air.hostKey() != 0);
+        if (air.eap() != null) {
+          within(
+              "a name",
+              air.eap().accessNetwork().length(),
+              0,
+              ServingRequest.Eap.MAX_ACCESS_NETWORK);
+        }
         digits(air.abroad());
         digits(air.sendersNetwork());
         int length = air.resynchronisation().length;
@@ -111,6 +118,7 @@ public final class CallBounds {
           subscriber(swap.given().sim());
         }
       }
+      case ServingRequest.RegisterGateway pur -> digits(pur.number());
       case Provision.Put put -> subscriber(put.subscriber());
       case Provision.Delete delete ->
           within("a SEQ", delete.usedSeq(), Provision.Delete.NO_SEQ, Sqn.MAX_SEQ);
@@ -127,6 +135,7 @@ public final class CallBounds {
           Request.RoutedUlr _,
           Request.FindNumber _,
           ServingRequest.Locate _,
+          ServingRequest.AssignAaa _,
           ImsRequest.Query _,
           ImsRequest.Reassign _,
           ImsRequest.Unassign _,
@@ -185,6 +194,7 @@ public final class CallBounds {
       require("an STN-SR", ImsData.isStnSr(ims.stnSr()));
       require("repository data", RepositoryData.fit(ims.documents()));
       ims.documents().forEach(CallBounds::document);
+      ims.nodes().forEach(node -> digits(node.number()));
       ims.subscriptions().forEach(CallBounds::subscription);
     }
     digits(subscriber.msisdn());

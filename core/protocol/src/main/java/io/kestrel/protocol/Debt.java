@@ -40,7 +40,15 @@ public record Debt(
     /** A PPR. */
     NEW_PROFILE,
     /** A PNR. */
-    NEW_DATA;
+    NEW_DATA,
+    // The RTRs and the PPR of SWx, from level 9 on.
+    AAA_TERMINATION,
+    AAA_REPLACEMENT,
+    AAA_PROFILE;
+
+    public boolean isOfServingNode() {
+      return compareTo(AAA_TERMINATION) >= 0 && compareTo(AAA_PROFILE) <= 0;
+    }
 
     public boolean isOfRtr() {
       return this == PERMANENT_TERMINATION || this == NEW_SERVER_ASSIGNED || this == SERVER_CHANGE;

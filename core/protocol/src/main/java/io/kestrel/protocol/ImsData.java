@@ -11,17 +11,23 @@ import org.jspecify.annotations.Nullable;
  *
  * @param stnSr the one that replaces the profile's, or {@link Digits#NONE}
  * @param extent what a write of it replaces
+ * @param nodes the other nodes that have registered the SIM; none before level 9
  */
 public record ImsData(
     @Nullable ImsRegistration registration,
     long stnSr,
     List<RepositoryData> documents,
     List<ShSubscription> subscriptions,
-    Extent extent)
+    Extent extent,
+    List<NodeRegistration> nodes)
     implements Encodable {
   public static final ImsData NONE = new ImsData(null, Digits.NONE, List.of(), List.of());
 
   private static final Extent[] EXTENTS = Extent.values();
+
+  // The bits of its first byte.
+  private static final int HAS_REGISTRATION = 1;
+  private static final int HAS_NODES = 2;
 
   /** Only a restore or a swap replaces all. An operator writes each document as a PUR does. */
   public enum Extent {
@@ -36,6 +42,15 @@ public record ImsData(
       List<RepositoryData> documents,
       List<ShSubscription> subscriptions) {
     this(registration, stnSr, documents, subscriptions, Extent.ALL);
+  }
+
+  public ImsData(
+      @Nullable ImsRegistration registration,
+      long stnSr,
+      List<RepositoryData> documents,
+      List<ShSubscription> subscriptions,
+      Extent extent) {
+    this(registration, stnSr, documents, subscriptions, extent, List.of());
   }
 
   /** Whether a profile could hold this number as its STN-SR, as it must for the MME. */
@@ -59,15 +74,19 @@ public record ImsData(
         msisdn == Digits.NONE
             ? List.of()
             : subscriptions.stream().map(each -> each.forNumber(msisdn)).toList();
-    return new ImsData(registration, stnSr, documents, own, extent);
+    return new ImsData(registration, stnSr, documents, own, extent, nodes);
   }
 
   public ImsData withRegistration(@Nullable ImsRegistration other) {
-    return new ImsData(other, stnSr, documents, subscriptions, extent);
+    return new ImsData(other, stnSr, documents, subscriptions, extent, nodes);
+  }
+
+  public ImsData withNodes(List<NodeRegistration> others) {
+    return new ImsData(registration, stnSr, documents, subscriptions, extent, others);
   }
 
   public ImsData withDocuments(List<RepositoryData> others) {
-    return new ImsData(registration, stnSr, others, subscriptions, extent);
+    return new ImsData(registration, stnSr, others, subscriptions, extent, nodes);
   }
 
   /** A backup holds each remembered deletion as an empty document. */
@@ -76,24 +95,29 @@ public record ImsData(
   }
 
   public ImsData replacingAll() {
-    return new ImsData(registration, stnSr, documents, subscriptions);
+    return new ImsData(registration, stnSr, documents, subscriptions, Extent.ALL, nodes);
   }
 
   public static ImsData decode(Decoder in) {
+    int has = in.getByte();
     return new ImsData(
-        in.getBoolean() ? ImsRegistration.decode(in) : null,
+        (has & HAS_REGISTRATION) != 0 ? ImsRegistration.decode(in) : null,
         in.getLong(),
         in.getAll(RepositoryData::decode),
         in.getAll(ShSubscription::decode),
-        in.getEnum(EXTENTS));
+        in.getEnum(EXTENTS),
+        (has & HAS_NODES) != 0 ? in.getAll(NodeRegistration::decode) : List.of());
   }
 
   @Override
   public void encode(Encoder out) {
-    out.putOptional(registration)
-        .putLong(stnSr)
-        .putAll(documents, out::put)
-        .putAll(subscriptions, out::put)
-        .putEnum(extent);
+    out.putByte((registration == null ? 0 : HAS_REGISTRATION) | (nodes.isEmpty() ? 0 : HAS_NODES));
+    if (registration != null) {
+      out.put(registration);
+    }
+    out.putLong(stnSr).putAll(documents, out::put).putAll(subscriptions, out::put).putEnum(extent);
+    if (!nodes.isEmpty()) {
+      out.putAll(nodes, out::put);
+    }
   }
 }

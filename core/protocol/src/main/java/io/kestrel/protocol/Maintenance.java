@@ -289,7 +289,7 @@ public sealed interface Maintenance extends Request {
 
     @Override
     public Level level() {
-      return Level.V8;
+      return debt.cause().isOfServingNode() ? Level.V9 : Level.V8;
     }
 
     static Renew decode(Decoder in) {

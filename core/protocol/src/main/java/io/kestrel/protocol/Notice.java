@@ -149,12 +149,29 @@ public sealed interface Notice extends Encodable {
     }
   }
 
+  /** SWx's RTR. */
+  record AaaTermination(Termination.Reason reason) implements Notice {
+    @Override
+    public void encode(Encoder out) {
+      out.putByte(230).putEnum(reason);
+    }
+  }
+
+  /** SWx's PPR. */
+  record AaaPush(Subscription subscription) implements Notice {
+    @Override
+    public void encode(Encoder out) {
+      out.putByte(231).put(subscription);
+    }
+  }
+
   default NoticeApplication application() {
     return switch (this) {
       case Cancel _, Update _ -> NoticeApplication.S6A;
       case Alert _ -> NoticeApplication.S6C;
       case Termination _, Push _ -> NoticeApplication.CX;
       case Changed _ -> NoticeApplication.SH;
+      case AaaTermination _, AaaPush _ -> NoticeApplication.SWX;
     };
   }
 
@@ -171,6 +188,8 @@ public sealed interface Notice extends Encodable {
       case 10 -> new Termination(ImsIdentities.decode(in), in.getEnum(Termination.Reason.values()));
       case 11 -> new Push(ImsProfile.decode(in));
       case 12 -> Changed.decode(in);
+      case 230 -> new AaaTermination(in.getEnum(Termination.Reason.values()));
+      case 231 -> new AaaPush(Subscription.decode(in));
       default -> throw MalformedException.unknown("Notice", tag);
     };
   }

@@ -9,7 +9,8 @@ public enum NoticeApplication {
   S6A(ToNode.Reaches.NO_S6A, true),
   S6C(ToNode.Reaches.NO_S6C, true),
   CX(ToNode.Reaches.CX, false),
-  SH(ToNode.Reaches.SH, false);
+  SH(ToNode.Reaches.SH, false),
+  SWX(ToNode.Reaches.SWX, false);
 
   private static final NoticeApplication[] ALL = values();
 

@@ -57,6 +57,17 @@ public enum Operation {
       117, WRITE, APPLIES_AGAIN, TOLD_ONCE_IT_EXPIRES, PLAIN, ImsRequest.Update::decode),
   SET_STN_SR(118, WRITE, APPLIES_AGAIN, TOLD_ONCE_IT_YIELDS, PLAIN, ImsRequest.SetStnSr::decode),
   SNR(119, WRITE, APPLIES_AGAIN, TOLD_ONCE_IT_EXPIRES, PLAIN, ImsRequest.Subscribe::decode),
+  REGISTER_GATEWAY(
+      231,
+      WRITE,
+      APPLIES_AGAIN,
+      TOLD_ONCE_IT_YIELDS,
+      PLAIN,
+      ServingRequest.RegisterGateway::decode),
+
+  // SWx. Its MAR is an AIR.
+  ASSIGN_AAA(
+      232, WRITE, APPLIES_AGAIN, TOLD_ONCE_IT_YIELDS, PLAIN, ServingRequest.AssignAaa::decode),
 
   // SLh
   RIR(230, READ, HARMLESS, TOLD_AT_ONCE, EAGER_AND_PATIENT, ServingRequest.Locate::decode),

@@ -21,6 +21,13 @@ public sealed interface PeerReport extends Request.Keyed, Request.EpsChange {
     DELIVERED
   }
 
+  /** The ways by which an RDR's text has failed, or the one by which it has arrived. */
+  enum Paths {
+    MME,
+    GATEWAY,
+    BOTH
+  }
+
   /**
    * PUR. Answered with {@link Answer.Done}, or refused as not from the serving node.
    *
@@ -144,12 +151,26 @@ public sealed interface PeerReport extends Request.Keyed, Request.EpsChange {
       DeliveryCause cause,
       boolean singleAttempt,
       int absence,
-      long mmeKey)
+      long mmeKey,
+      Paths paths)
       implements PeerReport {
     public static final long NO_MME = 0;
 
     private static final int ABSENCE = 1;
     private static final int MME = 2;
+    private static final int PATHS = 3;
+    private static final Paths[] ALL_PATHS = Paths.values();
+
+    public ReportDelivery(
+        long imsi,
+        long msisdn,
+        ServiceCentre centre,
+        DeliveryCause cause,
+        boolean singleAttempt,
+        int absence,
+        long mmeKey) {
+      this(imsi, msisdn, centre, cause, singleAttempt, absence, mmeKey, Paths.MME);
+    }
 
     public ReportDelivery(
         long imsi,
@@ -183,7 +204,8 @@ public sealed interface PeerReport extends Request.Keyed, Request.EpsChange {
           in.getEnum(DeliveryCause.values()),
           in.getBoolean(),
           (int) in.getAdded(ABSENCE, Absence.UNEXPLAINED),
-          in.getAdded(MME, NO_MME));
+          in.getAdded(MME, NO_MME),
+          in.getAdded(PATHS, field -> field.getEnum(ALL_PATHS), Paths.MME));
     }
 
     @Override
@@ -197,6 +219,9 @@ public sealed interface PeerReport extends Request.Keyed, Request.EpsChange {
           .putBoolean(singleAttempt)
           .putAdded(ABSENCE, absence, Absence.UNEXPLAINED)
           .putAdded(MME, mmeKey, NO_MME);
+      if (paths != Paths.MME) {
+        out.putAdded(PATHS, Encoder.bytesOf(field -> field.putEnum(paths)));
+      }
     }
   }
 }

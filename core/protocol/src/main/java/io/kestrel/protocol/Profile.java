@@ -5,6 +5,7 @@ import io.kestrel.codec.Encoder;
 import io.kestrel.codec.Level;
 import java.util.List;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A service that many subscribers share.
@@ -120,10 +121,24 @@ public record Profile(
 
   @Override
   public Level level() {
+    if (attributes.values().keySet().stream().anyMatch(each -> each.level() == Level.V9)) {
+      return Level.V9;
+    }
+
     return attributes.isEmpty()
             && apns.stream().allMatch(apn -> apn.attributes().isEmpty() && !apn.isNonIp())
         ? Level.V6
         : Level.V7;
+  }
+
+  /** The IP-SM-GW of the subscribers for whom none has registered. */
+  public @Nullable NodeRegistration smsGateway() {
+    String name = attributes.text(Attribute.SMS_GATEWAY);
+    long number = Digits.pack(attributes.text(Attribute.SMS_GATEWAY_NUMBER));
+    return name.isEmpty() || number == Digits.NONE
+        ? null
+        : new NodeRegistration(
+            NodeRegistration.Kind.IP_SM_GW, new Host(name, Syntax.realmOf(name)), number);
   }
 
   /** Whether it has the APN of this name, or without a name, of this Context-Identifier. */

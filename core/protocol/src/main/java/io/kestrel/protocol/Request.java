@@ -5,6 +5,7 @@ import io.kestrel.codec.Encodable;
 import io.kestrel.codec.Encoder;
 import io.kestrel.codec.Level;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a node can be asked. Each may also be answered with {@link Answer.Refused}. IMSIs and
@@ -76,7 +77,8 @@ public sealed interface Request extends Encodable
   }
 
   /** A request that a replica can apply. No other may enter the log. */
-  sealed interface Change extends Request permits CommonChange, EpsChange, ImsRequest.ImsChange {
+  sealed interface Change extends Request
+      permits CommonChange, EpsChange, ImsRequest.ImsChange, ServingRequest.NodeChange {
     /** The lowest level whose log can hold it. */
     default Level level() {
       return Level.OLDEST;
@@ -129,6 +131,7 @@ public sealed interface Request extends Encodable
    * @param resynchronisation RAND then AUTS, or empty
    * @param abroad where the phone would roam, as in {@link ServingNode#visitedPlmn}
    * @param sendersNetwork the same, unless the sender's name shows another. Both must allow it.
+   * @param eap null unless it is a MAR of SWx, whose vectors count as those for UTRAN
    */
   record Authenticate(
       long imsi,
@@ -138,13 +141,15 @@ public sealed interface Request extends Encodable
       int utranVectors,
       byte[] resynchronisation,
       int abroad,
-      int sendersNetwork)
+      int sendersNetwork,
+      ServingRequest.@Nullable Eap eap)
       implements Keyed {
     /** Of each kind. */
     public static final int MAX_VECTORS = 5;
 
     private static final int ABROAD = 1;
     private static final int SENDERS_NETWORK = 2;
+    private static final int EAP = 3;
 
     /** From a home network. */
     public Authenticate(
@@ -165,13 +170,57 @@ public sealed interface Request extends Encodable
           ServingNode.NO_PLMN);
     }
 
+    /** From an MME. */
+    public Authenticate(
+        long imsi,
+        long hostKey,
+        int visitedPlmn,
+        int eutranVectors,
+        int utranVectors,
+        byte[] resynchronisation,
+        int abroad,
+        int sendersNetwork) {
+      this(
+          imsi,
+          hostKey,
+          visitedPlmn,
+          eutranVectors,
+          utranVectors,
+          resynchronisation,
+          abroad,
+          sendersNetwork,
+          null);
+    }
+
+    /** From an AAA server. */
+    public Authenticate(long imsi, int vectors, byte[] resynchronisation, ServingRequest.Eap eap) {
+      this(
+          imsi,
+          eap.sender().host().key(),
+          0,
+          0,
+          vectors,
+          resynchronisation,
+          ServingNode.NO_PLMN,
+          ServingNode.NO_PLMN,
+          eap);
+    }
+
     public boolean isFromHome() {
       return abroad == ServingNode.NO_PLMN;
     }
 
     public Authenticate withCounts(int eutran, int utran) {
       return new Authenticate(
-          imsi, hostKey, visitedPlmn, eutran, utran, resynchronisation, abroad, sendersNetwork);
+          imsi,
+          hostKey,
+          visitedPlmn,
+          eutran,
+          utran,
+          resynchronisation,
+          abroad,
+          sendersNetwork,
+          eap);
     }
 
     @Override
@@ -193,7 +242,8 @@ public sealed interface Request extends Encodable
           in.getByte(),
           in.getBytes(),
           (int) in.getAdded(ABROAD, ServingNode.NO_PLMN),
-          (int) in.getAdded(SENDERS_NETWORK, ServingNode.NO_PLMN));
+          (int) in.getAdded(SENDERS_NETWORK, ServingNode.NO_PLMN),
+          in.getAddedOrNull(EAP, ServingRequest.Eap::decode));
     }
 
     @Override
@@ -208,6 +258,9 @@ public sealed interface Request extends Encodable
           .putBytes(resynchronisation)
           .putAdded(ABROAD, abroad, ServingNode.NO_PLMN)
           .putAdded(SENDERS_NETWORK, sendersNetwork, ServingNode.NO_PLMN);
+      if (eap != null) {
+        out.putAdded(EAP, Encoder.bytesOf(eap));
+      }
     }
   }
 
@@ -589,16 +642,24 @@ public sealed interface Request extends Encodable
    * @param waitingCentre one or none: who is to be alerted if the subscriber is absent
    * @param mayStore without it, an SRR that would store its centre is refused as a conflict, so
    *     that a copy which its agent has given up leaves no trace
+   * @param ofGateway whether an IP-SM-GW asks, which wants the MME
    */
   record RouteSms(
-      long imsi, long msisdn, List<ServiceCentre> waitingCentre, boolean priority, boolean mayStore)
+      long imsi,
+      long msisdn,
+      List<ServiceCentre> waitingCentre,
+      boolean priority,
+      boolean mayStore,
+      boolean ofGateway)
       implements Keyed, EpsChange {
+    private static final int OF_GATEWAY = 1;
+
     public RouteSms(long imsi, long msisdn, List<ServiceCentre> waitingCentre, boolean priority) {
-      this(imsi, msisdn, waitingCentre, priority, false);
+      this(imsi, msisdn, waitingCentre, priority, false, false);
     }
 
     public RouteSms storing() {
-      return new RouteSms(imsi, msisdn, waitingCentre, priority, true);
+      return new RouteSms(imsi, msisdn, waitingCentre, priority, true, ofGateway);
     }
 
     @Override
@@ -617,7 +678,8 @@ public sealed interface Request extends Encodable
           in.getLong(),
           in.getAll(ServiceCentre::decode),
           in.getBoolean(),
-          in.getBoolean());
+          in.getBoolean(),
+          in.getAdded(OF_GATEWAY, 0) != 0);
     }
 
     @Override
@@ -628,7 +690,8 @@ public sealed interface Request extends Encodable
           .putLong(msisdn)
           .putAll(waitingCentre, out::put)
           .putBoolean(priority)
-          .putBoolean(mayStore);
+          .putBoolean(mayStore)
+          .putAdded(OF_GATEWAY, ofGateway ? 1 : 0, 0);
     }
   }
 

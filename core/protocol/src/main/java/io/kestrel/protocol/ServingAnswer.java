@@ -7,16 +7,52 @@ import org.jspecify.annotations.Nullable;
 /** The answers that came with {@link ServingRequest}. */
 public sealed interface ServingAnswer extends Answer.OfNodes {
   /** An MME that has purged the phone counts as none. */
-  record Located(long imsi, long msisdn, @Nullable Host mme) implements ServingAnswer {
+  record Located(long imsi, long msisdn, @Nullable Host mme, @Nullable Host aaaServer)
+      implements ServingAnswer {
     static final int TAG = 230;
 
     static Located decode(Decoder in) {
-      return new Located(in.getLong(), in.getLong(), in.getBoolean() ? Host.decode(in) : null);
+      return new Located(
+          in.getLong(),
+          in.getLong(),
+          in.getBoolean() ? Host.decode(in) : null,
+          in.getBoolean() ? Host.decode(in) : null);
     }
 
     @Override
     public void encode(Encoder out) {
-      out.putByte(TAG).putLong(imsi).putLong(msisdn).putOptional(mme);
+      out.putByte(TAG).putLong(imsi).putLong(msisdn).putOptional(mme).putOptional(aaaServer);
+    }
+  }
+
+  /** A text goes to an IP-SM-GW. The other fields are as in {@link Answer.SmsRoute}. */
+  record ViaGateway(
+      long imsi, long msisdn, NodeRegistration gateway, int mwdStatus, int mpsPriority)
+      implements ServingAnswer {
+    static final int TAG = 231;
+
+    static ViaGateway decode(Decoder in) {
+      return new ViaGateway(
+          in.getLong(), in.getLong(), NodeRegistration.decode(in), in.getByte(), in.getByte());
+    }
+
+    @Override
+    public void encode(Encoder out) {
+      out.putByte(TAG)
+          .putLong(imsi)
+          .putLong(msisdn)
+          .put(gateway)
+          .putByte(mwdStatus)
+          .putByte(mpsPriority);
+    }
+  }
+
+  record AaaProfile(Subscription subscription) implements ServingAnswer {
+    static final int TAG = 232;
+
+    @Override
+    public void encode(Encoder out) {
+      out.putByte(TAG).put(subscription);
     }
   }
 }

@@ -7,7 +7,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * What an application server may read of a subscriber.
  *
- * @param data with the documents that were asked for, and no subscriptions
+ * @param data with the documents that were asked for, no subscriptions, and of the nodes only the
+ *     IP-SM-GW
  * @param mme the one that serves the phone, if any
  */
 public record ShAnswer(ImsIdentities identities, ImsData data, @Nullable Host mme)

@@ -128,6 +128,15 @@ public record Syntax(
           "(?=.{1,100}$)(\\p{Alnum}[\\p{Alnum}-]*\\.)*\\p{Alpha}[\\p{Alnum}-]*",
           Syntax::lower);
 
+  static final Syntax HOST =
+      new Syntax(
+          Shape.TEXT,
+          1,
+          "a host name with its domain, of up to 100 characters",
+          Syntax::host,
+          MessageWriter::putText,
+          List.of(),
+          null);
   static final Syntax SCEF =
       DOMAIN.writing((out, avp, host) ->
           out.putInt32(Avp.NON_IP_DATA_DELIVERY_MECHANISM, SCEF_BASED_DELIVERY).putText(avp, host));
@@ -258,22 +267,27 @@ public record Syntax(
   }
 
   private static @Nullable String gateway(String text) {
-    return StaticAddress.isLiteral(text)
-        ? lower(text)
-        : text.contains(".") ? DOMAIN.spelling.apply(text) : null;
+    return StaticAddress.isLiteral(text) ? lower(text) : host(text);
   }
 
-  /**
-   * TS 29.272 7.3.43: a gateway's realm is that of its network, with which its name usually ends.
-   */
+  private static @Nullable String host(String text) {
+    return text.contains(".") ? DOMAIN.spelling.apply(text) : null;
+  }
+
+  /** TS 29.272 7.3.43: a node's realm is that of its network, with which its name usually ends. */
+  static String realmOf(String host) {
+    int ofNetwork = Math.max(host.lastIndexOf(".epc.mnc"), host.lastIndexOf(".ims.mnc"));
+    return host.substring(Math.max(host.indexOf('.'), ofNetwork) + 1);
+  }
+
   private static void putGateway(MessageWriter out, Avp avp, String gateway) {
     out.beginGroup(avp);
     if (StaticAddress.isLiteral(gateway)) {
       out.putAddress(Avp.MIP_HOME_AGENT_ADDRESS, InetAddress.ofLiteral(gateway).getAddress());
     } else {
-      int dot = Math.max(gateway.indexOf('.'), gateway.lastIndexOf(".epc.mnc"));
+
       out.beginGroup(Avp.MIP_HOME_AGENT_HOST)
-          .putText(Avp.DESTINATION_REALM, gateway.substring(dot + 1))
+          .putText(Avp.DESTINATION_REALM, realmOf(gateway))
           .putText(Avp.DESTINATION_HOST, gateway)
           .endGroup();
     }

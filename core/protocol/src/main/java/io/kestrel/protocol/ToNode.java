@@ -103,6 +103,9 @@ public sealed interface ToNode extends Encodable {
     /** The same for Sh. */
     public static final long SH = 5;
 
+    /** The same for SWx. */
+    public static final long SWX = 6;
+
     @Override
     public void encode(Encoder out) {
       out.putByte(3).putLong(connection).putLong(hostKey);

@@ -3,6 +3,7 @@ package io.kestrel.state;
 import io.kestrel.codec.Level;
 import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.Notice;
+import io.kestrel.protocol.NoticeApplication;
 import io.kestrel.protocol.Provision;
 import io.kestrel.protocol.Refusal;
 import io.kestrel.protocol.ServingAnswer;
@@ -18,6 +19,7 @@ import io.kestrel.state.notice.Owed;
 import io.kestrel.state.notice.OwedNotices;
 import io.kestrel.state.part.Changes;
 import io.kestrel.state.part.Part;
+import io.kestrel.state.serving.ServingPart;
 import io.kestrel.state.table.Epochs;
 import io.kestrel.state.table.NumberDirectory;
 import io.kestrel.state.table.ShardTables;
@@ -34,6 +36,7 @@ public final class PartitionState {
   public final OwedNotices notices;
   public final EpsPart eps;
   public final ImsPart ims;
+  public final ServingPart serving;
 
   // These two are each replica's own.
   public final WriteOrder writeOrder = new WriteOrder();
@@ -54,25 +57,35 @@ public final class PartitionState {
     notices.table.watchDebts(subscribers::onChanged);
     eps = new EpsPart(tables, subscribers, epochs, notices, this::onSubscriber, numbers);
     ims = new ImsPart(tables, subscribers, epochs, notices, eps.items, eps);
+    serving =
+        new ServingPart(
+            tables, eps.gateways, subscribers, notices, eps, ims::mayRegister, ims::forShUser);
     eps.records.goByLevel(this::level);
-    eps.records.includeImsData(ims::forBackup, ims::debtOf);
+    eps.records.includeImsData(
+        row -> ims.forBackup(row).withNodes(serving.nodesOf(row)),
+        owed ->
+            owed.kind().application == NoticeApplication.SWX
+                ? serving.aaa.debtOf(owed)
+                : ims.debtOf(owed));
   }
 
   /** Whether a change to the catalogue has yet to reach some subscribers' peers. */
   public boolean isSweeping() {
-    return eps.isSweeping() || ims.scscfNotices.isSweeping();
+    return eps.isSweeping() || ims.scscfNotices.isSweeping() || serving.isSweeping();
   }
 
   void sweep(Applying entry) {
     eps.sweep(entry);
     ims.scscfNotices.sweep(entry);
+    serving.sweep(entry);
   }
 
   /** A subscriber, with what each part has of it. */
   public Answer get(Provision.Get get, IntToLongFunction nextSeq) {
     Answer answer = eps.records.get(get, nextSeq);
+    int row = subscribers.find(get.imsi());
     return answer instanceof Answer.Found(SubscriberState found) && get.withNotices()
-        ? new Answer.Found(found.with(ims.dataOf(subscribers.find(get.imsi()))))
+        ? new Answer.Found(found.with(ims.dataOf(row).withNodes(serving.nodesOf(row))))
         : answer;
   }
 
@@ -84,7 +97,10 @@ public final class PartitionState {
     }
     ServingNode mme = eps.servingMme(row);
     return new ServingAnswer.Located(
-        rir.imsi(), subscribers.msisdn(row), mme == null ? null : mme.host());
+        rir.imsi(),
+        subscribers.msisdn(row),
+        mme == null ? null : mme.host(),
+        serving.aaa.serverOf(row));
   }
 
   /** What to send for a notice that is still owed. */
@@ -93,6 +109,7 @@ public final class PartitionState {
       case S6A, S6C -> eps.records.notice(owed);
       case CX -> ims.scscfNotices.notice(owed);
       case SH -> ims.repository.notice(owed, level);
+      case SWX -> serving.aaa.notice(owed);
     };
   }
 
@@ -145,6 +162,7 @@ public final class PartitionState {
   private void onSubscriber(Applying entry, int row, Changes.Event event) {
     ims.scscfNotices.review(entry, row);
     boolean endsKeys = event == Changes.Event.KEYS_REPLACED || event == Changes.Event.DELETED;
+    serving.onSubscriber(entry, row, endsKeys);
     if (endsKeys) {
       endedKeys.note(subscribers.imsi(row), entry.index());
     }

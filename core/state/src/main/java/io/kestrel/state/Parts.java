@@ -7,15 +7,18 @@ import io.kestrel.codec.MalformedException;
 import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.Debt;
 import io.kestrel.protocol.Digits;
+import io.kestrel.protocol.ImsData;
 import io.kestrel.protocol.ImsRequest;
 import io.kestrel.protocol.Maintenance;
 import io.kestrel.protocol.Provision;
 import io.kestrel.protocol.Refusal;
 import io.kestrel.protocol.Request;
+import io.kestrel.protocol.ServingRequest;
 import io.kestrel.state.entry.Applying;
 import io.kestrel.state.eps.EpsChanges;
 import io.kestrel.state.ims.ImsPart;
 import io.kestrel.state.part.Part;
+import io.kestrel.state.serving.ServingPart;
 import java.util.List;
 
 /** The registry of the applications' parts: whose a change is, in the state and in the log. */
@@ -24,12 +27,13 @@ final class Parts {
       List.of(
           EpsChanges::read,
           (tag, in, _) -> CommonChanges.read(tag, in),
-          (tag, in, _) -> ImsPart.read(tag, in));
+          (tag, in, _) -> ImsPart.read(tag, in),
+          (tag, in, _) -> ServingPart.read(tag, in));
 
   private Parts() {}
 
   static List<Part<?>> of(PartitionState state) {
-    return List.of(state.eps, state.ims);
+    return List.of(state.eps, state.ims, state.serving);
   }
 
   static Answer apply(PartitionState state, Applying entry, Request.Change change) {
@@ -37,6 +41,7 @@ final class Parts {
       case Request.CommonChange common -> CommonChanges.apply(state, entry, common);
       case Provision.PutProfile items -> {
         state.ims.scscfNotices.beginSweep(entry);
+        state.serving.beginSweep();
         yield state.eps.apply(entry, items);
       }
       case Provision.Put put when state.eps.intents.locks(put.key()) -> Refusal.CONFLICT.answer();
@@ -52,6 +57,10 @@ final class Parts {
           // It was on its way as the upgrade was finalized.
           state.eps.intents.adopt(state.subscribers.find(put.key()));
         }
+        ImsData given = put.subscriber().imsData();
+        if (given != null && answer instanceof Answer.Stored) {
+          state.serving.restore(entry, state.subscribers.find(put.key()), given.nodes());
+        }
         yield answer;
       }
       case Provision.Delete delete ->
@@ -62,6 +71,13 @@ final class Parts {
           state.ims.scscfNotices.renewPush(entry, imsi, debt.peer());
       case Maintenance.Renew(long imsi, Debt debt) when debt.cause() == Debt.Cause.NEW_DATA ->
           state.ims.repository.renew(entry, imsi, debt);
+      case Maintenance.Renew(long imsi, Debt debt) when debt.cause().isOfServingNode() ->
+          state.serving.aaa.renew(entry, imsi, debt);
+      case Maintenance.Forget forget -> {
+        state.serving.forget(entry, forget.hostKey());
+        yield state.eps.apply(entry, forget);
+      }
+      case ServingRequest.NodeChange node -> state.serving.apply(entry, node);
       case Request.EpsChange eps -> state.eps.apply(entry, eps);
       case ImsRequest.ImsChange ims -> state.ims.apply(entry, ims);
     };
@@ -76,6 +92,7 @@ final class Parts {
       case Request.CommonChange common -> CommonChanges.write(common, level, out);
       case Request.EpsChange eps -> EpsChanges.write(eps, level, out);
       case ImsRequest.ImsChange ims -> ImsPart.write(ims, level, out);
+      case ServingRequest.NodeChange node -> ServingPart.write(node, level, out);
     };
   }
 

@@ -7,6 +7,7 @@ import io.kestrel.protocol.Host;
 import io.kestrel.protocol.ImsData;
 import io.kestrel.protocol.ImsRegistration;
 import io.kestrel.protocol.ImsRequest;
+import io.kestrel.protocol.NodeRegistration;
 import io.kestrel.protocol.RepositoryData;
 import io.kestrel.protocol.Scscf;
 import io.kestrel.protocol.ShSubscription;
@@ -24,7 +25,8 @@ public record ImsDataSpec(
     @Nullable List<Document> repositoryData,
     @Nullable String stnSr,
     @Nullable List<Subscription> subscriptions,
-    @Nullable Registration registration) {
+    @Nullable Registration registration,
+    @Nullable List<Node> servingNodes) {
   private static final String HOST = "[!-~]{1,255}";
 
   /** {@code serviceData} is that element of TS 29.328, with its tags. Empty, it deletes. */
@@ -102,12 +104,38 @@ public record ImsDataSpec(
     }
   }
 
+  /** See {@link NodeRegistration}. */
+  public record Node(
+      @Nullable String kind,
+      @Nullable String host,
+      @Nullable String realm,
+      @Nullable String number) {
+    static Node of(NodeRegistration node) {
+      return new Node(
+          nameOf(node.kind()),
+          node.host().name(),
+          node.host().realm(),
+          node.number() == Digits.NONE ? null : Digits.unpack(node.number()));
+    }
+
+    NodeRegistration toData() {
+      NodeRegistration.Kind named = named("kind", kind, NodeRegistration.Kind.values());
+      return new NodeRegistration(
+          named,
+          hostOf(host, realm),
+          named == NodeRegistration.Kind.IP_SM_GW
+              ? Digits.pack(matching("number", number, "\\d{1,15}"))
+              : Digits.NONE);
+    }
+  }
+
   public static ImsDataSpec of(ImsData data) {
     return new ImsDataSpec(
         data.documents().stream().map(Document::of).toList(),
         data.stnSr() == Digits.NONE ? null : Digits.unpack(data.stnSr()),
         data.subscriptions().stream().map(Subscription::of).toList(),
-        data.registration() == null ? null : Registration.of(data.registration()));
+        data.registration() == null ? null : Registration.of(data.registration()),
+        data.nodes().isEmpty() ? null : data.nodes().stream().map(Node::of).toList());
   }
 
   ImsData toData() {
@@ -134,7 +162,8 @@ public record ImsDataSpec(
           number,
           documents,
           wishes,
-          stnSr == null ? ImsData.Extent.ITS_DOCUMENTS : ImsData.Extent.ITS_DOCUMENTS_AND_STN_SR);
+          stnSr == null ? ImsData.Extent.ITS_DOCUMENTS : ImsData.Extent.ITS_DOCUMENTS_AND_STN_SR,
+          all(servingNodes, Node::toData));
     } catch (DateTimeParseException e) {
       // Its message quotes the text, which may be a key.
       throw ApiException.invalid("ims: expires must be a time such as 2030-01-31T12:00:00Z");

@@ -48,7 +48,7 @@ public record RenewedDebts(
         throw ApiException.invalid("subscription is missing");
       }
       ShSubscription wish =
-          new ImsDataSpec(null, null, List.of(subscription), null)
+          new ImsDataSpec(null, null, List.of(subscription), null, null)
               .toData()
               .subscriptions()
               .getFirst();

@@ -140,6 +140,10 @@ public final class ServiceRules {
     if (!profile.apns().isEmpty() && profile.apns().getFirst().name().equals("*")) { // 5.2.1.1.3
       faults.add("the first APN is the default one, and cannot be the wildcard");
     }
+    if (profile.attributes().has(Attribute.SMS_GATEWAY)
+        != profile.attributes().has(Attribute.SMS_GATEWAY_NUMBER)) {
+      faults.add("smsGateway and smsGatewayNumber go together");
+    }
     profile.apns().forEach(apn -> faults.addAll(faultsOfApn(apn)));
     return faults;
   }

@@ -159,12 +159,16 @@ public final class SubscriberCommand {
       if (state.scscf() != null) {
         say("In the IMS: " + state.imsState() + " at " + state.scscf());
       }
-      if (state.ims() instanceof ImsDataSpec(List<ImsDataSpec.Document> documents, _, _, _)
+      if (state.ims() instanceof ImsDataSpec(List<ImsDataSpec.Document> documents, _, _, _, _)
           && documents != null) {
         documents.forEach(each ->
             say(
                 "Repository data: %s, sequence number %d"
                     .formatted(each.serviceIndication(), each.sequenceNumber())));
+      }
+      if (state.ims() instanceof ImsDataSpec(_, _, _, _, List<ImsDataSpec.Node> nodes)
+          && nodes != null) {
+        nodes.forEach(each -> say("Served by the %s %s".formatted(each.kind(), each.host())));
       }
       LastRefusal last = state.lastRefusal();
       if (last != null) {

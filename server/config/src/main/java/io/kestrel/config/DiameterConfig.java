@@ -56,12 +56,22 @@ public record DiameterConfig(
             entry(host, List.of(), roles)));
   }
 
-  /** Also serves the realm of an IMS, and admits its hosts as CSCFs and application servers. */
+  /**
+   * Also serves the realm of an IMS, and admits its hosts as CSCFs, application servers and
+   * IP-SM-GWs.
+   */
   public DiameterConfig withIms(String realm) {
     return new DiameterConfig(
         Stream.concat(
                 peers.stream(),
-                Stream.of(entry("*." + realm, List.of(), Role.CSCF, Role.APPLICATION_SERVER)))
+                Stream.of(
+                    entry(
+                        "*." + realm,
+                        List.of(),
+                        Role.CSCF,
+                        Role.APPLICATION_SERVER,
+                        Role.IP_SM_GW,
+                        Role.SMS_CENTRE)))
             .toList(),
         dial,
         routes,
@@ -179,7 +189,7 @@ public record DiameterConfig(
       boolean onlyCscf =
           roles.contains(Role.CSCF)
               && !roles.contains(Role.MME)
-              && !roles.contains(Role.SMS_CENTRE);
+              && (!roles.contains(Role.SMS_CENTRE) || roles.contains(Role.IP_SM_GW));
       return requireNonNullElse(
           given, onlyCscf ? Result.UNABLE_TO_COMPLY.code() : PeerRule.NO_CODE);
     }

@@ -23,6 +23,9 @@ public final class Checker implements Consumer<Event> {
   private final RegistrationCheck registrations;
   private final NumberCheck numbers;
   private final ImsCheck ims = new ImsCheck(findings);
+  private final HolderCheck gateways = new HolderCheck(findings, Promise.LATEST_GATEWAY, null);
+  private final HolderCheck aaaServers =
+      new HolderCheck(findings, Promise.LATEST_AAA_SERVER, Promise.REPLACED_AAA_SERVER_IS_TOLD);
   private final RepositoryCheck repository = new RepositoryCheck(findings);
 
   public Checker(Conditions conditions) {
@@ -76,7 +79,8 @@ public final class Checker implements Consumer<Event> {
       case Event.Quiet quiet -> {
         splits.judge(quiet.nanos());
         registrations.onQuiet(quiet.nanos());
-        ims.onQuiet(quiet.nanos());
+        ims.scscfs.onQuiet(quiet.nanos());
+        aaaServers.onQuiet(quiet.nanos());
         repository.onQuiet(quiet.nanos());
       }
     }
@@ -193,7 +197,8 @@ public final class Checker implements Consumer<Event> {
   /** Whether some replaced MME still waits for its cancel, so that it is too early for quiet. */
   public boolean awaitsCancels() {
     return registrations.awaitsCancels()
-        || ims.awaitsTerminations()
+        || ims.scscfs.awaitsTerminations()
+        || aaaServers.awaitsTerminations()
         || repository.awaitsNotifications();
   }
 
@@ -208,6 +213,9 @@ public final class Checker implements Consumer<Event> {
       case CHALLENGE_IN_IMS, REGISTER_IN_IMS, LEAVE_IMS, QUERY_SCSCF, TERMINATE_IN_IMS ->
           ims.onSent(sent);
       case WRITE_REPOSITORY, READ_REPOSITORY, SUBSCRIBE, NOTIFY -> repository.onSent(sent);
+      case REGISTER_GATEWAY, LEAVE_GATEWAY, QUERY_GATEWAY -> gateways.onSent(sent);
+      case TAKE_OVER_AAA, REGISTER_AAA, LEAVE_AAA, QUERY_AAA, TERMINATE_AAA ->
+          aaaServers.onSent(sent);
     }
   }
 
@@ -229,6 +237,14 @@ public final class Checker implements Consumer<Event> {
       case WRITE_REPOSITORY, READ_REPOSITORY, SUBSCRIBE, NOTIFY -> {
         checkResult(sent, ended);
         repository.onEnded(sent, ended);
+      }
+      case REGISTER_GATEWAY, LEAVE_GATEWAY, QUERY_GATEWAY -> {
+        checkResult(sent, ended);
+        gateways.onEnded(sent, ended);
+      }
+      case TAKE_OVER_AAA, REGISTER_AAA, LEAVE_AAA, QUERY_AAA, TERMINATE_AAA -> {
+        checkResult(sent, ended);
+        aaaServers.onEnded(sent, ended);
       }
     }
   }

@@ -43,5 +43,21 @@ public enum Procedure {
   /** SNR for repository data, from a server that never writes it. */
   SUBSCRIBE,
   /** That server gets a PNR. The party is the document's value, and the call ends at once. */
-  NOTIFY
+  NOTIFY,
+  /** Sh's PUR by which the party becomes the subscriber's IP-SM-GW. */
+  REGISTER_GATEWAY,
+  /** The same with no number, or a change that ends the service, whose party is below 0. */
+  LEAVE_GATEWAY,
+  /** A centre's SRR. Its value is the IP-SM-GW, or {@link Event#ABSENT}. */
+  QUERY_GATEWAY,
+  /** SWx's MAR with AAA-Failure-Indication. Its answer does not say whether it has taken over. */
+  TAKE_OVER_AAA,
+  /** SWx's SAR that registers the subscriber at the party. */
+  REGISTER_AAA,
+  /** One that de-registers it, or a change that ends its service, whose party is below 0. */
+  LEAVE_AAA,
+  /** RIR. Its value is the AAA server, or {@link Event#ABSENT}. */
+  QUERY_AAA,
+  /** The party gets an RTR of SWx. The call ends at once. */
+  TERMINATE_AAA
 }

@@ -19,7 +19,10 @@ public enum Promise {
   LATEST_SCSCF("a UAR or LIR names the last acknowledged S-CSCF or a newer one"),
   REPLACED_SCSCF_IS_TOLD("every replaced S-CSCF gets Registration-Termination"),
   LATEST_REPOSITORY_DATA("Sh reads the last acknowledged data, and no update is lost"),
-  SUBSCRIBER_IS_NOTIFIED("a subscribed application server hears of the last update");
+  SUBSCRIBER_IS_NOTIFIED("a subscribed application server hears of the last update"),
+  LATEST_GATEWAY("an SRR names the last acknowledged IP-SM-GW or a newer one"),
+  LATEST_AAA_SERVER("an RIR names the last acknowledged AAA server or a newer one"),
+  REPLACED_AAA_SERVER_IS_TOLD("every replaced AAA server gets Registration-Termination");
 
   private final String statement;
 

@@ -60,11 +60,11 @@ class TsharkTest extends LabTest {
     List<Dissection> messages = Tshark.dissect("sent", Recording.messages());
     assertThat(messages.stream().filter(TsharkTest::isFaulty)).isEmpty();
     assertThat(messages.stream().filter(Dissection::request).map(Dissection::command).distinct())
-        .contains("257", "280", "282", "317", "319", "320", "322", "309", "8388648");
+        .contains("257", "280", "282", "304", "305", "317", "319", "320", "322", "309", "8388648");
     assertThat(messages.stream().filter(m -> !m.request()).map(Dissection::command).distinct())
         .contains(
-            "257", "280", "282", "316", "318", "321", "323", "306", "307", "308", "8388622",
-            "8388647", "8388649");
+            "257", "280", "282", "316", "318", "321", "323", "301", "303", "306", "307", "308",
+            "8388622", "8388647", "8388649");
     assertThat(messages.stream().map(Dissection::result).distinct())
         .contains("2001", "3003", "3004", "5005", "E5001", "E5550");
     assertThat(messages.stream().flatMap(message -> message.avps().stream()).distinct())
@@ -168,7 +168,20 @@ class TsharkTest extends LabTest {
   private void provokeServingNodes() throws Exception {
     Phone phone = lab.provision();
     peer("tour-located", "a").get(ulr(phone));
+    OtpPeer server = peer("aaa-tour", "a");
+    server.get(Request.swxMar(phone, "EAP-AKA", 2));
+    server.get(Request.swxSar(phone, 1));
     peer("gmlc-tour", "a").get(Request.rir(phone));
+    lab.admin("a", "PATCH", phone.path(), "msisdn: ''");
+    server.await("PPR");
+    lab.admin("a", "DELETE", phone.path(), "");
+    server.await("RTR");
+    lab.admin(
+        "a",
+        "PUT",
+        "/v1/profiles/tour-gateway",
+        "{smsGateway: gateway.example, smsGatewayNumber: '996', apns: [{name: ims}]}");
+    peer("tour-centre", "a").get(srr(lab.provision("profile: tour-gateway")));
   }
 
   private void provokeOverload() throws Exception {

@@ -111,6 +111,11 @@ public record LabShape(
         standbys,
         trustDisks,
         sites,
-        peers.withIms(IMS_DOMAIN).withFirst("gmlc*." + REALM, Role.GMLC));
+        peers
+            .withIms(IMS_DOMAIN)
+            .withFirst("gmlc*." + REALM, Role.GMLC)
+            .withFirst("aaa*." + REALM, Role.AAA_SERVER)
+            .withFirst(
+                "ipsmgw*." + IMS_DOMAIN, Role.APPLICATION_SERVER, Role.SMS_CENTRE, Role.IP_SM_GW));
   }
 }

@@ -17,5 +17,7 @@ public enum Adversary {
   /** Phones abroad, whose roaming agreement keeps changing over HTTP. */
   ROAMERS,
   /** VoLTE phones that register, refresh, are called, and change their S-CSCF, on Cx and Sh. */
-  IMS
+  IMS,
+  /** Phones that take texts over the IMS, use Wi-Fi and are located, on Sh, S6c, SWx and SLh. */
+  WIFI
 }

@@ -97,7 +97,7 @@ public final class LoadOptions {
 
   @Option(
       names = "--adversary-scale",
-      description = "Multiplies the rates of races and provisioning (default: 1).")
+      description = "Multiplies the rates of races, provisioning and wifi (default: 1).")
   public double adversaryScale = 1;
 
   @Option(

@@ -23,6 +23,7 @@ import io.kestrel.load.workload.Roamers;
 import io.kestrel.load.workload.Sweep;
 import io.kestrel.load.workload.Traffic;
 import io.kestrel.load.workload.VoltePhones;
+import io.kestrel.load.workload.WifiPhones;
 import io.kestrel.load.workload.Workload;
 import io.kestrel.protocol.Timings;
 import io.kestrel.store.file.Folders;
@@ -118,6 +119,7 @@ final class Worker implements Turns.Work, History, AutoCloseable {
               new Provisioning(pool, admins(target), target.seed(), options.adversaryScale, turns);
           case ROAMERS -> new Roamers(pool, admins(target), turns);
           case IMS -> new VoltePhones(pool, (double) options.imsRate / options.imsThreads());
+          case WIFI -> new WifiPhones(pool, options.adversaryScale);
           case HOT_SUBSCRIBER -> Flood.ofOneSubscriber(pool, HOT_RATE);
           case FLOODING_MME -> Flood.ofOneMme(pool, options.floodRate);
           case FROZEN_MME -> Flood.ofOneMme(pool, FROZEN_RATE);

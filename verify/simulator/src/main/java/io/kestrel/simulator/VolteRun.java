@@ -1,6 +1,7 @@
 package io.kestrel.simulator;
 
 import io.kestrel.codec.Endpoint;
+import io.kestrel.codec.Level;
 import io.kestrel.protocol.Item;
 import io.kestrel.simulator.traffic.ApplicationServers;
 import io.kestrel.simulator.traffic.Cscfs;
@@ -9,6 +10,7 @@ import io.kestrel.simulator.traffic.Violation;
 import io.kestrel.simulator.world.World;
 import java.util.List;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The part of a random run that plays Cx and Sh, with subscribers that it adds and deletes itself.
@@ -18,6 +20,7 @@ final class VolteRun {
   private final World world;
   private final Cscfs cscfs;
   private final ApplicationServers servers;
+  private final @Nullable ServingRun serving;
   private boolean playing;
   private int edits;
 
@@ -27,6 +30,10 @@ final class VolteRun {
     world = simulation.world();
     cscfs = simulation.openIms();
     servers = cscfs.servers;
+    serving =
+        simulation.cluster().agents().stream().allMatch(agent -> agent.level().atLeast(Level.V9))
+            ? new ServingRun(simulation, cscfs)
+            : null;
   }
 
   void play() {
@@ -44,6 +51,9 @@ final class VolteRun {
     simulation.require("the S-CSCFs connect", cscfs::isConnected);
 
     settle();
+    if (serving != null) {
+      serving.finish();
+    }
     for (int user : Cscfs.USERS) {
       int scscf = scscf();
       simulation.requireSuccess("lifting a bar", cscfs.put(user, site(), false));
@@ -97,6 +107,9 @@ final class VolteRun {
     }
     int user = world.pick(Cscfs.USERS);
     int scscf = scscf();
+    if (serving != null) {
+      serving.step(user);
+    }
     switch (world.between(0, 21)) {
       case 0, 1, 2 ->
           cscfs

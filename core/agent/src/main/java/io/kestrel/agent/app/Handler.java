@@ -3,12 +3,14 @@ package io.kestrel.agent.app;
 import io.kestrel.agent.messages.RequestFields;
 import io.kestrel.agent.settings.AgentSettings;
 import io.kestrel.agent.settings.PeerRule;
+import io.kestrel.agent.settings.Role;
 import io.kestrel.codec.Level;
 import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.Digits;
 import io.kestrel.protocol.Host;
 import io.kestrel.protocol.Refusal;
 import io.kestrel.protocol.Request;
+import io.kestrel.protocol.ServingRequest;
 import java.util.function.BiConsumer;
 import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
@@ -35,6 +37,12 @@ public interface Handler extends RequestFields.Body {
   /** The request's sender, and the way to the nodes. */
   interface Caller {
     Host host();
+
+    boolean has(Role role);
+
+    default ServingRequest.Sender asSender() {
+      return new ServingRequest.Sender(host(), requestKey(), isRetransmitted());
+    }
 
     long requestKey();
 

@@ -22,6 +22,8 @@ public final class AnswerEncoder {
         out.putApplication(Application.CX); // S6a and S6c only allow what these demand.
       } else if (envelope.isOf(Application.SH)) {
         out.putApplication(Application.SH);
+      } else if (envelope.isOf(Application.SWX)) {
+        out.putApplication(Application.SWX);
       }
       out.putNoStateMaintained();
     }

@@ -12,6 +12,13 @@ public enum Role {
   APPLICATION_SERVER,
   /** Send SLh requests, and so learn where subscribers are. */
   GMLC,
+  /**
+   * Register subscribers for texts over the IMS, if it may use Sh. Its SRRs get the MME, and never
+   * a gateway.
+   */
+  IP_SM_GW,
+  /** Send SWx requests, and so get vectors. */
+  AAA_SERVER,
   /** Carry other hosts' requests, of the kinds that its other roles allow. */
   RELAY,
   /** Take the requests that a route sends away, and send its own to our MMEs through us. */

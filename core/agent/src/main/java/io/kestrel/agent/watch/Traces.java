@@ -41,6 +41,9 @@ public final class Traces {
           Avp.LMSI,
           Avp.MSC_NUMBER,
           Avp.GMLC_NUMBER,
+          Avp.IP_SM_GW_NUMBER,
+          Avp.FRAMED_IP_ADDRESS,
+          Avp.FRAMED_IPV6_PREFIX,
           Avp.SC_ADDRESS,
           Avp.SM_RP_SMEA);
 

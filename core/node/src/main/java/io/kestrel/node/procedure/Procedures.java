@@ -7,13 +7,14 @@ import io.kestrel.node.link.KeyCheck;
 import io.kestrel.protocol.Age;
 import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.Feed;
+import io.kestrel.protocol.Host;
 import io.kestrel.protocol.ImsRequest;
 import io.kestrel.protocol.Maintenance;
+import io.kestrel.protocol.NoticeApplication;
 import io.kestrel.protocol.PeerReport;
 import io.kestrel.protocol.Provision;
 import io.kestrel.protocol.Refusal;
 import io.kestrel.protocol.Request;
-import io.kestrel.protocol.Scscf;
 import io.kestrel.protocol.ServingRequest;
 import io.kestrel.protocol.Turn;
 import io.kestrel.state.entry.Command;
@@ -42,6 +43,7 @@ public final class Procedures {
   private final SmsRouting routing;
   private final WriteTurns turns;
   private final ImsAuthentication imsAuthentication;
+  private final EapAuthentication eapAuthentication;
   private final IntToLongFunction nextSeq;
   private final FeedReads feed;
   private final List<Held> held = new ArrayList<>();
@@ -62,13 +64,26 @@ public final class Procedures {
     routing = new SmsRouting(context, log);
     turns = new WriteTurns(context, log);
     imsAuthentication = new ImsAuthentication(context, log, authentication);
+    eapAuthentication = new EapAuthentication(context, log, this::assignAaa);
     nextSeq = row -> lane.shownSeq(row, log.state().subscribers.offset(row), log.state().epochs);
     feed = new FeedReads(context, log, scan -> log.state().eps.records.scan(scan, nextSeq));
   }
 
   public void serve(Request request, long arrivedNanos, Consumer<Answer> reply) {
     switch (request) {
-      case Request.Authenticate air -> authenticate(air, true, arrivedNanos, reply);
+      case Request.Authenticate air -> {
+        ServingRequest.Eap mar = air.eap();
+        if (mar == null) {
+          authenticate(air, true, arrivedNanos, reply);
+        } else {
+          eapAuthentication.serve(
+              air.imsi(),
+              mar,
+              arrivedNanos,
+              () -> authenticate(air, true, arrivedNanos, reply),
+              reply);
+        }
+      }
       case Request.UpdateLocation ulr -> register(ulr, Age.PROMPT, arrivedNanos, reply);
       case Request.HeldUp(long ageNanos, Request.UpdateLocation ulr) ->
           register(ulr, Age.heldUp(ageNanos), arrivedNanos, reply);
@@ -144,12 +159,14 @@ public final class Procedures {
       case ImsRequest.Challenge mar ->
           behindRtr(
               mar.key(),
-              mar.scscf(),
+              NoticeApplication.CX,
+              mar.scscf().host(),
               arrivedNanos,
               done -> challenge(mar, arrivedNanos, done),
               vector -> onceBackedUp(mar.key(), vector, reply));
       case ImsRequest.Assign sar ->
           assign(sar.via(routes.applyAsLong(sar.connection())), arrivedNanos, reply);
+      case ServingRequest.AssignAaa sar -> assignAaa(sar, arrivedNanos, reply);
       case Request.RegisteredElsewhere ulr ->
           changeIf(() -> log.state().eps.rollbacks.concerns(ulr.imsi()), ulr, arrivedNanos, reply);
       case Request.RoutedWait wait ->
@@ -227,7 +244,8 @@ public final class Procedures {
     } else {
       behindRtr(
           sar.key(),
-          sar.scscf(),
+          NoticeApplication.CX,
+          sar.scscf().host(),
           arrivedNanos,
           done -> log.submitAbridged(sar, arrivedNanos, done),
           reply);
@@ -246,10 +264,21 @@ public final class Procedures {
     }
   }
 
-  /** An S-CSCF that takes a user back waits for the end of its RTR, as a ULR does for its CLA. */
+  private void assignAaa(ServingRequest.AssignAaa sar, long arrivedNanos, Consumer<Answer> reply) {
+    behindRtr(
+        sar.key(),
+        NoticeApplication.SWX,
+        sar.sender().host(),
+        arrivedNanos,
+        done -> change(sar, arrivedNanos, done),
+        reply);
+  }
+
+  /** A server that takes a user back waits for the end of its RTR, as a ULR does for its CLA. */
   private void behindRtr(
       long imsi,
-      Scscf scscf,
+      NoticeApplication application,
+      Host server,
       long arrivedNanos,
       Consumer<Consumer<Answer>> attempt,
       Consumer<Answer> reply) {
@@ -258,7 +287,8 @@ public final class Procedures {
         reply.accept(answer);
         return;
       }
-      BooleanSupplier ended = () -> !log.state().notices.holdsBackScscf(imsi, scscf.host().key());
+      BooleanSupplier ended =
+          () -> !log.state().notices.holdsBackServer(imsi, application, server.key());
       hold(
           context.timings.blockedNanos() - context.nanosSince(arrivedNanos),
           ended,

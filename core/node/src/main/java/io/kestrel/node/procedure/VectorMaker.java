@@ -1,5 +1,7 @@
 package io.kestrel.node.procedure;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.kestrel.aka.AuthenticationCentre;
 import io.kestrel.aka.Sqn;
 import io.kestrel.aka.Vector;
@@ -47,7 +49,12 @@ public final class VectorMaker {
     long seq = firstSeq + eutran;
     int at = eutranBytes;
     for (int i = 0; i < request.utranVectors(); i++, at += Vector.BYTES) {
-      centre.utranVector(Sqn.of(seq++, ind), amf, vectors, at);
+      long sqn = Sqn.of(seq++, ind);
+      if (request.eap() == null || request.eap().accessNetwork().isEmpty()) {
+        centre.utranVector(sqn, amf, vectors, at);
+      } else {
+        centre.akaPrimeVector(sqn, amf, request.eap().accessNetwork().getBytes(UTF_8), vectors, at);
+      }
     }
     return new Answer.Vectors(vectors, 0, eutranBytes, at - eutranBytes, site, ind, firstSeq);
   }

@@ -58,7 +58,7 @@ public final class EpsChanges {
       }
       case PeerReport.Purge pur -> out.putByte(3).putLong(pur.imsi()).putLong(pur.hostKey());
       case Request.RouteSms srr ->
-          out.putByte(5)
+          out.putByte(srr.ofGateway() && level.atLeast(Level.V9) ? 233 : 5)
               .putLong(srr.imsi())
               .putLong(srr.msisdn())
               .putAll(srr.waitingCentre(), out::put)
@@ -172,14 +172,18 @@ public final class EpsChanges {
         yield level.atLeast(Level.V7) ? out.putInt(nor.availableUntil()) : out;
       }
       case PeerReport.ReportDelivery rdr -> {
-        out.putByte(51)
+        boolean byGateway = rdr.paths() != PeerReport.Paths.MME && level.atLeast(Level.V9);
+        out.putByte(byGateway ? 234 : 51)
             .putLong(rdr.imsi())
             .putLong(rdr.msisdn())
             .put(rdr.centre())
             .putEnum(rdr.cause())
             .putBoolean(rdr.singleAttempt())
             .putByte(rdr.absence());
-        yield level.atLeast(Level.V7) ? out.putLong(rdr.mmeKey()) : out;
+        if (level.atLeast(Level.V7)) {
+          out.putLong(rdr.mmeKey());
+        }
+        yield byGateway ? out.putEnum(rdr.paths()) : out;
       }
     };
   }
@@ -202,9 +206,14 @@ public final class EpsChanges {
       case 201 ->
           new Request.NoteDenial(
               in.getLong(), Host.decode(in), in.getLong(), in.getEnum(Refusal.values()));
-      case 5 ->
+      case 5, 233 ->
           new Request.RouteSms(
-              in.getLong(), in.getLong(), in.getAll(ServiceCentre::decode), in.getBoolean());
+              in.getLong(),
+              in.getLong(),
+              in.getAll(ServiceCentre::decode),
+              in.getBoolean(),
+              false,
+              tag == 233);
 
       case 9 -> new Provision.Disown(in.getLong(), in.getLong());
       case 11, 48 ->
@@ -264,7 +273,7 @@ public final class EpsChanges {
       case 157 -> new Maintenance.ChangeHome(in.getShort(), in.getAll(Decoder::getLong));
       case 47 -> new Maintenance.ShareHsses(in.getAll(Host::decode));
 
-      case 3, 4, 6, 50, 51 -> readReport(tag, in, level);
+      case 3, 4, 6, 50, 51, 234 -> readReport(tag, in, level);
       default -> null;
     };
   }
@@ -311,7 +320,7 @@ public final class EpsChanges {
               tag == 4 ? "" : in.getString(),
               tag == 4 ? 0 : in.getInt(),
               level.atLeast(Level.V7) ? in.getInt() : Notice.Alert.NO_TIME);
-      case 6, 51 ->
+      case 6, 51, 234 ->
           new PeerReport.ReportDelivery(
               in.getLong(),
               in.getLong(),
@@ -319,7 +328,8 @@ public final class EpsChanges {
               in.getEnum(PeerReport.DeliveryCause.values()),
               in.getBoolean(),
               tag == 6 ? Absence.UNEXPLAINED : in.getByte(),
-              level.atLeast(Level.V7) ? in.getLong() : PeerReport.ReportDelivery.NO_MME);
+              level.atLeast(Level.V7) ? in.getLong() : PeerReport.ReportDelivery.NO_MME,
+              tag == 234 ? in.getEnum(PeerReport.Paths.values()) : PeerReport.Paths.MME);
       default -> throw MalformedException.unknown("change", tag);
     };
   }

@@ -9,6 +9,7 @@ import io.kestrel.codec.Level;
 import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.Feed;
 import io.kestrel.protocol.Maintenance;
+import io.kestrel.protocol.NodeRegistration;
 import io.kestrel.protocol.PeerReport;
 import io.kestrel.protocol.Profile;
 import io.kestrel.protocol.Provision;
@@ -16,6 +17,7 @@ import io.kestrel.protocol.Request;
 import io.kestrel.protocol.ServiceCentre;
 import io.kestrel.protocol.ServingNode;
 import io.kestrel.protocol.SimStatus;
+import io.kestrel.protocol.Subscription;
 import io.kestrel.protocol.SwapStep;
 import io.kestrel.state.entry.Applying;
 import io.kestrel.state.notice.OwedNotices;
@@ -28,6 +30,7 @@ import io.kestrel.state.table.Catalogue;
 import io.kestrel.state.table.Epochs;
 import io.kestrel.state.table.Journal;
 import io.kestrel.state.table.NumberDirectory;
+import io.kestrel.state.table.ServingTable;
 import io.kestrel.state.table.ShardTables;
 import io.kestrel.state.table.SubscriberTable;
 import io.kestrel.state.tariff.Items;
@@ -56,10 +59,12 @@ public final class EpsPart implements Part<Request.EpsChange>, EpsAccess {
   private static final int HOME_SWEEP = 160;
   private static final int RECENT_SWAPS = 184;
   private static final int HELD_TEXTS = 201;
+  private static final int HELD_AT_GATEWAYS = 248;
 
   public final Registrations registrations = new Registrations(this);
   public final MessageWaiting messageWaiting;
   public final Items items;
+  public final ServingTable gateways;
   public final Records records = new Records(this);
   public final Activities activities;
   public final VisitorsVectors visitorsVectors = new VisitorsVectors(this);
@@ -104,6 +109,7 @@ public final class EpsPart implements Part<Request.EpsChange>, EpsAccess {
     this.notices = notices;
     messageWaiting = new MessageWaiting(this, tables.memory);
     items = new Items(tables.tariffs);
+    gateways = new ServingTable(NodeRegistration.Kind.IP_SM_GW, tables.memory);
     plans = new Plans(tables, items);
     cards = new Cards(tables.memory);
     stnSrs = new StnSrs(tables);
@@ -163,6 +169,27 @@ public final class EpsPart implements Part<Request.EpsChange>, EpsAccess {
       hasStnSrs = true;
       registrations.update(row, entry, Withdrawn.NOTHING);
     }
+  }
+
+  @Override
+  public Subscription wholeSubscription(int row) {
+    return records.wholeSubscription(row);
+  }
+
+  @Override
+  public List<NodeRegistration> gatewayOf(int row) {
+    NodeRegistration gateway = messageWaiting.byGateway.gateway(row);
+    return gateway == null ? List.of() : List.of(gateway);
+  }
+
+  @Override
+  public void onRegisteredInIms(Applying entry, int row) {
+    messageWaiting.byGateway.onReturn(row, entry);
+  }
+
+  @Override
+  public void onGatewayRegistered(Applying entry, int row, boolean returns) {
+    messageWaiting.byGateway.onRegistered(row, entry, returns);
   }
 
   /** All that a subscriber has, before it is narrowed for an MME. */
@@ -262,6 +289,7 @@ public final class EpsPart implements Part<Request.EpsChange>, EpsAccess {
       chunks.addAll(RECENT_SWAPS, swaps.all());
       chunks.addAll(HELD_TEXTS, messageWaiting.held.all());
       intents.save(chunks);
+      chunks.addAll(HELD_AT_GATEWAYS, messageWaiting.byGateway.held.all());
       chunks.addAll(SENT_APNS, sentApns.saved());
       if (!sentApns.arrivals.isEmpty()) {
         chunks.add(ARRIVALS, out -> RowSets.put(sentApns.arrivals, out));
@@ -287,6 +315,8 @@ public final class EpsPart implements Part<Request.EpsChange>, EpsAccess {
       case RECENT_SWAPS -> in.getAll(SwapStep::decode).forEach(swaps::add);
       case HELD_TEXTS -> in.getAll(HeldTexts.Hold::decode).forEach(messageWaiting.held::add);
       case SwapIntents.CHUNK -> intents.load(in);
+      case HELD_AT_GATEWAYS ->
+          in.getAll(HeldTexts.Hold::decode).forEach(messageWaiting.byGateway.held::add);
       case SENT_APNS -> sentApns.load(in);
       case HOME_SWEEP -> homeSweep.load(in);
       case ARRIVALS -> sentApns.arrivals.or(RowSets.rowsIn(in));

@@ -12,11 +12,13 @@ import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.CopyOutcome;
 import io.kestrel.protocol.Digits;
 import io.kestrel.protocol.MwdStatus;
+import io.kestrel.protocol.NodeRegistration;
 import io.kestrel.protocol.Notice;
 import io.kestrel.protocol.PeerReport;
 import io.kestrel.protocol.Refusal;
 import io.kestrel.protocol.Request;
 import io.kestrel.protocol.ServiceCentre;
+import io.kestrel.protocol.ServingAnswer;
 import io.kestrel.protocol.ServingNode;
 import io.kestrel.state.entry.Applying;
 import io.kestrel.state.notice.Carrier;
@@ -35,6 +37,7 @@ import org.jspecify.annotations.Nullable;
 public final class MessageWaiting {
   final AwaitedNumbers awaitedNumbers = new AwaitedNumbers();
   final HeldTexts held = new HeldTexts();
+  final GatewayTexts byGateway;
   final WaitingLists lists;
   final Sightings sightings;
   private final EpsPart state;
@@ -43,6 +46,7 @@ public final class MessageWaiting {
     this.state = state;
     lists = new WaitingLists(state.subscribers, memory);
     sightings = new Sightings(state.subscribers);
+    byGateway = new GatewayTexts(state, this);
   }
 
   /** Answers an SRR without changing anything. */
@@ -52,7 +56,7 @@ public final class MessageWaiting {
 
   private Answer route(Request.RouteSms request, boolean byHost) {
     SubscriberTable table = state.subscribers;
-    int row = find(request.imsi(), request.msisdn());
+    int row = table.find(request.imsi(), request.msisdn());
     if (row == SubscriberTable.NO_ROW) {
       return Refusal.USER_UNKNOWN.answer();
     }
@@ -74,6 +78,10 @@ public final class MessageWaiting {
             | (table.has(row, Flag.MEMORY_FULL) ? MwdStatus.MCEF : 0);
     long msisdn = table.msisdn(row);
     int mps = state.records.isAt(V9) ? tariff.mpsPriority() : 0;
+    NodeRegistration gateway = byGateway.forQuery(row, tariff, request);
+    if (gateway != null) {
+      return new ServingAnswer.ViaGateway(request.imsi(), msisdn, gateway, status, mps);
+    }
     if (table.has(row, Flag.PURGED)) {
       return new Answer.Absent(request.imsi(), msisdn, Absence.PURGED, status, mps);
     }
@@ -94,7 +102,7 @@ public final class MessageWaiting {
 
   /** Whether the next settlement with this horizon would end a hold. */
   public boolean hasHoldUpTo(long retransmissionIndex) {
-    return held.hasAnyToEnd(retransmissionIndex);
+    return held.hasAnyToEnd(retransmissionIndex) || byGateway.held.hasAnyToEnd(retransmissionIndex);
   }
 
   /**
@@ -102,6 +110,7 @@ public final class MessageWaiting {
    * report the phone's return, so MNRF and the list stay.
    */
   public void endHolds(Applying entry) {
+    byGateway.endHolds(entry);
     held.end(
         entry.retransmissionIndex(),
         imsi -> {
@@ -136,10 +145,13 @@ public final class MessageWaiting {
   }
 
   Answer reportDelivery(Applying entry, PeerReport.ReportDelivery report) {
-    int row = find(report.imsi(), report.msisdn());
-    if (row == SubscriberTable.NO_ROW) {
-      return Refusal.USER_UNKNOWN.answer();
-    }
+    int row = state.subscribers.find(report.imsi(), report.msisdn());
+    return row == SubscriberTable.NO_ROW
+        ? Refusal.USER_UNKNOWN.answer()
+        : byGateway.report(row, entry, report);
+  }
+
+  Answer reportOfMme(int row, Applying entry, PeerReport.ReportDelivery report) {
     if (report.cause() == PeerReport.DeliveryCause.DELIVERED) {
       sightings.onDelivered(row, entry);
       // The centre may be waiting anew, for a later text whose request overtook this report. So it
@@ -201,7 +213,7 @@ public final class MessageWaiting {
    * further report may be of that try or of another text, so its alert rests first. Returns false,
    * and alerts nobody, if the list is full.
    */
-  private boolean askToTryAgain(int row, Applying entry, ServiceCentre centre) {
+  boolean askToTryAgain(int row, Applying entry, ServiceCentre centre) {
     long imsi = state.subscribers.imsi(row);
     boolean first = !lists.has(row, centre, true);
     if (!lists.add(row, entry, centre)) {
@@ -218,7 +230,7 @@ public final class MessageWaiting {
   }
 
   /** TS 29.338 table 5.2.3.1-2. An agent of a release before level 7 knows only {@code DONE}. */
-  private Answer reported(
+  Answer reported(
       int row, Applying entry, PeerReport.ReportDelivery report, @Nullable ServingNode otherMme) {
     long msisdn = report.msisdn() == Digits.NONE ? state.subscribers.msisdn(row) : Digits.NONE;
     return entry.since(V7) && (msisdn != Digits.NONE || otherMme != null)
@@ -227,7 +239,7 @@ public final class MessageWaiting {
   }
 
   /** Whether nothing speaks against a text to the serving MME. */
-  private boolean isReachable(int row) {
+  boolean isReachable(int row) {
     return !state.subscribers.has(row, Flag.NOT_REACHABLE) && isRegistered(row);
   }
 
@@ -244,10 +256,15 @@ public final class MessageWaiting {
     onReachable(row, entry, memoryAvailable, availableUntil);
   }
 
-  /** The phone is back. Unless its memory is still full, every waiting centre is owed an alert. */
+  /** The phone is back at its MME. */
   void onReachable(int row, Applying entry, boolean memoryAvailable, int availableUntil) {
+    state.subscribers.set(row, Flag.NOT_REACHABLE, false);
+    alertWaiting(row, entry, memoryAvailable, availableUntil);
+  }
+
+  /** Unless the phone's memory is still full, every waiting centre is owed an alert. */
+  void alertWaiting(int row, Applying entry, boolean memoryAvailable, int availableUntil) {
     SubscriberTable table = state.subscribers;
-    table.set(row, Flag.NOT_REACHABLE, false);
     if (table.has(row, Flag.MEMORY_FULL) && !memoryAvailable) {
       return;
     }
@@ -259,7 +276,7 @@ public final class MessageWaiting {
     }
   }
 
-  private void alertAll(int row, Applying entry, List<ServiceCentre> centres, int availableUntil) {
+  void alertAll(int row, Applying entry, List<ServiceCentre> centres, int availableUntil) {
     long imsi = state.subscribers.imsi(row);
     for (ServiceCentre centre : centres) {
       state.notices.oweAlert(imsi, centre, entry.site(), availableUntil, entry);
@@ -333,13 +350,5 @@ public final class MessageWaiting {
   private void alertForNumber(long msisdn, ServiceCentre centre, int site, Applying entry) {
     state.notices.oweAlert(Owed.subjectOf(msisdn), centre, site, Notice.Alert.NO_TIME, entry);
     state.notices.holdAlert(Owed.subjectOf(msisdn), centre, CopyOutcome.ACCEPTED, entry);
-  }
-
-  private int find(long imsi, long msisdn) {
-    int row = state.subscribers.find(imsi);
-    boolean confirmed =
-        row != SubscriberTable.NO_ROW
-            && (msisdn == Digits.NONE || msisdn == state.subscribers.msisdn(row));
-    return confirmed ? row : SubscriberTable.NO_ROW;
   }
 }

@@ -91,6 +91,18 @@ public final class Records {
         table.missingFeatures(row));
   }
 
+  /** With nothing left out for an MME, and nothing that is for one alone. */
+  Subscription wholeSubscription(int row) {
+    SubscriberTable table = state.subscribers;
+    return new Subscription(
+        table.msisdn(row),
+        table.has(row, Flag.BARRED),
+        false,
+        state.planOf(row).tariff.encoded(),
+        staticAddresses(row),
+        0);
+  }
+
   /** The tariff as the subscriber's MME is to have it. */
   Tariff told(int row) {
     return told(row, state.registrations.mme(row));
@@ -111,8 +123,15 @@ public final class Records {
   /** What to send for a notice that is still owed, from the subscription as it is now. */
   public Notice notice(Owed owed) {
     return switch (owed.kind()) {
-      case TERMINATION, REPLACEMENT, SERVER_CHANGE, PUSH, NOTIFICATION ->
-          throw new IllegalArgumentException("the IMS builds its own notices");
+      case TERMINATION,
+          REPLACEMENT,
+          SERVER_CHANGE,
+          PUSH,
+          NOTIFICATION,
+          AAA_TERMINATION,
+          AAA_REPLACEMENT,
+          AAA_PUSH ->
+          throw new IllegalArgumentException("other parts build their own notices");
       case CANCEL -> new Notice.Cancel(false);
       case WITHDRAWAL -> new Notice.Cancel(true, mayAttach(owed.imsi()));
       case ALERT ->
@@ -260,7 +279,7 @@ public final class Records {
         debts.add(new Debt(owed.target(), Debt.Cause.OLD_SIM));
       } else if (all && owed.isOverdue() && !state.rollbacks.leftMmes.isParting(owed)) {
         debts.add(new Debt(owed.target(), Debt.Cause.NEW_MME));
-      } else if (all && (owed.kind().isForScscf() || owed.kind() == Owed.Kind.NOTIFICATION)) {
+      } else if (all && (owed.kind().isRtrOrPpr() || owed.kind() == Owed.Kind.NOTIFICATION)) {
         debts.add(Objects.requireNonNull(debtOfIms).apply(owed));
       }
     }

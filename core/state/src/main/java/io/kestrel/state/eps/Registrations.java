@@ -237,6 +237,9 @@ public final class Registrations {
       state.messageWaiting.sightings.onUlr(row, entry, host, previous, lastIndex);
       state.messageWaiting.onReachable(row, entry, false, Notice.Alert.NO_TIME);
     }
+    if (state.gateways.isNotReachable(row)) {
+      state.messageWaiting.byGateway.onReturn(row, entry);
+    }
     return Answer.DONE;
   }
 
@@ -332,6 +335,7 @@ public final class Registrations {
       state.messageWaiting.sightings.onReturned(row, entry, request.memoryAvailable());
       state.messageWaiting.onReportedReachable(
           row, entry, request.memoryAvailable(), request.availableUntil());
+      state.messageWaiting.byGateway.onReturn(row, entry);
     }
     boolean namesApn = !request.gatewayApn().isEmpty() || request.gatewayContext() != 0;
     return namesApn

@@ -119,6 +119,9 @@ public final class Assignments {
     if (sar.type() == AssignmentType.REGISTRATION) {
       state.table.noteRenamed(row, false);
     }
+    if (sar.type() == AssignmentType.REGISTRATION || sar.type() == AssignmentType.RE_REGISTRATION) {
+      state.eps.onRegisteredInIms(entry, row);
+    }
     if (replacesRestorationInfo(sar)) {
       state.restorationInfo.put(row, sar.restoration().info());
     }

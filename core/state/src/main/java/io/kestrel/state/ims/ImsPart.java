@@ -37,6 +37,7 @@ import io.kestrel.store.Lookahead;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /** What a partition holds for Cx and Sh, and the way from each change to its rule. */
@@ -236,6 +237,15 @@ public final class ImsPart implements Part<ImsRequest.ImsChange> {
             eps.statusOf(row) == SimStatus.SWAPPING
                 ? Refusal.BUSY.answer()
                 : rule.apply(row, profile));
+  }
+
+  /** The same for another part's rule, which gets the row. */
+  public Answer forShUser(ImsRequest.User user, IntFunction<Answer> rule) {
+    return forShUser(user, (row, _) -> rule.apply(row));
+  }
+
+  public boolean mayRegister(int row) {
+    return hasService(row) && !isBarred(row);
   }
 
   /** What a request does once its identities have passed. */

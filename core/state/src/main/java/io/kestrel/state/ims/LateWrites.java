@@ -8,13 +8,14 @@ import io.kestrel.protocol.ImsRequest.ImsChange;
 import io.kestrel.protocol.Refusal;
 import io.kestrel.state.entry.Applying;
 import io.kestrel.state.part.Chunks;
+import io.kestrel.state.table.RecentWrites;
 import io.kestrel.store.Memory;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps a peer's write from undoing a newer one. A write is late if it has taken effect before, or
- * may be older than its application's last write to the subscriber. It then passes only if it would
- * change nothing. Before level 8 a write does not name itself, and only some rules have a guard.
+ * Keeps a peer's write from undoing a newer one. It says which write is the last, and which would
+ * change nothing, and {@link RecentWrites} judges. Before level 8 a write does not name itself, and
+ * only some rules have a guard.
  */
 final class LateWrites {
   // The kinds of its chunks.
@@ -32,15 +33,14 @@ final class LateWrites {
   }
 
   @Nullable Refusal refusal(Applying entry, int row, ImsChange write) {
-    boolean repeats = (isOfSh(write) ? sh : cx).has(entry, row, write.user().requestKey());
-    if (write.user().mayBeACopy()) {
-      entry.ageAsRetransmission();
-    }
-    if ((!repeats && lastIndex(row, write) <= entry.stragglerIndex())
-        || changesNothing(row, write)) {
-      return null;
-    }
-    return repeats || write.user().mayBeACopy() ? Refusal.OLD_COPY : Refusal.STRAGGLER;
+    return (isOfSh(write) ? sh : cx)
+        .refusal(
+            entry,
+            row,
+            write.user().requestKey(),
+            write.user().mayBeACopy(),
+            lastIndex(row, write),
+            () -> changesNothing(row, write));
   }
 
   /** One that only confirms what is stored counts too, since its sender relies on that. */

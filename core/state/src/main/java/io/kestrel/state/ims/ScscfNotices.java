@@ -14,6 +14,7 @@ import io.kestrel.protocol.ImsRegistration;
 import io.kestrel.protocol.ImsRegistration.State;
 import io.kestrel.protocol.Notice;
 import io.kestrel.protocol.Notice.Termination.Reason;
+import io.kestrel.protocol.NoticeApplication;
 import io.kestrel.protocol.Refusal;
 import io.kestrel.protocol.Scscf;
 import io.kestrel.protocol.SimStatus;
@@ -210,16 +211,18 @@ public final class ScscfNotices {
   boolean holdBack(Applying entry, int row, Scscf scscf, long route) {
     long imsi = state.subscribers.imsi(row);
     if (!entry.since(V8)) {
-      return state.notices.holdsBackScscf(imsi, scscf.host().key());
+      return state.notices.holdsBackServer(imsi, NoticeApplication.CX, scscf.host().key());
     }
     long carrier = route == ScscfDebts.NO_SAA ? route : Carrier.of(route, entry.site());
     readdressRtrs(entry, row, scscf);
     for (Owed owed : debtsTo(entry, row, scscf)) {
-      if (state.notices.scscfs.holdsBack(imsi, owed.target()::equals, carrier)) {
+      if (state.notices.scscfs.holdsBack(
+          imsi, NoticeApplication.CX, owed.target()::equals, carrier)) {
         state.notices.scscfs.await(entry, imsi, owed.target().key());
       }
     }
-    return state.notices.scscfs.holdsBack(imsi, host -> isHostOf(entry, scscf, host), carrier);
+    return state.notices.scscfs.holdsBack(
+        imsi, NoticeApplication.CX, host -> isHostOf(entry, scscf, host), carrier);
   }
 
   /** The host that asks is alive, and the one that had the subscriber may never return. */

@@ -43,7 +43,8 @@ final class ShRules {
     ServingNode mme = state.eps.servingMme(row);
     return new ShAnswer(
         profile.identities(),
-        new ImsData(state.queries.registration(row), stnSr(row), documents, List.of()),
+        new ImsData(state.queries.registration(row), stnSr(row), documents, List.of())
+            .withNodes(state.eps.gatewayOf(row)),
         mme == null ? null : mme.host());
   }
 

@@ -44,7 +44,11 @@ public record Owed(
     SERVER_CHANGE(NoticeApplication.CX, true),
     PUSH(NoticeApplication.CX, true),
     /** A PNR. Its topic stands for the identity and the data. */
-    NOTIFICATION(NoticeApplication.SH, true);
+    NOTIFICATION(NoticeApplication.SH, true),
+    // The RTRs and the PPR of SWx, which have no topic.
+    AAA_TERMINATION(NoticeApplication.SWX, true),
+    AAA_REPLACEMENT(NoticeApplication.SWX, true),
+    AAA_PUSH(NoticeApplication.SWX, true);
 
     public final NoticeApplication application;
 
@@ -64,13 +68,24 @@ public record Owed(
       return application == NoticeApplication.CX;
     }
 
+    public boolean isRtrOrPpr() {
+      return isForScscf() || application == NoticeApplication.SWX;
+    }
+
     public boolean isRtr() {
-      return isForScscf() && this != PUSH;
+      return isRtrOrPpr() && this != PUSH && this != AAA_PUSH;
+    }
+
+    /**
+     * Whether it is an RTR that only names a successor. Its server may take the subscriber back.
+     */
+    public boolean isReplacement() {
+      return this == REPLACEMENT || this == AAA_REPLACEMENT;
     }
 
     /** Whether it counts the copies that have failed, and so has a {@link Withdrawn}. */
     boolean countsSilences() {
-      return this == UPDATE || isForScscf();
+      return this == UPDATE || isRtrOrPpr();
     }
 
     boolean isCancel() {

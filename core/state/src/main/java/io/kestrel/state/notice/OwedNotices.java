@@ -281,7 +281,7 @@ public final class OwedNotices {
     onDebt(row);
   }
 
-  /** Replaces what an S-CSCF or an application server was owed on this topic. */
+  /** Replaces what an S-CSCF, an application server or an AAA server was owed on this topic. */
   public void oweInIms(
       long imsi,
       Owed.Kind kind,
@@ -303,8 +303,9 @@ public final class OwedNotices {
   }
 
   /** As {@link ScscfDebts#holdsBack}, whichever way the answer takes. */
-  public boolean holdsBackScscf(long imsi, long hostKey) {
-    return scscfs.holdsBack(imsi, host -> host.key() == hostKey, Carrier.of(Carrier.ANY_ROUTE, 0));
+  public boolean holdsBackServer(long imsi, NoticeApplication application, long hostKey) {
+    return scscfs.holdsBack(
+        imsi, application, host -> host.key() == hostKey, Carrier.of(Carrier.ANY_ROUTE, 0));
   }
 
   public int availableUntil(Owed alert) {
@@ -561,7 +562,7 @@ public final class OwedNotices {
     if (!outdated) {
       countAnswer(row, outcome, entry);
     }
-    if (!outdated && table.kind(row).isForScscf() && table.isOwed(row)) {
+    if (!outdated && table.kind(row).isRtrOrPpr() && table.isOwed(row)) {
       scscfs.judge(row, outcome, flags, entry);
     }
     if (!table.isOwed(row) || (outcome.endsDebt() && (flags & LiveCopies.FINAL) != 0)) {

@@ -10,9 +10,9 @@ import io.kestrel.state.entry.Applying;
 import java.util.function.Predicate;
 
 /**
- * The rules of {@link OwedNotices} that only RTRs and PPRs have. Each is owed until its S-CSCF has
- * answered. But Kamailio answers no PPR, and no RTR for a user that it lacks. So after three
- * silences a notice counts as ignored: it is repeated seldom, and holds no phone back.
+ * The rules of {@link OwedNotices} that only RTRs and PPRs have. Each is owed until its S-CSCF or
+ * AAA server has answered. But Kamailio answers no PPR, and no RTR for a user that it lacks. So
+ * after three silences a notice counts as ignored: it is repeated seldom, and holds no phone back.
  */
 public final class ScscfDebts {
   /** In place of the carrier of an answer that registers nobody, and so may overtake an RTR. */
@@ -35,16 +35,20 @@ public final class ScscfDebts {
   }
 
   public boolean isIgnored(int row) {
-    return table.kind(row).isForScscf() && table.isOwed(row) && table.silences(row) == IGNORED;
+    return table.kind(row).isRtrOrPpr() && table.isOwed(row) && table.silences(row) == IGNORED;
   }
 
   /**
    * Whether the S-CSCF must not take the subscriber yet: its answer by this carrier could overtake
    * an RTR, or it still has to drop a registration that the operator has ended.
    */
-  public boolean holdsBack(long imsi, Predicate<Host> isOfScscf, long carrier) {
+  public boolean holdsBack(
+      long imsi, NoticeApplication application, Predicate<Host> isOfScscf, long carrier) {
     for (int row = table.first(imsi); row != NONE; row = table.after(row)) {
-      if (table.kind(row).isRtr() && isOfScscf.test(table.target(row)) && holdsBack(row, carrier)) {
+      if (table.kind(row).isRtr()
+          && table.kind(row).application == application
+          && isOfScscf.test(table.target(row))
+          && holdsBack(row, carrier)) {
         return true;
       }
     }
@@ -92,7 +96,7 @@ public final class ScscfDebts {
   /** The S-CSCF may only have been deaf. So an RTR that its MAR is about to end goes once more. */
   public void repeatIgnoredRtrs(Applying entry, long imsi, long hostKey) {
     for (int row = table.first(imsi); row != NONE; row = table.after(row)) {
-      if (isRtr(row, hostKey) && table.kind(row) != Owed.Kind.REPLACEMENT && isIgnored(row)) {
+      if (isRtr(row, hostKey) && !table.kind(row).isReplacement() && isIgnored(row)) {
         notices.callFor(row, entry);
       }
     }
@@ -134,7 +138,7 @@ public final class ScscfDebts {
   private boolean holdsBack(int row, long carrier) {
     if (table.isOwed(row) && !isIgnored(row)) {
       return notices.isLive(row)
-          || (table.kind(row) != Owed.Kind.REPLACEMENT && table.silences(row) < MAX_SILENCES);
+          || (!table.kind(row).isReplacement() && table.silences(row) < MAX_SILENCES);
     }
     return notices.isLive(row)
         && carrier != NO_SAA

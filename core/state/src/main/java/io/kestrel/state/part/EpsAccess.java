@@ -1,10 +1,13 @@
 package io.kestrel.state.part;
 
 import io.kestrel.codec.Level;
+import io.kestrel.protocol.NodeRegistration;
 import io.kestrel.protocol.Profile;
 import io.kestrel.protocol.ServingNode;
 import io.kestrel.protocol.SimStatus;
+import io.kestrel.protocol.Subscription;
 import io.kestrel.state.entry.Applying;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** What other parts may use of the EPS part, by a subscriber's row. */
@@ -25,6 +28,18 @@ public interface EpsAccess {
 
   /** The entry that last set it, or 0. */
   long stnSrIndex(int row);
+
+  /** With nothing left out for an MME. */
+  Subscription wholeSubscription(int row);
+
+  /** The IP-SM-GW that has registered the subscriber, or that its profile names: one or none. */
+  List<NodeRegistration> gatewayOf(int row);
+
+  /** An S-CSCF has registered the phone, or refreshed that. */
+  void onRegisteredInIms(Applying entry, int row);
+
+  /** {@code returns} says whether a text by the IMS may have failed before. */
+  void onGatewayRegistered(Applying entry, int row, boolean returns);
 
   /** Also tells the serving MME, if that changes it. */
   void setStnSr(Applying entry, int row, long stnSr);

@@ -5,6 +5,7 @@ import io.kestrel.protocol.Apn;
 import io.kestrel.protocol.Attribute;
 import io.kestrel.protocol.Attributes;
 import io.kestrel.protocol.Item;
+import io.kestrel.protocol.NodeRegistration;
 import io.kestrel.protocol.Profile;
 import io.kestrel.protocol.TariffFeatures;
 import java.util.Arrays;
@@ -15,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param features the {@link TariffFeatures} that an MME needs for all of it
  * @param mpsPriority the profile's, which each SRR needs
+ * @param smsGateway likewise; a SIM without service has none
  */
 public record Tariff(
     Profile profile,
@@ -22,7 +24,8 @@ public record Tariff(
     int hash,
     int features,
     Item.@Nullable Ref agreement,
-    int mpsPriority) {
+    int mpsPriority,
+    @Nullable NodeRegistration smsGateway) {
   static Tariff of(Profile profile) {
     Attributes attributes = profile.attributes();
     int features =
@@ -38,7 +41,8 @@ public record Tariff(
         Arrays.hashCode(encoded),
         features,
         attributes.has(Attribute.ROAMING) ? Item.Kind.AGREEMENT.named(profile.roamingRule()) : null,
-        attributes.bits(Attribute.MPS_PRIORITY));
+        attributes.bits(Attribute.MPS_PRIORITY),
+        profile.apns().isEmpty() ? null : profile.smsGateway());
   }
 
   static int barringFeatures(Attributes attributes) {

@@ -29,6 +29,7 @@ import io.kestrel.protocol.Request;
 import io.kestrel.protocol.Scscf;
 import io.kestrel.protocol.ServiceCentre;
 import io.kestrel.protocol.ServingNode;
+import io.kestrel.protocol.ServingRequest;
 import io.kestrel.protocol.ShSubscription;
 import io.kestrel.protocol.StaticAddress;
 import io.kestrel.protocol.Subscriber;
@@ -156,7 +157,13 @@ final class RandomCommands {
     var restoration =
         new ImsRequest.Restoration(
             random.nextBoolean(), rarely(), hinders(), new byte[random.nextInt(3) * 50]);
-    return switch (random.nextInt(15)) {
+    var sender = new ServingRequest.Sender(host, user.requestKey(), user.mayBeACopy());
+    return switch (random.nextInt(19)) {
+      case 15, 16 ->
+          new ServingRequest.RegisterGateway(user, sender, rarely() ? Digits.NONE : oneOf(NUMBERS));
+      case 17, 18 ->
+          new ServingRequest.AssignAaa(
+              imsi, sender, oneOf(List.of(ServingRequest.AaaStep.values())));
       case 8 -> new ImsRequest.Reassign(new ImsRequest.Locate(user, false));
       case 9 -> new ImsRequest.SetStnSr(user, rarely(), oneOf(NUMBERS));
       case 10, 11 ->
@@ -237,7 +244,8 @@ final class RandomCommands {
       case 0, 1, 2 -> ulr();
       case 3, 4, 5, 6 -> report();
       case 7 -> new Request.Retransmitted(report());
-      case 8, 9 -> new Request.RouteSms(imsi, Digits.NONE, List.of(centre()), rarely(), true);
+      case 8, 9 ->
+          new Request.RouteSms(imsi, Digits.NONE, List.of(centre()), rarely(), true, rarely());
       case 10, 11 -> put(imsi);
       case 12 ->
           new Provision.Delete(
@@ -385,7 +393,8 @@ final class RandomCommands {
               oneOf(List.of(PeerReport.DeliveryCause.values())),
               rarely(),
               Absence.UNEXPLAINED,
-              random.nextBoolean() ? mme : PeerReport.ReportDelivery.NO_MME);
+              random.nextBoolean() ? mme : PeerReport.ReportDelivery.NO_MME,
+              oneOf(List.of(PeerReport.Paths.values())));
     };
   }
 

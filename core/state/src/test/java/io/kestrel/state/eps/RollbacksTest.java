@@ -287,7 +287,7 @@ class RollbacksTest {
   }
 
   private void leaveACentreWaiting() {
-    phones.call(new Request.RouteSms(imsi(PHONE), Digits.NONE, List.of(CENTRE), false, true));
+    phones.call(new Request.RouteSms(imsi(PHONE), Digits.NONE, List.of(CENTRE), false).storing());
   }
 
   private void goBack(boolean byReset) {

@@ -22,8 +22,8 @@ import java.io.IOException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.function.ObjLongConsumer;
 import java.util.stream.Collectors;
@@ -46,17 +46,20 @@ final class ImsLosses {
   private final Long2LongHashMap documentHashes = new Long2LongHashMap(0);
   private final LongHashSet registeredNumbers = new LongHashSet();
   private final OwedPnrs pnrs;
+  private final NodeLosses nodes;
 
   ImsLosses(BackupFile backup, List<Item> lastItems, List<Uncancelled> lastDebts)
       throws IOException {
     this.backup = backup;
     pnrs = new OwedPnrs(lastDebts);
+    nodes = new NodeLosses(Set.copyOf(lastItems).equals(Set.copyOf(backup.items())));
     services = servicesIn(backup.items());
     Function<Plan, Optional<ImsService>> lastServices = servicesIn(lastItems);
     Map<ImsRegistration, ImsRegistration> shared = new HashMap<>();
     backup.forEachLatest(entry -> {
       Subscriber row = entry.subscriber();
       pnrs.onLatest(row);
+      nodes.onLatest(row, dataOf(row).nodes());
       users.remove(row.imsi());
       documentHashes.remove(row.imsi());
       ImsRegistration at = dataOf(row).registration();
@@ -77,7 +80,7 @@ final class ImsLosses {
     users.values().forEach(user -> registeredNumbers.add(user.msisdn));
   }
 
-  /** With the S-CSCF that had it at the end, unless that must drop it. */
+  /** With the S-CSCF and the other nodes that had it at the end, unless they must drop it. */
   Subscriber atLastScscf(Subscriber row) {
     if (!backup.isOfEarlierTime()) {
       return row;
@@ -85,9 +88,8 @@ final class ImsLosses {
     Known last = users.get(row.imsi());
     ImsRegistration kept =
         last == null || reasonOfRtr(row, last) != null ? null : last.registration;
-    return Objects.equals(kept, dataOf(row).registration())
-        ? row
-        : row.withImsData(dataOf(row).withRegistration(kept));
+    ImsData data = dataOf(row).withRegistration(kept).withNodes(nodes.kept(row));
+    return data.equals(dataOf(row)) ? row : row.withImsData(data);
   }
 
   /** The RTRs, PPRs and PNRs that writes of the same changes would have caused. */
@@ -104,7 +106,8 @@ final class ImsLosses {
         "Compare",
         entry -> {
           Subscriber row = entry.subscriber();
-          debtsOf(entry).forEach(debt -> owe.accept(debt, row.imsi()));
+          Stream.concat(debtsOf(entry), nodes.debtsOf(entry))
+              .forEach(debt -> owe.accept(debt, row.imsi()));
           if (numbers.contains(row.msisdn())) {
             holders.put(row.msisdn(), row.imsi());
           }

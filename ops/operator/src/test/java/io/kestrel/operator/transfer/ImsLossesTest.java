@@ -13,6 +13,7 @@ import io.kestrel.protocol.ImsData;
 import io.kestrel.protocol.ImsRegistration;
 import io.kestrel.protocol.ImsService;
 import io.kestrel.protocol.Item;
+import io.kestrel.protocol.NodeRegistration;
 import io.kestrel.protocol.Profile;
 import io.kestrel.protocol.RepositoryData;
 import io.kestrel.protocol.Scscf;
@@ -46,6 +47,18 @@ class ImsLossesTest extends WrittenFolder {
   void aLaterRegistrationStays() throws IOException {
     assertThat(debts(USER, USER.withImsData(REGISTERED), "aaa://first")).isEmpty();
     assertThat(losses.atLastScscf(USER).imsData()).isEqualTo(REGISTERED);
+  }
+
+  @Test
+  void aLaterAaaServerStaysUnlessTheKeysWereOthers() throws IOException {
+    var server = new Host("aaa", "epc");
+    ImsData onWifi = ImsData.NONE.withNodes(List.of(NodeRegistration.ofAaa(server)));
+    Subscriber oldSim = user("4477", 1, false);
+
+    assertThat(debts(oldSim, USER.withImsData(onWifi), "aaa://first"))
+        .contains(new Debt(server, Cause.AAA_TERMINATION));
+    assertThat(losses.atLastScscf(oldSim.withImsData(onWifi)).imsData()).isEqualTo(ImsData.NONE);
+    assertThat(losses.atLastScscf(USER).imsData()).isEqualTo(onWifi);
   }
 
   @Test

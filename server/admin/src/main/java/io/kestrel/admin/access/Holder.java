@@ -86,10 +86,12 @@ public record Holder(
   public void requireOwn(@Nullable ImsData ims) {
     if (isTenant()
         && ims != null
-        && (ims.registration() != null || !ims.subscriptions().isEmpty())) {
+        && (ims.registration() != null
+            || !ims.nodes().isEmpty()
+            || !ims.subscriptions().isEmpty())) {
       throw new ApiException(
           ApiException.FORBIDDEN,
-          "a token with IMSI prefixes may not write ims.subscriptions or ims.registration");
+          "a token with IMSI prefixes may not write ims.subscriptions, ims.registration or ims.servingNodes");
     }
   }
 

@@ -804,6 +804,7 @@ components:
             scscf: {type: string}
             host: {type: string}
             realm: {type: string}
+        servingNodes: {allOf: [{$ref: "#/components/schemas/ServingNodes"}]}
     SubscriberWrite:
       type: object
       properties:
@@ -938,6 +939,9 @@ components:
         chargingCharacteristics: {$ref: "#/components/schemas/FourHexDigits"}
         apnOiReplacement: {$ref: "#/components/schemas/Domain"}
         stnSr: {type: string, description: Up to 15 digits from the country code on}
+        smsGateway: {type: string, description: "The host name of the IP-SM-GW that takes the texts, unless another has registered"}
+        smsGatewayNumber: {type: string, description: That gateway's number}
+        denyWifi: {type: boolean, description: Whether SWx refuses the subscribers}
         mpsPriority: {allOf: [{$ref: "#/components/schemas/MpsPriority"}]}
         barring: {allOf: [{$ref: "#/components/schemas/Barring"}]}
         zoneCodes: {allOf: [{$ref: "#/components/schemas/FourHexDigitsList"}], maxItems: 10}
@@ -1033,6 +1037,16 @@ components:
     AgreementList: {type: array, items: {$ref: "#/components/schemas/Agreement"}}
     ImsServiceList: {type: array, items: {$ref: "#/components/schemas/ImsService"}}
     ProfileList: {type: array, items: {$ref: "#/components/schemas/Profile"}}
+    ServingNodes:
+      type: array
+      description: The IP-SM-GW and the AAA server that have registered the SIM. A write sets each only if no such node has written for it in this cluster
+      items:
+        type: object
+        properties:
+          kind: {type: string, enum: [ip-sm-gw, aaa-server]}
+          host: {type: string}
+          realm: {type: string}
+          number: {type: string}
     RepositoryData:
       type: array
       maxItems: 16

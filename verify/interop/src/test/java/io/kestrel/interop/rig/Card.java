@@ -1,5 +1,6 @@
 package io.kestrel.interop.rig;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.aka.Milenage;
@@ -25,7 +26,7 @@ public final class Card {
   public long verifyEutran(Avps vector, byte[] plmn) throws Exception {
     Map<String, String> expected = verify(vector, "8000");
     assertThat(vector.hex("KASME"))
-        .isEqualTo(kasme(expected.get("CK") + expected.get("IK"), plmn, vector.hex("AUTN")));
+        .isEqualTo(derive(expected.get("CK") + expected.get("IK"), "10", plmn, vector.hex("AUTN")));
     return Long.parseLong(expected.get("SQN"));
   }
 
@@ -34,6 +35,25 @@ public final class Card {
     Map<String, String> expected = verify(vector, "0000");
     assertThat(vector.hex("Confidentiality-Key")).isEqualTo(expected.get("CK"));
     assertThat(vector.hex("Integrity-Key")).isEqualTo(expected.get("IK"));
+    return Long.parseLong(expected.get("SQN"));
+  }
+
+  /** The same for an item of SWx. {@code accessNetwork} is empty for EAP-AKA. */
+  public long verifyEap(Avps item, String accessNetwork) throws Exception {
+    String challenge = item.hex("SIP-Authenticate");
+    String autn = challenge.substring(32);
+    Map<String, String> expected =
+        verify(
+            challenge.substring(0, 32),
+            autn,
+            item.hex("SIP-Authorization"),
+            accessNetwork.isEmpty() ? "0000" : "8000");
+    String keys = expected.get("CK") + expected.get("IK");
+    assertThat(item.hex("Confidentiality-Key") + item.hex("Integrity-Key"))
+        .isEqualTo(
+            accessNetwork.isEmpty()
+                ? keys
+                : derive(keys, "20", accessNetwork.getBytes(UTF_8), autn));
     return Long.parseLong(expected.get("SQN"));
   }
 
@@ -48,12 +68,16 @@ public final class Card {
   }
 
   private Map<String, String> verify(Avps vector, String amf) throws Exception {
-    String rand = vector.hex("RAND");
+    return verify(vector.hex("RAND"), vector.hex("AUTN"), vector.hex("XRES"), amf);
+  }
+
+  private Map<String, String> verify(String rand, String autn, String xres, String amf)
+      throws Exception {
     // With an SQN of zero, AUTN starts with the bare anonymity key.
-    long sqn = maskedSqn(vector.hex("AUTN")) ^ maskedSqn(osmo(rand, "-s", "0").get("AUTN"));
+    long sqn = maskedSqn(autn) ^ maskedSqn(osmo(rand, "-s", "0").get("AUTN"));
     Map<String, String> expected = osmo(rand, "-s", Long.toString(sqn), "-f", amf);
-    assertThat(vector.hex("AUTN")).isEqualTo(expected.get("AUTN"));
-    assertThat(vector.hex("XRES")).isEqualTo(expected.get("RES"));
+    assertThat(autn).isEqualTo(expected.get("AUTN"));
+    assertThat(xres).isEqualTo(expected.get("RES"));
     return expected;
   }
 
@@ -74,12 +98,17 @@ public final class Card {
     return HexFormat.fromHexDigitsToLong(autn, 0, 12);
   }
 
-  /** TS 33.401 A.2. */
-  private static String kasme(String ckThenIk, byte[] plmn, String autn)
+  /** TS 33.401 A.2 and TS 33.402 A.2. */
+  private static String derive(String ckThenIk, String code, byte[] network, String autn)
       throws GeneralSecurityException {
     Mac mac = Mac.getInstance("HmacSHA256");
     mac.init(new SecretKeySpec(HEX.parseHex(ckThenIk), "HmacSHA256"));
-    String input = "10" + HEX.formatHex(plmn) + "0003" + autn.substring(0, 12) + "0006";
+    String input =
+        code
+            + HEX.formatHex(network)
+            + "%04x".formatted(network.length)
+            + autn.substring(0, 12)
+            + "0006";
     return HEX.formatHex(mac.doFinal(HEX.parseHex(input)));
   }
 }

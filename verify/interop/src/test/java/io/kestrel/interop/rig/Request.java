@@ -67,6 +67,27 @@ public record Request(String name, Map<String, Object> avps) {
     return about("RIR", phone).with("GMLC-Number", tbcd("99900300001"));
   }
 
+  /** A gateway's registration, which an empty number ends. */
+  public static Request smsRegistration(Phone phone, String number) {
+    return inIms("PUR", 16777217)
+        .with("User-Identity", Map.of("MSISDN", tbcd(phone.msisdn())))
+        .with("Data-Reference", 24)
+        .with(
+            "User-Data",
+            "<Sh-Data><Sh-IMS-Data>%s<SMSRegistrationInfo><IP-SM-GW-Number>%s</IP-SM-GW-Number></SMSRegistrationInfo>%s</Sh-IMS-Data></Sh-Data>"
+                .formatted("<Extension>".repeat(3), number, "</Extension>".repeat(3)));
+  }
+
+  public static Request swxMar(Phone phone, String scheme, int vectors) {
+    return ofSwx("MAR", phone)
+        .with("SIP-Number-Auth-Items", vectors)
+        .with("SIP-Auth-Data-Item", Map.of("SIP-Authentication-Scheme", scheme));
+  }
+
+  public static Request swxSar(Phone phone, int type) {
+    return ofSwx("SAR", phone).with("Server-Assignment-Type", type);
+  }
+
   /** What another HSS sends when the phone has moved. */
   public static Request clr(Phone phone, OtpPeer mme) {
     return about("CLR", phone).with("Destination-Host", mme.host()).with("Cancellation-Type", 0);
@@ -144,6 +165,13 @@ public record Request(String name, Map<String, Object> avps) {
 
   private static Request about(String name, Phone phone) {
     return new Request(name, Map.of("Destination-Realm", TestLab.REALM, "User-Name", phone.imsi()));
+  }
+
+  private static Request ofSwx(String name, Phone phone) {
+    return about(name, phone)
+        .with(
+            "Vendor-Specific-Application-Id",
+            Map.of("Vendor-Id", 10415, "Auth-Application-Id", 16777265));
   }
 
   private static Request fromCentre(String name) {

@@ -41,6 +41,8 @@ public final class TestLab {
       - {host: limited-5012.REALM, roles: [mme], maxRequestsPerSecond: 1, busyCode: 5012}
       - {host: sms-only.REALM, roles: [sms-centre]}
       - {host: 'gmlc*.REALM', roles: [gmlc]}
+      - {host: 'aaa*.REALM', roles: [aaa-server]}
+      - {host: 'ipsmgw*.ims.mnc001.mcc001.3gppnetwork.org', roles: [application-server, sms-centre, ip-sm-gw]}
       - {host: dra-tls.REALM, roles: [relay, mme, sms-centre], requireTls: true}
       - {host: gentle.REALM, roles: [mme], busyCode: 5012, fateUnknownCode: 5012}
       - {host: old-hss.REALM, roles: [hss]}

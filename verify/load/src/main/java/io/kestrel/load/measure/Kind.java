@@ -21,5 +21,10 @@ public enum Kind {
   TADS,
   /** Sh's Profile-Update. */
   SH_PUR,
-  SNR
+  SNR,
+  /** A centre's SRR that may lead to an IP-SM-GW. */
+  GATEWAY_SRR,
+  SWX_MAR,
+  SWX_SAR,
+  RIR
 }

@@ -104,7 +104,7 @@ public abstract class Exchange extends Transaction {
     ledger.result(kind, name(result));
     refused |= result.isProtocolError();
     // A site issues new vectors for each transmission, so each is a call of its own.
-    if (kind == Kind.AIR) {
+    if (kind == Kind.AIR || kind == Kind.SWX_MAR) {
       endCall(Outcome.IN_DOUBT, result.code());
     } else if (procedure == Procedure.REGISTER && !isInDoubt()) {
       // Nothing has happened, so the next try bears no T flag, and is a new request to the HSS.

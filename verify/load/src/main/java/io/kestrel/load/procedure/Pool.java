@@ -3,6 +3,7 @@ package io.kestrel.load.procedure;
 import io.kestrel.aka.Vector;
 import io.kestrel.check.CxMessages;
 import io.kestrel.check.Event;
+import io.kestrel.check.NodeMessages;
 import io.kestrel.check.Outcome;
 import io.kestrel.check.Procedure;
 import io.kestrel.check.Range;
@@ -101,13 +102,42 @@ public final class Pool {
     return addInIms(number -> "as-" + number, Application.SH);
   }
 
+  /** Adds an IP-SM-GW beside each MME, for Sh. */
+  public List<Client> addGateways() {
+    return addInIms(number -> NodeMessages.GATEWAY + number, Application.SH);
+  }
+
+  /**
+   * From now on gateways ask in the centres' place, and so get the MME. Returns the real centres.
+   */
+  public List<Client> askAsGateways() {
+    List<Client> real = List.copyOf(centres);
+    List<Client> gateways = addInIms(number -> NodeMessages.GATEWAY + number, Application.S6C);
+    centres.replaceAll(centre -> gateways.get(centre.homeSite() % gateways.size()));
+    return real;
+  }
+
+  /** Their numbers follow those of the MMEs, since both fetch vectors. */
+  public List<Client> addAaaServers() {
+    return add(network, mmes.size(), number -> NodeMessages.AAA_SERVER + number, Application.SWX);
+  }
+
+  public List<Client> addLocationCentres() {
+    return add(network, 0, number -> "gmlc-" + number, Application.SLH);
+  }
+
   private List<Client> addInIms(IntFunction<String> label, Application application) {
+    return add(network.ofIms(), 0, label, application);
+  }
+
+  private List<Client> add(
+      Network in, int numbersOn, IntFunction<String> label, Application application) {
     List<Client> added = new ArrayList<>();
     for (int i = 0; i < mmes.size(); i++) {
-      int number = mmes.get(i).number();
+      int number = mmes.get(i).number() + numbersOn;
       added.add(
           new Client(
-              network.ofIms(),
+              in,
               dialler,
               label.apply(number),
               number,
@@ -213,6 +243,15 @@ public final class Pool {
     } else if (request.command() == Command.REGISTRATION_TERMINATION) {
       end(
           begin(Procedure.TERMINATE_IN_IMS, CxMessages.subscriberIn(request), client, 0),
+          Outcome.SUCCESS,
+          0);
+    } else if (request.command() == Command.AAA_TERMINATION) {
+      end(
+          begin(
+              Procedure.TERMINATE_AAA,
+              Identities.subscriberOf(request.avps().require(Avp.USER_NAME)),
+              client,
+              0),
           Outcome.SUCCESS,
           0);
     } else if (request.command() == Command.PUSH_NOTIFICATION) {

@@ -27,15 +27,25 @@ public class VectorRequest extends Exchange {
 
   private final byte @Nullable [] resynchronisation;
   private final int count;
-  private long[] sqns = NONE;
+  long[] sqns = NONE;
 
   public VectorRequest(
       Pool pool, Client mme, int subscriber, int count, byte @Nullable [] resynchronisation) {
+    this(pool, mme, subscriber, Kind.AIR, count, resynchronisation);
+  }
+
+  VectorRequest(
+      Pool pool,
+      Client mme,
+      int subscriber,
+      Kind kind,
+      int count,
+      byte @Nullable [] resynchronisation) {
     super(
         pool,
         mme,
         subscriber,
-        Kind.AIR,
+        kind,
         resynchronisation == null ? Procedure.AUTHENTICATE : Procedure.RESYNCHRONISE);
     this.resynchronisation = resynchronisation;
     this.count = count;
@@ -97,7 +107,7 @@ public class VectorRequest extends Exchange {
     pool.history().endAir(sent(), new Event.Vectors(pool.nowNanos(), call, sqns));
   }
 
-  private Event.Sent sent() {
+  final Event.Sent sent() {
     return new Event.Sent(sentNanos(), call, procedure, subscriber, client.number(), site());
   }
 

@@ -8,6 +8,7 @@ import io.kestrel.agent.settings.Limits;
 import io.kestrel.agent.settings.PeerRule;
 import io.kestrel.agent.settings.Role;
 import io.kestrel.agent.settings.Route;
+import io.kestrel.check.NodeMessages;
 import io.kestrel.client.NodeClient;
 import io.kestrel.codec.Endpoint;
 import io.kestrel.codec.Invariant;
@@ -112,6 +113,16 @@ public final class AgentHost extends Host {
         List.of(),
         Stream.concat(
                 Stream.of(
+                    rule(
+                        NodeMessages.GATEWAY + "*." + IMS_DOMAIN,
+                        Set.of(Role.APPLICATION_SERVER, Role.SMS_CENTRE, Role.IP_SM_GW),
+                        false,
+                        List.of()),
+                    rule(
+                        NodeMessages.AAA_SERVER + "*." + REALM,
+                        Set.of(Role.AAA_SERVER, Role.GMLC),
+                        false,
+                        List.of()),
                     rule("mme1." + REALM, Set.of(Role.MME), true, List.of()),
                     rule(
                         "*." + REALM,

@@ -61,6 +61,7 @@ public final class Cscfs {
   private final Map<Holding, String> profiles = new HashMap<>();
 
   private final Map<Integer, Long> highestSeqs = new HashMap<>();
+  private final List<Procedure> endings = new ArrayList<>(List.of(Procedure.LEAVE_IMS));
   private int endToEndId;
 
   public Cscfs(World world, Cluster cluster, History history, Operator operator) {
@@ -74,6 +75,12 @@ public final class Cscfs {
       ports.add(new Port(world, host(scscf), Application.CX.id(), cluster.agents()));
       port(scscf).serve(host(scscf), request -> onRequest(scscf, request));
     }
+  }
+
+  /** Adds IP-SM-GWs and AAA servers for the same subscribers. They need level 9. */
+  public ServingNodes addServingNodes() {
+    endings.addAll(List.of(Procedure.LEAVE_GATEWAY, Procedure.LEAVE_AAA));
+    return new ServingNodes(world, cluster, history, sims);
   }
 
   public Port port(int scscf) {
@@ -328,8 +335,10 @@ public final class Cscfs {
   }
 
   private Reply endsService(int user, int site, Reply reply) {
-    long call = history.sent(Procedure.LEAVE_IMS, user, OPERATOR, site);
-    reply.then(ended -> history.ended(call, ended.outcome(), 0));
+    for (Procedure ending : endings) {
+      long call = history.sent(ending, user, OPERATOR, site);
+      reply.then(ended -> history.ended(call, ended.outcome(), 0));
+    }
     return reply;
   }
 

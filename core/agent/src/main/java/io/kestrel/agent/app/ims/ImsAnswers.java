@@ -48,9 +48,11 @@ record ImsAnswers(ImsApp.Served kind, int features, ImsHandler.AnswerBody body) 
 
   @Override
   public Result resultOf(Refusal reason, Result busy, Result fateUnknown) {
-    return reason == Refusal.BARRED
-        ? Result.AUTHORIZATION_REJECTED
-        : Results.of(reason, busy, fateUnknown);
+    return switch (reason) {
+      case BARRED -> Result.AUTHORIZATION_REJECTED;
+      case NOT_SERVING_NODE -> Result.USER_DATA_CANNOT_BE_MODIFIED;
+      default -> Results.of(reason, busy, fateUnknown);
+    };
   }
 
   @Override

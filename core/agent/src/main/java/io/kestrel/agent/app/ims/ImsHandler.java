@@ -66,6 +66,11 @@ public abstract class ImsHandler implements Handler {
    */
   protected abstract Function<ImsRequest.User, Request> request(Caller caller);
 
+  /** Why this sender may not ask it now, or null. */
+  protected @Nullable Refusal refusal(Caller caller) {
+    return null;
+  }
+
   @Override
   public final void open(Command command) {
     this.command = command;
@@ -126,8 +131,9 @@ public abstract class ImsHandler implements Handler {
 
   @Override
   public final void start(AgentSettings settings, Caller caller) {
-    if (!caller.level().atLeast(Level.V7)) {
-      caller.refuse(Refusal.BUSY);
+    Refusal refusal = caller.level().atLeast(Level.V7) ? refusal(caller) : Refusal.BUSY;
+    if (refusal != null) {
+      caller.refuse(refusal);
       return;
     }
     if (command == Command.MULTIMEDIA_AUTH && settings.routesAway(imsi())) {

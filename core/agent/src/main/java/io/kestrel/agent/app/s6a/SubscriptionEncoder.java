@@ -1,34 +1,28 @@
 package io.kestrel.agent.app.s6a;
 
+import io.kestrel.agent.messages.ApnEncoder;
 import io.kestrel.agent.messages.DigitAvps;
 import io.kestrel.codec.Decoder;
 import io.kestrel.diameter.Avp;
 import io.kestrel.diameter.MessageWriter;
-import io.kestrel.protocol.Apn;
 import io.kestrel.protocol.Attribute;
 import io.kestrel.protocol.Attributes;
 import io.kestrel.protocol.Digits;
 import io.kestrel.protocol.MissingFeatures;
 import io.kestrel.protocol.Profile;
-import io.kestrel.protocol.StaticAddress;
 import io.kestrel.protocol.Subscription;
-import java.net.InetAddress;
 import java.util.Arrays;
-import java.util.List;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
 /** Writes Subscription-Data (TS 29.272 7.3.2). A shared profile's AVPs are encoded once. */
 final class SubscriptionEncoder {
   private static final int MAX_PROFILES = 1 << 15;
-  private static final long MAX_UNSIGNED32 = 0xffffffffL;
+
   private static final int ALL_PACKET_SERVICES = 1;
   private static final int PACKET_AND_CIRCUIT = 0;
   private static final int PACKET_ONLY = 2;
   private static final int ALL_APNS_INCLUDED = 0;
-
-  /** The grammar demands one even of a non-IP APN (7.3.204). */
-  private static final int IGNORED_PDN_TYPE = 0;
 
   /** The bits of Access-Restriction-Data that belong to a feature. */
   private static final int NR_NOT_ALLOWED = 1 << 8;
@@ -137,12 +131,14 @@ final class SubscriptionEncoder {
             .putInt32(Avp.NETWORK_ACCESS_MODE, profile.sms() ? PACKET_AND_CIRCUIT : PACKET_ONLY)
             .putInt32(
                 Avp.ACCESS_RESTRICTION_DATA, profile.accessRestrictions() & ~unknownRestrictions);
-    putAmbr(out, profile.uplinkBitsPerSecond(), profile.downlinkBitsPerSecond(), nr);
+    ApnEncoder.putAmbr(out, profile.uplinkBitsPerSecond(), profile.downlinkBitsPerSecond(), nr);
     if (!profile.apns().isEmpty()) {
       out.beginGroup(Avp.APN_CONFIGURATION_PROFILE)
           .putInt32(Avp.CONTEXT_IDENTIFIER, profile.apns().getFirst().contextId())
           .putInt32(Avp.ALL_APN_CONFIGURATIONS_INCLUDED_INDICATOR, ALL_APNS_INCLUDED);
-      profile.apns().forEach(apn -> putApn(out, apn, subscription.staticAddresses(), nr));
+      profile
+          .apns()
+          .forEach(apn -> ApnEncoder.putApn(out, apn, subscription.staticAddresses(), nr));
       out.endGroup();
     }
     if (profile.periodicUpdateSeconds() > 0) {
@@ -150,55 +146,5 @@ final class SubscriptionEncoder {
     }
     profile.attributes().putAvps(out);
     return out.toBytes();
-  }
-
-  private static void putApn(
-      MessageWriter out, Apn apn, List<StaticAddress> addresses, boolean nr) {
-    out.beginGroup(Avp.APN_CONFIGURATION).putInt32(Avp.CONTEXT_IDENTIFIER, apn.contextId());
-    for (StaticAddress fixed : addresses) {
-      // The APN's type may have changed since the address was given.
-      if (fixed.apn().equalsIgnoreCase(apn.name()) && apn.carries(fixed)) {
-        out.putAddress(
-            Avp.SERVED_PARTY_IP_ADDRESS, InetAddress.ofLiteral(fixed.address()).getAddress());
-      }
-    }
-    // For both kinds of pre-emption, 0 means enabled.
-    out.putInt32(Avp.PDN_TYPE, apn.isNonIp() ? IGNORED_PDN_TYPE : apn.pdnType())
-        .putText(Avp.SERVICE_SELECTION, apn.name())
-        .beginGroup(Avp.EPS_SUBSCRIBED_QOS_PROFILE)
-        .putInt32(Avp.QOS_CLASS_IDENTIFIER, apn.qci())
-        .beginGroup(Avp.ALLOCATION_RETENTION_PRIORITY)
-        .putInt32(Avp.PRIORITY_LEVEL, apn.priorityLevel())
-        .putInt32(Avp.PRE_EMPTION_CAPABILITY, apn.mayPreempt() ? 0 : 1)
-        .putInt32(Avp.PRE_EMPTION_VULNERABILITY, apn.preemptable() ? 0 : 1)
-        .endGroup()
-        .endGroup();
-    putAmbr(out, apn.uplinkBitsPerSecond(), apn.downlinkBitsPerSecond(), nr);
-    if (apn.isNonIp()) {
-      out.putInt32(Avp.NON_IP_PDN_TYPE_INDICATOR, 1);
-    }
-    apn.attributes().putAvps(out);
-    out.endGroup();
-  }
-
-  /**
-   * TS 29.272 7.3.41: a rate beyond 32 bits fills its AVP, and is repeated in kbit/s for an MME
-   * with NR.
-   */
-  private static void putAmbr(MessageWriter out, long uplink, long downlink, boolean nr) {
-    out.beginGroup(Avp.AMBR)
-        .putInt32(Avp.MAX_REQUESTED_BANDWIDTH_UL, saturated(uplink))
-        .putInt32(Avp.MAX_REQUESTED_BANDWIDTH_DL, saturated(downlink));
-    if (nr && uplink / 1000 > MAX_UNSIGNED32 / 1000) {
-      out.putInt32(Avp.EXTENDED_MAX_REQUESTED_BW_UL, saturated(uplink / 1000));
-    }
-    if (nr && downlink / 1000 > MAX_UNSIGNED32 / 1000) {
-      out.putInt32(Avp.EXTENDED_MAX_REQUESTED_BW_DL, saturated(downlink / 1000));
-    }
-    out.endGroup();
-  }
-
-  private static int saturated(long value) {
-    return (int) Math.min(value, MAX_UNSIGNED32);
   }
 }

@@ -11,7 +11,9 @@ import io.kestrel.diameter.Result;
 import io.kestrel.protocol.Absence;
 import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.Digits;
+import io.kestrel.protocol.NodeRegistration;
 import io.kestrel.protocol.Refusal;
+import io.kestrel.protocol.ServingAnswer;
 import io.kestrel.protocol.ServingNode;
 import org.jspecify.annotations.Nullable;
 
@@ -72,11 +74,22 @@ record S6cAnswers(S6cCommand kind, int identityDigits) implements Asked {
   /** TS 29.338 table 5.2.1.1-2, in the order of 5.3.2.4. */
   private void putSra(MessageWriter out, Answer answer) {
     if (answer instanceof Answer.SmsRoute route) {
-      putSra(out, route.imsi(), route.msisdn(), route.mme(), route.mwdStatus(), route.absence());
+      putSra(
+          out, route.imsi(), route.msisdn(), route.mme(), null, route.mwdStatus(), route.absence());
       putPriority(out, route.mpsPriority());
     } else if (answer instanceof Answer.Absent absent) {
-      putSra(out, absent.imsi(), absent.msisdn(), null, absent.mwdStatus(), absent.absence());
+      putSra(out, absent.imsi(), absent.msisdn(), null, null, absent.mwdStatus(), absent.absence());
       putPriority(out, absent.mpsPriority());
+    } else if (answer instanceof ServingAnswer.ViaGateway route) {
+      putSra(
+          out,
+          route.imsi(),
+          route.msisdn(),
+          null,
+          route.gateway(),
+          route.mwdStatus(),
+          Absence.UNEXPLAINED);
+      putPriority(out, route.mpsPriority());
     }
   }
 
@@ -92,6 +105,7 @@ record S6cAnswers(S6cCommand kind, int identityDigits) implements Asked {
       long imsi,
       long msisdn,
       @Nullable ServingNode mme,
+      @Nullable NodeRegistration gateway,
       int mwdStatus,
       int absence) {
     if (identityDigits > 0) {
@@ -100,6 +114,12 @@ record S6cAnswers(S6cCommand kind, int identityDigits) implements Asked {
       return;
     }
     DigitAvps.putText(out, Avp.USER_NAME, imsi);
+    if (gateway != null) {
+      DigitAvps.putTbcd(out.beginGroup(Avp.SERVING_NODE), Avp.IP_SM_GW_NUMBER, gateway.number())
+          .putOctets(Avp.IP_SM_GW_NAME, gateway.host().nameOctets())
+          .putOctets(Avp.IP_SM_GW_REALM, gateway.host().realmOctets())
+          .endGroup();
+    }
     putServingNode(out, mme);
     putNumber(out, msisdn);
     out.putInt32(Avp.MWD_STATUS, mwdStatus);

@@ -1,5 +1,9 @@
 package io.kestrel.agent.app.s6c;
 
+import static io.kestrel.protocol.PeerReport.DeliveryCause.ABSENT;
+import static io.kestrel.protocol.PeerReport.DeliveryCause.DELIVERED;
+import static io.kestrel.protocol.PeerReport.DeliveryCause.MEMORY_FULL;
+
 import io.kestrel.agent.messages.DigitAvps;
 import io.kestrel.agent.messages.RequestFields;
 import io.kestrel.diameter.Avp;
@@ -26,7 +30,10 @@ final class S6cFields {
   int absence;
   long centreAddress;
   int deliveryNotIntended;
-  PeerReport.DeliveryCause deliveryCause = PeerReport.DeliveryCause.ABSENT;
+
+  // Null for a way that the RDR does not mention.
+  private PeerReport.@Nullable DeliveryCause byMme;
+  private PeerReport.@Nullable DeliveryCause byGateway;
 
   S6cFields(RequestFields common) {
     this.common = common;
@@ -35,6 +42,9 @@ final class S6cFields {
   void clear() {
     flags = 0;
     centreFault = null;
+    byMme = null;
+    byGateway = null;
+    absence = Absence.UNEXPLAINED;
     failedMmeKey = PeerReport.ReportDelivery.NO_MME;
   }
 
@@ -47,6 +57,23 @@ final class S6cFields {
       case SERVING_NODE, ADDITIONAL_SERVING_NODE -> readFailedNode(common.once(avps).group());
       default -> avps.ignore();
     }
+  }
+
+  /** Of two outcomes, a delivery counts first, and then a full memory. */
+  PeerReport.DeliveryCause deliveryCause() {
+    if (byMme == DELIVERED || byGateway == DELIVERED) {
+      return DELIVERED;
+    }
+    return byMme == MEMORY_FULL || byGateway == MEMORY_FULL ? MEMORY_FULL : ABSENT;
+  }
+
+  PeerReport.Paths paths() {
+    if (byGateway == null || (byMme == DELIVERED && byGateway != DELIVERED)) {
+      return PeerReport.Paths.MME;
+    }
+    return byMme == null || byGateway == DELIVERED
+        ? PeerReport.Paths.GATEWAY
+        : PeerReport.Paths.BOTH;
   }
 
   boolean has(Avp avp) {
@@ -72,21 +99,28 @@ final class S6cFields {
     while (nodes.next()) {
       if (nodes.avp() == Avp.MME_SM_DELIVERY_OUTCOME
           || nodes.avp() == Avp.MSC_SM_DELIVERY_OUTCOME) {
-        AvpReader cause = nodes.group().require(Avp.SM_DELIVERY_CAUSE);
-        PeerReport.DeliveryCause[] causes = PeerReport.DeliveryCause.values();
-        if (cause.int32() < 0 || cause.int32() >= causes.length) {
-          throw cause.failure(Result.INVALID_AVP_VALUE);
-        }
-        deliveryCause = causes[cause.int32()];
+        byMme = causeIn(nodes);
         AvpReader reason = nodes.group();
         absence =
             reason.find(Avp.ABSENT_USER_DIAGNOSTIC_SM)
                 ? (int) Math.min(Integer.toUnsignedLong(reason.int32()), Absence.UNEXPLAINED)
                 : Absence.UNEXPLAINED;
-        common.note(Avp.MME_SM_DELIVERY_OUTCOME);
+      } else if (nodes.avp() == Avp.IP_SM_GW_SM_DELIVERY_OUTCOME) {
+        byGateway = causeIn(nodes);
       } else {
         nodes.ignore();
       }
     }
+  }
+
+  /** Either way's outcome meets an RDR's need of one. */
+  private PeerReport.DeliveryCause causeIn(AvpReader outcome) {
+    AvpReader cause = outcome.group().require(Avp.SM_DELIVERY_CAUSE);
+    PeerReport.DeliveryCause[] causes = PeerReport.DeliveryCause.values();
+    if (cause.int32() < 0 || cause.int32() >= causes.length) {
+      throw cause.failure(Result.INVALID_AVP_VALUE);
+    }
+    common.note(Avp.MME_SM_DELIVERY_OUTCOME);
+    return causes[cause.int32()];
   }
 }

@@ -5,12 +5,15 @@ import io.kestrel.agent.app.Handler;
 import io.kestrel.agent.messages.RequestFields;
 import io.kestrel.agent.settings.AgentSettings;
 import io.kestrel.agent.settings.PeerRule;
+import io.kestrel.agent.settings.Role;
+import io.kestrel.codec.Level;
 import io.kestrel.diameter.Avp;
 import io.kestrel.diameter.AvpReader;
 import io.kestrel.diameter.Command;
 import io.kestrel.protocol.Digits;
 import io.kestrel.protocol.Host;
 import io.kestrel.protocol.PeerReport;
+import io.kestrel.protocol.Refusal;
 import io.kestrel.protocol.Request;
 import io.kestrel.protocol.ServiceCentre;
 import java.util.List;
@@ -73,7 +76,7 @@ final class S6cHandler implements Handler {
               (fields.flags & SRR_SINGLE_ATTEMPT) == 0 && !fields.has(Avp.SM_DELIVERY_NOT_INTENDED);
           case RDR ->
               (fields.flags & RDR_SINGLE_ATTEMPT) == 0
-                  && fields.deliveryCause != PeerReport.DeliveryCause.DELIVERED;
+                  && fields.deliveryCause() != PeerReport.DeliveryCause.DELIVERED;
         };
   }
 
@@ -84,9 +87,13 @@ final class S6cHandler implements Handler {
 
   @Override
   public void start(AgentSettings settings, Caller caller) {
+    if (fields.paths() == PeerReport.Paths.GATEWAY && !caller.level().atLeast(Level.V9)) {
+      caller.refuse(Refusal.BUSY);
+      return;
+    }
     LongFunction<Request> request =
         switch (S6cCommand.of(command)) {
-          case SRR -> routeSms(caller.host());
+          case SRR -> routeSms(caller.host(), caller.has(Role.IP_SM_GW));
           case RDR -> reportDelivery(caller.host());
         };
     if (fields.common.imsi() == Digits.NONE) {
@@ -97,25 +104,27 @@ final class S6cHandler implements Handler {
   }
 
   /** An SRR, for whichever IMSI turns out to have the number. */
-  private LongFunction<Request> routeSms(Host centre) {
+  private LongFunction<Request> routeSms(Host centre, boolean ofGateway) {
     List<ServiceCentre> waiting =
         waitingAddress() != Digits.NONE
             ? List.of(centre.asCentre(fields.centreAddress))
             : List.of();
     long msisdn = fields.common.msisdn();
     boolean priority = (fields.flags & SRR_PRIORITY) != 0;
-    return imsi -> new Request.RouteSms(imsi, msisdn, waiting, priority);
+    return imsi -> new Request.RouteSms(imsi, msisdn, waiting, priority, false, ofGateway);
   }
 
   /** An RDR, for whichever IMSI turns out to have the number. */
   private LongFunction<Request> reportDelivery(Host host) {
     ServiceCentre centre = new ServiceCentre(host, fields.centreAddress);
     long msisdn = fields.common.msisdn();
-    PeerReport.DeliveryCause cause = fields.deliveryCause;
+    PeerReport.DeliveryCause cause = fields.deliveryCause();
     boolean singleAttempt = (fields.flags & RDR_SINGLE_ATTEMPT) != 0;
     int absence = fields.absence;
     long mmeKey = fields.failedMmeKey;
+    PeerReport.Paths paths = fields.paths();
     return imsi ->
-        new PeerReport.ReportDelivery(imsi, msisdn, centre, cause, singleAttempt, absence, mmeKey);
+        new PeerReport.ReportDelivery(
+            imsi, msisdn, centre, cause, singleAttempt, absence, mmeKey, paths);
   }
 }

@@ -41,7 +41,7 @@ final class SlhAnswers implements Asked {
     if (Objects.requireNonNull(settings).routesAway(found.imsi())) {
       return Result.UNABLE_TO_DELIVER;
     }
-    return found.mme() == null ? ABSENT_USER : Result.SUCCESS;
+    return found.mme() == null && found.aaaServer() == null ? ABSENT_USER : Result.SUCCESS;
   }
 
   /** A number that is not ours may be one that has yet to move. */
@@ -56,16 +56,23 @@ final class SlhAnswers implements Asked {
 
   @Override
   public void putBody(MessageWriter out, Answer answer) {
-    if (!(answer instanceof ServingAnswer.Located found) || found.mme() == null) {
+    if (!(answer instanceof ServingAnswer.Located found) || !resultOf(found).isSuccess()) {
       return;
     }
     DigitAvps.putText(out, Avp.USER_NAME, found.imsi());
     if (found.msisdn() != Digits.NONE) {
       DigitAvps.putTbcd(out, Avp.MSISDN, found.msisdn());
     }
-    out.beginGroup(Avp.SERVING_NODE)
-        .putOctets(Avp.MME_NAME, found.mme().nameOctets())
-        .putOctets(Avp.MME_REALM, found.mme().realmOctets())
-        .endGroup();
+    if (found.mme() != null) {
+      out.beginGroup(Avp.SERVING_NODE)
+          .putOctets(Avp.MME_NAME, found.mme().nameOctets())
+          .putOctets(Avp.MME_REALM, found.mme().realmOctets())
+          .endGroup();
+    }
+    if (found.aaaServer() != null) {
+      out.beginGroup(found.mme() == null ? Avp.SERVING_NODE : Avp.ADDITIONAL_SERVING_NODE)
+          .putOctets(Avp.AAA_SERVER_NAME, found.aaaServer().nameOctets())
+          .endGroup();
+    }
   }
 }

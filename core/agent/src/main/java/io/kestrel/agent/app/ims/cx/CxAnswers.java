@@ -1,14 +1,13 @@
 package io.kestrel.agent.app.ims.cx;
 
 import io.kestrel.agent.app.ims.ImsHandler;
-import io.kestrel.aka.Vector;
+import io.kestrel.agent.messages.AuthDataItem;
 import io.kestrel.diameter.Avp;
 import io.kestrel.diameter.MessageWriter;
 import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.ImsAnswer;
 import io.kestrel.protocol.ImsProfile;
 import io.kestrel.protocol.ImsService;
-import java.util.Arrays;
 
 /**
  * The body of the answer to one request from a CSCF.
@@ -21,8 +20,6 @@ record CxAnswers(String userName, String publicIdentity, boolean hasUserData)
     implements ImsHandler.AnswerBody {
   /** It serves AKAv2 as well. */
   static final String AKA = "Digest-AKAv1-MD5";
-
-  private static final int BLOCK_BYTES = 16;
 
   @Override
   public void put(MessageWriter out, Answer.Ims answer) {
@@ -58,17 +55,10 @@ record CxAnswers(String userName, String publicIdentity, boolean hasUserData)
 
   /** Always one: all share an IND, so the use of a later vector would spoil the earlier. */
   private void putVector(MessageWriter out, byte[] vector) {
-    byte[] randThenAutn = Arrays.copyOf(vector, 2 * BLOCK_BYTES);
-    System.arraycopy(vector, Vector.AUTN, randThenAutn, BLOCK_BYTES, BLOCK_BYTES);
     out.putText(Avp.USER_NAME, userName)
         .putText(Avp.PUBLIC_IDENTITY, publicIdentity)
         .putInt32(Avp.SIP_NUMBER_AUTH_ITEMS, 1)
-        .beginGroup(Avp.SIP_AUTH_DATA_ITEM)
-        .putText(Avp.SIP_AUTHENTICATION_SCHEME, AKA)
-        .putOctets(Avp.SIP_AUTHENTICATE, randThenAutn)
-        .putOctets(Avp.SIP_AUTHORIZATION, vector, Vector.XRES, Vector.AUTN - Vector.XRES)
-        .putOctets(Avp.CONFIDENTIALITY_KEY, vector, Vector.KEYS, BLOCK_BYTES)
-        .putOctets(Avp.INTEGRITY_KEY, vector, Vector.KEYS + BLOCK_BYTES, BLOCK_BYTES)
-        .endGroup();
+        .beginGroup(Avp.SIP_AUTH_DATA_ITEM);
+    AuthDataItem.putMembers(out, AKA, vector, 0).endGroup();
   }
 }

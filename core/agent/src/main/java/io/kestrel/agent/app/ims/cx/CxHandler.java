@@ -2,8 +2,8 @@ package io.kestrel.agent.app.ims.cx;
 
 import io.kestrel.agent.app.ims.ImsHandler;
 import io.kestrel.agent.app.ims.MmeRequests;
+import io.kestrel.agent.messages.AuthDataItem;
 import io.kestrel.agent.messages.RequestFields;
-import io.kestrel.aka.Vector;
 import io.kestrel.diameter.Avp;
 import io.kestrel.diameter.AvpReader;
 import io.kestrel.diameter.Command;
@@ -37,8 +37,7 @@ final class CxHandler extends ImsHandler {
   private AuthorizationType authorization = AuthorizationType.REGISTRATION;
   private int flags;
   private boolean multiple;
-  private String scheme = "";
-  private byte[] resynchronisation = NONE;
+  private AuthDataItem authData = AuthDataItem.NONE;
   private byte[] restorationInfo = NONE;
 
   // Each of these is meaningful only if its AVP was seen.
@@ -58,8 +57,7 @@ final class CxHandler extends ImsHandler {
     authorization = AuthorizationType.REGISTRATION;
     flags = 0;
     multiple = false;
-    scheme = "";
-    resynchronisation = NONE;
+    authData = AuthDataItem.NONE;
     restorationInfo = NONE;
   }
 
@@ -89,7 +87,7 @@ final class CxHandler extends ImsHandler {
       case MULTIPLE_REGISTRATION_INDICATION -> multiple = common.once(avps).int32() != 0;
       case SIP_NUMBER_AUTH_ITEMS, ORIGINATING_REQUEST ->
           common.once(avps).requireLength(Integer.BYTES);
-      case SIP_AUTH_DATA_ITEM -> readAuthData(common.once(avps).group());
+      case SIP_AUTH_DATA_ITEM -> authData = AuthDataItem.read(common.once(avps).group());
       case SCSCF_RESTORATION_INFO -> restorationInfo = common.once(avps).octets();
       default -> avps.ignore();
     }
@@ -104,7 +102,8 @@ final class CxHandler extends ImsHandler {
     if (secondIdentity != null && !deregisters) {
       throw secondIdentity;
     }
-    if (command() == Command.MULTIMEDIA_AUTH && !scheme.equalsIgnoreCase(CxAnswers.AKA)) {
+    if (command() == Command.MULTIMEDIA_AUTH
+        && !authData.scheme().equalsIgnoreCase(CxAnswers.AKA)) {
       throw new DiameterException(SCHEME_NOT_SUPPORTED);
     }
     if (restorationInfo.length > ImsRequest.Restoration.MAX_BYTES) {
@@ -122,7 +121,7 @@ final class CxHandler extends ImsHandler {
     var scscf = new Scscf(serverName, caller.host());
     boolean retransmitted = caller.isRetransmitted();
     if (command() == Command.MULTIMEDIA_AUTH) {
-      byte[] auts = resynchronisation;
+      byte[] auts = authData.resynchronisation();
       return user -> new ImsRequest.Challenge(user, 0, scscf, retransmitted, auts, 0);
     }
     if (command() != Command.SERVER_ASSIGNMENT) {
@@ -177,19 +176,6 @@ final class CxHandler extends ImsHandler {
       mmes.ask(ims.mme(), ims.profile().imsi(), MmeRequests.PCSCF_RESTORATION, _ -> {});
     }
     next.run();
-  }
-
-  private void readAuthData(AvpReader members) {
-    while (members.next()) {
-      switch (members.avp()) {
-        case SIP_AUTHENTICATION_SCHEME -> scheme = text(members);
-        case SIP_AUTHORIZATION -> {
-          members.requireLength(Vector.RESYNCHRONISATION_BYTES);
-          resynchronisation = members.octets();
-        }
-        default -> members.ignore();
-      }
-    }
   }
 
   /** It is stored, and shown to operators, so it must hold no control character. */

@@ -12,6 +12,7 @@ enum Reference {
   LOCATION_INFORMATION(14, null),
   USER_STATE(15, null),
   MSISDN(17, null),
+  SMS_REGISTRATION_INFO(24, null),
   TADS_INFORMATION(26, null),
   STN_SR(27, null),
   /** We never have it, but a continuity server asks for it together with the STN-SR. */

@@ -162,12 +162,31 @@ final class ShData {
           if (wanted.contains(Reference.IMS_USER_STATE)) {
             leaf("IMSUserState", stateOf(registration));
           }
-          if (wanted.contains(Reference.STN_SR) && data.stnSr() != Digits.NONE) {
-            extensions(4, () -> leaf("STN-SR", Digits.unpack(data.stnSr())));
-          } else if (marked != null) {
-            extensions(4, () -> absent(Reference.STN_SR, "STN-SR"));
-          }
+          extensions(
+              3,
+              () -> {
+                smsRegistration(data);
+                group(EXTENSION, () -> continuity(data));
+              });
         });
+  }
+
+  private void smsRegistration(ImsData data) {
+    if (wanted.contains(Reference.SMS_REGISTRATION_INFO) && !data.nodes().isEmpty()) {
+      group(
+          "SMSRegistrationInfo",
+          () -> leaf("IP-SM-GW-Number", Digits.unpack(data.nodes().getFirst().number())));
+    } else {
+      absent(Reference.SMS_REGISTRATION_INFO, "SMSRegistrationInfo");
+    }
+  }
+
+  private void continuity(ImsData data) {
+    if (wanted.contains(Reference.STN_SR) && data.stnSr() != Digits.NONE) {
+      leaf("STN-SR", Digits.unpack(data.stnSr()));
+    } else {
+      absent(Reference.STN_SR, "STN-SR");
+    }
   }
 
   private static int stateOf(@Nullable ImsRegistration registration) {

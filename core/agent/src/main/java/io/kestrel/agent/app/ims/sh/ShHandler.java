@@ -3,6 +3,8 @@ package io.kestrel.agent.app.ims.sh;
 import io.kestrel.agent.app.ims.ImsHandler;
 import io.kestrel.agent.app.ims.MmeRequests;
 import io.kestrel.agent.messages.RequestFields;
+import io.kestrel.agent.settings.Role;
+import io.kestrel.codec.Level;
 import io.kestrel.diameter.Avp;
 import io.kestrel.diameter.AvpReader;
 import io.kestrel.diameter.Command;
@@ -11,8 +13,10 @@ import io.kestrel.diameter.Result;
 import io.kestrel.protocol.Digits;
 import io.kestrel.protocol.Host;
 import io.kestrel.protocol.ImsRequest;
+import io.kestrel.protocol.Refusal;
 import io.kestrel.protocol.RepositoryData;
 import io.kestrel.protocol.Request;
+import io.kestrel.protocol.ServingRequest;
 import io.kestrel.protocol.ShAnswer;
 import io.kestrel.protocol.ShSubscription;
 import java.util.ArrayList;
@@ -29,7 +33,7 @@ import org.jspecify.annotations.Nullable;
 final class ShHandler extends ImsHandler {
   private static final Result NOT_RECOGNIZED = Result.tgpp(5100);
   private static final Result CANNOT_BE_READ = Result.tgpp(5102);
-  private static final Result CANNOT_BE_MODIFIED = Result.tgpp(5103);
+
   private static final int REGISTERED_IDENTITIES = 1;
   private static final int MME = 1;
 
@@ -50,10 +54,13 @@ final class ShHandler extends ImsHandler {
   private byte[] userData = {};
   private @Nullable ShAnswers answers;
 
-  /** What a PUR writes, once it is checked: a document, or else the STN-SR. */
+  /** What a PUR writes, once it is checked: a document, or else one of the two numbers. */
   private @Nullable RepositoryData document;
 
   private long stnSr;
+
+  /** A PUR's IP-SM-GW-Number. */
+  private long gatewayNumber;
 
   /** Made for the first PUR, since most agents never get one. */
   private @Nullable Deflater deflater;
@@ -161,6 +168,11 @@ final class ShHandler extends ImsHandler {
       boolean ends = unsubscribes;
       return user -> new ImsRequest.Subscribe(user, ends, wallSeconds, wishes);
     }
+    if (registersGateway()) {
+      ServingRequest.Sender sender = caller.asSender();
+      long own = gatewayNumber;
+      return user -> new ServingRequest.RegisterGateway(user, sender, own);
+    }
     boolean retransmitted = caller.isRetransmitted();
     RepositoryData written = document;
     long number = stnSr;
@@ -168,6 +180,22 @@ final class ShHandler extends ImsHandler {
         written == null
             ? new ImsRequest.SetStnSr(user, retransmitted, number)
             : new ImsRequest.Update(user, server.key(), retransmitted, wallSeconds, written);
+  }
+
+  @Override
+  protected @Nullable Refusal refusal(Caller caller) {
+    if (!registersGateway()) {
+      return null;
+    }
+    if (!caller.has(Role.IP_SM_GW)) {
+      return Refusal.NOT_SERVING_NODE;
+    }
+    return caller.level().atLeast(Level.V9) ? null : Refusal.BUSY;
+  }
+
+  private boolean registersGateway() {
+    return command() == Command.PROFILE_UPDATE
+        && references.contains(Reference.SMS_REGISTRATION_INFO);
   }
 
   private void readUser(AvpReader identity) {
@@ -185,8 +213,10 @@ final class ShHandler extends ImsHandler {
     }
     if (command() == Command.PROFILE_UPDATE
         && (references.size() > 1
-            || (reference != Reference.REPOSITORY_DATA && reference != Reference.STN_SR))) {
-      throw new DiameterException(CANNOT_BE_MODIFIED);
+            || (reference != Reference.REPOSITORY_DATA
+                && reference != Reference.STN_SR
+                && reference != Reference.SMS_REGISTRATION_INFO))) {
+      throw new DiameterException(Result.USER_DATA_CANNOT_BE_MODIFIED);
     }
     // A subscription follows the number to a new SIM, so it cannot be for the temporary identity.
     if (command() == Command.SUBSCRIBE_NOTIFICATIONS
@@ -200,6 +230,10 @@ final class ShHandler extends ImsHandler {
       var update = new UpdateData(userData);
       if (references.contains(Reference.STN_SR)) {
         stnSr = update.stnSr();
+        return;
+      }
+      if (references.contains(Reference.SMS_REGISTRATION_INFO)) {
+        gatewayNumber = update.gatewayNumber();
         return;
       }
       deflater = deflater == null ? new Deflater() : deflater;

@@ -8,6 +8,7 @@ import io.kestrel.protocol.RepositoryData;
 import io.kestrel.protocol.Xml;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
@@ -23,6 +24,8 @@ import javax.xml.stream.XMLStreamReader;
 final class UpdateData {
   private static final String REPOSITORY = "/Sh-Data/RepositoryData/";
   private static final String STN_SR = "/Sh-Data/Sh-IMS-Data" + "/Extension".repeat(4) + "/STN-SR";
+  private static final String SMS_REGISTRATION =
+      "/Sh-Data/Sh-IMS-Data(/Extension)*/SMSRegistrationInfo";
   private static final String START = "<" + RepositoryData.ELEMENT;
   private static final String END = "</" + RepositoryData.ELEMENT;
   private static final int MAX_ELEMENTS = 32;
@@ -68,11 +71,33 @@ final class UpdateData {
   }
 
   long stnSr() {
-    long number = Digits.pack(text(STN_SR).replaceFirst("^(tel:)?\\+", ""));
+    long number = numberIn(text(STN_SR));
     if (number == Digits.NONE || !ImsData.isStnSr(number)) {
       throw new IllegalArgumentException("the STN-SR is no international number");
     }
     return number;
+  }
+
+  /**
+   * {@link Digits#NONE} ends a registration (TS 29.328 6.1.2.1). Releases differ in how deep the
+   * element lies, so any depth will do.
+   */
+  long gatewayNumber() {
+    List<String> found =
+        texts.keySet().stream().filter(each -> each.matches(SMS_REGISTRATION)).toList();
+    if (found.size() != 1) {
+      throw new IllegalArgumentException("a request has one SMSRegistrationInfo");
+    }
+    String text = text(found.getFirst() + "/IP-SM-GW-Number");
+    long number = numberIn(text);
+    if (number == Digits.NONE && !text.isEmpty()) {
+      throw new IllegalArgumentException("the IP-SM-GW-Number is no number");
+    }
+    return number;
+  }
+
+  private static long numberIn(String text) {
+    return Digits.pack(text.replaceFirst("^(tel:)?\\+", ""));
   }
 
   private void visit(XMLStreamReader reader) {

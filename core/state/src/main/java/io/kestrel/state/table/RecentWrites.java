@@ -1,12 +1,15 @@
-package io.kestrel.state.ims;
+package io.kestrel.state.table;
 
+import io.kestrel.protocol.Refusal;
 import io.kestrel.state.entry.Applying;
 import io.kestrel.store.Column;
 import io.kestrel.store.Memory;
 import io.kestrel.store.Rows;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 
 /** One application's last writes to each subscriber, by rows. They outlast a deletion. */
-final class RecentWrites {
+public final class RecentWrites {
   private static final int KEY_BITS = 36;
 
   /** The entry of the last. */
@@ -17,17 +20,39 @@ final class RecentWrites {
   private static final Column SECOND = LAST.next(KEY_BITS);
   private static final Column THIRD = SECOND.next(KEY_BITS);
 
-  final Rows rows;
+  public final Rows rows;
 
-  RecentWrites(Memory memory) {
+  public RecentWrites(Memory memory) {
     rows = new Rows(THIRD.end(), memory);
   }
 
-  long index(int row) {
+  public long index(int row) {
     return row < rows.size() ? rows.get(row, INDEX) : 0;
   }
 
-  boolean has(Applying entry, int row, long requestKey) {
+  /**
+   * Why a write must yield, or null if it is in time. It is late if it has taken effect before, or
+   * may be older than the entry at {@code lastIndex}. It then passes only if it would change
+   * nothing.
+   */
+  public @Nullable Refusal refusal(
+      Applying entry,
+      int row,
+      long requestKey,
+      boolean mayBeACopy,
+      long lastIndex,
+      BooleanSupplier changesNothing) {
+    boolean repeats = has(entry, row, requestKey);
+    if (mayBeACopy) {
+      entry.ageAsRetransmission();
+    }
+    if ((!repeats && lastIndex <= entry.stragglerIndex()) || changesNothing.getAsBoolean()) {
+      return null;
+    }
+    return repeats || mayBeACopy ? Refusal.OLD_COPY : Refusal.STRAGGLER;
+  }
+
+  private boolean has(Applying entry, int row, long requestKey) {
     long key = partOf(requestKey);
     return isRecent(entry, row)
         && (rows.get(row, LAST) == key
@@ -35,7 +60,7 @@ final class RecentWrites {
             || rows.get(row, THIRD) == key);
   }
 
-  void add(Applying entry, int row, long requestKey) {
+  public void add(Applying entry, int row, long requestKey) {
     rows.growTo(row + 1);
     if (!has(entry, row, requestKey)) {
       boolean recent = isRecent(entry, row);
@@ -46,7 +71,7 @@ final class RecentWrites {
     rows.put(row, INDEX, entry.index());
   }
 
-  long bytes() {
+  public long bytes() {
     return (long) rows.size() * THIRD.end();
   }
 

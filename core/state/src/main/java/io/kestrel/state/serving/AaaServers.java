@@ -1,0 +1,151 @@
+package io.kestrel.state.serving;
+
+import io.kestrel.codec.Encoder;
+import io.kestrel.protocol.Answer;
+import io.kestrel.protocol.Apn;
+import io.kestrel.protocol.Attribute;
+import io.kestrel.protocol.Debt;
+import io.kestrel.protocol.Hashes;
+import io.kestrel.protocol.Host;
+import io.kestrel.protocol.ImsAnswer.Outcome;
+import io.kestrel.protocol.NodeRegistration;
+import io.kestrel.protocol.Notice;
+import io.kestrel.protocol.Notice.Termination.Reason;
+import io.kestrel.protocol.Profile;
+import io.kestrel.protocol.Refusal;
+import io.kestrel.protocol.ServingAnswer;
+import io.kestrel.protocol.ServingRequest;
+import io.kestrel.state.entry.Applying;
+import io.kestrel.state.notice.Owed;
+import io.kestrel.state.notice.OwedNotices;
+import io.kestrel.state.part.EpsAccess;
+import io.kestrel.state.table.ServingTable;
+import io.kestrel.state.table.SubscriberTable;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The AAA server that has registered each subscriber (TS 29.273 8.1.2). It keeps that until it
+ * leaves, or another says that it has failed.
+ */
+public final class AaaServers {
+  private static final Map<Debt.Cause, Owed.Kind> KINDS =
+      Map.of(
+          Debt.Cause.AAA_TERMINATION,
+          Owed.Kind.AAA_TERMINATION,
+          Debt.Cause.AAA_REPLACEMENT,
+          Owed.Kind.AAA_REPLACEMENT,
+          Debt.Cause.AAA_PROFILE,
+          Owed.Kind.AAA_PUSH);
+
+  final Registrar registrar;
+  private final SubscriberTable subscribers;
+  private final EpsAccess eps;
+
+  AaaServers(ServingTable table, SubscriberTable subscribers, OwedNotices notices, EpsAccess eps) {
+    this.subscribers = subscribers;
+    this.eps = eps;
+    var rules =
+        new NodeRules(
+            this::mayUseWifi,
+            row -> Hashes.of(Encoder.bytesOf(eps.wholeSubscription(row))),
+            new NodeRules.Notices(
+                Owed.Kind.AAA_TERMINATION, Owed.Kind.AAA_REPLACEMENT, Owed.Kind.AAA_PUSH));
+    registrar = new Registrar(table, rules, subscribers, notices);
+  }
+
+  public @Nullable Host serverOf(int row) {
+    NodeRegistration node = registrar.table.node(row);
+    return node == null ? null : node.host();
+  }
+
+  /** The answer to a MAR that is to get no vector, or null. The lane refuses an unknown IMSI. */
+  public @Nullable Answer objection(long imsi, ServingRequest.Eap mar) {
+    int row = subscribers.find(imsi);
+    if (row == SubscriberTable.NO_ROW) {
+      return null;
+    }
+    if (!mayUseWifi(row)) {
+      return Refusal.BARRED.answer();
+    }
+    // An agreement's terms are for a partner's LTE.
+    if (mar.roaming() && !eps.profileOf(row).roamingRule().equals("true")) {
+      return Refusal.ROAMING_NOT_ALLOWED.answer();
+    }
+    return namingOtherThan(row, mar.sender());
+  }
+
+  /** SAR (TS 29.273 8.1.2.2.2). */
+  public Answer apply(Applying entry, ServingRequest.AssignAaa sar) {
+    int row = subscribers.find(sar.imsi());
+    if (row == SubscriberTable.NO_ROW) {
+      return Refusal.USER_UNKNOWN.answer();
+    }
+    registrar.review(entry, row); // A sweep may not have come by yet.
+    ServingRequest.Sender sender = sar.sender();
+    Answer other =
+        sar.step() == ServingRequest.AaaStep.TAKE_OVER ? null : namingOtherThan(row, sender);
+    if (other != null) {
+      // Its original may have come before the other server.
+      return sender.mayBeACopy() && registrar.refusalIfLate(entry, row, sender, false) != null
+          ? Refusal.OLD_COPY.answer()
+          : other;
+    }
+    boolean registers = sar.step() != ServingRequest.AaaStep.READ || serverOf(row) != null;
+    Refusal refusal;
+    if (sar.step() == ServingRequest.AaaStep.LEAVE) {
+      refusal = registrar.release(entry, row, sender);
+      return refusal == null ? Outcome.SUCCESS.answer() : refusal.answer();
+    } else if (registers) {
+      refusal = registrar.register(entry, row, sender, NodeRegistration.ofAaa(sender.host()));
+    } else {
+      refusal = mayUseWifi(row) ? null : Refusal.BARRED;
+    }
+    return refusal == null
+        ? new ServingAnswer.AaaProfile(eps.wholeSubscription(row))
+        : refusal.answer();
+  }
+
+  /** What to send for a notice of SWx that is still owed. */
+  public Notice notice(Owed owed) {
+    int row = subscribers.find(owed.imsi());
+    if (owed.kind() == Owed.Kind.AAA_PUSH && row != SubscriberTable.NO_ROW && mayUseWifi(row)) {
+      return new Notice.AaaPush(eps.wholeSubscription(row));
+    }
+    return new Notice.AaaTermination(
+        owed.kind().isReplacement() ? Reason.NEW_SERVER_ASSIGNED : Reason.PERMANENT_TERMINATION);
+  }
+
+  /** The same as a backup holds it. */
+  public Debt debtOf(Owed owed) {
+    return new Debt(
+        owed.target(),
+        KINDS.keySet().stream()
+            .filter(cause -> KINDS.get(cause) == owed.kind())
+            .findAny()
+            .orElseThrow());
+  }
+
+  public Answer renew(Applying entry, long imsi, Debt debt) {
+    registrar.renew(
+        entry,
+        subscribers.findOrAdd(imsi),
+        Objects.requireNonNull(KINDS.get(debt.cause())),
+        debt.peer());
+    return Answer.DONE;
+  }
+
+  private @Nullable Answer namingOtherThan(int row, ServingRequest.Sender sender) {
+    Host other = registrar.otherThan(row, sender.host());
+    return other == null ? null : Outcome.ALREADY_REGISTERED.naming(other.name());
+  }
+
+  /** A SIM that is in stock or was swapped has no APN. */
+  private boolean mayUseWifi(int row) {
+    Profile profile = eps.profileOf(row);
+    return !subscribers.has(row, SubscriberTable.Flag.BARRED)
+        && !profile.attributes().has(Attribute.DENY_WIFI)
+        && !profile.apns().stream().allMatch(Apn::isNonIp);
+  }
+}

@@ -1,0 +1,248 @@
+package io.kestrel.state.serving;
+
+import io.kestrel.codec.Decoder;
+import io.kestrel.codec.Encoder;
+import io.kestrel.protocol.Digits;
+import io.kestrel.protocol.Host;
+import io.kestrel.protocol.NodeRegistration;
+import io.kestrel.protocol.Refusal;
+import io.kestrel.protocol.ServingRequest;
+import io.kestrel.state.entry.Applying;
+import io.kestrel.state.notice.Carrier;
+import io.kestrel.state.notice.Owed;
+import io.kestrel.state.notice.OwedNotices;
+import io.kestrel.state.notice.Withdrawn;
+import io.kestrel.state.table.ServingTable;
+import io.kestrel.state.table.SubscriberTable;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** Which node of one kind serves each subscriber, and what is owed to those that did. */
+final class Registrar {
+  private static final int SWEEP_PLACES = 1024;
+
+  /** With about 256 steps every 100 ms in a cluster, nodes get about 10,000 notices a second. */
+  private static final int SWEEP_CHANGES = 4;
+
+  final ServingTable table;
+  private final NodeRules rules;
+  private final SubscriberTable subscribers;
+  private final OwedNotices notices;
+
+  // The sweep goes round, so a further edit does not send it back to the start.
+  private int sweepPlace;
+  private int unsweptPlaces;
+
+  /** The places that there were at the last edit. A later one is current from the start. */
+  private int sweepEnd;
+
+  Registrar(ServingTable table, NodeRules rules, SubscriberTable subscribers, OwedNotices notices) {
+    this.table = table;
+    this.rules = rules;
+    this.subscribers = subscribers;
+    this.notices = notices;
+  }
+
+  boolean mayServe(int row) {
+    return subscribers.has(row, SubscriberTable.Flag.PROVISIONED) && rules.mayServe().test(row);
+  }
+
+  /** Null if there is none, or if it is this host. */
+  @Nullable Host otherThan(int row, Host host) {
+    NodeRegistration stored = table.node(row);
+    return stored == null || stored.host().key() == host.key() ? null : stored.host();
+  }
+
+  /** Why a write must yield to a later one, of a node or of the operator; or null. */
+  @Nullable Refusal refusalIfLate(
+      Applying entry, int row, ServingRequest.Sender sender, boolean changesNothing) {
+    return table.writes.refusal(
+        entry,
+        table.placeOf(row),
+        sender.requestKey(),
+        sender.mayBeACopy(),
+        Math.max(table.lastIndex(row), subscribers.lastWrites.index(row)),
+        () -> changesNothing);
+  }
+
+  /** Gives the subscriber to the sender, or changes nothing and says why. */
+  @Nullable Refusal register(
+      Applying entry, int row, ServingRequest.Sender sender, NodeRegistration node) {
+    Refusal refusal = refusalIfLate(entry, row, sender, node.equals(table.node(row)));
+    refusal = refusal == null ? take(entry, row, node) : refusal;
+    if (refusal == null) {
+      table.noteWrite(entry, row, sender.requestKey());
+    }
+    return refusal;
+  }
+
+  /** The sender gives the subscriber up. It ends no other node's registration. */
+  @Nullable Refusal release(Applying entry, int row, ServingRequest.Sender sender) {
+    if (otherThan(row, sender.host()) != null) {
+      return null;
+    }
+    boolean serves = table.node(row) != null;
+    Refusal late = refusalIfLate(entry, row, sender, !serves);
+    if (late != null) {
+      return late;
+    }
+    if (serves) {
+      forgive(row, sender.host(), kind -> !kind.isRtr());
+      set(entry, row, null);
+    }
+    table.noteWrite(
+        entry, row, sender.requestKey()); // Its own registration may still be on its way.
+    return null;
+  }
+
+  /** Call it after any change to a subscriber. Returns whether the node was out of date. */
+  boolean review(Applying entry, int row) {
+    NodeRegistration node = table.node(row);
+    if (node == null || (mayServe(row) && table.knows(row, rules.knowledge().applyAsLong(row)))) {
+      return false;
+    }
+    if (mayServe(row) && rules.notices() != null) {
+      noteTold(row);
+      owe(entry, row, rules.notices().push(), node.host());
+    } else {
+      cutOff(entry, row);
+    }
+    return true;
+  }
+
+  /** The node needs no word of the subscriber as it is now. */
+  void noteTold(int row) {
+    table.noteKnown(row, rules.knowledge().applyAsLong(row));
+  }
+
+  /** Ends the service. A node that was replaced, and has yet to hear so, may still give it too. */
+  void cutOff(Applying entry, int row) {
+    NodeRules.Notices kinds = rules.notices();
+    NodeRegistration node = table.node(row);
+    if (kinds != null) {
+      for (Owed owed : notices.of(subscribers.imsi(row))) {
+        if (owed.kind() == kinds.replacement()) {
+          owe(entry, row, kinds.termination(), owed.target());
+        }
+      }
+      if (node != null) {
+        owe(entry, row, kinds.termination(), node.host());
+      }
+    }
+    if (node != null) {
+      set(entry, row, null);
+    }
+    table.setNotReachable(row, false);
+  }
+
+  /** Takes a backup's word, unless such a node has ever written for the subscriber here. */
+  void restore(Applying entry, int row, NodeRegistration saved) {
+    if (table.lastIndex(row) == 0) {
+      take(entry, row, saved);
+    }
+  }
+
+  /** Owes a notice that a backup holds, unless the subscriber's present node makes it wrong. */
+  void renew(Applying entry, int row, Owed.Kind kind, Host host) {
+    boolean serves = table.node(row) != null && otherThan(row, host) == null;
+    if (serves != kind.isRtr()) {
+      owe(entry, row, kind, host);
+    }
+  }
+
+  /** Ends every registration of a host that will never return. */
+  void forget(Applying entry, long hostKey) {
+    for (int place = 0; place < table.places(); place++) {
+      NodeRegistration node = table.node(table.rowAt(place));
+      if (node != null && node.host().key() == hostKey) {
+        set(entry, table.rowAt(place), null);
+      }
+    }
+  }
+
+  /** Call it after a change to the catalogue. */
+  void beginSweep() {
+    sweepEnd = table.places();
+    unsweptPlaces = sweepEnd;
+  }
+
+  boolean isSweeping() {
+    return unsweptPlaces > 0;
+  }
+
+  void sweep(Applying entry) {
+    int changes = 0;
+    for (int seen = 0; seen < SWEEP_PLACES && changes < SWEEP_CHANGES && isSweeping(); seen++) {
+      changes += review(entry, table.rowAt(sweepPlace)) ? 1 : 0;
+      sweepPlace = (sweepPlace + 1) % sweepEnd;
+      unsweptPlaces--;
+    }
+  }
+
+  void saveSweep(Encoder out) {
+    out.putInt(sweepPlace).putInt(unsweptPlaces).putInt(sweepEnd);
+  }
+
+  void loadSweep(Decoder in) {
+    sweepPlace = in.getInt();
+    unsweptPlaces = in.getInt();
+    sweepEnd = in.getInt();
+  }
+
+  private @Nullable Refusal take(Applying entry, int row, NodeRegistration node) {
+    if (!mayServe(row)) {
+      return Refusal.BARRED;
+    }
+    if (!table.hasRoomFor(node)) {
+      return Refusal.BUSY;
+    }
+    NodeRules.Notices kinds = rules.notices();
+    if (kinds != null) {
+      long imsi = subscribers.imsi(row);
+      if (notices.holdsBackServer(imsi, kinds.termination().application, node.host().key())) {
+        notices.scscfs.await(entry, imsi, node.host().key());
+        return Refusal.NOTICE_IN_FLIGHT;
+      }
+      forgive(row, node.host(), Owed.Kind::isRtr);
+      Host former = otherThan(row, node.host());
+      if (former != null) {
+        owe(entry, row, kinds.replacement(), former);
+      }
+    }
+    if (!node.equals(table.node(row))) {
+      set(entry, row, node);
+      noteTold(row);
+    }
+    return null;
+  }
+
+  private void set(Applying entry, int row, @Nullable NodeRegistration node) {
+    table.setNode(entry, row, node);
+    subscribers.journal.touch(entry, row); // A backup holds it.
+  }
+
+  /** While an answer to the node may be on its way, the notice goes again once that is over. */
+  private void owe(Applying entry, int row, Owed.Kind kind, Host host) {
+    long answerIndex = table.writes.index(table.placeOf(row));
+    notices.oweInIms(
+        subscribers.imsi(row),
+        kind,
+        host,
+        Digits.NONE,
+        Carrier.of(Carrier.ANY_ROUTE, entry.site()),
+        answerIndex > entry.quietIndex() ? answerIndex : 0,
+        Withdrawn.NOTHING);
+  }
+
+  private void forgive(int row, Host host, Predicate<Owed.Kind> which) {
+    NodeRules.Notices kinds = rules.notices();
+    for (Owed owed : notices.of(subscribers.imsi(row))) {
+      if (kinds != null
+          && owed.kind().application == kinds.push().application
+          && which.test(owed.kind())
+          && owed.target().key() == host.key()) {
+        notices.remove(owed.imsi(), owed.id());
+      }
+    }
+  }
+}

@@ -1,0 +1,160 @@
+package io.kestrel.state.serving;
+
+import io.kestrel.codec.Decoder;
+import io.kestrel.codec.Encoder;
+import io.kestrel.codec.Level;
+import io.kestrel.protocol.Answer;
+import io.kestrel.protocol.ImsRequest;
+import io.kestrel.protocol.NodeRegistration;
+import io.kestrel.protocol.Request;
+import io.kestrel.protocol.ServingRequest;
+import io.kestrel.state.entry.Applying;
+import io.kestrel.state.notice.OwedNotices;
+import io.kestrel.state.part.Chunks;
+import io.kestrel.state.part.EpsAccess;
+import io.kestrel.state.part.Part;
+import io.kestrel.state.table.ServingTable;
+import io.kestrel.state.table.ShardTables;
+import io.kestrel.state.table.SubscriberTable;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.IntFunction;
+import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
+
+/** Every kind of serving node in a partition, and the events that all kinds follow alike. */
+public final class ServingPart implements Part<ServingRequest.NodeChange> {
+  private static final int SWEEPS = 249;
+
+  /** Runs a rule for the row of a user of Sh, once its identities have passed. */
+  public interface ShUsers {
+    Answer with(ImsRequest.User user, IntFunction<Answer> rule);
+  }
+
+  public final AaaServers aaa;
+  private final IpSmGateways gateways;
+  private final ShUsers shUsers;
+
+  /** In the order of {@link NodeRegistration.Kind}. */
+  private final List<Registrar> registrars;
+
+  /** The rules of S6c read the gateways' table too. */
+  public ServingPart(
+      ShardTables tables,
+      ServingTable ofGateways,
+      SubscriberTable subscribers,
+      OwedNotices notices,
+      EpsAccess eps,
+      IntPredicate mayRegisterInIms,
+      ShUsers shUsers) {
+    this.shUsers = shUsers;
+    gateways = new IpSmGateways(ofGateways, subscribers, notices, eps, mayRegisterInIms);
+    aaa =
+        new AaaServers(
+            new ServingTable(NodeRegistration.Kind.AAA_SERVER, tables.memory),
+            subscribers,
+            notices,
+            eps);
+    registrars = List.of(gateways.registrar, aaa.registrar);
+  }
+
+  public static Encoder write(ServingRequest.NodeChange change, Level level, Encoder out) {
+    level.require(change.level());
+    return out.put(change);
+  }
+
+  /** Returns null if the tag is another part's. */
+  public static Request.@Nullable Change read(int tag, Decoder in) {
+    return switch (tag) {
+      case 231 -> ServingRequest.RegisterGateway.decode(in);
+      case 232 -> ServingRequest.AssignAaa.decode(in);
+      default -> null;
+    };
+  }
+
+  @Override
+  public Answer apply(Applying entry, ServingRequest.NodeChange change) {
+    return switch (change) {
+      case ServingRequest.RegisterGateway pur ->
+          shUsers.with(pur.user(), row -> gateways.apply(entry, row, pur));
+      case ServingRequest.AssignAaa sar -> aaa.apply(entry, sar);
+    };
+  }
+
+  /** Call it after each put and deletion. */
+  public void onSubscriber(Applying entry, int row, boolean endsKeys) {
+    for (Registrar each : registrars) {
+      if (endsKeys) {
+        each.cutOff(entry, row);
+      } else {
+        each.review(entry, row);
+      }
+    }
+  }
+
+  public List<NodeRegistration> nodesOf(int row) {
+    List<NodeRegistration> nodes = new ArrayList<>(0);
+    for (Registrar each : registrars) {
+      NodeRegistration node = each.table.node(row);
+      if (node != null) {
+        nodes.add(node);
+      }
+    }
+    return nodes;
+  }
+
+  public void restore(Applying entry, int row, List<NodeRegistration> saved) {
+    saved.forEach(node -> registrars.get(node.kind().ordinal()).restore(entry, row, node));
+  }
+
+  public void forget(Applying entry, long hostKey) {
+    registrars.forEach(each -> each.forget(entry, hostKey));
+  }
+
+  public void beginSweep() {
+    registrars.forEach(Registrar::beginSweep);
+  }
+
+  public boolean isSweeping() {
+    for (int i = 0; i < registrars.size(); i++) {
+      if (registrars.get(i).isSweeping()) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  public void sweep(Applying entry) {
+    registrars.forEach(each -> each.sweep(entry));
+  }
+
+  @Override
+  public void save(Chunks chunks) {
+    registrars.forEach(each -> each.table.save(chunks));
+    if (bytes() > 0) {
+      chunks.add(SWEEPS, out -> out.putAll(registrars, each -> each.saveSweep(out)));
+    }
+  }
+
+  @Override
+  public boolean load(int kind, Decoder in) {
+    if (kind == SWEEPS) {
+      registrars.subList(0, in.getInt()).forEach(each -> each.loadSweep(in));
+      return true;
+    }
+    return registrars.stream().anyMatch(each -> each.table.load(kind, in));
+  }
+
+  @Override
+  public void onRowsLoaded(int firstRow) {}
+
+  @Override
+  public long bytes() {
+    return registrars.stream().mapToLong(each -> each.table.bytes()).sum();
+  }
+
+  @Override
+  public void close() {
+    registrars.forEach(each -> each.table.close());
+  }
+}

@@ -1,0 +1,215 @@
+package io.kestrel.state.ims;
+
+import static io.kestrel.state.ims.OneUser.IMSI;
+import static io.kestrel.state.ims.OneUser.NUMBER;
+import static io.kestrel.state.ims.OneUser.subscriber;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kestrel.protocol.Absence;
+import io.kestrel.protocol.Answer;
+import io.kestrel.protocol.CopyOutcome;
+import io.kestrel.protocol.Digits;
+import io.kestrel.protocol.Host;
+import io.kestrel.protocol.ImsRequest;
+import io.kestrel.protocol.Maintenance;
+import io.kestrel.protocol.NodeRegistration;
+import io.kestrel.protocol.Notice;
+import io.kestrel.protocol.Notice.Termination.Reason;
+import io.kestrel.protocol.PeerReport;
+import io.kestrel.protocol.Provision;
+import io.kestrel.protocol.Refusal;
+import io.kestrel.protocol.Request;
+import io.kestrel.protocol.ServiceCentre;
+import io.kestrel.protocol.ServingAnswer;
+import io.kestrel.protocol.ServingRequest;
+import io.kestrel.protocol.ServingRequest.AaaStep;
+import io.kestrel.protocol.SimStatus;
+import io.kestrel.protocol.Subscriber;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** What every kind of serving node gets, shown on the IP-SM-GW and the AAA server. */
+class ServingNodesTest {
+  private static final Host ONE = new Host("one", "epc");
+  private static final Host TWO = new Host("two", "epc");
+  private static final ServiceCentre CENTRE = new ServiceCentre(new Host("centre", "epc"), NUMBER);
+  private static final Notice TERMINATED = new Notice.AaaTermination(Reason.PERMANENT_TERMINATION);
+
+  private final OneUser user = new OneUser();
+
+  @Test
+  void aCopyUndoesNoLaterWrite() {
+    ServingRequest.RegisterGateway first = gateway(ONE, NUMBER);
+    user.succeed(first);
+    user.succeed(gateway(TWO, NUMBER));
+
+    assertThat(user.call(first)).isEqualTo(Refusal.OLD_COPY.answer());
+    user.retransmitted();
+    assertThat(user.call(gateway(ONE, NUMBER))).isEqualTo(Refusal.OLD_COPY.answer());
+    assertThat(hosts()).containsExactly(TWO);
+  }
+
+  @Test
+  void aLateRegistrationYieldsToALeavingThatFoundNothing() {
+    user.waitLong();
+    user.succeed(aaa(ONE, AaaStep.LEAVE));
+
+    user.retransmitted();
+    assertThat(user.call(aaa(ONE, AaaStep.REGISTER))).isEqualTo(Refusal.OLD_COPY.answer());
+  }
+
+  @Test
+  void newKeysEndBothAndTheServerMustAnswerBeforeItReturns() {
+    registerBoth();
+
+    user.put(subscriber(IMSI, NUMBER, 1, false));
+
+    assertThat(hosts()).isEmpty();
+    assertThat(user.notices()).containsExactly(TERMINATED);
+    assertThat(user.call(aaa(ONE, AaaStep.REGISTER))).isEqualTo(Refusal.NOTICE_IN_FLIGHT.answer());
+    user.answerAtOnce(CopyOutcome.ACCEPTED);
+    user.succeed(aaa(ONE, AaaStep.REGISTER));
+    assertThat(user.owed()).isEmpty();
+  }
+
+  @Test
+  void aReplacedServerThatHasNotHeardMustDropTheOldSimToo() {
+    user.succeed(aaa(ONE, AaaStep.REGISTER));
+    user.succeed(aaa(TWO, AaaStep.TAKE_OVER));
+
+    user.put(subscriber(IMSI, NUMBER, 1, false));
+
+    assertThat(user.notices()).containsExactly(TERMINATED, TERMINATED);
+  }
+
+  @Test
+  void aNewNumberEndsTheGatewayAndIsPushedToTheServer() {
+    registerBoth();
+
+    user.put(subscriber(IMSI, NUMBER + 1, 0, false));
+
+    assertThat(nodes()).containsExactly(NodeRegistration.ofAaa(ONE));
+    assertThat(user.notices()).singleElement().isInstanceOf(Notice.AaaPush.class);
+  }
+
+  @Test
+  void theFirstStepOfASwapEndsBoth() {
+    registerBoth();
+
+    user.put(subscriber(IMSI, NUMBER, 0, false).becoming(SimStatus.SWAPPING, IMSI + 1));
+
+    assertThat(hosts()).isEmpty();
+    assertThat(user.notices()).containsExactly(TERMINATED);
+  }
+
+  @Test
+  void aBackupsNodesAndDebtsComeBackUnlessANodeHasWrittenSince() {
+    registerBoth();
+    user.succeed(aaa(TWO, AaaStep.TAKE_OVER));
+    user.reload();
+    var page = user.state().eps.records.scan(new Provision.Scan(0, 0, 9, true, true), _ -> 0);
+    Subscriber saved = page.subscribers().getFirst().subscriber();
+    var restored = new OneUser();
+
+    restored.put(saved);
+    restored.succeed(new Maintenance.Renew(IMSI, page.uncancelled().getFirst().debt()));
+    user.succeed(gateway(ONE, Digits.NONE));
+    user.put(saved);
+
+    assertThat(nodesOf(restored).stream().map(NodeRegistration::host)).containsExactly(ONE, TWO);
+    assertThat(restored.notices())
+        .containsExactly(new Notice.AaaTermination(Reason.NEW_SERVER_ASSIGNED));
+    assertThat(hosts()).containsExactly(TWO);
+  }
+
+  @Test
+  void aHostThatIsForgottenLosesItsSubscribers() {
+    registerBoth();
+
+    user.succeed(new Maintenance.Forget(0, ONE.key()));
+
+    assertThat(hosts()).isEmpty();
+  }
+
+  @Test
+  void aRefreshAtTheScscfAlertsACentreThatWaitsForTheGateway() {
+    user.register(OneUser.FIRST);
+    user.succeed(gateway(ONE, NUMBER));
+    user.succeed(absent(PeerReport.Paths.GATEWAY));
+    assertThat(user.owed()).isEmpty();
+
+    user.succeed(user.sar(OneUser.FIRST, ImsRequest.AssignmentType.RE_REGISTRATION, ""));
+
+    assertThat(user.notices()).singleElement().isInstanceOf(Notice.Alert.class);
+    assertThat(routed()).isInstanceOf(ServingAnswer.ViaGateway.class);
+  }
+
+  @Test
+  void aReportThatMayBeOlderThanTheReturnHoldsNothingBack() {
+    user.succeed(gateway(ONE, NUMBER));
+    user.succeed(gateway(ONE, NUMBER));
+
+    user.succeed(absent(PeerReport.Paths.BOTH));
+
+    assertThat(user.notices()).singleElement().isInstanceOf(Notice.Alert.class);
+    assertThat(routed()).isInstanceOf(ServingAnswer.ViaGateway.class);
+  }
+
+  @Test
+  void aCentreThatMissedANewGatewayIsAskedToTryAgain() {
+    user.succeed(gateway(ONE, NUMBER));
+
+    user.succeed(absent(PeerReport.Paths.MME));
+
+    assertThat(user.notices()).singleElement().isInstanceOf(Notice.Alert.class);
+  }
+
+  private void registerBoth() {
+    user.succeed(gateway(ONE, NUMBER));
+    user.succeed(aaa(ONE, AaaStep.REGISTER));
+  }
+
+  private ServingRequest.RegisterGateway gateway(Host host, long number) {
+    ImsRequest.User named = user.user();
+    return new ServingRequest.RegisterGateway(named, senderOf(host, named), number);
+  }
+
+  private ServingRequest.AssignAaa aaa(Host host, AaaStep step) {
+    return new ServingRequest.AssignAaa(IMSI, senderOf(host, user.user()), step);
+  }
+
+  private static ServingRequest.Sender senderOf(Host host, ImsRequest.User request) {
+    return new ServingRequest.Sender(host, request.requestKey(), request.mayBeACopy());
+  }
+
+  private static PeerReport absent(PeerReport.Paths paths) {
+    return new PeerReport.ReportDelivery(
+        IMSI,
+        NUMBER,
+        CENTRE,
+        PeerReport.DeliveryCause.ABSENT,
+        false,
+        Absence.UNEXPLAINED,
+        PeerReport.ReportDelivery.NO_MME,
+        paths);
+  }
+
+  private Answer routed() {
+    return user.state()
+        .eps
+        .messageWaiting
+        .route(new Request.RouteSms(IMSI, NUMBER, List.of(), false));
+  }
+
+  private List<Host> hosts() {
+    return nodes().stream().map(NodeRegistration::host).toList();
+  }
+
+  private List<NodeRegistration> nodes() {
+    return nodesOf(user);
+  }
+
+  private static List<NodeRegistration> nodesOf(OneUser one) {
+    return one.state().serving.nodesOf(one.state().subscribers.find(IMSI));
+  }
+}
