@@ -16,6 +16,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [Our log against Apache Ratis](log-against-ratis.md)
 - [The takeover](takeover.md)
 - [Suspending a silent site](suspension.md)
+- [Trusting a disk after a reboot](trusted-disks.md)
 - [Waivers that a mistake cannot turn into a loss](waivers.md)
 - [A node's restart, and a site's return](return.md)
 - [The pace of a rebuild](rebuild-pace.md)
