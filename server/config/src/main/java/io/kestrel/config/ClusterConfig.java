@@ -3,6 +3,7 @@ package io.kestrel.config;
 import static io.kestrel.config.InvalidSetting.require;
 import static io.kestrel.config.InvalidSetting.requireRange;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import io.kestrel.codec.Endpoint;
 import io.kestrel.protocol.Timings;
 import io.kestrel.protocol.Topology;
@@ -41,7 +42,7 @@ public record ClusterConfig(
     @Default("" + ClusterConfig.USUAL_SUSPEND_SECONDS) int suspendAfterSeconds,
     @Default("" + ClusterConfig.USUAL_REBUILD_SECONDS) int rebuildAfterSeconds,
     @Default("false") boolean standbys,
-    @Default("false") boolean trustDisks,
+    @Default("false") @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean trustDisks,
     List<Site> sites,
     DiameterConfig diameter) {
 

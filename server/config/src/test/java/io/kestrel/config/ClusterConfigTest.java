@@ -32,6 +32,14 @@ class ClusterConfigTest {
     assertThat(parse(YamlFile.format(parse(EXAMPLE)))).isEqualTo(parse(EXAMPLE));
   }
 
+  /** Release 0.8.1 refuses a file that has it, and a host may still go back to that. */
+  @Test
+  void trustDisksIsWrittenOnlyIfItIsOn() {
+    assertThat(YamlFile.format(parse(EXAMPLE))).doesNotContain("trustDisks");
+    String trusting = "trustDisks: true\n" + EXAMPLE;
+    assertThat(parse(YamlFile.format(parse(trusting))).trustDisks()).isTrue();
+  }
+
   @Test
   void andTakesAPeerAsTheManualWritesIt() {
     String pasted =
