@@ -26,6 +26,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [A node that is given up is no lost disk](given-up-is-not-lost.md)
 - [A slow node or a far site gives up its work](probation.md)
 - [A flapping node is judged by its record](flapping.md)
+- [Alarms for slow disks, slow links and files that differ](grey-alarms.md)
 - [A sick host is treated as a dead one](sick-hosts.md)
 - [Links that lose packets](lossy-links.md)
 - [A full disk](full-disk.md)

@@ -80,6 +80,7 @@ public final class NodeClient implements Core {
   private boolean overloaded;
   private boolean othersOverloaded;
   private boolean reloadRefused;
+  private int clusterFile;
 
   public NodeClient(int site, Topology topology, Timings timings) {
     this.site = site;
@@ -247,6 +248,11 @@ public final class NodeClient implements Core {
   /** The shards show it in their status. */
   public void setReloadRefused(boolean refused) {
     reloadRefused = refused;
+  }
+
+  /** The shards compare this fingerprint with their own. */
+  public void setClusterFile(int id) {
+    clusterFile = id;
   }
 
   /** The shards tell the other sites' agents. */
@@ -527,7 +533,8 @@ public final class NodeClient implements Core {
               missedSites,
               overloaded,
               reloadRefused,
-              clusterClock.at(nowNanos)));
+              clusterClock.at(nowNanos),
+              clusterFile));
     }
     samples.clear();
   }

@@ -8,6 +8,7 @@ import io.kestrel.node.disk.GroupCommit;
 import io.kestrel.node.health.Health;
 import io.kestrel.node.link.Absentees;
 import io.kestrel.node.link.Agents;
+import io.kestrel.node.link.ClusterFiles;
 import io.kestrel.node.link.Detours;
 import io.kestrel.node.link.Neighbours;
 import io.kestrel.node.notice.Backlog;
@@ -44,6 +45,7 @@ final class Services {
   final Transfers transfers;
   final Agents agents;
   final Neighbours neighbours;
+  final ClusterFiles files;
   final Detours detours;
   final Backlog backlog;
   final Absentees absentees;
@@ -94,6 +96,7 @@ final class Services {
     vectors = new VectorMaker(random);
     agents = new Agents(context);
     neighbours = new Neighbours(context, settings.topology().partitions());
+    files = new ClusterFiles(context);
     detours = new Detours(context, neighbours);
     log = new GroupCommit(context, store, neighbours::otherSitesFlushQuickly);
     checkpoints =

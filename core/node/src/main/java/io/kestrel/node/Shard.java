@@ -95,6 +95,11 @@ public final class Shard implements Core {
     services.rosters.recall(kept, keep);
   }
 
+  /** Takes the fingerprint of the whole cluster file, which is only shown. */
+  public void setClusterFile(int id) {
+    services.files.setOwn(id);
+  }
+
   /** A drained shard gives its work to the other nodes of its site. */
   public void setDrained(boolean drained) {
     services.health.setDrained(drained && context.level().atLeast(Level.V7));
@@ -168,6 +173,7 @@ public final class Shard implements Core {
             partitions.all().stream().filter(p -> p.log.state().epochs.hasUnwaivedLoss).count()));
     counters.addAll(partitions.counters());
     counters.addAll(services.health.counters());
+    counters.addAll(services.files.counters());
     counters.addAll(
         context.follower.counters(
             partitions.all().stream().map(p -> p.log.state().subscribers.coverage).toList()));
@@ -393,6 +399,7 @@ public final class Shard implements Core {
       }
       case ToNode.Heartbeat heartbeat -> {
         services.agents.onHeartbeat(link, heartbeat);
+        services.files.onAgent(link.peer(), heartbeat.clusterFile());
         heartbeat.samples().forEach(one -> context.sendingTimes.add(one, context.nowNanos()));
       }
       case ToNode.Reaches reaches -> {

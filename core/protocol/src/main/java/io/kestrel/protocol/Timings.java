@@ -162,6 +162,11 @@ public final class Timings {
     return 280 * MS + 2 * roundTripNanos;
   }
 
+  /** A round trip of this long is far more than the cluster file says. */
+  public long farNanos() {
+    return 2 * roundTripNanos + heartbeatNanos();
+  }
+
   /** A link whose round trip stays above this is used only where there is no better way. */
   public long lateNanos() {
     return electionNanos();

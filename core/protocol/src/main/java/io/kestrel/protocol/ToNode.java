@@ -16,6 +16,7 @@ public sealed interface ToNode extends Encodable {
    * @param missedSites a bit for each site with a shard that the agent cannot use
    * @param overloaded whether it is refusing new attaches for want of capacity
    * @param reloadRefused whether its process has refused the configuration in its files
+   * @param clusterFile the fingerprint of the one on which it runs, or 0
    * @param clusterTime that of its {@link ClusterClock}
    */
   record Heartbeat(
@@ -24,14 +25,16 @@ public sealed interface ToNode extends Encodable {
       int missedSites,
       boolean overloaded,
       boolean reloadRefused,
-      long clusterTime)
+      long clusterTime,
+      int clusterFile)
       implements ToNode {
     private static final int OVERLOADED = 1;
     private static final int RELOAD_REFUSED = 2;
     private static final int CLUSTER_TIME = 3;
+    private static final int CLUSTER_FILE = 9;
 
     public Heartbeat(long nanos) {
-      this(nanos, List.of(), 0, false, false, ClusterClock.NONE);
+      this(nanos, List.of(), 0, false, false, ClusterClock.NONE, 0);
     }
 
     static Heartbeat decode(Decoder in) {
@@ -41,7 +44,8 @@ public sealed interface ToNode extends Encodable {
           in.getByte(),
           in.getAdded(OVERLOADED, 0) != 0,
           in.getAdded(RELOAD_REFUSED, 0) != 0,
-          in.getAdded(CLUSTER_TIME, ClusterClock.NONE));
+          in.getAdded(CLUSTER_TIME, ClusterClock.NONE),
+          (int) in.getAdded(CLUSTER_FILE, 0));
     }
 
     @Override
@@ -50,6 +54,7 @@ public sealed interface ToNode extends Encodable {
       out.putAdded(OVERLOADED, overloaded ? 1 : 0, 0);
       out.putAdded(RELOAD_REFUSED, reloadRefused ? 1 : 0, 0);
       out.putAdded(CLUSTER_TIME, clusterTime, ClusterClock.NONE);
+      out.putAdded(CLUSTER_FILE, Integer.toUnsignedLong(clusterFile), 0);
     }
   }
 

@@ -61,6 +61,13 @@ public record ClusterConfig(
     requireRange("partitions", partitions, 1, 4096);
     requireRange("roundTripMillis", roundTripMillis, 0, 2000);
     requireRange("suspendAfterSeconds", suspendAfterSeconds, 5, 1_000_000);
+    // A node takes an absence of one call's time for harmless, and goes on using its keys.
+    long callNanos = Timings.forRoundTrip(Duration.ofMillis(roundTripMillis)).callNanos();
+    long leastSeconds = Math.ceilDiv(2 * callNanos, Duration.ofSeconds(1).toNanos());
+    require(
+        suspendAfterSeconds >= leastSeconds,
+        "suspendAfterSeconds",
+        "use at least " + leastSeconds + " with roundTripMillis: " + roundTripMillis);
     require(
         rebuildAfterSeconds == 0 || (rebuildAfterSeconds >= 5 && rebuildAfterSeconds <= 1_000_000),
         "rebuildAfterSeconds",

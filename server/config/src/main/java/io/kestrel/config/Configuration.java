@@ -53,6 +53,11 @@ public record Configuration(ProcessConfig process, ClusterConfig cluster, Member
     return configuration;
   }
 
+  /** Tells cluster files apart by their settings, whatever their comments and layout. */
+  public int clusterFingerprint() {
+    return YamlFile.format(cluster).hashCode();
+  }
+
   /** This node's entry in the cluster file. */
   public ClusterConfig.Node node() {
     return cluster.node(self.site(), self.id());

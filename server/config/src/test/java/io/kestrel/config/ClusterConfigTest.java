@@ -50,6 +50,16 @@ class ClusterConfigTest {
   }
 
   @Test
+  void aSiteIsNotSuspendedWithinTheTimeOfTwoCalls() {
+    String far =
+        EXAMPLE.replaceAll("(?m)^(roundTripMillis|suspendAfterSeconds):.*\n", "")
+            + "roundTripMillis: 500\nsuspendAfterSeconds: ";
+    assertThat(parse(far + 16).suspendAfterSeconds()).isEqualTo(16);
+    assertThatThrownBy(() -> parse(far + 15))
+        .hasMessageContaining("suspendAfterSeconds: use at least 16 with roundTripMillis: 500");
+  }
+
+  @Test
   void leadingZerosSurviveWithoutQuotes() {
     assertThat(parse(EXAMPLE + "  homePlmns: [00101]\n").diameter().homePlmns())
         .containsExactly("00101");

@@ -52,6 +52,7 @@ final class AdminEndpoint implements Closeable {
     client = new NodeClient(site, cluster.topology(), cluster.timings());
     client.mendNumbers(LoggerFactory.getLogger(NodeClient.class)::warn);
     client.routeAway(configuration.agentSettings()::routesAway);
+    client.setClusterFile(configuration.clusterFingerprint());
     links.start(
         reactor, client, configuration.self().agentEndpoint(configuration.agent().threads()));
     var settings =
@@ -108,7 +109,9 @@ final class AdminEndpoint implements Closeable {
     Topology topology = next.cluster().topology();
     AgentSettings diameter = next.agentSettings();
     Instant expiry = next.certificateExpiry();
+    int fingerprint = next.clusterFingerprint();
     return () -> {
+      reactor.execute(() -> client.setClusterFile(fingerprint));
       reactor.execute(() -> client.reconfigure(topology));
       reactor.execute(() -> client.routeAway(diameter::routesAway));
       server.reconfigure(topology, tokens, tls);

@@ -167,6 +167,8 @@ final class NodeProcess implements Service {
     }
     Topology topology = next.cluster().topology();
     shards.tell(shard -> shard.reconfigure(topology));
+    int fingerprint = next.clusterFingerprint();
+    shards.tell(shard -> shard.setClusterFile(fingerprint));
   }
 
   @Override
@@ -276,6 +278,7 @@ final class NodeProcess implements Service {
           var core = new Shard(settings, store, new BufferedDrbg(), LOG::info);
           core.rememberNodes(data.knownNodes.nodes(), index == 0 ? this::keepNodes : _ -> {});
           core.report(vitals::latest);
+          core.setClusterFile(started.clusterFingerprint());
           core.limitRebuilds(() -> vitals.roomBytes() / folders.size());
           subscribersRead.addAndGet(
               core.status().replicas().stream().mapToInt(ReplicaStatus::subscribers).sum());

@@ -30,6 +30,7 @@ public final class Health {
   private final Turns turns = new Turns();
   private final Reports reports;
   private final Judge judge;
+  private final Delays delays;
   private Relief relief = Relief.NONE;
   private boolean far;
 
@@ -48,6 +49,7 @@ public final class Health {
     long freshNanos = Judge.FRESH_WINDOWS * windowNanos;
     reports = new Reports(context.self, node -> neighbours.nanosSinceAnswered(node) < freshNanos);
     judge = new Judge(context, neighbours::isDrained, reports);
+    delays = new Delays(context);
     sickness = new Sickness(context, neighbours);
   }
 
@@ -86,6 +88,7 @@ public final class Health {
   public void endWindow(long tableBytes, long roomBytes, boolean siteIsOverloaded) {
     int windows = (int) (turns.windowNanos() / windowNanos);
     turns.endWindow();
+    delays.endWindow(neighbours.echoNanos, neighbours.echoes);
     sickness.onWindow();
     othersCopy =
         Stream.concat(reports.ofOwnShards(), reports.ofNodes(_ -> true))
@@ -125,6 +128,10 @@ public final class Health {
   }
 
   public List<Counter> counters() {
+    return Stream.concat(verdicts().stream(), delays.counters().stream()).toList();
+  }
+
+  private List<Counter> verdicts() {
     long leftWindows = Math.max(judge.leftWindows(), sickness.leftWindows());
     return List.of(
         new Counter("late_percent", turns.latePercent()),

@@ -139,7 +139,7 @@ final class Judge {
     int one = (context.site() + 1) % Endpoint.SITES;
     int other = (context.site() + 2) % Endpoint.SITES;
     long nanos = Math.min(own.roundTripNanos().get(one), own.roundTripNanos().get(other));
-    return nanos >= 2 * context.timings.roundTripNanos() + context.timings.heartbeatNanos()
+    return nanos >= context.timings.farNanos()
         && nanos != Condition.UNHEARD
         && reports
             .ofNodes(node -> node.site() == one)

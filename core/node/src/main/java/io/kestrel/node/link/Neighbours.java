@@ -38,6 +38,11 @@ public final class Neighbours {
   public final Recollection recollection;
   public final Lineage lineage;
   public final Withdrawals withdrawals;
+
+  // By site, the sum of all round trips, and their number.
+  public final long[] echoNanos = new long[SITES];
+  public final long[] echoes = new long[SITES];
+
   private final Context context;
   private final int partitions;
   private final Map<Link, Neighbour> neighbours = new LinkedHashMap<>();
@@ -141,8 +146,10 @@ public final class Neighbours {
         from.contact.onHeartbeat(heartbeat.hearsYou());
         from.contact.onEcho(heartbeat.echoNanos());
         from.echoes.onEcho(heartbeat.echoNanos(), from.contact.stampNanos(), context.nowNanos());
-        leastRoundTripNanos[site] =
-            Math.min(leastRoundTripNanos[site], from.contact.stampNanos() - heartbeat.echoNanos());
+        long roundTripNanos = from.contact.stampNanos() - heartbeat.echoNanos();
+        leastRoundTripNanos[site] = Math.min(leastRoundTripNanos[site], roundTripNanos);
+        echoNanos[site] += roundTripNanos;
+        echoes[site]++;
         from.stampNanos = heartbeat.stampNanos();
         from.nearSites = heartbeat.nearSites();
         from.flushesQuickly = heartbeat.flushesQuickly();

@@ -40,6 +40,7 @@ final class Alarms {
     SUSPENDED("Bring it back. Until then, registration needs both other sites."),
     NO_AGENT("Read the end of its agents' logs, and start them."),
     LINK_DOWN("Repair the network, or look for a refused certificate in the nodes' logs."),
+    LINK_SLOW("Check the link's bandwidth, what else uses it, and its route."),
     NO_OWNER("Restore a link between any two sites, or start a site that is down."),
     RECOVERING("Let this finish before any maintenance at another site."),
     RECOVERY_BLOCKED("Bring back what it names. That loses nothing."),
@@ -54,6 +55,7 @@ final class Alarms {
     EPOCHS_LOW("Stop whatever restarts its nodes, and restore a link."),
     DISK_DAMAGED("Read the start of their logs, and check the devices."),
     DISK_STALLED("Check the devices, and run `hss site drain SITE` for a repair."),
+    DISKS_SLOW("Check the devices, and what else writes to them."),
     DISK_FILLING("Make room or enlarge them. Delete nothing in a node's data folder."),
     DISK_FULL("Make room or enlarge them. Delete nothing in a node's data folder."),
 
@@ -61,6 +63,7 @@ final class Alarms {
     SQNS_BEYOND_BACKUP("Let `hss backup --follow` catch up."),
     SITE_DRAINED("After the maintenance, run `hss site undrain SITE`."),
     NOT_FINALIZED("When every process runs the new release, run `hss cluster finalize`."),
+    FILES_DIFFER("Run `hss init`, and copy the folders to all hosts."),
     RELOAD_REFUSED("Read the reason in their logs, and mend the files before any restart."),
     RESTORING("After `hss restore`, run `hss cluster open --out FOLDER`.");
 
@@ -125,6 +128,7 @@ final class Alarms {
     }
     alarms.raised.addAll(new Waits(survey, sites).alarms());
     alarms.checkBackup(sites);
+    alarms.checkGreyFaults(sites);
     survey.releases().level().ifPresent(level -> alarms.checkLevel(level, survey.releases()));
     alarms.raiseIf(
         anyShardHas(sites, "replicas_after_loss"),
@@ -160,6 +164,18 @@ final class Alarms {
         "the cluster is at level %d, so the features of %s are off"
                 .formatted(level.number(), Release.CURRENT.version())
             + (behind.isEmpty() ? "" : "; still to upgrade: " + behind));
+  }
+
+  private void checkGreyFaults(List<Site> sites) {
+    var faults = new GreyFaults(sites);
+    faults.slowDisks().ifPresent(detail -> raised.add(Kind.DISKS_SLOW.at("", detail)));
+    faults.differingFiles().ifPresent(detail -> raised.add(Kind.FILES_DIFFER.at("", detail)));
+    for (int from = 0; from < sites.size(); from++) {
+      String name = sites.get(from).name();
+      for (int to = from + 1; to < sites.size(); to++) {
+        faults.slowLink(from, to).ifPresent(detail -> raised.add(Kind.LINK_SLOW.at(name, detail)));
+      }
+    }
   }
 
   private void checkBackup(List<Site> sites) {

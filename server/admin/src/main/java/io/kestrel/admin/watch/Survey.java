@@ -140,7 +140,7 @@ public final class Survey {
       List<Endpoint> placement = topology.placement(site);
       for (int partition : partitionsWith(site, awaited).toArray()) {
         ClusterStatus.Shard shard = shard(placement.get(partition));
-        if (cannotWrite(shard)) {
+        if (cannotWrite(shard) && shard.replicas() > 0) {
           blockages.add(new Blockage(partition, placement.get(partition), false));
         }
       }

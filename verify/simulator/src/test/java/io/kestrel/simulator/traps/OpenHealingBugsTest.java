@@ -10,6 +10,7 @@ import static io.kestrel.simulator.traps.Story.tell;
 import static io.kestrel.simulator.world.World.MS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kestrel.node.Tuning;
 import io.kestrel.testing.FailsOnlyWith;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -81,6 +82,28 @@ class OpenHealingBugsTest {
           s.reboot(B);
           s.run(3000);
           assertThat(s.await(s.query(A)).succeeded()).as("the SRR after the reboots").isTrue();
+        });
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "It can withdraw only when its second stall has ended",
+      withExceptions = AssertionError.class)
+  @FailsOnlyWith("\\[rebuilds]")
+  void aNodeWithLongStallsIsReplacedWithinTenSeconds() {
+    Story.tellThrice(
+        1,
+        2,
+        Tuning.DEFAULT.suspendingAfter(6000 * MS),
+        s -> {
+          suspendC(s);
+          s.node(A).pause();
+          s.run(6000);
+          s.node(A).resume();
+          s.run(1000);
+          s.node(A).pause();
+          s.run(3000);
+          assertThat(s.cluster.total("replicas_rebuilt_total")).as("rebuilds").isPositive();
         });
   }
 
