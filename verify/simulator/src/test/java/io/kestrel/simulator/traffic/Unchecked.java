@@ -55,6 +55,11 @@ public final class Unchecked {
         .putInt24(Avp.VISITED_PLMN_ID, TestSubscribers.PLMN);
   }
 
+  public static MessageWriter airAbroad(Mme mme, int subscriber) {
+    return mme.begin(Command.AUTHENTICATION_INFORMATION, subscriber)
+        .putInt24(Avp.VISITED_PLMN_ID, 0x02f810);
+  }
+
   public static MessageWriter pur(Mme mme, int subscriber) {
     return mme.begin(Command.PURGE_UE, subscriber);
   }
