@@ -8,7 +8,16 @@
 
 **What stays.** A pause between that reading of the clock and the system call, and time in a queue behind a peer that does not read. No process can check and write in one step.
 
-**Test.** `DiameterSocketsTest.aMessageWhoseDeadlinePassesDuringItsTurnIsLeftOut` stalls a turn on real sockets. The one case on a cluster was not repeated, so this cause is inferred for it.
+**Test.** `DiameterSocketsTest.aMessageWhoseDeadlinePassesDuringItsTurnIsLeftOut` stalls a turn on real sockets.
+
+**On a lab.** Plain pauses at a steady rate had not repeated it in 32 tries. So a client sent bursts of 1,500 requests through another site's agent, which was stopped for 3 s within 2 ms of the server's first one.
+
+| | Pauses after which an original followed its copy | Such requests, of about 105,000 copies |
+|---|---|---|
+| 0.8.1 | 6 of 72 | 2,860 |
+| With the fix | 1 of 72 | 280 |
+
+The one that is left was not traced. It fits either case above: the server was slow, and the cores were crowded.
 
 ## A spare that could not take the request
 
