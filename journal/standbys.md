@@ -53,3 +53,25 @@ A hand-over among three live sites never ended while both others were drained, s
 A waiver adds 4,096 to the count in a generation, and a rebuild beside a dead site adds about 36. So a hundred rebuilds raised all SQNs, and standbys make rebuilds common.
 From level 7 on, a count moves to a range above 2^30 in which a waiver adds 2^20. A node may now be away for 14,000 such rebuilds, and a partition has 29,000. An idle card's range is spent after 960.
 Taking the bits from the random half would have needed no second range, but two recoveries must never draw the same generation.
+
+## On by default, and sooner
+
+A tester lost a host beside a dead site, behind links of 100 Mbit/s, and attaches failed for 34 s. Standbys would have helped, but were off.
+
+**The default.** A file without the setting may be that of a cluster whose hosts have no room, so its meaning cannot change. The first `hss init` writes `standbys: true` into the operator's own file.
+Keeping it only in the hosts' copies would have let a file that is copied by hand turn it off.
+
+**The wait.** A node is now given up 0.2 s after its link has failed, which a silent one does after another 0.2 s. A pause of that length refuses ULRs beside a dead site anyway, and probation bounds the epochs that a stuttering node can spend.
+
+| In the simulator, with 58 ms between sites | A crash | A silent host |
+|---|---|---|
+| The shorter wait alone (0.4 s, as first tried) | 1.0 and 1.4 s | Over 2.5 s |
+| 0.2 s, and the link to a node that is given up is closed | 1.0 and 1.0 s | 1.4 and 1.3 s |
+
+The two figures are for the owner's node and the follower's. We had expected the first row to be enough. But an open link kept the silent node's announcements alive, so its place was not vacant until the transport gave up.
+The rest is about ten round trips of recovery. A recovery now repeats its question as soon as it has learned whom it replaces, and the other site sounds for an election as soon as it has ended. That removes up to 0.3 s of waiting for timers.
+
+The old wait of 1.5 s had silently outlasted the given-up node's lease on its keys. A change of keys waits a lease beside a suspended site anyway, and now also for a lease after that site's return. We found that on paper, and no test shows it: it needs sites far closer than 58 ms.
+
+**A planned restart.** A node that is told to stop while one other site does not serve drains itself first. Each hand-over has only its last step left, so all run at once. They do not wait for a suspension, since the stop would otherwise be a certain outage.
+With three sites it just stops, which fails nothing and spares the way back.

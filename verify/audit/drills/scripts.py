@@ -105,7 +105,7 @@ async def rights(s: Stage) -> None:
         await tokens.read_back()
 
 
-async def lost_nodes(s: Stage, options: str = "") -> None:
+async def lost_nodes(s: Stage, options: str = "--no-standbys") -> None:
     """A node is down in a split; is cut off with its MME, and replaced; and is lost beside a dead site."""
     admin = await s.found(f"--nodes-per-site 2 {options}")
     await s.do("down")

@@ -85,6 +85,11 @@ final class Arrivals {
     wake(requireNonNull(arrivals.get(partition)).partition).tenure.promote();
   }
 
+  /** Whether a hand-over to this shard is in its last step. */
+  boolean awaitAnHeir() {
+    return arrivals.values().stream().anyMatch(one -> one.isHeir() && one.sender != null);
+  }
+
   long bytes() {
     return arrivals.values().stream().mapToLong(arrival -> arrival.partition.bytes()).sum();
   }

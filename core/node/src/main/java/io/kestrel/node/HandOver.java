@@ -50,9 +50,14 @@ final class HandOver {
         && shard.neighbours.anotherSiteServes(partition.id());
   }
 
-  /** A crash in its last step takes a recovery, which must find the sites that it needs. */
+  /**
+   * A crash in its last step takes a recovery, which must find the sites that it needs. That risk
+   * is smaller than the certain outage of a stop.
+   */
   private static boolean isSafe(Partition partition, Services shard) {
-    return lacksASite(partition.id(), shard) || shard.neighbours.otherSitesServe(partition.id());
+    return shard.farewell.isDraining()
+        || lacksASite(partition.id(), shard)
+        || shard.neighbours.otherSitesServe(partition.id());
   }
 
   /** Whether one other site is suspended, or is reached only through the third. */

@@ -176,6 +176,7 @@ final class Partitions implements Replay {
     shard.offers.tick();
     arrivals.tick();
     standbys.tick();
+    shard.farewell.tick(arrivals);
     // Only checkpoints can free what the log holds, and only they make up for the records that a
     // full disk has dropped. Their own files can fill the disk, so a needless round would never
     // end.
@@ -215,7 +216,9 @@ final class Partitions implements Replay {
               "partitions wait to move here from node "
                   + holder.endpoint().process()
                   + " until it is upgraded; finish the upgrade and finalize it");
-        } else if (holder != null && hasRoomFor(id) && moves++ < MAX_MOVES && probeDisk()) {
+        } else if (holder != null
+            && (arrivals.hasStandby(id) || (hasRoomFor(id) && moves++ < MAX_MOVES))
+            && probeDisk()) {
           holder.send(new ToShard.Want(id));
         }
       }
@@ -261,7 +264,8 @@ final class Partitions implements Replay {
     if (partition.handOver != null) {
       partition.handOver.onWant(sibling);
     } else if (HandOver.isPossible(partition, shard, sibling)
-        && hosted.stream().filter(one -> one.handOver != null).count() < MAX_MOVES) {
+        && (shard.farewell.isDraining()
+            || hosted.stream().filter(one -> one.handOver != null).count() < MAX_MOVES)) {
       partition.handOver = new HandOver(partition, shard, sibling);
     }
   }

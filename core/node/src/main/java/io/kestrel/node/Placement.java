@@ -224,7 +224,7 @@ final class Placement {
         && !neighbours.isAskingAt(source.endpoint().site(), partition);
   }
 
-  private boolean isGivenUp(Endpoint sibling, int partition) {
+  boolean isGivenUp(Endpoint sibling, int partition) {
     Presence presence = absentees.of(sibling);
     return presence == Presence.LONG_LOST
         || (presence == Presence.LOST && neighbours.soleSource(partition) != null);

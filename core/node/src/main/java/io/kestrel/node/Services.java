@@ -52,6 +52,7 @@ final class Services {
   final Rosters rosters;
   final Placement placement;
   final Grants grants;
+  final Farewell farewell = new Farewell(this);
   final Offers offers = new Offers(this);
   final Health health;
   final Withdrawal withdrawal;

@@ -30,15 +30,9 @@ import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /** One thread of a node. It owns a set of partitions outright, so nothing here takes a lock. */
 public final class Shard implements Core {
-  /** How long a stopping shard waits, at least and at most, for its work to move. */
-  private static final long MIN_STOP_NANOS = 200_000_000;
-
-  private static final long MAX_STOP_NANOS = 3_000_000_000L;
-
   private final Services services;
   private final Context context;
   private final Store store;
@@ -56,8 +50,6 @@ public final class Shard implements Core {
   private long tickNanos;
   private long pulseNanos;
   private long heartbeatNanos;
-  private long stopNanos;
-  private @Nullable Runnable onStopped;
 
   /** Reads the whole store, which can take seconds. */
   public Shard(ShardSettings settings, Store store, RandomGenerator random, Consumer<String> log) {
@@ -125,11 +117,9 @@ public final class Shard implements Core {
     partitions.rewriteFiles();
   }
 
-  /** Hands ownership over, finishes the calls under way, and calls back within a few seconds. */
+  /** Gives its work away, and calls back within 20 s. See {@link Farewell}. */
   public void stop(Runnable stopped) {
-    services.stopping = true;
-    stopNanos = context.nowNanos();
-    onStopped = stopped;
+    services.farewell.begin(stopped);
   }
 
   /** Every copy that the site may count on, dormant or not. */
@@ -352,15 +342,6 @@ public final class Shard implements Core {
     services.backlog.tick();
     services.detours.tick();
     partitions.tick();
-    Runnable stopped = onStopped;
-    long stoppingNanos = context.nanosSince(stopNanos);
-    if (stopped != null
-        && stoppingNanos > MIN_STOP_NANOS
-        && (stoppingNanos > MAX_STOP_NANOS
-            || partitions.all().stream().allMatch(Partition::isAtRest))) {
-      onStopped = null;
-      services.log.afterFlush(stopped);
-    }
   }
 
   private void endWindow() {

@@ -2,6 +2,7 @@ package io.kestrel.node;
 
 import io.kestrel.codec.Endpoint;
 import io.kestrel.node.link.Neighbour;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,6 +25,12 @@ final class Standbys {
   }
 
   void tick() {
+    if (areWanted() && shard.absentees.isAnyGivenUp()) {
+      shard.neighbours.siblings().stream()
+          .filter(this::holdsUpAStandby)
+          .toList()
+          .forEach(Neighbour::closeIfSilent);
+    }
     long nowNanos = shard.context.listenedNanos();
     if (!areWanted() || nowNanos < dueNanos) {
       return;
@@ -53,6 +60,13 @@ final class Standbys {
   /** The replicas that should have a standby, and have none. */
   long missing() {
     return areWanted() ? shard.hosted.stream().filter(Standbys::lacksOne).count() : 0;
+  }
+
+  /** A host that has lost its power closes no link, and would seem to have its replicas still. */
+  private boolean holdsUpAStandby(Neighbour sibling) {
+    return IntStream.range(0, retryNanos.length)
+        .anyMatch(
+            id -> sibling.generation(id) >= 0 && shard.placement.isGivenUp(sibling.endpoint(), id));
   }
 
   private boolean areWanted() {

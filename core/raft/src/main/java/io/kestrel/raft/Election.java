@@ -68,6 +68,13 @@ final class Election {
     dueNanos = env.nowNanos();
   }
 
+  /** A peer has its generation. Beside a suspended site, an election has waited for just that. */
+  void onNewVoter() {
+    if (stage != Stage.STANDING && hardState.excusedSite() != HardState.NOBODY) {
+      soundAtOnce();
+    }
+  }
+
   void tick() {
     if (!hardState.isBallotDurable()) {
       // Nobody has heard our vote yet, so nobody is late.

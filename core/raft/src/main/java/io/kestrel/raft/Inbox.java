@@ -86,6 +86,10 @@ final class Inbox<R> {
       recovery.learn(site, envelope.fromGeneration());
       if (envelope.toGeneration() == own
           && envelope.fromGeneration() == hardState.generation(site)) {
+        if (activeGenerations[site] != envelope.fromGeneration()
+            && standings.owner() == Replica.NO_OWNER) {
+          election.onNewVoter();
+        }
         activeGenerations[site] = envelope.fromGeneration();
         receiveCurrent(envelope);
         return true;

@@ -268,6 +268,7 @@ final class Recovery {
     } else if (env.mayHaveMoved() && hardState.log.lastIndex() == 0) {
       env.onSuperseded(known); // It has nothing to lose, and would hold up the copy that has.
     } else {
+      boolean isNews = replacedGenerations[site] != known;
       replacedGenerations[site] = known;
       boolean behind = known > own || Generation.waivedPart(known) > Generation.waivedPart(own);
       if (!pastAbsentNode && env.displacesAbsentNode()) {
@@ -276,6 +277,8 @@ final class Recovery {
         takeGenerationAbove(Generation.pastUnseenTries(behind ? known : own));
       } else if (behind) {
         takeGenerationAbove(known);
+      } else if (isNews) {
+        ask();
       }
     }
   }
@@ -387,6 +390,9 @@ final class Recovery {
     hardState.vote(
         (waived || onTrust || sources.areAccepted()) && term != 0 ? term + Eras.JUMP : term,
         HardState.FORGOTTEN);
+    if (pastUnseenTries) {
+      peers.sendToBoth(new Message.Outdated()); // The one other site is waiting for our vote.
+    }
   }
 
   private void takeGenerationAbove(long generation) {

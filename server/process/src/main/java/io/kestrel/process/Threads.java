@@ -13,7 +13,7 @@ import org.slf4j.LoggerFactory;
 
 /** Cores of one kind, each of which may be touched on its own reactor alone. */
 final class Threads<T> {
-  private static final long STOP_SECONDS = 10;
+  private static final long STOP_SECONDS = 20;
 
   private final Map<Reactor, T> cores = new LinkedHashMap<>();
 

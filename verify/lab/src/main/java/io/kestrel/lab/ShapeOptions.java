@@ -50,8 +50,9 @@ public final class ShapeOptions {
 
   @Option(
       names = "--standbys",
-      description = "Another node of its site keeps a copy of each replica.")
-  boolean standbys;
+      negatable = true,
+      description = "Another node of its site keeps a copy of each replica (default: with K > 1).")
+  @Nullable Boolean standbys;
 
   @Option(
       names = "--trust-disks",
@@ -177,7 +178,7 @@ public final class ShapeOptions {
             : require("--partitions", partitions, 1, 4096),
         wanDelay.toNanos() / 1000,
         port,
-        standbys,
+        requireNonNullElse(standbys, nodesPerSite > 1),
         trustDisks);
   }
 

@@ -79,7 +79,7 @@ class LostNodesTest {
   @Test
   void besideASuspendedSiteANodeIsDrainedAndThenLostAndRebuilt() throws Exception {
     Path dir = work.resolve("lab");
-    Lab laidOut = OperatedLab.layOut(dir, "--nodes-per-site 2");
+    Lab laidOut = OperatedLab.layOut(dir, "--nodes-per-site 2 --no-standbys");
     LabFolder folder = laidOut.folder();
     for (Path file : List.of(folder.clusterFile(), dir.resolve(HOST + "cluster.yaml"))) {
       Files.writeString(

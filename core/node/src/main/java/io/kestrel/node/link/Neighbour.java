@@ -94,6 +94,13 @@ public final class Neighbour {
     return link.peer();
   }
 
+  /** Closes the link, if it is silent. What it has announced then counts no more. */
+  public void closeIfSilent() {
+    if (!contact.isHeard()) {
+      link.close();
+    }
+  }
+
   public Release release() {
     return link.peerRelease();
   }

@@ -24,9 +24,9 @@ public record Patience(long usualNanos, long urgentNanos, boolean standbys) {
         usualNanos, usualNanos == 0 ? URGENT_NANOS : Math.min(usualNanos, URGENT_NANOS));
   }
 
-  /** A standby serves sooner than a process restarts, so a silence that fails calls is enough. */
+  /** A standby serves within a second, so it waits only as long again as a link takes to fail. */
   public Patience withStandbys(Timings timings) {
-    return new Patience(usualNanos, Math.min(urgentNanos, timings.callNanos()), true);
+    return new Patience(usualNanos, Math.min(urgentNanos, timings.suspectNanos()), true);
   }
 
   public boolean isEndless() {

@@ -24,6 +24,9 @@ public final class PartitionLog {
   private final ShardTables tables;
   private final Context context;
 
+  /** Until when a replica that was given up beside a suspended site may still have its lease. */
+  private long formerLeaseNanos = Long.MIN_VALUE;
+
   private boolean refusing = true;
   private boolean betterElsewhere;
   private boolean everCurrent;
@@ -62,6 +65,9 @@ public final class PartitionLog {
 
   /** Keeps the staleness low in a partition that is idle at this site. */
   public void keepCurrent(long withinNanos) {
+    if (replica.suspendedSites() != 0) {
+      formerLeaseNanos = context.nowNanos() + context.timings.keyLeaseNanos();
+    }
     if (!refreshing && !refusing && stalenessNanos() > withinNanos) {
       refreshing = true;
       query(context.nowNanos(), _ -> refreshing = false);
@@ -110,6 +116,11 @@ public final class PartitionLog {
 
   boolean isSuspended() {
     return (replica.suspendedSites() & 1 << context.site()) != 0;
+  }
+
+  /** Whether no replica but the three present ones can have a lease. */
+  boolean hasOutlastedFormerLeases() {
+    return context.nowNanos() >= formerLeaseNanos;
   }
 
   boolean isAtAllThreeSites(long index) {

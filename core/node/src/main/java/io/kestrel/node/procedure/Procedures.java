@@ -437,7 +437,7 @@ public final class Procedures {
     BooleanSupplier confirmed =
         () ->
             context.nanosSince(appliedNanos) < context.timings.keyLeaseNanos()
-                ? log.isAtAllThreeSites(index)
+                ? log.isAtAllThreeSites(index) && log.hasOutlastedFormerLeases()
                 : log.isAtEverySite(index);
     long ownIndex = log.appliedIndex();
     hold(

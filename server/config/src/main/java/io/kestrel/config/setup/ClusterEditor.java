@@ -91,6 +91,10 @@ public final class ClusterEditor {
                 == status.owners().size());
   }
 
+  void addStandbys() throws IOException {
+    edit(0, (document, _) -> document.set("standbys", true));
+  }
+
   private void set(Member node, String name, Object value) throws IOException {
     int index = indexOf(node);
     edit(node.site(), (document, nodes) -> document.set(nodes.get(index), name, value));

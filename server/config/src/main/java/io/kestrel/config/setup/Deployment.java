@@ -95,6 +95,7 @@ public final class Deployment {
       known.addAll(cluster().members());
       PrivateFiles.write(authority.resolve(CLUSTER), text);
     } else {
+      text = withStandbys(clusterFile, text, cluster);
       found(text, BackupPair.generate(), false);
     }
     List<Member> added = new ArrayList<>();
@@ -252,6 +253,22 @@ public final class Deployment {
       PrivateFiles.write(processFile(node), document.text());
     }
     return authority.resolve(key);
+  }
+
+  /**
+   * A new cluster with a site of several nodes has standbys, unless its file says otherwise. They
+   * are written into that file, since one without the setting may be that of a cluster which has
+   * none.
+   */
+  private static String withStandbys(Path clusterFile, String text, ClusterConfig cluster)
+      throws IOException {
+    if (cluster.rebuildAfterSeconds() == 0
+        || cluster.sites().stream().allMatch(site -> site.nodes().size() < 2)
+        || new YamlDocument(text).has("standbys")) {
+      return text;
+    }
+    new ClusterEditor(clusterFile).addStandbys();
+    return YamlFile.textOf(clusterFile);
   }
 
   private void found(String clusterText, KeyPair backup, boolean restoring)

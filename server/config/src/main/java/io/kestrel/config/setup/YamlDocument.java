@@ -80,9 +80,13 @@ final class YamlDocument {
     }
   }
 
+  boolean has(String name) {
+    return indexOf(root, name) >= 0;
+  }
+
   /** Returns whether the setting was added. */
   boolean copyIfAbsent(String from, String to) {
-    if (indexOf(root, to) >= 0) {
+    if (has(to)) {
       return false;
     }
     set(to, Objects.requireNonNull(yaml.<Map<String, Object>>load(text()).get(from)));

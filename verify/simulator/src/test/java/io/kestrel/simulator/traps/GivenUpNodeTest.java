@@ -309,7 +309,14 @@ class GivenUpNodeTest {
         2,
         STANDBYS,
         s -> {
-          wakeDuringAPromotion(s);
+          moveBesideDeadC(s);
+          // The node must have the longer log, and say so before the stand-in has an owner.
+          s.stall(s.node(A), sibling(s, A));
+          s.succeed(s.first.register(ALICE, B));
+          s.node(A).pause();
+          awaitGrant(s);
+          s.stall(s.node(B), sibling(s, A));
+          s.node(A).resume();
           awaitCount(s, "retirees_returned_total");
           s.network.isolate(A);
           s.run(20_000);

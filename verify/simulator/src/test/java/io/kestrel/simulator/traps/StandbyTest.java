@@ -36,7 +36,7 @@ class StandbyTest {
   /** Site a has the owner, and b the follower. */
   @ParameterizedTest
   @CsvSource({"2, 0", "2, 1", "4, 0", "4, 1"})
-  void registrationResumesWithinThreeSecondsAndNoStateIsSent(int nodes, int site) {
+  void registrationResumesWithinASecondAndAHalfAndNoStateIsSent(int nodes, int site) {
     tell(
         nodes,
         STANDBYS,
@@ -44,7 +44,7 @@ class StandbyTest {
           suspendC(s);
           s.succeed(s.first.register(ALICE, site));
           loseForGood(s.node(site));
-          s.run(2800);
+          s.run(1500);
           assertThat(s.millisOf(s.query(site))).isLessThan(200);
           assertThat(s.succeed(s.query(site)).value()).isEqualTo(s.first.number());
           s.succeed(s.second.register(ALICE, site));
@@ -52,6 +52,48 @@ class StandbyTest {
           assertThat(promotions(s)).isOne();
           assertThat(s.cluster.total("state_sent_total")).isZero();
           s.assertServedOnlyBy(s.second);
+        });
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aPlannedRestartBesideADeadSiteFailsNoRequest(boolean suspended) {
+    Story.tellOfPartitions(
+        4,
+        STANDBYS,
+        s -> {
+          s.run(1000);
+          s.cluster.nodes(C).forEach(Host::kill);
+          s.run(suspended ? 7000 : 2000);
+          for (NodeHost node : s.cluster.nodes(A)) {
+            node.stop();
+            HandOverTest.serveUntil(s, () -> !node.isUp());
+            node.start();
+            HandOverTest.serveUntil(
+                s, () -> s.cluster.serves(A) && s.cluster.total("replicas_without_standby") == 0);
+          }
+          assertThat(promotions(s)).isZero();
+          assertThat(s.cluster.total("state_sent_total")).isZero();
+        });
+  }
+
+  @Test
+  void aWholeSiteThatStopsBesideADeadOneStartsAgain() {
+    Story.tellOfPartitions(
+        4,
+        STANDBYS,
+        s -> {
+          suspendC(s);
+          s.succeed(s.first.register(ALICE, A));
+          for (NodeHost node : s.cluster.nodes(A)) {
+            node.stop();
+            s.runUpTo(600);
+          }
+          s.run(6000);
+          assertThat(s.cluster.nodes(A)).noneMatch(Host::isUp);
+          s.cluster.nodes(A).forEach(Host::start);
+          s.run(3000);
+          assertThat(s.succeed(s.query(A)).value()).isEqualTo(s.first.number());
         });
   }
 
