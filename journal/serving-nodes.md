@@ -52,3 +52,13 @@ TS 29.273 has the first MAR store its sender, and refuse any other. That would m
 
 A MAR looks at the local copy. Only if that would refuse it does it ask the owner, since a stale refusal turns a phone away, while a stale vector registers nobody.
 The MAR is an AIR with one more field, so it passes the same guards on keys, epochs and backups.
+
+## PDN gateways and the SRVCC capability
+
+| Question | Options | Chosen, and why |
+|---|---|---|
+| Whose gateways are stored | Everyone's, as TS 29.272 says; only a subscriber's that has an AAA server; everyone's once the cluster admits one | The last. A phone is registered on Wi-Fi only as it moves there, which is too late. A network without Wi-Fi calling would pay 80 bytes or more for each phone, and would lose the ULA's shared encoding, for nothing. |
+| Whether a gateway is a kind of serving node | | No. It speaks no Diameter to us, so there is nobody to tell or to cut off. |
+| Where the SRVCC capability lies | A flag of the hot row; a sparse table; beside the IMEI | In two spare bits beside the IMEI. Every ULR of a VoLTE phone has it, and that word is written anyway. |
+
+A subscriber with a gateway has its APNs encoded for each ULA, as one with a static address has. That cost was not measured.

@@ -19,6 +19,7 @@ import io.kestrel.protocol.ImsRequest;
 import io.kestrel.protocol.ImsService;
 import io.kestrel.protocol.RepositoryData;
 import io.kestrel.protocol.ShAnswer;
+import io.kestrel.protocol.Srvcc;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -122,7 +123,8 @@ class LargeAnswersTest {
                 Digits.pack(IMSI), Digits.pack(NUMBER), new ImsService.Domains("ims", "ims")),
             new ImsData(
                 null, Digits.NONE, List.of(RepositoryData.of("mmtel", 0, element)), List.of()),
-            null);
+            null,
+            Srvcc.UNKNOWN);
     int bytes = 0;
     rig.advance(MS);
     while (!rig.calls.isEmpty()) {

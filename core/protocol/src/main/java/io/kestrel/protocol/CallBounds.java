@@ -119,6 +119,10 @@ public final class CallBounds {
         }
       }
       case ServingRequest.RegisterGateway pur -> digits(pur.number());
+      case ServingRequest.AssignAaa sar ->
+          require("a gateway", sar.gateway() == null || sar.gateway().isSound());
+      case PeerReport.Notify nor ->
+          require("a gateway", nor.gateway() == null || nor.gateway().isSound());
       case Provision.Put put -> subscriber(put.subscriber());
       case Provision.Delete delete ->
           within("a SEQ", delete.usedSeq(), Provision.Delete.NO_SEQ, Sqn.MAX_SEQ);
@@ -135,11 +139,9 @@ public final class CallBounds {
           Request.RoutedUlr _,
           Request.FindNumber _,
           ServingRequest.Locate _,
-          ServingRequest.AssignAaa _,
           ImsRequest.Query _,
           ImsRequest.Reassign _,
           ImsRequest.Unassign _,
-          PeerReport.Notify _,
           Provision.ClaimNumber _,
           Provision.Disown _,
           Provision.Get _,

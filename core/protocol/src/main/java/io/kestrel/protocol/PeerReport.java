@@ -2,6 +2,7 @@ package io.kestrel.protocol;
 
 import io.kestrel.codec.Decoder;
 import io.kestrel.codec.Encoder;
+import org.jspecify.annotations.Nullable;
 
 /** A peer's news of a phone, which a later registration may have outdated. */
 public sealed interface PeerReport extends Request.Keyed, Request.EpsChange {
@@ -66,6 +67,7 @@ public sealed interface PeerReport extends Request.Keyed, Request.EpsChange {
    * @param gatewayApn the APN for which it reports a PDN gateway, or empty
    * @param gatewayContext the same by Context-Identifier, or 0
    * @param availableUntil for the alerts that it causes; see {@link Notice.Alert}
+   * @param gateway the one to store, if any
    */
   record Notify(
       long imsi,
@@ -75,11 +77,38 @@ public sealed interface PeerReport extends Request.Keyed, Request.EpsChange {
       boolean removeSmsRegistration,
       String gatewayApn,
       int gatewayContext,
-      int availableUntil)
+      int availableUntil,
+      @Nullable PdnGateway gateway,
+      Srvcc srvcc)
       implements PeerReport {
     private static final int GATEWAY_APN = 1;
     private static final int GATEWAY_CONTEXT = 2;
     private static final int AVAILABLE_UNTIL = 3;
+    private static final int GATEWAY = 4;
+    private static final int SRVCC = 5;
+
+    /** As it was before level 9. */
+    public Notify(
+        long imsi,
+        long hostKey,
+        boolean readyForSm,
+        boolean memoryAvailable,
+        boolean removeSmsRegistration,
+        String gatewayApn,
+        int gatewayContext,
+        int availableUntil) {
+      this(
+          imsi,
+          hostKey,
+          readyForSm,
+          memoryAvailable,
+          removeSmsRegistration,
+          gatewayApn,
+          gatewayContext,
+          availableUntil,
+          null,
+          Srvcc.UNKNOWN);
+    }
 
     public Notify(
         long imsi,
@@ -119,7 +148,9 @@ public sealed interface PeerReport extends Request.Keyed, Request.EpsChange {
           in.getBoolean(),
           in.getAdded(GATEWAY_APN, ""),
           (int) in.getAdded(GATEWAY_CONTEXT, 0),
-          (int) in.getAdded(AVAILABLE_UNTIL, Notice.Alert.NO_TIME));
+          (int) in.getAdded(AVAILABLE_UNTIL, Notice.Alert.NO_TIME),
+          in.getAddedOrNull(GATEWAY, PdnGateway::decode),
+          Srvcc.numbered(in.getAdded(SRVCC, 0)));
     }
 
     @Override
@@ -134,6 +165,10 @@ public sealed interface PeerReport extends Request.Keyed, Request.EpsChange {
           .putAdded(GATEWAY_APN, gatewayApn, "")
           .putAdded(GATEWAY_CONTEXT, gatewayContext, 0)
           .putAdded(AVAILABLE_UNTIL, availableUntil, Notice.Alert.NO_TIME);
+      if (gateway != null) {
+        out.putAdded(GATEWAY, Encoder.bytesOf(gateway));
+      }
+      out.putAdded(SRVCC, srvcc.ordinal(), 0);
     }
   }
 

@@ -272,7 +272,8 @@ public sealed interface Request extends Encodable
    * @param ratRestriction the Access-Restriction-Data bits that bar the request's RAT-Type
    * @param flags {@link #ROAMING}, {@link #IGNORES_BARS}, {@link #KEEPS_SMS}, {@link #REPEATED} and
    *     {@link #missing}
-   * @param device and {@code visit} are for the subscriber's {@link Activity}
+   * @param device and {@code visit} are for the subscriber's {@link Activity}; see {@link
+   *     Srvcc#withDevice}
    */
   record UpdateLocation(
       long imsi,

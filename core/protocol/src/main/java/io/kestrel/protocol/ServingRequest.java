@@ -4,6 +4,7 @@ import io.kestrel.codec.Decoder;
 import io.kestrel.codec.Encodable;
 import io.kestrel.codec.Encoder;
 import io.kestrel.codec.Level;
+import org.jspecify.annotations.Nullable;
 
 /** A request about the nodes that serve a subscriber. It needs level 9. */
 public sealed interface ServingRequest extends Request.Keyed {
@@ -70,7 +71,12 @@ public sealed interface ServingRequest extends Request.Keyed {
   }
 
   /** SWx's SAR. Answered with {@link ServingAnswer.AaaProfile} or an {@link ImsAnswer}. */
-  record AssignAaa(long imsi, Sender sender, AaaStep step) implements NodeChange {
+  record AssignAaa(long imsi, Sender sender, AaaStep step, @Nullable PdnGateway gateway)
+      implements NodeChange {
+    public AssignAaa(long imsi, Sender sender, AaaStep step) {
+      this(imsi, sender, step, null);
+    }
+
     @Override
     public long key() {
       return imsi;
@@ -82,12 +88,16 @@ public sealed interface ServingRequest extends Request.Keyed {
     }
 
     public static AssignAaa decode(Decoder in) {
-      return new AssignAaa(in.getLong(), Sender.decode(in), in.getEnum(AaaStep.values()));
+      return new AssignAaa(
+          in.getLong(),
+          Sender.decode(in),
+          in.getEnum(AaaStep.values()),
+          in.getBoolean() ? PdnGateway.decode(in) : null);
     }
 
     @Override
     public void encode(Encoder out) {
-      operation().begin(out).putLong(imsi).put(sender).putEnum(step);
+      operation().begin(out).putLong(imsi).put(sender).putEnum(step).putOptional(gateway);
     }
   }
 

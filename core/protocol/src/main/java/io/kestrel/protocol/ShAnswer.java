@@ -11,9 +11,10 @@ import org.jspecify.annotations.Nullable;
  *     IP-SM-GW
  * @param mme the one that serves the phone, if any
  */
-public record ShAnswer(ImsIdentities identities, ImsData data, @Nullable Host mme)
+public record ShAnswer(ImsIdentities identities, ImsData data, @Nullable Host mme, Srvcc srvcc)
     implements Answer.Ims {
   static final int TAG = 111;
+  private static final int SRVCC = 1;
 
   @Override
   public ImsAnswer.Outcome outcome() {
@@ -22,11 +23,14 @@ public record ShAnswer(ImsIdentities identities, ImsData data, @Nullable Host mm
 
   static ShAnswer decodeFields(Decoder in) {
     return new ShAnswer(
-        ImsIdentities.decode(in), ImsData.decode(in), in.getBoolean() ? Host.decode(in) : null);
+        ImsIdentities.decode(in),
+        ImsData.decode(in),
+        in.getBoolean() ? Host.decode(in) : null,
+        Srvcc.numbered(in.getAdded(SRVCC, 0)));
   }
 
   @Override
   public void encode(Encoder out) {
-    out.putByte(TAG).put(identities).put(data).putOptional(mme);
+    out.putByte(TAG).put(identities).put(data).putOptional(mme).putAdded(SRVCC, srvcc.ordinal(), 0);
   }
 }

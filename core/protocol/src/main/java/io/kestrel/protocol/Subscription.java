@@ -17,8 +17,26 @@ public record Subscription(
     boolean registeredForSms,
     byte[] profile,
     List<StaticAddress> staticAddresses,
-    int missingFeatures)
+    int missingFeatures,
+    List<PdnGateway> gateways)
     implements Encodable {
+  /** In the byte of the missing features. No gateway is stored before level 9. */
+  private static final int HAS_GATEWAYS = 1 << 6;
+
+  public Subscription(
+      long msisdn,
+      boolean barred,
+      boolean registeredForSms,
+      byte[] profile,
+      List<StaticAddress> staticAddresses,
+      int missingFeatures) {
+    this(msisdn, barred, registeredForSms, profile, staticAddresses, missingFeatures, List.of());
+  }
+
+  /** Whether its APNs are just those of its profile. */
+  public boolean sharesApns() {
+    return staticAddresses.isEmpty() && gateways.isEmpty();
+  }
 
   public boolean misses(int feature) {
     return (missingFeatures & feature) != 0;
@@ -27,17 +45,24 @@ public record Subscription(
   /** The same for an MME other than the registered one. */
   public Subscription forMme(byte[] itsProfile, boolean itHasSms, int itsMissingFeatures) {
     return new Subscription(
-        msisdn, barred, itHasSms, itsProfile, staticAddresses, itsMissingFeatures);
+        msisdn, barred, itHasSms, itsProfile, staticAddresses, itsMissingFeatures, gateways);
   }
 
   public static Subscription decode(Decoder in) {
+    long msisdn = in.getLong();
+    boolean barred = in.getBoolean();
+    boolean sms = in.getBoolean();
+    byte[] profile = in.getSharedBytes();
+    List<StaticAddress> addresses = in.getAll(StaticAddress::decode);
+    int flags = in.getByte();
     return new Subscription(
-        in.getLong(),
-        in.getBoolean(),
-        in.getBoolean(),
-        in.getSharedBytes(),
-        in.getAll(StaticAddress::decode),
-        in.getByte());
+        msisdn,
+        barred,
+        sms,
+        profile,
+        addresses,
+        flags & ~HAS_GATEWAYS,
+        (flags & HAS_GATEWAYS) == 0 ? List.of() : in.getAll(PdnGateway::decode));
   }
 
   @Override
@@ -47,6 +72,9 @@ public record Subscription(
         .putBoolean(registeredForSms)
         .putBytes(profile)
         .putAll(staticAddresses, out::put)
-        .putByte(missingFeatures);
+        .putByte(missingFeatures | (gateways.isEmpty() ? 0 : HAS_GATEWAYS));
+    if (!gateways.isEmpty()) {
+      out.putAll(gateways, out::put);
+    }
   }
 }

@@ -164,6 +164,7 @@ public final class PartitionState {
     boolean endsKeys = event == Changes.Event.KEYS_REPLACED || event == Changes.Event.DELETED;
     serving.onSubscriber(entry, row, endsKeys);
     if (endsKeys) {
+      eps.forgetPdnGateways(row);
       endedKeys.note(subscribers.imsi(row), entry.index());
     }
     if (entry.since(Level.V6) && (endsKeys || event == Changes.Event.KEYS_WRITTEN)) {

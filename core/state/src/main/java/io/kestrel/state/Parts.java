@@ -10,6 +10,7 @@ import io.kestrel.protocol.Digits;
 import io.kestrel.protocol.ImsData;
 import io.kestrel.protocol.ImsRequest;
 import io.kestrel.protocol.Maintenance;
+import io.kestrel.protocol.PeerReport;
 import io.kestrel.protocol.Provision;
 import io.kestrel.protocol.Refusal;
 import io.kestrel.protocol.Request;
@@ -19,6 +20,7 @@ import io.kestrel.state.eps.EpsChanges;
 import io.kestrel.state.ims.ImsPart;
 import io.kestrel.state.part.Part;
 import io.kestrel.state.serving.ServingPart;
+import io.kestrel.state.table.SubscriberTable;
 import java.util.List;
 
 /** The registry of the applications' parts: whose a change is, in the state and in the log. */
@@ -77,6 +79,9 @@ final class Parts {
         state.serving.forget(entry, forget.hostKey());
         yield state.eps.apply(entry, forget);
       }
+      case PeerReport.Notify nor -> applyNor(state, entry, nor);
+      case Request.Retransmitted copy when copy.original() instanceof PeerReport.Notify ->
+          applyNor(state, entry, copy);
       case ServingRequest.NodeChange node -> state.serving.apply(entry, node);
       case Request.EpsChange eps -> state.eps.apply(entry, eps);
       case ImsRequest.ImsChange ims -> state.ims.apply(entry, ims);
@@ -105,5 +110,16 @@ final class Parts {
       }
     }
     throw MalformedException.unknown("change", tag);
+  }
+
+  /** An AAA server must hear of a gateway that the MME has chosen. */
+  private static <N extends Request.EpsChange & Request.Keyed> Answer applyNor(
+      PartitionState state, Applying entry, N nor) {
+    Answer answer = state.eps.apply(entry, nor);
+    int row = state.subscribers.find(nor.key());
+    if (row != SubscriberTable.NO_ROW) {
+      state.serving.onSubscriber(entry, row, false);
+    }
+    return answer;
   }
 }

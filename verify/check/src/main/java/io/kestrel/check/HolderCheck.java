@@ -55,6 +55,10 @@ final class HolderCheck {
     switch (stepOf(sent)) {
       case QUERY -> user.holder.beginRead(sent);
       case TERMINATE -> {
+        Holding holding = user.at(sent.party());
+        if (told != null && holding.sinceNanos != Long.MAX_VALUE && !holding.awaitsTermination) {
+          findings.checked(told); // It came before the write that it is for was seen to succeed.
+        }
         user.at(sent.party()).toldNanos = sent.nanos();
         forget(user.at(sent.party()));
       }

@@ -18,6 +18,9 @@ public final class NodeMessages {
   public static final Result NO_WIFI = Result.tgpp(5450);
 
   private static final int SMS_REGISTRATION_INFO = 24;
+  private static final int DATA_REQUEST = 12;
+  private static final int GATEWAY_UPDATE = 13;
+  private static final String PDN_GATEWAY = "pgw-";
 
   private NodeMessages() {}
 
@@ -48,6 +51,38 @@ public final class NodeMessages {
         .putInt32(
             Avp.SERVER_ASSIGNMENT_TYPE,
             registers ? CxMessages.REGISTRATION : CxMessages.USER_DEREGISTRATION);
+  }
+
+  /** A SAR that names the PDN gateway of the first APN. */
+  public static MessageWriter namePdnGateway(MessageWriter out, int subscriber, int gateway) {
+    return putUser(out, subscriber)
+        .putInt32(Avp.SERVER_ASSIGNMENT_TYPE, GATEWAY_UPDATE)
+        .putInt32(Avp.CONTEXT_IDENTIFIER, 1)
+        .beginGroup(Avp.MIP6_AGENT_INFO)
+        .beginGroup(Avp.MIP_HOME_AGENT_HOST)
+        .putText(Avp.DESTINATION_REALM, "example.org")
+        .putText(Avp.DESTINATION_HOST, PDN_GATEWAY + gateway + ".example.org")
+        .endGroup()
+        .endGroup();
+  }
+
+  public static MessageWriter askForProfile(MessageWriter out, int subscriber) {
+    return putUser(out, subscriber).putInt32(Avp.SERVER_ASSIGNMENT_TYPE, DATA_REQUEST);
+  }
+
+  /** The PDN gateway that an SAA gives the first APN, or {@link Event#ABSENT}. */
+  public static int pdnGatewayIn(Message saa) {
+    AvpReader apn =
+        saa.avps().require(Avp.NON_3GPP_USER_DATA).group().require(Avp.APN_CONFIGURATION).group();
+    return apn.find(Avp.MIP6_AGENT_INFO)
+        ? ShMessages.numberAfter(
+            PDN_GATEWAY,
+            apn.group()
+                .require(Avp.MIP_HOME_AGENT_HOST)
+                .group()
+                .require(Avp.DESTINATION_HOST)
+                .text())
+        : Event.ABSENT;
   }
 
   /** All of an RIR. */

@@ -167,6 +167,23 @@ class ShTest extends LabTest {
   }
 
   @Test
+  void theSrvccCapabilityIsTheMmesLastWord() throws Exception {
+    String capability = "Sh-IMS-Data/" + E4 + "UE-SRVCC-Capability";
+    OtpPeer mme = peer(own(), "c");
+    mme.get(
+        Request.ulr(phone)
+            .with("UE-SRVCC-Capability", 1)
+            .with("Terminal-Information", Map.of("IMEI", "35209900176148")));
+    assertThat(at(first.get(udr(27, 28)), capability)).isEqualTo("1");
+    mme.get(Request.nor(phone, 0).with("UE-SRVCC-Capability", 0));
+    assertThat(at(second.get(udr(28)), capability)).isEqualTo("0");
+    assertThat(lab.admin("a", "GET", phone.path(), "").toString()).contains("\"35209900176148\"");
+
+    mme.get(Request.ulr(phone));
+    assertThat(first.get(udr(28)).has("User-Data")).isFalse();
+  }
+
+  @Test
   void repositoryDataIsWrittenByItsSequenceNumber() throws Exception {
     assertThat(first.get(udr(0)).has("User-Data")).isFalse();
     assertResult(snr(0), "E5106");

@@ -5,6 +5,7 @@ import static io.kestrel.interop.rig.Request.rir;
 import static io.kestrel.interop.rig.Request.swxMar;
 import static io.kestrel.interop.rig.Request.swxSar;
 import static io.kestrel.interop.rig.Request.ulr;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.interop.rig.Avps;
@@ -15,7 +16,9 @@ import io.kestrel.interop.rig.OtpPeer;
 import io.kestrel.interop.rig.Phone;
 import io.kestrel.interop.rig.Program;
 import io.kestrel.interop.rig.Request;
+import java.net.InetAddress;
 import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
@@ -28,6 +31,9 @@ class SwxTest extends LabTest {
   private static final int REGISTRATION = 1;
   private static final int DEREGISTRATION = 5;
   private static final int DATA_REQUEST = 12;
+  private static final int GATEWAY_UPDATE = 13;
+  private static final String APN = "Subscription-Data/APN-Configuration-Profile/APN-Configuration";
+  private static final String GATEWAY = "MIP6-Agent-Info/MIP-Home-Agent-Host/Destination-Host";
   private static final String REASON = "Deregistration-Reason/Reason-Code";
 
   private Phone phone;
@@ -147,6 +153,72 @@ class SwxTest extends LabTest {
     assertResult(swxSar(phone, 3), "E5007");
     assertResult(ulr(phone), "5003");
     assertThat(peer("no-aaa", "a").ask(mar).result()).isEqualTo("5003");
+  }
+
+  @Test
+  void aSessionKeepsItsGatewayBetweenLteAndWifi() throws Exception {
+    OtpPeer mme = peer("lte-" + phone.msisdn(), "c");
+    mme.get(ulr(phone));
+    mme.get(
+        Request.withGateway(Request.nor(phone, 0), "internet", "pgw1.example.org")
+            .with("Visited-Network-Identifier", "mnc001.mcc001.3gppnetwork.org"));
+
+    Avps apn = first.get(swxSar(phone, REGISTRATION)).one("Non-3GPP-User-Data/APN-Configuration");
+    assertThat(apn.text(GATEWAY)).isEqualTo("pgw1.example.org");
+    assertThat(apn.number("PDN-GW-Allocation-Type")).isEqualTo(1);
+    assertThat(apn.text("Visited-Network-Identifier")).isEqualTo("mnc001.mcc001.3gppnetwork.org");
+
+    first.get(Request.withGateway(swxSar(phone, GATEWAY_UPDATE), "Internet", "pgw2.example.org"));
+    assertThat(mme.await("IDR").one(APN).text(GATEWAY)).isEqualTo("pgw2.example.org");
+    OtpPeer next = peer("next-" + phone.msisdn(), "b");
+    assertThat(next.get(ulr(phone)).one(APN).text(GATEWAY)).isEqualTo("pgw2.example.org");
+
+    next.get(
+        Request.nor(phone, 0)
+            .with("Context-Identifier", 1)
+            .with(
+                "MIP6-Agent-Info",
+                Map.of(
+                    "MIP-Home-Agent-Address",
+                    List.of(
+                        InetAddress.ofLiteral("192.0.2.1"),
+                        InetAddress.ofLiteral("2001:db8::1")))));
+    assertThat(
+            first
+                .await("PPR")
+                .one("Non-3GPP-User-Data/APN-Configuration/MIP6-Agent-Info")
+                .toString())
+        .contains(hexOf("192.0.2.1"), hexOf("2001:db8::1"));
+
+    first.get(swxSar(phone, GATEWAY_UPDATE).with("Service-Selection", "internet"));
+    assertThat(next.await("IDR").one(APN).has("MIP6-Agent-Info")).isFalse();
+  }
+
+  @Test
+  void aWildcardTakesAnyGatewayAndAStaticOneStays() throws Exception {
+    String name = "any-" + phone.msisdn();
+    lab.admin(
+        "a",
+        "PUT",
+        "/v1/profiles/" + name,
+        "apns: [{name: corp, gateway: static.example.org}, {name: '*'}]");
+    lab.admin("a", "PATCH", phone.path(), "profile: " + name);
+    Request update = swxSar(phone, GATEWAY_UPDATE);
+    assertResult(Request.withGateway(update, "ims", "pgw.example.org"), "5012");
+    first.get(swxSar(phone, REGISTRATION));
+
+    assertResult(update, "5005");
+    assertResult(Request.withGateway(update, "corp", "pgw.example.org"), "5012");
+    first.get(Request.withGateway(update, "ims", "pgw.example.org"));
+
+    List<Avps> apns = peer(name, "b").get(ulr(phone)).all(APN);
+    assertThat(apns.getFirst().text(GATEWAY)).isEqualTo("static.example.org");
+    assertThat(apns.getLast().text("Specific-APN-Info/Service-Selection")).isEqualTo("ims");
+    assertThat(apns.getLast().text("Specific-APN-Info/" + GATEWAY)).isEqualTo("pgw.example.org");
+  }
+
+  private static String hexOf(String text) {
+    return HexFormat.of().withUpperCase().formatHex(text.getBytes(UTF_8));
   }
 
   private void assertResult(Request request, String result) throws Exception {

@@ -171,6 +171,8 @@ class TsharkTest extends LabTest {
     OtpPeer server = peer("aaa-tour", "a");
     server.get(Request.swxMar(phone, "EAP-AKA", 2));
     server.get(Request.swxSar(phone, 1));
+    server.get(Request.withGateway(Request.swxSar(phone, 13), "internet", "pgw.example.org"));
+    server.get(Request.swxSar(phone, 12));
     peer("gmlc-tour", "a").get(Request.rir(phone));
     lab.admin("a", "PATCH", phone.path(), "msisdn: ''");
     server.await("PPR");

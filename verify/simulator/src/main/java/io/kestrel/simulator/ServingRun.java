@@ -55,6 +55,9 @@ final class ServingRun {
         simulation.requireSuccess("a MAR of SWx", nodes.authenticate(node, user, site(), true));
         simulation.requireSuccess("a SAR of SWx", nodes.assign(node, user, site(), true));
         require("the AAA server is found", nodes.locate(user, site()), node);
+        simulation.requireSuccess(
+            "a gateway's update", nodes.namePdnGateway(node, user, site(), node));
+        require("the profile has the PDN gateway", nodes.askForProfile(node, user, site()), node);
       }
       requireOnlyItsServerHas(user);
     }

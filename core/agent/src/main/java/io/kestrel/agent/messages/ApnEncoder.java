@@ -3,9 +3,13 @@ package io.kestrel.agent.messages;
 import io.kestrel.diameter.Avp;
 import io.kestrel.diameter.MessageWriter;
 import io.kestrel.protocol.Apn;
+import io.kestrel.protocol.Attribute;
+import io.kestrel.protocol.Host;
+import io.kestrel.protocol.PdnGateway;
+import io.kestrel.protocol.Profile;
 import io.kestrel.protocol.StaticAddress;
+import io.kestrel.protocol.Subscription;
 import java.net.InetAddress;
-import java.util.List;
 
 /** Writes the parts of a subscription that S6a and SWx share (TS 29.272 7.3.35 and 7.3.41). */
 public final class ApnEncoder {
@@ -14,11 +18,14 @@ public final class ApnEncoder {
   /** The grammar demands one even of a non-IP APN (7.3.204). */
   private static final int IGNORED_PDN_TYPE = 0;
 
+  private static final int DYNAMIC_ALLOCATION = 1;
+
   private ApnEncoder() {}
 
-  public static void putApn(MessageWriter out, Apn apn, List<StaticAddress> addresses, boolean nr) {
+  public static void putApn(
+      MessageWriter out, Apn apn, Profile profile, Subscription subscription, boolean nr) {
     out.beginGroup(Avp.APN_CONFIGURATION).putInt32(Avp.CONTEXT_IDENTIFIER, apn.contextId());
-    for (StaticAddress fixed : addresses) {
+    for (StaticAddress fixed : subscription.staticAddresses()) {
       // The APN's type may have changed since the address was given.
       if (fixed.apn().equalsIgnoreCase(apn.name()) && apn.carries(fixed)) {
         out.putAddress(
@@ -41,7 +48,40 @@ public final class ApnEncoder {
       out.putInt32(Avp.NON_IP_PDN_TYPE_INDICATOR, 1);
     }
     apn.attributes().putAvps(out);
+    // The operator may have given the APN a gateway since.
+    if (!apn.attributes().has(Attribute.GATEWAY)) {
+      subscription.gateways().forEach(gateway -> putIfOf(out, apn, profile, gateway));
+    }
     out.endGroup();
+  }
+
+  /** The wildcard has the gateways of the APNs that the profile does not name (7.3.82). */
+  private static void putIfOf(MessageWriter out, Apn apn, Profile profile, PdnGateway gateway) {
+    if (apn.name().equalsIgnoreCase(gateway.apn())) {
+      putGateway(out, gateway).putInt32(Avp.PDN_GW_ALLOCATION_TYPE, DYNAMIC_ALLOCATION);
+    } else if (apn.name().equals(Apn.WILDCARD)
+        && profile.apns().stream().noneMatch(each -> each.name().equalsIgnoreCase(gateway.apn()))) {
+      out.beginGroup(Avp.SPECIFIC_APN_INFO).putText(Avp.SERVICE_SELECTION, gateway.apn());
+      putGateway(out, gateway).endGroup();
+    }
+  }
+
+  private static MessageWriter putGateway(MessageWriter out, PdnGateway gateway) {
+    out.beginGroup(Avp.MIP6_AGENT_INFO);
+    for (String address : gateway.addresses()) {
+      out.putAddress(Avp.MIP_HOME_AGENT_ADDRESS, InetAddress.ofLiteral(address).getAddress());
+    }
+    Host host = gateway.host();
+    if (host != null) {
+      out.beginGroup(Avp.MIP_HOME_AGENT_HOST)
+          .putText(Avp.DESTINATION_REALM, host.realm())
+          .putText(Avp.DESTINATION_HOST, host.name())
+          .endGroup();
+    }
+    out.endGroup();
+    return gateway.network().isEmpty()
+        ? out
+        : out.putText(Avp.VISITED_NETWORK_IDENTIFIER, gateway.network());
   }
 
   /**

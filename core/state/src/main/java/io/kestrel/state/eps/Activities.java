@@ -8,6 +8,7 @@ import io.kestrel.protocol.Host;
 import io.kestrel.protocol.Refusal;
 import io.kestrel.protocol.Request;
 import io.kestrel.protocol.ServingNode;
+import io.kestrel.protocol.Srvcc;
 import io.kestrel.protocol.Visit;
 import io.kestrel.state.part.Chunks;
 import io.kestrel.state.table.Catalogue;
@@ -18,7 +19,7 @@ import io.kestrel.store.Column;
 import io.kestrel.store.Rows;
 import java.util.List;
 
-/** Each subscriber's {@link Activity}. No answer to a peer depends on it. */
+/** Each subscriber's {@link Activity}. Of it, only the SRVCC capability goes to a peer. */
 public final class Activities {
   // The kinds of its chunks.
   private static final int VISITS = 83;
@@ -65,15 +66,28 @@ public final class Activities {
     setMme(row, Catalogue.NONE);
   }
 
-  /** An MME need not name the device in every ULR. */
+  /**
+   * An MME need not name the device in every ULR. An SRVCC capability lasts only until the next (TS
+   * 29.272 5.2.1.1.3).
+   */
   void onRegistered(int row, Request.UpdateLocation ulr) {
     if (ulr.visit() != Visit.NONE) {
       visits.growTo(row + 1);
       visits.putLong(row, VISIT, ulr.visit());
-      if (ulr.device() != Digits.NONE) {
-        visits.putLong(row, DEVICE, ulr.device());
-      }
+      boolean named = Srvcc.deviceIn(ulr.device()) != Digits.NONE;
+      visits.putLong(row, DEVICE, named ? ulr.device() : ulr.device() | device(row));
     }
+  }
+
+  void onNotified(int row, Srvcc srvcc) {
+    if (srvcc != Srvcc.UNKNOWN) {
+      visits.growTo(row + 1);
+      visits.putLong(row, DEVICE, srvcc.withDevice(device(row)));
+    }
+  }
+
+  Srvcc srvcc(int row) {
+    return row < visits.size() ? Srvcc.in(visits.getLong(row, DEVICE)) : Srvcc.UNKNOWN;
   }
 
   /** A restore gives back only the network. */
@@ -104,7 +118,7 @@ public final class Activities {
   }
 
   long device(int row) {
-    return row < visits.size() ? visits.getLong(row, DEVICE) : Digits.NONE;
+    return row < visits.size() ? Srvcc.deviceIn(visits.getLong(row, DEVICE)) : Digits.NONE;
   }
 
   long visit(int row) {

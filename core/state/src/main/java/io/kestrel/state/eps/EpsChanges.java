@@ -11,6 +11,7 @@ import io.kestrel.protocol.ImsiRange;
 import io.kestrel.protocol.Item;
 import io.kestrel.protocol.Maintenance;
 import io.kestrel.protocol.Notice;
+import io.kestrel.protocol.PdnGateway;
 import io.kestrel.protocol.PeerReport;
 import io.kestrel.protocol.Profile;
 import io.kestrel.protocol.Provision;
@@ -18,6 +19,7 @@ import io.kestrel.protocol.Refusal;
 import io.kestrel.protocol.Request;
 import io.kestrel.protocol.ServiceCentre;
 import io.kestrel.protocol.ServingNode;
+import io.kestrel.protocol.Srvcc;
 import io.kestrel.protocol.Subscriber;
 import io.kestrel.protocol.Turn;
 import io.kestrel.protocol.WriteDate;
@@ -161,7 +163,9 @@ public final class EpsChanges {
       case Maintenance.EndSuspicion end -> out.putByte(42).putShort(end.partition());
 
       case PeerReport.Notify nor -> {
-        out.putByte(50)
+        boolean ofLevel9 =
+            (nor.gateway() != null || nor.srvcc() != Srvcc.UNKNOWN) && level.atLeast(Level.V9);
+        out.putByte(ofLevel9 ? 235 : 50)
             .putLong(nor.imsi())
             .putLong(nor.hostKey())
             .putBoolean(nor.readyForSm())
@@ -169,7 +173,10 @@ public final class EpsChanges {
             .putBoolean(nor.removeSmsRegistration())
             .putString(nor.gatewayApn())
             .putInt(nor.gatewayContext());
-        yield level.atLeast(Level.V7) ? out.putInt(nor.availableUntil()) : out;
+        if (level.atLeast(Level.V7)) {
+          out.putInt(nor.availableUntil());
+        }
+        yield ofLevel9 ? out.putOptional(nor.gateway()).putEnum(nor.srvcc()) : out;
       }
       case PeerReport.ReportDelivery rdr -> {
         boolean byGateway = rdr.paths() != PeerReport.Paths.MME && level.atLeast(Level.V9);
@@ -273,7 +280,7 @@ public final class EpsChanges {
       case 157 -> new Maintenance.ChangeHome(in.getShort(), in.getAll(Decoder::getLong));
       case 47 -> new Maintenance.ShareHsses(in.getAll(Host::decode));
 
-      case 3, 4, 6, 50, 51, 234 -> readReport(tag, in, level);
+      case 3, 4, 6, 50, 51, 234, 235 -> readReport(tag, in, level);
       default -> null;
     };
   }
@@ -310,7 +317,7 @@ public final class EpsChanges {
   private static PeerReport readReport(int tag, Decoder in, Level level) {
     return switch (tag) {
       case 3 -> new PeerReport.Purge(in.getLong(), in.getLong());
-      case 4, 50 ->
+      case 4, 50, 235 ->
           new PeerReport.Notify(
               in.getLong(),
               in.getLong(),
@@ -319,7 +326,9 @@ public final class EpsChanges {
               in.getBoolean(),
               tag == 4 ? "" : in.getString(),
               tag == 4 ? 0 : in.getInt(),
-              level.atLeast(Level.V7) ? in.getInt() : Notice.Alert.NO_TIME);
+              level.atLeast(Level.V7) ? in.getInt() : Notice.Alert.NO_TIME,
+              tag == 235 && in.getBoolean() ? PdnGateway.decode(in) : null,
+              tag == 235 ? in.getEnum(Srvcc.values()) : Srvcc.UNKNOWN);
       case 6, 51, 234 ->
           new PeerReport.ReportDelivery(
               in.getLong(),

@@ -10,13 +10,16 @@ import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.Feed;
 import io.kestrel.protocol.Maintenance;
 import io.kestrel.protocol.NodeRegistration;
+import io.kestrel.protocol.PdnGateway;
 import io.kestrel.protocol.PeerReport;
 import io.kestrel.protocol.Profile;
 import io.kestrel.protocol.Provision;
+import io.kestrel.protocol.Refusal;
 import io.kestrel.protocol.Request;
 import io.kestrel.protocol.ServiceCentre;
 import io.kestrel.protocol.ServingNode;
 import io.kestrel.protocol.SimStatus;
+import io.kestrel.protocol.Srvcc;
 import io.kestrel.protocol.Subscription;
 import io.kestrel.protocol.SwapStep;
 import io.kestrel.state.entry.Applying;
@@ -86,6 +89,7 @@ public final class EpsPart implements Part<Request.EpsChange>, EpsAccess {
   final CatalogueChanges catalogueChanges = new CatalogueChanges(this);
   final Plans plans;
   final Cards cards;
+  final PdnGateways pdnGateways;
   public final HomeSweep homeSweep = new HomeSweep(this);
   final SentApns sentApns = new SentApns();
   final LastMmes lastMmes;
@@ -112,6 +116,7 @@ public final class EpsPart implements Part<Request.EpsChange>, EpsAccess {
     gateways = new ServingTable(NodeRegistration.Kind.IP_SM_GW, tables.memory);
     plans = new Plans(tables, items);
     cards = new Cards(tables.memory);
+    pdnGateways = new PdnGateways(this, tables.memory);
     stnSrs = new StnSrs(tables);
     mmes = newMmes(tables);
     waitsElsewhere = new WaitsElsewhere(this, numbers, tables.memory);
@@ -190,6 +195,28 @@ public final class EpsPart implements Part<Request.EpsChange>, EpsAccess {
   @Override
   public void onGatewayRegistered(Applying entry, int row, boolean returns) {
     messageWaiting.byGateway.onRegistered(row, entry, returns);
+  }
+
+  @Override
+  public Srvcc srvccOf(int row) {
+    return activities.srvcc(row);
+  }
+
+  @Override
+  public @Nullable Refusal refusalOf(int row, PdnGateway report, long sentAfter) {
+    return pdnGateways.refusal(row, report, sentAfter);
+  }
+
+  @Override
+  public void storeFromWifi(Applying entry, int row, PdnGateway report) {
+    if (pdnGateways.store(entry, row, report)) {
+      registrations.update(row, entry, Withdrawn.NOTHING);
+    }
+  }
+
+  /** The SIM that had those sessions is gone. */
+  public void forgetPdnGateways(int row) {
+    pdnGateways.clear(row);
   }
 
   /** All that a subscriber has, before it is narrowed for an MME. */
@@ -279,6 +306,7 @@ public final class EpsPart implements Part<Request.EpsChange>, EpsAccess {
     if (chunks.level().atLeast(V7)) {
       chunks.addRows(FURTHER_CENTRES, messageWaiting.lists.further);
       cards.save(chunks);
+      pdnGateways.save(chunks);
       chunks.addRows(StnSrs.CHUNK, stnSrs.table.rows);
       activities.save(chunks);
       lastMmes.save(chunks);
@@ -336,6 +364,7 @@ public final class EpsPart implements Part<Request.EpsChange>, EpsAccess {
           in.getAll(AwaitedNumbers.Awaited::decode).forEach(messageWaiting.awaitedNumbers::add);
       default -> {
         return cards.load(kind, in)
+            || pdnGateways.load(kind, in)
             || activities.load(kind, in)
             || lastMmes.load(kind, in)
             || waitsElsewhere.load(kind, in)
@@ -371,6 +400,7 @@ public final class EpsPart implements Part<Request.EpsChange>, EpsAccess {
   public long bytes() {
     return messageWaiting.lists.bytes()
         + cards.bytes()
+        + pdnGateways.bytes()
         + stnSrs.table.bytes()
         + activities.bytes()
         + lastMmes.bytes()
@@ -383,6 +413,7 @@ public final class EpsPart implements Part<Request.EpsChange>, EpsAccess {
   public void close() {
     messageWaiting.lists.close();
     cards.close();
+    pdnGateways.close();
     stnSrs.table.close();
     activities.close();
     lastMmes.close();

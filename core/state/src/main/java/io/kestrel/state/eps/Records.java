@@ -88,7 +88,8 @@ public final class Records {
         sms,
         told(row, mme).encoded(),
         staticAddresses(row),
-        table.missingFeatures(row));
+        table.missingFeatures(row),
+        state.pdnGateways.of(row));
   }
 
   /** With nothing left out for an MME, and nothing that is for one alone. */
@@ -100,7 +101,8 @@ public final class Records {
         false,
         state.planOf(row).tariff.encoded(),
         staticAddresses(row),
-        0);
+        0,
+        state.pdnGateways.of(row));
   }
 
   /** The tariff as the subscriber's MME is to have it. */

@@ -10,6 +10,7 @@ import io.kestrel.protocol.Digits;
 import io.kestrel.protocol.Host;
 import io.kestrel.protocol.Maintenance;
 import io.kestrel.protocol.Notice;
+import io.kestrel.protocol.PdnGateway;
 import io.kestrel.protocol.PeerReport;
 import io.kestrel.protocol.Profile;
 import io.kestrel.protocol.Refusal;
@@ -336,6 +337,15 @@ public final class Registrations {
       state.messageWaiting.onReportedReachable(
           row, entry, request.memoryAvailable(), request.availableUntil());
       state.messageWaiting.byGateway.onReturn(row, entry);
+    }
+    state.activities.onNotified(row, request.srvcc());
+    PdnGateway gateway = request.gateway();
+    if (gateway != null) {
+      refusal = state.pdnGateways.refusal(row, gateway, entry.stragglerIndex());
+      if (refusal != null) {
+        return refusal.answer();
+      }
+      state.pdnGateways.store(entry, row, gateway);
     }
     boolean namesApn = !request.gatewayApn().isEmpty() || request.gatewayContext() != 0;
     return namesApn

@@ -2,9 +2,12 @@ package io.kestrel.state.part;
 
 import io.kestrel.codec.Level;
 import io.kestrel.protocol.NodeRegistration;
+import io.kestrel.protocol.PdnGateway;
 import io.kestrel.protocol.Profile;
+import io.kestrel.protocol.Refusal;
 import io.kestrel.protocol.ServingNode;
 import io.kestrel.protocol.SimStatus;
+import io.kestrel.protocol.Srvcc;
 import io.kestrel.protocol.Subscription;
 import io.kestrel.state.entry.Applying;
 import java.util.List;
@@ -43,4 +46,12 @@ public interface EpsAccess {
 
   /** Also tells the serving MME, if that changes it. */
   void setStnSr(Applying entry, int row, long stnSr);
+
+  Srvcc srvccOf(int row);
+
+  /** Why a gateway cannot be stored, or null. Its report came after the entry {@code sentAfter}. */
+  @Nullable Refusal refusalOf(int row, PdnGateway report, long sentAfter);
+
+  /** Stores a gateway that has no refusal, and tells the MME if it is news. */
+  void storeFromWifi(Applying entry, int row, PdnGateway report);
 }

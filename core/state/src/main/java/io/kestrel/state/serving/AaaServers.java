@@ -11,6 +11,7 @@ import io.kestrel.protocol.ImsAnswer.Outcome;
 import io.kestrel.protocol.NodeRegistration;
 import io.kestrel.protocol.Notice;
 import io.kestrel.protocol.Notice.Termination.Reason;
+import io.kestrel.protocol.PdnGateway;
 import io.kestrel.protocol.Profile;
 import io.kestrel.protocol.Refusal;
 import io.kestrel.protocol.ServingAnswer;
@@ -92,6 +93,10 @@ public final class AaaServers {
           ? Refusal.OLD_COPY.answer()
           : other;
     }
+    PdnGateway gateway = sar.gateway();
+    if (gateway != null) {
+      return store(entry, row, sender, gateway);
+    }
     boolean registers = sar.step() != ServingRequest.AaaStep.READ || serverOf(row) != null;
     Refusal refusal;
     if (sar.step() == ServingRequest.AaaStep.LEAVE) {
@@ -134,6 +139,24 @@ public final class AaaServers {
         Objects.requireNonNull(KINDS.get(debt.cause())),
         debt.peer());
     return Answer.DONE;
+  }
+
+  /** Only the subscriber's server may name a gateway. It needs no PPR of its own word. */
+  private Answer store(Applying entry, int row, ServingRequest.Sender sender, PdnGateway gateway) {
+    if (serverOf(row) == null) {
+      return Refusal.APN_NOT_SUBSCRIBED.answer();
+    }
+    long sentAfter =
+        Math.min(
+            entry.stragglerIndex(),
+            sender.mayBeACopy() ? entry.retransmissionIndex() : Long.MAX_VALUE);
+    Refusal refusal = eps.refusalOf(row, gateway, sentAfter);
+    if (refusal != null) {
+      return refusal.answer();
+    }
+    eps.storeFromWifi(entry, row, gateway);
+    registrar.noteTold(row);
+    return Outcome.SUCCESS.answer();
   }
 
   private @Nullable Answer namingOtherThan(int row, ServingRequest.Sender sender) {

@@ -21,6 +21,7 @@ import io.kestrel.protocol.ImsService;
 import io.kestrel.protocol.ImsiRange;
 import io.kestrel.protocol.Item;
 import io.kestrel.protocol.Maintenance;
+import io.kestrel.protocol.PdnGateway;
 import io.kestrel.protocol.PeerReport;
 import io.kestrel.protocol.Profile;
 import io.kestrel.protocol.Provision;
@@ -31,6 +32,7 @@ import io.kestrel.protocol.ServiceCentre;
 import io.kestrel.protocol.ServingNode;
 import io.kestrel.protocol.ServingRequest;
 import io.kestrel.protocol.ShSubscription;
+import io.kestrel.protocol.Srvcc;
 import io.kestrel.protocol.StaticAddress;
 import io.kestrel.protocol.Subscriber;
 import io.kestrel.protocol.Surcharge;
@@ -51,6 +53,7 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Commands of every kind, on so few subscribers, numbers and peers that they keep meeting. */
 final class RandomCommands {
@@ -163,7 +166,7 @@ final class RandomCommands {
           new ServingRequest.RegisterGateway(user, sender, rarely() ? Digits.NONE : oneOf(NUMBERS));
       case 17, 18 ->
           new ServingRequest.AssignAaa(
-              imsi, sender, oneOf(List.of(ServingRequest.AaaStep.values())));
+              imsi, sender, oneOf(List.of(ServingRequest.AaaStep.values())), gatewayOrNone());
       case 8 -> new ImsRequest.Reassign(new ImsRequest.Locate(user, false));
       case 9 -> new ImsRequest.SetStnSr(user, rarely(), oneOf(NUMBERS));
       case 10, 11 ->
@@ -378,13 +381,28 @@ final class RandomCommands {
     return Visit.of(random.nextLong(1_000_000), 100_101, 1004);
   }
 
+  private @Nullable PdnGateway gatewayOrNone() {
+    return random.nextInt(3) > 0
+        ? null
+        : new PdnGateway("", 1, List.of(), rarely() ? null : oneOf(SCSCFS), "");
+  }
+
   private PeerReport report() {
     long mme = oneOf(MMES).key();
     return switch (random.nextInt(5)) {
       case 0 -> new PeerReport.Purge(imsi(), mme);
       case 1 ->
           new PeerReport.Notify(
-              imsi(), mme, random.nextBoolean(), rarely(), rarely(), "", 0, random.nextInt(3));
+              imsi(),
+              mme,
+              random.nextBoolean(),
+              rarely(),
+              rarely(),
+              "",
+              0,
+              random.nextInt(3),
+              gatewayOrNone(),
+              oneOf(List.of(Srvcc.values())));
       default ->
           new PeerReport.ReportDelivery(
               imsi(),

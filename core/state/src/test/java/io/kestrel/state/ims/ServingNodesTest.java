@@ -15,15 +15,18 @@ import io.kestrel.protocol.Maintenance;
 import io.kestrel.protocol.NodeRegistration;
 import io.kestrel.protocol.Notice;
 import io.kestrel.protocol.Notice.Termination.Reason;
+import io.kestrel.protocol.PdnGateway;
 import io.kestrel.protocol.PeerReport;
 import io.kestrel.protocol.Provision;
 import io.kestrel.protocol.Refusal;
 import io.kestrel.protocol.Request;
 import io.kestrel.protocol.ServiceCentre;
 import io.kestrel.protocol.ServingAnswer;
+import io.kestrel.protocol.ServingNode;
 import io.kestrel.protocol.ServingRequest;
 import io.kestrel.protocol.ServingRequest.AaaStep;
 import io.kestrel.protocol.SimStatus;
+import io.kestrel.protocol.Srvcc;
 import io.kestrel.protocol.Subscriber;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -162,6 +165,89 @@ class ServingNodesTest {
     user.succeed(absent(PeerReport.Paths.MME));
 
     assertThat(user.notices()).singleElement().isInstanceOf(Notice.Alert.class);
+  }
+
+  @Test
+  void aPdnGatewayOfEitherSideGoesToTheOtherAlone() {
+    attachAndRegister();
+
+    user.succeed(nor("first"));
+    assertThat(user.notices())
+        .singleElement()
+        .isInstanceOfSatisfying(
+            Notice.AaaPush.class,
+            push -> assertThat(push.subscription().gateways()).containsExactly(pdn("first")));
+    user.answer(CopyOutcome.ACCEPTED);
+    user.succeed(nor("first"));
+    assertThat(user.notices()).isEmpty();
+
+    user.succeed(sar("second"));
+    assertThat(user.notices())
+        .singleElement()
+        .isInstanceOfSatisfying(
+            Notice.Update.class,
+            idr -> assertThat(idr.subscription().gateways()).containsExactly(pdn("second")));
+  }
+
+  @Test
+  void aLateReportOfAPdnGatewayUndoesNoLaterOne() {
+    attachAndRegister();
+    user.succeed(sar("second"));
+    assertThat(user.call(new Request.Retransmitted(nor("first"))))
+        .isEqualTo(Refusal.OLD_COPY.answer());
+    user.succeed(new Request.Retransmitted(nor("second")));
+
+    user.succeed(nor("third"));
+    user.retransmitted();
+    assertThat(user.call(sar("second"))).isEqualTo(Refusal.OLD_COPY.answer());
+    assertThat(pdnGateways()).containsExactly(pdn("third"));
+  }
+
+  @Test
+  void aPdnGatewayOutlastsWifiButNotItsSim() {
+    attachAndRegister();
+    user.succeed(sar("first"));
+    user.succeed(aaa(ONE, AaaStep.LEAVE));
+    assertThat(user.call(sar("second"))).isInstanceOf(Answer.Refused.class);
+    assertThat(pdnGateways()).containsExactly(pdn("first"));
+
+    user.put(OneUser.subscriber(IMSI, NUMBER, 1, false));
+    assertThat(pdnGateways()).isEmpty();
+  }
+
+  private void attachAndRegister() {
+    user.succeed(
+        new Request.UpdateLocation(
+            IMSI, new ServingNode(TWO, NUMBER), 1, OneUser.ROUTE, false, 0, 0));
+    user.succeed(aaa(ONE, AaaStep.REGISTER));
+    user.waitLong();
+  }
+
+  private static PdnGateway pdn(String host) {
+    return new PdnGateway("internet", 0, List.of(), new Host(host, "epc"), "");
+  }
+
+  private static PeerReport nor(String gateway) {
+    return new PeerReport.Notify(
+        IMSI,
+        TWO.key(),
+        false,
+        false,
+        false,
+        "internet",
+        0,
+        Notice.Alert.NO_TIME,
+        pdn(gateway),
+        Srvcc.UNKNOWN);
+  }
+
+  private ServingRequest.AssignAaa sar(String gateway) {
+    return new ServingRequest.AssignAaa(
+        IMSI, senderOf(ONE, user.user()), AaaStep.READ, pdn(gateway));
+  }
+
+  private List<PdnGateway> pdnGateways() {
+    return user.state().eps.wholeSubscription(user.state().subscribers.find(IMSI)).gateways();
   }
 
   private void registerBoth() {

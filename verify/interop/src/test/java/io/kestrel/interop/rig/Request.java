@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 
 import io.kestrel.lab.LabShape;
+import java.net.InetAddress;
 import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -49,6 +50,17 @@ public record Request(String name, Map<String, Object> avps) {
 
   public static Request nor(Phone phone, int flags) {
     return about("NOR", phone).with("NOR-Flags", flags | 1 << 8);
+  }
+
+  /** Names an APN's PDN gateway in a NOR or a SAR. */
+  public static Request withGateway(Request request, String apn, String host) {
+    return request
+        .with("Service-Selection", apn)
+        .with(
+            "MIP6-Agent-Info",
+            Map.of(
+                "MIP-Home-Agent-Host",
+                Map.of("Destination-Realm", "example.org", "Destination-Host", host)));
   }
 
   public static Request srr(Phone phone) {
@@ -150,6 +162,7 @@ public record Request(String name, Map<String, Object> avps) {
           IntStream.range(0, octets.length)
               .mapToObj(i -> Integer.toString(octets[i] & 0xff))
               .collect(joining(",", "<<", ">>"));
+      case InetAddress address -> '"' + address.getHostAddress() + '"';
       case List<?> list -> list.stream().map(Request::term).collect(joining(",", "[", "]"));
       case Map<?, ?> group ->
           group.entrySet().stream()

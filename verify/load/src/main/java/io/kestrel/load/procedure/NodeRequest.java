@@ -1,6 +1,7 @@
 package io.kestrel.load.procedure;
 
 import io.kestrel.check.CxMessages;
+import io.kestrel.check.Event;
 import io.kestrel.check.NodeMessages;
 import io.kestrel.check.Outcome;
 import io.kestrel.check.Procedure;
@@ -54,6 +55,30 @@ public final class NodeRequest extends Exchange {
         registers ? Procedure.REGISTER_AAA : Procedure.LEAVE_AAA,
         Command.AAA_ASSIGNMENT,
         out -> NodeMessages.sar(out, subscriber, registers));
+  }
+
+  /** Its success shows that the sender has the subscriber. */
+  public static NodeRequest namePdnGateway(Pool pool, Client server, int subscriber, int gateway) {
+    var sar =
+        ofHolder(
+            pool, server, subscriber, out -> NodeMessages.namePdnGateway(out, subscriber, gateway));
+    sar.value = _ -> server.number();
+    return sar;
+  }
+
+  /** A profile with another gateway counts as one of an unknown server. */
+  public static NodeRequest expectPdnGateway(
+      Pool pool, Client server, int subscriber, int gateway) {
+    var sar =
+        ofHolder(pool, server, subscriber, out -> NodeMessages.askForProfile(out, subscriber));
+    sar.value = saa -> NodeMessages.pdnGatewayIn(saa) == gateway ? server.number() : Event.MAX_MME;
+    return sar;
+  }
+
+  private static NodeRequest ofHolder(
+      Pool pool, Client server, int subscriber, Consumer<MessageWriter> body) {
+    return new NodeRequest(
+        pool, server, subscriber, Kind.SWX_SAR, Procedure.QUERY_AAA, Command.AAA_ASSIGNMENT, body);
   }
 
   public static NodeRequest srr(Pool pool, Client centre, int subscriber) {

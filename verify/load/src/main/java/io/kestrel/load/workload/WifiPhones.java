@@ -22,6 +22,7 @@ import java.util.function.Supplier;
 public final class WifiPhones implements Workload {
   private static final double VISITS_A_SECOND = 40;
   private static final int SECONDS_EACH = 5;
+  private static final int PDN_GATEWAYS = 4;
   private static final long REST_NANOS = 1_000_000_000L;
 
   private final Pool pool;
@@ -150,7 +151,20 @@ public final class WifiPhones implements Workload {
           server,
           subscriber,
           moves,
-          then(() -> send(NodeRequest.sar(pool, server, subscriber, true), () -> locate(moves))));
+          then(() ->
+              send(
+                  NodeRequest.sar(pool, server, subscriber, true),
+                  () -> openSession(server, moves))));
+    }
+
+    private void openSession(Client server, boolean hasMoved) {
+      int gateway = pool.random().nextInt(PDN_GATEWAYS);
+      send(
+          NodeRequest.namePdnGateway(pool, server, subscriber, gateway),
+          () ->
+              send(
+                  NodeRequest.expectPdnGateway(pool, server, subscriber, gateway),
+                  () -> locate(hasMoved)));
     }
 
     private void locate(boolean hasMoved) {

@@ -216,6 +216,23 @@ public final class ServingNodes {
     return reply;
   }
 
+  public Reply namePdnGateway(int server, int user, int site, int gateway) {
+    return send(
+        servers.get(server),
+        site,
+        NodeMessages.namePdnGateway(begin(Command.AAA_ASSIGNMENT, server(server)), user, gateway),
+        _ -> 0);
+  }
+
+  /** The value is the PDN gateway in the profile. */
+  public Reply askForProfile(int server, int user, int site) {
+    return send(
+        servers.get(server),
+        site,
+        NodeMessages.askForProfile(begin(Command.AAA_ASSIGNMENT, server(server)), user),
+        NodeMessages::pdnGatewayIn);
+  }
+
   /** An RIR. The value is the AAA server. */
   public Reply locate(int user, int site) {
     return ask(

@@ -1,6 +1,7 @@
 package io.kestrel.agent.app.s6a;
 
 import io.kestrel.agent.messages.DigitAvps;
+import io.kestrel.agent.messages.GatewayFields;
 import io.kestrel.agent.messages.RequestFields;
 import io.kestrel.agent.settings.AgentSettings;
 import io.kestrel.aka.Vector;
@@ -10,6 +11,7 @@ import io.kestrel.diameter.DiameterException;
 import io.kestrel.diameter.Result;
 import io.kestrel.protocol.Digits;
 import io.kestrel.protocol.Request;
+import io.kestrel.protocol.Srvcc;
 import org.agrona.collections.LongHashSet;
 import org.jspecify.annotations.Nullable;
 
@@ -17,10 +19,10 @@ import org.jspecify.annotations.Nullable;
 final class S6aFields {
   private static final int ULR_OVER_S6A = 1 << 1;
   private static final int MAX_MARKING_HOSTS = 1 << 16;
-  private static final int MAX_APN_BYTES = 100; // TS 23.003 9.1
 
   final RequestFields common;
   final Features features = new Features();
+  final GatewayFields gateway = new GatewayFields();
 
   /**
    * Each host and connection that has had a ULR with the Initial-Attach flag. Some never set it.
@@ -44,8 +46,7 @@ final class S6aFields {
   int smsRegisterRequest;
   int alertReason;
   int availableUntil;
-  String apn = "";
-  int contextId;
+  Srvcc srvcc = Srvcc.UNKNOWN;
   int emergencyServices;
 
   S6aFields(RequestFields common) {
@@ -56,8 +57,8 @@ final class S6aFields {
     features.clear();
     flags = 0;
     device = Digits.NONE;
-    apn = "";
-    contextId = 0;
+    gateway.clear();
+    srvcc = Srvcc.UNKNOWN;
     emergencyServices = 0;
     eutranVectors = 0;
     utranVectors = 0;
@@ -81,9 +82,11 @@ final class S6aFields {
       case SMS_REGISTER_REQUEST -> smsRegisterRequest = common.once(avps).int32();
       case MAXIMUM_UE_AVAILABILITY_TIME -> availableUntil = common.once(avps).int32();
       case ALERT_REASON -> alertReason = common.once(avps).int32();
-      case MIP6_AGENT_INFO -> common.note(avps.avp());
-      case SERVICE_SELECTION -> apn = apnName(common.once(avps));
-      case CONTEXT_IDENTIFIER -> contextId = avps.int32();
+      case MIP6_AGENT_INFO -> gateway.readAgentInfo(common.once(avps));
+      case VISITED_NETWORK_IDENTIFIER -> gateway.readNetwork(avps);
+      case UE_SRVCC_CAPABILITY -> srvcc = srvccOf(avps);
+      case SERVICE_SELECTION -> gateway.readApn(common.once(avps));
+      case CONTEXT_IDENTIFIER -> gateway.contextId = avps.int32();
       case EMERGENCY_SERVICES -> emergencyServices = common.once(avps).int32();
       default -> avps.ignore();
     }
@@ -141,10 +144,12 @@ final class S6aFields {
     return Math.clamp(count, 1, Request.Authenticate.MAX_VECTORS);
   }
 
-  private static String apnName(AvpReader avps) {
-    if (avps.dataLength() > MAX_APN_BYTES) {
-      throw avps.failure(Result.INVALID_AVP_VALUE);
-    }
-    return avps.text();
+  /** No fault in it fails a ULR. */
+  private static Srvcc srvccOf(AvpReader avp) {
+    return switch (avp.dataLength() == Integer.BYTES ? avp.int32() : -1) {
+      case 0 -> Srvcc.UNSUPPORTED;
+      case 1 -> Srvcc.SUPPORTED;
+      default -> Srvcc.UNKNOWN;
+    };
   }
 }

@@ -75,7 +75,7 @@ final class S6aHandler implements Handler {
           case AIR -> S6aRequests.authenticate(fields, fields.common.originKey(), settings);
           case ULR -> S6aRequests.updateLocation(fields, caller, settings);
           case PUR -> S6aRequests.purge(fields, caller.host().key());
-          case NOR -> S6aRequests.notification(fields, caller.host().key());
+          case NOR -> S6aRequests.notification(fields, caller, settings);
         });
   }
 }

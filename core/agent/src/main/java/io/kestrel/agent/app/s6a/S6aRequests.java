@@ -3,11 +3,13 @@ package io.kestrel.agent.app.s6a;
 import io.kestrel.agent.app.Handler;
 import io.kestrel.agent.messages.Plmn;
 import io.kestrel.agent.settings.AgentSettings;
+import io.kestrel.agent.settings.Role;
 import io.kestrel.codec.Level;
 import io.kestrel.diameter.Avp;
 import io.kestrel.protocol.Digits;
 import io.kestrel.protocol.Hashes;
 import io.kestrel.protocol.Notice;
+import io.kestrel.protocol.PdnGateway;
 import io.kestrel.protocol.PeerReport;
 import io.kestrel.protocol.Radios;
 import io.kestrel.protocol.Request;
@@ -79,7 +81,7 @@ final class S6aRequests {
             | (wanted && !offered ? Request.UpdateLocation.KEEPS_SMS : 0)
             | (noAttach ? Request.UpdateLocation.NO_ATTACH : 0)
             | Request.UpdateLocation.missing(fields.features.missing()),
-        fields.device,
+        caller.level().atLeast(Level.V9) ? fields.srvcc.withDevice(fields.device) : fields.device,
         Visit.of(caller.wallMillis(), Plmn.digits(fields.visitedPlmn), fields.ratType));
   }
 
@@ -89,24 +91,31 @@ final class S6aRequests {
     return new PeerReport.Purge(fields.imsi(), sgsnOnly ? Hashes.hostKey("") : hostKey);
   }
 
-  static Request notification(S6aFields fields, long hostKey) {
+  static Request notification(S6aFields fields, Handler.Caller caller, AgentSettings settings) {
     // TS 29.272 5.2.5.1.3: the Alert-Reason is enough, unless it is from a node's SGSN side.
     boolean ready =
         (fields.flags & (NOR_READY_FOR_SM | NOR_REACHABLE)) != 0
             || (fields.has(Avp.ALERT_REASON) && (fields.flags & NOR_READY_FOR_SM_AT_SGSN) == 0);
     boolean gateway =
         fields.has(Avp.MIP6_AGENT_INFO) && (fields.emergencyServices & EMERGENCY) == 0;
+    PdnGateway chosen = fields.gateway.gateway();
+    // Only a move to Wi-Fi needs it, so no other network pays for its memory.
+    boolean keeps =
+        gateway
+            && fields.gateway.namesApn()
+            && !chosen.isEmpty()
+            && settings.admitsAny(Role.AAA_SERVER);
     return new PeerReport.Notify(
         fields.imsi(),
-        hostKey,
+        caller.host().key(),
         ready,
         ready && fields.has(Avp.ALERT_REASON) && fields.alertReason == MEMORY_AVAILABLE,
         (fields.flags & NOR_REMOVE_SMS_REGISTRATION) != 0,
-        gateway ? fields.apn : "",
-        gateway ? fields.contextId : 0,
-        fields.has(Avp.MAXIMUM_UE_AVAILABILITY_TIME)
-            ? fields.availableUntil
-            : Notice.Alert.NO_TIME);
+        gateway ? chosen.apn() : "",
+        gateway ? chosen.contextId() : 0,
+        fields.has(Avp.MAXIMUM_UE_AVAILABILITY_TIME) ? fields.availableUntil : Notice.Alert.NO_TIME,
+        keeps ? chosen : null,
+        fields.srvcc);
   }
 
   /**

@@ -77,9 +77,7 @@ final class SubscriptionEncoder {
       out.putOctets(Avp.TELESERVICE_LIST, smsCodes(subscription));
     }
     return out.putEncoded(
-        subscription.staticAddresses().isEmpty()
-            ? shared(subscription, known)
-            : encode(subscription));
+        subscription.sharesApns() ? shared(subscription, known) : encode(subscription));
   }
 
   private Encoded known(Subscription subscription) {
@@ -136,9 +134,7 @@ final class SubscriptionEncoder {
       out.beginGroup(Avp.APN_CONFIGURATION_PROFILE)
           .putInt32(Avp.CONTEXT_IDENTIFIER, profile.apns().getFirst().contextId())
           .putInt32(Avp.ALL_APN_CONFIGURATIONS_INCLUDED_INDICATOR, ALL_APNS_INCLUDED);
-      profile
-          .apns()
-          .forEach(apn -> ApnEncoder.putApn(out, apn, subscription.staticAddresses(), nr));
+      profile.apns().forEach(apn -> ApnEncoder.putApn(out, apn, profile, subscription, nr));
       out.endGroup();
     }
     if (profile.periodicUpdateSeconds() > 0) {

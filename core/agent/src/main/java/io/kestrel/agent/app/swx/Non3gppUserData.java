@@ -35,7 +35,7 @@ final class Non3gppUserData {
         .only(Attribute.CHARGING_CHARACTERISTICS, Attribute.APN_OI_REPLACEMENT)
         .putAvps(out);
     out.putInt32(Avp.CONTEXT_IDENTIFIER, apns.getFirst().contextId());
-    apns.forEach(apn -> ApnEncoder.putApn(out, apn, subscription.staticAddresses(), false));
+    apns.forEach(apn -> ApnEncoder.putApn(out, apn, profile, subscription, false));
     out.endGroup();
   }
 }

@@ -4,6 +4,7 @@ import io.kestrel.agent.app.Asked;
 import io.kestrel.agent.app.Handler;
 import io.kestrel.agent.border.HomeNetworks;
 import io.kestrel.agent.messages.AuthDataItem;
+import io.kestrel.agent.messages.GatewayFields;
 import io.kestrel.agent.messages.Plmn;
 import io.kestrel.agent.messages.RequestFields;
 import io.kestrel.agent.settings.AgentSettings;
@@ -24,6 +25,7 @@ final class SwxHandler implements Handler {
   private static final String AKA = "EAP-AKA";
   private static final String AKA_PRIME = "EAP-AKA'";
   private static final int SERVER_FAILED = 1;
+  private static final int PGW_UPDATE = 13;
 
   // TS 29.273 8.2.2.
   private static final Avp[] OF_MAR = {
@@ -32,9 +34,11 @@ final class SwxHandler implements Handler {
   private static final Avp[] OF_SAR = {Avp.USER_NAME, Avp.SERVER_ASSIGNMENT_TYPE};
 
   private final RequestFields common;
+  private final GatewayFields gateway = new GatewayFields();
   private Command command = Command.UNKNOWN;
   private AuthDataItem authData = AuthDataItem.NONE;
   private boolean takesOver;
+  private boolean namesGateway;
 
   // Each of these is meaningful only if its AVP was seen.
   private int vectors;
@@ -51,6 +55,8 @@ final class SwxHandler implements Handler {
     this.command = command;
     authData = AuthDataItem.NONE;
     takesOver = false;
+    namesGateway = false;
+    gateway.clear();
   }
 
   @Override
@@ -64,9 +70,18 @@ final class SwxHandler implements Handler {
                   1,
                   Request.Authenticate.MAX_VECTORS);
       case ANID -> accessNetwork = name(avps);
-      case VISITED_NETWORK_IDENTIFIER -> visitedNetwork = name(avps);
+      case VISITED_NETWORK_IDENTIFIER -> {
+        visitedNetwork = name(avps);
+        gateway.readNetwork(avps);
+      }
+      case SERVICE_SELECTION -> gateway.readApn(common.once(avps));
+      case CONTEXT_IDENTIFIER -> gateway.contextId = common.once(avps).int32();
+      case MIP6_AGENT_INFO -> gateway.readAgentInfo(common.once(avps));
       case AAA_FAILURE_INDICATION -> takesOver = (common.once(avps).int32() & SERVER_FAILED) != 0;
-      case SERVER_ASSIGNMENT_TYPE -> step = stepOf(common.once(avps));
+      case SERVER_ASSIGNMENT_TYPE -> {
+        step = stepOf(common.once(avps));
+        namesGateway = avps.int32() == PGW_UPDATE;
+      }
       default -> avps.ignore();
     }
   }
@@ -76,6 +91,9 @@ final class SwxHandler implements Handler {
     common.requireWithSession(command == Command.AAA_AUTH ? OF_MAR : OF_SAR);
     if (command == Command.AAA_AUTH && scheme().equals(AKA_PRIME)) {
       common.require(Avp.ANID);
+    }
+    if (command == Command.AAA_ASSIGNMENT && namesGateway && !gateway.namesApn()) {
+      common.require(Avp.SERVICE_SELECTION);
     }
   }
 
@@ -100,7 +118,9 @@ final class SwxHandler implements Handler {
     if (!caller.level().atLeast(Level.V9) || settings.routesAway(common.imsi())) {
       caller.refuse(Refusal.BUSY);
     } else if (command == Command.AAA_ASSIGNMENT) {
-      caller.ask(new ServingRequest.AssignAaa(common.imsi(), caller.asSender(), step));
+      caller.ask(
+          new ServingRequest.AssignAaa(
+              common.imsi(), caller.asSender(), step, namesGateway ? gateway.gateway() : null));
     } else if (scheme().isEmpty()) {
       caller.refuse(Refusal.VECTORS_UNAVAILABLE);
     } else {
@@ -145,7 +165,7 @@ final class SwxHandler implements Handler {
     return switch (type.int32()) {
       case 1, 2 -> AaaStep.REGISTER;
       case 4, 5, 8, 9, 10 -> AaaStep.LEAVE;
-      case 12, 13 -> AaaStep.READ;
+      case 12, PGW_UPDATE -> AaaStep.READ;
       default -> throw type.failure(Result.ERROR_IN_ASSIGNMENT_TYPE);
     };
   }

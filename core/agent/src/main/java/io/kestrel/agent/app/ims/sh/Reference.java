@@ -15,7 +15,7 @@ enum Reference {
   SMS_REGISTRATION_INFO(24, null),
   TADS_INFORMATION(26, null),
   STN_SR(27, null),
-  /** We never have it, but a continuity server asks for it together with the STN-SR. */
+
   UE_SRVCC_CAPABILITY(28, null),
   IMSI(32, null),
   /** Any other. */

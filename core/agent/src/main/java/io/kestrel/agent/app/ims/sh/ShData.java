@@ -12,6 +12,7 @@ import io.kestrel.protocol.ImsRegistration;
 import io.kestrel.protocol.Notice;
 import io.kestrel.protocol.RepositoryData;
 import io.kestrel.protocol.ShAnswer;
+import io.kestrel.protocol.Srvcc;
 import io.kestrel.protocol.Xml;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -71,7 +72,7 @@ final class ShData {
                     : Reference.IMS_PUBLIC_IDENTITY,
                 "PublicIdentifiers");
           }
-          data.stored(found.data(), false);
+          data.stored(found.data(), found.srvcc(), false);
           data.extensions(3, () -> data.fromMme(found, report));
         });
   }
@@ -81,7 +82,7 @@ final class ShData {
     data.put(
         out,
         () -> {
-          data.stored(changed.now(), true);
+          data.stored(changed.now(), Srvcc.UNKNOWN, true);
           // 6.1.4.1. A node of 0.8.1 says only that the subscription has ended.
           if (changed.identityGone() || (changed.ended() && changed.now().documents().isEmpty())) {
             data.extensions(
@@ -128,7 +129,7 @@ final class ShData {
     }
   }
 
-  private void stored(ImsData data, boolean isChange) {
+  private void stored(ImsData data, Srvcc srvcc, boolean isChange) {
     for (RepositoryData document : data.documents()) {
       group(
           "RepositoryData",
@@ -166,7 +167,7 @@ final class ShData {
               3,
               () -> {
                 smsRegistration(data);
-                group(EXTENSION, () -> continuity(data));
+                group(EXTENSION, () -> continuity(data, srvcc));
               });
         });
   }
@@ -181,11 +182,14 @@ final class ShData {
     }
   }
 
-  private void continuity(ImsData data) {
+  private void continuity(ImsData data, Srvcc srvcc) {
     if (wanted.contains(Reference.STN_SR) && data.stnSr() != Digits.NONE) {
       leaf("STN-SR", Digits.unpack(data.stnSr()));
     } else {
       absent(Reference.STN_SR, "STN-SR");
+    }
+    if (wanted.contains(Reference.UE_SRVCC_CAPABILITY) && srvcc != Srvcc.UNKNOWN) {
+      leaf("UE-SRVCC-Capability", srvcc == Srvcc.SUPPORTED ? 1 : 0);
     }
   }
 

@@ -1,0 +1,140 @@
+package io.kestrel.state.eps;
+
+import io.kestrel.codec.Decoder;
+import io.kestrel.codec.Encoder;
+import io.kestrel.protocol.Apn;
+import io.kestrel.protocol.Attribute;
+import io.kestrel.protocol.PdnGateway;
+import io.kestrel.protocol.Refusal;
+import io.kestrel.state.entry.Applying;
+import io.kestrel.state.part.Chunks;
+import io.kestrel.state.table.Blobs;
+import io.kestrel.store.Memory;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The PDN gateways that MMEs and AAA servers have chosen, so that a session survives a move between
+ * LTE and Wi-Fi (TS 29.272 5.2.5.1.3).
+ */
+final class PdnGateways {
+  // The kinds of its chunks.
+  private static final int ROWS = 244;
+  private static final int LISTS = 245;
+
+  /** A phone has no more sessions at once, as a rule. The oldest gateway makes room. */
+  private static final int MAX_EACH = 8;
+
+  private final EpsPart state;
+
+  /** By row: the index of the last report, and then the gateways, oldest first. */
+  private final Blobs lists;
+
+  /** The rows that have a list. It spares the usual ULR a search. */
+  private final BitSet listed = new BitSet();
+
+  PdnGateways(EpsPart state, Memory memory) {
+    this.state = state;
+    lists = new Blobs(LISTS, memory);
+  }
+
+  List<PdnGateway> of(int row) {
+    if (!listed.get(row)) {
+      return List.of();
+    }
+    var in = new Decoder(lists.get(row));
+    in.skip(Long.BYTES);
+    return in.getAll(PdnGateway::decode);
+  }
+
+  /**
+   * Why a report must not be stored, or null.
+   *
+   * @param sentAfter the last entry that is known to be older than the report
+   */
+  @Nullable Refusal refusal(int row, PdnGateway report, long sentAfter) {
+    String apn = apnOf(row, report);
+    if (apn == null) {
+      return Refusal.APN_NOT_SUBSCRIBED;
+    }
+    boolean overtaken = listed.get(row) && new Decoder(lists.get(row)).getLong() > sentAfter;
+    return overtaken && changes(row, report.forApn(apn)) ? Refusal.OLD_COPY : null;
+  }
+
+  /** Call it only for a report without a refusal. Returns whether it changed anything. */
+  boolean store(Applying entry, int row, PdnGateway report) {
+    PdnGateway named = report.forApn(Objects.requireNonNull(apnOf(row, report)));
+    boolean changes = changes(row, named);
+    List<PdnGateway> all = new ArrayList<>(of(row));
+    if (changes) {
+      all.removeIf(each -> each.apn().equals(named.apn()));
+      if (!named.isEmpty()) {
+        all.add(named);
+      }
+      if (all.size() > MAX_EACH) {
+        all.removeFirst();
+      }
+    }
+    lists.put(row, Encoder.bytesOf(out -> out.putLong(entry.index()).putAll(all, out::put)));
+    listed.set(row);
+    return changes;
+  }
+
+  void clear(int row) {
+    if (listed.get(row)) {
+      lists.remove(row);
+      listed.clear(row);
+    }
+  }
+
+  void save(Chunks chunks) {
+    lists.save(chunks);
+    if (!listed.isEmpty()) {
+      chunks.add(ROWS, out -> RowSets.put(listed, out));
+    }
+  }
+
+  boolean load(int kind, Decoder in) {
+    if (kind == ROWS) {
+      listed.or(RowSets.rowsIn(in));
+      return true;
+    }
+    return lists.load(kind, in);
+  }
+
+  long bytes() {
+    return lists.bytes();
+  }
+
+  void close() {
+    lists.close();
+  }
+
+  private boolean changes(int row, PdnGateway named) {
+    return named.isEmpty()
+        ? of(row).stream().anyMatch(each -> each.apn().equals(named.apn()))
+        : !of(row).contains(named);
+  }
+
+  /** In lower case. Null unless the subscriber has the APN, and the operator gave it no gateway. */
+  private @Nullable String apnOf(int row, PdnGateway report) {
+    List<Apn> apns = state.profileOf(row).apns();
+    return apns.stream()
+        .filter(apn ->
+            report.apn().isEmpty()
+                ? apn.contextId() == report.contextId() && !apn.name().equals(Apn.WILDCARD)
+                : apn.name().equalsIgnoreCase(report.apn()))
+        .findFirst()
+        .or(() ->
+            apns.stream()
+                .filter(apn -> apn.name().equals(Apn.WILDCARD) && !report.apn().isEmpty())
+                .findFirst())
+        .filter(apn -> !apn.attributes().has(Attribute.GATEWAY))
+        .map(apn -> (report.apn().isEmpty() ? apn.name() : report.apn()).toLowerCase(Locale.ROOT))
+        .orElse(null);
+  }
+}
