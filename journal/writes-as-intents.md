@@ -41,7 +41,7 @@ That was once rejected because two writes with one ETag would both win. Such a w
 **Backups.** A site that is alone mends its copy from the steps that both partitions keep. GIVE also hands over the steps by which the service came to the old SIM, so the last SIM of a chain mends the whole chain.
 
 We had meant to drop the [three pauses](backup-cut.md) too, by mending every backup so. That lost on paper. A row in a backup has no version to hold against a step, a round has only the rows that changed, and full backups, followers and exports would each need the rule.
-The pauses are a few lines, and the lock now enforces the last of them on everybody. So a swap is no quicker.
+The pauses are a few lines, and the lock now enforces the last of them on everybody. So a swap is hardly quicker.
 
 **Upgrades.** The steps need level 9, and swaps get 503 until then. As a partition reaches level 9, each reservation of 0.8.1 becomes an intent with no version for the old SIM. INQUIRE then goes on if that SIM is `swapping`, and otherwise the new SIM is released.
 Until then an upgraded agent only waits for such SIMs. A restore or an import can still leave a SIM `swapping` with no intent. It is not locked, and its repeat is an ordinary swap.
@@ -52,7 +52,7 @@ A new number could be an intent too. But a claim is only a hint until the record
 
 ## A write is one entry, and takes no turn
 
-This part is not built yet. The plan was an entry that the state machine merges into the row, which keeps its last writer's stamp.
+The plan was an entry that the state machine merges into the row, which keeps its last writer's stamp.
 
 | Option | Verdict |
 |---|---|
@@ -62,6 +62,31 @@ This part is not built yet. The plan was an entry that the state machine merges 
 
 What goes is the waiting: announcements, tickets, deferred entries, and each replica's list of who waits. A write yields to a later one that has taken effect, and otherwise tries again.
 So of two writes that reach different agents within a round trip or two, the earlier can get 503. Writes at one agent queue there, in the order of their arrival, before their first reading.
+
+That queue also mends a bug: a refusal on the first reading, such as a 404, had not waited for an earlier write.
+
+We first let stamps decide alone. The simulator then had a write that was held up for a second undo one that had reached another agent in the same millisecond, in 6 of 240 seeds. So a single write that was not ready within half a second still yields to everything since its arrival.
+
+**The cost.** In the simulator, nine writers at three sites wrote one subscriber without a break. Of their 45 writes, 8 to 12 yielded in each of 12 runs, where 0.8.1 stored all. At one agent none yields.
+
+**Shared addresses.** A restore's rows that name one address ran one after another, since each would void the others' puts by taking the claim over. They now take no claim over, join the further holders at once, and so need no order. With 80 holders, a restore went from 63 s to 3.1 s.
+
+## Results
+
+These are from one run each, on the same crowded cores, half an hour apart. So only the differences of whole round trips mean much.
+
+| | 0.8.1 | Now |
+|---|---|---|
+| PUT of a new subscriber | 158 ms | 138 ms |
+| The same without a number | 150 ms | 73 ms |
+| PATCH of a bar | 263 ms | 190 ms |
+| PATCH of a number | 263 ms | 250 ms |
+| A swap | 2,479 ms | 2,120 ms |
+| PUT of a profile | 648 ms | 581 ms |
+| A load of 100,000 new rows | 2.8 s | 3.1 s |
+| The restore of those | 8.5 s | 6.3 s |
+
+A bar misses the goal of two round trips. It is stored after one, and the news that the third site has it still [rides on heartbeats](round-trips-of-a-write.md).
 
 ## The catalogue has one writer
 

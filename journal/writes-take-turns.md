@@ -1,5 +1,7 @@
 # Writes take turns in the order of their arrival
 
+Release 0.9.0 has kept the stamps, and [dropped the waiting](writes-as-intents.md#a-write-is-one-entry-and-takes-no-turn).
+
 ## The problem
 
 A write without an ETag may have been given up unseen, and its caller may have made a later one. Three timers guarded against that, and each was wrong one way or the other.

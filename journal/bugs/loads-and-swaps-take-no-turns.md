@@ -12,6 +12,8 @@ The first two cases are **fixed**, and were never released. The third is **open*
 
 **Fix.** A row and a swap's first steps carry their age beside their stamp. They are deferred while an earlier single write waits. They then pass the single writes that have a lower stamp and, by the replica's own clock, arrived no more than half a second after them (`WriteTurns.follow`). That is the rule of a single write that has lost a race.
 
+Since [writes take no turns](../writes-as-intents.md), a row or a swap waits only in its own agent's queue, and passes lower stamps as any write does.
+
 **Cost.** A row's entry has 8 more bytes. A row or a swap can wait up to 3.5 s for a write whose body stalls.
 
 **What lost, on paper.**
@@ -20,4 +22,4 @@ The first two cases are **fixed**, and were never released. The third is **open*
 - Letting rows and swaps pass every lower stamp trusts stamps alone. They mislead while an agent has yet to hear the cluster's time.
 - An announcement of the swap lapses after 3.5 s, and a break can take 15.
 
-**What a fix could be.** Rows and a swap's first steps get a whole [turn](../writes-take-turns.md), with an age, and a waiting swap renews its announcement.
+**What a fix could be.** A swap holds its SIMs in its agent's queue until it is decided.

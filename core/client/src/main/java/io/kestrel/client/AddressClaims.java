@@ -25,6 +25,7 @@ final class AddressClaims {
   private final long imsi;
   private final boolean mayShare;
   private final Consumer<Answer> done;
+  private boolean takesOver = true;
   private int races;
 
   /** An address that it may share is left with its other holder's claim. */
@@ -33,6 +34,12 @@ final class AddressClaims {
     this.imsi = imsi;
     this.mayShare = mayShare;
     this.done = done;
+  }
+
+  /** For the rows of a restore, which are sent together and would void each other's puts. */
+  AddressClaims takingNone() {
+    takesOver = false;
+    return this;
   }
 
   void claim(List<StaticAddress> addresses) {
@@ -54,6 +61,8 @@ final class AddressClaims {
             next.run();
           } else if (claim.imsi() == imsi) {
             furtherHolders(fixed, next).search();
+          } else if (!takesOver) {
+            furtherHolders(fixed, next).join();
           } else if (++races > MAX_RACES) {
             done.accept(Refusal.BUSY.answer());
           } else {

@@ -9,6 +9,7 @@ public final class Arrival {
   final NodeClient client;
   public final long nanos;
   private final LongSupplier ageNanos;
+  private boolean inTime;
   private long stamp = ClusterClock.NONE;
 
   /** {@code nanos} is by the client's clock. */
@@ -37,7 +38,18 @@ public final class Arrival {
   }
 
   /** That of an attempt which is sent now. */
-  public Turn turn(int flags) {
-    return Turn.of(nanos, ageNanos(), flags, stamp());
+  public Turn turn() {
+    return Turn.of(nanos, ageNanos(), inTime ? Turn.IN_TIME : 0, stamp());
+  }
+
+  /** Has this agent's later requests for a key wait, until the result is run. */
+  public Runnable hold(long key) {
+    return client.writes.enter(key, this);
+  }
+
+  /** Waits for this agent's earlier requests that hold a key. */
+  public void await(long key, Runnable then) {
+    inTime |= ageNanos() <= client.timings().stragglerNanos();
+    client.writes.await(key, this, then);
   }
 }

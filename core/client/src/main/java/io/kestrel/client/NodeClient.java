@@ -49,6 +49,7 @@ public final class NodeClient implements Core {
   private final Dispatcher dispatcher;
   private final Window window;
   private final ReadPace readPace;
+  final WriteQueue writes = new WriteQueue(this);
   private final ClusterLevel level = new ClusterLevel(_ -> {});
   private final ClusterClock clusterClock = new ClusterClock();
   private final ListeningClock listening = new ListeningClock();

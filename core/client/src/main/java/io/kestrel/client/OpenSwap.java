@@ -4,6 +4,7 @@ import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.Provision;
 import io.kestrel.protocol.Refusal;
 import io.kestrel.protocol.Request;
+import io.kestrel.protocol.Subscriber;
 import io.kestrel.protocol.SubscriberState;
 import io.kestrel.protocol.SwapIntent;
 import io.kestrel.protocol.SwapIntent.Step;
@@ -57,10 +58,8 @@ final class OpenSwap {
   }
 
   private void dated(Step step, Writer writer, SubscriberState read, Consumer<Answer> then) {
-    writer.date(
-        read.subscriber().imsi(),
-        date -> send(step, null, 0, date.over(read.subscriber()).in(writer.turn()), then),
-        _ -> fail());
+    Subscriber sim = read.subscriber();
+    send(step, null, 0, writer.date(sim.imsi(), WriteDate.PROMPT.over(sim)), then);
   }
 
   private void onGiven(Answer answer) {

@@ -14,7 +14,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -44,6 +43,7 @@ public final class Provisioning {
   private final BooleanSupplier wanted;
   private final Writer writer;
   private boolean sharesAddresses;
+  private boolean wasVoided;
 
   /** Holds while nothing has been written since this was read, even if history was lost. */
   public static Condition asRead(@Nullable SubscriberState read) {
@@ -177,7 +177,7 @@ public final class Provisioning {
       }
 
       @Override
-      void meetSwap(SubscriberState stored) {
+      void writeOnceFree(SubscriberState stored) {
         writeOn(stored.version()); // A lock does not cover the claims.
       }
 
@@ -203,16 +203,14 @@ public final class Provisioning {
       @Override
       void writeOn(int version) {
         // Also where there is none, to void a creation that is still on its way.
-        onceHeard(() ->
-            commit(new Provision.Delete(imsi, version, usedSeq, client.isRoutedAway(imsi))::dated));
+        commit(new Provision.Delete(imsi, version, usedSeq, client.isRoutedAway(imsi)));
       }
     }.begin();
   }
 
-  /** Has later writes of a subscriber wait for this request, until the result is run. */
-  public Runnable announce(long imsi) {
-    Announcement announcement = writer.announcement(imsi);
-    return announcement == null ? () -> {} : announcement.begin();
+  /** A request makes its first reading once this agent's earlier writes of the SIM have ended. */
+  public void awaitTurn(long imsi, Runnable then) {
+    writer.arrival.await(imsi, then);
   }
 
   /** Reads a version and writes on it, again if another writer comes between. */
@@ -222,7 +220,7 @@ public final class Provisioning {
     private final SwapLocks locks = new SwapLocks(client);
     private Consumer<Answer> done;
     private int races;
-    private WriteDate date = writer.undated();
+    private WriteDate basis = WriteDate.PROMPT;
     long storedMsisdn = Digits.NONE;
     List<StaticAddress> storedAddresses = List.of();
 
@@ -235,29 +233,20 @@ public final class Provisioning {
     abstract void writeOn(int version);
 
     /** A write that finds its SIM in a swap comes after that swap. */
-    void meetSwap(SubscriberState stored) {
+    void writeOnceFree(SubscriberState stored) {
       locks.ifFree(
           stored.subscriber(), () -> writeOn(stored.version()), () -> read(true), this::giveUp);
     }
 
     final void begin() {
-      Runnable withdraw = announce(imsi);
+      Runnable withdraw = writer.isSingle() ? writer.arrival.hold(imsi) : () -> {};
       Consumer<Answer> caller = done;
       done =
           answer -> {
             withdraw.run();
             caller.accept(answer);
           };
-      read(false);
-    }
-
-    final void onceHeard(Runnable next) {
-      Announcement announcement = writer.announcement(imsi);
-      if (announcement == null) {
-        next.run();
-      } else {
-        announcement.onceHeard(next);
-      }
+      awaitTurn(imsi, () -> read(false));
     }
 
     final void read(boolean fresh) {
@@ -276,23 +265,18 @@ public final class Provisioning {
           });
     }
 
-    final void commit(Function<WriteDate, Request> write) {
-      call(
-          write.apply(date.in(writer.turn())),
-          answer -> {
-            if (Refusal.CONFLICT.matches(answer)) {
-              onLost();
-            } else if (Refusal.STRAGGLER.matches(answer)) {
-              writer.askEverySite(imsi, () -> read(true), () -> done.accept(answer));
-            } else {
-              done.accept(answer);
-            }
-          });
+    final void commit(Provision.Dated write) {
+      Runnable send = () -> call(write.dated(writer.date(imsi, basis)), this::onOutcome);
+      writer.onceDated(imsi, send, this::giveUp);
     }
 
-    private void onLost() {
-      writer.onLost(date);
-      if (writer.awaitsItsTurn()) {
+    private void onOutcome(Answer answer) {
+      if (Refusal.STRAGGLER.matches(answer)) {
+        writer.askEverySite(imsi, () -> read(true), () -> done.accept(answer));
+      } else if (!Refusal.CONFLICT.matches(answer)) {
+        done.accept(answer);
+      } else if (writer.isSingle() && writer.arrival.ageNanos() < Writer.PATIENCE_NANOS) {
+        wasVoided = true;
         read(true);
       } else {
         afterRace(() -> read(true));
@@ -323,27 +307,17 @@ public final class Provisioning {
         read(true);
         return;
       }
-      writer.onRead(version);
       if (!holds) {
         giveUp(Refusal.CONFLICT.answer());
       } else if (!wanted.getAsBoolean()) {
         giveUp(Refusal.BUSY.answer());
       } else {
-        boolean inASwap = stored != null && isInASwap(stored.subscriber());
-        if (inASwap) {
-          writer.onSwapMet(imsi);
+        basis = WriteDate.PROMPT.over(stored == null ? null : stored.subscriber());
+        if (stored == null) {
+          writeOn(version);
+        } else {
+          writeOnceFree(stored);
         }
-        writer.date(
-            imsi,
-            dated -> {
-              date = dated.over(stored == null ? null : stored.subscriber());
-              if (stored != null && inASwap) {
-                meetSwap(stored);
-              } else {
-                writeOn(version);
-              }
-            },
-            this::giveUp);
       }
     }
   }
@@ -387,16 +361,15 @@ public final class Provisioning {
       Consumer<Answer> next =
           claimed -> {
             if (claimed instanceof Answer.Done) {
-              onceHeard(() ->
-                  newClaims()
-                      .confirm(() -> commit(put::dated), () -> giveUp(Refusal.BUSY.answer())));
+              newClaims().confirm(() -> commit(put), () -> giveUp(Refusal.BUSY.answer()));
             } else {
               giveUp(claimed);
             }
           };
       List<StaticAddress> added = new ArrayList<>(subscriber.staticAddresses());
       added.removeAll(storedAddresses);
-      new AddressClaims(client, subscriber.imsi(), sharesAddresses, next).claim(added);
+      var claims = new AddressClaims(client, subscriber.imsi(), sharesAddresses, next);
+      (sharesAddresses ? claims.takingNone() : claims).claim(added);
     }
 
     private NewClaims newClaims() {
@@ -414,7 +387,8 @@ public final class Provisioning {
           answer -> {
             if (!(answer instanceof Answer.Claim claim)) {
               giveUp(answer);
-            } else if (claim.imsi() != subscriber.imsi() && writer.takeLoss()) {
+            } else if (claim.imsi() != subscriber.imsi() && wasVoided) {
+              wasVoided = false;
               // Otherwise each could void the other's put, again and again.
               client.afterSwapPause(() -> afterRace(() -> takeOver(claim, version)));
             } else if (claim.imsi() != subscriber.imsi()) {

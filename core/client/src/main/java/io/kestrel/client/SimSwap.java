@@ -71,10 +71,8 @@ public final class SimSwap {
       attempt(unfinished, done);
       return;
     }
-    // A date that is asked for late errs on the early side.
-    writer.date(oldImsi, _ -> {}, _ -> {});
-    writer.date(newImsi, _ -> {}, _ -> {});
-    SwapBreak.await(arrival, () -> read(done));
+    Runnable begin = () -> SwapBreak.await(arrival, () -> read(done));
+    arrival.await(oldImsi, () -> arrival.await(newImsi, begin));
   }
 
   /** Empty if it is the caller's condition that does not hold. */

@@ -14,10 +14,17 @@ public sealed interface Provision extends Request {
    */
   int VERSIONS_OF_A_LIFE = 100_000;
 
+  /** A write of one subscriber, which yields to those that arrived later. */
+  sealed interface Dated extends Provision, Keyed, EpsChange permits Put, Delete, Swap {
+    WriteDate date();
+
+    Dated dated(WriteDate next);
+  }
+
   /**
    * Claims a number if it is free, is already this subscriber's, or its claim has the given
    * version. Answered with the {@link Answer.Claim} that then stands. Each success raises its
-   * version. One that is out of its turn is refused as a conflict.
+   * version.
    */
   record ClaimNumber(long msisdn, long imsi, int takeOverVersion, Turn turn)
       implements Provision, Keyed, CommonChange {
@@ -26,10 +33,6 @@ public sealed interface Provision extends Request {
 
     public ClaimNumber(long msisdn, long imsi, int takeOverVersion) {
       this(msisdn, imsi, takeOverVersion, Turn.NONE);
-    }
-
-    public ClaimNumber in(Turn next) {
-      return new ClaimNumber(msisdn, imsi, takeOverVersion, next);
     }
 
     @Override
@@ -130,7 +133,7 @@ public sealed interface Provision extends Request {
       boolean routedAway,
       WriteDate date,
       int otherVersion)
-      implements Provision, Keyed, EpsChange {
+      implements Dated {
     /** The date has the lower fields. */
     private static final int OTHER_VERSION = 6;
 
@@ -146,6 +149,7 @@ public sealed interface Provision extends Request {
       this(subscriber, expectedVersion, false);
     }
 
+    @Override
     public Put dated(WriteDate next) {
       return new Put(subscriber, expectedVersion, routedAway, next, otherVersion);
     }
@@ -195,7 +199,8 @@ public sealed interface Provision extends Request {
       Answer.@Nullable Given given,
       int takenVersion,
       WriteDate date)
-      implements Provision, Keyed, EpsChange {
+      implements Dated {
+    @Override
     public Swap dated(WriteDate next) {
       return new Swap(intent, step, routedAway, given, takenVersion, next);
     }
@@ -262,7 +267,7 @@ public sealed interface Provision extends Request {
    *     and cancels at no MME.
    */
   record Delete(long imsi, int expectedVersion, long usedSeq, boolean routedAway, WriteDate date)
-      implements Provision, Keyed, EpsChange {
+      implements Dated {
     public static final long NO_SEQ = -1;
 
     public Delete(long imsi, int expectedVersion, long usedSeq, boolean routedAway) {
@@ -277,6 +282,7 @@ public sealed interface Provision extends Request {
       this(imsi, expectedVersion, NO_SEQ);
     }
 
+    @Override
     public Delete dated(WriteDate next) {
       return new Delete(imsi, expectedVersion, usedSeq, routedAway, next);
     }
@@ -346,13 +352,13 @@ public sealed interface Provision extends Request {
   }
 
   /**
-   * Tells one replica that a write has reached its agent, so that later ones wait for it. Without
-   * {@link Turn#PERSISTS}, it says that they need not. The answer is a conflict if an earlier write
-   * waits. It needs level 8.
-   *
-   * @param ofClaim whether the key is a claim's, and no IMSI
+   * With the key {@link #SWAP_BREAK}, it asks one replica for a break in swaps if it has {@link
+   * Turn#PERSISTS}, and is refused as a conflict during one. Release 0.8.1 announces its other
+   * writes so too, which has no effect. It needs level 8.
    */
   record Announce(long key, boolean ofClaim, Turn turn) implements Provision, Keyed {
+    public static final long SWAP_BREAK = Digits.keyOf("a break in swaps");
+
     @Override
     public Operation operation() {
       return Operation.ANNOUNCE_WRITE;

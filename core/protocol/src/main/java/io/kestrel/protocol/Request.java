@@ -36,9 +36,7 @@ public sealed interface Request extends Encodable
           Provision.Disown,
           Provision.Announce,
           Provision.Get,
-          Provision.Put,
-          Provision.Swap,
-          Provision.Delete,
+          Provision.Dated,
           Maintenance.Renew,
           Maintenance.Cancel {
     long key();
@@ -100,7 +98,6 @@ public sealed interface Request extends Encodable
   /** A change that the rules of S6a and S6c apply. */
   sealed interface EpsChange extends Change
       permits UpdateLocation,
-          Provision.Swap,
           EnforceBar,
           NoteDenial,
           RegisteredElsewhere,
@@ -110,8 +107,7 @@ public sealed interface Request extends Encodable
           Retransmitted,
           PeerReport,
           Provision.Disown,
-          Provision.Put,
-          Provision.Delete,
+          Provision.Dated,
           Provision.PutProfile,
           Provision.DeleteProfile,
           Maintenance.Forget,

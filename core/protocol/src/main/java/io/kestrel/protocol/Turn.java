@@ -1,25 +1,23 @@
 package io.kestrel.protocol;
 
 /**
- * Tells the replicas when a write of the API arrived, so that rivals take effect in that order. It
- * needs level 8.
+ * When a write of the API arrived at its agent, so that it undoes none that arrived later. It needs
+ * level 8.
  *
- * @param ticket the same in all attempts of one request, or 0 if it takes no turn
+ * @param ticket 0 for a load's row or a swap's step. Only release 0.8.1 tells others apart.
  * @param ageMillis how long its agent had had the request when it sent this attempt
- * @param stamp the {@link ClusterClock}'s time at its arrival. A load's rows and a swap's first
- *     steps have it and an age, but no ticket: they wait for earlier writes, and none waits for
- *     them.
+ * @param stamp the {@link ClusterClock}'s time at its arrival
  */
 public record Turn(int ticket, int ageMillis, int flags, long stamp) {
   public static final Turn NONE = new Turn(0, 0, 0, ClusterClock.NONE);
 
-  /** It tries again if it loses, so later writes wait for it. */
+  /** In an {@link Provision.Announce}, it asks others to wait. */
   public static final int PERSISTS = 1;
 
-  /** It has lost a race that it entered in time. */
-  public static final int RACED = 1 << 1;
+  /** It was ready within half a second of its arrival, so it may pass the writes that it races. */
+  public static final int IN_TIME = 1 << 1;
 
-  /** Its replica knows of an earlier write that still waits. It is refused as a conflict. */
+  /** A replica of release 0.8.1 has put it off. Its entry is refused as a conflict. */
   public static final int DEFERRED = 1 << 2;
 
   private static final int FLAG_BITS = 3;
@@ -31,14 +29,14 @@ public record Turn(int ticket, int ageMillis, int flags, long stamp) {
         (int) ticket | 1, Math.clamp(ageNanos / MILLI, 0, MAX_AGE_MILLIS), flags, stamp);
   }
 
-  public static Turn withoutTicket(long ageNanos, long stamp) {
-    return new Turn(0, of(0, ageNanos, 0, stamp).ageMillis, 0, stamp);
-  }
-
   public static Turn unpack(long bits, long stamp) {
     int low = (int) bits;
     return new Turn(
         (int) (bits >>> Integer.SIZE), low >>> FLAG_BITS, low & (1 << FLAG_BITS) - 1, stamp);
+  }
+
+  public Turn withoutTicket() {
+    return new Turn(0, ageMillis, flags, stamp);
   }
 
   /** All but the stamp. */
@@ -56,10 +54,6 @@ public record Turn(int ticket, int ageMillis, int flags, long stamp) {
 
   public boolean has(int flag) {
     return (flags & flag) != 0;
-  }
-
-  public Turn with(int flag) {
-    return new Turn(ticket, ageMillis, flags | flag, stamp);
   }
 
   /** It arrived no sooner, if this attempt was sent no sooner than that. */

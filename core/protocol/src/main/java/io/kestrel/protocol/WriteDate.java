@@ -24,10 +24,10 @@ public record WriteDate(long index, int writer, long basis, Turn turn) {
   /** The writer of every step of a SIM swap. */
   public static final int SWAP = (1 << WRITER_BITS) - 1;
 
-  /** As {@link #NOBODY}, but it does not yield to a {@link #SWAP}. It needs level 8. */
+  /** As {@link #NOBODY}, but it does not yield to a {@link #SWAP}. Only release 0.8.1 sends it. */
   public static final int AFTER_SWAP = SWAP + 1;
 
-  /** That of a write which yields to nothing. */
+  /** That of a write which yields to nothing, unless its replica dates it by its {@link Turn}. */
   public static final WriteDate PROMPT = new WriteDate(Long.MAX_VALUE, NOBODY);
 
   private static final int INDEX = 1;
@@ -44,19 +44,9 @@ public record WriteDate(long index, int writer, long basis, Turn turn) {
     return new WriteDate(index, writer, basis, next);
   }
 
-  /** The same, but it yields to no entry up to this one. */
-  public WriteDate past(long entry) {
-    return new WriteDate(Math.max(index, entry), writer, basis, turn);
-  }
-
-  /** The same, but one that is prompt yields to the writes after this entry. */
-  public WriteDate promptUpTo(long entry) {
-    return isPrompt() ? new WriteDate(entry, writer, basis, turn) : this;
-  }
-
-  /** The same, but it yields to every write after this entry, even to a swap's. */
-  public WriteDate yieldingAfter(long entry) {
-    return new WriteDate(entry, NOBODY, basis, turn);
+  /** The same, but it yields to the writes after this entry. */
+  public WriteDate after(long entry) {
+    return new WriteDate(entry, writer == AFTER_SWAP ? NOBODY : writer, basis, turn);
   }
 
   public boolean isPrompt() {

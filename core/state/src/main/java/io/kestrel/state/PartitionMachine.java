@@ -91,7 +91,7 @@ public final class PartitionMachine implements StateMachine<Answer> {
   private Answer execute(Command command) {
     switch (command) {
       case Command.Call call -> {
-        return Turns.apply(state, entry, call.request(), dating);
+        return Stamps.apply(state, entry, call.request(), dating);
       }
       case Command.Register register -> {
         return state.eps.registrations.register(entry, register);
@@ -167,8 +167,8 @@ public final class PartitionMachine implements StateMachine<Answer> {
   }
 
   private PartitionState begun(PartitionState fresh) {
-    fresh.writeOrder.begin(dating.nowNanos());
-    fresh.claimOrder.begin(dating.nowNanos());
+    fresh.writeStamps.begin(dating.nowNanos());
+    fresh.claimStamps.begin(dating.nowNanos());
     return fresh;
   }
 

@@ -39,8 +39,8 @@ public final class PartitionState {
   public final ServingPart serving;
 
   // These two are each replica's own.
-  public final WriteOrder writeOrder = new WriteOrder();
-  public final WriteOrder claimOrder = new WriteOrder();
+  public final RecentStamps writeStamps = new RecentStamps();
+  public final RecentStamps claimStamps = new RecentStamps();
 
   Level level = Level.OLDEST;
   int drainedSites;
@@ -140,6 +140,12 @@ public final class PartitionState {
   /** No later entry has ended this SIM's keys. See {@link EndedKeys}. */
   public long endedKeysIndex(long imsi) {
     return endedKeys.indexOf(imsi);
+  }
+
+  /** The entry of a subscriber's last put or deletion, or 0. */
+  public long lastWriteIndex(long imsi) {
+    int row = subscribers.index.find(imsi);
+    return row == SubscriberTable.NO_ROW ? 0 : subscribers.lastWrites.index(row);
   }
 
   public TokenList tokens() {

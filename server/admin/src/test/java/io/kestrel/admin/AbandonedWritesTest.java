@@ -152,8 +152,7 @@ class AbandonedWritesTest {
     finalizeUpgrade();
     try (Socket proxy = send(method, ALICE, method.equals("DELETE") ? "" : UNBARRED)) {
       agent.awaitCall();
-      node.store(BARRED);
-      Thread.sleep(600);
+      node.storeForALaterRequest(BARRED);
       finish();
       assertThat(new String(proxy.getInputStream().readNBytes(12), UTF_8)).endsWith("503");
     }

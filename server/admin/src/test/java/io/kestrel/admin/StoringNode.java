@@ -40,6 +40,7 @@ final class StoringNode extends PlayedNode {
   private final List<Long> log = new CopyOnWriteArrayList<>();
 
   private final Map<Long, Long> claimArrivals = new ConcurrentHashMap<>();
+  private final Set<Long> overtaken = ConcurrentHashMap.newKeySet();
   private final Topology topology;
 
   StoringNode(NodeClient client) {
@@ -59,6 +60,12 @@ final class StoringNode extends PlayedNode {
   /** Writes a record on whatever version it has. */
   Answer.Stored store(Subscriber subscriber) {
     return store(subscriber, WriteDate.NOBODY);
+  }
+
+  /** The same for a request that arrived after all others. */
+  void storeForALaterRequest(Subscriber subscriber) {
+    overtaken.add(subscriber.imsi());
+    store(subscriber);
   }
 
   private Answer.Stored store(Subscriber subscriber, int writer) {
@@ -161,6 +168,9 @@ final class StoringNode extends PlayedNode {
   }
 
   private boolean isOvertaken(long imsi, WriteDate date) {
+    if (overtaken.contains(imsi)) {
+      return date.turn().isStamped();
+    }
     WriteDate last = written.get(imsi);
     return last != null
         && last.index() > date.index()

@@ -19,6 +19,7 @@ import io.kestrel.protocol.Selection;
 import io.kestrel.protocol.SimStatus;
 import io.kestrel.protocol.Subscriber;
 import io.kestrel.protocol.Topology;
+import io.kestrel.protocol.Turn;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.Socket;
@@ -556,6 +557,21 @@ class WritesTest {
       Thread.sleep(Duration.ofNanos(3 * client.timings().callNanos()));
       assertThat(sendBody(second, "{}")).contains("HTTP/1.1 200");
     }
+  }
+
+  @Test
+  void aWriteThatQueuesBehindASlowOneIsStillInTime() throws Exception {
+    finalizeUpgrade();
+    try (Socket first = sendHead("subscribers/" + OTHER_IMSI, "{}")) {
+      var second = send("PATCH", "subscribers/" + OTHER_IMSI, "{'barred': true}");
+      Thread.sleep(1500); // A request's age is by the real clock.
+      assertThat(sendBody(first, "{}")).contains("HTTP/1.1 201");
+      assertThat(second.join().statusCode()).isEqualTo(200);
+    }
+    var last =
+        (Provision.Put)
+            node.served.stream().filter(Provision.Put.class::isInstance).toList().getLast();
+    assertThat(last.date().turn().has(Turn.IN_TIME)).isTrue();
   }
 
   private Cluster cluster() {

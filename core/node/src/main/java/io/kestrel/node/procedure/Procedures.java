@@ -16,7 +16,6 @@ import io.kestrel.protocol.Provision;
 import io.kestrel.protocol.Refusal;
 import io.kestrel.protocol.Request;
 import io.kestrel.protocol.ServingRequest;
-import io.kestrel.protocol.Turn;
 import io.kestrel.state.entry.Command;
 import java.util.ArrayList;
 import java.util.List;
@@ -41,7 +40,7 @@ public final class Procedures {
 
   private final LocationUpdates updates;
   private final SmsRouting routing;
-  private final WriteTurns turns;
+  private final WriteDates dates;
   private final ImsAuthentication imsAuthentication;
   private final EapAuthentication eapAuthentication;
   private final IntToLongFunction nextSeq;
@@ -62,7 +61,7 @@ public final class Procedures {
     this.routes = routes;
     updates = new LocationUpdates(context, log);
     routing = new SmsRouting(context, log);
-    turns = new WriteTurns(context, log);
+    dates = new WriteDates(context, log);
     imsAuthentication = new ImsAuthentication(context, log, authentication);
     eapAuthentication = new EapAuthentication(context, log, this::assignAaa);
     nextSeq = row -> lane.shownSeq(row, log.state().subscribers.offset(row), log.state().epochs);
@@ -139,22 +138,17 @@ public final class Procedures {
               reply,
               () -> log.state().eps.records.items(get.selection(), context.level()));
       case Provision.DateWrite date ->
-          read(true, arrivedNanos, reply, () -> turns.date(date, arrivedNanos));
-      case Provision.Announce write -> reply.accept(turns.hear(write));
+          read(true, arrivedNanos, reply, () -> dates.date(date, arrivedNanos));
+      case Provision.Announce write -> reply.accept(dates.hear(write));
       case Provision.Put put ->
           provision(
-              turns.place(put, arrivedNanos),
+              dates.place(put, arrivedNanos),
               put.subscriber().keys().length > 0,
               arrivedNanos,
-              paced(put.key(), put.date().turn(), reply));
+              reply);
       case Provision.Delete delete ->
-          provision(
-              turns.place(delete, arrivedNanos),
-              true,
-              arrivedNanos,
-              paced(delete.key(), delete.date().turn(), reply));
-      case Provision.Swap step -> change(turns.place(step, arrivedNanos), arrivedNanos, reply);
-      case Provision.ClaimNumber claim -> change(turns.place(claim), arrivedNanos, reply);
+          provision(dates.place(delete, arrivedNanos), true, arrivedNanos, reply);
+      case Provision.Swap step -> change(dates.place(step, arrivedNanos), arrivedNanos, reply);
       case ImsRequest.Query query -> query(query, arrivedNanos, reply);
       case ImsRequest.Challenge mar ->
           behindRtr(
@@ -191,7 +185,7 @@ public final class Procedures {
   public void tick() {
     authentication.tick();
     updates.tick();
-    turns.tick();
+    dates.tick();
     if (!held.isEmpty()) {
       List<Held> due = new ArrayList<>();
       held.removeIf(one ->
@@ -316,20 +310,6 @@ public final class Procedures {
         });
   }
 
-  /**
-   * A write that has lost tries again at once, so it hears of that late while others come first.
-   */
-  private Consumer<Answer> paced(long imsi, Turn turn, Consumer<Answer> reply) {
-    BooleanSupplier due = () -> !turn.isStamped() || !turns.isBehind(imsi, turn);
-    return answer -> {
-      if (Refusal.CONFLICT.matches(answer) && !due.getAsBoolean()) {
-        hold(turns.restNanos(), due, () -> reply.accept(answer));
-      } else {
-        reply.accept(answer);
-      }
-    };
-  }
-
   private void read(
       boolean fresh, long arrivedNanos, Consumer<Answer> reply, Supplier<Answer> reader) {
     if (fresh) {
@@ -403,8 +383,8 @@ public final class Procedures {
    * Each site authenticates from its own copy, so a change waits briefly for the third as well. One
    * that may end a SIM's keys, or may repeat one that did, is not acknowledged without it.
    */
-  private <W extends Request.Change & Request.Keyed> void provision(
-      W request, boolean setsKeys, long arrivedNanos, Consumer<Answer> reply) {
+  private void provision(
+      Provision.Dated request, boolean setsKeys, long arrivedNanos, Consumer<Answer> reply) {
     change(
         request,
         arrivedNanos,

@@ -226,9 +226,11 @@ public class Cluster {
     return new Arrival(client, nanos, () -> System.nanoTime() - nanos);
   }
 
-  /** Announces a write for as long as the work takes. {@code announce} gives what ends that. */
-  public void announcing(Supplier<Runnable> announce, Runnable work) {
-    CompletableFuture<Runnable> end = CompletableFuture.supplyAsync(announce, reactor);
+  /** Has this agent's later requests for a key wait, for as long as the work takes. */
+  public void holding(long key, Caller caller, Runnable work) {
+    Arrival arrival = arrivalOf(caller);
+    CompletableFuture<Runnable> end =
+        CompletableFuture.supplyAsync(() -> arrival.hold(key), reactor);
     try {
       work.run();
     } finally {
@@ -237,11 +239,8 @@ public class Cluster {
   }
 
   /** For use inside an {@link Operation} alone. */
-  public Provisioning provisioning(Caller caller, boolean conditional) {
-    return new Provisioning(
-        client,
-        caller::isWaiting,
-        conditional ? Writer.conditional(arrivalOf(caller)) : Writer.single(arrivalOf(caller)));
+  public Provisioning provisioning(Caller caller) {
+    return new Provisioning(client, caller::isWaiting, Writer.single(arrivalOf(caller)));
   }
 
   /** The same for a bulk load, which calls it as it begins. */

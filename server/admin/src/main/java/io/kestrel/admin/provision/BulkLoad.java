@@ -8,7 +8,6 @@ import io.kestrel.api.BulkResult;
 import io.kestrel.api.RowErrors;
 import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.Refusal;
-import io.kestrel.protocol.Subscriber;
 import io.kestrel.protocol.SubscriberState;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -165,10 +164,9 @@ final class BulkLoad {
     this.patienceNanos = patience.toNanos();
   }
 
-  void add(long line, Subscriber subscriber, Operation operation) {
-    List<Long> numbers = subscriber.claimedKeys();
-    Row row = admit(new Row(line, new Write(subscriber.imsi(), numbers, operation)));
-    follow(lastByImsi.put(subscriber.imsi(), row), row);
+  void add(long line, long imsi, List<Long> numbers, Operation operation) {
+    Row row = admit(new Row(line, new Write(imsi, numbers, operation)));
+    follow(lastByImsi.put(imsi, row), row);
     for (long number : numbers) {
       row.sameNumber.add(lastByNumber.put(number, row));
       follow(row.sameNumber.getLast(), row);

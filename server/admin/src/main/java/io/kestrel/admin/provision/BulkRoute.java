@@ -126,7 +126,8 @@ public final class BulkRoute {
               load.reject(line, e.reason());
               return;
             }
-            load.add(line, subscriber, writes.of(row, subscriber));
+            load.add(
+                line, subscriber.imsi(), writes.keysOf(subscriber), writes.of(row, subscriber));
           }
 
           @Override

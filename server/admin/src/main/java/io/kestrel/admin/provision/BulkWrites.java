@@ -13,6 +13,7 @@ import io.kestrel.api.SubscriberWrite;
 import io.kestrel.client.Provisioning;
 import io.kestrel.codec.Level;
 import io.kestrel.protocol.Answer;
+import io.kestrel.protocol.Digits;
 import io.kestrel.protocol.ImsData;
 import io.kestrel.protocol.Item;
 import io.kestrel.protocol.Plan;
@@ -69,6 +70,12 @@ final class BulkWrites {
         row, verbatim && ims != null ? subscriber.withImsData(ims.replacingAll()) : subscriber);
   }
 
+  /** The keys for which a row must wait. A restore's rows may share their addresses. */
+  List<Long> keysOf(Subscriber row) {
+    List<Long> keys = row.claimedKeys();
+    return verbatim ? keys.subList(0, row.msisdn() == Digits.NONE ? 0 : 1) : keys;
+  }
+
   static boolean hasOtherKeys(Subscriber wanted, Subscriber stored) {
     return !wanted.keepsKeysOf(stored);
   }
@@ -98,6 +105,10 @@ final class BulkWrites {
 
     @Override
     public void start(Consumer<Answer> answered, BulkLoad.Turn turn) {
+      provisioning.awaitTurn(fresh.imsi(), () -> attempt(answered, turn));
+    }
+
+    private void attempt(Consumer<Answer> answered, BulkLoad.Turn turn) {
       Consumer<Answer> done =
           answer -> {
             if (Refusal.UNKNOWN_PROFILE.matches(answer)) {

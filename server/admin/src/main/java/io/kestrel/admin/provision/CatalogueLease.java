@@ -3,18 +3,13 @@ package io.kestrel.admin.provision;
 import io.kestrel.admin.cluster.CatalogueCalls;
 import io.kestrel.admin.cluster.CatalogueCopies;
 import io.kestrel.admin.cluster.Cluster;
-import io.kestrel.admin.cluster.Refusals;
 import io.kestrel.api.ApiException;
-import io.kestrel.client.Announcement;
 import io.kestrel.client.Arrival;
-import io.kestrel.codec.Level;
 import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.Digits;
 import io.kestrel.protocol.Provision;
-import io.kestrel.protocol.Refusal;
 import io.kestrel.protocol.Request;
 import io.kestrel.protocol.Selection;
-import io.kestrel.protocol.Turn;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
@@ -34,7 +29,7 @@ import java.util.stream.Stream;
  */
 final class CatalogueLease implements AutoCloseable {
   /** No digits pack to it, and the SQN mark has 1. */
-  private static final long KEY = 2;
+  static final long KEY = 2;
 
   private static final int NO_TAKEOVER = 0;
   private static final int READS_AT_ONCE = 128;
@@ -70,14 +65,7 @@ final class CatalogueLease implements AutoCloseable {
             return work.apply(taken);
           }
         };
-    // The next request must ask before this one ends, or a later one elsewhere would pass it.
-    return cluster.level().atLeast(Level.V8)
-        ? use.apply(cluster.leaseQueue().with(arrival, () -> take(cluster, arrival)))
-        : cluster.leaseQueue().with(arrival, () -> use.apply(take(cluster, arrival)));
-  }
-
-  static Announcement announcementOf(Arrival arrival) {
-    return Announcement.ofClaim(arrival, KEY);
+    return cluster.leaseQueue().with(arrival, () -> use.apply(take(cluster, arrival)));
   }
 
   /** It changes whenever the lease is taken, renewed or given back. */
@@ -87,8 +75,6 @@ final class CatalogueLease implements AutoCloseable {
 
   private static CatalogueLease take(Cluster cluster, Arrival arrival) {
     cluster.leaseQueue().awaitFirstPlace(arrival);
-    // Then only earlier requests come first, so the wait ends.
-    boolean inTurn = cluster.level().atLeast(Level.V8);
     // The directory keeps it in the place of an IMSI.
     long self = ThreadLocalRandom.current().nextLong(1, 1L << Digits.BITS);
     long callNanos = cluster.timings().callNanos();
@@ -96,18 +82,11 @@ final class CatalogueLease implements AutoCloseable {
     int seenVersion = NO_TAKEOVER;
     long seenNanos = beganNanos;
     for (long nowNanos = beganNanos;
-        inTurn || nowNanos - beganNanos < PATIENCE_CALLS * callNanos;
+        nowNanos - beganNanos < PATIENCE_CALLS * callNanos;
         nowNanos = cluster.nowNanos()) {
       int takeOver = nowNanos - seenNanos > TAKEOVER_CALLS * callNanos ? seenVersion : NO_TAKEOVER;
-      var wish = new Provision.ClaimNumber(KEY, self, takeOver);
-      Cluster.Operation ask =
-          done -> cluster.call(inTurn ? wish.in(arrival.turn(Turn.PERSISTS)) : wish).start(done);
-      Answer answer = cluster.repeatAll(List.of(ask)).getFirst();
-      if (Refusal.CONFLICT.matches(answer)) {
-        rest(cluster, arrival);
-        continue;
-      }
-      Answer.Claim claim = Refusals.expect(answer, Answer.Claim.class);
+      Answer.Claim claim =
+          cluster.ask(new Provision.ClaimNumber(KEY, self, takeOver), Answer.Claim.class);
       if (claim.imsi() == self) {
         return new CatalogueLease(
             cluster, self, claim.version(), nowNanos + TERM_CALLS * callNanos);

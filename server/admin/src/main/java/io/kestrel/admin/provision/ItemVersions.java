@@ -4,7 +4,6 @@ import io.kestrel.admin.cluster.Caller;
 import io.kestrel.admin.cluster.Cluster;
 import io.kestrel.admin.cluster.Refusals;
 import io.kestrel.api.ApiException;
-import io.kestrel.client.Announcement;
 import io.kestrel.client.Arrival;
 import io.kestrel.codec.Level;
 import io.kestrel.protocol.Answer;
@@ -38,18 +37,16 @@ final class ItemVersions {
 
   private final Cluster cluster;
   private final Arrival arrival;
-  private final Announcement announcement;
 
   private ItemVersions(Cluster cluster, Caller caller) {
     this.cluster = cluster;
     arrival = cluster.arrivalOf(caller);
-    announcement = CatalogueLease.announcementOf(arrival);
   }
 
-  /** Serves a request. Later ones wait for it from now on, also while its body is parsed. */
+  /** Serves a request. This agent's later ones wait for it, also while its body is parsed. */
   static void serve(Cluster cluster, Caller caller, Consumer<ItemVersions> request) {
     var versions = new ItemVersions(cluster, caller);
-    cluster.announcing(versions.announcement::begin, () -> request.accept(versions));
+    cluster.holding(CatalogueLease.KEY, caller, () -> request.accept(versions));
   }
 
   static long read(Cluster cluster, Item.Ref ref) {
@@ -61,9 +58,10 @@ final class ItemVersions {
     return HexFormat.of().toHexDigits(item.fingerprint() ^ version);
   }
 
-  /** Holds the lease for the work, once the requests that arrived earlier have had it. */
+  /** Holds the lease for the work, once this agent's earlier requests have had it. */
   <T> T inTurn(Function<CatalogueLease, T> work) {
-    cluster.runAll(List.of(done -> announcement.onceHeard(() -> done.accept(Answer.DONE))));
+    cluster.runAll(
+        List.of(done -> arrival.await(CatalogueLease.KEY, () -> done.accept(Answer.DONE))));
     return CatalogueLease.hold(cluster, arrival, work);
   }
 
@@ -85,7 +83,7 @@ final class ItemVersions {
         Stream.concat(Stream.of(WHOLE), refs.stream()).map(ItemVersions::find).toList();
     List<Answer.Claim> claims = claimsIn(lease.write(finds.stream()));
     long version = ThreadLocalRandom.current().nextLong(1, 1L << Digits.BITS);
-    Turn turn = CompletableFuture.supplyAsync(() -> arrival.turn(0), cluster.reactor()).join();
+    Turn turn = CompletableFuture.supplyAsync(arrival::turn, cluster.reactor()).join();
     Stream<Request> renewals =
         IntStream.range(0, finds.size())
             .mapToObj(at ->

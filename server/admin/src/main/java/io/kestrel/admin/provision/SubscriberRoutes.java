@@ -78,13 +78,9 @@ public final class SubscriberRoutes {
         : state;
   }
 
-  /** Later writes of its subscriber wait for this one, also while its body is parsed. */
+  /** This agent's later writes of its subscriber wait for this one, also while its body is read. */
   public Handler inTurn(Consumer<Context> write) {
-    return http -> {
-      long imsi = imsi(http);
-      Provisioning provisioning = provisioning(http);
-      cluster.announcing(() -> provisioning.announce(imsi), () -> write.accept(http));
-    };
+    return http -> cluster.holding(imsi(http), new Caller(http), () -> write.accept(http));
   }
 
   public void put(Context http) {
@@ -171,6 +167,8 @@ public final class SubscriberRoutes {
   private Answer onStored(
       Context http, long imsi, Function<@Nullable SubscriberState, Supplier<Answer>> plan) {
     Condition condition = Condition.of(http);
+    Provisioning provisioning = provisioning(http);
+    cluster.runAll(List.of(done -> provisioning.awaitTurn(imsi, () -> done.accept(Answer.DONE))));
     long beganNanos = System.nanoTime();
     for (boolean fresh = false;
         System.nanoTime() - beganNanos < Writer.PATIENCE_NANOS;
@@ -281,10 +279,8 @@ public final class SubscriberRoutes {
 
   /** One serves all attempts of a request, since it keeps their date. */
   private Provisioning provisioning(Context http) {
-    boolean conditional = Condition.of(http).namesAnETag() || Condition.of(http).absent();
     return requireNonNull(
-        http.attributeOrCompute(
-            "provisioning", _ -> cluster.provisioning(new Caller(http), conditional)));
+        http.attributeOrCompute("provisioning", _ -> cluster.provisioning(new Caller(http))));
   }
 
   private static void answer(Context http, Answer answer) {

@@ -54,7 +54,8 @@ class BulkLoadTest {
     }
 
     void add(BulkLoad load, long line, Subscriber subscriber) {
-      load.add(line, subscriber, (done, _) -> write(subscriber, done));
+      load.add(
+          line, subscriber.imsi(), subscriber.claimedKeys(), (done, _) -> write(subscriber, done));
     }
 
     BulkLoad load(int windowRows) {
@@ -122,7 +123,8 @@ class BulkLoadTest {
       Subscriber moved = row(imsi, 2000 + imsi);
       load.add(
           2L * imsi + 1,
-          moved,
+          moved.imsi(),
+          moved.claimedKeys(),
           (done, turn) -> turn.beforeFreeing(held, () -> nodes.write(moved, done)));
     }
     assertThat(load.finish())
@@ -142,7 +144,7 @@ class BulkLoadTest {
             Duration.ofSeconds(20),
             () -> false);
     for (int line = 1; line <= 4000; line++) {
-      load.add(line, row(line, 0), (done, _) -> calls.add(done));
+      load.add(line, line, List.of(), (done, _) -> calls.add(done));
     }
     var result = CompletableFuture.supplyAsync(load::finish, Thread::startVirtualThread);
     while (!result.isDone()) {
@@ -166,7 +168,7 @@ class BulkLoadTest {
             Duration.ofMillis(50),
             () -> false);
     for (int line = 1; line <= 60_000; line++) {
-      load.add(line, row(line, 0), (_, _) -> calls.incrementAndGet());
+      load.add(line, line, List.of(), (_, _) -> calls.incrementAndGet());
     }
     assertThatThrownBy(load::finish).hasMessageContaining("at line 1");
     assertThat(calls).hasValueBetween(1, 2048);
@@ -182,7 +184,7 @@ class BulkLoadTest {
             Duration.ofMillis(50),
             () -> false);
 
-    load.add(17, row(1, 2), (done, _) -> done.accept(Refusal.FATE_UNKNOWN.answer()));
+    load.add(17, 1, List.of(2L), (done, _) -> done.accept(Refusal.FATE_UNKNOWN.answer()));
     assertThatThrownBy(load::finish).hasMessageContaining("at line 17");
   }
 

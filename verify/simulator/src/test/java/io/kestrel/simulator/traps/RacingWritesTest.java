@@ -24,7 +24,6 @@ import io.kestrel.client.SwapBreak;
 import io.kestrel.client.Writer;
 import io.kestrel.node.Tuning;
 import io.kestrel.protocol.Answer;
-import io.kestrel.protocol.Digits;
 import io.kestrel.protocol.Provision;
 import io.kestrel.protocol.Refusal;
 import io.kestrel.protocol.Request;
@@ -36,14 +35,16 @@ import java.util.List;
 import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import java.util.function.IntUnaryOperator;
 import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** Writes of one subscriber take turns, and none undoes one that arrived later. */
+/** Writes of one subscriber queue at their agent, and none undoes one that arrived later. */
 class RacingWritesTest {
   /** The checker does not watch subscribers from here on. */
   private static final int SIM = 500;
@@ -130,19 +131,48 @@ class RacingWritesTest {
     });
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {A, B})
+  void noWriterAtOneAgentIsRefusedInAnUnbrokenRunOfRaces(int site) {
+    tell(s -> assertThat(race(s, _ -> site)).allMatch(Answer.Stored.class::isInstance));
+  }
+
   @Test
-  void noWriterAtAnySiteIsRefusedInAnUnbrokenRunOfRaces() {
+  void writersAtSeveralAgentsOnlyEverYield() {
+    tell(s -> {
+      List<Answer> answers = race(s, writer -> writer % 3);
+      assertThat(answers)
+          .allMatch(answer -> answer instanceof Answer.Stored || Refusal.STRAGGLER.matches(answer));
+    });
+  }
+
+  /** Two agents know the order to within the time that a heartbeat takes between them. */
+  @ParameterizedTest
+  @CsvSource({"0, 1", "1, 0", "1, 2"})
+  void theLastOfThemToArriveIsStoredLast(int first, int second) {
     tell(s -> {
       all(s, A, List.of(put(SIM, SIM)));
-      List<Answer> answers = new ArrayList<>();
-      for (int writer = 0; writer < 9; writer++) {
-        keepWriting(s, writer, 5, answers);
-        s.runUpTo(200);
-      }
-      assertThat(s.world.runUntil(() -> answers.size() == 45, 60_000 * MS)).isTrue();
-      assertThat(answers).allMatch(Answer.Stored.class::isInstance);
+      s.agent(first).administer(put(SIM, SIM + 1), _ -> {});
+      s.run(50);
+      s.runUpTo(100);
+      assertThat(all(s, second, List.of(put(SIM, SIM)))).allMatch(Answer.Stored.class::isInstance);
+      s.run(2000);
+      var stored = (Answer.Found) readLocally(s, A, List.of(SIM)).getFirst();
+      assertThat(stored.state().subscriber().msisdn()).isEqualTo(packedMsisdn(SIM));
       all(s, A, List.of(delete(SIM)));
     });
+  }
+
+  private static List<Answer> race(Story s, IntUnaryOperator siteOf) {
+    all(s, A, List.of(put(SIM, SIM)));
+    List<Answer> answers = new ArrayList<>();
+    for (int writer = 0; writer < 9; writer++) {
+      keepWriting(s, siteOf.applyAsInt(writer), writer, 5, answers);
+      s.runUpTo(200);
+    }
+    assertThat(s.world.runUntil(() -> answers.size() == 45, 60_000 * MS)).isTrue();
+    all(s, A, List.of(delete(SIM)));
+    return answers;
   }
 
   @Test
@@ -239,23 +269,14 @@ class RacingWritesTest {
     });
   }
 
-  /** As the catalogue's lease is taken, and the version of an item drawn. */
+  /** As the version of an item of the catalogue is drawn. */
   @Test
-  void aClaimWaitsForAnEarlierOneAndTellsAnotherThatItCameLater() {
+  void aClaimTellsAnotherThatItCameLater() {
     tell(s -> {
       long key = packedMsisdn(SIM);
-      var held = (Answer.Claim) ask(s, A, new Provision.ClaimNumber(key, 1, 0));
-      ask(
-          s,
-          B,
-          new Provision.ClaimNumber(key, 2, 0, Turn.of(2, 1000 * MS, Turn.PERSISTS, 1000 * MS)));
-      ask(s, A, new Provision.ClaimNumber(key, Digits.NONE, held.version()));
-      var later = new Provision.ClaimNumber(key, 3, 0, Turn.of(4, 0, Turn.PERSISTS, 2000 * MS));
-      assertThat(ask(s, C, later)).matches(Refusal.CONFLICT::matches);
       s.run(1000);
       long arrivedNanos = s.world.nowNanos();
-      assertThat(((Answer.Claim) ask(s, C, later.in(Turn.of(6, 0, 0, 3000 * MS)))).imsi())
-          .isEqualTo(3);
+      ask(s, C, new Provision.ClaimNumber(key, 3, 0, Turn.of(6, 0, 0, 3000 * MS)));
       s.run(5000);
       BiFunction<Integer, Long, Answer> earlierBy =
           (millis, stamp) ->
@@ -282,35 +303,19 @@ class RacingWritesTest {
             .delete(packedImsi(SIM), Provisioning.ALWAYS, done);
   }
 
-  /** Its first answer may have been lost. */
-  @Test
-  void theRepeatOfAClaimThatStandsWaitsForNobody() {
-    tell(s -> {
-      long key = packedMsisdn(SIM);
-      var claim = new Provision.ClaimNumber(key, 1, 0, Turn.of(4, 0, Turn.PERSISTS, 2000 * MS));
-      ask(s, A, claim);
-      ask(
-          s,
-          A,
-          new Provision.ClaimNumber(key, 2, 0, Turn.of(2, 1000 * MS, Turn.PERSISTS, 1000 * MS)));
-      assertThat(ask(s, A, claim))
-          .isInstanceOfSatisfying(Answer.Claim.class, held -> assertThat(held.imsi()).isOne());
-    });
-  }
-
   private static Answer ask(Story s, int site, Request request) {
     Call call = (client, done) -> client.call(request, client.nowNanos(), done);
     return all(s, site, List.of(call)).getFirst();
   }
 
-  private static void keepWriting(Story s, int writer, int left, List<Answer> answers) {
+  private static void keepWriting(Story s, int site, int writer, int left, List<Answer> answers) {
     if (left > 0) {
-      s.agent(writer % 3)
+      s.agent(site)
           .administer(
               put(SIM, SIM + writer),
               answer -> {
                 answers.add(answer);
-                keepWriting(s, writer, left - 1, answers);
+                keepWriting(s, site, writer, left - 1, answers);
               });
     }
   }
