@@ -7,6 +7,8 @@ Each file records one design decision: the problem, the options with their numbe
 
 - [The SQN scheme](sqn-scheme.md)
 - [Which event changes a site's half of the INDs](halves-of-the-inds.md)
+- [Keeping a site's given INDs in the log](inds-in-the-log.md)
+- [What the ring of slots does when it is full](spill-of-the-ring.md)
 - [A reboot at a site that is alone](seal.md)
 - [Sending peers away from a lone site](lone-site.md)
 

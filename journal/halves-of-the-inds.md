@@ -65,6 +65,8 @@ The host stole up to 13% of the time, so the waits of those runs rank nothing.
 
 ### What is left
 
+The last two rows were later ended by [a spill of the ring](spill-of-the-ring.md) and [a copy in the log](inds-in-the-log.md).
+
 | Case | Cost | Why it stays |
 |---|---|---|
 | A stand-in whose disk is full or hung loses power while the old node is silent | It keeps its half, so a vector of its last 20 ms can be spoiled if it is held. | Otherwise it [flushes before each answer](bugs/stand-in-loses-its-last-slots.md). Here that could fail the AIR. |

@@ -6,7 +6,7 @@
 
 **Cause.** A card keeps one SEQ for each of 32 INDs. A site has five at a time, and only its own disk says who holds which.
 
-**Tests.** `SqnLimitsTest.aFifthOtherMmeCostsOneResynchronisation` and `soDoTwoLostDisks`.
+**Tests.** `SqnLimitsTest.aFifthOtherMmeCostsOneResynchronisation` and `soDoTwoLostDisksIfTheFirstIsLostInASplit`.
 
 **No fix is possible, by this proof.** No code was tried. Let 33 MMEs each fetch a vector for one card, and hold it. Two of them have the same IND, and their SEQs differ. If the higher is used first,
 the card refuses the lower (TS 33.102 C.2.2). S6a neither tells the HSS which vectors are held nor lets it recall one, and it must answer all 33. So every scheme has such a limit, even with one vector in an answer.

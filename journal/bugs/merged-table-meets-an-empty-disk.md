@@ -1,6 +1,6 @@
-# After a late table of INDs is merged, one empty disk spoils a held vector (open)
+# After a late table of INDs is merged, one empty disk spoils a held vector
 
-No SQN repeats, and a spoiled vector costs one resynchronisation.
+**Fixed** from level 9 on, by [a copy of the given INDs in the log](../inds-in-the-log.md). No SQN repeats, and a spoiled vector costs one resynchronisation.
 
 **Found by** an independent tester, a model, on real processes. It came in with the [merge of a late table](rebuild-loses-the-table-of-inds.md), and was never released.
 
@@ -24,4 +24,4 @@ After a merge, held vectors are at both ends, so no order suits an empty disk. A
 
 **Narrowed.** [A restart no longer changes halves](../halves-of-the-inds.md#what-was-built). So the vector must now be held across an empty disk and a reboot, and its MME must have had its slot since before an earlier reboot of the lost node.
 
-**Tests.** In `HeldVectorTrapsTest`, `soDoesOneAMergeAnEmptyDiskAndRestarts` is the story above, and passes. `aVectorIssuedAfterAMergeOutlastsAnEmptyDiskAndAReboot` is expected to fail.
+**Tests.** In `HeldVectorTrapsTest`, `soDoesOneAMergeAnEmptyDiskAndRestarts` is the story above, and passes. `aVectorIssuedAfterAMergeOutlastsAnEmptyDiskAndAReboot` failed until that copy.

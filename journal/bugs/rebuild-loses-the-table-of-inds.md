@@ -1,6 +1,6 @@
 # A move that became a rebuild spoiled held vectors
 
-**Fixed** for every vector that the old node has issued since it last recovered, and for the others from the moment that it runs again. **Open** for a vector that is held across a reboot and then a rebuild, unless a [standby](../standbys.md) has the table. No SQN repeats, and a spoiled vector costs one resynchronisation.
+**Fixed** for every vector that the old node has issued since it last recovered, and for the others from the moment that it runs again. A vector that is held across a reboot and then a rebuild is safe from level 9 on, since [the log has a copy](../inds-in-the-log.md). No SQN repeats, and a spoiled vector costs one resynchronisation.
 
 **Found by** the simulator, at seed 75, when another fix had changed the schedule. It came in with the [rebuild beside a dead node](no-rebuild-beside-a-dead-node.md), and was never released.
 
@@ -20,10 +20,10 @@ With both, all 300 subscribers kept their MME's IND after a reboot, where 138 ha
 
 **Cost.** One more kind of message. A merge writes a record for each row that it changes.
 
-**What is left.** While the old node is down, only it has the table, so the rebuild counts as [an empty disk](../../docs/corner-cases.md#held-vectors-and-restarts). Waiting for that node would bring back the outage that the rebuild ended.
+**What was left, up to level 8.** While the old node is down, only it has the table, so the rebuild counts as [an empty disk](../../docs/corner-cases.md#held-vectors-and-restarts). Waiting for that node would bring back the outage that the rebuild ended.
 The simulator's checker takes every move to keep the table, so a rare seed can report this.
 
 **Third fix.** [A lane keeps its half through restarts and moves](../halves-of-the-inds.md#what-was-built), so the successor's half is unused unless the old node has rebooted.
 
 **Tests.** In `HeldVectorTrapsTest`, `soDoesARebuildBesideANodeWhoseDiskIsFull`. For the second fix, `andOneBesideANodeThatIsDown`, `evenIfThatDropsItsReplicaBeforeItReachesTheNewNode` and `aLateTableIsMergedWithWhatTheNewNodeHasGiven`, which failed without it.
-For the third, `aHeldVectorOutlastsARestartAndARebuildWhileTheOldNodeIsStillDown`. `aHeldVectorOutlastsARebootAndARebuildWhileTheOldNodeIsStillDown` is expected to fail.
+For the third, `aHeldVectorOutlastsARestartAndARebuildWhileTheOldNodeIsStillDown`. `aHeldVectorOutlastsARebootAndARebuildWhileTheOldNodeIsStillDown` failed until that copy.

@@ -99,7 +99,8 @@ final class Partition implements Checkpoints.Subject {
     log = new PartitionLog(context, replica, machine, timeline, shard.tables);
     tenure = new Tenure(this, shard);
     ring = new SlotRing(id, shard.store, shard.log, env);
-    lane = new Lane(context, shard.memory, ring, tenure::unfencedNodes);
+    lane =
+        new Lane(context, shard.memory, ring, tenure::unfencedNodes, () -> log.state().givenInds);
     var downtime =
         new Downtime(
             context,

@@ -6,12 +6,14 @@ import io.kestrel.node.lane.Lane;
 import io.kestrel.node.procedure.Chore;
 import io.kestrel.node.procedure.PartitionLog;
 import io.kestrel.protocol.Answer;
+import io.kestrel.protocol.Readiness;
 import io.kestrel.raft.Replica;
 import io.kestrel.state.PartitionState;
 import io.kestrel.state.entry.Command;
 
 /** The entries that a replica proposes by itself: for its lane, after a waiver, and to sweep. */
 final class Upkeep {
+  private final Partition partition;
   private final int id;
   private final Services shard;
   private final Context context;
@@ -19,10 +21,12 @@ final class Upkeep {
   private final PartitionLog log;
   private final Lane lane;
   private final Chore laneChore;
+  private final Chore indsChore;
   private final Chore sweepChore;
   private boolean sharesItsHalf;
 
   Upkeep(Partition partition, Services shard) {
+    this.partition = partition;
     this.shard = shard;
     context = shard.context;
     id = partition.id();
@@ -30,6 +34,7 @@ final class Upkeep {
     log = partition.log;
     lane = partition.lane;
     laneChore = new Chore(context, log);
+    indsChore = new Chore(context, log);
     sweepChore = new Chore(context, log, shard.settings.tuning().sweepSteps());
   }
 
@@ -67,9 +72,23 @@ final class Upkeep {
     if (report != null) {
       laneChore.submit(report);
     }
+    if (context.level().atLeast(Level.V9)) {
+      reportInds(state.subscribers.size());
+    }
     // Any entry raises the partition's level, and one that finds nothing to sweep does no more.
     if ((state.isSweeping() || state.level() != context.level()) && log.isOwner()) {
       sweepChore.submit(new Command.Sweep());
+    }
+  }
+
+  /** A replica that stops or leaves has to come to rest, and its table outlives it. */
+  private void reportInds(int subscribers) {
+    lane.learnMore();
+    if (partition.announced().readiness() == Readiness.SERVING && !indsChore.isTooSoon()) {
+      Command report = lane.reportInds(subscribers);
+      if (report != null) {
+        indsChore.submit(report);
+      }
     }
   }
 

@@ -44,6 +44,9 @@ final class CommonChunks {
   // From level 8 on.
   private static final int UNWAIVED_LOSS = 140;
 
+  // From level 9 on.
+  private static final int GIVEN_INDS = 47;
+
   private CommonChunks() {}
 
   static void save(PartitionState state, Chunks chunks) {
@@ -91,6 +94,7 @@ final class CommonChunks {
     chunks.addRows(SUBSCRIBERS, state.subscribers.rows);
     chunks.addRows(NUMBERS, state.numbers.rows);
     chunks.addRows(LAST_WRITES, state.subscribers.lastWrites.rows);
+    chunks.addRows(GIVEN_INDS, state.givenInds.rows);
   }
 
   /** Adds one chunk to a state that began empty. */
@@ -135,6 +139,7 @@ final class CommonChunks {
         onRowsLoaded(state, firstRow);
       }
       case LAST_WRITES -> state.subscribers.lastWrites.rows.load(in);
+      case GIVEN_INDS -> state.givenInds.rows.load(in);
       case EARLIER_NUMBERS -> state.numbers.loadEarlier(in);
       case NUMBERS -> {
         state.numbers.rows.load(in);

@@ -80,6 +80,10 @@ public final class Entries {
         level.require(Level.V9);
         yield out.putByte(65);
       }
+      case Command.ReportInds(int site, byte[] report) -> {
+        level.require(Level.V9);
+        yield out.putByte(64).putByte(site).putBytes(report);
+      }
       case Command.Disown(int site, long afterIndex, long lastIndex) -> {
         level.require(Level.V7);
         yield out.putByte(70).putByte(site).putLong(afterIndex).putLong(lastIndex);
@@ -134,6 +138,7 @@ public final class Entries {
       case 61 -> new Command.Walk(in.getLong(), in.getByte(), in.getLong());
       case 65 -> new Command.CoverLoss();
       case 62 -> new Command.CoverWaiver(in.getLong());
+      case 64 -> new Command.ReportInds(in.getByte(), in.getBytes());
       case 70 -> new Command.Disown(in.getByte(), in.getLong(), in.getLong());
       default -> readEarlier(tag, in);
     };

@@ -117,6 +117,8 @@ public final class PartitionMachine implements StateMachine<Answer> {
         state.subscribers.journal.touch(entry, row);
       }
       case Command.ReportEpoch report -> state.epochs.report(report);
+      case Command.ReportInds(int site, byte[] report) ->
+          state.givenInds.note(site, report, state.subscribers.size());
       case Command.CoverWaiver cover ->
           coverLoss(NO_ID, () -> state.epochs.coverWaiver(cover.waiver()));
       case Command.CoverLoss _ -> coverLoss(NO_ID, state.epochs::coverShownLoss);

@@ -21,6 +21,7 @@ import io.kestrel.state.part.Changes;
 import io.kestrel.state.part.Part;
 import io.kestrel.state.serving.ServingPart;
 import io.kestrel.state.table.Epochs;
+import io.kestrel.state.table.GivenInds;
 import io.kestrel.state.table.NumberDirectory;
 import io.kestrel.state.table.ShardTables;
 import io.kestrel.state.table.SubscriberTable;
@@ -33,6 +34,7 @@ public final class PartitionState {
   public final SubscriberTable subscribers;
   public final NumberDirectory numbers;
   public final Epochs epochs;
+  public final GivenInds givenInds;
   public final OwedNotices notices;
   public final EpsPart eps;
   public final ImsPart ims;
@@ -53,6 +55,7 @@ public final class PartitionState {
     subscribers = new SubscriberTable(tables.memory, tables.raises);
     numbers = new NumberDirectory(tables.memory);
     epochs = new Epochs(tables.rules);
+    givenInds = new GivenInds(tables.memory);
     notices = new OwedNotices(tables, listener);
     notices.table.watchDebts(subscribers::onChanged);
     eps = new EpsPart(tables, subscribers, epochs, notices, this::onSubscriber, numbers);
@@ -160,6 +163,7 @@ public final class PartitionState {
         + subscribers.lastWrites.bytes()
         + numbers.rows.bytes()
         + numbers.index.bytes()
+        + givenInds.bytes()
         + notices.bytes()
         + Parts.of(this).stream().mapToLong(Part::bytes).sum();
   }
@@ -186,6 +190,7 @@ public final class PartitionState {
     subscribers.lastWrites.rows.close();
     numbers.index.close();
     numbers.rows.close();
+    givenInds.rows.close();
     notices.close();
     Parts.of(this).forEach(Part::close);
   }

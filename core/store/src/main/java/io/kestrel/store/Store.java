@@ -149,6 +149,10 @@ public final class Store {
     witness.setNote(index, value);
   }
 
+  public Spill spill() {
+    return witness.spill();
+  }
+
   /** Whether only a reserve is left, so that little more may be written. */
   public boolean isFull() {
     return folder.isFull();

@@ -47,4 +47,9 @@ public interface Witness {
   long note(int index);
 
   void setNote(int index, long value);
+
+  /** Room for what the notes cannot hold. */
+  default Spill spill() {
+    return Spill.NONE;
+  }
 }

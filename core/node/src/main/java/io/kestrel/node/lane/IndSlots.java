@@ -2,8 +2,10 @@ package io.kestrel.node.lane;
 
 import io.kestrel.codec.Decoder;
 import io.kestrel.codec.Encoder;
+import io.kestrel.state.table.GivenInds;
 import io.kestrel.state.table.PeerKeys;
 import io.kestrel.store.Rows;
+import java.util.BitSet;
 import org.agrona.collections.Long2LongHashMap;
 
 /**
@@ -12,12 +14,22 @@ import org.agrona.collections.Long2LongHashMap;
  * table goes on with the other, which cannot collide with it.
  *
  * <p>A half is five 16-bit entries, the most recently used first: an MME's id, then 3 bits of slot.
+ * Its <i>order</i> is the slots alone: each plus 1 is a digit in base 5, and the most recently used
+ * is the highest.
  */
 final class IndSlots {
   static final int HALF_SLOTS = 5;
   static final int BYTES = 2 * HALF_SLOTS * Short.BYTES;
   private static final int SLOT_BITS = 3;
   private static final int MAX_ID = (1 << (Short.SIZE - SLOT_BITS)) - 1;
+
+  private static final int ORDER_BITS = GivenInds.BITS / 2;
+
+  /** The host key under which a slot is kept whose MME only a lost disk knew. */
+  private static final long UNKNOWN_MME = Long.MIN_VALUE;
+
+  /** The rows that have changed since their reader last cleared them here. */
+  final BitSet changed = new BitSet();
 
   private final Rows rows;
   private final int offset;
@@ -53,7 +65,7 @@ final class IndSlots {
       }
       entry = id << SLOT_BITS | (entry == 0 ? firstOf(free, fromTop) : slotOf(entry));
       rows.putShort(row, base, entry);
-      disk.writeBehind(recordOf(row, half));
+      onChanged(row, half);
     }
     return half * HALF_SLOTS + slotOf(entry);
   }
@@ -72,7 +84,26 @@ final class IndSlots {
     appendAll(other, otherHostKeys);
     appendAll(own, hostKeys);
     if (!recordOf(row, half).equals(own)) {
-      disk.writeBehind(recordOf(row, half));
+      onChanged(row, half);
+    }
+  }
+
+  /** The orders of both halves. */
+  int orders(int row) {
+    return order(row, 0) | order(row, 1) << ORDER_BITS;
+  }
+
+  /**
+   * Adds the slots that these orders have and the table lacks, as the most recently used. A table
+   * never frees a slot, so they were given behind its back. The log keeps them, so the disk need
+   * not.
+   */
+  void addUnknown(int row, int orders) {
+    for (int half = 0; half < 2; half++) {
+      int order = orders >>> half * ORDER_BITS & (1 << ORDER_BITS) - 1;
+      for (; order > 0; order = (order - 1) / HALF_SLOTS) {
+        addIfFree(row, half, (order - 1) % HALF_SLOTS);
+      }
     }
   }
 
@@ -138,17 +169,55 @@ final class IndSlots {
     }
   }
 
-  /** Does nothing if the MME has a slot already, or the slot an MME. */
+  /** Does nothing if the MME has a slot already, or the slot an MME that is known. */
   private void append(int row, int half, int id, int slot) {
+    int unknown = ids.get(UNKNOWN_MME);
+    for (int at = baseOf(half); at < baseOf(half + 1); at += Short.BYTES) {
+      if (rows.getShort(row, at) >>> SLOT_BITS == id && id != unknown) {
+        return;
+      }
+    }
+    int at = placeOf(row, half, slot);
+    int entry = rows.getShort(row, at);
+    if (entry == 0 || entry >>> SLOT_BITS == unknown) {
+      rows.putShort(row, at, id << SLOT_BITS | slot);
+    }
+  }
+
+  private void addIfFree(int row, int half, int slot) {
+    int at = placeOf(row, half, slot);
+    if (rows.getShort(row, at) == 0) {
+      for (; at > baseOf(half); at -= Short.BYTES) {
+        rows.putShort(row, at, rows.getShort(row, at - Short.BYTES));
+      }
+      rows.putShort(row, at, idOf(UNKNOWN_MME) << SLOT_BITS | slot);
+    }
+  }
+
+  /** The offset of the slot's entry, or else of the first empty one. */
+  private int placeOf(int row, int half, int slot) {
+    int at = baseOf(half);
+    while (rows.getShort(row, at) != 0 && slotOf(rows.getShort(row, at)) != slot) {
+      at += Short.BYTES;
+    }
+    return at;
+  }
+
+  private int order(int row, int half) {
+    int order = 0;
     for (int at = baseOf(half); at < baseOf(half + 1); at += Short.BYTES) {
       int entry = rows.getShort(row, at);
       if (entry == 0) {
-        rows.putShort(row, at, id << SLOT_BITS | slot);
-        return;
-      } else if (entry >>> SLOT_BITS == id || slotOf(entry) == slot) {
         break;
       }
+      order = order * HALF_SLOTS + slotOf(entry) + 1;
     }
+    return order;
+  }
+
+  private void onChanged(int row, int half) {
+    changed.set(row);
+    disk.writeBehind(recordOf(row, half));
   }
 
   LaneRecord.Slots recordOf(int row, int half) {

@@ -11,6 +11,7 @@ import io.kestrel.raft.Overlap;
 import io.kestrel.state.entry.Command;
 import io.kestrel.state.entry.Issuers;
 import io.kestrel.state.table.Epochs;
+import io.kestrel.state.table.GivenInds;
 import io.kestrel.state.table.SubscriberTable;
 import io.kestrel.store.Column;
 import io.kestrel.store.Image;
@@ -60,6 +61,7 @@ public final class Lane {
   private final LaneDisk disk;
   private final Rows rows;
   private final IndSlots slots;
+  private final SlotReports reports;
   private final Halves halves;
   private final List<Runnable> waiting = new ArrayList<>();
 
@@ -94,12 +96,18 @@ public final class Lane {
   private int wantedRestarts;
 
   /** {@code unfencedNodes} are the ids of the other nodes that may have this replica. */
-  public Lane(Context context, Memory memory, LaneDisk disk, Supplier<IntStream> unfencedNodes) {
+  public Lane(
+      Context context,
+      Memory memory,
+      LaneDisk disk,
+      Supplier<IntStream> unfencedNodes,
+      Supplier<GivenInds> logged) {
     halves = new Halves(context, unfencedNodes);
     this.context = context;
     this.disk = disk;
     rows = new Rows(LAST_SEQ.end() + IndSlots.BYTES, memory);
     slots = new IndSlots(rows, LAST_SEQ.end(), disk, context.hostKeys);
+    reports = new SlotReports(context.site(), slots, logged);
   }
 
   /** Whether the lane has an epoch of this run on disk. */
@@ -163,6 +171,16 @@ public final class Lane {
     return ahead ? new Command.ReportEpoch(site, durable.epoch(), restarts, issuers) : null;
   }
 
+  /** The same for the next few subscribers' INDs. */
+  public @Nullable Command reportInds(int subscribers) {
+    return reports.next(subscribers);
+  }
+
+  /** Takes in a little more of what earlier lanes have reported. It must have recovered. */
+  public void learnMore() {
+    reports.learnMore(rows.size());
+  }
+
   /** Opens a lane whose disk is vouched for. Returns false if the ceiling leaves it no SEQs. */
   public boolean open(Epochs epochs, Runnable then) {
     int restarts = halves.next(lastRestarts(epochs), !slotsLost, epochs);
@@ -221,6 +239,7 @@ public final class Lane {
     setDamaged(false);
     keptEpoch = NOT_KEPT;
     open = false;
+    reports.startOver();
     // With another count, some lane has issued since that table, or the log has missed a restart.
     if (isNew() && formerRestarts > 0 && offeredRestarts == formerRestarts) {
       offered.forEach(this::takeOver);
@@ -419,6 +438,7 @@ public final class Lane {
   private int takeSlot(int row, long hostKey) {
     int half = durable.restarts() & 1;
     boolean fromTop = (durable.restarts() & EMPTY_DISK_RESTARTS) != 0;
+    reports.learn(row);
     return slots.take(row, half, fromTop, hostKey);
   }
 

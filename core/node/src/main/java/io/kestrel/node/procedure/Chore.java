@@ -40,9 +40,13 @@ public final class Chore {
     }
   }
 
+  public boolean isTooSoon() {
+    return underWay || (submitted && context.nanosSince(submittedNanos) < GAP_NANOS);
+  }
+
   /** Does nothing if it is too soon. The caller asks again for as long as the need lasts. */
   public void submit(Command command) {
-    if (underWay || (submitted && context.nanosSince(submittedNanos) < GAP_NANOS)) {
+    if (isTooSoon()) {
       return;
     }
     submitted = true;

@@ -13,6 +13,7 @@ import io.kestrel.protocol.Timings;
 import io.kestrel.state.entry.Command;
 import io.kestrel.state.entry.Issuers;
 import io.kestrel.state.table.Epochs;
+import io.kestrel.state.table.GivenInds;
 import io.kestrel.store.Memory;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -76,7 +77,8 @@ class LaneTest implements LaneDisk {
         new Context(new Endpoint(NODE, 0, 1, 0), Timings.DEFAULT, new SplittableRandom(1)),
         new Memory(),
         this,
-        IntStream::empty);
+        IntStream::empty,
+        () -> new GivenInds(new Memory()));
   }
 
   @Test

@@ -143,6 +143,14 @@ public sealed interface Command {
     }
   }
 
+  /** Which INDs a lane has lately given to MMEs, for a later lane of its site. From level 9 on. */
+  record ReportInds(int site, byte[] report) implements Command {
+    @Override
+    public boolean needsDurableCommit() {
+      return false;
+    }
+  }
+
   /**
    * A lane that may have forgotten its epoch starts above the ceiling.
    *

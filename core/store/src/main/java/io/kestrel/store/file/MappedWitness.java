@@ -5,6 +5,7 @@ import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import io.kestrel.store.Spill;
 import io.kestrel.store.Witness;
 import java.io.IOException;
 import java.lang.foreign.Arena;
@@ -13,6 +14,7 @@ import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.channels.FileChannel.MapMode;
+import java.nio.file.FileStore;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Set;
@@ -31,6 +33,7 @@ public final class MappedWitness implements Witness {
   private static final int SLOTS = Slot.values().length;
 
   private final MemorySegment memory;
+  private final Spill spill;
 
   /**
    * Creates the file and its directories if they are missing. They must be in memory, as under
@@ -38,7 +41,9 @@ public final class MappedWitness implements Witness {
    */
   public MappedWitness(Path file) throws IOException {
     Path directory = Files.createDirectories(file.toAbsolutePath().resolveSibling(""));
-    if (!IN_MEMORY.contains(Files.getFileStore(directory).type())) {
+    FileStore fileSystem = Files.getFileStore(directory);
+    spill = new SpillFiles(file, fileSystem);
+    if (!IN_MEMORY.contains(fileSystem.type())) {
       throw new IOException(
           "the witness " + file + " must be in memory: put it under /run or /dev/shm");
     }
@@ -74,6 +79,11 @@ public final class MappedWitness implements Witness {
   @Override
   public void setNote(int index, long value) {
     LONG.setRelease(memory, noteOffset(index), value);
+  }
+
+  @Override
+  public Spill spill() {
+    return spill;
   }
 
   private static long noteOffset(int index) {

@@ -3,12 +3,15 @@ package io.kestrel.store.file;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.kestrel.store.Spill;
 import io.kestrel.store.Witness.Slot;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -33,6 +36,25 @@ class FilesTest {
     } finally {
       Files.delete(file);
     }
+  }
+
+  @Test
+  void soDoesItsSpillUntilThatIsCleared() throws IOException {
+    Path folder = Files.createTempDirectory(Path.of("/dev/shm"), "kestrel");
+    Path file = folder.resolve("witness");
+    Spill spill = new MappedWitness(file).spill();
+    assertThat(spill.put(3, 100_000, 1, 2) && spill.put(3, 7, 3, 4) && spill.put(3, 100_000, 5, 0))
+        .isTrue();
+    Spill again = new MappedWitness(file).spill();
+    List<Long> read = new ArrayList<>();
+    again.forEach(3, (head, body) -> read.addAll(List.of(head, body)));
+    spill.clear(3);
+    again.clear(4);
+    again.forEach(3, (head, _) -> read.add(head));
+    assertThat(read).containsExactly(3L, 4L, 5L, 0L);
+    Files.delete(file);
+    Files.delete(folder);
+    assertThat(spill.put(3, 0, 1, 1)).as("with nowhere to write").isFalse();
   }
 
   @Test

@@ -14,6 +14,7 @@ import io.kestrel.protocol.Topology;
 import io.kestrel.simulator.world.Disk;
 import io.kestrel.simulator.world.IoThread;
 import io.kestrel.simulator.world.Loop;
+import io.kestrel.simulator.world.SimSpill;
 import io.kestrel.store.Keyring;
 import io.kestrel.store.Store;
 import java.io.UncheckedIOException;
@@ -137,6 +138,11 @@ public final class NodeHost extends Host {
   public void setFull(boolean full) {
     trace(full ? "has a full disk" : "has room again");
     disks.forEach(disk -> disk.setFull(full));
+  }
+
+  /** What its shards keep beside their witnesses. */
+  public List<SimSpill> spills() {
+    return disks.stream().map(Disk::spill).toList();
   }
 
   /** Whether it has the memory for another node's partitions. */

@@ -44,6 +44,7 @@ public final class Disk implements Folder, Witness {
   private final World world;
   private final long[] witness = new long[Slot.values().length];
   private final long[] notes = new long[NOTES];
+  private final SimSpill spill = new SimSpill();
   private final Map<String, File> files = new TreeMap<>();
   private final Map<String, File> syncedNames = new TreeMap<>();
   private final List<Consumer<Map<String, File>>> unsyncedNames = new ArrayList<>();
@@ -74,6 +75,7 @@ public final class Disk implements Folder, Witness {
   public void losePower() {
     Arrays.fill(witness, 0);
     Arrays.fill(notes, 0);
+    spill.become(new SimSpill());
     unsyncedNames.stream().filter(_ -> world.chance(0.5)).forEach(c -> c.accept(syncedNames));
     unsyncedNames.clear();
     files.clear();
@@ -112,10 +114,12 @@ public final class Disk implements Folder, Witness {
     Copy copy = copy();
     long[] slots = witness.clone();
     long[] noted = notes.clone();
+    SimSpill spilled = new SimSpill().become(spill);
     return disk -> {
       disk.restore(copy);
       System.arraycopy(slots, 0, disk.witness, 0, slots.length);
       System.arraycopy(noted, 0, disk.notes, 0, noted.length);
+      disk.spill.become(spilled);
     };
   }
 
@@ -304,6 +308,11 @@ public final class Disk implements Folder, Witness {
   @Override
   public void setNote(int index, long value) {
     notes[index] = value;
+  }
+
+  @Override
+  public SimSpill spill() {
+    return spill;
   }
 
   long jobNanos() {

@@ -14,11 +14,10 @@ import io.kestrel.node.Tuning;
 import io.kestrel.protocol.Request;
 import io.kestrel.simulator.cluster.NodeHost;
 import io.kestrel.simulator.traffic.Mme;
-import io.kestrel.testing.FailsOnlyWith;
+import io.kestrel.simulator.world.SimSpill;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Two recoveries bring a lane back to the half of its INDs in which an MME holds a vector. */
 class HeldVectorTrapsTest {
@@ -32,21 +31,48 @@ class HeldVectorTrapsTest {
     tell(s -> outlastAKill(s, () -> s.node(A).setFull(true)));
   }
 
+  /** The disk's table has the held vector's slot down as the next to go. */
+  @Test
+  void norOneThatTheWitnessHasSpilled() {
+    Story.tellOnce(
+        1,
+        Tuning.DEFAULT,
+        s -> {
+          Card card = new Card(s, 1).put(0);
+          holdTheTopSlot(s);
+          s.network.isolate(A);
+          s.node(A).setFull(true);
+          s.run(1000);
+          long held = s.succeed(s.second.fetch(ALICE, A, 1)).value();
+          overflowTheRing(card);
+          assertThat(s.node(A).spills()).noneMatch(SimSpill::isEmpty);
+          s.restart(A);
+          s.restart(A);
+          s.run(4000);
+          long used = s.succeed(s.clients.mmes().getFirst().authenticate(ALICE, A, 1)).value();
+          assertThat(Sqn.ind(used) / 5).as("the half").isEqualTo(Sqn.ind(held) / 5);
+          assertThat(indOf(s, s.second)).isEqualTo(Sqn.ind(held));
+          s.node(A).setFull(false);
+          card.delete();
+          s.run(10_000);
+          assertThat(s.node(A).spills()).allMatch(SimSpill::isEmpty);
+        });
+  }
+
   @Test
   void aLaneChangesHalvesIfTheWitnessHasOverflowedToo() {
     Story.tellOnce(
         1,
         Tuning.DEFAULT,
         s -> {
+          s.node(A).spills().forEach(spill -> spill.setFull(true));
           Card card = new Card(s, 1).put(0);
           s.succeed(s.second.fetch(ALICE - 1, A, 1));
           s.network.isolate(A);
           s.node(A).setFull(true);
           s.run(1000);
           long held = hold(s);
-          for (int air = 0; air < 1 << 15; air++) {
-            assertThat(card.fetchAs(1 + air % 2, A, 1)).hasSize(1);
-          }
+          overflowTheRing(card);
           s.restart(A);
           s.run(1000);
           assertThat(indOf(s, s.second) / 5).isNotEqualTo(Sqn.ind(held) / 5);
@@ -212,10 +238,6 @@ class HeldVectorTrapsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "only the dead node has the table: journal/bugs/rebuild-loses-the-table-of-inds.md",
-      withExceptions = AssertionError.class)
-  @FailsOnlyWith("HELD_VECTOR")
   void aHeldVectorOutlastsARebootAndARebuildWhileTheOldNodeIsStillDown() {
     tell(
         1,
@@ -228,10 +250,6 @@ class HeldVectorTrapsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "both ends are in use: journal/bugs/merged-table-meets-an-empty-disk.md",
-      withExceptions = AssertionError.class)
-  @FailsOnlyWith("HELD_VECTOR")
   void aVectorIssuedAfterAMergeOutlastsAnEmptyDiskAndAReboot() {
     tell(
         1,
@@ -294,6 +312,12 @@ class HeldVectorTrapsTest {
         s.run(500);
       }
     });
+  }
+
+  private static void overflowTheRing(Card card) {
+    for (int air = 0; air < 1 << 15; air++) {
+      assertThat(card.fetchAs(1 + air % 2, A, 1)).hasSize(1);
+    }
   }
 
   private static long hold(Story s) {

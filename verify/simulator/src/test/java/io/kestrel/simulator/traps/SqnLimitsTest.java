@@ -44,14 +44,16 @@ class SqnLimitsTest {
   }
 
   @Test
-  void soDoTwoLostDisks() {
+  void soDoTwoLostDisksIfTheFirstIsLostInASplit() {
     tell(s -> {
       Card card = new Card(s, 1).put(0);
+      s.network.isolate(A);
+      s.run(1000);
       long held = card.attach(A).getFirst();
       for (int loss = 0; loss < 2; loss++) {
         s.wipe(A);
-        s.run(3000);
         s.heal();
+        s.run(3000);
       }
       card.accepts(card.fetchAs(10, A, 3).getLast());
       assertSpoiledButAttaches(card, held);

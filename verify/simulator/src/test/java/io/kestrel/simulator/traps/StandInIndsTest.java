@@ -127,15 +127,25 @@ class StandInIndsTest {
   }
 
   @Test
+  void soDoesANodeThatRestartsAloneAfterItsWitnessHasOverflowed() {
+    restartAloneAfterAnOverflow(_ -> {});
+  }
+
+  @Test
   @ExpectedToFail(
-      value = "It changes halves unseen: journal/halves-of-the-inds.md",
+      value = "It changes halves unseen: journal/spill-of-the-ring.md",
       withExceptions = AssertionError.class)
   @FailsOnlyWith("\\[the lone node's vector]")
-  void soDoesANodeThatRestartsAloneAfterItsWitnessHasOverflowed() {
+  void andOneThatHadNoMemoryLeftForTheOverflow() {
+    restartAloneAfterAnOverflow(node -> node.spills().forEach(spill -> spill.setFull(true)));
+  }
+
+  private static void restartAloneAfterAnOverflow(Consumer<NodeHost> first) {
     Story.tellOnce(
         2,
         QUICK,
         s -> {
+          first.accept(s.node(A));
           Card card = new Card(s, 1).put(0);
           s.cutOff(s.node(A), s.agent(A));
           s.node(A).setFull(true);

@@ -1,0 +1,55 @@
+package io.kestrel.state.table;
+
+import static io.kestrel.codec.Endpoint.SITES;
+
+import io.kestrel.codec.Decoder;
+import io.kestrel.codec.Encoder;
+import io.kestrel.store.Column;
+import io.kestrel.store.Memory;
+import io.kestrel.store.Rows;
+import java.util.stream.IntStream;
+
+/**
+ * What each site's lane has reported of the INDs that it has given, by the subscriber's row. It
+ * outlives that site's disks, and only the lanes know what its bits mean.
+ */
+public final class GivenInds {
+  public static final int BITS = 24;
+
+  private static final Column[] OF_SITE =
+      IntStream.range(0, SITES).mapToObj(s -> Column.at(s * BITS, BITS)).toArray(Column[]::new);
+  private static final int ROW_BYTES = OF_SITE[SITES - 1].end();
+
+  public final Rows rows;
+
+  public GivenInds(Memory memory) {
+    rows = new Rows(ROW_BYTES, memory);
+  }
+
+  /** Its rows alone, as for {@link LastWrites#bytes}. */
+  public long bytes() {
+    return (long) rows.size() * ROW_BYTES;
+  }
+
+  /** It is 0 until the site has reported something. */
+  public int get(int row, int site) {
+    return row < rows.size() ? (int) rows.get(row, OF_SITE[site]) : 0;
+  }
+
+  /** Adds one subscriber to a report. */
+  public static void encode(int row, int inds, Encoder report) {
+    report.putInt(row).putShort(inds & 0xffff).putByte(inds >>> Short.SIZE);
+  }
+
+  /** A lane can have more rows than a log that has lost changes. */
+  public void note(int site, byte[] report, int subscribers) {
+    rows.growTo(subscribers);
+    for (Decoder in = new Decoder(report); in.remaining() > 0; ) {
+      int row = in.getInt();
+      int inds = in.getShort() | in.getByte() << Short.SIZE;
+      if (row < subscribers) {
+        rows.put(row, OF_SITE[site], inds);
+      }
+    }
+  }
+}
