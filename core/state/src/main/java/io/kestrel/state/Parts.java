@@ -50,7 +50,7 @@ final class Parts {
       case Provision.Delete delete when state.eps.intents.locks(delete.key()) ->
           Refusal.CONFLICT.answer();
       case Provision.Swap step ->
-          state.eps.intents.apply(step, put -> put(state, entry, put), state.ims::dataOf);
+          state.eps.intents.apply(entry, step, put -> put(state, entry, put), state.ims::dataOf);
       case Provision.Put put -> {
         Answer answer = put(state, entry, put);
         if (answer instanceof Answer.Stored

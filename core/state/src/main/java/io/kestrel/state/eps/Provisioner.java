@@ -119,6 +119,14 @@ final class Provisioner {
     return new Answer.Stored(table.version(row), created);
   }
 
+  /** The end of a swap at its new SIM. It is no put, since nothing may refuse it. */
+  void unreserve(Applying entry, int row, WriteDate date) {
+    state.cards.write(row, state.records.subscriber(row, false).unreserved().attributes());
+    state.subscribers.raiseVersion(row);
+    noteWrite(entry, row, date);
+    state.feed.onSubscriber(entry, row, Kind.CHANGED);
+  }
+
   Answer delete(Applying entry, Provision.Delete request) {
     boolean existed = state.subscribers.find(request.imsi()) != SubscriberTable.NO_ROW;
     if (existed

@@ -13,6 +13,7 @@ import io.kestrel.protocol.SimStatus;
 import io.kestrel.protocol.Subscriber;
 import io.kestrel.protocol.SwapIntent;
 import io.kestrel.protocol.SwapIntent.Step;
+import io.kestrel.state.entry.Applying;
 import io.kestrel.state.part.Chunks;
 import io.kestrel.state.table.SubscriberTable;
 import java.util.Collection;
@@ -45,11 +46,14 @@ public final class SwapIntents {
 
   /** {@code put} writes a subscriber in every part, and {@code imsData} reads a row's. */
   public Answer apply(
-      Provision.Swap request, Function<Provision.Put, Answer> put, IntFunction<ImsData> imsData) {
+      Applying entry,
+      Provision.Swap request,
+      Function<Provision.Put, Answer> put,
+      IntFunction<ImsData> imsData) {
     int row = state.subscribers.find(request.key());
     return row == SubscriberTable.NO_ROW
         ? Refusal.CONFLICT.answer()
-        : new Stepping(request, row, put, imsData).apply();
+        : new Stepping(entry, request, row, put, imsData).apply();
   }
 
   /** Release 0.8.1 logged no intent, so each of its reservations becomes one. */
@@ -86,6 +90,7 @@ public final class SwapIntents {
   }
 
   private final class Stepping {
+    private final Applying entry;
     private final Provision.Swap request;
     private final SwapIntent intent;
     private final int row;
@@ -95,10 +100,12 @@ public final class SwapIntents {
     private final boolean isOpen;
 
     Stepping(
+        Applying entry,
         Provision.Swap request,
         int row,
         Function<Provision.Put, Answer> put,
         IntFunction<ImsData> imsData) {
+      this.entry = entry;
       this.request = request;
       this.row = row;
       this.put = put;
@@ -192,12 +199,10 @@ public final class SwapIntents {
       return answer;
     }
 
-    /** No put, since nothing may refuse it. */
     private Answer close() {
       if (isOpen) {
         byLockedSim.remove(sim.imsi());
-        state.cards.write(row, sim.unreserved().attributes());
-        state.subscribers.raiseVersion(row);
+        state.provisioner.unreserve(entry, row, request.date());
       }
       return stored();
     }

@@ -22,6 +22,8 @@ import io.kestrel.protocol.RepositoryData;
 import io.kestrel.protocol.ShSubscription;
 import io.kestrel.protocol.SimStatus;
 import io.kestrel.protocol.Subscriber;
+import io.kestrel.protocol.SwapIntent;
+import io.kestrel.protocol.WriteDate;
 import io.kestrel.state.entry.Command;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -56,7 +58,8 @@ class RepositoryTest {
     user.put(subscriber(next, Digits.NONE, 0, false));
     Subscriber taken = subscriber(next, NUMBER, 0, false);
     user.put(taken.becoming(SimStatus.ACTIVE, IMSI));
-    user.put(taken.becoming(SimStatus.ACTIVE, Digits.NONE));
+    var intent = new SwapIntent(IMSI, SwapIntent.UNKNOWN_VERSION, next, 1);
+    user.call(new Provision.Swap(intent, SwapIntent.Step.CLOSE, false, null, 0, WriteDate.PROMPT));
     user.reload();
 
     assertThat(write(next, List.of(document(DOCUMENT, 1, "edited")), List.of()))
