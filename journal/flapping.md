@@ -29,7 +29,7 @@ A replica that restarts or wakes goes by the time for which it was away. If that
 | **No early suspension before 7.5 s of silence, and a replica that stops while in touch counts on 6 s** | Chosen. 6 s was already the limit for a pause, and at a site with several nodes. |
 
 The price is at a site of one node. If it is cut off *during* a restart of 6 to 30 s, it now waits 3 s for its links. One that was cut off before it stopped does not. The simulator's check of promise 4 was changed to say so.
-A replica that runs while it is suspended counts on no time at all.
+A replica that runs while it is suspended counts on no time at all. That guard is a spare: such a replica also counts as left behind, and no test fails without it.
 
 A loop whose absences all last under 7.5 s is not suspended. A change of keys then succeeds within that time if it is repeated.
 
@@ -37,3 +37,8 @@ A loop whose absences all last under 7.5 s is not suspended. A change of keys th
 
 `hss site suspend` only fills the record, and only of replicas that miss the site just then. So it needs no new entry or rule, an order for a site that answers leaves no mark, and both survivors must still agree.
 The API's refusals explain; no promise rests on them.
+
+## In the lab
+
+With real processes and default settings, a node was frozen for 38 s of every 40. Five seconds into its third silence, ten of ten changes of keys succeeded, where all ten had got 503. That run had no other load.
+Under 2% of the peak, `hss site suspend` returned 8.4 and 8.5 s after a site had lost power, in two runs.

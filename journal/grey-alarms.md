@@ -24,3 +24,15 @@ Flushes of 20 ms at two sites made 97% of attaches late, and a link of 0.5 Mbit/
 
 Mistakes in one of the settings for faults, such as a unit, a fraction or a misspelt name, already got a clear error. One pair did not: a long `roundTripMillis` with a short `suspendAfterSeconds`.
 A node takes an absence of one call's time for harmless, so a site that is suspended sooner could use replaced keys. That pair is now refused.
+
+## In the lab
+
+One run with real processes, one node a site and 2% of the peak, on crowded cores. The status was read every 2 s. A preloaded library delayed the syncs, and a proxy shaped the link.
+
+| Fault | Alarm | Rose after | Ended after |
+|---|---|---|---|
+| Syncs of 20 ms at one site | None, as meant | | |
+| At two sites | `DISKS_SLOW` | 7 s | 13 s |
+| A link of 0.5 Mbit/s | `LINK_SLOW` | 8 s | 13 s |
+| A round trip of 350 ms | `LINK_SLOW` | 6 s | Not timed |
+| One node restarted with another `rebuildAfterSeconds`, in a second run | `FILES_DIFFER` | 612 s | Not timed |

@@ -36,7 +36,24 @@ Sick nodes at both live sites can still withdraw together. Both then return, and
 
 The limit of 0.3 s for a flush is the one at which a disk counts as stalled. Flushes of 0.4 s made 46% of attaches late and failed 1.4%. Without standbys, replacing such a node fails more than that while the rebuild lasts, and nothing afterwards.
 
+## In the lab
+
+Real processes, with two nodes of one shard a site, 32 partitions, 50,000 subscribers and `hss load` at 2% of the peak, which checks every answer. A preloaded library delayed each of a node's two syncs a flush, and SIGSTOP made the stalls.
+The time runs from the fault until `GET /v1/status`, polled four times a second, showed the sibling serving every partition. Each figure is one run. The JVMs had no optimising compiler, and the six cores were 99% busy with other work too, so lateness meant nothing.
+
+| Fault | Third site | Standbys | Replaced after | Failed attaches |
+|---|---|---|---|---|
+| The disk hangs | Dead | Yes | 5.6 s | 295 |
+| The disk hangs | Serves | Yes | 5.7 s | None |
+| Each sync takes 0.4 s | Dead | No | 7.0 s | 251 |
+| It stands still for 4 s in every 5 | Dead | Yes | 3.7 s, as a silent node | 315 |
+| The same | Dead | No | 11.9 s | 2,156 |
+| The same | Serves | Yes | 12.4 s | 19 |
+
+No AIR failed, and none of 4 million checks found a violation. A cured disk's node stopped counting as sick after 33 to 34 s. When all of a site's disks hung for 7 s, nobody withdrew, in any of the three runs.
+A hung disk beside a dead site without standbys, at 1% of the peak, failed 154 attaches, and none from 7 s on. Nothing was run at the peak, or with large partitions.
+
 ## What it misses
 
-A node that stands still for 4 s in every 5 has only paused once until its second stall, and can act only when that ends. Its sibling serves after 10 to 11 s, and longer stalls take longer, up to the 12 s of silence that give any node up.
+A node that stands still for 4 s in every 5 has only paused once until its second stall, and can act only when that ends. Its sibling serves after about 12 s, and longer stalls take longer, up to the 12 s of silence that give any node up.
 With standbys and a dead site, the first stall is enough. Having the sibling act in the second stall would need the other sites to drop their veto, and we left it.

@@ -54,9 +54,9 @@ class FlappingNodeTest {
     tell(s -> {
       for (int site : new int[] {A, B, C}) {
         s.network.isolate(site);
-        s.run(site == C ? 20_000 : 50_000);
+        s.run(site == C ? 45_000 : 25_000);
         s.network.heal();
-        s.run(2000);
+        s.run(1500);
       }
       assertThat(s.cluster.total("site_suspended_total")).isZero();
     });
