@@ -9,6 +9,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [Which event changes a site's half of the INDs](halves-of-the-inds.md)
 - [Keeping a site's given INDs in the log](inds-in-the-log.md)
 - [What the ring of slots does when it is full](spill-of-the-ring.md)
+- [Excuses that rest on the run's own faults](narrower-excuses.md)
 - [A reboot at a site that is alone](seal.md)
 - [Sending peers away from a lone site](lone-site.md)
 

@@ -113,10 +113,10 @@ final class VectorCheck {
       previous = sqn;
     }
     // An agent that fails over leaves an attempt behind, which its first site may still serve.
-    if (previous != Sims.FORGED
-        && (mayHaveTurnedBack(sent, answer.nanos())
-            || Slices.site(Sqn.ind(previous)) != sent.site())) {
-      fetches.addUnseen(sent.subject(), answer.nanos());
+    int site = previous == Sims.FORGED ? sent.site() : Slices.site(Sqn.ind(previous));
+    if (mayHaveTurnedBack(sent, answer.nanos()) || site != sent.site()) {
+      fetches.addUnseen(
+          sent.subject(), sent.party(), Fetches.ALL_SITES & ~(1 << site), answer.nanos());
     }
     close(sent.subject(), sent.nanos());
   }
@@ -132,7 +132,7 @@ final class VectorCheck {
   }
 
   void onNoVectors(Sent sent, long nanos) {
-    fetches.addUnseen(sent.subject(), nanos);
+    fetches.addUnseen(sent.subject(), sent.party(), Fetches.ALL_SITES, nanos);
     close(sent.subject(), sent.nanos());
   }
 
@@ -217,8 +217,9 @@ final class VectorCheck {
     findings.checked(Promise.HELD_VECTOR);
     int subscriber = sent.subject();
     int site = Slices.site(ind);
-    // Those that may have fetched unseen count too. The open AIRs include the one answered now.
-    int others = overlap.open.size() + fetches.unseenSince(subscriber, askedNanos - LINGER_NANOS);
+    // The open AIRs include the one answered now.
+    int others = overlap.open.size();
+    long unseenSeqs = seq(later) - seq(earlier) - 1;
     int slots = issued.used(subscriber, Slices.mask(site) & ~(1 << ind));
     for (; slots != 0; slots &= slots - 1) {
       long other = issued.get(subscriber, Integer.numberOfTrailingZeros(slots), ISSUE);
@@ -227,8 +228,11 @@ final class VectorCheck {
           return; // It has fetched anew, and dropped what it held.
         }
         others++;
+        unseenSeqs -= seq(other) < seq(later) ? batchSize(other) : 0;
       }
     }
+    // Each fetch that no answer showed has left a gap in the site's SEQs.
+    others += Math.clamp(unseenSeqs, 0, unseenOthers(subscriber, site, earlier, askedNanos, later));
     // An answer that was overtaken on its way cannot see who had its IND between the two.
     boolean crossed = askedNanos == sent.nanos() && overlap.arrivals.size() > OTHER_MMES;
     if (others <= OTHER_MMES
@@ -252,6 +256,47 @@ final class VectorCheck {
     }
   }
 
+  /** The MMEs that may have fetched unseen since the earlier issue, and are not counted as seen. */
+  private int unseenOthers(int subscriber, int site, long earlier, long askedNanos, long later) {
+    int count = 0;
+    for (int place = 0; place < Fetches.MAX_UNSEEN; place++) {
+      int mme = fetches.unseenMme(subscriber, place, site, askedNanos - LINGER_NANOS);
+      if (mme == Fetches.MANY) {
+        return OTHER_MMES;
+      }
+      if (mme >= 0
+          && mme != mme(earlier)
+          && mme != mme(later)
+          && !isSeenAfter(subscriber, site, mme, earlier)) {
+        count++;
+      }
+    }
+    return count;
+  }
+
+  private boolean isSeenAfter(int subscriber, int site, int mme, long earlier) {
+    for (int slots = issued.used(subscriber, Slices.mask(site)); slots != 0; slots &= slots - 1) {
+      long issue = issued.get(subscriber, Integer.numberOfTrailingZeros(slots), ISSUE);
+      if (mme(issue) == mme && seq(issue) > seq(earlier)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** An MME that fetches before and after the loss of a table takes two INDs. */
+  private int unseenInds(int subscriber, int site) {
+    int count = 0;
+    for (int place = 0; place < Fetches.MAX_UNSEEN; place++) {
+      int mme = fetches.unseenMme(subscriber, place, site, 0);
+      if (mme == Fetches.MANY) {
+        return OTHER_MMES;
+      }
+      count += mme < 0 ? 0 : fetches.isRepeated(subscriber, place) ? 2 : 1;
+    }
+    return count;
+  }
+
   private boolean mayBeForgotten(
       int subscriber, int ind, long askedNanos, long seqsSince, Overlap overlap) {
     return switch (losses.since(subscriber, Slices.site(ind), askedNanos, seqsSince)) {
@@ -259,8 +304,7 @@ final class VectorCheck {
       case ONE_TABLE -> {
         // Each other IND of the half went to an MME, before the held vector or after it.
         int seen = Integer.bitCount(issued.used(subscriber, Slices.halfMask(ind) & ~(1 << ind)));
-        yield seen + overlap.open.size() + fetches.unseenSince(subscriber, Long.MIN_VALUE)
-            > OTHER_MMES;
+        yield seen + overlap.open.size() + unseenInds(subscriber, Slices.site(ind)) > OTHER_MMES;
       }
       case ANY -> true;
     };

@@ -99,6 +99,45 @@ class VectorCheckTest {
     assertThat(story.broken(Story.UNDER_LOAD).isEmpty()).isEqualTo(counts);
   }
 
+  /** MME 1 holds the vector, MMEs 2 to 4 are seen after it, and MME 6 gets its IND. */
+  @ParameterizedTest
+  @CsvSource({"1, false", "2, false", "6, false", "5, true"})
+  void slowAirsCountOnlyForAnMmeThatIsNotCountedYet(int slowMme, boolean counts) {
+    story.fetch(1, 0, 1).fetch(2, 1, 2).fetch(3, 2, 3).fetch(4, 3, 4);
+    for (int seq = 1; seq <= 5; seq++) {
+      long slow = story.send(AUTHENTICATE, slowMme, 1);
+      story.waitMillis(300).vectors(slow, 10, seq);
+    }
+    assertThat(story.fetch(6, 0, 100).broken(Story.UNDER_LOAD).isEmpty()).isEqualTo(counts);
+  }
+
+  @Test
+  void andNotAtTheSiteThatAnsweredThem() {
+    long slow = story.send(AUTHENTICATE, 5);
+    story.waitMillis(300).vectors(slow, 4, 1);
+    story.fetch(1, 0, 2).fetch(2, 1, 3).fetch(3, 2, 4).fetch(4, 3, 5).fetch(6, 0, 100);
+    assertThat(story.broken(Story.UNDER_LOAD)).containsExactly(HELD_VECTOR);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"3, false", "4, true"})
+  void norBeyondTheGapInThatSitesSeqs(int gap, boolean excused) {
+    story.fetch(1, 0, 1);
+    for (int mme = 10; mme < 20; mme++) {
+      story.call(AUTHENTICATE, mme, Outcome.IN_DOUBT);
+    }
+    assertThat(story.fetch(2, 0, 2 + gap).broken().isEmpty()).isEqualTo(excused);
+  }
+
+  @Test
+  void norLongBeforeTheHeldVector() {
+    for (int mme = 10; mme < 20; mme++) {
+      story.call(AUTHENTICATE, mme, Outcome.IN_DOUBT);
+    }
+    story.waitSeconds(60).fetch(1, 0, 1).call(AUTHENTICATE, 3, Outcome.IN_DOUBT).fetch(2, 0, 100);
+    assertThat(story.broken()).containsExactly(HELD_VECTOR);
+  }
+
   @Test
   void racingMmesMayNotShareAnInd() {
     long first = story.send(AUTHENTICATE, 1);

@@ -26,7 +26,7 @@ public record Simulation(
   private static final long PATIENCE_NANOS = 30 * SECOND;
 
   public Simulation(World world, Cluster cluster, History history, Clients clients) {
-    this(world, cluster, history, clients, new Customers(world, cluster, clients));
+    this(world, cluster, history, clients, new Customers(world, cluster, history, clients));
   }
 
   /** Founds the cluster, loads each subscriber at the SEQ given, and waits until all is calm. */
@@ -45,7 +45,7 @@ public record Simulation(
   }
 
   /** Gives each customer a plain line, once these profiles are stored. */
-  void restoreCustomers(List<Reply> profiles) {
+  public void restoreCustomers(List<Reply> profiles) {
     profiles.forEach(reply -> requireSuccess("storing a profile", reply));
     List<Reply> lines = customers.followed().stream().map(customers::restoreLine).toList();
     lines.forEach(reply -> requireSuccess("storing a customer", reply));

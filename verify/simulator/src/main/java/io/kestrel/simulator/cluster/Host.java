@@ -22,7 +22,6 @@ public abstract sealed class Host permits NodeHost, AgentHost {
   private Release installed = Release.CURRENT;
   private Release release = installed;
   private int unstopped;
-  private boolean stopping;
   private long burstNanos;
   private boolean stalling;
   private boolean mostlyStill;
@@ -40,7 +39,6 @@ public abstract sealed class Host permits NodeHost, AgentHost {
   public void start() {
     if (!isUp()) {
       trace("starts");
-      stopping = false;
       release = installed;
       if (process != null) {
         mesh.network().powerUp(process);
@@ -82,10 +80,10 @@ public abstract sealed class Host permits NodeHost, AgentHost {
 
   /** SIGTERM. The process ends when all its threads have said so. */
   public void stop() {
-    if (isUp() && !stopping) {
+    if (isUp() && !process().isStopping()) {
       trace("is asked to stop");
-      stopping = true;
       SimProcess asked = process();
+      asked.onAskedToStop();
       unstopped =
           askToStop(() -> {
             if (--unstopped == 0) {
@@ -163,12 +161,12 @@ public abstract sealed class Host permits NodeHost, AgentHost {
   }
 
   public boolean isStopping() {
-    return isUp() && stopping;
+    return isUp() && process().isStopping();
   }
 
   /** Whether it is up, and neither paused nor stopping. */
   public boolean isWorking() {
-    return isUp() && !stopping && !process().isPaused();
+    return isUp() && !process().isStopping() && !process().isPaused();
   }
 
   public int site() {

@@ -7,6 +7,7 @@ import io.kestrel.codec.Endpoint;
 import io.kestrel.codec.Invariant;
 import io.kestrel.node.link.ToShard;
 import io.kestrel.protocol.Answer;
+import io.kestrel.protocol.Provision;
 import io.kestrel.protocol.Readiness;
 import io.kestrel.protocol.Refusal;
 import io.kestrel.protocol.Request;
@@ -14,6 +15,7 @@ import io.kestrel.protocol.Timings;
 import io.kestrel.protocol.ToAgent;
 import io.kestrel.protocol.ToNode;
 import io.kestrel.simulator.world.SimProcess;
+import io.kestrel.simulator.world.World;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.LongToIntFunction;
@@ -23,6 +25,9 @@ import java.util.function.LongToIntFunction;
  * sends no AIR away. That holds for a stand-in too, and whatever has become of the rest of its
  * site, where the checker demands nothing. Only one that lacks a sibling's change of keys is
  * excused.
+ *
+ * <p>A replica is bound once it has given vectors behind the run's cuts, and also once it says that
+ * it is cut off. Its announcements can add to the demand, and never excuse by themselves.
  */
 final class SplitWatch {
   private static final int CALL_TAG = 2;
@@ -39,32 +44,55 @@ final class SplitWatch {
   private static final long AFTER_PAUSE_NANOS =
       Timings.DEFAULT.relinkNanos() + Timings.DEFAULT.keyLeaseNanos();
 
+  /** By then, whatever crossed before a cut has been acted on. */
+  private static final long SETTLED_NANOS = 1000 * World.MS;
+
+  private record Call(int partition, long nanos, boolean needsVectors) {}
+
+  private final Mesh mesh;
   private final SimProcess node;
   private final Endpoint shard;
   private final AnnouncedKeys keys;
   private final Map<Integer, Long> aloneSinceNanos = new HashMap<>();
-  private final Map<Long, Integer> partitionsOfAirs = new HashMap<>();
 
-  SplitWatch(SimProcess node, Endpoint shard, AnnouncedKeys keys) {
-    this.shard = shard;
-    this.keys = keys;
+  /** When each replica last gave vectors while the run had it cut off. */
+  private final Map<Integer, Long> servedAloneNanos = new HashMap<>();
+
+  private final Map<Long, Call> calls = new HashMap<>();
+
+  SplitWatch(Mesh mesh, SimProcess node, Endpoint shard) {
+    this.mesh = mesh;
     this.node = node;
+    this.shard = shard;
+    keys = mesh.keys();
   }
 
   void onReceived(byte[] message, LongToIntFunction partitionOf) {
-    if (!aloneSinceNanos.isEmpty()
-        && message[0] == CALL_TAG
-        && ToNode.decode(new Decoder(message))
-            instanceof ToNode.Call(long id, long _, Request.Authenticate air)
-        && air.imsi() >= TestSubscribers.packedImsi(FIRST_SUBSCRIBER)
-        && air.imsi() <= TestSubscribers.packedImsi(LAST_SUBSCRIBER)) {
-      partitionsOfAirs.put(id, partitionOf.applyAsInt(air.key()));
+    if (message[0] != CALL_TAG
+        || !(ToNode.decode(new Decoder(message))
+            instanceof ToNode.Call(long id, long _, Request request))) {
+      return;
+    }
+    long nanos = mesh.world().nowNanos();
+    if (request instanceof Request.Keyed write
+        && (write instanceof Provision.Put || write instanceof Provision.Delete)) {
+      mesh.served().onWrite(partitionOf.applyAsInt(write.key()), nanos);
+    } else if (request instanceof Request.RouteSms srr) {
+      calls.put(id, new Call(partitionOf.applyAsInt(srr.key()), nanos, false));
+    } else if (request instanceof Request.Authenticate air) {
+      boolean isKnown =
+          air.imsi() >= TestSubscribers.packedImsi(FIRST_SUBSCRIBER)
+              && air.imsi() <= TestSubscribers.packedImsi(LAST_SUBSCRIBER);
+      calls.put(id, new Call(partitionOf.applyAsInt(air.key()), nanos, isKnown));
     }
   }
 
   void onSent(Encodable message) {
     if (message instanceof ToAgent.Hosting hosting) {
       keys.note(shard, hosting.partition(), hosting.keysIndex());
+      if (hosting.readiness() == Readiness.GONE || hosting.readiness() == Readiness.RECOVERING) {
+        onGivingUp(hosting.partition()); // The agent will send it no more AIRs.
+      }
       // A stop hides whether a replica that was behind still is.
       boolean stops = hosting.readiness() == Readiness.GONE && !hosting.extent().isNone();
       if (hosting.readiness() != Readiness.GONE) {
@@ -86,17 +114,46 @@ final class SplitWatch {
     } else if (message instanceof ToShard.Withdrawn) {
       node.absences().setWithdrawn(true);
     } else if (message instanceof ToAgent.Reply(long id, Answer answer, _)) {
-      Integer partition = partitionsOfAirs.remove(id);
-      if (partition != null && Refusal.NOT_HERE.matches(answer)) {
-        onSentAway(partition);
+      Call call = calls.remove(id);
+      if (call != null) {
+        onAnswered(call, answer);
       }
     }
   }
 
-  /** A replica announces a change at its next tick. */
+  private void onAnswered(Call call, Answer answer) {
+    if (answer instanceof Answer.SmsRoute) {
+      mesh.served().onCurrent(shard, call.partition, call.nanos);
+    } else if (answer instanceof Answer.Vectors vectors && vectors.site() == shard.site()) {
+      node.absences().onVectors(call.partition);
+      if (call.nanos - mesh.network().changedNanos() > SETTLED_NANOS && mesh.isCutOff(node)) {
+        servedAloneNanos.put(call.partition, call.nanos);
+      }
+    } else if (call.needsVectors && Refusal.NOT_HERE.matches(answer)) {
+      onSentAway(call.partition);
+    }
+  }
+
+  private boolean isExcused(int partition) {
+    return !hasHadTimeToAsk()
+        || (mesh.served().mayHaveMissedAWrite(shard, partition)
+            && keys.lacksASiblings(shard, partition));
+  }
+
+  private void onGivingUp(int partition) {
+    Invariant.check(
+        servedAloneNanos.getOrDefault(partition, 0L) <= mesh.network().changedNanos()
+            || node.isStopping()
+            || !mesh.isCutOff(node)
+            || isExcused(partition),
+        "SPLIT a replica that is cut off goes on authenticating");
+  }
+
   private void onSentAway(int partition) {
+    onGivingUp(partition);
     Long sinceNanos = aloneSinceNanos.get(partition);
-    if (sinceNanos != null && hasHadTimeToAsk() && !keys.lacksASiblings(shard, partition)) {
+    if (sinceNanos != null && !isExcused(partition)) {
+      // A replica announces a change at its next tick.
       node.after(
           5 * Timings.TICK_NANOS,
           () ->

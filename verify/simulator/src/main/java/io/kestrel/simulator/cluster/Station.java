@@ -56,6 +56,10 @@ final class Station {
     process.after(mesh.world().random().nextLong(SWEEP_NANOS / 10), this::sweep);
   }
 
+  SimProcess process() {
+    return process;
+  }
+
   /** Keeps links to just these shards from now on. */
   void dial(List<Endpoint> shards) {
     for (SocketLink link : List.copyOf(open.values())) {
@@ -145,7 +149,7 @@ final class Station {
     private final Socket socket;
     private final Endpoint peer;
     private final Release peerRelease;
-    private final SplitWatch splits = new SplitWatch(process, self, mesh.keys());
+    private final SplitWatch splits = new SplitWatch(mesh, process, self);
     private long unwrittenBytes;
     private int silentSweeps;
     private boolean closed;

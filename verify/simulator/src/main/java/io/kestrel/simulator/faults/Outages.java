@@ -40,6 +40,7 @@ final class Outages {
   /** Rebuilds and moves under way, by site. They lose nothing. */
   private final int[] displacements = new int[SITES];
 
+  private boolean waived;
   private boolean healed;
   private long healedNanos;
 
@@ -149,6 +150,12 @@ final class Outages {
         history.slots().beginRebuild(site, false));
   }
 
+  /** The operator gives up a site, or the lost disks of one. */
+  void onWaiver() {
+    waived = true;
+    noteLosses();
+  }
+
   /** Injects a fault later, unless everything has been healed by then. */
   void injectAfter(long nanos, Runnable fault) {
     world.after(
@@ -170,6 +177,7 @@ final class Outages {
 
   private void await(int[] counts, int site, BooleanSupplier safe, Runnable afterwards) {
     counts[site]++;
+    noteLosses();
     history.mark(Fault.DISTURBED, site);
     serving[site] = false;
     disturbances[site]++;
@@ -179,7 +187,15 @@ final class Outages {
           afterwards.run();
           disturbances[site]--;
           counts[site]--;
+          noteLosses();
         });
+  }
+
+  /** A replica that is being rebuilt or moved begins as empty as one whose disk is lost. */
+  private void noteLosses() {
+    long empty = IntStream.range(0, SITES).filter(at -> losses[at] + displacements[at] > 0).count();
+    waived &= empty > 0;
+    history.setLosingChanges(waived || empty > 1);
   }
 
   private boolean isAtHome(int site) {

@@ -163,6 +163,7 @@ final class Waivers {
     requireExplained();
     world.trace(() -> "site " + site + " is to be waived");
     ordering = true;
+    outages.onWaiver();
     cluster.nodes(site).forEach(NodeHost::expectWaiver);
     var order =
         new Order(
@@ -220,6 +221,7 @@ final class Waivers {
             site -> !forfeited && outages.mayWaiveALostDisk() && cluster.awaitsItsLostDisk(site))
         .forEach(site -> {
           world.trace(() -> "the lost disks of site " + site + " are to be waived");
+          outages.onWaiver();
           cluster.nodes(site).forEach(NodeHost::expectWaiver);
           operator.waive(site, site, shard -> shard.site() == site);
         });

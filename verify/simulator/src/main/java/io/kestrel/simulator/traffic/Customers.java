@@ -46,11 +46,11 @@ public final class Customers {
   private final Set<Integer> rekeyed = new HashSet<>();
   private final LostLocations locations;
 
-  public Customers(World world, Cluster cluster, Clients clients) {
+  public Customers(World world, Cluster cluster, History history, Clients clients) {
     this.world = world;
     this.cluster = cluster;
     this.clients = clients;
-    locations = new LostLocations(cluster);
+    locations = new LostLocations(world, cluster, history);
     deletedSims = new DeletedSims(world, clients.mmes());
     clients.centre().onCustomerAlert(this::onAlert);
     clients.mmes().forEach(mme -> mme.onRejection(customer -> onRejection(customer, mme)));

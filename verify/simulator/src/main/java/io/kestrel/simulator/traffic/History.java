@@ -35,6 +35,7 @@ public final class History {
 
   private long lastCall;
   private long violations;
+  private long lossEndNanos = -1;
 
   public History(World world, int subscribers, Tuning tuning) {
     this.world = world;
@@ -82,6 +83,15 @@ public final class History {
   /** Requests were held for this long on their way to an agent, which takes them as new. */
   public void onRequestsDelayed(long nanos) {
     add(new Event.Stalled(world.nowNanos(), nanos));
+  }
+
+  /** Says whether the faults in force are such as may lose changes: a waiver, or two lost disks. */
+  public void setLosingChanges(boolean losing) {
+    lossEndNanos = losing ? Long.MAX_VALUE : Math.min(lossEndNanos, world.nowNanos());
+  }
+
+  boolean mayHaveLostChangesSince(long nanos) {
+    return lossEndNanos >= nanos;
   }
 
   public void quiet() {

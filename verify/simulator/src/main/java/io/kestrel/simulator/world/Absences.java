@@ -103,6 +103,11 @@ public final class Absences {
     withdrawn = now;
   }
 
+  /** A replica that is behind gives no vectors, whatever it says of itself. */
+  public void onVectors(int partition) {
+    behindSinceNanos.replace(partition, world.nowNanos());
+  }
+
   /** The time for which the last process was behind at its end counts as downtime. */
   public void onStart(long longNanos) {
     long behindNanos =

@@ -20,6 +20,7 @@ public final class Network {
   private Set<String> otherSide = Set.of();
   private long jitterNanos;
   private double loss;
+  private long changedNanos;
 
   public Network(World world, long oneWayNanos, long jitterNanos) {
     this.world = world;
@@ -53,6 +54,7 @@ public final class Network {
 
   /** Stops the traffic in one direction. It is held, as TCP holds it, and nobody is told. */
   public void cutOneWay(int from, int to) {
+    changedNanos = cut[from][to] ? changedNanos : world.nowNanos();
     cut[from][to] = true;
   }
 
@@ -68,6 +70,7 @@ public final class Network {
 
   /** Cuts two groups of machines apart, whatever their sites. Any other reaches both. */
   public void separate(List<String> names, List<String> otherNames) {
+    changedNanos = world.nowNanos();
     oneSide = Set.copyOf(names);
     otherSide = Set.copyOf(otherNames);
     sockets().forEach(Socket::retransmit);
@@ -78,6 +81,7 @@ public final class Network {
   }
 
   public void heal(int site, int other) {
+    changedNanos = world.nowNanos();
     cut[site][other] = false;
     cut[other][site] = false;
     sockets().forEach(Socket::retransmit);
@@ -116,6 +120,18 @@ public final class Network {
     sockets.add(socket);
     sockets.add(socket.peer());
     return socket;
+  }
+
+  /** Whether nothing passes between them, either way. */
+  public boolean isCut(SimProcess one, SimProcess other) {
+    return (cut[one.site()][other.site()] && cut[other.site()][one.site()])
+        || areApart(one, other)
+        || areApart(other, one);
+  }
+
+  /** When a cut was last made or healed. */
+  public long changedNanos() {
+    return changedNanos;
   }
 
   boolean carries(SimProcess from, SimProcess to) {

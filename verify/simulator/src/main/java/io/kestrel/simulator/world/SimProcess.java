@@ -19,6 +19,7 @@ public final class SimProcess {
   private long steadySinceNanos = Long.MIN_VALUE;
   private boolean alive = true;
   private boolean paused;
+  private boolean stopping;
   private boolean dark;
 
   /** {@code onFailure} gets whatever escapes one of the process's loops. */
@@ -96,6 +97,14 @@ public final class SimProcess {
 
   public boolean isAlive() {
     return alive;
+  }
+
+  public void onAskedToStop() {
+    stopping = true;
+  }
+
+  public boolean isStopping() {
+    return stopping;
   }
 
   public boolean isPaused() {

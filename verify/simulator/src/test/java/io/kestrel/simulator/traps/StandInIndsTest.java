@@ -140,6 +140,31 @@ class StandInIndsTest {
     restartAloneAfterAnOverflow(node -> node.spills().forEach(spill -> spill.setFull(true)));
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "It changes halves unseen: journal/bugs/trusted-reboot-changes-halves-unseen.md",
+      withExceptions = AssertionError.class)
+  @FailsOnlyWith("\\[the lone node's vector]")
+  void andOneThatRebootsAloneOnATrustedDisk() {
+    Story.tellOnce(
+        2,
+        QUICK.trustingDisks(true),
+        s -> {
+          Card card = new Card(s, 1).put(0);
+          s.run(500);
+          s.cutOff(s.node(A));
+          s.reboot(A);
+          s.run(11_000);
+          assertSiteAuthenticates(s, card);
+          s.cutOff(s.node(A), s.agent(A));
+          s.agent(A).restart();
+          s.run(1000);
+          long sqn = card.fetchAs(1, A, 1).getFirst();
+          assertThat(card.accepts(sqn)).as("the lone node's vector").isTrue();
+          card.delete();
+        });
+  }
+
   private static void restartAloneAfterAnOverflow(Consumer<NodeHost> first) {
     Story.tellOnce(
         2,

@@ -17,6 +17,7 @@ import io.kestrel.simulator.cluster.NodeHost;
 import io.kestrel.simulator.cluster.Shape;
 import io.kestrel.simulator.traffic.Clients;
 import io.kestrel.simulator.traffic.Cscfs;
+import io.kestrel.simulator.traffic.Customers;
 import io.kestrel.simulator.traffic.History;
 import io.kestrel.simulator.traffic.Mme;
 import io.kestrel.simulator.traffic.Operator;
@@ -171,6 +172,11 @@ final class Story {
 
   FeedRun follow(Feed.Scope scope) {
     return new FeedRun(simulation, scope).play();
+  }
+
+  Customers openCustomers() {
+    simulation.restoreCustomers(simulation.customers().open());
+    return simulation.customers();
   }
 
   Cscfs openIms() {
