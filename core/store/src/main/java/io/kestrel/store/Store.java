@@ -27,7 +27,12 @@ public final class Store {
   private final Snapshots snapshots;
   private @Nullable SnapshotWriter lastBegun;
   private boolean hasAside;
-  private boolean setAsideInThisRun;
+
+  /** Whether the latest set of files aside has every batch. */
+  private boolean isAllAside;
+
+  private int unfinishedSets;
+  private @Nullable Runnable heldAppend;
 
   public Store(
       Folder folder,
@@ -77,7 +82,7 @@ public final class Store {
       boolean discards =
           !scan.damage().isEmpty() || (!vouched && (scan.isTailCut() || replay.hasDiscarded()));
       if (discards) {
-        setAsideInThisRun = true;
+        isAllAside = true;
         Aside.keep(folder);
       }
       hasAside = !Aside.list(folder).isEmpty();
@@ -90,7 +95,12 @@ public final class Store {
 
   /** Writes the next batch, one at a time. The array is the store's until {@code durable} runs. */
   public void append(byte[] records, int length, Runnable durable) {
-    log.append(logWorker, records, length, durable);
+    if (unfinishedSets > 0) {
+      heldAppend = () -> append(records, length, durable);
+    } else {
+      isAllAside = false;
+      log.append(logWorker, records, length, durable);
+    }
   }
 
   /**
@@ -173,13 +183,28 @@ public final class Store {
     log.endSegment();
   }
 
-  /** Keeps the present files under second names, unless this run has already done so. */
+  /**
+   * Keeps the present files under second names. The next batch may end what they are kept for, so
+   * it waits for that, and goes to a segment that they do not share.
+   */
   public void setAside() {
-    if (!setAsideInThisRun) {
-      setAsideInThisRun = true;
-      hasAside = true;
-      snapshotWorker.submitOvertaking(() -> Aside.keep(folder));
+    if (isAllAside) {
+      return;
     }
+    isAllAside = true;
+    hasAside = true;
+    log.endSegment();
+    unfinishedSets++;
+    snapshotWorker.submitOvertaking(
+        () -> Aside.keep(folder),
+        () -> {
+          unfinishedSets--;
+          Runnable held = heldAppend;
+          heldAppend = null;
+          if (held != null) {
+            held.run();
+          }
+        });
   }
 
   public boolean hasAside() {
@@ -190,7 +215,7 @@ public final class Store {
   public void deleteAside() {
     if (hasAside) {
       hasAside = false;
-      setAsideInThisRun = false;
+      isAllAside = false;
       snapshotWorker.submitOvertaking(() -> Aside.delete(folder));
     }
   }

@@ -101,6 +101,27 @@ class AsideTest {
   }
 
   @Test
+  void eachSetEndsAtTheBatchAfterWhichItWasMade() throws IOException {
+    rig.store.setAside();
+    rig.append(1);
+    rig.store.setAside();
+    rig.store.setAside();
+    rig.append(1);
+    Map<String, byte[]> files = rig.copy();
+    assertThat(files.keySet()).noneMatch(name -> name.startsWith("aside-3-"));
+    for (long set = 1; set <= 2; set++) {
+      String prefix = "aside-" + set + "-";
+      Map<String, byte[]> found = new TreeMap<>();
+      files.keySet().stream()
+          .filter(name -> name.startsWith(prefix))
+          .forEach(name -> found.put(Aside.originalName(name), files.get(name)));
+      rig.restore(found);
+      rig.open();
+      assertThat(rig.batches).containsKey(7 + set).doesNotContainKey(8 + set);
+    }
+  }
+
+  @Test
   void theirMasterKeyIsNeededUntilTheyAreDeleted() throws IOException {
     rig.store.setAside();
     rig.keys.replace(Rig.key(2), List.of(Rig.key(1)));
