@@ -213,7 +213,7 @@ final class Ending {
    */
   private boolean hasOnlyNowHeardOfASwap(int phone) {
     return clients.mmes().getFirst().belief(phone).wasCancelledAsItAsked()
-        && clients.mmes().stream().skip(1).anyMatch(mme -> mme.belief(phone).lastHeardSuccess());
+        && clients.mmes().stream().skip(1).anyMatch(mme -> mme.belief(phone).mayBeRegistered());
   }
 
   /** A new SIM's ULR waits only so long for the old one's MME to accept its withdrawal. */

@@ -110,6 +110,9 @@ public final class Nemesis {
     ambush.stop();
     world.trace(() -> "everything is repaired");
     outages.repairAll();
+    if (upgrade != null) {
+      upgrade.onHealed();
+    }
   }
 
   /** Whether every site has its data back, and every move and finalizing is complete. */

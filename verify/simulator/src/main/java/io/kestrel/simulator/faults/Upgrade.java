@@ -23,6 +23,7 @@ import java.util.stream.Stream;
  */
 final class Upgrade {
   private static final long WATCH_NANOS = 100 * MS;
+  private static final long PATIENCE_NANOS = 15_000 * MS;
 
   private final World world;
   private final Cluster cluster;
@@ -51,6 +52,23 @@ final class Upgrade {
         || cluster.nodes().stream()
             .allMatch(
                 node -> node.isUp() && levelsOf(node).stream().allMatch(Level.LATEST::equals));
+  }
+
+  /** A move from the earlier release to this one waits, so he upgrades the rest of that site. */
+  void onHealed() {
+    world.after(
+        PATIENCE_NANOS,
+        () ->
+            cluster.nodes().stream()
+                .filter(node -> !outages.mayRiskData() && hasAnUpgradedSibling(node))
+                .toList()
+                .forEach(node -> outages.disturb(node.site(), MS, () -> letIn(node))));
+  }
+
+  private boolean hasAnUpgradedSibling(NodeHost node) {
+    return !node.release().equals(Release.CURRENT)
+        && cluster.nodes(node.site()).stream()
+            .anyMatch(one -> one.release().equals(Release.CURRENT));
   }
 
   private void next() {

@@ -132,9 +132,9 @@ public sealed interface Step {
 
   /**
    * After a loss of changes a phone may be at any MME, until its next ULR. A write that restricts
-   * it then detaches it everywhere.
+   * it then detaches it everywhere, but only once its line is stored.
    */
-  record CutOffUnlocated() implements Step {
+  record CutOffUnlocated(Line line) implements Step {
     @Override
     public Effect applyToKnown(Account account) {
       Profile profile = account.entitlement().atHome();
@@ -143,7 +143,8 @@ public sealed interface Step {
               || profile.apns().isEmpty()
               || !profile.roaming()
               || profile.attributes().has(Attribute.ROAMING);
-      return done(restricted ? account.with(Attachment.NONE) : account);
+      return done(
+          restricted && line.equals(account.line()) ? account.with(Attachment.NONE) : account);
     }
   }
 

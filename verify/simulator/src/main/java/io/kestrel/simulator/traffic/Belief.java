@@ -48,6 +48,9 @@ public final class Belief {
   /** It has had no cancel since that ULR, though it may have given the phone up itself. */
   private boolean uncancelled;
 
+  /** A ULR has ended in doubt since its last cancel. */
+  private boolean doubtedSinceCancel;
+
   /** When it last turned a withdrawal down as too busy. */
   private long withdrawalPutOffNanos = Long.MIN_VALUE;
 
@@ -152,6 +155,7 @@ public final class Belief {
   void onUpdateInDoubt(long nowNanos) {
     doubtEndsNanos = nowNanos + Timings.DEFAULT.stragglerNanos();
     doubted = true;
+    doubtedSinceCancel = true;
   }
 
   void onLateSuccess(long sentNanos) {
@@ -190,12 +194,18 @@ public final class Belief {
     cancelledSinceAsking = true;
     lateSuccess = false;
     uncancelled = false;
+    doubtedSinceCancel = false;
     view = null;
   }
 
   /** Whether it would be due a cancel, were it not the registered MME. */
   public boolean lastHeardSuccess() {
     return uncancelled || lateSuccess;
+  }
+
+  /** Whether the HSS may have it as the phone's MME. */
+  public boolean mayBeRegistered() {
+    return lastHeardSuccess() || doubtedSinceCancel;
   }
 
   /** Changes whenever it gives the phone up. */

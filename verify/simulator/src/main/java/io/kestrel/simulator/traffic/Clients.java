@@ -58,7 +58,7 @@ public record Clients(
         List<AgentHost> agents = varied && number > 0 && world.chance(0.5) ? some(world, all) : all;
         port = new Port(world, Mme.host(number), Application.S6A.id(), agents);
       }
-      mmes.add(new Mme(world, history, causes, phones, port, number));
+      mmes.add(new Mme(world, cluster, history, causes, phones, port, number));
       mmes.getLast().throttle(varied && world.chance(0.2) ? 0.1 : 0);
     }
     var centre =

@@ -265,9 +265,10 @@ public final class Customers {
   }
 
   private void allowACutOff(int customer, Step step) {
-    if (step instanceof Step.Put && locations.isLost(customer)) {
+    if (step instanceof Step.Put put && locations.isLost(customer)) {
       Explanations model = of(customer);
-      model.inDoubt(model.begin(new Step.CutOffUnlocated(), world.nowNanos()), world.nowNanos());
+      model.inDoubt(
+          model.begin(new Step.CutOffUnlocated(put.line()), world.nowNanos()), world.nowNanos());
     }
   }
 

@@ -10,6 +10,7 @@ import io.kestrel.diameter.Command;
 import io.kestrel.diameter.Message;
 import io.kestrel.diameter.MessageWriter;
 import io.kestrel.diameter.Result;
+import io.kestrel.simulator.cluster.Cluster;
 import io.kestrel.simulator.model.Visit;
 import io.kestrel.simulator.world.World;
 import java.util.BitSet;
@@ -51,6 +52,7 @@ public final class Mme {
   private final Port port;
   private final int number;
   private final Authenticator authenticator;
+  private final LostAnswers lostAnswers;
   private final Map<Integer, Belief> beliefs = new HashMap<>();
   private final BitSet updating = new BitSet();
   private int lastEndToEndId;
@@ -58,13 +60,21 @@ public final class Mme {
   private int resetsAccepted;
   private IntConsumer onRejection = _ -> {};
 
-  Mme(World world, History history, Causes causes, Phones phones, Port port, int number) {
+  Mme(
+      World world,
+      Cluster cluster,
+      History history,
+      Causes causes,
+      Phones phones,
+      Port port,
+      int number) {
     this.causes = causes;
     this.world = world;
     this.history = history;
     this.port = port;
     this.number = number;
     authenticator = new Authenticator(world, history, phones, this);
+    lostAnswers = new LostAnswers(world, cluster, port);
     port.serve(host(number), this::onRequest);
   }
 
@@ -225,6 +235,9 @@ public final class Mme {
     world.trace(() ->
         "%s for subscriber=%d at MME %d"
             .formatted(request.command().abbreviation(), subscriber, number));
+    if (request.command() == Command.INSERT_SUBSCRIBER_DATA) {
+      lostAnswers.onAnswer(subscriber);
+    }
     if (world.chance(throttledShare)) {
       if (request.command() == Command.CANCEL_LOCATION
           && request.avps().require(Avp.CANCELLATION_TYPE).int32() == SUBSCRIPTION_WITHDRAWAL) {
@@ -246,6 +259,7 @@ public final class Mme {
     if (request.command() == Command.CANCEL_LOCATION) {
       history.cancelled(subscriber, number);
       if (belief(subscriber).hasHadAnIdrThrice()
+          && lostAnswers.mayHaveLostTheLastThree(subscriber)
           && View.hasFlag(request, Avp.CLR_FLAGS, REATTACH_REQUIRED)) {
         // The checker knows no other way for a registration to end.
         history.ended(history.sent(Procedure.PURGE, subscriber, number, 0), Outcome.IN_DOUBT, 0);

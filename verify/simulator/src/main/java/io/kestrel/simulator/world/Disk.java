@@ -174,6 +174,11 @@ public final class Disk implements Folder, Witness {
     this.hung = hung;
   }
 
+  /** Whether it is neither slow, hung, full nor failing. */
+  public boolean isSound() {
+    return slowNanos == 0 && !hung && !failing && !isFull();
+  }
+
   boolean isHung() {
     return hung;
   }

@@ -93,6 +93,18 @@ public final class Network {
     }
   }
 
+  /** Whether nothing is cut, queued or lost. */
+  public boolean isSound() {
+    for (int from = 0; from < Endpoint.SITES; from++) {
+      for (int to = 0; to < Endpoint.SITES; to++) {
+        if (cut[from][to] || queueNanos[from][to] > 0) {
+          return false;
+        }
+      }
+    }
+    return loss == 0 && oneSide.isEmpty();
+  }
+
   /** The ends of the connections that may still carry something. */
   public List<Socket> sockets() {
     sockets.removeIf(Socket::isSpent);

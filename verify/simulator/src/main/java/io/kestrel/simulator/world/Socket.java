@@ -107,6 +107,10 @@ public final class Socket {
     held = true;
   }
 
+  public boolean isStalled() {
+    return stalled;
+  }
+
   public long queuedBytes() {
     return queuedBytes;
   }

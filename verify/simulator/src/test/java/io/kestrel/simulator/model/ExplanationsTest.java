@@ -8,6 +8,8 @@ import io.kestrel.protocol.PeerReport.DeliveryCause;
 import io.kestrel.protocol.Profile;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ExplanationsTest {
   private static final long LATER_NANOS = 60_000_000_000L;
@@ -35,6 +37,18 @@ class ExplanationsTest {
     assertThat(model.mayBe(account -> account.attachment().isServedBy(1), LATER_NANOS)).isTrue();
     assertThat(answers(ASK, ABSENT, LATER_NANOS)).isTrue();
     assertThat(answers(ASK, FOUND, LATER_NANOS)).isFalse();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void afterALossOnlyAWriteThatIsStoredMayDetachABarredPhone(boolean stored) {
+    assertThat(answers(ATTACH, Step.DONE, 0)).isTrue();
+    assertThat(answers(new Step.Put(new Line(0, "gold", true, List.of())), Step.DONE, 0)).isTrue();
+    var next = new Line(1, "gold", true, List.of());
+    long put = model.begin(new Step.Put(next), 0);
+    model.inDoubt(model.begin(new Step.CutOffUnlocated(next), 0), 0);
+    assertThat(stored ? model.answered(put, Step.DONE, 0) : model.refused(put, 0)).isTrue();
+    assertThat(model.mayBe(account -> !account.attachment().isServedBy(1), 0)).isEqualTo(stored);
   }
 
   @Test
