@@ -51,6 +51,7 @@ TS 29.273 has the first MAR store its sender, and refuse any other. That would m
 | **The SAR stores the server, and only a MAR with AAA-Failure-Indication writes** | Chosen |
 
 A MAR looks at the local copy. Only if that would refuse it does it ask the owner, since a stale refusal turns a phone away, while a stale vector registers nobody.
+The price is that a server which has only authenticated gets no RTR when the keys end. So it gets one vector at a time, and no SAR is taken for 70 s after that end.
 The MAR is an AIR with one more field, so it passes the same guards on keys, epochs and backups.
 
 ## PDN gateways and the SRVCC capability

@@ -64,7 +64,7 @@ class SwxTest extends LabTest {
             peer("beside-aaa", "a").get(air(phone, 1)).one("Authentication-Info/E-UTRAN-Vector"),
             Request.HOME_PLMN));
 
-    assertThat(sqns).hasSize(5).doesNotHaveDuplicates().isSorted();
+    assertThat(sqns).hasSize(3).doesNotHaveDuplicates().isSorted();
     assertThat(sqns.getLast() % 32).as("the MME's IND").isNotEqualTo(sqns.getFirst() % 32);
   }
 

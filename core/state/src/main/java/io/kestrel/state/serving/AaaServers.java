@@ -1,6 +1,7 @@
 package io.kestrel.state.serving;
 
 import io.kestrel.codec.Encoder;
+import io.kestrel.codec.Level;
 import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.Apn;
 import io.kestrel.protocol.Attribute;
@@ -41,6 +42,7 @@ public final class AaaServers {
           Owed.Kind.AAA_PUSH);
 
   final Registrar registrar;
+  final NewlyRevoked revoked = new NewlyRevoked();
   private final SubscriberTable subscribers;
   private final EpsAccess eps;
 
@@ -54,6 +56,12 @@ public final class AaaServers {
             new NodeRules.Notices(
                 Owed.Kind.AAA_TERMINATION, Owed.Kind.AAA_REPLACEMENT, Owed.Kind.AAA_PUSH));
     registrar = new Registrar(table, rules, subscribers, notices);
+  }
+
+  void onKeysEnded(Applying entry, int row) {
+    if (entry.since(Level.V9)) {
+      revoked.add(entry, subscribers.imsi(row));
+    }
   }
 
   public @Nullable Host serverOf(int row) {
@@ -102,6 +110,8 @@ public final class AaaServers {
     if (sar.step() == ServingRequest.AaaStep.LEAVE) {
       refusal = registrar.release(entry, row, sender);
       return refusal == null ? Outcome.SUCCESS.answer() : refusal.answer();
+    } else if (revoked.has(entry, sar.imsi())) {
+      refusal = Refusal.BUSY;
     } else if (registers) {
       refusal = registrar.register(entry, row, sender, NodeRegistration.ofAaa(sender.host()));
     } else {

@@ -83,6 +83,9 @@ public final class ServingPart implements Part<ServingRequest.NodeChange> {
 
   /** Call it after each put and deletion. */
   public void onSubscriber(Applying entry, int row, boolean endsKeys) {
+    if (endsKeys) {
+      aaa.onKeysEnded(entry, row);
+    }
     for (Registrar each : registrars) {
       if (endsKeys) {
         each.cutOff(entry, row);
@@ -131,6 +134,7 @@ public final class ServingPart implements Part<ServingRequest.NodeChange> {
   @Override
   public void save(Chunks chunks) {
     registrars.forEach(each -> each.table.save(chunks));
+    aaa.revoked.save(chunks);
     if (bytes() > 0) {
       chunks.add(SWEEPS, out -> out.putAll(registrars, each -> each.saveSweep(out)));
     }
@@ -138,6 +142,10 @@ public final class ServingPart implements Part<ServingRequest.NodeChange> {
 
   @Override
   public boolean load(int kind, Decoder in) {
+    if (kind == NewlyRevoked.CHUNK) {
+      aaa.revoked.load(in);
+      return true;
+    }
     if (kind == SWEEPS) {
       registrars.subList(0, in.getInt()).forEach(each -> each.loadSweep(in));
       return true;

@@ -66,6 +66,7 @@ class ServingNodesTest {
     registerBoth();
 
     user.put(subscriber(IMSI, NUMBER, 1, false));
+    user.waitLong();
 
     assertThat(hosts()).isEmpty();
     assertThat(user.notices()).containsExactly(TERMINATED);
@@ -165,6 +166,16 @@ class ServingNodesTest {
     user.succeed(absent(PeerReport.Paths.MME));
 
     assertThat(user.notices()).singleElement().isInstanceOf(Notice.Alert.class);
+  }
+
+  @Test
+  void aSimThatWasAuthenticatedJustBeforeItsKeysWereReplacedIsNotRegistered() {
+    user.put(OneUser.subscriber(IMSI, NUMBER, 1, false));
+    user.reload();
+    assertThat(user.call(aaa(ONE, AaaStep.REGISTER))).isEqualTo(Refusal.BUSY.answer());
+
+    user.waitLong();
+    user.succeed(aaa(ONE, AaaStep.REGISTER));
   }
 
   @Test

@@ -25,6 +25,10 @@ final class SwxHandler implements Handler {
   private static final String AKA = "EAP-AKA";
   private static final String AKA_PRIME = "EAP-AKA'";
   private static final int SERVER_FAILED = 1;
+
+  /** A server that has only authenticated gets no RTR, so it must keep no vector for later. */
+  private static final int VECTORS = 1;
+
   private static final int PGW_UPDATE = 13;
 
   // TS 29.273 8.2.2.
@@ -41,7 +45,7 @@ final class SwxHandler implements Handler {
   private boolean namesGateway;
 
   // Each of these is meaningful only if its AVP was seen.
-  private int vectors;
+
   private String accessNetwork = "";
   private String visitedNetwork = "";
   private AaaStep step = AaaStep.READ;
@@ -63,12 +67,7 @@ final class SwxHandler implements Handler {
   public void read(AvpReader avps) {
     switch (avps.avp()) {
       case SIP_AUTH_DATA_ITEM -> authData = AuthDataItem.read(common.once(avps).group());
-      case SIP_NUMBER_AUTH_ITEMS ->
-          vectors =
-              Math.clamp(
-                  Integer.toUnsignedLong(common.once(avps).int32()),
-                  1,
-                  Request.Authenticate.MAX_VECTORS);
+      case SIP_NUMBER_AUTH_ITEMS -> common.once(avps).requireLength(Integer.BYTES);
       case ANID -> accessNetwork = name(avps);
       case VISITED_NETWORK_IDENTIFIER -> {
         visitedNetwork = name(avps);
@@ -131,7 +130,7 @@ final class SwxHandler implements Handler {
               isRoaming(settings),
               takesOver);
       caller.ask(
-          new Request.Authenticate(common.imsi(), vectors, authData.resynchronisation(), eap));
+          new Request.Authenticate(common.imsi(), VECTORS, authData.resynchronisation(), eap));
     }
   }
 
