@@ -172,6 +172,9 @@ public record RandomRun(
     nemesis.heal();
     world.run(world.roughly(MS, SECOND));
     stopTraffic.run();
+    if (simulation.cluster().shape().losesNodes()) {
+      world.run(2 * SECOND); // A node's last stall counts only once its window has ended.
+    }
     world.poll(() -> !simulation.cluster().hasProbation(), 600 * SECOND);
     simulation.require("every site has its data back", nemesis::isOver);
   }

@@ -107,6 +107,29 @@ class OpenHealingBugsTest {
         });
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "Three pauses count as lateness for 20 s",
+      withExceptions = AssertionError.class)
+  @FailsOnlyWith("\\[evictions]")
+  void aNodeIsNotEvictedAfterItsPausesHaveEnded() {
+    Story.tellThrice(
+        1,
+        2,
+        QUICK,
+        s -> {
+          s.run(20_000);
+          for (int pause = 0; pause < 3; pause++) {
+            s.node(A).pause();
+            s.run(1000);
+            s.node(A).resume();
+            s.run(200);
+          }
+          s.run(15_000);
+          assertThat(s.cluster.total("evictions_total")).as("evictions").isZero();
+        });
+  }
+
   private static void assertALostNodeIsRebuilt(Story s) {
     long before = s.cluster.total("replicas_rebuilt_total");
     s.node(A).kill();
