@@ -212,10 +212,7 @@ final class Partitions implements Replay {
         if (shard.placement.isVacant(id)) {
           fill(id);
         } else if (holder != null && !HandOver.isOfferedBy(holder, id, shard)) {
-          shard.sayOnce(
-              "partitions wait to move here from node "
-                  + holder.endpoint().process()
-                  + " until it is upgraded; finish the upgrade and finalize it");
+          explainTheWaitFor(holder, id);
         } else if (holder != null
             && (arrivals.hasStandby(id) || (hasRoomFor(id) && moves++ < MAX_MOVES))
             && probeDisk()) {
@@ -279,6 +276,16 @@ final class Partitions implements Replay {
       arrivals.receive(sibling, message);
     } else if (partition.mirror != null) {
       partition.mirror.onAnswer(message);
+    }
+  }
+
+  /** A holder that does not serve may be in the last step of a hand-over. */
+  private void explainTheWaitFor(Neighbour holder, int id) {
+    if (shard.neighbours.servesAt(shard.context.site(), id)) {
+      shard.sayOnce(
+          "partitions wait to move here until node "
+              + holder.endpoint().process()
+              + " is upgraded");
     }
   }
 
