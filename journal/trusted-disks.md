@@ -24,7 +24,7 @@ Two whole disks may do what two restarted processes may do. `Trust` therefore as
 - **The peer's disk is whole by the same rule,** which its report says.
 - **The peer was neither suspended nor waived,** since it could then have missed our successor.
 
-The recovery still commits an epoch above the ceiling. At a lone site nothing can be committed, so the lane takes the next epoch, as after a restart, and changes halves. It jumps when a link returns.
+The recovery still commits an epoch above the ceiling. At a lone site nothing can be committed, so the lane takes the next epoch, as after a restart, and changes halves. It jumps when a link returns. A node with siblings does that [only while they answer](bugs/trusted-reboot-changes-halves-unseen.md).
 
 ## When the word was false
 

@@ -290,7 +290,13 @@ final class Partition implements Checkpoints.Subject {
   boolean isAloneWithAKeptLane() {
     return lane.isKept(log.state().epochs)
         && isCutOff()
-        && !shard.neighbours.reachesAnotherSite(id);
+        && !shard.neighbours.reachesAnotherSite(id)
+        && (!lane.isKeptAfterReboot() || isTheSitesLatest());
+  }
+
+  /** A stand-in would have later keys, and would be on the half that a reboot changes to. */
+  private boolean isTheSitesLatest() {
+    return replica.isTrusted() && shard.placement.isAheadOnNoSibling(id, replica.stored());
   }
 
   /** Whether it is being sent what it missed before its start. */
@@ -396,6 +402,9 @@ final class Partition implements Checkpoints.Subject {
   /** Ends all its work, and keeps its state. */
   void retire() {
     enter(Phase.RETIRED);
+    if (lane.isKeptAfterReboot()) {
+      lane.stopKeeping();
+    }
     setMirror(null);
     deliveries.close();
     log.setRefusing(true);

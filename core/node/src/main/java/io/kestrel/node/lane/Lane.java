@@ -78,6 +78,7 @@ public final class Lane {
   private boolean slotsLost;
   private boolean confined;
   private long keptEpoch = NOT_KEPT;
+  private boolean keptAfterReboot;
 
   /** What a predecessor has offered, and its count of restarts. */
   private final List<byte[]> offered = new ArrayList<>();
@@ -141,10 +142,16 @@ public final class Lane {
   /** The same for a trusted disk, which lacks the slots of its last moments. */
   public void keepAfterReboot(Epochs epochs) {
     keep(epochs);
+    keptAfterReboot = true;
     onSlotsLost();
   }
 
+  public boolean isKeptAfterReboot() {
+    return keptAfterReboot;
+  }
+
   public void stopKeeping() {
+    keptAfterReboot = false;
     keptEpoch = NOT_KEPT;
   }
 
@@ -237,7 +244,7 @@ public final class Lane {
   /** Opens a lane that {@link #isRecovered}. */
   public void openRecovered(Epochs epochs) {
     setDamaged(false);
-    keptEpoch = NOT_KEPT;
+    stopKeeping();
     open = false;
     reports.startOver();
     // With another count, some lane has issued since that table, or the log has missed a restart.

@@ -8,6 +8,7 @@ import static io.kestrel.simulator.traps.Story.tell;
 import static io.kestrel.simulator.world.World.MS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kestrel.protocol.Timings;
 import io.kestrel.simulator.cluster.NodeHost;
 import io.kestrel.testing.FailsOnlyWith;
 import java.util.function.Consumer;
@@ -141,11 +142,7 @@ class StandInIndsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "It changes halves unseen: journal/bugs/trusted-reboot-changes-halves-unseen.md",
-      withExceptions = AssertionError.class)
-  @FailsOnlyWith("\\[the lone node's vector]")
-  void andOneThatRebootsAloneOnATrustedDisk() {
+  void oneThatRebootsAloneOnATrustedDiskLeavesTheIndsToItsStandIn() {
     Story.tellOnce(
         2,
         QUICK.trustingDisks(true),
@@ -159,8 +156,36 @@ class StandInIndsTest {
           s.cutOff(s.node(A), s.agent(A));
           s.agent(A).restart();
           s.run(1000);
-          long sqn = card.fetchAs(1, A, 1).getFirst();
-          assertThat(card.accepts(sqn)).as("the lone node's vector").isTrue();
+          s.assertFails(s.first.fetch(Story.ALICE, A, 1));
+          s.heal();
+          assertSiteAuthenticates(s, card);
+          card.delete();
+        });
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "It changes halves unseen: journal/bugs/trusted-reboot-changes-halves-unseen.md",
+      withExceptions = AssertionError.class)
+  @FailsOnlyWith("\\[the held vector]")
+  void aVectorFromATrustedRebootInASplitOutlastsThatNodesLoss() {
+    Story.tellOnce(
+        2,
+        QUICK
+            .waiting(QUICK.suspendNanos(), QUICK.patience().withStandbys(Timings.DEFAULT))
+            .trustingDisks(true),
+        s -> {
+          Card card = new Card(s, 1).put(0);
+          s.run(3000);
+          s.network.isolate(A);
+          s.reboot(A);
+          s.run(4000);
+          long held = card.fetchAs(1, A, 1).getFirst();
+          s.node(A).losePower();
+          s.network.heal();
+          s.run(11_000);
+          assertThat(card.accepts(card.fetchAs(2, A, 1).getFirst())).isTrue();
+          assertThat(card.accepts(held)).as("the held vector").isTrue();
           card.delete();
         });
   }

@@ -11,6 +11,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.kestrel.node.Tuning;
 import io.kestrel.node.link.Patience;
 import io.kestrel.protocol.Maintenance;
+import io.kestrel.protocol.Timings;
 import io.kestrel.simulator.cluster.Host;
 import io.kestrel.simulator.cluster.NodeHost;
 import java.util.List;
@@ -141,6 +142,50 @@ class TrustedDisksTest {
           }
           s.heal();
           assertThat(s.seqFrom(A)).isGreaterThan(last);
+        });
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void soDoesOneWhoseSiblingAnswers(boolean standbys) {
+    tell(
+        2,
+        standbys
+            ? TRUSTING.waiting(60 * SECOND, Patience.DEFAULT.withStandbys(Timings.DEFAULT))
+            : TRUSTING,
+        s -> {
+          s.run(3000);
+          s.network.isolate(A);
+          long last = s.seqFrom(A);
+          s.cluster.nodes(A).forEach(NodeHost::losePower);
+          s.cluster.nodes(A).forEach(Host::start);
+          s.run(4000);
+          assertThat(s.seqFrom(A)).isGreaterThan(last);
+        });
+  }
+
+  /** Its SEQs are lower than its stand-in's, and a reboot would put them on that one's INDs. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void butNotOneThatASiblingHasStoodInFor(boolean standInReturns) {
+    tell(
+        2,
+        TRUSTING.waiting(SECOND, new Patience(3 * SECOND, 3 * SECOND)),
+        s -> {
+          NodeHost home = s.node(A);
+          home.losePower();
+          s.run(9000);
+          long last = s.seqFrom(A);
+          s.network.isolate(A);
+          s.cluster.nodes(A).forEach(NodeHost::losePower);
+          home.start();
+          s.run(5000);
+          s.assertFails(s.first.fetch(ALICE, A, 1));
+          if (standInReturns) {
+            s.cluster.nodes(A).forEach(Host::start);
+            s.run(5000);
+            assertThat(s.seqFrom(A)).isGreaterThan(last);
+          }
         });
   }
 
