@@ -10,6 +10,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.aka.Sqn;
 import io.kestrel.check.TestSubscribers;
+import io.kestrel.codec.Release;
 import io.kestrel.node.Tuning;
 import io.kestrel.protocol.Request;
 import io.kestrel.simulator.cluster.NodeHost;
@@ -18,6 +19,8 @@ import io.kestrel.simulator.world.SimSpill;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Two recoveries bring a lane back to the half of its INDs in which an MME holds a vector. */
 class HeldVectorTrapsTest {
@@ -141,9 +144,12 @@ class HeldVectorTrapsTest {
     });
   }
 
-  @Test
-  void soDoesARebuildBesideANodeWhoseDiskIsFull() {
-    tell(
+  /** Before finalizing, the log has no INDs, and only the old node's offer brings them. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void soDoesARebuildBesideANodeWhoseDiskIsFull(boolean finalized) {
+    Story.tellAt(
+        finalized ? Release.CURRENT : Release.PREVIOUS,
         1,
         IMPATIENT,
         s -> {
