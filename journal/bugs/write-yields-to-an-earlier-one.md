@@ -10,4 +10,6 @@
 
 **Test:** `RacingWritesTest.aWriteAtASiteThatWasBehindDoesNotYieldToAnEarlierOne`.
 
-**Cost:** A true 503 of this kind comes three reads later.
+**A second round:** A replica that had started or moved since the write arrived knew no stamps, and the other sites' dates could not pass an earlier write that had taken effect since. A write that has yielded is now sent through each site in turn, and any may let it pass (`norDoesOneWhoseReplicaIsNewerThanItself`).
+
+**Cost:** A true 503 of this kind comes three attempts later.

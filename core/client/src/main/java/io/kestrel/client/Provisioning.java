@@ -1,5 +1,6 @@
 package io.kestrel.client;
 
+import io.kestrel.codec.Endpoint;
 import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.Digits;
 import io.kestrel.protocol.Provision;
@@ -38,6 +39,7 @@ public final class Provisioning {
 
   private static final int MAX_RACES = 8;
   private static final int UNCLAIMED = 0;
+  private static final int ANY_SITE = -1;
 
   private final NodeClient client;
   private final BooleanSupplier wanted;
@@ -220,6 +222,7 @@ public final class Provisioning {
     private final SwapLocks locks = new SwapLocks(client);
     private Consumer<Answer> done;
     private int races;
+    private int judge = ANY_SITE;
     private WriteDate basis = WriteDate.PROMPT;
     long storedMsisdn = Digits.NONE;
     List<StaticAddress> storedAddresses = List.of();
@@ -266,13 +269,26 @@ public final class Provisioning {
     }
 
     final void commit(Provision.Dated write) {
-      Runnable send = () -> call(write.dated(writer.date(imsi, basis)), this::onOutcome);
-      writer.onceDated(imsi, send, this::giveUp);
+      writer.onceDated(imsi, () -> send(write.dated(writer.date(imsi, basis))), this::giveUp);
     }
 
+    private void send(Provision.Dated write) {
+      if (judge == ANY_SITE) {
+        call(write, this::onOutcome);
+      } else {
+        client.callSite(
+            judge,
+            write,
+            answer ->
+                onOutcome(Refusal.BUSY.matches(answer) ? Refusal.STRAGGLER.answer() : answer));
+      }
+    }
+
+    /** A replica that was behind, or is new, yields in doubt. Any site's verdict is sound. */
     private void onOutcome(Answer answer) {
-      if (Refusal.STRAGGLER.matches(answer)) {
-        writer.askEverySite(imsi, () -> read(true), () -> done.accept(answer));
+      if (Refusal.STRAGGLER.matches(answer) && writer.isSingle() && judge + 1 < Endpoint.SITES) {
+        judge++;
+        read(true);
       } else if (!Refusal.CONFLICT.matches(answer)) {
         done.accept(answer);
       } else if (writer.isSingle() && writer.arrival.ageNanos() < Writer.PATIENCE_NANOS) {

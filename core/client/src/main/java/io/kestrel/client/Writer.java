@@ -1,6 +1,5 @@
 package io.kestrel.client;
 
-import io.kestrel.codec.Endpoint;
 import io.kestrel.codec.Level;
 import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.Digits;
@@ -24,10 +23,8 @@ public final class Writer {
   private final NodeClient client;
   private final int number;
 
-  /** For each partition that has been asked, the last entry that came before the request. */
+  /** For each partition, the last entry that came before a load. */
   private final Map<Integer, Long> indexes = new HashMap<>();
-
-  private int sitesAsked;
 
   private Writer(Arrival arrival, int number) {
     client = arrival.client;
@@ -71,30 +68,6 @@ public final class Writer {
     long index = indexes.getOrDefault(client.topology().partitionOf(imsi), read.index());
     Turn turn = isSingle() ? arrival.turn() : arrival.turn().withoutTicket();
     return new WriteDate(index, number, read.basis(), turn);
-  }
-
-  /**
-   * A replica that was behind as a single write arrived dates it too early. Any site's date is
-   * sound, so one that has yielded goes {@code again} if another gives a later one.
-   */
-  void askEverySite(long imsi, Runnable again, Runnable yields) {
-    int partition = client.topology().partitionOf(imsi);
-    if (!isSingle() || sitesAsked == Endpoint.SITES) {
-      yields.run();
-      return;
-    }
-    client.callSite(
-        sitesAsked++,
-        question(partition),
-        answer -> {
-          if (answer instanceof Answer.Dated(long index)
-              && index > indexes.getOrDefault(partition, 0L)) {
-            indexes.put(partition, index);
-            again.run();
-          } else {
-            askEverySite(imsi, again, yields);
-          }
-        });
   }
 
   private void onceDatedIn(int partition, Runnable then, Consumer<Answer> refused) {

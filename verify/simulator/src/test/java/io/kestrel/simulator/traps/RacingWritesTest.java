@@ -269,6 +269,28 @@ class RacingWritesTest {
     });
   }
 
+  @Test
+  void norDoesOneWhoseReplicaIsNewerThanItself() {
+    tell(s -> {
+      all(s, A, List.of(put(SIM, SIM)));
+      s.agent(A).administer(put(SIM, SIM + 1), _ -> {});
+      s.run(50);
+      List<Provisioning> waiting = new ArrayList<>();
+      Call arrive =
+          (client, done) -> {
+            waiting.add(new Provisioning(client));
+            waiting.getFirst().awaitTurn(packedImsi(SIM), () -> done.accept(Answer.DONE));
+          };
+      all(s, B, List.of(arrive));
+      s.run(500);
+      s.node(B).restart();
+      s.run(4000);
+      Call write =
+          (_, done) -> waiting.getFirst().delete(packedImsi(SIM), Provisioning.ALWAYS, done);
+      assertThat(all(s, B, List.of(write))).containsExactly(Answer.DONE);
+    });
+  }
+
   /** As the version of an item of the catalogue is drawn. */
   @Test
   void aClaimTellsAnotherThatItCameLater() {
