@@ -34,12 +34,13 @@ The earlier objection to a copy was that a slot from a split, which the opposite
 
 The peak ran on a million subscribers with a site dead and one shard a site, for 20 s, three times each way in turn. A request took 23.4, 22.1 and 22.8 µs of the nodes' time before, and 23.5, 21.6 and 22.9 with this and the [spill](spill-of-the-ring.md).
 All processes shared six cores with other work. Up to 0.1% of the time was stolen, and in three runs the generator wrote over 10 ms late, so the waits rank nothing. It has not been timed near capacity.
+- **A lane that another has followed takes the log's order** for the half that it was not using. A tester, a model, had shown that a stale, full table beat the log's, so that one other MME spoiled a held vector.
+  The recovery sees a higher count of restarts in the log than on its disk, and rewrites only the rows that differ. Forgetting the whole half would have lost every name, and needed a new kind of record. It is one pass over the partition, which we have not timed.
 
 ## What is left
 
 | Case | Cost | Could it be fixed? |
 |---|---|---|
 | An MME fetches both before a lost disk and after the next return to that half | It has two slots for a while, so it counts twice among the four others. | Yes, with the ids: 51 more bytes a subscriber. |
-| A node returns with its own disk after its stand-in has lost its, and its table has all five slots of the stand-in's half from earlier | Its stale order wins over the log's, so after its next reboot one other MME can spoil a held vector. A tester, a model, showed this. It is open. | Yes. A recovery sees that the log has a higher count of restarts than its own disk. It could then forget the half that it was not using, and learn that from the log. That needs a record of the lane's own, or a restart brings the half back. |
 | An old image of a table in which all five slots were taken | It keeps its old order and names. | Partly, by preferring the log's order. The lane cannot tell an old image from a reboot, after which its own is the better one. |
 | The disk is lost before the slot was reported, as in a split, and a second recovery follows | The slot counts as free, and goes last. | No. Nothing that has survived knows of the vector, and the usual AIR may wait for no other site. |

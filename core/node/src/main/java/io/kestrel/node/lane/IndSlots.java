@@ -107,6 +107,16 @@ final class IndSlots {
     }
   }
 
+  /** Takes a half's order from these orders, if they have another. Its names are then unknown. */
+  void reorder(int row, int half, int orders) {
+    int theirs = orders & (1 << ORDER_BITS) - 1 << half * ORDER_BITS;
+    if (theirs != 0 && theirs != order(row, half) << half * ORDER_BITS) {
+      replay(new LaneRecord.Slots(row, half, 0, 0));
+      addUnknown(row, theirs);
+      onChanged(row, half);
+    }
+  }
+
   void replay(LaneRecord.Slots slots) {
     rows.putLong(slots.row(), baseOf(slots.half()), slots.first());
     rows.putShort(slots.row(), baseOf(slots.half()) + Long.BYTES, slots.last());

@@ -247,6 +247,9 @@ public final class Lane {
     stopKeeping();
     open = false;
     reports.startOver();
+    if (!isNew() && formerRestarts > written.restarts()) {
+      reports.yieldHalf(written.restarts() + 1 & 1, rows.size());
+    }
     // With another count, some lane has issued since that table, or the log has missed a restart.
     if (isNew() && formerRestarts > 0 && offeredRestarts == formerRestarts) {
       offered.forEach(this::takeOver);

@@ -41,6 +41,14 @@ final class SlotReports {
     learntRows = 0;
   }
 
+  /** Another lane has used this half since ours did, so the log's order is the later one. */
+  void yieldHalf(int half, int rows) {
+    GivenInds inds = logged.get();
+    for (int row = 0; row < rows; row++) {
+      slots.reorder(row, half, inds.get(row, site));
+    }
+  }
+
   /** Comes before a slot of this row is given. */
   void learn(int row) {
     if (row >= learntRows) {

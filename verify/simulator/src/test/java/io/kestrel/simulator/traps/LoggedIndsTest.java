@@ -82,6 +82,30 @@ class LoggedIndsTest {
         });
   }
 
+  /** The node that returns has all five slots of its stand-in's half, in an outdated order. */
+  @Test
+  void andTheLossOfTheStandInThatGaveIt() {
+    tell(
+        2,
+        QUICK,
+        s -> {
+          Card card = new Card(s, 1).put(0);
+          hold(card, A, 4);
+          s.run(500);
+          s.reboot(A);
+          s.heal();
+          s.node(A).losePower();
+          s.run(11_000);
+          long held = card.fetchAs(20, A, 1).getFirst();
+          s.run(500);
+          standIn(s, A).wipe();
+          s.heal();
+          s.reboot(A);
+          s.heal();
+          assertOutlastsFourOthers(card, A, held);
+        });
+  }
+
   @Test
   void soDoesOneFromASplitWithARestartInIt() {
     tell(s -> {
