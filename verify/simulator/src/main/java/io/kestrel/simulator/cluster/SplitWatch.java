@@ -105,7 +105,7 @@ final class SplitWatch {
         node.absences().setBehind(hosting.partition(), lags && !hosting.cutOff());
       }
       if (hosting.cutOff() && hosting.readiness() == Readiness.ISOLATED) {
-        aloneSinceNanos.putIfAbsent(hosting.partition(), node.clockNanos());
+        aloneSinceNanos.putIfAbsent(hosting.partition(), mesh.world().nowNanos());
       } else {
         aloneSinceNanos.remove(hosting.partition());
       }
@@ -130,7 +130,7 @@ final class SplitWatch {
         servedAloneNanos.put(call.partition, call.nanos);
       }
     } else if (call.needsVectors && Refusal.NOT_HERE.matches(answer)) {
-      onSentAway(call.partition);
+      onSentAway(call);
     }
   }
 
@@ -149,10 +149,12 @@ final class SplitWatch {
         "SPLIT a replica that is cut off goes on authenticating");
   }
 
-  private void onSentAway(int partition) {
+  /** A call from before the cut may be given back. The agent asks again, and that call counts. */
+  private void onSentAway(Call call) {
+    int partition = call.partition;
     onGivingUp(partition);
     Long sinceNanos = aloneSinceNanos.get(partition);
-    if (sinceNanos != null && !isExcused(partition)) {
+    if (sinceNanos != null && call.nanos >= sinceNanos && !isExcused(partition)) {
       // A replica announces a change at its next tick.
       node.after(
           5 * Timings.TICK_NANOS,
