@@ -33,4 +33,5 @@ Any write could detach a restricted customer, even a refused one. Now its line m
 | 5 of 3,000 seeds never had their data back. | A node of 0.9.0 was added beside one of 0.8.1, and the move rightly waited for an upgrade that the simulated operator never made. | He upgrades that site's nodes if the move still waits 15 s after the repairs. |
 | A new SIM's last ULR was refused once, with no excuse. | The other MME's ULR had ended in doubt and had taken effect. The check knew only of ULAs. | A ULR in doubt counts, until that MME's next cancel. |
 | 1 of 3,000 seeds had a replica that was cut off send an AIR away. | The AIR had come 1.3 s before the cut and gone on a detour, which the cut gave back. Its agent asked again at once. | Only calls that come after the cut count, as that second one does. |
+| Three of the first 400 seeds with trusted disks had a rebooted node stop authenticating in a split. | A sibling had fallen silent, and the product had just been changed to stop then. That met a check which had just been made stricter. | The limit is in the manual, and is excused by the sibling's fault. |
 | `AbandonedWritesTest` got 200 for an overtaken write, on crowded cores. | The played node read the clock after the client had read the write's age, so a delay between them dated the write too late. A real call names the start of the client's turn, which errs the other way. A delay of 50 ms there failed two of three cases. | With the turn's start it passed under that delay. The test has since been rewritten, and marks the later write as such. |

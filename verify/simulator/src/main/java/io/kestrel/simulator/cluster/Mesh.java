@@ -19,6 +19,18 @@ record Mesh(
     this(world, network, shape, new HashMap<>(), new AnnouncedKeys(), new ServedCalls());
   }
 
+  /** Whether a fault may keep another node of its site from answering this one. */
+  boolean mayMissASibling(SimProcess node) {
+    return listeners.entrySet().stream()
+        .filter(one -> one.getKey().role() == Endpoint.Role.NODE)
+        .map(one -> one.getValue().process())
+        .filter(other -> other.site() == node.site() && !other.equals(node))
+        .anyMatch(other ->
+            !other.hasWorkedFor(World.SECOND)
+                || network.isCut(node, other)
+                || network.hasLatelyFailed(node, other));
+  }
+
   /** Whether cuts keep this process from every node of the other sites. */
   boolean isCutOff(SimProcess process) {
     return listeners.entrySet().stream()

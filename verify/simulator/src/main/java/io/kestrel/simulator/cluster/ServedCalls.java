@@ -24,6 +24,10 @@ final class ServedCalls {
     currentNanos.merge(new Replica(shard, partition), nanos, Math::max);
   }
 
+  boolean wasCurrentSince(Endpoint shard, int partition, long nanos) {
+    return currentNanos.getOrDefault(new Replica(shard, partition), 0L) > nanos;
+  }
+
   boolean mayHaveMissedAWrite(Endpoint shard, int partition) {
     Long written = writtenNanos.get(partition);
     return written != null

@@ -136,8 +136,16 @@ final class SplitWatch {
 
   private boolean isExcused(int partition) {
     return !hasHadTimeToAsk()
+        || mayFearAStandIn(partition)
         || (mesh.served().mayHaveMissedAWrite(shard, partition)
             && keys.lacksASiblings(shard, partition));
+  }
+
+  /** After a reboot, a trusted disk gives vectors alone only while all its siblings answer. */
+  private boolean mayFearAStandIn(int partition) {
+    return mesh.shape().tuning().trustsDisks()
+        && !mesh.served().wasCurrentSince(shard, partition, node.absences().bootedNanos())
+        && mesh.mayMissASibling(node);
   }
 
   private void onGivingUp(int partition) {

@@ -11,6 +11,7 @@ public final class Absences {
   private static final long LONG_FREEZE_NANOS = 1450 * World.MS;
 
   private final World world;
+  private final long bootedNanos;
 
   /** By partition, since when the other sites have gone on without its replica. */
   private final Map<Integer, Long> behindSinceNanos = new HashMap<>();
@@ -28,6 +29,11 @@ public final class Absences {
 
   Absences(World world) {
     this.world = world;
+    bootedNanos = world.nowNanos();
+  }
+
+  public long bootedNanos() {
+    return bootedNanos;
   }
 
   /** Negative while a node may still wait for news of keys. */

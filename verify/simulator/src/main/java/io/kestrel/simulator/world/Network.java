@@ -4,7 +4,9 @@ import static io.kestrel.simulator.world.World.MICROSECOND;
 
 import io.kestrel.codec.Endpoint;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 
 /** The delays and silent cuts between the sites, and the open connections. */
@@ -16,6 +18,7 @@ public final class Network {
   private final boolean[][] cut = new boolean[Endpoint.SITES][Endpoint.SITES];
   private final long[][] queueNanos = new long[Endpoint.SITES][Endpoint.SITES];
   private final List<Socket> sockets = new ArrayList<>();
+  private final Map<Set<SimProcess>, Long> failedUntilNanos = new HashMap<>();
   private Set<String> oneSide = Set.of();
   private Set<String> otherSide = Set.of();
   private long jitterNanos;
@@ -90,6 +93,20 @@ public final class Network {
   public void heal() {
     for (int site = 0; site < Endpoint.SITES; site++) {
       heal(site, (site + 1) % Endpoint.SITES);
+    }
+  }
+
+  /**
+   * Whether a connection between the two is stalled, or was stalled or reset in the last second.
+   */
+  public boolean hasLatelyFailed(SimProcess one, SimProcess other) {
+    return failedUntilNanos.getOrDefault(Set.of(one, other), Long.MIN_VALUE) > world.nowNanos();
+  }
+
+  void onFault(SimProcess one, SimProcess other, boolean lasts) {
+    if (!one.equals(other)) {
+      failedUntilNanos.put(
+          Set.of(one, other), lasts ? Long.MAX_VALUE : world.nowNanos() + World.SECOND);
     }
   }
 

@@ -14,6 +14,7 @@ public final class SimProcess {
   private final List<Loop> loops = new ArrayList<>();
   private final List<Runnable> onResume = new ArrayList<>();
   private final List<Consumer<Boolean>> onEnd = new ArrayList<>();
+  private final long startedNanos;
   private Absences absences;
   private long clockOffsetNanos;
   private long steadySinceNanos = Long.MIN_VALUE;
@@ -28,6 +29,7 @@ public final class SimProcess {
     this.name = name;
     this.site = site;
     this.onFailure = onFailure;
+    startedNanos = world.nowNanos();
     absences = new Absences(world);
     // A monotonic clock may have any origin, a negative one too.
     clockOffsetNanos = world.random().nextLong(-1L << 55, 1L << 55);
@@ -114,6 +116,11 @@ public final class SimProcess {
   /** Whether it has had no pause, and no jump of its clock, in that time. */
   public boolean hasRunSteadilyFor(long nanos) {
     return steadySinceNanos < world.nowNanos() - nanos;
+  }
+
+  /** Whether it runs, and has run steadily for all of that time. */
+  public boolean hasWorkedFor(long nanos) {
+    return alive && !paused && startedNanos < world.nowNanos() - nanos && hasRunSteadilyFor(nanos);
   }
 
   public int site() {

@@ -87,6 +87,7 @@ public final class Socket {
 
   /** Closes, and drops what is undelivered. */
   public void reset() {
+    network.onFault(owner, peer.owner, false);
     dropOutgoing();
     enqueue(END);
     shut();
@@ -94,6 +95,9 @@ public final class Socket {
 
   /** Holds back what this end sends, or lets it go on at once. */
   public void setStalled(boolean stalled) {
+    if (stalled != this.stalled) {
+      network.onFault(owner, peer.owner, stalled);
+    }
     this.stalled = stalled;
     held &= stalled;
     if (!stalled && !moving) {
