@@ -1,0 +1,14 @@
+# A stand-in that was outlived by its home is never told so
+
+**Open.** It stops one partition's ULRs and SRRs. We saw no wrong answer or lost change.
+
+**Found by** seed 800585 of the simulator, on top of b2b65b10. It was the only such seed in some 10,000.
+
+**How it showed.** Site b is suspended. At c, a stand-in rebuilds a partition, and stops. Its home returns and takes a later generation, which a grants. Then all of c restarts. The stand-in is the replica that remains, under its older generation. Meanwhile a reboots.
+With every host up, a's recovery waits for c, and c finds no owner, for the 30 s that the run waited.
+
+**Cause.** The replica at a ignores reports from the older generation. It is itself asking, so only its asks name the later one. `Inbox` takes an ask as such news only if that later generation is a stand-in's, and here it is the home's.
+
+**A likely fix.** Take it as news also if the receiver's own generation is a stand-in's. The seed then passes.
+
+**Test.** None yet.
