@@ -2,7 +2,7 @@
 
 **Open.** It stops one partition's ULRs and SRRs. We saw no wrong answer or lost change.
 
-**Found by** seed 800585 of the simulator, on top of b2b65b10. It was the only such seed in some 10,000.
+**Found by** seed 800585 of the simulator, on top of b2b65b10. Sweeps of 8,500 seeds on slightly earlier code had none like it.
 
 **How it showed.** Site b is suspended. At c, a stand-in rebuilds a partition, and stops. Its home returns and takes a later generation, which a grants. Then all of c restarts. The stand-in is the replica that remains, under its older generation. Meanwhile a reboots.
 With every host up, a's recovery waits for c, and c finds no owner, for the 30 s that the run waited.
