@@ -20,7 +20,7 @@ Only the last was built.
 Two whole disks may do what two restarted processes may do. `Trust` therefore asks for four things.
 
 - **Our disk is the one that the replica last served from.** A promoted standby or a woken copy also "may be old", and after a restart nothing told it from a rebooted disk. So the log has a record of its own, `Rebooted`. It is written with the setting off too, so that the setting can be turned on after the power cut.
-- **No peer knows a later generation of our site.** Otherwise a stand-in has served since, and this disk is whole but outlived.
+- **No peer knows a later generation of our site.** Otherwise a stand-in has served since, and this disk is whole but outlived. We first compared with the last generation that the disk had taken. But each start takes another, and a tester, a model, lost ten ULRs with 18 starts in a split. The record now keeps the generation that last served.
 - **The peer's disk is whole by the same rule,** which its report says.
 - **The peer was neither suspended nor waived,** since it could then have missed our successor.
 

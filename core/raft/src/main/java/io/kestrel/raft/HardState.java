@@ -17,6 +17,8 @@ final class HardState {
   /** Stands for a vote that a lost disk may have cast. */
   static final int FORGOTTEN = -2;
 
+  private static final long NOT_WHOLE = 0;
+
   final EntryLog log = new EntryLog();
   final Suspension suspension = new Suspension();
   private final Environment env;
@@ -25,8 +27,11 @@ final class HardState {
   private int votedFor = NOBODY;
   private boolean recoveryNote = true;
 
-  /** The recovery is for a reboot alone: this is the disk that the replica last served from. */
-  private boolean merelyRebooted;
+  /**
+   * If the recovery is for a reboot alone, the generation under which the replica last served from
+   * this disk. Each start takes a higher one, so those can pass a successor's.
+   */
+  private long servedGeneration = NOT_WHOLE;
 
   private long commitIndex;
   private long unanimousIndex;
@@ -84,7 +89,7 @@ final class HardState {
 
   /** Whether it has all that its site has acknowledged, unless it is an image or is damaged. */
   boolean seemsWhole() {
-    return !recoveryNote || merelyRebooted;
+    return !recoveryNote || servedGeneration != NOT_WHOLE;
   }
 
   /** On a follower, the entries up to here are committed as soon as its own disk has them. */
@@ -126,17 +131,32 @@ final class HardState {
 
   void setRecoveryNote(boolean noted) {
     if (!noted) {
-      setMerelyRebooted(false);
+      doubtDisk();
     }
     recoveryNote = noted;
     writeBallot();
   }
 
-  void setMerelyRebooted(boolean now) {
-    if (now != merelyRebooted && env.level().atLeast(Level.V9)) {
-      merelyRebooted = now;
+  long servedGeneration() {
+    return servedGeneration;
+  }
+
+  /** Call it before the recovery begins. One that is already under way keeps its cause. */
+  void noteReboot(int self) {
+    if (!recoveryNote) {
+      setServedGeneration(generations[self]);
+    }
+  }
+
+  void doubtDisk() {
+    setServedGeneration(NOT_WHOLE);
+  }
+
+  private void setServedGeneration(long generation) {
+    if (generation != servedGeneration && env.level().atLeast(Level.V9)) {
+      servedGeneration = generation;
       ballots++;
-      env.write(new LogRecord.Rebooted(now));
+      env.write(new LogRecord.Rebooted(generation));
     }
   }
 
@@ -195,7 +215,7 @@ final class HardState {
   }
 
   void replay(LogRecord.Rebooted record) {
-    merelyRebooted = record.merely();
+    servedGeneration = record.servedGeneration();
   }
 
   Base baseAt(long index) {
@@ -255,7 +275,7 @@ final class HardState {
 
   private void saveHead(Encoder out, Base base, long committed) {
     if (env.level().atLeast(Level.V9)) {
-      out.put(new LogRecord.Rebooted(merelyRebooted)).put(new LogRecord.EraEnds(base.eraEnds()));
+      out.put(new LogRecord.Rebooted(servedGeneration)).put(new LogRecord.EraEnds(base.eraEnds()));
     }
     out.put(new LogRecord.Suspended(base.suspendedSite()))
         .put(new LogRecord.Committed(committed, unanimousIndex));

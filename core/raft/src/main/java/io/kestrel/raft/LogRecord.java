@@ -79,12 +79,12 @@ sealed interface LogRecord extends Encodable {
     }
   }
 
-  /** Whether the recovery that is under way is for a reboot alone. From format 9 on. */
-  record Rebooted(boolean merely) implements LogRecord {
+  /** The generation before a recovery that is for a reboot alone, or else 0. From format 9 on. */
+  record Rebooted(long servedGeneration) implements LogRecord {
 
     @Override
     public void encode(Encoder out) {
-      out.putByte(20).putBoolean(merely);
+      out.putByte(20).putLong(servedGeneration);
     }
   }
 
@@ -120,7 +120,7 @@ sealed interface LogRecord extends Encodable {
               in.getBytes());
       case 6 -> new Suspended(in.getInt());
       case 7 -> new Continues(Position.decode(in));
-      case 20 -> new Rebooted(in.getBoolean());
+      case 20 -> new Rebooted(in.getLong());
       case 21 -> new EraEnds(in.getAll(Position::decode));
       default -> throw MalformedException.unknown("LogRecord", tag);
     };

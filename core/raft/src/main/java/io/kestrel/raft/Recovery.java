@@ -247,8 +247,8 @@ final class Recovery {
     }
     if (!taken.contains(known)) {
       formerGeneration = Math.max(formerGeneration, known);
-      if (known > inheritedGeneration) {
-        hardState.setMerelyRebooted(false); // Another disk has had our place since.
+      if (known > hardState.servedGeneration() && known != inheritedGeneration) {
+        hardState.doubtDisk(); // Another disk has had our place since.
       }
     }
     if (known == own && !taken.isEmpty()) {

@@ -143,8 +143,10 @@ public final class Replica<R> {
     env.write(new LogRecord.Continues(hardState.log.last()));
     silence.start();
     election.postpone(NO_OWNER);
-    if (kind != Start.VOUCHED) {
-      hardState.setMerelyRebooted(kind == Start.REBOOTED && hardState.seemsWhole());
+    if (kind == Start.REBOOTED) {
+      hardState.noteReboot(peers.self);
+    } else if (kind == Start.DOUBTFUL) {
+      hardState.doubtDisk();
     }
     if (kind != Start.VOUCHED || hardState.hasRecoveryNote()) {
       recovery.begin();

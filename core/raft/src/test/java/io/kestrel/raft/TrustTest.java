@@ -4,12 +4,12 @@ import static io.kestrel.raft.Trio.MS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class TrustTest {
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void aDiskIsTrustedUnlessAPeerKnowsALaterGenerationOfItsSite(boolean outlived) {
+  @CsvSource({"false, 0", "true, 0", "true, 40"})
+  void aDiskIsTrustedUnlessAPeerKnowsALaterGenerationOfItsSite(boolean outlived, int startsAlone) {
     Trio trio = new Trio(1);
     trio.trustsDisks = true;
     trio.change(0);
@@ -28,6 +28,12 @@ class TrustTest {
     if (outlived) {
       trio.restart(0, earlier, false);
     }
+    trio.cutOff[0] = true;
+    for (int start = 0; start < startsAlone; start++) {
+      trio.run(100 * MS);
+      trio.reboot(0);
+    }
+    trio.cutOff[0] = false;
     trio.run(5000 * MS);
     assertThat(trio.sites[1].replica.owner() == Replica.NO_OWNER).isEqualTo(outlived);
     trio.cutOff[2] = false;
