@@ -425,14 +425,14 @@ public sealed interface Answer extends Encodable {
     }
   }
 
-  /** It also names the continuous backups that follow the partition. */
-  record Surcharged(Surcharge surcharge, long stalenessNanos, List<Integer> followers)
+  /** It also names the ledgers in which the cluster's backups are entered. */
+  record Surcharged(Surcharge surcharge, long stalenessNanos, List<Integer> ledgers)
       implements Answer {
     /** The staleness of a copy that has not been current since its process started. */
     public static final long NEVER_CURRENT = Long.MAX_VALUE;
 
     private static final int STALENESS = 1;
-    private static final int FOLLOWERS = 2;
+    private static final int LEDGERS = 2;
 
     public Surcharged(Surcharge surcharge) {
       this(surcharge, 0, List.of());
@@ -442,14 +442,14 @@ public sealed interface Answer extends Encodable {
       return new Surcharged(
           Surcharge.decode(in),
           in.getAdded(STALENESS, 0),
-          in.getAdded(FOLLOWERS, all -> all.getAll(Decoder::getInt), List.of()));
+          in.getAdded(LEDGERS, all -> all.getAll(Decoder::getInt), List.of()));
     }
 
     @Override
     public void encode(Encoder out) {
       out.putByte(60).put(surcharge).putAdded(STALENESS, stalenessNanos, 0);
-      if (!followers.isEmpty()) {
-        out.putAdded(FOLLOWERS, Encoder.bytesOf(all -> all.putAll(followers, all::putInt)));
+      if (!ledgers.isEmpty()) {
+        out.putAdded(LEDGERS, Encoder.bytesOf(all -> all.putAll(ledgers, all::putInt)));
       }
     }
   }

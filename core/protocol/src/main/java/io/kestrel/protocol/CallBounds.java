@@ -166,6 +166,7 @@ public final class CallBounds {
           Maintenance.EndSurcharge _,
           Maintenance.EndDoubt _,
           Maintenance.EndCover _,
+          Maintenance.NoteLedger _,
           Maintenance.GetSurcharge _ -> {}
     }
   }

@@ -133,6 +133,35 @@ public sealed interface Maintenance extends Request {
   }
 
   /**
+   * Says whether backups of this cluster are entered in that ledger. Answered with {@link
+   * Answer.Done}.
+   */
+  record NoteLedger(int partition, int ledger, boolean inUse)
+      implements Maintenance, Partitioned, CommonChange {
+    /** More need not be remembered, since every later restore must write into all of these. */
+    public static final int MAX_LEDGERS = 64;
+
+    @Override
+    public Operation operation() {
+      return Operation.NOTE_LEDGER;
+    }
+
+    @Override
+    public Level level() {
+      return Level.V9;
+    }
+
+    public static NoteLedger decode(Decoder in) {
+      return new NoteLedger(in.getShort(), in.getInt(), in.getBoolean());
+    }
+
+    @Override
+    public void encode(Encoder out) {
+      operation().begin(out).putShort(partition).putInt(ledger).putBoolean(inUse);
+    }
+  }
+
+  /**
    * Has each attached phone judged anew, by these networks that count as home. Answered with {@link
    * Answer.Done}.
    *

@@ -118,6 +118,8 @@ public enum Operation {
   BACKED_UP(95, WRITE, HARMLESS, TOLD_AT_ONCE, PLAIN, Maintenance.BackedUp::decode),
   COVER(97, WRITE, HARMLESS, TOLD_AT_ONCE, PLAIN, Maintenance.Cover::decode),
   END_COVER(98, WRITE, APPLIES_AGAIN, TOLD_ONCE_IT_EXPIRES, PLAIN, Maintenance.EndCover::decode),
+  NOTE_LEDGER(
+      205, WRITE, APPLIES_AGAIN, TOLD_ONCE_IT_EXPIRES, PLAIN, Maintenance.NoteLedger::decode),
   GET_MMES(43, READ, HARMLESS, TOLD_AT_ONCE, PLAIN, Maintenance.GetMmes::decode),
   GET_MMES_LOCALLY(43, LOCAL_READ, HARMLESS, TOLD_AT_ONCE, PLAIN, Maintenance.GetMmes::decode),
   GET_CANCELS(55, READ, HARMLESS, TOLD_AT_ONCE, PLAIN, Maintenance.GetCancels::decode),

@@ -37,6 +37,7 @@ final class CommonChanges {
         return state.subscribers.coverage.cover(report);
       }
       case Maintenance.EndCover end -> state.subscribers.coverage.end(end);
+      case Maintenance.NoteLedger note -> state.subscribers.coverage.note(note);
       case Maintenance.EndDoubt end -> state.numbers.endDoubt(end.mark());
       case Maintenance.ReplaceTokens(TokenList next) -> {
         if (next.version() != state.tokens.version() + 1) {
@@ -84,6 +85,10 @@ final class CommonChanges {
         level.require(Level.V8);
         yield out.putByte(98).putShort(partition).putInt(follower);
       }
+      case Maintenance.NoteLedger(int partition, int ledger, boolean inUse) -> {
+        level.require(Level.V9);
+        yield out.putByte(205).putShort(partition).putInt(ledger).putBoolean(inUse);
+      }
       case Maintenance.EndDoubt end -> {
         level.require(Level.V7);
         yield out.putByte(85).putShort(end.partition()).putLong(end.mark());
@@ -114,6 +119,7 @@ final class CommonChanges {
       case 87 -> new Maintenance.ReplaceTokens(TokenList.decode(in));
       case 97 -> new Maintenance.Cover(in.getShort(), in.getInt(), FeedPosition.decode(in));
       case 98 -> new Maintenance.EndCover(in.getShort(), in.getInt());
+      case 205 -> Maintenance.NoteLedger.decode(in);
       default -> null;
     };
   }

@@ -261,12 +261,14 @@ public final class AdminClient implements AutoCloseable {
     return open(method, path, jsonOrNothing(body), NO_TIMEOUT);
   }
 
-  public Exchange backup(String query) {
+  public Exchange backup(String query, String ledgerIds) {
     return open(
         "POST",
         "/v1/backup" + query,
         null,
         NO_TIMEOUT,
+        BackupPiece.LEDGERS,
+        ledgerIds,
         READS_FORMAT_5,
         "true",
         READS_FORMAT_6,

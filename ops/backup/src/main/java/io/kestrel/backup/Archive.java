@@ -100,14 +100,17 @@ public final class Archive {
   /** The number, which is drawn if need be. Call it under the lock. */
   public String nameFollower() throws IOException {
     if (followerId().isEmpty()) {
-      int drawn = ThreadLocalRandom.current().nextInt(100_000_000, 1_000_000_000);
       Files.writeString(
           folder.resolve(FOLLOWER),
-          drawn + "\n",
+          drawId() + "\n",
           StandardOpenOption.CREATE,
           StandardOpenOption.SYNC);
     }
     return followerId().orElseThrow();
+  }
+
+  static int drawId() {
+    return ThreadLocalRandom.current().nextInt(100_000_000, 1_000_000_000);
   }
 
   /** Those that have their full backup, oldest first. */

@@ -49,7 +49,7 @@ final class BackupCipher {
     CLUSTER,
     WAITING,
     /** Since format 6. */
-    FOLLOWERS,
+    LEDGERS,
     /** In place of {@link #REGISTRATIONS}. */
     WHEREABOUTS
   }

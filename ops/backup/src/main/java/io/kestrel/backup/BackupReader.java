@@ -77,7 +77,7 @@ public final class BackupReader implements Iterator<BackupReader.Entry> {
   private final Long2ObjectHashMap<List<ServiceCentre>> waiting = new Long2ObjectHashMap<>();
   private String cluster = "";
   private List<Host> mmes = List.of();
-  private List<Integer> followers = List.of();
+  private List<Integer> ledgers = List.of();
   private Surcharge surcharge = Surcharge.NONE;
   private @Nullable Point point;
   private @Nullable Baselines baselines;
@@ -154,8 +154,8 @@ public final class BackupReader implements Iterator<BackupReader.Entry> {
   }
 
   /** The last that a part has stated. Empty before format 6. */
-  public List<Integer> followers() {
-    return followers;
+  public List<Integer> ledgers() {
+    return ledgers;
   }
 
   /** The IMSIs that each SMS centre waited for. Complete once every entry has been read. */
@@ -233,7 +233,7 @@ public final class BackupReader implements Iterator<BackupReader.Entry> {
           waiting.put(frame.getLong(), frame.getAll(ServiceCentre::decode));
         }
       }
-      case FOLLOWERS -> followers = frame.getAll(Decoder::getInt);
+      case LEDGERS -> ledgers = frame.getAll(Decoder::getInt);
       case END -> part.ended = true;
     }
   }

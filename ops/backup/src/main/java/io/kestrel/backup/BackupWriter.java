@@ -142,10 +142,10 @@ public final class BackupWriter {
     }
   }
 
-  /** The ids of the continuous backups that the cluster knows. Format 5 has none. */
-  public void writeFollowers(List<Integer> ids) throws IOException {
+  /** The ids of the ledgers in which the cluster's backups are entered. Format 5 has none. */
+  public void writeLedgers(List<Integer> ids) throws IOException {
     if (level.atLeast(Level.V9)) {
-      Encoder frame = new Encoder().putEnum(BackupCipher.Kind.FOLLOWERS);
+      Encoder frame = new Encoder().putEnum(BackupCipher.Kind.LEDGERS);
       write(frame.putAll(ids, frame::putInt));
     }
   }

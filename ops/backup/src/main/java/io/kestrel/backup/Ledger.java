@@ -20,6 +20,7 @@ import java.time.format.DateTimeParseException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.regex.Pattern;
 import java.util.zip.CRC32C;
 
 /**
@@ -46,11 +47,12 @@ public final class Ledger {
   /** With its follower's id, it stands for a folder in the place of a backup's id. */
   private static final String FOLDER = "folder-";
 
-  private static final String ANY_CLUSTER = "-";
+  /** With the number by which clusters know this ledger, it stands in that place too. */
+  private static final String LEDGER = "ledger-";
 
-  /** Ends each refusal for the restores that a ledger may lack. */
-  public static final String OR_JUMP =
-      ", or give --extra-jump: the sum of the jumps that the ledger lacks, or 0 if it lacks none";
+  private static final Pattern ID = Pattern.compile("\\s" + LEDGER + "([1-9][0-9]{8})\\s");
+
+  private static final String ANY_CLUSTER = "-";
 
   private final Path file;
 
@@ -58,19 +60,16 @@ public final class Ledger {
     this.file = file;
   }
 
+  public boolean exists() {
+    return Files.exists(file);
+  }
+
   public List<Restore> restores() throws IOException {
     return lines().stream().filter(each -> each.jump() != 0).toList();
   }
 
-  /** Why a restore of this backup needs the operator's word on its jump, if it does. */
-  public Optional<String> doubtAbout(String backupId) throws IOException {
-    if (!lists(backupId)) {
-      return Optional.of(
-          file
-              + " is missing or does not list this backup, so earlier restores are unknown and SQNs could repeat."
-              + " Name its ledger with --ledger"
-              + OR_JUMP);
-    }
+  /** Why its restores do not tell how far to jump, if so. */
+  public Optional<String> doubtAboutRestores() throws IOException {
     // Without a total, nothing shows whether a backup descends from a restore.
     long jumps =
         restores().stream()
@@ -119,17 +118,32 @@ public final class Ledger {
 
   /** Notes a follower's folder, whose restores are from now on written here. */
   public void enterFolder(String followerId) throws IOException {
-    if (!listsFolder(followerId)) {
-      append(new Restore(Instant.now(), FOLDER + followerId, 0), ANY_CLUSTER);
+    String id = idOfFolder(followerId);
+    if (lines().stream().noneMatch(line -> line.backupId().equals(id))) {
+      append(new Restore(Instant.now(), id, 0), ANY_CLUSTER);
     }
   }
 
-  public boolean listsFolder(String followerId) throws IOException {
-    return lists(FOLDER + followerId);
+  public static String idOfFolder(String followerId) {
+    return FOLDER + followerId;
   }
 
-  private boolean lists(String backupId) throws IOException {
-    return lines().stream().anyMatch(line -> line.backupId().equals(backupId));
+  /** The number by which clusters know it, which is drawn if need be. A damaged one has it too. */
+  public int name() throws IOException {
+    if (ids().isEmpty()) {
+      append(new Restore(Instant.now(), LEDGER + Archive.drawId(), 0), ANY_CLUSTER);
+    }
+    return ids().getFirst();
+  }
+
+  /** It has several if others were merged into it. */
+  public List<Integer> ids() throws IOException {
+    return ID.matcher(text()).results().map(id -> Integer.parseInt(id.group(1))).toList();
+  }
+
+  @Override
+  public String toString() {
+    return file.toString();
   }
 
   /** Notes that a restore has loaded all, so that later backups need not jump over it again. */

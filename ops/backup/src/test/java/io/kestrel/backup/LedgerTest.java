@@ -114,7 +114,7 @@ class LedgerTest {
       var cut = new Ledger(Files.writeString(file, whole.substring(0, end) + "\n"));
       assertThatThrownBy(
               () -> {
-                throw new IOException(cut.doubtAbout("a").orElseThrow());
+                throw new IOException(cut.doubtAboutRestores().orElseThrow());
               })
           .isInstanceOf(IOException.class);
     }
@@ -126,7 +126,7 @@ class LedgerTest {
         as070(
             write(
                 List.of(BACKUP, line("a", JUMP, JUMP, 20 * JUMP), line("a", 0, JUMP, 20 * JUMP))));
-    assertThat(new Ledger(Files.writeString(file, whole)).doubtAbout("a")).isEmpty();
+    assertThat(new Ledger(Files.writeString(file, whole)).doubtAboutRestores()).isEmpty();
   }
 
   @Test
@@ -160,9 +160,10 @@ class LedgerTest {
   @Test
   void aRestoreFromBefore070NeedsTheOperatorsWordAndALaterOneDoesNot() throws IOException {
     write(List.of(BACKUP, line("a", JUMP, JUMP, JUMP), NEXT));
-    assertThat(new Ledger(file).doubtAbout("b")).isEmpty();
+    assertThat(new Ledger(file).doubtAboutRestores()).isEmpty();
     write(List.of(BACKUP, line("a", JUMP, 0, 0), NEXT, line("b", JUMP, JUMP, JUMP)));
-    assertThat(new Ledger(file).doubtAbout("b").orElseThrow()).contains("give " + JUMP + " plus");
+    assertThat(new Ledger(file).doubtAboutRestores().orElseThrow())
+        .contains("give " + JUMP + " plus");
   }
 
   private void assertEveryCutIsRefused(String whole, String ending) throws IOException {

@@ -144,7 +144,7 @@ class RestoreHistoryTest {
       ledger.append(line, line.cluster());
     }
     long jump = ledger.restores().getFirst().jump();
-    assertThat(ledger.doubtAbout(backup.id).orElseThrow()).contains("give " + jump + " plus 64");
+    assertThat(ledger.doubtAboutRestores().orElseThrow()).contains("give " + jump + " plus 64");
     h.restore(backup);
     h.serving.seqs.replaceAll((_, seq) -> seq + jump + DAY * SEQS_PER_SECOND);
     h.serve(1, 0);

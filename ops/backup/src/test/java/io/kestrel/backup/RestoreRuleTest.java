@@ -148,8 +148,8 @@ class RestoreRuleTest {
                 """));
     ledger.appendBackup(Path.of("src/test/resources/format-1.backup"), START, "0badc0de");
     assertThat(ledger.restores()).containsExactly(new Restore(START, "b", 8391360));
-    assertThat(ledger.doubtAbout("b").orElseThrow()).contains("before 0.7.0", "give 8391360 plus");
-    assertThat(ledger.doubtAbout("c").orElseThrow()).contains("does not list");
+    assertThat(ledger.doubtAboutRestores().orElseThrow())
+        .contains("before 0.7.0", "give 8391360 plus");
     assertThat(ledger.listsCluster("0badc0de")).isTrue();
     assertThat(ledger.listsCluster("0badc0df")).isFalse();
   }

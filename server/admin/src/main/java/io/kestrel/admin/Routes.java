@@ -20,6 +20,7 @@ import io.kestrel.admin.operate.CopiesRoutes;
 import io.kestrel.admin.operate.FinalizeRoute;
 import io.kestrel.admin.operate.FollowRoutes;
 import io.kestrel.admin.operate.ForgetRoute;
+import io.kestrel.admin.operate.KnownLedgers;
 import io.kestrel.admin.operate.NodeRoutes;
 import io.kestrel.admin.operate.SiteRoutes;
 import io.kestrel.admin.operate.SurchargeRoutes;
@@ -198,6 +199,7 @@ final class Routes {
     http.get(BackupPiece.Start.PATH, follow::start);
     http.get(BackupPiece.PATH, follow::piece);
     http.delete(BackupPiece.Start.PATH, follow::end);
+    http.delete("/v1/backup/ledger", new KnownLedgers(cluster)::forget);
 
     var surcharge = new SurchargeRoutes(cluster);
     http.get("/v1/surcharge", surcharge::get);

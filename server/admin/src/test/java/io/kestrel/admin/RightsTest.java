@@ -85,6 +85,7 @@ class RightsTest {
       POR      GET surcharge surcharge/partitions cluster/id
       BO       POST backup
       BO       GET,DELETE backup/cursor
+      O        DELETE backup/ledger
       BO       GET backup/changes
       OR       GET audit/{partition} cancels reset
       O        GET,POST tokens

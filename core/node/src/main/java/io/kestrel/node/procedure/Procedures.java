@@ -121,7 +121,7 @@ public final class Procedures {
                   new Answer.Surcharged(
                       log.state().epochs.surcharge(),
                       get.fresh() ? 0 : log.stalenessNanos(),
-                      List.copyOf(log.state().subscribers.coverage.followers())));
+                      List.copyOf(log.state().subscribers.coverage.ledgers())));
       case Maintenance.GetTokens(boolean fresh) ->
           read(
               fresh,

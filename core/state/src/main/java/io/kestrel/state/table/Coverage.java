@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,6 +27,7 @@ public final class Coverage {
   // The kinds of its chunks.
   private static final int FOLLOWERS = 92;
   private static final int RAISES = 93;
+  private static final int LEDGERS = 205;
 
   // A row's last raise, the sum since it was last covered or far, and the raise that made it far.
   private static final Column INDEX = SparseTable.KEY.next(48);
@@ -36,6 +38,9 @@ public final class Coverage {
 
   /** By its id, the last entry that each follower is known to have stored. */
   private final NavigableMap<Integer, Long> followers = new TreeMap<>();
+
+  /** The ids of the ledgers in which backups are entered. Only the first partition has any. */
+  private final Set<Integer> ledgers = new TreeSet<>();
 
   /** Null while every follower has every raise. */
   private @Nullable SparseTable raises;
@@ -55,6 +60,18 @@ public final class Coverage {
 
   public Set<Integer> followers() {
     return followers.keySet();
+  }
+
+  public Set<Integer> ledgers() {
+    return ledgers;
+  }
+
+  public void note(Maintenance.NoteLedger note) {
+    if (!note.inUse()) {
+      ledgers.remove(note.ledger());
+    } else if (ledgers.size() < Maintenance.NoteLedger.MAX_LEDGERS) {
+      ledgers.add(note.ledger());
+    }
   }
 
   public boolean hasFarCards() {
@@ -136,6 +153,9 @@ public final class Coverage {
     if (raises != null) {
       chunks.addRows(RAISES, raises.rows);
     }
+    if (!ledgers.isEmpty()) {
+      chunks.add(LEDGERS, out -> out.putAll(ledgers, out::putInt));
+    }
   }
 
   /** Returns false if the kind of chunk is another's. */
@@ -151,8 +171,10 @@ public final class Coverage {
       onFollowersChanged();
     } else if (kind == RAISES) {
       openRaises().load(in);
+    } else if (kind == LEDGERS) {
+      ledgers.addAll(in.getAll(Decoder::getInt));
     }
-    return kind == FOLLOWERS || kind == RAISES;
+    return kind == FOLLOWERS || kind == RAISES || kind == LEDGERS;
   }
 
   public void close() {

@@ -308,7 +308,9 @@ final class RandomCommands {
           !state.level().atLeast(Level.V8)
               ? new Provision.PutProfile(0, profile())
               : rarely()
-                  ? new Maintenance.EndCover(0, random.nextInt(3))
+                  ? state.level().atLeast(Level.V9) && random.nextBoolean()
+                      ? new Maintenance.NoteLedger(0, random.nextInt(3), !rarely())
+                      : new Maintenance.EndCover(0, random.nextInt(3))
                   : rarely()
                       ? new Maintenance.AnnounceSurcharge(
                           0, Surcharge.NONE.plus(random.nextInt(3)), random.nextInt(3))

@@ -3,6 +3,7 @@ package io.kestrel.operator.transfer;
 import io.kestrel.api.AdminClient;
 import io.kestrel.api.ApiException;
 import io.kestrel.api.BackupPiece;
+import io.kestrel.api.http.Exchange;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.ExecutionException;
@@ -21,17 +22,23 @@ final class Agents {
 
   private final List<AdminClient> all;
   private final String followerId;
+  private final String ledgerIds;
   private final Consumer<String> warnings;
   private volatile int chosen;
 
-  Agents(List<AdminClient> all, String followerId, Consumer<String> warnings) {
+  Agents(List<AdminClient> all, String followerId, String ledgerIds, Consumer<String> warnings) {
     this.followerId = followerId;
+    this.ledgerIds = ledgerIds;
     this.all = all;
     this.warnings = warnings;
   }
 
+  Exchange backup() {
+    return current().backup("", ledgerIds);
+  }
+
   /** The one that answered last. */
-  AdminClient current() {
+  private AdminClient current() {
     return all.get(chosen);
   }
 
@@ -45,8 +52,16 @@ final class Agents {
     for (int failures = 0; ; failures++) {
       AdminClient agent = current();
       var call =
-          new FutureTask<>(
-              () -> agent.call("GET", path, null, type, BackupPiece.FOLLOWER, followerId));
+          new FutureTask<>(() ->
+              agent.call(
+                  "GET",
+                  path,
+                  null,
+                  type,
+                  BackupPiece.FOLLOWER,
+                  followerId,
+                  BackupPiece.LEDGERS,
+                  ledgerIds));
       Thread.startVirtualThread(call);
       String reason;
       try {

@@ -89,10 +89,9 @@ public final class BackupCommand extends ApiCommand {
     var archive = new Archive(file);
     try (var _ = archive.lock()) {
       String id = archive.nameFollower();
-      enterInLedgers(id);
       new Follower(
               archive,
-              new Agents(agents, id, this::warn),
+              new Agents(agents, id, enterInLedgers(id), this::warn),
               Objects.requireNonNullElse(fullEvery, Duration.ofDays(1)),
               Objects.requireNonNullElse(keep, Duration.ofDays(7)),
               this::warn)
@@ -100,17 +99,24 @@ public final class BackupCommand extends ApiCommand {
     }
   }
 
-  /** A ledger that is out of reach must not stop the backup. */
-  private void enterInLedgers(String followerId) {
-    for (Path each : ledger.filesForFolder(file)) {
-      try {
-        new Ledger(each).enterFolder(followerId);
-      } catch (IOException e) {
-        warn(
-            "Cannot list the folder in %s, so its restore will need --extra-jump. Name another ledger with --ledger. %s"
-                .formatted(each, e));
+  /**
+   * Returns their ids. A ledger that is out of reach must not stop the backup. The follower's id
+   * then stands for it, so that other restores know of a ledger that they lack.
+   */
+  private String enterInLedgers(String followerId) {
+    Ledgers ledgers = ledger.ofFolder(file);
+    String ids = followerId;
+    try {
+      ids = ledgers.name();
+      for (Ledger each : ledgers.all()) {
+        each.enterFolder(followerId);
       }
+    } catch (IOException e) {
+      warn(
+          "Cannot list the folder in %s, so restores will need --extra-jump. Name another ledger with --ledger. %s"
+              .formatted(ledgers, e));
     }
+    return ids;
   }
 
   private void backUpOnce(AdminClient api) throws IOException {
@@ -130,9 +136,10 @@ public final class BackupCommand extends ApiCommand {
       fail();
     }
     String masterKeyId = LedgerOption.masterKeyId(status);
+    Ledgers ledgers = ledger.ofFile(file);
     try (var backup = PrivateFile.createNew(file);
         TerminalProgress progress = TerminalProgress.ofBytes("Backup", -1);
-        Exchange in = api.backup(query)) {
+        Exchange in = api.backup(query, ledgers.name())) {
       String copyAge = in.header(AdminClient.COPY_AGE);
       if (copyAge != null) {
         // By this time, the ledger tells which restores the backup holds.
@@ -143,11 +150,13 @@ public final class BackupCommand extends ApiCommand {
         throw new IOException(
             "the backup broke off, so nothing was kept: see 'hss status' and try again");
       }
-      new Ledger(ledger.fileFor(file)).appendBackup(backup.draft(), time, masterKeyId);
+      for (Ledger each : ledgers.all()) {
+        each.appendBackup(backup.draft(), time, masterKeyId);
+      }
       backup.commit();
       say(
           "Wrote %s, %,d bytes, in %.1f s. Keep %s with it."
-              .formatted(file, bytes, (System.nanoTime() - began) / 1e9, ledger.fileFor(file)));
+              .formatted(file, bytes, (System.nanoTime() - began) / 1e9, ledgers));
       if (copyAge != null) {
         warn(
             LocalOption.mayLack(status, "since " + time.truncatedTo(ChronoUnit.SECONDS))
@@ -157,7 +166,7 @@ public final class BackupCommand extends ApiCommand {
       throw source.withRemedy(e, status);
     }
     try {
-      new Ledger(ledger.fileFor(file)).lines();
+      ledgers.lines();
     } catch (IOException e) {
       warn(
           "The backup is sound, but no restore will run until its ledger is mended. "

@@ -85,7 +85,7 @@ final class BackupFile {
   private final Set<Plan> plans = new HashSet<>();
   private final Set<Long> sharedTotals = new HashSet<>();
   private final Map<String, Surcharge> noted = new HashMap<>();
-  private final Set<Integer> followers = new TreeSet<>();
+  private final Set<Integer> ledgers = new TreeSet<>();
   private final BackupReader facts;
   private final Verified verified;
   private boolean keepsMarks;
@@ -178,9 +178,9 @@ final class BackupFile {
     return facts;
   }
 
-  /** The ids of the continuous backups that its clusters knew. */
-  Set<Integer> followers() {
-    return followers;
+  /** The ids of the ledgers that its clusters knew. */
+  Set<Integer> ledgers() {
+    return ledgers;
   }
 
   Surcharge surcharge() {
@@ -371,7 +371,7 @@ final class BackupFile {
           reader -> {
             wantedOf(reader)
                 .forEach(row -> rows.accept(row, requireNonNullElse(reader.baselines(), first)));
-            followers.addAll(reader.followers());
+            ledgers.addAll(reader.ledgers());
             Baselines last = requireNonNullElse(reader.baselines(), first);
             if (before == null && !first.equals(reader.firstBaselines())) {
               sharedTotals.add(first.highest().totalSeqs());

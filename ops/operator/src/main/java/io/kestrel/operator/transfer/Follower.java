@@ -111,7 +111,7 @@ final class Follower {
   private boolean download(Span span, @Nullable Trail running)
       throws IOException, InterruptedException {
     try (var backup = PrivateFile.createNew(span.backup())) {
-      try (Exchange in = agents.current().backup("")) {
+      try (Exchange in = agents.backup()) {
         for (byte[] some = readOn(in); some.length > 0; some = readOn(in)) {
           backup.out().write(some);
           check(running);

@@ -26,9 +26,7 @@ import java.time.format.DateTimeFormatter;
 import java.time.format.DateTimeParseException;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
@@ -99,7 +97,7 @@ public final class RestoreCommand extends ApiCommand {
       names = "--extra-jump",
       paramLabel = "SEQS",
       description =
-          "Jump this much further. Needed when the ledger does not list the backup or a folder of its cluster, or has restores from before 0.7.0.")
+          "Jump this much further. Needed when a ledger of the backup's cluster is missing, or has restores from before 0.7.0.")
   @Nullable Long extraJump;
 
   @Override
@@ -145,7 +143,9 @@ public final class RestoreCommand extends ApiCommand {
             .filter(one -> !restoring || !one.equals(Surcharge.NONE))
             .toList();
     Restore restore = plan(backup, masterKeyId, present);
-    List<Ledger> records = new ArrayList<>(ledgers());
+    Ledgers written = ledgersToWrite();
+    passOn(api, written);
+    List<Ledger> records = new ArrayList<>(written.all());
     if (isFolder()) {
       records.add(new Archive(file).newNote(startOf(api).cluster(), restore.time()));
     }
@@ -172,7 +172,13 @@ public final class RestoreCommand extends ApiCommand {
         "Restored in %.1f s. ".formatted((System.nanoTime() - began) / 1e9)
             + (isFolder()
                 ? "Let 'hss backup --follow' go on in the same folder."
-                : "Keep " + ledger.fileFor(file) + " with the backups."));
+                : "Keep " + ledgers() + " with the backups."));
+    Optional<String> lacked = written.lacking(backup.ledgers());
+    if (lacked.isPresent()) {
+      warn(
+          "The ledger with the line %s does not have this restore. If you restore a backup of that ledger, add %d to --extra-jump, or SQNs can repeat."
+              .formatted(lacked.get(), restore.jump()));
+    }
     if (restoring) {
       say("Repeat any later changes. Then run 'hss cluster open --out FOLDER', and 'hss reset'.");
     }
@@ -196,11 +202,8 @@ public final class RestoreCommand extends ApiCommand {
       refuse(
           "the cluster has subscribers: to put the backup's versions over them, or to finish an interrupted restore, add --overwrite");
     }
-    boolean known = isFolder() && new Archive(file).listsCluster(masterKeyId);
-    for (Ledger each : ledgers()) {
-      known |= each.listsCluster(masterKeyId);
-    }
-    if (known) {
+    if ((isFolder() && new Archive(file).listsCluster(masterKeyId))
+        || ledgers().listsCluster(masterKeyId)) {
       refuse(
           "the record of restores shows that this cluster's master key was in use before. If its disks were emptied since, "
               + FOUND_ANOTHER
@@ -228,16 +231,16 @@ public final class RestoreCommand extends ApiCommand {
     BackupFile backup = open();
     String origin = backup.facts().cluster();
     if (!isFolder()
-        && !ledger().listsCluster(masterKeyId)
+        && !ledgers().listsCluster(masterKeyId)
         && (origin.isEmpty() || !origin.equals(startOf(api).cluster()))) {
       refuse(
           "--only needs the cluster that was backed up, and "
-              + ledger.fileFor(file)
+              + ledgers()
               + " does not list this one's master key");
     }
     Choice choice = backup.choice();
     List<Restore> earlier = new ArrayList<>(choice == null ? List.of() : choice.inPlace());
-    for (Ledger each : ledgers()) {
+    for (Ledger each : ledgers().all()) {
       each.restores().stream()
           .filter(line -> line.cluster().equals(masterKeyId))
           .forEach(earlier::add);
@@ -351,47 +354,25 @@ public final class RestoreCommand extends ApiCommand {
     if (extraJump != null) {
       return Optional.empty();
     }
-    for (Ledger each : ledgers()) {
-      Optional<String> doubt =
-          isFolder() ? each.doubtAboutCuts() : each.doubtAbout(backup.facts().id());
-      if (doubt.isPresent()) {
-        return doubt;
+    Ledgers ledgers = ledgers();
+    Optional<String> doubt = Optional.empty();
+    if (!isFolder()) {
+      doubt = ledgers.doubtAbout(backup.facts().id(), "this backup");
+    } else if (!inPlace) {
+      String id = Ledger.idOfFolder(new Archive(file).followerId().orElse(""));
+      doubt = ledgers.doubtAbout(id, "this folder");
+    }
+    for (Ledger each : ledgers.all()) {
+      if (doubt.isEmpty()) {
+        doubt = isFolder() ? each.doubtAboutCuts() : each.doubtAboutRestores();
       }
     }
-    return inPlace ? Optional.empty() : doubtAboutFolders(backup);
-  }
-
-  /** Any folder of the backup's cluster, or a copy of it, may have been restored before. */
-  private Optional<String> doubtAboutFolders(BackupFile backup) throws IOException {
-    Map<String, String> folders = new LinkedHashMap<>();
-    if (isFolder()) {
-      folders.put(new Archive(file).followerId().orElse(""), "this folder");
-    }
-    for (int id : backup.followers()) {
-      folders.putIfAbsent("" + id, "the folder of the cluster's follower " + id);
-    }
-    for (Ledger each : ledgers()) {
-      for (String id : List.copyOf(folders.keySet())) {
-        if (each.listsFolder(id)) {
-          folders.remove(id);
-        }
-      }
-    }
-    return folders.values().stream()
-        .findFirst()
-        .map(folder ->
-            "%s is missing or does not list %s, so earlier restores are unknown and SQNs could repeat. Name the ledger that all followers share with --ledger%s"
-                .formatted(
-                    ledger.fileFor(file.toAbsolutePath().normalize()), folder, Ledger.OR_JUMP));
+    return doubt.isPresent() || inPlace ? doubt : ledgers.doubtAboutOthers(backup.ledgers());
   }
 
   private Restore plan(BackupFile backup, String masterKeyId, List<Surcharge> ofCluster)
       throws IOException {
-    List<Restore> lines = new ArrayList<>();
-    for (Ledger each : ledgers()) {
-      lines.addAll(each.lines());
-    }
-    var plan = new RestorePlan(backup, lines, masterKeyId, ofCluster);
+    var plan = new RestorePlan(backup, ledgers().lines(), masterKeyId, ofCluster);
     Restore restore =
         plan.at(
             Instant.now().truncatedTo(ChronoUnit.SECONDS),
@@ -423,15 +404,27 @@ public final class RestoreCommand extends ApiCommand {
     return restore;
   }
 
-  /** A folder has notes of its own, so it can do without a ledger that nobody has named. */
-  private List<Ledger> ledgers() {
-    return !isFolder() || ledger.file != null
-        ? List.of(ledger())
-        : ledger.filesForFolder(file).stream().filter(Files::exists).map(Ledger::new).toList();
+  private Ledgers ledgers() throws IOException {
+    return isFolder() ? ledger.ofFolder(file) : ledger.ofFile(file);
   }
 
-  private Ledger ledger() {
-    return new Ledger(ledger.fileFor(file));
+  /** A folder has notes of its own, so it can do without a ledger that nobody has named. */
+  private Ledgers ledgersToWrite() throws IOException {
+    boolean optional = isFolder() && ledger.files.isEmpty();
+    return new Ledgers(ledgers().all().stream().filter(one -> !optional || one.exists()).toList());
+  }
+
+  /** The new cluster's backups descend from this restore, so theirs must be written there too. */
+  private static void passOn(AdminClient api, Ledgers ledgers) throws IOException {
+    if (!ledgers.all().isEmpty()) {
+      api.call(
+          "GET",
+          BackupPiece.Start.PATH,
+          null,
+          BackupPiece.Start.class,
+          BackupPiece.LEDGERS,
+          ledgers.name());
+    }
   }
 
   private static void refuse(String reason) {

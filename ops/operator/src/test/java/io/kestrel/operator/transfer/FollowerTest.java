@@ -27,7 +27,7 @@ class FollowerTest extends WrittenFolder {
       var follower =
           new Follower(
               archive,
-              new Agents(List.of(agent.api), "1", _ -> {}),
+              new Agents(List.of(agent.api), "1", "1", _ -> {}),
               Duration.ofDays(-99_999),
               Duration.ZERO,
               _ -> {});

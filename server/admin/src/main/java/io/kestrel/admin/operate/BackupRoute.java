@@ -66,6 +66,8 @@ public final class BackupRoute {
         http.header(AdminClient.COPY_AGE, Long.toString(ageSeconds));
         began = began.minusSeconds(ageSeconds);
       }
+      var known = new KnownLedgers(cluster);
+      List<Integer> ledgers = local ? known.withIfPossible(http) : known.with(http);
       SqnMark mark = source.sqnMark();
       Level level = cluster.level();
       Level read = levelReadBy(http);
@@ -106,7 +108,7 @@ public final class BackupRoute {
               .distinct()
               .toList());
       backup.writeSurcharge(new SurchargeRoutes(source).highest());
-      backup.writeFollowers(new FollowerReports(source).known());
+      backup.writeLedgers(ledgers);
       if (!local) {
         backup.writeCluster(SqnMark.idOf(cluster));
       }

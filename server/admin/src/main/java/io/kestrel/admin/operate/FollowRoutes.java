@@ -97,6 +97,9 @@ public final class FollowRoutes {
   }
 
   public void start(Context http) {
+    if (http.header(BackupPiece.LEDGERS) != null) {
+      new KnownLedgers(cluster).with(http);
+    }
     Round now = Rounds.from(cluster, null).next();
     boolean statesTotals = cluster.level().atLeast(Level.V8);
     var cursor =
@@ -119,7 +122,7 @@ public final class FollowRoutes {
       throw Rounds.badCursor();
     }
     Rounds rounds = Rounds.at(cluster, from.positions);
-    List<Integer> followers = reports.known();
+    List<Integer> ledgers = new KnownLedgers(cluster).with(http);
     long ageMillis = Math.clamp(System.currentTimeMillis() - from.wholeMillis, 0, MAX_AGE_MILLIS);
     int follower = reports.idOf(http.header(BackupPiece.FOLLOWER));
     if (follower != from.follower) {
@@ -156,7 +159,7 @@ public final class FollowRoutes {
         baselines != 0 && from.baselines == 0
             ? lessTotals(from.firstBounds, round)
             : from.firstBounds;
-    piece.writeFollowers(followers);
+    piece.writeLedgers(ledgers);
     piece.writePoint(new Point(label, now, round.whole(), lift(firstBounds, bounds)));
     piece.finish();
     var next =

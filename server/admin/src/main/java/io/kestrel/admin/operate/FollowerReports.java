@@ -34,12 +34,6 @@ final class FollowerReports {
     return text != null && cluster.level().atLeast(Level.V8) ? Integer.parseInt(text) : 0;
   }
 
-  /** Every partition's log names them all. */
-  List<Integer> known() {
-    Answer answer = cluster.askAll(List.of(new Maintenance.GetSurcharge(0))).getFirst();
-    return Refusals.expect(answer, Answer.Surcharged.class).followers();
-  }
-
   /** Returns once every partition's log names the follower. */
   void enrol(int follower, List<FeedPosition> stored) {
     for (Answer answer : cluster.askAll(covers(follower, stored))) {

@@ -600,6 +600,7 @@ paths:
       description: A local one is dated when its copy was last known to be current. The header Hss-Copy-Age says how many seconds ago that was.
       parameters:
         - {$ref: "#/components/parameters/local"}
+        - {name: Hss-Ledgers, in: header, description: "The ids of the ledgers in which the caller enters its backups, between commas. The cluster remembers them", schema: {type: string}}
         - {name: Hss-Reads-Format-5, in: header, description: "Without it, the file's header has version 4 at most, as a follower of 0.8.0 needs. The contents are the same", schema: {type: boolean}}
         - {name: Hss-Reads-Format-6, in: header, description: "Without it, the file's header has version 5 at most, as a follower of 0.8.1 needs. The contents are the same", schema: {type: boolean}}
         - {name: ageSeconds, in: query, description: "With local, the time since the site was cut off, or more. Without it, a site whose node has restarted since answers 409", schema: {type: integer, minimum: 0, maximum: 1000000000}}
@@ -629,6 +630,8 @@ paths:
       operationId: v1BackupCursorGet
       x-roles: [backup, operator]
       summary: The cluster's id, and the cursor that a continuous backup takes before a full one
+      parameters:
+        - {name: Hss-Ledgers, in: header, description: "The ids of the ledgers in which the caller enters its backups, between commas. The cluster remembers them", schema: {type: string}}
       responses:
         "200": {description: "cluster and cursor", content: {application/json: {schema: {type: object}}}}
         default: {$ref: "#/components/responses/Error"}
@@ -641,6 +644,16 @@ paths:
       responses:
         "200": {description: Done, content: {application/json: {schema: {type: object}}}}
         default: {$ref: "#/components/responses/Error"}
+  /v1/backup/ledger:
+    delete:
+      operationId: v1BackupLedgerDelete
+      x-roles: [operator]
+      summary: Say that no backup of a ledger will be restored, so that the restores of later backups do not demand it
+      parameters:
+        - {name: id, in: query, required: true, description: "The number after 'ledger-' in its file", schema: {type: string}}
+      responses:
+        "200": {description: The ledgers that are left, content: {application/json: {schema: {type: object}}}}
+        default: {$ref: "#/components/responses/Error"}
   /v1/backup/changes:
     get:
       operationId: v1BackupChangesGet
@@ -651,6 +664,7 @@ paths:
         before the cursor is on the follower's disk, so a read-only token will not do. After 409, take a full backup
       parameters:
         - {name: cursor, in: query, required: true, schema: {type: string}}
+        - {name: Hss-Ledgers, in: header, description: "The ids of the ledgers in which the caller enters its backups, between commas. The cluster remembers them", schema: {type: string}}
         - {name: Hss-Follower, in: header, description: "The number of the caller's folder", schema: {type: string}}
         - {name: label, in: query, description: Sealed into the piece, schema: {type: string}}
       responses:
