@@ -35,7 +35,7 @@ The earlier objection to a copy was that a slot from a split, which the opposite
 The peak ran on a million subscribers with a site dead and one shard a site, for 20 s, three times each way in turn. A request took 23.4, 22.1 and 22.8 µs of the nodes' time before, and 23.5, 21.6 and 22.9 with this and the [spill](spill-of-the-ring.md).
 All processes shared six cores with other work. Up to 0.1% of the time was stolen, and in three runs the generator wrote over 10 ms late, so the waits rank nothing. It has not been timed near capacity.
 - **A lane that another has followed takes the log's order** for the half that it was not using. A tester, a model, had shown that a stale, full table beat the log's, so that one other MME spoiled a held vector.
-  The recovery sees a higher count of restarts in the log than on its disk, and rewrites only the rows that differ. Forgetting the whole half would have lost every name, and needed a new kind of record. It is one pass over the partition, which we have not timed.
+  The recovery sees another node on that half in the log, and rewrites only the rows that differ. We first compared the counts of restarts, but one restart in the split passed the stand-in's. Forgetting the whole half would have lost every name, and needed a new kind of record. It is one pass over the partition, which we have not timed.
 
 ## What is left
 

@@ -1,4 +1,4 @@
-# A trusted node that reboots alone takes its stand-in's INDs (one case is open)
+# A trusted node that reboots alone takes its stand-in's INDs (two cases are open)
 
 No SQN repeats. It needs `trustDisks`, and a site of two or more nodes.
 
@@ -16,5 +16,6 @@ We had checked that a whole disk may be outlived only where it recovers, and not
 
 **Still open.** If that node is lost before the split heals, its standby changes to the same half without knowing its slots, and can spoil a vector that is held from the split.
 The lane could tell its standby of the change, but a standby is fed only while its replica has an owner.
+And a stand-in that returns on an empty disk has no more of the log, so the node that it had replaced issues on its half.
 
-**Tests.** `TrustedDisksTest.butNotOneThatASiblingHasStoodInFor`. `StandInIndsTest.aVectorFromATrustedRebootInASplitOutlastsThatNodesLoss` is expected to fail.
+**Tests.** `TrustedDisksTest.butNotOneThatASiblingHasStoodInFor`. `StandInIndsTest` has an expected failure for each open case.

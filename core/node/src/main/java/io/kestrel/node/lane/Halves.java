@@ -32,6 +32,12 @@ final class Halves {
     return !rivals.on(restarts + 1).isEmpty() && rivals.on(restarts).isEmpty();
   }
 
+  /** Whether the log has another node on the half of this count, even one that has stopped. */
+  boolean hasHadAnother(int restarts, Epochs epochs) {
+    return epochs.issuers(context.site()).on(restarts).stream()
+        .anyMatch(name -> !Issuers.mayName(name, context.self.process()));
+  }
+
   /** What the log should say while this lane has that count. */
   Issuers issuers(int restarts, Epochs epochs) {
     if (isAlone(restarts, epochs)) {

@@ -93,6 +93,9 @@ public final class Lane {
    */
   private int formerRestarts = -1;
 
+  /** Whether the recovery has found another node on the half that this lane was not using. */
+  private boolean wasStoodInFor;
+
   /** The count that the recovery asks for. It selects the half of the INDs. */
   private int wantedRestarts;
 
@@ -214,6 +217,7 @@ public final class Lane {
   /** Begins a recovery from a current read of the log. */
   public void beginRecovery(Epochs epochs, boolean isTrusted) {
     formerRestarts = lastRestarts(epochs);
+    wasStoodInFor = !isNew() && halves.hasHadAnother(written.restarts() + 1, epochs);
     // A trusted lane that has opened in a split has changed halves for its reboot already.
     wantedRestarts = halves.next(formerRestarts, isTrusted && open, epochs);
     recoveryId = context.random.nextLong(1, Long.MAX_VALUE);
@@ -247,7 +251,7 @@ public final class Lane {
     stopKeeping();
     open = false;
     reports.startOver();
-    if (!isNew() && formerRestarts > written.restarts()) {
+    if (wasStoodInFor) {
       reports.yieldHalf(written.restarts() + 1 & 1, rows.size());
     }
     // With another count, some lane has issued since that table, or the log has missed a restart.

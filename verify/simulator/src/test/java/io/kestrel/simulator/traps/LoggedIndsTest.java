@@ -83,8 +83,9 @@ class LoggedIndsTest {
   }
 
   /** The node that returns has all five slots of its stand-in's half, in an outdated order. */
-  @Test
-  void andTheLossOfTheStandInThatGaveIt() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void andTheLossOfTheStandInThatGaveIt(boolean restartsAlone) {
     tell(
         2,
         QUICK,
@@ -94,14 +95,26 @@ class LoggedIndsTest {
           s.run(500);
           s.reboot(A);
           s.heal();
-          s.node(A).losePower();
+          if (restartsAlone) {
+            s.cutOff(s.node(A), s.agent(A));
+            s.restart(A);
+            s.outwaitItsDials();
+            s.seqFrom(A);
+            s.node(A).kill();
+            s.network.rejoin();
+          } else {
+            s.node(A).losePower();
+          }
           s.run(11_000);
           long held = card.fetchAs(20, A, 1).getFirst();
           s.run(500);
           standIn(s, A).wipe();
           s.heal();
-          s.reboot(A);
-          s.heal();
+          if (Sqn.ind(s.succeed(s.first.fetch(Story.ALICE, A, 1)).value()) / 5
+              != Sqn.ind(held) / 5) {
+            s.reboot(A);
+            s.heal();
+          }
           assertOutlastsFourOthers(card, A, held);
         });
   }

@@ -190,6 +190,33 @@ class StandInIndsTest {
         });
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "It changes halves unseen: journal/bugs/trusted-reboot-changes-halves-unseen.md",
+      withExceptions = AssertionError.class)
+  @FailsOnlyWith("\\[the former holder's vector]")
+  void aTrustedNodeThatReturnsBesideItsEmptiedStandInGivesNoStaleVector() {
+    Story.tellOnce(
+        2,
+        QUICK.trustingDisks(true),
+        s -> {
+          Card card = new Card(s, 1).put(0);
+          s.node(A).losePower();
+          s.run(11_000);
+          assertSiteAuthenticates(s, card);
+          s.network.isolate(A);
+          s.cluster.nodes(A).stream().filter(one -> one != s.node(A)).forEach(NodeHost::wipe);
+          s.cluster.nodes(A).forEach(NodeHost::start);
+          s.agent(A).restart();
+          s.run(5000);
+          assertThat(card.fetchAs(1, A, 1))
+              .as("the former holder's vector")
+              .allMatch(card::accepts);
+          s.heal();
+          card.delete();
+        });
+  }
+
   private static void restartAloneAfterAnOverflow(Consumer<NodeHost> first) {
     Story.tellOnce(
         2,
