@@ -25,7 +25,7 @@ A kind is a `NodeRules`: who may have such a node, a fingerprint of what the nod
 | Order of notices | That of an S-CSCF's: a node cannot take a subscriber back while its RTR may arrive, or before it has answered one that ends the service. |
 | Cut-off | After each put, and in a sweep after each change of the catalogue, the kind's two functions are asked again. No write needs to know the kinds. New keys and deletions always end a registration. |
 | Swap | The old SIM has no APN from the first step on, so it is cut off. The new SIM inherits nothing. |
-| Backups and the API | The registrations are a list in `ImsData`, which they already carry. A restore yields to any node that has written here. |
+| Backups and the API | The registrations are a list in `ImsData`, which they already carry. A restore yields to any node that has written here, and takes every restored node as out of date. |
 | Memory | One table for each kind, with a place only for subscribers who have had such a node. A bit for each row spares all others the search. |
 
 ## Options
@@ -63,3 +63,19 @@ The MAR is an AIR with one more field, so it passes the same guards on keys, epo
 | Where the SRVCC capability lies | A flag of the hot row; a sparse table; beside the IMEI | In two spare bits beside the IMEI. Every ULR of a VoLTE phone has it, and that word is written anyway. |
 
 A subscriber with a gateway has its APNs encoded for each ULA, as one with a static address has. That cost was not measured.
+
+## What the first trial found
+
+| Fault | Cause | Rule now |
+|---|---|---|
+| A takeover got 2001 though it was not stored, so the new server's SAR was sent to the dead one | The MAR ignored the log's answer, and skipped the log in a split | A takeover is a write. It gets a vector only once it is stored, or the owner knows of no other server. |
+| A MAR for a subscriber that had just been created passed a bar, `denyWifi` and `roaming` | They were checked before the lane, which then waited for the row | They are among the lane's final refusals, which it checks in the step that issues. |
+| An emergency call's gateway replaced its APN's | Only the NOR read Emergency-Services | The reader that both share has it. |
+| A copy of a NOR undid a later SRVCC capability | Such a NOR left no stamp | It has its own, in a sparse table. The registration's stamp would have made failed-over ULRs yield to it. |
+| A duplicate of a SAR 13 without the T flag undid a later gateway | Its key was not kept | It is kept with the other SARs' keys. |
+| A ULR without SMS alerted no centre that had waited since before there was a gateway | It looked only at UNRI | It looks at the list. |
+| A first PUR that overtook a failure at the profile's gateway was no return | Only a registered gateway counted as one at which a text could have failed | Either counts. |
+| A restore lost the RTRs and PPRs of a sweep that was under way | No backup holds a sweep, and the restored node counted as told | See below. |
+
+For the restore, a backup could hold the fingerprint of what each server knows. That would spare most PPRs, but tie the backup's format to the encoding of a subscription, and put a hash into the API.
+So every restored server gets a PPR, at the sweep's pace, as every MME gets a Reset. One that may no longer serve gets its RTR at once.

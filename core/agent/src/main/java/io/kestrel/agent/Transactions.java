@@ -144,6 +144,9 @@ final class Transactions {
     if (envelope.offersDoic()) {
       Admission.putFeatures(out);
     }
+    if (subscriber == link.fields().imsi()) { // It may be an MSISDN.
+      AnswerEncoder.putBareBody(out, envelope, result, subscriber);
+    }
     fault.putDetails(out);
     link.connection().send(envelope.endAnswer(out));
     link.metrics().record(command, result, 0);
@@ -287,7 +290,9 @@ final class Transactions {
     if (transaction.envelope.offersDoic()) {
       admission.putReport(out, transaction.origin.sender(), transaction.hostRouted, nowNanos);
     }
-    if (answer != null && !result.isProtocolError()) {
+    if (answer == null) {
+      AnswerEncoder.putBareBody(out, transaction.envelope, result, transaction.subscriber);
+    } else if (!result.isProtocolError()) {
       transaction.asked.putBody(out, answer);
     }
     if (Reason.isDueFor(result)) {

@@ -126,6 +126,28 @@ class SwxTest extends LabTest {
   }
 
   @Test
+  void anEmergencyCallLeavesTheGatewayOfItsApnAlone() throws Exception {
+    Request update = swxSar(phone, GATEWAY_UPDATE);
+    first.get(swxSar(phone, REGISTRATION));
+    first.get(Request.withGateway(update, "internet", "pgw.example.org"));
+
+    Request emergency =
+        Request.withGateway(update, "internet", "sos.example.org").with("Emergency-Services", 1);
+    first.get(emergency);
+    first.get(emergency.without("Service-Selection"));
+
+    Avps data = first.get(swxSar(phone, DATA_REQUEST)).one("Non-3GPP-User-Data");
+    assertThat(data.text("APN-Configuration/" + GATEWAY)).isEqualTo("pgw.example.org");
+  }
+
+  @Test
+  void theAnswerToAFaultyRequestNamesItsUser() throws Exception {
+    for (Request faulty : List.of(swxMar(phone, "EAP-AKA'", 1), swxSar(phone, 3))) {
+      assertThat(first.ask(faulty).text("User-Name")).isEqualTo(phone.imsi());
+    }
+  }
+
+  @Test
   void aProfileThatDeniesWifiEndsItsRegistrations() throws Exception {
     String path = "/v1/profiles/wifi-" + phone.msisdn();
     lab.admin("a", "PUT", path, "apns: [{name: ims}]");

@@ -1,9 +1,11 @@
 package io.kestrel.agent.messages;
 
 import io.kestrel.diameter.Application;
+import io.kestrel.diameter.Avp;
 import io.kestrel.diameter.Envelope;
 import io.kestrel.diameter.MessageWriter;
 import io.kestrel.diameter.Result;
+import io.kestrel.protocol.Digits;
 
 /** Starts our answers. */
 public final class AnswerEncoder {
@@ -28,5 +30,12 @@ public final class AnswerEncoder {
       out.putNoStateMaintained();
     }
     out.putEncoded(origin);
+  }
+
+  /** For an answer without its application's body. SWx demands the User-Name even there. */
+  public static void putBareBody(MessageWriter out, Envelope envelope, Result result, long imsi) {
+    if (envelope.isOf(Application.SWX) && !result.isProtocolError() && imsi != Digits.NONE) {
+      DigitAvps.putText(out, Avp.USER_NAME, imsi);
+    }
   }
 }

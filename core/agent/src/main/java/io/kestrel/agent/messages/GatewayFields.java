@@ -19,11 +19,14 @@ public final class GatewayFields {
   private static final int IPV4_BYTES = 4;
   private static final int IPV6_BYTES = 16;
 
+  private static final int EMERGENCY = 1;
+
   public String apn = "";
   public int contextId;
   private final List<String> addresses = new ArrayList<>();
   private @Nullable Host host;
   private String network = "";
+  private boolean forEmergency;
 
   public void clear() {
     apn = "";
@@ -31,6 +34,16 @@ public final class GatewayFields {
     addresses.clear();
     host = null;
     network = "";
+    forEmergency = false;
+  }
+
+  public void readEmergencyServices(AvpReader avp) {
+    forEmergency = (avp.int32() & EMERGENCY) != 0;
+  }
+
+  /** Such a gateway is no APN's, whichever the request names (TS 29.272 5.2.5.1.3). */
+  public boolean isForEmergency() {
+    return forEmergency;
   }
 
   public void readApn(AvpReader avp) {

@@ -8,6 +8,7 @@ import io.kestrel.node.lane.Lane;
 import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.Refusal;
 import io.kestrel.protocol.Request;
+import io.kestrel.protocol.ServingRequest;
 import io.kestrel.state.PartitionState;
 import io.kestrel.state.entry.Command;
 import io.kestrel.state.table.Epochs;
@@ -188,6 +189,10 @@ public final class Authentication {
   private @Nullable Refusal finalRefusal(int row, Request.Authenticate air) {
     if (row == SubscriberTable.NO_ROW) {
       return Refusal.USER_UNKNOWN;
+    }
+    ServingRequest.Eap mar = air.eap();
+    if (mar != null) {
+      return log.state().serving.aaa.refusal(row, mar);
     }
     return log.state().eps.profileOf(row).apns().isEmpty()
         ? Refusal.NO_EPS_SUBSCRIPTION

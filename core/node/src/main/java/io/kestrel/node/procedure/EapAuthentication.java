@@ -43,13 +43,24 @@ final class EapAuthentication {
           Answer objection = log.state().serving.aaa.objection(imsi, mar);
           if (objection instanceof Answer.Refused) {
             reply.accept(current ? objection : Refusal.VECTORS_UNAVAILABLE.answer());
+          } else if (mar.takesOver() && !current) {
+            reply.accept(Refusal.BUSY.answer());
           } else if (objection == null || !current) {
-            issue.run(); // A vector registers nobody, so a site that is cut off need not know the
-            // server.
+            // A vector registers nobody, so a site that is cut off need not know the server.
+            issue.run();
           } else if (mar.takesOver() && context.level().atLeast(Level.V9)) {
             var takeOver =
                 new ServingRequest.AssignAaa(imsi, mar.sender(), ServingRequest.AaaStep.TAKE_OVER);
-            assigner.assign(takeOver, arrivedNanos, _ -> issue.run());
+            assigner.assign(
+                takeOver,
+                arrivedNanos,
+                answer -> {
+                  if (answer instanceof Answer.Refused) {
+                    reply.accept(answer);
+                  } else {
+                    issue.run();
+                  }
+                });
           } else {
             reply.accept(objection);
           }

@@ -10,6 +10,7 @@ import io.kestrel.protocol.Request;
 import io.kestrel.protocol.ServingNode;
 import io.kestrel.protocol.Srvcc;
 import io.kestrel.protocol.Visit;
+import io.kestrel.state.entry.Applying;
 import io.kestrel.state.part.Chunks;
 import io.kestrel.state.table.Catalogue;
 import io.kestrel.state.table.ShardTables;
@@ -25,6 +26,7 @@ public final class Activities {
   private static final int VISITS = 83;
   private static final int DENIED_MMES = 84;
   private static final int DENIALS = 85;
+  private static final int REPORTS = 242;
 
   // A row of the visits.
   private static final int DEVICE = 0;
@@ -35,11 +37,15 @@ public final class Activities {
   private static final Column REASON = DENIED_VISIT.next(Byte.SIZE);
   private static final Column MME = REASON.next(Catalogue.ID_BITS);
 
+  /** The last NOR that had an SRVCC capability. */
+  private static final Column REPORTED = SparseTable.KEY.next(44);
+
   /** An AIR writes nothing, so a phone that keeps trying must not turn its refusals into writes. */
   private static final int NEWS_SECONDS = 60;
 
   private final Rows visits;
   private final SparseTable denials;
+  private final SparseTable reports;
   private final Catalogue<ServingNode> mmes;
   private final SubscriberTable subscribers;
 
@@ -48,6 +54,7 @@ public final class Activities {
     this.mmes = mmes;
     visits = subscribers.visits;
     denials = new SparseTable(MME, tables.memory);
+    reports = new SparseTable(REPORTED, tables.memory);
   }
 
   public boolean isNews(Request.NoteDenial note) {
@@ -79,11 +86,18 @@ public final class Activities {
     }
   }
 
-  void onNotified(int row, Srvcc srvcc) {
-    if (srvcc != Srvcc.UNKNOWN) {
-      visits.growTo(row + 1);
-      visits.putLong(row, DEVICE, srvcc.withDevice(device(row)));
+  /** Returns false, and changes nothing, if the NOR might undo a later one. */
+  boolean onNotified(Applying entry, int row, Srvcc srvcc) {
+    if (srvcc == Srvcc.UNKNOWN) {
+      return true;
     }
+    if (srvcc != srvcc(row) && reports.get(row, REPORTED) > entry.stragglerIndex()) {
+      return false;
+    }
+    reports.put(row, REPORTED, entry.index());
+    visits.growTo(row + 1);
+    visits.putLong(row, DEVICE, srvcc.withDevice(device(row)));
+    return true;
   }
 
   Srvcc srvcc(int row) {
@@ -136,6 +150,9 @@ public final class Activities {
     chunks.addRows(VISITS, visits);
     chunks.add(DENIED_MMES, mmes::save);
     chunks.addRows(DENIALS, denials.rows);
+    if (reports.rows.size() > 0) {
+      chunks.addRows(REPORTS, reports.rows);
+    }
   }
 
   boolean load(int kind, Decoder in) {
@@ -143,6 +160,7 @@ public final class Activities {
       case VISITS -> visits.load(in);
       case DENIED_MMES -> mmes.load(in, ServingNode::decode);
       case DENIALS -> denials.load(in, MME, mmes);
+      case REPORTS -> reports.load(in);
       default -> {
         return false;
       }
@@ -151,12 +169,13 @@ public final class Activities {
   }
 
   long bytes() {
-    return (long) visits.size() * ROW_BYTES + denials.bytes();
+    return (long) visits.size() * ROW_BYTES + denials.bytes() + reports.bytes();
   }
 
   void close() {
     visits.close();
     denials.close();
+    reports.close();
   }
 
   private Activity.Denial denial(int row) {

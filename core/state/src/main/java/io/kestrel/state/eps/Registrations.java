@@ -238,7 +238,9 @@ public final class Registrations {
       state.messageWaiting.sightings.onUlr(row, entry, host, previous, lastIndex);
       state.messageWaiting.onReachable(row, entry, false, Notice.Alert.NO_TIME);
     }
-    if (state.gateways.isNotReachable(row)) {
+    // With SMS, the list was dealt with above.
+    if (state.gateways.isNotReachable(row)
+        || (!offered && !state.messageWaiting.lists.of(row).isEmpty())) {
       state.messageWaiting.byGateway.onReturn(row, entry);
     }
     return Answer.DONE;
@@ -338,7 +340,9 @@ public final class Registrations {
           row, entry, request.memoryAvailable(), request.availableUntil());
       state.messageWaiting.byGateway.onReturn(row, entry);
     }
-    state.activities.onNotified(row, request.srvcc());
+    if (!state.activities.onNotified(entry, row, request.srvcc())) {
+      return Refusal.OLD_COPY.answer();
+    }
     PdnGateway gateway = request.gateway();
     if (gateway != null) {
       refusal = state.pdnGateways.refusal(row, gateway, entry.stragglerIndex());

@@ -75,14 +75,19 @@ public final class AaaServers {
     if (row == SubscriberTable.NO_ROW) {
       return null;
     }
+    Refusal refusal = refusal(row, mar);
+    return refusal == null ? namingOtherThan(row, mar.sender()) : refusal.answer();
+  }
+
+  /** What the subscription has against a MAR, or null. The lane asks again after each wait. */
+  public @Nullable Refusal refusal(int row, ServingRequest.Eap mar) {
     if (!mayUseWifi(row)) {
-      return Refusal.BARRED.answer();
+      return Refusal.BARRED;
     }
     // An agreement's terms are for a partner's LTE.
-    if (mar.roaming() && !eps.profileOf(row).roamingRule().equals("true")) {
-      return Refusal.ROAMING_NOT_ALLOWED.answer();
-    }
-    return namingOtherThan(row, mar.sender());
+    return mar.roaming() && !eps.profileOf(row).roamingRule().equals("true")
+        ? Refusal.ROAMING_NOT_ALLOWED
+        : null;
   }
 
   /** SAR (TS 29.273 8.1.2.2.2). */
@@ -156,15 +161,16 @@ public final class AaaServers {
     if (serverOf(row) == null) {
       return Refusal.APN_NOT_SUBSCRIBED.answer();
     }
-    long sentAfter =
-        Math.min(
-            entry.stragglerIndex(),
-            sender.mayBeACopy() ? entry.retransmissionIndex() : Long.MAX_VALUE);
-    Refusal refusal = eps.refusalOf(row, gateway, sentAfter);
+    if (sender.mayBeACopy()) {
+      entry.ageAsRetransmission();
+    }
+    boolean repeats = registrar.table.hasWrite(entry, row, sender.requestKey());
+    Refusal refusal = eps.refusalOf(row, gateway, repeats ? 0 : entry.stragglerIndex());
     if (refusal != null) {
       return refusal.answer();
     }
     eps.storeFromWifi(entry, row, gateway);
+    registrar.table.noteWrite(entry, row, sender.requestKey());
     registrar.noteTold(row);
     return Outcome.SUCCESS.answer();
   }

@@ -49,7 +49,7 @@ public final class IpSmGateways {
 
   private @Nullable Refusal register(Applying entry, int row, ServingRequest.RegisterGateway pur) {
     boolean returns =
-        registrar.table.node(row) != null
+        !eps.gatewayOf(row).isEmpty()
             || registrar.table.lastIndex(row) > entry.retransmissionIndex();
     Refusal refusal =
         registrar.register(

@@ -135,10 +135,21 @@ final class Registrar {
     table.setNotReachable(row, false);
   }
 
-  /** Takes a backup's word, unless such a node has ever written for the subscriber here. */
+  /**
+   * Takes a backup's word, unless such a node has ever written for the subscriber here. No backup
+   * says how far a sweep had got, so the node may have missed any change.
+   */
   void restore(Applying entry, int row, NodeRegistration saved) {
-    if (table.lastIndex(row) == 0) {
-      take(entry, row, saved);
+    if (table.lastIndex(row) != 0) {
+      return;
+    }
+    Refusal refusal = take(entry, row, saved);
+    NodeRules.Notices kinds = rules.notices();
+    if (kinds != null && refusal != null) {
+      owe(entry, row, kinds.termination(), saved.host());
+    } else if (kinds != null) {
+      table.noteKnown(row, ~rules.knowledge().applyAsLong(row));
+      beginSweep(); // It paces the pushes.
     }
   }
 

@@ -52,7 +52,7 @@ public final class RecentWrites {
     return repeats || mayBeACopy ? Refusal.OLD_COPY : Refusal.STRAGGLER;
   }
 
-  private boolean has(Applying entry, int row, long requestKey) {
+  boolean has(Applying entry, int row, long requestKey) {
     long key = partOf(requestKey);
     return isRecent(entry, row)
         && (rows.get(row, LAST) == key

@@ -94,6 +94,11 @@ public final class ServingTable {
     return Math.max(sinceIndex(row), writes.index(placeOf(row)));
   }
 
+  /** Whether a write with this key has lately taken effect. */
+  public boolean hasWrite(Applying entry, int row, long requestKey) {
+    return writes.has(entry, placeOf(row), requestKey);
+  }
+
   public void noteWrite(Applying entry, int row, long requestKey) {
     writes.add(entry, take(row), requestKey);
   }

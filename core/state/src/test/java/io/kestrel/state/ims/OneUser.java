@@ -77,6 +77,10 @@ final class OneUser {
   }
 
   void putService(String chargingAddress) {
+    putService(chargingAddress, Attributes.NONE);
+  }
+
+  void putService(String chargingAddress, Attributes ofProfile) {
     var service =
         new ImsService(
             "volte",
@@ -97,7 +101,7 @@ final class OneUser {
             true,
             0,
             Profile.DEFAULT.apns(),
-            Attributes.NONE.with(Attribute.IMS, "volte").with(Attribute.STN_SR, "1"));
+            ofProfile.with(Attribute.IMS, "volte").with(Attribute.STN_SR, "1"));
     succeed(new Provision.PutProfile(0, List.of(service, profile)));
   }
 

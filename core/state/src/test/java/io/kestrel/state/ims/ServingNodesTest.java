@@ -7,6 +7,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.protocol.Absence;
 import io.kestrel.protocol.Answer;
+import io.kestrel.protocol.Attribute;
+import io.kestrel.protocol.Attributes;
 import io.kestrel.protocol.CopyOutcome;
 import io.kestrel.protocol.Digits;
 import io.kestrel.protocol.Host;
@@ -28,6 +30,7 @@ import io.kestrel.protocol.ServingRequest.AaaStep;
 import io.kestrel.protocol.SimStatus;
 import io.kestrel.protocol.Srvcc;
 import io.kestrel.protocol.Subscriber;
+import io.kestrel.state.entry.Command;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -37,6 +40,10 @@ class ServingNodesTest {
   private static final Host TWO = new Host("two", "epc");
   private static final ServiceCentre CENTRE = new ServiceCentre(new Host("centre", "epc"), NUMBER);
   private static final Notice TERMINATED = new Notice.AaaTermination(Reason.PERMANENT_TERMINATION);
+  private static final Attributes WITH_GATEWAY =
+      Attributes.NONE
+          .with(Attribute.SMS_GATEWAY, "named.example.org")
+          .with(Attribute.SMS_GATEWAY_NUMBER, "99866");
 
   private final OneUser user = new OneUser();
 
@@ -224,6 +231,98 @@ class ServingNodesTest {
 
     user.put(OneUser.subscriber(IMSI, NUMBER, 1, false));
     assertThat(pdnGateways()).isEmpty();
+  }
+
+  @Test
+  void aDuplicateWithoutTheTFlagBringsNoPdnGatewayBack() {
+    attachAndRegister();
+    ServingRequest.AssignAaa first = sar("first");
+    user.succeed(first);
+    user.succeed(first);
+    user.succeed(nor("second"));
+
+    assertThat(user.call(first)).isEqualTo(Refusal.OLD_COPY.answer());
+    assertThat(pdnGateways()).containsExactly(pdn("second"));
+  }
+
+  @Test
+  void aLateReportOfTheSrvccCapabilityUndoesNoLaterOne() {
+    attachAndRegister();
+    user.succeed(new Request.Retransmitted(nor(Srvcc.UNSUPPORTED)));
+    user.succeed(nor(Srvcc.SUPPORTED));
+    user.reload();
+
+    assertThat(user.call(new Request.Retransmitted(nor(Srvcc.UNSUPPORTED))))
+        .isEqualTo(Refusal.OLD_COPY.answer());
+    user.succeed(new Request.Retransmitted(nor(Srvcc.SUPPORTED)));
+    assertThat(user.state().eps.srvccOf(user.state().subscribers.find(IMSI)))
+        .isEqualTo(Srvcc.SUPPORTED);
+  }
+
+  @Test
+  void anAttachWithoutSmsAlertsACentreThatWaitedBeforeTheProfileNamedAGateway() {
+    user.succeed(new Request.RouteSms(IMSI, NUMBER, List.of(CENTRE), false));
+    user.putService("aaa://first", WITH_GATEWAY);
+
+    user.succeed(
+        new Request.UpdateLocation(
+            IMSI, new ServingNode(TWO, Digits.NONE), 1, OneUser.ROUTE, false, 0, 0));
+
+    assertThat(user.notices()).singleElement().isInstanceOf(Notice.Alert.class);
+  }
+
+  @Test
+  void aFirstRegistrationMayHaveOvertakenAFailureAtTheProfilesGateway() {
+    user.putService("aaa://first", WITH_GATEWAY);
+    user.succeed(gateway(ONE, NUMBER));
+
+    user.succeed(absent(PeerReport.Paths.GATEWAY));
+
+    assertThat(user.notices()).singleElement().isInstanceOf(Notice.Alert.class);
+    assertThat(routed()).isInstanceOf(ServingAnswer.ViaGateway.class);
+  }
+
+  @Test
+  void aRestoreCutsOffAServerThatTheLostSweepHadNotReached() {
+    Subscriber saved = savedWithServer();
+    var restored = new OneUser();
+    restored.putService("aaa://first", Attributes.NONE.with(Attribute.DENY_WIFI, "true"));
+
+    restored.put(saved);
+
+    assertThat(nodesOf(restored)).doesNotContain(NodeRegistration.ofAaa(ONE));
+    assertThat(restored.notices()).containsExactly(TERMINATED);
+  }
+
+  @Test
+  void aRestoredServerGetsTheProfileThatItMayHaveMissed() {
+    Subscriber saved = savedWithServer();
+    var restored = new OneUser();
+    sweep(restored);
+
+    restored.put(saved);
+    restored.reload();
+    sweep(restored);
+
+    assertThat(nodesOf(restored)).hasSize(2);
+    assertThat(restored.notices()).singleElement().isInstanceOf(Notice.AaaPush.class);
+  }
+
+  private static void sweep(OneUser one) {
+    while (one.state().isSweeping()) {
+      one.apply(new Command.Sweep());
+    }
+  }
+
+  private Subscriber savedWithServer() {
+    registerBoth();
+    var page = user.state().eps.records.scan(new Provision.Scan(0, 0, 9, true, true), _ -> 0);
+    return page.subscribers().getFirst().subscriber();
+  }
+
+  private static PeerReport nor(Srvcc srvcc) {
+    return new PeerReport.Notify(
+        IMSI, TWO.key(), false, false, false, "", 0, Notice.Alert.NO_TIME, null, srvcc);
   }
 
   private void attachAndRegister() {

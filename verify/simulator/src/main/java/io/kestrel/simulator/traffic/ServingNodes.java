@@ -61,6 +61,7 @@ public final class ServingNodes {
   private final Map<Holding, Leavings> leavings = new HashMap<>();
   private boolean awaitsAlert;
   private int endToEndId;
+  private boolean nextIsRetransmitted;
 
   ServingNodes(World world, Cluster cluster, History history, Sims sims) {
     this.history = history;
@@ -96,6 +97,12 @@ public final class ServingNodes {
   /** Whether the last thing that the centre has heard is to wait. */
   public boolean awaitsAlert() {
     return awaitsAlert;
+  }
+
+  /** The next request has the T flag, and its original has not arrived. */
+  public ServingNodes retransmitted() {
+    nextIsRetransmitted = true;
+    return this;
   }
 
   public Reply registerGateway(int gateway, int user, int site, boolean registers) {
@@ -259,15 +266,19 @@ public final class ServingNodes {
     return reply;
   }
 
-  private static Reply send(
-      Port port, int site, MessageWriter request, ToIntFunction<Message> value) {
+  private Reply send(Port port, int site, MessageWriter request, ToIntFunction<Message> value) {
+    byte[] bytes = request.end().toBytes();
+    if (nextIsRetransmitted) {
+      new Message().wrap(bytes, 0).markRetransmitted();
+      nextIsRetransmitted = false;
+    }
     Leg leg = port.legTo(site);
     if (leg == null) {
       return Reply.unsent();
     }
     Reply reply = new Reply();
     leg.request(
-        request.end().toBytes(),
+        bytes,
         Mme.PATIENT_NANOS,
         answer -> {
           Outcome outcome = outcomeOf(answer);

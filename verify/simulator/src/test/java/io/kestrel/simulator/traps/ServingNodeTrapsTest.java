@@ -55,6 +55,52 @@ class ServingNodeTrapsTest {
   }
 
   @Test
+  void aTakeoverThatCannotBeStoredGetsNoVector() {
+    tell((story, nodes) -> {
+      story.succeed(nodes.assign(0, USER, A, true));
+      story.cutOff(story.node(C), story.agent(C));
+      story.run(3000);
+
+      story.assertFails(nodes.authenticate(1, USER, C, true));
+
+      story.succeed(nodes.authenticate(1, USER, B, true));
+      assertThat(story.succeed(nodes.locate(USER, A)).value()).isEqualTo(1);
+    });
+  }
+
+  @Test
+  void norDoesOneThatMayBeOlderThanTheRegistration() {
+    tell((story, nodes) -> {
+      story.succeed(nodes.assign(0, USER, A, true));
+
+      story.assertFails(nodes.retransmitted().authenticate(1, USER, B, true));
+
+      assertThat(story.succeed(nodes.locate(USER, A)).value()).isZero();
+    });
+  }
+
+  @Test
+  void aSiteThatHasYetToHearOfANewSubscriberHeedsItsBar() {
+    Story.tell(story -> {
+      Cscfs cscfs = story.openIms();
+      ServingNodes nodes = cscfs.addServingNodes();
+      story.world.poll(nodes::isConnected, World.SECOND);
+      story.succeed(cscfs.delete(USER, A));
+      story.run(3000);
+      List.of(A, B).forEach(site -> story.stall(story.node(site), story.node(C)));
+      story.succeed(cscfs.put(USER, A, true));
+
+      Reply mar = nodes.authenticate(0, USER, C, false);
+      story.run(20);
+      story.heal();
+
+      story.await(mar);
+      assertThat(mar.value()).isEqualTo(5450);
+      Cscfs.USERS.forEach(user -> story.succeed(cscfs.delete(user, A)));
+    });
+  }
+
+  @Test
   void bothRegistrationsOutliveTheOwnersDisk() {
     tell((story, nodes) -> {
       story.succeed(nodes.registerGateway(1, USER, A, true));

@@ -47,7 +47,6 @@ final class S6aFields {
   int alertReason;
   int availableUntil;
   Srvcc srvcc = Srvcc.UNKNOWN;
-  int emergencyServices;
 
   S6aFields(RequestFields common) {
     this.common = common;
@@ -59,7 +58,6 @@ final class S6aFields {
     device = Digits.NONE;
     gateway.clear();
     srvcc = Srvcc.UNKNOWN;
-    emergencyServices = 0;
     eutranVectors = 0;
     utranVectors = 0;
   }
@@ -87,7 +85,7 @@ final class S6aFields {
       case UE_SRVCC_CAPABILITY -> srvcc = srvccOf(avps);
       case SERVICE_SELECTION -> gateway.readApn(common.once(avps));
       case CONTEXT_IDENTIFIER -> gateway.contextId = avps.int32();
-      case EMERGENCY_SERVICES -> emergencyServices = common.once(avps).int32();
+      case EMERGENCY_SERVICES -> gateway.readEmergencyServices(common.once(avps));
       default -> avps.ignore();
     }
   }

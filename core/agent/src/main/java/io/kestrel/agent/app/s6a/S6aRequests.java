@@ -29,7 +29,6 @@ final class S6aRequests {
   /** For a Visited-PLMN-Id that is not decimal. It packs no digits. */
   private static final int NO_PARTNER = 1;
 
-  private static final int EMERGENCY = 1;
   private static final int NOR_READY_FOR_SM_AT_SGSN = 1 << 2;
   private static final int NOR_REACHABLE = 1 << 3;
   private static final int NOR_READY_FOR_SM = 1 << 6;
@@ -96,8 +95,7 @@ final class S6aRequests {
     boolean ready =
         (fields.flags & (NOR_READY_FOR_SM | NOR_REACHABLE)) != 0
             || (fields.has(Avp.ALERT_REASON) && (fields.flags & NOR_READY_FOR_SM_AT_SGSN) == 0);
-    boolean gateway =
-        fields.has(Avp.MIP6_AGENT_INFO) && (fields.emergencyServices & EMERGENCY) == 0;
+    boolean gateway = fields.has(Avp.MIP6_AGENT_INFO) && !fields.gateway.isForEmergency();
     PdnGateway chosen = fields.gateway.gateway();
     // Only a move to Wi-Fi needs it, so no other network pays for its memory.
     boolean keeps =

@@ -42,7 +42,7 @@ final class SwxHandler implements Handler {
   private Command command = Command.UNKNOWN;
   private AuthDataItem authData = AuthDataItem.NONE;
   private boolean takesOver;
-  private boolean namesGateway;
+  private boolean updatesGateway;
 
   // Each of these is meaningful only if its AVP was seen.
 
@@ -59,7 +59,7 @@ final class SwxHandler implements Handler {
     this.command = command;
     authData = AuthDataItem.NONE;
     takesOver = false;
-    namesGateway = false;
+    updatesGateway = false;
     gateway.clear();
   }
 
@@ -76,10 +76,11 @@ final class SwxHandler implements Handler {
       case SERVICE_SELECTION -> gateway.readApn(common.once(avps));
       case CONTEXT_IDENTIFIER -> gateway.contextId = common.once(avps).int32();
       case MIP6_AGENT_INFO -> gateway.readAgentInfo(common.once(avps));
+      case EMERGENCY_SERVICES -> gateway.readEmergencyServices(common.once(avps));
       case AAA_FAILURE_INDICATION -> takesOver = (common.once(avps).int32() & SERVER_FAILED) != 0;
       case SERVER_ASSIGNMENT_TYPE -> {
         step = stepOf(common.once(avps));
-        namesGateway = avps.int32() == PGW_UPDATE;
+        updatesGateway = avps.int32() == PGW_UPDATE;
       }
       default -> avps.ignore();
     }
@@ -91,7 +92,7 @@ final class SwxHandler implements Handler {
     if (command == Command.AAA_AUTH && scheme().equals(AKA_PRIME)) {
       common.require(Avp.ANID);
     }
-    if (command == Command.AAA_ASSIGNMENT && namesGateway && !gateway.namesApn()) {
+    if (command == Command.AAA_ASSIGNMENT && namesGateway() && !gateway.namesApn()) {
       common.require(Avp.SERVICE_SELECTION);
     }
   }
@@ -119,7 +120,7 @@ final class SwxHandler implements Handler {
     } else if (command == Command.AAA_ASSIGNMENT) {
       caller.ask(
           new ServingRequest.AssignAaa(
-              common.imsi(), caller.asSender(), step, namesGateway ? gateway.gateway() : null));
+              common.imsi(), caller.asSender(), step, namesGateway() ? gateway.gateway() : null));
     } else if (scheme().isEmpty()) {
       caller.refuse(Refusal.VECTORS_UNAVAILABLE);
     } else {
@@ -132,6 +133,10 @@ final class SwxHandler implements Handler {
       caller.ask(
           new Request.Authenticate(common.imsi(), VECTORS, authData.resynchronisation(), eap));
     }
+  }
+
+  private boolean namesGateway() {
+    return updatesGateway && !gateway.isForEmergency();
   }
 
   /** Empty if we lack it. */
