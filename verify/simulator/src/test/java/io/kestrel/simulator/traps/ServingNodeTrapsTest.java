@@ -95,7 +95,8 @@ class ServingNodeTrapsTest {
       story.heal();
 
       story.await(mar);
-      assertThat(mar.value()).isEqualTo(5450);
+      // Where C was the owner, the write took so long that C counts as cut off.
+      assertThat(mar.value()).isIn(5450L, 3004L);
       Cscfs.USERS.forEach(user -> story.succeed(cscfs.delete(user, A)));
     });
   }
