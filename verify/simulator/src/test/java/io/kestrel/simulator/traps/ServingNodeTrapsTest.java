@@ -85,18 +85,17 @@ class ServingNodeTrapsTest {
       Cscfs cscfs = story.openIms();
       ServingNodes nodes = cscfs.addServingNodes();
       story.world.poll(nodes::isConnected, World.SECOND);
-      story.succeed(cscfs.delete(USER, A));
-      story.run(3000);
-      List.of(A, B).forEach(site -> story.stall(story.node(site), story.node(C)));
-      story.succeed(cscfs.put(USER, A, true));
+      for (int each = 0; each < 9; each++) {
+        int fresh = Cscfs.USERS.getLast() + 1 + each;
+        story.succeed(cscfs.putService(fresh, A, "aaa://cdf"));
+        story.succeed(cscfs.put(fresh, each % 3, true));
 
-      Reply mar = nodes.authenticate(0, USER, C, false);
-      story.run(20);
-      story.heal();
+        Reply mar = nodes.authenticate(0, fresh, each / 3, false);
 
-      story.await(mar);
-      // Where C was the owner, the write took so long that C counts as cut off.
-      assertThat(mar.value()).isIn(5450L, 3004L);
+        story.await(mar);
+        assertThat(mar.value()).isEqualTo(5450);
+        story.succeed(cscfs.delete(fresh, A));
+      }
       Cscfs.USERS.forEach(user -> story.succeed(cscfs.delete(user, A)));
     });
   }
