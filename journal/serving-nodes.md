@@ -71,7 +71,7 @@ A subscriber with a gateway has its APNs encoded for each ULA, as one with a sta
 | A takeover got 2001 though it was not stored, so the new server's SAR was sent to the dead one | The MAR ignored the log's answer, and skipped the log in a split | A takeover is a write. It gets a vector only once it is stored, or the owner knows of no other server. |
 | A MAR for a subscriber that had just been created passed a bar, `denyWifi` and `roaming` | They were checked before the lane, which then waited for the row | They are among the lane's final refusals, which it checks in the step that issues. |
 | An emergency call's gateway replaced its APN's | Only the NOR read Emergency-Services | The reader that both share has it. |
-| A copy of a NOR undid a later SRVCC capability | Such a NOR left no stamp | It has its own, in a sparse table. The registration's stamp would have made failed-over ULRs yield to it. |
+| A copy of a NOR undid a later SRVCC capability | Such a NOR left no stamp, and the agent dropped its T flag, as it did for a NOR with a gateway. My first fix had only the stamp, and passed its test, which played the agent wrongly. | The flag is passed on, and the NOR has its own stamp in a sparse table. The registration's stamp would have made failed-over ULRs yield to it. A late NOR is refused only if it might undo something, so a gateway still survives a failover just after the attach. |
 | A duplicate of a SAR 13 without the T flag undid a later gateway | Its key was not kept | It is kept with the other SARs' keys. |
 | A ULR without SMS alerted no centre that had waited since before there was a gateway | It looked only at UNRI | It looks at the list. |
 | A first PUR that overtook a failure at the profile's gateway was no return | Only a registered gateway counted as one at which a text could have failed | Either counts. |

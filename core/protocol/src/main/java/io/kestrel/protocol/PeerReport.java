@@ -11,7 +11,7 @@ public sealed interface PeerReport extends Request.Keyed, Request.EpsChange {
     return switch (this) {
       case Purge _, ReportDelivery _ -> true;
       // A repeated "ready for SM" can at worst alert an SMS centre once more.
-      case Notify notify -> notify.removeSmsRegistration();
+      case Notify notify -> notify.removeSmsRegistration() || notify.hasData();
     };
   }
 
@@ -137,6 +137,11 @@ public sealed interface PeerReport extends Request.Keyed, Request.EpsChange {
     @Override
     public Operation operation() {
       return Operation.NOR;
+    }
+
+    /** Whether it has something to store, which only level 9 does. */
+    public boolean hasData() {
+      return gateway != null || srvcc != Srvcc.UNKNOWN;
     }
 
     static Notify decode(Decoder in) {

@@ -163,8 +163,7 @@ public final class EpsChanges {
       case Maintenance.EndSuspicion end -> out.putByte(42).putShort(end.partition());
 
       case PeerReport.Notify nor -> {
-        boolean ofLevel9 =
-            (nor.gateway() != null || nor.srvcc() != Srvcc.UNKNOWN) && level.atLeast(Level.V9);
+        boolean ofLevel9 = nor.hasData() && level.atLeast(Level.V9);
         out.putByte(ofLevel9 ? 235 : 50)
             .putLong(nor.imsi())
             .putLong(nor.hostKey())

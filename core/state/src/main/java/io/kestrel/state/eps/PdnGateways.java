@@ -29,9 +29,15 @@ final class PdnGateways {
   /** A phone has no more sessions at once, as a rule. The oldest gateway makes room. */
   private static final int MAX_EACH = 8;
 
+  // Where a list has its indexes.
+  private static final int LAST_REPORT = 0;
+  private static final int LAST_REMOVAL = Long.BYTES;
+
   private final EpsPart state;
 
-  /** By row: the index of the last report, and then the gateways, oldest first. */
+  /**
+   * By row: the indexes of the last report and the last removal, and the gateways, oldest first.
+   */
   private final Blobs lists;
 
   /** The rows that have a list. It spares the usual ULR a search. */
@@ -47,7 +53,7 @@ final class PdnGateways {
       return List.of();
     }
     var in = new Decoder(lists.get(row));
-    in.skip(Long.BYTES);
+    in.skip(2 * Long.BYTES);
     return in.getAll(PdnGateway::decode);
   }
 
@@ -61,7 +67,9 @@ final class PdnGateways {
     if (apn == null) {
       return Refusal.APN_NOT_SUBSCRIBED;
     }
-    boolean overtaken = listed.get(row) && new Decoder(lists.get(row)).getLong() > sentAfter;
+    // An APN's first gateway undoes no report of another APN.
+    boolean replaces = of(row).stream().anyMatch(each -> each.apn().equals(apn));
+    boolean overtaken = indexOf(row, replaces ? LAST_REPORT : LAST_REMOVAL) > sentAfter;
     return overtaken && changes(row, report.forApn(apn)) ? Refusal.OLD_COPY : null;
   }
 
@@ -70,6 +78,7 @@ final class PdnGateways {
     PdnGateway named = report.forApn(Objects.requireNonNull(apnOf(row, report)));
     boolean changes = changes(row, named);
     List<PdnGateway> all = new ArrayList<>(of(row));
+    boolean removes = named.isEmpty();
     if (changes) {
       all.removeIf(each -> each.apn().equals(named.apn()));
       if (!named.isEmpty()) {
@@ -77,9 +86,13 @@ final class PdnGateways {
       }
       if (all.size() > MAX_EACH) {
         all.removeFirst();
+        removes = true;
       }
     }
-    lists.put(row, Encoder.bytesOf(out -> out.putLong(entry.index()).putAll(all, out::put)));
+    long removal = removes ? entry.index() : indexOf(row, LAST_REMOVAL);
+    lists.put(
+        row,
+        Encoder.bytesOf(out -> out.putLong(entry.index()).putLong(removal).putAll(all, out::put)));
     listed.set(row);
     return changes;
   }
@@ -112,6 +125,15 @@ final class PdnGateways {
 
   void close() {
     lists.close();
+  }
+
+  private long indexOf(int row, int offset) {
+    if (!listed.get(row)) {
+      return 0;
+    }
+    var in = new Decoder(lists.get(row));
+    in.skip(offset);
+    return in.getLong();
   }
 
   private boolean changes(int row, PdnGateway named) {

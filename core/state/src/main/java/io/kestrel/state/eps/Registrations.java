@@ -16,6 +16,7 @@ import io.kestrel.protocol.Profile;
 import io.kestrel.protocol.Refusal;
 import io.kestrel.protocol.Request;
 import io.kestrel.protocol.ServingNode;
+import io.kestrel.protocol.Srvcc;
 import io.kestrel.protocol.Subscription;
 import io.kestrel.protocol.TariffFeatures;
 import io.kestrel.state.entry.Applying;
@@ -314,13 +315,7 @@ public final class Registrations {
   Answer notify(Applying entry, PeerReport.Notify request) {
     int row = state.subscribers.find(request.imsi());
     Refusal refusal = refusalUnlessServing(row, request.hostKey(), entry);
-    // A copy of a removal finds its original's stamp, and nothing left to undo.
-    boolean repeats =
-        refusal == Refusal.BUSY
-            && entry.since(Level.V8)
-            && request.removeSmsRegistration()
-            && !state.smsRegistrations.exists(row, mme(row));
-    if (refusal != null && !repeats) {
+    if (refusal != null && !(refusal == Refusal.BUSY && sparesRegistration(row, entry, request))) {
       return refusal.answer();
     }
     if (request.removeSmsRegistration()) {
@@ -356,6 +351,17 @@ public final class Registrations {
             && !state.profileOf(row).allowsApn(request.gatewayApn(), request.gatewayContext())
         ? Refusal.APN_NOT_SUBSCRIBED.answer()
         : Answer.DONE;
+  }
+
+  /** Whether a NOR that may be older than the registration's stamp would undo nothing of it. */
+  private boolean sparesRegistration(int row, Applying entry, PeerReport.Notify nor) {
+    if (nor.srvcc() != Srvcc.UNKNOWN && nor.srvcc() != state.activities.srvcc(row)) {
+      return false;
+    }
+    // A copy of a removal finds its original's stamp, and nothing left to undo.
+    return nor.removeSmsRegistration()
+        ? entry.since(Level.V8) && !state.smsRegistrations.exists(row, mme(row))
+        : nor.hasData();
   }
 
   /** Ends the registration, because the subscriber may no longer be served. */

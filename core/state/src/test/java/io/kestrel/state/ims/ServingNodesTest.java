@@ -6,6 +6,7 @@ import static io.kestrel.state.ims.OneUser.subscriber;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.protocol.Absence;
+import io.kestrel.protocol.Age;
 import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.Attribute;
 import io.kestrel.protocol.Attributes;
@@ -211,9 +212,8 @@ class ServingNodesTest {
   void aLateReportOfAPdnGatewayUndoesNoLaterOne() {
     attachAndRegister();
     user.succeed(sar("second"));
-    assertThat(user.call(new Request.Retransmitted(nor("first"))))
-        .isEqualTo(Refusal.OLD_COPY.answer());
-    user.succeed(new Request.Retransmitted(nor("second")));
+    assertThat(user.call(copyOf(nor("first")))).isEqualTo(Refusal.OLD_COPY.answer());
+    user.succeed(copyOf(nor("second")));
 
     user.succeed(nor("third"));
     user.retransmitted();
@@ -234,6 +234,26 @@ class ServingNodesTest {
   }
 
   @Test
+  void aNorThatFailsOverJustAfterTheAttachStoresItsGatewayButUndoesNothingOfTheUlr() {
+    attach();
+
+    user.succeed(copyOf(nor("first")));
+
+    assertThat(pdnGateways()).containsExactly(pdn("first"));
+    assertThat(user.call(copyOf(nor(Srvcc.SUPPORTED)))).isEqualTo(Refusal.BUSY.answer());
+  }
+
+  @Test
+  void aLateReportYieldsToADeletionOfItsGateway() {
+    attachAndRegister();
+    var none = new PdnGateway("internet", 0, List.of(), null, "");
+    user.succeed(
+        new ServingRequest.AssignAaa(IMSI, senderOf(ONE, user.user()), AaaStep.READ, none));
+
+    assertThat(user.call(copyOf(nor("first")))).isEqualTo(Refusal.OLD_COPY.answer());
+  }
+
+  @Test
   void aDuplicateWithoutTheTFlagBringsNoPdnGatewayBack() {
     attachAndRegister();
     ServingRequest.AssignAaa first = sar("first");
@@ -248,13 +268,12 @@ class ServingNodesTest {
   @Test
   void aLateReportOfTheSrvccCapabilityUndoesNoLaterOne() {
     attachAndRegister();
-    user.succeed(new Request.Retransmitted(nor(Srvcc.UNSUPPORTED)));
+    user.succeed(copyOf(nor(Srvcc.UNSUPPORTED)));
     user.succeed(nor(Srvcc.SUPPORTED));
     user.reload();
 
-    assertThat(user.call(new Request.Retransmitted(nor(Srvcc.UNSUPPORTED))))
-        .isEqualTo(Refusal.OLD_COPY.answer());
-    user.succeed(new Request.Retransmitted(nor(Srvcc.SUPPORTED)));
+    assertThat(user.call(copyOf(nor(Srvcc.UNSUPPORTED)))).isEqualTo(Refusal.OLD_COPY.answer());
+    user.succeed(copyOf(nor(Srvcc.SUPPORTED)));
     assertThat(user.state().eps.srvccOf(user.state().subscribers.find(IMSI)))
         .isEqualTo(Srvcc.SUPPORTED);
   }
@@ -308,6 +327,11 @@ class ServingNodesTest {
     assertThat(restored.notices()).singleElement().isInstanceOf(Notice.AaaPush.class);
   }
 
+  /** As an agent passes on a request with the T flag. */
+  private static Request.Change copyOf(PeerReport report) {
+    return (Request.Change) Age.RETRANSMITTED.mark(report);
+  }
+
   private static void sweep(OneUser one) {
     while (one.state().isSweeping()) {
       one.apply(new Command.Sweep());
@@ -325,10 +349,14 @@ class ServingNodesTest {
         IMSI, TWO.key(), false, false, false, "", 0, Notice.Alert.NO_TIME, null, srvcc);
   }
 
-  private void attachAndRegister() {
+  private void attach() {
     user.succeed(
         new Request.UpdateLocation(
             IMSI, new ServingNode(TWO, NUMBER), 1, OneUser.ROUTE, false, 0, 0));
+  }
+
+  private void attachAndRegister() {
+    attach();
     user.succeed(aaa(ONE, AaaStep.REGISTER));
     user.waitLong();
   }

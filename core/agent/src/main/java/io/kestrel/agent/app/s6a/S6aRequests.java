@@ -14,6 +14,7 @@ import io.kestrel.protocol.PeerReport;
 import io.kestrel.protocol.Radios;
 import io.kestrel.protocol.Request;
 import io.kestrel.protocol.ServingNode;
+import io.kestrel.protocol.Srvcc;
 import io.kestrel.protocol.TariffFeatures;
 import io.kestrel.protocol.Visit;
 
@@ -97,9 +98,11 @@ final class S6aRequests {
             || (fields.has(Avp.ALERT_REASON) && (fields.flags & NOR_READY_FOR_SM_AT_SGSN) == 0);
     boolean gateway = fields.has(Avp.MIP6_AGENT_INFO) && !fields.gateway.isForEmergency();
     PdnGateway chosen = fields.gateway.gateway();
+    boolean stores = caller.level().atLeast(Level.V9);
     // Only a move to Wi-Fi needs it, so no other network pays for its memory.
     boolean keeps =
         gateway
+            && stores
             && fields.gateway.namesApn()
             && !chosen.isEmpty()
             && settings.admitsAny(Role.AAA_SERVER);
@@ -113,7 +116,7 @@ final class S6aRequests {
         gateway ? chosen.contextId() : 0,
         fields.has(Avp.MAXIMUM_UE_AVAILABILITY_TIME) ? fields.availableUntil : Notice.Alert.NO_TIME,
         keeps ? chosen : null,
-        fields.srvcc);
+        stores ? fields.srvcc : Srvcc.UNKNOWN);
   }
 
   /**
