@@ -35,3 +35,16 @@ The first run of 0.8.0 ranks nothing, since its load could not be offered. In th
 The quietest run of each differs by 2 ms, and by half a percent of the attaches. With a little theft the fixes did clearly worse. We have not traced why.
 
 The rolling upgrade, rollback and finalizing, to 4188bc1c, failed none of 755,006 requests.
+
+## The fixes and features after 0.8.1
+
+Roaming rules in the AIR, the log's copy of the INDs, holds of texts and the new serving nodes all touch the way of a usual request. They were merged before they were timed, and then timed together.
+The command is the one at the top, on 85786d9a and 294c6900 in turn, on a 32-core machine that ran nothing else.
+
+| At eight times the peak | 85786d9a | 294c6900 |
+|---|---|---|
+| CPU time of the nodes, µs a request | 10.2, 10.4, 10.4 | 10.3, 10.4, 10.4 |
+| Attaches on time, % | 26.0, 91.7, 90.1 | 32.5, 34.3, 96.8 |
+| CPU time that the host stole, % | 16.0, 0.7, 0.3 | 14.3, 6.7, 0.1 |
+
+No run broke a promise. The three in which the host stole over 6% rank nothing, which leaves one valid run of the new code. The nodes' cores were full in all six, so their CPU time says little. These runs show no loss, but could hide a small one.
