@@ -152,7 +152,8 @@ class AbandonedWritesTest {
     finalizeUpgrade();
     try (Socket proxy = send(method, ALICE, method.equals("DELETE") ? "" : UNBARRED)) {
       agent.awaitCall();
-      node.storeForALaterRequest(BARRED);
+      node.storeForALaterRequest(BARRED, 600);
+      Thread.sleep(600);
       finish();
       assertThat(new String(proxy.getInputStream().readNBytes(12), UTF_8)).endsWith("503");
     }

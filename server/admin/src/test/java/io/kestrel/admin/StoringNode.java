@@ -40,7 +40,7 @@ final class StoringNode extends PlayedNode {
   private final List<Long> log = new CopyOnWriteArrayList<>();
 
   private final Map<Long, Long> claimArrivals = new ConcurrentHashMap<>();
-  private final Set<Long> overtaken = ConcurrentHashMap.newKeySet();
+  private final Map<Long, Integer> overtakingAges = new ConcurrentHashMap<>();
   private final Topology topology;
 
   StoringNode(NodeClient client) {
@@ -62,9 +62,9 @@ final class StoringNode extends PlayedNode {
     return store(subscriber, WriteDate.NOBODY);
   }
 
-  /** The same for a request that arrived after all others. */
-  void storeForALaterRequest(Subscriber subscriber) {
-    overtaken.add(subscriber.imsi());
+  /** The same for a request that overtakes each write which says that it is this old, or older. */
+  void storeForALaterRequest(Subscriber subscriber, int ageMillis) {
+    overtakingAges.put(subscriber.imsi(), ageMillis);
     store(subscriber);
   }
 
@@ -168,8 +168,8 @@ final class StoringNode extends PlayedNode {
   }
 
   private boolean isOvertaken(long imsi, WriteDate date) {
-    if (overtaken.contains(imsi)) {
-      return date.turn().isStamped();
+    if (overtakingAges.containsKey(imsi)) {
+      return date.turn().isStamped() && date.turn().ageMillis() >= overtakingAges.get(imsi);
     }
     WriteDate last = written.get(imsi);
     return last != null

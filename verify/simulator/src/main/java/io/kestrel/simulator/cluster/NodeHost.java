@@ -202,6 +202,7 @@ public final class NodeHost extends Host {
     hasFailed = failing;
     boolean creating = founding;
     process().onEnd(_ -> onEnd.accept(this));
+    process().absences().watchDisks(() -> disks.stream().anyMatch(Disk::wasHindered));
     for (Disk disk : disks) {
       Endpoint self = new Endpoint(Endpoint.Role.NODE, site(), id(), shards.size());
       Loop loop = process().newLoop();

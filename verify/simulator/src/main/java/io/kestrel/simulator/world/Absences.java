@@ -3,6 +3,7 @@ package io.kestrel.simulator.world;
 import io.kestrel.protocol.Timings;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** For how long a machine's program has run since it was last frozen or down for long. */
@@ -25,6 +26,8 @@ public final class Absences {
   private long lastAbsenceNanos;
   private long ranNanos;
   private boolean withdrawn;
+  private boolean stalled;
+  private BooleanSupplier hadADiskFault = () -> false;
   private long waitNanos = Timings.DEFAULT.relinkNanos();
 
   Absences(World world) {
@@ -55,6 +58,15 @@ public final class Absences {
     return ranNanos + (still ? 0 : world.nowNanos() - sinceNanos);
   }
 
+  public void watchDisks(BooleanSupplier hadAFault) {
+    hadADiskFault = hadAFault;
+  }
+
+  void onPause() {
+    stalled = true;
+    onHalt();
+  }
+
   void onHalt() {
     if (!still) {
       ranNanos = ranSinceLongOneNanos();
@@ -67,6 +79,7 @@ public final class Absences {
   }
 
   void onClockJump(long nanos) {
+    stalled = true;
     skippedNanos += nanos;
     if (!still && nanos > LONG_FREEZE_NANOS) {
       beginWait();
@@ -100,13 +113,16 @@ public final class Absences {
             .allMatch(nanos -> nanos != null && sinceNanos - nanos > leaseNanos);
   }
 
-  /** A node that tells the others to go on without it is absent until its replicas are back. */
+  /**
+   * A node that tells the others to go on without it is absent until its replicas are back. That
+   * excuses nothing unless the run has hindered its threads or its disks.
+   */
   public void setWithdrawn(boolean now) {
     if (withdrawn && !now) {
       beginWait();
       sinceNanos = still ? sinceNanos : world.nowNanos();
     }
-    withdrawn = now;
+    withdrawn = now && (stalled || hadADiskFault.getAsBoolean());
   }
 
   /** A replica that is behind gives no vectors, whatever it says of itself. */

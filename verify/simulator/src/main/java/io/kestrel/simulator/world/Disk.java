@@ -51,6 +51,7 @@ public final class Disk implements Folder, Witness {
   private long stepsLeft = Long.MAX_VALUE;
   private long slowNanos;
   private boolean hung;
+  private boolean hindered;
   private boolean failing;
   private boolean full;
   private long capacityBytes = Long.MAX_VALUE;
@@ -167,11 +168,18 @@ public final class Disk implements Folder, Witness {
   /** Each job takes about this much longer. */
   public void setSlow(long nanos) {
     slowNanos = nanos;
+    hindered |= nanos > 0;
   }
 
   /** No job ends meanwhile. */
   public void setHung(boolean hung) {
     this.hung = hung;
+    hindered |= hung;
+  }
+
+  /** Whether it has ever been slow or hung. */
+  public boolean wasHindered() {
+    return hindered;
   }
 
   /** Whether it is neither slow, hung, full nor failing. */

@@ -71,7 +71,7 @@ public final class SimProcess {
   public void pause() {
     if (alive && !paused) {
       paused = true;
-      absences.onHalt();
+      absences.onPause();
       loops.stream().filter(_ -> world.chance(0.5)).forEach(Loop::work);
     }
   }

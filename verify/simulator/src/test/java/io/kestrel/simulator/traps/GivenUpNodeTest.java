@@ -303,6 +303,21 @@ class GivenUpNodeTest {
         });
   }
 
+  /** Whichever of the two nodes ends up with the partition. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 30, 60, 120, 240})
+  void itsSiteAuthenticatesIfItIsCutOffSoonAfterTheNodeWakes(int millis) {
+    tell(
+        2,
+        STANDBYS,
+        s -> {
+          wakeDuringAPromotion(s);
+          s.run(millis);
+          s.runUpTo(30);
+          assertThatItsSiteAuthenticatesAlone(s);
+        });
+  }
+
   @Test
   void itsSiteAuthenticatesIfItIsCutOffAsTheNodeWakes() {
     tell(
@@ -318,12 +333,16 @@ class GivenUpNodeTest {
           s.stall(s.node(B), sibling(s, A));
           s.node(A).resume();
           awaitCount(s, "retirees_returned_total");
-          s.network.isolate(A);
-          s.run(20_000);
-          assertThat(s.await(s.second.fetch(ALICE, A, 1)).succeeded())
-              .as("a vector in the split")
-              .isTrue();
+          assertThatItsSiteAuthenticatesAlone(s);
         });
+  }
+
+  private static void assertThatItsSiteAuthenticatesAlone(Story s) {
+    s.network.isolate(A);
+    s.run(20_000);
+    assertThat(s.await(s.second.fetch(ALICE, A, 1)).succeeded())
+        .as("a vector in the split")
+        .isTrue();
   }
 
   @ParameterizedTest

@@ -55,6 +55,36 @@ class OpenSplitBugsTest {
     });
   }
 
+  /** It is back long before it could have been suspended for its silence alone. */
+  @Test
+  @ExpectedToFail(value = "journal/flapping.md", withExceptions = AssertionError.class)
+  @FailsOnlyWith("\\[the AIR after the restart]")
+  void andASitesOnlyNodeThatIsCutOffWhileItIsDown() {
+    tell(s -> {
+      s.run(5000);
+      s.node(C).kill();
+      s.network.isolate(C);
+      assertItAuthenticatesAfterTenSecondsDown(s);
+    });
+  }
+
+  /** The control. It holds whether or not the node has announced that it is cut off. */
+  @Test
+  void oneThatWasCutOffBeforeItStoppedDoesNotWait() {
+    tell(s -> {
+      s.network.isolate(C);
+      s.run(5000);
+      s.node(C).kill();
+      assertItAuthenticatesAfterTenSecondsDown(s);
+    });
+  }
+
+  private static void assertItAuthenticatesAfterTenSecondsDown(Story s) {
+    s.run(10_000);
+    s.node(C).start();
+    assertNoWaitOf(3000, s);
+  }
+
   private static void assertNoWaitOf(int millis, Story s) {
     s.run(200);
     Reply air = s.await(s.first.fetch(ALICE, C, 1));

@@ -138,11 +138,22 @@ class RacingWritesTest {
   }
 
   @Test
+  @ExpectedToFail(value = "journal/writes-as-intents.md", withExceptions = AssertionError.class)
+  @FailsOnlyWith("\\[the writers' answers]")
+  void noWriterAtAnySiteIsRefusedInAnUnbrokenRunOfRaces() {
+    tell(s ->
+        assertThat(race(s, writer -> writer % 3))
+            .as("the writers' answers")
+            .allMatch(Answer.Stored.class::isInstance));
+  }
+
+  @Test
   void writersAtSeveralAgentsOnlyEverYield() {
     tell(s -> {
       List<Answer> answers = race(s, writer -> writer % 3);
       assertThat(answers)
-          .allMatch(answer -> answer instanceof Answer.Stored || Refusal.STRAGGLER.matches(answer));
+          .allMatch(answer -> answer instanceof Answer.Stored || Refusal.STRAGGLER.matches(answer))
+          .anyMatch(Answer.Stored.class::isInstance);
     });
   }
 

@@ -17,12 +17,14 @@ import io.kestrel.protocol.Timings;
 import io.kestrel.simulator.cluster.Host;
 import io.kestrel.simulator.cluster.NodeHost;
 import io.kestrel.simulator.traffic.Reply;
+import io.kestrel.testing.FailsOnlyWith;
 import java.util.List;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A node whose disk or thread mostly stands still is replaced as a lost one is. */
 class SickHostTest {
@@ -31,6 +33,8 @@ class SickHostTest {
 
   private static final Tuning STANDBYS =
       PLAIN.waiting(12 * SECOND, Patience.DEFAULT.withStandbys(Timings.DEFAULT));
+
+  private static final String SECOND_STALL = "It can withdraw only when its second stall has ended";
 
   enum Sickness {
     HUNG_DISK(0, 0, 0),
@@ -78,9 +82,35 @@ class SickHostTest {
     "HUNG_DISK, false, true", "HUNG_DISK, true, true", "HUNG_DISK, false, false",
     "CRAWLING_DISK, false, true", "CRAWLING_DISK, true, true", "CRAWLING_DISK, true, false",
     "SHORT_STALLS, false, true", "SHORT_STALLS, true, true", "SHORT_STALLS, false, false",
-    "LONG_STALLS, false, true", "LONG_STALLS, true, true", "LONG_STALLS, true, false"
+    "LONG_STALLS, true, true"
   })
   void itsSiblingServesWithinTenSeconds(Sickness sickness, boolean standbys, boolean siteIsDead) {
+    assertItIsReplaced(10_000, sickness, standbys, siteIsDead);
+  }
+
+  @Test
+  @ExpectedToFail(value = SECOND_STALL, withExceptions = AssertionError.class)
+  @FailsOnlyWith("\\[the sibling serves]")
+  void soItDoesAfterLongStallsWithoutStandbys() {
+    assertItIsReplaced(10_000, Sickness.LONG_STALLS, false, true);
+  }
+
+  @Test
+  @ExpectedToFail(value = SECOND_STALL, withExceptions = AssertionError.class)
+  @FailsOnlyWith("\\[the sibling serves]")
+  void andAfterLongStallsWhileAllSitesLive() {
+    assertItIsReplaced(10_000, Sickness.LONG_STALLS, true, false);
+  }
+
+  /** Until its second long stall it has only paused once, which must evict nobody. */
+  @ParameterizedTest
+  @CsvSource({"false, true", "true, false"})
+  void afterThoseItServesWithinEleven(boolean standbys, boolean siteIsDead) {
+    assertItIsReplaced(11_000, Sickness.LONG_STALLS, standbys, siteIsDead);
+  }
+
+  private static void assertItIsReplaced(
+      long millis, Sickness sickness, boolean standbys, boolean siteIsDead) {
     tellWarm(
         standbys ? STANDBYS : PLAIN,
         s -> {
@@ -88,8 +118,7 @@ class SickHostTest {
             suspendC(s);
           }
           Runnable cure = sickness.strike(s, List.of(s.node(A)));
-          // Until its second long stall it has only paused once, which must evict nobody.
-          s.run(sickness == Sickness.LONG_STALLS ? 11_000 : 10_000);
+          s.run(millis);
           assertThat(serves(sibling(s, A))).as("the sibling serves").isTrue();
           s.succeed(s.second.register(ALICE, A));
           s.seqFrom(A);
