@@ -145,6 +145,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [The check of 0.8.0](check-of-0.8.0.md)
 - [Sweeps of the simulator before 0.8.1](sweeps-before-0.8.1.md)
 - [Checks that excused too much](stricter-checks.md)
+- [A second reading of the tests that changed for 0.9.0](review-of-tests-for-0.9.0.md)
 - [The reason of a refusal](reasons-of-refusals.md)
 - [Reading the manual as a newcomer](reading-the-manual.md)
 - [The time that the tests take](test-time.md)

@@ -30,4 +30,4 @@ The spill stops when less than a quarter of its file system is free. The lane th
 For a card to refuse a vector, the disk and the memory file system must both be full, the node must restart while it is cut off, and its site must replace it.
 
 We think that no rule cures this. The node must answer, since it is in a split. It can record the slot nowhere that outlives its process, so after the restart any of its five INDs may be held. It cannot hear whether a stand-in has the other five, and the stand-in cannot hear of the overflow.
-Only reserving the room in advance would avoid it, which turns the case into a node that refuses to start. This argument has had no second reader, so the case stays a known issue.
+Only reserving the room in advance would avoid it, which turns the case into a node that refuses to start. A second reader [refuted this argument](review-of-tests-for-0.9.0.md#a-full-spill-refuted), so the case stays a known issue.

@@ -8,4 +8,4 @@ A fix must tell it from a replica that really has missed a change of keys. For a
 **A slow disk (25988).** A restarted node gives no vector before its lane's first flush. In the seed, an AIR waited for keys and then for that flush, until its time was up.
 The story shows only the second wait, with flushes of 4 to 8 s. The seed's took about 0.3 s, and we could not script its sum of two waits.
 
-**Tests.** Both stories of `OpenSplitBugsTest` are expected to fail.
+**Tests.** Both have a story in `OpenSplitBugsTest` that is expected to fail.

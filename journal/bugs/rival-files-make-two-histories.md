@@ -18,6 +18,6 @@ It had never helped the silent node's own partitions, which then waited for a wa
 | One site's rebuilds have priority | Half of the partitions would still wait. |
 | A majority of the remembered nodes | Files that add nodes give each side one. See also [the vote](../rebuild-by-majority.md). |
 
-**What remains.** A replacement and a waiver are the operator's word that a host is off. If that is given on both sides of such a cut, of hosts that run, there are two histories.
+**What remains.** A replacement and a waiver are the operator's word that a host is off. If that is given on both sides of such a cut, of hosts that run, there are two histories. A second reader [found no fix](../review-of-tests-for-0.9.0.md#a-false-word-on-both-sides-of-a-cut-confirmed).
 
 **Tests.** `RivalFilesTest`, with two planted bugs.

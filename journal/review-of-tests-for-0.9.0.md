@@ -1,0 +1,71 @@
+# A second reading of the tests that changed for 0.9.0
+
+A fault test's limits, timing, workload and seed are not changed to make it pass. One that is wrong is replaced with one as strict, and someone who did not write the change checks that.
+The reader here is a model that wrote none of the changes. It read the changes from 0.8.1 up to commit 8ffe63a6 in the simulator, the checker, the tests of Raft, the node and the client, and the API's tests of writes.
+It did not read `RollbackTest` or `RightsTest`, which had another reader, and it ran no planted bug. What this reading itself changed has had no second reader.
+
+## Weaker
+
+| Test or check | How | What was done |
+|---|---|---|
+| `SplitWatch` and `SplitLimits`, at a site of one node | They excuse 3 s without vectors after a downtime of 6 s, where 0.8.1 had 30 s. The product [got worse](flapping.md#the-floor-of-75-s), and the check of promise 4 was changed to match. After 10 s down, an AIR that came 0.2 s after the start was refused, and one at 1.2 s waited 1.8 s. After 5 s down both were served. | It is a known issue, with an expected failure in `OpenSplitBugsTest`. The random runs still excuse it. |
+| The same, for a node that was cut off before it stopped | It is held to 30 s only if it had announced that it was cut off. So its silence buys the excuse. | A story demands its vector, whatever it announced. The random runs are unchanged. |
+| The same, after a withdrawal | The node's own announcement bought 3 s. | The run must also have paused that machine, moved its clock, or slowed or hung its disk. Any earlier time counts, so this is still loose. No planted bug shows the difference. |
+| `RacingWritesTest` | It demanded that nine writers at three sites are all stored. Its successor passed even if all were refused. The 503 is a [chosen cost](writes-as-intents.md#a-write-is-one-entry-and-takes-no-turn), but it is listed as a bug and had no test. | The old story is back, as an expected failure. Its successor demands a stored write. |
+| `SickHostTest.itsSiblingServesWithinTenSeconds` | It is new, but gave long stalls 11 s under that name. | At 10 s, two of those three cases fail, and are expected failures. They keep their run at 11 s under a true name. |
+| `GivenUpNodeTest.itsSiteAuthenticatesIfItIsCutOffAsTheNodeWakes` | Two stalls and a ULR were added, so that it still reaches the return of a retiree. The plain story was lost. | That is back, with the cut at five distances from the waking. It passes. |
+| `AbandonedWritesTest` | The played node refused any stamped write, so a write that lied about its age would have passed. | It must state an age of 600 ms. That passes. Its stamp's value is still unchecked there. |
+| `AtomicSwapTest` and `SwapModel` | The model is unchanged, but no longer sees what a user gets. A bar of the old SIM had to hold at the new one. Now it need only be stored on the retired one, since the API's routes pass it on, and the simulator does not run those. `WritesTest` tries one such write at a time, on a played node. | **Open.** Nothing here races several writes with a swap through the routes. |
+| The model's `EndHold` | Once a customer's first report is 70 s old, any later hold may end at once. No hold has to end; only `MessageWaitingTrapsTest` demands that. | Open. An early end names the right MME. |
+| `Upgrade.onHealed` | The operator now upgrades the rest of a mixed site, 15 s after the repairs, whether or not a move waits. That matches the changelog, but would hide any other wait of a mixed site. | Open. |
+| `WriterTest`, deleted | Its turns are gone. Its case below level 7 covered a guard that is still in `Writer`. | Open. No supported upgrade reaches that guard. |
+| `move-keeps-its-epoch`, deleted | Its line is still in `Epochs`, for logs and nodes of 0.8.1. No simulated host releases a replica any more, so the simulator tries no move of 0.8.1 beside this release. | Open. |
+
+## The four checks that excused too much
+
+| Check | Verdict | As strict as the promise? |
+|---|---|---|
+| `LostLocations` | Stricter. The product's epoch can now only take an excuse away. | Nearly. Two rebuilds at once count as a loss, and the product begins those. |
+| `SplitWatch` | Stricter for a replica that has given vectors behind a cut, and weaker as above. A call from before the announcement may now be given back, which is sound, since its repeat is checked. | **No.** A lag that a replica announces before it stops still buys 3 s. One that neither announces a cut nor ever gives a vector behind it is not bound. |
+| The simulator's `Mme` | Stricter. | Nearly. A fault anywhere in the cluster counts, and so does a link that the product itself has closed. |
+| `VectorCheck.mayHaveTurnedBack` | The method is unchanged, and rests only on what clients saw. What it excuses is far narrower, and four new tests show each bound. | Nearly. An answer that is slow with no fault still counts, and a new epoch lifts the bound by the gap in SEQs. |
+| `Salvage` | Stricter. It reads the disks and the files aside, compares terms, and has a story for the failing seed's case. It no longer asks who serves, which was no part of the rule. | Yes, for the site's best log. It still asks the other sites whether the waiver took effect. |
+
+## The rest
+
+| Verdict | Tests |
+|---|---|
+| Stricter | `StandInIndsTest`: the overflow's story passes unchanged. `SqnLimitsTest`: its story needs a split now, and `LoggedIndsTest` demands a fresh vector without one. `HeldVectorTrapsTest` and `OpenProvisioningBugsTest`: three expected failures pass. `StandbyTest`: 1.5 s for 2.8 s. `SickHostTest` takes over a story of `OpenHealingBugsTest`. `LaneTest`, `RandomRunTest`, the new faults, and `CutOffUnlocated`. |
+| As strict | `RandomRun` waits 2 s more, and for a pause that the run itself has made; its 30 s for the data are unchanged. `Ending` excuses one refusal on the MME's own doubt, and the repeat must succeed. `ImsCheck` moved into `HolderCheck`. `CardTrapsTest` needs an AIR before its count, and still demands exactly one epoch, though its move now waits for the disk. |
+| As strict, with only names or calls changed | `LaneTrapsTest`, `MoveTrapsTest`, `EntryLogTest`, `TransferTest`, `Trio`, `IndSlotsTest`, `NeighboursTest`, `BulkLoadTest`, `AdminServerTest` and `EarlierReader`. The stories before finalizing stay at level 7, so level 8 is left mostly to the random runs. |
+| Gone with the release of a replica | One story each of `SickTargetTest` and `LastCopyTest`, `move-leaves-the-slots` and `probation-moves-through-a-split`. |
+| Gone with turns, and with swaps that agents drove | Two cases of claims in `RacingWritesTest`. The swaps before finalizing in `AtomicSwapTest` and `WritesTest`, which now get 503. `aBarThatWasReadByNumberStays`. `swap-drops-a-late-bar`, `swap-is-called-off-blindly` and `swap-reserves-in-vain`, for which `swap-locks-nothing` and `write-ignores-a-swap` stand. |
+| Gone with the upgrade from 0.7.0 and 0.8.0 | Those seeds now begin with 0.8.1. |
+
+The planted bugs that were edited plant the same faults in moved code, but for `ulr-elsewhere-owes-a-cancel`, which followed the rollback's new rule.
+
+## Two arguments that no fix is possible
+
+### A full spill: refuted
+
+[The argument](spill-of-the-ring.md#what-is-left) says that the node must answer, and can record the slot nowhere. Neither remedy below was built.
+
+- **Keep the table itself beside the witness.** It already takes 20 bytes a subscriber of the same machine's memory. Mapped from a file there, and allocated as rows are added, it outlives the process and can never overflow. It takes no more memory, and ends the ring and the spill. A lack of room then shows when subscribers are added, as any lack of memory does.
+  Reserving the spill does the same for 16 more bytes, which the argument admits. That is a price, and no proof. The file system must be large enough, and the AIR's speed on such pages is unmeasured.
+- **Refuse.** Where promises 1 and 4 collide, 1 wins. A lane that has changed halves unseen could give no vector until its siblings answer, as one on a trusted disk now does. That trades refused vectors for refused AIRs, so the first remedy is the better one.
+
+The case stays a known issue, and must not become a limit.
+
+### A false word on both sides of a cut: confirmed
+
+Site c is dead, and a cut leaves a1 with b2, and b1 with a2. Take the run in which b1 and a2 are really gone, and the operator says so. The first pair must go on, or no order could ever end that wait. The same holds for the second pair in the mirrored run.
+In the run with both orders and all four alive, each pair gets exactly the messages of its own run. So both go on.
+
+| Attempt | Why it fails |
+|---|---|
+| Only one of the two pairs may ever go on | The other then waits for good beside hosts that are really dead. Its way out is a restore, on the same word. |
+| A lease that a node loses without its peers | It must be renewed by someone whom both pairs need, and the only candidate is dead. |
+| Number the cluster files, or sign the orders | Neither pair hears of the other's. One shared admin folder would stop a slip, but not an operator with a copy on each side. |
+| An arbiter at a fourth place, or switching hosts off through their management ports | That works while it can be reached, but is outside the three sites. Once it is lost too, the same word is needed. |
+
+So the [limit](../docs/limits.md#lost-nodes) holds for a cluster of three sites. No test plays it.
