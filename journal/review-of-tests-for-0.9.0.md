@@ -1,7 +1,7 @@
 # A second reading of the tests that changed for 0.9.0
 
 A fault test's limits, timing, workload and seed are not changed to make it pass. One that is wrong is replaced with one as strict, and someone who did not write the change checks that.
-The reader here is a model that wrote none of the changes. It read the changes from 0.8.1 up to commit 8ffe63a6 in the simulator, the checker, the tests of Raft, the node and the client, and the API's tests of writes.
+The reader here is a model that wrote none of the changes. It read the changes from 0.8.1 up to commit 28925497 in the simulator, the checker, the tests of Raft, the node and the client, and the API's tests of writes.
 It did not read `RollbackTest` or `RightsTest`, which had another reader, and it ran no planted bug. What this reading itself changed has had no second reader.
 
 ## Weaker
@@ -11,6 +11,7 @@ It did not read `RollbackTest` or `RightsTest`, which had another reader, and it
 | `SplitWatch` and `SplitLimits`, at a site of one node | They excuse 3 s without vectors after a downtime of 6 s, where 0.8.1 had 30 s. The product [got worse](flapping.md#the-floor-of-75-s), and the check of promise 4 was changed to match. After 10 s down, an AIR that came 0.2 s after the start was refused, and one at 1.2 s waited 1.8 s. After 5 s down both were served. | It is a known issue, with an expected failure in `OpenSplitBugsTest`. The random runs still excuse it. |
 | The same, for a node that was cut off before it stopped | It is held to 30 s only if it had announced that it was cut off. So its silence buys the excuse. | A story demands its vector, whatever it announced. The random runs are unchanged. |
 | The same, after a withdrawal | The node's own announcement bought 3 s. | The run must also have paused that machine, moved its clock, or slowed or hung its disk. Any earlier time counts, so this is still loose. No planted bug shows the difference. |
+| `SplitWatch`, with `trustDisks` | Three seeds failed once a rebooted node stopped authenticating beside a silent sibling, and the check was given an excuse. That rests on the run's faults, and without the option such a node refuses too. But a machine that never rebooted also has it until its first SRR, and so does one whose sibling the product has stopped. | Open. The manual has it as a corner case. |
 | `RacingWritesTest` | It demanded that nine writers at three sites are all stored. Its successor passed even if all were refused. The 503 is a [chosen cost](writes-as-intents.md#a-write-is-one-entry-and-takes-no-turn), but it is listed as a bug and had no test. | The old story is back, as an expected failure. Its successor demands a stored write. |
 | `SickHostTest.itsSiblingServesWithinTenSeconds` | It is new, but gave long stalls 11 s under that name. | At 10 s, two of those three cases fail, and are expected failures. They keep their run at 11 s under a true name. |
 | `GivenUpNodeTest.itsSiteAuthenticatesIfItIsCutOffAsTheNodeWakes` | Two stalls and a ULR were added, so that it still reaches the return of a retiree. The plain story was lost. | That is back, with the cut at five distances from the waking. It passes. |
