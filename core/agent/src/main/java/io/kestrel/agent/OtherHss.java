@@ -182,7 +182,7 @@ final class OtherHss {
   /** Each counts, since we cannot know which of two a centre would read. */
   private boolean hasNumbers(Route route, AvpReader avps) {
     while (avps.find(Avp.MSISDN)) {
-      if (!realms.hasNumber(route, DigitAvps.tbcd(avps), peers.settings())) {
+      if (!realms.hasNumber(route, DigitAvps.number(avps), peers.settings())) {
         return false;
       }
     }

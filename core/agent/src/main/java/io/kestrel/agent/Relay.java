@@ -307,7 +307,10 @@ final class Relay {
     Application application = view.command().application();
     return switch (relayed.purpose) {
       case TO_HSS -> link.has(Role.HSS) && link.takes(application, true);
-      case FROM_HSS -> link.takes(application) && link.mayDeliver(relayed.host, application);
+      case FROM_HSS ->
+          link.takes(application)
+              && link.mayDeliver(relayed.host, application)
+              && (!link.isScreened() || link.screen().letsOutFromHss(view, relayed.host));
       case APPLICATION ->
           link.takesRelayed(view.applicationId(), true)
               && (!relayed.detour

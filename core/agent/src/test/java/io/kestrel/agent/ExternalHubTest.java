@@ -64,6 +64,41 @@ class ExternalHubTest {
     assertThat(rig.log.getLast()).contains("to another external peer");
   }
 
+  @ParameterizedTest
+  @CsvSource({"true, false", "false, false", "true, true", "false, true"})
+  void norDoThoseOfItsHss(boolean mmeBehindHub, boolean onlyLogs) {
+    String german = "mme." + GERMAN;
+    rig.agent.reconfigure(
+        Rig.settings(
+            Stream.of(
+                    new Entry(HUB, Role.RELAY, Role.MME, Role.HSS).screening(Screening.ENFORCE),
+                    new Entry(DIRECT, Role.HSS)
+                        .screening(onlyLogs ? Screening.LOG : Screening.ENFORCE),
+                    mmeBehindHub
+                        ? new Entry(german, Role.MME)
+                        : new Entry(german, Role.MME).screening(Screening.ENFORCE))
+                .map(Entry::rule)
+                .toList(),
+            List.of(),
+            List.of(Route.toHss(FRENCH, "", "", List.of(DIRECT)))));
+    TestPeer exit = mmeBehindHub ? hub : rig.open(german);
+    if (mmeBehindHub) {
+      as(hub, german, GERMAN).write(hub.ulr("001010000000001", 0x62f210, 1004, 0x22));
+      rig.calls.clear();
+    }
+    as(direct, DIRECT, FRENCH);
+
+    direct.write(direct.request(Command.RESET).putText(Avp.DESTINATION_HOST, german));
+    direct.write(
+        direct
+            .request(Command.CANCEL_LOCATION, "208010000000001")
+            .putText(Avp.DESTINATION_HOST, german));
+    rig.reply(new Answer.Missing(0));
+
+    assertThat(exit.inbox).hasSize(onlyLogs ? 2 : 0);
+    assertThat(rig.log).anyMatch(line -> line.contains("to another external peer"));
+  }
+
   @Test
   void aPartnersMmeGivesNoImsisAway() {
     rig.agent.reconfigure(settings(Screening.LOG));

@@ -1,5 +1,6 @@
 package io.kestrel.agent.border;
 
+import io.kestrel.agent.messages.DigitAvps;
 import io.kestrel.agent.messages.Heading;
 import io.kestrel.agent.messages.Plmn;
 import io.kestrel.agent.settings.AgentSettings;
@@ -43,8 +44,8 @@ public final class Screen {
   }
 
   public boolean passes(Message request, Heading heading) {
-    PeerRule own = Objects.requireNonNullElse(settings.ruleFor(heading.originHost()), rule);
-    Screening screening = screeningOf(own);
+    PeerRule own = entryOr(heading.originHost(), rule);
+    Screening screening = screeningOf(rule, own);
     if (screening == null) {
       return true;
     }
@@ -70,13 +71,50 @@ public final class Screen {
    * from outside leaves for outside, where it would pass as ours.
    */
   public boolean letsThrough(String host, PeerRule own, Route route) {
-    Screening screening = screeningOf(own);
+    Screening screening = screeningOf(rule, own);
     return screening == null
         || route.isByImsi()
         || route.via().stream()
             .map(settings::ruleFor)
             .noneMatch(next -> next != null && next.screening() != null)
-        || tolerates(screening, "to relay a request of " + host + " to another external peer");
+        || toleratesTransit(screening, host);
+  }
+
+  /**
+   * The same for an HSS's request that is to leave by this connection, for that host. Its last
+   * Route-Record names the peer that gave it to us. The HSS that we replace may reach any host.
+   */
+  public boolean letsOutFromHss(Message request, String host) {
+    String peerBefore = "";
+    for (AvpReader avps = request.avps(); avps.find(Avp.ROUTE_RECORD); ) {
+      peerBefore = avps.text();
+    }
+    PeerRule before = peerBefore.isEmpty() ? null : settings.ruleFor(peerBefore);
+    if (before == null || screeningOf(rule, entryOr(host, rule)) == null) {
+      return true;
+    }
+    String origin = request.avps().require(Avp.ORIGIN_HOST).text();
+    Screening screening = screeningOf(before, entryOr(origin, before));
+    return screening == null
+        || isOfOurImsis(request, peerBefore)
+        || toleratesTransit(screening, origin);
+  }
+
+  private boolean isOfOurImsis(Message request, String sender) {
+    AvpReader user = request.avps();
+    long imsi = user.find(Avp.USER_NAME) ? DigitAvps.text(user) : Digits.NONE;
+    return settings.routes().stream()
+        .filter(route -> route.isByImsi() && route.leadsTo(sender))
+        .map(Route::imsis)
+        .anyMatch(range -> imsi == Digits.NONE || range == null || range.has(imsi));
+  }
+
+  private boolean toleratesTransit(Screening screening, String host) {
+    return tolerates(screening, "to relay a request of " + host + " to another external peer");
+  }
+
+  private PeerRule entryOr(String host, PeerRule other) {
+    return Objects.requireNonNullElse(settings.ruleFor(host), other);
   }
 
   /**
@@ -86,7 +124,7 @@ public final class Screen {
     tolerates(Screening.LOG, host + " behind " + peer + ": a relay of ours has carried it");
   }
 
-  private @Nullable Screening screeningOf(PeerRule own) {
+  private static @Nullable Screening screeningOf(PeerRule rule, PeerRule own) {
     return rule.screening() == null || own.screening() == Screening.ENFORCE
         ? own.screening()
         : rule.screening();
