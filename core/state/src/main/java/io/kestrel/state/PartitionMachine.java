@@ -79,6 +79,7 @@ public final class PartitionMachine implements StateMachine<Answer> {
     state.notices.beginEntry(entry);
     if (!wasAt9 && entry.since(Level.V9)) {
       state.notices.table.makeCancelsOverdue();
+      state.eps.messageWaiting.holdEarlierAbsences(entry);
     }
     state.eps.registrations.detachUnheeded(entry);
     dating.learn(entry, command);

@@ -75,10 +75,10 @@ final class GatewayTexts {
     }
   }
 
-  /** As {@link MessageWaiting#endHolds}. UNRI stays, so a further failure begins no hold. */
+  /** As {@link MessageWaiting#endHolds}. UNRI stays. */
   void endHolds(Applying entry) {
     held.end(
-        entry.retransmissionIndex(),
+        entry,
         imsi -> {
           int row = state.subscribers.find(imsi);
           if (row != SubscriberTable.NO_ROW
@@ -115,6 +115,7 @@ final class GatewayTexts {
     if (exists && mayFollowFailure(row, entry)) {
       return answer(row, entry, report, waiting.askToTryAgain(row, entry, report.centre()));
     }
+    boolean listed = waiting.lists.has(row, report.centre(), true);
     Answer answer;
     if (report.paths() == Paths.BOTH) {
       answer = waiting.reportOfMme(row, entry, report);
@@ -130,7 +131,9 @@ final class GatewayTexts {
       state.subscribers.set(row, Flag.MEMORY_FULL, true);
     } else if (!state.gateways.isNotReachable(row)) {
       state.gateways.setNotReachable(row, true);
-      held.add(new HeldTexts.Hold(report.imsi(), entry.index()));
+      held.begin(report.imsi(), entry);
+    } else {
+      held.onFurtherReport(report.imsi(), entry, listed);
     }
     return answer;
   }

@@ -3,6 +3,7 @@ package io.kestrel.state.eps;
 import io.kestrel.codec.Decoder;
 import io.kestrel.codec.Encodable;
 import io.kestrel.codec.Encoder;
+import io.kestrel.state.entry.Applying;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SequencedMap;
@@ -18,16 +19,17 @@ final class HeldTexts {
   static final int MAX_HOLDS = 4096;
 
   /**
-   * @param index the entry of the report
+   * @param index the entry of the report, or of the hold's end
+   * @param over whether it has ended, so that the centres are trying again
    */
-  record Hold(long imsi, long index) implements Encodable {
+  record Hold(long imsi, long index, boolean over) implements Encodable {
     static Hold decode(Decoder in) {
-      return new Hold(in.getLong(), in.getLong());
+      return new Hold(in.getLong(), in.getLong(), in.getBoolean());
     }
 
     @Override
     public void encode(Encoder out) {
-      out.putLong(imsi).putLong(index);
+      out.putLong(imsi).putLong(index).putBoolean(over);
     }
   }
 
@@ -37,8 +39,26 @@ final class HeldTexts {
     holds.putLast(hold.imsi, hold);
   }
 
+  void begin(long imsi, Applying entry) {
+    add(new Hold(imsi, entry.index(), false));
+  }
+
+  /**
+   * A phone that is marked absent is reported again. That begins a hold, unless it may be of the
+   * try that we have just asked for: alerts and failed texts would follow each other without end. A
+   * full queue may have forgotten such a try.
+   *
+   * @param listed whether the centre was waiting already
+   */
+  void onFurtherReport(long imsi, Applying entry, boolean listed) {
+    if (listed ? !holds.containsKey(imsi) && holds.size() < MAX_HOLDS : !has(imsi)) {
+      begin(imsi, entry);
+    }
+  }
+
   boolean has(long imsi) {
-    return holds.containsKey(imsi);
+    Hold hold = holds.get(imsi);
+    return hold != null && !hold.over;
   }
 
   /** Whether a hold began at or before this entry, or there are too many. */
@@ -47,10 +67,16 @@ final class HeldTexts {
         || (!holds.isEmpty() && holds.firstEntry().getValue().index <= lastIndex);
   }
 
-  /** Ends all of those, and passes their IMSIs on. */
-  void end(long lastIndex, LongConsumer ended) {
-    while (hasAnyToEnd(lastIndex)) {
-      ended.accept(holds.pollFirstEntry().getKey());
+  /** Ends those that are older than any retransmission, and passes their IMSIs on. */
+  void end(Applying entry, LongConsumer ended) {
+    while (hasAnyToEnd(entry.retransmissionIndex())) {
+      Hold hold = holds.pollFirstEntry().getValue();
+      if (!hold.over) {
+        ended.accept(hold.imsi);
+        if (holds.size() < MAX_HOLDS) {
+          add(new Hold(hold.imsi, entry.index(), true));
+        }
+      }
     }
   }
 

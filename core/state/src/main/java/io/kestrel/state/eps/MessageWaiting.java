@@ -100,6 +100,17 @@ public final class MessageWaiting {
     return held.has(imsi) || !state.records.isAt(V9);
   }
 
+  /**
+   * At the first entry of level 9. A phone that was marked absent before has yet to get its hold.
+   */
+  public void holdEarlierAbsences(Applying entry) {
+    for (int row = 0; row < state.subscribers.size(); row++) {
+      if (state.subscribers.has(row, Flag.NOT_REACHABLE) && isRegistered(row)) {
+        held.begin(state.subscribers.imsi(row), entry);
+      }
+    }
+  }
+
   /** Whether the next settlement with this horizon would end a hold. */
   public boolean hasHoldUpTo(long retransmissionIndex) {
     return held.hasAnyToEnd(retransmissionIndex) || byGateway.held.hasAnyToEnd(retransmissionIndex);
@@ -112,7 +123,7 @@ public final class MessageWaiting {
   public void endHolds(Applying entry) {
     byGateway.endHolds(entry);
     held.end(
-        entry.retransmissionIndex(),
+        entry,
         imsi -> {
           int row = state.subscribers.find(imsi);
           if (row != SubscriberTable.NO_ROW
@@ -185,6 +196,7 @@ public final class MessageWaiting {
     if (isReachable(row) && sightings.mayFollowFailure(row, entry, full, report.namesMme())) {
       return askToTryAgain(row, entry, report.centre()) ? null : Refusal.WAITING_LIST_FULL;
     }
+    boolean listed = lists.has(row, report.centre(), true);
     if (!lists.add(row, entry, report.centre())) {
       return Refusal.WAITING_LIST_FULL;
     }
@@ -199,9 +211,10 @@ public final class MessageWaiting {
     } else {
       table.setAbsence(row, report.absence());
     }
-    // One hold for each absence, or alerts and failed texts would follow each other without end.
     if (!full && entry.since(V9) && isReachable(row)) {
-      held.add(new HeldTexts.Hold(report.imsi(), entry.index()));
+      held.begin(report.imsi(), entry);
+    } else if (!full && entry.since(V9) && isRegistered(row)) {
+      held.onFurtherReport(report.imsi(), entry, listed);
     }
     table.set(row, Flag.NOT_REACHABLE, !full);
     table.set(row, Flag.MEMORY_FULL, full || table.has(row, Flag.MEMORY_FULL));

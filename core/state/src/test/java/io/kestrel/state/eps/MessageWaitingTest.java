@@ -9,6 +9,7 @@ import static io.kestrel.state.eps.OnePhone.NUMBER;
 import static io.kestrel.state.eps.OnePhone.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kestrel.codec.Level;
 import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.Attribute;
 import io.kestrel.protocol.Attributes;
@@ -41,7 +42,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class MessageWaitingTest {
   private static final ServiceCentre TWIN = new ServiceCentre(new Host("twin", "realm"), NUMBER);
 
-  private final OnePhone phone = new OnePhone();
+  private OnePhone phone = new OnePhone();
 
   @ParameterizedTest
   @ValueSource(strings = {"moves", "attaches again", "answers its MME", "was cancelled"})
@@ -516,6 +517,46 @@ class MessageWaitingTest {
     assertThat(alerted()).isEmpty();
     notifyReady(false);
     assertThat(alerted()).containsExactlyInAnyOrder(CENTRE.host(), TWIN.host());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aLaterReportIsAlertedTooUnlessItMayBeOfTheTryThatWeAskedFor(boolean ofNewCentre) {
+    phone.register(FIRST);
+    phone.waitLong();
+    phone.report(CENTRE, ABSENT);
+    passAHold();
+    phone.owed().forEach(owed -> phone.state().notices.remove(IMSI, owed.id()));
+    if (!ofNewCentre) {
+      passAHold();
+    }
+    phone.reload();
+
+    ServiceCentre centre = ofNewCentre ? TWIN : CENTRE;
+    phone.report(centre, ABSENT);
+    passAHold();
+    assertThat(alerted()).contains(centre.host());
+    assertThat(phone.route()).isInstanceOf(Answer.SmsRoute.class);
+  }
+
+  @Test
+  void aCentreThatWaitedBeforeTheUpgradeIsAlerted() {
+    phone = new OnePhone(Level.V8);
+    phone.register(FIRST);
+    phone.waitLong();
+    phone.report(CENTRE, ABSENT);
+    passAHold();
+    assertThat(alerted()).isEmpty();
+
+    phone.level = Level.V9;
+    phone.acceptNotices();
+    passAHold();
+    assertThat(alerted()).containsExactly(CENTRE.host());
+  }
+
+  private void passAHold() {
+    phone.waitLong();
+    phone.acceptNotices();
   }
 
   @Test

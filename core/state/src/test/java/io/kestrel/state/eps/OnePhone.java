@@ -3,6 +3,7 @@ package io.kestrel.state.eps;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.codec.Decoder;
+import io.kestrel.codec.Level;
 import io.kestrel.protocol.Absence;
 import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.CopyOutcome;
@@ -36,10 +37,16 @@ final class OnePhone {
   static final ServiceCentre CENTRE = new ServiceCentre(new Host("smsc", "realm"), NUMBER);
 
   private final PartitionMachine machine = Logged.newMachine();
+  Level level;
   private long index;
   private long longAgo;
 
   OnePhone() {
+    this(Level.LATEST);
+  }
+
+  OnePhone(Level level) {
+    this.level = level;
     call(new Provision.PutProfile(0, Profile.DEFAULT));
     put(NUMBER, 0);
   }
@@ -132,7 +139,7 @@ final class OnePhone {
   }
 
   private Answer apply(Command command, long arrivalIndex) {
-    byte[] entry = Logged.proposal(command);
+    byte[] entry = Logged.proposal(command, level);
     new EntryTimes(arrivalIndex, false, longAgo, longAgo).writeInto(entry, 0);
     return machine.apply(++index, new Decoder(entry));
   }

@@ -157,6 +157,18 @@ class ServingNodesTest {
   }
 
   @Test
+  void eachFailureAtTheGatewayIsAlertedButForThatOfTheTryThatWeAskedFor() {
+    user.succeed(gateway(ONE, NUMBER));
+    for (boolean alerts : List.of(true, false, true)) {
+      user.succeed(absent(PeerReport.Paths.GATEWAY));
+      user.waitLong();
+      user.send();
+      assertThat(user.owed()).hasSize(alerts ? 1 : 0);
+      user.owed().forEach(owed -> user.state().notices.remove(IMSI, owed.id()));
+    }
+  }
+
+  @Test
   void aReportThatMayBeOlderThanTheReturnHoldsNothingBack() {
     user.succeed(gateway(ONE, NUMBER));
     user.succeed(gateway(ONE, NUMBER));

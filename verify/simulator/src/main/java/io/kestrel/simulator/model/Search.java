@@ -1,6 +1,5 @@
 package io.kestrel.simulator.model;
 
-import io.kestrel.codec.Level;
 import io.kestrel.protocol.PeerReport.DeliveryCause;
 import io.kestrel.protocol.Timings;
 import java.util.Collections;
@@ -29,8 +28,7 @@ final class Search {
   private static final Step WITHDRAW = new Step.Withdraw();
   private static final Step FORGET_MEMORY = new Step.Age(Waiting.News.RETURNED);
   private static final Step FORGET_RETURN = new Step.Age(Waiting.News.NONE);
-  private static final Step END_HOLD = new Step.EndHold(true);
-  private static final Step END_EARLIER_HOLD = new Step.EndHold(false);
+  private static final Step END_HOLD = new Step.EndHold();
   private static final Step TRUST_MOVE = new Step.TrustMove();
   private static final Step DETACH = new Step.Detach();
 
@@ -49,10 +47,9 @@ final class Search {
 
   private long memoryNanos;
 
-  /** When the first absence was reported, and whether any was before level 9. */
+  /** When the first absence was reported. */
   private long absentNanos = Long.MAX_VALUE;
 
-  private boolean absentBeforeLevel9;
   private long nowNanos;
 
   Search(Account first, int width) {
@@ -66,7 +63,6 @@ final class Search {
     begunNanos.put(call, nanos);
     if (step instanceof Step.Report report && report.cause() == DeliveryCause.ABSENT) {
       absentNanos = Math.min(absentNanos, nanos);
-      absentBeforeLevel9 |= !report.level().atLeast(Level.V9);
     }
     return keep(_ -> true, state -> state.allowing(call, null));
   }
@@ -216,9 +212,6 @@ final class Search {
     unseen.accept(DETACH);
     if (isOld(absentNanos)) {
       unseen.accept(END_HOLD);
-    }
-    if (absentBeforeLevel9) {
-      unseen.accept(END_EARLIER_HOLD);
     }
     if (isOld(memoryNanos)
         && Stream.concat(open.values().stream(), doubts.keySet().stream())

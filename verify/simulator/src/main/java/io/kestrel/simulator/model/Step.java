@@ -185,16 +185,14 @@ public sealed interface Step {
     }
   }
 
-  /** A report holds texts back for a time. One from before level 9 then alerts nobody. */
-  record EndHold(boolean alerts) implements Step {
+  /** A report holds texts back for a time. */
+  record EndHold() implements Step {
     @Override
     public Effect applyToKnown(Account account) {
       Attachment at = account.attachment();
       Waiting waiting = account.waiting();
       return done(
-          waiting.held()
-              ? account.with(waiting.withoutHold(alerts && at.sms() && !at.purged()))
-              : account);
+          waiting.held() ? account.with(waiting.withoutHold(at.sms() && !at.purged())) : account);
     }
   }
 
@@ -358,9 +356,9 @@ public sealed interface Step {
 
     @Override
     public List<Step> readings() {
-      return level.atLeast(Level.V8)
-          ? List.of(this)
-          : List.of(this, new Report(msisdn, centre, cause, singleAttempt, mme));
+      var latest = new Report(msisdn, centre, cause, singleAttempt, mme);
+      var ofATry = new ReportOfATry(latest);
+      return level.atLeast(Level.V8) ? List.of(this, ofATry) : List.of(this, latest, ofATry);
     }
 
     @Override
@@ -405,6 +403,19 @@ public sealed interface Step {
       }
       waiting = waiting.believingAtMost(full ? News.RETURNED : News.NONE);
       return done(account.with(waiting.withFlags(!full, full || waiting.memoryFull())));
+    }
+  }
+
+  /** A report from a centre that was asked to try again may be of that try, and begin no hold. */
+  record ReportOfATry(Report report) implements Step {
+    @Override
+    public Effect applyToKnown(Account account) {
+      Effect effect = report.applyToKnown(account);
+      Waiting before = account.waiting();
+      Waiting after = effect.account().waiting();
+      return before.notReachable() && !before.held() && before.has(report.centre())
+          ? new Effect(effect.account().with(after.withoutHold(false)), effect.answer())
+          : effect;
     }
   }
 

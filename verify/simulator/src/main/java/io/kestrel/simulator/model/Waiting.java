@@ -45,10 +45,9 @@ public record Waiting(
     return Integer.bitCount(centres) == MAX_CENTRES ? this : withCentres(centres | 1 << centre);
   }
 
-  /** Each absence begins with a hold. */
+  /** Each report of an absence begins a hold. */
   Waiting withFlags(boolean absent, boolean full) {
-    return new Waiting(
-        centres, absent, absent && (held || !notReachable), full, due, released, news, arrival);
+    return new Waiting(centres, absent, absent, full, due, released, news, arrival);
   }
 
   /** The centres stay on the list, also if they are asked to try again. */

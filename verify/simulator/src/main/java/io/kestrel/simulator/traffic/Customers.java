@@ -152,6 +152,7 @@ public final class Customers {
               Step.CutOffUnlocated _,
               Step.TrustMove _,
               Step.EndHold _,
+              Step.ReportOfATry _,
               Step.Age _ ->
               throw new IllegalArgumentException(step + " is no one customer's request");
         };

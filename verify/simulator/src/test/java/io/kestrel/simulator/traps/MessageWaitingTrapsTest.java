@@ -66,6 +66,22 @@ class MessageWaitingTrapsTest {
   }
 
   @Test
+  void aLaterSuchReportIsAlertedToo() {
+    tell(s -> {
+      SmsCentre centre = s.clients.centre();
+      registerLongAgo(s);
+      s.succeed(centre.reportAbsent(ALICE, B));
+      s.run(160_000);
+      s.succeed(centre.reportAbsent(ALICE, C));
+      assertThat(centre.awaited()).isNotEmpty();
+      s.wipe(A);
+      s.heal();
+      s.run(105_000);
+      assertThat(centre.awaited()).isEmpty();
+    });
+  }
+
+  @Test
   void aRetransmittedDeliveryDoesNotLoseTheAlertForALaterText() {
     tell(s -> {
       SmsCentre centre = s.clients.centre();
