@@ -10,5 +10,6 @@ The refusal is the ULR's 5004, so the phone hears the same cause as before. It i
 | A host with `plmns: ['*']`, or behind a hub, states a home network or another partner's | The network in its name must allow the phone too. An operator's further networks in one country are exempt, and so is what the host's own entry lists. |
 | It asks for the kind of vector whose radios are denied | That kind is left out. An AIR has no RAT-Type, so E-UTRAN vectors go only when every such radio is denied, the satellites' included. |
 | It sends its request through us to another partner, where it passes as ours | Screening refuses a route from one external peer to another. |
+| A partner's HSS sends a CLR, IDR or RSR the other way, which the first fix missed | The connection by which it would leave refuses it. Only there is it known that a host lies behind a hub. It reads the sender from the last Route-Record, so this holds at another agent too. |
 
-**Tests.** `TariffsTest.aNetworkGetsOnlyTheVectorsThatItMayUse`, `ServingNetworksTest.aForeignHostIsJudgedByItsNameToo` and `ExternalHubTest.onePartnersRequestsGoToNoOther`.
+**Tests.** `TariffsTest.aNetworkGetsOnlyTheVectorsThatItMayUse`, `ServingNetworksTest.aForeignHostIsJudgedByItsNameToo` and `ExternalHubTest.onePartnersRequestsGoToNoOther`, with `norDoThoseOfItsHss`.

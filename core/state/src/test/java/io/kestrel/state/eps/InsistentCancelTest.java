@@ -22,10 +22,12 @@ import io.kestrel.protocol.ServingNode;
 import io.kestrel.protocol.Subscriber;
 import io.kestrel.state.notice.Carrier;
 import io.kestrel.state.notice.Owed;
+import io.kestrel.testing.FailsOnlyWith;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A revoked SIM's ULR is held back until its MME has accepted the cancel. */
 class InsistentCancelTest {
@@ -350,6 +352,35 @@ class InsistentCancelTest {
     some.call(new Maintenance.Suspect(0, List.of(FIRST), RANGE));
     some.call(request(1, SECOND, 0));
     assertOthersWaitForFirst(some);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/restore-forgets-the-old-hss.md",
+      withExceptions = AssertionError.class)
+  @FailsOnlyWith("\\[the old SIM's ULR]")
+  void norDoesOneWhoseKeysAreReplacedAfterARestoreBeforeThatReset() {
+    importUnderRoute();
+    phones = phones.restored();
+    writeNewKeys();
+    ulr(SECOND);
+    phones.answer(1, CopyOutcome.ACCEPTED);
+    assertThat(ulr(SECOND)).as("the old SIM's ULR").isNotEqualTo(Answer.DONE);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A cancel from before level 9 does not say that its MME had purged the phone",
+      withExceptions = AssertionError.class)
+  @FailsOnlyWith("\\[the new SIM's ULR]")
+  void anUpgradeFreesANewSimThatWaitsForAnMmeWhichHadPurgedThePhone() {
+    phones.level = Level.V8;
+    phones.add(1);
+    phones.register(1, FIRST, 0);
+    phones.call(new PeerReport.Purge(imsi(1), FIRST.key()));
+    writeNewKeys();
+    phones.level = Level.V9;
+    assertThat(ulr(SECOND)).as("the new SIM's ULR").isEqualTo(Answer.DONE);
   }
 
   @Test
