@@ -17,10 +17,12 @@ import io.kestrel.protocol.Subscriber;
 import io.kestrel.state.Restores;
 import io.kestrel.state.entry.Command;
 import io.kestrel.state.notice.Owed;
+import io.kestrel.testing.FailsOnlyWith;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a backup holds for the IMS beside its data. */
 class RestoredImsTest {
@@ -61,6 +63,34 @@ class RestoredImsTest {
     lost.putService("aaa://second");
     lost.apply(new Command.Sweep());
     assertThat(restored().owed()).extracting(Owed::kind).containsExactly(Owed.Kind.PUSH);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/restore-loses-the-sweep-of-cx.md",
+      withExceptions = AssertionError.class)
+  @FailsOnlyWith("\\[owed after the restore].*actual:\\s+\\[]")
+  void evenIfTheSweepHadYetToOweIt() {
+    lost.register(FIRST);
+    lost.putService("aaa://second");
+    Subscriber saved =
+        lost.state()
+            .eps
+            .records
+            .scan(new Provision.Scan(0, 0, 9, true, true), _ -> 0)
+            .subscribers()
+            .getFirst()
+            .subscriber();
+    heir.putService("aaa://second");
+
+    heir.put(saved);
+    heir.apply(new Command.Sweep());
+
+    assertThat(heir.scscf()).isEqualTo(FIRST);
+    assertThat(heir.owed())
+        .as("owed after the restore")
+        .extracting(Owed::kind)
+        .containsExactly(Owed.Kind.PUSH);
   }
 
   @ParameterizedTest
