@@ -361,6 +361,27 @@ class WritesTest {
     assertThat(stored().barred()).isFalse();
   }
 
+  @ParameterizedTest
+  @CsvSource({"PATCH, " + ALICE + ", version, false", "POST, " + BULK + ", has been swapped, true"})
+  void aLiftThatOutwaitsASwapReachesTheCustomerOrIsRefused(
+      String method, String path, String answer, boolean staysBarred) {
+    finalizeUpgrade();
+    long other = Digits.pack(OTHER_IMSI);
+    assertThat(status("PUT", "subscribers/" + OTHER_IMSI, "{'status': 'stock'}")).isEqualTo(201);
+    node.store(node.subscribers.get(other).becoming(SimStatus.STOCK, Digits.pack(IMSI)));
+    node.store(stored().becoming(SimStatus.SWAPPING, other));
+    node.afterAnswer =
+        request -> {
+          // The swap ends after the first reading, and an earlier bar follows the service.
+          if (request instanceof Provision.Get && stored().status() == SimStatus.SWAPPING) {
+            endSwap();
+            node.store(node.subscribers.get(other).withServiceOf(alice("default", true)));
+          }
+        };
+    assertThat(send(method, path, row(IMSI, "'barred': false")).join().body()).contains(answer);
+    assertThat(node.subscribers.get(other).barred()).isEqualTo(staysBarred);
+  }
+
   private void endSwap() {
     Subscriber next = node.subscribers.get(Digits.pack(OTHER_IMSI));
     node.store(next.withServiceOf(stored()).becoming(SimStatus.ACTIVE, Digits.NONE));

@@ -82,11 +82,19 @@ class WholeRestoreTest {
     var rows =
         List.of(
             marked(row(old, old, "default"), SimStatus.SWAPPING, imsi(old + 1)),
-            row(old + 1, old, "default"));
+            withABar(row(old + 1, old, "default")));
     Run restore = restore(backup(oldFirst ? rows : rows.reversed()));
+    try (AdminClient api = lab.api()) {
+      assertThat(api.get(imsi(old + 1)).barred()).as("the new SIM's later change").isTrue();
+    }
     assertThat(lab.run("subscriber show", "+" + number(old)).output()).contains(imsi(old + 1));
     assertThat(restore.exitCode()).as(restore.output()).isZero();
     lab.ok("subscriber swap", imsi(old), imsi(old + 1));
+  }
+
+  private static Subscriber withABar(Subscriber s) {
+    return new Subscriber(
+        s.imsi(), s.msisdn(), s.keys(), s.amf(), s.seq(), s.profile(), true, List.of());
   }
 
   @Test

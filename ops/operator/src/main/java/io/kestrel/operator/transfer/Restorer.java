@@ -25,6 +25,7 @@ import io.kestrel.protocol.Subscriber;
 import io.kestrel.protocol.Surcharge;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
@@ -170,8 +171,8 @@ final class Restorer {
   /**
    * A row is refused while another subscriber has its number, so the refused first give up the ones
    * that they have now. Partitions are read at different times, so a number that moved meanwhile is
-   * in the backup twice, and goes to its last holder. But in a swap that was under way it stays
-   * with the old SIM, or that swap could not be repeated.
+   * in the backup twice, and goes to its last holder. If that is the new SIM of a swap, servers may
+   * have written to it since, so the old SIM is retired, and the swap is not repeated.
    */
   private void retry(LongHashSet refused) throws IOException {
     Long2LongHashMap lastHolders = lastHoldersOfNumbersOf(refused);
@@ -183,10 +184,9 @@ final class Restorer {
         rows ->
             rows.filter(row -> refused.contains(row.imsi()) || outdated.test(row))
                 .map(row -> {
-                  if (outdated.test(row)) {
-                    warnOfOtherHolder(row.imsi(), lastHolders.get(row.msisdn()));
-                  }
-                  return raised(row, Digits.NONE);
+                  return raised(
+                      outdated.test(row) ? outdone(row, lastHolders.get(row.msisdn())) : row,
+                      Digits.NONE);
                 }),
         error -> {
           lost.add(error.line());
@@ -205,6 +205,7 @@ final class Restorer {
     return backup.read(
         "Compare",
         entries -> {
+          List<Subscriber> taken = new ArrayList<>();
           // A number's last holder is a refused row, or follows one.
           var holders = new Long2LongHashMap(Digits.NONE);
           subscribers(entries, false)
@@ -213,10 +214,12 @@ final class Restorer {
                 if (imsis.contains(row.imsi()) || holders.containsKey(row.msisdn())) {
                   holders.put(row.msisdn(), row.imsi());
                 }
+                Subscriber old = openSwaps.get(row.imsi());
+                if (old != null && old.msisdn() == row.msisdn()) {
+                  taken.add(old);
+                }
               });
-          openSwaps
-              .values()
-              .forEach(old -> holders.replace(old.msisdn(), old.successor(), old.imsi()));
+          taken.forEach(old -> holders.replace(old.msisdn(), old.imsi(), old.successor()));
           return holders;
         });
   }
@@ -252,15 +255,19 @@ final class Restorer {
     });
   }
 
-  private void warnOfOtherHolder(long imsi, long holder) {
-    Subscriber old = openSwaps.get(imsi);
-    if (old == null || old.imsi() != holder) {
-      warn(
-          imsi,
-          "is restored without its number, which moved to "
-              + Digits.unpack(holder)
-              + " during the backup");
+  /** A row whose number goes to another. */
+  private Subscriber outdone(Subscriber row, long holder) {
+    if (row.status() == SimStatus.SWAPPING && row.successor() == holder) {
+      openSwaps.remove(holder);
+      Subscriber dead = row.retired(holder).withKeys(row.keys()).withSeq(row.seq());
+      return dead.withImsData(row.imsData() == null ? null : ImsData.NONE);
     }
+    warn(
+        row.imsi(),
+        "is restored without its number, which moved to "
+            + Digits.unpack(holder)
+            + " during the backup");
+    return row;
   }
 
   private void finishSwap(Subscriber old) {

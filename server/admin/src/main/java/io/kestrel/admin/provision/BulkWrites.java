@@ -20,6 +20,7 @@ import io.kestrel.protocol.Plan;
 import io.kestrel.protocol.Provision;
 import io.kestrel.protocol.Refusal;
 import io.kestrel.protocol.Selection;
+import io.kestrel.protocol.SimStatus;
 import io.kestrel.protocol.Subscriber;
 import io.kestrel.protocol.SubscriberState;
 import java.util.List;
@@ -94,6 +95,9 @@ final class BulkWrites {
 
     /** So that a row which is sent again and again is announced once. */
     private @Nullable Change announced;
+
+    /** The SIM as an attempt has found it in a swap. */
+    private @Nullable Subscriber swapping;
 
     private Plan sentPlan;
 
@@ -236,6 +240,7 @@ final class BulkWrites {
         }
         if (!verbatim) {
           if (stored != null) {
+            checkSwap(stored);
             WriteIntent.checkStatus(row, wanted, stored);
           }
           boolean unread = profileReads.get() == readsOnArrival;
@@ -252,6 +257,17 @@ final class BulkWrites {
       } catch (ApiException e) {
         turn.refuse(e.reason());
         return false;
+      }
+    }
+
+    /** A row that has waited for a swap must not pass for done because its SIM has no service. */
+    private void checkSwap(Subscriber stored) {
+      if (stored.status() == SimStatus.SWAPPING) {
+        swapping = stored;
+      } else if (stored.status() == SimStatus.SWAPPED
+          && swapping != null
+          && WriteIntent.meansTheService(row, row.over(swapping))) {
+        throw ServiceRules.swappedTo(stored.successor());
       }
     }
 

@@ -100,19 +100,29 @@ public final class SubscriberRoutes {
   /** A change of the service that has waited for its SIM's swap goes to the new SIM. */
   private Answer change(
       Context http, SubscriberWrite body, Function<@Nullable Subscriber, Subscriber> over) {
-    List<Subscriber> inASwap = new ArrayList<>();
+    // It is read before the queue too, in which the request may outwait the whole swap.
+    List<Subscriber> inService = new ArrayList<>();
+    Consumer<@Nullable SubscriberState> note =
+        read -> {
+          if (read != null && WriteIntent.hasAService(read.subscriber())) {
+            inService.add(read.subscriber());
+          }
+        };
+    note.accept(find(imsi(http), false));
     return onStored(
         http,
         imsi(http),
         stored -> {
+          note.accept(stored);
           Subscriber sim = stored == null ? null : stored.subscriber();
-          if (sim != null && sim.status() == SimStatus.SWAPPING) {
-            inASwap.add(sim);
-          } else if (sim != null
-              && sim.status() == SimStatus.SWAPPED
-              && !inASwap.isEmpty()
-              && WriteIntent.meansTheService(over.apply(inASwap.getLast()), inASwap.getLast())) {
-            return () -> changeSuccessor(http, body, over::apply, inASwap.getLast());
+          if (sim != null && sim.status() == SimStatus.SWAPPED && !inService.isEmpty()) {
+            Subscriber old =
+                sim.withServiceOf(inService.getLast())
+                    .becoming(SimStatus.SWAPPING, sim.successor())
+                    .withKeys(sim.keys());
+            if (WriteIntent.meansTheService(body, over.apply(old))) {
+              return () -> changeSuccessor(http, body, over::apply, old);
+            }
           }
           return plan(http, body, over.apply(sim), stored);
         });

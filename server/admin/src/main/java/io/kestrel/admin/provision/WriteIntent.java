@@ -13,6 +13,7 @@ import io.kestrel.protocol.SimStatus;
 import io.kestrel.protocol.Subscriber;
 import io.kestrel.protocol.SubscriberState;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -35,10 +36,23 @@ final class WriteIntent {
     }
   }
 
-  /** Whether a write of a SIM in a swap is meant for its customer, and not for its card. */
-  static boolean meansTheService(Subscriber wanted, Subscriber swapping) {
+  static boolean hasAService(Subscriber sim) {
+    return sim.status() == SimStatus.ACTIVE || sim.status() == SimStatus.SWAPPING;
+  }
+
+  /**
+   * Whether a write of a SIM in a swap is meant for its customer, and not for its card. That goes
+   * by the fields that it gives, since an earlier write may have changed the service since.
+   */
+  static boolean meansTheService(SubscriberWrite body, Subscriber wanted) {
     return wanted.status() == SimStatus.ACTIVE
-        || (wanted.status() == SimStatus.SWAPPING && !wanted.hasServiceOf(swapping));
+        || (wanted.status() == SimStatus.SWAPPING
+            && (body.msisdn() != null
+                || body.profile() != null
+                || body.barred() != null
+                || body.staticAddresses() != null
+                || body.ims() != null
+                || !Set.of(Attribute.ICCID.field).containsAll(body.attributes().keySet())));
   }
 
   /** Such a write, for the new SIM. Only a bar, a plan and addresses can follow the service. */
