@@ -36,7 +36,7 @@ Nothing else writes a locked SIM, so the service is copied once, and the driver 
 Letting it decide was the first plan. But the caller may have given the swap up and written the old SIM since, and only the caller's agent knows when the request arrived.
 
 **Other writes wait,** and never help. In 0.8.1 a bar of the old SIM landed between the steps and made the swap copy again. Now the API makes it on the new SIM once the swap has ended.
-That was once rejected because two writes with one ETag would both win. Such a write now gets 412, which is true.
+Our first rule for that [lost a second write](bugs/second-write-in-a-swap-is-lost.md). Sending writes on was once rejected because two writes with one ETag would both win. Such a write now gets 412, which is true.
 
 **Backups.** A site that is alone mends its copy from the steps that both partitions keep. GIVE also hands over the steps by which the service came to the old SIM, so the last SIM of a chain mends the whole chain.
 
@@ -44,7 +44,7 @@ We had meant to drop the [three pauses](backup-cut.md) too, by mending every bac
 The pauses are a few lines, and the lock now enforces the last of them on everybody. So a swap is hardly quicker.
 
 **Upgrades.** The steps need level 9, and swaps get 503 until then. As a partition reaches level 9, each reservation of 0.8.1 becomes an intent with no version for the old SIM. INQUIRE then goes on if that SIM is `swapping`, and otherwise the new SIM is released.
-Until then an upgraded agent only waits for such SIMs. A restore or an import can still leave a SIM `swapping` with no intent. It is not locked, and its repeat is an ordinary swap.
+Until then an upgraded agent only waits for such SIMs, so a customer whose swap the upgrade has interrupted has no service. That is the price of one implementation. A restore or an import can still leave a SIM `swapping` with no intent. It is not locked, and its repeat is an ordinary swap.
 
 ## Numbers and addresses stay claims
 
@@ -85,6 +85,10 @@ These are from one run each, on the same crowded cores, half an hour apart. So o
 | PUT of a profile | 648 ms | 581 ms |
 | A load of 100,000 new rows | 2.8 s | 3.1 s |
 | The restore of those | 8.5 s | 6.3 s |
+
+The product lost about 380 lines, all of them with the turns. The swap is as long as it was, with about 290 lines now in the state machine.
+
+Two records of racing writes, swaps and loads under 11 faults and a resize held 6,030 writes and 624 swaps. One order explained every group's answers, if a row that "may have been stored" counts as in doubt. No cancel was missing.
 
 A bar misses the goal of two round trips. It is stored after one, and the news that the third site has it still [rides on heartbeats](round-trips-of-a-write.md).
 
