@@ -46,9 +46,7 @@ class FinalizedFolderTest {
     }
     try (var lab = OperatedLab.ofNodes(work.resolve("new"), 0)) {
       lab.closeForRestore();
-      // The stored cluster knows a follower of its own.
-      lab.ok(
-          "restore --extra-jump 0 --key", dir.resolve("deployment/authority/backup.key"), folder);
+      lab.ok("restore --key", dir.resolve("deployment/authority/backup.key"), folder);
       assertThat(imsisWithDebts(lab)).containsAll(owed);
     }
   }
