@@ -94,5 +94,5 @@ A bar misses the goal of two round trips. It is stored after one, and the news t
 
 ## The catalogue has one writer
 
-This part is not built yet. Partition 0 logs each change as an intent with the next number, on the number that the agent has read. That replaces the timed lease. The change is then pushed to the other partitions, each of which refuses a lower number, and the owner finishes one whose agent has died.
+This part is only [a draft](../experiments/catalogue-writer/README.md), so the product still has its lease. Partition 0 logs each change as an intent with the next number, on the number that the agent has read. That replaces the timed lease. The change is then pushed to the other partitions, each of which refuses a lower number, and the owner finishes one whose agent has died.
 A deletion still has two phases. Reads ask only partition 0. Copies that differ after a waiver, or that 0.8.1 has left so, are compared with partition 0 and mended by the same push.
