@@ -8,6 +8,6 @@
 
 **Cause.** A write went on to the new SIM only if it had itself read `swapping`, which one that queued at its agent never did, and only if it differed from that locked record. Otherwise it changed nothing in the swapped SIM, and succeeded.
 
-**Fix.** A write also reads its SIM before it queues. It goes on if any of its readings showed a service, and if it gives a field of the service, whatever the value. Such a row of a load is refused.
+**Fix.** A write also reads its SIM before it queues. It goes on if any of its readings showed a service, and if it gives a field of the service, whatever the value. Such a row of a load is refused. We first forgot the reading before the queue for rows.
 
 **Test.** `WritesTest.aLiftThatOutwaitsASwapReachesTheCustomerOrIsRefused`.

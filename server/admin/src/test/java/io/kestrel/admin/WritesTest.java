@@ -382,6 +382,19 @@ class WritesTest {
     assertThat(node.subscribers.get(other).barred()).isEqualTo(staysBarred);
   }
 
+  @Test
+  void norDoesARowPassThatOutwaitsItInTheQueue() throws Exception {
+    finalizeUpgrade();
+    assertThat(status("PUT", "subscribers/" + OTHER_IMSI, "{'status': 'stock'}")).isEqualTo(201);
+    try (Socket earlier = sendHead(ALICE, "{}")) {
+      var load = send("POST", BULK, row(IMSI, "'barred': false"));
+      Thread.sleep(1500); // The queue goes by the real clock.
+      endSwap();
+      sendBody(earlier, "{}");
+      assertThat(load.join().body()).contains("has been swapped");
+    }
+  }
+
   private void endSwap() {
     Subscriber next = node.subscribers.get(Digits.pack(OTHER_IMSI));
     node.store(next.withServiceOf(stored()).becoming(SimStatus.ACTIVE, Digits.NONE));

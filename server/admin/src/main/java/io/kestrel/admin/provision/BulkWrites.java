@@ -96,9 +96,10 @@ final class BulkWrites {
     /** So that a row which is sent again and again is announced once. */
     private @Nullable Change announced;
 
-    /** The SIM as an attempt has found it in a swap. */
+    /** The SIM as it was found in a swap, or before the row queued. */
     private @Nullable Subscriber swapping;
 
+    private int attempts;
     private Plan sentPlan;
 
     RowWrite(SubscriberWrite row, Subscriber fresh) {
@@ -109,10 +110,23 @@ final class BulkWrites {
 
     @Override
     public void start(Consumer<Answer> answered, BulkLoad.Turn turn) {
+      int before = attempts;
       provisioning.awaitTurn(fresh.imsi(), () -> attempt(answered, turn));
+      if (attempts == before) {
+        // It may outwait a whole swap in the queue.
+        cluster.call(new Provision.Get(fresh.imsi(), false, false)).start(this::noteService);
+      }
+    }
+
+    private void noteService(Answer read) {
+      if (read instanceof Answer.Found(SubscriberState state)
+          && WriteIntent.hasAService(state.subscriber())) {
+        swapping = state.subscriber().becoming(SimStatus.SWAPPING, state.subscriber().successor());
+      }
     }
 
     private void attempt(Consumer<Answer> answered, BulkLoad.Turn turn) {
+      attempts++;
       Consumer<Answer> done =
           answer -> {
             if (Refusal.UNKNOWN_PROFILE.matches(answer)) {
