@@ -28,8 +28,11 @@ class FinalizedFolderTest {
     List<String> owed;
     try (var lab = OperatedLab.ofNodes(dir, 0)) {
       // Five of those MMEs leave, so the cancels of the next ULRs stay owed.
-      lab.play(2, SUBSCRIBERS, 0, 6).get();
-      lab.play(1, SUBSCRIBERS, 0, 1).get();
+      // On crowded cores, one round sends too few.
+      for (int round = 0; round < 4 && imsisWithDebts(lab).size() <= 10; round++) {
+        lab.play(2, SUBSCRIBERS, 0, 6).get();
+        lab.play(1, SUBSCRIBERS, 0, 1).get();
+      }
       owed = imsisWithDebts(lab);
       assertThat(owed).hasSizeGreaterThan(10);
       Process follower = lab.follow(folder);
