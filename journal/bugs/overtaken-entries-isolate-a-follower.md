@@ -2,7 +2,7 @@
 
 **Open: the fix was undone.** No request fails, and three in 1,600 lossy runs have one that is slow.
 
-**Found by** `TakeoverTest.lossAndJitterMoveNothingAndFailNoRequest` on other seeds than its own. In 3 of 1,600 tellings, a ULR or an SRR took 626 to 696 ms, against its limit of 600.
+**Found by** `TakeoverTest.lossAndJitterFailNoRequest` on other seeds than its own. In 3 of 1,600 tellings, a ULR or an SRR took 626 to 696 ms, against its limit of 600.
 
 **Cause.** Repeated losses silenced a link for 200 ms, so the log went through the third site and came back. Later entries overtook earlier ones. The follower rejected one append, counted as behind, and announced
 that it was isolated. Its agent then gave up calls that were about to end, and asked another site over the same lossy paths.

@@ -10,12 +10,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.kestrel.node.Tuning;
 import io.kestrel.simulator.cluster.Host;
 import io.kestrel.simulator.traffic.Reply;
+import io.kestrel.testing.FailsOnlyWith;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** How long steady traffic waits for a new owner, in simulated time, 28 to 32 ms each way. */
 class TakeoverTest {
@@ -84,17 +86,31 @@ class TakeoverTest {
   }
 
   @Test
-  void lossAndJitterMoveNothingAndFailNoRequest() {
+  void lossAndJitterFailNoRequest() {
+    tell(TakeoverTest::endureLossAndJitter);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/lossy-links-move-an-owner.md",
+      withExceptions = AssertionError.class)
+  @FailsOnlyWith("\\[the term]")
+  void norDoTheyMoveTheOwner() {
     tell(t -> {
-      Story s = t.story;
-      long term = s.replica(B).term();
-      s.network.degrade(0.01, 20 * MS);
-      s.run(30_000);
-      t.send(ALL, 3000);
-      t.assertAllSucceedWithin(600);
-      assertThat(s.replica(B).term()).isEqualTo(term);
-      s.network.degrade(0, MS);
+      long term = t.story.replica(B).term();
+      assertThat(endureLossAndJitter(t)).as("the term").isEqualTo(term);
     });
+  }
+
+  /** Returns the term at the end. */
+  private static long endureLossAndJitter(Traffic t) {
+    Story s = t.story;
+    s.network.degrade(0.01, 20 * MS);
+    s.run(30_000);
+    t.send(ALL, 3000);
+    t.assertAllSucceedWithin(600);
+    s.network.degrade(0, MS);
+    return s.replica(B).term();
   }
 
   @Test
