@@ -395,6 +395,22 @@ class WritesTest {
     }
   }
 
+  @Test
+  void anOldSimWhoseSuccessorIsDeletedMeanwhileIsNotCalledUnknown() {
+    finalizeUpgrade();
+    long other = Digits.pack(OTHER_IMSI);
+    assertThat(status("PUT", "subscribers/" + OTHER_IMSI, "{'status': 'stock'}")).isEqualTo(201);
+    node.store(stored().becoming(SimStatus.SWAPPING, other));
+    node.afterAnswer =
+        request -> {
+          if (request instanceof Provision.Get && stored().status() == SimStatus.SWAPPING) {
+            endSwap();
+            node.subscribers.remove(other);
+          }
+        };
+    assertThat(status("PATCH", ALICE, "{'barred': true}")).isEqualTo(409);
+  }
+
   private void endSwap() {
     Subscriber next = node.subscribers.get(Digits.pack(OTHER_IMSI));
     node.store(next.withServiceOf(stored()).becoming(SimStatus.ACTIVE, Digits.NONE));

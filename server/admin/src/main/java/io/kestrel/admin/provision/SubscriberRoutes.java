@@ -186,7 +186,7 @@ public final class SubscriberRoutes {
       SubscriberState stored = find(imsi, fresh);
       Supplier<Answer> checked;
       try {
-        require(http, condition, stored);
+        require(http, condition, imsi, stored);
         checked = plan.apply(stored);
       } catch (ApiException refusal) {
         if (fresh) {
@@ -203,8 +203,10 @@ public final class SubscriberRoutes {
         ApiException.UNAVAILABLE, "others keep changing this subscriber: send it again");
   }
 
-  private static void require(Context http, Condition condition, @Nullable SubscriberState stored) {
-    if (stored == null && http.method() == HandlerType.PATCH) {
+  private static void require(
+      Context http, Condition condition, long imsi, @Nullable SubscriberState stored) {
+    // A missing successor is a conflict, since the SIM that was named exists.
+    if (stored == null && http.method() == HandlerType.PATCH && imsi == imsi(http)) {
       throw Refusals.explain(Refusal.USER_UNKNOWN.answer());
     }
     if (condition.holdsFor(stored == null ? null : ETags.of(stored))) {
