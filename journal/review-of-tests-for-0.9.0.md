@@ -70,3 +70,15 @@ In the run with both orders and all four alive, each pair gets exactly the messa
 | An arbiter at a fourth place, or switching hosts off through their management ports | That works while it can be reached, but is outside the three sites. Once it is lost too, the same word is needed. |
 
 So the [limit](../docs/limits.md#lost-nodes) holds for a cluster of three sites. No test plays it.
+
+## The last changes
+
+Another model read the tests that changed after 28925497, and ran none.
+
+| Test | Verdict |
+|---|---|
+| `TakeoverTest` on lossy links | Weaker: its demand that the term stays became an expected failure, which any number of takeovers met. The passing test now allows one. |
+| `LoggedIndsTest` | Slightly weaker, since a reboot had become conditional. The first case has it again. |
+| The model's `ReportOfATry` | Weaker, and open: a waiting centre's later report may hold texts or not, at any time. It should be bounded by the 70 s. Directed tests cover both outcomes. |
+| `SeparateLedgersTest` | Stricter on single files. Open: it no longer restores a folder from one ledger that its follower was given. |
+| All others | As strict, or stricter |

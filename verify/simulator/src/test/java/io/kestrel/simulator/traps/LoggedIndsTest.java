@@ -110,8 +110,9 @@ class LoggedIndsTest {
           s.run(500);
           standIn(s, A).wipe();
           s.heal();
-          if (Sqn.ind(s.succeed(s.first.fetch(Story.ALICE, A, 1)).value()) / 5
-              != Sqn.ind(held) / 5) {
+          if (!restartsAlone
+              || Sqn.ind(s.succeed(s.first.fetch(Story.ALICE, A, 1)).value()) / 5
+                  != Sqn.ind(held) / 5) {
             s.reboot(A);
             s.heal();
           }
