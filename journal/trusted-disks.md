@@ -40,7 +40,7 @@ A follower whose log ends in an earlier era takes nothing until the owner has co
 ## What it does not cover
 
 A site that was suspended, and returns as a second one dies, still waits for a waiver. The danger there is no image: the dead site may only be cut off, and would let a stand-in of the survivor recover from it alone.
-The survivor's siblings would first have to note that they must not. That is a mechanism of its own. With standbys, a single host's absence no longer leads to that case.
+The survivor's siblings would first have to note that they must not. That is a mechanism of its own. We had expected standbys to keep a single host's absence from leading there. They do not, since with three sites alive a host is given up only after 300 s. On real processes without the setting, a host that was off for 70 s as a site died left half of the attaches failing. Promoting a standby before its site is suspended would close that.
 
 ## What it showed
 

@@ -376,7 +376,10 @@ class ProvisioningTest {
     for (int race = 1; race <= 30; race++) {
       int timer = 100 * race;
       var rival = CompletableFuture.supplyAsync(() -> putsProfile(atB, timer + 1));
-      assertThat(List.of(putsProfile(api, timer), rival.join())).contains(true);
+      List<Boolean> stored = List.of(putsProfile(api, timer), rival.join());
+      JsonNode profile = atB.call("GET", "/v1/profiles/raced", null, JsonNode.class);
+      int winner = profile.path("periodicUpdateSeconds").asInt() - timer;
+      assertThat(stored.get(winner)).as("the write that stands was acknowledged").isTrue();
       assertThat(api.profiles().incomplete()).isEmpty();
     }
   }
@@ -432,7 +435,9 @@ class ProvisioningTest {
       at.call("PUT", "/v1/profiles/raced", Map.of("periodicUpdateSeconds", timer), JsonNode.class);
       return true;
     } catch (ApiException e) {
-      assertThat(e.status()).isEqualTo(ApiException.CONFLICT);
+      // A known issue: the later of two writes at different agents can pass the earlier.
+      assertThat(e.status()).isEqualTo(ApiException.UNAVAILABLE);
+      assertThat(e).hasMessageContaining("not stored, since this request was held up");
       return false;
     }
   }
