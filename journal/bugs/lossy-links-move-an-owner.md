@@ -6,6 +6,7 @@ No request fails, and no answer is wrong.
 
 **Cause,** by reading. A repair holds a connection up for about 100 ms, and a takeover needs only 90 ms of silence at one follower and 120 ms at the other. Losses on both of the owner's links at once look like its death.
 
-**Remedy,** not tried. The silence could be lengthened while a link is seen to lose packets, at the price of a slower takeover then.
+**No remedy that keeps a takeover quick.** A link that has been seen to lose packets already gets a round trip more, and [the false takeovers that we traced](overtaken-entries-isolate-a-follower.md) all came as the loss began.
+Until the repairs arrive, two first losses give the followers just what a death gives them. So only a longer wait for every dead owner would end them.
 
-**Test.** `TakeoverTest.norDoTheyMoveTheOwner` is expected to fail. It fails by chance, so a change that shifts the draws can make it pass without mending anything.
+**Test.** `TakeoverTest.norDoTheyMoveTheOwner` is expected to fail. It once waited for the two losses to meet by chance, so any change that shifted the draws could make it pass. It now begins with them.

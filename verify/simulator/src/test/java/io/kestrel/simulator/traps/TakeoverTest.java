@@ -98,6 +98,7 @@ class TakeoverTest {
     assertThat(laterTerms).as("the known bug's one telling").hasSizeLessThanOrEqualTo(1);
   }
 
+  /** The first loss on each of the owner's links comes at one moment, and takes 130 ms to mend. */
   @Test
   @ExpectedToFail(
       value = "journal/bugs/lossy-links-move-an-owner.md",
@@ -105,7 +106,11 @@ class TakeoverTest {
   @FailsOnlyWith("\\[the term]")
   void norDoTheyMoveTheOwner() {
     tell(t -> {
-      long term = t.story.replica(B).term();
+      Story s = t.story;
+      long term = s.replica(B).term();
+      SURVIVORS.forEach(site -> s.stall(s.node(A), s.node(site)));
+      s.run(130);
+      s.heal();
       assertThat(endureLossAndJitter(t)).as("the term").isEqualTo(term);
     });
   }
