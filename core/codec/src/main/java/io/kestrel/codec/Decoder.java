@@ -5,7 +5,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Optional;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -47,6 +46,15 @@ public final class Decoder {
   /** An unsigned byte. */
   public int getByte() {
     return bytes[take(1)] & 0xff;
+  }
+
+  /** Reads the next byte if it is this tag, and returns whether it was. */
+  public boolean takeIf(int tag) {
+    if (position == end || bytes[position] != (byte) tag) {
+      return false;
+    }
+    position++;
+    return true;
   }
 
   public boolean getBoolean() {
@@ -92,11 +100,10 @@ public final class Decoder {
     return getRaw(getInt());
   }
 
-  /** Like {@link #getBytes}, for bytes that messages keep repeating. Do not change the array. */
-  public byte[] getSharedBytes() {
-    int at = take(getInt());
-    if (!hasRead(at, lastShared)) {
-      lastShared = Arrays.copyOfRange(bytes, at, position);
+  /** A copy of bytes that were skipped, and that messages keep repeating. Do not change it. */
+  public byte[] shared(int start, int length) {
+    if (!Arrays.equals(bytes, start, start + length, lastShared, 0, lastShared.length)) {
+      lastShared = Arrays.copyOfRange(bytes, start, start + length);
     }
     return lastShared;
   }
@@ -159,15 +166,16 @@ public final class Decoder {
 
   /** The same for a value of any layout. */
   public <T> T getAdded(int field, Function<Decoder, T> read, T absent) {
-    int tail = position;
-    int length = seekAdded(field);
-    T value = length < 0 ? absent : read.apply(new Decoder(bytes, position, length));
-    position = tail;
-    return value;
+    T value = getAddedOrNull(field, read);
+    return value == null ? absent : value;
   }
 
   public <T> @Nullable T getAddedOrNull(int field, Function<Decoder, T> read) {
-    return getAdded(field, in -> Optional.of(read.apply(in)), Optional.<T>empty()).orElse(null);
+    int tail = position;
+    int length = seekAdded(field);
+    T value = length < 0 ? null : read.apply(new Decoder(bytes, position, length));
+    position = tail;
+    return value;
   }
 
   public void skip(int length) {

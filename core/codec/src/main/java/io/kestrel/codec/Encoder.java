@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 public final class Encoder {
   private byte[] bytes;
   private int size;
+  private int frameAt;
 
   public Encoder() {
     this(128);
@@ -128,6 +129,16 @@ public final class Encoder {
   public Encoder endSized(int at) {
     LittleEndian.INT.set(bytes, at, size - at - Integer.BYTES);
     return this;
+  }
+
+  /** Like {@link #beginSized}, for an outermost value. The encoder remembers where it began. */
+  public Encoder beginFrame() {
+    frameAt = beginSized();
+    return this;
+  }
+
+  public void endFrame() {
+    endSized(frameAt);
   }
 
   /** Writes the value behind its length, so that a reader can skip it. */

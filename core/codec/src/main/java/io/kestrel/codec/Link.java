@@ -25,7 +25,22 @@ public interface Link {
    */
   void send(Encodable message);
 
-  /** The same for a heartbeat, which may wait 2 ms to share a packet with other threads'. */
+  /**
+   * Begins a message that the caller appends to the link's own batch, with no object between.
+   * Nothing else may be sent on this link until {@link #end}.
+   */
+  default Encoder begin() {
+    return new Encoder();
+  }
+
+  /** Sends what was appended to the encoder since {@link #begin} returned it. */
+  default void end(Encoder begun) {
+    send(out -> out.putRaw(begun.array(), 0, begun.size()));
+  }
+
+  /**
+   * Like {@link #send} for a heartbeat, which may wait 2 ms to share a packet with other threads'.
+   */
   default void sendBeat(Encodable message) {
     send(message);
   }

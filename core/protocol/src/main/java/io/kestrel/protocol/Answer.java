@@ -6,6 +6,10 @@ import io.kestrel.codec.Encoder;
 import io.kestrel.codec.Endpoint;
 import io.kestrel.codec.Level;
 import io.kestrel.codec.MalformedException;
+import io.kestrel.protocol.flat.ClaimReply;
+import io.kestrel.protocol.flat.RegisteredReply;
+import io.kestrel.protocol.flat.RouteReply;
+import io.kestrel.protocol.flat.VectorsReply;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -55,25 +59,8 @@ public sealed interface Answer extends Encodable {
 
     @Override
     public void encode(Encoder out) {
-      out.putByte(3)
-          .putByte(site)
-          .putByte(ind)
-          .putLong(firstSeq)
-          .putShort(eutranBytes)
-          .putShort(utranBytes)
-          .putRaw(bytes, start, eutranBytes + utranBytes);
-    }
-
-    private static Vectors decode(Decoder in) {
-      int site = in.getByte();
-      int ind = in.getByte();
-      long firstSeq = in.getLong();
-      int eutranBytes = in.getShort();
-      int utranBytes = in.getShort();
-
-      int start = in.position();
-      in.skip(eutranBytes + utranBytes);
-      return new Vectors(in.array(), start, eutranBytes, utranBytes, site, ind, firstSeq);
+      int at = VectorsReply.put(out, site, ind, firstSeq, eutranBytes, utranBytes);
+      System.arraycopy(bytes, start, out.array(), at, eutranBytes + utranBytes);
     }
   }
 
@@ -93,7 +80,7 @@ public sealed interface Answer extends Encodable {
 
     @Override
     public void encode(Encoder out) {
-      out.putByte(4).put(subscription);
+      out.putByte(RegisteredReply.TAG).put(subscription);
     }
   }
 
@@ -106,29 +93,13 @@ public sealed interface Answer extends Encodable {
   record SmsRoute(
       long imsi, long msisdn, ServingNode mme, int absence, int mwdStatus, int mpsPriority)
       implements Answer {
-    private static final int MSISDN = 1;
-    private static final int ABSENCE = 2;
-    private static final int MPS_PRIORITY = 3;
-
     public SmsRoute(long imsi, long msisdn, ServingNode mme, int absence, int mwdStatus) {
       this(imsi, msisdn, mme, absence, mwdStatus, 0);
     }
 
-    private static SmsRoute decode(Decoder in) {
-      long imsi = in.getLong();
-      ServingNode mme = ServingNode.decode(in);
-      int mwdStatus = in.getByte();
-      int absence = (int) in.getAdded(ABSENCE, Absence.UNEXPLAINED);
-      int mpsPriority = (int) in.getAdded(MPS_PRIORITY, 0);
-      return new SmsRoute(
-          imsi, in.getAdded(MSISDN, Digits.NONE), mme, absence, mwdStatus, mpsPriority);
-    }
-
     @Override
     public void encode(Encoder out) {
-      out.putByte(5).putLong(imsi).put(mme).putByte(mwdStatus);
-      out.putAdded(MSISDN, msisdn, Digits.NONE).putAdded(ABSENCE, absence, Absence.UNEXPLAINED);
-      out.putAdded(MPS_PRIORITY, mpsPriority, 0);
+      RouteReply.put(out, imsi, msisdn, mme, absence, mwdStatus, mpsPriority);
     }
   }
 
@@ -193,7 +164,7 @@ public sealed interface Answer extends Encodable {
 
     @Override
     public void encode(Encoder out) {
-      out.putByte(7).putLong(imsi).putInt(version);
+      ClaimReply.put(out, imsi, version);
     }
   }
 
@@ -459,11 +430,11 @@ public sealed interface Answer extends Encodable {
     return switch (tag) {
       case 1 -> new Refused(in.getEnum(Refusal.values()));
       case 2 -> new Done();
-      case 3 -> Vectors.decode(in);
-      case 4 -> new Registered(Subscription.decode(in));
-      case 5 -> SmsRoute.decode(in);
+      case VectorsReply.TAG -> new VectorsReply().read(in).toAnswer(in);
+      case RegisteredReply.TAG -> new Registered(Subscription.decode(in));
+      case RouteReply.TAG -> new RouteReply().read(in).toAnswer();
       case 6 -> Absent.decode(in);
-      case 7 -> new Claim(in.getLong(), in.getInt());
+      case ClaimReply.TAG -> new ClaimReply().read(in).toAnswer();
       case 8 -> new Found(SubscriberState.decode(in));
       case 184 -> new SwapSteps(in.getAll(SwapStep::decode));
       case 185 -> Given.decode(in);

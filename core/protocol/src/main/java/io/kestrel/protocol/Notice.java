@@ -21,12 +21,30 @@ public sealed interface Notice extends Encodable {
 
     private static final int ROSTER = 1;
 
+    private static final Cancel[] SHARED = {
+      new Cancel(false, false),
+      new Cancel(false, true),
+      new Cancel(true, false),
+      new Cancel(true, true)
+    };
+
     public Cancel(boolean withdrawal, boolean reattach) {
       this(withdrawal, reattach, NO_ROSTER);
     }
 
     public Cancel(boolean withdrawal) {
       this(withdrawal, false);
+    }
+
+    /** Makes no object. */
+    public static Cancel of(boolean withdrawal, boolean reattach) {
+      return SHARED[(withdrawal ? 2 : 0) + (reattach ? 1 : 0)];
+    }
+
+    static Cancel decode(Decoder in) {
+      Cancel usual = of(in.getBoolean(), in.getBoolean());
+      int roster = (int) in.getAdded(ROSTER, NO_ROSTER);
+      return roster == NO_ROSTER ? usual : new Cancel(usual.withdrawal, usual.reattach, roster);
     }
 
     public boolean isParting() {
@@ -178,9 +196,7 @@ public sealed interface Notice extends Encodable {
   static Notice decode(Decoder in) {
     int tag = in.getByte();
     return switch (tag) {
-      case 1 ->
-          new Cancel(
-              in.getBoolean(), in.getBoolean(), (int) in.getAdded(Cancel.ROSTER, Cancel.NO_ROSTER));
+      case 1 -> Cancel.decode(in);
       case 2 -> new Update(Subscription.decode(in), in.getInt(), in.getAll(Decoder::getInt));
       case 3 ->
           new Alert(

@@ -17,6 +17,10 @@ import static io.kestrel.protocol.Operation.Repeat.HARMLESS;
 import io.kestrel.codec.Decoder;
 import io.kestrel.codec.Encoder;
 import io.kestrel.codec.MalformedException;
+import io.kestrel.protocol.flat.AirCall;
+import io.kestrel.protocol.flat.NumberCall;
+import io.kestrel.protocol.flat.SrrCall;
+import io.kestrel.protocol.flat.UlrCall;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -28,8 +32,8 @@ import org.jspecify.annotations.Nullable;
 @SuppressWarnings("ImmutableEnumChecker") // The decoders have no state.
 public enum Operation {
   // S6a
-  AIR(1, VECTORS, HARMLESS, TOLD_AT_ONCE, PLAIN, Request.Authenticate::decode),
-  ULR(2, WRITE, HARMLESS, TOLD_ONCE_IT_YIELDS, EAGER, Request.UpdateLocation::decode),
+  AIR(AirCall.TAG, VECTORS, HARMLESS, TOLD_AT_ONCE, PLAIN, Request.Authenticate::decode),
+  ULR(UlrCall.TAG, WRITE, HARMLESS, TOLD_ONCE_IT_YIELDS, EAGER, Request.UpdateLocation::decode),
   HELD_UP_ULR(23, WRITE, HARMLESS, TOLD_ONCE_IT_YIELDS, EAGER, Request.HeldUp::decode),
   PUR(3, WRITE, APPLIES_AGAIN, TOLD_AT_ONCE, PLAIN, PeerReport.Purge::decode),
   NOR(4, WRITE, APPLIES_AGAIN, TOLD_AT_ONCE, PLAIN, PeerReport.Notify::decode),
@@ -39,8 +43,9 @@ public enum Operation {
       20, WRITE, APPLIES_AGAIN, TOLD_AT_ONCE, PLAIN, Request.Retransmitted::decode),
 
   // S6c
-  SRR(5, READ, HARMLESS, TOLD_AT_ONCE, EAGER_AND_PATIENT, Request.RouteSms::decode),
-  STORING_SRR(5, WRITE, APPLIES_AGAIN, TOLD_AT_ONCE, EAGER_AND_PATIENT, Request.RouteSms::decode),
+  SRR(SrrCall.TAG, READ, HARMLESS, TOLD_AT_ONCE, EAGER_AND_PATIENT, Request.RouteSms::decode),
+  STORING_SRR(
+      SrrCall.TAG, WRITE, APPLIES_AGAIN, TOLD_AT_ONCE, EAGER_AND_PATIENT, Request.RouteSms::decode),
   RDR(6, WRITE, APPLIES_AGAIN, TOLD_AT_ONCE, PLAIN, PeerReport.ReportDelivery::decode),
 
   // Cx
@@ -73,8 +78,9 @@ public enum Operation {
   RIR(230, READ, HARMLESS, TOLD_AT_ONCE, EAGER_AND_PATIENT, ServingRequest.Locate::decode),
 
   // Numbers. A late claim or disowning only makes a rival write start again.
-  FIND_NUMBER(7, READ, HARMLESS, TOLD_AT_ONCE, PATIENT, Request.FindNumber::decode),
-  GUESS_NUMBER(7, LOCAL_READ, HARMLESS, TOLD_AT_ONCE, PLAIN, Request.FindNumber::decode),
+  FIND_NUMBER(NumberCall.TAG, READ, HARMLESS, TOLD_AT_ONCE, PATIENT, Request.FindNumber::decode),
+  GUESS_NUMBER(
+      NumberCall.TAG, LOCAL_READ, HARMLESS, TOLD_AT_ONCE, PLAIN, Request.FindNumber::decode),
   CLAIM_NUMBER(8, WRITE, HARMLESS, TOLD_AT_ONCE, PLAIN, Provision.ClaimNumber::decode),
   END_DOUBT(85, WRITE, HARMLESS, TOLD_AT_ONCE, PLAIN, Maintenance.EndDoubt::decode),
   DISOWN(9, WRITE, HARMLESS, TOLD_AT_ONCE, PLAIN, Provision.Disown::decode),

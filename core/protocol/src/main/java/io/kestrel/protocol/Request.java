@@ -3,7 +3,12 @@ package io.kestrel.protocol;
 import io.kestrel.codec.Decoder;
 import io.kestrel.codec.Encodable;
 import io.kestrel.codec.Encoder;
+import io.kestrel.codec.Invariant;
 import io.kestrel.codec.Level;
+import io.kestrel.protocol.flat.AirCall;
+import io.kestrel.protocol.flat.NumberCall;
+import io.kestrel.protocol.flat.SrrCall;
+import io.kestrel.protocol.flat.UlrCall;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -145,10 +150,6 @@ public sealed interface Request extends Encodable
     /** Of each kind. */
     public static final int MAX_VECTORS = 5;
 
-    private static final int ABROAD = 1;
-    private static final int SENDERS_NETWORK = 2;
-    private static final int EAP = 3;
-
     /** From a home network. */
     public Authenticate(
         long imsi,
@@ -232,33 +233,12 @@ public sealed interface Request extends Encodable
     }
 
     static Authenticate decode(Decoder in) {
-      return new Authenticate(
-          in.getLong(),
-          in.getLong(),
-          in.getInt(),
-          in.getByte(),
-          in.getByte(),
-          in.getBytes(),
-          (int) in.getAdded(ABROAD, ServingNode.NO_PLMN),
-          (int) in.getAdded(SENDERS_NETWORK, ServingNode.NO_PLMN),
-          in.getAddedOrNull(EAP, ServingRequest.Eap::decode));
+      return new AirCall().read(in).toRequest();
     }
 
     @Override
     public void encode(Encoder out) {
-      operation()
-          .begin(out)
-          .putLong(imsi)
-          .putLong(hostKey)
-          .putInt(visitedPlmn)
-          .putByte(eutranVectors)
-          .putByte(utranVectors)
-          .putBytes(resynchronisation)
-          .putAdded(ABROAD, abroad, ServingNode.NO_PLMN)
-          .putAdded(SENDERS_NETWORK, sendersNetwork, ServingNode.NO_PLMN);
-      if (eap != null) {
-        out.putAdded(EAP, Encoder.bytesOf(eap));
-      }
+      AirCall.put(out, this);
     }
   }
 
@@ -284,9 +264,6 @@ public sealed interface Request extends Encodable
       long device,
       long visit)
       implements Keyed, EpsChange {
-    private static final int DEVICE = 1;
-    private static final int VISIT = 2;
-
     /** As it was before level 7. */
     public UpdateLocation(
         long imsi,
@@ -393,31 +370,22 @@ public sealed interface Request extends Encodable
     }
 
     static UpdateLocation decode(Decoder in) {
-      return new UpdateLocation(
-          in.getLong(),
-          ServingNode.decode(in),
-          in.getLong(),
-          in.getLong(),
-          in.getBoolean(),
-          in.getInt(),
-          in.getShort(),
-          in.getAdded(DEVICE, Digits.NONE),
-          in.getAdded(VISIT, Visit.NONE));
+      return new UlrCall().read(in).toRequest();
     }
 
     @Override
     public void encode(Encoder out) {
-      operation()
-          .begin(out)
-          .putLong(imsi)
-          .put(mme)
-          .putLong(requestKey)
-          .putLong(connection)
-          .putBoolean(retransmitted)
-          .putInt(ratRestriction)
-          .putShort(flags)
-          .putAdded(DEVICE, device, Digits.NONE)
-          .putAdded(VISIT, visit, Visit.NONE);
+      UlrCall.put(
+          out,
+          imsi,
+          mme,
+          requestKey,
+          connection,
+          retransmitted,
+          ratRestriction,
+          flags,
+          device,
+          visit);
     }
   }
 
@@ -651,8 +619,6 @@ public sealed interface Request extends Encodable
       boolean mayStore,
       boolean ofGateway)
       implements Keyed, EpsChange {
-    private static final int OF_GATEWAY = 1;
-
     public RouteSms(long imsi, long msisdn, List<ServiceCentre> waitingCentre, boolean priority) {
       this(imsi, msisdn, waitingCentre, priority, false, false);
     }
@@ -672,25 +638,14 @@ public sealed interface Request extends Encodable
     }
 
     static RouteSms decode(Decoder in) {
-      return new RouteSms(
-          in.getLong(),
-          in.getLong(),
-          in.getAll(ServiceCentre::decode),
-          in.getBoolean(),
-          in.getBoolean(),
-          in.getAdded(OF_GATEWAY, 0) != 0);
+      return new SrrCall().read(in).toRequest();
     }
 
     @Override
     public void encode(Encoder out) {
-      operation()
-          .begin(out)
-          .putLong(imsi)
-          .putLong(msisdn)
-          .putAll(waitingCentre, out::put)
-          .putBoolean(priority)
-          .putBoolean(mayStore)
-          .putAdded(OF_GATEWAY, ofGateway ? 1 : 0, 0);
+      Invariant.check(waitingCentre.size() <= 1, "an SRR names one centre at most");
+      ServiceCentre centre = waitingCentre.isEmpty() ? null : waitingCentre.getFirst();
+      SrrCall.put(out, imsi, msisdn, centre, priority, mayStore, ofGateway);
     }
   }
 
@@ -711,12 +666,12 @@ public sealed interface Request extends Encodable
     }
 
     static FindNumber decode(Decoder in) {
-      return new FindNumber(in.getLong(), in.getBoolean());
+      return new NumberCall().read(in).toRequest();
     }
 
     @Override
     public void encode(Encoder out) {
-      operation().begin(out).putLong(msisdn).putBoolean(fresh);
+      NumberCall.put(out, msisdn, fresh);
     }
   }
 

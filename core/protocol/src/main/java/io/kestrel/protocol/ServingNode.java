@@ -18,6 +18,9 @@ public record ServingNode(Host host, long smsNumber, int features, int visitedPl
     implements Encodable {
   public static final int NO_PLMN = 0;
 
+  /** For a field that is yet to be filled. */
+  public static final ServingNode NOBODY = new ServingNode(new Host("", ""), Digits.NONE);
+
   /** It and the features lie above the number's digits, where level 6 has zeros. */
   private static final long PLMN_FOLLOWS = 1L << Digits.BITS + TariffFeatures.BITS;
 

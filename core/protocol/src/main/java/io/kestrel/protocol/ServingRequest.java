@@ -111,7 +111,7 @@ public sealed interface ServingRequest extends Request.Keyed {
       implements Encodable {
     public static final int MAX_ACCESS_NETWORK = 253;
 
-    static Eap decode(Decoder in) {
+    public static Eap decode(Decoder in) {
       return new Eap(Sender.decode(in), in.getString(), in.getBoolean(), in.getBoolean());
     }
 

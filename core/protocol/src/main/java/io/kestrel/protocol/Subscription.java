@@ -3,6 +3,7 @@ package io.kestrel.protocol;
 import io.kestrel.codec.Decoder;
 import io.kestrel.codec.Encodable;
 import io.kestrel.codec.Encoder;
+import io.kestrel.protocol.flat.RegisteredReply;
 import java.util.List;
 
 /**
@@ -20,9 +21,6 @@ public record Subscription(
     int missingFeatures,
     List<PdnGateway> gateways)
     implements Encodable {
-  /** In the byte of the missing features. No gateway is stored before level 9. */
-  private static final int HAS_GATEWAYS = 1 << 6;
-
   public Subscription(
       long msisdn,
       boolean barred,
@@ -49,32 +47,12 @@ public record Subscription(
   }
 
   public static Subscription decode(Decoder in) {
-    long msisdn = in.getLong();
-    boolean barred = in.getBoolean();
-    boolean sms = in.getBoolean();
-    byte[] profile = in.getSharedBytes();
-    List<StaticAddress> addresses = in.getAll(StaticAddress::decode);
-    int flags = in.getByte();
-    return new Subscription(
-        msisdn,
-        barred,
-        sms,
-        profile,
-        addresses,
-        flags & ~HAS_GATEWAYS,
-        (flags & HAS_GATEWAYS) == 0 ? List.of() : in.getAll(PdnGateway::decode));
+    return new RegisteredReply().read(in).toSubscription(in);
   }
 
   @Override
   public void encode(Encoder out) {
-    out.putLong(msisdn)
-        .putBoolean(barred)
-        .putBoolean(registeredForSms)
-        .putBytes(profile)
-        .putAll(staticAddresses, out::put)
-        .putByte(missingFeatures | (gateways.isEmpty() ? 0 : HAS_GATEWAYS));
-    if (!gateways.isEmpty()) {
-      out.putAll(gateways, out::put);
-    }
+    RegisteredReply.putFields(
+        out, msisdn, barred, registeredForSms, profile, staticAddresses, missingFeatures, gateways);
   }
 }

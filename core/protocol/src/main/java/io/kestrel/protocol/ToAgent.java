@@ -6,6 +6,8 @@ import io.kestrel.codec.Encoder;
 import io.kestrel.codec.Endpoint;
 import io.kestrel.codec.Link;
 import io.kestrel.codec.MalformedException;
+import io.kestrel.protocol.flat.DeliverHead;
+import io.kestrel.protocol.flat.ReplyHead;
 import org.jspecify.annotations.Nullable;
 
 /** What a shard sends on its link to an agent. */
@@ -117,23 +119,18 @@ public sealed interface ToAgent extends Encodable {
 
   /** {@code successor} is the new SIM, if the one that was asked about is in a swap. */
   record Reply(long id, Answer answer, long successor) implements ToAgent {
-    private static final int TAG = 3;
-
-    /** The answer has the lower fields. */
-    private static final int SUCCESSOR = 200;
-
     public Reply(long id, Answer answer) {
       this(id, answer, Digits.NONE);
     }
 
     /** Reads no more than the id, which is 0 if the message is no reply. */
     public static long idIn(Decoder message) {
-      return message.getByte() == TAG ? message.getLong() : 0;
+      return message.takeIf(ReplyHead.TAG) ? ReplyHead.readId(message) : 0;
     }
 
     @Override
     public void encode(Encoder out) {
-      out.putByte(TAG).putLong(id).put(answer).putAdded(SUCCESSOR, successor, Digits.NONE);
+      ReplyHead.putSuccessor(ReplyHead.put(out, id).put(answer), successor);
     }
   }
 
@@ -159,17 +156,8 @@ public sealed interface ToAgent extends Encodable {
 
     @Override
     public void encode(Encoder out) {
-      out.putByte(4)
-          .putShort(partition)
-          .putLong(copyId)
-          .putLong(connection)
-          .putLong(deadlineNanos)
-          .putLong(imsi)
-          .putBoolean(behindRelay != null);
-      if (behindRelay != null) {
-        out.put(behindRelay);
-      }
-      out.put(notice);
+      DeliverHead.put(out, partition, copyId, connection, deadlineNanos, imsi, behindRelay)
+          .put(notice);
     }
   }
 
@@ -229,17 +217,9 @@ public sealed interface ToAgent extends Encodable {
               in.getAdded(1, 0),
               new Extent(in.getAdded(2, 0), in.getAdded(3, 0)));
       case FinishSwap.TAG -> new FinishSwap(SwapIntent.decode(in));
-      case Reply.TAG ->
-          new Reply(in.getLong(), Answer.decode(in), in.getAdded(Reply.SUCCESSOR, Digits.NONE));
-      case 4 ->
-          new Deliver(
-              in.getShort(),
-              in.getLong(),
-              in.getLong(),
-              in.getLong(),
-              in.getLong(),
-              in.getBoolean() ? Host.decode(in) : null,
-              Notice.decode(in));
+      case ReplyHead.TAG ->
+          new Reply(ReplyHead.readId(in), Answer.decode(in), ReplyHead.readSuccessor(in));
+      case DeliverHead.TAG -> new DeliverHead().read(in).toMessage(Notice.decode(in));
       case 5 -> new Retired(in.getLong());
       case 20 -> new Mend(in.getShort());
       case 40 ->

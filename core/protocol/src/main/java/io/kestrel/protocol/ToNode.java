@@ -5,6 +5,8 @@ import io.kestrel.codec.Encodable;
 import io.kestrel.codec.Encoder;
 import io.kestrel.codec.Link;
 import io.kestrel.codec.MalformedException;
+import io.kestrel.protocol.flat.CallHead;
+import io.kestrel.protocol.flat.DeliveredReport;
 import java.util.List;
 
 /** What an agent sends on its link to a shard. */
@@ -80,7 +82,7 @@ public sealed interface ToNode extends Encodable {
 
     @Override
     public void encode(Encoder out) {
-      out.putByte(2).putLong(id).putLong(arrivedNanos).put(request);
+      CallHead.put(out, id, arrivedNanos).put(request);
     }
   }
 
@@ -153,11 +155,9 @@ public sealed interface ToNode extends Encodable {
 
   /** The copy of a {@link ToAgent.Deliver} has ended. */
   record Delivered(int partition, long copyId, CopyOutcome outcome) implements ToNode {
-    private static final CopyOutcome[] OUTCOMES = CopyOutcome.values();
-
     @Override
     public void encode(Encoder out) {
-      out.putByte(5).putShort(partition).putLong(copyId).putEnum(outcome);
+      DeliveredReport.put(out, partition, copyId, outcome);
     }
   }
 
@@ -197,10 +197,13 @@ public sealed interface ToNode extends Encodable {
     int tag = in.getByte();
     return switch (tag) {
       case 1 -> Heartbeat.decode(in);
-      case 2 -> new Call(in.getLong(), in.getLong(), Request.decode(in));
+      case CallHead.TAG -> {
+        CallHead head = new CallHead().read(in);
+        yield new Call(head.id, head.arrivedNanos, Request.decode(in));
+      }
       case 3 -> new Reaches(in.getLong(), in.getLong());
       case 4 -> new Disconnected(in.getLong());
-      case 5 -> new Delivered(in.getShort(), in.getLong(), in.getEnum(Delivered.OUTCOMES));
+      case DeliveredReport.TAG -> new DeliveredReport().read(in).toMessage();
       case 6 -> new Tried(in.getLong(), in.getLong(), in.getEnum(Tried.FATES), in.getLong());
       case 40 -> new Join();
       case 50 -> new KeysChanged(KeyChange.decode(in));

@@ -18,6 +18,7 @@ import io.kestrel.protocol.Subscriber;
 import io.kestrel.protocol.SubscriberState;
 import io.kestrel.protocol.ToAgent;
 import io.kestrel.protocol.ToNode;
+import io.kestrel.protocol.flat.CallHead;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.List;
@@ -106,8 +107,8 @@ class PlayedNode implements Link {
 
   @Override
   public void send(Encodable message) {
-    if (message instanceof ToNode
-        && ToNode.decode(new Decoder(Encoder.bytesOf(message))) instanceof ToNode.Call call) {
+    byte[] bytes = Encoder.bytesOf(message);
+    if (bytes[0] == CallHead.TAG && ToNode.decode(new Decoder(bytes)) instanceof ToNode.Call call) {
       calls.add(call);
       sendingNanos.add(System.nanoTime());
     }

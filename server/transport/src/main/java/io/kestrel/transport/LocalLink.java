@@ -80,6 +80,16 @@ public final class LocalLink implements Link {
   }
 
   @Override
+  public Encoder begin() {
+    return batch.beginFrame();
+  }
+
+  @Override
+  public void end(Encoder begun) {
+    begun.endFrame();
+  }
+
+  @Override
   public boolean isWritable() {
     return batch.size() + unreadBytes < SOFT_BOUND_BYTES;
   }

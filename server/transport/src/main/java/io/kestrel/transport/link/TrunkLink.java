@@ -17,6 +17,7 @@ final class TrunkLink implements Link {
   private final int number;
   private final Endpoint peer;
   private Encoder batch = new Encoder();
+  private int frameStart;
   private boolean hurried;
   private boolean closed;
 
@@ -45,16 +46,23 @@ final class TrunkLink implements Link {
 
   @Override
   public void sendBeat(Encodable message) {
-    if (closed) {
-      return;
-    }
-    if (batch.size() == 0) {
+    message.encode(begin());
+    endFrame();
+  }
+
+  @Override
+  public Encoder begin() {
+    if (batch.size() == 0 && !closed) {
       owner.flushLater(this);
     }
-    batch.putSized(message);
-    if (batch.size() >= BATCH_BYTES) {
-      flush();
-    }
+    frameStart = batch.size();
+    return batch.beginFrame();
+  }
+
+  @Override
+  public void end(Encoder begun) {
+    hurried = true;
+    endFrame();
   }
 
   @Override
@@ -101,6 +109,15 @@ final class TrunkLink implements Link {
 
   boolean isClosed() {
     return closed;
+  }
+
+  private void endFrame() {
+    batch.endFrame();
+    if (closed) {
+      batch.truncate(frameStart);
+    } else if (batch.size() >= BATCH_BYTES) {
+      flush();
+    }
   }
 
   void flush() {

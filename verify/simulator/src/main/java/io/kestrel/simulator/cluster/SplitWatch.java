@@ -14,6 +14,7 @@ import io.kestrel.protocol.Request;
 import io.kestrel.protocol.Timings;
 import io.kestrel.protocol.ToAgent;
 import io.kestrel.protocol.ToNode;
+import io.kestrel.protocol.flat.CallHead;
 import io.kestrel.simulator.world.SimProcess;
 import io.kestrel.simulator.world.World;
 import java.util.HashMap;
@@ -30,8 +31,6 @@ import java.util.function.LongToIntFunction;
  * it is cut off. Its announcements can add to the demand, and never excuse by themselves.
  */
 final class SplitWatch {
-  private static final int CALL_TAG = 2;
-
   /** Nobody deletes these, so every replica knows them. */
   private static final int FIRST_SUBSCRIBER = 2;
 
@@ -68,7 +67,7 @@ final class SplitWatch {
   }
 
   void onReceived(byte[] message, LongToIntFunction partitionOf) {
-    if (message[0] != CALL_TAG
+    if (message[0] != CallHead.TAG
         || !(ToNode.decode(new Decoder(message))
             instanceof ToNode.Call(long id, long _, Request request))) {
       return;

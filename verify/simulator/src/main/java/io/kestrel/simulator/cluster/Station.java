@@ -11,7 +11,13 @@ import io.kestrel.codec.Invariant;
 import io.kestrel.codec.Level;
 import io.kestrel.codec.Link;
 import io.kestrel.codec.Release;
+import io.kestrel.protocol.ToAgent;
+import io.kestrel.protocol.ToNode;
 import io.kestrel.protocol.Topology;
+import io.kestrel.protocol.flat.CallHead;
+import io.kestrel.protocol.flat.DeliverHead;
+import io.kestrel.protocol.flat.DeliveredReport;
+import io.kestrel.protocol.flat.ReplyHead;
 import io.kestrel.simulator.world.Loop;
 import io.kestrel.simulator.world.SimProcess;
 import io.kestrel.simulator.world.Socket;
@@ -178,8 +184,9 @@ final class Station {
         if (peerRelease.level() != Level.LATEST) {
           EarlierReader.check(self, peer, peerRelease, bytes);
         }
-        splits.onSent(message);
-        mesh.world().traceMessage(() -> socket + " " + message);
+        Encodable shown = shown(message, bytes);
+        splits.onSent(shown);
+        mesh.world().traceMessage(() -> socket + " " + shown);
         unwrittenBytes += bytes.length;
         loop.write(() -> {
           unwrittenBytes -= bytes.length;
@@ -203,6 +210,18 @@ final class Station {
       closed = true;
       splits.onClosed();
       loop.write(socket::close);
+    }
+
+    /** What passes between an agent and a shard may have been written without an object. */
+    private Encodable shown(Encodable message, byte[] bytes) {
+      if (peer.role() == Endpoint.Role.AGENT) {
+        boolean isFlat = bytes[0] == ReplyHead.TAG || bytes[0] == DeliverHead.TAG;
+        return isFlat ? ToAgent.decode(new Decoder(bytes)) : message;
+      }
+      boolean isFlat = bytes[0] == CallHead.TAG || bytes[0] == DeliveredReport.TAG;
+      return isFlat && self.role() == Endpoint.Role.AGENT && !(message instanceof ToNode)
+          ? ToNode.decode(new Decoder(bytes))
+          : message;
     }
 
     void receive(byte[] bytes) {
