@@ -78,6 +78,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [The unit of the log, and a ULR's cost in the shard](log-unit.md)
 - [The cost of a request, from socket to shard and back](cost-of-a-call.md)
 - [Where a request's time goes](where-the-time-goes.md)
+- [The main job's time, beside its limit](time-table.md)
 - [The order of a turn, and its pace](order-of-a-turn.md)
 - [Threads, and pacing their turns](threading-and-pacing.md)
 - [Tuning for the storm](tuning.md)
