@@ -21,6 +21,10 @@ public final class LittleEndian {
     return (long) LONG.get(bytes, offset);
   }
 
+  public static void putInt(byte[] bytes, int offset, int value) {
+    INT.set(bytes, offset, value);
+  }
+
   public static void putLong(byte[] bytes, int offset, long value) {
     LONG.set(bytes, offset, value);
   }

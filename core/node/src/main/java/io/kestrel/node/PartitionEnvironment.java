@@ -14,6 +14,7 @@ import io.kestrel.raft.Fitness;
 import io.kestrel.raft.Generation;
 import io.kestrel.raft.Hearing;
 import io.kestrel.raft.Position;
+import io.kestrel.raft.Tickets;
 import io.kestrel.raft.Transfers;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -282,6 +283,11 @@ final class PartitionEnvironment extends GroupCommit.Writer implements Environme
   @Override
   public Doubt doubtOfSite() {
     return doubt() == Doubt.LOST ? partition.tenure.doubtOfSite() : doubt();
+  }
+
+  @Override
+  public Tickets tickets() {
+    return shard.tickets;
   }
 
   @Override

@@ -15,6 +15,7 @@ import io.kestrel.node.notice.Backlog;
 import io.kestrel.node.procedure.VectorMaker;
 import io.kestrel.protocol.Timings;
 import io.kestrel.raft.Pace;
+import io.kestrel.raft.Tickets;
 import io.kestrel.raft.Transfers;
 import io.kestrel.state.table.Epochs;
 import io.kestrel.state.table.ShardTables;
@@ -43,6 +44,7 @@ final class Services {
   final GroupCommit log;
   final Checkpoints checkpoints;
   final Transfers transfers;
+  final Tickets tickets = new Tickets();
   final Agents agents;
   final Neighbours neighbours;
   final ClusterFiles files;

@@ -57,16 +57,11 @@ final class Applier<R> {
 
   void expectCommitted() {
     long lastIndex = Math.min(hardState.settledIndex(), appliedIndex + MOST_EXPECTED);
-    int ours = 0;
     for (long index = appliedIndex + 1; index <= lastIndex; index++) {
       Entry entry = hardState.log.get(index);
       if (entry.hasCommand()) {
         machine.expect(entry.command(command));
-        ours += proposals.isOurs(entry.proposalId()) ? 1 : 0;
       }
-    }
-    if (ours > 0) {
-      proposals.fetch(ours);
     }
   }
 

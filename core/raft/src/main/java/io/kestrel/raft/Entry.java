@@ -16,8 +16,15 @@ final class Entry implements Encodable {
   private static final int LENGTH = 17;
   private static final int COMMAND = 21;
 
-  private final byte[] bytes;
-  private final int offset;
+  private static final byte[] NOTHING = {};
+
+  private byte[] bytes;
+  private int offset;
+
+  /** Shows nothing until it is moved. */
+  Entry() {
+    this(NOTHING, 0);
+  }
 
   Entry(byte[] bytes, int offset) {
     this.bytes = bytes;
@@ -36,12 +43,26 @@ final class Entry implements Encodable {
         0);
   }
 
-  /** The entry of a proposal, which has no term as yet. It is a view of the scratch. */
-  static Entry draft(long proposalId, boolean durableCommit, Encodable command, Encoder scratch) {
-    scratch.clear();
-    return new Entry(
-        scratch.putLong(0).putLong(proposalId).putBoolean(durableCommit).putSized(command).array(),
-        0);
+  /** Leaves room for the head, which {@link #fillIn} writes once the command has followed. */
+  static Encoder draft(Encoder out) {
+    out.claim(COMMAND);
+    return out;
+  }
+
+  void fillIn(long proposalId, boolean durableCommit, int size) {
+    setTerm(0);
+    LittleEndian.putLong(bytes, offset + PROPOSAL_ID, proposalId);
+    bytes[offset + DURABLE_COMMIT] = (byte) (durableCommit ? 1 : 0);
+    LittleEndian.putInt(bytes, offset + LENGTH, size - COMMAND);
+  }
+
+  @SuppressWarnings("ReferenceEquality")
+  Entry moveTo(byte[] source, int start) {
+    if (bytes != source) {
+      bytes = source;
+    }
+    offset = start;
+    return this;
   }
 
   /** A view of the decoder's own array. */
@@ -65,6 +86,10 @@ final class Entry implements Encodable {
   }
 
   long proposalId() {
+    return proposalId(bytes, offset);
+  }
+
+  static long proposalId(byte[] bytes, int offset) {
     return LittleEndian.getLong(bytes, offset + PROPOSAL_ID);
   }
 

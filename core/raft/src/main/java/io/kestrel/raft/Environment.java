@@ -138,6 +138,9 @@ public interface Environment {
   }
 
   /** Shared by the replicas of a thread. */
+  Tickets tickets();
+
+  /** Shared by the replicas of a thread. */
   Transfers transfers();
 
   /** A later generation has this replica's place. It must be closed. */

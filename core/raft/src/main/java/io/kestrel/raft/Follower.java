@@ -128,14 +128,14 @@ final class Follower implements Standing {
     }
   }
 
-  void forward(Proposal<?> proposal) {
-    proposal.datedNanos = ownerClock.toPeer(proposal.bornNanos);
-    peers.send(ownerSite, new Message.Forward(proposal.datedNanos, proposal.entry()));
+  void forward(Ticket proposal) {
+    proposal.setDated(ownerClock.toPeer(proposal.bornNanos()));
+    peers.send(ownerSite, new Message.Forward(proposal.datedNanos(), proposal.entry()));
   }
 
   /** Whether it was dated by an append that had waited, as in a pause, and so looked too old. */
-  boolean wasMisdated(Proposal<?> proposal) {
-    return ownerClock.toPeer(proposal.bornNanos) - proposal.datedNanos > pace.heartbeatNanos();
+  boolean wasMisdated(Ticket proposal) {
+    return ownerClock.toPeer(proposal.bornNanos()) - proposal.datedNanos() > pace.heartbeatNanos();
   }
 
   void onFlushed() {

@@ -168,6 +168,17 @@ final class HardState {
     env.write(new LogRecord.Appended(index, entry));
   }
 
+  /** Appends a proposal's entry, and completes the log's copy. The draft may be sent again. */
+  void order(Entry draft, StateMachine<?> machine, long bornNanos) {
+    long index = log.lastIndex() + 1;
+    draft.setTerm(term);
+    put(index, draft);
+    draft.setTerm(0);
+    Entry entry = log.get(index);
+    entry.order(machine, bornNanos);
+    env.write(new LogRecord.Appended(index, entry));
+  }
+
   /** Takes an entry into memory alone, as a replay does. */
   void put(long index, Entry entry) {
     log.put(index, entry);

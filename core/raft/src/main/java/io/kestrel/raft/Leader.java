@@ -47,17 +47,15 @@ final class Leader implements Standing {
   }
 
   /**
-   * Completes a proposal's entry in place and appends it, or returns false to decline it. During a
-   * handover it is dropped instead: its proposer tries again when the next term opens.
+   * Appends a proposal's entry, or returns false to decline it. During a handover it is dropped
+   * instead: its proposer tries again when the next term opens.
    */
   boolean order(Entry entry, long bornNanos) {
     if (!admits(bornNanos)) {
       return false;
     }
     if (successor == null) {
-      entry.setTerm(hardState.term());
-      entry.order(applier.machine, bornNanos);
-      hardState.append(hardState.log.lastIndex() + 1, entry);
+      hardState.order(entry, applier.machine, bornNanos);
     }
     return true;
   }

@@ -1,12 +1,10 @@
 package io.kestrel.raft;
 
-import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.Iterator;
+import static io.kestrel.raft.Tickets.NONE;
+
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
-import org.jspecify.annotations.Nullable;
 
 /**
  * This replica's proposals, until the fate of each is known or its time is up.
@@ -16,21 +14,21 @@ import org.jspecify.annotations.Nullable;
 final class Proposals<R> {
   private final Environment env;
   private final Pace pace;
-  private final ArrayDeque<Proposal<R>> unsent = new ArrayDeque<>();
-  private final ArrayDeque<Proposal<R>> sent = new ArrayDeque<>();
+  private final Tickets tickets;
+  private final TicketQueue sent;
+  private final TicketQueue unsent;
 
   /** Random, so that an entry from before a restart is not taken for a new proposal. */
   private final long firstId;
 
   private long count;
 
-  /** Keeps the compiler from dropping loads whose values nobody needs. */
-  @SuppressWarnings("UnusedVariable")
-  private long fetched;
-
   Proposals(Environment env, Pace pace) {
     this.env = env;
     this.pace = pace;
+    tickets = env.tickets();
+    sent = new TicketQueue(tickets);
+    unsent = new TicketQueue(tickets);
     firstId = env.random().nextLong(1, Long.MAX_VALUE / 2);
   }
 
@@ -38,23 +36,30 @@ final class Proposals<R> {
     return unsent.isEmpty() && sent.isEmpty();
   }
 
-  void add(Proposal<R> proposal) {
+  void add(Ticket proposal, boolean durableCommit) {
     if (unsent.size() + sent.size() >= pace.windowEntries()) {
-      proposal.onFailed(false);
+      refuse(proposal, durableCommit);
     } else {
-      proposal.id = firstId + count++;
-      unsent.add(proposal);
+      proposal.completeEntry(firstId + count++, durableCommit);
+      unsent.add(proposal.number());
     }
   }
 
+  void refuse(Ticket proposal, boolean durableCommit) {
+    proposal.completeEntry(0, durableCommit);
+    fail(proposal.number(), false);
+  }
+
+  boolean hasUnsent() {
+    return !unsent.isEmpty();
+  }
+
   /** The next proposal to send, which can from now on be appended in this term alone. */
-  @Nullable Proposal<R> takeFor(long term) {
-    Proposal<R> proposal = unsent.poll();
-    if (proposal != null) {
-      proposal.term = term;
-      proposal.sentNanos = env.nowNanos();
-      sent.add(proposal);
-    }
+  Ticket takeFor(long term) {
+    int number = unsent.removeFirst();
+    sent.add(number);
+    Ticket proposal = held(number);
+    proposal.setSent(term, env.nowNanos());
     return proposal;
   }
 
@@ -62,83 +67,76 @@ final class Proposals<R> {
    * Offers a new term what earlier ones have left undecided, without waiting to learn its fate. The
    * new owner appends only what its log lacks, so no log can hold both copies.
    */
-  void carryInto(long term, Predicate<Proposal<R>> offer) {
-    for (Proposal<R> proposal : sent) {
-      if (proposal.term < term && offer.test(proposal)) {
+  void carryInto(long term, Predicate<Ticket> offer) {
+    for (int number = sent.first(); number != NONE; number = tickets.next(number)) {
+      Ticket proposal = held(number);
+      if (proposal.term() < term && offer.test(proposal)) {
         env.count(Environment.Event.PROPOSAL_CARRIED);
-        proposal.term = term;
-        proposal.sentNanos = env.nowNanos();
+        proposal.setSent(term, env.nowNanos());
       }
     }
   }
 
-  boolean isOurs(long id) {
+  private boolean isOurs(long id) {
     return id >= firstId && id < firstId + count;
   }
 
-  /** The oldest were last touched a round trip ago. The misses of this loop overlap. */
-  void fetch(int oldest) {
-    long sum = 0;
-    Iterator<Proposal<R>> each = sent.iterator();
-    for (int left = Math.min(oldest, sent.size()); left > 0; left--) {
-      Proposal<R> next = each.next();
-      sum += next.id + next.fetch();
-    }
-    fetched = sum;
-  }
-
   void onApplied(long id, R result) {
-    Proposal<R> proposal = isOurs(id) ? remove(id, 0) : null;
-    if (proposal != null) {
-      proposal.onApplied(result);
+    int number = isOurs(id) ? remove(id, 0) : NONE;
+    if (number != NONE) {
+      listener(number).onApplied(result, tickets.view(number, tickets.shown));
+      tickets.release(number);
     }
   }
 
   /** Sends again what a link may have lost. The owner orders each once. */
-  void repeatOverdue(long term, Consumer<Proposal<R>> forward) {
-    if (!sent.isEmpty() && isOverdue(sent.getFirst())) {
-      for (Proposal<R> proposal : sent) {
-        if (isOverdue(proposal)) {
-          proposal.sentNanos = env.nowNanos();
-          if (proposal.term == term) {
-            env.count(Environment.Event.FORWARD_REPEATED);
-            forward.accept(proposal);
-          }
+  void repeatOverdue(long term, Consumer<Ticket> forward) {
+    for (int number = sent.first(); number != NONE; number = tickets.next(number)) {
+      Ticket proposal = held(number);
+      if (isOverdue(proposal)) {
+        proposal.setSent(proposal.term(), env.nowNanos());
+        if (proposal.term() == term) {
+          env.count(Environment.Event.FORWARD_REPEATED);
+          forward.accept(proposal);
         }
       }
     }
   }
 
-  private boolean isOverdue(Proposal<R> proposal) {
-    return env.nowNanos() - proposal.sentNanos > pace.electionNanos() - pace.roundTripNanos();
+  boolean hasOverdue() {
+    return !sent.isEmpty() && isOverdue(held(sent.first()));
+  }
+
+  private boolean isOverdue(Ticket proposal) {
+    return env.nowNanos() - proposal.sentNanos() > pace.electionNanos() - pace.roundTripNanos();
   }
 
   /** One that deserves another try gets a new id, since the owner ignores one that it has seen. */
-  void onDeclined(long id, long term, Predicate<Proposal<R>> deservesAnotherTry) {
-    Proposal<R> proposal = remove(id, term);
-    if (proposal != null && deservesAnotherTry.test(proposal)) {
-      add(proposal);
-    } else if (proposal != null) {
-      proposal.onFailed(false);
+  void onDeclined(long id, long term, Predicate<Ticket> deservesAnotherTry) {
+    int number = remove(id, term);
+    if (number != NONE && deservesAnotherTry.test(held(number))) {
+      add(held(number), held(number).entry().durableCommit());
+    } else if (number != NONE) {
+      fail(number, false);
     }
   }
 
   /** What was sent in an earlier term and is not applied by now never will be: send it again. */
   void onTermCommitted(long term) {
-    for (Proposal<R> proposal : extract(sent, p -> p.term < term).reversed()) {
+    for (int number : sent.extract(proposal -> proposal.term() < term).reversed()) {
       env.count(Environment.Event.PROPOSAL_REPEATED);
-      unsent.addFirst(proposal);
+      unsent.addFirst(number);
     }
   }
 
   /** A state was installed, and may or may not hold what was sent. */
   void onHistorySkipped() {
-    extract(sent, _ -> true).forEach(p -> p.onFailed(true));
+    fail(sent.extract(_ -> true), true);
   }
 
   void expire() {
     // The queues are nearly in order of age, and any that is overlooked soon comes first.
-    if (isExpired(unsent.peek()) || isExpired(sent.peek())) {
+    if (beginsExpired(unsent) || beginsExpired(sent)) {
       fail(this::isExpired);
     }
   }
@@ -147,33 +145,48 @@ final class Proposals<R> {
     fail(_ -> true);
   }
 
-  private boolean isExpired(@Nullable Proposal<R> proposal) {
-    return proposal != null && env.nowNanos() - proposal.bornNanos > pace.expiryNanos();
+  private boolean beginsExpired(TicketQueue queue) {
+    return !queue.isEmpty() && isExpired(held(queue.first()));
   }
 
-  private void fail(Predicate<Proposal<R>> which) {
-    extract(unsent, which).forEach(p -> p.onFailed(false));
-    extract(sent, which).forEach(p -> p.onFailed(true));
+  private boolean isExpired(Ticket proposal) {
+    return env.nowNanos() - proposal.bornNanos() > pace.expiryNanos();
+  }
+
+  private void fail(Predicate<Ticket> which) {
+    fail(unsent.extract(which), false);
+    fail(sent.extract(which), true);
+  }
+
+  private void fail(List<Integer> numbers, boolean mayTakeEffect) {
+    numbers.forEach(number -> fail(number, mayTakeEffect));
+  }
+
+  /** It may be inside another listener's call, so it has a view of its own. */
+  private void fail(int number, boolean mayTakeEffect) {
+    listener(number).onFailed(mayTakeEffect, tickets.view(number, new Ticket()));
+    tickets.release(number);
   }
 
   /** Finds a sent proposal, which is nearly always the first. A term of 0 matches any. */
-  private @Nullable Proposal<R> remove(long id, long term) {
-    if (term == 0 && !sent.isEmpty() && sent.getFirst().id == id) {
-      return sent.remove();
-    }
-    for (Iterator<Proposal<R>> each = sent.iterator(); each.hasNext(); ) {
-      Proposal<R> proposal = each.next();
-      if (proposal.id == id && (term == 0 || proposal.term == term)) {
-        each.remove();
-        return proposal;
+  private int remove(long id, long term) {
+    for (int previous = NONE, number = sent.first(); number != NONE; ) {
+      Ticket proposal = held(number);
+      if (proposal.id() == id && (term == 0 || proposal.term() == term)) {
+        return sent.removeAfter(previous);
       }
+      previous = number;
+      number = tickets.next(number);
     }
-    return null;
+    return NONE;
   }
 
-  private List<Proposal<R>> extract(ArrayDeque<Proposal<R>> queue, Predicate<Proposal<R>> which) {
-    List<Proposal<R>> taken = new ArrayList<>(0);
-    queue.removeIf(proposal -> which.test(proposal) && taken.add(proposal));
-    return taken;
+  private Ticket held(int number) {
+    return tickets.view(number, tickets.held);
+  }
+
+  @SuppressWarnings("unchecked")
+  private ProposalListener<R> listener(int number) {
+    return (ProposalListener<R>) tickets.listener(number);
   }
 }

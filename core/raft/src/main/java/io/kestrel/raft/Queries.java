@@ -1,28 +1,21 @@
 package io.kestrel.raft;
 
-import java.util.Objects;
-import org.jspecify.annotations.Nullable;
+import static io.kestrel.raft.Tickets.NONE;
 
 /**
  * Reads that wait for one round trip. The owner and one follower that agree on the term, after a
  * read began, are a majority that no later owner can have passed by. There are no leases.
  */
 final class Queries {
-  private static final int BORN_NANOS = 0;
-  private static final int PROBE_ID = 1;
-  private static final int READ_INDEX = 2;
-  private static final int WORDS = 3;
-
   private final Environment env;
   private final Pace pace;
+  private final Tickets tickets;
 
-  // A ring of the reads, oldest first: those that are confirmed, those that are probed, the rest.
-  private @Nullable Query[] reads = new Query[4];
-  private long[] words = new long[reads.length * WORDS];
-  private long first;
-  private long firstUnconfirmed;
-  private long firstUnprobed;
-  private long end;
+  /** Oldest first: those that are confirmed, those that are probed, the rest. */
+  private final TicketQueue reads;
+
+  private int firstUnconfirmed = NONE;
+  private int firstUnprobed = NONE;
 
   /** Starts at random, so that an answer from before a restart confirms nothing. */
   private long probeId;
@@ -32,120 +25,116 @@ final class Queries {
   Queries(Environment env, Pace pace) {
     this.env = env;
     this.pace = pace;
+    tickets = env.tickets();
+    reads = new TicketQueue(tickets);
     probeId = env.random().nextLong(1, Long.MAX_VALUE / 2);
   }
 
   boolean isEmpty() {
-    return first == end;
+    return reads.isEmpty();
   }
 
-  void add(Query query, long bornNanos) {
-    if (end - first >= pace.windowEntries()) {
-      query.onDone(false);
+  void add(int number) {
+    if (reads.size() >= pace.windowEntries()) {
+      refuse(number);
       return;
     }
-    if (end - first == reads.length) {
-      resize(2 * reads.length);
-    }
-    reads[slotOf(end)] = query;
-    words[at(end++) + BORN_NANOS] = bornNanos;
+    reads.add(number);
+    firstUnconfirmed = firstUnconfirmed == NONE ? number : firstUnconfirmed;
+    firstUnprobed = firstUnprobed == NONE ? number : firstUnprobed;
+  }
+
+  /** It may be inside another listener's call, so it has a view of its own. */
+  void refuse(int number) {
+    finish(number, false, new Ticket());
   }
 
   /** Whether there are new reads, or the last probe seems lost. */
   boolean needsProbe() {
-    return firstUnprobed < end
-        || (firstUnconfirmed < end && env.nowNanos() - probeNanos > 3 * pace.roundTripNanos());
+    return firstUnprobed != NONE
+        || (firstUnconfirmed != NONE && env.nowNanos() - probeNanos > 3 * pace.roundTripNanos());
   }
 
   /** A probe for all reads so far. They must apply at least up to {@code readIndex}. */
   Message.Probe probe(long readIndex) {
     probeId++;
     probeNanos = env.nowNanos();
-    for (; firstUnprobed < end; firstUnprobed++) {
-      words[at(firstUnprobed) + PROBE_ID] = probeId;
-      words[at(firstUnprobed) + READ_INDEX] = readIndex;
+    for (; firstUnprobed != NONE; firstUnprobed = tickets.next(firstUnprobed)) {
+      Ticket read = held(firstUnprobed);
+      read.setProbeId(probeId);
+      read.setReadIndex(readIndex);
     }
     return new Message.Probe(probeId);
   }
 
   void onConfirmed(Message.Confirmed answer) {
-    while (answer.id() <= probeId
-        && firstUnconfirmed < firstUnprobed
-        && words[at(firstUnconfirmed) + PROBE_ID] <= answer.id()) {
-      int place = at(firstUnconfirmed++) + READ_INDEX;
-      words[place] = Math.max(words[place], answer.readIndex());
+    while (answer.id() <= probeId && firstUnconfirmed != firstUnprobed) {
+      Ticket read = held(firstUnconfirmed);
+      if (read.probeId() > answer.id()) {
+        return;
+      }
+      read.setReadIndex(Math.max(read.readIndex(), answer.readIndex()));
+      firstUnconfirmed = tickets.next(firstUnconfirmed);
     }
   }
 
   boolean hasConfirmed() {
-    return first < firstUnconfirmed;
+    return reads.first() != firstUnconfirmed;
   }
 
   void expectConfirmed(long settledIndex) {
-    for (long read = first; isReady(read, settledIndex); read++) {
-      Objects.requireNonNull(reads[slotOf(read)]).expect();
+    for (int read = reads.first(); isReady(read, settledIndex); read = tickets.next(read)) {
+      listener(read).expect(tickets.view(read, tickets.shown));
     }
   }
 
   void onApplied(long appliedIndex) {
-    while (isReady(first, appliedIndex)) {
-      take().onDone(true);
+    while (isReady(reads.first(), appliedIndex)) {
+      finish(take(), true, tickets.shown);
     }
   }
 
   /** The owner has changed: every read starts again. */
   void restart() {
-    firstUnconfirmed = first;
-    firstUnprobed = first;
+    firstUnconfirmed = reads.first();
+    firstUnprobed = reads.first();
   }
 
   void expire() {
     // The reads are nearly in order of age, and any that is overlooked soon comes first.
-    while (!isEmpty() && env.nowNanos() - words[at(first) + BORN_NANOS] > pace.expiryNanos()) {
-      take().onDone(false);
-    }
-    // A ring that a burst has left large would never be in the cache.
-    if (reads.length > 16 + 8 * (end - first)) {
-      resize(reads.length / 2);
+    while (!isEmpty() && env.nowNanos() - held(reads.first()).bornNanos() > pace.expiryNanos()) {
+      refuse(take());
     }
   }
 
   void failAll() {
     restart();
-    for (long last = end - 1; first <= last; ) {
-      take().onDone(false);
+    for (int left = reads.size(); left > 0 && !isEmpty(); left--) {
+      refuse(take());
     }
   }
 
-  private boolean isReady(long read, long index) {
-    return read < firstUnconfirmed && words[at(read) + READ_INDEX] <= index;
+  private boolean isReady(int read, long index) {
+    return read != firstUnconfirmed && held(read).readIndex() <= index;
   }
 
-  private Query take() {
-    Query oldest = Objects.requireNonNull(reads[slotOf(first)]);
-    reads[slotOf(first++)] = null;
-    firstUnconfirmed = Math.max(firstUnconfirmed, first);
-    firstUnprobed = Math.max(firstUnprobed, first);
+  private int take() {
+    int oldest = reads.removeFirst();
+    firstUnconfirmed = firstUnconfirmed == oldest ? reads.first() : firstUnconfirmed;
+    firstUnprobed = firstUnprobed == oldest ? reads.first() : firstUnprobed;
     return oldest;
   }
 
-  private void resize(int slots) {
-    @Nullable Query[] movedReads = new Query[slots];
-    long[] movedWords = new long[slots * WORDS];
-    for (long read = first; read < end; read++) {
-      int slot = (int) read & slots - 1;
-      movedReads[slot] = reads[slotOf(read)];
-      System.arraycopy(words, at(read), movedWords, slot * WORDS, WORDS);
-    }
-    reads = movedReads;
-    words = movedWords;
+  private void finish(int number, boolean current, Ticket view) {
+    listener(number).onDone(current, tickets.view(number, view));
+    tickets.release(number);
   }
 
-  private int slotOf(long read) {
-    return (int) read & reads.length - 1;
+  private Ticket held(int number) {
+    return tickets.view(number, tickets.held);
   }
 
-  private int at(long read) {
-    return slotOf(read) * WORDS;
+  private QueryListener listener(int number) {
+    return (QueryListener) tickets.listener(number);
   }
 }

@@ -20,6 +20,7 @@ public final class Replica<R> {
   private final Pace pace;
   private final HardState hardState;
   private final Peers peers;
+  private final Tickets tickets;
   private final Proposals<R> proposals;
   private final Queries queries;
   private final Applier<R> applier;
@@ -32,11 +33,13 @@ public final class Replica<R> {
   private final Election election;
   private final Standings<R> standings;
   private final Inbox<R> inbox;
+  private boolean refusing;
 
   /** A replica with no history, which must recover unless its disk says otherwise. */
   public Replica(int partition, int site, Pace pace, Environment env, StateMachine<R> machine) {
     this.env = env;
     this.pace = pace;
+    tickets = env.tickets();
     hardState = new HardState(env);
     peers = new Peers(partition, site, env, hardState);
     proposals = new Proposals<>(env, pace);
@@ -168,18 +171,65 @@ public final class Replica<R> {
     recovery.forgetGeneration();
   }
 
-  public void propose(Proposal<R> proposal) {
-    proposals.add(proposal);
-    dispatch();
+  /**
+   * Begins a proposal, whose command of at least one byte goes into the encoder. Nothing else may
+   * be drafted on this thread until {@link #propose}.
+   */
+  public Encoder draft() {
+    return Entry.draft(tickets.draft());
   }
 
-  public void query(Query query, long bornNanos) {
-    queries.add(query, bornNanos);
-    dispatch();
+  /** Ends the command. What follows in the encoder is the {@link Ticket#note}. */
+  public void beginNote() {
+    tickets.beginNote();
   }
 
-  /** Ends the wait of every proposal and query, when no owner can be expected. */
-  public void failAll() {
+  /**
+   * Proposes the draft.
+   *
+   * @param durableCommit whether its effect must outlast a restart at each replica that applied it
+   * @param bornNanos when its request arrived
+   */
+  public void propose(ProposalListener<R> listener, boolean durableCommit, long bornNanos) {
+    Ticket proposal = tickets.issue(listener, bornNanos, env.nowNanos());
+    if (refusing) {
+      proposals.refuse(proposal, durableCommit);
+    } else {
+      proposals.add(proposal, durableCommit);
+      dispatch();
+    }
+  }
+
+  /** Begins a read, whose {@link Ticket#note} goes into the encoder. {@link #query} ends it. */
+  public Encoder draftQuery() {
+    Encoder note = tickets.draft();
+    tickets.beginNote();
+    return note;
+  }
+
+  public void query(QueryListener listener, long bornNanos) {
+    int read = tickets.issue(listener, bornNanos, env.nowNanos()).number();
+    if (refusing) {
+      queries.refuse(read);
+    } else {
+      queries.add(read);
+      dispatch();
+    }
+  }
+
+  /** While no owner can be expected, every proposal and query fails at once. */
+  public void setRefusing(boolean refuse) {
+    refusing = refuse;
+    if (refuse && !isIdle()) {
+      failAll();
+    }
+  }
+
+  public boolean isRefusing() {
+    return refusing;
+  }
+
+  private void failAll() {
     proposals.failAll();
     queries.failAll();
   }
@@ -252,7 +302,9 @@ public final class Replica<R> {
           silence.tellOwner(follower.ownerSite);
         }
         // Until this term is committed, a carried proposal may have a copy in an earlier one.
-        if (owner() != NO_OWNER && applier.appliedTerm() == hardState.term()) {
+        if (proposals.hasOverdue()
+            && owner() != NO_OWNER
+            && applier.appliedTerm() == hardState.term()) {
           proposals.repeatOverdue(hardState.term(), follower::forward);
         }
       }
@@ -485,12 +537,13 @@ public final class Replica<R> {
       return;
     }
     long term = hardState.term();
-    for (Proposal<R> next = proposals.takeFor(term); next != null; next = proposals.takeFor(term)) {
+    while (proposals.hasUnsent()) {
+      Ticket next = proposals.takeFor(term);
       if (standings.current() instanceof Follower follower) {
         follower.forward(next);
       } else if (standings.current() instanceof Leader leader
-          && !leader.order(next.entry(), next.bornNanos)) {
-        proposals.onDeclined(next.id, term, _ -> false);
+          && !leader.order(next.entry(), next.bornNanos())) {
+        proposals.onDeclined(next.id(), term, _ -> false);
       }
     }
     if (queries.needsProbe()) {

@@ -88,8 +88,8 @@ final class Standings<R> {
       proposals.carryInto(
           hardState.term(),
           proposal ->
-              leader.canAdopt(proposal.id, proposal.bornNanos, applier.appliedIndex())
-                  && leader.order(proposal.entry(), proposal.bornNanos));
+              leader.canAdopt(proposal.id(), proposal.bornNanos(), applier.appliedIndex())
+                  && leader.order(proposal.entry(), proposal.bornNanos()));
     } else if (hardState.term() > term) {
       forgetOwner(Standing.LOOKING);
     }
@@ -129,7 +129,7 @@ final class Standings<R> {
     proposals.carryInto(
         hardState.term(),
         proposal -> {
-          long bornNanos = takeover.otherClock.toPeer(proposal.bornNanos);
+          long bornNanos = takeover.otherClock.toPeer(proposal.bornNanos());
           peers.send(
               site, new Message.Carried(applier.appliedIndex(), bornNanos, proposal.entry()));
           return true;

@@ -25,7 +25,7 @@ class ReplicaTest {
       trio.run(200 * MS);
       long start = trio.now();
       long[] took = {0};
-      trio.sites[site].replica.query(current -> took[0] = current ? trio.now() - start : -1, start);
+      trio.sites[site].query(current -> took[0] = current ? trio.now() - start : -1, start);
       trio.run(200 * MS);
       assertThat(fate.tookNanos).isBetween(ROUND_TRIP, ROUND_TRIP + 4 * MS);
       assertThat(took[0]).isEqualTo(ROUND_TRIP);
@@ -130,7 +130,7 @@ class ReplicaTest {
       } else if (dice < 30 && !here.replica.isRecovering()) {
         List<Long> acknowledged =
             fates.stream().filter(fate -> fate.applied).map(fate -> fate.value).toList();
-        here.replica.query(
+        here.query(
             current ->
                 assertThat(!current || new HashSet<>(here.values).containsAll(acknowledged))
                     .isTrue(),

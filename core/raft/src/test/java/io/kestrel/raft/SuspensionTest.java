@@ -124,8 +124,8 @@ class SuspensionTest {
     trio.cutOff[B] = true;
     List<Boolean> confirmed = new ArrayList<>();
     Trio.Fate fate = trio.propose(C);
-    replica(A).query(confirmed::add, trio.now());
-    replica(C).query(confirmed::add, trio.now());
+    trio.sites[A].query(confirmed::add, trio.now());
+    trio.sites[C].query(confirmed::add, trio.now());
     trio.run(5000 * MS);
     assertThat(fate.applied).isFalse();
     assertThat(trio.sites[C].values).isEmpty();

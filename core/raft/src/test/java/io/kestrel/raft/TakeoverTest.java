@@ -63,7 +63,7 @@ class TakeoverTest {
       } else if (dice < 60 && !here.replica.isRecovering()) {
         List<Long> acknowledged =
             fates.stream().filter(fate -> fate.applied).map(fate -> fate.value).toList();
-        here.replica.query(
+        here.query(
             current ->
                 assertThat(!current || new HashSet<>(here.values).containsAll(acknowledged))
                     .isTrue(),

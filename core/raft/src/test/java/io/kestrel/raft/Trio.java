@@ -18,6 +18,7 @@ import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.Random;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
@@ -140,7 +141,7 @@ final class Trio {
   /** Whether a query is answered as current within two seconds. */
   boolean confirms(int site) {
     boolean[] confirmed = {false};
-    sites[site].replica.query(current -> confirmed[0] = current, now);
+    sites[site].query(current -> confirmed[0] = current, now);
     run(2000 * MS);
     return confirmed[0];
   }
@@ -155,24 +156,22 @@ final class Trio {
   Fate propose(int site) {
     Fate fate = new Fate(++lastValue);
     long start = now;
+    sites[site].replica.draft().putLong(fate.value).putRaw(new byte[paddingBytes], 0, paddingBytes);
     sites[site].replica.propose(
-        new Proposal<>(false, now, new Encoder()) {
+        new ProposalListener<>() {
           @Override
-          public void encode(Encoder out) {
-            out.putLong(fate.value).putRaw(new byte[paddingBytes], 0, paddingBytes);
-          }
-
-          @Override
-          protected void onApplied(Long result) {
+          public void onApplied(Long result, Ticket ticket) {
             fate.applied = true;
             fate.tookNanos = now - start;
           }
 
           @Override
-          protected void onFailed(boolean mayTakeEffect) {
+          public void onFailed(boolean mayTakeEffect, Ticket ticket) {
             fate.refused = !mayTakeEffect;
           }
-        });
+        },
+        false,
+        now);
     return fate;
   }
 
@@ -201,6 +200,7 @@ final class Trio {
 
     private final List<byte[]> open = new ArrayList<>();
     private final Transfers transfers = new Transfers(pace);
+    private final Tickets tickets = new Tickets();
     private boolean saving;
     private boolean wanted;
     private boolean flushing;
@@ -217,6 +217,11 @@ final class Trio {
       disk.forEach(this::replay);
       replica.start(vouched ? Start.VOUCHED : Start.REBOOTED);
       later(0, this::tick);
+    }
+
+    void query(Consumer<Boolean> done, long bornNanos) {
+      replica.draftQuery();
+      replica.query((current, _) -> done.accept(current), bornNanos);
     }
 
     private void replay(byte[] record) {
@@ -249,23 +254,21 @@ final class Trio {
       transfers.proceed(now);
       if (replica.isRecovering() && !finishing && replica.owner() != Replica.NO_OWNER) {
         finishing = true;
+        replica.draft().putLong(0);
         replica.propose(
-            new Proposal<>(true, now, new Encoder()) {
+            new ProposalListener<>() {
               @Override
-              public void encode(Encoder out) {
-                out.putLong(0);
-              }
-
-              @Override
-              protected void onApplied(Long result) {
+              public void onApplied(Long result, Ticket ticket) {
                 replica.finishRecovery();
               }
 
               @Override
-              protected void onFailed(boolean mayTakeEffect) {
+              public void onFailed(boolean mayTakeEffect, Ticket ticket) {
                 finishing = false;
               }
-            });
+            },
+            true,
+            now);
       }
       later(10 * MS, this::tick);
     }
@@ -494,6 +497,11 @@ final class Trio {
 
     @Override
     public void onStaleSource(int source) {}
+
+    @Override
+    public Tickets tickets() {
+      return tickets;
+    }
 
     @Override
     public Transfers transfers() {

@@ -134,11 +134,6 @@ final class LocationUpdates {
     }
 
     @Override
-    protected long fetch() {
-      return submittedNanos + request.imsi() + request.flags() + (reply instanceof Record ? 1 : 0);
-    }
-
-    @Override
     long imsi() {
       return request.imsi();
     }

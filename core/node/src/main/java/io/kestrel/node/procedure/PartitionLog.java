@@ -5,12 +5,12 @@ import io.kestrel.codec.Level;
 import io.kestrel.node.context.Context;
 import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.ImsRequest;
-import io.kestrel.protocol.Refusal;
-import io.kestrel.raft.Query;
 import io.kestrel.raft.Replica;
+import io.kestrel.state.Entries;
 import io.kestrel.state.PartitionMachine;
 import io.kestrel.state.PartitionState;
 import io.kestrel.state.entry.Command;
+import io.kestrel.state.entry.EntryTimes;
 import io.kestrel.state.ims.ImsPart;
 import io.kestrel.state.table.ShardTables;
 import java.util.function.Consumer;
@@ -27,7 +27,6 @@ public final class PartitionLog {
   /** Until when a replica that was given up beside a suspended site may still have its lease. */
   private long formerLeaseNanos = Long.MIN_VALUE;
 
-  private boolean refusing = true;
   private boolean betterElsewhere;
   private boolean everCurrent;
   private boolean refreshing;
@@ -44,6 +43,7 @@ public final class PartitionLog {
     this.context = context;
     this.replica = replica;
     this.machine = machine;
+    replica.setRefusing(true);
   }
 
   /** The local copy, which may be stale. */
@@ -68,7 +68,7 @@ public final class PartitionLog {
     if (replica.suspendedSites() != 0) {
       formerLeaseNanos = context.nowNanos() + context.timings.keyLeaseNanos();
     }
-    if (!refreshing && !refusing && stalenessNanos() > withinNanos) {
+    if (!refreshing && !replica.isRefusing() && stalenessNanos() > withinNanos) {
       refreshing = true;
       query(context.nowNanos(), _ -> refreshing = false);
     }
@@ -129,10 +129,7 @@ public final class PartitionLog {
 
   /** While no owner can be expected, everything that needs one fails at once. */
   public void setRefusing(boolean refuse) {
-    refusing = refuse;
-    if (refuse && !replica.isIdle()) {
-      replica.failAll();
-    }
+    replica.setRefusing(refuse);
   }
 
   public void setBetterElsewhere(boolean better) {
@@ -161,35 +158,53 @@ public final class PartitionLog {
    * @param sentIndex even as a retransmission, it was sent after this entry
    */
   public void submit(Submission submission, long arrivalIndex, long sentIndex) {
-    if (refusing) {
-      submission.onResult(Refusal.BUSY.answer());
-      return;
-    }
-    submission.arrivalIndex = arrivalIndex;
-    // An owner that has lately started cannot tell what is old.
-    submission.sentIndex = Math.max(sentIndex, timeline.retransmissionIndex());
-    submission.onAsked(context.nowNanos());
-    replica.propose(submission);
+    Entries.write(submission.command(), context.level(), draft(arrivalIndex, sentIndex));
+    propose(submission, submission.durableCommit, submission.bornNanos);
   }
 
-  public void query(long bornNanos, Query query) {
+  /**
+   * Begins a proposal that needs no object of its own. Write its command to the encoder, then
+   * perhaps {@link #beginNote} and a note, and call {@link #propose}.
+   */
+  public Encoder draft(long arrivalIndex, long sentIndex) {
+    // An owner that has lately started cannot tell what is old.
+    return EntryTimes.reserve(
+        replica.draft(), arrivalIndex, Math.max(sentIndex, timeline.retransmissionIndex()));
+  }
+
+  /** Ends the draft's command. What follows comes back with the result, and stays here. */
+  public void beginNote() {
+    replica.beginNote();
+  }
+
+  public void propose(Proposer proposer, boolean durableCommit, long bornNanos) {
+    replica.propose(proposer, durableCommit, bornNanos);
+  }
+
+  public void query(long bornNanos, Consumer<Boolean> done) {
     read(
         bornNanos,
         new Read(this) {
           @Override
           protected void onResult(boolean current) {
-            query.onDone(current);
+            done.accept(current);
           }
         });
   }
 
   public void read(long bornNanos, Read read) {
-    if (refusing) {
-      read.onResult(false);
-    } else {
-      read.askedNanos = context.nowNanos();
-      replica.query(read, bornNanos);
-    }
+    draftRead();
+    read(read, bornNanos);
+  }
+
+  /** Begins a read that needs no object of its own. The encoder takes its note. */
+  public Encoder draftRead() {
+    return replica.draftQuery();
+  }
+
+  /** Ends {@link #draftRead}. */
+  public void read(Reader reader, long bornNanos) {
+    replica.query(reader, bornNanos);
   }
 
   /** Has what an SRR reads fetched with the rows of the next entries. */
@@ -232,10 +247,6 @@ public final class PartitionLog {
   /** The level at which this replica writes its commands. */
   Level level() {
     return context.level();
-  }
-
-  Encoder scratch() {
-    return tables.scratch;
   }
 
   /** A command of ours has just been applied. */

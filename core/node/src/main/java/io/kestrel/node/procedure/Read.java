@@ -1,24 +1,26 @@
 package io.kestrel.node.procedure;
 
-import io.kestrel.raft.Query;
+import io.kestrel.raft.Ticket;
 
-/** The one record of a read that waits for a partition's state to be current. */
-public abstract class Read implements Query {
-  private final PartitionLog log;
-  long askedNanos;
-
+/** A reader of one request, which keeps it as an object. */
+public abstract class Read extends Reader {
   protected Read(PartitionLog log) {
-    this.log = log;
+    super(log);
   }
 
   /** Either the state may be read now, or the owner was not reached in time. */
   protected abstract void onResult(boolean current);
 
   @Override
-  public final void onDone(boolean current) {
-    if (current) {
-      log.wasCurrentAt(askedNanos);
-    }
+  protected final void onResult(boolean current, Ticket ticket) {
     onResult(current);
+  }
+
+  /** Has the rows that it will read fetched. */
+  public void expect() {}
+
+  @Override
+  public final void expect(Ticket ticket) {
+    expect();
   }
 }

@@ -1,28 +1,27 @@
 package io.kestrel.node.procedure;
 
-import io.kestrel.codec.Encoder;
 import io.kestrel.protocol.Answer;
-import io.kestrel.protocol.Refusal;
-import io.kestrel.raft.Proposal;
-import io.kestrel.state.Entries;
+import io.kestrel.raft.Ticket;
 import io.kestrel.state.entry.Command;
-import io.kestrel.state.entry.EntryTimes;
 
-/** The one record of a command on its way through a partition's log. */
-public abstract class Submission extends Proposal<Answer> {
-  final PartitionLog log;
-  long arrivalIndex;
-  long sentIndex;
+/** A proposer of one request, which keeps it as an object. */
+public abstract class Submission extends Proposer {
+  final boolean durableCommit;
+  final long bornNanos;
+
+  /** When it was last submitted. */
   long askedNanos;
+
   private boolean asked;
   private long firstAskedNanos;
 
   protected Submission(PartitionLog log, boolean durableCommit, long bornNanos) {
-    super(durableCommit, bornNanos, log.scratch());
-    this.log = log;
+    super(log);
+    this.durableCommit = durableCommit;
+    this.bornNanos = bornNanos;
   }
 
-  /** The same each time, until there is a result. */
+  /** It is asked for at each submission. */
   protected abstract Command command();
 
   /**
@@ -31,25 +30,21 @@ public abstract class Submission extends Proposal<Answer> {
    */
   protected abstract void onResult(Answer result);
 
-  final void onAsked(long nowNanos) {
-    askedNanos = nowNanos;
-    firstAskedNanos = asked ? firstAskedNanos : nowNanos;
+  @Override
+  protected final void onResult(Answer result, Ticket ticket) {
+    askedNanos = ticket.askedNanos();
+    wasFirstAskedAt(askedNanos);
+    onResult(result);
+  }
+
+  /** For a request that another proposer has tried. Only the first call counts. */
+  public final void wasFirstAskedAt(long nanos) {
+    firstAskedNanos = asked ? firstAskedNanos : nanos;
     asked = true;
   }
 
   @Override
-  public final void encode(Encoder out) {
-    Entries.write(command(), log.level(), EntryTimes.reserve(out, arrivalIndex, sentIndex));
-  }
-
-  @Override
-  protected final void onApplied(Answer result) {
-    log.onApplied(firstAskedNanos, askedNanos);
-    onResult(result);
-  }
-
-  @Override
-  protected final void onFailed(boolean mayTakeEffect) {
-    onResult((mayTakeEffect ? Refusal.FATE_UNKNOWN : Refusal.BUSY).answer());
+  final long firstAskedNanos(Ticket ticket) {
+    return asked ? firstAskedNanos : ticket.askedNanos();
   }
 }

@@ -1,6 +1,5 @@
 package io.kestrel.state.table;
 
-import io.kestrel.codec.Encoder;
 import io.kestrel.protocol.ServingNode;
 import io.kestrel.state.tariff.Tariffs;
 import io.kestrel.store.Lookahead;
@@ -17,7 +16,6 @@ public final class ShardTables {
   public final Memory memory;
   public final PeerKeys mmeKeys = new PeerKeys();
   public final Tariffs tariffs = new Tariffs();
-  public final Encoder scratch = new Encoder();
   public final Epochs.Rules rules;
 
   /** Set it before any partition is made. */
