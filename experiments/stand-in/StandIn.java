@@ -43,7 +43,8 @@ public class StandIn implements Runnable {
   final TestSubscribers rule = new TestSubscribers(1);
   final MessageWriter out = new MessageWriter();
   final Message message = new Message();
-  final byte[] vector = new byte[Vector.BYTES];
+  final byte[] vectors = new byte[5 * Vector.BYTES];
+  final Envelope envelope = new Envelope();
   final byte[] profile = new MessageWriter().putInt32(Avp.VENDOR_ID, 0).putInt32(Avp.VENDOR_ID, 0).putInt32(Avp.VENDOR_ID, 0)
       .beginGroup(Avp.APN_CONFIGURATION_PROFILE).putOctets(Avp.PRODUCT_NAME, new byte[300]).endGroup().toBytes();
   record Late(long due, Link link, byte[] bytes) {}
@@ -153,7 +154,7 @@ public class StandIn implements Runnable {
   }
 
   void answer(Link link) {
-    var envelope = new Envelope().open(message);
+    envelope.open(message);
     AvpReader avps = message.avps();
     avps.next();
     envelope.keep(avps);
@@ -164,7 +165,7 @@ public class StandIn implements Runnable {
       return;
     }
     boolean query = command == Command.SEND_ROUTING_INFO_FOR_SM;
-    int subscriber = Integer.parseInt(query ? avps.require(Avp.MSISDN).tbcd().substring(3) : avps.require(Avp.USER_NAME).text().substring(5));
+    int subscriber = query ? Integer.parseInt(avps.require(Avp.MSISDN).tbcd().substring(3)) : subscriber(avps.require(Avp.USER_NAME));
     int row = 3 * (subscriber - range.first());
     int serving = (int) (rows[row] & 255) - 1;
     envelope.beginAnswer(out, query && serving < 0 ? Result.ABSENT_USER : Result.SUCCESS)
@@ -174,10 +175,11 @@ public class StandIn implements Runnable {
       int ind = 10 * link.site + ind(row + link.site, link.number + 1);
       centre.setKeys(rule.keys(subscriber));
       out.beginGroup(Avp.AUTHENTICATION_INFO);
-      for (int i = 0; i < count; i++) {
-        centre.eutranVector(Sqn.of((rows[row] += 256) >> 8, ind), 0, TestSubscribers.PLMN, vector, 0);
-        out.beginGroup(Avp.E_UTRAN_VECTOR).putInt32(Avp.ITEM_NUMBER, i + 1).putOctets(Avp.RAND, vector, 0, 16).putOctets(Avp.XRES, vector, Vector.XRES, 8)
-            .putOctets(Avp.AUTN, vector, Vector.AUTN, 16).putOctets(Avp.KASME, vector, Vector.KEYS, 32).endGroup();
+      centre.eutranVectors(Sqn.of((rows[row] >> 8) + 1, ind), count, 0, TestSubscribers.PLMN, vectors, 0);
+      rows[row] += 256L * count;
+      for (int i = 0, at = 0; i < count; i++, at += Vector.BYTES) {
+        out.beginGroup(Avp.E_UTRAN_VECTOR).putInt32(Avp.ITEM_NUMBER, i + 1).putOctets(Avp.RAND, vectors, at, 16).putOctets(Avp.XRES, vectors, at + Vector.XRES, 8)
+            .putOctets(Avp.AUTN, vectors, at + Vector.AUTN, 16).putOctets(Avp.KASME, vectors, at + Vector.KEYS, 32).endGroup();
       }
       link.out.put(out.endGroup().end().array(), 0, out.length());
     } else if (query) {
@@ -200,6 +202,12 @@ public class StandIn implements Runnable {
   }
 
   final int[] used = new int[MMES];
+
+  static int subscriber(AvpReader imsi) {
+    int number = 0;
+    for (int i = 5; i < 15; i++) number = 10 * number + imsi.array()[imsi.dataOffset() + i] - '0';
+    return number;
+  }
 
   /** The MME's IND, or else a free one, or else the one least recently used. */
   int ind(int at, int mme) {

@@ -154,9 +154,9 @@ public final class Checker implements Consumer<Event> {
     return fetches.prefetch(subscribers, count);
   }
 
-  /** The same for the vectors that they have had. */
-  public long prefetchVectors(int[] subscribers, int count) {
-    return vectors.prefetch(subscribers, count);
+  /** The same for the vectors that they have had from these sites. */
+  public long prefetchVectors(int[] subscribers, int[] sites, int count) {
+    return vectors.prefetch(subscribers, sites, count);
   }
 
   /**

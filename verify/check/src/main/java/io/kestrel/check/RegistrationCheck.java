@@ -5,7 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.kestrel.check.Event.Sent;
 import java.util.BitSet;
 import java.util.List;
-import java.util.OptionalLong;
+import org.agrona.collections.LongArrayList;
 import org.agrona.collections.LongHashSet;
 
 /** Checks each subscriber's existence and serving MME, and the cancels that follow from them. */
@@ -18,10 +18,13 @@ final class RegistrationCheck {
   private final LongHashSet existenceReads = new LongHashSet();
   private final RecentPurges purges;
   private final BitSet anyOrder = new BitSet();
-  private long stalledNanos;
+
+  /** How long the clients had been stalled in all, at the start and after each stall. */
+  private final LongArrayList stalledNanos = new LongArrayList();
 
   RegistrationCheck(Conditions conditions, SerialMap<Sent> open, Findings findings) {
     this.open = open;
+    stalledNanos.addLong(0);
     this.conditions = conditions;
     this.findings = findings;
     purges = new RecentPurges(conditions.stragglerNanos());
@@ -43,9 +46,9 @@ final class RegistrationCheck {
    * they end or another begins, which gives the same state, and keeps no objects meanwhile.
    */
   void onSent(Sent sent) {
-    if (!mayDefer(sent) || !table.defer(sent)) {
+    if (!mayDefer(sent) || !table.defer(sent, stalls())) {
       Registration state = state(sent);
-      begin(state, sent);
+      begin(state, sent, stalls());
       table.put(sent.subject(), state);
     }
   }
@@ -111,8 +114,7 @@ final class RegistrationCheck {
   }
 
   void onStalled(long forNanos) {
-    applyDeferred();
-    stalledNanos += forNanos;
+    stalledNanos.addLong(stalledNanos.getLong(stalls()) + forNanos);
   }
 
   /** It changes beliefs alone, so a deferred call may stay so. */
@@ -238,9 +240,14 @@ final class RegistrationCheck {
     }
   }
 
-  private void begin(Registration state, Sent sent) {
+  private int stalls() {
+    return stalledNanos.size() - 1;
+  }
+
+  private void begin(Registration state, Sent sent, int stallsBefore) {
     switch (sent.procedure()) {
-      case REGISTER -> state.register.beginWrite(sent, sent.party(), stalledNanos);
+      case REGISTER ->
+          state.register.beginWrite(sent, sent.party(), stalledNanos.getLong(stallsBefore));
       case PURGE -> {
         state.forget(sent.party());
         purges.onSent(sent);
@@ -258,10 +265,10 @@ final class RegistrationCheck {
   /** The whole state of this call's subscriber, which must be put back. */
   private Registration state(Sent sent) {
     Registration state = table.get(sent.subject());
-    OptionalLong deferred = table.takeDeferred(sent.subject());
-    if (deferred.isPresent()) {
-      long call = deferred.getAsLong();
-      begin(state, call == sent.call() ? sent : requireNonNull(open.get(call)));
+    if (table.hasDeferred(sent.subject())) {
+      int stallsBefore = table.stallsBeforeDeferred(sent.subject());
+      long call = table.takeDeferred(sent.subject());
+      begin(state, call == sent.call() ? sent : requireNonNull(open.get(call)), stallsBefore);
     }
     return state;
   }

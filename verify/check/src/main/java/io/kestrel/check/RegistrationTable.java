@@ -3,7 +3,6 @@ package io.kestrel.check;
 import io.kestrel.check.Event.Sent;
 import java.util.ArrayDeque;
 import java.util.Map;
-import java.util.OptionalLong;
 import org.agrona.collections.Int2ObjectHashMap;
 
 /**
@@ -13,12 +12,17 @@ import org.agrona.collections.Int2ObjectHashMap;
 final class RegistrationTable {
   private static final long UNSETTLED = 0;
   private static final long HAS_CALL = 1L << 63;
+  private static final int STALLS_SHIFT = 36;
+  private static final long OF_CALL = -1L << STALLS_SHIFT;
   private static final int MOST_SPARES = 4096;
 
   private final Range subscribers;
   private final long stragglerNanos;
 
-  /** The word and then the call, for each subscriber. */
+  /**
+   * The word and then the call, for each subscriber. With a call, the word's high bits have {@link
+   * #HAS_CALL} and the number of stalls that came before it.
+   */
   private final Words rows;
 
   private final Int2ObjectHashMap<Registration> unsettled = new Int2ObjectHashMap<>();
@@ -43,7 +47,7 @@ final class RegistrationTable {
 
   /** 0 if the subscriber is not settled. */
   long word(int subscriber) {
-    return rows.get(row(subscriber)) & ~HAS_CALL;
+    return rows.get(row(subscriber)) & ~OF_CALL;
   }
 
   Map<Integer, Registration> unsettled() {
@@ -51,26 +55,30 @@ final class RegistrationTable {
   }
 
   /** Notes a call beside the word, unless the subscriber is unsettled or has one already. */
-  boolean defer(Sent sent) {
+  boolean defer(Sent sent, int stalls) {
     long row = row(sent.subject());
     long word = rows.get(row);
     if (word == UNSETTLED || (word & HAS_CALL) != 0) {
       return false;
     }
-    rows.set(row, word | HAS_CALL);
+    rows.set(row, word | HAS_CALL | (long) stalls << STALLS_SHIFT);
     rows.set(row + 1, sent.call());
     return true;
   }
 
-  /** Removes the call that was noted, if there is one. */
-  OptionalLong takeDeferred(int subscriber) {
+  boolean hasDeferred(int subscriber) {
+    return (rows.get(row(subscriber)) & HAS_CALL) != 0;
+  }
+
+  int stallsBeforeDeferred(int subscriber) {
+    return (int) ((rows.get(row(subscriber)) & ~HAS_CALL) >>> STALLS_SHIFT);
+  }
+
+  /** Removes the call that was noted, and returns its id. */
+  long takeDeferred(int subscriber) {
     long row = row(subscriber);
-    long word = rows.get(row);
-    if ((word & HAS_CALL) == 0) {
-      return OptionalLong.empty();
-    }
-    rows.set(row, word & ~HAS_CALL);
-    return OptionalLong.of(rows.get(row + 1));
+    rows.set(row, rows.get(row) & ~OF_CALL);
+    return rows.get(row + 1);
   }
 
   /** The state, without any deferred call. Changes count once it is {@link #put} back. */
@@ -89,7 +97,7 @@ final class RegistrationTable {
     long row = row(subscriber);
     long before = rows.get(row);
     long word = state.pack();
-    rows.set(row, word | before & HAS_CALL);
+    rows.set(row, word | before & OF_CALL);
     if (word == UNSETTLED) {
       unsettled.put(subscriber, state);
       return;

@@ -28,6 +28,7 @@ public final class Sims {
   private final Kasme kasme = new Kasme();
   private final byte[] keys = new byte[Kasme.BYTES];
   private int keyedSubscriber = -1;
+  private long highestSeqOfAll;
 
   public Sims(Range subscribers, long seed, long ageLimit) {
     this(subscribers, seed, ageLimit, _ -> {});
@@ -51,6 +52,13 @@ public final class Sims {
    */
   public long verify(int subscriber, int visitedPlmn, byte[] vector, int offset) {
     return verify(subscriber, true, visitedPlmn, vector, offset);
+  }
+
+  /** The same for as many vectors in a row as there is room for SQNs. */
+  public void verify(int subscriber, int visitedPlmn, byte[] vectors, long[] sqns) {
+    for (int i = 0; i < sqns.length; i++) {
+      sqns[i] = verify(subscriber, visitedPlmn, vectors, i * Vector.BYTES);
+    }
   }
 
   /** The same for a UTRAN vector, which has CK and IK in place of KASME. */
@@ -80,17 +88,20 @@ public final class Sims {
   /** Presents a verified SQN to the card, which remembers it if it is fresh. */
   public Freshness challenge(int subscriber, long sqn) {
     long seq = Sqn.seq(sqn);
-    long highest = Sqn.seq(highestSqn(subscriber));
-    if (seq - highest > Sqn.DELTA) {
-      return Freshness.TOO_FAR_AHEAD;
-    }
-    if (highest - seq >= ageLimit) {
-      return Freshness.TOO_OLD;
+    // The card's highest SEQ lies in several cache lines, and seldom matters.
+    if (seq > Sqn.DELTA || highestSeqOfAll - seq >= ageLimit) {
+      long highest = Sqn.seq(highestSqn(subscriber));
+      if (seq - highest > Sqn.DELTA) {
+        return Freshness.TOO_FAR_AHEAD;
+      }
+      if (highest - seq >= ageLimit) {
+        return Freshness.TOO_OLD;
+      }
     }
     if (seq <= acceptedSeqs.get(subscriber, Sqn.ind(sqn), 0)) {
       return Freshness.OVERTAKEN;
     }
-    acceptedSeqs.put(subscriber, Sqn.ind(sqn), 0, seq);
+    accept(subscriber, Sqn.ind(sqn), seq);
     return Freshness.FRESH;
   }
 
@@ -109,7 +120,7 @@ public final class Sims {
   public void advance(int subscriber, long seqs) {
     long seq = Sqn.seq(highestSqn(subscriber)) + seqs;
     for (int ind = 0; ind < Sqn.IND_COUNT; ind++) {
-      acceptedSeqs.put(subscriber, ind, 0, seq);
+      accept(subscriber, ind, seq);
     }
   }
 
@@ -118,9 +129,9 @@ public final class Sims {
     acceptedSeqs.reserve(sites);
   }
 
-  /** See {@link Checker#prefetchCalls}. */
-  public long prefetch(int[] subscribers, int count) {
-    return acceptedSeqs.prefetch(subscribers, count);
+  /** See {@link Checker#prefetchVectors}. */
+  public long prefetch(int[] subscribers, int[] sites, int count) {
+    return acceptedSeqs.prefetch(subscribers, sites, count);
   }
 
   /** SQN_MS. */
@@ -132,6 +143,11 @@ public final class Sims {
       highest = Math.max(highest, seq == 0 ? 0 : Sqn.of(seq, ind));
     }
     return highest;
+  }
+
+  private void accept(int subscriber, int ind, long seq) {
+    acceptedSeqs.put(subscriber, ind, 0, seq);
+    highestSeqOfAll = Math.max(highestSeqOfAll, seq);
   }
 
   private void compute(int subscriber, byte[] rand, int offset) {

@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class SlotTable {
   private static final int ROW_SLOTS = 5;
+  private static final int PLANES_OF_A_SITE = 2;
 
   private final Range subscribers;
   private final int words;
@@ -53,13 +54,14 @@ final class SlotTable {
     return used;
   }
 
-  /** See {@link Checker#prefetchCalls}. A row lies in two cache lines at most. */
-  long prefetch(int[] wanted, int count) {
+  /** See {@link Checker#prefetchVectors}. A row lies in two cache lines at most. */
+  long prefetch(int[] wanted, int[] sites, int count) {
     long sum = 0;
-    for (Words plane : planes) {
-      for (int i = 0; plane != null && i < count; i++) {
-        long row = slot(wanted[i], 0);
-        sum += plane.get(row) + plane.get(row + (long) ROW_SLOTS * words - 1);
+    for (int i = 0; i < count; i++) {
+      long row = slot(wanted[i], 0);
+      for (int half = 0; half < PLANES_OF_A_SITE; half++) {
+        Words plane = planes[PLANES_OF_A_SITE * sites[i] + half];
+        sum += plane == null ? 0 : plane.get(row) + plane.get(row + (long) ROW_SLOTS * words - 1);
       }
     }
     return sum;

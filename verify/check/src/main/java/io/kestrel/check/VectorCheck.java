@@ -76,8 +76,8 @@ final class VectorCheck {
     issued.reserve(sites);
   }
 
-  long prefetch(int[] wanted, int count) {
-    return issued.prefetch(wanted, count);
+  long prefetch(int[] wanted, int[] sites, int count) {
+    return issued.prefetch(wanted, sites, count);
   }
 
   void onSent(int subscriber, long nanos) {

@@ -3,13 +3,15 @@ package io.kestrel.check;
 import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
+import static java.lang.ref.Reference.reachabilityFence;
 
-import java.lang.foreign.Arena;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
 import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandle;
-import java.lang.invoke.VarHandle;
+import java.lang.ref.Cleaner;
+import java.util.Objects;
+import org.agrona.UnsafeApi;
 
 /**
  * A large array of longs that start as 0, off the heap and on huge pages. With small ones, a visit
@@ -21,14 +23,18 @@ final class Words {
   private static final long PAGE_BYTES = 4 << 10;
   private static final long HUGE_PAGE_BYTES = 2 << 20;
   private static final int MADV_HUGEPAGE = 14;
-  private static final VarHandle WORDS = JAVA_LONG.varHandle();
+
   private static final MethodHandle CALLOC =
       function("calloc", FunctionDescriptor.of(ADDRESS, JAVA_LONG, JAVA_LONG));
   private static final MethodHandle MADVISE =
       function("madvise", FunctionDescriptor.ofVoid(JAVA_LONG, JAVA_LONG, JAVA_INT));
   private static final MethodHandle FREE = function("free", FunctionDescriptor.ofVoid(ADDRESS));
 
-  private final MemorySegment memory;
+  private static final Cleaner CLEANER = Cleaner.create();
+
+  // A segment's own checks cost more than the access.
+  private final long address;
+  private final long count;
 
   /** Returns at once, unlike an arena, which clears its memory. A page comes when it is used. */
   Words(long count) {
@@ -40,10 +46,9 @@ final class Words {
     if (bytes > HUGE_PAGE_BYTES) {
       call(MADVISE, block.address() & -PAGE_BYTES, bytes, MADV_HUGEPAGE);
     }
-    memory =
-        block
-            .reinterpret(bytes + LINE_BYTES, Arena.ofAuto(), unused -> call(FREE, unused))
-            .asSlice(-block.address() & LINE_BYTES - 1, bytes);
+    CLEANER.register(this, () -> call(FREE, block));
+    address = block.address() + (-block.address() & LINE_BYTES - 1);
+    this.count = count;
   }
 
   /** With all its pages. */
@@ -54,18 +59,34 @@ final class Words {
   }
 
   long get(long index) {
-    return memory.getAtIndex(JAVA_LONG, index);
+    try {
+      return UnsafeApi.getLong(addressOf(index));
+    } finally {
+      reachabilityFence(this);
+    }
   }
 
   void set(long index, long value) {
-    memory.setAtIndex(JAVA_LONG, index, value);
+    try {
+      UnsafeApi.putLong(addressOf(index), value);
+    } finally {
+      reachabilityFence(this);
+    }
   }
 
   /** The first use of a page takes longer than a request. Any thread may call this, at any time. */
   void makeResident() {
-    for (long at = 0; at < memory.byteSize(); at += PAGE_BYTES) {
-      var _ = (long) WORDS.getAndAdd(memory, at, 0L);
+    try {
+      for (long index = 0; index < count; index += PAGE_BYTES / Long.BYTES) {
+        UnsafeApi.getAndAddLong(null, addressOf(index), 0);
+      }
+    } finally {
+      reachabilityFence(this);
     }
+  }
+
+  private long addressOf(long index) {
+    return address + Long.BYTES * Objects.checkIndex(index, count);
   }
 
   private static Object call(MethodHandle function, Object... arguments) {

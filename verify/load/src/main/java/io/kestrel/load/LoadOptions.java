@@ -15,12 +15,15 @@ import picocli.CommandLine.Option;
 public final class LoadOptions {
   static final int MAX_IMS_THREADS = 8;
 
+  /** One core in so many is left to the WAN, the compiler and the collector. */
+  private static final int CORES_FOR_ONE_SPARE = 6;
+
   @Option(names = "--mmes", description = "Simulated MMEs (default: ${DEFAULT-VALUE}).")
   public int mmes = 200;
 
   @Option(
       names = "--threads",
-      description = "Threads; allow one for 150,000 requests a second (default: by cores).")
+      description = "Threads; allow one for 250,000 requests a second (default: by cores).")
   public @Nullable Integer threads;
 
   public int defaultThreads = Math.clamp(Runtime.getRuntime().availableProcessors() / 3, 1, 32);
@@ -122,11 +125,6 @@ public final class LoadOptions {
   /** Every stop of a node is passed to {@link Load#mark}, which makes one check stricter. */
   public boolean faultsMarked;
 
-  /**
-   * Of the cores that the two share, so many get no thread. In an overload the WAN needs little.
-   */
-  public int coresForWan = 1;
-
   /** The mix of the benchmark and the storm. */
   public static LoadOptions withRacingPhones() {
     var options = new LoadOptions();
@@ -138,7 +136,7 @@ public final class LoadOptions {
   public void holdTo(List<Integer> cores) throws IOException, InterruptedException {
     Affinity.hold(ProcessHandle.current().pid(), cores);
     if (!cores.isEmpty()) {
-      defaultThreads = Math.clamp(cores.size() - coresForWan, 1, 32);
+      defaultThreads = Math.clamp(cores.size() - cores.size() / CORES_FOR_ONE_SPARE, 1, 32);
     }
   }
 

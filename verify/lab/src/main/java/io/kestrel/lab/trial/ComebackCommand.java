@@ -83,7 +83,6 @@ public final class ComebackCommand implements Callable<Integer> {
     }
     // They retry in the comeback alone.
     traffic.phonesRetry = false;
-    traffic.coresForWan = 0;
     options.siteAStaysDead = true;
     int exitCode = Trial.run(options, traffic, trial -> play(trial, first), this::print);
     return progress.away() == 0 ? exitCode : 1;

@@ -83,7 +83,6 @@ public final class OverloadCommand implements Callable<Integer> {
   public OverloadCommand() {
     // With its retries, the load sends about eight times what the site serves.
     traffic.defaultThreads = Math.ceilDiv(Runtime.getRuntime().availableProcessors(), 2);
-    traffic.coresForWan = 0;
   }
 
   @Override

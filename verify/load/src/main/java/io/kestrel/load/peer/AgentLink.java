@@ -28,6 +28,10 @@ final class AgentLink implements Peer.Handler {
   private final Pending pending = new Pending();
   private @Nullable Connection connection;
   private @Nullable Peer peer;
+
+  /** Whether the peer was open after its last event. Every request asks this several times. */
+  private boolean open;
+
   private int nextAgent;
   private long dialAtNanos;
   private long openedNanos;
@@ -53,7 +57,7 @@ final class AgentLink implements Peer.Handler {
   }
 
   boolean isOpen() {
-    return peer != null && peer.isOpen();
+    return open;
   }
 
   boolean isUsable() {
@@ -98,6 +102,7 @@ final class AgentLink implements Peer.Handler {
     long nowNanos = network.nowNanos();
     if (peer != null) {
       peer.poll();
+      open = peer.isOpen();
     }
     for (int i = 0;
         !pending.isEmpty() && nowNanos - oldest().sentNanos >= network.timeoutNanos();
@@ -116,6 +121,7 @@ final class AgentLink implements Peer.Handler {
   void disconnect() {
     if (peer != null) {
       peer.disconnect();
+      open = peer.isOpen();
     }
   }
 
@@ -156,6 +162,7 @@ final class AgentLink implements Peer.Handler {
   @Override
   public void onClose() {
     peer = null;
+    open = false;
     connection = null;
     redial();
     if (!pending.isEmpty()) {
@@ -241,6 +248,7 @@ final class AgentLink implements Peer.Handler {
     @Override
     public void onMessage(Message message, long arrivedNanos) {
       base.onMessage(message, arrivedNanos);
+      open = base.isOpen();
     }
 
     @Override

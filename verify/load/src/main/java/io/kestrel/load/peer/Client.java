@@ -12,10 +12,11 @@ import io.kestrel.diameter.Message;
 import io.kestrel.diameter.MessageWriter;
 import io.kestrel.diameter.Result;
 import io.kestrel.diameter.peer.LocalNode;
-import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 
 /**
  * An MME or SMS centre, connected to every site. It sends to its home site while it can, and
@@ -30,7 +31,11 @@ public final class Client {
   private final int number;
   private final int homeSite;
   private final Consumer<Message> requests;
-  private final List<SiteLink> links = new ArrayList<>();
+  private final SiteLink[] links;
+
+  /** The site that is tried after each. Half the clients go round each way, to share the load. */
+  private final int[] following;
+
   private final MessageWriter out = new MessageWriter();
   private final Abatement abatement = new Abatement();
   private final Envelope envelope = new Envelope();
@@ -70,9 +75,12 @@ public final class Client {
     var local =
         new LocalNode(
             host, network.realm(), List.of(application), LocalNode.DEFAULT_WATCHDOG_NANOS);
-    for (int site = 0; site < network.sites(); site++) {
-      links.add(new SiteLink(this, network, dialler, local, site, number / network.sites()));
-    }
+    links = new SiteLink[network.sites()];
+    Arrays.setAll(
+        links, site -> new SiteLink(this, network, dialler, local, site, number / links.length));
+    int step = number / links.length % 2 == 0 ? 1 : links.length - 1;
+    following =
+        IntStream.range(0, links.length).map(site -> (site + step) % links.length).toArray();
     var avps = new MessageWriter(application);
     byte[] session = (host + ";" + network.startSeconds() + ";").getBytes(UTF_8);
     int sessionAt = avps.reserveOctets(Avp.SESSION_ID, session.length + Digits.COUNT);
@@ -130,11 +138,13 @@ public final class Client {
 
   /** Runs the timers. Call it every few milliseconds. */
   public void poll() {
-    links.forEach(SiteLink::poll);
+    for (SiteLink link : links) {
+      link.poll();
+    }
   }
 
   public int pending() {
-    return links.stream().mapToInt(SiteLink::pending).sum();
+    return Arrays.stream(links).mapToInt(SiteLink::pending).sum();
   }
 
   /** Why the connection to a site is not open, if it is not. */
@@ -144,7 +154,7 @@ public final class Client {
 
   /** Says goodbye to every site. Do not poll afterwards. */
   public void disconnect() {
-    links.forEach(SiteLink::disconnect);
+    Arrays.stream(links).forEach(SiteLink::disconnect);
   }
 
   /** All that waited on a lost connection goes to the others at once. */
@@ -218,15 +228,12 @@ public final class Client {
   }
 
   private AgentLink linkTo(int site) {
-    return links.get(site).current();
+    return links[site].current();
   }
 
-  /** The next usable site, or -1. Half the clients go round each way, which shares the load. */
+  /** The next usable site, or -1. */
   private int otherSite(int site) {
-    int sites = links.size();
-    int step = number / sites % 2 == 0 ? 1 : sites - 1;
-    for (int i = 1; i < sites; i++) {
-      int other = (site + i * step) % sites;
+    for (int other = following[site]; other != site; other = following[other]) {
       if (linkTo(other).isUsable()) {
         return other;
       }

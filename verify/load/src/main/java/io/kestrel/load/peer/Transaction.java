@@ -53,7 +53,7 @@ public abstract class Transaction {
   }
 
   /** Where that went. */
-  protected final int site() {
+  public final int site() {
     return site;
   }
 

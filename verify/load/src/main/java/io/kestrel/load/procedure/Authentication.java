@@ -41,6 +41,11 @@ public final class Authentication extends VectorRequest implements Exchange.Done
   }
 
   @Override
+  boolean leadsToUpdate() {
+    return attaches;
+  }
+
+  @Override
   void onEnded(boolean success) {
     accept(success, this);
   }

@@ -51,9 +51,9 @@ final class Bodies {
   }
 
   /** For an initial attach that also registers for SMS. */
-  static void putUlr(MessageWriter out, int subscriber, byte[] mmeNumber) {
+  static void putUlr(MessageWriter out, int subscriber, int mme) {
     put(out, ULR, subscriber);
-    out.putOctets(Avp.MME_NUMBER_FOR_MT_SMS, mmeNumber);
+    Identities.putNumber(out, Avp.MME_NUMBER_FOR_MT_SMS, Identities.numberOfMme(mme));
   }
 
   private static void put(MessageWriter out, byte[] body, int subscriber) {

@@ -4,8 +4,6 @@ import io.kestrel.check.Checker;
 import io.kestrel.check.Procedure;
 import io.kestrel.check.Range;
 import io.kestrel.check.Sims;
-import io.kestrel.diameter.Avp;
-import io.kestrel.diameter.AvpReader;
 import io.kestrel.diameter.Command;
 import io.kestrel.diameter.DiameterException;
 import io.kestrel.diameter.Message;
@@ -26,6 +24,8 @@ public final class Foresight implements Lookout {
   private final int[] located = new int[BATCH];
   private final int[] asking = new int[BATCH];
   private final int[] authenticated = new int[BATCH];
+  private final int[] sites = new int[BATCH];
+  private final Readings readings = new Readings();
   private int endingCount;
   private int locatedCount;
 
@@ -47,9 +47,8 @@ public final class Foresight implements Lookout {
   @Override
   public void willAnswer(Message request) {
     try {
-      AvpReader avps = request.avps();
-      if (request.command() == Command.CANCEL_LOCATION && avps.find(Avp.USER_NAME)) {
-        located[locatedCount] = Identities.subscriberOf(avps);
+      if (request.command() == Command.CANCEL_LOCATION) {
+        located[locatedCount] = readings.subscriber(request);
         locatedCount += subscribers.contains(located[locatedCount]) ? 1 : 0;
       }
     } catch (DiameterException _) {
@@ -76,11 +75,15 @@ public final class Foresight implements Lookout {
       if (exchange.procedure != Procedure.QUERY) {
         asking[askingCount++] = exchange.subscriber;
       }
-      if (exchange instanceof VectorRequest) {
+      if (exchange instanceof VectorRequest fetch) {
         if (!served[i]) {
           continue;
         }
-        authenticated[authenticatedCount++] = exchange.subscriber;
+        sites[authenticatedCount] = fetch.site();
+        authenticated[authenticatedCount++] = fetch.subscriber;
+        if (!fetch.leadsToUpdate()) {
+          continue;
+        }
       } else {
         calls[callCount++] = exchange.call;
         sum += exchange.done instanceof Exchange earlier ? earlier.prefetch() : 0;
@@ -91,8 +94,8 @@ public final class Foresight implements Lookout {
         sum
             + checker.prefetchAirs(asking, askingCount)
             + checker.prefetchRegistrations(located, locatedCount)
-            + checker.prefetchVectors(authenticated, authenticatedCount)
-            + sims.prefetch(authenticated, authenticatedCount)
+            + checker.prefetchVectors(authenticated, sites, authenticatedCount)
+            + sims.prefetch(authenticated, sites, authenticatedCount)
             + checker.prefetchCalls(calls, callCount);
     endingCount = 0;
     locatedCount = 0;

@@ -4,37 +4,50 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import io.kestrel.check.Event;
 import io.kestrel.check.TestSubscribers;
+import io.kestrel.codec.BigEndian;
+import io.kestrel.diameter.Avp;
 import io.kestrel.diameter.AvpReader;
+import io.kestrel.diameter.MessageWriter;
 import java.util.Arrays;
 
-/** Writes and reads the names of subscribers and MMEs, without strings. One thread uses it. */
+/** Writes and reads the names of subscribers and MMEs, without strings. */
 final class Identities {
   static final String MME_PREFIX = "mme-";
 
   private static final byte[] MME_PREFIX_BYTES = MME_PREFIX.getBytes(US_ASCII);
   private static final int MME_DIGITS = 5;
   private static final long FIRST_MME_NUMBER = 998_000_000_000L;
-  private static final int NUMBER_DIGITS = 12;
 
-  private final byte[] tbcd = new byte[NUMBER_DIGITS / 2];
+  /** An MSISDN or an MME's number has so many, in TBCD. */
+  static final int NUMBER_BYTES = 6;
 
-  /** In TBCD. The next call overwrites it. */
-  byte[] msisdn(int subscriber) {
+  private Identities() {}
+
+  /** In TBCD, with the first byte highest. */
+  static long msisdn(int subscriber) {
     return tbcd(TestSubscribers.packedMsisdn(subscriber));
   }
 
   /** The same for the number at which an MME takes texts. */
-  byte[] numberOfMme(int mme) {
+  static long numberOfMme(int mme) {
     return tbcd(FIRST_MME_NUMBER + mme);
+  }
+
+  static void putNumber(MessageWriter out, Avp avp, long tbcd) {
+    int at = out.reserveOctets(avp, NUMBER_BYTES);
+    BigEndian.putLong(out.array(), at, tbcd << Short.SIZE);
   }
 
   /** The test subscriber with this User-Name, or -1. */
   static int subscriberOf(AvpReader userName) {
-    int at = userName.dataOffset();
     return userName.dataLength() == TestSubscribers.IMSI_DIGITS
-        ? TestSubscribers.ofPackedImsi(
-            append(1, userName.array(), at, at + TestSubscribers.IMSI_DIGITS))
+        ? subscriberAt(userName.array(), userName.dataOffset())
         : -1;
+  }
+
+  /** The same for the digits of an IMSI. */
+  static int subscriberAt(byte[] bytes, int at) {
+    return TestSubscribers.ofPackedImsi(append(1, bytes, at, at + TestSubscribers.IMSI_DIGITS));
   }
 
   /** The simulated MME with this name. All other hosts share one number that none of ours has. */
@@ -67,10 +80,11 @@ final class Identities {
   }
 
   /** Of the number's last twelve digits. */
-  private byte[] tbcd(long number) {
-    for (int i = tbcd.length - 1; i >= 0; i--, number /= 100) {
+  private static long tbcd(long number) {
+    long tbcd = 0;
+    for (int i = 0; i < NUMBER_BYTES; i++, number /= 100) {
       int pair = (int) (number % 100);
-      tbcd[i] = (byte) (pair % 10 << 4 | pair / 10);
+      tbcd |= (long) (pair % 10 << 4 | pair / 10) << Byte.SIZE * i;
     }
     return tbcd;
   }

@@ -2,9 +2,8 @@ package io.kestrel.load.procedure;
 
 import io.kestrel.check.Outcome;
 import io.kestrel.check.Procedure;
-import io.kestrel.diameter.Avp;
-import io.kestrel.diameter.AvpReader;
 import io.kestrel.diameter.Command;
+import io.kestrel.diameter.DiameterException;
 import io.kestrel.diameter.Message;
 import io.kestrel.diameter.MessageWriter;
 import io.kestrel.diameter.Result;
@@ -33,18 +32,15 @@ public final class LocationUpdate extends Exchange {
 
   @Override
   protected void write(MessageWriter out) {
-    Bodies.putUlr(out, subscriber, pool.identities().numberOfMme(client.number()));
+    Bodies.putUlr(out, subscriber, client.number());
   }
 
   @Override
   void read(Message answer, Result result, long call) {
-    AvpReader data = answer.avps().require(Avp.SUBSCRIPTION_DATA);
-    AvpReader msisdn = data.group().require(Avp.MSISDN);
-    if (RoutingQuery.hasFixedNumber(subscriber)
-        && !msisdn.dataEquals(pool.identities().msisdn(subscriber))) {
-      throw msisdn.failure(Result.INVALID_AVP_VALUE);
+    long msisdn = pool.readings().msisdn(answer);
+    if (RoutingQuery.hasFixedNumber(subscriber) && msisdn != Identities.msisdn(subscriber)) {
+      throw new DiameterException(Result.INVALID_AVP_VALUE);
     }
-    data.group().require(Avp.APN_CONFIGURATION_PROFILE);
     pool.end(call, Outcome.SUCCESS, 0);
   }
 }

@@ -90,7 +90,7 @@ public final class NodeRequest extends Exchange {
             Kind.GATEWAY_SRR,
             Procedure.QUERY_GATEWAY,
             Command.SEND_ROUTING_INFO_FOR_SM,
-            out -> out.putOctets(Avp.MSISDN, pool.identities().msisdn(subscriber)));
+            out -> Identities.putNumber(out, Avp.MSISDN, Identities.msisdn(subscriber)));
     srr.value = NodeMessages::gatewayIn;
     return srr;
   }
@@ -105,7 +105,7 @@ public final class NodeRequest extends Exchange {
             Kind.RIR,
             forMme ? Procedure.QUERY : Procedure.QUERY_AAA,
             Command.LCS_ROUTING_INFO,
-            out -> out.putOctets(Avp.MSISDN, pool.identities().msisdn(subscriber)));
+            out -> Identities.putNumber(out, Avp.MSISDN, Identities.msisdn(subscriber)));
     rir.value =
         forMme
             ? ria -> NodeMessages.nodeIn(ria, Avp.MME_NAME, Identities.MME_PREFIX)

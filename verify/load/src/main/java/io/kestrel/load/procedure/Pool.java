@@ -35,7 +35,7 @@ public final class Pool {
   private final Dialler dialler;
   private final Range subscribers;
   private final Sims sims;
-  private final Identities identities = new Identities();
+  private final Readings readings = new Readings();
   private final Meter meter;
   private final History history;
   private final List<Client> mmes = new ArrayList<>();
@@ -232,8 +232,8 @@ public final class Pool {
     return vectors;
   }
 
-  Identities identities() {
-    return identities;
+  Readings readings() {
+    return readings;
   }
 
   private void onRequest(int client, Message request) {
@@ -260,7 +260,7 @@ public final class Pool {
           Outcome.SUCCESS,
           0);
     } else if (request.command() == Command.CANCEL_LOCATION) {
-      int subscriber = Identities.subscriberOf(request.avps().require(Avp.USER_NAME));
+      int subscriber = readings.subscriber(request);
       // An earlier run may have had other subscribers at this MME.
       if (subscribers.contains(subscriber)) {
         add(new Event.Cancelled(nowNanos(), subscriber, client));

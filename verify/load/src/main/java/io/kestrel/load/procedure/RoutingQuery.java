@@ -53,7 +53,7 @@ public final class RoutingQuery extends Exchange {
   @Override
   protected void write(MessageWriter out) {
     if (ofNumber || hasFixedNumber(subscriber)) {
-      out.putOctets(Avp.MSISDN, pool.identities().msisdn(subscriber));
+      Identities.putNumber(out, Avp.MSISDN, Identities.msisdn(subscriber));
     } else {
       Bodies.putUserName(out, subscriber);
     }

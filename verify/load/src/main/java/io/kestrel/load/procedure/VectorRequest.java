@@ -1,14 +1,12 @@
 package io.kestrel.load.procedure;
 
 import io.kestrel.aka.Sqn;
-import io.kestrel.aka.Vector;
 import io.kestrel.check.Event;
 import io.kestrel.check.Outcome;
 import io.kestrel.check.Procedure;
 import io.kestrel.check.Sims;
 import io.kestrel.check.TestSubscribers;
 import io.kestrel.diameter.Avp;
-import io.kestrel.diameter.AvpReader;
 import io.kestrel.diameter.Command;
 import io.kestrel.diameter.DiameterException;
 import io.kestrel.diameter.Message;
@@ -51,6 +49,11 @@ public class VectorRequest extends Exchange {
     this.count = count;
   }
 
+  /** Whether a ULR is likely to follow it at once. */
+  boolean leadsToUpdate() {
+    return false;
+  }
+
   /** After a success, the SQN of each vector. Null if any was forged. */
   long @Nullable [] genuineSqns() {
     for (long sqn : sqns) {
@@ -84,35 +87,16 @@ public class VectorRequest extends Exchange {
 
   @Override
   void read(Message answer, Result result, long call) {
-    AvpReader info = answer.avps().require(Avp.AUTHENTICATION_INFO).group();
-    sqns = new long[count];
-    for (int i = 0; i < count; i++) {
-      int at = i * Vector.BYTES;
-      if (i != 1 || resynchronisation == null || Sqn.ind(sqns[0]) != WALK_IND) {
-        info.require(Avp.E_UTRAN_VECTOR);
-      } else if (!info.find(Avp.E_UTRAN_VECTOR)) {
-        sqns = new long[] {sqns[0]};
-        break;
-      }
-      AvpReader vector = info.group();
-      copy(vector.require(Avp.RAND), at, at + Vector.XRES);
-      copy(vector.require(Avp.XRES), at + Vector.XRES, at + Vector.AUTN);
-      copy(vector.require(Avp.AUTN), at + Vector.AUTN, at + Vector.KEYS);
-      copy(vector.require(Avp.KASME), at + Vector.KEYS, at + Vector.BYTES);
-      sqns[i] = pool.sims().verify(subscriber, TestSubscribers.PLMN, pool.vectors(), at);
-    }
-    if (info.find(Avp.E_UTRAN_VECTOR)) {
-      throw new DiameterException(Result.AVP_OCCURS_TOO_MANY_TIMES);
+    sqns = new long[pool.readings().copyVectors(answer, count, pool.vectors())];
+    pool.sims().verify(subscriber, TestSubscribers.PLMN, pool.vectors(), sqns);
+    boolean walks = sqns.length == 1 && resynchronisation != null && Sqn.ind(sqns[0]) == WALK_IND;
+    if (sqns.length < count && !walks) {
+      throw DiameterException.missing(Avp.E_UTRAN_VECTOR);
     }
     pool.history().endAir(sent(), new Event.Vectors(pool.nowNanos(), call, sqns));
   }
 
   final Event.Sent sent() {
     return new Event.Sent(sentNanos(), call, procedure, subscriber, client.number(), site());
-  }
-
-  private void copy(AvpReader avp, int from, int to) {
-    avp.requireLength(to - from);
-    System.arraycopy(avp.array(), avp.dataOffset(), pool.vectors(), from, to - from);
   }
 }

@@ -16,14 +16,14 @@ import org.junit.jupiter.api.Test;
 class IdentitiesTest {
   @Test
   void numbersAreThoseOfTheRule() {
-    var identities = new Identities();
+
     for (int subscriber : new int[] {0, 7, 123_456_789, 999_999_999}) {
-      assertThat(identities.msisdn(subscriber))
+      assertThat(bytes(Identities.msisdn(subscriber)))
           .isEqualTo(Tbcd.encode(TestSubscribers.msisdn(subscriber)));
       assertThat(Identities.subscriberOf(avp(TestSubscribers.imsi(subscriber))))
           .isEqualTo(subscriber);
     }
-    assertThat(identities.numberOfMme(42)).isEqualTo(Tbcd.encode("998000000042"));
+    assertThat(bytes(Identities.numberOfMme(42))).isEqualTo(Tbcd.encode("998000000042"));
     assertThat(Identities.mmeOf(avp("mme-10003.example"))).isEqualTo(10_003);
   }
 
@@ -34,6 +34,12 @@ class IdentitiesTest {
         .allMatch(imsi -> Identities.subscriberOf(avp(imsi)) == -1);
     assertThat(List.of("", "mme-", "mme-7", "mme-.a", "mme-7x.a", "mmx-7.a", "mme-000007.a"))
         .allMatch(host -> Identities.mmeOf(avp(host)) == Event.MAX_MME);
+  }
+
+  private static byte[] bytes(long number) {
+    var out = new MessageWriter().beginRequest(Command.CANCEL_LOCATION, 0, 0);
+    Identities.putNumber(out, Avp.MSISDN, number);
+    return new Message().wrap(out.end().toBytes(), 0).avps().require(Avp.MSISDN).octets();
   }
 
   private static AvpReader avp(String text) {
