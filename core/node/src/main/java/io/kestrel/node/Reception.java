@@ -13,9 +13,11 @@ import io.kestrel.protocol.Provision;
 import io.kestrel.protocol.Readiness;
 import io.kestrel.protocol.Refusal;
 import io.kestrel.protocol.Request;
+import io.kestrel.protocol.flat.AirCall;
+import io.kestrel.protocol.flat.NumberCall;
+import io.kestrel.protocol.flat.SrrCall;
+import io.kestrel.protocol.flat.UlrCall;
 import io.kestrel.raft.Replica;
-import io.kestrel.state.PartitionState;
-import io.kestrel.store.Lookahead;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
@@ -43,16 +45,31 @@ final class Reception {
     lane = partition.lane;
   }
 
-  /** Adds the rows that {@link #serve} will read at once. */
-  void expect(Request request, Lookahead lookahead) {
-    PartitionState state = log.state();
-    if (request instanceof Request.Authenticate air) {
-      lane.expect(state.subscribers, air.imsi(), lookahead);
-    } else if (request instanceof Request.FindNumber find) {
-      state.numbers.expect(find.msisdn(), lookahead);
-    } else if (request instanceof Request.RouteSms srr) {
-      state.subscribers.expectSrr(srr.imsi(), lookahead);
+  // Each of these four takes its call if nothing is unusual, and else changes nothing.
+
+  boolean serve(AirCall air, int caller, long callId) {
+    return servesAll() && !upkeep.sharesItsHalf() && procedures.authenticate(air, caller, callId);
+  }
+
+  boolean serve(UlrCall ulr, long arrivedNanos, int caller, long callId) {
+    boolean serves = servesAll();
+    if (serves) {
+      procedures.register(ulr, arrivedNanos, caller, callId);
     }
+    return serves;
+  }
+
+  boolean serve(NumberCall number, int caller, long callId) {
+    if (number.fresh || !servesAll()) {
+      return false;
+    }
+    log.state().numbers.find(number.msisdn, context.replies.begin(caller, callId));
+    context.replies.end(number.msisdn);
+    return true;
+  }
+
+  boolean serve(SrrCall srr, long arrivedNanos, int caller, long callId) {
+    return servesAll() && procedures.route(srr, arrivedNanos, caller, callId);
   }
 
   void serve(Request request, long arrivedNanos, Consumer<Answer> reply) {
@@ -64,7 +81,7 @@ final class Reception {
                 && partition.isRecovering()
                 && partition.issuesFromAKeptLane()))) {
       procedures.serve(request, arrivedNanos, reply);
-    } else if (!partition.isRunning() || partition.announced().readiness() == Readiness.GONE) {
+    } else if (!isInService()) {
       reply.accept(Refusal.NOT_HERE.answer());
     } else if (partition.isApart() && isBetterServedElsewhere(request)) {
       reply.accept(Refusal.NOT_HERE.answer());
@@ -83,6 +100,14 @@ final class Reception {
     } else {
       procedures.serve(request, arrivedNanos, reply);
     }
+  }
+
+  private boolean servesAll() {
+    return !context.isWithdrawn() && isInService() && !partition.isApart();
+  }
+
+  private boolean isInService() {
+    return partition.isRunning() && partition.announced().readiness() != Readiness.GONE;
   }
 
   /**

@@ -20,6 +20,8 @@ import io.kestrel.protocol.Timings;
 import io.kestrel.protocol.ToAgent;
 import io.kestrel.protocol.ToNode;
 import io.kestrel.protocol.Topology;
+import io.kestrel.protocol.flat.CallHead;
+import io.kestrel.protocol.flat.DeliveredReport;
 import io.kestrel.store.Opened;
 import io.kestrel.store.Store;
 import java.util.ArrayList;
@@ -40,6 +42,8 @@ public final class Shard implements Core {
   private final Calls calls;
   private final SwapWatch swaps = new SwapWatch();
   private final Opened opened;
+  private final CallHead head = new CallHead();
+  private final DeliveredReport delivered = new DeliveredReport();
   private Supplier<List<Counter>> processCounters = List::of;
   private boolean started;
 
@@ -209,6 +213,7 @@ public final class Shard implements Core {
   public void onOpen(Link link) {
     services.level.onOpen(link);
     if (link.peer().role() == Endpoint.Role.AGENT) {
+      context.replies.onOpen(link);
       services.agents.onOpen(link);
       partitions.all().forEach(partition -> link.send(partition.announcedToAgents()));
       partitions.retirees.announceTo(link);
@@ -237,7 +242,7 @@ public final class Shard implements Core {
       return;
     }
     if (link.peer().role() == Endpoint.Role.AGENT) {
-      fromAgent(link, ToNode.decode(message));
+      fromAgent(link, message);
     } else {
       fromShard(services.neighbours.at(link), message);
     }
@@ -248,6 +253,7 @@ public final class Shard implements Core {
     calls.serve();
     services.level.onClose(link);
     if (link.peer().role() == Endpoint.Role.AGENT) {
+      context.replies.onClose(link);
       services.agents.onClose(link);
     } else {
       services.neighbours.onClose(link);
@@ -369,15 +375,26 @@ public final class Shard implements Core {
         intent -> services.agents.sendToOneProcess(new ToAgent.FinishSwap(intent)));
   }
 
+  private void fromAgent(Link link, Decoder message) {
+    if (message.takeIf(CallHead.TAG)) {
+      if (!calls.addIfUsual(link, head.read(message), message)) {
+        serve(link, Request.decode(message));
+      }
+      context.count(Stat.CALLS);
+    } else if (message.takeIf(DeliveredReport.TAG)) {
+      Partition partition = partitions.get(delivered.read(message).partition);
+      if (partition != null) {
+        partition.deliveries.onEnded(delivered.copyId, delivered.outcome);
+      }
+    } else {
+      fromAgent(link, ToNode.decode(message));
+    }
+  }
+
   private void fromAgent(Link link, ToNode message) {
     switch (message) {
-      case ToNode.Call call -> serve(link, call);
-      case ToNode.Delivered delivered -> {
-        Partition partition = partitions.get(delivered.partition());
-        if (partition != null) {
-          partition.deliveries.onEnded(delivered.copyId(), delivered.outcome());
-        }
-      }
+      case ToNode.Call _, ToNode.Delivered _ ->
+          throw new IllegalStateException("it is read in place");
       case ToNode.Heartbeat heartbeat -> {
         services.agents.onHeartbeat(link, heartbeat);
         services.files.onAgent(link.peer(), heartbeat.clusterFile());
@@ -397,36 +414,37 @@ public final class Shard implements Core {
     }
   }
 
-  private void serve(Link link, ToNode.Call call) {
-    CallBounds.check(call.request());
-    context.count(Stat.CALLS);
-    if (call.request() instanceof Maintenance.Forget forget && forget.partition() == 0) {
+  /** The request follows the {@link #head} that was last read. */
+  private void serve(Link link, Request request) {
+    CallBounds.check(request);
+    if (request instanceof Maintenance.Forget forget && forget.partition() == 0) {
       // Each agent has its own list of the MMEs that a migration's Reset must reach.
       services.agents.broadcast(new ToAgent.Retired(forget.hostKey()));
     }
-    switch (call.request()) {
+    switch (request) {
       case Request.Keyed keyed ->
-          calls.add(link, call, services.settings.topology().partitionOf(keyed.key()));
-      case Request.Partitioned partitioned -> calls.add(link, call, partitioned.partition());
-      case Maintenance.GetStatus _ -> link.send(new ToAgent.Reply(call.id(), status()));
+          calls.add(link, head, request, services.settings.topology().partitionOf(keyed.key()));
+      case Request.Partitioned partitioned ->
+          calls.add(link, head, request, partitioned.partition());
+      case Maintenance.GetStatus _ -> link.send(new ToAgent.Reply(head.id, status()));
       case Maintenance.DrainNode(boolean drained) -> {
         setDrained(drained);
-        link.send(new ToAgent.Reply(call.id(), Answer.DONE));
+        link.send(new ToAgent.Reply(head.id, Answer.DONE));
       }
       case Maintenance.BackedUp report -> {
         context.follower.onReport(report, services.settings.topology());
-        link.send(new ToAgent.Reply(call.id(), Answer.DONE));
+        link.send(new ToAgent.Reply(head.id, Answer.DONE));
       }
       case Maintenance.Suspend(int site) -> {
         services.absentees.orderSuspension(site);
-        link.send(new ToAgent.Reply(call.id(), Answer.DONE));
+        link.send(new ToAgent.Reply(head.id, Answer.DONE));
       }
       case Maintenance.Waive waive -> {
         partitions
             .all()
             .forEach(partition ->
-                partition.replica.waive(waive.site(), waive.orderId(), call.arrivedNanos()));
-        link.send(new ToAgent.Reply(call.id(), Answer.DONE));
+                partition.replica.waive(waive.site(), waive.orderId(), head.arrivedNanos));
+        link.send(new ToAgent.Reply(head.id, Answer.DONE));
       }
     }
   }

@@ -6,6 +6,10 @@ import io.kestrel.aka.Sqn;
 import io.kestrel.aka.Vector;
 import io.kestrel.codec.Endpoint;
 import io.kestrel.codec.MalformedException;
+import io.kestrel.protocol.flat.AirCall;
+import io.kestrel.protocol.flat.NumberCall;
+import io.kestrel.protocol.flat.SrrCall;
+import io.kestrel.protocol.flat.UlrCall;
 import java.net.InetAddress;
 
 /**
@@ -33,10 +37,12 @@ public final class CallBounds {
     // No default: a new request must say what its bounds are.
     switch (request) {
       case Request.Authenticate air -> {
-        within("a count of vectors", air.eutranVectors(), 0, MAX_VECTORS);
-        within(
-            "a count of vectors", air.utranVectors(), air.eutranVectors() > 0 ? 0 : 1, MAX_VECTORS);
-        require("a host's key", air.hostKey() != 0);
+        air(
+            air.hostKey(),
+            air.eutranVectors(),
+            air.utranVectors(),
+            air.abroad(),
+            air.sendersNetwork());
         if (air.eap() != null) {
           within(
               "a name",
@@ -44,8 +50,6 @@ public final class CallBounds {
               0,
               ServingRequest.Eap.MAX_ACCESS_NETWORK);
         }
-        digits(air.abroad());
-        digits(air.sendersNetwork());
         int length = air.resynchronisation().length;
         require("an AUTS", length == 0 || length == Vector.RESYNCHRONISATION_BYTES);
       }
@@ -169,6 +173,37 @@ public final class CallBounds {
           Maintenance.NoteLedger _,
           Maintenance.GetSurcharge _ -> {}
     }
+  }
+
+  public static void check(AirCall air) {
+    if (air.isPlain()) {
+      digits(air.imsi);
+      air(air.hostKey, air.eutranVectors, air.utranVectors, air.abroad, air.sendersNetwork);
+    } else {
+      check(air.toRequest());
+    }
+  }
+
+  public static void check(UlrCall ulr) {
+    digits(ulr.imsi);
+    digits(ulr.mme.smsNumber());
+  }
+
+  public static void check(NumberCall number) {
+    digits(number.msisdn);
+  }
+
+  public static void check(SrrCall srr) {
+    digits(srr.imsi);
+    digits(srr.waitingCentre == null ? Digits.NONE : srr.waitingCentre.address());
+  }
+
+  private static void air(long hostKey, int eutran, int utran, int abroad, int sendersNetwork) {
+    within("a count of vectors", eutran, 0, MAX_VECTORS);
+    within("a count of vectors", utran, eutran > 0 ? 0 : 1, MAX_VECTORS);
+    require("a host's key", hostKey != 0);
+    digits(abroad);
+    digits(sendersNetwork);
   }
 
   private static void surcharge(Surcharge least) {

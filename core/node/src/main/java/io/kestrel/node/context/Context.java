@@ -20,6 +20,7 @@ public final class Context {
   public final Timings timings;
   public final RandomGenerator random;
   public final PeerKeys hostKeys = new PeerKeys();
+  public final Replies replies = new Replies();
   public final SendingTimes sendingTimes;
   public final Dials dials;
   public final BackupFollower follower = new BackupFollower(this::nowNanos);

@@ -4,6 +4,7 @@ package io.kestrel.node.context;
 public enum Stat {
   CALLS,
   CALLS_EXPIRED,
+  CALLS_OFF_FLAT_PATH,
   VECTORS,
   RESYNCHRONISATIONS,
   BAD_AUTS,

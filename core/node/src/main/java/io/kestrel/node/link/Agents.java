@@ -1,5 +1,6 @@
 package io.kestrel.node.link;
 
+import io.kestrel.codec.Encoder;
 import io.kestrel.codec.Endpoint;
 import io.kestrel.codec.Link;
 import io.kestrel.codec.PeerClock;
@@ -11,6 +12,7 @@ import io.kestrel.protocol.Notice;
 import io.kestrel.protocol.NoticeApplication;
 import io.kestrel.protocol.ToAgent;
 import io.kestrel.protocol.ToNode;
+import io.kestrel.protocol.flat.DeliverHead;
 import io.kestrel.state.notice.Carrier;
 import io.kestrel.state.notice.Owed;
 import java.util.ArrayList;
@@ -116,15 +118,12 @@ public final class Agents {
 
     public void deliver(
         int partition, long copyId, long deadlineNanos, long imsi, Host target, Notice notice) {
-      agent.link.send(
-          new ToAgent.Deliver(
-              partition,
-              copyId,
-              connection,
-              agent.clock.toPeer(deadlineNanos),
-              imsi,
-              isRelayed() ? target : null,
-              notice));
+      Encoder out = agent.link.begin();
+      long deadline = agent.clock.toPeer(deadlineNanos);
+      DeliverHead.put(
+          out, partition, copyId, connection, deadline, imsi, isRelayed() ? target : null);
+      notice.encode(out);
+      agent.link.end(out);
     }
 
     private boolean mayLeadTo(long hostKey, NoticeApplication application) {

@@ -9,8 +9,10 @@ import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.Refusal;
 import io.kestrel.protocol.Request;
 import io.kestrel.protocol.ServingRequest;
+import io.kestrel.protocol.flat.AirCall;
 import io.kestrel.state.PartitionState;
 import io.kestrel.state.entry.Command;
+import io.kestrel.state.eps.VisitorsVectors;
 import io.kestrel.state.table.Epochs;
 import io.kestrel.state.table.SubscriberTable;
 import java.util.ArrayDeque;
@@ -51,6 +53,16 @@ public final class Authentication {
           ? this
           : new Call(fewer, arrivedNanos, reply, tries, hasStoredSlot);
     }
+  }
+
+  /** What keeps the lane from issuing to a subscriber just now. */
+  private enum Hindrance {
+    NONE,
+    LAPSED_LANE,
+    REFUSAL,
+    BACKUP,
+    UNSTORED_SLOT,
+    CLOSED_LANE
   }
 
   /** A step of a walk that waits for another site. */
@@ -94,6 +106,44 @@ public final class Authentication {
 
   void serve(Request.Authenticate request, long arrivedNanos, Consumer<Answer> reply) {
     attempt(new Call(request, arrivedNanos, reply, 1, false));
+  }
+
+  /**
+   * Answers an AIR without an AUTS straight into its link, unless it would have to wait. Then it
+   * changes nothing, and returns false.
+   */
+  boolean serveAtOnce(AirCall air, int caller, long callId) {
+    PartitionState state = log.state();
+    int row = state.subscribers.find(air.imsi);
+    int kinds = kindsFor(row, air.abroad, air.sendersNetwork);
+    int eutran = VisitorsVectors.eutran(kinds, air.eutranVectors);
+    int utran = VisitorsVectors.utran(kinds, air.utranVectors);
+    int count = eutran + utran;
+    if (hindrance(state, air.imsi, count == 0, false) != Hindrance.NONE) {
+      return false;
+    }
+    long offset = state.subscribers.offset(row);
+    long seq = lane.nextSeq(row, offset, state.epochs);
+    long room = roomAfter(seq + count, offset, state.epochs);
+    if (isPastTheRange(seq + count) || room < 0) {
+      return false;
+    }
+    int ind = lane.issue(row, offset, state.epochs, seq, count, air.hostKey);
+    maker.useKeysOf(state.subscribers, row);
+    context.count(Stat.VECTORS, count);
+    maker.write(
+        context.replies.begin(caller, callId),
+        eutran,
+        utran,
+        air.visitedPlmn,
+        context.site(),
+        seq,
+        ind);
+    context.replies.end();
+    if (runsShort(room, state.epochs)) {
+      raises.raiseSoon(air.imsi, seq + count);
+    }
+    return true;
   }
 
   VectorMaker maker() {
@@ -170,20 +220,33 @@ public final class Authentication {
   private void attempt(Call call) {
     PartitionState state = log.state();
     int row = state.subscribers.find(call.request.imsi());
-    if (lane.hasLapsed(state.epochs)) {
-      call.reply.accept(Refusal.NOT_HERE.answer());
-    } else if (finalRefusal(row, call.request) != null) {
-      await(call, () -> askOwner(call));
-    } else if (awaitsBackup(call.request.imsi())) {
-      await(call, () -> farAhead.add(call));
-    } else if (lane.isOpen() && lane.storesSlotsFirst() && !call.hasStoredSlot) {
-      await(call, () -> storeSlot(call, row));
-    } else if (lane.isOpen()) {
-      issue(call.asking(state.eps.visitorsVectors.allowed(row, call.request)), state, row);
-    } else {
-      lane.beginOpening(state.epochs); // Even if this call goes elsewhere: a split may follow.
-      awaitEpoch(call, done -> lane.open(state.epochs, done));
+    boolean refused = finalRefusal(row, call.request) != null;
+    switch (hindrance(state, call.request.imsi(), refused, call.hasStoredSlot)) {
+      case LAPSED_LANE -> call.reply.accept(Refusal.NOT_HERE.answer());
+      case REFUSAL -> await(call, () -> askOwner(call));
+      case BACKUP -> await(call, () -> farAhead.add(call));
+      case UNSTORED_SLOT -> await(call, () -> storeSlot(call, row));
+      case CLOSED_LANE -> {
+        lane.beginOpening(state.epochs); // Even if this call goes elsewhere: a split may follow.
+        awaitEpoch(call, done -> lane.open(state.epochs, done));
+      }
+      case NONE ->
+          issue(call.asking(state.eps.visitorsVectors.allowed(row, call.request)), state, row);
     }
+  }
+
+  private Hindrance hindrance(
+      PartitionState state, long imsi, boolean refused, boolean hasStoredSlot) {
+    if (lane.hasLapsed(state.epochs)) {
+      return Hindrance.LAPSED_LANE;
+    } else if (refused) {
+      return Hindrance.REFUSAL;
+    } else if (awaitsBackup(imsi)) {
+      return Hindrance.BACKUP;
+    } else if (!lane.isOpen()) {
+      return Hindrance.CLOSED_LANE;
+    }
+    return lane.storesSlotsFirst() && !hasStoredSlot ? Hindrance.UNSTORED_SLOT : Hindrance.NONE;
   }
 
   private @Nullable Refusal finalRefusal(int row, Request.Authenticate air) {
@@ -194,9 +257,20 @@ public final class Authentication {
     if (mar != null) {
       return log.state().serving.aaa.refusal(row, mar);
     }
-    return log.state().eps.profileOf(row).apns().isEmpty()
-        ? Refusal.NO_EPS_SUBSCRIPTION
-        : log.state().eps.visitorsVectors.refusal(row, air);
+    return hasEps(row)
+        ? log.state().eps.visitorsVectors.refusal(row, air)
+        : Refusal.NO_EPS_SUBSCRIPTION;
+  }
+
+  /** The kinds of vector that an MME may have, as {@link VisitorsVectors} gives them. */
+  private int kindsFor(int row, int abroad, int sendersNetwork) {
+    return row != SubscriberTable.NO_ROW && hasEps(row)
+        ? log.state().eps.visitorsVectors.kinds(row, abroad, sendersNetwork)
+        : VisitorsVectors.NONE;
+  }
+
+  private boolean hasEps(int row) {
+    return !log.state().eps.profileOf(row).apns().isEmpty();
   }
 
   private void storeSlot(Call call, int row) {
@@ -274,8 +348,8 @@ public final class Authentication {
     long nextSeq = lane.nextSeq(row, offset, state.epochs);
     boolean ahead = cardSeq >= nextSeq;
     long seq = ahead ? cardSeq + 1 + shortLead(state.epochs) : nextSeq;
-    long room = lane.windowEnd(offset, state.epochs) - seq - count;
-    if (seq + count > Sqn.MAX_SEQ || (cardSeq >= 0 && seq + count - 1 - cardSeq > Sqn.DELTA)) {
+    long room = roomAfter(seq + count, offset, state.epochs);
+    if (isPastTheRange(seq + count) || (cardSeq >= 0 && seq + count - 1 - cardSeq > Sqn.DELTA)) {
       // A lane at the end of the range has only the spare IND left, which serves any other card.
       await(call, () -> beginStep(call, Math.max(cardSeq, 0), state.epochs.boundFor(offset)));
     } else if (room < 0) {
@@ -283,10 +357,22 @@ public final class Authentication {
     } else {
       int ind = lane.issue(row, offset, state.epochs, seq, count, call.request.hostKey());
       answer(call, call.request, seq, ind);
-      if (ahead || room + lane.sparedSeqs(state.epochs) < state.epochs.windowSeqs() / 2) {
+      if (ahead || runsShort(room, state.epochs)) {
         raises.raiseSoon(call.request.imsi(), seq + count);
       }
     }
+  }
+
+  private static boolean isPastTheRange(long endSeq) {
+    return endSeq > Sqn.MAX_SEQ;
+  }
+
+  private long roomAfter(long endSeq, long offset, Epochs epochs) {
+    return lane.windowEnd(offset, epochs) - endSeq;
+  }
+
+  private boolean runsShort(long room, Epochs epochs) {
+    return room + lane.sparedSeqs(epochs) < epochs.windowSeqs() / 2;
   }
 
   /** The card's highest SEQ, or -1 if the request has no valid AUTS. */

@@ -103,9 +103,13 @@ public final class KeyWatch {
     return shownIndex;
   }
 
+  boolean hasLease() {
+    return log.stalenessNanos() < leaseNanos;
+  }
+
   /** A site that has asked in vain must still authenticate, unless it knows of a better one. */
   Verdict verdict(boolean mayWait) {
-    if (log.stalenessNanos() < leaseNanos) {
+    if (hasLease()) {
       return Verdict.SERVE;
     }
     if (log.isBetterElsewhere()) {

@@ -16,6 +16,9 @@ import io.kestrel.protocol.Provision;
 import io.kestrel.protocol.Refusal;
 import io.kestrel.protocol.Request;
 import io.kestrel.protocol.ServingRequest;
+import io.kestrel.protocol.flat.AirCall;
+import io.kestrel.protocol.flat.SrrCall;
+import io.kestrel.protocol.flat.UlrCall;
 import io.kestrel.state.entry.Command;
 import java.util.ArrayList;
 import java.util.List;
@@ -180,6 +183,22 @@ public final class Procedures {
           Maintenance.Waive _ ->
           reply.accept(Refusal.NOT_HERE.answer());
     }
+  }
+
+  /** Answers an AIR that needs no wait. For any other it changes nothing, and returns false. */
+  public boolean authenticate(AirCall air, int caller, long callId) {
+    return air.isPlain() && keys.hasLease() && authentication.serveAtOnce(air, caller, callId);
+  }
+
+  public void register(UlrCall ulr, long arrivedNanos, int caller, long callId) {
+    register(
+        ulr.toRequest(), Age.PROMPT, arrivedNanos, context.replies.to(caller, callId, ulr.imsi));
+  }
+
+  /** Takes an SRR that is only a read, and returns whether it was. */
+  public boolean route(SrrCall srr, long arrivedNanos, int caller, long callId) {
+    routing.serve(srr.toRequest(), arrivedNanos, context.replies.to(caller, callId, srr.imsi));
+    return true;
   }
 
   public void tick() {

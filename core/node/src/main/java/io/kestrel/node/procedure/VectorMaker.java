@@ -5,10 +5,12 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.kestrel.aka.AuthenticationCentre;
 import io.kestrel.aka.Sqn;
 import io.kestrel.aka.Vector;
+import io.kestrel.codec.Encoder;
 import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.ImsRequest;
 import io.kestrel.protocol.Request;
 import io.kestrel.protocol.Subscriber;
+import io.kestrel.protocol.flat.VectorsReply;
 import io.kestrel.state.table.SubscriberTable;
 import java.util.random.RandomGenerator;
 
@@ -41,21 +43,42 @@ public final class VectorMaker {
     return vector;
   }
 
+  /** Writes an MME's vectors as their answer. */
+  void write(
+      Encoder out, int eutran, int utran, int visitedPlmn, int site, long firstSeq, int ind) {
+    int at =
+        VectorsReply.put(out, site, ind, firstSeq, eutran * Vector.BYTES, utran * Vector.BYTES);
+    compute(eutran, utran, visitedPlmn, "", firstSeq, ind, out.array(), at);
+  }
+
   /** The answer is valid until the next call. */
-  Answer make(Request.Authenticate request, int site, long firstSeq, int ind) {
-    int eutran = request.eutranVectors();
-    centre.eutranVectors(Sqn.of(firstSeq, ind), eutran, amf, request.visitedPlmn(), vectors, 0);
-    int eutranBytes = eutran * Vector.BYTES;
-    long seq = firstSeq + eutran;
-    int at = eutranBytes;
-    for (int i = 0; i < request.utranVectors(); i++, at += Vector.BYTES) {
-      long sqn = Sqn.of(seq++, ind);
-      if (request.eap() == null || request.eap().accessNetwork().isEmpty()) {
-        centre.utranVector(sqn, amf, vectors, at);
+  Answer make(Request.Authenticate air, int site, long firstSeq, int ind) {
+    int eutran = air.eutranVectors();
+    int utran = air.utranVectors();
+    String accessNetwork = air.eap() == null ? "" : air.eap().accessNetwork();
+    compute(eutran, utran, air.visitedPlmn(), accessNetwork, firstSeq, ind, vectors, 0);
+    return new Answer.Vectors(
+        vectors, 0, eutran * Vector.BYTES, utran * Vector.BYTES, site, ind, firstSeq);
+  }
+
+  private void compute(
+      int eutran,
+      int utran,
+      int visitedPlmn,
+      String accessNetwork,
+      long firstSeq,
+      int ind,
+      byte[] into,
+      int start) {
+    centre.eutranVectors(Sqn.of(firstSeq, ind), eutran, amf, visitedPlmn, into, start);
+    for (int i = eutran; i < eutran + utran; i++) {
+      long sqn = Sqn.of(firstSeq + i, ind);
+      int at = start + i * Vector.BYTES;
+      if (accessNetwork.isEmpty()) {
+        centre.utranVector(sqn, amf, into, at);
       } else {
-        centre.akaPrimeVector(sqn, amf, request.eap().accessNetwork().getBytes(UTF_8), vectors, at);
+        centre.akaPrimeVector(sqn, amf, accessNetwork.getBytes(UTF_8), into, at);
       }
     }
-    return new Answer.Vectors(vectors, 0, eutranBytes, at - eutranBytes, site, ind, firstSeq);
   }
 }

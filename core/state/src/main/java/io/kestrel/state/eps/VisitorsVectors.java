@@ -14,6 +14,14 @@ import org.jspecify.annotations.Nullable;
  * it gets none that no ULR of its own could follow.
  */
 public final class VisitorsVectors {
+  // Sets of kinds.
+  public static final int NONE = 0;
+  private static final int EUTRAN = 1;
+  private static final int UTRAN = 2;
+
+  /** No kind either, since the subscriber may not roam there at all. */
+  private static final int NO_ROAMING = 4;
+
   private static final Host ANY_MME = new Host("mme", "realm");
 
   private final EpsPart state;
@@ -22,30 +30,43 @@ public final class VisitorsVectors {
     this.state = state;
   }
 
+  /** So many of the vectors for E-UTRAN that were asked for are of these kinds. */
+  public static int eutran(int kinds, int asked) {
+    return (kinds & EUTRAN) == 0 ? 0 : asked;
+  }
+
+  public static int utran(int kinds, int asked) {
+    return (kinds & UTRAN) == 0 ? 0 : asked;
+  }
+
   /** Null if the AIR may have some of its vectors. */
   public @Nullable Refusal refusal(int row, Request.Authenticate air) {
-    if (air.isFromHome()) {
-      return null;
-    }
-    if (!profileIn(row, air.abroad()).roaming()
-        || !profileIn(row, air.sendersNetwork()).roaming()) {
+    if (kinds(row, air.abroad(), air.sendersNetwork()) == NO_ROAMING) {
       return Refusal.ROAMING_NOT_ALLOWED;
     }
     Request.Authenticate allowed = allowed(row, air);
     return allowed.eutranVectors() + allowed.utranVectors() == 0 ? Refusal.RAT_NOT_ALLOWED : null;
   }
 
-  /** The AIR without the kinds of vector whose radios are all denied there. */
+  /** The AIR without the kinds of vector that it may not have. */
   public Request.Authenticate allowed(int row, Request.Authenticate air) {
-    if (air.isFromHome()) {
-      return air;
+    int kinds = kinds(row, air.abroad(), air.sendersNetwork());
+    return air.withCounts(eutran(kinds, air.eutranVectors()), utran(kinds, air.utranVectors()));
+  }
+
+  /** The kinds of vector whose radios are not all denied in either of an AIR's networks. */
+  public int kinds(int row, int abroad, int sendersNetwork) {
+    if (abroad == ServingNode.NO_PLMN) {
+      return EUTRAN | UTRAN;
     }
-    int denied =
-        profileIn(row, air.abroad()).accessRestrictions()
-            | profileIn(row, air.sendersNetwork()).accessRestrictions();
-    return air.withCounts(
-        Radios.denyEutran(denied) ? 0 : air.eutranVectors(),
-        Radios.denyUtranAndGeran(denied) ? 0 : air.utranVectors());
+    Profile there = profileIn(row, abroad);
+    Profile senders = sendersNetwork == abroad ? there : profileIn(row, sendersNetwork);
+    if (!there.roaming() || !senders.roaming()) {
+      return NO_ROAMING;
+    }
+    int denied = there.accessRestrictions() | senders.accessRestrictions();
+    return (Radios.denyEutran(denied) ? 0 : EUTRAN)
+        | (Radios.denyUtranAndGeran(denied) ? 0 : UTRAN);
   }
 
   /** An AIR need not announce features, so the lack of one is left to the ULR. */

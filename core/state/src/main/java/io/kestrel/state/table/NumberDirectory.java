@@ -1,9 +1,11 @@
 package io.kestrel.state.table;
 
 import io.kestrel.codec.Decoder;
+import io.kestrel.codec.Encoder;
 import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.Digits;
 import io.kestrel.protocol.Provision;
+import io.kestrel.protocol.flat.ClaimReply;
 import io.kestrel.store.Column;
 import io.kestrel.store.KeyIndex;
 import io.kestrel.store.Lookahead;
@@ -52,6 +54,15 @@ public final class NumberDirectory {
   public Answer.Claim find(long msisdn) {
     int row = index.find(msisdn);
     return row < 0 ? new Answer.Claim(Digits.NONE, 0) : claimAt(row);
+  }
+
+  /** Writes the same answer. */
+  public void find(long msisdn, Encoder out) {
+    int row = index.find(msisdn);
+    ClaimReply.put(
+        out,
+        row < 0 ? Digits.NONE : rows.get(row, IMSI),
+        row < 0 ? 0 : (int) rows.get(row, VERSION));
   }
 
   public void expect(long msisdn, Lookahead lookahead) {
