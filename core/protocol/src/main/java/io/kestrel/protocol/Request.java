@@ -340,6 +340,10 @@ public sealed interface Request extends Encodable
     }
 
     public int missingFeatures() {
+      return missingFeaturesIn(flags);
+    }
+
+    public static int missingFeaturesIn(int flags) {
       return flags >> FEATURES_SHIFT & FEATURES_MASK;
     }
 

@@ -10,7 +10,7 @@ import io.kestrel.raft.Overlap;
 import io.kestrel.state.entry.Command;
 import io.kestrel.state.entry.Issuers;
 import io.kestrel.state.entry.Settlement;
-import io.kestrel.state.eps.EpsChanges;
+import io.kestrel.state.entry.UlrEntry;
 import io.kestrel.state.ims.ImsPart;
 import java.util.List;
 
@@ -25,26 +25,11 @@ public final class Entries {
   private Entries() {}
 
   public static Encoder write(Command command, Level level, Encoder out) {
-    if (level.atLeast(Level.V7)) {
-      out.putByte(LEVEL_MARK | level.number());
-    }
+    mark(level, out);
     return switch (command) {
       case Command.Call call ->
           Parts.write(call.request(), level, out.putByte(1).putByte(call.site()));
-      case Command.Register ulr ->
-          EpsChanges.writeActivity(
-              ulr.device(),
-              ulr.visit(),
-              level,
-              out.putByte((ulr.flags() & Request.UpdateLocation.NO_ATTACH) != 0 ? 22 : 10)
-                  .putByte(ulr.site())
-                  .putLong(ulr.imsi())
-                  .putLong(ulr.mmeFingerprint())
-                  .putLong(ulr.requestKey())
-                  .putLong(ulr.route())
-                  .putBoolean(ulr.retransmitted())
-                  .putInt(ulr.ratRestriction())
-                  .putByte(ulr.flags()));
+      case Command.Register ulr -> UlrEntry.of(ulr).write(out, level);
       case Command.Overtaken late ->
           Parts.write(late.request(), level, out.putByte(21).putByte(late.site()));
       case Command.Settle settle -> out.putByte(20).putByte(settle.site()).put(settle.batch());
@@ -94,6 +79,11 @@ public final class Entries {
     };
   }
 
+  /** Begins a command. */
+  public static Encoder mark(Level level, Encoder out) {
+    return level.atLeast(Level.V7) ? out.putByte(LEVEL_MARK | level.number()) : out;
+  }
+
   /** The level of the layout that follows. All that came before level 7 count as one. */
   public static Level readLevel(Decoder in) {
     boolean marked = in.remaining() > 0 && (in.array()[in.position()] & LEVEL_MARK) != 0;
@@ -101,6 +91,9 @@ public final class Entries {
   }
 
   public static Command read(Decoder in, Level level) {
+    if (UlrEntry.isNext(in)) {
+      return new UlrEntry().read(in, level).toCommand();
+    }
     int tag = in.getByte();
     return switch (tag) {
       case 1 -> new Command.Call(in.getByte(), Parts.read(in, level));
@@ -111,18 +104,6 @@ public final class Entries {
       case 7 -> new Command.Sweep();
       case 8 -> new Command.BeginMove(in.getByte());
       case 9 -> new Command.EndMove(in.getByte());
-      case 10, 22 ->
-          new Command.Register(
-              in.getByte(),
-              in.getLong(),
-              in.getLong(),
-              in.getLong(),
-              in.getLong(),
-              in.getBoolean(),
-              in.getInt(),
-              in.getByte() | (tag == 22 ? Request.UpdateLocation.NO_ATTACH : 0),
-              EpsChanges.readActivity(in, level),
-              EpsChanges.readActivity(in, level));
       case 20 -> new Command.Settle(in.getByte(), Settlement.decode(in));
       case 21 ->
           new Command.Overtaken(in.getByte(), (Request.UpdateLocation) Parts.read(in, level));
@@ -144,18 +125,17 @@ public final class Entries {
     };
   }
 
-  /** The IMSI of an encoded command, if it is a {@link Command.Register}. */
-  static long registeringImsi(Decoder in) {
-    int tag = in.getByte();
-    tag = tag < LEVEL_MARK ? tag : in.getByte();
-    if (tag != 10 && tag != 22) {
-      return Digits.NONE;
+  /** Whether a {@link UlrEntry} of this level follows. If so, the decoder goes to its tag. */
+  static boolean takeMarkOfUlr(Decoder in, Level level) {
+    int start = in.position();
+    if (in.getByte() == (LEVEL_MARK | level.number()) && UlrEntry.isNext(in)) {
+      return true;
     }
-    in.skip(1);
-    return in.getLong();
+    in.rewind(start);
+    return false;
   }
 
-  /** The same, if it is a call of the IMS. */
+  /** The IMSI of an encoded command, if it is a call of the IMS. */
   static long imsiInIms(Decoder in) {
     if (in.getByte() < LEVEL_MARK || in.getByte() != 1) {
       return Digits.NONE;

@@ -14,9 +14,11 @@ import io.kestrel.state.entry.Applying;
 import io.kestrel.state.entry.Command;
 import io.kestrel.state.entry.Dating;
 import io.kestrel.state.entry.EntryTimes;
+import io.kestrel.state.entry.UlrEntry;
 import io.kestrel.state.notice.OwedNotices;
 import io.kestrel.state.table.ShardTables;
 import io.kestrel.state.table.SubscriberTable;
+import org.jspecify.annotations.Nullable;
 
 /** Applies the log's commands to a partition's state. */
 public final class PartitionMachine implements StateMachine<Answer> {
@@ -26,12 +28,14 @@ public final class PartitionMachine implements StateMachine<Answer> {
   private final Dating dating;
   private final OwedNotices.Listener listener;
   private final Applying entry = new Applying();
+  private final UlrEntry ulr;
   private PartitionState state;
-  private int expectedUlrs;
+  private boolean beginsLevel9;
 
   public PartitionMachine(ShardTables tables, Dating dating, OwedNotices.Listener listener) {
     this.tables = tables;
     this.dating = dating;
+    ulr = tables.ulr;
     this.listener = listener;
     state = begun(new PartitionState(tables, listener));
   }
@@ -53,18 +57,13 @@ public final class PartitionMachine implements StateMachine<Answer> {
   @Override
   public void expect(Decoder command) {
     EntryTimes.skip(command);
-    int start = command.position();
-    long imsi = Entries.registeringImsi(command);
-    if (imsi != Digits.NONE) {
+    if (Entries.takeMarkOfUlr(command, state.level)) {
+      long imsi = UlrEntry.imsiOf(command);
       state.subscribers.expectUlr(imsi, tables.lookahead);
-      state.notices.table.expect(imsi, expectedUlrs, tables.lookahead);
-      if (expectedUlrs++ == 0) {
-        state.eps.fetchMmes();
-      }
+      state.notices.table.expect(imsi, tables.lookahead);
       return;
     }
-    command.rewind(start);
-    imsi = Entries.imsiInIms(command);
+    long imsi = Entries.imsiInIms(command);
     if (imsi != Digits.NONE) {
       state.ims.expect(imsi, tables.lookahead);
     }
@@ -72,21 +71,32 @@ public final class PartitionMachine implements StateMachine<Answer> {
 
   @Override
   public Answer apply(long index, Decoder in) {
-    expectedUlrs = 0;
-    boolean wasAt9 = state.level.atLeast(Level.V9);
-    Command command = begin(index, in);
+    Command command = read(index, in);
     state.subscribers.beginEntry(entry);
     state.notices.beginEntry(entry);
-    if (!wasAt9 && entry.since(Level.V9)) {
+    Answer result = command == null ? applyUlr() : apply(command);
+    state.notices.endEntry(entry);
+    return result;
+  }
+
+  private Answer applyUlr() {
+    prepare(ulr.retransmitted);
+    return state.eps.ulrStep.apply(entry, ulr);
+  }
+
+  private Answer apply(Command command) {
+    if (beginsLevel9) {
       state.notices.table.makeCancelsOverdue();
       state.eps.messageWaiting.holdEarlierAbsences(entry);
     }
-    state.eps.registrations.detachUnheeded(entry);
-    dating.learn(entry, command);
-    Answer result = execute(command);
-    state.notices.endEntry(entry);
+    prepare(command.hasOwnDate());
+    state.eps.ulrStep.onOtherEntry();
+    return execute(command);
+  }
 
-    return result;
+  private void prepare(boolean hasOwnDate) {
+    state.eps.registrations.detachUnheeded(entry);
+    dating.learn(entry, hasOwnDate);
   }
 
   private Answer execute(Command command) {
@@ -95,10 +105,11 @@ public final class PartitionMachine implements StateMachine<Answer> {
         return Stamps.apply(state, entry, call.request(), dating);
       }
       case Command.Register register -> {
-        return state.eps.registrations.register(entry, register);
+        tables.ulrsOffFlatPath++;
+        return state.eps.ulrs.register(entry, register);
       }
       case Command.Overtaken late -> {
-        return state.eps.registrations.updateOvertaken(entry, late.request());
+        return state.eps.ulrs.updateOvertaken(entry, late.request());
       }
       case Command.Walk walk -> {
         return walk(walk);
@@ -175,26 +186,38 @@ public final class PartitionMachine implements StateMachine<Answer> {
     return fresh;
   }
 
-  /** A link survives a malformed message. A replica must not go on past an entry it cannot read. */
-  private Command begin(long index, Decoder in) {
+  /**
+   * Returns null for a ULR that lies in {@link #ulr}. A link survives a malformed message, but a
+   * replica must not go on past an entry that it cannot read.
+   */
+  private @Nullable Command read(long index, Decoder in) {
     try {
       Level ordered = EntryTimes.read(in, entry);
-      Level written = Entries.readLevel(in);
-      Command command = Entries.read(in, written);
-      if (written.atLeast(Level.V8) && !state.level.atLeast(Level.V8)) {
-        state.eps.registrations.markReplacedSims();
+      if (state.level.atLeast(Level.V8) && Entries.takeMarkOfUlr(in, state.level)) {
+        entry.begin(index, ulr.read(in, state.level).site, state.level);
+        return null;
       }
-      if (written.atLeast(Level.V9) && !state.level.atLeast(Level.V9)) {
-        state.eps.intents.adoptReservations();
-      }
-      if (written.atLeast(state.level)) {
-        state.level = written;
-      }
-      entry.begin(index, command.site(), state.level.atLeast(Level.V7) ? state.level : ordered);
-      return command;
+      return readCommand(index, in, ordered);
     } catch (MalformedException unreadable) {
       throw new IllegalStateException("this version cannot read log entry " + index, unreadable);
     }
+  }
+
+  private Command readCommand(long index, Decoder in, Level ordered) {
+    Level written = Entries.readLevel(in);
+    Command command = Entries.read(in, written);
+    if (written.atLeast(Level.V8) && !state.level.atLeast(Level.V8)) {
+      state.eps.registrations.markReplacedSims();
+    }
+    beginsLevel9 = written.atLeast(Level.V9) && !state.level.atLeast(Level.V9);
+    if (beginsLevel9) {
+      state.eps.intents.adoptReservations();
+    }
+    if (written.atLeast(state.level)) {
+      state.level = written;
+    }
+    entry.begin(index, command.site(), state.level.atLeast(Level.V7) ? state.level : ordered);
+    return command;
   }
 
   private Answer walk(Command.Walk walk) {

@@ -13,7 +13,7 @@ import io.kestrel.store.Memory;
 
 /** Entries as they stand in a log, and machines to apply them. */
 public final class Logged {
-  private static final Dating NO_CLOCK =
+  public static final Dating NO_CLOCK =
       new Dating() {
         @Override
         public long nowNanos() {
@@ -26,7 +26,7 @@ public final class Logged {
         }
 
         @Override
-        public void learn(Applying entry, Command command) {}
+        public void learn(Applying entry, boolean hasOwnDate) {}
       };
 
   private Logged() {}

@@ -7,6 +7,7 @@ import io.kestrel.node.link.Agents;
 import io.kestrel.node.procedure.PartitionLog;
 import io.kestrel.protocol.CopyOutcome;
 import io.kestrel.protocol.Digits;
+import io.kestrel.protocol.Host;
 import io.kestrel.protocol.Notice;
 import io.kestrel.protocol.Readiness;
 import io.kestrel.protocol.ServingNode;
@@ -138,42 +139,66 @@ public final class Deliveries implements OwedNotices.Listener {
 
   @Override
   public void onCopy(int row, long carrier, boolean anyRoute) {
-    // Until a replica has once been current, it may have sent this very copy before it restarted.
-    if (Carrier.site(carrier) != context.site() || log == null || !log.wasEverCurrent()) {
+    if (!isOurs(carrier)) {
       return;
     }
     NoticeTable table = table();
-    if (log.state().eps.rollbacks.leftMmes.isParting(row)) {
-      onEnded(
-          table.id(row), CopyOutcome.ACCEPTED); // The phone may have returned, so it ends unsent.
+    long copyId = table.id(row);
+    if (log().state().eps.rollbacks.leftMmes.isParting(row)) {
+      onEnded(copyId, CopyOutcome.ACCEPTED); // The phone may have returned, so it ends unsent.
       return;
     }
+    long imsi = table.imsi(row);
+    Owed.Kind kind = table.kind(row);
+    Agents.Route route = wayOf(copyId, imsi, table.target(row), kind, carrier, anyRoute);
+    if (route != null) {
+      Notice notice = kind == Owed.Kind.CANCEL ? CANCEL : log().state().notice(table.read(row));
+      context.count(Stat.NOTICES_OFF_FLAT_PATH);
+      send(route, copyId, imsi, table.target(row), notice);
+    }
+  }
+
+  @Override
+  public void onCancel(long copyId, long imsi, Host mme, long carrier, boolean anyRoute) {
+    Agents.Route route =
+        isOurs(carrier) ? wayOf(copyId, imsi, mme, Owed.Kind.CANCEL, carrier, anyRoute) : null;
+    if (route != null) {
+      send(route, copyId, imsi, mme, CANCEL);
+    }
+  }
+
+  /** Until a replica has once been current, it may have sent this very copy before it restarted. */
+  private boolean isOurs(long carrier) {
+    return Carrier.site(carrier) == context.site() && log != null && log.wasEverCurrent();
+  }
+
+  /** Returns null if the copy must not be sent, and then reports that. */
+  private Agents.@Nullable Route wayOf(
+      long copyId, long imsi, Host target, Owed.Kind kind, long carrier, boolean anyRoute) {
     Agents.Route route = agents.route(Carrier.route(carrier));
     if (route == null && anyRoute) {
-      route = agents.toward(table.target(row).key(), table.kind(row), 0);
+      route = agents.toward(target.key(), kind, 0);
     }
-    if (route != null
-        && (agents.hasMovedFrom(route, table.target(row).key(), table.kind(row))
-            || wouldHitTheWinner(route, row))) {
-      route = null;
-    }
-    // The entry was not yet committed when the replica was last known to be current.
-    long leftNanos = context.timings.answerNanos() - log.stalenessNanos();
     if (route == null
+        || agents.hasMovedFrom(route, target.key(), kind)
+        || wouldHitTheWinner(route, imsi, target.key(), kind)
         || !route.isUsable()
-        || leftNanos <= 0
-        || log.appliedIndex() <= disownedIndex) {
-      onEnded(table.id(row), CopyOutcome.UNWRITTEN);
-      return;
+        || leftNanos() <= 0
+        || log().appliedIndex() <= disownedIndex) {
+      onEnded(copyId, CopyOutcome.UNWRITTEN);
+      return null;
     }
+    return route;
+  }
+
+  private void send(Agents.Route route, long copyId, long imsi, Host target, Notice notice) {
     context.count(Stat.NOTICES_SENT);
-    route.deliver(
-        partition,
-        table.id(row),
-        context.nowNanos() + leftNanos,
-        table.imsi(row),
-        table.target(row),
-        table.kind(row) == Owed.Kind.CANCEL ? CANCEL : log.state().notice(table.read(row)));
+    route.deliver(partition, copyId, context.nowNanos() + leftNanos(), imsi, target, notice);
+  }
+
+  /** The copy's entry was not yet committed when the replica was last known to be current. */
+  private long leftNanos() {
+    return context.timings.answerNanos() - log().stalenessNanos();
   }
 
   @Override
@@ -248,7 +273,7 @@ public final class Deliveries implements OwedNotices.Listener {
   public void onReplaced() {
     if (log != null) {
       close();
-      for (int row = 1; row < table().end(); row++) {
+      for (int row = 1; row < table().endWithoutFresh(); row++) {
         if (notices().isWaiting(row)) {
           onRested(nameOf(row));
         } else if (table().isOwed(row) && !table().kind(row).keepsOrder) {
@@ -272,7 +297,7 @@ public final class Deliveries implements OwedNotices.Listener {
       rests.add(notice | DEFERRED, DEFERRAL_LEVEL, context.nowNanos());
       return false;
     }
-    if (wouldHitTheWinner(route, row)) {
+    if (wouldHitTheWinner(route, table().imsi(row), table().target(row).key(), table().kind(row))) {
       probe(route, row);
       rests.add(notice, DEFERRAL_LEVEL, context.nowNanos());
       return true;
@@ -312,12 +337,11 @@ public final class Deliveries implements OwedNotices.Listener {
   }
 
   /** Whether the route's relay would give this cancel to the MME that now serves the phone. */
-  private boolean wouldHitTheWinner(Agents.Route route, int row) {
-    long hostKey = table().target(row).key();
-    if (!route.hasMissed(hostKey) || !table().kind(row).isForMme()) {
+  private boolean wouldHitTheWinner(Agents.Route route, long imsi, long hostKey, Owed.Kind kind) {
+    if (!route.hasMissed(hostKey) || !kind.isForMme()) {
       return false;
     }
-    int subscriber = log().state().subscribers.find(table().imsi(row));
+    int subscriber = log().state().subscribers.find(imsi);
     ServingNode winner =
         subscriber == SubscriberTable.NO_ROW
             ? null

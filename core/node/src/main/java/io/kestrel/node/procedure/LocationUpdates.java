@@ -64,7 +64,7 @@ final class LocationUpdates {
         new Update(
             late ? request.asRetransmitted() : request, route, heldUpIndex, arrivedNanos, reply);
     if (leastAgeNanos > context.timings.failoverNanos()
-        && !log.state().eps.registrations.applied.wasAppliedAfter(0, request)) {
+        && !log.state().eps.applied.wasAppliedAfter(0, request)) {
       update.refuse(Refusal.OLD_COPY); // What has followed it may be too old to be protected.
     } else {
       update.submit();
@@ -186,7 +186,7 @@ final class LocationUpdates {
     boolean isBlocked() {
       PartitionState state = log.state();
       return state.notices.blocks(request.imsi(), request.mme().host().key(), route, context.site())
-          || (state.level().atLeast(Level.V8) && state.eps.registrations.mayBringOldSim(request));
+          || (state.level().atLeast(Level.V8) && state.eps.ulrs.mayBringOldSim(request));
     }
 
     @Override
@@ -211,12 +211,14 @@ final class LocationUpdates {
         // displace.
         return context.nanosSince(arrivedNanos) <= context.timings.blockedNanos()
             && !eps.registrations.hasMme(imsi())
-            && eps.recent.obstacle(index, datedIndex, stamp -> stamp.report) == 0;
+            && eps.recent.obstacle(index, datedIndex, stamp -> stamp.report()) == 0;
       }
       // Requests that this replica had proposed before this one reached its agent are older.
-      return !eps.registrations.isRefusedAsOldSim(request)
+      return !eps.ulrs.isRefusedAsOldSim(request)
           && eps.recent.obstacle(
-                  index, datedIndex, stamp -> !stamp.report && stamp.askedNanos - arrivedNanos < 0)
+                  index,
+                  datedIndex,
+                  stamp -> !stamp.report() && stamp.askedNanos() - arrivedNanos < 0)
               == 0;
     }
 
@@ -248,18 +250,14 @@ final class LocationUpdates {
      */
     private boolean succeededEarlier() {
       return !request.retransmitted()
-          && log.state()
-              .eps
-              .registrations
-              .applied
-              .wasAppliedAfter(log.indexAt(arrivedNanos), request);
+          && log.state().eps.applied.wasAppliedAfter(log.indexAt(arrivedNanos), request);
     }
 
     private Subscription subscription() {
       PartitionState state = log.state();
       if (gaveWay) {
         context.count(Stat.UPDATES_OVERTAKEN);
-        return state.eps.registrations.subscriptionOfOvertaken(request);
+        return state.eps.ulrs.subscriptionOfOvertaken(request);
       }
       return state.eps.records.subscription(state.subscribers.find(request.imsi()));
     }
@@ -267,7 +265,7 @@ final class LocationUpdates {
     private void block() {
       PartitionState state = log.state();
       suspect |= state.notices.insists(request.imsi(), request.mme().host().key());
-      if (state.eps.registrations.isRefusedAsOldSim(request)) {
+      if (state.eps.ulrs.isRefusedAsOldSim(request)) {
         refuse(Refusal.NOTICE_IN_FLIGHT);
         return;
       }
@@ -279,7 +277,7 @@ final class LocationUpdates {
       // A retransmission may have taken effect before, so its place in the order is not known.
       if ((overtaking == null || gaveWay) && !request.retransmitted()) {
         stopWatching();
-        overtaking = log.state().eps.registrations.overtakings.watch(request);
+        overtaking = log.state().eps.overtakings.watch(request);
       }
       blocked.add(this);
     }

@@ -86,7 +86,7 @@ final class Purge extends LateRequest {
   void conclude(Answer result) {
     RecentRegistrations.Stamp ulr = hasYielded(result) ? ulrToPrecede() : null;
     if (ulr != null) {
-      boolean served = ulr.formerHostKey == request.hostKey();
+      boolean served = ulr.formerHostKey() == request.hostKey();
       reply.accept(served ? Answer.DONE : Refusal.NOT_SERVING_NODE.answer());
     } else {
       reply.accept(result);
@@ -105,12 +105,12 @@ final class Purge extends LateRequest {
 
   /** It arrived before that ULA left, so it can count as having come just before the ULR. */
   private boolean mayPrecede(RecentRegistrations.Stamp ulr) {
-    return ulr.registersAnew && ulr.appliedNanos - latestNanos > 0;
+    return ulr.registersAnew() && ulr.appliedNanos() - latestNanos > 0;
   }
 
   /** A purge outlasts a report in either order. */
   private boolean isHarmless(RecentRegistrations.Stamp stamp) {
-    return stamp.report || stamp.askedNanos - earliestNanos <= 0;
+    return stamp.report() || stamp.askedNanos() - earliestNanos <= 0;
   }
 
   private long knownIndex() {

@@ -1,11 +1,8 @@
 package io.kestrel.node.procedure;
 
 import io.kestrel.node.context.Context;
-import io.kestrel.protocol.PeerReport;
-import io.kestrel.protocol.Request;
 import io.kestrel.protocol.Timings;
 import io.kestrel.state.entry.Applying;
-import io.kestrel.state.entry.Command;
 import io.kestrel.state.entry.Dating;
 import io.kestrel.state.entry.EntryTimes;
 
@@ -64,17 +61,8 @@ public final class Timeline implements Dating {
 
   /** A replica has no marks from before its start, but others have put theirs into the log. */
   @Override
-  public void learn(Applying entry, Command command) {
-    // The retransmission index of such a request is its own.
-    boolean dated =
-        switch (command) {
-          case Command.Register ulr -> ulr.retransmitted();
-          case Command.Call(int _, Request.UpdateLocation ulr) -> ulr.retransmitted();
-          case Command.Overtaken _ -> true; // It may be dated by its wait for a revocation.
-          case Command.Call(int _, Request.Retransmitted(PeerReport.Purge _, long _)) -> true;
-          default -> false;
-        };
-    raise(dated ? 0 : entry.retransmissionIndex(), entry.quietIndex());
+  public void learn(Applying entry, boolean hasOwnDate) {
+    raise(hasOwnDate ? 0 : entry.retransmissionIndex(), entry.quietIndex());
   }
 
   private void raise(long retransmission, long quiet) {

@@ -39,19 +39,19 @@ class TimelineTest {
 
   @Test
   void aPlainUlrTellsIt() {
-    timeline.learn(DATED, new Command.Call(0, ULR));
+    timeline.learn(DATED, new Command.Call(0, ULR).hasOwnDate());
     assertThat(timeline.retransmissionIndex()).isEqualTo(278);
   }
 
   @Test
   void aRetransmittedOneDoesNot() {
-    timeline.learn(DATED, new Command.Call(0, ULR.asRetransmitted()));
+    timeline.learn(DATED, new Command.Call(0, ULR.asRetransmitted()).hasOwnDate());
     assertThat(timeline.retransmissionIndex()).isZero();
   }
 
   @Test
   void norDoesOneThatWaitedAndWasOvertaken() {
-    timeline.learn(DATED, new Command.Overtaken(0, ULR));
+    timeline.learn(DATED, new Command.Overtaken(0, ULR).hasOwnDate());
     assertThat(timeline.retransmissionIndex()).isZero();
   }
 }

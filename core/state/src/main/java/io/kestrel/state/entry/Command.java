@@ -2,6 +2,7 @@ package io.kestrel.state.entry;
 
 import io.kestrel.protocol.ImsRequest;
 import io.kestrel.protocol.Maintenance;
+import io.kestrel.protocol.PeerReport;
 import io.kestrel.protocol.Provision;
 import io.kestrel.protocol.Request;
 import io.kestrel.protocol.ServingNode;
@@ -20,6 +21,17 @@ public sealed interface Command {
   /** Whether a lane may act on it, and so must still know of it after a restart. */
   default boolean needsDurableCommit() {
     return true;
+  }
+
+  /** Whether its entry's retransmission index is its own, and says nothing of the owner's time. */
+  default boolean hasOwnDate() {
+    return switch (this) {
+      case Register ulr -> ulr.retransmitted();
+      case Call(int _, Request.UpdateLocation ulr) -> ulr.retransmitted();
+      case Overtaken _ -> true; // It may be dated by its wait for a revocation.
+      case Call(int _, Request.Retransmitted(PeerReport.Purge _, long _)) -> true;
+      default -> false;
+    };
   }
 
   /** A caller's change, taken at a site. */

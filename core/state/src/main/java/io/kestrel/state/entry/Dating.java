@@ -9,6 +9,9 @@ public interface Dating {
   /** The times for a command that this replica, as the owner, is about to append. */
   EntryTimes timesOf(long bornNanos);
 
-  /** Shows the times that an owner wrote, before their entry is applied. */
-  void learn(Applying entry, Command command);
+  /**
+   * Shows the times that an owner wrote, before their entry is applied. See {@link
+   * Command#hasOwnDate}.
+   */
+  void learn(Applying entry, boolean hasOwnDate);
 }

@@ -77,12 +77,12 @@ public final class Activities {
    * An MME need not name the device in every ULR. An SRVCC capability lasts only until the next (TS
    * 29.272 5.2.1.1.3).
    */
-  void onRegistered(int row, Request.UpdateLocation ulr) {
-    if (ulr.visit() != Visit.NONE) {
+  void onRegistered(int row, long device, long visit) {
+    if (visit != Visit.NONE) {
       visits.growTo(row + 1);
-      visits.putLong(row, VISIT, ulr.visit());
-      boolean named = Srvcc.deviceIn(ulr.device()) != Digits.NONE;
-      visits.putLong(row, DEVICE, named ? ulr.device() : ulr.device() | device(row));
+      visits.putLong(row, VISIT, visit);
+      boolean named = Srvcc.deviceIn(device) != Digits.NONE;
+      visits.putLong(row, DEVICE, named ? device : device | device(row));
     }
   }
 

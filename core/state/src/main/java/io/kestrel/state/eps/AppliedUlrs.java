@@ -18,14 +18,17 @@ public final class AppliedUlrs {
 
   /** RFC 6733 3: a sender may use an End-to-End id again after 4 minutes. */
   boolean isCopy(int row, Applying entry, Request.UpdateLocation request) {
-    int age = state.subscribers.requestAge(row, request.requestKey());
+    return isCopy(row, entry, request.imsi(), request.requestKey(), request.retransmitted());
+  }
+
+  boolean isCopy(int row, Applying entry, long imsi, long requestKey, boolean retransmitted) {
+    int age = state.subscribers.requestAge(row, requestKey);
     if (age >= 0) {
-      return request.retransmitted()
-          || state.subscribers.requestIndex(row, age) > entry.expiredIndex();
+      return retransmitted || state.subscribers.requestIndex(row, age) > entry.expiredIndex();
     }
     return entry.since(V6)
         && state.subscribers.forgottenIndex(row) > earlier.lostIndex()
-        && earlier.indexOf(nameOf(request.imsi(), request.requestKey())) > entry.expiredIndex();
+        && earlier.indexOf(nameOf(imsi, requestKey)) > entry.expiredIndex();
   }
 
   /** A deleted subscriber's row still remembers its ULRs. */

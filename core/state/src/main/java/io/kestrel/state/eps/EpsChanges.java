@@ -284,12 +284,12 @@ public final class EpsChanges {
     };
   }
 
-  public static Encoder writeActivity(long device, long visit, Level level, Encoder out) {
+  private static Encoder writeActivity(long device, long visit, Level level, Encoder out) {
     return level.atLeast(Level.V7) ? out.putLong(device).putLong(visit) : out;
   }
 
   /** Reads one of those two. */
-  public static long readActivity(Decoder in, Level level) {
+  private static long readActivity(Decoder in, Level level) {
     return level.atLeast(Level.V7) ? in.getLong() : 0;
   }
 

@@ -65,6 +65,11 @@ public final class EpsPart implements Part<Request.EpsChange>, EpsAccess {
   private static final int HELD_AT_GATEWAYS = 248;
 
   public final Registrations registrations = new Registrations(this);
+  public final Overtakings overtakings = new Overtakings();
+  public final AppliedUlrs applied = new AppliedUlrs(this);
+  final DeniedRequests denied = new DeniedRequests();
+  public final UlrRules ulrs = new UlrRules(this);
+  public final UlrStep ulrStep;
   public final MessageWaiting messageWaiting;
   public final Items items;
   public final ServingTable gateways;
@@ -80,6 +85,8 @@ public final class EpsPart implements Part<Request.EpsChange>, EpsAccess {
   final Epochs epochs;
   final OwedNotices notices;
   final Changes changes;
+  final Sightings sightings;
+  final MmeReports reports = new MmeReports(this);
   final Provisioner provisioner = new Provisioner(this);
   final FeedEvents feed = new FeedEvents(this);
   final FormerHsses formerHsses = new FormerHsses();
@@ -111,6 +118,7 @@ public final class EpsPart implements Part<Request.EpsChange>, EpsAccess {
     this.subscribers = subscribers;
     this.epochs = epochs;
     this.notices = notices;
+    sightings = new Sightings(subscribers);
     messageWaiting = new MessageWaiting(this, tables.memory);
     items = new Items(tables.tariffs);
     gateways = new ServingTable(NodeRegistration.Kind.IP_SM_GW, tables.memory);
@@ -122,16 +130,13 @@ public final class EpsPart implements Part<Request.EpsChange>, EpsAccess {
     waitsElsewhere = new WaitsElsewhere(this, numbers, tables.memory);
     lastMmes = new LastMmes(tables, newMmes(tables));
     activities = new Activities(tables, subscribers, newMmes(tables));
-  }
-
-  public void fetchMmes() {
-    mmes.fetch();
+    ulrStep = new UlrStep(this, tables);
   }
 
   /** See {@link Journal#watch}. */
   public void watch(Feed reader, long appliedIndex, Journal.Clock clock) {
     subscribers.journal.watch(reader, appliedIndex, clock);
-    registrations.watched = subscribers.journal.registrations.isOpen();
+    ulrStep.watched = subscribers.journal.registrations.isOpen();
   }
 
   public boolean isSweeping() {
@@ -232,11 +237,11 @@ public final class EpsPart implements Part<Request.EpsChange>, EpsAccess {
   @Override
   public Answer apply(Applying entry, Request.EpsChange change) {
     return switch (change) {
-      case Request.UpdateLocation update -> registrations.updateLocation(entry, update);
+      case Request.UpdateLocation update -> ulrs.updateLocation(entry, update);
       case Request.NoteDenial note -> activities.note(note);
-      case PeerReport.Purge purge -> registrations.purge(entry, purge);
-      case Request.EnforceBar bar -> registrations.enforceBar(entry, bar);
-      case PeerReport.Notify notify -> registrations.notify(entry, notify);
+      case PeerReport.Purge purge -> reports.purge(entry, purge);
+      case Request.EnforceBar bar -> reports.enforceBar(entry, bar);
+      case PeerReport.Notify notify -> reports.notify(entry, notify);
       case Request.RouteSms route -> messageWaiting.routeOrStore(entry, route);
       case PeerReport.ReportDelivery report -> messageWaiting.reportDelivery(entry, report);
       case Request.Retransmitted copy -> {
@@ -289,8 +294,8 @@ public final class EpsPart implements Part<Request.EpsChange>, EpsAccess {
     chunks.add(
         REQUESTS,
         out -> {
-          registrations.applied.earlier.save(out);
-          registrations.denied.save(out);
+          applied.earlier.save(out);
+          denied.save(out);
         });
     chunks.add(UNLOCATED_SCOPE, unlocated::saveScope);
     chunks.add(FORMER_HSSES, formerHsses::save);
@@ -335,8 +340,8 @@ public final class EpsPart implements Part<Request.EpsChange>, EpsAccess {
     switch (kind) {
       case UNLOCATED -> unlocated.load(in);
       case REQUESTS -> {
-        registrations.applied.earlier.load(in);
-        registrations.denied.load(in);
+        applied.earlier.load(in);
+        denied.load(in);
       }
       case UNLOCATED_SCOPE -> unlocated.loadScope(in);
       case UNLOCATED_MARKS -> unlocated.loadMarksOfFormat8(in);

@@ -58,8 +58,12 @@ final class LastMmes {
     phones = new SparseTable(STAMP, tables.memory);
   }
 
+  boolean isEmpty() {
+    return phones.rows.size() == 0;
+  }
+
   @Nullable Place of(long imsi) {
-    int id = phones.rows.size() == 0 ? Catalogue.NONE : (int) phones.get(imsi, MME);
+    int id = isEmpty() ? Catalogue.NONE : (int) phones.get(imsi, MME);
     return id == Catalogue.NONE
         ? null
         : new Place(

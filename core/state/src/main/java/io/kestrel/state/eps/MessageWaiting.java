@@ -39,13 +39,13 @@ public final class MessageWaiting {
   final HeldTexts held = new HeldTexts();
   final GatewayTexts byGateway;
   final WaitingLists lists;
-  final Sightings sightings;
+  private final Sightings sightings;
   private final EpsPart state;
 
   MessageWaiting(EpsPart state, Memory memory) {
     this.state = state;
     lists = new WaitingLists(state.subscribers, memory);
-    sightings = new Sightings(state.subscribers);
+    sightings = state.sightings;
     byGateway = new GatewayTexts(state, this);
   }
 

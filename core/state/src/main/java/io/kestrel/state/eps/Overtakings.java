@@ -39,6 +39,16 @@ public final class Overtakings {
     return watches.isEmpty();
   }
 
+  /** Whether a ULR of this subscriber waits. */
+  boolean has(long imsi) {
+    for (int i = 0; i < watches.size(); i++) {
+      if (watches.get(i).request.imsi() == imsi) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   void fire(Predicate<Request.UpdateLocation> overtaken) {
     watches.forEach(watch -> watch.fired |= overtaken.test(watch.request));
   }

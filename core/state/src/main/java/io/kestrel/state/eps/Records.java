@@ -13,8 +13,9 @@ import io.kestrel.protocol.Host;
 import io.kestrel.protocol.ImsData;
 import io.kestrel.protocol.MissingFeatures;
 import io.kestrel.protocol.Notice;
+import io.kestrel.protocol.Profile;
 import io.kestrel.protocol.Provision;
-import io.kestrel.protocol.Request;
+import io.kestrel.protocol.Refusal;
 import io.kestrel.protocol.Selection;
 import io.kestrel.protocol.ServiceCentre;
 import io.kestrel.protocol.ServingNode;
@@ -111,8 +112,26 @@ public final class Records {
   }
 
   /** The tariff as a ULR's MME would have it. */
-  Tariff offered(int row, Request.UpdateLocation ulr) {
-    return state.items.narrow(state.tariffOf(row), ulr.mme(), ulr.roaming());
+  Tariff offered(int row, ServingNode mme, boolean roaming) {
+    return state.items.narrow(state.tariffOf(row), mme, roaming);
+  }
+
+  /** Why the subscription keeps a phone from this MME, or null. */
+  @Nullable Refusal refusalAt(ServingNode mme, int row, boolean roaming, int ratRestriction) {
+    if (roaming && Roaming.isInUnknownNetwork(state, row, mme)) {
+      return Refusal.BUSY; // Its agent was still at level 6.
+    }
+    Profile profile = offered(row, mme, roaming).profile();
+    if (profile.apns().isEmpty()) {
+      return Refusal.NO_EPS_SUBSCRIPTION;
+    }
+    if ((profile.accessRestrictions() & ratRestriction) != 0) {
+      return Refusal.RAT_NOT_ALLOWED;
+    }
+    if (roaming && !profile.roaming()) {
+      return Refusal.ROAMING_NOT_ALLOWED;
+    }
+    return null;
   }
 
   private Tariff told(int row, @Nullable ServingNode mme) {

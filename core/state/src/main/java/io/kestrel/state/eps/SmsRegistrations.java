@@ -3,6 +3,7 @@ package io.kestrel.state.eps;
 import static io.kestrel.codec.Level.V6;
 
 import io.kestrel.protocol.Digits;
+import io.kestrel.protocol.Host;
 import io.kestrel.protocol.Request;
 import io.kestrel.protocol.ServingNode;
 import io.kestrel.state.entry.Applying;
@@ -33,14 +34,10 @@ final class SmsRegistrations {
   }
 
   /** TS 29.272 7.3.162: a ULR that says nothing of SMS changes nothing about it. */
-  boolean outlasts(
-      int row, Applying entry, @Nullable ServingNode mme, Request.UpdateLocation request) {
-    return request.keepsSms()
-        && mme != null
+  boolean outlasts(int row, Applying entry, @Nullable ServingNode mme, Host asking) {
+    return mme != null
         && exists(row, mme)
-        && (entry.since(V6)
-            ? mme.host().key() == request.mme().host().key()
-            : mme.host().equals(request.mme().host()))
+        && (entry.since(V6) ? mme.host().key() == asking.key() : mme.host().equals(asking))
         && !state.subscribers.has(row, SubscriberTable.Flag.PURGED);
   }
 

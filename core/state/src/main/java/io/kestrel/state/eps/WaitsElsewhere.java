@@ -99,8 +99,12 @@ public final class WaitsElsewhere {
     }
   }
 
+  boolean isEmpty() {
+    return subjects.rows.size() == 0;
+  }
+
   List<ServiceCentre> take(long subject) {
-    if (subjects.rows.size() == 0) {
+    if (isEmpty()) {
       return Collections.emptyList();
     }
     List<ServiceCentre> waiting = of(subject);

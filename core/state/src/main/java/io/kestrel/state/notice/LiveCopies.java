@@ -26,6 +26,9 @@ final class LiveCopies {
   /** Its S-CSCF has asked for the subscriber meanwhile, and so is alive. */
   static final int CALLED_FOR = 1 << 6;
 
+  /** In place of a row: the notice is among the {@link FreshCancels}. */
+  static final int FRESH = Integer.MAX_VALUE;
+
   private static final int CARRIER = 0;
   private static final int INDEX = 1;
   private static final int ROW_AND_FLAGS = 2;
@@ -38,6 +41,7 @@ final class LiveCopies {
   private int slots = LEAST_SLOTS;
   private long firstId;
   private long endId;
+  private int freshCount;
 
   /** No live copy was authorised before this entry. */
   private long leastIndex;
@@ -55,6 +59,36 @@ final class LiveCopies {
     }
     leastIndex = index(firstId);
     return leastIndex <= index;
+  }
+
+  /** If not, every live copy was authorised after this entry. It reads no slot. */
+  boolean mayHaveAnyUpTo(long index) {
+    return index >= leastIndex;
+  }
+
+  /** Has {@link #mayHaveAnyUpTo} know of the copies that have ended. */
+  void review() {
+    if (!isEmpty()) {
+      leastIndex = index(firstId);
+    }
+  }
+
+  int slots() {
+    return slots;
+  }
+
+  int freshCount() {
+    return freshCount;
+  }
+
+  boolean isFresh(long id) {
+    return row(id) == FRESH;
+  }
+
+  /** The notice of a fresh copy has moved into the table. */
+  void setRow(long id, int row) {
+    freshCount--;
+    words[at(id) + ROW_AND_FLAGS] = (long) row << FLAG_BITS | flags(id);
   }
 
   long firstId() {
@@ -100,12 +134,14 @@ final class LiveCopies {
       resize(2 * slots);
     }
     endId = id + 1;
+    freshCount += row == FRESH ? 1 : 0;
     words[at(id) + CARRIER] = carrier;
     words[at(id) + INDEX] = index;
     words[at(id) + ROW_AND_FLAGS] = (long) row << FLAG_BITS | flags;
   }
 
   void remove(long id) {
+    freshCount -= isFresh(id) ? 1 : 0;
     words[at(id) + ROW_AND_FLAGS] = 0;
     while (!isEmpty() && row(firstId) == NoticeTable.NONE) {
       firstId++;

@@ -19,7 +19,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The notices of a partition, chained by IMSI. MMEs that die with their site are owed millions, so
- * they are rows off the heap. Rows count from 1, and each replica numbers them for itself.
+ * they are rows off the heap. Rows count from 1, and each replica numbers them for itself. Whoever
+ * looks for a row, by its IMSI or among all, first has the {@link FreshCancels} moved in that it
+ * could find.
  *
  * <pre>
  *  0 IMSI   8 id   16 carrier   24 answer index   32 topic   40 next row   44 kind, debt
@@ -55,6 +57,8 @@ public final class NoticeTable {
 
   private final Int2ObjectHashMap<Withdrawn> withdrawn = new Int2ObjectHashMap<>();
   private final Int2IntHashMap availableUntil = new Int2IntHashMap(Notice.Alert.NO_TIME);
+  final FreshCancels fresh;
+  private final LiveCopies copies;
   private final Rows rows;
 
   /**
@@ -78,7 +82,9 @@ public final class NoticeTable {
 
   private LongConsumer backedUpDebts = _ -> {};
 
-  NoticeTable(Memory memory) {
+  NoticeTable(Memory memory, LiveCopies copies) {
+    this.copies = copies;
+    fresh = new FreshCancels(copies);
     rows = new Rows(ROW_BYTES, memory);
   }
 
@@ -92,6 +98,16 @@ public final class NoticeTable {
 
   /** No row has this number, or a higher one. */
   public int end() {
+    for (long id = copies.firstId(); copies.freshCount() > 0; id++) {
+      if (copies.isFresh(id)) {
+        moveIn(id);
+      }
+    }
+    return endWithoutFresh();
+  }
+
+  /** The same, for one that knows of the {@link FreshCancels} or has no use for them. */
+  public int endWithoutFresh() {
     return rows.size();
   }
 
@@ -177,15 +193,29 @@ public final class NoticeTable {
 
   /** A subscriber's first row, or {@link #NONE}. */
   int first(long imsi) {
-    long bucket = buckets[bucketOf(imsi)];
+    long id = fresh.find(imsi);
+    if (id != FreshCancels.NO_ID) {
+      moveIn(id);
+    }
+    return firstWithoutFresh(imsi);
+  }
+
+  /** Gives a fresh cancel its row. */
+  void moveIn(long id) {
+    Owed cancel = fresh.read(id);
+    copies.setRow(id, add(cancel, cancel.target()));
+  }
+
+  int firstWithoutFresh(long imsi) {
+    long bucket = size == 0 ? 0 : buckets[bucketOf(imsi)];
     return (bucket & bitOf(imsi)) == 0 ? NONE : seek((int) bucket, imsi);
   }
 
-  /** Adds a ULR's bucket, and the row that its cancel gets if so many other notices come first. */
-  public void expect(long imsi, int earlier, Lookahead lookahead) {
-    lookahead.add(buckets, bucketOf(imsi));
-    if (earlier < freeRows) {
-      lookahead.add(rows, free[freeRows - 1 - earlier]);
+  /** Adds what a ULR reads here. */
+  public void expect(long imsi, Lookahead lookahead) {
+    fresh.expect(imsi, lookahead);
+    if (size > 0) {
+      lookahead.add(buckets, bucketOf(imsi));
     }
   }
 
@@ -230,6 +260,15 @@ public final class NoticeTable {
             || (hostKey != ANY_HOST && target(row).key() != hostKey))) {
       row = after(row);
     }
+    return row;
+  }
+
+  /** A row that holds this debt. {@code target} is equal to its own. */
+  int add(Owed notice, Host target) {
+    int row = add(notice.imsi(), target, notice.topic());
+    setId(row, notice.id());
+    setDebt(row, notice.kind(), target, notice.carrier(), notice.answerIndex(), notice.withdrawn());
+    setInsistent(row, notice.insistent());
     return row;
   }
 

@@ -47,6 +47,9 @@ public final class OwedNotices {
      */
     void onCopy(int row, long carrier, boolean anyRoute);
 
+    /** The same for the first copy of a plain cancel, which has no row. */
+    void onCancel(long copyId, long imsi, Host mme, long carrier, boolean anyRoute);
+
     /**
      * The notice has no live copy, and waits for a claim.
      *
@@ -101,14 +104,14 @@ public final class OwedNotices {
   public OwedNotices(ShardTables tables, Listener listener) {
     this.listener = listener;
     lookahead = tables.lookahead;
-    table = new NoticeTable(tables.memory);
+    table = new NoticeTable(tables.memory, copies);
     saved = new SavedNotices(table, copies, tables);
     scscfs = new ScscfDebts(this, table, copies);
   }
 
   /** The notices that are owed, or of which a copy may still arrive. */
   public int size() {
-    return table.size();
+    return table.size() + copies.freshCount();
   }
 
   /** A subscriber's debts. It is a copy, so a caller may walk it while it adds and removes. */
@@ -251,6 +254,33 @@ public final class OwedNotices {
     listener.onAwaited(copies.carrier(id));
   }
 
+  /**
+   * Whether the subscriber has no notice, and a cancel would get this entry's first copy.
+   *
+   * @param registeredIndex no ULR of the subscriber was applied after this entry
+   */
+  public boolean mayCancelAtOnce(Applying entry, long imsi, long registeredIndex) {
+    return due.isEmpty()
+        && entry.servingSites() != 0
+        && table.firstWithoutFresh(imsi) == NONE
+        && !(copies.mayHaveAnyUpTo(registeredIndex)
+            && table.fresh.find(imsi) != FreshCancels.NO_ID);
+  }
+
+  /**
+   * Does what {@link #owe} and {@link #endEntry} would, for the cancel of a ULR that has passed
+   * {@link #mayCancelAtOnce}. It must be that entry's last step.
+   */
+  public void cancelAtOnce(
+      Applying entry, long imsi, Host mme, long ulaCarrier, long answerIndex, boolean purged) {
+    long carrier = firstCarrier(ulaCarrier, entry);
+    boolean quiet = answerIndex <= entry.quietIndex();
+    boolean behind = Carrier.keepOrder(ulaCarrier, carrier);
+    addCopy(LiveCopies.FRESH, carrier, entry, 0, quiet || behind);
+    table.fresh.add(lastId, imsi, mme, ulaCarrier, answerIndex, purged);
+    listener.onCancel(lastId, imsi, mme, carrier, quiet || !behind);
+  }
+
   /** Replaces what the MME was owed for this subscriber. */
   public void owe(
       long imsi, Owed.Kind kind, Host mme, long carrier, long answerIndex, Withdrawn gone) {
@@ -350,11 +380,16 @@ public final class OwedNotices {
   public boolean onReturn(long imsi, long hostKey, long carrier, long quietIndex) {
     int row = table.findForMme(imsi, hostKey);
     if (row == NONE || !table.isOwed(row)) {
-      return forgottenIndex > quietIndex;
+      return mayHaveForgottenUla(quietIndex);
     }
     boolean elsewhere = table.answerIndex(row) > quietIndex && table.carrier(row) != carrier;
     clear(row);
     return elsewhere;
+  }
+
+  /** Whether an earlier ULA may be on its way to an MME that is owed nothing. */
+  public boolean mayHaveForgottenUla(long quietIndex) {
+    return forgottenIndex > quietIndex;
   }
 
   /**
@@ -394,10 +429,13 @@ public final class OwedNotices {
   }
 
   public void settle(Applying entry, Settlement batch) {
-    fetch(batch);
+    if (copies.freshCount() < table.size()) {
+      fetch(batch);
+    }
     for (int i = 0; i < batch.ends(); i++) {
       end(batch.copyId(i, lastId), batch.outcome(i), entry);
     }
+    copies.review();
     for (Settlement.Claim claim : batch.claims) {
       int row = find(claim.imsi(), claim.id());
       if (row != NONE && isWaiting(row)) {
@@ -436,7 +474,7 @@ public final class OwedNotices {
           || entry.servingSites() == 0) {
         leaveToClaim(row, CopyOutcome.UNWRITTEN);
       } else {
-        authorise(row, firstCarrier(row, entry), entry, 0);
+        authorise(row, firstCarrier(table.carrier(row), entry), entry, 0);
       }
     }
     due.clear();
@@ -454,14 +492,14 @@ public final class OwedNotices {
   private void fetch(Settlement batch) {
     for (int i = 0; i < batch.ends(); i++) {
       int row = copies.row(batch.copyId(i, lastId));
-      if (row != NONE) {
+      if (row != NONE && row != LiveCopies.FRESH) {
         table.expectRow(row, lookahead);
       }
     }
     lookahead.fetch();
     for (int i = 0; i < batch.ends(); i++) {
       int row = copies.row(batch.copyId(i, lastId));
-      if (row != NONE) {
+      if (row != NONE && row != LiveCopies.FRESH) {
         table.expectBucket(row, lookahead);
       }
     }
@@ -500,8 +538,7 @@ public final class OwedNotices {
   }
 
   /** The way of the peer's last ULA. If that site does not serve, the other two share its work. */
-  private long firstCarrier(int row, Applying entry) {
-    long carrier = table.carrier(row);
+  private long firstCarrier(long carrier, Applying entry) {
     int site = Carrier.site(carrier);
     if (entry.serves(site)) {
       return carrier;
@@ -519,12 +556,27 @@ public final class OwedNotices {
     boolean isFinal =
         (quiet || behind)
             && (table.kind(row).keepsOrder || table.wasAcceptedOnce(row) || !entry.since(V7));
-    table.setId(row, ++lastId);
-    copies.add(lastId, row, carrier, entry.index(), flags | (isFinal ? LiveCopies.FINAL : 0));
+    addCopy(row, carrier, entry, flags, isFinal);
+    table.setId(row, lastId);
     listener.onCopy(row, carrier, quiet || !behind);
   }
 
+  private void addCopy(int row, long carrier, Applying entry, int flags, boolean isFinal) {
+    copies.add(++lastId, row, carrier, entry.index(), flags | (isFinal ? LiveCopies.FINAL : 0));
+  }
+
   private void end(long id, CopyOutcome outcome, Applying entry) {
+    if (!copies.isFresh(id)) {
+      endInTable(id, outcome, entry);
+    } else if (outcome == CopyOutcome.ACCEPTED && copies.flags(id) == LiveCopies.FINAL) {
+      copies.remove(id);
+    } else {
+      table.moveIn(id);
+      endInTable(id, outcome, entry);
+    }
+  }
+
+  private void endInTable(long id, CopyOutcome outcome, Applying entry) {
     int row = copies.row(id);
     if (row == NONE) {
       return;
@@ -598,7 +650,7 @@ public final class OwedNotices {
   void callFor(int row, Applying entry) {
     if (!isLive(row) && entry.servingSites() != 0) {
       due.removeInt(row);
-      authorise(row, firstCarrier(row, entry), entry, LiveCopies.CALLED_FOR);
+      authorise(row, firstCarrier(table.carrier(row), entry), entry, LiveCopies.CALLED_FOR);
     } else if (isLive(row)) {
       copies.setFlags(table.id(row), copies.flags(table.id(row)) | LiveCopies.CALLED_FOR);
     }

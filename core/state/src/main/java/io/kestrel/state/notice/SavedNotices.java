@@ -52,12 +52,17 @@ public final class SavedNotices {
     this.tables = tables;
   }
 
-  /** Every row. */
+  /** Every row, and every fresh cancel. */
   public List<Owed> all() {
     List<Owed> all = new ArrayList<>(table.size());
-    for (int row = 1; row < table.end(); row++) {
+    for (int row = 1; row < table.endWithoutFresh(); row++) {
       if (table.isUsed(row)) {
         all.add(table.read(row));
+      }
+    }
+    for (long id = copies.firstId(); id < copies.endId(); id++) {
+      if (copies.isFresh(id)) {
+        all.add(table.fresh.read(id));
       }
     }
     return all;
@@ -70,12 +75,12 @@ public final class SavedNotices {
       if (row != NONE) {
         saved.add(
             new Copy(
-                table.imsi(row),
+                copies.isFresh(id) ? table.fresh.imsi(id) : table.imsi(row),
                 id,
                 copies.carrier(id),
                 copies.index(id),
                 copies.flags(id),
-                table.isOwed(row)));
+                copies.isFresh(id) || table.isOwed(row)));
       }
     }
     return saved;
@@ -83,7 +88,7 @@ public final class SavedNotices {
 
   public List<Alert> alerts() {
     List<Alert> saved = new ArrayList<>();
-    for (int row = 1; row < table.end(); row++) {
+    for (int row = 1; row < table.endWithoutFresh(); row++) {
       if (table.isOwed(row)
           && (table.kind(row) == Owed.Kind.ALERT
               || table.availableUntil(row) != Notice.Alert.NO_TIME)) {
@@ -108,11 +113,7 @@ public final class SavedNotices {
 
   public void load(Owed notice) {
     Host target = tables.share(new ServingNode(notice.target(), Digits.NONE)).host();
-    int row = table.add(notice.imsi(), target, notice.topic());
-    table.setId(row, notice.id());
-    table.setDebt(
-        row, notice.kind(), target, notice.carrier(), notice.answerIndex(), notice.withdrawn());
-    table.setInsistent(row, notice.insistent());
+    table.add(notice, target);
   }
 
   public void load(Copy copy) {

@@ -5,15 +5,14 @@ import static io.kestrel.codec.Invariant.check;
 import io.kestrel.codec.Decoder;
 import io.kestrel.codec.Encodable;
 import io.kestrel.codec.Encoder;
-import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
-import java.util.List;
+import java.util.Objects;
 import java.util.function.Function;
 import java.util.function.ToLongFunction;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.agrona.collections.IntArrayList;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,21 +25,18 @@ public final class Catalogue<T extends Encodable> {
   public static final int NONE = 0;
   public static final int ID_BITS = 14;
 
-  private static final int MOST_FETCHED = 256;
-  private static final int VALUES_A_LINE = 16;
-
   private final int capacity;
   private final ToLongFunction<T> fingerprint;
   private final UnaryOperator<T> share;
-  private final List<T> values = new ArrayList<>();
-  private final IntArrayList holders = new IntArrayList();
   private final BitSet unheld = new BitSet();
   private final PeerKeys.Ids ids;
-  private int heldValues;
 
-  /** Keeps the compiler from dropping loads whose values nobody needs. */
-  @SuppressWarnings("UnusedVariable")
-  private int fetched;
+  // By id. A ULR reads both twice, so they are plain arrays.
+  private Encodable[] values = new Encodable[1];
+  private int[] holders = new int[1];
+
+  private int size;
+  private int heldValues;
 
   /** Values with one 64-bit fingerprint count as one. {@code share} gives the copy to keep. */
   public Catalogue(
@@ -52,22 +48,19 @@ public final class Catalogue<T extends Encodable> {
     this.share = share;
   }
 
-  /** Brings the tables into the processor's cache at once. A ULR would miss them five times. */
-  public void fetch() {
-    int sum = ids.fetch(MOST_FETCHED);
-    for (int at = 0; at < Math.min(MOST_FETCHED, values.size()); at += VALUES_A_LINE) {
-      sum += holders.getInt(at) + (values.get(at) == null ? 0 : 1);
-    }
-    fetched = sum;
-  }
-
+  @SuppressWarnings("unchecked")
   public T get(int id) {
-    return values.get(id - 1);
+    return (T) Objects.requireNonNull(values[id]);
   }
 
   public boolean holds(long wanted) {
+    return heldId(wanted) != NONE;
+  }
+
+  /** The id of the value with this fingerprint if any row holds it, or else {@link #NONE}. */
+  public int heldId(long wanted) {
     int id = ids.get(wanted);
-    return id != NONE && !unheld.get(id);
+    return holders[id] > 0 ? id : NONE;
   }
 
   /** The value with this fingerprint, if any row holds it. */
@@ -76,9 +69,7 @@ public final class Catalogue<T extends Encodable> {
   }
 
   public Stream<T> held() {
-    return IntStream.rangeClosed(1, values.size())
-        .filter(id -> !unheld.get(id))
-        .mapToObj(this::get);
+    return IntStream.rangeClosed(1, size).filter(id -> !unheld.get(id)).mapToObj(this::get);
   }
 
   /** The value with this fingerprint, unless another has taken its id. */
@@ -98,7 +89,7 @@ public final class Catalogue<T extends Encodable> {
   }
 
   public boolean hasRoomFor(T value) {
-    return values.size() < capacity || !unheld.isEmpty() || find(value) != NONE;
+    return size < capacity || !unheld.isEmpty() || find(value) != NONE;
   }
 
   /** The value's id, which stays its own until a matching {@link #release}. */
@@ -108,27 +99,27 @@ public final class Catalogue<T extends Encodable> {
       check(hasRoomFor(value) || room() > -reserve(), "a catalogue is asked for room first");
       id = unheld.isEmpty() ? append(value) : reuse(unheld.nextSetBit(0), value);
     }
-    hold(id);
-    return id;
+    return hold(id);
   }
 
-  /** Counts one more row with this id, which may be {@link #NONE}. */
-  public void hold(int id) {
-    if (id != NONE && addHolders(id, 1) == 1) {
+  /** Counts one more row with this id, which may be {@link #NONE}, and returns it. */
+  public int hold(int id) {
+    if (id != NONE && ++holders[id] == 1) {
       unheld.clear(id);
       heldValues++;
     }
+    return id;
   }
 
   public void release(int id) {
-    if (id != NONE && addHolders(id, -1) == 0) {
+    if (id != NONE && --holders[id] == 0) {
       unheld.set(id);
       heldValues--;
     }
   }
 
   public void save(Encoder out) {
-    out.putAll(values, out::put);
+    out.putAll(Arrays.asList(values).subList(1, size + 1), out::put);
   }
 
   /** No value is held until the rows have been counted with {@link #hold}. */
@@ -141,23 +132,21 @@ public final class Catalogue<T extends Encodable> {
   }
 
   private int append(T value) {
-    values.add(share.apply(value));
-    holders.addInt(0);
-    int id = values.size();
+    int id = ++size;
+    if (id == values.length) {
+      values = Arrays.copyOf(values, 2 * id);
+      holders = Arrays.copyOf(holders, 2 * id);
+    }
+    values[id] = share.apply(value);
     unheld.set(id);
     ids.put(fingerprint.applyAsLong(value), id);
     return id;
   }
 
   private int reuse(int id, T value) {
-    ids.remove(fingerprint.applyAsLong(values.set(id - 1, share.apply(value))));
+    ids.remove(fingerprint.applyAsLong(get(id)));
+    values[id] = share.apply(value);
     ids.put(fingerprint.applyAsLong(value), id);
     return id;
-  }
-
-  private int addHolders(int id, int change) {
-    int count = holders.getInt(id - 1) + change;
-    holders.setInt(id - 1, count);
-    return count;
   }
 }

@@ -13,7 +13,6 @@ public final class PeerKeys {
   static final int MAX_NUMBERED = 8192;
 
   private static final int UNNUMBERED = -1;
-  private static final int IDS_A_LINE = 32;
 
   private final Long2LongHashMap numbers = new Long2LongHashMap(UNNUMBERED);
 
@@ -46,15 +45,6 @@ public final class PeerKeys {
         return (int) others.get(key);
       }
       return number < byNumber.length ? byNumber[number] : 0;
-    }
-
-    /** Reads one id in each cache line, up to so many, and returns their sum. */
-    int fetch(int most) {
-      int sum = 0;
-      for (int number = 0; number < Math.min(most, byNumber.length); number += IDS_A_LINE) {
-        sum += byNumber[number];
-      }
-      return sum;
     }
 
     public void put(long key, int id) {

@@ -1,6 +1,7 @@
 package io.kestrel.state.table;
 
 import io.kestrel.protocol.ServingNode;
+import io.kestrel.state.entry.UlrEntry;
 import io.kestrel.state.tariff.Tariffs;
 import io.kestrel.store.Lookahead;
 import io.kestrel.store.Memory;
@@ -18,8 +19,14 @@ public final class ShardTables {
   public final Tariffs tariffs = new Tariffs();
   public final Epochs.Rules rules;
 
+  /** The ULR that is being applied. */
+  public final UlrEntry ulr = new UlrEntry();
+
   /** Set it before any partition is made. */
   public SubscriberTable.Raises raises = (_, _, _) -> {};
+
+  /** How many ULRs' entries have needed the general rules. */
+  public long ulrsOffFlatPath;
 
   private final Map<ServingNode, ServingNode> mmes = new HashMap<>();
 

@@ -49,6 +49,11 @@ public final class SubscriberTable {
     EXTRAS
   }
 
+  private static final int FLAGS_OF_TEXTS =
+      1 << Flag.NOT_REACHABLE.ordinal()
+          | 1 << Flag.MEMORY_FULL.ordinal()
+          | 1 << Flag.EXTRAS.ordinal();
+
   private static final Column IMSI = Column.at(0, Digits.BITS);
   private static final Column FLAGS = IMSI.next(Flag.values().length);
   private static final Column MISSING_FEATURES = FLAGS.next(4);
@@ -405,6 +410,11 @@ public final class SubscriberTable {
 
   public void forgetRequests(int row) {
     rows.putBytes(row, REQUESTS, new byte[ROW_BYTES - REQUESTS]);
+  }
+
+  /** If not, no centre waits for the phone, and no flag says that it could not take a text. */
+  public boolean mayHaveMissedTexts(int row) {
+    return (rows.get(row, FLAGS) & FLAGS_OF_TEXTS | rows.get(row, FIRST_WAITING)) != 0;
   }
 
   /** The id of a waiting SMS centre, or 0. */

@@ -408,7 +408,7 @@ class InsistentCancelTest {
 
   private static void assertOthersWaitForFirst(Phones some) {
     some.reload();
-    assertThat(some.state().eps.registrations.mayBringOldSim(request(1, SECOND, 0))).isTrue();
+    assertThat(some.state().eps.ulrs.mayBringOldSim(request(1, SECOND, 0))).isTrue();
     assertThat(some.call(request(1, SECOND, 0))).isEqualTo(Refusal.NOTICE_IN_FLIGHT.answer());
     some.answer(1, CopyOutcome.ACCEPTED);
     some.register(1, SECOND, 0);

@@ -238,7 +238,7 @@ class PartitionMachineTest {
       register(ALICE, mme(other));
     }
     var waiting = new Request.UpdateLocation(ALICE, mme(9), Hashes.mix(-2), 1, false, 0, 0);
-    var watch = machine.state().eps.registrations.overtakings.watch(waiting);
+    var watch = machine.state().eps.overtakings.watch(waiting);
 
     assertThat(call(first, new EntryTimes(arrivalIndex, false, index, index)))
         .isEqualTo(Answer.DONE);

@@ -357,7 +357,7 @@ final class RandomCommands {
     return some;
   }
 
-  private Request.UpdateLocation ulr() {
+  Request.UpdateLocation ulr() {
     var mme = new ServingNode(oneOf(MMES), rarely() ? Digits.NONE : NUMBERS.getFirst());
     int flags = rarely() ? random.nextInt(1 << 9) : 0;
     if (hasTariffs() && rarely()) {

@@ -40,7 +40,7 @@ class RegistrationsTest {
     Request.UpdateLocation standing = phone.ulr(SECOND);
     phone.call(standing);
     IntStream.range(0, 3).forEach(_ -> phone.apply(new Command.Overtaken(0, phone.ulr(FIRST))));
-    var newer = phone.state().eps.registrations.overtakings.watch(phone.ulr(FIRST));
+    var newer = phone.state().eps.overtakings.watch(phone.ulr(FIRST));
     assertThat(phone.call(standing)).isEqualTo(Answer.DONE);
     assertThat(newer.hasFired()).isFalse();
   }

@@ -485,7 +485,7 @@ class UnlocatedTest {
         .filteredOn(host -> {
           var mme = new ServingNode(host, Digits.NONE);
           var ulr = new Request.UpdateLocation(imsi(1), mme, 1, 2, false, 0, 0);
-          return phones.state().eps.registrations.mayBringOldSim(ulr);
+          return phones.state().eps.ulrs.mayBringOldSim(ulr);
         })
         .containsExactly(SECOND);
   }

@@ -1,6 +1,7 @@
 package io.kestrel.state.notice;
 
 import io.kestrel.protocol.CopyOutcome;
+import io.kestrel.protocol.Host;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -11,6 +12,11 @@ public final class NoticeEvents implements OwedNotices.Listener {
 
   @Override
   public void onCopy(int row, long carrier, boolean anyRoute) {
+    copies.add(carrier);
+  }
+
+  @Override
+  public void onCancel(long copyId, long imsi, Host mme, long carrier, boolean anyRoute) {
     copies.add(carrier);
   }
 

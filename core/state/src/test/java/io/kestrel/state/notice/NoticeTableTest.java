@@ -19,7 +19,7 @@ class NoticeTableTest {
 
   private final Memory memory = new Memory();
   private final Lookahead lookahead = new Lookahead(memory);
-  private final NoticeTable table = new NoticeTable(memory);
+  private final NoticeTable table = new NoticeTable(memory, new LiveCopies());
   private final SplittableRandom random = new SplittableRandom(1);
   private final Map<Long, List<Integer>> rowsByImsi = new HashMap<>();
   private final List<Integer> used = new ArrayList<>();
@@ -39,7 +39,7 @@ class NoticeTableTest {
 
   private void step(boolean adds) {
     long imsi = random.nextLong(SUBSCRIBERS);
-    table.expect(imsi, random.nextInt(3), lookahead);
+    table.expect(imsi, lookahead);
     lookahead.fetch();
     List<Integer> found = new ArrayList<>();
     for (int row = table.first(imsi); row != NoticeTable.NONE; row = table.after(row)) {

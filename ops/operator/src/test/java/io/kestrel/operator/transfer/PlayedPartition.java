@@ -5,6 +5,7 @@ import io.kestrel.codec.Encoder;
 import io.kestrel.codec.Level;
 import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.CopyOutcome;
+import io.kestrel.protocol.Host;
 import io.kestrel.protocol.Request;
 import io.kestrel.state.Entries;
 import io.kestrel.state.PartitionMachine;
@@ -52,10 +53,13 @@ final class PlayedPartition implements Dating, OwedNotices.Listener {
   }
 
   @Override
-  public void learn(Applying entry, Command command) {}
+  public void learn(Applying entry, boolean hasOwnDate) {}
 
   @Override
   public void onCopy(int row, long carrier, boolean anyRoute) {}
+
+  @Override
+  public void onCancel(long copyId, long imsi, Host mme, long carrier, boolean anyRoute) {}
 
   @Override
   public void onWaiting(int row, CopyOutcome last, boolean awaited) {}

@@ -1,0 +1,119 @@
+package io.kestrel.state.entry;
+
+import static io.kestrel.codec.LittleEndian.getInt;
+import static io.kestrel.codec.LittleEndian.getLong;
+
+import io.kestrel.codec.Decoder;
+import io.kestrel.codec.Encoder;
+import io.kestrel.codec.Level;
+import io.kestrel.protocol.Request.UpdateLocation;
+
+/**
+ * The bytes of a {@link Command.Register}, and its fields in an object that is used again for each.
+ *
+ * <pre>
+ *  0 tag   1 site   2 IMSI   10 MME's fingerprint   18 request key   26 route   34 retransmitted
+ * 35 RAT restriction   39 flags   from level 7 on: 40 device   48 visit
+ * </pre>
+ */
+public final class UlrEntry {
+  public static final int ATTACH_TAG = 10;
+
+  /** The byte of flags has no room for {@link UpdateLocation#NO_ATTACH}. */
+  public static final int NO_ATTACH_TAG = 22;
+
+  private static final int SITE = 1;
+  private static final int IMSI = 2;
+  private static final int MME = 10;
+  private static final int REQUEST_KEY = 18;
+  private static final int ROUTE = 26;
+  private static final int RETRANSMITTED = 34;
+  private static final int RAT_RESTRICTION = 35;
+  private static final int FLAGS = 39;
+  private static final int DEVICE = 40;
+  private static final int VISIT = 48;
+  private static final int BYTES = 56;
+
+  public int site;
+  public long imsi;
+  public long mmeFingerprint;
+  public long requestKey;
+  public long route;
+  public boolean retransmitted;
+  public int ratRestriction;
+  public int flags;
+  public long device;
+  public long visit;
+
+  /** Whether the decoder stands at the tag of one. */
+  public static boolean isNext(Decoder in) {
+    int tag = in.remaining() > 0 ? in.array()[in.position()] : 0;
+    return tag == ATTACH_TAG || tag == NO_ATTACH_TAG;
+  }
+
+  /** Reads no more of the next one than this. */
+  public static long imsiOf(Decoder in) {
+    in.skip(IMSI);
+    return in.getLong();
+  }
+
+  /** Begins at the tag. */
+  public UlrEntry read(Decoder in, Level level) {
+    boolean hasActivity = level.atLeast(Level.V7);
+    byte[] bytes = in.array();
+    int at = in.position();
+    in.skip(hasActivity ? BYTES : DEVICE);
+    site = bytes[at + SITE] & 0xff;
+    imsi = getLong(bytes, at + IMSI);
+    mmeFingerprint = getLong(bytes, at + MME);
+    requestKey = getLong(bytes, at + REQUEST_KEY);
+    route = getLong(bytes, at + ROUTE);
+    retransmitted = bytes[at + RETRANSMITTED] != 0;
+    ratRestriction = getInt(bytes, at + RAT_RESTRICTION);
+    flags = bytes[at + FLAGS] & 0xff | (bytes[at] == NO_ATTACH_TAG ? UpdateLocation.NO_ATTACH : 0);
+    device = hasActivity ? getLong(bytes, at + DEVICE) : 0;
+    visit = hasActivity ? getLong(bytes, at + VISIT) : 0;
+    return this;
+  }
+
+  public Encoder write(Encoder out, Level level) {
+    out.putByte(has(UpdateLocation.NO_ATTACH) ? NO_ATTACH_TAG : ATTACH_TAG).putByte(site);
+    out.putLong(imsi).putLong(mmeFingerprint).putLong(requestKey).putLong(route);
+    out.putBoolean(retransmitted).putInt(ratRestriction).putByte(flags);
+    return level.atLeast(Level.V7) ? out.putLong(device).putLong(visit) : out;
+  }
+
+  /** Takes one of the flags of {@link UpdateLocation}. */
+  public boolean has(int flag) {
+    return (flags & flag) != 0;
+  }
+
+  public static UlrEntry of(Command.Register command) {
+    var ulr = new UlrEntry();
+    ulr.site = command.site();
+    ulr.imsi = command.imsi();
+    ulr.mmeFingerprint = command.mmeFingerprint();
+    ulr.requestKey = command.requestKey();
+    ulr.route = command.route();
+    ulr.retransmitted = command.retransmitted();
+    ulr.ratRestriction = command.ratRestriction();
+    ulr.flags = command.flags();
+    ulr.device = command.device();
+    ulr.visit = command.visit();
+    return ulr;
+  }
+
+  public Command.Register toCommand() {
+    return new Command.Register(
+        site,
+        imsi,
+        mmeFingerprint,
+        requestKey,
+        route,
+        retransmitted,
+        ratRestriction,
+        flags,
+        device,
+        visit);
+  }
+}
