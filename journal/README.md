@@ -95,6 +95,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [Bytes for a ULR](bytes-for-a-ulr.md)
 - [Narrower rows](row-layout.md)
 - [The log, the witness and the tables](storage.md)
+- [One sync for a node's batches](flat-store.md)
 - [Our table against RocksDB](table-against-rocksdb.md)
 - [Scaling to 16 nodes a site](scaling.md)
 - [Four nodes a site, and 200 million subscribers](two-hundred-million.md)

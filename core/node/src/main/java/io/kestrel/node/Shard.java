@@ -149,6 +149,7 @@ public final class Shard implements Core {
         new Counter(
             "site_agent_reload_refused", services.agents.anyAtThisSiteRefusedAReload() ? 1 : 0));
     counters.add(new Counter("disk_full", services.log.isFull() ? 1 : 0));
+    counters.add(new Counter("batches_off_flat_path", store.batchesPastSpool()));
 
     counters.add(
         new Counter(

@@ -29,6 +29,9 @@ public interface Folder {
     return create(name, 0);
   }
 
+  /** Opens a file that exists, to write anywhere in it. */
+  Editor edit(String name) throws IOException;
+
   InputStream read(String name) throws IOException;
 
   /** Makes durable what an earlier process wrote to the file. */
@@ -53,6 +56,13 @@ public interface Folder {
 
   /** Asks that a snapshot of this size can be written even on a full disk. It does not block. */
   default void holdRoom(long snapshotBytes) {}
+
+  /** A file that is changed in place. A power cut keeps or undoes each sector's change whole. */
+  interface Editor extends Closeable {
+    void write(long position, byte[] bytes, int offset, int length) throws IOException;
+
+    void sync() throws IOException;
+  }
 
   /** A file that is being written. */
   interface Output extends Closeable {

@@ -1,5 +1,6 @@
 package io.kestrel.store;
 
+import io.kestrel.codec.Encoder;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.security.GeneralSecurityException;
@@ -55,13 +56,11 @@ final class FrameCipher {
   }
 
   /** Puts a whole frame into {@code out}. */
-  void seal(int word, byte[] plain, int offset, ByteBuffer out) {
-    out.putInt(word);
+  void seal(int word, byte[] plain, int offset, Encoder out) {
+    int at = out.putInt(word).claim(length(word) + TAG_BYTES);
     try {
       start(Cipher.ENCRYPT_MODE, word);
-      int at = out.position();
-      out.position(
-          at + cipher.doFinal(plain, offset, length(word), out.array(), out.arrayOffset() + at));
+      cipher.doFinal(plain, offset, length(word), out.array(), at);
     } catch (GeneralSecurityException e) {
       throw new IllegalStateException("cannot encrypt a frame", e);
     }

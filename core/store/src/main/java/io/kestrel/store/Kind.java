@@ -5,7 +5,8 @@ enum Kind {
   IDENTITY("identity-"),
   SEGMENT("log-"),
   SNAPSHOT("snapshot-"),
-  RECEIPT("receipt-");
+  RECEIPT("receipt-"),
+  SPOOL("spool-");
 
   private final String prefix;
 

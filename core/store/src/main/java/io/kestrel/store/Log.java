@@ -7,12 +7,14 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.Executor;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /** The writing end of the write-ahead log. The owner's thread decides, and the workers write. */
 final class Log {
-  private static final int RESERVE_BYTES = 256 << 10;
+  /** Little is ever dirty, so the spool's sync never queues behind a long write. */
+  private static final int DRAIN_BYTES = 512 << 10;
 
   private final Folder folder;
   private final Witness witness;
@@ -22,23 +24,31 @@ final class Log {
   private final List<StoredFile> segments = new ArrayList<>();
   private long lastBatch;
   private long writtenBytes;
-  private boolean appending;
   private boolean segmentEnded;
   private Level level = Level.OLDEST;
 
-  /** Once the store is open, only the log's thread touches this. */
-  private @Nullable RecordWriter writer;
+  private final LogWriter writer;
+  private final Runnable onDrained = this::onDrained;
+  private boolean draining;
 
-  /** Likewise. */
-  private final Receipt receipt;
+  // The batch under way.
+  private @Nullable Runnable durable;
+  private @Nullable StoredFile begun;
 
-  Log(Folder folder, Witness witness, Keyring keys, RandomGenerator random, long segmentBytes) {
+  Log(
+      Folder folder,
+      Witness witness,
+      Keyring keys,
+      RandomGenerator random,
+      long segmentBytes,
+      Worker worker,
+      Executor owner) {
     this.folder = folder;
     this.witness = witness;
     this.keys = keys;
     this.random = random;
     this.segmentBytes = segmentBytes;
-    receipt = new Receipt(folder);
+    writer = new LogWriter(folder, witness, worker, owner, this::onDurable);
   }
 
   /**
@@ -49,7 +59,7 @@ final class Log {
     segments.addAll(earlier);
     lastBatch = position;
     StoredFile segment = nextSegment(lastValid);
-    switchTo(segment);
+    writer.switchTo(segment);
     segments.add(segment);
     witness.set(Slot.LAST_BATCH, lastBatch);
     witness.set(Slot.TRUNCATED, truncated());
@@ -57,7 +67,11 @@ final class Log {
 
   /** Has the next start expect the batches up to this one. */
   void expect(long batch) throws IOException {
-    receipt.write(level, batch);
+    writer.expect(level, batch);
+  }
+
+  LogWriter writer() {
+    return writer;
   }
 
   long lastBatch() {
@@ -93,37 +107,24 @@ final class Log {
     segmentEnded = true;
   }
 
-  void append(Worker worker, byte[] records, int length, Runnable durable) {
-    Invariant.check(!appending, "one batch is appended at a time");
-    appending = true;
+  void append(byte[] records, int length, Runnable done) {
+    Invariant.check(durable == null, "one batch is appended at a time");
+    durable = done;
     boolean full = segmentEnded || writtenBytes >= segmentBytes;
     segmentEnded = false;
     Header last = segments.getLast().header();
     boolean outdated = last.keyId() != keys.currentId() || last.version() != level.number();
-    StoredFile segment = full || outdated ? nextSegment(lastBatch) : null;
-    long number = lastBatch + 1;
-    Level written = level;
-    worker.submit(
-        () -> {
-          if (last.version() < Receipt.SINCE.number()) {
-            receipt.write(written, number - 1); // Before the first segment that demands one.
-          }
-          RecordWriter out = segment == null ? Objects.requireNonNull(writer) : switchTo(segment);
-          out.write(records, length);
-          out.sync();
-          witness.set(Slot.LAST_BATCH, number);
-          receipt.write(written, number);
-        },
-        () -> {
-          if (segment != null) {
-            segments.add(segment);
-            writtenBytes = 0;
-          }
-          writtenBytes += length + FrameCipher.OVERHEAD_BYTES;
-          lastBatch = number;
-          appending = false;
-          durable.run();
-        });
+    begun = full || outdated ? nextSegment(lastBatch) : null;
+    writtenBytes = (begun == null ? writtenBytes : 0) + length + FrameCipher.OVERHEAD_BYTES;
+    writer.write(records, length, lastBatch + 1, level, begun);
+  }
+
+  /** Has the segment get the batches that only the spool has. */
+  void drain() {
+    if (!draining && writer.owedBytes() > 0) {
+      draining = true;
+      writer.drain(onDrained);
+    }
   }
 
   /** Deletes the segments that hold nothing above {@code position}. */
@@ -154,13 +155,20 @@ final class Log {
     return StoredFile.of(header, keys);
   }
 
-  private RecordWriter switchTo(StoredFile segment) throws IOException {
-    if (writer != null) {
-      writer.close();
+  private void onDrained() {
+    draining = false;
+  }
+
+  private void onDurable() {
+    if (begun != null) {
+      segments.add(begun);
     }
-    writer = segment.create(folder, RESERVE_BYTES);
-    writer.install();
-    witness.set(Slot.SEGMENT, segment.header().id());
-    return writer;
+    lastBatch++;
+    if (writer.owedBytes() >= DRAIN_BYTES) {
+      drain();
+    }
+    Runnable done = Objects.requireNonNull(durable);
+    durable = null;
+    done.run();
   }
 }

@@ -149,6 +149,9 @@ final class Scan {
         Header receipt = Header.read(folder, Receipt.NAME);
         lastSynced = receipt.position();
         version = Math.max(version, receipt.version());
+        if (receipt.id() != 0) {
+          damage.add("the node's spool is missing or damaged, and may have had the end of the log");
+        }
       } catch (DamagedException e) {
         damage.add(e.getMessage());
       }

@@ -60,7 +60,7 @@ public final class Store {
     this.random = random;
     logWorker = new Worker(logThread, owner);
     snapshotWorker = new Worker(snapshotThread, owner);
-    log = new Log(folder, witness, keys, random, segmentBytes);
+    log = new Log(folder, witness, keys, random, segmentBytes, logWorker, owner);
     snapshots = new Snapshots(folder, witness, snapshotWorker);
   }
 
@@ -99,8 +99,18 @@ public final class Store {
       heldAppend = () -> append(records, length, durable);
     } else {
       isAllAside = false;
-      log.append(logWorker, records, length, durable);
+      log.append(records, length, durable);
     }
+  }
+
+  /** Has the folder get the batches that only a {@link Spool} has. Call it now and then. */
+  public void drain() {
+    log.drain();
+  }
+
+  /** The batches that have cost two syncs, though the level has a spool. */
+  public long batchesPastSpool() {
+    return log.writer().batchesPastSpool();
   }
 
   /**
@@ -234,6 +244,14 @@ public final class Store {
       oldest = Math.min(oldest, lastBegun.position());
     }
     log.truncate(snapshotWorker, Math.min(position, oldest - 1));
+  }
+
+  Folder folder() {
+    return folder;
+  }
+
+  LogWriter logWriter() {
+    return log.writer();
   }
 
   private void repair(Scan scan) throws IOException {

@@ -25,11 +25,17 @@ final class Rig implements Witness, Replay, AutoCloseable {
   final Keyring keys = new Keyring(key(1), List.of());
   private final SplittableRandom random = new SplittableRandom(-1);
   private final Path directory;
+  private final long segmentBytes;
   final DiskFolder folder;
   Store store;
   private long lastBatch;
 
   Rig(Path directory) throws IOException {
+    this(directory, BATCHES_PER_SEGMENT * BATCH_BYTES);
+  }
+
+  Rig(Path directory, long segmentBytes) throws IOException {
+    this.segmentBytes = segmentBytes;
     this.directory = directory;
     folder = new DiskFolder(directory);
     open();
@@ -55,10 +61,10 @@ final class Rig implements Witness, Replay, AutoCloseable {
   Opened open() {
     batches.clear();
     snapshots.clear();
-    long segmentBytes = BATCHES_PER_SEGMENT * BATCH_BYTES;
     store =
         new Store(
             folder, this, keys, random, Runnable::run, Runnable::run, Runnable::run, segmentBytes);
+    new Spool(folder, 32 << 10, random, Runnable::run).open(List.of(store));
     Opened opened = store.open(this);
     lastBatch = opened.lastBatch();
     return opened;

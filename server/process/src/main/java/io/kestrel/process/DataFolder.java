@@ -22,6 +22,7 @@ import org.slf4j.LoggerFactory;
  */
 final class DataFolder implements Closeable {
   private static final String SHARD = ".shard-";
+  private static final String SPOOL = "spool";
   private static final String FOUNDING = "founding";
 
   final KnownNodes knownNodes;
@@ -55,6 +56,10 @@ final class DataFolder implements Closeable {
 
   DiskFolder folder(int shard) throws IOException {
     return new DiskFolder(data.resolve(names.get(shard)), reserve.share());
+  }
+
+  DiskFolder spool() throws IOException {
+    return new DiskFolder(data.resolve(SPOOL), reserve.forFixedFiles());
   }
 
   /** Keeps the order to found a cluster, which a restart would otherwise forget. */

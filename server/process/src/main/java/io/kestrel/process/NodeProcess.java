@@ -17,6 +17,7 @@ import io.kestrel.protocol.ReplicaStatus;
 import io.kestrel.protocol.Topology;
 import io.kestrel.store.Folder;
 import io.kestrel.store.Keyring;
+import io.kestrel.store.Spool;
 import io.kestrel.store.Store;
 import io.kestrel.transport.ExitStatus;
 import io.kestrel.transport.Reactor;
@@ -31,7 +32,6 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
@@ -41,14 +41,17 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * A node: for each shard, a reactor, a store with its two disk threads, and a port. An agent inside
- * it shares the reactors.
+ * A node: for each shard, a reactor, a store with its two disk threads, and a port. The stores
+ * share a spool and its thread. An agent inside it shares the reactors.
  */
 final class NodeProcess implements Service {
   private static final Logger LOG = LoggerFactory.getLogger(Shard.class);
 
   private static final long MEASURE_SECONDS = 2;
   private static final long SMALL_READ_MILLIS = 500;
+
+  /** Enough for a drain that takes 0.2 s, at 16 times the peak on four shards. */
+  private static final int SPOOL_BYTES_EACH = 4 << 20;
 
   private final Configuration started;
   private final DataFolder data;
@@ -101,6 +104,15 @@ final class NodeProcess implements Service {
     List<CompletableFuture<Shard>> replays = new ArrayList<>();
     for (int index = 0; index < node.shards(); index++) {
       reactors.add(new Reactor("shard-" + index, this::onShardFailure).paced());
+      stores.add(newStore(index, reactors.get(index)));
+    }
+    new Spool(
+            data.spool(),
+            node.shards() * SPOOL_BYTES_EACH,
+            new SecureRandom(),
+            DiskThreads.paced("spool"))
+        .open(stores);
+    for (int index = 0; index < node.shards(); index++) {
       replays.add(replay(index, reactors.get(index)));
     }
     // A small node needs no warm-up, and soon knows that it is one. Others read on meanwhile.
@@ -249,19 +261,21 @@ final class NodeProcess implements Service {
             .forEach(replica -> founded.add(replica.partition())));
   }
 
-  private CompletableFuture<Shard> replay(int index, Reactor reactor) throws IOException {
+  private Store newStore(int index, Reactor reactor) throws IOException {
     Folder folder = data.folder(index);
     folders.add(folder);
-    Store store =
-        new Store(
-            folder,
-            data.witness(index),
-            keys,
-            new SecureRandom(),
-            diskThread("log-" + index),
-            diskThread("snapshot-" + index),
-            reactor);
-    stores.add(store);
+    return new Store(
+        folder,
+        data.witness(index),
+        keys,
+        new SecureRandom(),
+        DiskThreads.plain("log-" + index),
+        DiskThreads.plain("snapshot-" + index),
+        reactor);
+  }
+
+  private CompletableFuture<Shard> replay(int index, Reactor reactor) {
+    Store store = stores.get(index);
     var settings =
         new ShardSettings(
             started.self().endpoint(index),
@@ -304,12 +318,6 @@ final class NodeProcess implements Service {
       ExitStatus.SUPERSEDED.halt();
     }
     Reactor.stopProcess(failure);
-  }
-
-  private static Executor diskThread(String name) {
-    Executor thread = Executors.newSingleThreadExecutor(Thread.ofPlatform().name(name).factory());
-    thread.execute(() -> {}); // If a shard's job started it, it would be held to that one's cores.
-    return thread;
   }
 
   private Patience patience() {

@@ -17,6 +17,9 @@ public final class GroupCommit {
   /** After a batch this large the thread is short of time, and the gap is doubled. */
   private static final int LARGE_BATCH_BYTES = 6 << 10;
 
+  /** A batch is in the spool alone for about this long. */
+  private static final long DRAIN_NANOS = 100_000_000;
+
   private static final long WRITE_BEHIND_NANOS = 20_000_000;
   private static final int MAX_WRITE_BEHIND_BYTES = 32 << 20;
 
@@ -45,6 +48,7 @@ public final class GroupCommit {
   private final Context context;
   private final Store store;
   private final BooleanSupplier othersFlushQuickly;
+  private final Runnable onDurable = this::onDurable;
   private Batch open = new Batch();
   private Batch sealed = new Batch();
   private boolean flushing;
@@ -52,6 +56,7 @@ public final class GroupCommit {
   private long sealedNanos;
   private long gapNanos = GAP_NANOS;
   private long stalledNanos;
+  private long drainedNanos;
 
   /** When the last flush that has ended began. */
   private long provenNanos;
@@ -74,6 +79,7 @@ public final class GroupCommit {
 
   public void start(long lastBatch) {
     sealedNumber = lastBatch;
+    drainedNanos = context.nowNanos();
     sealedNanos = context.nowNanos() - WRITE_BEHIND_NANOS;
     stalledNanos = context.nowNanos() - STALL_MEMORY_NANOS;
     provenNanos = context.nowNanos() - Timings.SLOW_FLUSH_NANOS;
@@ -188,6 +194,10 @@ public final class GroupCommit {
   }
 
   public void endTurn() {
+    if (context.nanosSince(drainedNanos) >= DRAIN_NANOS) {
+      drainedNanos = context.nowNanos();
+      store.drain();
+    }
     boolean awaited = !open.writers.isEmpty() || !open.callbacks.isEmpty();
     if (flushing
         || (!awaited && isAtBoundary())
@@ -210,24 +220,19 @@ public final class GroupCommit {
     sealedNanos = context.nowNanos();
     totalBytes += batch.records.size();
     gapNanos = batch.records.size() > LARGE_BATCH_BYTES ? 2 * GAP_NANOS : GAP_NANOS;
-    store.append(
-        batch.records.array(),
-        batch.records.size(),
-        () -> {
-          context.count(Stat.FLUSHES);
-          context.count(Stat.FLUSH_NANOS, context.nanosSince(sealedNanos));
-          context.count(Stat.LOG_BYTES, batch.records.size());
-          // The cap keeps one hiccup from counting as slowness.
-          meanFlushNanos +=
-              (Math.min(context.nanosSince(sealedNanos), context.timings.stallNanos())
-                      - meanFlushNanos)
-                  / 8;
-          lastFlushNanos = context.nanosSince(sealedNanos);
-          provenNanos = sealedNanos;
-          flushing = false;
+    store.append(batch.records.array(), batch.records.size(), onDurable);
+  }
 
-          finish(batch);
-        });
+  private void onDurable() {
+    lastFlushNanos = context.nanosSince(sealedNanos);
+    context.count(Stat.FLUSHES);
+    context.count(Stat.FLUSH_NANOS, lastFlushNanos);
+    context.count(Stat.LOG_BYTES, sealed.records.size());
+    // The cap keeps one hiccup from counting as slowness.
+    meanFlushNanos += (Math.min(lastFlushNanos, context.timings.stallNanos()) - meanFlushNanos) / 8;
+    provenNanos = sealedNanos;
+    flushing = false;
+    finish(sealed);
   }
 
   /** A flush that outlasts every call is of no use, even though it ends. */

@@ -66,6 +66,11 @@ public final class DiskFolder implements Folder, Closeable {
   }
 
   @Override
+  public Editor edit(String name) throws IOException {
+    return new DiskEditor(FileChannel.open(directory.resolve(name), WRITE), room);
+  }
+
+  @Override
   public InputStream read(String name) throws IOException {
     return Files.newInputStream(directory.resolve(name));
   }

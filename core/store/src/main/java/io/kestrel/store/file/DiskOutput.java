@@ -64,6 +64,12 @@ class DiskOutput implements Folder.Output {
   }
 
   private long write(ByteBuffer bytes, long position) throws IOException {
+    return write(channel, room, bytes, position);
+  }
+
+  /** Returns the position behind the bytes. */
+  static long write(FileChannel channel, Room room, ByteBuffer bytes, long position)
+      throws IOException {
     long end = position;
     while (bytes.hasRemaining()) {
       long at = end;

@@ -102,6 +102,11 @@ public final class Reserve {
     return share;
   }
 
+  /** The room of files that do not grow, and so get no part of what is free. */
+  public Room forFixedFiles() {
+    return new Share();
+  }
+
   /** Builds the reserve up again, once some more would stay free. Call it every few seconds. */
   public synchronized void refill() throws IOException {
     long heldBytes = shares.stream().mapToLong(share -> share.heldBytes).sum();

@@ -17,6 +17,7 @@ import io.kestrel.node.Tuning;
 import io.kestrel.protocol.Timings;
 import io.kestrel.protocol.Topology;
 import io.kestrel.store.Keyring;
+import io.kestrel.store.Spool;
 import io.kestrel.store.Store;
 import io.kestrel.store.Witness;
 import io.kestrel.store.file.DiskFolder;
@@ -63,6 +64,7 @@ final class ScratchCluster implements Closeable {
   private static final int MAX_IN_FLIGHT = 1024;
 
   private static final long SEGMENT_BYTES = 1 << 20;
+  private static final int SPOOL_BYTES = 256 << 10;
   static final Topology TOPOLOGY =
       new Topology(
           6,
@@ -221,6 +223,8 @@ final class ScratchCluster implements Closeable {
     var data = new DiskFolder(folder.resolve("data-" + ++disks));
     opened.push(data);
     ExecutorService disk = Executors.newSingleThreadExecutor();
+    var spool = new Spool(data, SPOOL_BYTES, random, disk);
+    opened.push(spool);
     opened.push(disk::close);
     Reactor reactor = newReactor();
 
@@ -234,6 +238,7 @@ final class ScratchCluster implements Closeable {
             disk,
             reactor,
             SEGMENT_BYTES);
+    spool.open(List.of(store));
     var settings =
         new ShardSettings(self, TOPOLOGY, Timings.DEFAULT, () -> founding, TUNING, Release.CURRENT);
     var shard = new Shard(settings, store, random, _ -> {});

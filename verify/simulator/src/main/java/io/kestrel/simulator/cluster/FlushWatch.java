@@ -14,12 +14,14 @@ final class FlushWatch {
 
   private final World world;
   private final Loop loop;
+  private final IoThread spool;
   private final IoThread log;
   private long flushedNanos;
 
-  FlushWatch(World world, Loop loop, IoThread log) {
+  FlushWatch(World world, Loop loop, IoThread spool, IoThread log) {
     this.world = world;
     this.loop = loop;
+    this.spool = spool;
     this.log = log;
     follow(world.nowNanos());
   }
@@ -33,8 +35,13 @@ final class FlushWatch {
     flushedNanos = flushedUntilNanos;
     long writtenNanos = world.nowNanos();
     // A flush that failed ends the process in its next turn.
-    Runnable flush = () -> log.whenIdle(() -> loop.execute(() -> follow(writtenNanos)));
+    Runnable flush = () -> afterFlush(() -> loop.execute(() -> follow(writtenNanos)));
     Runnable turn = () -> loop.execute(() -> loop.write(flush));
-    log.whenIdle(() -> loop.process().after(WRITE_BEHIND_NANOS, turn));
+    afterFlush(() -> loop.process().after(WRITE_BEHIND_NANOS, turn));
+  }
+
+  /** The spool's thread hands on a batch that it has no room for. */
+  private void afterFlush(Runnable action) {
+    spool.whenIdle(() -> log.whenIdle(action));
   }
 }

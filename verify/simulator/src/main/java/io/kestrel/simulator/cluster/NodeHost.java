@@ -16,6 +16,7 @@ import io.kestrel.simulator.world.IoThread;
 import io.kestrel.simulator.world.Loop;
 import io.kestrel.simulator.world.SimSpill;
 import io.kestrel.store.Keyring;
+import io.kestrel.store.Spool;
 import io.kestrel.store.Store;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
@@ -25,12 +26,15 @@ import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 
-/** A machine that runs a node, with a disk for each shard. */
+/** A machine that runs a node, with a disk for each shard. The first also has the spool. */
 public final class NodeHost extends Host {
   private static final Comparator<Endpoint> DIAL_ORDER =
       Comparator.comparingInt(Endpoint::site)
           .thenComparingInt(Endpoint::process)
           .thenComparingInt(Endpoint::thread);
+
+  /** So small that a busy node finds it full. */
+  private static final int SPOOL_BYTES = 64 << 10;
 
   private record Running(
       Endpoint self, Shard shard, Loop loop, Station station, FlushWatch flushes) {}
@@ -203,21 +207,27 @@ public final class NodeHost extends Host {
     boolean creating = founding;
     process().onEnd(_ -> onEnd.accept(this));
     process().absences().watchDisks(() -> disks.stream().anyMatch(Disk::wasHindered));
+    List<Loop> loops = new ArrayList<>();
+    List<IoThread> logs = new ArrayList<>();
     for (Disk disk : disks) {
-      Endpoint self = new Endpoint(Endpoint.Role.NODE, site(), id(), shards.size());
-      Loop loop = process().newLoop();
-      IoThread log = new IoThread(world, process(), disk);
-      Store store =
+      loops.add(process().newLoop());
+      logs.add(new IoThread(world, process(), disk));
+      stores.add(
           new Store(
               disk,
               disk,
               keyring,
               world.random().split(),
-              log,
+              logs.getLast(),
               new IoThread(world, process(), disk),
-              loop,
-              mesh.shape().segmentBytes());
-      stores.add(store);
+              loops.getLast(),
+              mesh.shape().segmentBytes()));
+    }
+    IoThread spool = new IoThread(world, process(), disks.getFirst());
+    new Spool(disks.getFirst(), SPOOL_BYTES, world.random(), spool).open(stores);
+    for (Store store : stores) {
+      Endpoint self = new Endpoint(Endpoint.Role.NODE, site(), id(), shards.size());
+      Loop loop = loops.get(self.thread());
       var settings =
           new ShardSettings(
               self, topology(), Timings.DEFAULT, () -> creating, mesh.shape().tuning(), release());
@@ -226,7 +236,8 @@ public final class NodeHost extends Host {
       shard.limitRebuilds(() -> hasRoom ? Long.MAX_VALUE : 0);
       Invariant.check(release().level().atLeast(store.level()), "LEVEL a release reads its disk");
       Station station = new Station(mesh, self, release(), loop, shard);
-      Running running = new Running(self, shard, loop, station, new FlushWatch(world, loop, log));
+      var flushes = new FlushWatch(world, loop, spool, logs.get(self.thread()));
+      Running running = new Running(self, shard, loop, station, flushes);
       shards.add(running);
       dial(running, topology());
     }

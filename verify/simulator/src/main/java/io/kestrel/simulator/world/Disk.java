@@ -39,7 +39,22 @@ public final class Disk implements Folder, Witness {
     byte[] bytes = new byte[0];
     int length;
     int syncedLength;
+
+    /** What each sector had before its unsynced change in place, by its offset. */
+    final Map<Integer, byte[]> syncedSectors = new TreeMap<>();
+
+    void write(int position, byte[] source, int offset, int count) {
+      if (position + count > bytes.length) {
+        bytes = Arrays.copyOf(bytes, 2 * (position + count));
+      }
+      Arrays.fill(bytes, Math.min(length, position), position, (byte) 0);
+      System.arraycopy(source, offset, bytes, position, count);
+      length = Math.max(length, position + count);
+    }
   }
+
+  private static final int SECTOR_BYTES = 512;
+  private static final String SPOOL = "spool-0000000000";
 
   private final World world;
   private final long[] witness = new long[Slot.values().length];
@@ -50,6 +65,7 @@ public final class Disk implements Folder, Witness {
   private final List<Consumer<Map<String, File>>> unsyncedNames = new ArrayList<>();
   private long stepsLeft = Long.MAX_VALUE;
   private long slowNanos;
+  private int spoolEnd;
   private boolean hung;
   private boolean hindered;
   private boolean failing;
@@ -87,6 +103,13 @@ public final class Disk implements Folder, Witness {
         int hole = world.between(file.syncedLength, file.length);
         Arrays.fill(file.bytes, hole, world.between(hole, file.length), (byte) 0);
       }
+      double kept = file.syncedSectors.isEmpty() ? 1 : world.pick(List.of(0.0, 0.5, 0.9, 1.0));
+      file.syncedSectors.forEach((at, old) -> {
+        if (!world.chance(kept)) {
+          System.arraycopy(old, 0, file.bytes, at, old.length);
+        }
+      });
+      file.syncedSectors.clear();
       file.syncedLength = file.length;
     }
   }
@@ -142,23 +165,42 @@ public final class Disk implements Folder, Witness {
     }
   }
 
-  /** Zeroes, flips or cuts off the end of the newest segment, or deletes that. */
+  /**
+   * Zeroes, flips or cuts off the end of the newest segment, and maybe the spool's, or deletes it.
+   */
   public void damageLogEnd() {
+    if (world.chance(0.5)) {
+      damageSpoolEnd();
+    }
     Map<String, byte[]> damaged = copy().files;
     list().stream()
         .filter(name -> name.matches("log-\\d+"))
         .max(String::compareTo)
-        .ifPresent(name -> damaged.computeIfPresent(name, (_, bytes) -> withDamagedEnd(bytes)));
+        .ifPresent(name ->
+            damaged.computeIfPresent(name, (_, bytes) -> withDamagedEnd(bytes, bytes.length)));
     restore(new Copy(damaged));
   }
 
-  private byte @Nullable [] withDamagedEnd(byte[] bytes) {
-    int from = Math.max(0, bytes.length - (int) world.roughly(1, 4096));
+  /** The same for what was last written to the spool. */
+  public void damageSpoolEnd() {
+    Map<String, byte[]> damaged = copy().files;
+    damaged.computeIfPresent(SPOOL, (_, bytes) -> withDamagedEnd(bytes, spoolEnd));
+    restore(new Copy(damaged));
+  }
+
+  private byte @Nullable [] withDamagedEnd(byte[] bytes, int end) {
+    int to = Math.min(end, bytes.length);
+    int from = Math.max(0, to - (int) world.roughly(1, 4096));
     return switch (world.between(0, 3)) {
-      case 0 -> Arrays.copyOf(Arrays.copyOf(bytes, from), bytes.length);
+      case 0 -> {
+        Arrays.fill(bytes, from, to, (byte) 0);
+        yield bytes;
+      }
       case 1 -> Arrays.copyOf(bytes, from);
       case 2 -> {
-        bytes[from] ^= 1;
+        if (from < to) {
+          bytes[from] ^= 1;
+        }
         yield bytes;
       }
       default -> null;
@@ -200,8 +242,11 @@ public final class Disk implements Folder, Witness {
     capacityBytes = bytes;
   }
 
+  /** Without the spool, whose size is fixed like the reserve's. */
   public long usedBytes() {
-    return files.values().stream().distinct().mapToLong(file -> file.length).sum();
+    File spool = files.get(SPOOL);
+    return files.values().stream().distinct().mapToLong(file -> file.length).sum()
+        - (spool == null ? 0 : spool.length);
   }
 
   /** Every write then ends in an error. */
@@ -235,11 +280,7 @@ public final class Disk implements Folder, Witness {
       @Override
       public void append(byte[] bytes, int length) throws IOException {
         int written = failing || stepsLeft == 0 ? world.between(0, length) : length;
-        if (file.length + written > file.bytes.length) {
-          file.bytes = Arrays.copyOf(file.bytes, 2 * (file.length + written));
-        }
-        System.arraycopy(bytes, 0, file.bytes, file.length, written);
-        file.length += written;
+        file.write(file.length, bytes, 0, written);
         step();
         if (failing) {
           throw new IOException("Input/output error");
@@ -258,6 +299,40 @@ public final class Disk implements Folder, Witness {
           throw new IOException("Input/output error");
         }
         System.arraycopy(bytes, 0, file.bytes, 0, bytes.length);
+      }
+
+      @Override
+      public void close() {}
+    };
+  }
+
+  @Override
+  public Editor edit(String name) throws IOException {
+    File file = find(name);
+    return new Editor() {
+      @Override
+      public void write(long position, byte[] bytes, int offset, int length) throws IOException {
+        int from = (int) position;
+        int written = length;
+        if (failing || stepsLeft == 0) {
+          written = Math.max(0, (from + world.between(0, length) & -SECTOR_BYTES) - from);
+        }
+        int overwritten = Math.min(from + written, file.syncedLength);
+        for (int at = from & -SECTOR_BYTES; at < overwritten; at += SECTOR_BYTES) {
+          int end = Math.min(at + SECTOR_BYTES, file.syncedLength);
+          file.syncedSectors.putIfAbsent(at, Arrays.copyOfRange(file.bytes, at, end));
+        }
+        file.write(from, bytes, offset, written);
+        spoolEnd = name.equals(SPOOL) ? from + written : spoolEnd;
+        step();
+        if (failing) {
+          throw new IOException("Input/output error");
+        }
+      }
+
+      @Override
+      public void sync() {
+        syncFile(file);
       }
 
       @Override
@@ -336,6 +411,7 @@ public final class Disk implements Folder, Witness {
   private void syncFile(File file) {
     step();
     file.syncedLength = file.length;
+    file.syncedSectors.clear();
   }
 
   private void changeNames(Consumer<Map<String, File>> change) {

@@ -358,7 +358,13 @@ class LostHistoryTest {
     requireLostAndPassed(s, card, before);
   }
 
+  /** The segments are as they were, and what the spool has got since reads as zeros. */
   private static List<Disk.Copy> withLogOf(List<Disk.Copy> old, List<Disk.Copy> now) {
+    byte[] spool = now.getFirst().files().get("spool-0000000000");
+    byte[] oldSpool = old.getFirst().files().get("spool-0000000000");
+    for (int at = 0; at < spool.length; at++) {
+      spool[at] = spool[at] == oldSpool[at] ? spool[at] : 0;
+    }
     now.getFirst()
         .files()
         .replaceAll((name, bytes) ->

@@ -252,6 +252,7 @@ class SickHostTest {
           s.run(15_000);
           assertThat(withdrawals(s)).isZero();
           sibling(s, A).setRoom(true);
+          s.run(1000); // It withdraws now, and the ending must know that to wait for its return.
         });
   }
 
