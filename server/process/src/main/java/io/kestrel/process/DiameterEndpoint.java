@@ -96,7 +96,7 @@ final class DiameterEndpoint implements AutoCloseable {
         } else if (addresses.isEmpty()) {
           reactor.execute(() -> failed.accept("the host name is unknown"));
         } else if (peer.transport() == Transport.SCTP) {
-          sctp.dial(addresses, reactor, opened, failed);
+          sctp.dial(addresses, sockets, opened, failed);
         } else {
           dialInTurn(sockets, addresses, wanted, opened, failed);
         }

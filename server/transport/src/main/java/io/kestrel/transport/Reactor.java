@@ -2,7 +2,7 @@ package io.kestrel.transport;
 
 import io.kestrel.codec.Core;
 import io.kestrel.codec.Invariant;
-import io.netty.channel.EventLoop;
+import io.netty.channel.IoEventLoop;
 import io.netty.channel.ManualIoEventLoop;
 import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.util.ResourceLeakDetector;
@@ -33,11 +33,6 @@ public final class Reactor implements Executor, AutoCloseable {
 
   /** A turn that did something may have left a batch to close a moment later. */
   private static final long BUSY_WAIT_NANOS = 1_000_000;
-
-  /** Most of a short turn is system calls, so without naps any steady load would fill the core. */
-  private static final long PACE_NANOS = 500_000;
-
-  private static final int UNPACED_TURNS = 8;
 
   private record Seat(Core core, List<LocalLink> links, List<Runnable> flushHooks) {
     void endTurn() {
@@ -70,7 +65,10 @@ public final class Reactor implements Executor, AutoCloseable {
   private boolean unfinished;
 
   private volatile boolean paced;
-  private long paidUntilNanos = System.nanoTime();
+  private final Pace pace = new Pace(System.nanoTime());
+
+  /** Whether the poll may have slept, and the clock has not been read since. */
+  private boolean polling;
 
   private volatile boolean closing;
 
@@ -90,7 +88,7 @@ public final class Reactor implements Executor, AutoCloseable {
         new ManualIoEventLoop(thread, EpollIoHandler.newFactory()) {
           @Override
           protected boolean canBlock() {
-            return !unfinished && !hasUnread();
+            return polling && !hasUnread();
           }
         };
     thread.start();
@@ -106,7 +104,7 @@ public final class Reactor implements Executor, AutoCloseable {
   }
 
   /** For registering channels. Queue tasks with {@link #execute}: Netty's own swallows failures. */
-  public EventLoop eventLoop() {
+  public IoEventLoop eventLoop() {
     return loop;
   }
 
@@ -126,6 +124,11 @@ public final class Reactor implements Executor, AutoCloseable {
   /** A socket that the last turn left empty holds nothing that arrived before this. */
   public long lastPollNanos() {
     return lastPollNanos;
+  }
+
+  /** When this turn's poll began. */
+  public long pollNanos() {
+    return thisPollNanos;
   }
 
   void attach(Core core, LocalLink link) {
@@ -151,7 +154,14 @@ public final class Reactor implements Executor, AutoCloseable {
     onThread(() -> stepHooks.add(flush));
   }
 
-  /** Has short turns followed by a nap, once many have come in a row. Any thread may call this. */
+  public Pace pace() {
+    return pace;
+  }
+
+  /**
+   * Has the thread keep to its {@link Pace}. Most of a short turn is system calls, so any steady
+   * load would otherwise fill the core. Any thread may call this.
+   */
   public Reactor paced() {
     paced = true;
     return this;
@@ -160,7 +170,10 @@ public final class Reactor implements Executor, AutoCloseable {
   /** Reads the clock and tells the core. Call it after each socket read, before its messages. */
   public void tick() {
     nowNanos = System.nanoTime();
-
+    if (polling) {
+      polling = false;
+      pace.onIdle(nowNanos - thisPollNanos);
+    }
     for (int i = 0; i < seats.size(); i++) {
       seats.get(i).core.setTime(nowNanos);
     }
@@ -228,6 +241,9 @@ public final class Reactor implements Executor, AutoCloseable {
     boolean last;
     do {
       last = closing;
+      if (last) {
+        pace.stop();
+      }
       try {
         turn();
         if (paced) {
@@ -238,17 +254,19 @@ public final class Reactor implements Executor, AutoCloseable {
       }
     } while (!last);
     var termination = loop.shutdownGracefully(0, 1, TimeUnit.SECONDS);
+    polling = true;
     while (!termination.isDone()) {
       loop.run(IDLE_WAIT_NANOS);
     }
   }
 
   private void turn() {
-
     lastPollNanos = thisPollNanos;
     thisPollNanos = System.nanoTime();
     // Idle threads wake together, so that their heartbeats do not miss each other's packets.
     long idleNanos = IDLE_WAIT_NANOS - Math.floorMod(thisPollNanos, IDLE_WAIT_NANOS);
+    // A busy thread only naps, so that nobody pays for waking it.
+    polling = !unfinished && !pace.isSliced();
     busy = loop.run(busy ? BUSY_WAIT_NANOS : idleNanos) > 0;
     endStep();
     // A shard comes before its thread's agent, so that a call to it is answered in the same turn.
@@ -307,9 +325,11 @@ public final class Reactor implements Executor, AutoCloseable {
 
   private void nap() {
     long endNanos = System.nanoTime();
-    long aheadNanos = Math.max(paidUntilNanos - endNanos, -UNPACED_TURNS * PACE_NANOS) + PACE_NANOS;
-    paidUntilNanos = endNanos + aheadNanos;
-    LockSupport.parkNanos(aheadNanos);
+    long napNanos = pace.endTurn(thisPollNanos, endNanos);
+    if (napNanos > 0) {
+      LockSupport.parkNanos(napNanos);
+      pace.onIdle(System.nanoTime() - endNanos);
+    }
   }
 
   private void post() {

@@ -53,7 +53,7 @@ public interface Connection {
     return List.of();
   }
 
-  /** Copies a whole message, to be written at the end of the turn. Does nothing once closed. */
+  /** Copies a whole message, to be written within a few turns. Does nothing once closed. */
   void send(MessageWriter message);
 
   /**

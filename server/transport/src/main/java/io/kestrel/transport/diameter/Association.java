@@ -1,29 +1,36 @@
 package io.kestrel.transport.diameter;
 
-import static java.lang.foreign.ValueLayout.ADDRESS;
-import static java.lang.foreign.ValueLayout.JAVA_INT;
-import static java.lang.foreign.ValueLayout.JAVA_SHORT;
-
+import com.sun.nio.sctp.AbstractNotificationHandler;
+import com.sun.nio.sctp.AssociationChangeNotification;
+import com.sun.nio.sctp.HandlerResult;
+import com.sun.nio.sctp.MessageInfo;
 import com.sun.nio.sctp.SctpChannel;
 import com.sun.nio.sctp.SctpStandardSocketOptions;
+import io.netty.channel.unix.Socket;
 import java.io.IOException;
-import java.lang.foreign.Arena;
-import java.lang.foreign.FunctionDescriptor;
-import java.lang.foreign.Linker;
-import java.lang.foreign.MemorySegment;
-import java.lang.invoke.MethodHandle;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.SocketAddress;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.nio.channels.Channel;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
-/** The options of an SCTP socket that Netty does not offer (RFC 6458 8.1). */
-record Association(SctpChannel channel) implements BridgedConnection.Socket {
+/**
+ * An SCTP socket (RFC 6458). It reads all streams, and writes to stream 0 in order, as a CLR must
+ * not overtake a ULA. Linux does not tell what it has delivered.
+ */
+final class Association implements Wire {
+  /** RFC 6733 2.1.1. */
+  private static final int DIAMETER_PAYLOAD = 46;
+
   private static final int SOL_SCTP = 132;
   private static final int SCTP_RTOINFO = 0;
   private static final int SCTP_ASSOCINFO = 1;
+  private static final int RTOINFO_BYTES = 16;
   private static final int ASSOCINFO_BYTES = 20;
   private static final int MAX_RETRANSMISSIONS_OFFSET = 4;
 
@@ -35,15 +42,51 @@ record Association(SctpChannel channel) implements BridgedConnection.Socket {
   /** Linux refuses more than its limits for two paths add up to. */
   private static final int MOST_RETRANSMISSIONS = 10;
 
-  private static final MethodHandle SETSOCKOPT =
-      Linker.nativeLinker()
-          .downcallHandle(
-              Linker.nativeLinker().defaultLookup().findOrThrow("setsockopt"),
-              FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_INT, JAVA_INT, ADDRESS, JAVA_INT));
+  private final SctpChannel channel;
+  private final int descriptor;
+  private final MessageInfo header =
+      MessageInfo.createOutgoing(null, 0).payloadProtocolID(DIAMETER_PAYLOAD);
+  private final Changes changes = new Changes();
+
+  /** Closes the channel if it throws. */
+  Association(SctpChannel channel) throws IOException {
+    this.channel = channel;
+    try {
+      descriptor = descriptorOf(channel);
+      channel.configureBlocking(false);
+    } catch (IOException failure) {
+      channel.close();
+      throw failure;
+    }
+  }
+
+  static int descriptorOf(Channel channel) throws IOException {
+    try {
+      return (int) Class.forName("sun.nio.ch.SelChImpl").getMethod("getFDVal").invoke(channel);
+    } catch (ReflectiveOperationException failure) {
+      throw new IOException("cannot reach SCTP's socket: " + failure, failure);
+    }
+  }
+
+  @Override
+  public int descriptor() {
+    return descriptor;
+  }
+
+  @Override
+  public boolean finishConnect() throws IOException {
+    return channel.finishConnect();
+  }
+
+  @Override
+  public void open() throws IOException {
+    channel.setOption(SctpStandardSocketOptions.SCTP_NODELAY, true);
+    channel.setOption(SctpStandardSocketOptions.SO_LINGER, 0);
+  }
 
   /** A wildcard stands for every address of this host, of which a peer can use only some. */
   @Override
-  public List<byte[]> localAddresses() throws IOException {
+  public List<InetAddress> localHosts() throws IOException {
     List<InetAddress> peers = hosts(channel.getRemoteAddresses());
     boolean near = peers.stream().anyMatch(InetAddress::isLoopbackAddress);
     List<InetAddress> all = hosts(channel.getAllLocalAddresses());
@@ -52,17 +95,58 @@ record Association(SctpChannel channel) implements BridgedConnection.Socket {
             .filter(host -> !host.isLinkLocalAddress() && (near || !host.isLoopbackAddress()))
             .filter(host -> peers.stream().anyMatch(peer -> peer.getClass() == host.getClass()))
             .toList();
-    return (usable.isEmpty() ? all : usable).stream().map(InetAddress::getAddress).toList();
+    return usable.isEmpty() ? all : usable;
   }
 
   @Override
-  public List<byte[]> remoteAddresses() throws IOException {
-    return hosts(channel.getRemoteAddresses()).stream().map(InetAddress::getAddress).toList();
+  public List<InetAddress> remoteHosts() throws IOException {
+    return hosts(channel.getRemoteAddresses());
+  }
+
+  /** Each call of the kernel gives one message at most. */
+  @Override
+  public int read(ByteBuffer into) throws IOException {
+    int start = into.position();
+    while (into.hasRemaining()) {
+      MessageInfo received = channel.receive(into, null, changes);
+      if (changes.fault != null) {
+        throw new IOException(changes.fault);
+      }
+      if (received == null) {
+        break;
+      }
+      if (received.bytes() < 0) {
+        return into.position() > start ? into.position() - start : -1;
+      }
+    }
+    return into.position() - start;
+  }
+
+  /** Peers expect one Diameter message in each of SCTP's, which the kernel takes whole or not. */
+  @Override
+  public void write(ByteBuffer from) throws IOException {
+    while (from.hasRemaining()) {
+      int length = from.getInt(from.position()) & 0xffffff;
+      if (channel.send(from.slice(from.position(), length), header) == 0) {
+        return;
+      }
+      from.position(from.position() + length);
+    }
   }
 
   @Override
-  public void setAbortive(boolean abortive) throws IOException {
-    channel.setOption(SctpStandardSocketOptions.SO_LINGER, abortive ? 0 : -1);
+  public boolean showsDelivery() {
+    return false;
+  }
+
+  @Override
+  public long undeliveredBytes() {
+    return 0;
+  }
+
+  @Override
+  public long unsentBytes() {
+    return 0;
   }
 
   /**
@@ -72,30 +156,28 @@ record Association(SctpChannel channel) implements BridgedConnection.Socket {
   @Override
   public void limitDelivery(long nanos) throws IOException {
     int timeouts = (int) (nanos / 1_000_000 / MOST_RTO_MILLIS);
-    try (Arena arena = Arena.ofConfined()) {
-      set(
-          SCTP_RTOINFO,
-          arena.allocateFrom(JAVA_INT, 0, MOST_RTO_MILLIS, MOST_RTO_MILLIS, LEAST_RTO_MILLIS));
-      MemorySegment limits = arena.allocate(ASSOCINFO_BYTES, Integer.BYTES);
-      int retransmissions = Math.clamp(timeouts - 1, 1, MOST_RETRANSMISSIONS);
-      limits.set(JAVA_SHORT, MAX_RETRANSMISSIONS_OFFSET, (short) retransmissions);
-      set(SCTP_ASSOCINFO, limits);
+    int retransmissions = Math.clamp(timeouts - 1, 1, MOST_RETRANSMISSIONS);
+    ByteBuffer timers = option(RTOINFO_BYTES);
+    timers.asIntBuffer().put(0).put(MOST_RTO_MILLIS).put(MOST_RTO_MILLIS).put(LEAST_RTO_MILLIS);
+    var socket = new Socket(descriptor);
+    socket.setRawOpt(SOL_SCTP, SCTP_RTOINFO, timers);
+    socket.setRawOpt(
+        SOL_SCTP,
+        SCTP_ASSOCINFO,
+        option(ASSOCINFO_BYTES).putShort(MAX_RETRANSMISSIONS_OFFSET, (short) retransmissions));
+  }
+
+  @Override
+  public void close(boolean orderly) {
+    try (channel) {
+      channel.setOption(SctpStandardSocketOptions.SO_LINGER, orderly ? -1 : 0);
+    } catch (IOException gone) {
+      // Linux frees the descriptor all the same.
     }
   }
 
-  private void set(int option, MemorySegment value) throws IOException {
-    int status;
-    try {
-      int descriptor =
-          (int) Class.forName("sun.nio.ch.SelChImpl").getMethod("getFDVal").invoke(channel);
-      status =
-          (int) SETSOCKOPT.invokeExact(descriptor, SOL_SCTP, option, value, (int) value.byteSize());
-    } catch (Throwable failure) {
-      throw new IOException("cannot set SCTP's timers: " + failure, failure);
-    }
-    if (status != 0) {
-      throw new IOException("the kernel refused SCTP option " + option);
-    }
+  private static ByteBuffer option(int bytes) {
+    return ByteBuffer.allocate(bytes).order(ByteOrder.nativeOrder());
   }
 
   private static List<InetAddress> hosts(Set<SocketAddress> addresses) {
@@ -103,5 +185,21 @@ record Association(SctpChannel channel) implements BridgedConnection.Socket {
         .map(address -> ((InetSocketAddress) address).getAddress())
         .sorted(Comparator.comparing(InetAddress::getHostAddress))
         .toList();
+  }
+
+  private static final class Changes extends AbstractNotificationHandler<@Nullable Object> {
+    @Nullable String fault;
+
+    @Override
+    public HandlerResult handleNotification(
+        AssociationChangeNotification change, @Nullable Object nothing) {
+      switch (change.event()) {
+        case COMM_LOST -> fault = "its association was lost";
+        // The association would go on, with a peer that has forgotten its capabilities exchange.
+        case RESTART -> fault = "it has restarted";
+        case COMM_UP, CANT_START, SHUTDOWN -> {}
+      }
+      return fault == null ? HandlerResult.CONTINUE : HandlerResult.RETURN;
+    }
   }
 }

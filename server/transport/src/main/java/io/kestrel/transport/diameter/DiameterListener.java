@@ -2,16 +2,11 @@ package io.kestrel.transport.diameter;
 
 import io.kestrel.diameter.peer.Connection;
 import io.kestrel.transport.Reactor;
-import io.netty.channel.Channel;
-import io.netty.channel.ChannelFuture;
-import io.netty.channel.ChannelHandlerContext;
-import io.netty.channel.ChannelInboundHandlerAdapter;
-import io.netty.channel.ChannelOption;
-import io.netty.channel.ServerChannelRecvByteBufAllocator;
-import io.netty.channel.epoll.EpollServerSocketChannel;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -19,12 +14,19 @@ import org.slf4j.LoggerFactory;
 
 /** Accepts Diameter connections, and deals them out to the reactors in turn. */
 public final class DiameterListener implements AutoCloseable {
-  private static final int BACKLOG = 4096;
+  static final int BACKLOG = 4096;
+
+  private static final long REST_NANOS = 1_000_000_000;
+  private static final long CLOSE_SECONDS = 3;
 
   /** A reactor's sockets, and who takes a new connection there. */
   public record Loop(DiameterSockets sockets, Function<Connection, Connection.Listener> accept) {}
 
-  private final Channel server;
+  private final Wire.Source source;
+  private final List<Loop> loops;
+  private final Reactor reactor;
+  private final Watch watch;
+  private final CompletableFuture<Boolean> closed = new CompletableFuture<>();
   private volatile @Nullable DiameterTls tls;
   private int next;
 
@@ -33,52 +35,37 @@ public final class DiameterListener implements AutoCloseable {
     this(address, null, loops);
   }
 
-  /** Binds, and waits for that: call it from outside the reactors. */
+  /** Binds. Connections wait until the first reactor takes them. */
   public DiameterListener(InetSocketAddress address, @Nullable DiameterTls tls, List<Loop> loops)
       throws IOException {
+    this(bind(address), tls, loops);
+  }
+
+  DiameterListener(Wire.Source source, @Nullable DiameterTls tls, List<Loop> loops) {
+    this.source = source;
     this.tls = tls;
-    DiameterSockets first = loops.getFirst().sockets();
-    server = new EpollServerSocketChannel();
-    server.config().setOption(ChannelOption.SO_BACKLOG, BACKLOG);
-    // One turn empties the backlog, so a connection is never older than the last poll.
-    server
-        .config()
-        .setRecvByteBufAllocator(
-            new ServerChannelRecvByteBufAllocator().maxMessagesPerRead(2 * BACKLOG));
-    server
-        .pipeline()
-        .addLast(
-            new ChannelInboundHandlerAdapter() {
+    this.loops = loops;
+    reactor = loops.getFirst().sockets().reactor();
+    watch =
+        new Watch(
+            reactor,
+            source.descriptor(),
+            new Watch.Watcher() {
               @Override
-              public void channelRead(ChannelHandlerContext context, Object accepted) {
-                next = (next + 1) % loops.size();
-                handOver((Channel) accepted, loops.get(next), first.reactor().lastPollNanos());
+              public void onReady(int events) {
+                acceptAll();
               }
 
-              // Out of descriptors, most likely. Trying again at once would take the whole thread.
               @Override
-              public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-                LoggerFactory.getLogger(DiameterListener.class)
-                    .warn("Accepting no Diameter connection for a second: {}", cause.toString());
-                server.config().setAutoRead(false);
-                var _ =
-                    context
-                        .executor()
-                        .schedule(() -> server.config().setAutoRead(true), 1, TimeUnit.SECONDS);
+              public void onStop() {
+                stop();
               }
             });
-    first.reactor().eventLoop().register(server).syncUninterruptibly();
-    ChannelFuture bound = server.bind(address).awaitUninterruptibly();
-    if (!bound.isSuccess()) {
-      close();
-      throw new IOException(
-          "cannot listen for Diameter on " + address + ": " + bound.cause().getMessage(),
-          bound.cause());
-    }
+    reactor.execute(() -> want(Watch.READABLE));
   }
 
   public InetSocketAddress address() {
-    return (InetSocketAddress) server.localAddress();
+    return source.address();
   }
 
   /** Changes the certificates for the connections to come. */
@@ -86,27 +73,64 @@ public final class DiameterListener implements AutoCloseable {
     this.tls = tls;
   }
 
-  /** Stops accepting, and waits for that. Open connections stay. */
+  /** Stops accepting, and waits for a reactor that is not stuck. Open connections stay. */
   @Override
   public void close() {
-    server.close().awaitUninterruptibly();
+    reactor.execute(this::stop);
+    closed.copy().completeOnTimeout(false, CLOSE_SECONDS, TimeUnit.SECONDS).join();
   }
 
-  private void handOver(Channel channel, Loop loop, long sinceNanos) {
+  private static Wire.Source bind(InetSocketAddress address) throws IOException {
+    try {
+      return TcpWire.Server.bind(address, BACKLOG);
+    } catch (IOException refused) {
+      throw new IOException(
+          "cannot listen for Diameter on " + address + ": " + refused.getMessage(), refused);
+    }
+  }
+
+  /** One turn empties the backlog, so a connection is never older than the last poll. */
+  private void acceptAll() {
+    try {
+      Wire wire;
+      for (int left = 2 * BACKLOG; left > 0 && (wire = source.accept()) != null; left--) {
+        next = (next + 1) % loops.size();
+        handOver(wire, loops.get(next), reactor.lastPollNanos());
+      }
+    } catch (IOException refused) {
+      // Out of descriptors, most likely. Trying again at once would take the whole thread.
+      LoggerFactory.getLogger(DiameterListener.class)
+          .warn("Accepting no Diameter connection for a second: {}", refused.toString());
+      want(0);
+      reactor.executeIn(REST_NANOS, () -> want(Watch.READABLE));
+    }
+  }
+
+  private void handOver(Wire wire, Loop loop, long sinceNanos) {
     DiameterTls secure = tls;
-    Reactor reactor = loop.sockets().reactor();
-    channel.config().setAutoRead(false);
-    reactor
-        .eventLoop()
-        .register(channel)
-        .addListener(registered ->
-            reactor.guard(() ->
-                loop.sockets()
-                    .adopt(
-                        channel,
-                        secure == null ? null : secure.server(channel),
-                        true,
-                        sinceNanos,
-                        loop.accept())));
+    DiameterSockets sockets = loop.sockets();
+    sockets
+        .reactor()
+        .execute(() ->
+            sockets.adopt(
+                wire, secure == null ? null : secure.server(), true, sinceNanos, loop.accept()));
+  }
+
+  private void want(int events) {
+    try {
+      if (!closed.isDone()) {
+        watch.want(events);
+      }
+    } catch (IOException refused) {
+      throw new UncheckedIOException(refused);
+    }
+  }
+
+  private void stop() {
+    if (!closed.isDone()) {
+      watch.cancel();
+      source.close();
+      closed.complete(true);
+    }
   }
 }

@@ -1,6 +1,6 @@
 package io.kestrel.transport.diameter;
 
-import io.netty.channel.Channel;
+import io.netty.buffer.ByteBufAllocator;
 import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
@@ -65,12 +65,12 @@ public final class DiameterTls {
     }
   }
 
-  SslHandler server(Channel channel) {
-    return server.newHandler(channel.alloc());
+  SslHandler server() {
+    return server.newHandler(ByteBufAllocator.DEFAULT);
   }
 
-  SslHandler client(Channel channel) {
-    return client.newHandler(channel.alloc());
+  SslHandler client() {
+    return client.newHandler(ByteBufAllocator.DEFAULT);
   }
 
   private static X509TrustManager trustIn(List<X509Certificate> authorities) throws SSLException {

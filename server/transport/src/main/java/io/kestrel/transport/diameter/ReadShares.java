@@ -37,22 +37,27 @@ final class ReadShares {
 
   /** One connection's. */
   final class Share {
+    private final boolean givesWay;
     private int allowedBytes = MOST_BYTES;
     private int readBytes;
     private int usualBytes;
     private int turnsBehind;
     private boolean cutShort;
 
+    private Share(boolean givesWay) {
+      this.givesWay = givesWay;
+    }
+
     /** How much more it may read in this turn. The first answer in a turn is never 0. */
     int leftBytes() {
       int limit = spentNanos > READING_NANOS ? Math.min(allowedBytes, trickleBytes) : allowedBytes;
-      return Math.max(0, limit - readBytes);
+      return Math.max(0, (givesWay ? limit : MOST_BYTES) - readBytes);
     }
 
     /** Counts a read, after which the socket may hold {@code more}. */
     void count(int bytes, boolean more) {
       if (readBytes == 0 && bytes > 0) {
-        read.add(this);
+        (givesWay ? read : readInFull).add(this);
       }
       readBytes += bytes;
       cutShort = more && leftBytes() == 0;
@@ -60,9 +65,15 @@ final class ReadShares {
   }
 
   private final List<Share> read = new ArrayList<>();
+  private final List<Share> readInFull = new ArrayList<>();
   private long spentNanos;
   private long affordableBytes = PLENTY_BYTES;
   private int trickleBytes = TRICKLE_BYTES;
+
+  /** What a dialled peer sends is mostly answers, which finish work, so it never gives way. */
+  Share newShare(boolean accepted) {
+    return new Share(accepted);
+  }
 
   /** Counts the time that the messages of one read have taken. */
   void spend(long nanos) {
@@ -70,6 +81,9 @@ final class ReadShares {
   }
 
   void endTurn() {
+    while (!readInFull.isEmpty()) {
+      readInFull.removeLast().readBytes = 0;
+    }
     long bytes = 0;
     int behind = 0;
     for (int i = 0; i < read.size(); i++) {

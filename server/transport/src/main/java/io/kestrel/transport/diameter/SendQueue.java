@@ -1,64 +1,71 @@
 package io.kestrel.transport.diameter;
 
-import io.netty.channel.Channel;
-import io.netty.channel.ChannelOutboundBuffer;
-import io.netty.channel.unix.UnixChannel;
-import java.lang.foreign.Arena;
-import java.lang.foreign.FunctionDescriptor;
-import java.lang.foreign.Linker;
-import java.lang.foreign.MemorySegment;
-import java.lang.foreign.ValueLayout;
-import java.lang.invoke.MethodHandle;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
 
-/** Asks the kernel what a peer has not yet acknowledged. Netty's tcpInfo omits unsent bytes. */
+/** The way to a wire. What the kernel does not take at once waits here, off the heap. */
 final class SendQueue {
-  private static final long SIOCOUTQ = 0x5411;
-  private static final long SIOCOUTQNSD = 0x894B;
-  private static final MethodHandle IOCTL =
-      Linker.nativeLinker()
-          .downcallHandle(
-              Linker.nativeLinker().defaultLookup().findOrThrow("ioctl"),
-              FunctionDescriptor.of(
-                  ValueLayout.JAVA_INT,
-                  ValueLayout.JAVA_INT,
-                  ValueLayout.JAVA_LONG,
-                  ValueLayout.ADDRESS),
-              Linker.Option.firstVariadicArg(2));
+  /** The queue is long from the one until it is back at the other. */
+  static final int LONG_BYTES = 1 << 20;
 
-  private SendQueue() {}
+  private static final int SHORT_BYTES = 256 << 10;
 
-  /** Loads this class, which takes too long to leave until a deadline is near. */
-  static void prepare() {
-    kernelBytes(-1, SIOCOUTQ);
+  private final Wire wire;
+  private final ArrayDeque<ByteBuf> waiting = new ArrayDeque<>(0);
+  private long bytes;
+  private long position;
+  private boolean isLong;
+
+  SendQueue(Wire wire) {
+    this.wire = wire;
   }
 
-  /** The bytes in the channel's and the kernel's queues, or more. */
-  static long undeliveredBytes(Channel channel) {
-    return queuedBytes(channel, SIOCOUTQ);
-  }
-
-  /** Those of them that are not yet on their way, for want of a window. */
-  static long unsentBytes(Channel channel) {
-    return queuedBytes(channel, SIOCOUTQNSD);
-  }
-
-  /** Those that the kernel has yet to take. */
-  static long channelBytes(Channel channel) {
-    ChannelOutboundBuffer pending = channel.unsafe().outboundBuffer();
-    return pending == null ? 0 : pending.totalPendingWriteBytes();
-  }
-
-  private static long queuedBytes(Channel channel, long request) {
-    return channelBytes(channel) + kernelBytes(((UnixChannel) channel).fd().intValue(), request);
-  }
-
-  private static long kernelBytes(int descriptor, long request) {
-    try (Arena arena = Arena.ofConfined()) {
-      MemorySegment bytes = arena.allocate(ValueLayout.JAVA_INT);
-      int status = (int) IOCTL.invokeExact(descriptor, request, bytes);
-      return status == 0 ? bytes.get(ValueLayout.JAVA_INT, 0) : Integer.MAX_VALUE;
-    } catch (Throwable failure) {
-      throw new IllegalStateException("cannot call ioctl", failure);
+  void write(ByteBuffer from) throws IOException {
+    position += from.remaining();
+    if (bytes == 0) {
+      wire.write(from);
     }
+    if (from.hasRemaining()) {
+      bytes += from.remaining();
+      isLong |= bytes > LONG_BYTES;
+      waiting.add(ByteBufAllocator.DEFAULT.directBuffer(from.remaining()).writeBytes(from));
+    }
+  }
+
+  /** The kernel has room again. */
+  void proceed() throws IOException {
+    for (ByteBuf first; (first = waiting.peek()) != null; waiting.remove().release()) {
+      ByteBuffer from = first.nioBuffer();
+      int offered = from.remaining();
+      wire.write(from);
+      first.skipBytes(offered - from.remaining());
+      bytes -= offered - from.remaining();
+      if (first.isReadable()) {
+        break;
+      }
+    }
+    isLong &= bytes >= SHORT_BYTES;
+  }
+
+  void discard() {
+    waiting.forEach(ByteBuf::release);
+    waiting.clear();
+    bytes = 0;
+  }
+
+  long bytes() {
+    return bytes;
+  }
+
+  /** How many bytes it has been given in all. */
+  long position() {
+    return position;
+  }
+
+  boolean isLong() {
+    return isLong;
   }
 }

@@ -5,21 +5,10 @@ import io.kestrel.diameter.MessageWriter;
 import io.kestrel.diameter.peer.Connection;
 import io.kestrel.transport.Reactor;
 import io.netty.buffer.ByteBuf;
-import io.netty.channel.Channel;
-import io.netty.channel.ChannelDuplexHandler;
-import io.netty.channel.ChannelHandlerContext;
-import io.netty.channel.ChannelOption;
-import io.netty.channel.ChannelPromise;
-import io.netty.channel.SimpleChannelInboundHandler;
-import io.netty.channel.WriteBufferWaterMark;
-import io.netty.channel.epoll.EpollChannelOption;
-import io.netty.channel.unix.Socket;
-import io.netty.channel.unix.UnixChannel;
 import io.netty.handler.ssl.SslHandler;
-import io.netty.handler.ssl.SslHandshakeCompletionEvent;
-import io.netty.handler.ssl.SslHandshakeTimeoutException;
 import java.io.IOException;
-import java.util.Arrays;
+import java.net.InetAddress;
+import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -27,103 +16,120 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One TCP or TLS connection. A turn's messages leave in one write. The socket lingers for no time,
- * so that even a killed process leaves nothing behind to arrive late.
+ * One connection, by TCP, TLS or SCTP. Its {@link Turns} say when it is read and written.
+ *
+ * <pre>
+ *  Wire ─► (TlsSession) ─► StreamFramer ─► Listener
+ *  Wire ◄─ SendQueue ◄─ (TlsSession) ◄─ Gathered ◄─ send
+ * </pre>
  */
-final class SocketConnection implements Connection {
-  private static final int LEAST_GATHER_BYTES = 1 << 10;
-
-  /** An array that shrank and grew with each burst would fill the old generation. */
-  private static final int FADING_TURNS = 4096;
-
-  private static final WriteBufferWaterMark LONG_QUEUE =
-      new WriteBufferWaterMark(256 << 10, 1 << 20);
-
+final class SocketConnection implements Connection, Watch.Watcher {
   private static final long BEHIND_BYTES = 64 << 10;
-
+  private static final long HANDSHAKE_NANOS = 10_000_000_000L;
   private static final long CLOSE_NANOS = 2_000_000_000;
 
   private final DiameterSockets sockets;
   private final Reactor reactor;
-  private final Channel channel;
-  private final Socket socket;
-  private final byte[] localAddress;
-  private final String remoteAddress;
+  private final Wire wire;
+  private final Watch watch;
   private final boolean accepted;
+  private final Turns turns;
+  private final ReadShares.Share share;
   private final ArrivalClock arrivals;
-  private byte[] gathered = new byte[LEAST_GATHER_BYTES];
-  private int gatheredBytes;
-  private final Deadlines deadlines = new Deadlines();
+  private final StreamFramer framer;
+  private final Gathered gathered = new Gathered();
+  private final SendQueue queue;
+  private final @Nullable TlsSession tls;
   private final Consumer<Message> onLate = this::onLate;
+  private final Listener listener;
+  private List<InetAddress> localHosts = List.of();
+  private List<InetAddress> remoteHosts = List.of();
   private Consumer<Message> ifLate = _ -> {};
 
-  /** The most that one turn has gathered lately. It fades, and the array then shrinks. */
-  private int peakBytes;
+  /** Whether a poll has found bytes since the last read. If so, when the one before it began. */
+  private boolean unread;
+
+  private long emptyNanos;
 
   private long gatheredNanos;
-  private long writtenBytes;
   private long sentBytes;
   private long askedNanos;
   private long limitNanos = Long.MAX_VALUE;
-  private boolean plain;
   private boolean heard;
+  private boolean reading = true;
   private boolean keepsReading;
   private boolean awaitsEndOfTurn;
   private boolean closing;
+  private boolean closed;
   private long closeByNanos;
   private @Nullable String fault;
 
-  SocketConnection(DiameterSockets sockets, Channel channel, boolean accepted, long sinceNanos) {
+  /** Takes over a connected wire, which may have been receiving since some time. */
+  SocketConnection(
+      DiameterSockets sockets,
+      Wire wire,
+      @Nullable SslHandler handler,
+      boolean accepted,
+      long sinceNanos,
+      Function<Connection, Listener> opened) {
     this.sockets = sockets;
-    this.reactor = sockets.reactor();
-    this.channel = channel;
-    socket = (Socket) ((UnixChannel) channel).fd();
+    this.wire = wire;
     this.accepted = accepted;
-    localAddress = Addresses.local(channel);
-    remoteAddress = Addresses.remote(channel);
+    reactor = sockets.reactor();
+    watch = new Watch(reactor, wire.descriptor(), this);
+    turns = sockets.newTurns();
+    share = sockets.shares().newShare(accepted);
     arrivals = new ArrivalClock(sinceNanos, System.nanoTime());
+    framer = sockets.newFramer(this::deliver);
+    queue = new SendQueue(wire);
+    tls = handler == null ? null : new TlsSession(handler, queue);
+    try {
+      open();
+    } catch (IOException broken) {
+      onBroken(broken);
+    }
+    listener = opened.apply(this);
   }
 
-  void start(@Nullable SslHandler tls, Function<Connection, Listener> opened) {
-    setOption(ChannelOption.TCP_NODELAY, true);
-    setOption(ChannelOption.SO_LINGER, 0);
-    channel.config().setWriteBufferWaterMark(LONG_QUEUE);
-    channel.config().setRecvByteBufAllocator(sockets.budget().forConnection(accepted));
-    channel.pipeline().addLast(new Meter());
-    plain = tls == null;
+  private void open() throws IOException {
+    wire.open();
+    localHosts = wire.localHosts();
+    remoteHosts = wire.remoteHosts();
     if (tls != null) {
-      channel.pipeline().addLast(tls);
+      tls.proceed();
+      reactor.executeIn(HANDSHAKE_NANOS, this::requireHandshake);
     }
-    Listener listener = opened.apply(this);
-    channel.pipeline().addLast(new Receiver(listener));
-    channel.closeFuture().addListener(closed -> reactor.execute(listener::onClose));
-    channel.config().setAutoRead(true);
+    updateWatch();
   }
 
   @Override
   public byte[] localAddress() {
-    return localAddress;
+    return localAddresses().getFirst();
+  }
+
+  @Override
+  public List<byte[]> localAddresses() {
+    return localHosts.isEmpty() ? List.of(new byte[4]) : octetsOf(localHosts);
   }
 
   @Override
   public String remoteAddress() {
-    return remoteAddress;
+    return remoteHosts.isEmpty() ? UNKNOWN_ADDRESS : remoteHosts.getFirst().getHostAddress();
   }
 
   @Override
   public List<byte[]> remoteAddresses() {
-    return Addresses.remotes(channel);
+    return octetsOf(remoteHosts);
   }
 
   @Override
   public boolean isTls() {
-    return !plain;
+    return tls != null;
   }
 
   @Override
   public List<String> certifiedNames() {
-    SslHandler tls = channel.pipeline().get(SslHandler.class);
-    return tls == null ? List.of() : DiameterTls.peerNames(tls);
+    return tls == null ? List.of() : tls.peerNames();
   }
 
   @Override
@@ -131,72 +137,77 @@ final class SocketConnection implements Connection {
     if (closing) {
       return;
     }
-    if (gatheredBytes == 0) {
+    if (gathered.size() == 0) {
       awaitEndOfTurn();
       gatheredNanos = reactor.nowNanos();
     }
-    int end = gatheredBytes + message.length();
-    if (end > gathered.length) {
-      gathered = Arrays.copyOf(gathered, 2 * end);
-    }
-    System.arraycopy(message.array(), 0, gathered, gatheredBytes, message.length());
-    gatheredBytes = end;
+    int length = message.length();
+    System.arraycopy(message.array(), 0, gathered.claim(length), gathered.size(), length);
+    gathered.extend(length);
   }
 
   @Override
   public void sendBy(MessageWriter message, long deadlineNanos, Consumer<Message> ifLate) {
     if (!closing) {
       this.ifLate = ifLate;
-      deadlines.add(gatheredBytes, deadlineNanos);
+      gathered.setDeadline(deadlineNanos);
       send(message);
     }
   }
 
-  private void onLate(Message message) {
-    reactor.execute(() -> ifLate.accept(message));
-  }
-
+  /** What has gathered gets its place in the stream only as it is written. */
   @Override
   public long writtenBytes() {
-    return writtenBytes;
+    flush();
+    return queue.position();
   }
 
   @Override
   public boolean hasDelivered(long position) {
-    return channel.isOpen() && writtenBytes - SendQueue.undeliveredBytes(channel) >= position;
+    return !closed && wire.showsDelivery() && queue.position() - undeliveredBytes() >= position;
   }
 
   @Override
   public void limitDelivery(long nanos) {
     limitNanos = nanos;
-    setOption(EpollChannelOption.TCP_USER_TIMEOUT, (int) (nanos / 1_000_000));
+    try {
+      if (!closed) {
+        wire.limitDelivery(nanos);
+      }
+    } catch (IOException refused) {
+      fail(String.valueOf(refused.getMessage()));
+    }
   }
 
   @Override
   public void keepReading(boolean on) {
     keepsReading = on;
-    decideReading();
+    try {
+      updateWatch();
+    } catch (IOException broken) {
+      onBroken(broken);
+    }
   }
 
   @Override
   public boolean isWritable() {
-    return channel.isWritable() && gatheredBytes < LONG_QUEUE.high();
+    return !closed && !queue.isLong() && gathered.size() < SendQueue.LONG_BYTES;
   }
 
   @Override
   public long queuedBytes() {
-    return channel.isOpen() ? channel.bytesBeforeWritable() + gatheredBytes : 0;
+    return closed ? 0 : queue.bytes() + gathered.size();
   }
 
   @Override
   public boolean isBehind() {
     // The kernel is asked only if the answer may be yes, and once for a batch of notices.
     long nowNanos = reactor.nowNanos();
-    if (writtenBytes - sentBytes > BEHIND_BYTES && askedNanos != nowNanos && channel.isOpen()) {
+    if (queue.position() - sentBytes > BEHIND_BYTES && askedNanos != nowNanos && !closed) {
       askedNanos = nowNanos;
-      sentBytes = writtenBytes - SendQueue.unsentBytes(channel);
+      sentBytes = queue.position() - queue.bytes() - wire.unsentBytes();
     }
-    return writtenBytes - sentBytes > BEHIND_BYTES;
+    return queue.position() - sentBytes > BEHIND_BYTES;
   }
 
   @Override
@@ -215,43 +226,137 @@ final class SocketConnection implements Connection {
 
   @Override
   public void reset() {
-    closing = true;
-    // Past the TLS handler, whose orderly close would first flush what is queued.
-    channel.unsafe().close(channel.voidPromise());
+    end(false);
+  }
+
+  @Override
+  public void onStop() {
+    reset();
+  }
+
+  @Override
+  public void onReady(int events) {
+    try {
+      if ((events & Watch.WRITABLE) != 0 && !closed) {
+        queue.proceed();
+        updateWatch();
+      }
+      boolean ended = (events & Watch.ENDED) != 0;
+      if ((ended || (reading && (events & Watch.READABLE) != 0)) && !closed) {
+        noteUnread();
+        if (ended || turns.mayRead(reactor.pollNanos())) {
+          read();
+        }
+      }
+    } catch (IOException broken) {
+      onBroken(broken);
+    }
   }
 
   void review(DiameterTls settings) {
-    SslHandler tls = channel.pipeline().get(SslHandler.class);
-    if (tls != null && !settings.trusts(tls)) {
+    if (tls != null && !tls.isTrustedBy(settings)) {
       fail("its certificate is no longer trusted");
     }
   }
 
-  /** Writes what was gathered. Returns whether it needs the end of the next turn too. */
+  /** Writes what has gathered, if that is due. Returns whether it needs the next turn's end too. */
   boolean endTurn() {
-    flush();
-    if (closing && channel.isOpen()) {
+    if (closing
+        || gathered.hasDeadlines()
+        || turns.mayWrite(gathered.size(), reactor.pollNanos())) {
+      flush();
+    }
+    if (closing && !closed) {
       finishClose();
     }
-    awaitsEndOfTurn = closing && channel.isOpen();
+    awaitsEndOfTurn = !closed && (closing || gathered.size() > 0);
     return awaitsEndOfTurn;
+  }
+
+  private void noteUnread() {
+    if (!unread) {
+      unread = true;
+      emptyNanos = reactor.lastPollNanos();
+    }
+  }
+
+  private void read() throws IOException {
+    int total = 0;
+    boolean more;
+    do {
+      ByteBuffer room = framer.room(Math.max(share.leftBytes(), ReadShares.LEAST_BYTES));
+      int bytes = wire.read(room);
+      if (bytes < 0) {
+        reset();
+        return;
+      }
+      more = !room.hasRemaining();
+      if (bytes > 0) {
+        heard = true;
+        total += bytes;
+        reactor.tick();
+        long startNanos = reactor.nowNanos();
+        arrivals.onRead(more, emptyNanos, startNanos);
+        take(room, bytes);
+        sockets.shares().spend(System.nanoTime() - startNanos);
+      }
+      share.count(bytes, more);
+    } while (more && share.leftBytes() > 0 && reading && !closed);
+    if (more) {
+      arrivals.onBacklog(System.nanoTime());
+    }
+    unread = false;
+    turns.onRead(total, more, reactor.pollNanos());
+  }
+
+  private void take(ByteBuffer room, int bytes) throws IOException {
+    if (tls == null) {
+      framer.cut();
+      return;
+    }
+    boolean established = tls.isEstablished();
+    tls.decrypt(room.flip().position(room.limit() - bytes));
+    if (!established && tls.isEstablished()) {
+      sockets.onCertified(this);
+    }
+    for (ByteBuf plain; !closed && (plain = tls.nextPlain()) != null; ) {
+      try {
+        while (plain.isReadable()) {
+          plain.readBytes(framer.room(plain.readableBytes()));
+          framer.cut();
+        }
+      } finally {
+        plain.release();
+      }
+    }
+    updateWatch();
+  }
+
+  private void deliver(Message message) {
+    if (!closing) {
+      listener.onMessage(message, arrivals.arrivedNanos());
+    }
   }
 
   /**
    * A peer that does not read its answers is not read either. The side that dialled reads on, or
    * two of us could wait for each other.
    */
-  private void decideReading() {
-    boolean reads = !accepted || keepsReading || channel.isWritable();
-    if (reads != channel.config().isAutoRead() && channel.isOpen()) {
-      long nowNanos = System.nanoTime();
-      if (reads) {
-        arrivals.onBacklog(nowNanos);
-      } else {
-        arrivals.onRead(false, reactor.lastPollNanos(), nowNanos);
-      }
-      channel.config().setAutoRead(reads);
+  private void updateWatch() throws IOException {
+    if (closed) {
+      return;
     }
+    boolean reads = !accepted || keepsReading || !queue.isLong();
+    if (reads != reading) {
+      reading = reads;
+      if (reads) {
+        arrivals.onBacklog(System.nanoTime());
+      } else {
+        noteUnread();
+        arrivals.onRead(false, emptyNanos, System.nanoTime());
+      }
+    }
+    watch.want((reads ? Watch.READABLE : 0) | (queue.bytes() > 0 ? Watch.WRITABLE : 0));
   }
 
   private void awaitEndOfTurn() {
@@ -262,155 +367,93 @@ final class SocketConnection implements Connection {
   }
 
   private void flush() {
-    if (gatheredBytes == 0) {
+    if (gathered.size() == 0) {
       return;
     }
     // A fresh clock: the process may have been paused since these messages were judged.
     long nowNanos = System.nanoTime();
-    boolean late = nowNanos - gatheredNanos > limitNanos;
-    int bytes = deadlines.cutLate(gathered, gatheredBytes, nowNanos, onLate);
-    gatheredBytes = 0;
-    if (late || channel.bytesBeforeWritable() > MAX_QUEUED_BYTES) {
-      fail(late ? "we were too late to write to it" : "it does not read");
-    } else if (channel.isOpen() && bytes > 0) {
-      write(bytes);
-    }
-    peakBytes = Math.max(Math.max(bytes, LEAST_GATHER_BYTES), peakBytes - peakBytes / FADING_TURNS);
-    if (gathered.length > 8 * peakBytes) {
-      gathered = new byte[2 * peakBytes];
+    ByteBuffer bytes = gathered.take(nowNanos, onLate);
+    turns.onWritten(reactor.pollNanos());
+    if (nowNanos - gatheredNanos > limitNanos) {
+      fail("we were too late to write to it");
+    } else if (queue.bytes() > MAX_QUEUED_BYTES) {
+      fail("it does not read");
+    } else if (!closed && bytes.hasRemaining()) {
+      try {
+        if (tls == null) {
+          queue.write(bytes);
+        } else {
+          tls.encrypt(bytes);
+        }
+        updateWatch();
+      } catch (IOException broken) {
+        onBroken(broken);
+      }
     }
   }
 
-  /**
-   * Netty's pipeline and queue cost a sixth as much as the kernel, so only a remainder uses them.
-   */
-  private void write(int bytes) {
-    int sent = 0;
-    if (plain && SendQueue.channelBytes(channel) == 0) {
-      try {
-        sent = sockets.send(socket, gathered, bytes);
-        writtenBytes += sent;
-      } catch (IOException broken) {
-        channel.pipeline().fireExceptionCaught(broken);
-        return;
-      }
-    }
-    if (sent < bytes) {
-      ByteBuf rest =
-          channel.alloc().ioBuffer(bytes - sent).writeBytes(gathered, sent, bytes - sent);
-      var _ = channel.writeAndFlush(rest, channel.voidPromise());
-    }
+  private void onLate(Message message) {
+    reactor.execute(() -> ifLate.accept(message));
+  }
+
+  private long undeliveredBytes() {
+    return queue.bytes() + wire.undeliveredBytes();
   }
 
   private void finishClose() {
-    if (hasDelivered(writtenBytes)) {
-      setOption(ChannelOption.SO_LINGER, -1);
-      var _ = channel.close();
+    if (undeliveredBytes() == 0) {
+      try {
+        if (tls != null) {
+          tls.finish();
+        }
+        end(true);
+      } catch (IOException gone) {
+        reset();
+      }
     } else if (reactor.nowNanos() - closeByNanos > 0) {
       fail("it did not take our messages in time");
     }
   }
 
+  private void requireHandshake() {
+    if (tls != null && !tls.isEstablished()) {
+      fail("it did not finish the TLS handshake in time");
+    }
+  }
+
+  /** A broken socket, failed TLS or a stream that cannot be framed. */
+  private void onBroken(IOException cause) {
+    // Health checks connect, say nothing and reset.
+    if (heard || !accepted) {
+      fail(String.valueOf(cause.getMessage()));
+    }
+    reset();
+  }
+
   private void fail(String why) {
-    if (channel.isOpen()) {
+    if (!closed) {
       fault = why;
     }
     reset();
   }
 
-  private <T> void setOption(ChannelOption<T> option, T value) {
-    if (channel.isOpen()) {
-      channel.config().setOption(option, value);
+  private void end(boolean orderly) {
+    if (closed) {
+      return;
     }
+    closing = true;
+    closed = true;
+    watch.cancel();
+    wire.close(orderly);
+    queue.discard();
+    if (tls != null) {
+      tls.discard();
+      sockets.forget(this);
+    }
+    reactor.execute(() -> listener.onClose());
   }
 
-  /** Sits next to the socket, below TLS: counts what is written and times what is read. */
-  private final class Meter extends ChannelDuplexHandler {
-    private boolean filled;
-
-    @Override
-    public void write(ChannelHandlerContext context, Object bytes, ChannelPromise promise) {
-      writtenBytes += ((ByteBuf) bytes).readableBytes();
-      var _ = context.write(bytes, promise);
-    }
-
-    @Override
-    public void channelRead(ChannelHandlerContext context, Object bytes) {
-      reactor.tick();
-      heard = true;
-      filled = !((ByteBuf) bytes).isWritable();
-      arrivals.onRead(filled, reactor.lastPollNanos(), reactor.nowNanos());
-      long startNanos = reactor.nowNanos();
-      context.fireChannelRead(bytes);
-      sockets.budget().spend(System.nanoTime() - startNanos);
-    }
-
-    @Override
-    public void channelReadComplete(ChannelHandlerContext context) {
-      if (filled) {
-        arrivals.onBacklog(System.nanoTime());
-      }
-      context.fireChannelReadComplete();
-    }
-
-    /** Decoders ask for more when they hold part of a message, even while reading is paused. */
-    @Override
-    public void read(ChannelHandlerContext context) {
-      if (channel.config().isAutoRead()) {
-        context.read();
-      }
-    }
-
-    @Override
-    public void channelWritabilityChanged(ChannelHandlerContext context) {
-      decideReading();
-    }
-  }
-
-  private final class Receiver extends SimpleChannelInboundHandler<ByteBuf> {
-    private final Listener listener;
-
-    private final StreamFramer framer = sockets.newFramer(this::deliver);
-
-    Receiver(Listener listener) {
-      this.listener = listener;
-    }
-
-    @Override
-    protected void channelRead0(ChannelHandlerContext context, ByteBuf bytes) {
-      framer.add(bytes);
-    }
-
-    private void deliver(Message message) {
-      if (closing) {
-        return;
-      }
-      try {
-        listener.onMessage(message, arrivals.arrivedNanos());
-      } catch (RuntimeException | Error failure) {
-        reactor.fail(failure);
-      }
-    }
-
-    /** A handshake that times out closes the channel with no exception. */
-    @Override
-    public void userEventTriggered(ChannelHandlerContext context, Object event) {
-      if (event instanceof SslHandshakeCompletionEvent handshake
-          && handshake.cause() instanceof SslHandshakeTimeoutException) {
-        fail("it did not finish the TLS handshake in time");
-      } else if (SslHandshakeCompletionEvent.SUCCESS.equals(event)) {
-        sockets.onCertified(SocketConnection.this, channel);
-      }
-    }
-
-    /** A broken socket, failed TLS or a stream that cannot be framed (RFC 6733 2.1). */
-    @Override
-    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-      // Health checks connect, say nothing and reset.
-      if (fault == null && (heard || !accepted)) {
-        fault = String.valueOf(cause.getMessage());
-      }
-      reset();
-    }
+  private static List<byte[]> octetsOf(List<InetAddress> hosts) {
+    return hosts.stream().map(InetAddress::getAddress).toList();
   }
 }

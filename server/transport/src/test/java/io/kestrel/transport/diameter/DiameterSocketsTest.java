@@ -9,14 +9,8 @@ import io.kestrel.diameter.Message;
 import io.kestrel.diameter.MessageWriter;
 import io.kestrel.diameter.peer.Connection;
 import io.kestrel.testing.FailsOnlyWith;
+import io.kestrel.transport.Pace;
 import io.kestrel.transport.Reactor;
-import io.netty.bootstrap.ServerBootstrap;
-import io.netty.channel.Channel;
-import io.netty.channel.ChannelInitializer;
-import io.netty.channel.ChannelOption;
-import io.netty.channel.MultiThreadIoEventLoopGroup;
-import io.netty.channel.nio.NioIoHandler;
-import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.pkitesting.CertificateBuilder;
 import io.netty.pkitesting.X509Bundle;
 import java.io.DataInputStream;
@@ -36,6 +30,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -281,6 +276,40 @@ class DiameterSocketsTest {
   }
 
   @Test
+  void slicesKeepTheOrderAndDateNoMessageAfterItsArrival() throws Exception {
+    keepBusy();
+    try (Socket peer = connect(listener.address())) {
+      Echo server = accepted.take();
+      long[] writtenNanos = new long[300];
+      for (int id = 0; id < writtenNanos.length; id++) {
+        write(peer, message(id, 0));
+        writtenNanos[id] = System.nanoTime();
+        LockSupport.parkNanos(MS / 4);
+      }
+      for (int id = 0; id < writtenNanos.length; id++) {
+        assertThat(read(peer).hopByHopId()).isEqualTo(id);
+        assertThat(server.arrivals.take() - writtenNanos[id]).isNegative();
+      }
+    }
+  }
+
+  /** Otherwise a ULA that waits for its slice would count as delivered with what went before. */
+  @Test
+  void thePositionInTheStreamCoversWhatWaitsForItsSlice() throws Exception {
+    keepBusy();
+    try (Socket peer = connect(listener.address())) {
+      Connection server = accepted.take().connection;
+      byte[] message = message(1, 0);
+      for (int sent = 1; sent <= 30; sent++) {
+        CompletableFuture.runAsync(() -> server.send(raw(message)), reactor).join();
+        assertThat(CompletableFuture.supplyAsync(server::writtenBytes, reactor).join())
+            .isEqualTo((long) sent * message.length);
+        assertThat(read(peer).hopByHopId()).isEqualTo(1);
+      }
+    }
+  }
+
+  @Test
   void aPeerThatStopsReadingIsNotReadAndOthersAreServed() throws Exception {
     try (Socket frozen = connect(listener.address());
         Socket other = connect(listener.address())) {
@@ -390,61 +419,30 @@ class DiameterSocketsTest {
     assertThat(server.closed.tryAcquire(20, TimeUnit.SECONDS)).isTrue();
   }
 
-  @Test
-  void aBridgedChannelCarriesMessagesAndKeepsDeadlines() throws Exception {
-    var group = new MultiThreadIoEventLoopGroup(1, NioIoHandler.newFactory());
-    Channel server =
-        new ServerBootstrap()
-            .group(group)
-            .channel(NioServerSocketChannel.class)
-            .childHandler(
-                new ChannelInitializer<>() {
-                  @Override
-                  protected void initChannel(Channel channel) throws IOException {
-                    DiameterListener.Loop loop = loops.getFirst();
-                    BridgedConnection.start(
-                        channel, new TcpSocket(channel), true, reactor, loop.accept());
-                  }
-                })
-            .bind(FREE_PORT)
-            .sync()
-            .channel();
-    try (Socket peer = connect((InetSocketAddress) server.localAddress())) {
-      for (int id = 0; id < 20; id++) {
-        peer.getOutputStream().write(message(id, 5000));
-        assertThat(read(peer).hopByHopId()).isEqualTo(id);
-      }
-      Echo bridged = accepted.take();
-      assertThat(hasDeliveredAll(bridged.connection)).as("it cannot tell").isFalse();
-      reactor.execute(bridged.connection::reset);
-      bridged.closed.acquire();
-      assertThat(bridged.connection.remoteAddresses()).containsExactly(new byte[] {127, 0, 0, 1});
-      assertThat(bridged.connection.remoteAddress()).isEqualTo("127.0.0.1");
-      assertThatThrownBy(() -> read(peer)).isInstanceOf(IOException.class);
-    } finally {
-      group.shutdownGracefully(0, 1, TimeUnit.SECONDS).sync();
-    }
+  /** Returns once the thread serves its sockets in slices. */
+  private void keepBusy() {
+    var sliced = new CompletableFuture<Boolean>();
+    reactor
+        .paced()
+        .beforeSleep(() -> {
+          for (long until = System.nanoTime() + Pace.SLOT_NANOS; System.nanoTime() - until < 0; ) {
+            Thread.onSpinWait();
+          }
+          long nowNanos = reactor.pollNanos();
+          if (reactor.pace().nextSlotNanos(0, nowNanos) - nowNanos > 6 * Pace.SLOT_NANOS) {
+            sliced.complete(true);
+          }
+          reactor.executeIn(0, () -> {});
+        });
+    sliced.join();
   }
 
-  /** Stands in for an SCTP association, which few kernels have. */
-  private record TcpSocket(Channel channel) implements BridgedConnection.Socket {
-    @Override
-    public List<byte[]> localAddresses() {
-      return List.of(Addresses.local(channel));
-    }
-
-    @Override
-    public List<byte[]> remoteAddresses() {
-      return Addresses.remotes(channel);
-    }
-
-    @Override
-    public void setAbortive(boolean abortive) {
-      channel.config().setOption(ChannelOption.SO_LINGER, abortive ? 0 : -1);
-    }
-
-    @Override
-    public void limitDelivery(long nanos) {}
+  @Test
+  void aDialThatIsRefusedSaysSo() {
+    listener.close();
+    var failure = new CompletableFuture<Throwable>();
+    sockets.dial(listener.address(), this::accept, failure::complete);
+    assertThat(failure.join()).hasMessageContaining("refused");
   }
 
   private Echo accept(Connection connection) {

@@ -39,6 +39,7 @@ class AssociationChecks {
   private static final List<InetAddress> THEIRS = hosts("127.0.0.4", "127.0.0.5");
 
   private final Reactor reactor = new Reactor("sctp");
+  private final DiameterSockets thread = new DiameterSockets(reactor);
   private final SctpSockets sockets = new SctpSockets(OURS);
   private final BlockingQueue<Echo> opened = new LinkedBlockingQueue<>();
   private SctpChannel peer;
@@ -46,7 +47,7 @@ class AssociationChecks {
 
   @BeforeEach
   void connect() throws Exception {
-    var loop = new DiameterListener.Loop(new DiameterSockets(reactor), Echo::new);
+    var loop = new DiameterListener.Loop(thread, Echo::new);
     int port = sockets.listen(0, List.of(loop));
     peer = SctpChannel.open().bind(new InetSocketAddress(THEIRS.getFirst(), 0));
     peer.bindAddress(THEIRS.getLast()).setOption(SctpStandardSocketOptions.SCTP_NODELAY, true);
@@ -57,7 +58,6 @@ class AssociationChecks {
   @AfterEach
   void close() throws IOException {
     peer.close();
-    sockets.close();
     reactor.close();
   }
 
@@ -159,10 +159,10 @@ class AssociationChecks {
       int port = ((InetSocketAddress) server.getAllLocalAddresses().iterator().next()).getPort();
       var addresses = THEIRS.stream().map(host -> new InetSocketAddress(host, port)).toList();
       var refusal = new CompletableFuture<String>();
-      sockets.dial(addresses.subList(0, 1), reactor, Echo::new, refusal::complete);
+      sockets.dial(addresses.subList(0, 1), thread, Echo::new, refusal::complete);
       assertThat(refusal.join()).contains("refused");
 
-      sockets.dial(addresses, reactor, Echo::new, System.out::println);
+      sockets.dial(addresses, thread, Echo::new, System.out::println);
       peer.close();
       peer = server.accept();
       assertThat(peer.getRemoteAddresses())

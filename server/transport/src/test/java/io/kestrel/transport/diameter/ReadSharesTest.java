@@ -2,9 +2,6 @@ package io.kestrel.transport.diameter;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.netty.channel.ChannelConfig;
-import io.netty.channel.RecvByteBufAllocator;
-import io.netty.channel.embedded.EmbeddedChannel;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.IntToLongFunction;
@@ -14,13 +11,13 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-class ReadBudgetTest {
+class ReadSharesTest {
   private static final long ENDLESS = 1L << 50;
 
   /** A third of the silence after which an agent and a node suspect each other. */
   private static final Duration LONGEST_TURN = Duration.ofMillis(66);
 
-  private final ReadBudget budget = new ReadBudget();
+  private final ReadShares budget = new ReadShares();
   private final List<Socket> mmes = Stream.generate(() -> new Socket(true)).limit(200).toList();
   private int nanosPerByte = 1;
 
@@ -94,26 +91,26 @@ class ReadBudgetTest {
   }
 
   private final class Socket {
-    private final ChannelConfig config = new EmbeddedChannel().config();
-    private final RecvByteBufAllocator.ExtendedHandle handle;
+    private final ReadShares.Share share;
     private long held;
 
     Socket(boolean accepted) {
-      handle = (RecvByteBufAllocator.ExtendedHandle) budget.forConnection(accepted).newHandle();
+      share = budget.newShare(accepted);
     }
 
-    /** Receives so many bytes, and is then read as Netty does it. */
+    /** Receives so many bytes, and is then read as a connection does it. */
     long read(long received) {
       held += received;
       long before = held;
-      handle.reset(config);
+      boolean more;
       do {
-        handle.attemptedBytesRead(handle.guess());
-        handle.lastBytesRead((int) Math.min(held, handle.guess()));
-        handle.incMessagesRead(1);
-        held -= handle.lastBytesRead();
-        budget.spend((long) nanosPerByte * handle.lastBytesRead());
-      } while (handle.continueReading());
+        int room = Math.clamp(share.leftBytes(), ReadShares.LEAST_BYTES, StreamFramer.READ_BYTES);
+        int bytes = (int) Math.min(held, room);
+        more = bytes == room;
+        held -= bytes;
+        budget.spend((long) nanosPerByte * bytes);
+        share.count(bytes, more);
+      } while (more && share.leftBytes() > 0);
       return before - held;
     }
   }
