@@ -295,6 +295,7 @@ public final class Agent implements Core {
 
   private void poll(long nowNanos) {
     peers.poll();
+    router.poll();
     if (switchboard.isDrained()) {
       peers.stopRouteTargets();
     }

@@ -19,18 +19,15 @@ import io.kestrel.diameter.Message;
 import io.kestrel.diameter.MessageWriter;
 import io.kestrel.diameter.Result;
 import io.kestrel.diameter.peer.Connection;
-import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** Asks {@link Admission} about each request that we would serve, and writes the refusals. */
 final class Doorway {
-  /** The AVPs that follow the Session-Id in every plain refusal with this result. */
-  private record Ending(Result result, byte[] avps) {}
 
   private final MessageWriter out = new MessageWriter();
   private final Glance glance = new Glance();
   private final Envelope envelope = new Envelope();
-  private final @Nullable Ending[] lastEndings = new Ending[Command.values().length];
+
   private final Peers peers;
   private final NodeClient client;
   private final Admission admission;
@@ -49,7 +46,7 @@ final class Doorway {
    */
   boolean setsAside(PeerLink link, Message request, Arrival arrival) {
     Command command = request.command();
-    if (command.isFromHss() || !peers.settings().routes().isEmpty() || peers.traces().areOn()) {
+    if (command.isFromHss() || !mayGoByGlance()) {
       return false;
     }
     try {
@@ -79,6 +76,35 @@ final class Doorway {
     return judge(link, origin, work, request, echoed, arrival);
   }
 
+  /** The same for a request that has a precedent, and names this subscriber. */
+  boolean admits(Precedent like, long subscriber, Message request, Arrival arrival) {
+    boolean inDoubt = admission.isInDoubt(like.work, arrival) || !like.sender.hasRoomForAnswers();
+    if (inDoubt) {
+      glance.at(request);
+    }
+    Verdict verdict =
+        admission.admit(
+            like.sender, like.maxPerSecond, like.work, request, glance, like.offersDoic, arrival);
+    if (verdict == Verdict.WAIT) {
+      like.link.begin();
+    } else if (verdict == Verdict.REFUSE) {
+      boolean plain = inDoubt && glance.isPlain() && mayGoByGlance();
+      refuse(
+          like.link,
+          like.origin,
+          like.work,
+          request,
+          plain ? null : envelope.open(request).keepAll(request),
+          subscriber,
+          arrival);
+    }
+    return verdict == Verdict.SERVE;
+  }
+
+  private boolean mayGoByGlance() {
+    return peers.settings().routes().isEmpty() && !peers.traces().areOn();
+  }
+
   /** {@code echoed} is null for a plain request that has had only a glance. */
   private boolean judge(
       PeerLink link,
@@ -94,7 +120,7 @@ final class Doorway {
     if (verdict == Verdict.WAIT) {
       link.begin();
     } else if (verdict == Verdict.REFUSE) {
-      refuse(link, origin, work, request, echoed, arrival);
+      refuse(link, origin, work, request, echoed, link.fields().subscriber(), arrival);
     }
     return verdict == Verdict.SERVE;
   }
@@ -105,6 +131,7 @@ final class Doorway {
       Handler.Work work,
       Message request,
       @Nullable Envelope echoed,
+      long subscriber,
       Arrival arrival) {
     long nowNanos = client.nowNanos();
     Repeats repeats = admission.repeatsOf(origin.sender(), origin.hostKey(), nowNanos);
@@ -118,9 +145,10 @@ final class Doorway {
       result = request.command().overloadResult();
     }
     if (echoed == null) {
-      glance.putAnswer(out, request, result, endingOf(request, result));
+      glance.putAnswer(out, request, result, answers.opening(request.command(), result));
     } else {
-      putRefusal(link, origin, request, echoed, result);
+      putRefusal(origin, request, echoed, result);
+      peers.traces().offer(subscriber, link.host(), false, out.array(), 0);
     }
     link.connection().send(out);
     boolean oneOfMany = echoed == null && arrival.isExcess() && !link.isRelay();
@@ -144,27 +172,12 @@ final class Doorway {
     return count;
   }
 
-  private void putRefusal(
-      PeerLink link, Origin origin, Message request, Envelope echoed, Result result) {
+  private void putRefusal(Origin origin, Message request, Envelope echoed, Result result) {
     answers.begin(out, echoed, result);
     if (echoed.offersDoic()) {
       glance.at(request);
       admission.putReport(out, origin.sender(), glance.isHostRouted(), client.nowNanos());
     }
     echoed.endAnswer(out);
-    peers.traces().offer(link.fields().subscriber(), link.host(), false, out.array(), 0);
-  }
-
-  private byte[] endingOf(Message request, Result result) {
-    Ending ending = lastEndings[request.command().ordinal()];
-    if (ending == null
-        || ending.result.code() != result.code()
-        || ending.result.experimental() != result.experimental()) {
-      answers.begin(out, envelope.open(request), result);
-      ending =
-          new Ending(result, Arrays.copyOfRange(out.array(), Message.HEADER_BYTES, out.length()));
-      lastEndings[request.command().ordinal()] = ending;
-    }
-    return ending.avps;
   }
 }

@@ -59,6 +59,11 @@ final class Forwarder {
     }
   }
 
+  /** Whether screening has nothing to say of the request that it has just left to this HSS. */
+  boolean hasNoObjection(PeerLink link, Message request) {
+    return !link.isScreened() || link.screen().hasNoObjection(request, heading);
+  }
+
   static void refuseLoop(List<String> routeRecords, AgentSettings settings) {
     for (int i = 0; i < routeRecords.size(); i++) {
       if (i == MAX_HOPS || settings.isOurHost(routeRecords.get(i))) {

@@ -23,6 +23,7 @@ import io.kestrel.protocol.Refusal;
 import io.kestrel.protocol.Request;
 import io.kestrel.protocol.ShSubscription;
 import io.kestrel.protocol.ToAgent;
+import io.kestrel.protocol.flat.DeliverHead;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
@@ -48,7 +49,8 @@ final class Notices {
     this.requests = requests;
   }
 
-  void deliver(Link shard, ToAgent.Deliver deliver) {
+  void deliver(Link shard, DeliverHead head, Notice notice) {
+    ToAgent.Deliver deliver = head.toMessage(notice);
     if (deliver.notice() instanceof Notice.Cancel clr && clr.isParting()) {
       shard.send(
           deliver.ended(CopyOutcome.ACCEPTED)); // The phone may have returned, so it ends unsent.

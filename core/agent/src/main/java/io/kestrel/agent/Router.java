@@ -58,7 +58,14 @@ final class Router {
     }
   }
 
+  void poll() {
+    transactions.flat().poll();
+  }
+
   private void dispatch(PeerLink link, Message request, Arrival arrival) {
+    if (transactions.flat().takes(link, request, arrival)) {
+      return;
+    }
     if ((link.isScreened() || link.relays(request.applicationId()))
         && forwarder.takes(link, request, arrival)) {
       return;
@@ -114,9 +121,23 @@ final class Router {
     } else if (settings.servesRealm(fields.destinationRealm())
         || settings.isOurHost(fields.destinationHost())) {
       // Any other Destination-Host in our realm is one that an MME remembered, and is served too.
-      transactions.serve(link, request, arrival, hssRoutes.elsewhere(link, request));
+      serve(link, request, arrival);
     } else {
       throw new DiameterException(Result.REALM_NOT_SERVED);
+    }
+  }
+
+  private void serve(PeerLink link, Message request, Arrival arrival) {
+    Transaction.Elsewhere elsewhere = hssRoutes.elsewhere(link, request);
+    Origin origin = transactions.check(link, request.command());
+    FlatRequests flat = transactions.flat();
+    boolean taken =
+        elsewhere == null
+            && flat.wantsPrecedent(link, origin)
+            && forwarder.hasNoObjection(link, request)
+            && flat.takesFirst(link, origin, request, transactions.next().envelope, arrival);
+    if (!taken) {
+      transactions.serve(link, origin, request, arrival, elsewhere);
     }
   }
 

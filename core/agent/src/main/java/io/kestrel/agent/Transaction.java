@@ -50,7 +50,7 @@ final class Transaction extends Call implements Handler.Caller {
   Asked asked;
   long subscriber;
 
-  /** An AIR's. */
+  /** An AIR's, once it has its answer. */
   int visitedPlmn;
 
   /** Also set for a request that was held up: its sender may have repeated it another way. */
@@ -59,7 +59,6 @@ final class Transaction extends Call implements Handler.Caller {
   private Age age = Age.PROMPT;
 
   boolean hostRouted;
-  long arrivedNanos;
   long readNanos;
 
   /** Its place among its connection's open calls whose answers may be large, or 0. */
@@ -79,7 +78,10 @@ final class Transaction extends Call implements Handler.Caller {
   }
 
   @Override
-  protected void onAnswer(Answer answer) {
+  protected void onAnswer(Request answered, Answer answer) {
+    if (answered instanceof Request.Authenticate air) {
+      visitedPlmn = air.visitedPlmn();
+    }
     transactions.finish(this, answer);
   }
 
@@ -90,19 +92,9 @@ final class Transaction extends Call implements Handler.Caller {
 
   /** Takes the request whose fields the link holds, and whose AVPs {@link #envelope} has kept. */
   void open(PeerLink link, Origin origin, Message request, Arrival arrival, long nowNanos) {
-    retry = null;
-    lastStep = null;
-    largeCount = 0;
-    holder = Digits.NONE;
     RequestFields fields = link.fields();
-    this.link = link;
-    this.origin = origin;
-
-    this.asked = link.handler().asked();
-    this.subscriber = fields.subscriber();
-    // Vectors are as good late as early, so an AIR's wait does not count against its call.
-    this.arrivedNanos =
-        asked.work() == Handler.Work.AUTHENTICATION ? nowNanos : arrival.arrivedNanos();
+    open(link, origin, link.handler().asked(), fields.subscriber());
+    arrivedNanos = arrivalOf(asked.work(), arrival, nowNanos);
     this.retransmitted = mayBeACopy(request, arrival);
     if (request.isRetransmitted()) {
       age = Age.RETRANSMITTED;
@@ -111,6 +103,36 @@ final class Transaction extends Call implements Handler.Caller {
     }
     this.hostRouted = fields.has(Avp.DESTINATION_HOST);
     this.readNanos = arrival.readNanos();
+  }
+
+  /** Takes over from a slot. Its call will bring the time of arrival. */
+  void open(Precedent like, long subscriber, long readNanos) {
+    open(like.link, like.origin, like.asked, subscriber);
+    retransmitted = false;
+    age = Age.PROMPT;
+    hostRouted = like.hostRouted;
+    this.readNanos = readNanos;
+  }
+
+  private void open(PeerLink link, Origin origin, Asked asked, long subscriber) {
+    this.link = link;
+    this.origin = origin;
+    this.asked = asked;
+    this.subscriber = subscriber;
+    retry = null;
+    lastStep = null;
+    elsewhere = null;
+    largeCount = 0;
+    holder = Digits.NONE;
+  }
+
+  /** Vectors are as good late as early, so an AIR's wait does not count against its call. */
+  static long arrivalOf(Handler.Work work, Arrival arrival, long nowNanos) {
+    return work == Handler.Work.AUTHENTICATION ? nowNanos : arrival.arrivedNanos();
+  }
+
+  long arrivedNanos() {
+    return arrivedNanos;
   }
 
   Command command() {
@@ -122,10 +144,9 @@ final class Transaction extends Call implements Handler.Caller {
     return origin.host();
   }
 
-  /** A host behind a relay has only the roles that the relay has too. */
   @Override
   public boolean has(Role role) {
-    return origin.rule().has(role) && link.has(role);
+    return link.has(origin, role);
   }
 
   @Override
@@ -150,9 +171,7 @@ final class Transaction extends Call implements Handler.Caller {
 
   @Override
   public void ask(Request request) {
-    if (request instanceof Request.Authenticate air) {
-      visitedPlmn = air.visitedPlmn();
-    }
+
     transactions.call(this, request);
   }
 
@@ -170,12 +189,16 @@ final class Transaction extends Call implements Handler.Caller {
 
   @Override
   public void askForHolder(long msisdn, LongFunction<Request> request) {
-    transactions.callForHolder(this, msisdn, request);
+    transactions.callForHolder(this, msisdn, request).start(arrivedNanos);
   }
 
   @Override
   public long requestKey() {
-    return Hashes.requestKey(origin.hostKey(), envelope.endToEndId(), envelope.sessionHash());
+    return requestKey(origin, envelope.endToEndId(), envelope.sessionHash());
+  }
+
+  static long requestKey(Origin origin, int endToEndId, int sessionHash) {
+    return Hashes.requestKey(origin.hostKey(), endToEndId, sessionHash);
   }
 
   Request marked(Request request) {

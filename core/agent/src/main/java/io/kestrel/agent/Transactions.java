@@ -47,6 +47,8 @@ final class Transactions {
   private final Peers peers;
   private final NodeClient client;
   private final Doorway doorway;
+  private final FlatTransactions slots;
+  private final FlatRequests flat;
   private final Admission admission;
   private final AnswerEncoder answers;
   private final Timings timings;
@@ -67,6 +69,8 @@ final class Transactions {
     this.admission = admission;
     this.answers = answers;
     this.timings = timings;
+    slots = new FlatTransactions(this, updates, peers, admission, answers);
+    flat = new FlatRequests(peers, doorway, slots);
   }
 
   long wallMillis() {
@@ -89,31 +93,58 @@ final class Transactions {
     return doorway;
   }
 
-  /** Serves the request whose fields the link holds, in the {@link #next} record. */
-  void serve(
-      PeerLink link, Message request, Arrival arrival, Transaction.@Nullable Elsewhere elsewhere) {
-    Command command = request.command();
-    RequestFields fields = link.fields();
-    Handler handler = link.handler();
-    handler.validate();
+  FlatRequests flat() {
+    return flat;
+  }
+
+  Transaction takeSpare() {
+    return spare.take();
+  }
+
+  /** Throws unless the request whose fields the link holds may be served. Returns its sender. */
+  Origin check(PeerLink link, Command command) {
+    link.handler().validate();
     Origin origin = authorise(link, command);
     if (next().envelope.heldBytes() > MAX_HELD_BYTES) {
       throw new DiameterException(Result.UNABLE_TO_COMPLY);
     }
+    return origin;
+  }
+
+  /** Serves a request that has been checked, in the {@link #next} record. */
+  void serve(
+      PeerLink link,
+      Origin origin,
+      Message request,
+      Arrival arrival,
+      Transaction.@Nullable Elsewhere elsewhere) {
+    Command command = request.command();
     if (!doorway.admits(link, origin, workOf(command), request, next().envelope, arrival)) {
       return;
     }
-    if (!request.isRetransmitted() && origin.sampler().takes(arrival.readNanos())) {
-      client.sample(origin.hostKey(), request.endToEndId(), arrival.echoNanos());
+    sample(origin, request, arrival);
+    if (FlatRequests.areFor(command)) {
+      peers.metrics().count(AgentMetrics.Event.REQUEST_OFF_FLAT_PATH);
     }
     Transaction transaction = spare.take();
     transaction.open(link, origin, request, arrival, client.nowNanos());
     transaction.elsewhere = elsewhere;
-    if (transaction.retransmitted && joinOriginal(transaction)) {
+    if (transaction.retransmitted && transaction.isUpdate() && joinOriginal(transaction)) {
       peers.metrics().count(AgentMetrics.Event.RETRY_JOINED);
       return;
     }
-    start(transaction, fields);
+    start(transaction, link.fields());
+  }
+
+  void sample(Origin origin, Message request, Arrival arrival) {
+    if (!request.isRetransmitted() && origin.sampler().takes(arrival.readNanos())) {
+      client.sample(origin.hostKey(), request.endToEndId(), arrival.echoNanos());
+    }
+  }
+
+  /** It might arrive after its entry is quiet, and so behind a final cancel. */
+  boolean isTooLateForUla(long arrivedNanos) {
+    return client.nowNanos() - arrivedNanos >= timings.answerNanos();
   }
 
   Handler.Work workOf(Command command) {
@@ -166,12 +197,13 @@ final class Transactions {
   }
 
   void call(Transaction transaction, Request request) {
-    client.call(transaction, transaction.marked(request), transaction.arrivedNanos);
+    client.call(transaction, transaction.marked(request), transaction.arrivedNanos());
   }
 
-  void callForHolder(Transaction transaction, long msisdn, LongFunction<Request> request) {
+  /** The call has yet to be started. */
+  NumberedCall callForHolder(Transaction transaction, long msisdn, LongFunction<Request> request) {
     updates.add(transaction);
-    new NumberedCall(client, msisdn) {
+    return new NumberedCall(client, msisdn) {
       @Override
       protected Request requestFor(long imsi) {
         return transaction.elsewhere != null && transaction.elsewhere.takes(imsi)
@@ -190,7 +222,7 @@ final class Transactions {
         transaction.failAs(this);
         finish(transaction, answer);
       }
-    }.start(transaction.arrivedNanos);
+    };
   }
 
   /**
@@ -198,7 +230,7 @@ final class Transactions {
    * stale.
    */
   private boolean joinOriginal(Transaction retry) {
-    Transaction last = updates.originalOf(retry);
+    Transaction last = updates.originalOf(retry, slots);
     if (last == null || last.command() != retry.command() || last.subscriber != retry.subscriber) {
       return false;
     }
@@ -228,12 +260,9 @@ final class Transactions {
   }
 
   private void reply(Transaction original, Answer answer) {
-    long nowNanos = client.nowNanos();
     original.link.end();
     updates.remove(original);
-    if (answer instanceof Answer.Registered
-        && nowNanos - original.arrivedNanos >= timings.answerNanos()) {
-      // It might arrive after its entry is quiet, and so behind a final cancel.
+    if (answer instanceof Answer.Registered && isTooLateForUla(original.arrivedNanos())) {
       peers.metrics().count(AgentMetrics.Event.ANSWER_TOO_LATE);
       answer = original.timeOut();
     } else if (!(answer instanceof Answer.Refused) && original.link.connection().isNearlyFull()) {

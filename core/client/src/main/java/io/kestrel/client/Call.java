@@ -23,7 +23,7 @@ public abstract class Call {
 
   Request request = NONE;
   private Operation operation = NONE.operation();
-  long arrivedNanos;
+  protected long arrivedNanos;
 
   /** The only shard that may be asked; null if the partition decides. */
   @Nullable Endpoint target;
@@ -78,13 +78,13 @@ public abstract class Call {
   static Call answering(Consumer<Answer> done) {
     return new Call() {
       @Override
-      protected void onAnswer(Answer answer) {
+      protected void onAnswer(Request answered, Answer answer) {
         done.accept(answer);
       }
     };
   }
 
-  protected abstract void onAnswer(Answer answer);
+  protected abstract void onAnswer(Request answered, Answer answer);
 
   /**
    * Brings this record into the processor's cache, by adding up fields that lie far apart. A
@@ -127,8 +127,9 @@ public abstract class Call {
 
   /** Gives the caller its answer. A spare record keeps no request alive. */
   final void end(Answer answer) {
+    Request answered = request;
     request = NONE;
-    onAnswer(answer);
+    onAnswer(answered, answer);
   }
 
   /** The attempt under way is given up, and another follows. */
@@ -162,6 +163,10 @@ public abstract class Call {
 
   /** Names the attempt under way. */
   long attemptId() {
+    return attemptId(number, attempts);
+  }
+
+  static long attemptId(long number, int attempts) {
     return number << Short.SIZE | attempts & 0xffff;
   }
 

@@ -7,9 +7,10 @@ import io.kestrel.protocol.PeerReport;
 import io.kestrel.protocol.Refusal;
 import io.kestrel.protocol.Request;
 import io.kestrel.protocol.Timings;
-import io.kestrel.protocol.ToAgent;
 import io.kestrel.protocol.ToNode;
+import io.kestrel.protocol.flat.ReplyHead;
 import java.util.ArrayDeque;
+import java.util.Objects;
 import java.util.PriorityQueue;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -34,6 +35,9 @@ final class Dispatcher {
   private final ReplicaMap replicas;
   private final VectorOrder order;
   private final CallRing calls = new CallRing();
+  final FlatCalls flat;
+  private final Decoder expected = new Decoder();
+  private final long[] expectedNumbers = new long[64];
   private final ArrayDeque<Call> waiting = new ArrayDeque<>();
 
   /** Answered at the end of the turn, so that a caller is never re-entered. */
@@ -43,46 +47,92 @@ final class Dispatcher {
   private final PriorityQueue<Held> held =
       new PriorityQueue<>((one, other) -> Long.signum(one.untilNanos - other.untilNanos));
 
+  /** Keeps the compiler from dropping loads whose values nobody needs. */
+  @SuppressWarnings("UnusedVariable")
+  private long fetched;
+
   private long lastRetryNanos;
   private int waitingAirs;
   private boolean closed;
 
   Dispatcher(
-      int site, Timings timings, Function<Call, @Nullable ShardLink> router, ReplicaMap replicas) {
-    this.timings = timings;
+      NodeClient client,
+      int site,
+      Function<Call, @Nullable ShardLink> router,
+      ReplicaMap replicas) {
+    this.timings = client.timings();
     this.router = router;
     this.replicas = replicas;
     order = new VectorOrder(site);
+    flat = new FlatCalls(client, this, replicas, order, calls);
   }
 
   void start(Call call, long nowNanos) {
     call.startedNanos = nowNanos;
-    call.deadlineNanos = nowNanos + timings.callNanos() + 2 * timings.roundTripNanos();
+    call.deadlineNanos = deadlineOf(nowNanos);
     call.passedAtStart = order.passed();
+    boolean taken = takesAnother();
     calls.add(call);
     if (!CallBounds.hold(call.request)) {
       // It would close the link under every other call, or stop a node that shares our process.
       held.add(new Held(nowNanos, call, Refusal.OUT_OF_BOUNDS.answer()));
-    } else if (closed || calls.size() > MAX_CALLS) {
+    } else if (!taken) {
       enqueue(refused, call);
     } else {
       attempt(call, nowNanos);
     }
   }
 
-  void expect(Decoder messages) {
-    for (var message = new Decoder(); messages.remaining() > 0; ) {
-      calls.expect(Call.numberOf(ToAgent.Reply.idIn(messages.getSized(message))));
-    }
-    calls.fetchExpected();
+  boolean takesAnother() {
+    return !closed && calls.size() < MAX_CALLS;
   }
 
-  void onReply(ShardLink from, long id, Answer answer, long successor, long nowNanos) {
+  long deadlineOf(long startedNanos) {
+    return startedNanos + timings.callNanos() + 2 * timings.roundTripNanos();
+  }
+
+  /**
+   * A call has left the processor's cache when its answer comes. The loads of each loop overlap.
+   */
+  void expect(Decoder messages) {
+    while (messages.remaining() > 0) {
+      int count = 0;
+      while (count < expectedNumbers.length && messages.remaining() > 0) {
+        if (messages.getSized(expected).takeIf(ReplyHead.TAG)) {
+          expectedNumbers[count++] = Call.numberOf(ReplyHead.readId(expected));
+        }
+      }
+      long sum = 0;
+      for (int i = 0; i < count; i++) {
+        int slot = calls.slotOf(expectedNumbers[i]);
+        Call call = calls.get(expectedNumbers[i]);
+        sum += slot != CallRing.NO_SLOT ? flat.fetch(slot) : call == null ? 0 : call.arrivedNanos;
+      }
+      // Only now a call that depends on a record's class, which is itself a miss.
+      for (int i = 0; i < count; i++) {
+        Call call = calls.get(expectedNumbers[i]);
+        sum += call == null ? 0 : call.fetch();
+      }
+      fetched = sum;
+    }
+  }
+
+  /** The decoder is behind the reply's tag. */
+  void onReply(ShardLink from, Decoder reply, long nowNanos) {
+    long id = ReplyHead.readId(reply);
+    int start = reply.position();
+    if (!flat.takes(from, id, reply)) {
+      reply.rewind(start);
+      onReply(from, id, Answer.decode(reply), ReplyHead.readSuccessor(reply), nowNanos);
+    }
+  }
+
+  private void onReply(ShardLink from, long id, Answer answer, long successor, long nowNanos) {
     if (id == Window.PROBE_ID) {
       from.onTaken(from.probe);
       return;
     }
-    Call call = calls.get(Call.numberOf(id));
+    Call call = flat.call(Call.numberOf(id));
     if (call != null && call.abandoned && call.isSettledBy(answer)) {
       settle(call, answer);
       return;
@@ -151,6 +201,7 @@ final class Dispatcher {
     if (shard.attempts == 0) {
       return;
     }
+    flat.unfoldAllAt(shard);
     for (Call call : calls.matching(call -> call.shard == shard && which.test(call))) {
       endAttempt(call, shard);
       call.abandon();
@@ -171,11 +222,25 @@ final class Dispatcher {
       Held due = held.remove();
       finish(due.call, due.answer);
     }
-    Call late;
-    while ((late = calls.oldest()) != null && nowNanos - late.deadlineNanos >= 0) {
-      expire(late, nowNanos);
+    order.forgetBefore(expireLate(nowNanos));
+  }
+
+  /** Returns how many vectors had passed when the oldest call that is left began. */
+  private long expireLate(long nowNanos) {
+    while (calls.size() > 0) {
+      long oldest = calls.oldest();
+      int slot = calls.slotOf(oldest);
+      if (slot != CallRing.NO_SLOT && nowNanos - deadlineOf(flat.startedNanos(slot)) < 0) {
+        return flat.passedAtStart(slot);
+      }
+      Call call = Objects.requireNonNull(flat.call(oldest));
+      if (nowNanos - call.deadlineNanos < 0) {
+        return call.passedAtStart;
+      }
+      expire(call, nowNanos);
     }
-    order.forgetBefore(late);
+    var _ = calls.oldest(); // The ring's start moves up.
+    return order.passed();
   }
 
   private void expire(Call call, long nowNanos) {
@@ -185,7 +250,7 @@ final class Dispatcher {
       call.abandoned = true;
     }
     if (shard != null && !call.secondRound && mayBeAskingForKeys(shard, call)) {
-      calls.remove(call);
+      calls.remove(call.number);
       call.secondRound = true;
       call.arrivedNanos += timings.keyLeaseNanos();
       start(call, nowNanos);
@@ -206,8 +271,8 @@ final class Dispatcher {
     closed = true;
   }
 
-  long forEachCallSince(long mark, Consumer<Call> action) {
-    return calls.forEachFrom(mark, action);
+  long forEachCallSince(long mark, Consumer<Call> ofCall, FlatCalls.Visitor ofSlot) {
+    return calls.forEachFrom(mark, ofCall, ofSlot);
   }
 
   int inFlight() {
@@ -244,7 +309,7 @@ final class Dispatcher {
     enqueue(waiting, call);
   }
 
-  private void attempt(Call call, long nowNanos) {
+  void attempt(Call call, long nowNanos) {
     ShardLink shard = router.apply(call);
     boolean stale = nowNanos - call.arrivedNanos >= timings.callNanos();
     if (!stale && waits(call, shard, nowNanos)) {
@@ -253,8 +318,7 @@ final class Dispatcher {
       call.shard = shard;
       call.attempts++;
       call.passedAtAttempt = order.passed();
-      shard.attempts++;
-      call.position = ++shard.sent;
+      call.position = shard.onAttempt();
       long arrivedNanos = shard.clock.toPeer(call.arrivedNanos);
       shard.link.send(new ToNode.Call(call.attemptId(), arrivedNanos, call.request));
     } else {
@@ -307,7 +371,7 @@ final class Dispatcher {
 
   private void finish(Call call, Answer answer) {
     call.answered = true;
-    calls.remove(call);
+    calls.remove(call.number);
     call.end(answer);
   }
 }

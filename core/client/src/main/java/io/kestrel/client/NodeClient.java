@@ -11,6 +11,7 @@ import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.ClusterClock;
 import io.kestrel.protocol.Contact;
 import io.kestrel.protocol.ListeningClock;
+import io.kestrel.protocol.Notice;
 import io.kestrel.protocol.Operation;
 import io.kestrel.protocol.Readiness;
 import io.kestrel.protocol.Request;
@@ -19,6 +20,8 @@ import io.kestrel.protocol.Timings;
 import io.kestrel.protocol.ToAgent;
 import io.kestrel.protocol.ToNode;
 import io.kestrel.protocol.Topology;
+import io.kestrel.protocol.flat.DeliverHead;
+import io.kestrel.protocol.flat.ReplyHead;
 import java.util.ArrayList;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashSet;
@@ -27,7 +30,6 @@ import java.util.Objects;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.Set;
-import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.function.LongPredicate;
@@ -41,6 +43,12 @@ import org.jspecify.annotations.Nullable;
  * means that no attempt took effect.
  */
 public final class NodeClient implements Core {
+  /** Writes notices, and tells the link that a copy came by how that ended. */
+  public interface NoticeWriter {
+    /** The head is valid during this call alone. */
+    void deliver(Link shard, DeliverHead head, Notice notice);
+  }
+
   private record Pause(long untilNanos, long number, Runnable next) {}
 
   private final int site;
@@ -64,7 +72,10 @@ public final class NodeClient implements Core {
                   ? one.number - other.number
                   : one.untilNanos - other.untilNanos));
   private final List<ToNode.Sample> samples = new ArrayList<>();
-  private BiConsumer<Link, ToAgent.Deliver> notices = (_, _) -> {};
+  private final DeliverHead delivery = new DeliverHead();
+
+  private @Nullable ShardLink lastHeard;
+  private NoticeWriter notices = (_, _, _) -> {};
   private LongPredicate routedAway = _ -> false;
   private LongConsumer retired = _ -> {};
   private @Nullable Mender mender;
@@ -88,7 +99,7 @@ public final class NodeClient implements Core {
     this.topology = topology;
     this.timings = timings;
     this.replicas = new ReplicaMap(site, topology.partitions());
-    this.dispatcher = new Dispatcher(site, timings, this::route, replicas);
+    this.dispatcher = new Dispatcher(this, site, this::route, replicas);
     this.window = new Window(site, shards);
     this.readPace = new ReadPace(this, site);
   }
@@ -142,8 +153,7 @@ public final class NodeClient implements Core {
     samples.add(new ToNode.Sample(hostKey, endToEndId, sentAfterNanos));
   }
 
-  /** Names who writes notices. It tells the link that a copy came by how that ended. */
-  public void deliverTo(BiConsumer<Link, ToAgent.Deliver> writer) {
+  public void deliverTo(NoticeWriter writer) {
     notices = writer;
   }
 
@@ -269,8 +279,12 @@ public final class NodeClient implements Core {
   }
 
   /** Shows the unanswered calls that began since a mark, or since 0. Returns the next mark. */
-  public long forEachCallSince(long mark, Consumer<Call> action) {
-    return dispatcher.forEachCallSince(mark, action);
+  public long forEachCallSince(long mark, Consumer<Call> ofCall, FlatCalls.Visitor ofSlot) {
+    return dispatcher.forEachCallSince(mark, ofCall, ofSlot);
+  }
+
+  public FlatCalls flatCalls() {
+    return dispatcher.flat;
   }
 
   public int inFlight() {
@@ -316,15 +330,33 @@ public final class NodeClient implements Core {
 
   @Override
   public void onMessage(Link link, Decoder message) {
-    ShardLink shard = shardsByLink.get(link);
+    ShardLink shard = shardOf(link);
     if (shard == null || level.onMessage(message)) {
       return;
     }
     shard.contact.onMessage();
-    switch (ToAgent.decode(message)) {
-      case ToAgent.Reply(long id, Answer answer, long successor) ->
-          dispatcher.onReply(shard, id, answer, successor, nowNanos);
-      case ToAgent.Deliver deliver -> notices.accept(link, deliver);
+    if (message.takeIf(ReplyHead.TAG)) {
+      dispatcher.onReply(shard, message, nowNanos);
+    } else if (message.takeIf(DeliverHead.TAG)) {
+      notices.deliver(link, delivery.read(message), Notice.decode(message));
+    } else {
+      onOther(shard, ToAgent.decode(message));
+    }
+  }
+
+  /** A link gives many messages in a row. */
+  @SuppressWarnings("ReferenceEquality")
+  private @Nullable ShardLink shardOf(Link link) {
+    if (lastHeard == null || lastHeard.link != link) {
+      lastHeard = shardsByLink.get(link);
+    }
+    return lastHeard;
+  }
+
+  private void onOther(ShardLink shard, ToAgent message) {
+    Link link = shard.link;
+    switch (message) {
+      case ToAgent.Reply _, ToAgent.Deliver _ -> throw new IllegalStateException("read in place");
       case ToAgent.Retired(long hostKey) -> retired.accept(hostKey);
       case ToAgent.Mend(int partition) -> {
         if (mender != null) {
@@ -379,6 +411,7 @@ public final class NodeClient implements Core {
   @Override
   public void onClose(Link link) {
     level.onClose(link);
+    lastHeard = null;
     ShardLink shard = shardsByLink.remove(link);
     if (shard != null) {
       shards.remove(shard);

@@ -47,8 +47,20 @@ public abstract class NumberedCall extends Call {
     client.call(this, new Request.FindNumber(msisdn, fresh), arrivedNanos);
   }
 
+  /**
+   * Stands for a {@linkplain FlatCalls flat call} that has asked the local directory.
+   *
+   * @param hint what that said, if its subscriber is being asked
+   */
+  public final Call resume(Answer.@Nullable Claim hint) {
+    finding = hint == null;
+    followed = hint;
+    holder = hint == null ? Digits.NONE : hint.imsi();
+    return this;
+  }
+
   @Override
-  protected final void onAnswer(Answer answer) {
+  protected final void onAnswer(Request answered, Answer answer) {
     if (finding && answer instanceof Answer.Claim claim) {
       finding = false;
       if (claim.imsi() != Digits.NONE && !claim.equals(followed)) {

@@ -170,14 +170,20 @@ final class ReplicaMap {
     }
   }
 
+  /** The replica at home, if it serves and is in touch. Any call that may ask it does so first. */
+  @Nullable ShardLink usual(int partition) {
+    ShardLink shard = usual[partition];
+    return shard != null && shard.isUsable() ? shard : null;
+  }
+
   /**
    * The best replica that is not at an excluded site.
    *
    * @param excludedSites a bit for each site
    */
   @Nullable ShardLink choose(int partition, boolean needsOwner, int excludedSites) {
-    ShardLink first = usual[partition];
-    if (first != null && excludedSites == 0 && first.isUsable()) {
+    ShardLink first = usual(partition);
+    if (first != null && excludedSites == 0) {
       return first;
     }
     if (!needsOwner && nearest(partition, Readiness.SERVING, excludedSites) == null) {

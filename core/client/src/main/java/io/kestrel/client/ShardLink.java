@@ -52,6 +52,12 @@ final class ShardLink {
     return (int) Math.min(sent - taken, attempts);
   }
 
+  /** Returns the position of an attempt that is being sent. */
+  long onAttempt() {
+    attempts++;
+    return ++sent;
+  }
+
   void onTaken(long position) {
     taken = Math.max(taken, position);
   }

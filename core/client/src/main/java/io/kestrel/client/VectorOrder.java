@@ -4,7 +4,6 @@ import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.Request;
 import java.util.LinkedHashMap;
 import java.util.SequencedMap;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Finds vectors that later ones have overtaken, and that the card would therefore refuse. Another
@@ -32,10 +31,14 @@ final class VectorOrder {
     return passed;
   }
 
+  boolean cannotBeOvertaken(int site, int ind) {
+    return site == homeSite && ind != Answer.Vectors.SPARE_IND;
+  }
+
   /** Takes an answer as passed on, unless later vectors have been since its attempt began. */
   boolean passes(Call call, Answer answer) {
     if (!(answer instanceof Answer.Vectors vectors)
-        || (vectors.site() == homeSite && vectors.ind() != Answer.Vectors.SPARE_IND)
+        || cannotBeOvertaken(vectors.site(), vectors.ind())
         || !(call.request instanceof Request.Authenticate air)) {
       return true;
     }
@@ -48,9 +51,8 @@ final class VectorOrder {
     return true;
   }
 
-  /** Forgets what passed before the oldest unanswered call began. */
-  void forgetBefore(@Nullable Call oldest) {
-    long count = oldest == null ? passed : oldest.passedAtStart;
+  /** Forgets what passed before the oldest unanswered call began, when so many had. */
+  void forgetBefore(long count) {
     while (!latest.isEmpty() && latest.firstEntry().getValue().count <= count) {
       latest.pollFirstEntry();
     }

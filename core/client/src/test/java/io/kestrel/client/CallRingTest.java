@@ -21,11 +21,13 @@ class CallRingTest {
         model.put(call.number, call);
       } else {
         ring.remove(
-            model.remove(model.ceilingKey(random.nextLong(model.firstKey(), model.lastKey() + 1))));
+            model.remove(model.ceilingKey(random.nextLong(model.firstKey(), model.lastKey() + 1)))
+                .number);
       }
       long any = random.nextLong(-1, next + 100);
       assertThat(ring.get(any)).isSameAs(model.get(any));
-      assertThat(ring.oldest()).isSameAs(model.isEmpty() ? null : model.firstEntry().getValue());
+      assertThat(ring.get(ring.oldest()))
+          .isSameAs(model.isEmpty() ? null : model.firstEntry().getValue());
       assertThat(ring.size()).isEqualTo(model.size());
     }
     assertThat(ring.matching(_ -> true)).containsExactlyElementsOf(model.values());

@@ -273,7 +273,8 @@ class NodeClientTest {
   @Test
   void aNoticeComesWithTheLinkThatItsEvidenceMustTake() {
     var deliver = new ToAgent.Deliver(0, 5, 1, 0, 11, new Host("a", "b"), new Notice.Cancel(false));
-    rig.client.deliverTo((link, copy) -> link.send(copy.ended(CopyOutcome.ACCEPTED)));
+    rig.client.deliverTo(
+        (link, head, notice) -> link.send(head.toMessage(notice).ended(CopyOutcome.ACCEPTED)));
     away.say(deliver);
     assertThat(home.others).isEmpty();
     assertThat(away.others).containsExactly(new ToNode.Delivered(0, 5, CopyOutcome.ACCEPTED));

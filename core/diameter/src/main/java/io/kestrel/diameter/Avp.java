@@ -280,12 +280,13 @@ public enum Avp {
   static final int MANDATORY_FLAG = 0x40;
 
   private static final int CODES = 4096;
-  private static final Avp[] BY_CODE = new Avp[2 * CODES];
+  static final int PLACES = 2 * CODES;
+  private static final Avp[] BY_CODE = new Avp[PLACES];
 
   static {
     Arrays.fill(BY_CODE, UNKNOWN);
     for (Avp avp : values()) {
-      BY_CODE[avp.code + (avp.vendor == IETF ? 0 : CODES)] = avp;
+      BY_CODE[placeOf(avp.code, avp.vendor)] = avp;
     }
   }
 
@@ -318,9 +319,18 @@ public enum Avp {
   }
 
   static Avp find(int code, int vendor) {
+    return at(placeOf(code, vendor));
+  }
+
+  /** A small number for tables of AVPs. Those that cannot be known share that of UNKNOWN. */
+  static int placeOf(int code, int vendor) {
     if (code < 0 || code >= CODES || (vendor != IETF && vendor != TGPP)) {
-      return UNKNOWN;
+      return 0;
     }
-    return BY_CODE[code + (vendor == IETF ? 0 : CODES)];
+    return code + (vendor == IETF ? 0 : CODES);
+  }
+
+  static Avp at(int place) {
+    return BY_CODE[place];
   }
 }

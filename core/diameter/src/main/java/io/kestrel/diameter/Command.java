@@ -1,5 +1,7 @@
 package io.kestrel.diameter;
 
+import org.jspecify.annotations.Nullable;
+
 /**
  * A request and its answer: RFC 6733 section 5, TS 29.272 7.2.2, TS 29.338 5.3.2.2, TS 29.229 6.1,
  * TS 29.329 6.1, TS 29.173 6.2 and TS 29.273 8.2.2.
@@ -39,7 +41,18 @@ public enum Command {
   /** Any other. */
   UNKNOWN(0, Application.BASE, "other");
 
-  private static final Command[] ALL = values();
+  /** An open-addressed table, with room to spare. */
+  private static final @Nullable Command[] BY_CODE = new Command[256];
+
+  static {
+    for (Command command : values()) {
+      int place = command.code;
+      while (BY_CODE[place & 0xff] != null) {
+        place++;
+      }
+      BY_CODE[place & 0xff] = command;
+    }
+  }
 
   private final int code;
   private final Application application;
@@ -114,7 +127,8 @@ public enum Command {
   }
 
   static Command find(int code, int applicationId) {
-    for (Command command : ALL) {
+    Command command;
+    for (int place = code; (command = BY_CODE[place & 0xff]) != null; place++) {
       if (command.code == code && command.application.id() == applicationId) {
         return command;
       }

@@ -80,6 +80,10 @@ public final class Envelope {
     return offersDoic;
   }
 
+  void setOffersDoic(boolean offersDoic) {
+    this.offersDoic = offersDoic;
+  }
+
   public boolean isOf(Application application) {
     return applicationId == application.id();
   }
@@ -94,9 +98,13 @@ public final class Envelope {
 
   /** A hash of the Session-Id's text. It is stored with a ULR, so it never changes. */
   public int sessionHash() {
+    return sessionHash(sessionId, 0, sessionBytes);
+  }
+
+  static int sessionHash(byte[] bytes, int avp, int end) {
     int hash = 0;
-    for (int at = AVP_HEADER_BYTES; at < sessionBytes; at += Integer.BYTES) {
-      hash = Integer.rotateLeft((hash ^ BigEndian.getInt(sessionId, at)) * 0x9e3779b1, 15);
+    for (int at = avp + AVP_HEADER_BYTES; at < end; at += Integer.BYTES) {
+      hash = Integer.rotateLeft((hash ^ BigEndian.getInt(bytes, at)) * 0x9e3779b1, 15);
     }
     return hash;
   }

@@ -125,6 +125,13 @@ public final class Message {
     return avps.over(bytes, offset + HEADER_BYTES, offset + length());
   }
 
+  /** The same reader, at the AVP that begins there. */
+  AvpReader avpAt(int start) {
+    AvpReader reader = avps.over(bytes, start, offset + length());
+    reader.next();
+    return reader;
+  }
+
   /** Whether as many bytes again have been read. */
   boolean hasRoomForAnother() {
     return readEnd - offset >= 2 * length();

@@ -61,6 +61,14 @@ public final class MessageWriter {
     return this;
   }
 
+  /** Starts with bytes that have a message's beginning. */
+  MessageWriter beginCopy(Application application, byte[] from, int offset, int count) {
+    length = 0;
+    depth = 0;
+    this.application = application;
+    return append(from, offset, count);
+  }
+
   public MessageWriter setHopByHopId(int hopByHopId) {
     BigEndian.putInt(bytes, 12, hopByHopId);
     return this;

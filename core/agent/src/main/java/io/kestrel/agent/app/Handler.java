@@ -34,24 +34,27 @@ public interface Handler extends RequestFields.Body {
     UPDATE
   }
 
-  /** The request's sender, and the way to the nodes. */
-  interface Caller {
+  /** The request's sender. */
+  interface Asker {
     Host host();
 
     boolean has(Role role);
 
+    /** The connection that will carry the answer. */
+    long mmeConnection();
+
+    Level level();
+  }
+
+  /** The same, with the way to the nodes. */
+  interface Caller extends Asker {
     default ServingRequest.Sender asSender() {
       return new ServingRequest.Sender(host(), requestKey(), isRetransmitted());
     }
 
     long requestKey();
 
-    /** The connection that will carry the answer. */
-    long mmeConnection();
-
     boolean isRetransmitted();
-
-    Level level();
 
     /** The time of day, which is only for people to read. */
     long wallMillis();
@@ -92,4 +95,9 @@ public interface Handler extends RequestFields.Body {
   Asked asked();
 
   void start(AgentSettings settings, Caller caller);
+
+  /** The same for every request with its gist; or null if each must be read in full. */
+  default @Nullable Form form(AgentSettings settings, Asker asker) {
+    return null;
+  }
 }

@@ -49,13 +49,18 @@ public final class Screen {
     if (screening == null) {
       return true;
     }
-    String objection =
-        objection(request, heading, own.plmns().isEmpty() ? rule.plmns() : own.plmns());
+    String objection = objection(request, heading, own);
     return objection == null
         || tolerates(
             screening,
             "a request from %s, as %s of %s: %s"
                 .formatted(peer, heading.originHost(), heading.originRealm(), objection));
+  }
+
+  /** Whether it passes, and not only because screening merely logs. */
+  public boolean hasNoObjection(Message request, Heading heading) {
+    PeerRule own = entryOr(heading.originHost(), rule);
+    return screeningOf(rule, own) == null || objection(request, heading, own) == null;
   }
 
   /** Whether a request for this host may leave by the connection. */
@@ -137,7 +142,8 @@ public final class Screen {
     return screening == Screening.LOG;
   }
 
-  private @Nullable String objection(Message request, Heading heading, List<String> plmns) {
+  private @Nullable String objection(Message request, Heading heading, PeerRule own) {
+    List<String> plmns = own.plmns().isEmpty() ? rule.plmns() : own.plmns();
     String realm = heading.originRealm();
     if (isOurHost(heading.originHost()) || isOurName(realm)) {
       return "an external peer may not use our names";

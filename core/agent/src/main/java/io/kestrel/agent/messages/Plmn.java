@@ -32,9 +32,9 @@ public final class Plmn {
     return packed;
   }
 
-  public static boolean begins(int plmn, long imsi) {
-    long digits = digits(plmn);
-    return digits != Digits.NONE && head(imsi, length(plmn)) == digits;
+  /** Takes a network's {@link #digits}. */
+  public static boolean begins(long digits, long imsi) {
+    return digits != Digits.NONE && head(imsi, digits < 1_000_000 ? 5 : 6) == digits;
   }
 
   public static boolean isOfAny(long imsi, List<String> plmns) {

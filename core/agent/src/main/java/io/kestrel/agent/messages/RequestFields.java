@@ -83,9 +83,7 @@ public final class RequestFields {
         faulty.add(avps.avp());
       }
     }
-    if (msisdn == DUMMY_MSISDN && imsi != Digits.NONE) {
-      msisdn = Digits.NONE;
-    }
+    msisdn = numberBeside(imsi, msisdn);
     if (fault != null
         && (lacks(Avp.ORIGIN_HOST, originHost)
             || lacks(Avp.ORIGIN_REALM, originRealm)
@@ -95,6 +93,11 @@ public final class RequestFields {
     require(Avp.ORIGIN_HOST);
     require(Avp.ORIGIN_REALM);
     require(Avp.DESTINATION_REALM);
+  }
+
+  /** What an MSISDN stands for, in a request with this IMSI or none. */
+  public static long numberBeside(long imsi, long msisdn) {
+    return msisdn == DUMMY_MSISDN && imsi != Digits.NONE ? Digits.NONE : msisdn;
   }
 
   /** Throws the first fault that was found. */

@@ -39,6 +39,7 @@ public final class Admission {
   }
 
   private final List<Gate> gates = new ArrayList<>();
+  private final Gate[] byWork = new Gate[Work.values().length];
   private final Waiters waiters;
   private final Window window;
   private final Room room;
@@ -68,6 +69,9 @@ public final class Admission {
             RequestClass.QUERY,
             RequestClass.ROUTING)) {
       gates.add(new Gate(kind, room, timings, limits, waiters));
+    }
+    for (Work work : Work.values()) {
+      byWork[work.ordinal()] = gates.get(RequestClass.of(work).ordinal());
     }
   }
 
@@ -152,7 +156,7 @@ public final class Admission {
   }
 
   public Gate gate(Work work) {
-    return gates.get(RequestClass.of(work).ordinal());
+    return byWork[work.ordinal()];
   }
 
   public Gate routeGate(int route) {

@@ -18,6 +18,12 @@ final class OverloadReport {
   private static final int MAX_PERCENT = 95;
   private static final long LEAD_MILLIS_PER_PERCENT = 25;
   private static final long LOSS_ALGORITHM = 1;
+  private static final byte[] FEATURES =
+      new MessageWriter()
+          .beginGroup(Avp.OC_SUPPORTED_FEATURES)
+          .putInt64(Avp.OC_FEATURE_VECTOR, LOSS_ALGORITHM)
+          .endGroup()
+          .toBytes();
   private static final int HOST_REPORT = 0;
   private static final int REALM_REPORT = 1;
 
@@ -62,9 +68,7 @@ final class OverloadReport {
   }
 
   static void putFeatures(MessageWriter out) {
-    out.beginGroup(Avp.OC_SUPPORTED_FEATURES)
-        .putInt64(Avp.OC_FEATURE_VECTOR, LOSS_ALGORITHM)
-        .endGroup();
+    out.putEncoded(FEATURES);
   }
 
   void put(MessageWriter out, boolean hostRouted, long nowNanos) {

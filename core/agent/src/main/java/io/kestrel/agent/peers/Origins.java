@@ -234,6 +234,8 @@ final class Origins {
     }
     if (known == null) {
       announce(key, peer == null);
+    } else if (!known.host().equals(host)) {
+      link.revise();
     }
     Origin origin =
         new Origin(

@@ -75,6 +75,7 @@ public final class PeerLink implements Peer.Handler {
 
   private long refusalLoggedNanos;
   private int inFlight;
+  private int revision;
   private boolean wasHeldUp;
   private boolean refused;
   private boolean gone;
@@ -131,6 +132,11 @@ public final class PeerLink implements Peer.Handler {
 
   public boolean has(Role role) {
     return opened().origin.rule().has(role);
+  }
+
+  /** A host behind a relay has only the roles that the relay has too. */
+  public boolean has(Origin origin, Role role) {
+    return origin.rule().has(role) && has(role);
   }
 
   public PeerRule rule() {
@@ -410,7 +416,22 @@ public final class PeerLink implements Peer.Handler {
   /** Until it asks again. */
   public void forgetMme(long hostKey) {
     origins.forgetMme(hostKey);
+    revise();
+  }
+
+  /** It changes whenever a request that was authorised must be judged again. */
+  public int revision() {
+    return revision;
+  }
+
+  /** Whether the same sender's next request would be authorised with no effect of its own. */
+  public boolean remembers(Origin origin) {
+    return origins.known(origin.host().name()) != null;
+  }
+
+  void revise() {
     lastOrigin = null;
+    revision++;
   }
 
   @Override
@@ -485,6 +506,7 @@ public final class PeerLink implements Peer.Handler {
   @Override
   public void onClose() {
     gone = true;
+    revise();
     peers.remove(this);
     awaited.abandon();
     Optional<String> reason = peer.closeReason().or(connection::fault);
@@ -641,7 +663,7 @@ public final class PeerLink implements Peer.Handler {
     listLacking(origin.hostKey());
     peer.setStrictWatchdog(rule.strictWatchdog());
     peer.setWatchdogNanos(peers.localNode().watchdogNanos());
-    lastOrigin = null;
+    revise();
     routeRecord = new MessageWriter().putText(Avp.ROUTE_RECORD, remote.host()).toBytes();
   }
 

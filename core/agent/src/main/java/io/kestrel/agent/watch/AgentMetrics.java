@@ -37,7 +37,11 @@ public final class AgentMetrics {
     /** A connection that the allow list or the limit turned away. */
     PEER_REFUSED,
     /** A request from or for an external peer that screening refused, or only logged. */
-    SCREENED
+    SCREENED,
+    /**
+     * An AIR, a ULR or an SRR that needed a record of its own, which costs several times as much.
+     */
+    REQUEST_OFF_FLAT_PATH
   }
 
   /**

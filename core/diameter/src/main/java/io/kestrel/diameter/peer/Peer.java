@@ -265,12 +265,13 @@ public final class Peer implements Connection.Listener {
       reset("its first message was not a " + (state == State.WAIT_CER ? "CER" : "CEA"));
       return;
     }
-    if (echo.isLost(clock.getAsLong())) {
+    long nowNanos = clock.getAsLong();
+    if (echo.isLost(nowNanos)) {
       reset("it left a DWR unanswered for 30 s, so its messages may be of any age");
       return;
     }
-    watchdog.onMessage(clock.getAsLong());
-    echo.onMessage(arrivedNanos, clock.getAsLong());
+    watchdog.onMessage(nowNanos);
+    echo.onMessage(arrivedNanos, nowNanos);
     boolean framed = message.version() == Message.VERSION && message.length() % 4 == 0;
     try {
       if (!framed) {

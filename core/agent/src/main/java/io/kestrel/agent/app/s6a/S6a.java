@@ -1,6 +1,5 @@
 package io.kestrel.agent.app.s6a;
 
-import io.kestrel.agent.app.Asked;
 import io.kestrel.agent.app.DiameterApp;
 import io.kestrel.agent.app.Handler;
 import io.kestrel.agent.messages.NoticeResults;
@@ -13,19 +12,25 @@ import io.kestrel.diameter.Result;
 import io.kestrel.protocol.Notice;
 import io.kestrel.protocol.NoticeApplication;
 import io.kestrel.protocol.Request;
+import io.kestrel.protocol.flat.RegisteredReply;
+import io.kestrel.protocol.flat.VectorsReply;
 import org.jspecify.annotations.Nullable;
 
 /** Serves AIR, ULR, PUR and NOR, and sends CLR, IDR and DSR. */
 public final class S6a implements DiameterApp {
-  private final SubscriptionEncoder subscriptions = new SubscriptionEncoder();
+  final SubscriptionEncoder subscriptions = new SubscriptionEncoder();
+
+  // The answer in hand.
+  final VectorsReply vectors = new VectorsReply();
+  final RegisteredReply registered = new RegisteredReply();
 
   /** Shared, so that they are in the processor's cache when an answer comes. */
-  private final Asked[] answers = new Asked[2 * S6aCommand.values().length];
+  private final S6aAnswers[] answers = new S6aAnswers[2 * S6aCommand.values().length];
 
   public S6a() {
     for (S6aCommand kind : S6aCommand.values()) {
-      answers[place(kind, false)] = new S6aAnswers(kind, false, subscriptions);
-      answers[place(kind, true)] = new S6aAnswers(kind, true, subscriptions);
+      answers[place(kind, false)] = new S6aAnswers(kind, false, this);
+      answers[place(kind, true)] = new S6aAnswers(kind, true, this);
     }
   }
 
@@ -74,7 +79,7 @@ public final class S6a implements DiameterApp {
         : null;
   }
 
-  Asked asked(S6aCommand kind, boolean features) {
+  S6aAnswers asked(S6aCommand kind, boolean features) {
     return answers[place(kind, features)];
   }
 

@@ -16,8 +16,7 @@ import io.kestrel.protocol.Subscription;
  *
  * @param features whether the request had Supported-Features
  */
-record S6aAnswers(S6aCommand kind, boolean features, SubscriptionEncoder subscriptions)
-    implements Asked {
+record S6aAnswers(S6aCommand kind, boolean features, S6a app) implements Asked {
   private static final int SEPARATION_INDICATION = 1;
   private static final int REGISTERED_FOR_SMS = 1 << 1;
   private static final int FREEZE_M_TMSI = 1;
@@ -61,34 +60,41 @@ record S6aAnswers(S6aCommand kind, boolean features, SubscriptionEncoder subscri
 
   @Override
   public void putBody(MessageWriter out, Answer answer) {
-    // TS 29.272 7.3.10: a message announces the features that it uses.
-    if (features
-        || (answer instanceof Answer.Registered(Subscription told) && told.registeredForSms())) {
-      out.putEncoded(Features.OURS);
-    }
-    switch (kind) {
-      case AIR -> putAia(out, answer);
-      case ULR -> putUla(out, answer);
-      case PUR -> putPua(out, answer);
-      case NOR -> {}
-    }
-  }
-
-  private static void putAia(MessageWriter out, Answer answer) {
     if (answer instanceof Answer.Vectors vectors) {
-      putVectors(out, vectors);
+      putAia(out, vectors.bytes(), vectors.start(), vectors.eutranBytes(), vectors.utranBytes());
+    } else if (answer instanceof Answer.Registered(Subscription subscription)) {
+      beginUla(out, subscription.registeredForSms());
+      app.subscriptions.put(out, subscription);
+    } else {
+      putFeatures(out, false);
+      // 5420 goes without a diagnostic: "no GPRS data" has the SIM give EPS up (TS 29.272 annex A).
+      if (kind == S6aCommand.ULR && Refusal.BARRED.matches(answer)) {
+        out.putInt32(Avp.ERROR_DIAGNOSTIC, ODB_ALL_APN);
+      } else if (kind == S6aCommand.PUR) {
+        putPua(out, answer);
+      }
     }
   }
 
-  /** 5420 goes without a diagnostic: "no GPRS data" has the SIM give EPS up (TS 29.272 annex A). */
-  private void putUla(MessageWriter out, Answer answer) {
-    if (answer instanceof Answer.Registered(Subscription subscription)) {
-      out.putInt32(
-          Avp.ULA_FLAGS,
-          SEPARATION_INDICATION | (subscription.registeredForSms() ? REGISTERED_FOR_SMS : 0));
-      subscriptions.put(out, subscription);
-    } else if (Refusal.BARRED.matches(answer)) {
-      out.putInt32(Avp.ERROR_DIAGNOSTIC, ODB_ALL_APN);
+  void putAia(MessageWriter out, byte[] vectors, int start, int eutranBytes, int utranBytes) {
+    putFeatures(out, false);
+    out.beginGroup(Avp.AUTHENTICATION_INFO);
+    VectorTemplate.E_UTRAN.put(out, vectors, start, eutranBytes);
+    VectorTemplate.UTRAN.put(out, vectors, start + eutranBytes, utranBytes);
+    out.endGroup();
+  }
+
+  /** Writes all that comes before the Subscription-Data. */
+  void beginUla(MessageWriter out, boolean registeredForSms) {
+    putFeatures(out, registeredForSms);
+    out.putInt32(
+        Avp.ULA_FLAGS, SEPARATION_INDICATION | (registeredForSms ? REGISTERED_FOR_SMS : 0));
+  }
+
+  /** TS 29.272 7.3.10: a message announces the features that it uses. */
+  private void putFeatures(MessageWriter out, boolean usesOne) {
+    if (features || usesOne) {
+      out.putEncoded(Features.OURS);
     }
   }
 
@@ -98,13 +104,5 @@ record S6aAnswers(S6aCommand kind, boolean features, SubscriptionEncoder subscri
     } else if (Refusal.NOT_SERVING_NODE.matches(answer)) {
       out.putInt32(Avp.PUA_FLAGS, 0);
     }
-  }
-
-  private static void putVectors(MessageWriter out, Answer.Vectors vectors) {
-    out.beginGroup(Avp.AUTHENTICATION_INFO);
-    VectorTemplate.E_UTRAN.put(out, vectors.bytes(), vectors.start(), vectors.eutranBytes());
-    VectorTemplate.UTRAN.put(
-        out, vectors.bytes(), vectors.start() + vectors.eutranBytes(), vectors.utranBytes());
-    out.endGroup();
   }
 }

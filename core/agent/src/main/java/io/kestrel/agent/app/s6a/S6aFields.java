@@ -12,6 +12,7 @@ import io.kestrel.diameter.Result;
 import io.kestrel.protocol.Digits;
 import io.kestrel.protocol.Request;
 import io.kestrel.protocol.Srvcc;
+import java.util.function.Consumer;
 import org.agrona.collections.LongHashSet;
 import org.jspecify.annotations.Nullable;
 
@@ -29,9 +30,8 @@ final class S6aFields {
    */
   private final LongHashSet markingAttaches = new LongHashSet();
 
-  // The last network that was found to be ours, and by which settings.
-  int ownPlmn;
-  @Nullable AgentSettings ownBy;
+  /** Nearly every request names the same. */
+  private @Nullable VisitedNetwork visited;
 
   private int eutranVectors;
 
@@ -98,6 +98,14 @@ final class S6aFields {
     return common.imsi();
   }
 
+  @SuppressWarnings("ReferenceEquality")
+  VisitedNetwork visited(AgentSettings settings) {
+    if (visited == null || visited.plmn() != visitedPlmn || visited.settings() != settings) {
+      visited = VisitedNetwork.of(visitedPlmn, settings);
+    }
+    return visited;
+  }
+
   /** For a ULR: whether it came over S6a, and not from an SGSN (TS 29.272 7.3.7). */
   boolean isUlrOfMme() {
     return (flags & ULR_OVER_S6A) != 0;
@@ -109,8 +117,8 @@ final class S6aFields {
   }
 
   /** Notes a ULR's flag, and returns whether its absence shows that the ULR is for no attach. */
-  boolean rulesOutAttach(boolean initialAttach, long connection) {
-    long sender = common.originKey() ^ connection;
+  boolean rulesOutAttach(boolean initialAttach, long hostKey, long connection) {
+    long sender = hostKey ^ connection;
     if (!initialAttach) {
       return markingAttaches.contains(sender);
     }
@@ -121,25 +129,31 @@ final class S6aFields {
     return false;
   }
 
-  /** Fewer vectors than were asked for are allowed (TS 29.272 5.2.3.1.3). */
   private int readVectorRequest(AvpReader members) {
+    return countOfVectors(members, this::readResynchronisation);
+  }
+
+  /** Fewer vectors than were asked for are allowed (TS 29.272 5.2.3.1.3). */
+  static int countOfVectors(AvpReader members, Consumer<AvpReader> ofResynchronisation) {
     long count = 1;
     while (members.next()) {
       switch (members.avp()) {
         case NUMBER_OF_REQUESTED_VECTORS -> count = Integer.toUnsignedLong(members.int32());
-        case RE_SYNCHRONIZATION_INFO -> {
-          if (!common.note(Avp.RE_SYNCHRONIZATION_INFO)) {
-            throw new DiameterException(Result.UNABLE_TO_COMPLY);
-          }
-          if (members.dataLength() != Vector.RESYNCHRONISATION_BYTES) {
-            throw members.failure(Result.INVALID_AVP_VALUE);
-          }
-          resynchronisation = members.octets();
-        }
+        case RE_SYNCHRONIZATION_INFO -> ofResynchronisation.accept(members);
         default -> members.ignore();
       }
     }
     return Math.clamp(count, 1, Request.Authenticate.MAX_VECTORS);
+  }
+
+  private void readResynchronisation(AvpReader avp) {
+    if (!common.note(Avp.RE_SYNCHRONIZATION_INFO)) {
+      throw new DiameterException(Result.UNABLE_TO_COMPLY);
+    }
+    if (avp.dataLength() != Vector.RESYNCHRONISATION_BYTES) {
+      throw avp.failure(Result.INVALID_AVP_VALUE);
+    }
+    resynchronisation = avp.octets();
   }
 
   /** No fault in it fails a ULR. */

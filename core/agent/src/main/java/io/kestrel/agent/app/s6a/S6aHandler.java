@@ -1,6 +1,6 @@
 package io.kestrel.agent.app.s6a;
 
-import io.kestrel.agent.app.Asked;
+import io.kestrel.agent.app.Form;
 import io.kestrel.agent.app.Handler;
 import io.kestrel.agent.messages.RequestFields;
 import io.kestrel.agent.settings.AgentSettings;
@@ -64,7 +64,7 @@ final class S6aHandler implements Handler {
   }
 
   @Override
-  public Asked asked() {
+  public S6aAnswers asked() {
     return app.asked(S6aCommand.of(command), fields.has(Avp.SUPPORTED_FEATURES));
   }
 
@@ -73,9 +73,22 @@ final class S6aHandler implements Handler {
     caller.ask(
         switch (S6aCommand.of(command)) {
           case AIR -> S6aRequests.authenticate(fields, fields.common.originKey(), settings);
-          case ULR -> S6aRequests.updateLocation(fields, caller, settings);
+          case ULR -> new UlrForm(fields, caller, settings, asked()).request(caller);
           case PUR -> S6aRequests.purge(fields, caller.host().key());
           case NOR -> S6aRequests.notification(fields, caller, settings);
         });
+  }
+
+  @Override
+  public @Nullable Form form(AgentSettings settings, Asker asker) {
+    if (command == Command.UPDATE_LOCATION) {
+      return new UlrForm(fields, asker, settings, asked());
+    }
+    return command == Command.AUTHENTICATION_INFORMATION && !fields.has(Avp.RE_SYNCHRONIZATION_INFO)
+        ? new AirForm(
+            S6aRequests.authenticate(fields, fields.common.originKey(), settings),
+            fields.visited(settings),
+            asked())
+        : null;
   }
 }

@@ -52,7 +52,7 @@ final class S6aNotices {
     update.withdrawnContexts().forEach(context -> dsr.putInt32(Avp.CONTEXT_IDENTIFIER, context));
     // TS 29.272 7.3.25: only the services that are named are withdrawn.
     if (update.withdrawsSms()) {
-      dsr.putEncoded(SubscriptionEncoder.smsCodes(update.subscription()));
+      dsr.putEncoded(SubscriptionEncoder.smsCodes(update.subscription().missingFeatures()));
     }
     if ((update.withdrawn() & Attribute.EDRX.dsrFlag()) != 0) {
       putRadios(dsr, Profile.decode(new Decoder(update.subscription().profile())));

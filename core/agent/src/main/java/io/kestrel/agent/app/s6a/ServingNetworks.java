@@ -31,17 +31,8 @@ final class ServingNetworks {
         || (HomeNetworks.include(sender, settings) && isHome(request, settings));
   }
 
-  /**
-   * Whether the phone is outside its IMSI's network and homePlmns. An IMSI does not show the length
-   * of its MNC, so a network that begins it is its own only if our settings name no other.
-   */
   static boolean isRoaming(S6aFields request, AgentSettings settings) {
-    int visited = request.visitedPlmn;
-    long imsi = request.imsi();
-    boolean own =
-        Plmn.begins(visited, imsi)
-            && (namesOurs(request, settings) || !HomeNetworks.haveImsi(imsi, settings));
-    return !own && !Plmn.isAmong(visited, settings.homePlmns());
+    return request.visited(settings).isAbroadFor(request.imsi());
   }
 
   /**
@@ -80,19 +71,6 @@ final class ServingNetworks {
   }
 
   private static boolean isHome(S6aFields request, AgentSettings settings) {
-    return !isRoaming(request, settings) || namesOurs(request, settings);
-  }
-
-  /** Nearly every request names the same network, and the realms' names take long to read. */
-  @SuppressWarnings("ReferenceEquality")
-  private static boolean namesOurs(S6aFields request, AgentSettings settings) {
-    if (request.visitedPlmn != request.ownPlmn || settings != request.ownBy) {
-      if (!HomeNetworks.include(Plmn.network(request.visitedPlmn), settings)) {
-        return false;
-      }
-      request.ownPlmn = request.visitedPlmn;
-      request.ownBy = settings;
-    }
-    return true;
+    return !isRoaming(request, settings) || request.visited(settings).ours();
   }
 }

@@ -11,7 +11,9 @@ import io.kestrel.protocol.Digits;
 import io.kestrel.protocol.MissingFeatures;
 import io.kestrel.protocol.Profile;
 import io.kestrel.protocol.Subscription;
+import io.kestrel.protocol.flat.RegisteredReply;
 import java.util.Arrays;
+import java.util.zip.CRC32C;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -38,20 +40,38 @@ final class SubscriptionEncoder {
   private static final byte[] RECEIVING_AND_SENDING =
       new MessageWriter().putEncoded(RECEIVING).putOctets(Avp.TS_CODE, new byte[] {0x22}).toBytes();
 
-  private record Encoded(byte[] profile, int barring, boolean hasPriority, byte[][] variants) {}
+  private record Encoded(byte[] profile, int barring, boolean hasPriority, byte[][] variants) {
+    boolean isOf(byte[] bytes, int start, int length) {
+      return Arrays.equals(bytes, start, start + length, profile, 0, profile.length);
+    }
+  }
 
-  /** By the hash of the profile. */
+  /** By the checksum of the profile. */
   private final Int2ObjectHashMap<Encoded> profiles = new Int2ObjectHashMap<>();
 
+  private final CRC32C checksum = new CRC32C();
   private @Nullable Encoded last;
 
-  /** The teleservices for texts, as far as the MME has them. */
-  static byte[] smsCodes(Subscription subscription) {
-    return subscription.misses(MissingFeatures.SM_MO_PP) ? RECEIVING : RECEIVING_AND_SENDING;
+  /** The teleservices for texts, as far as an MME that misses these features has them. */
+  static byte[] smsCodes(int missingFeatures) {
+    return (missingFeatures & MissingFeatures.SM_MO_PP) != 0 ? RECEIVING : RECEIVING_AND_SENDING;
   }
 
   void put(MessageWriter out, Subscription subscription) {
     begin(out, subscription, known(subscription)).endGroup();
+  }
+
+  /** The same for one that lies in the decoder's bytes. */
+  void put(MessageWriter out, RegisteredReply told, Decoder in) {
+    Encoded known = known(in.array(), told.profileStart, told.profileBytes);
+    byte[] shared = known.variants[told.missingFeatures & SECONDARY_RATS];
+    if (shared == null || !told.staticAddresses.isEmpty() || !told.gateways.isEmpty()) {
+      put(out, told.toSubscription(in));
+    } else {
+      beginOwn(out, known, told.msisdn, told.barred, told.registeredForSms, told.missingFeatures)
+          .putEncoded(shared)
+          .endGroup();
+    }
   }
 
   /** For an IDR, which must also lift a priority, since no DSR can. */
@@ -64,40 +84,61 @@ final class SubscriptionEncoder {
     out.endGroup();
   }
 
-  private static MessageWriter begin(MessageWriter out, Subscription subscription, Encoded known) {
-    int barring = known.barring | (subscription.barred() ? ALL_PACKET_SERVICES : 0);
+  private static MessageWriter begin(MessageWriter out, Subscription told, Encoded known) {
+    return beginOwn(
+            out,
+            known,
+            told.msisdn(),
+            told.barred(),
+            told.registeredForSms(),
+            told.missingFeatures())
+        .putEncoded(told.sharesApns() ? shared(told, known) : encode(told));
+  }
+
+  /** Writes the AVPs that are the subscriber's own. */
+  private static MessageWriter beginOwn(
+      MessageWriter out,
+      Encoded known,
+      long msisdn,
+      boolean barred,
+      boolean sms,
+      int missingFeatures) {
+    int barring = known.barring | (barred ? ALL_PACKET_SERVICES : 0);
     out.beginGroup(Avp.SUBSCRIPTION_DATA).putInt32(Avp.SUBSCRIBER_STATUS, barring != 0 ? 1 : 0);
-    if (subscription.msisdn() != Digits.NONE) {
-      DigitAvps.putTbcd(out, Avp.MSISDN, subscription.msisdn());
+    if (msisdn != Digits.NONE) {
+      DigitAvps.putTbcd(out, Avp.MSISDN, msisdn);
     }
     if (barring != 0) {
       out.putInt32(Avp.OPERATOR_DETERMINED_BARRING, barring);
     }
-    if (subscription.registeredForSms()) {
-      out.putOctets(Avp.TELESERVICE_LIST, smsCodes(subscription));
-    }
-    return out.putEncoded(
-        subscription.sharesApns() ? shared(subscription, known) : encode(subscription));
+    return sms ? out.putOctets(Avp.TELESERVICE_LIST, smsCodes(missingFeatures)) : out;
   }
 
   private Encoded known(Subscription subscription) {
-    if (last == null || !Arrays.equals(last.profile, subscription.profile())) {
-      last = find(subscription);
+    return known(subscription.profile(), 0, subscription.profile().length);
+  }
+
+  private Encoded known(byte[] bytes, int start, int length) {
+    if (last == null || !last.isOf(bytes, start, length)) {
+      last = find(bytes, start, length);
     }
     return last;
   }
 
-  private Encoded find(Subscription subscription) {
+  private Encoded find(byte[] bytes, int start, int length) {
     if (profiles.size() > MAX_PROFILES) {
       profiles.clear();
     }
-    int hash = Arrays.hashCode(subscription.profile());
+    checksum.reset();
+    checksum.update(bytes, start, length);
+    int hash = (int) checksum.getValue();
     Encoded known = profiles.get(hash);
-    if (known == null || !Arrays.equals(known.profile, subscription.profile())) {
-      Attributes attributes = Profile.decode(new Decoder(subscription.profile())).attributes();
+    if (known == null || !known.isOf(bytes, start, length)) {
+      byte[] profile = Arrays.copyOfRange(bytes, start, start + length);
+      Attributes attributes = Profile.decode(new Decoder(profile)).attributes();
       known =
           new Encoded(
-              subscription.profile(),
+              profile,
               attributes.bits(Attribute.BARRING),
               attributes.has(Attribute.MPS_PRIORITY),
               new byte[SECONDARY_RATS + 1][]);

@@ -15,6 +15,7 @@ import io.kestrel.protocol.NodeRegistration;
 import io.kestrel.protocol.Refusal;
 import io.kestrel.protocol.ServingAnswer;
 import io.kestrel.protocol.ServingNode;
+import io.kestrel.protocol.flat.RouteReply;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -69,6 +70,11 @@ record S6cAnswers(S6cCommand kind, int identityDigits) implements Asked {
       case SRR -> putSra(out, answer);
       case RDR -> putRda(out, answer);
     }
+  }
+
+  void putSra(MessageWriter out, RouteReply route) {
+    putSra(out, route.imsi, route.msisdn, route.mme, null, route.mwdStatus, route.absence);
+    putPriority(out, route.mpsPriority);
   }
 
   /** TS 29.338 table 5.2.1.1-2, in the order of 5.3.2.4. */

@@ -1,6 +1,6 @@
 package io.kestrel.agent.app.s6c;
 
-import io.kestrel.agent.app.Asked;
+import io.kestrel.agent.app.Form;
 import io.kestrel.agent.app.Handler;
 import io.kestrel.agent.messages.RequestFields;
 import io.kestrel.agent.settings.AgentSettings;
@@ -27,6 +27,7 @@ final class S6cHandler implements Handler {
   private static final int RDR_SINGLE_ATTEMPT = 1;
 
   private final S6cFields fields;
+  private final SrrForm.Reply reply = new SrrForm.Reply();
   private Command command = Command.UNKNOWN;
 
   S6cHandler(RequestFields common) {
@@ -81,7 +82,7 @@ final class S6cHandler implements Handler {
   }
 
   @Override
-  public Asked asked() {
+  public S6cAnswers asked() {
     return S6cAnswers.of(S6cCommand.of(command), fields);
   }
 
@@ -101,6 +102,16 @@ final class S6cHandler implements Handler {
     } else {
       caller.ask(request.apply(fields.common.imsi()));
     }
+  }
+
+  @Override
+  public @Nullable Form form(AgentSettings settings, Asker asker) {
+    if (command != Command.SEND_ROUTING_INFO_FOR_SM || fields.paths() == PeerReport.Paths.GATEWAY) {
+      return null;
+    }
+    var model =
+        (Request.RouteSms) routeSms(asker.host(), asker.has(Role.IP_SM_GW)).apply(Digits.NONE);
+    return new SrrForm(model, asker.host().key(), asked(), reply);
   }
 
   /** An SRR, for whichever IMSI turns out to have the number. */

@@ -1,0 +1,152 @@
+package io.kestrel.agent;
+
+import io.kestrel.agent.app.Form;
+import io.kestrel.agent.app.Handler;
+import io.kestrel.agent.app.Particulars;
+import io.kestrel.agent.messages.DigitAvps;
+import io.kestrel.agent.messages.RequestFields;
+import io.kestrel.agent.overload.Arrival;
+import io.kestrel.agent.peers.Origin;
+import io.kestrel.agent.peers.PeerLink;
+import io.kestrel.agent.peers.Peers;
+import io.kestrel.agent.settings.AgentSettings;
+import io.kestrel.agent.settings.Role;
+import io.kestrel.client.NodeClient;
+import io.kestrel.codec.Level;
+import io.kestrel.diameter.Avp;
+import io.kestrel.diameter.Command;
+import io.kestrel.diameter.DiameterException;
+import io.kestrel.diameter.Envelope;
+import io.kestrel.diameter.Gist;
+import io.kestrel.diameter.Message;
+import io.kestrel.protocol.Digits;
+import io.kestrel.protocol.Host;
+
+/** Finds the {@link Precedent} of an AIR, a ULR or an SRR, and admits the request by that. */
+final class FlatRequests {
+  private record Asker(PeerLink link, Origin origin, Level level) implements Handler.Asker {
+    @Override
+    public Host host() {
+      return origin.host();
+    }
+
+    @Override
+    public boolean has(Role role) {
+      return link.has(origin, role);
+    }
+
+    @Override
+    public long mmeConnection() {
+      return link.id();
+    }
+  }
+
+  private final Gist gist = new Gist();
+  private final Particulars particulars = new Particulars();
+  private final Precedents precedents = new Precedents();
+  private final Peers peers;
+  private final NodeClient client;
+  private final Doorway doorway;
+  private final FlatTransactions transactions;
+
+  /** Whether the gist and the particulars are those of the request in hand. */
+  private boolean isRead;
+
+  FlatRequests(Peers peers, Doorway doorway, FlatTransactions transactions) {
+    this.peers = peers;
+    this.doorway = doorway;
+    this.transactions = transactions;
+    client = peers.client();
+  }
+
+  static boolean areFor(Command command) {
+    return command == Command.AUTHENTICATION_INFORMATION
+        || command == Command.UPDATE_LOCATION
+        || command == Command.SEND_ROUTING_INFO_FOR_SM;
+  }
+
+  /** Returns false, with nothing changed, if the request must be read in full. */
+  boolean takes(PeerLink link, Message request, Arrival arrival) {
+    Precedent like;
+    try {
+      isRead = read(request, arrival);
+      like = isRead ? precedents.find(link, gist, client.level(), request, particulars) : null;
+    } catch (DiameterException _) {
+      isRead = false;
+      return false;
+    }
+    if (like == null || isRoutedAway(like, request)) {
+      return false;
+    }
+    if (!arrival.hasWaited()) {
+      peers.traces().offer(subscriber(), link.host(), true, request.bytes(), request.offset());
+    }
+    admit(like, request, arrival);
+    return true;
+  }
+
+  /** Whether the request that it has just left to the general code should set a precedent. */
+  boolean wantsPrecedent(PeerLink link, Origin origin) {
+    // A User-Identifier is in the gist, and yet must agree with the User-Name.
+    return isRead
+        && !link.fields().has(Avp.USER_IDENTIFIER)
+        && link.remembers(origin)
+        && precedents.wants(Precedent.hashOf(link, gist));
+  }
+
+  /** Makes a precedent of that request, which is ours to serve, and takes it if it can. */
+  boolean takesFirst(
+      PeerLink link, Origin origin, Message request, Envelope envelope, Arrival arrival) {
+    Level level = client.level();
+    Form form = link.handler().form(peers.settings(), new Asker(link, origin, level));
+    if (form == null || !form.fits(gist, request, particulars)) {
+      return false;
+    }
+    var precedent = new Precedent(link, origin, form, envelope, gist, level);
+    precedents.add(precedent, level);
+    admit(precedent, request, arrival);
+    return true;
+  }
+
+  void poll() {
+    precedents.sweep(client.level());
+  }
+
+  private boolean read(Message request, Arrival arrival) {
+    if (!areFor(request.command())
+        || (request.command() == Command.UPDATE_LOCATION
+            && Transaction.mayBeACopy(request, arrival))
+        || !gist.read(request)
+        || !gist.has(Gist.Part.SESSION_ID)
+        || gist.envelopeBytes(request) > FlatTransactions.MOST_ENVELOPE_BYTES) {
+      return false;
+    }
+    particulars.imsi =
+        gist.has(Gist.Part.USER_NAME)
+            ? DigitAvps.text(gist.at(Gist.Part.USER_NAME, request))
+            : Digits.NONE;
+    particulars.msisdn =
+        gist.has(Gist.Part.MSISDN)
+            ? RequestFields.numberBeside(
+                particulars.imsi, DigitAvps.number(gist.at(Gist.Part.MSISDN, request)))
+            : Digits.NONE;
+    return true;
+  }
+
+  private boolean isRoutedAway(Precedent like, Message request) {
+    AgentSettings settings = peers.settings();
+    return HssRoutes.find(
+            settings, request.applicationId(), like.destinationRealm, particulars.imsi)
+        >= 0;
+  }
+
+  private void admit(Precedent like, Message request, Arrival arrival) {
+    if (doorway.admits(like, subscriber(), request, arrival)) {
+      transactions.start(like, particulars, gist, request, arrival);
+    }
+  }
+
+  private long subscriber() {
+    return particulars.imsi == Digits.NONE ? particulars.msisdn : particulars.imsi;
+  }
+}

@@ -1,0 +1,251 @@
+package io.kestrel.agent;
+
+import io.kestrel.agent.app.Form;
+import io.kestrel.agent.app.Particulars;
+import io.kestrel.agent.messages.AnswerEncoder;
+import io.kestrel.agent.overload.Admission;
+import io.kestrel.agent.overload.Arrival;
+import io.kestrel.agent.peers.PeerLink;
+import io.kestrel.agent.peers.Peers;
+import io.kestrel.agent.watch.AgentMetrics;
+import io.kestrel.client.Call;
+import io.kestrel.client.FlatCalls;
+import io.kestrel.client.NodeClient;
+import io.kestrel.codec.BigEndian;
+import io.kestrel.codec.Decoder;
+import io.kestrel.codec.Encoder;
+import io.kestrel.diameter.Command;
+import io.kestrel.diameter.Gist;
+import io.kestrel.diameter.Message;
+import io.kestrel.diameter.MessageWriter;
+import io.kestrel.diameter.PackedEnvelope;
+import io.kestrel.diameter.Result;
+import io.kestrel.protocol.Answer;
+import io.kestrel.protocol.Digits;
+import io.kestrel.protocol.Refusal;
+import io.kestrel.protocol.Request;
+import io.kestrel.protocol.flat.ClaimReply;
+import io.kestrel.protocol.flat.NumberCall;
+import io.kestrel.protocol.flat.ReplyHead;
+import java.util.Arrays;
+
+/**
+ * The requests under way that have a {@link Precedent}. Each lies in its call's slot. A usual
+ * answer is written from there, and for any other it is unfolded into a {@link Transaction}.
+ *
+ * <pre>
+ *  0  when it was read
+ *  8  for an SRR by number, the version of the claim that it follows
+ * 12  its {@link Particulars}; the IMSI of an SRR by number is NONE until a claim names one
+ * 56  its {@link PackedEnvelope}
+ * </pre>
+ */
+final class FlatTransactions implements FlatCalls.Caller {
+  private static final int READ_NANOS = 0;
+  private static final int CLAIM_VERSION = 8;
+  private static final int PARTICULARS = 12;
+  private static final int ENVELOPE = PARTICULARS + Particulars.BYTES;
+  static final int MOST_ENVELOPE_BYTES = FlatCalls.CALLERS_BYTES - ENVELOPE;
+
+  private final MessageWriter out = new MessageWriter();
+  private final Particulars loaded = new Particulars();
+  private final ClaimReply claim = new ClaimReply();
+  private final Transactions general;
+  private final OpenUpdates updates;
+  private final Peers peers;
+  private final NodeClient client;
+  private final FlatCalls calls;
+  private final Admission admission;
+  private final AnswerEncoder answers;
+
+  /** By slot. */
+  private Precedent[] precedents = new Precedent[0];
+
+  // The time of day is read once for each of the thread's times.
+  private long wallMillis;
+  private long wallReadNanos;
+
+  FlatTransactions(
+      Transactions general,
+      OpenUpdates updates,
+      Peers peers,
+      Admission admission,
+      AnswerEncoder answers) {
+    this.general = general;
+    this.updates = updates;
+    this.peers = peers;
+    this.admission = admission;
+    this.answers = answers;
+    client = peers.client();
+    calls = client.flatCalls();
+    calls.setCaller(this);
+  }
+
+  /** Starts a request that has been admitted. */
+  void start(Precedent like, Particulars particulars, Gist gist, Message request, Arrival arrival) {
+    general.sample(like.origin, request, arrival);
+    admission.gate(like.work).enter();
+    like.link.begin();
+    int slot = calls.claim();
+    if (slot >= precedents.length) {
+      precedents = Arrays.copyOf(precedents, 2 * slot + 1);
+    }
+    precedents[slot] = like;
+    byte[] bytes = calls.array(slot);
+    int at = FlatCalls.offset(slot);
+    BigEndian.putLong(bytes, at + READ_NANOS, arrival.readNanos());
+    gist.packEnvelope(request, bytes, at + ENVELOPE);
+    if (like.isUpdate()) {
+      int session = PackedEnvelope.sessionHash(bytes, at + ENVELOPE);
+      particulars.requestKey = Transaction.requestKey(like.origin, request.endToEndId(), session);
+      like.form.start(particulars, wallMillis());
+    }
+    particulars.save(bytes, at + PARTICULARS);
+    calls.start(
+        slot,
+        like.byNumber ? particulars.msisdn : particulars.imsi,
+        Transaction.arrivalOf(like.work, arrival, client.nowNanos()));
+  }
+
+  @Override
+  public void putRequest(Encoder call, int slot) {
+    Particulars particulars = particularsOf(slot);
+    if (particulars.imsi == Digits.NONE) {
+      NumberCall.put(call, particulars.msisdn, false);
+    } else {
+      precedents[slot].form.putRequest(call, particulars);
+    }
+  }
+
+  @Override
+  public boolean takes(int slot, Decoder answer) {
+    Precedent like = precedents[slot];
+    if (like.byNumber && answer.takeIf(ClaimReply.TAG)) {
+      return follows(slot, claim.read(answer));
+    }
+    int start = answer.position();
+    Result result = like.form.read(answer, calls);
+    if (result == null) {
+      answer.rewind(start);
+      return like.command == Command.SEND_ROUTING_INFO_FOR_SM && turnsToStoring(slot, answer);
+    }
+    if ((like.byNumber && ReplyHead.readSuccessor(answer) != Digits.NONE)
+        || (like.isUpdate() && general.isTooLateForUla(calls.arrivedNanos(slot)))
+        || like.link.connection().isNearlyFull()) {
+      return false;
+    }
+    calls.end(slot);
+    admission.gate(like.work).leave();
+    like.link.end();
+    if (like.isUpdate() && !updates.isEmpty()) {
+      updates.remove(keyOf(slot));
+    }
+    write(slot, like, result, answer);
+    return true;
+  }
+
+  @Override
+  public Call unfold(int slot) {
+    Precedent like = precedents[slot];
+    Particulars particulars = particularsOf(slot);
+    byte[] bytes = calls.array(slot);
+    int at = FlatCalls.offset(slot);
+    Transaction transaction = general.takeSpare();
+    PackedEnvelope.unpack(bytes, at + ENVELOPE, like.offersDoic, transaction.envelope);
+    transaction.open(like, subscriberOf(slot), BigEndian.getLong(bytes, at + READ_NANOS));
+    peers.metrics().count(AgentMetrics.Event.REQUEST_OFF_FLAT_PATH);
+    if (!like.byNumber) {
+      return transaction;
+    }
+    long number = particulars.msisdn;
+    int version = BigEndian.getInt(bytes, at + CLAIM_VERSION);
+    return general
+        .callForHolder(transaction, number, imsi -> srrFor(like.form, imsi, number))
+        .resume(
+            particulars.imsi == Digits.NONE ? null : new Answer.Claim(particulars.imsi, version));
+  }
+
+  /** Shows an update to {@link OpenUpdates}. */
+  void index(long number, int slot) {
+    if (precedents[slot].isUpdate()) {
+      updates.add(keyOf(slot), number);
+    }
+  }
+
+  /** The first step of a {@link NumberedCall} has given a hint. */
+  private boolean follows(int slot, ClaimReply hint) {
+    Particulars particulars = particularsOf(slot);
+    if (particulars.imsi != Digits.NONE || hint.imsi == Digits.NONE) {
+      return false;
+    }
+    particulars.imsi = hint.imsi;
+    particulars.save(calls.array(slot), FlatCalls.offset(slot) + PARTICULARS);
+    BigEndian.putInt(calls.array(slot), FlatCalls.offset(slot) + CLAIM_VERSION, hint.version);
+    calls.next(slot, hint.imsi);
+    return true;
+  }
+
+  /** See {@link Request.RouteSms#mayStore}. */
+  private boolean turnsToStoring(int slot, Decoder answer) {
+    Particulars particulars = particularsOf(slot);
+    if (particulars.imsi == Digits.NONE || !Refusal.CONFLICT.matches(Answer.decode(answer))) {
+      return false;
+    }
+    particulars.stores = true;
+    particulars.save(calls.array(slot), FlatCalls.offset(slot) + PARTICULARS);
+    calls.again(slot);
+    return true;
+  }
+
+  private void write(int slot, Precedent like, Result result, Decoder answer) {
+    byte[] bytes = calls.array(slot);
+    int at = FlatCalls.offset(slot);
+    long nowNanos = client.nowNanos();
+    PeerLink link = like.link;
+    PackedEnvelope.beginAnswer(out, like.command.application(), bytes, at + ENVELOPE)
+        .putEncoded(answers.opening(like.command, result));
+    if (like.offersDoic) {
+      admission.putReport(out, like.sender, like.hostRouted, nowNanos);
+    }
+    like.form.putBody(out, answer);
+    PackedEnvelope.endAnswer(out, bytes, at + ENVELOPE);
+    if (like.isUpdate()) {
+      link.sendWatched(out);
+    } else {
+      link.connection().send(out);
+    }
+    link.metrics()
+        .record(like.command, result, nowNanos - BigEndian.getLong(bytes, at + READ_NANOS));
+    if (peers.traces().areOn()) {
+      peers.traces().offer(subscriberOf(slot), link.host(), false, out.array(), 0);
+    }
+  }
+
+  private static Request srrFor(Form form, long imsi, long msisdn) {
+    var particulars = new Particulars();
+    particulars.imsi = imsi;
+    particulars.msisdn = msisdn;
+    return Request.decode(new Decoder(Encoder.bytesOf(call -> form.putRequest(call, particulars))));
+  }
+
+  private long keyOf(int slot) {
+    return OpenUpdates.keyOf(particularsOf(slot).requestKey, precedents[slot].link);
+  }
+
+  private long subscriberOf(int slot) {
+    Particulars particulars = particularsOf(slot);
+    return precedents[slot].byNumber ? particulars.msisdn : particulars.imsi;
+  }
+
+  private Particulars particularsOf(int slot) {
+    return loaded.load(calls.array(slot), FlatCalls.offset(slot) + PARTICULARS);
+  }
+
+  private long wallMillis() {
+    if (wallMillis == 0 || wallReadNanos != client.nowNanos()) {
+      wallReadNanos = client.nowNanos();
+      wallMillis = general.wallMillis();
+    }
+    return wallMillis;
+  }
+}

@@ -1,0 +1,78 @@
+package io.kestrel.agent;
+
+import io.kestrel.agent.app.Asked;
+import io.kestrel.agent.app.Form;
+import io.kestrel.agent.app.Handler;
+import io.kestrel.agent.overload.Sender;
+import io.kestrel.agent.peers.Origin;
+import io.kestrel.agent.peers.PeerLink;
+import io.kestrel.codec.Level;
+import io.kestrel.diameter.Avp;
+import io.kestrel.diameter.Command;
+import io.kestrel.diameter.Envelope;
+import io.kestrel.diameter.Gist;
+import io.kestrel.protocol.Digits;
+
+/**
+ * What was decided of an AIR, a ULR or an SRR that has been screened, routed, validated and
+ * authorised. It holds for each request with the same {@link Gist} on that connection.
+ */
+final class Precedent {
+  final PeerLink link;
+  final Origin origin;
+  final Sender sender;
+  final int maxPerSecond;
+  final Asked asked;
+  final Command command;
+  final Handler.Work work;
+  final Form form;
+  final boolean offersDoic;
+  final boolean hostRouted;
+
+  /** Whether it names a number alone, whose holder must first be found. */
+  final boolean byNumber;
+
+  final String destinationRealm;
+  final int hash;
+  private final byte[] gist;
+  private final int revision;
+  private final Level level;
+
+  /** For the request whose fields the link holds. */
+  Precedent(PeerLink link, Origin origin, Form form, Envelope envelope, Gist gist, Level level) {
+    this.link = link;
+    this.origin = origin;
+    this.form = form;
+    this.level = level;
+    this.gist = gist.toBytes();
+    hash = hashOf(link, gist);
+    revision = link.revision();
+    sender = origin.sender();
+    maxPerSecond = origin.rule().maxRequestsPerSecond();
+    asked = link.handler().asked();
+    command = asked.command();
+    work = asked.work();
+    offersDoic = envelope.offersDoic();
+    hostRouted = link.fields().has(Avp.DESTINATION_HOST);
+    byNumber = link.fields().imsi() == Digits.NONE;
+    destinationRealm = link.fields().destinationRealm();
+  }
+
+  static int hashOf(PeerLink link, Gist gist) {
+    return gist.hash() ^ (int) link.id();
+  }
+
+  boolean isUpdate() {
+    return work == Handler.Work.UPDATE;
+  }
+
+  /** New settings, a new level and the end of its connection all end it. */
+  boolean stands(Level now) {
+    return revision == link.revision() && level == now;
+  }
+
+  @SuppressWarnings("ReferenceEquality")
+  boolean isFor(PeerLink from, Gist other) {
+    return link == from && other.is(gist);
+  }
+}

@@ -1,0 +1,96 @@
+package io.kestrel.agent;
+
+import io.kestrel.agent.app.Particulars;
+import io.kestrel.agent.peers.PeerLink;
+import io.kestrel.codec.Level;
+import io.kestrel.diameter.Gist;
+import io.kestrel.diameter.Message;
+import org.jspecify.annotations.Nullable;
+
+/** One thread's precedents, in buckets by their hashes. To lose one costs only a full reading. */
+final class Precedents {
+  private static final int BUCKET = 4;
+  private static final int MOST_PLACES = 1 << 15;
+  private static final int SWEPT_AT_ONCE = 64;
+
+  /**
+   * After so many, a gist must come twice. A peer whose requests all differ would otherwise fill
+   * the old generation.
+   */
+  private static final int TAKEN_AT_FIRST_SIGHT = 1024;
+
+  private static final int MISSES_KEPT = 1 << 12;
+
+  private @Nullable Precedent[] places = new Precedent[16 * BUCKET];
+  private int[] misses = new int[0];
+  private int taken;
+  private int swept;
+
+  /** Reads the particulars that its form needs. A fault in them throws. */
+  @Nullable Precedent find(
+      PeerLink link, Gist gist, Level level, Message request, Particulars particulars) {
+    int hash = Precedent.hashOf(link, gist);
+    for (int i = 0; i < BUCKET; i++) {
+      Precedent known = places[hash + i & places.length - 1];
+      if (known != null
+          && known.hash == hash
+          && known.isFor(link, gist)
+          && known.stands(level)
+          && known.form.fits(gist, request, particulars)) {
+        return known;
+      }
+    }
+    return null;
+  }
+
+  /** Notes a request that had none, and returns whether it is worth one. */
+  boolean wants(int hash) {
+    if (taken < TAKEN_AT_FIRST_SIGHT) {
+      return true;
+    }
+    misses = misses.length == 0 ? new int[MISSES_KEPT] : misses;
+    boolean again = misses[hash & MISSES_KEPT - 1] == hash;
+    misses[hash & MISSES_KEPT - 1] = hash;
+    return again;
+  }
+
+  void add(Precedent precedent, Level level) {
+    taken = Math.min(taken + 1, TAKEN_AT_FIRST_SIGHT);
+    while (!place(precedent, level)) {
+      if (places.length == MOST_PLACES) {
+        places[precedent.hash + swept % BUCKET & places.length - 1] = precedent;
+        return;
+      }
+      @Nullable Precedent[] old = places;
+      places = new Precedent[2 * old.length];
+      for (Precedent kept : old) {
+        if (kept != null) {
+          place(kept, level);
+        }
+      }
+    }
+  }
+
+  /** Looks at a few, so that in time no closed connection is kept in memory. */
+  void sweep(Level level) {
+    for (int i = 0; i <= SWEPT_AT_ONCE; i++) {
+      swept = swept + 1 & places.length - 1;
+      Precedent known = places[swept];
+      if (known != null && !known.stands(level)) {
+        places[swept] = null;
+      }
+    }
+  }
+
+  private boolean place(Precedent precedent, Level level) {
+    for (int i = 0; i < BUCKET; i++) {
+      int place = precedent.hash + i & places.length - 1;
+      Precedent known = places[place];
+      if (known == null || !known.stands(level)) {
+        places[place] = precedent;
+        return true;
+      }
+    }
+    return false;
+  }
+}

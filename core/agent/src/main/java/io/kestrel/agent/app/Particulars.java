@@ -1,0 +1,60 @@
+package io.kestrel.agent.app;
+
+import io.kestrel.codec.BigEndian;
+
+/**
+ * What one request adds to its {@link Form}. Each thread reuses one of these, and a request under
+ * way keeps its own as bytes.
+ *
+ * <pre>
+ *  0  imsi
+ *  8  msisdn
+ * 16  requestKey
+ * 24  device
+ * 32  visit
+ * 40  vectors | flags
+ * </pre>
+ */
+public final class Particulars {
+  public static final int BYTES = 44;
+
+  private static final int NO_ATTACH = 1 << 8;
+  private static final int STORES = 1 << 9;
+
+  public long imsi;
+  public long msisdn;
+
+  /** An AIR's count of vectors for E-UTRAN. */
+  public int vectors;
+
+  // A ULR's, as Request.UpdateLocation has them.
+  public long requestKey;
+  public long device;
+  public long visit;
+  public boolean noAttach;
+
+  /** Whether an SRR has found the phone absent, and is now to store its centre. */
+  public boolean stores;
+
+  public void save(byte[] bytes, int at) {
+    BigEndian.putLong(bytes, at, imsi);
+    BigEndian.putLong(bytes, at + 8, msisdn);
+    BigEndian.putLong(bytes, at + 16, requestKey);
+    BigEndian.putLong(bytes, at + 24, device);
+    BigEndian.putLong(bytes, at + 32, visit);
+    BigEndian.putInt(bytes, at + 40, vectors | (noAttach ? NO_ATTACH : 0) | (stores ? STORES : 0));
+  }
+
+  public Particulars load(byte[] bytes, int at) {
+    imsi = BigEndian.getLong(bytes, at);
+    msisdn = BigEndian.getLong(bytes, at + 8);
+    requestKey = BigEndian.getLong(bytes, at + 16);
+    device = BigEndian.getLong(bytes, at + 24);
+    visit = BigEndian.getLong(bytes, at + 32);
+    int flags = BigEndian.getInt(bytes, at + 40);
+    vectors = flags & 0xff;
+    noAttach = (flags & NO_ATTACH) != 0;
+    stores = (flags & STORES) != 0;
+    return this;
+  }
+}

@@ -1,0 +1,80 @@
+package io.kestrel.agent.app.s6c;
+
+import io.kestrel.agent.app.Form;
+import io.kestrel.agent.app.Particulars;
+import io.kestrel.client.FlatCalls;
+import io.kestrel.codec.Decoder;
+import io.kestrel.codec.Encoder;
+import io.kestrel.diameter.Gist;
+import io.kestrel.diameter.Message;
+import io.kestrel.diameter.MessageWriter;
+import io.kestrel.diameter.Result;
+import io.kestrel.protocol.Answer;
+import io.kestrel.protocol.Request;
+import io.kestrel.protocol.ServiceCentre;
+import io.kestrel.protocol.ServingAnswer;
+import io.kestrel.protocol.flat.RouteReply;
+import io.kestrel.protocol.flat.SrrCall;
+import org.jspecify.annotations.Nullable;
+
+/** The SRRs that are like one. */
+final class SrrForm extends Form {
+  /** The answer in hand. A thread's forms share it. */
+  static final class Reply {
+    private final RouteReply route = new RouteReply();
+
+    /** Null if it names an MME, as most do. */
+    private @Nullable Answer other;
+  }
+
+  private final S6cAnswers answers;
+  private final Reply reply;
+  private final long hostKey;
+  private final @Nullable ServiceCentre waitingCentre;
+  private final boolean priority;
+  private final boolean ofGateway;
+
+  SrrForm(Request.RouteSms model, long hostKey, S6cAnswers answers, Reply reply) {
+    this.answers = answers;
+    this.reply = reply;
+    this.hostKey = hostKey;
+    waitingCentre = model.waitingCentre().isEmpty() ? null : model.waitingCentre().getFirst();
+    priority = model.priority();
+    ofGateway = model.ofGateway();
+  }
+
+  @Override
+  public boolean fits(Gist gist, Message request, Particulars particulars) {
+    return true;
+  }
+
+  @Override
+  public void putRequest(Encoder out, Particulars srr) {
+    SrrCall.put(out, srr.imsi, srr.msisdn, waitingCentre, priority, srr.stores, ofGateway);
+  }
+
+  @Override
+  public @Nullable Result read(Decoder answer, FlatCalls calls) {
+    if (answer.takeIf(RouteReply.TAG)) {
+      reply.route.read(answer);
+      reply.other = null;
+      return Result.SUCCESS;
+    }
+    Answer other = Answer.decode(answer);
+    reply.other = other;
+    return other instanceof Answer.Absent
+            || (other instanceof ServingAnswer.ViaGateway route
+                && route.gateway().host().key() != hostKey)
+        ? answers.resultOf(other)
+        : null;
+  }
+
+  @Override
+  public void putBody(MessageWriter out, Decoder answer) {
+    if (reply.other == null) {
+      answers.putSra(out, reply.route);
+    } else {
+      answers.putBody(out, reply.other);
+    }
+  }
+}

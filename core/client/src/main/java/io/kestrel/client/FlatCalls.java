@@ -1,0 +1,301 @@
+package io.kestrel.client;
+
+import io.kestrel.codec.BigEndian;
+import io.kestrel.codec.Decoder;
+import io.kestrel.codec.Encoder;
+import io.kestrel.protocol.Request;
+import io.kestrel.protocol.flat.CallHead;
+import java.util.Arrays;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The calls that go as nearly all do: to the replica at home, which answers. Such a call is no
+ * object but a slot, which also holds what its caller keeps. When anything else befalls it, it is
+ * unfolded into a {@link Call}, and the {@link Dispatcher} goes on from there.
+ *
+ * <pre>
+ *  0  arrivedNanos
+ *  8  startedNanos
+ * 16  {@link VectorOrder#passed} at its start
+ * 24  its position on the link
+ * 32  partition
+ * 36  attempts
+ * 40  the caller's
+ * </pre>
+ */
+public final class FlatCalls {
+  /** Whoever starts these calls. */
+  public interface Caller {
+    /** The request must be within {@link CallBounds}, and for any replica. */
+    void putRequest(Encoder out, int slot);
+
+    /**
+     * Takes an answer, by {@link #end}, {@link #next} or {@link #again}. Or it changes nothing and
+     * returns false, as it must for a refusal that it passes on.
+     */
+    boolean takes(int slot, Decoder answer);
+
+    /** A call that will do what the slot's would have done. The slot is then free. */
+    Call unfold(int slot);
+  }
+
+  /** Takes a call that is still a slot. */
+  public interface Visitor {
+    void visit(long number, int slot);
+  }
+
+  private static final int ARRIVED = 0;
+  private static final int STARTED = 8;
+  private static final int PASSED = 16;
+  private static final int POSITION = 24;
+  private static final int PARTITION = 32;
+  private static final int ATTEMPTS = 36;
+  private static final int CALLERS = 40;
+  private static final int LINE_BYTES = 64;
+
+  /** An odd number of cache lines, so that the first of each spread over all sets of a cache. */
+  private static final int SLOT_BYTES = 7 * LINE_BYTES;
+
+  /** Most calls use three lines, and the others are never touched. */
+  private static final int USUAL_BYTES = 3 * LINE_BYTES;
+
+  public static final int CALLERS_BYTES = SLOT_BYTES - CALLERS;
+
+  private static final int PAGE_BITS = 6;
+  private static final int PAGE_SLOTS = 1 << PAGE_BITS;
+
+  private final NodeClient client;
+  private final Dispatcher dispatcher;
+  private final ReplicaMap replicas;
+  private final VectorOrder order;
+  private final CallRing ring;
+  private final long callNanos;
+  private @Nullable Caller caller;
+  private byte[][] pages = new byte[0][];
+  private @Nullable ShardLink[] shards = new ShardLink[0];
+
+  /** The newest is used first, since it is in the processor's cache. */
+  private int[] free = new int[0];
+
+  private int freeCount;
+  private int slots;
+
+  /** The number of the call whose answer the caller has. */
+  private long answered;
+
+  FlatCalls(
+      NodeClient client,
+      Dispatcher dispatcher,
+      ReplicaMap replicas,
+      VectorOrder order,
+      CallRing ring) {
+    this.client = client;
+    this.dispatcher = dispatcher;
+    this.replicas = replicas;
+    this.order = order;
+    this.ring = ring;
+    callNanos = client.timings().callNanos();
+  }
+
+  public void setCaller(Caller caller) {
+    this.caller = caller;
+  }
+
+  /** A slot to fill and then to {@link #start}. Slots are small numbers, from 0. */
+  public int claim() {
+    if (freeCount == 0) {
+      addPage();
+    }
+    return free[--freeCount];
+  }
+
+  /** The array that has the caller's {@link #CALLERS_BYTES}. */
+  public byte[] array(int slot) {
+    return pages[slot >> PAGE_BITS];
+  }
+
+  /** Where they begin. */
+  public static int offset(int slot) {
+    return startOf(slot) + CALLERS;
+  }
+
+  public long arrivedNanos(int slot) {
+    return BigEndian.getLong(array(slot), startOf(slot) + ARRIVED);
+  }
+
+  /** Asks the partition of an IMSI or a number. The answer never comes before this returns. */
+  public void start(int slot, long key, long arrivedNanos) {
+    int partition = client.topology().partitionOf(key);
+    ShardLink shard = dispatcher.takesAnother() ? usualShard(partition, arrivedNanos) : null;
+    if (shard == null) {
+      Request request = requestOf(slot);
+      client.call(release(slot), request, arrivedNanos);
+      return;
+    }
+    byte[] page = array(slot);
+    int at = startOf(slot);
+    BigEndian.putLong(page, at + ARRIVED, arrivedNanos);
+    BigEndian.putLong(page, at + STARTED, client.nowNanos());
+    BigEndian.putLong(page, at + PASSED, order.passed());
+    BigEndian.putInt(page, at + PARTITION, partition);
+    attempt(slot, ring.addSlot(slot), 1, shard, arrivedNanos);
+  }
+
+  /** Whether such vectors may be passed on without a look at their order. */
+  public boolean areInOrder(int site, int ind) {
+    return order.cannotBeOvertaken(site, ind);
+  }
+
+  /** Ends the call that is being answered. Its slot is not to be used once the caller returns. */
+  public void end(int slot) {
+    endAttempt(slot);
+    ring.remove(answered);
+    free[freeCount++] = slot;
+  }
+
+  /** Ends it, and starts another in its slot, for a request that arrived at the same time. */
+  public void next(int slot, long key) {
+    endAttempt(slot);
+    ring.remove(answered);
+    start(slot, key, arrivedNanos(slot));
+  }
+
+  /** Makes another attempt at it, with the request that the caller now writes. */
+  public void again(int slot) {
+    endAttempt(slot);
+    byte[] page = array(slot);
+    int at = startOf(slot);
+    ShardLink shard = usualShard(BigEndian.getInt(page, at + PARTITION), arrivedNanos(slot));
+    if (shard == null) {
+      dispatcher.attempt(unfold(answered, slot), client.nowNanos());
+    } else {
+      attempt(slot, answered, BigEndian.getInt(page, at + ATTEMPTS) + 1, shard, arrivedNanos(slot));
+    }
+  }
+
+  /** Offers an answer to the caller. If this returns false, the decoder has moved. */
+  boolean takes(ShardLink from, long id, Decoder answer) {
+    long number = Call.numberOf(id);
+    int slot = ring.slotOf(number);
+    answered = number;
+    return slot != CallRing.NO_SLOT
+        && shards[slot] == from
+        && id == Call.attemptId(number, BigEndian.getInt(array(slot), startOf(slot) + ATTEMPTS))
+        && caller().takes(slot, answer);
+  }
+
+  /** The unanswered call with this number, which is unfolded if need be. */
+  public @Nullable Call call(long number) {
+    int slot = ring.slotOf(number);
+    return slot == CallRing.NO_SLOT ? ring.get(number) : unfold(number, slot);
+  }
+
+  void unfoldAllAt(ShardLink shard) {
+    ring.forEachFrom(
+        0,
+        _ -> {},
+        (number, slot) -> {
+          if (shards[slot] == shard) {
+            unfold(number, slot);
+          }
+        });
+  }
+
+  long startedNanos(int slot) {
+    return BigEndian.getLong(array(slot), startOf(slot) + STARTED);
+  }
+
+  long passedAtStart(int slot) {
+    return BigEndian.getLong(array(slot), startOf(slot) + PASSED);
+  }
+
+  /** Brings a slot into the processor's cache. The sum means nothing. */
+  int fetch(int slot) {
+    byte[] page = array(slot);
+    int at = startOf(slot);
+    return page[at]
+        + page[at + LINE_BYTES]
+        + page[at + 2 * LINE_BYTES]
+        + page[at + USUAL_BYTES - 1];
+  }
+
+  private @Nullable ShardLink usualShard(int partition, long arrivedNanos) {
+    ShardLink shard = replicas.usual(partition);
+    return shard == null || client.nowNanos() - arrivedNanos >= callNanos || shard.link.isFull()
+        ? null
+        : shard;
+  }
+
+  private void attempt(int slot, long number, int attempts, ShardLink shard, long arrivedNanos) {
+    byte[] page = array(slot);
+    int at = startOf(slot);
+    BigEndian.putLong(page, at + POSITION, shard.onAttempt());
+    BigEndian.putInt(page, at + ATTEMPTS, attempts);
+    shards[slot] = shard;
+    Encoder out = shard.link.begin();
+    CallHead.put(out, Call.attemptId(number, attempts), shard.clock.toPeer(arrivedNanos));
+    caller().putRequest(out, slot);
+    shard.link.end(out);
+  }
+
+  private void endAttempt(int slot) {
+    ShardLink shard = Objects.requireNonNull(shards[slot]);
+    shard.onTaken(BigEndian.getLong(array(slot), startOf(slot) + POSITION));
+    shard.attempts--;
+    shards[slot] = null;
+  }
+
+  private Call unfold(long number, int slot) {
+    byte[] page = array(slot);
+    int at = startOf(slot);
+    Request request = requestOf(slot);
+    Call call = release(slot).begin(request, arrivedNanos(slot));
+    call.number = number;
+    call.partition = BigEndian.getInt(page, at + PARTITION);
+    call.startedNanos = startedNanos(slot);
+    call.deadlineNanos = dispatcher.deadlineOf(call.startedNanos);
+    call.passedAtStart = passedAtStart(slot);
+    call.passedAtAttempt = call.passedAtStart;
+    call.position = BigEndian.getLong(page, at + POSITION);
+    call.attempts = (short) BigEndian.getInt(page, at + ATTEMPTS);
+    call.shard = shards[slot];
+    shards[slot] = null;
+    ring.replaceSlot(call);
+    return call;
+  }
+
+  private Request requestOf(int slot) {
+    var out = new Encoder();
+    caller().putRequest(out, slot);
+    return Request.decode(new Decoder(out.array(), 0, out.size()));
+  }
+
+  private Call release(int slot) {
+    Call call = caller().unfold(slot);
+    free[freeCount++] = slot;
+    return call;
+  }
+
+  private void addPage() {
+    int page = slots >> PAGE_BITS;
+    if (page == pages.length) {
+      pages = Arrays.copyOf(pages, Math.max(1, 2 * page));
+      shards = Arrays.copyOf(shards, pages.length * PAGE_SLOTS);
+      free = new int[shards.length];
+    }
+    pages[page] = new byte[PAGE_SLOTS * SLOT_BYTES];
+    slots += PAGE_SLOTS;
+    for (int i = 1; i <= PAGE_SLOTS; i++) {
+      free[freeCount++] = slots - i;
+    }
+  }
+
+  private static int startOf(int slot) {
+    return (slot & PAGE_SLOTS - 1) * SLOT_BYTES;
+  }
+
+  private Caller caller() {
+    return Objects.requireNonNull(caller, "only a caller claims slots");
+  }
+}
