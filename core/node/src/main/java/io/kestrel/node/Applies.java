@@ -1,5 +1,6 @@
 package io.kestrel.node;
 
+import io.kestrel.raft.Workspace;
 import io.kestrel.store.Lookahead;
 import java.util.ArrayDeque;
 
@@ -14,10 +15,12 @@ final class Applies {
   private static final int ENOUGH_ROWS = 24;
 
   private final Lookahead lookahead;
+  private final Workspace workspace;
   private final ArrayDeque<Partition> due = new ArrayDeque<>();
   private final Partition[] batch = new Partition[PARTITIONS_AT_ONCE];
 
-  Applies(Lookahead lookahead) {
+  Applies(Lookahead lookahead, Workspace workspace) {
+    this.workspace = workspace;
     this.lookahead = lookahead;
   }
 
@@ -29,6 +32,23 @@ final class Applies {
   }
 
   void run() {
+    if (!due.isEmpty()) {
+      fetchEntries();
+      applyDue();
+    }
+  }
+
+  /** An owner wrote them a round trip ago. The misses of this short loop overlap. */
+  private void fetchEntries() {
+    for (int left = due.size(); left > 0; left--) {
+      Partition partition = due.remove();
+      partition.replica.fetch();
+      due.add(partition);
+    }
+    workspace.fetch();
+  }
+
+  private void applyDue() {
     while (!due.isEmpty()) {
       int count = 0;
       while (count < batch.length && lookahead.keys() < ENOUGH_ROWS && !due.isEmpty()) {
@@ -39,6 +59,7 @@ final class Applies {
           batch[count++] = partition;
         }
       }
+      workspace.fetch();
       lookahead.fetch();
       for (int i = 0; i < count; i++) {
         batch[i].replica.apply();

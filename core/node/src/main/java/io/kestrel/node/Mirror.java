@@ -1,6 +1,5 @@
 package io.kestrel.node;
 
-import io.kestrel.codec.Encodable;
 import io.kestrel.codec.Encoder;
 import io.kestrel.codec.Level;
 import io.kestrel.node.link.Neighbour;
@@ -71,8 +70,8 @@ final class Mirror {
     return broken || records.size() > MAX_UNSENT_BYTES;
   }
 
-  void onRecord(RecordKind kind, Encodable record) {
-    kind.write(partition, record, records);
+  void onRecord(byte[] batch, int offset, int length) {
+    records.putRaw(batch, offset, length);
   }
 
   void onAnswer(ToShard.Handed answer) {

@@ -1,21 +1,24 @@
 package io.kestrel.node;
 
 import io.kestrel.codec.Encodable;
+import io.kestrel.codec.Encoder;
 import io.kestrel.codec.Endpoint;
 import io.kestrel.codec.Level;
+import io.kestrel.node.context.Context;
 import io.kestrel.node.disk.GroupCommit;
 import io.kestrel.node.lane.LaneDisk;
 import io.kestrel.node.link.Neighbour;
 import io.kestrel.protocol.Relief;
 import io.kestrel.raft.Doubt;
-import io.kestrel.raft.Envelope;
 import io.kestrel.raft.Environment;
 import io.kestrel.raft.Fitness;
 import io.kestrel.raft.Generation;
+import io.kestrel.raft.Heading;
 import io.kestrel.raft.Hearing;
+import io.kestrel.raft.Message;
 import io.kestrel.raft.Position;
-import io.kestrel.raft.Tickets;
 import io.kestrel.raft.Transfers;
+import io.kestrel.raft.Workspace;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -23,25 +26,35 @@ import org.jspecify.annotations.Nullable;
 final class PartitionEnvironment extends GroupCommit.Writer implements Environment, LaneDisk {
   private final Partition partition;
   private final Services shard;
+  private final Context context;
+
+  /** Where the record that is being written begins in the open batch. */
+  private int recordAt;
 
   PartitionEnvironment(Partition partition, Services shard) {
     this.partition = partition;
     this.shard = shard;
+    context = shard.context;
   }
 
   @Override
   public long nowNanos() {
-    return shard.context.nowNanos();
+    return context.nowNanos();
   }
 
   @Override
   public RandomGenerator random() {
-    return shard.context.random;
+    return context.random;
   }
 
   @Override
-  public void write(Encodable record) {
-    append(RecordKind.REPLICA, record);
+  public Encoder beginWrite() {
+    return begin(RecordKind.REPLICA);
+  }
+
+  @Override
+  public void endWrite() {
+    end();
     requestFlush();
   }
 
@@ -97,9 +110,9 @@ final class PartitionEnvironment extends GroupCommit.Writer implements Environme
   }
 
   @Override
-  public void send(Envelope envelope) {
+  public void send(Heading heading, Message message) {
     if (!partition.isApart()) {
-      shard.neighbours.send(partition.id(), envelope);
+      shard.neighbours.send(partition.id(), heading, message);
     }
   }
 
@@ -231,7 +244,7 @@ final class PartitionEnvironment extends GroupCommit.Writer implements Environme
 
   @Override
   public Level level() {
-    return shard.context.level();
+    return context.level();
   }
 
   @Override
@@ -286,8 +299,8 @@ final class PartitionEnvironment extends GroupCommit.Writer implements Environme
   }
 
   @Override
-  public Tickets tickets() {
-    return shard.tickets;
+  public Workspace workspace() {
+    return shard.workspace;
   }
 
   @Override
@@ -303,7 +316,7 @@ final class PartitionEnvironment extends GroupCommit.Writer implements Environme
       return; // It may be an old disk as well as a move. It asks on, until the place is vacant.
     }
     boolean moved =
-        (shard.context.level().atLeast(Level.V7) && Generation.isOfAStandIn(generation))
+        (context.level().atLeast(Level.V7) && Generation.isOfAStandIn(generation))
             || !shard.placement.isHere(partition.id())
             || !shard.placement.isOnNoSibling(partition.id());
     if (!moved && !shard.rosters.findAddedNode()) {
@@ -339,15 +352,26 @@ final class PartitionEnvironment extends GroupCommit.Writer implements Environme
 
   @Override
   public void count(Event event) {
-    shard.context.count(event);
+    context.count(event);
   }
 
   private void append(RecordKind kind, Encodable record) {
-    if (!partition.hasStopped()) {
-      kind.write(partition.id(), record, shard.log);
-      if (partition.mirror != null) {
-        partition.mirror.onRecord(kind, record);
-      }
+    record.encode(begin(kind));
+    end();
+  }
+
+  private Encoder begin(RecordKind kind) {
+    Encoder out = shard.log.records();
+    recordAt = kind.begin(partition.id(), out);
+    return out;
+  }
+
+  private void end() {
+    Encoder out = shard.log.records().endSized(recordAt);
+    if (partition.hasStopped()) {
+      out.truncate(recordAt);
+    } else if (partition.mirror != null) {
+      partition.mirror.onRecord(out.array(), recordAt, out.size() - recordAt);
     }
   }
 }

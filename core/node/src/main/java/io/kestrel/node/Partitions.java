@@ -9,12 +9,15 @@ import io.kestrel.codec.Level;
 import io.kestrel.node.context.Stat;
 import io.kestrel.node.disk.Checkpoints;
 import io.kestrel.node.link.Neighbour;
+import io.kestrel.node.link.Replicas;
 import io.kestrel.node.link.ToShard;
 import io.kestrel.node.link.ToShard.Handed.Step;
 import io.kestrel.protocol.Counter;
 import io.kestrel.protocol.Readiness;
 import io.kestrel.protocol.ToAgent;
 import io.kestrel.raft.Generation;
+import io.kestrel.raft.Heading;
+import io.kestrel.raft.Message;
 import io.kestrel.raft.Start;
 import io.kestrel.store.Replay;
 import io.kestrel.store.Store;
@@ -30,7 +33,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The replicas that a shard hosts: reads them from disk, starts missing ones and drops old ones.
  */
-final class Partitions implements Replay {
+final class Partitions implements Replay, Replicas {
   /** How many partitions a shard takes over from its siblings at once. */
   private static final int MAX_MOVES = 4;
 
@@ -92,6 +95,19 @@ final class Partitions implements Replay {
 
   List<Partition> all() {
     return hosted;
+  }
+
+  @Override
+  public void receive(Neighbour sender, int id, Heading heading, Message message) {
+    Partition partition = get(id);
+    if (heading.to() != shard.context.site()) {
+      // The receiver cannot see that the sender stores nothing, and would never suspend it.
+      if (sender.canWrite()) {
+        shard.neighbours.relay(new ToShard.Replication(id, heading.around(message)));
+      }
+    } else if (partition != null && partition.listens()) {
+      partition.replica.receive(heading, message, sender);
+    }
   }
 
   @Override

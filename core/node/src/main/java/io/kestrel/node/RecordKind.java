@@ -30,12 +30,16 @@ enum RecordKind {
   }
 
   void write(int partition, Encodable body, GroupCommit log) {
-    write(partition, body, log.records());
+    Encoder out = log.records();
+    int start = begin(partition, out);
+    body.encode(out);
+    out.endSized(start);
   }
 
-  void write(int partition, Encodable body, Encoder out) {
+  /** Writes a record's head, and returns the argument for {@link Encoder#endSized}. */
+  int begin(int partition, Encoder out) {
     int start = out.beginSized();
-    body.encode(out.putShort(partition).putEnum(this));
-    out.endSized(start);
+    out.putShort(partition).putEnum(this);
+    return start;
   }
 }

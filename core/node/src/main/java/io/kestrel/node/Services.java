@@ -15,8 +15,8 @@ import io.kestrel.node.notice.Backlog;
 import io.kestrel.node.procedure.VectorMaker;
 import io.kestrel.protocol.Timings;
 import io.kestrel.raft.Pace;
-import io.kestrel.raft.Tickets;
 import io.kestrel.raft.Transfers;
+import io.kestrel.raft.Workspace;
 import io.kestrel.state.table.Epochs;
 import io.kestrel.state.table.ShardTables;
 import io.kestrel.store.Memory;
@@ -44,7 +44,7 @@ final class Services {
   final GroupCommit log;
   final Checkpoints checkpoints;
   final Transfers transfers;
-  final Tickets tickets = new Tickets();
+  final Workspace workspace = new Workspace();
   final Agents agents;
   final Neighbours neighbours;
   final ClusterFiles files;
@@ -95,7 +95,7 @@ final class Services {
             tuning.patience().standbys() ? tuning.windowEntries() / 8 : 0);
     tables = new ShardTables(memory, new Epochs.Rules(tuning.windowSeqs(), tuning.ceilingEpochs()));
     tables.raises = context.follower::onRaise;
-    applies = new Applies(tables.lookahead);
+    applies = new Applies(tables.lookahead, workspace);
     vectors = new VectorMaker(random);
     agents = new Agents(context);
     neighbours = new Neighbours(context, settings.topology().partitions());

@@ -22,6 +22,7 @@ import io.kestrel.protocol.ToNode;
 import io.kestrel.protocol.Topology;
 import io.kestrel.protocol.flat.CallHead;
 import io.kestrel.protocol.flat.DeliveredReport;
+import io.kestrel.raft.Envelope;
 import io.kestrel.store.Opened;
 import io.kestrel.store.Store;
 import java.util.ArrayList;
@@ -245,7 +246,10 @@ public final class Shard implements Core {
     if (link.peer().role() == Endpoint.Role.AGENT) {
       fromAgent(link, message);
     } else {
-      fromShard(services.neighbours.at(link), message);
+      Neighbour sender = services.neighbours.at(link);
+      if (!services.neighbours.readRepeated(sender, message, partitions)) {
+        fromShard(sender, message);
+      }
     }
   }
 
@@ -452,7 +456,8 @@ public final class Shard implements Core {
 
   private void fromShard(Neighbour sender, Decoder message) {
     switch (services.neighbours.read(sender, message)) {
-      case ToShard.Replication replication -> receive(sender, replication);
+      case ToShard.Replication(int id, Envelope envelope) ->
+          partitions.receive(sender, id, envelope.heading(), envelope.message());
       case ToShard.Offer(int id, int restarts, byte[] records, int piece) -> {
         Partition partition = partitions.get(id);
         if (partition != null) {
@@ -490,20 +495,6 @@ public final class Shard implements Core {
           ToShard.Parted _,
           ToShard.Seen _,
           ToShard.Roster _ -> {}
-    }
-  }
-
-  private void receive(Neighbour sender, ToShard.Replication message) {
-    Partition partition = partitions.get(message.partition());
-    if (message.envelope().to() != context.site()) {
-      // The receiver cannot see that the sender stores nothing, and would never suspend it.
-      if (sender.canWrite()) {
-        services.neighbours.relay(message);
-      }
-    } else if (partition != null && partition.listens()) {
-      partition.replica.receive(
-          message.envelope(),
-          answer -> sender.send(new ToShard.Replication(message.partition(), answer)));
     }
   }
 }

@@ -1,7 +1,5 @@
 package io.kestrel.raft;
 
-import io.kestrel.codec.Decoder;
-
 /**
  * Feeds committed entries to the machine, and tells their proposers.
  *
@@ -22,7 +20,7 @@ final class Applier<R> {
   private final Pace pace;
   private final HardState hardState;
   private final Proposals<R> proposals;
-  private final Decoder command = new Decoder();
+  private final Workspace workspace;
   private long appliedIndex;
   private long appliedTerm;
 
@@ -37,6 +35,7 @@ final class Applier<R> {
     this.hardState = hardState;
     this.machine = machine;
     this.proposals = proposals;
+    workspace = env.workspace();
   }
 
   long appliedIndex() {
@@ -55,14 +54,25 @@ final class Applier<R> {
     return appliedIndex < hardState.settledIndex();
   }
 
+  void fetchCommitted() {
+    workspace.fetched += hardState.log.fetch(appliedIndex, lastExpectedIndex());
+  }
+
+  private long lastExpectedIndex() {
+    return Math.min(hardState.settledIndex(), appliedIndex + MOST_EXPECTED);
+  }
+
   void expectCommitted() {
-    long lastIndex = Math.min(hardState.settledIndex(), appliedIndex + MOST_EXPECTED);
+    long lastIndex = lastExpectedIndex();
+    int ours = 0;
     for (long index = appliedIndex + 1; index <= lastIndex; index++) {
-      Entry entry = hardState.log.get(index);
+      Entry entry = hardState.log.get(index, workspace.applied);
       if (entry.hasCommand()) {
-        machine.expect(entry.command(command));
+        machine.expect(entry.command(workspace.command));
+        ours += proposals.isOurs(entry.proposalId()) ? 1 : 0;
       }
     }
+    proposals.expect(ours);
   }
 
   /**
@@ -83,7 +93,7 @@ final class Applier<R> {
 
   private void applyUpTo(long lastIndex) {
     while (appliedIndex < lastIndex && hasWork()) {
-      Entry entry = hardState.log.get(appliedIndex + 1);
+      Entry entry = hardState.log.get(appliedIndex + 1, workspace.applied);
       if (entry.durableCommit() && appliedIndex >= hardState.durableCommitIndex()) {
         env.requestFlush();
         return;
@@ -95,7 +105,7 @@ final class Applier<R> {
       }
       if (entry.hasCommand()) {
         proposals.onApplied(
-            entry.proposalId(), machine.apply(appliedIndex, entry.command(command)));
+            entry.proposalId(), machine.apply(appliedIndex, entry.command(workspace.command)));
       }
     }
   }

@@ -42,9 +42,13 @@ final class Election {
 
   /** Puts the next election off. Sites stand in turn, so that votes seldom split. */
   void postpone(int ownerSite) {
+    postpone(ownerSite, env.nowNanos());
+  }
+
+  void postpone(int ownerSite, long fromNanos) {
     stage = Stage.QUIET;
     standingTerm = NO_TERM;
-    slowDueNanos = env.nowNanos();
+    slowDueNanos = fromNanos;
     int turn = 0;
     for (int site : peers.sites) {
       if (site != ownerSite
@@ -52,7 +56,7 @@ final class Election {
         turn++;
       }
     }
-    dueNanos = env.nowNanos() + pace.electionNanos() + turn * 3L * pace.roundTripNanos();
+    dueNanos = fromNanos + pace.electionNanos() + turn * 3L * pace.roundTripNanos();
   }
 
   /**

@@ -5,21 +5,55 @@ import io.kestrel.codec.Encodable;
 import io.kestrel.codec.Encoder;
 
 /** A view of consecutive entries, in a page of the log or in a received message. */
-record Entries(byte[] bytes, int start, int end, int count) implements Encodable {
-  static final Entries NONE = new Entries(new byte[0], 0, 0, 0);
+final class Entries implements Encodable {
+  private byte[] bytes = {};
+  private int start;
+  private int end;
+  private int count;
 
-  static Entries decode(Decoder in) {
-    int count = in.getByte();
-    int start = in.position();
-    for (int i = 0; i < count; i++) {
+  @SuppressWarnings("ReferenceEquality")
+  Entries moveTo(byte[] source, int from, int to, int entries) {
+    if (bytes != source) {
+      bytes = source;
+    }
+    start = from;
+    end = to;
+    count = entries;
+    return this;
+  }
+
+  void clear() {
+    moveTo(bytes, 0, 0, 0);
+  }
+
+  void read(Decoder in) {
+    int entries = in.getByte();
+    int from = in.position();
+    for (int i = 0; i < entries; i++) {
       Entry.skip(in);
     }
-    return new Entries(in.array(), start, in.position(), count);
+    moveTo(in.array(), from, in.position(), entries);
+  }
+
+  byte[] bytes() {
+    return bytes;
+  }
+
+  int start() {
+    return start;
+  }
+
+  int end() {
+    return end;
+  }
+
+  int count() {
+    return count;
   }
 
   /** Nearly always that of the entry before, too. It is 0 if there are none. */
   long firstTerm() {
-    return count == 0 ? 0 : new Entry(bytes, start).term();
+    return count == 0 ? 0 : Entry.term(bytes, start);
   }
 
   @Override

@@ -65,11 +65,19 @@ final class Entry implements Encodable {
     return this;
   }
 
+  Entry moveTo(Entry other) {
+    return moveTo(other.bytes, other.offset);
+  }
+
   /** A view of the decoder's own array. */
   static Entry decode(Decoder in) {
+    return new Entry().read(in);
+  }
+
+  Entry read(Decoder in) {
     int start = in.position();
     skip(in);
-    return new Entry(in.array(), start);
+    return moveTo(in.array(), start);
   }
 
   static void skip(Decoder in) {
@@ -78,6 +86,10 @@ final class Entry implements Encodable {
   }
 
   long term() {
+    return term(bytes, offset);
+  }
+
+  static long term(byte[] bytes, int offset) {
     return LittleEndian.getLong(bytes, offset);
   }
 
@@ -113,6 +125,10 @@ final class Entry implements Encodable {
 
   void order(StateMachine<?> machine, long bornNanos) {
     machine.order(bytes, offset + COMMAND, bornNanos);
+  }
+
+  void copyTo(byte[] target, int at) {
+    System.arraycopy(bytes, offset, target, at, size());
   }
 
   @Override

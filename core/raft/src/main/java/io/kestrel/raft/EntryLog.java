@@ -1,56 +1,35 @@
 package io.kestrel.raft;
 
 import static io.kestrel.codec.Invariant.check;
+import static io.kestrel.raft.EntryPage.SHIFT;
+import static io.kestrel.raft.EntryPage.SLOTS;
+import static io.kestrel.raft.EntryPage.slotOf;
 
-import io.kestrel.codec.Decoder;
-import io.kestrel.codec.Encoder;
 import io.kestrel.store.Shelf;
-import java.util.ArrayList;
+import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The entries that are still in memory, packed into pages. All but the newest pages are off the
- * heap, so that the millions which wait for an absent site cost the collector nothing. A view of an
- * entry lasts until the log next changes.
+ * The entries that are still in memory, in a ring of {@link EntryPage}s. All but the newest pages
+ * are off the heap, so that the millions which wait for an absent site cost the collector nothing.
+ * A view of an entry lasts until the log next changes.
  */
 final class EntryLog {
-  private static final int PAGE_SHIFT = 6;
-  private static final int PAGE_ENTRIES = 1 << PAGE_SHIFT;
-  private static final int USUAL_PAGE_BYTES = PAGE_ENTRIES * 112;
-
-  private static final int OPEN_PAGES = 8;
+  /** Enough for the entries of a few round trips at the highest rate. */
+  private static final int OPEN_PAGES = 32;
 
   /** A page that is dropped and made anew lives long enough for the collector to copy it. */
-  private static final int MOST_SPARES = OPEN_PAGES;
+  private static final int MOST_SPARES = 8;
 
-  private sealed interface Place {}
+  private static final int LINE_BYTES = 64;
 
-  private record Page(Encoder bytes, int[] starts) implements Place {
-    Page() {
-      this(new Encoder(USUAL_PAGE_BYTES), new int[PAGE_ENTRIES]);
-    }
+  /** About what a busy partition appends between two flushes. */
+  private static final int AHEAD_BYTES = 6 * LINE_BYTES;
 
-    int oversizeBytes() {
-      return Math.max(0, bytes.size() - Shelf.MAX_BYTES);
-    }
-  }
+  private static final byte[] NO_PAGE = {};
 
-  private record Shelved(Shelf.Block block) implements Place {}
-
-  /** The first holds the entry after the base. */
-  private final List<Place> pages = new ArrayList<>();
-
-  private final Shelf shelf = new Shelf();
-
-  /** The one that has the last entry. */
-  private @Nullable Page lastPage;
-
-  private final List<Page> spares = new ArrayList<>();
-  private @Nullable Shelved lastRead;
-  private @Nullable Page lastReadPage;
-
-  private final Eras eras = new Eras();
   private long baseIndex;
   private long baseTerm;
   private long lastIndex;
@@ -60,6 +39,21 @@ final class EntryLog {
 
   private long lastTerm;
   private long oversizeBytes;
+
+  /** The one that has the last entry, if that is kept, and where that entry ends. */
+  private byte[] lastPage = NO_PAGE;
+
+  private int lastEnd;
+
+  // By a page's number, modulo their length. A page that is kept is in one of the two.
+  private byte[] @Nullable [] pages = new byte[4][];
+  private Shelf.@Nullable Block[] shelved = new Shelf.Block[4];
+
+  private final ArrayDeque<byte[]> spares = new ArrayDeque<>();
+  private final Shelf shelf = new Shelf();
+  private final Eras eras = new Eras();
+  private Shelf.@Nullable Block lastRead;
+  private byte[] lastReadPage = NO_PAGE;
 
   /** The index just before the first entry that is kept. */
   long baseIndex() {
@@ -75,11 +69,13 @@ final class EntryLog {
     if (oversizeBytes == 0 || baseIndex == lastIndex) {
       return 0;
     }
-    int trimmedBytes =
-        pages.getFirst() instanceof Page first
-            ? Math.min(first.oversizeBytes(), first.starts[slotOf(baseIndex + 1)])
-            : 0;
-    return oversizeBytes - trimmedBytes;
+    byte[] first = pages[placeOf(firstNumber())];
+    return first == null
+        ? oversizeBytes
+        : oversizeBytes
+            - Math.min(
+                excess(endOf(firstNumber(), first)),
+                EntryPage.start(first, slotOf(baseIndex + 1)) - EntryPage.HEAD_BYTES);
   }
 
   Position last() {
@@ -100,9 +96,11 @@ final class EntryLog {
   }
 
   boolean contains(Position position) {
-    return position.index() >= baseIndex
-        && position.index() <= lastIndex
-        && termAt(position.index()) == position.term();
+    return contains(position.term(), position.index());
+  }
+
+  boolean contains(long term, long index) {
+    return index >= baseIndex && index <= lastIndex && termAt(index) == term;
   }
 
   /** Whether it is known not to have had an entry that another replica has committed. */
@@ -115,151 +113,194 @@ final class EntryLog {
   }
 
   Entry get(long index) {
-    Page page = pageOf(index);
-    return new Entry(page.bytes.array(), page.starts[slotOf(index)]);
+    return get(index, new Entry());
+  }
+
+  Entry get(long index, Entry reused) {
+    byte[] page = pageOf(index);
+    return reused.moveTo(page, EntryPage.start(page, slotOf(index)));
   }
 
   /** The entries after one index and up to another, as far as one page has them. */
-  Entries run(long afterIndex, long toIndex) {
-    long endIndex = Math.min(toIndex, afterIndex + 1 | PAGE_ENTRIES - 1);
-    Page page = pageOf(afterIndex + 1);
-    boolean endsPage = endIndex == lastIndex || slotOf(endIndex + 1) == 0;
-    return new Entries(
-        page.bytes.array(),
-        page.starts[slotOf(afterIndex + 1)],
-        endsPage ? page.bytes.size() : page.starts[slotOf(endIndex + 1)],
+  Entries run(long afterIndex, long toIndex, Entries reused) {
+    long endIndex = Math.min(toIndex, afterIndex + 1 | SLOTS - 1);
+    byte[] page = pageOf(afterIndex + 1);
+    return reused.moveTo(
+        page,
+        EntryPage.start(page, slotOf(afterIndex + 1)),
+        EntryPage.start(page, slotOf(endIndex) + 1),
         (int) (endIndex - afterIndex));
+  }
+
+  /**
+   * Brings the same entries into the processor's cache, and the room for the next to be appended.
+   * The sum means nothing.
+   */
+  long fetch(long afterIndex, long toIndex) {
+    long sum = touch(lastPage, lastEnd, Math.min(lastEnd + AHEAD_BYTES, lastPage.length));
+    byte[] page = afterIndex < toIndex ? pages[placeOf(afterIndex + 1 >> SHIFT)] : null;
+    if (page != null) {
+      int start = EntryPage.start(page, slotOf(afterIndex + 1));
+      int end = EntryPage.start(page, slotOf(Math.min(toIndex, afterIndex + 1 | SLOTS - 1)) + 1);
+      sum += touch(page, start, Math.min(end, start + EntryPage.USUAL_BYTES)) + page[end - 1];
+    }
+    return sum;
   }
 
   /** Puts an entry at an index, dropping those from there on. */
   void put(long index, Entry entry) {
     check(index > baseIndex && index <= lastIndex + 1, "a log has no gap");
-    boolean beginsATerm = index <= lastIndex || entry.term() != lastTerm;
-    if (beginsATerm) {
-      eras.onPut(positionAt(index - 1), entry.term());
-    }
-    Page page = lastPage;
-    if (page == null || index <= lastIndex || slotOf(index) == 0) {
-      page = endAt(index);
-      lastPage = page;
-    }
-    page.starts[slotOf(index)] = page.bytes.size();
-    oversizeBytes -= page.oversizeBytes();
-    entry.encode(page.bytes);
-    oversizeBytes += page.oversizeBytes();
-    if (beginsATerm) {
+    long term = entry.term();
+    if (index <= lastIndex || term != lastTerm) {
+      eras.onPut(positionAt(index - 1), term);
       lastTermAfter = index - 1;
-      lastTerm = entry.term();
+      lastTerm = term;
     }
+    if (index <= lastIndex) {
+      cutAt(index);
+    } else if (slotOf(index) == 0 || lastPage.length == 0) {
+      addPage(index);
+    }
+    int end = lastEnd + entry.size();
+    if (end > lastPage.length) {
+      lastPage = EntryPage.enlarged(lastPage, end);
+      pages[placeOf(index >> SHIFT)] = lastPage;
+    }
+    EntryPage.put(lastPage, slotOf(index), lastEnd, entry);
+    oversizeBytes += excess(end) - excess(lastEnd);
+    lastEnd = end;
     lastIndex = index;
   }
 
   void trimTo(long index) {
     if (index > baseIndex) {
       baseTerm = termAt(index);
-      drop(0, placeOf(index + 1));
+      drop(firstNumber(), index + 1 >> SHIFT);
       baseIndex = index;
     }
   }
 
   void reset(Position base, List<Position> eraEnds) {
     eras.reset(eraEnds);
+    drop(firstNumber(), (lastIndex >> SHIFT) + 1);
     lastTerm = base.term();
     lastTermAfter = base.index();
-    drop(0, pages.size());
-    lastPage = null;
     baseIndex = base.index();
     baseTerm = base.term();
     lastIndex = baseIndex;
   }
 
-  private Page pageOf(long index) {
+  private byte[] pageOf(long index) {
     check(index > baseIndex && index <= lastIndex, "an entry is read only while it is kept");
-    return lastPage != null && index >> PAGE_SHIFT == lastIndex >> PAGE_SHIFT
-        ? lastPage
-        : open(pages.get(placeOf(index)));
+    if (index >> SHIFT == lastIndex >> SHIFT) {
+      return lastPage;
+    }
+    byte[] page = pages[placeOf(index >> SHIFT)];
+    return page != null ? page : readShelved(placeOf(index >> SHIFT));
+  }
+
+  @SuppressWarnings("ReferenceEquality")
+  private byte[] readShelved(int place) {
+    Shelf.Block block = Objects.requireNonNull(shelved[place]);
+    if (block != lastRead) {
+      lastRead = block;
+      lastReadPage = shelf.read(block);
+    }
+    return lastReadPage;
   }
 
   /** Makes the page of this index the last, with nothing from that index on. */
-  private Page endAt(long index) {
-    int place = placeOf(index);
-    if (place == pages.size()) {
-      addPage();
-    } else if (index <= lastIndex) {
-      Page cut = pageOf(index);
-      drop(place, pages.size());
-      cut.bytes.truncate(cut.starts[slotOf(index)]);
-      oversizeBytes += cut.oversizeBytes();
-      spares.remove(cut);
-      pages.add(cut);
-    }
-    return open(pages.getLast());
+  private void cutAt(long index) {
+    byte[] cut = pageOf(index).clone();
+    drop(index >> SHIFT, (lastIndex >> SHIFT) + 1);
+    pages[placeOf(index >> SHIFT)] = cut;
+    lastPage = cut;
+    lastEnd = EntryPage.start(cut, slotOf(index));
+    oversizeBytes += excess(lastEnd);
   }
 
-  private void addPage() {
-    int old = pages.size() - OPEN_PAGES;
-    // The first page may begin anywhere, so it stays.
-    if (old > 0 && pages.get(old) instanceof Page page && page.bytes.size() <= Shelf.MAX_BYTES) {
-      pages.set(old, new Shelved(shelf.put(page.bytes.array(), page.bytes.size())));
+  private void addPage(long index) {
+    long number = index >> SHIFT;
+    if (number - firstNumber() == pages.length) {
+      widenRing();
+    }
+    if (number - OPEN_PAGES >= firstNumber()) {
+      shelve(placeOf(number - OPEN_PAGES));
+    }
+    lastPage = spares.isEmpty() ? new byte[EntryPage.USUAL_BYTES] : spares.removeLast();
+    lastEnd = EntryPage.HEAD_BYTES;
+    EntryPage.begin(lastPage, slotOf(index));
+    pages[placeOf(number)] = lastPage;
+  }
+
+  private void shelve(int place) {
+    byte[] page = pages[place];
+    if (page != null && EntryPage.start(page, SLOTS) <= Shelf.MAX_BYTES) {
+      shelved[place] = shelf.put(page, EntryPage.start(page, SLOTS));
+      pages[place] = null;
       keepAsSpare(page);
     }
-    Page fresh = spares.isEmpty() ? new Page() : spares.removeLast();
-    fresh.bytes.clear();
-    pages.add(fresh);
   }
 
-  private void drop(int fromPlace, int toPlace) {
-    for (int place = fromPlace; place < toPlace; place++) {
-      switch (pages.get(place)) {
-        case Page page -> {
-          oversizeBytes -= page.oversizeBytes();
-          keepAsSpare(page);
-        }
-        case Shelved(Shelf.Block block) -> shelf.release(block);
-      }
+  private void widenRing() {
+    int length = 2 * pages.length;
+    byte[] @Nullable [] morePages = new byte[length][];
+    Shelf.@Nullable Block[] moreShelved = new Shelf.Block[length];
+    for (long number = firstNumber(); number < firstNumber() + pages.length; number++) {
+      morePages[(int) number & length - 1] = pages[placeOf(number)];
+      moreShelved[(int) number & length - 1] = shelved[placeOf(number)];
     }
-    if (toPlace > fromPlace) {
-      pages.subList(fromPlace, toPlace).clear();
+    pages = morePages;
+    shelved = moreShelved;
+  }
+
+  private void drop(long fromNumber, long toNumber) {
+    for (long number = fromNumber; number < toNumber; number++) {
+      byte[] page = pages[placeOf(number)];
+      Shelf.Block block = shelved[placeOf(number)];
+      if (page != null) {
+        oversizeBytes -= oversizeBytes == 0 ? 0 : excess(endOf(number, page));
+        keepAsSpare(page);
+      } else if (block != null) {
+        shelf.release(block);
+      }
+      pages[placeOf(number)] = null;
+      shelved[placeOf(number)] = null;
+    }
+    if (toNumber > lastIndex >> SHIFT) {
+      lastPage = NO_PAGE;
+      lastEnd = 0;
     }
   }
 
   /** Pages of the IMS's entries are several times the usual size, and are worth keeping too. */
-  private void keepAsSpare(Page page) {
-    if (spares.size() < MOST_SPARES && page.bytes.array().length <= Shelf.MAX_BYTES) {
+  private void keepAsSpare(byte[] page) {
+    if (spares.size() < MOST_SPARES && page.length <= Shelf.MAX_BYTES) {
       spares.add(page);
     }
   }
 
-  private Page open(Place place) {
-    return switch (place) {
-      case Page page -> page;
-      case Shelved shelved -> {
-        if (lastReadPage == null || !shelved.equals(lastRead)) {
-          lastRead = shelved;
-          lastReadPage = read(shelved);
-        }
-        yield lastReadPage;
-      }
-    };
+  private int endOf(long number, byte[] page) {
+    return number == lastIndex >> SHIFT ? lastEnd : EntryPage.start(page, SLOTS);
   }
 
-  private Page read(Shelved shelved) {
-    byte[] bytes = shelf.read(shelved.block);
-    var page =
-        new Page(new Encoder(bytes.length).putRaw(bytes, 0, bytes.length), new int[PAGE_ENTRIES]);
-    var in = new Decoder(bytes);
-    for (int slot = 0; slot < PAGE_ENTRIES; slot++) {
-      page.starts[slot] = in.position();
-      Entry.skip(in);
+  private long firstNumber() {
+    return baseIndex + 1 >> SHIFT;
+  }
+
+  private int placeOf(long number) {
+    return (int) number & pages.length - 1;
+  }
+
+  private static int excess(int pageBytes) {
+    return Math.max(0, pageBytes - Shelf.MAX_BYTES);
+  }
+
+  private static long touch(byte[] page, int start, int end) {
+    long sum = 0;
+    for (int at = start; at < end; at += LINE_BYTES) {
+      sum += page[at];
     }
-    return page;
-  }
-
-  private int placeOf(long index) {
-    return (int) ((index >> PAGE_SHIFT) - (baseIndex + 1 >> PAGE_SHIFT));
-  }
-
-  private static int slotOf(long index) {
-    return (int) index & PAGE_ENTRIES - 1;
+    return sum;
   }
 }

@@ -13,6 +13,10 @@ public record Envelope(
     return message instanceof Message.Ask;
   }
 
+  public Heading heading() {
+    return new Heading(from, to, fromGeneration, toGeneration, term);
+  }
+
   public static Envelope decode(Decoder in) {
     return new Envelope(
         in.getByte(), in.getByte(), in.getLong(), in.getLong(), in.getLong(), Message.decode(in));
@@ -20,11 +24,6 @@ public record Envelope(
 
   @Override
   public void encode(Encoder out) {
-    out.putByte(from)
-        .putByte(to)
-        .putLong(fromGeneration)
-        .putLong(toGeneration)
-        .putLong(term)
-        .put(message);
+    out.put(heading()).put(message);
   }
 }

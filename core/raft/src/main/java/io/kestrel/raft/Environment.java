@@ -1,6 +1,7 @@
 package io.kestrel.raft;
 
 import io.kestrel.codec.Encodable;
+import io.kestrel.codec.Encoder;
 import io.kestrel.codec.Endpoint;
 import io.kestrel.codec.Level;
 import java.util.random.RandomGenerator;
@@ -12,8 +13,16 @@ public interface Environment {
 
   RandomGenerator random();
 
-  /** Adds a record to the open batch, and calls {@link #requestFlush}. */
-  void write(Encodable record);
+  /** Begins a record in the open batch. Nothing else may be written until {@link #endWrite}. */
+  Encoder beginWrite();
+
+  /** Ends it, and calls {@link #requestFlush}. */
+  void endWrite();
+
+  default void write(Encodable record) {
+    record.encode(beginWrite());
+    endWrite();
+  }
 
   /** Asks for {@link Replica#onSeal} as the open batch closes, then {@link Replica#onFlushed}. */
   void requestFlush();
@@ -30,7 +39,7 @@ public interface Environment {
   /**
    * Encodes a message now, and sends it. It may be lost, delayed or overtaken, but never doubled.
    */
-  void send(Envelope envelope);
+  void send(Heading heading, Message message);
 
   /** Whether there is a way to a site, and it is not congested. */
   boolean canStreamTo(int site);
@@ -138,7 +147,7 @@ public interface Environment {
   }
 
   /** Shared by the replicas of a thread. */
-  Tickets tickets();
+  Workspace workspace();
 
   /** Shared by the replicas of a thread. */
   Transfers transfers();
@@ -191,6 +200,7 @@ public interface Environment {
     SITE_READMITTED,
     SITE_WAIVED,
     LOST_DISK_WAIVED,
-    OLD_GENERATION_DROPPED
+    OLD_GENERATION_DROPPED,
+    LOG_MESSAGES_OFF_FLAT_PATH
   }
 }

@@ -14,6 +14,7 @@ final class Follower implements Standing {
   private final Peers peers;
   private final Applier<?> applier;
   private final SnapshotReceiver snapshotReceiver;
+  private final Entry received;
 
   /** Our log is known to match the owner's up to here. */
   private long verifiedIndex;
@@ -45,6 +46,7 @@ final class Follower implements Standing {
     this.peers = peers;
     this.applier = applier;
     this.snapshotReceiver = snapshotReceiver;
+    received = env.workspace().received;
     acceptedNanos = env.nowNanos();
     sharesOurHistory =
         !env.level().atLeast(Level.V9)
@@ -68,38 +70,38 @@ final class Follower implements Standing {
     return unanimousIndex;
   }
 
-  void onAppend(Message.AppendEntries append) {
-    ownerClock.observe(append.ownerNanos(), env.nowNanos());
+  void onAppend(AppendEntries append) {
+    ownerClock.observe(append.ownerNanos, env.nowNanos());
     if (!sharesOurHistory && !checkHistory(append.previous())) {
       return;
     }
-    ownerCommitIndex = append.commitIndex();
-    everywhereIndex = append.everywhereIndex();
-    unanimousIndex = append.unanimousIndex();
-    trimIndex = append.trimIndex();
+    ownerCommitIndex = append.commitIndex;
+    everywhereIndex = append.everywhereIndex;
+    unanimousIndex = append.unanimousIndex;
+    trimIndex = append.trimIndex;
     if (snapshotReceiver.isComplete()) {
       return;
     }
-    long index = append.previous().index();
-    if (index > hardState.commitIndex() && !hardState.log.contains(append.previous())) {
+    long index = append.previousIndex;
+    if (index > hardState.commitIndex() && !hardState.log.contains(append.previousTerm, index)) {
       inStep = false;
-      peers.send(ownerSite, new Message.Rejected(append.round(), hardState.commitIndex()));
+      peers.send(ownerSite, new Message.Rejected(append.round, hardState.commitIndex()));
       return;
     }
     snapshotReceiver.abandon();
-    long term = append.previous().term();
-    Entries entries = append.entries();
+    long term = append.previousTerm;
+    Entries entries = append.entries;
     for (int at = entries.start(); at < entries.end(); ) {
-      var entry = new Entry(entries.bytes(), at);
+      Entry entry = received.moveTo(entries.bytes(), at);
       at += entry.size();
       store(++index, entry);
       term = entry.term();
     }
     verifiedIndex = Math.max(verifiedIndex, index);
-    inStep = verifiedIndex >= append.commitIndex();
+    inStep = verifiedIndex >= append.commitIndex;
     // The owner sends only what is on its disk. So an entry of its own term is committed once it is
     // on ours, and we need not wait another round trip to be told.
-    hardState.commit(term == hardState.term() ? index : Math.min(index, append.commitIndex()));
+    hardState.commit(term == hardState.term() ? index : Math.min(index, append.commitIndex));
     // A busy owner sends no empty appends, and would take a long flush here for our death.
     boolean overdue = env.nowNanos() - acceptedNanos >= pace.heartbeatNanos();
     if (entries.count() == 0 || verifiedIndex <= hardState.durableIndex() || overdue) {
@@ -130,7 +132,10 @@ final class Follower implements Standing {
 
   void forward(Ticket proposal) {
     proposal.setDated(ownerClock.toPeer(proposal.bornNanos()));
-    peers.send(ownerSite, new Message.Forward(proposal.datedNanos(), proposal.entry()));
+    Forward forward = peers.usual.forward;
+    forward.bornNanos = proposal.datedNanos();
+    forward.entry.moveTo(proposal.entry());
+    peers.send(ownerSite, forward);
   }
 
   /** Whether it was dated by an append that had waited, as in a pause, and so looked too old. */
@@ -185,6 +190,6 @@ final class Follower implements Standing {
     long unapplied = Math.max(0, acceptedIndex - applier.appliedIndex());
     peers.send(
         ownerSite,
-        new Message.Accepted(acceptedIndex, unapplied, inStep ? env.fitness() : Fitness.UNFIT));
+        peers.usual.accepted.set(acceptedIndex, unapplied, inStep ? env.fitness() : Fitness.UNFIT));
   }
 }

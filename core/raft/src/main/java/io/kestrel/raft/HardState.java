@@ -22,7 +22,12 @@ final class HardState {
   final EntryLog log = new EntryLog();
   final Suspension suspension = new Suspension();
   private final Environment env;
+  private final Entry appended;
   private final long[] generations = new long[SITES];
+
+  /** Rises whenever the term or a generation may have changed. */
+  private int edition;
+
   private long term;
   private int votedFor = NOBODY;
   private boolean recoveryNote = true;
@@ -47,10 +52,15 @@ final class HardState {
 
   HardState(Environment env) {
     this.env = env;
+    appended = env.workspace().appended;
   }
 
   long term() {
     return term;
+  }
+
+  int edition() {
+    return edition;
   }
 
   int votedFor() {
@@ -165,18 +175,20 @@ final class HardState {
     put(index, entry);
     sealedIndex = Math.min(sealedIndex, index - 1);
     durableIndex = Math.min(durableIndex, index - 1);
-    env.write(new LogRecord.Appended(index, entry));
+    entry.encode(LogRecord.Appended.begin(env.beginWrite(), index));
+    env.endWrite();
   }
 
-  /** Appends a proposal's entry, and completes the log's copy. The draft may be sent again. */
+  /** Appends a proposal's entry, which is completed in the batch. The draft may be sent again. */
   void order(Entry draft, StateMachine<?> machine, long bornNanos) {
     long index = log.lastIndex() + 1;
-    draft.setTerm(term);
-    put(index, draft);
-    draft.setTerm(0);
-    Entry entry = log.get(index);
-    entry.order(machine, bornNanos);
-    env.write(new LogRecord.Appended(index, entry));
+    Encoder out = LogRecord.Appended.begin(env.beginWrite(), index);
+    int start = out.size();
+    draft.encode(out);
+    appended.moveTo(out.array(), start).setTerm(term);
+    appended.order(machine, bornNanos);
+    put(index, appended);
+    env.endWrite();
   }
 
   /** Takes an entry into memory alone, as a replay does. */
@@ -196,7 +208,8 @@ final class HardState {
 
   void onSeal() {
     if (commitIndex > sealedCommitIndex) {
-      env.write(new LogRecord.Committed(commitIndex, unanimousIndex));
+      LogRecord.Committed.write(env.beginWrite(), commitIndex, unanimousIndex);
+      env.endWrite();
     }
     noteSealed();
   }
@@ -219,6 +232,7 @@ final class HardState {
   }
 
   void replay(LogRecord.Ballot ballot) {
+    edition++;
     term = ballot.term();
     votedFor = ballot.votedFor();
     recoveryNote = ballot.recoveryNote();
@@ -300,6 +314,7 @@ final class HardState {
   }
 
   private void writeBallot() {
+    edition++;
     ballots++;
     env.write(ballot());
   }

@@ -29,6 +29,19 @@ final class Inbox<R> {
   private final long[] activeGenerations = new long[Endpoint.SITES];
   private final long[] notedGrants = new long[Endpoint.SITES];
 
+  /** By site. */
+  private final Pass[] passes = {new Pass(), new Pass(), new Pass()};
+
+  /** A heading that has passed every check, and what the timers have yet to learn of its sender. */
+  private static final class Pass {
+    @Nullable Heading heading;
+    int edition;
+    boolean heard;
+    long heardNanos;
+    boolean owns;
+    long ownsNanos;
+  }
+
   Inbox(
       Environment env,
       Pace pace,
@@ -60,8 +73,83 @@ final class Inbox<R> {
     this.standings = standings;
   }
 
+  /**
+   * Returns whether the message may have given the replica something to apply or to send. A usual
+   * one with the same heading as the last is spared the checks, whose outcome cannot have changed.
+   */
+  @SuppressWarnings("ReferenceEquality")
+  boolean receive(Heading heading, Message message, Origin origin) {
+    int site = heading.from();
+    Pass pass = passes[site];
+    if (heading == pass.heading
+        && pass.edition == hardState.edition()
+        && !recovery.isAsking()
+        && message instanceof Message.Usual usual) {
+      pass.heard = true;
+      pass.heardNanos = env.nowNanos();
+      return receiveUsual(site, usual);
+    }
+    env.count(Environment.Event.LOG_MESSAGES_OFF_FLAT_PATH);
+    tellTimers();
+    pass.heading = null;
+    boolean current =
+        check(heading.around(message), answer -> origin.answer(peers.partition, answer));
+    if (current && heading.term() == hardState.term()) {
+      pass.heading = heading;
+      pass.edition = hardState.edition();
+    }
+    return current;
+  }
+
+  /** Passes on when each site was last heard. Call it before anything that goes by silence. */
+  void tellTimers() {
+    for (int site = 0; site < passes.length; site++) {
+      Pass pass = passes[site];
+      if (pass.heard) {
+        pass.heard = false;
+        silence.onHeard(site, pass.heardNanos);
+      }
+      if (pass.owns) {
+        pass.owns = false;
+        standings.follow(site, pass.ownsNanos);
+      }
+    }
+  }
+
+  /** The message is of this term, and both generations are current. */
+  private boolean receiveUsual(int site, Message.Usual message) {
+    @Nullable Leader leader = standings.current() instanceof Leader own ? own : null;
+    if (message instanceof Probe probe) {
+      long readIndex = leader != null && peers.counts(site) ? leader.readIndex() : 0;
+      peers.send(site, peers.usual.confirmed.set(probe.id, readIndex));
+      return false;
+    } else if (message instanceof Confirmed confirmed) {
+      // A former owner that has stepped down or restarted no longer vouches for an index.
+      if (leader != null ? peers.counts(site) : confirmed.readIndex > 0) {
+        queries.onConfirmed(confirmed);
+      }
+    } else if (message instanceof AppendEntries append) {
+      followerOf(site).onAppend(append);
+    } else if (leader != null && message instanceof Forward forward) {
+      leader.onForward(site, forward);
+      return false;
+    } else if (leader != null && message instanceof Accepted accepted) {
+      leader.onAccepted(site, accepted);
+    }
+    return true;
+  }
+
+  private Follower followerOf(int site) {
+    if (standings.current() instanceof Follower follower && follower.ownerSite == site) {
+      passes[site].owns = true;
+      passes[site].ownsNanos = env.nowNanos();
+      return follower;
+    }
+    return standings.follow(site, env.nowNanos());
+  }
+
   /** Returns whether the message was one of Raft's own, from and to a current generation. */
-  boolean receive(Envelope envelope, Consumer<Envelope> sender) {
+  private boolean check(Envelope envelope, Consumer<Envelope> sender) {
     if (!founding.admits(envelope, sender)) {
       return false;
     }
@@ -150,7 +238,7 @@ final class Inbox<R> {
 
   private void receiveInTerm(int site, Envelope envelope) {
     if (envelope.term() < hardState.term()) {
-      if (envelope.message() instanceof Message.AppendEntries
+      if (envelope.message() instanceof AppendEntries
           || envelope.message() instanceof Message.RequestVote) {
         peers.send(site, new Message.Outdated());
       }
@@ -162,8 +250,8 @@ final class Inbox<R> {
     }
     @Nullable Leader leader = standings.current() instanceof Leader own ? own : null;
     switch (envelope.message()) {
-      case Message.AppendEntries append -> standings.follow(site).onAppend(append);
-      case Message.Chunk chunk -> standings.follow(site).onChunk(chunk);
+      case Message.Usual usual -> receiveUsual(site, usual);
+      case Message.Chunk chunk -> standings.follow(site, env.nowNanos()).onChunk(chunk);
       case Message.ToLeader message -> {
         if (leader != null) {
           receiveAsLeader(leader, site, message);
@@ -180,16 +268,6 @@ final class Inbox<R> {
       case Message.History history -> {
         if (standings.current() instanceof Follower follower) {
           follower.onHistory(history);
-        }
-      }
-      case Message.Probe probe -> {
-        long readIndex = leader != null && peers.counts(site) ? leader.readIndex() : 0;
-        peers.send(site, new Message.Confirmed(probe.id(), readIndex));
-      }
-      case Message.Confirmed confirmed -> {
-        // A former owner that has stepped down or restarted no longer vouches for an index.
-        if (leader != null ? peers.counts(site) : confirmed.readIndex() > 0) {
-          queries.onConfirmed(confirmed);
         }
       }
       case Message.RequestVote request -> onRequestVote(site, request);
@@ -211,7 +289,6 @@ final class Inbox<R> {
 
   private void receiveAsLeader(Leader leader, int site, Message.ToLeader message) {
     switch (message) {
-      case Message.Accepted accepted -> leader.onAccepted(site, accepted);
       case Message.Rejected rejected -> leader.feed(site).onRejected(rejected);
       case Message.CheckHistory(Position committed) -> {
         boolean lacksIt = hardState.log.lacks(committed);
@@ -222,16 +299,6 @@ final class Inbox<R> {
       }
       case Message.Missing _ -> leader.attendance.onMissedByFollower(peers.third(site));
       case Message.ChunkTaken taken -> leader.feed(site).onChunkTaken(taken);
-      case Message.Forward forward -> {
-        long id = forward.entry().proposalId();
-        SeenForwards seen = leader.feed(site).forwards;
-        if (seen.add(id) && !leader.order(forward.entry(), forward.bornNanos())) {
-          seen.onDeclined(id);
-        }
-        if (seen.wasDeclined(id)) { // Also for a repeat: the first refusal may have been lost.
-          peers.send(site, new Message.Declined(id, env.nowNanos()));
-        }
-      }
       case Message.Carried(long afterIndex, long bornNanos, Entry entry) -> {
         if (leader.canAdopt(entry.proposalId(), bornNanos, afterIndex)
             && leader.feed(site).forwards.add(entry.proposalId())) {

@@ -92,19 +92,41 @@ final class Leader implements Standing {
 
   /** A hung disk goes on answering, long after its suspension. */
   private long awaitedIndex(Progress feed) {
-    boolean excused = feed.site == hardState.excusedSite() && env.isDisabled(feed.site);
-    return feed.isInTouch() && !excused ? feed.matchIndex() : Long.MAX_VALUE;
+    boolean awaited =
+        feed.isInTouch() && !(feed.site == hardState.excusedSite() && env.isDisabled(feed.site));
+    return awaited ? feed.matchIndex() : Long.MAX_VALUE;
   }
 
   long lagEntries() {
     return hardState.commitIndex() - Math.min(first.matchIndex(), second.matchIndex());
   }
 
-  void onAccepted(int site, Message.Accepted accepted) {
+  void onAccepted(int site, Accepted accepted) {
     feed(site).onAccepted(accepted);
     // Raft section 5.4.2: only an entry of this term is committed by counting.
-    if (accepted.matchIndex() >= openingIndex) {
-      hardState.commit(accepted.matchIndex());
+    if (accepted.matchIndex >= openingIndex) {
+      hardState.commit(accepted.matchIndex);
+    }
+  }
+
+  void onForward(int site, Forward forward) {
+    long id = forward.entry.proposalId();
+    SeenForwards seen = feed(site).forwards;
+    if (seen.add(id) && !order(forward.entry, forward.bornNanos)) {
+      seen.onDeclined(id);
+    }
+    if (seen.wasDeclined(id)) { // Also for a repeat: the first refusal may have been lost.
+      peers.send(site, new Message.Declined(id, env.nowNanos()));
+    }
+  }
+
+  /** A follower that is away is left out, since the other would have to relay its probes. */
+  void ask(Probe probe) {
+    if (first.makesMajority() || !second.makesMajority()) {
+      peers.send(first.site, probe);
+    }
+    if (second.makesMajority() || !first.makesMajority()) {
+      peers.send(second.site, probe);
     }
   }
 

@@ -27,7 +27,12 @@ sealed interface LogRecord extends Encodable {
 
     @Override
     public void encode(Encoder out) {
-      out.putByte(8).putVarLong(index).put(entry);
+      entry.encode(begin(out, index));
+    }
+
+    /** Writes all but the entry. */
+    static Encoder begin(Encoder out, long index) {
+      return out.putByte(8).putVarLong(index);
     }
   }
 
@@ -36,6 +41,10 @@ sealed interface LogRecord extends Encodable {
 
     @Override
     public void encode(Encoder out) {
+      write(out, index, unanimousIndex);
+    }
+
+    static void write(Encoder out, long index, long unanimousIndex) {
       out.putByte(10).putVarLong(index).putVarLong(index - unanimousIndex);
     }
   }

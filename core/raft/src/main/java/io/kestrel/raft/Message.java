@@ -14,67 +14,9 @@ public sealed interface Message extends Encodable {
   /** A message that only the owner acts on. */
   sealed interface ToLeader extends Message {}
 
-  /**
-   * Entries that the owner already has on disk, or a heartbeat.
-   *
-   * @param round rises whenever the owner goes back, so that it can ignore older rejections
-   * @param trimIndex no follower needs the entries up to here
-   * @param everywhereIndex every site in touch with the owner has the entries up to here
-   * @param unanimousIndex all three sites have applied the entries up to here
-   */
-  record AppendEntries(
-      int round,
-      Position previous,
-      Entries entries,
-      long commitIndex,
-      long trimIndex,
-      long everywhereIndex,
-      long unanimousIndex,
-      long ownerNanos)
-      implements Message {
-
-    @Override
-    public void encode(Encoder out) {
-      long lastIndex = previous.index() + entries.count();
-      out.putByte(1).putVarLong(round).putVarLong(previous.index()).put(entries);
-      out.putVarLong(previous.term() ^ entries.firstTerm());
-      // Distances, which are short unless the follower lags.
-      out.putVarLong(lastIndex - commitIndex)
-          .putVarLong(commitIndex - trimIndex)
-          .putVarLong(commitIndex - everywhereIndex)
-          .putVarLong(commitIndex - unanimousIndex)
-          .putLong(ownerNanos);
-    }
-
-    private static AppendEntries decode(Decoder in) {
-      int round = (int) in.getVarLong();
-      long previousIndex = in.getVarLong();
-      Entries entries = Entries.decode(in);
-      var previous = new Position(in.getVarLong() ^ entries.firstTerm(), previousIndex);
-      long commitIndex = previous.index() + entries.count() - in.getVarLong();
-      return new AppendEntries(
-          round,
-          previous,
-          entries,
-          commitIndex,
-          commitIndex - in.getVarLong(),
-          commitIndex - in.getVarLong(),
-          commitIndex - in.getVarLong(),
-          in.getLong());
-    }
-  }
-
-  /**
-   * The follower has the owner's log on disk up to this index, and has applied all but the last
-   * few.
-   */
-  record Accepted(long matchIndex, long unapplied, Fitness fitness) implements ToLeader {
-
-    @Override
-    public void encode(Encoder out) {
-      out.putByte(2).putVarLong(matchIndex).putVarLong(unapplied).putEnum(fitness);
-    }
-  }
+  /** All that a busy cluster sends while nothing fails. See {@link UsualMessages}. */
+  sealed interface Usual extends Message
+      permits AppendEntries, Accepted, Forward, Probe, Confirmed {}
 
   /** The follower's log does not join on. It matches up to its commit index. */
   record Rejected(int round, long commitIndex) implements ToLeader {
@@ -85,42 +27,12 @@ public sealed interface Message extends Encodable {
     }
   }
 
-  /**
-   * A proposal for the owner of this term alone.
-   *
-   * @param bornNanos on the owner's clock
-   */
-  record Forward(long bornNanos, Entry entry) implements ToLeader {
-    @Override
-    public void encode(Encoder out) {
-      entry.encode(out.putByte(4).putLong(bornNanos));
-    }
-  }
-
   /** The owner did not append this forward, and never will. Its clock may show why. */
   record Declined(long proposalId, long ownerNanos) implements Message {
 
     @Override
     public void encode(Encoder out) {
       out.putByte(5).putLong(proposalId).putLong(ownerNanos);
-    }
-  }
-
-  /** Asks whether the term still stands. */
-  record Probe(long id) implements Message {
-
-    @Override
-    public void encode(Encoder out) {
-      out.putByte(6).putLong(id);
-    }
-  }
-
-  /** It does. An owner also says how far the asker must apply. */
-  record Confirmed(long id, long readIndex) implements Message {
-
-    @Override
-    public void encode(Encoder out) {
-      out.putByte(7).putLong(id).putLong(readIndex);
     }
   }
 
@@ -353,15 +265,14 @@ public sealed interface Message extends Encodable {
   }
 
   static Message decode(Decoder in) {
-    int tag = in.getByte();
+    return new UsualMessages().read(in);
+  }
+
+  /** Reads what follows the tag of a message that is not {@link Usual}. */
+  static Message decodeRare(int tag, Decoder in) {
     return switch (tag) {
-      case 1 -> AppendEntries.decode(in);
-      case 2 -> new Accepted(in.getVarLong(), in.getVarLong(), Fitness.decode(in));
       case 3 -> new Rejected(in.getInt(), in.getLong());
-      case 4 -> new Forward(in.getLong(), Entry.decode(in));
       case 5 -> new Declined(in.getLong(), in.getLong());
-      case 6 -> new Probe(in.getLong());
-      case 7 -> new Confirmed(in.getLong(), in.getLong());
       case 8 -> new RequestVote(in.getBoolean(), Position.decode(in));
       case 9 -> new Vote(in.getBoolean(), Position.decode(in));
       case 10 -> Chunk.decode(in);

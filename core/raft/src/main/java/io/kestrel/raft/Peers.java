@@ -16,10 +16,17 @@ final class Peers {
 
   final int self;
   final List<Integer> sites;
-  private final int partition;
+  final int partition;
+  final UsualMessages usual;
   private final Environment env;
   private final HardState hardState;
   private final List<Runnable> held = new ArrayList<>();
+  private boolean holding;
+
+  // For the two sites in turn, as of this edition of the hard state.
+  private Heading toFirst;
+  private Heading toSecond;
+  private int edition;
 
   Peers(int partition, int self, Environment env, HardState hardState) {
     this.partition = partition;
@@ -27,6 +34,10 @@ final class Peers {
     this.env = env;
     this.hardState = hardState;
     sites = List.of((self + 1) % SITES, (self + 2) % SITES);
+    usual = env.workspace().outgoing;
+    toFirst = newHeading(sites.get(0));
+    toSecond = newHeading(sites.get(1));
+    edition = hardState.edition();
   }
 
   /** A site's place in the line to own this partition. Any one site's loss is shared evenly. */
@@ -48,12 +59,10 @@ final class Peers {
   }
 
   void send(int site, Message message) {
-    Envelope envelope = address(site, message);
     if (hardState.isBallotDurable()) {
-      env.send(envelope);
+      env.send(headingTo(site), message);
     } else {
-      Envelope copy = Envelope.decode(new Decoder(Encoder.bytesOf(envelope)));
-      hold(() -> env.send(copy));
+      holdCopy(headingTo(site), message);
     }
   }
 
@@ -65,35 +74,46 @@ final class Peers {
 
   /** Answers one particular process, which may not be the one that the site's messages go to. */
   void reply(int site, Message message, Consumer<Envelope> sender) {
-    Envelope envelope = address(site, message);
+    Envelope envelope = headingTo(site).around(message);
     hold(() -> sender.accept(envelope));
     release();
   }
 
   void release() {
-    if (!held.isEmpty() && hardState.isBallotDurable()) {
+    if (holding && hardState.isBallotDurable()) {
       held.forEach(Runnable::run);
-      held.clear();
+      dropHeld();
     }
   }
 
   void dropHeld() {
+    holding = false;
     held.clear();
   }
 
+  private void holdCopy(Heading heading, Message message) {
+    Message copy = Message.decode(new Decoder(Encoder.bytesOf(message)));
+    hold(() -> env.send(heading, copy));
+  }
+
   private void hold(Runnable send) {
+    holding = true;
     if (held.size() < MAX_HELD) {
       held.add(send);
     }
   }
 
-  private Envelope address(int site, Message message) {
-    return new Envelope(
-        self,
-        site,
-        hardState.generation(self),
-        hardState.generation(site),
-        hardState.term(),
-        message);
+  private Heading headingTo(int site) {
+    if (edition != hardState.edition()) {
+      edition = hardState.edition();
+      toFirst = newHeading(toFirst.to());
+      toSecond = newHeading(toSecond.to());
+    }
+    return site == (self + 1) % SITES ? toFirst : toSecond;
+  }
+
+  private Heading newHeading(int site) {
+    return new Heading(
+        self, site, hardState.generation(self), hardState.generation(site), hardState.term());
   }
 }

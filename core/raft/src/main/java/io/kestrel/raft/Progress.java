@@ -111,15 +111,15 @@ final class Progress {
         && env.nowNanos() - fitSinceNanos >= nanos;
   }
 
-  void onAccepted(Message.Accepted accepted) {
-    if (accepted.fitness() != Fitness.FIT || !fit || !isInTouch()) {
+  void onAccepted(Accepted accepted) {
+    if (accepted.fitness != Fitness.FIT || !fit || !isInTouch()) {
       fitSinceNanos = env.nowNanos();
     }
-    fit = accepted.fitness() != Fitness.UNFIT;
+    fit = accepted.fitness != Fitness.UNFIT;
 
     heardNanos = env.nowNanos();
-    matchIndex = Math.max(matchIndex, accepted.matchIndex());
-    appliedIndex = Math.max(appliedIndex, accepted.matchIndex() - accepted.unapplied());
+    matchIndex = Math.max(matchIndex, accepted.matchIndex);
+    appliedIndex = Math.max(appliedIndex, accepted.matchIndex - accepted.unapplied);
     neededIndex = Math.max(neededIndex, matchIndex);
     sentIndex = Math.max(sentIndex, matchIndex);
     if (needsState
@@ -158,9 +158,9 @@ final class Progress {
     long readyIndex = peers.counts(site) ? hardState.durableIndex() : hardState.commitIndex();
     long limit = Math.min(readyIndex, Math.max(matchIndex, startIndex) + pace.windowEntries());
     while (sentIndex < limit && env.canStreamTo(site)) {
-      Entries run = hardState.log.run(sentIndex, limit);
-      append(sentIndex, run);
-      sentIndex += run.count();
+      int count = hardState.log.run(sentIndex, limit, peers.usual.append.entries).count();
+      append(sentIndex);
+      sentIndex += count;
     }
   }
 
@@ -189,7 +189,8 @@ final class Progress {
       env.transfers().begin(site, transfer, env.nowNanos());
     }
     if (env.nowNanos() - sentNanos >= pace.heartbeatNanos()) {
-      append(needsState ? hardState.durableIndex() : sentIndex, Entries.NONE);
+      peers.usual.append.entries.clear();
+      append(needsState ? hardState.durableIndex() : sentIndex);
     }
   }
 
@@ -217,18 +218,18 @@ final class Progress {
     needsState = false;
   }
 
-  private void append(long previousIndex, Entries entries) {
+  /** Sends the entries that the message has been given. */
+  private void append(long previousIndex) {
     sentNanos = env.nowNanos();
-    peers.send(
-        site,
-        new Message.AppendEntries(
-            round,
-            hardState.log.positionAt(previousIndex),
-            entries,
-            hardState.commitIndex(),
-            hardState.log.baseIndex(),
-            leader.everywhereIndex(),
-            unanimousIndex(),
-            sentNanos));
+    AppendEntries append = peers.usual.append;
+    append.round = round;
+    append.previousTerm = hardState.log.termAt(previousIndex);
+    append.previousIndex = previousIndex;
+    append.commitIndex = hardState.commitIndex();
+    append.trimIndex = hardState.log.baseIndex();
+    append.everywhereIndex = leader.everywhereIndex();
+    append.unanimousIndex = unanimousIndex();
+    append.ownerNanos = sentNanos;
+    peers.send(site, append);
   }
 }

@@ -26,7 +26,7 @@ final class Proposals<R> {
   Proposals(Environment env, Pace pace) {
     this.env = env;
     this.pace = pace;
-    tickets = env.tickets();
+    tickets = env.workspace().tickets;
     sent = new TicketQueue(tickets);
     unsent = new TicketQueue(tickets);
     firstId = env.random().nextLong(1, Long.MAX_VALUE / 2);
@@ -77,7 +77,12 @@ final class Proposals<R> {
     }
   }
 
-  private boolean isOurs(long id) {
+  /** So many of ours are about to be applied. */
+  void expect(int entries) {
+    tickets.expect(sent.first(), entries);
+  }
+
+  boolean isOurs(long id) {
     return id >= firstId && id < firstId + count;
   }
 

@@ -10,6 +10,7 @@ final class Queries {
   private final Environment env;
   private final Pace pace;
   private final Tickets tickets;
+  private final Probe probe;
 
   /** Oldest first: those that are confirmed, those that are probed, the rest. */
   private final TicketQueue reads;
@@ -22,10 +23,16 @@ final class Queries {
 
   private long probeNanos;
 
+  // The answers that the reads have yet to be shown, as one: a higher read index is as safe.
+  private int answers;
+  private long answeredId;
+  private long answeredIndex;
+
   Queries(Environment env, Pace pace) {
     this.env = env;
     this.pace = pace;
-    tickets = env.tickets();
+    tickets = env.workspace().tickets;
+    probe = env.workspace().outgoing.probe;
     reads = new TicketQueue(tickets);
     probeId = env.random().nextLong(1, Long.MAX_VALUE / 2);
   }
@@ -56,7 +63,7 @@ final class Queries {
   }
 
   /** A probe for all reads so far. They must apply at least up to {@code readIndex}. */
-  Message.Probe probe(long readIndex) {
+  Probe probe(long readIndex) {
     probeId++;
     probeNanos = env.nowNanos();
     for (; firstUnprobed != NONE; firstUnprobed = tickets.next(firstUnprobed)) {
@@ -64,31 +71,53 @@ final class Queries {
       read.setProbeId(probeId);
       read.setReadIndex(readIndex);
     }
-    return new Message.Probe(probeId);
+    return probe.set(probeId);
   }
 
-  void onConfirmed(Message.Confirmed answer) {
-    while (answer.id() <= probeId && firstUnconfirmed != firstUnprobed) {
-      Ticket read = held(firstUnconfirmed);
-      if (read.probeId() > answer.id()) {
-        return;
-      }
-      read.setReadIndex(Math.max(read.readIndex(), answer.readIndex()));
-      firstUnconfirmed = tickets.next(firstUnconfirmed);
+  void onConfirmed(Confirmed answer) {
+    if (answer.id <= probeId && firstUnconfirmed != firstUnprobed) {
+      answeredId = Math.max(answeredId, answer.id);
+      answeredIndex = Math.max(answeredIndex, answer.readIndex);
+      answers++;
     }
   }
 
   boolean hasConfirmed() {
-    return reads.first() != firstUnconfirmed;
+    return answers > 0 || reads.first() != firstUnconfirmed;
+  }
+
+  /** An answer confirms about one read, and the next is looked at. */
+  void expectAnswered() {
+    tickets.expect(firstUnconfirmed, answers == 0 ? 0 : answers + 1);
+  }
+
+  private void showAnswers() {
+    while (answers > 0 && firstUnconfirmed != firstUnprobed) {
+      Ticket read = held(firstUnconfirmed);
+      if (read.probeId() > answeredId) {
+        break;
+      }
+      read.setReadIndex(Math.max(read.readIndex(), answeredIndex));
+      firstUnconfirmed = tickets.next(firstUnconfirmed);
+    }
+    forgetAnswers();
+  }
+
+  private void forgetAnswers() {
+    answers = 0;
+    answeredId = 0;
+    answeredIndex = 0;
   }
 
   void expectConfirmed(long settledIndex) {
+    showAnswers();
     for (int read = reads.first(); isReady(read, settledIndex); read = tickets.next(read)) {
       listener(read).expect(tickets.view(read, tickets.shown));
     }
   }
 
   void onApplied(long appliedIndex) {
+    showAnswers();
     while (isReady(reads.first(), appliedIndex)) {
       finish(take(), true, tickets.shown);
     }
@@ -96,6 +125,7 @@ final class Queries {
 
   /** The owner has changed: every read starts again. */
   void restart() {
+    forgetAnswers();
     firstUnconfirmed = reads.first();
     firstUnprobed = reads.first();
   }

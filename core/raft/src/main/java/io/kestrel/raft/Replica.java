@@ -5,7 +5,6 @@ import io.kestrel.codec.Encoder;
 import io.kestrel.codec.Endpoint;
 import io.kestrel.codec.MalformedException;
 import java.util.List;
-import java.util.function.Consumer;
 
 /**
  * One site's member of a partition's Raft group. It is replayed from disk, started, and then either
@@ -39,7 +38,7 @@ public final class Replica<R> {
   public Replica(int partition, int site, Pace pace, Environment env, StateMachine<R> machine) {
     this.env = env;
     this.pace = pace;
-    tickets = env.tickets();
+    tickets = env.workspace().tickets;
     hardState = new HardState(env);
     peers = new Peers(partition, site, env, hardState);
     proposals = new Proposals<>(env, pace);
@@ -234,9 +233,8 @@ public final class Replica<R> {
     queries.failAll();
   }
 
-  /** Handles a peer's message. {@code sender} reaches the very process that sent it. */
-  public void receive(Envelope envelope, Consumer<Envelope> sender) {
-    if (inbox.receive(envelope, sender)) {
+  public void receive(Heading heading, Message message, Origin origin) {
+    if (inbox.receive(heading, message, origin)) {
       advance();
     }
   }
@@ -259,6 +257,12 @@ public final class Replica<R> {
     }
   }
 
+  /** Brings the entries that {@link #expect} reads into the cache, beside other replicas'. */
+  public void fetch() {
+    applier.fetchCommitted();
+    queries.expectAnswered();
+  }
+
   /** Tells the machine of the commands that {@link #apply} will bring. */
   public void expect() {
     applier.expectCommitted();
@@ -276,6 +280,7 @@ public final class Replica<R> {
 
   /** Runs the timers. Call it a few times in each heartbeat interval. */
   public void tick() {
+    inbox.tellTimers();
     silence.tick();
     if (recovery.givesUpASource()) {
       standings.leave();
@@ -331,10 +336,12 @@ public final class Replica<R> {
    * site's lost disk. It lapses {@link Pace#expiryNanos} after it was given.
    */
   public void waive(int site, long orderId, long bornNanos) {
+    inbox.tellTimers();
     waiver.order(site, orderId, bornNanos);
   }
 
   public void close() {
+    inbox.tellTimers();
     standings.leave();
     snapshotReceiver.close();
     failAll();
@@ -533,7 +540,7 @@ public final class Replica<R> {
 
   /** Hands waiting proposals and queries to the owner, if there is one. */
   private void dispatch() {
-    if (owner() == NO_OWNER) {
+    if ((!proposals.hasUnsent() && !queries.needsProbe()) || owner() == NO_OWNER) {
       return;
     }
     long term = hardState.term();
@@ -550,7 +557,7 @@ public final class Replica<R> {
       if (standings.current() instanceof Follower follower) {
         peers.send(follower.ownerSite, queries.probe(0));
       } else if (standings.current() instanceof Leader leader) {
-        peers.sendToBoth(queries.probe(leader.readIndex()));
+        leader.ask(queries.probe(leader.readIndex()));
       }
     }
   }

@@ -46,14 +46,14 @@ final class Silence {
     if (message instanceof Message.Ask) {
       heardNanos[site] = env.nowNanos();
     } else {
-      onHeard(site);
+      onHeard(site, env.nowNanos());
     }
   }
 
-  private void onHeard(int site) {
-    heardNanos[site] = env.nowNanos();
-    if (!env.isDisabled(site) && env.nowNanos() - departingNanos[site] > pace.electionNanos() / 2) {
-      ableNanos[site] = env.nowNanos();
+  void onHeard(int site, long nanos) {
+    heardNanos[site] = nanos;
+    if (!env.isDisabled(site) && nanos - departingNanos[site] > pace.electionNanos() / 2) {
+      ableNanos[site] = nanos;
     }
   }
 
@@ -61,7 +61,7 @@ final class Silence {
   void tick() {
     for (int site : peers.sites) {
       if (env.reaches(site)) {
-        onHeard(site);
+        onHeard(site, env.nowNanos());
       }
     }
     long nanos = Math.min(env.nowNanos() - tickNanos, pace.electionNanos());

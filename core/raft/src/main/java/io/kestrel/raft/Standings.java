@@ -51,21 +51,20 @@ final class Standings<R> {
 
   /** The owner's site, or nobody if none has been heard lately. */
   int owner() {
-    return switch (current) {
-      case Leader _ -> peers.self;
-      case Follower follower ->
-          follower.ownerClock.heardWithin(pace.electionNanos(), env.nowNanos())
-              ? follower.ownerSite
-              : HardState.NOBODY;
-      case Standing.Orphan _, Standing.Looking _ -> HardState.NOBODY;
-    };
+    if (current instanceof Follower follower) {
+      return follower.ownerClock.heardWithin(pace.electionNanos(), env.nowNanos())
+          ? follower.ownerSite
+          : HardState.NOBODY;
+    }
+    return current instanceof Leader ? peers.self : HardState.NOBODY;
   }
 
-  Follower follow(int site) {
-    election.postpone(site);
+  /** The owner of this term has been heard, at this time. */
+  Follower follow(int site, long nanos) {
+    election.postpone(site, nanos);
     if (current instanceof Follower follower) {
       check(follower.ownerSite == site, "one owner in a term");
-      follower.takeover.onOwnerHeard();
+      follower.takeover.onOwnerHeard(nanos);
       return follower;
     }
     check(!(current instanceof Leader), "one owner in a term");

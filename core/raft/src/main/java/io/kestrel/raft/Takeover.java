@@ -42,9 +42,9 @@ final class Takeover {
     otherSite = peers.third(ownerSite);
   }
 
-  void onOwnerHeard() {
+  void onOwnerHeard(long nanos) {
     heardAnyway = true;
-    heardNanos = env.nowNanos();
+    heardNanos = nanos;
   }
 
   void onResigned() {

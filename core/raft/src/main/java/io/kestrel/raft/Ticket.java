@@ -82,6 +82,11 @@ public final class Ticket {
     return number;
   }
 
+  /** Reads from the first three cache lines, which hold a usual ticket. */
+  static int touch(byte[] page, int offset) {
+    return page[offset] + page[offset + 64] + page[offset + 128];
+  }
+
   static int next(byte[] page, int offset) {
     return getInt(page, offset + NEXT);
   }

@@ -10,19 +10,20 @@ import org.jspecify.annotations.Nullable;
  * They end in about the order in which they began, so they are read as a stream. A ticket's number
  * is its page and its offset.
  */
-public final class Tickets {
+final class Tickets {
   static final int NONE = -1;
 
-  private static final int PAGE_SHIFT = 14;
+  private static final int PAGE_SHIFT = 13;
   private static final int PAGE_BYTES = 1 << PAGE_SHIFT;
 
   /** A page's last ticket begins before its end, and makes it grow only if this is too little. */
-  private static final int SPILL_BYTES = 2 << 10;
+  private static final int SPILL_BYTES = 1 << 10;
 
   /** Tickets are at least 64 bytes apart, which gives each a place for its listener. */
   private static final int LEAST_SHIFT = 6;
 
-  private static final int MOST_SPARES = 64;
+  private static final int MOST_EXPECTED = 64;
+  private static final int MOST_SPARES = 128;
   private static final byte[] DROPPED = {};
 
   /** For listeners. The code that calls them is never entered from one. */
@@ -37,12 +38,24 @@ public final class Tickets {
   private int[] spares = {};
   private int spareCount;
 
+  /** The spare pages that still have their arrays. */
+  private int keptCount;
+
   private int openPage;
   private Encoder open;
   private int draftAt;
   private int noteAt;
 
-  public Tickets() {
+  // The next ticket of each queue that is to be fetched, and how many from there on.
+  private final int[] expected = new int[MOST_EXPECTED];
+  private final int[] expectedCounts = new int[MOST_EXPECTED];
+  private int expectedQueues;
+
+  /** Keeps the compiler from dropping loads whose values nobody needs. */
+  @SuppressWarnings("UnusedVariable")
+  private long fetched;
+
+  Tickets() {
     open = takePage();
   }
 
@@ -83,6 +96,36 @@ public final class Tickets {
     return reused.moveTo(number, pages[number >>> PAGE_SHIFT], offsetOf(number));
   }
 
+  /** This ticket and so many that follow it in its queue are about to end. */
+  void expect(int number, int count) {
+    if (number != NONE && count > 0 && expectedQueues < MOST_EXPECTED) {
+      expected[expectedQueues] = number;
+      expectedCounts[expectedQueues++] = count;
+    }
+  }
+
+  /**
+   * Brings those into the processor's cache. They were last used a round trip ago, and misses
+   * overlap only in a short loop, so it takes one of each queue at a time.
+   */
+  void fetch() {
+    long sum = 0;
+    while (expectedQueues > 0) {
+      for (int i = 0; i < expectedQueues; i++) {
+        sum += Ticket.touch(pages[expected[i] >>> PAGE_SHIFT], offsetOf(expected[i]));
+        sum += listener(expected[i]).getClass() == Object.class ? 1 : 0;
+      }
+      int left = 0;
+      for (int i = 0; i < expectedQueues; i++) {
+        expected[left] = next(expected[i]);
+        expectedCounts[left] = expectedCounts[i] - 1;
+        left += expected[left] != NONE && expectedCounts[left] > 0 ? 1 : 0;
+      }
+      expectedQueues = left;
+    }
+    fetched = sum;
+  }
+
   Object listener(int number) {
     return Objects.requireNonNull(listeners[number >>> LEAST_SHIFT]);
   }
@@ -108,8 +151,10 @@ public final class Tickets {
 
   private void leave(int page) {
     if (--ticketCounts[page] == 0) {
-      if (spareCount >= MOST_SPARES || pages[page].length > PAGE_BYTES + SPILL_BYTES) {
+      if (keptCount == MOST_SPARES || pages[page].length > PAGE_BYTES + SPILL_BYTES) {
         pages[page] = DROPPED;
+      } else {
+        keptCount++;
       }
       spares[spareCount++] = page;
     }
@@ -123,6 +168,8 @@ public final class Tickets {
     ticketCounts[openPage] = 1; // Being open counts as a ticket.
     if (pages[openPage].length == 0) {
       pages[openPage] = new byte[PAGE_BYTES + SPILL_BYTES];
+    } else {
+      keptCount--;
     }
     return new Encoder(pages[openPage]);
   }

@@ -22,7 +22,7 @@ class EntryLogTest {
     for (int round = 0; round < 200; round++) {
       for (int left = random.nextInt(300); left > 0; left--) {
         log.put(log.lastIndex() + 1, entry);
-        arrays.add(log.run(log.lastIndex() - 1, log.lastIndex()).bytes());
+        arrays.add(log.run(log.lastIndex() - 1, log.lastIndex(), new Entries()).bytes());
       }
       log.trimTo(log.lastIndex());
     }
@@ -59,7 +59,8 @@ class EntryLogTest {
       if (!model.isEmpty()) {
         long index = random.nextLong(model.firstKey(), model.lastKey() + 1);
         assertThat(Encoder.bytesOf(log.get(index))).isEqualTo(Encoder.bytesOf(model.get(index)));
-        Entries run = log.run(index - 1, random.nextLong(index, model.lastKey() + 1));
+        Entries run =
+            log.run(index - 1, random.nextLong(index, model.lastKey() + 1), new Entries());
         var expected = new Encoder().putByte(run.count());
         model.subMap(index, index + run.count()).values().forEach(expected::put);
         assertThat(run.count()).isPositive();

@@ -297,8 +297,8 @@ class SuspensionTest {
     Predicate<Envelope> canvassOfA =
         envelope -> envelope.from() == A && envelope.message() instanceof Message.RequestVote;
     trio.lost =
-        canvassOfA.or(envelope ->
-            envelope.from() == C && envelope.message() instanceof Message.AppendEntries);
+        canvassOfA.or(
+            envelope -> envelope.from() == C && envelope.message() instanceof AppendEntries);
     trio.run(3000 * MS);
     trio.waive(B, A, C);
     trio.run(4000 * MS);
@@ -369,10 +369,10 @@ class SuspensionTest {
   }
 
   private static boolean carries(Envelope envelope, Entry kind) {
-    if (!(envelope.message() instanceof Message.AppendEntries append)) {
+    if (!(envelope.message() instanceof AppendEntries append)) {
       return false;
     }
-    Entries entries = append.entries();
+    Entries entries = append.entries;
     var in = new Decoder(entries.bytes(), entries.start(), entries.end() - entries.start());
     return Stream.generate(() -> Entry.decode(in))
         .limit(entries.count())

@@ -4,7 +4,6 @@ import static io.kestrel.codec.Endpoint.SITES;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.codec.Decoder;
-import io.kestrel.codec.Encodable;
 import io.kestrel.codec.Encoder;
 import io.kestrel.codec.Endpoint;
 import io.kestrel.codec.Level;
@@ -200,7 +199,9 @@ final class Trio {
 
     private final List<byte[]> open = new ArrayList<>();
     private final Transfers transfers = new Transfers(pace);
-    private final Tickets tickets = new Tickets();
+    private final Workspace workspace = new Workspace();
+    private final Encoder record = new Encoder();
+    private final UsualMessages incoming = new UsualMessages();
     private boolean saving;
     private boolean wanted;
     private boolean flushing;
@@ -318,8 +319,14 @@ final class Trio {
     }
 
     @Override
-    public void write(Encodable record) {
-      open.add(Encoder.bytesOf(record));
+    public Encoder beginWrite() {
+      record.clear();
+      return record;
+    }
+
+    @Override
+    public void endWrite() {
+      open.add(record.toBytes());
       requestFlush();
     }
 
@@ -330,8 +337,9 @@ final class Trio {
     }
 
     @Override
-    public void send(Envelope envelope) {
-      byte[] bytes = Encoder.bytesOf(envelope);
+    public void send(Heading heading, Message message) {
+      Envelope envelope = heading.around(message);
+      byte[] bytes = Encoder.bytesOf(message);
       if (!cutOff[envelope.from()]
           && !cutOff[envelope.to()]
           && !lost.test(envelope)
@@ -341,7 +349,10 @@ final class Trio {
             () -> {
               Site target = sites[envelope.to()];
               if (!target.stoppedAsWaived) {
-                target.replica.receive(Envelope.decode(new Decoder(bytes)), target::send);
+                target.replica.receive(
+                    heading,
+                    target.incoming.read(new Decoder(bytes)),
+                    (_, answer) -> target.send(answer.heading(), answer.message()));
               }
             });
       }
@@ -499,8 +510,8 @@ final class Trio {
     public void onStaleSource(int source) {}
 
     @Override
-    public Tickets tickets() {
-      return tickets;
+    public Workspace workspace() {
+      return workspace;
     }
 
     @Override

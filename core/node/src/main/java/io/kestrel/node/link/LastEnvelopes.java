@@ -4,84 +4,62 @@ import io.kestrel.codec.Decoder;
 import io.kestrel.codec.Encoder;
 import io.kestrel.codec.MalformedException;
 import io.kestrel.raft.Envelope;
+import io.kestrel.raft.Heading;
 import io.kestrel.raft.Message;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Each partition's last envelope in one direction of a link. Sites, generations and term hardly
- * ever change, and would be most of a short message, so they are sent only when they do.
+ * Each partition's last heading in one direction of a link. Sites, generations and term hardly ever
+ * change, and would be most of a short message, so they are sent only when they do.
  */
 final class LastEnvelopes {
   /** In place of a {@link ToShard.Replication}'s tag: a partition and a message follow. */
-  private static final int SAME_ENVELOPE = 0;
+  static final int SAME_HEADING = 0;
 
-  private static final int SITES = 0;
-  private static final int FROM_GENERATION = 1;
-  private static final int TO_GENERATION = 2;
-  private static final int TERM = 3;
-  private static final int FIELDS = 4;
-
-  /** No envelope is from site 0 to site 0, so zeros match none. */
-  private final long[] fields;
+  private final @Nullable Heading[] headings;
 
   LastEnvelopes(int partitions) {
-    fields = new long[partitions * FIELDS];
+    headings = new Heading[partitions];
   }
 
-  void write(int partition, Envelope envelope, Encoder out) {
-    if (keep(partition, envelope)) {
-      out.putByte(SAME_ENVELOPE).putShort(partition).put(envelope.message());
+  @SuppressWarnings("ReferenceEquality")
+  void write(int partition, Heading heading, Message message, Encoder out) {
+    Heading last = headings[partition];
+    if (heading == last || heading.equals(keep(partition, heading))) {
+      message.encode(out.putByte(SAME_HEADING).putShort(partition));
     } else {
-      out.put(new ToShard.Replication(partition, envelope));
+      out.put(new ToShard.Replication(partition, heading.around(message)));
     }
   }
 
   ToShard read(Decoder in) {
     int tag = in.getByte();
-    if (tag != SAME_ENVELOPE) {
-      ToShard message = ToShard.decode(tag, in);
-      if (message instanceof ToShard.Replication(int partition, Envelope envelope)) {
-        keep(partition, envelope);
-      }
-      return message;
+    if (tag == SAME_HEADING) {
+      int partition = in.getShort();
+      return new ToShard.Replication(partition, of(partition).around(Message.decode(in)));
     }
-    int partition = in.getShort();
-    int at = placeOf(partition);
-    int sites = (int) fields[at + SITES];
-    if (sites == 0) {
+    ToShard message = ToShard.decode(tag, in);
+    if (message instanceof ToShard.Replication(int partition, Envelope envelope)) {
+      keep(partition, envelope.heading());
+    }
+    return message;
+  }
+
+  Heading of(int partition) {
+    Heading heading = partition < headings.length ? headings[partition] : null;
+    if (heading == null) {
       throw new MalformedException("partition " + partition + " has had no envelope");
     }
-    return new ToShard.Replication(
-        partition,
-        new Envelope(
-            sites >> Byte.SIZE,
-            sites & 0xff,
-            fields[at + FROM_GENERATION],
-            fields[at + TO_GENERATION],
-            fields[at + TERM],
-            Message.decode(in)));
+    return heading;
   }
 
-  /** Returns whether the last one was the same. */
-  private boolean keep(int partition, Envelope envelope) {
-    int at = placeOf(partition);
-    return (swap(at + SITES, envelope.from() << Byte.SIZE | envelope.to())
-            | swap(at + FROM_GENERATION, envelope.fromGeneration())
-            | swap(at + TO_GENERATION, envelope.toGeneration())
-            | swap(at + TERM, envelope.term()))
-        == 0;
-  }
-
-  /** Stores a value, and returns the bits that it changed. */
-  private long swap(int at, long value) {
-    long changed = fields[at] ^ value;
-    fields[at] = value;
-    return changed;
-  }
-
-  private int placeOf(int partition) {
-    if (partition * FIELDS >= fields.length) {
+  /** Returns the one before. */
+  private @Nullable Heading keep(int partition, Heading heading) {
+    if (partition >= headings.length) {
       throw MalformedException.unknown("partition", partition);
     }
-    return partition * FIELDS;
+    Heading last = headings[partition];
+    headings[partition] = heading;
+    return last;
   }
 }

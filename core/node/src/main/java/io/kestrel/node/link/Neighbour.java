@@ -8,6 +8,9 @@ import io.kestrel.codec.MalformedException;
 import io.kestrel.codec.Release;
 import io.kestrel.protocol.Contact;
 import io.kestrel.raft.Envelope;
+import io.kestrel.raft.Heading;
+import io.kestrel.raft.Message;
+import io.kestrel.raft.Origin;
 import io.kestrel.raft.Position;
 import java.util.ArrayDeque;
 import java.util.Arrays;
@@ -20,7 +23,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Another shard at the far end of an open link, and what it has said that it hosts. */
-public final class Neighbour {
+public final class Neighbour implements Origin {
   final Link link;
   final ToShard.@Nullable Hosting[] hosted;
   final Contact contact;
@@ -59,7 +62,8 @@ public final class Neighbour {
   private static final class Outgoing implements Encodable {
     final LastEnvelopes sent;
     int partition;
-    Envelope envelope;
+    Heading heading;
+    Message message;
 
     Outgoing(int partitions) {
       sent = new LastEnvelopes(partitions);
@@ -67,12 +71,12 @@ public final class Neighbour {
 
     @Override
     public void encode(Encoder out) {
-      sent.write(partition, envelope, out);
+      sent.write(partition, heading, message, out);
     }
 
     @Override
     public String toString() {
-      return new ToShard.Replication(partition, envelope).toString();
+      return new ToShard.Replication(partition, heading.around(message)).toString();
     }
   }
 
@@ -107,15 +111,21 @@ public final class Neighbour {
 
   public void send(ToShard message) {
     if (message instanceof ToShard.Replication(int partition, Envelope envelope)) {
-      send(partition, envelope);
+      answer(partition, envelope);
     } else {
       link.send(message);
     }
   }
 
-  void send(int partition, Envelope envelope) {
+  @Override
+  public void answer(int partition, Envelope envelope) {
+    send(partition, envelope.heading(), envelope.message());
+  }
+
+  void send(int partition, Heading heading, Message message) {
     outgoing.partition = partition;
-    outgoing.envelope = envelope;
+    outgoing.heading = heading;
+    outgoing.message = message;
     link.send(outgoing);
   }
 

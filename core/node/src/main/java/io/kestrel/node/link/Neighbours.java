@@ -11,8 +11,10 @@ import io.kestrel.node.context.Stat;
 import io.kestrel.protocol.Readiness;
 import io.kestrel.protocol.Timings;
 import io.kestrel.raft.Envelope;
+import io.kestrel.raft.Heading;
 import io.kestrel.raft.Hearing;
 import io.kestrel.raft.Message;
+import io.kestrel.raft.UsualMessages;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
@@ -44,6 +46,7 @@ public final class Neighbours {
   public final long[] echoes = new long[SITES];
 
   private final Context context;
+  private final UsualMessages incoming = new UsualMessages();
   private final int partitions;
   private final Map<Link, Neighbour> neighbours = new LinkedHashMap<>();
   private final Map<Endpoint, Neighbour> byEndpoint = new HashMap<>();
@@ -54,6 +57,9 @@ public final class Neighbours {
   private final @Nullable Neighbour[] hosts;
 
   private final long[] leastRoundTripNanos = new long[SITES];
+
+  /** The last that {@link #at} has found, since messages come in batches. */
+  private @Nullable Neighbour recent;
 
   /** In listening time. */
   private long calmNanos;
@@ -85,6 +91,7 @@ public final class Neighbours {
   }
 
   public void onClose(Link link) {
+    recent = null;
     if (parted.remove(link) != null) {
       return;
     }
@@ -124,17 +131,34 @@ public final class Neighbours {
         .forEach(one -> one.send(message));
   }
 
+  @SuppressWarnings("ReferenceEquality")
   public Neighbour at(Link link) {
-    Neighbour neighbour = neighbours.get(link);
-    return neighbour != null ? neighbour : Objects.requireNonNull(parted.get(link));
+    if (recent == null || recent.link != link) {
+      Neighbour neighbour = neighbours.get(link);
+      recent = neighbour != null ? neighbour : Objects.requireNonNull(parted.get(link));
+    }
+    return recent;
+  }
+
+  /**
+   * Takes a replica's message whose heading is that of the last, as nearly all are. Returns false,
+   * having read nothing, for any other.
+   */
+  public boolean readRepeated(Neighbour from, Decoder in, Replicas replicas) {
+    if (from.parted || !in.takeIf(LastEnvelopes.SAME_HEADING)) {
+      return false;
+    }
+    count(from, 1 + in.remaining());
+    from.contact.onMessage();
+    int partition = in.getShort();
+    replicas.receive(from, partition, from.received.of(partition), incoming.read(in));
+    return true;
   }
 
   /** Reads a message, and acts on it if it is about the links themselves. */
   public ToShard read(Neighbour from, Decoder in) {
     int site = from.endpoint().site();
-    if (site != context.site()) {
-      context.count(Stat.BYTES_FROM_SITES, Integer.BYTES + in.remaining());
-    }
+    count(from, in.remaining());
     ToShard message = from.received.read(in);
     if (from.parted && !(message instanceof ToShard.OfSickness)) {
       return PARTED;
@@ -274,18 +298,16 @@ public final class Neighbours {
     neighbours.values().forEach(neighbour -> neighbour.send(message));
   }
 
-  public void send(int partition, Envelope envelope) {
-
+  public void send(int partition, Heading heading, Message message) {
+    int site = heading.to();
     Neighbour way =
-        envelope.message() instanceof Message.Chunk
-            ? wayForChunks(envelope.to(), partition)
-            : wayTo(envelope.to(), partition);
-    if (envelope.isAsk()) {
-      var message = new ToShard.Replication(partition, envelope);
-      targetsOf(message).forEach(target -> target.send(message));
+        message instanceof Message.Chunk ? wayForChunks(site, partition) : wayTo(site, partition);
+    if (message instanceof Message.Ask) {
+      var ask = new ToShard.Replication(partition, heading.around(message));
+      targetsOf(ask).forEach(target -> target.send(ask));
     }
-    if (way != null && !(envelope.isAsk() && way.endpoint().site() == envelope.to())) {
-      way.send(partition, envelope);
+    if (way != null && !(message instanceof Message.Ask && way.endpoint().site() == site)) {
+      way.send(partition, heading, message);
     }
   }
 
@@ -510,6 +532,12 @@ public final class Neighbours {
 
   public List<Endpoint> reachable() {
     return neighbours.values().stream().filter(this::isGood).map(Neighbour::endpoint).toList();
+  }
+
+  private void count(Neighbour from, int messageBytes) {
+    if (from.endpoint().site() != context.site()) {
+      context.count(Stat.BYTES_FROM_SITES, Integer.BYTES + messageBytes);
+    }
   }
 
   /** A link that is older than level 7 gets it with its next heartbeat. */

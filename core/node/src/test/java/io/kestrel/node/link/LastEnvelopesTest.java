@@ -27,7 +27,7 @@ class LastEnvelopesTest {
               random.nextInt(2),
               random.nextInt(2),
               random.nextInt(2),
-              new Message.Probe(i));
+              new Message.Kept(i));
       int partition = random.nextInt(2);
       assertThat(receiver.read(send(partition, envelope)))
           .isEqualTo(new ToShard.Replication(partition, envelope));
@@ -45,7 +45,7 @@ class LastEnvelopesTest {
 
   private Decoder send(int partition, Envelope envelope) {
     var out = new Encoder();
-    sender.write(partition, envelope, out);
+    sender.write(partition, envelope.heading(), envelope.message(), out);
     return new Decoder(out.toBytes());
   }
 }

@@ -34,7 +34,7 @@ class NeighboursTest {
     Endpoint real = host(1, 2, 0);
     Endpoint leftover = host(1, 1, 0);
     host(2, 1, 0);
-    neighbours.send(0, ASK);
+    send(ASK);
     assertThat(asked).containsExactlyInAnyOrder(real, leftover);
   }
 
@@ -42,14 +42,14 @@ class NeighboursTest {
   void aLowerGenerationIsNotAsked() {
     Endpoint real = host(1, 2, 7);
     host(1, 1, 0);
-    neighbours.send(0, ASK);
+    send(ASK);
     assertThat(asked).containsExactly(real);
   }
 
   @Test
   void anAskGoesThroughTheThirdSiteWhenItsOwnIsOutOfReach() {
     Endpoint third = host(2, 1, 3);
-    neighbours.send(0, ASK);
+    send(ASK);
     assertThat(asked).containsExactly(third);
   }
 
@@ -101,8 +101,8 @@ class NeighboursTest {
     var chunk =
         new Message.Chunk(
             1, 0, true, new Base(new Position(1, 1), -1, List.of()), new Decoder(new byte[0]));
-    neighbours.send(0, new Envelope(0, 1, 1, 7, 1, chunk));
-    neighbours.send(0, new Envelope(0, 1, 1, 7, 1, new Message.Outdated()));
+    send(new Envelope(0, 1, 1, 7, 1, chunk));
+    send(new Envelope(0, 1, 1, 7, 1, new Message.Outdated()));
     assertThat(asked).containsExactly(direct, third);
   }
 
@@ -147,5 +147,9 @@ class NeighboursTest {
     var hosting = new ToShard.Hosting(0, generation, Readiness.RECOVERING, 0, 0, 0);
     neighbours.read(neighbours.at(link), new Decoder(Encoder.bytesOf(hosting)));
     return peer;
+  }
+
+  private void send(Envelope envelope) {
+    neighbours.send(0, envelope.heading(), envelope.message());
   }
 }
