@@ -85,9 +85,9 @@ final class Upkeep {
   private void reportInds(int subscribers) {
     lane.learnMore();
     if (partition.announced().readiness() == Readiness.SERVING && !indsChore.isTooSoon()) {
-      Command report = lane.reportInds(subscribers);
+      Command.ReportInds report = lane.reportInds(subscribers);
       if (report != null) {
-        indsChore.submit(report);
+        indsChore.submit(report, () -> lane.onFailed(report));
       }
     }
   }

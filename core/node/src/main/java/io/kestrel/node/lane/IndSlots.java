@@ -5,7 +5,6 @@ import io.kestrel.codec.Encoder;
 import io.kestrel.state.table.GivenInds;
 import io.kestrel.state.table.PeerKeys;
 import io.kestrel.store.Rows;
-import java.util.BitSet;
 import org.agrona.collections.Long2LongHashMap;
 
 /**
@@ -28,8 +27,7 @@ final class IndSlots {
   /** The host key under which a slot is kept whose MME only a lost disk knew. */
   private static final long UNKNOWN_MME = Long.MIN_VALUE;
 
-  /** The rows that have changed since their reader last cleared them here. */
-  final BitSet changed = new BitSet();
+  final Unreported unreported = new Unreported();
 
   private final Rows rows;
   private final int offset;
@@ -53,19 +51,26 @@ final class IndSlots {
   int take(int row, int half, boolean fromTop, long hostKey) {
     int id = idOf(hostKey);
     int base = baseOf(half);
-    int place = 0;
-    int entry = rows.getShort(row, base);
+    long first = rows.getLong(row, base);
+    int entry = (char) first;
     if (entry >>> SLOT_BITS != id) {
+      int last = rows.getShort(row, base + Long.BYTES);
+      int place = 0;
       int free = (1 << HALF_SLOTS) - 1;
       while (entry != 0 && entry >>> SLOT_BITS != id && place < HALF_SLOTS - 1) {
         free &= ~(1 << slotOf(entry));
-        int next = rows.getShort(row, base + ++place * Short.BYTES);
-        rows.putShort(row, base + place * Short.BYTES, entry);
-        entry = next;
+        entry = LaneRecord.Slots.entry(first, last, ++place);
       }
       entry = id << SLOT_BITS | (entry == 0 ? firstOf(free, fromTop) : slotOf(entry));
-      rows.putShort(row, base, entry);
-      onChanged(row, half);
+      // The entries before that place move back by one.
+      boolean allMove = place == HALF_SLOTS - 1;
+      long staying = allMove ? 0 : -1L << Short.SIZE << place * Short.SIZE;
+      last = allMove ? (int) (first >>> Long.SIZE - Short.SIZE) : last;
+      first = first & staying | first << Short.SIZE & ~staying | entry;
+      rows.putLong(row, base, first);
+      rows.putShort(row, base + Long.BYTES, last);
+      unreported.add(row, orders(row));
+      disk.writeBehind(row, half, first, last);
     }
     return half * HALF_SLOTS + slotOf(entry);
   }
@@ -201,6 +206,7 @@ final class IndSlots {
         rows.putShort(row, at, rows.getShort(row, at - Short.BYTES));
       }
       rows.putShort(row, at, idOf(UNKNOWN_MME) << SLOT_BITS | slot);
+      unreported.markReport(); // It may have this row without the slot.
     }
   }
 
@@ -214,20 +220,23 @@ final class IndSlots {
   }
 
   private int order(int row, int half) {
+    long first = rows.getLong(row, baseOf(half));
+    if (first == 0) {
+      return 0;
+    }
+    int last = rows.getShort(row, baseOf(half) + Long.BYTES);
     int order = 0;
-    for (int at = baseOf(half); at < baseOf(half + 1); at += Short.BYTES) {
-      int entry = rows.getShort(row, at);
-      if (entry == 0) {
-        break;
-      }
-      order = order * HALF_SLOTS + slotOf(entry) + 1;
+    for (int place = 0; place < HALF_SLOTS; place++) {
+      int entry = LaneRecord.Slots.entry(first, last, place);
+      order = entry == 0 ? order : order * HALF_SLOTS + slotOf(entry) + 1;
     }
     return order;
   }
 
   private void onChanged(int row, int half) {
-    changed.set(row);
-    disk.writeBehind(recordOf(row, half));
+    unreported.mark(row);
+    LaneRecord.Slots now = recordOf(row, half);
+    disk.writeBehind(row, half, now.first(), now.last());
   }
 
   LaneRecord.Slots recordOf(int row, int half) {

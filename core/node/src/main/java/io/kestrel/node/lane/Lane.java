@@ -182,8 +182,13 @@ public final class Lane {
   }
 
   /** The same for the next few subscribers' INDs. */
-  public @Nullable Command reportInds(int subscribers) {
+  public Command.@Nullable ReportInds reportInds(int subscribers) {
     return reports.next(subscribers);
+  }
+
+  /** The log may lack this one. Only one may be under way at a time. */
+  public void onFailed(Command.ReportInds report) {
+    reports.onFailed(report);
   }
 
   /** Takes in a little more of what earlier lanes have reported. It must have recovered. */

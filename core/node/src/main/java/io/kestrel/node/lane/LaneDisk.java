@@ -4,9 +4,11 @@ import io.kestrel.codec.Encodable;
 
 /** A lane's share of the write-ahead log. */
 public interface LaneDisk {
-  /** Writes a record behind the answers. A power cut, or a long stall, can lose it. */
-  default void writeBehind(Encodable record) {
-    keep(record);
+  /**
+   * Writes a half of a row's slots behind the answers. A power cut, or a long stall, can lose it.
+   */
+  default void writeBehind(int row, int half, long first, int last) {
+    keep(new LaneRecord.Slots(row, half, first, last));
   }
 
   /** Whether an AIR can afford to wait for a write. */

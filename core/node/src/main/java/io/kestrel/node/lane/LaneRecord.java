@@ -44,13 +44,21 @@ sealed interface LaneRecord extends Encodable {
   /** The five entries of one half of a subscriber's slot table. */
   record Slots(int row, int half, long first, int last) implements LaneRecord {
     /** Rows are little-endian. */
-    int entry(int place) {
+    static int entry(long first, int last, int place) {
       return place < Long.BYTES / Short.BYTES ? (char) (first >>> place * Short.SIZE) : last;
+    }
+
+    int entry(int place) {
+      return entry(first, last, place);
+    }
+
+    static void put(Encoder out, int row, int half, long first, int last) {
+      out.putByte(3).putInt(row).putByte(half).putLong(first).putShort(last);
     }
 
     @Override
     public void encode(Encoder out) {
-      out.putByte(3).putInt(row).putByte(half).putLong(first).putShort(last);
+      put(out, row, half, first, last);
     }
   }
 

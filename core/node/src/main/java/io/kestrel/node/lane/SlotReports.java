@@ -19,10 +19,7 @@ final class SlotReports {
   private final int site;
   private final IndSlots slots;
   private final Supplier<GivenInds> logged;
-  private final Encoder report = new Encoder();
-
-  /** A row stays here until it is seen to equal the log's. */
-  private final BitSet changed;
+  private final Unreported unreported;
 
   /** The rows below this one have all the slots that the log knows of. */
   private int learntRows;
@@ -33,7 +30,7 @@ final class SlotReports {
     this.site = site;
     this.slots = slots;
     this.logged = logged;
-    changed = slots.changed;
+    unreported = slots.unreported;
   }
 
   /** Another lane may have reported since this one last looked. */
@@ -61,28 +58,39 @@ final class SlotReports {
     for (int end = Math.min(rows, learntRows + STEP_ROWS); learntRows < end; learntRows++) {
       learn(learntRows);
       if (slots.orders(learntRows) != logged.get().get(learntRows, site)) {
-        changed.set(learntRows);
+        unreported.marked.set(learntRows);
       }
     }
   }
 
-  /** The next rows that the log lacks, in turn, or null if there are none. */
-  @Nullable Command next(int rows) {
+  /**
+   * What AIRs have changed, and the next marked rows that the log lacks. Null if there are none.
+   */
+  Command.@Nullable ReportInds next(int rows) {
     GivenInds inds = logged.get();
-    report.clear();
-    int row = changed.nextSetBit(nextRow);
-    row = row < 0 ? changed.nextSetBit(0) : row;
+    BitSet marked = unreported.marked;
+    Encoder report = unreported.report;
+    int row = marked.nextSetBit(nextRow);
+    row = row < 0 ? marked.nextSetBit(0) : row;
     for (int left = 2 * STEP_ROWS; row >= 0 && left > 0; left--) {
       learn(row);
+      marked.clear(row);
       int orders = slots.orders(row);
-      if (row >= rows || orders == inds.get(row, site)) {
-        changed.clear(row);
-      } else {
+      if (row < rows && orders != inds.get(row, site)) {
         GivenInds.encode(row, orders, report);
       }
-      row = changed.nextSetBit(row + 1);
+      row = marked.nextSetBit(row + 1);
     }
     nextRow = Math.max(row, 0);
-    return report.size() == 0 ? null : new Command.ReportInds(site, report.toBytes());
+    if (report.size() == 0) {
+      return null;
+    }
+    var command = new Command.ReportInds(site, report.toBytes());
+    report.clear();
+    return command;
+  }
+
+  void onFailed(Command.ReportInds report) {
+    unreported.onFailed(report.report());
   }
 }

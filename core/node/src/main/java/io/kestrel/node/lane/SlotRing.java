@@ -1,6 +1,7 @@
 package io.kestrel.node.lane;
 
 import io.kestrel.codec.Encodable;
+import io.kestrel.codec.Encoder;
 import io.kestrel.node.disk.GroupCommit;
 import io.kestrel.store.Spill;
 import io.kestrel.store.Store;
@@ -36,6 +37,20 @@ public final class SlotRing implements LaneDisk {
   /** Stands for the first entry while one is neither on disk nor in the witness. */
   private static final long LOST = -ENTRIES;
 
+  /** A {@link LaneRecord.Slots} that is reused, since most AIRs write one. */
+  private static final class Changed implements Encodable {
+    int row;
+    int half;
+    long first;
+    int last;
+
+    @Override
+    public void encode(Encoder out) {
+      LaneRecord.Slots.put(out, row, half, first, last);
+    }
+  }
+
+  private final Changed changed = new Changed();
   private final int partition;
   private final int restartsNote;
   private final int firstNote;
@@ -110,11 +125,13 @@ public final class SlotRing implements LaneDisk {
   }
 
   @Override
-  public void writeBehind(Encodable record) {
-    if (record instanceof LaneRecord.Slots(int row, int half, long first, int last)) {
-      add(half, last, row, first);
-    }
-    keepIfRoom(record);
+  public void writeBehind(int row, int half, long first, int last) {
+    add(half, last, row, first);
+    changed.row = row;
+    changed.half = half;
+    changed.first = first;
+    changed.last = last;
+    keepIfRoom(changed);
   }
 
   @Override

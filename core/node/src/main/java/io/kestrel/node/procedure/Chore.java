@@ -1,6 +1,7 @@
 package io.kestrel.node.procedure;
 
 import io.kestrel.node.context.Context;
+import io.kestrel.protocol.Answer;
 import io.kestrel.state.entry.Command;
 
 /** A command that a replica submits of its own accord: one at a time, and not too often. */
@@ -46,6 +47,11 @@ public final class Chore {
 
   /** Does nothing if it is too soon. The caller asks again for as long as the need lasts. */
   public void submit(Command command) {
+    submit(command, () -> {});
+  }
+
+  /** The same, with a call if the command may have had no effect. */
+  public void submit(Command command, Runnable failed) {
     if (isTooSoon()) {
       return;
     }
@@ -53,7 +59,15 @@ public final class Chore {
     underWay = true;
     submittedNanos = context.nowNanos();
     for (int i = 0; i < copies; i++) {
-      log.submit(command, submittedNanos, _ -> underWay = false);
+      log.submit(
+          command,
+          submittedNanos,
+          answer -> {
+            underWay = false;
+            if (answer instanceof Answer.Refused) {
+              failed.run();
+            }
+          });
     }
   }
 }

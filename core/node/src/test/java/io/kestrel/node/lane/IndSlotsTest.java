@@ -21,18 +21,13 @@ class IndSlotsTest implements LaneDisk {
   private final List<byte[]> disk = new ArrayList<>();
 
   @Override
-  public void writeBehind(Encodable record) {
+  public void keep(Encodable record) {
     disk.add(Encoder.bytesOf(record));
   }
 
   @Override
-  public void keep(Encodable record) {
-    writeBehind(record);
-  }
-
-  @Override
   public void write(Encodable record, Runnable durable) {
-    writeBehind(record);
+    keep(record);
   }
 
   private IndSlots restart() {
@@ -54,7 +49,7 @@ class IndSlotsTest implements LaneDisk {
     disk.clear();
     for (Decoder in = new Decoder(Encoder.bytesOf(out -> slots.putRecords(out, 0, 1)));
         in.remaining() > 0; ) {
-      writeBehind(LaneRecord.decode(in));
+      keep(LaneRecord.decode(in));
     }
   }
 

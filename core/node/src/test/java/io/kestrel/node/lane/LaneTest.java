@@ -25,13 +25,8 @@ class LaneTest implements LaneDisk {
   private final Lane lane = newLane();
 
   @Override
-  public void writeBehind(Encodable record) {
-    disk.put(record);
-  }
-
-  @Override
   public void keep(Encodable record) {
-    writeBehind(record);
+    disk.put(record);
   }
 
   @Override

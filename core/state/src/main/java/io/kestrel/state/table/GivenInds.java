@@ -16,11 +16,17 @@ import java.util.stream.IntStream;
 public final class GivenInds {
   public static final int BITS = 24;
 
+  /** A report has a row's number and its bits for each subscriber. */
+  public static final int REPORTED_BYTES = Integer.BYTES + BITS / Byte.SIZE;
+
+  private static final int AT_ONCE = 32;
+
   private static final Column[] OF_SITE =
       IntStream.range(0, SITES).mapToObj(s -> Column.at(s * BITS, BITS)).toArray(Column[]::new);
   private static final int ROW_BYTES = OF_SITE[SITES - 1].end();
 
   public final Rows rows;
+  private final int[] fetched = new int[AT_ONCE];
 
   public GivenInds(Memory memory) {
     rows = new Rows(ROW_BYTES, memory);
@@ -41,15 +47,35 @@ public final class GivenInds {
     report.putInt(row).putShort(inds & 0xffff).putByte(inds >>> Short.SIZE);
   }
 
+  /** Passes one subscriber of a report, and returns its row. */
+  public static int nextRow(Decoder report) {
+    int row = report.getInt();
+    report.skip(REPORTED_BYTES - Integer.BYTES);
+    return row;
+  }
+
   /** A lane can have more rows than a log that has lost changes. */
   public void note(int site, byte[] report, int subscribers) {
     rows.growTo(subscribers);
-    for (Decoder in = new Decoder(report); in.remaining() > 0; ) {
+    var ahead = new Decoder(report);
+    for (var in = new Decoder(report); in.remaining() > 0; ) {
+      if (in.position() == ahead.position()) {
+        fetchSome(ahead, subscribers);
+      }
       int row = in.getInt();
       int inds = in.getShort() | in.getByte() << Short.SIZE;
       if (row < subscribers) {
         rows.put(row, OF_SITE[site], inds);
       }
     }
+  }
+
+  private void fetchSome(Decoder report, int subscribers) {
+    int count = 0;
+    while (count < AT_ONCE && report.remaining() > 0) {
+      fetched[count] = nextRow(report);
+      count += fetched[count] < subscribers ? 1 : 0;
+    }
+    rows.fetch(fetched, count);
   }
 }

@@ -151,6 +151,21 @@ class LoggedIndsTest {
   }
 
   @Test
+  void andOneWhoseReportMeetsASplit() {
+    tell(s -> {
+      Card card = new Card(s, 1).put(0);
+      s.run(500);
+      s.network.isolate(C);
+      long held = hold(card, C, 4);
+      s.run(3000);
+      s.heal();
+      s.run(500);
+      wipeAndReboot(s, C);
+      assertOutlastsFourOthers(card, C, held);
+    });
+  }
+
+  @Test
   void andOneFromBeforeAnUpgrade() {
     Story.tellOfAnUpgrade(
         1,
