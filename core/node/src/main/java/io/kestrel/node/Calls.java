@@ -184,7 +184,7 @@ final class Calls {
       partition.lane.expect(partition.machine.state().subscribers, call.air.imsi, lookahead);
     } else if (call.kind == Kind.NUMBER) {
       partition.machine.state().numbers.expect(call.number.msisdn, lookahead);
-    } else if (call.kind == Kind.SRR) {
+    } else if (call.kind == Kind.SRR && !call.srr.mayStore) {
       partition.machine.state().subscribers.expectSrr(call.srr.imsi, lookahead);
     }
   }

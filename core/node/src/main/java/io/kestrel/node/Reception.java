@@ -69,7 +69,11 @@ final class Reception {
   }
 
   boolean serve(SrrCall srr, long arrivedNanos, int caller, long callId) {
-    return servesAll() && procedures.route(srr, arrivedNanos, caller, callId);
+    boolean serves = servesAll();
+    if (serves) {
+      procedures.route(srr, arrivedNanos, caller, callId);
+    }
+    return serves;
   }
 
   void serve(Request request, long arrivedNanos, Consumer<Answer> reply) {

@@ -1,5 +1,8 @@
 package io.kestrel.protocol;
 
+import java.util.List;
+import java.util.stream.Stream;
+
 /** Why a request was not served. */
 public enum Refusal {
   /** It has not taken effect and never will. Trying again, here or elsewhere, is safe. */
@@ -42,6 +45,9 @@ public enum Refusal {
   /** The call is beyond {@link CallBounds}. No node sends it. */
   OUT_OF_BOUNDS;
 
+  private static final List<Answer> ANSWERS =
+      Stream.of(values()).<Answer>map(Answer.Refused::new).toList();
+
   /** Whether it is what the subscription says to a ULR. */
   public boolean deniesService() {
     return switch (this) {
@@ -55,6 +61,6 @@ public enum Refusal {
   }
 
   public Answer answer() {
-    return new Answer.Refused(this);
+    return ANSWERS.get(ordinal());
   }
 }

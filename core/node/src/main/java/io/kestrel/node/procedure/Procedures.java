@@ -91,7 +91,8 @@ public final class Procedures {
           register(ulr, Age.heldUp(ageNanos), arrivedNanos, reply);
       case PeerReport report -> report(report, Age.PROMPT, arrivedNanos, reply);
       case Request.Retransmitted copy -> report(copy.original(), Age.of(copy), arrivedNanos, reply);
-      case Request.RouteSms srr -> routing.serve(srr, arrivedNanos, reply);
+      // A replica that may serve an SRR gets it from its bytes.
+      case Request.RouteSms _ -> reply.accept(Refusal.NOT_HERE.answer());
       case ServingRequest.Locate rir ->
           read(true, arrivedNanos, reply, () -> log.state().locate(rir));
       case Request.FindNumber find ->
@@ -195,10 +196,8 @@ public final class Procedures {
         ulr.toRequest(), Age.PROMPT, arrivedNanos, context.replies.to(caller, callId, ulr.imsi));
   }
 
-  /** Takes an SRR that is only a read, and returns whether it was. */
-  public boolean route(SrrCall srr, long arrivedNanos, int caller, long callId) {
-    routing.serve(srr.toRequest(), arrivedNanos, context.replies.to(caller, callId, srr.imsi));
-    return true;
+  public void route(SrrCall srr, long arrivedNanos, int caller, long callId) {
+    routing.serve(srr, arrivedNanos, caller, callId);
   }
 
   public void tick() {

@@ -1,50 +1,90 @@
 package io.kestrel.node.procedure;
 
+import io.kestrel.codec.Decoder;
+import io.kestrel.codec.Encoder;
 import io.kestrel.node.context.Context;
 import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.Refusal;
-import io.kestrel.protocol.Request;
+import io.kestrel.protocol.flat.SrrCall;
+import io.kestrel.raft.Ticket;
+import io.kestrel.state.Entries;
 import io.kestrel.state.entry.Command;
-import io.kestrel.state.eps.MessageWaiting;
-import java.util.function.Consumer;
+import io.kestrel.state.eps.TextRoute;
 
 /**
  * Answers SRRs. One for an absent subscriber must come again as a write, and the local copy guesses
- * which it is.
+ * which it is. An SRR that waits for the log is only a note in its ticket:
+ *
+ * <pre>
+ * imsi 8 | caller 4 | call's id 8 | for a read, the request
+ * </pre>
  */
 final class SmsRouting {
   private final Context context;
   private final PartitionLog log;
+  private final Reader reader;
+  private final Proposer proposer;
+  private final SrrCall noted = new SrrCall();
 
   SmsRouting(Context context, PartitionLog log) {
     this.context = context;
     this.log = log;
+    reader =
+        new Reader(log) {
+          @Override
+          public void expect(Ticket ticket) {
+            log.expectSrr(ticket.note().getLong());
+          }
+
+          @Override
+          protected void onResult(boolean current, Ticket ticket) {
+            onRead(current, ticket.note());
+          }
+        };
+    proposer =
+        new Proposer(log) {
+          @Override
+          protected void onResult(Answer result, Ticket ticket) {
+            Decoder note = ticket.note();
+            long imsi = note.getLong();
+            context.replies.send(note.getInt(), note.getLong(), imsi, result);
+          }
+        };
   }
 
-  void serve(Request.RouteSms request, long arrivedNanos, Consumer<Answer> reply) {
-    if (request.mayStore()) {
-      log.submit(new Command.Call(context.site(), request), arrivedNanos, reply);
-      return;
+  void serve(SrrCall srr, long arrivedNanos, int caller, long callId) {
+    if (srr.mayStore) {
+      var command = new Command.Call(context.site(), srr.toRequest());
+      Encoder out = Entries.write(command, context.level(), log.draft(0, 0));
+      log.beginNote();
+      putNote(out, srr, caller, callId);
+      log.propose(proposer, command.needsDurableCommit(), arrivedNanos);
+    } else if (log.state().eps.messageWaiting.route(srr).mustStore()) {
+      context.replies.send(caller, callId, srr.imsi, Refusal.CONFLICT.answer());
+    } else {
+      srr.put(putNote(log.draftRead(), srr, caller, callId));
+      log.read(reader, arrivedNanos);
     }
-    if (MessageWaiting.mustStore(request, log.state().eps.messageWaiting.route(request))) {
-      reply.accept(Refusal.CONFLICT.answer());
-      return;
-    }
-    log.read(
-        arrivedNanos,
-        new Read(log) {
-          @Override
-          public void expect() {
-            log.expectSrr(request.imsi());
-          }
+  }
 
-          @Override
-          protected void onResult(boolean current) {
-            Answer answer =
-                current ? log.state().eps.messageWaiting.route(request) : Refusal.BUSY.answer();
-            boolean writes = MessageWaiting.mustStore(request, answer);
-            reply.accept(writes ? Refusal.CONFLICT.answer() : answer);
-          }
-        });
+  private void onRead(boolean current, Decoder note) {
+    long imsi = note.getLong();
+    int caller = note.getInt();
+    long callId = note.getLong();
+    if (!current) {
+      context.replies.send(caller, callId, imsi, Refusal.BUSY.answer());
+      return;
+    }
+    note.takeIf(SrrCall.TAG);
+    TextRoute route = log.state().eps.messageWaiting.route(noted.read(note));
+    context
+        .replies
+        .begin(caller, callId)
+        .put(route.mustStore() ? Refusal.CONFLICT.answer() : route);
+    context.replies.end(imsi);
+  }
+
+  private static Encoder putNote(Encoder out, SrrCall srr, int caller, long callId) {
+    return out.putLong(srr.imsi).putInt(caller).putLong(callId);
   }
 }

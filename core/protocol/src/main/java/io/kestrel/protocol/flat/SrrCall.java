@@ -57,6 +57,20 @@ public final class SrrCall {
     return this;
   }
 
+  public SrrCall set(Request.RouteSms srr) {
+    imsi = srr.imsi();
+    msisdn = srr.msisdn();
+    waitingCentre = srr.waitingCentre().isEmpty() ? null : srr.waitingCentre().getFirst();
+    priority = srr.priority();
+    mayStore = srr.mayStore();
+    ofGateway = srr.ofGateway();
+    return this;
+  }
+
+  public void put(Encoder out) {
+    put(out, imsi, msisdn, waitingCentre, priority, mayStore, ofGateway);
+  }
+
   public Request.RouteSms toRequest() {
     List<ServiceCentre> centres = waitingCentre == null ? List.of() : List.of(waitingCentre);
     return new Request.RouteSms(imsi, msisdn, centres, priority, mayStore, ofGateway);

@@ -7,7 +7,7 @@ import io.kestrel.protocol.PeerReport;
 import io.kestrel.protocol.PeerReport.DeliveryCause;
 import io.kestrel.protocol.PeerReport.Paths;
 import io.kestrel.protocol.Refusal;
-import io.kestrel.protocol.Request;
+import io.kestrel.protocol.flat.SrrCall;
 import io.kestrel.state.entry.Applying;
 import io.kestrel.state.table.SubscriberTable;
 import io.kestrel.state.table.SubscriberTable.Flag;
@@ -32,14 +32,14 @@ final class GatewayTexts {
   }
 
   /** The gateway that an SRR is to get, if any. One that has failed comes second to a sound MME. */
-  @Nullable NodeRegistration forQuery(int row, Tariff tariff, Request.RouteSms srr) {
+  @Nullable NodeRegistration forQuery(int row, Tariff tariff, SrrCall srr) {
     NodeRegistration gateway = gateway(row, tariff);
-    if (gateway == null || srr.ofGateway()) {
+    if (gateway == null || srr.ofGateway) {
       return null;
     }
     boolean avoided =
         state.gateways.isNotReachable(row)
-            && (waiting.isReachable(row) || (held.has(srr.imsi()) && !srr.priority()));
+            && (waiting.isReachable(row) || (held.has(srr.imsi) && !srr.priority));
     return avoided ? null : gateway;
   }
 

@@ -20,6 +20,7 @@ import io.kestrel.protocol.Request;
 import io.kestrel.protocol.ServiceCentre;
 import io.kestrel.protocol.ServingAnswer;
 import io.kestrel.protocol.ServingNode;
+import io.kestrel.protocol.flat.SrrCall;
 import io.kestrel.state.entry.Applying;
 import io.kestrel.state.notice.Carrier;
 import io.kestrel.state.notice.Owed;
@@ -41,6 +42,7 @@ public final class MessageWaiting {
   final WaitingLists lists;
   private final Sightings sightings;
   private final EpsPart state;
+  private final TextRoute found = new TextRoute();
 
   MessageWaiting(EpsPart state, Memory memory) {
     this.state = state;
@@ -50,49 +52,56 @@ public final class MessageWaiting {
   }
 
   /** Answers an SRR without changing anything. */
-  public Answer route(Request.RouteSms request) {
+  public TextRoute route(SrrCall request) {
     return route(request, true);
   }
 
-  private Answer route(Request.RouteSms request, boolean byHost) {
+  public Answer route(Request.RouteSms request) {
+    return route(new SrrCall().set(request)).toAnswer();
+  }
+
+  private TextRoute route(SrrCall request, boolean byHost) {
     SubscriberTable table = state.subscribers;
-    int row = table.find(request.imsi(), request.msisdn());
+    int row = table.find(request.imsi, request.msisdn);
     if (row == SubscriberTable.NO_ROW) {
-      return Refusal.USER_UNKNOWN.answer();
+      return found.is(Refusal.USER_UNKNOWN.answer());
     }
     Tariff tariff = state.planOf(row).tariff;
     if (!tariff.profile().sms()) {
-      return Refusal.SMS_NOT_SUBSCRIBED.answer();
+      return found.is(Refusal.SMS_NOT_SUBSCRIBED.answer());
     }
     if (table.has(row, Flag.BARRED)) {
-      return Refusal.BARRED.answer();
+      return found.is(Refusal.BARRED.answer());
     }
     ServingNode mme = state.registrations.mme(row);
     boolean notReachable = table.has(row, Flag.NOT_REACHABLE);
-    boolean stored =
-        !request.waitingCentre().isEmpty()
-            && lists.has(row, request.waitingCentre().getFirst(), byHost);
-    int status =
+    ServiceCentre centre = request.waitingCentre;
+    boolean stored = centre != null && lists.has(row, centre, byHost);
+    found.namesCentre = centre != null;
+    found.imsi = request.imsi;
+    found.msisdn = table.msisdn(row);
+    found.status =
         (stored ? 0 : MwdStatus.SC_ADDRESS_NOT_INCLUDED)
             | (notReachable ? MwdStatus.MNRF : 0)
             | (table.has(row, Flag.MEMORY_FULL) ? MwdStatus.MCEF : 0);
-    long msisdn = table.msisdn(row);
-    int mps = state.records.isAt(V9) ? tariff.mpsPriority() : 0;
+    found.mpsPriority = state.records.isAt(V9) ? tariff.mpsPriority() : 0;
     NodeRegistration gateway = byGateway.forQuery(row, tariff, request);
     if (gateway != null) {
-      return new ServingAnswer.ViaGateway(request.imsi(), msisdn, gateway, status, mps);
+      return found.is(
+          new ServingAnswer.ViaGateway(
+              request.imsi, found.msisdn, gateway, found.status, found.mpsPriority));
     }
     if (table.has(row, Flag.PURGED)) {
-      return new Answer.Absent(request.imsi(), msisdn, Absence.PURGED, status, mps);
+      return found.absent(Absence.PURGED);
     }
     if (mme == null || !state.smsRegistrations.exists(row, mme)) {
-      return new Answer.Absent(request.imsi(), msisdn, Absence.DEREGISTERED, status, mps);
+      return found.absent(Absence.DEREGISTERED);
     }
     int absence = notReachable ? table.absence(row) : Absence.UNEXPLAINED;
     // A full memory alone does not hold a text back.
-    return notReachable && !request.priority() && isHeld(request.imsi())
-        ? new Answer.Absent(request.imsi(), msisdn, absence, status, mps)
-        : new Answer.SmsRoute(request.imsi(), msisdn, mme, absence, status, mps);
+    return notReachable && !request.priority && isHeld(request.imsi)
+        ? found.absent(absence)
+        : found.to(mme, absence);
   }
 
   /** Before level 9, MNRF held texts back for as long as it was set. */
@@ -135,24 +144,17 @@ public final class MessageWaiting {
         });
   }
 
-  /** Whether an SRR with this answer must go through the log, to store its SMS centre. */
-  public static boolean mustStore(Request.RouteSms request, Answer answer) {
-    return answer instanceof Answer.Absent absent
-        && !absent.centreStored()
-        && !request.waitingCentre().isEmpty();
-  }
-
   Answer routeOrStore(Applying entry, Request.RouteSms request) {
-    Answer answer = route(request, entry.since(V6));
-    if (!mustStore(request, answer)) {
-      return answer;
+    SrrCall srr = new SrrCall().set(request);
+    if (!route(srr, entry.since(V6)).mustStore()) {
+      return found.toAnswer();
     }
     int row = state.subscribers.find(request.imsi());
     if (!state.subscribers.has(row, Flag.MEMORY_FULL)) {
       state.subscribers.set(row, Flag.NOT_REACHABLE, true);
     }
     lists.add(row, entry, request.waitingCentre().getFirst());
-    return route(request, entry.since(V6));
+    return route(srr, entry.since(V6)).toAnswer();
   }
 
   Answer reportDelivery(Applying entry, PeerReport.ReportDelivery report) {
