@@ -139,17 +139,22 @@ public final class Lab {
 
   /** The cluster as the first agent that answers sees it. */
   public Optional<ClusterStatus> status() {
-    for (Member agent : agents()) {
-      if (folder.daemon(agent.name()).stat().filter(stat -> !stat.paused()).isPresent()) {
-        try (AdminClient admin = admin(agent)) {
-          Optional<ClusterStatus> status = ask(admin);
-          if (status.isPresent()) {
-            return status;
-          }
+    for (Member agent : answeringAgents()) {
+      try (AdminClient admin = admin(agent)) {
+        Optional<ClusterStatus> status = ask(admin);
+        if (status.isPresent()) {
+          return status;
         }
       }
     }
     return Optional.empty();
+  }
+
+  /** Those that run, and are not paused. */
+  public List<Member> answeringAgents() {
+    return agents().stream()
+        .filter(agent -> folder.daemon(agent.name()).stat().filter(s -> !s.paused()).isPresent())
+        .toList();
   }
 
   public List<Member> agents() {

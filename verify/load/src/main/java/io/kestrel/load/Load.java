@@ -8,6 +8,7 @@ import io.kestrel.load.report.LoadReport;
 import io.kestrel.load.report.TextReport;
 import io.kestrel.load.workload.Comeback;
 import io.kestrel.load.workload.Rates;
+import io.kestrel.load.workload.Returns;
 import io.kestrel.load.workload.Traffic;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -21,6 +22,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A running load: simulated MMEs, SMS centres and SIMs whose every answer is checked as it comes.
@@ -40,6 +42,8 @@ public final class Load implements AutoCloseable {
   private final Timeline timeline;
   private final Logbook logbook;
   private final List<Worker> workers = new ArrayList<>();
+
+  private @Nullable Relays relays;
 
   private Load(Target target, int sweep, int threads) {
     this.target = target;
@@ -71,9 +75,11 @@ public final class Load implements AutoCloseable {
     int ordinary = (int) shares.stream().filter(share -> share.adversary() == null).count();
     var load = new Load(target, options.sweep, ordinary);
     try {
+      load.relays = options.relays == 0 ? null : new Relays(target, options, load.originNanos);
       for (Layout.Share share : shares) {
         Timeline timeline = share.adversary() == null ? load.timeline : new Timeline(1);
-        load.workers.add(new Worker(target, options, share, timeline, load.originNanos));
+        load.workers.add(
+            new Worker(target, options, share, timeline, load.relays, load.originNanos));
       }
       load.connect();
       return load;
@@ -123,6 +129,13 @@ public final class Load implements AutoCloseable {
         .flatMap(Optional::stream)
         .reduce(Comeback::and)
         .orElseThrow();
+  }
+
+  /** The phones that came back this long after the comeback began, or later. */
+  public Returns returnsFrom(long nanos) {
+    return ask(worker -> traffic(worker).map(traffic -> traffic.returnsFrom(nanos))).stream()
+        .flatMap(Optional::stream)
+        .reduce(new Returns(), Returns::add);
   }
 
   /** Lets this much time pass at once, for the phones. It must be within their idle time. */
@@ -177,6 +190,10 @@ public final class Load implements AutoCloseable {
                 broken.stream().map(each -> each.promise() + " " + each.violations()).toList());
   }
 
+  public synchronized Relayed relayed() {
+    return relays == null ? Relayed.NONE : relays.read();
+  }
+
   /** The whole seconds so far. */
   public List<Timeline.Second> seconds() {
     return timeline.seconds();
@@ -223,6 +240,7 @@ public final class Load implements AutoCloseable {
       worker.pool.add(new Event.Quiet(worker.pool.nowNanos()));
       worker.stop();
     });
+    var _ = relayed(); // A relay that has failed would pass for an HSS that is down.
     List<Worker> stopped = List.copyOf(workers);
     close();
     return logbook.report(stopped, timeline);
@@ -233,6 +251,10 @@ public final class Load implements AutoCloseable {
     try {
       while (!workers.isEmpty()) {
         workers.removeLast().close();
+      }
+      if (relays != null) {
+        relays.close();
+        relays = null;
       }
     } catch (IOException e) {
       throw new UncheckedIOException(e);

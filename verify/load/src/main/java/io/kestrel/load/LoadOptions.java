@@ -43,6 +43,12 @@ public final class LoadOptions {
   public @Nullable Integer home;
 
   @Option(
+      names = "--relays",
+      paramLabel = "N",
+      description = "Put the MMEs and SMS centres behind N relays a site. Two carry half.")
+  public int relays;
+
+  @Option(
       names = "--timeout-ms",
       description = "How long an MME waits for an answer (default: ${DEFAULT-VALUE}).")
   public int timeoutMillis = 3000;
@@ -146,7 +152,12 @@ public final class LoadOptions {
   }
 
   int threads() {
-    return threads == null ? defaultThreads : threads;
+    return threads == null ? Math.max(1, defaultThreads - relayThreads()) : threads;
+  }
+
+  /** They take a third of the default threads. */
+  int relayThreads() {
+    return Math.min(relays, Math.max(1, defaultThreads / 3));
   }
 
   Result busy() {
@@ -166,6 +177,7 @@ public final class LoadOptions {
     require(paceMicros >= 1 && paceMicros <= 20_000, "--pace-us must be 1 to 20,000");
     require(adversaryScale >= 0 && adversaryScale <= 100, "--adversary-scale must be 0 to 100");
     require(racingPercent >= 0 && racingPercent <= 100, "--racing-percent must be 0 to 100");
+    require(relays >= 0 && relays <= 64, "--relays must be 0 to 64");
     require(ageLimit >= 1, "--age-limit must be 1 or more");
     require(sweep >= 0 && floodRate >= 0, "--sweep and --flood-rate must be 0 or more");
   }

@@ -46,6 +46,7 @@ final class Worker implements Turns.Work, History, AutoCloseable {
   private static final long POLL_NANOS = 10_000_000;
   private static final long STALL_NANOS = 50_000_000;
   private static final int HOT_RATE = 10_000;
+  private static final double ADVERSARY_TRAFFIC = 0.01;
   private static final int FROZEN_RATE = 2_000;
   private static final Rates LIGHT_RATES = new Rates(240, 240, 0);
 
@@ -65,7 +66,12 @@ final class Worker implements Turns.Work, History, AutoCloseable {
 
   /** Times count from {@code originNanos}. It dials once it is told to {@link #run}. */
   Worker(
-      Target target, LoadOptions options, Layout.Share share, Timeline timeline, long originNanos)
+      Target target,
+      LoadOptions options,
+      Layout.Share share,
+      Timeline timeline,
+      @Nullable Relays relays,
+      long originNanos)
       throws IOException {
     this.share = share;
     Conditions conditions = conditions(target, options, share);
@@ -98,8 +104,16 @@ final class Worker implements Turns.Work, History, AutoCloseable {
     pool =
         new Pool(
             network,
-            client ->
-                client == 0 && share.adversary() == Adversary.FROZEN_MME ? deaf : turns.sockets,
+            turns.sockets,
+            (home, traffic, first) ->
+                first && share.adversary() == Adversary.FROZEN_MME
+                    ? deaf
+                    : relays == null
+                        ? turns.sockets
+                        : relays.wayFor(
+                            turns.sockets,
+                            home,
+                            share.adversary() == null ? traffic : ADVERSARY_TRAFFIC),
             share.mmes(),
             share.adversary() == Adversary.ROAMERS ? Roamers.HOST_SUFFIX : "",
             share.subscribers(),

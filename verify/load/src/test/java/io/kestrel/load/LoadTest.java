@@ -14,6 +14,8 @@ import io.kestrel.load.measure.Kind;
 import io.kestrel.load.peer.Make;
 import io.kestrel.load.report.LoadReport;
 import io.kestrel.load.workload.Rates;
+import io.kestrel.load.workload.Returns;
+import io.kestrel.load.workload.Setbacks;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -30,6 +32,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(120)
 class LoadTest {
@@ -125,7 +128,34 @@ class LoadTest {
   }
 
   @Test
-  void everyPlantedBugIsCaught() throws Exception {
+  void relaysCarryAllRequestsAndTheCancels() throws Exception {
+    LoadOptions options = options();
+    options.mmes = 120;
+    options.relays = 8;
+    options.defaultThreads = 6;
+    options.threads = 2;
+    try (var hss = new ModelHss(SUBSCRIBERS, Bug.NONE);
+        Load load = Load.start(hss.target(), options)) {
+      hss.cancelsByAnyRelay = true;
+      load.setRates(new Rates(2000, 200, 200));
+      waitUntil(
+          () -> load.seconds().stream().mapToLong(s -> s.served(Kind.ULR)).sum() > 1300,
+          Duration.ofSeconds(60));
+      List<List<Long>> carried = load.relayed().requests();
+      LoadReport report = load.finish();
+      assertThat(report.passed()).isTrue();
+      assertThat(report.phases().getFirst().traffic().counters().get("CLR")).isGreaterThan(100);
+      assertThat(hss.peers).hasSize(3 * 8).allMatch(peer -> peer.startsWith("dra-"));
+      assertThat(hss.withoutRouteRecord).hasValue(0);
+      double heavy = carried.stream().mapToLong(site -> site.get(0) + site.get(1)).sum();
+      assertThat(heavy / carried.stream().flatMap(List::stream).reduce(0L, Long::sum))
+          .isBetween(0.4, 0.6);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 2})
+  void everyPlantedBugIsCaught(int relays) throws Exception {
     Map<Bug, Promise> expected =
         Map.of(
             Bug.REPEATED_SQN, Promise.UNIQUE_SQN,
@@ -140,16 +170,19 @@ class LoadTest {
     try (var runs = Executors.newFixedThreadPool(4)) {
       Map<Bug, Future<List<Promise>>> found =
           expected.keySet().stream()
-              .collect(Collectors.toMap(bug -> bug, bug -> runs.submit(() -> brokenBy(bug))));
+              .collect(
+                  Collectors.toMap(bug -> bug, bug -> runs.submit(() -> brokenBy(bug, relays))));
       for (Bug bug : expected.keySet()) {
         assertThat(found.get(bug).get()).as(bug.name()).contains(expected.get(bug));
       }
     }
   }
 
-  @Test
-  void requestsToASilentSiteAreRetransmittedThroughAnother() throws Exception {
+  @ParameterizedTest
+  @ValueSource(ints = {0, 2})
+  void requestsToASilentSiteAreRetransmittedThroughAnother(int relays) throws Exception {
     LoadOptions options = options();
+    options.relays = relays;
     options.timeoutMillis = 1000;
     try (var hss = new ModelHss(SUBSCRIBERS, Bug.NONE);
         Load load = Load.start(hss.target(), options)) {
@@ -231,6 +264,10 @@ class LoadTest {
       load.skip(Duration.ofNanos(load.comeback().idleNanos()));
       waitUntil(() -> load.comeback().away() == 0, Duration.ofSeconds(60));
       assertThat(load.comeback().lastNanos()).isGreaterThan(Duration.ofSeconds(10).toNanos());
+      Returns returns = load.returnsFrom(0);
+      assertThat(returns.after(Setbacks.Cause.AIR_REFUSED)).isEqualTo(SUBSCRIBERS);
+      assertThat(returns.waits(Setbacks.Timer.OF_10_S)).isEqualTo(SUBSCRIBERS);
+      assertThat(load.returnsFrom(Duration.ofHours(1).toNanos()).phones()).isZero();
       LoadReport report = load.finish();
       assertThat(report.passed()).isTrue();
       assertThat(hss.registered()).isEqualTo(SUBSCRIBERS);
@@ -239,8 +276,9 @@ class LoadTest {
     }
   }
 
-  private static List<Promise> brokenBy(Bug bug) throws Exception {
+  private static List<Promise> brokenBy(Bug bug, int relays) throws Exception {
     LoadOptions options = options();
+    options.relays = relays;
     options.adversaries = EnumSet.of(Adversary.RACES);
     try (var hss = new ModelHss(SUBSCRIBERS, bug);
         Load load = Load.start(hss.target(), options)) {

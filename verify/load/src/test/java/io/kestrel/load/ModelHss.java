@@ -29,7 +29,9 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /** Three sites on loopback that share one thread and one table: right, unless a bug is planted. */
@@ -55,10 +57,18 @@ final class ModelHss implements AutoCloseable {
     SRR_FAILS_INSIDE
   }
 
+  /** An MME, and the way by which it asked. */
+  private record Mme(String host, Session session) {}
+
+  final Set<String> peers = ConcurrentHashMap.newKeySet();
+  final AtomicInteger withoutRouteRecord = new AtomicInteger();
   final AtomicInteger retransmissions = new AtomicInteger();
   volatile int silentSite = -1;
   volatile Result busy = Result.TOO_BUSY;
   volatile boolean refusesAirs;
+
+  /** A cancel goes by the connection of the new ULR, which only a relay can pass on. */
+  volatile boolean cancelsByAnyRelay;
 
   private final Bug bug;
   private final Reactor reactor = new Reactor("model-hss");
@@ -70,12 +80,12 @@ final class ModelHss implements AutoCloseable {
   private final Map<Integer, List<String>> fetchers = new HashMap<>();
   private final Map<Integer, String[]> slots = new HashMap<>();
   private final long[] seqs;
-  private final Session[] serving;
+  private final Mme[] serving;
 
   ModelHss(int subscribers, Bug bug) throws IOException {
     this.bug = bug;
     seqs = new long[subscribers];
-    serving = new Session[subscribers];
+    serving = new Mme[subscribers];
     var sockets = new DiameterSockets(reactor);
     for (int i = 0; i < 3; i++) {
       int site = i;
@@ -119,6 +129,8 @@ final class ModelHss implements AutoCloseable {
     final Peer peer;
     private final Connection connection;
     private final int site;
+
+    /** The sender of the request in hand. */
     private String host = "";
 
     Session(Connection connection, int site) {
@@ -129,7 +141,7 @@ final class ModelHss implements AutoCloseable {
 
     @Override
     public void onOpen(RemoteNode remote) {
-      host = remote.host();
+      peers.add(remote.host());
     }
 
     @Override
@@ -138,6 +150,9 @@ final class ModelHss implements AutoCloseable {
         return;
       }
       retransmissions.addAndGet(request.isRetransmitted() ? 1 : 0);
+      host = request.avps().require(Avp.ORIGIN_HOST).text();
+      AvpReader avps = request.avps();
+      withoutRouteRecord.addAndGet(avps.find(Avp.ROUTE_RECORD) && avps.text().equals(host) ? 0 : 1);
       Envelope envelope = Envelope.of(request);
       int subscriber =
           Integer.parseInt(
@@ -188,11 +203,12 @@ final class ModelHss implements AutoCloseable {
     }
 
     private void register(Envelope envelope, int subscriber) {
-      Session old = serving[subscriber];
+      Mme old = serving[subscriber];
       if (old != null && !isSameMme(old)) {
-        old.cancel(subscriber);
+        (cancelsByAnyRelay ? this : old.session).cancel(old.host, subscriber);
       }
-      serving[subscriber] = this;
+      var mme = new Mme(host, this);
+      serving[subscriber] = mme;
       if (bug == Bug.BUSY_TAKES_EFFECT) {
         envelope.beginAnswer(out, busy);
         return;
@@ -205,7 +221,7 @@ final class ModelHss implements AutoCloseable {
           .endGroup()
           .endGroup();
       if (bug == Bug.CANCELS_THE_WINNER) {
-        reactor.execute(() -> cancel(subscriber));
+        reactor.execute(() -> cancel(mme.host, subscriber));
       }
     }
 
@@ -214,8 +230,8 @@ final class ModelHss implements AutoCloseable {
         Reason.INTERNAL_ERROR.put(envelope.beginAnswer(out, Result.UNABLE_TO_COMPLY));
         return;
       }
-      Session mme = serving[subscriber];
-      if (mme == null || bug == Bug.STALE_QUERY && mme.site != site) {
+      Mme mme = serving[subscriber];
+      if (mme == null || bug == Bug.STALE_QUERY && mme.session.site != site) {
         envelope.beginAnswer(out, Result.ABSENT_USER);
         return;
       }
@@ -227,13 +243,14 @@ final class ModelHss implements AutoCloseable {
           .endGroup();
     }
 
-    private void cancel(int subscriber) {
+    private void cancel(String mme, int subscriber) {
       out.beginRequest(Command.CANCEL_LOCATION, peer.nextHopByHopId(), random.nextInt())
+          .putText(Avp.DESTINATION_HOST, mme)
           .putText(Avp.USER_NAME, TestSubscribers.imsi(subscriber));
       send();
     }
 
-    private boolean isSameMme(Session other) {
+    private boolean isSameMme(Mme other) {
       return other != null && other.host.equals(host);
     }
 

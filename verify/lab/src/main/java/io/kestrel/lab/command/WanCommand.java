@@ -22,6 +22,9 @@ final class WanCommand implements Callable<Integer> {
   public Integer call() throws IOException {
     LabFolder folder = dir.lab().folder();
     try (var wan = new Wan(folder.shape().wanDelay(), threads(folder.shape()))) {
+      if (!folder.hosting().toolCores().isEmpty()) {
+        wan.goFirst();
+      }
       WanControl.serve(
           folder.wanSocket(),
           () -> {

@@ -17,8 +17,8 @@ public record ProcessStat(
 
   // The fields, counted from the one after the name.
   private static final int STATE = 0;
-  private static final int USER_TICKS = 11;
-  private static final int SYSTEM_TICKS = 12;
+  static final int USER_TICKS = 11;
+  static final int SYSTEM_TICKS = 12;
   private static final int THREADS = 17;
   private static final int START_TICKS = 19;
   private static final int RESIDENT_PAGES = 21;
@@ -31,7 +31,7 @@ public record ProcessStat(
     } catch (IOException e) {
       return Optional.empty();
     }
-    String[] fields = line.substring(line.lastIndexOf(')') + 2).split(" ", -1);
+    String[] fields = fieldsOf(line);
     if ("ZX".contains(fields[STATE]) && Long.parseLong(fields[THREADS]) <= 1) {
       return Optional.empty();
     }
@@ -43,6 +43,10 @@ public record ProcessStat(
             fields[STATE].equals("T"),
             ticks / TICKS_PER_SECOND,
             Long.parseLong(fields[RESIDENT_PAGES]) * PAGE_BYTES));
+  }
+
+  static String[] fieldsOf(String stat) {
+    return stat.substring(stat.lastIndexOf(')') + 2).split(" ", -1);
   }
 
   String identity() {

@@ -1,5 +1,7 @@
 package io.kestrel.lab.trial;
 
+import static java.util.Objects.requireNonNull;
+
 import io.kestrel.lab.LabShape;
 import io.kestrel.lab.trial.Usage.User;
 import io.kestrel.load.Adversary;
@@ -22,6 +24,7 @@ final class BenchSummary {
   private static final double MIB = 1 << 20;
 
   private final Map<String, Usage> usage = new HashMap<>();
+  private final Map<String, Account> accounts = new HashMap<>();
   private final double lateMillis;
   private int subscribers;
 
@@ -56,11 +59,14 @@ final class BenchSummary {
   /** Plays a phase, and notes what the processes used in it. */
   void measure(Trial trial, String phase, Scene scene) throws InterruptedException {
     subscribers = trial.lab().folder().shape().subscribers();
+    var account = new Account(trial.lab(), trial.load());
     var used = new Usage(trial.lab());
     trial.phase(phase);
     scene.play();
     used.sample();
+    account.end();
     usage.put(phase, used);
+    accounts.put(phase, account);
   }
 
   void print(LoadReport report, PrintWriter out) {
@@ -89,6 +95,7 @@ final class BenchSummary {
             phase.name() + " cpu_us_per_request",
             user -> 1e6 * used.cpuSeconds(user) / figures.served(),
             out);
+        requireNonNull(accounts.get(phase.name())).print(phase.name(), figures.served(), out);
         printUse(phase.name() + " largest_rss_mib", user -> used.largestBytes(user) >> 20, out);
         report.gauges().forEach(gauge -> printGauge(phase, gauge, out));
         out.printf(

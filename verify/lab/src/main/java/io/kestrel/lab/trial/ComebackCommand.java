@@ -1,13 +1,18 @@
 package io.kestrel.lab.trial;
 
+import static io.kestrel.lab.trial.BenchSummary.lowerCase;
+
 import io.kestrel.lab.LabException;
+import io.kestrel.lab.LabShape;
 import io.kestrel.load.LoadOptions;
 import io.kestrel.load.measure.Kind;
 import io.kestrel.load.report.LoadReport;
 import io.kestrel.load.report.Shortfall;
 import io.kestrel.load.workload.Comeback;
 import io.kestrel.load.workload.Rates;
-import io.kestrel.load.workload.Traffic;
+import io.kestrel.load.workload.Returns;
+import io.kestrel.load.workload.Setbacks.Cause;
+import io.kestrel.load.workload.Setbacks.Timer;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.time.Duration;
@@ -34,6 +39,7 @@ public final class ComebackCommand implements Callable<Integer> {
   private static final List<Integer> PERCENTS = List.of(50, 90, 99);
   private static final Duration POLL = Duration.ofMillis(100);
   private static final int POLLS_A_LINE = 20;
+  private static final long SECOND_NANOS = 1_000_000_000;
 
   /** Of a time in which every phone waits, so much is played, for the sites to calm down. */
   private static final Duration PLAYED_WAIT = Duration.ofSeconds(3);
@@ -70,6 +76,7 @@ public final class ComebackCommand implements Callable<Integer> {
 
   private final BenchSummary summary = new BenchSummary(Shortfall.RATES_MILLIS);
   private final Map<Integer, Long> nanosByPercent = new LinkedHashMap<>();
+  private final Map<String, Returns> groups = new LinkedHashMap<>();
   private double capacity;
   private long phones;
   private Duration skipped = Duration.ZERO;
@@ -123,6 +130,11 @@ public final class ComebackCommand implements Callable<Integer> {
         Trial.OUT.printf(Locale.ROOT, "%s  away %,d%n", trial.progress(), progress.away());
       }
     } while (progress.away() > 0 && trial.load().nowNanos() < endNanos);
+    groups.put("all_phones", trial.load().returnsFrom(0));
+    if (progress.away() == 0) {
+      groups.put("last_tenth", trial.load().returnsFrom(nanosByPercent.getOrDefault(90, 0L)));
+      groups.put("last_second", trial.load().returnsFrom(progress.lastNanos() - SECOND_NANOS));
+    }
   }
 
   private void print(LoadReport report, PrintWriter out) {
@@ -139,9 +151,9 @@ public final class ComebackCommand implements Callable<Integer> {
         PHASE,
         phones,
         progress.away(),
-        counters.getOrDefault(Traffic.WAIT_10_S, 0L),
-        counters.getOrDefault(Traffic.WAIT_12_MIN, 0L),
-        counters.getOrDefault(Traffic.BARRED, 0L));
+        counters.getOrDefault(Timer.OF_10_S.counter, 0L),
+        counters.getOrDefault(Timer.OF_12_MIN.counter, 0L),
+        counters.getOrDefault(Timer.OF_2_H.counter, 0L));
     out.print(PHASE + " attached_s");
     nanosByPercent.forEach(
         (percent, nanos) -> out.printf(Locale.ROOT, " p%d=%.1f", percent, nanos / 1e9));
@@ -153,5 +165,33 @@ public final class ComebackCommand implements Callable<Integer> {
             : "unknown",
         Math.max(phones / most, over.toMillis() / 1e3),
         skipped.toSeconds());
+    groups.forEach((name, returns) -> printReasons(PHASE + " " + name, returns, out));
+  }
+
+  /** Why these phones came back no sooner. */
+  private static void printReasons(String subject, Returns returns, PrintWriter out) {
+    double count = Math.max(1, returns.phones());
+    out.printf(
+        Locale.ROOT,
+        "%s count=%d mean_away_s=%.1f",
+        subject,
+        returns.phones(),
+        returns.seconds() / count);
+    double restSeconds = returns.seconds();
+    for (Timer timer : Timer.values()) {
+      double seconds = (double) returns.waits(timer) * timer.seconds;
+      out.printf(Locale.ROOT, " in_timers_%s=%.1f", lowerCase(timer), seconds / count);
+      restSeconds -= seconds;
+    }
+    out.printf(
+        Locale.ROOT, " otherwise=%.1f%n%s last_failure_percent", restSeconds / count, subject);
+    for (Cause cause : Cause.values()) {
+      out.printf(Locale.ROOT, " %s=%.1f", lowerCase(cause), 100 * returns.after(cause) / count);
+    }
+    out.printf("%n%s site_percent", subject);
+    for (int site = 0; site < LabShape.SITES.size(); site++) {
+      out.printf(Locale.ROOT, " %s=%.1f", LabShape.SITES.get(site), 100 * returns.at(site) / count);
+    }
+    out.println();
   }
 }

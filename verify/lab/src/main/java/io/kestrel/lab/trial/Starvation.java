@@ -1,15 +1,12 @@
 package io.kestrel.lab.trial;
 
-import java.io.File;
-import java.io.IOException;
-import java.nio.file.Files;
+import io.kestrel.lab.process.ThreadStat;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.stream.Stream;
 
 /** Finds the phases in which a process waited for a core for longer than it ran. */
 final class Starvation {
@@ -22,7 +19,7 @@ final class Starvation {
   private record Times(long ranNanos, long waitedNanos) {}
 
   private final Path proc;
-  private final Map<Path, Times> threads = new HashMap<>();
+  private final Map<Long, Map<String, ThreadStat>> threads = new HashMap<>();
   private final List<String> findings = new ArrayList<>();
   private String phase = "";
   private long startNanos;
@@ -61,27 +58,12 @@ final class Starvation {
     return findings;
   }
 
-  /** The first two fields of each thread's schedstat (the kernel's sched-stats.rst). */
   private Times sinceLast(long pid) {
-    long ran = 0;
-    long waited = 0;
-    for (Path thread : threadsOf(pid)) {
-      try {
-        String[] fields = Files.readString(thread.resolve("schedstat")).split(" ", -1);
-        var now = new Times(Long.parseLong(fields[0]), Long.parseLong(fields[1]));
-        Times before = threads.getOrDefault(thread, new Times(0, 0));
-        threads.put(thread, now);
-        ran += now.ranNanos() - before.ranNanos();
-        waited += now.waitedNanos() - before.waitedNanos();
-      } catch (IOException _) {
-        // The thread has just ended.
-      }
-    }
-    return new Times(ran, waited);
-  }
-
-  private List<Path> threadsOf(long pid) {
-    File[] tasks = proc.resolve(pid + "/task").toFile().listFiles();
-    return tasks == null ? List.of() : Stream.of(tasks).map(File::toPath).toList();
+    Map<String, ThreadStat> now = ThreadStat.of(proc, pid);
+    List<ThreadStat> used = ThreadStat.between(threads.getOrDefault(pid, Map.of()), now);
+    threads.put(pid, now);
+    return new Times(
+        used.stream().mapToLong(ThreadStat::ranNanos).sum(),
+        used.stream().mapToLong(ThreadStat::waitedNanos).sum());
   }
 }

@@ -44,6 +44,11 @@ public final class Wan implements AutoCloseable {
     return lateMicros.getIntervalHistogram().getValueAtPercentile(99);
   }
 
+  /** Lets its threads go before busy ones. Use it only on cores that no site has. */
+  public void goFirst() {
+    loops.forEach(loop -> loop.execute(ShortSlices::ask));
+  }
+
   public void reroute(Detours detours) {
     this.detours = detours;
   }

@@ -33,6 +33,7 @@ class StarvationTest {
 
   private void thread(int id, long ran, long waited) throws IOException {
     Path folder = Files.createDirectories(proc.resolve("1/task/" + id));
+    Files.writeString(folder.resolve("stat"), id + " (shard-0) R" + " 0".repeat(49));
     Files.writeString(folder.resolve("schedstat"), ran * TICK + " " + waited * TICK + " 5\n");
   }
 }

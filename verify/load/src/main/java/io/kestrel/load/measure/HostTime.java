@@ -1,16 +1,41 @@
 package io.kestrel.load.measure;
 
+import static java.util.stream.Collectors.toSet;
+
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.List;
+import java.util.Set;
 
 /** How long this machine's cores have worked, and how long its hypervisor has kept them from it. */
 public record HostTime(long busyTicks, long stolenTicks) {
+  private static final long TICK_NANOS = 10_000_000;
+
   public static HostTime now() {
+    return of(lines().getFirst());
+  }
+
+  /** Of these cores alone. */
+  public static HostTime now(List<Integer> cores) {
+    Set<String> names = cores.stream().map(core -> "cpu" + core).collect(toSet());
+    return lines().stream()
+        .filter(line -> names.contains(line.substring(0, line.indexOf(' '))))
+        .map(HostTime::of)
+        .reduce(
+            new HostTime(0, 0),
+            (a, b) -> new HostTime(a.busyTicks + b.busyTicks, a.stolenTicks + b.stolenTicks));
+  }
+
+  public long stolenNanosSince(HostTime earlier) {
+    return TICK_NANOS * (stolenTicks - earlier.stolenTicks);
+  }
+
+  private static List<String> lines() {
     try {
-      return of(Files.readAllLines(Path.of("/proc/stat")).getFirst());
+      return Files.readAllLines(Path.of("/proc/stat"));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

@@ -25,7 +25,7 @@ final class AgentLink implements Peer.Handler {
   private final Dialler dialler;
   private final LocalNode local;
   private final List<InetSocketAddress> agents;
-  private final Pending pending = new Pending();
+  private final Pending<Transaction> pending = new Pending<>();
   private @Nullable Connection connection;
   private @Nullable Peer peer;
 

@@ -2,9 +2,9 @@ package io.kestrel.load.peer;
 
 import org.jspecify.annotations.Nullable;
 
-/** The transactions that wait on one connection, in a ring by their rising Hop-by-Hop ids. */
-final class Pending {
-  private @Nullable Transaction[] ring = new Transaction[1 << 10];
+/** The requests that wait on one connection, in a ring by their rising Hop-by-Hop ids. */
+final class Pending<T> {
+  private @Nullable Object[] ring = new Object[1 << 10];
 
   /** The ids from the first, which is the oldest's, to before the end may be pending. */
   private int firstId;
@@ -25,7 +25,7 @@ final class Pending {
   }
 
   /** The id must follow all that are pending. */
-  void add(int id, Transaction transaction) {
+  void add(int id, T request) {
     if (size++ == 0) {
       firstId = id;
       endId = id;
@@ -33,30 +33,31 @@ final class Pending {
     while (id - firstId >= ring.length) {
       grow();
     }
-    ring[id & ring.length - 1] = transaction;
+    ring[id & ring.length - 1] = request;
     endId = id + 1;
   }
 
-  @Nullable Transaction get(int id) {
+  @SuppressWarnings("unchecked")
+  @Nullable T get(int id) {
     return Integer.compareUnsigned(id - firstId, endId - firstId) < 0
-        ? ring[id & ring.length - 1]
+        ? (T) ring[id & ring.length - 1]
         : null;
   }
 
-  @Nullable Transaction remove(int id) {
-    Transaction transaction = get(id);
-    if (transaction != null) {
+  @Nullable T remove(int id) {
+    T request = get(id);
+    if (request != null) {
       ring[id & ring.length - 1] = null;
       size--;
       while (firstId != endId && ring[firstId & ring.length - 1] == null) {
         firstId++;
       }
     }
-    return transaction;
+    return request;
   }
 
   private void grow() {
-    @Nullable Transaction[] larger = new Transaction[2 * ring.length];
+    @Nullable Object[] larger = new Object[2 * ring.length];
     for (int id = firstId; id != endId; id++) {
       larger[id & larger.length - 1] = ring[id & ring.length - 1];
     }

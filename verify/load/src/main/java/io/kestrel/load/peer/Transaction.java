@@ -67,6 +67,11 @@ public abstract class Transaction {
     return barred;
   }
 
+  /** Whether it is one of those that take a result's place. */
+  protected static boolean isStandIn(Result result) {
+    return result.code() <= WITHHELD.code();
+  }
+
   /** The name of a result, or of what took its place. */
   public static String name(Result result) {
     // Those that come by the million need no new string.

@@ -37,6 +37,8 @@ public abstract class Exchange extends Transaction {
   /** Some transmission was turned down. */
   boolean refused;
 
+  private boolean unanswered;
+
   Exchange(Pool pool, Client client, int subscriber, Kind kind, Procedure procedure) {
     this.pool = pool;
     this.client = client;
@@ -68,6 +70,11 @@ public abstract class Exchange extends Transaction {
 
   public final Client client() {
     return client;
+  }
+
+  /** Whether its last transmission got no answer, or was never made. */
+  public final boolean wasUnanswered() {
+    return unanswered;
   }
 
   /** Reads fields that lie in each of its cache lines. */
@@ -103,6 +110,7 @@ public abstract class Exchange extends Transaction {
   protected final void transmissionFailed(Result result) {
     ledger.result(kind, name(result));
     refused |= result.isProtocolError();
+    unanswered = isStandIn(result);
     // A site issues new vectors for each transmission, so each is a call of its own.
     if (kind == Kind.AIR || kind == Kind.SWX_MAR) {
       endCall(Outcome.IN_DOUBT, result.code());
@@ -121,6 +129,7 @@ public abstract class Exchange extends Transaction {
   @Override
   protected final void onAnswer(Message answer, Result result) {
     pool.meter().read(pool.nowNanos());
+    unanswered = false;
     Result found = isSuccess(result) ? checked(answer, result) : result;
     ledger.result(kind, name(found));
     if (!isSuccess(found)) {

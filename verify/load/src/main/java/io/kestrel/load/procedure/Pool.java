@@ -31,6 +31,15 @@ import org.jspecify.annotations.Nullable;
 public final class Pool {
   static final int MOST_VECTORS = 5;
 
+  /** Of the usual traffic. */
+  private static final double CENTRES_SHARE = 0.1;
+
+  /** Says how each MME and SMS centre reaches the sites. */
+  public interface Ways {
+    /** The traffic is its usual share of what this pool sends to its home. */
+    Dialler of(int homeSite, double traffic, boolean first);
+  }
+
   private final Network network;
   private final Dialler dialler;
   private final Range subscribers;
@@ -50,7 +59,8 @@ public final class Pool {
   /** The MME at each index has as its usual home the site of that index, modulo their count. */
   public Pool(
       Network network,
-      IntFunction<Dialler> diallerOfClient,
+      Dialler dialler,
+      Ways ways,
       Range mmeNumbers,
       String mmeSuffix,
       Range subscribers,
@@ -58,7 +68,7 @@ public final class Pool {
       Meter meter,
       History history) {
     this.network = network;
-    dialler = diallerOfClient.apply(0);
+    this.dialler = dialler;
     this.subscribers = subscribers;
     this.sims = sims;
     this.meter = meter;
@@ -66,13 +76,14 @@ public final class Pool {
     held = new HeldVectors(this, subscribers.count());
     for (int i = 0; i < mmeNumbers.count(); i++) {
       int number = mmeNumbers.first() + i;
+      int home = network.homeOr(i % network.sites());
       mmes.add(
           new Client(
               network,
-              diallerOfClient.apply(i),
+              ways.of(home, (1 - CENTRES_SHARE) * shareOfMme(i, mmeNumbers.count()), i == 0),
               Identities.MME_PREFIX + number + mmeSuffix,
               number,
-              network.homeOr(i % network.sites()),
+              home,
               Application.S6A,
               request -> onRequest(number, request)));
     }
@@ -81,7 +92,7 @@ public final class Pool {
       centres.add(
           new Client(
               network,
-              diallerOfClient.apply(mmeNumbers.count() + site),
+              ways.of(site, CENTRES_SHARE, false),
               "smsc-" + number,
               number,
               site,
@@ -156,6 +167,24 @@ public final class Pool {
   /** The site for a query that any might answer. */
   public int siteToAsk() {
     return network.homeOr(random().nextInt(sites()));
+  }
+
+  /** The index of a random MME. The sites are equally busy, and at each the first MMEs the most. */
+  public int drawMme() {
+    int site = random().nextInt(sites());
+    double skewed = random().nextDouble();
+    return site + sites() * (int) (skewed * skewed * mmesAt(site, mmes.size()));
+  }
+
+  /** How many of its site's draws give this one of so many MMEs. */
+  private double shareOfMme(int index, int count) {
+    double atSite = mmesAt(index % sites(), count);
+    int rank = index / sites();
+    return Math.sqrt((rank + 1) / atSite) - Math.sqrt(rank / atSite);
+  }
+
+  private int mmesAt(int site, int count) {
+    return Math.ceilDiv(count - site, sites());
   }
 
   public List<Client> mmes() {

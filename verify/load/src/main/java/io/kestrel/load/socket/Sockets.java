@@ -3,11 +3,13 @@ package io.kestrel.load.socket;
 import io.kestrel.diameter.peer.Connection;
 import io.kestrel.load.peer.Dialler;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.SocketTimeoutException;
 import java.net.StandardSocketOptions;
 import java.nio.channels.SelectionKey;
 import java.nio.channels.Selector;
+import java.nio.channels.ServerSocketChannel;
 import java.nio.channels.SocketChannel;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -24,6 +26,7 @@ import org.agrona.CloseHelper;
  */
 public final class Sockets implements Dialler, AutoCloseable {
   private static final long CONNECT_NANOS = 3_000_000_000L;
+  private static final int BACKLOG = 4096;
 
   /** For each connection, on average, before all are looked at again. */
   private static final int REREADS = 8;
@@ -42,6 +45,7 @@ public final class Sockets implements Dialler, AutoCloseable {
   final Executor owner;
 
   private final Selector selector = Selector.open();
+  private final List<ServerSocketChannel> servers = new ArrayList<>();
   private final List<Dial> dials = new ArrayList<>();
   private final List<TcpConnection> connections = new ArrayList<>();
   private final Queue<TcpConnection> readable = new ArrayDeque<>();
@@ -64,15 +68,23 @@ public final class Sockets implements Dialler, AutoCloseable {
     SocketChannel channel = null;
     try {
       channel = SocketChannel.open();
-      channel.configureBlocking(false);
-      channel.setOption(StandardSocketOptions.TCP_NODELAY, true);
-      channel.setOption(StandardSocketOptions.SO_LINGER, 0);
+      configure(channel);
       channel.connect(address);
       dials.add(new Dial(channel, clock.getAsLong(), opened, failed));
     } catch (IOException e) {
       CloseHelper.quietClose(channel);
       failed.accept(e);
     }
+  }
+
+  /** Accepts connections on a free port of the loopback address, which it returns. */
+  public InetSocketAddress listen(Function<Connection, Listener> opened) throws IOException {
+    ServerSocketChannel server = ServerSocketChannel.open();
+    servers.add(server);
+    server.bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), BACKLOG);
+    Runnable accept = () -> accept(server, opened);
+    server.configureBlocking(false).register(selector, SelectionKey.OP_ACCEPT, accept);
+    return (InetSocketAddress) server.getLocalAddress();
   }
 
   /** Sets what runs when a batch has been foreseen, before it is handled. */
@@ -89,7 +101,7 @@ public final class Sockets implements Dialler, AutoCloseable {
       emptiedNanos = rereads > REREADS * connections.size() ? emptiedNanos : selectedNanos;
       rereads = 0;
       selectedNanos = clock.getAsLong();
-      selector.selectNow(key -> readable.add((TcpConnection) key.attachment()));
+      selector.selectNow(this::onReady);
     }
     boolean behind = clock.getAsLong() - emptiedNanos > MOST_UNREAD_NANOS;
     while (!readable.isEmpty()) {
@@ -134,7 +146,35 @@ public final class Sockets implements Dialler, AutoCloseable {
   public void close() {
     dials.forEach(dial -> CloseHelper.quietClose(dial.channel()));
     connections.forEach(TcpConnection::reset);
+    servers.forEach(CloseHelper::quietClose);
     CloseHelper.quietClose(selector);
+  }
+
+  private void onReady(SelectionKey key) {
+    if (key.attachment() instanceof TcpConnection connection) {
+      readable.add(connection);
+    } else {
+      ((Runnable) key.attachment()).run();
+    }
+  }
+
+  private void accept(ServerSocketChannel server, Function<Connection, Listener> opened) {
+    SocketChannel channel = null;
+    try {
+      channel = server.accept();
+      if (channel != null) {
+        configure(channel);
+        dials.add(new Dial(channel, clock.getAsLong(), opened, _ -> {}));
+      }
+    } catch (IOException _) {
+      CloseHelper.quietClose(channel); // Its client dials again.
+    }
+  }
+
+  private static void configure(SocketChannel channel) throws IOException {
+    channel.configureBlocking(false);
+    channel.setOption(StandardSocketOptions.TCP_NODELAY, true);
+    channel.setOption(StandardSocketOptions.SO_LINGER, 0);
   }
 
   private boolean hasEnded(Dial dial) {

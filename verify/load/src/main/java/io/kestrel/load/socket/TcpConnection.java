@@ -64,6 +64,11 @@ final class TcpConnection implements Connection {
   }
 
   @Override
+  public long queuedBytes() {
+    return unsentBytes();
+  }
+
+  @Override
   public void close() {
     if (!closing) {
       closing = true;

@@ -34,8 +34,8 @@ final class Phones {
   private final int count;
 
   /**
-   * Its notes hold the attaches that failed in a row, the tick of the last, BUSY, and the MME's
-   * index plus 1.
+   * Its notes hold its {@link Setbacks}, the tick of its last attach, BUSY, and the MME's index
+   * plus 1.
    */
   private final Checker checker;
 
@@ -130,13 +130,13 @@ final class Phones {
     checker.setNote(first + phone, Integer.toUnsignedLong(tick(nowNanos) | mme + 1));
   }
 
-  int failures(int phone) {
+  int setbacks(int phone) {
     return (int) (checker.note(first + phone) >>> Integer.SIZE);
   }
 
-  void setFailures(int phone, int failures) {
+  void setSetbacks(int phone, int setbacks) {
     checker.setNote(
-        first + phone, (long) failures << Integer.SIZE | Integer.toUnsignedLong(state(phone)));
+        first + phone, (long) setbacks << Integer.SIZE | Integer.toUnsignedLong(state(phone)));
   }
 
   private int state(int phone) {

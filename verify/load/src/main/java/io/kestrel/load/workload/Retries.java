@@ -1,5 +1,6 @@
 package io.kestrel.load.workload;
 
+import io.kestrel.load.workload.Setbacks.Timer;
 import java.util.stream.Stream;
 import org.agrona.collections.IntArrayQueue;
 import org.agrona.collections.LongArrayQueue;
@@ -23,16 +24,16 @@ final class Retries {
     void begin(int phone, long dueNanos);
   }
 
-  private final Timers t3411 = new Timers(10);
-  private final Timers t3402 = new Timers(12 * 60);
-
-  /** After cause #42, twice the hour between a phone's searches for a network (5.5.1.2.5). */
-  private final Timers barring = new Timers(2 * 60 * 60);
-
-  private final Timers[] all = {t3411, t3402, barring};
+  private final Timers[] all =
+      Stream.of(Timer.values()).map(timer -> new Timers(timer.seconds)).toArray(Timers[]::new);
 
   /** The phones' clock is this far ahead of the run's. */
   private long skippedNanos;
+
+  /** The timer that follows so many failures in a row. */
+  static Timer timerAfter(int failures, boolean barred) {
+    return barred ? Timer.OF_2_H : failures < ATTEMPTS ? Timer.OF_10_S : Timer.OF_12_MIN;
+  }
 
   /**
    * Starts a phone's timer.
@@ -41,7 +42,7 @@ final class Retries {
    * @return the failures that count towards its next five
    */
   int add(int phone, int failures, boolean barred, long nowNanos) {
-    Timers timers = barred ? barring : failures < ATTEMPTS ? t3411 : t3402;
+    Timers timers = all[timerAfter(failures, barred).ordinal()];
     timers.phones().offerInt(phone);
     timers.dueNanos().offerLong(nowNanos + skippedNanos + timers.nanos());
     return barred ? 0 : failures % ATTEMPTS;

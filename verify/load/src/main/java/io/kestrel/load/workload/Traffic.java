@@ -12,15 +12,13 @@ import io.kestrel.load.procedure.LocationUpdate;
 import io.kestrel.load.procedure.Pool;
 import io.kestrel.load.procedure.RoutingQuery;
 import java.util.function.IntSupplier;
+import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
 /** Ordinary traffic: attaches, further authentications or location updates, and SMS queries. */
 public final class Traffic implements Workload {
-  /** Counts the failed attaches after which a phone waits so long. */
-  public static final String WAIT_10_S = "phones wait 10 s";
-
-  public static final String WAIT_12_MIN = "phones wait 12 min";
-  public static final String BARRED = "phones wait 2 h";
+  /** The phones that come back are counted in steps of this long. */
+  private static final long RETURNS_NANOS = 100_000_000;
 
   /** Of one turn, so that answers are read between them. */
   private static final int MOST_RETRIES = 4000;
@@ -42,6 +40,7 @@ public final class Traffic implements Workload {
   private final Exchange.Done onAttached = this::onAttached;
   private final Exchange.Done onRegistered = this::onRegistered;
   private final Exchange.Done onAuthenticated;
+  private final Long2ObjectHashMap<Returns> returns = new Long2ObjectHashMap<>();
   private boolean phonesRetry;
   private Rates rates = Rates.NONE;
   private Rates from = Rates.NONE;
@@ -102,6 +101,17 @@ public final class Traffic implements Workload {
   public Comeback comeback() {
     long idleNanos = retries.size() < away ? 0 : retries.idleNanos(pool.nowNanos());
     return new Comeback(away, lastBackNanos - comebackNanos, idleNanos);
+  }
+
+  /** The phones that came back this long after the beginning, or later. */
+  public Returns returnsFrom(long nanos) {
+    var sum = new Returns();
+    returns.forEachLong((step, some) -> {
+      if (step >= nanos / RETURNS_NANOS) {
+        sum.add(some);
+      }
+    });
+    return sum;
   }
 
   /** Lets this much time pass at once, for the phones that wait to try again. */
@@ -178,20 +188,25 @@ public final class Traffic implements Workload {
 
   /** A phone that waits to try again stays busy. */
   private void onAttached(boolean success, Exchange last) {
+    int phone = phoneOf(last);
     if (success && away > 0) {
       away--;
       lastBackNanos = retries.phoneNanos(pool.nowNanos());
+      long afterNanos = lastBackNanos - comebackNanos;
+      returns
+          .computeIfAbsent(afterNanos / RETURNS_NANOS, (long _) -> new Returns())
+          .add(last.site(), phones.setbacks(phone), afterNanos);
     }
     if (success || !phonesRetry) {
       onRegistered(success, last);
       return;
     }
-    int phone = phoneOf(last);
-    int failures = phones.failures(phone) + 1;
-    phones.setFailures(phone, retries.add(phone, failures, last.isBarred(), pool.nowNanos()));
-    pool.meter()
-        .ledger()
-        .count(last.isBarred() ? BARRED : failures < Retries.ATTEMPTS ? WAIT_10_S : WAIT_12_MIN);
+    int setbacks = phones.setbacks(phone);
+    int failures = Setbacks.inARow(setbacks) + 1;
+    Setbacks.Timer timer = Retries.timerAfter(failures, last.isBarred());
+    int counted = retries.add(phone, failures, last.isBarred(), pool.nowNanos());
+    phones.setSetbacks(phone, Setbacks.with(setbacks, counted, Setbacks.Cause.of(last), timer));
+    pool.meter().ledger().count(timer.counter);
   }
 
   private void onRegistered(boolean success, Exchange last) {
@@ -247,18 +262,12 @@ public final class Traffic implements Workload {
         .start(dueNanos, Exchange.Done.IGNORED);
   }
 
-  /** The sites are equally busy. Within one, the first MMEs are much the busiest. */
   private int otherMme(int old) {
-    int sites = pool.sites();
-    while (true) {
-      int site = pool.random().nextInt(sites);
-      double skewed = pool.random().nextDouble();
-      int atSite = Math.ceilDiv(pool.mmes().size() - site, sites);
-      int index = site + sites * (int) (skewed * skewed * atSite);
-      if (index != old) {
-        return index;
-      }
+    int index = old;
+    while (index == old) {
+      index = pool.drawMme();
     }
+    return index;
   }
 
   /** Too few subscribers for the rate: the request is not sent, and counts as failed. */

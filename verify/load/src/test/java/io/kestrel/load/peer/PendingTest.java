@@ -14,7 +14,7 @@ class PendingTest {
   @Test
   void itAgreesWithAnOrderedMapWhileItGrowsAndItsIdsWrap() {
     var random = new SplittableRandom(1);
-    var pending = new Pending();
+    var pending = new Pending<Transaction>();
     var model = new LinkedHashMap<Integer, Transaction>();
     int next = Integer.MAX_VALUE - 5000;
     for (int i = 0; i < 40_000; i++) {
