@@ -83,7 +83,9 @@ final class FlatTransactions implements FlatCalls.Caller {
 
   /** Starts a request that has been admitted. */
   void start(Precedent like, Particulars particulars, Gist gist, Message request, Arrival arrival) {
-    general.sample(like.origin, request, arrival);
+    if (like.isSampled) {
+      general.sample(like.origin, request, arrival);
+    }
     admission.gate(like.work).enter();
     like.link.begin();
     int slot = calls.claim();
@@ -97,7 +99,7 @@ final class FlatTransactions implements FlatCalls.Caller {
     gist.packEnvelope(request, bytes, at + ENVELOPE);
     if (like.isUpdate()) {
       int session = PackedEnvelope.sessionHash(bytes, at + ENVELOPE);
-      particulars.requestKey = Transaction.requestKey(like.origin, request.endToEndId(), session);
+      particulars.requestKey = Transaction.requestKey(like.hostKey, request.endToEndId(), session);
       like.form.start(particulars, wallMillis());
     }
     particulars.save(bytes, at + PARTICULARS);

@@ -7,6 +7,7 @@ import io.kestrel.agent.peers.PeerLink;
 import io.kestrel.agent.peers.Peers;
 import io.kestrel.agent.watch.AgentMetrics;
 import io.kestrel.client.NodeClient;
+import io.kestrel.codec.Encoder;
 import io.kestrel.codec.Link;
 import io.kestrel.diameter.Application;
 import io.kestrel.diameter.Command;
@@ -22,9 +23,9 @@ import io.kestrel.protocol.NoticeApplication;
 import io.kestrel.protocol.Refusal;
 import io.kestrel.protocol.Request;
 import io.kestrel.protocol.ShSubscription;
-import io.kestrel.protocol.ToAgent;
 import io.kestrel.protocol.flat.DeliverHead;
-import java.util.Objects;
+import io.kestrel.protocol.flat.DeliveredReport;
+import java.util.ArrayDeque;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -34,7 +35,10 @@ import org.jspecify.annotations.Nullable;
  * still reach its peer.
  */
 final class Notices {
+  private static final int MOST_SPARE = 4096;
+
   private final Message view = new Message();
+  private final ArrayDeque<Copy> spare = new ArrayDeque<>();
   private final Peers peers;
   private final NodeClient client;
   private final RequestEncoder requests;
@@ -50,82 +54,72 @@ final class Notices {
   }
 
   void deliver(Link shard, DeliverHead head, Notice notice) {
-    ToAgent.Deliver deliver = head.toMessage(notice);
-    if (deliver.notice() instanceof Notice.Cancel clr && clr.isParting()) {
-      shard.send(
-          deliver.ended(CopyOutcome.ACCEPTED)); // The phone may have returned, so it ends unsent.
-      return;
-    }
-    if (!(deliver.notice() instanceof Notice.Changed pnr)) {
-      write(shard, deliver);
-      return;
-    }
-    PeerLink link = peers.find(deliver.connection());
-    if (pnr.expirySeconds() < Math.min(wallMillis.getAsLong() / 1000, ShSubscription.NEVER)) {
-      shard.send(deliver.ended(CopyOutcome.ACCEPTED)); // TS 29.328 6.1.3.1
-    } else if (pnr.ended() && link != null) {
-      lastPnrs.check(
-          pnr,
-          targetOf(deliver, link),
-          () -> write(shard, deliver),
-          outcome -> shard.send(deliver.ended(outcome)));
+    Copy copy = spare.isEmpty() ? new Copy() : spare.pop();
+    copy.open(shard, head, notice);
+    if (notice instanceof Notice.Cancel clr && clr.isParting()) {
+      copy.report(CopyOutcome.ACCEPTED); // The phone may have returned, so it ends unsent.
+    } else if (notice instanceof Notice.Changed pnr) {
+      deliver(copy, pnr);
     } else {
-      write(shard, deliver);
+      write(copy);
     }
   }
 
-  private static Host targetOf(ToAgent.Deliver deliver, PeerLink link) {
-    return Objects.requireNonNullElse(deliver.behindRelay(), link.peerHost());
+  private void deliver(Copy copy, Notice.Changed pnr) {
+    PeerLink link = peers.find(copy.connection);
+    if (pnr.expirySeconds() < Math.min(wallMillis.getAsLong() / 1000, ShSubscription.NEVER)) {
+      copy.report(CopyOutcome.ACCEPTED); // TS 29.328 6.1.3.1
+    } else if (pnr.ended() && link != null) {
+      lastPnrs.check(pnr, copy.targetOn(link), () -> write(copy), copy::report);
+    } else {
+      write(copy);
+    }
   }
 
-  private void write(Link shard, ToAgent.Deliver deliver) {
-    if (belongsToOtherHss(deliver)) {
+  private void write(Copy copy) {
+    if (belongsToOtherHss(copy)) {
       // A cancel or bar stays owed: if the route is taken out again, nothing else names its MME.
       boolean isMoot =
-          deliver.notice() instanceof Notice.Update update && !update.subscription().barred();
-      shard.send(deliver.ended(isMoot ? CopyOutcome.ACCEPTED : CopyOutcome.HELD));
-    } else if (!send(shard, deliver)) {
-      drop(shard, deliver);
+          copy.notice instanceof Notice.Update update && !update.subscription().barred();
+      copy.report(isMoot ? CopyOutcome.ACCEPTED : CopyOutcome.HELD);
+    } else if (!send(copy)) {
+      peers.metrics().count(AgentMetrics.Event.NOTICE_DROPPED);
+      copy.report(CopyOutcome.UNWRITTEN);
     }
   }
 
   /** Returns whether it was written. */
-  private boolean send(Link shard, ToAgent.Deliver deliver) {
-    PeerLink link = peers.find(deliver.connection());
+  private boolean send(Copy copy) {
+    PeerLink link = peers.find(copy.connection);
     if (link == null) {
       return false;
     }
-    DiameterApp app = peers.applications().senderOf(deliver.notice());
+    DiameterApp app = peers.applications().senderOf(copy.notice);
     Application application = app.application();
-    Copy copy = new Copy(app, shard, link, deliver);
-    if (!link.mayDeliver(copy.target().name(), application)) {
+    copy.leaveBy(app, link);
+    if (!link.mayDeliver(copy.target, application)) {
       copy.noteUnfit(0);
       return false;
     }
-    if (!link.takes(application) || !canSendNow(link, deliver)) {
+    if (!link.takes(application) || !canSendNow(link, copy)) {
       return false;
     }
-    app.write(deliver.notice(), deliver.imsi(), copy);
+    app.write(copy.notice, copy.imsi, copy);
     return true;
   }
 
   /** One owner at a time: while an IMSI is routed away, only the other HSS speaks to its MMEs. */
-  private boolean belongsToOtherHss(ToAgent.Deliver deliver) {
-    return (deliver.notice() instanceof Notice.Update || deliver.notice() instanceof Notice.Cancel)
-        && peers.settings().routesAway(deliver.imsi());
+  private boolean belongsToOtherHss(Copy copy) {
+    return (copy.notice instanceof Notice.Update || copy.notice instanceof Notice.Cancel)
+        && peers.settings().routesAway(copy.imsi);
   }
 
-  private boolean canSendNow(PeerLink link, ToAgent.Deliver deliver) {
+  private boolean canSendNow(PeerLink link, Copy copy) {
     // Asked for every notice, so that each id is charged when it is used, and not all at once.
     boolean idsToSpare = requests.hasIdsToSpare(client.nowNanos());
     return !link.connection().isBehind()
-        && deliver.deadlineNanos() - client.nowNanos() >= 0
-        && (!(deliver.notice() instanceof Notice.Update) || idsToSpare);
-  }
-
-  private void drop(Link shard, ToAgent.Deliver deliver) {
-    peers.metrics().count(AgentMetrics.Event.NOTICE_DROPPED);
-    shard.send(deliver.ended(CopyOutcome.UNWRITTEN));
+        && copy.deadlineNanos - client.nowNanos() >= 0
+        && (!(copy.notice instanceof Notice.Update) || idsToSpare);
   }
 
   /**
@@ -141,48 +135,88 @@ final class Notices {
         && NoticeResults.outcome(answer.command(), Result.orNone(answer)) != CopyOutcome.REJECTED;
   }
 
-  /** One copy of a notice. It ends when the peer itself has answered all its requests. */
+  /**
+   * One copy of a notice. It ends when the peer itself has answered all its requests. The record is
+   * then used for another.
+   */
+  // Only a record that has been opened is read.
+  @SuppressWarnings("NullAway.Init")
   private final class Copy implements Consumer<@Nullable Message>, DiameterApp.Outbox {
-    private final DiameterApp app;
-    private final Link shard;
-    private final PeerLink link;
-    private final ToAgent.Deliver deliver;
-    private final long sentNanos = client.nowNanos();
-    private CopyOutcome worst = CopyOutcome.ACCEPTED;
+    private Link shard;
+    private Notice notice;
+    private int partition;
+    private long copyId;
+    private long connection;
+    private long deadlineNanos;
+    private long imsi;
+    private @Nullable Host behindRelay;
+
+    // From when it has a connection.
+    private DiameterApp app;
+    private PeerLink link;
+    private Host target;
+    private long sentNanos;
+    private CopyOutcome worst;
     private int unanswered;
 
-    Copy(DiameterApp app, Link shard, PeerLink link, ToAgent.Deliver deliver) {
-      this.app = app;
+    void open(Link shard, DeliverHead head, Notice notice) {
       this.shard = shard;
-      this.link = link;
-      this.deliver = deliver;
+      this.notice = notice;
+      partition = head.partition;
+      copyId = head.copyId;
+      connection = head.connection;
+      deadlineNanos = head.deadlineNanos;
+      imsi = head.imsi;
+      behindRelay = head.behindRelay;
     }
 
-    Host target() {
-      return targetOf(deliver, link);
+    void leaveBy(DiameterApp app, PeerLink link) {
+      this.app = app;
+      this.link = link;
+      target = targetOn(link);
+      sentNanos = client.nowNanos();
+      worst = CopyOutcome.ACCEPTED;
+    }
+
+    Host targetOn(PeerLink by) {
+      return behindRelay == null ? by.peerHost() : behindRelay;
+    }
+
+    /** Tells the shard how it has ended. Nothing may hold the record any longer. */
+    void report(CopyOutcome outcome) {
+      tell(outcome);
+      if (spare.size() < MOST_SPARE) {
+        spare.push(this);
+      }
+    }
+
+    private void tell(CopyOutcome outcome) {
+      Encoder out = shard.begin();
+      DeliveredReport.put(out, partition, copyId, outcome);
+      shard.end(out);
     }
 
     @Override
     public MessageWriter begin(Command command) {
-      return requests.begin(command, link.nextHopByHopId(), target());
+      return requests.begin(command, link.nextHopByHopId(), target);
     }
 
     @Override
     public void send(MessageWriter request) {
       unanswered++;
-      link.await(view.wrap(request.end().array(), 0), deliver.imsi(), this);
+      link.await(view.wrap(request.end().array(), 0), imsi, this);
       link.sendWatched(request);
     }
 
     void noteUnfit(long obeyedBy) {
       if (isBehindRelay()) {
-        link.relayRecord().onUnfit(target().key(), obeyedBy);
+        link.relayRecord().onUnfit(target.key(), obeyedBy);
       }
     }
 
     private void noteMiss() {
       if (isBehindRelay()) {
-        link.relayRecord().onMissed(target().key(), sentNanos);
+        link.relayRecord().onMissed(target.key(), sentNanos);
       }
     }
 
@@ -191,19 +225,11 @@ final class Notices {
     public void accept(@Nullable Message answer) {
       if (answer == null) {
         noteMiss();
-      } else if (!link.isWordOf(target(), answer)) {
-        link.onStrayAnswer(target(), answer);
-        if (NoticeResults.isAcceptance(Result.orNone(answer))) {
-          noteUnfit(link.senderOf(answer));
-        } else {
-          noteMiss();
-        }
-        if (mayWait(deliver.notice(), answer)) {
-          shard.send(deliver.ended(CopyOutcome.UNDELIVERED));
-        }
+      } else if (!link.isWordOf(target, answer)) {
+        onStrayAnswer(answer);
       } else {
         if (isBehindRelay()) {
-          link.relayRecord().onReached(target().key());
+          link.relayRecord().onReached(target.key());
         }
         try {
           onAnswer(answer, Result.orNone(answer));
@@ -214,15 +240,27 @@ final class Notices {
     }
 
     private boolean isBehindRelay() {
-      return target().key() != link.peerHost().key();
+      return target.key() != link.peerKey();
+    }
+
+    private void onStrayAnswer(Message answer) {
+      link.onStrayAnswer(target, answer);
+      if (NoticeResults.isAcceptance(Result.orNone(answer))) {
+        noteUnfit(link.senderOf(answer));
+      } else {
+        noteMiss();
+      }
+      if (mayWait(notice, answer)) {
+        tell(CopyOutcome.UNDELIVERED); // Another of its requests may still be open.
+      }
     }
 
     private void onAnswer(Message answer, Result result) {
       if (!NoticeResults.isAcceptance(result)) {
         peers.metrics().count(AgentMetrics.Event.NOTICE_REJECTED);
-        link.onRefusal(target(), answer.command(), result);
+        link.onRefusal(target, answer.command(), result);
       }
-      Request sequel = app.sequelTo(deliver.notice(), deliver.imsi(), target().key(), answer);
+      Request sequel = app.sequelTo(notice, imsi, target.key(), answer);
       if (sequel != null) {
         endAfter(sequel);
       } else {
@@ -245,7 +283,7 @@ final class Notices {
     private void end(CopyOutcome outcome) {
       worst = outcome.compareTo(worst) > 0 ? outcome : worst;
       if (--unanswered == 0) {
-        shard.send(deliver.ended(worst));
+        report(worst);
       }
     }
   }

@@ -21,7 +21,9 @@ final class Precedent {
   final PeerLink link;
   final Origin origin;
   final Sender sender;
+  final long hostKey;
   final int maxPerSecond;
+  final boolean isSampled;
   final Asked asked;
   final Command command;
   final Handler.Work work;
@@ -48,6 +50,8 @@ final class Precedent {
     hash = hashOf(link, gist);
     revision = link.revision();
     sender = origin.sender();
+    hostKey = origin.hostKey();
+    isSampled = origin.rule().oneIdCounter();
     maxPerSecond = origin.rule().maxRequestsPerSecond();
     asked = link.handler().asked();
     command = asked.command();

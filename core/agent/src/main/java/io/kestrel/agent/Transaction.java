@@ -194,11 +194,11 @@ final class Transaction extends Call implements Handler.Caller {
 
   @Override
   public long requestKey() {
-    return requestKey(origin, envelope.endToEndId(), envelope.sessionHash());
+    return requestKey(origin.hostKey(), envelope.endToEndId(), envelope.sessionHash());
   }
 
-  static long requestKey(Origin origin, int endToEndId, int sessionHash) {
-    return Hashes.requestKey(origin.hostKey(), endToEndId, sessionHash);
+  static long requestKey(long hostKey, int endToEndId, int sessionHash) {
+    return Hashes.requestKey(hostKey, endToEndId, sessionHash);
   }
 
   Request marked(Request request) {

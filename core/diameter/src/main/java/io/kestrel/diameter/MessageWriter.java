@@ -30,7 +30,8 @@ public final class MessageWriter {
   public MessageWriter beginRequest(Command command, int hopByHopId, int endToEndId) {
     int flags =
         Message.REQUEST | (command.application() == Application.BASE ? 0 : Message.PROXIABLE);
-    return begin(flags, command.code(), command.application().id(), hopByHopId, endToEndId);
+    application = command.application();
+    return putHeader(flags, command.code(), application.id(), hopByHopId, endToEndId);
   }
 
   /** Starts with the header of a message, to relay it under another Hop-by-Hop id. */
@@ -51,9 +52,14 @@ public final class MessageWriter {
   }
 
   MessageWriter begin(int flags, int code, int applicationId, int hopByHopId, int endToEndId) {
+    application = Objects.requireNonNullElse(Application.find(applicationId), Application.BASE);
+    return putHeader(flags, code, applicationId, hopByHopId, endToEndId);
+  }
+
+  private MessageWriter putHeader(
+      int flags, int code, int applicationId, int hopByHopId, int endToEndId) {
     length = Message.HEADER_BYTES;
     depth = 0;
-    application = Objects.requireNonNullElse(Application.find(applicationId), Application.BASE);
     BigEndian.putInt(bytes, 4, flags << 24 | code);
     BigEndian.putInt(bytes, 8, applicationId);
     BigEndian.putInt(bytes, 12, hopByHopId);

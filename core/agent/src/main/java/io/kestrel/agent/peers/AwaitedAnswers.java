@@ -2,6 +2,7 @@ package io.kestrel.agent.peers;
 
 import io.kestrel.diameter.Command;
 import io.kestrel.diameter.Message;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -34,6 +35,14 @@ final class AwaitedAnswers {
     private @Nullable Awaited nextInSlot;
   }
 
+  /** The records that a thread's connections are not using. The newest is in the cache. */
+  static final class Spare {
+    private static final int MOST = 4096;
+    private final ArrayDeque<Awaited> records = new ArrayDeque<>();
+  }
+
+  private final Spare spare;
+
   /** By the low bits of the Hop-by-Hop id. Ids rise by one, so neighbours share cache lines. */
   private @Nullable Awaited[] slots = new Awaited[16];
 
@@ -44,6 +53,10 @@ final class AwaitedAnswers {
 
   private boolean lastUnanswered;
 
+  AwaitedAnswers(Spare spare) {
+    this.spare = spare;
+  }
+
   boolean isEmpty() {
     return open == 0;
   }
@@ -53,7 +66,9 @@ final class AwaitedAnswers {
   }
 
   Awaited add(Message request, long subscriber, long nowNanos, Consumer<@Nullable Message> done) {
-    Awaited awaited = new Awaited();
+    Awaited awaited = spare.records.isEmpty() ? new Awaited() : spare.records.pop();
+    awaited.failOverNanos = 0;
+    awaited.failOverWithinNanos = 0;
     awaited.hopByHopId = request.hopByHopId();
     awaited.command = request.command();
     awaited.subscriber = subscriber;
@@ -92,8 +107,14 @@ final class AwaitedAnswers {
     // A dead record in the old generation would keep its neighbours alive, and they theirs.
     awaited.older = awaited;
     awaited.newer = awaited;
+    awaited.nextInSlot = null;
+    awaited.done = null;
     lastUnanswered = answer == null;
     done.accept(answer);
+    // Only an answered one: those that end together lie in a list while the first is told.
+    if (answer != null && spare.records.size() < Spare.MOST) {
+      spare.records.push(awaited);
+    }
   }
 
   /** Whether one has waited 2 s, or the last to end got no answer. */

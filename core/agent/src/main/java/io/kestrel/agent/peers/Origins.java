@@ -251,6 +251,11 @@ final class Origins {
     return origin;
   }
 
+  /** Whether the host is beyond those that are remembered for good. */
+  boolean mayForget(long hostKey) {
+    return further.contains(hostKey);
+  }
+
   private boolean hasSpoken(long hostKey) {
     return origins.containsKey(hostKey) || further.contains(hostKey);
   }

@@ -35,11 +35,13 @@ import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.agrona.collections.IntHashSet;
+import org.agrona.collections.LongHashSet;
 import org.jspecify.annotations.Nullable;
 
 /** One Diameter connection: who is on it, what they may do, and what we await from them. */
 public final class PeerLink implements Peer.Handler {
   private static final long REFUSAL_LINE_NANOS = 60_000_000_000L;
+  private static final int MAX_DELIVERS_TO = 4096;
   private static final String NOT_OPEN = "the capabilities exchange comes first";
 
   private final Peers peers;
@@ -54,7 +56,7 @@ public final class PeerLink implements Peer.Handler {
   private final RelayRecord relayRecord;
   private final Sequence sequence = new Sequence();
   private final RequestInHand inHand;
-  private final AwaitedAnswers awaited = new AwaitedAnswers();
+  private final AwaitedAnswers awaited;
   private final Origins origins;
   private @Nullable Opened opened;
 
@@ -76,6 +78,12 @@ public final class PeerLink implements Peer.Handler {
   private long refusalLoggedNanos;
   private int inFlight;
   private int revision;
+  private int breaches;
+  private long peerKey;
+
+  /** Each host, plus the ordinal of an application, for which it has passed as it is now. */
+  private final LongHashSet deliversTo = new LongHashSet();
+
   private boolean wasHeldUp;
   private boolean refused;
   private boolean gone;
@@ -107,6 +115,7 @@ public final class PeerLink implements Peer.Handler {
     this.dialled = dialled;
     expectedHost = dialled == null ? "" : dialled.host();
     inHand = peers.inHand();
+    awaited = new AwaitedAnswers(peers.spareAwaited);
     origins = new Origins(peers, this);
     relayRecord = new RelayRecord(peers.client(), id);
     peer = new Peer(connection, peers.localNode(), this, peers::nowNanos, random);
@@ -128,6 +137,10 @@ public final class PeerLink implements Peer.Handler {
   /** The peer itself, in the realm that it last named. */
   public Host peerHost() {
     return origins.peerHost();
+  }
+
+  public long peerKey() {
+    return peerKey;
   }
 
   public boolean has(Role role) {
@@ -237,6 +250,22 @@ public final class PeerLink implements Peer.Handler {
   }
 
   /** Whether the allow list lets a request for this host leave by this connection. */
+  public boolean mayDeliver(Host host, Application application) {
+    long key = host.key() + application.ordinal();
+    if ((host.key() == peerKey && !screened) || deliversTo.contains(key)) {
+      return (deliverable & application.bit()) != 0;
+    }
+    int breachesBefore = breaches;
+    boolean may = mayDeliver(host.name(), application);
+    if (may
+        && breaches == breachesBefore
+        && !origins.mayForget(host.key())
+        && deliversTo.size() < MAX_DELIVERS_TO) {
+      deliversTo.add(key);
+    }
+    return may;
+  }
+
   public boolean mayDeliver(String host, Application application) {
     return (deliverable & application.bit()) != 0
         && (host.equalsIgnoreCase(host())
@@ -249,18 +278,20 @@ public final class PeerLink implements Peer.Handler {
    * taken the request to another host of the realm (RFC 6733 6.1.6).
    */
   public boolean isWordOf(Host host, Message answer) {
-    return senderOf(answer) == host.key();
+    return senderOf(answer, host) == host.key();
   }
 
   /** The key of the host that gave an answer. */
   public long senderOf(Message answer) {
+    return senderOf(answer, peerHost());
+  }
+
+  private long senderOf(Message answer, Host likely) {
     try {
       AvpReader name = answer.avps().require(Avp.ORIGIN_HOST);
-      return name.dataEquals(peerHost().nameOctets())
-          ? peerHost().key()
-          : Hashes.hostKey(name.identity());
+      return name.dataEquals(likely.nameOctets()) ? likely.key() : Hashes.hostKey(name.identity());
     } catch (DiameterException nameless) {
-      return peerHost().key();
+      return peerKey;
     }
   }
 
@@ -432,6 +463,7 @@ public final class PeerLink implements Peer.Handler {
   void revise() {
     lastOrigin = null;
     revision++;
+    deliversTo.clear();
   }
 
   @Override
@@ -658,6 +690,7 @@ public final class PeerLink implements Peer.Handler {
     screened = screen.isNeeded();
     freeDiameter = remote.product().equals("freeDiameter");
     host = remote.host();
+    peerKey = origin.hostKey();
     metrics = peers.metrics().forPeer(host);
     opened = new Opened(remote, origin, description, screen);
     listLacking(origin.hostKey());
@@ -684,6 +717,7 @@ public final class PeerLink implements Peer.Handler {
   }
 
   private void onBreach(String line) {
+    breaches++;
     peers.metrics().count(AgentMetrics.Event.SCREENED);
     peers.log().add(line);
   }

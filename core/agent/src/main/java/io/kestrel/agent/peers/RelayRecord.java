@@ -3,8 +3,7 @@ package io.kestrel.agent.peers;
 import io.kestrel.client.NodeClient;
 import io.kestrel.protocol.ToNode;
 import io.kestrel.protocol.ToNode.Tried.Fate;
-import java.util.HashMap;
-import java.util.Map;
+import org.agrona.collections.Long2ObjectHashMap;
 
 /** Which hosts a relay fails to deliver to. The shards are told, and then try other relays. */
 public final class RelayRecord {
@@ -13,9 +12,21 @@ public final class RelayRecord {
   /** Failures come in bursts, and each report goes to every shard. */
   private static final long REPORT_GAP_NANOS = 1_000_000_000L;
 
-  private record Last(Fate fate, long obeyedBy, long nanos, long reportedNanos) {}
+  private static final class Last {
+    final Fate fate;
+    final long obeyedBy;
+    final long reportedNanos;
+    long nanos;
 
-  private final Map<Long, Last> hosts = new HashMap<>();
+    Last(Fate fate, long obeyedBy, long nanos) {
+      this.fate = fate;
+      this.obeyedBy = obeyedBy;
+      this.nanos = nanos;
+      reportedNanos = nanos;
+    }
+  }
+
+  private final Long2ObjectHashMap<Last> hosts = new Long2ObjectHashMap<>();
   private final NodeClient client;
   private final long connection;
 
@@ -28,7 +39,7 @@ public final class RelayRecord {
   public void onReached(long hostKey) {
     Last last = hosts.get(hostKey);
     if (last != null && last.fate == Fate.REACHED && !isDue(last)) {
-      hosts.put(hostKey, new Last(Fate.REACHED, 0, client.nowNanos(), last.reportedNanos));
+      last.nanos = client.nowNanos();
     } else {
       report(hostKey, Fate.REACHED, 0);
     }
@@ -58,7 +69,7 @@ public final class RelayRecord {
     if (hosts.size() > MAX_HOSTS) {
       hosts.clear();
     }
-    hosts.put(hostKey, new Last(fate, obeyedBy, client.nowNanos(), client.nowNanos()));
+    hosts.put(hostKey, new Last(fate, obeyedBy, client.nowNanos()));
     client.tried(new ToNode.Tried(connection, hostKey, fate, obeyedBy));
   }
 }

@@ -135,7 +135,8 @@ public record AgentSettings(
 
   /** Whether a route gives this IMSI to another HSS. */
   public boolean routesAway(long imsi) {
-    for (Route route : routes) {
+    for (int i = 0; i < routes.size(); i++) {
+      Route route = routes.get(i);
       if (route.isByImsi() && route.range().has(imsi)) {
         return true;
       }

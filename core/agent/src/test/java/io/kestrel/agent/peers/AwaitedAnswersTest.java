@@ -14,7 +14,7 @@ class AwaitedAnswersTest {
   @Test
   void eachAnswerFindsItsRequestInAnyOrder() {
     var random = new SplittableRandom(1);
-    var awaited = new AwaitedAnswers();
+    var awaited = new AwaitedAnswers(new AwaitedAnswers.Spare());
     List<Integer> open = new ArrayList<>();
     int id = Integer.MAX_VALUE - 5000;
     for (int step = 0; step < 20_000; step++) {
@@ -24,7 +24,7 @@ class AwaitedAnswersTest {
         awaited.add(message(added), 0, 0, _ -> open.removeIf(each -> each == added));
       } else {
         int answered = open.get(random.nextInt(open.size()));
-        awaited.end(awaited.find(message(answered)), null);
+        awaited.end(awaited.find(message(answered)), step % 2 == 0 ? null : message(answered));
         assertThat(open.contains(answered)).isFalse();
         assertThat(awaited.find(message(answered))).isNull();
       }

@@ -30,6 +30,9 @@ final class S6aFields {
    */
   private final LongHashSet markingAttaches = new LongHashSet();
 
+  /** How often that has been emptied. */
+  int forgotten;
+
   /** Nearly every request names the same. */
   private @Nullable VisitedNetwork visited;
 
@@ -123,6 +126,7 @@ final class S6aFields {
       return markingAttaches.contains(sender);
     }
     if (markingAttaches.size() == MAX_MARKING_HOSTS) {
+      forgotten++;
       markingAttaches.clear(); // Most of those connections have closed.
     }
     markingAttaches.add(sender);

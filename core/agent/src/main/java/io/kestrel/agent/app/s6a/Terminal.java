@@ -2,6 +2,7 @@ package io.kestrel.agent.app.s6a;
 
 import io.kestrel.diameter.Avp;
 import io.kestrel.diameter.AvpReader;
+import io.kestrel.diameter.Decimal;
 import io.kestrel.diameter.DiameterException;
 import io.kestrel.protocol.Digits;
 
@@ -22,9 +23,9 @@ final class Terminal {
     try {
       for (AvpReader members = group.group(); members.next(); ) {
         if (members.avp() == Avp.IMEI) {
-          imei = digits(members, IMEI_DIGITS);
+          imei = Decimal.read(members, IMEI_DIGITS);
         } else if (members.avp() == Avp.SOFTWARE_VERSION) {
-          version = digits(members, VERSION_DIGITS);
+          version = Decimal.read(members, VERSION_DIGITS);
         }
       }
     } catch (DiameterException _) {
@@ -33,17 +34,5 @@ final class Terminal {
     return imei == Digits.NONE || version == Digits.NONE
         ? imei
         : imei * VERSIONS + version % VERSIONS;
-  }
-
-  private static long digits(AvpReader avp, int count) {
-    long packed = 1;
-    for (int i = 0; i < count; i++) {
-      int digit = i < avp.dataLength() ? avp.array()[avp.dataOffset() + i] - '0' : -1;
-      if (digit < 0 || digit > 9) {
-        return Digits.NONE;
-      }
-      packed = packed * 10 + digit;
-    }
-    return packed;
   }
 }

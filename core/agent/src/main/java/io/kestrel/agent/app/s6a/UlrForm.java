@@ -44,6 +44,9 @@ final class UlrForm extends Form {
   private final int flags;
   private final Srvcc srvcc;
 
+  /** {@link S6aFields#forgotten} when its sender was last found to mark attaches. */
+  private int marksSince = -1;
+
   UlrForm(S6aFields fields, Handler.Asker asker, AgentSettings settings, S6aAnswers answers) {
     this.answers = answers;
     this.fields = fields;
@@ -99,7 +102,11 @@ final class UlrForm extends Form {
 
   @Override
   public void start(Particulars ulr, long wallMillis) {
-    ulr.noAttach = fields.rulesOutAttach(initialAttach, hostKey, connection);
+    if (marksSince != fields.forgotten
+        && (fields.rulesOutAttach(initialAttach, hostKey, connection) || initialAttach)) {
+      marksSince = fields.forgotten;
+    }
+    ulr.noAttach = !initialAttach && marksSince == fields.forgotten;
     ulr.visit = Visit.of(wallMillis, visited.digits(), ratType);
   }
 

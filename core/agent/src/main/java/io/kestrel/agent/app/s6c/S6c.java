@@ -2,6 +2,7 @@ package io.kestrel.agent.app.s6c;
 
 import io.kestrel.agent.app.DiameterApp;
 import io.kestrel.agent.app.Handler;
+import io.kestrel.agent.messages.DigitAvps;
 import io.kestrel.agent.messages.RequestFields;
 import io.kestrel.agent.settings.Role;
 import io.kestrel.diameter.Application;
@@ -43,13 +44,13 @@ public final class S6c implements DiameterApp {
   public void write(Notice notice, long imsi, Outbox out) {
     var alert = (Notice.Alert) notice;
     MessageWriter alr =
-        out.begin(Command.ALERT_SERVICE_CENTRE)
-            .putTbcd(Avp.SC_ADDRESS, Digits.unpack(alert.centreAddress()))
+        DigitAvps.putTbcd(
+                out.begin(Command.ALERT_SERVICE_CENTRE), Avp.SC_ADDRESS, alert.centreAddress())
             .beginGroup(Avp.USER_IDENTIFIER);
     if (alert.msisdn() == Digits.NONE) {
-      alr.putText(Avp.USER_NAME, Digits.unpack(imsi));
+      DigitAvps.putText(alr, Avp.USER_NAME, imsi);
     } else {
-      alr.putTbcd(Avp.MSISDN, Digits.unpack(alert.msisdn()));
+      DigitAvps.putTbcd(alr, Avp.MSISDN, alert.msisdn());
     }
     alr.endGroup();
     if (alert.availableUntil() != Notice.Alert.NO_TIME) {

@@ -1,0 +1,77 @@
+package io.kestrel.diameter;
+
+import io.kestrel.codec.BigEndian;
+import java.util.stream.LongStream;
+
+/** Decimal digits as text, eight at a time. A word has the first of them in its highest byte. */
+public final class Decimal {
+  /** What {@link #read} gives for other bytes. */
+  public static final long INVALID = 0;
+
+  private static final int MOST_DIGITS = 2 * Long.BYTES;
+  private static final long ZEROS = 0x3030303030303030L;
+  private static final long EIGHT_DIGITS = 100_000_000;
+  private static final long[] POWERS_OF_TEN =
+      LongStream.iterate(1, power -> 10 * power).limit(19).toArray();
+
+  private Decimal() {}
+
+  /** The first 1 to 16 digits of an AVP's data, behind a leading 1. */
+  public static long read(AvpReader avp, int count) {
+    if (count < 1 || count > Math.min(MOST_DIGITS, avp.dataLength())) {
+      return INVALID;
+    }
+    int end = avp.dataOffset() + count;
+    int highCount = Math.max(0, count - Long.BYTES);
+    long low = digitsBefore(avp.array(), end, count - highCount);
+    long high = highCount == 0 ? 0 : digitsBefore(avp.array(), end - Long.BYTES, highCount);
+    return (aboveNine(low) | aboveNine(high)) != 0
+        ? INVALID
+        : POWERS_OF_TEN[count] + valueOf(high) * EIGHT_DIGITS + valueOf(low);
+  }
+
+  /** Writes the last 1 to 16 digits of a number that is not negative. */
+  public static void write(long value, int count, byte[] bytes, int start) {
+    long low = digitsOf(value % EIGHT_DIGITS) | ZEROS;
+    if (count < Long.BYTES) {
+      for (int i = count - 1; i >= 0; i--, low >>>= Byte.SIZE) {
+        bytes[start + i] = (byte) low;
+      }
+    } else {
+      long high = digitsOf(value / EIGHT_DIGITS % EIGHT_DIGITS) | ZEROS;
+      BigEndian.putLong(bytes, start, high << Byte.SIZE * (MOST_DIGITS - count));
+      BigEndian.putLong(bytes, start + count - Long.BYTES, low);
+    }
+  }
+
+  /** The digits of a number that is not negative. 1233 / 4096 is the logarithm of 2. */
+  public static int width(long value) {
+    int least = (Long.SIZE - Long.numberOfLeadingZeros(value)) * 1233 >> 12;
+    return Math.max(1, value < POWERS_OF_TEN[least] ? least : least + 1);
+  }
+
+  /** The word may reach back into the AVP's header, which is masked. */
+  private static long digitsBefore(byte[] bytes, int end, int count) {
+    return (BigEndian.getLong(bytes, end - Long.BYTES) ^ ZEROS)
+        & -1L >>> Long.SIZE - Byte.SIZE * count;
+  }
+
+  private static long aboveNine(long digits) {
+    return (digits + 0x7676767676767676L | digits) & 0x8080808080808080L;
+  }
+
+  private static long valueOf(long digits) {
+    long pairs = (digits >>> 8 & 0x00ff00ff00ff00ffL) * 10 + (digits & 0x00ff00ff00ff00ffL);
+    long fours = (pairs >>> 16 & 0x0000ffff0000ffffL) * 100 + (pairs & 0x0000ffff0000ffffL);
+    return (fours >>> 32) * 10_000 + (fours & 0xffffffffL);
+  }
+
+  /** Each product and shift divides all parts of the word at once, by 100 and then by 10. */
+  private static long digitsOf(long value) {
+    long fours = value / 10_000 << 32 | value % 10_000;
+    long hundreds = fours * 10_486 >>> 20 & 0x0000007f0000007fL;
+    long pairs = hundreds << 16 | fours - 100 * hundreds;
+    long tens = pairs * 103 >>> 10 & 0x000f000f000f000fL;
+    return tens << 8 | pairs - 10 * tens;
+  }
+}
