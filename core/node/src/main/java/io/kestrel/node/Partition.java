@@ -545,11 +545,13 @@ final class Partition implements Checkpoints.Subject {
   private @Nullable KeyCheck checkKeys(long imsi) {
     PartitionState state = log.state();
     Neighbour later = shard.neighbours.withKeysAfter(id, state.keysIndex(), announced.waiver());
-    if (later == null) {
-      return null;
-    }
+    ToShard.Hosting asked = later == null ? null : later.hosting(id);
     int row = state.subscribers.find(imsi);
-    return row == SubscriberTable.NO_ROW
+    if (shard.siteKeys.histories.object(
+        this, imsi, asked == null ? state.keysIndex() : asked.keysIndex())) {
+      return KeyCheck.ENDED;
+    }
+    return later == null || row == SubscriberTable.NO_ROW
         ? null
         : later.ask(
             new ToShard.CheckKeys(

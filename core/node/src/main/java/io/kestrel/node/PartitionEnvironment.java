@@ -317,6 +317,7 @@ final class PartitionEnvironment extends GroupCommit.Writer implements Environme
     }
     boolean moved =
         (context.level().atLeast(Level.V7) && Generation.isOfAStandIn(generation))
+            || partition.isAwayFromHome()
             || !shard.placement.isHere(partition.id())
             || !shard.placement.isOnNoSibling(partition.id());
     if (!moved && !shard.rosters.findAddedNode()) {

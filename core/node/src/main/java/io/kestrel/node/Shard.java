@@ -479,6 +479,7 @@ public final class Shard implements Core {
         sender.send(new ToShard.KeysChecked(partition != null && partition.hasEnded(question)));
       }
       case ToShard.KeysChanged news -> services.siteKeys.learn(news.change());
+      case ToShard.KeysEnded news -> services.siteKeys.histories.onHeard(sender, news);
       case ToShard.Hosting hosting when sender.endpoint().site() == context.site() ->
           services.siteKeys.learn(hosting);
       case ToShard.Heartbeat _,

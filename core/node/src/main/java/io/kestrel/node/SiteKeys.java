@@ -13,6 +13,7 @@ import io.kestrel.store.Witness;
  * keeps it in its witness, and tells the siblings whose copies lack it.
  */
 final class SiteKeys {
+  final KeyHistories histories;
   private final Services shard;
 
   /** In listening time, when no sibling was last serving each partition. */
@@ -20,6 +21,7 @@ final class SiteKeys {
 
   SiteKeys(Services shard) {
     this.shard = shard;
+    histories = new KeyHistories(shard);
     unservedNanos = new long[shard.hostedById.length];
   }
 
@@ -51,6 +53,12 @@ final class SiteKeys {
         && generation(copy.id()) != copy.replica.storedGeneration();
   }
 
+  /** The last change that the site may have acknowledged, if this shard's replica lacks it. */
+  long lastIndex(int id) {
+    Partition copy = shard.hostedById[id];
+    return copy == null || areLaterThanThoseOf(copy) ? index(id) : 0;
+  }
+
   void tick() {
     for (int id = 0; id < unservedNanos.length; id++) {
       if (hasACurrentCopy(id)) {
@@ -58,6 +66,7 @@ final class SiteKeys {
       } else if (shard.context.level().atLeast(Level.V8)) {
         tellSiblings(id);
       }
+      histories.tell(id);
     }
     for (Partition copy : shard.stored) {
       learn(
@@ -79,6 +88,7 @@ final class SiteKeys {
   /** A waiver or two lost disks can lower the index. */
   private void startAfresh(int id) {
     shard.store.setNote(indexNote(id), 0);
+    histories.startAfresh(id);
     Neighbour holder = shard.neighbours.host(shard.context.site(), id);
     ToShard.Hosting hosting = holder == null ? null : holder.hosting(id);
     if (hosting != null) {

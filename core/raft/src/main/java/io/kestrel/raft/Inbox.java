@@ -157,10 +157,11 @@ final class Inbox<R> {
     silence.onMessage(site, envelope.message());
     long own = hardState.generation(peers.self);
     boolean outlived = envelope.toGeneration() > own && !recovery.isAsking();
-    // A stand-in may have given up after its grant. A peer that is asking has no other way to say
-    // so.
-    if (envelope.message() instanceof Message.Ask ask
-        && !(outlived && Generation.isOfAStandIn(envelope.toGeneration()))) {
+    // A stand-in or its home may have given way to the other after its grant. A peer that is asking
+    // has no other way to say so.
+    boolean standsIn =
+        Generation.isOfAStandIn(own) || Generation.isOfAStandIn(envelope.toGeneration());
+    if (envelope.message() instanceof Message.Ask ask && !(outlived && standsIn)) {
       onAsk(envelope, ask, sender);
     } else if (outlived) {
       onLaterGeneration(envelope);

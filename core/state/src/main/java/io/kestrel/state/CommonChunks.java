@@ -46,6 +46,7 @@ final class CommonChunks {
 
   // From level 9 on.
   private static final int GIVEN_INDS = 47;
+  private static final int KEY_HISTORY = 48;
 
   private CommonChunks() {}
 
@@ -68,7 +69,10 @@ final class CommonChunks {
     chunks.add(WAIVER, out -> out.putLong(state.epochs.coveredWaiver));
     chunks.add(RECOVERIES, state.epochs::saveRecoveries);
     chunks.add(FORGOTTEN, out -> out.putLong(state.notices.forgottenIndex));
-    chunks.add(KEYS_INDEX, out -> out.putLong(state.keysIndex));
+    chunks.add(KEYS_INDEX, out -> out.putLong(state.keysIndex()));
+    if (state.keyHistory.afterIndex() < state.keysIndex()) {
+      chunks.add(KEY_HISTORY, state.keyHistory.since(0));
+    }
     if (state.epochs.hasUnwaivedLoss) {
       chunks.add(UNWAIVED_LOSS, _ -> {});
     }
@@ -117,9 +121,10 @@ final class CommonChunks {
       case ISSUERS -> state.epochs.loadIssuers(in, state.level);
       case FORGOTTEN -> state.notices.forgottenIndex = in.getLong();
       case KEYS_INDEX -> {
-        state.keysIndex = in.getLong();
-        state.endedKeys.noteForAll(state.keysIndex);
+        state.keyHistory = new KeyHistory(KeyHistory.Span.unknownUpTo(in.getLong()));
+        state.endedKeys.noteForAll(state.keysIndex());
       }
+      case KEY_HISTORY -> state.keyHistory = new KeyHistory(KeyHistory.Span.decode(in));
       case DOUBT -> state.numbers.beginDoubt(in.getLong());
       case TOKENS -> state.tokens = TokenList.decode(in);
       case SIZES -> {

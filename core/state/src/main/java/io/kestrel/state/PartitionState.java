@@ -25,6 +25,7 @@ import io.kestrel.state.table.GivenInds;
 import io.kestrel.state.table.NumberDirectory;
 import io.kestrel.state.table.ShardTables;
 import io.kestrel.state.table.SubscriberTable;
+import java.util.List;
 import java.util.function.IntToLongFunction;
 
 /** Everything that the three replicas of a partition agree on. */
@@ -47,8 +48,8 @@ public final class PartitionState {
   Level level = Level.OLDEST;
   int drainedSites;
   int movingSite = NO_SITE;
-  long keysIndex;
   final EndedKeys endedKeys = new EndedKeys();
+  KeyHistory keyHistory = new KeyHistory(KeyHistory.Span.unknownUpTo(0));
   TokenList tokens = TokenList.NONE;
 
   PartitionState(ShardTables tables, OwedNotices.Listener listener) {
@@ -137,7 +138,11 @@ public final class PartitionState {
 
   /** The last entry that deleted a subscriber or wrote keys over a stored one's, or 0. */
   public long keysIndex() {
-    return keysIndex;
+    return keyHistory.lastIndex();
+  }
+
+  public KeyHistory keyHistory() {
+    return keyHistory;
   }
 
   /** No later entry has ended this SIM's keys. See {@link EndedKeys}. */
@@ -178,7 +183,18 @@ public final class PartitionState {
       endedKeys.note(subscribers.imsi(row), entry.index());
     }
     if (entry.since(Level.V6) && (endsKeys || event == Changes.Event.KEYS_WRITTEN)) {
-      keysIndex = entry.index();
+      noteKeys(entry, row, endsKeys);
+    }
+  }
+
+  /** No snapshot of an earlier level could say whose keys they were. */
+  private void noteKeys(Applying entry, int row, boolean ended) {
+    if (entry.since(Level.V9)) {
+      var end = new KeyHistory.End(entry.index(), subscribers.imsi(row));
+      keyHistory.append(
+          new KeyHistory.Span(keysIndex(), entry.index(), ended ? List.of(end) : List.of()));
+    } else {
+      keyHistory = new KeyHistory(KeyHistory.Span.unknownUpTo(entry.index()));
     }
   }
 

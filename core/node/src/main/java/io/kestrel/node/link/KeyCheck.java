@@ -1,5 +1,7 @@
 package io.kestrel.node.link;
 
+import java.util.function.BooleanSupplier;
+
 /**
  * A question to a site that has later keys but gives no vectors, as while it recovers: has it seen
  * the end of one subscriber's keys? Leaving it every AIR would stop all the others' too.
@@ -13,15 +15,19 @@ public final class KeyCheck {
     OUT_OF_REACH
   }
 
-  private final Neighbour asked;
-  private Result answer = Result.AWAITED;
+  /** For a SIM of which we have been told unasked. */
+  public static final KeyCheck ENDED = new KeyCheck(() -> true, Result.KEYS_ENDED);
 
-  KeyCheck(Neighbour asked) {
-    this.asked = asked;
+  private final BooleanSupplier inReach;
+  private Result answer;
+
+  KeyCheck(BooleanSupplier inReach, Result answer) {
+    this.inReach = inReach;
+    this.answer = answer;
   }
 
   public Result result() {
-    return answer == Result.AWAITED && !asked.contact.isGood() ? Result.OUT_OF_REACH : answer;
+    return answer == Result.AWAITED && !inReach.getAsBoolean() ? Result.OUT_OF_REACH : answer;
   }
 
   void onAnswer(boolean ended) {

@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Another shard at the far end of an open link, and what it has said that it hosts. */
 public final class Neighbour implements Origin {
+  public final KeyNews keyNews;
   final Link link;
   final ToShard.@Nullable Hosting[] hosted;
   final Contact contact;
@@ -90,6 +91,7 @@ public final class Neighbour implements Origin {
     this.link = link;
     hosted = new ToShard.Hosting[partitions];
     this.contact = contact;
+    keyNews = new KeyNews(link, partitions);
     received = new LastEnvelopes(partitions);
     outgoing = new Outgoing(partitions);
   }
@@ -139,7 +141,7 @@ public final class Neighbour implements Origin {
   }
 
   public KeyCheck ask(ToShard.CheckKeys question) {
-    var check = new KeyCheck(this);
+    var check = new KeyCheck(this::isGood, KeyCheck.Result.AWAITED);
     keyChecks.add(check);
     send(question);
     return check;
@@ -156,6 +158,10 @@ public final class Neighbour implements Origin {
   /** Whether its disk takes changes, by its last heartbeat. */
   public boolean canWrite() {
     return canWrite;
+  }
+
+  public boolean isGood() {
+    return contact.isGood();
   }
 
   public boolean isWritable() {

@@ -217,6 +217,7 @@ public final class Neighbours {
       case ToShard.Replication _,
           ToShard.CheckKeys _,
           ToShard.KeysChanged _,
+          ToShard.KeysEnded _,
           ToShard.Granted _,
           ToShard.Want _,
           ToShard.Handed _,

@@ -11,6 +11,7 @@ import io.kestrel.protocol.Relief;
 import io.kestrel.protocol.Request;
 import io.kestrel.raft.Envelope;
 import io.kestrel.raft.Position;
+import io.kestrel.state.KeyHistory;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -410,6 +411,18 @@ public sealed interface ToShard extends Encodable {
   }
 
   /**
+   * The next part of the sender's {@link KeyNews}. From level 9 on.
+   *
+   * @param waiver the last that the copy behind it knew of
+   */
+  record KeysEnded(int partition, long waiver, KeyHistory.Span span) implements ToShard {
+    @Override
+    public void encode(Encoder out) {
+      out.putByte(51).putShort(partition).putVarLong(waiver).put(span);
+    }
+  }
+
+  /**
    * By site, the highest generation that a replica at the sender's site has stored. It is for a
    * sibling, which answers with {@link Noted}. From level 8 on.
    *
@@ -547,6 +560,7 @@ public sealed interface ToShard extends Encodable {
           new Prospect(
               in.getLong(), in.getBoolean(), in.getLong(), in.getEnum(Prospect.Stage.values()));
       case 50 -> new KeysChanged(KeyChange.decode(in));
+      case 51 -> new KeysEnded(in.getShort(), in.getVarLong(), KeyHistory.Span.decode(in));
       default -> throw MalformedException.unknown("ToShard", tag);
     };
   }

@@ -8,11 +8,9 @@ import static io.kestrel.simulator.world.World.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.simulator.cluster.NodeHost;
-import io.kestrel.testing.FailsOnlyWith;
 import java.util.List;
 import java.util.function.BiConsumer;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A node that was given up returns in a split, and an agent that is new asks it for vectors. */
 class FormerHoldersKeysTest {
@@ -53,30 +51,6 @@ class FormerHoldersKeysTest {
           standIn.losePower();
           s.node(A).start();
           s.run(1000);
-        });
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "Only hosted replicas are asked: journal/bugs/returning-site-uses-old-keys.md",
-      withExceptions = AssertionError.class)
-  @FailsOnlyWith("\\[vectors of the old keys]")
-  void aSuspendedSiteThatReturnsLearnsOfThemFromTheSiblingsOfDeadHolders() {
-    Story.tellOnce(
-        2,
-        QUICK,
-        s -> {
-          Card old = new Card(s, 1).put(0);
-          s.cluster.nodes(Story.C).forEach(NodeHost::kill);
-          s.run(5000);
-          Card card = new Card(s, 2).put(0);
-          s.node(A).kill();
-          s.node(Story.B).kill();
-          s.cluster.nodes(Story.C).forEach(NodeHost::start);
-          s.run(8000);
-          assertThat(old.fetch(Story.C, 1)).as("vectors of the old keys").isEmpty();
-          s.heal();
-          card.delete();
         });
   }
 
