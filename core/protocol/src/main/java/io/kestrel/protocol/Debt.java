@@ -44,7 +44,12 @@ public record Debt(
     // The RTRs and the PPR of SWx, from level 9 on.
     AAA_TERMINATION,
     AAA_REPLACEMENT,
-    AAA_PROFILE;
+    AAA_PROFILE,
+    /**
+     * A Reset, for some subscribers that another HSS has had. They can be millions, so it is noted
+     * only for the first of each partition.
+     */
+    RESET;
 
     public boolean isOfServingNode() {
       return compareTo(AAA_TERMINATION) >= 0 && compareTo(AAA_PROFILE) <= 0;

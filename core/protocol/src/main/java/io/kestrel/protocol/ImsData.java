@@ -28,6 +28,7 @@ public record ImsData(
   // The bits of its first byte.
   private static final int HAS_REGISTRATION = 1;
   private static final int HAS_NODES = 2;
+  private static final int HAS_TOLD = 4;
 
   /** Only a restore or a swap replaces all. An operator writes each document as a PUR does. */
   public enum Extent {
@@ -94,6 +95,15 @@ public record ImsData(
     return withDocuments(documents.stream().filter(each -> !each.isEmpty()).toList());
   }
 
+  /** For a cluster with a catalogue of its own. */
+  public ImsData withoutTold() {
+    return registration == null ? this : withRegistration(registration.with(null));
+  }
+
+  boolean hasTold() {
+    return registration != null && registration.told() != null;
+  }
+
   public ImsData replacingAll() {
     return new ImsData(registration, stnSr, documents, subscriptions, Extent.ALL, nodes);
   }
@@ -101,7 +111,7 @@ public record ImsData(
   public static ImsData decode(Decoder in) {
     int has = in.getByte();
     return new ImsData(
-        (has & HAS_REGISTRATION) != 0 ? ImsRegistration.decode(in) : null,
+        (has & HAS_REGISTRATION) != 0 ? ImsRegistration.decode(in, (has & HAS_TOLD) != 0) : null,
         in.getLong(),
         in.getAll(RepositoryData::decode),
         in.getAll(ShSubscription::decode),
@@ -111,7 +121,10 @@ public record ImsData(
 
   @Override
   public void encode(Encoder out) {
-    out.putByte((registration == null ? 0 : HAS_REGISTRATION) | (nodes.isEmpty() ? 0 : HAS_NODES));
+    out.putByte(
+        (registration == null ? 0 : HAS_REGISTRATION)
+            | (nodes.isEmpty() ? 0 : HAS_NODES)
+            | (hasTold() ? HAS_TOLD : 0));
     if (registration != null) {
       out.put(registration);
     }

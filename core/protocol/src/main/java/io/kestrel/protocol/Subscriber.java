@@ -152,7 +152,7 @@ public record Subscriber(
 
   /** The lowest level that can hold it. */
   public Level level() {
-    if (imsData != null && !imsData.nodes().isEmpty()) {
+    if (imsData != null && (!imsData.nodes().isEmpty() || imsData.hasTold())) {
       return Level.V9;
     }
     return attributes.isEmpty() && imsData == null ? Level.V6 : Level.V7;

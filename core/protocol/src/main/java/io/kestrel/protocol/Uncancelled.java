@@ -18,6 +18,9 @@ public record Uncancelled(Debt debt, List<Long> imsis) implements Encodable {
   /** The same for a replaced SIM that another HSS may have attached. It came with level 9. */
   public static final Host REPLACED_AT_RESET = new Host("replaced-at-reset.invalid", "invalid");
 
+  /** Among a restore's MMEs, it stands for those that only another HSS has known. */
+  public static final Host OF_FORMER_HSS = new Host("of-former-hss.invalid", "invalid");
+
   /** They were cut off or barred, and the MME has yet to confirm it. */
   public Uncancelled(Host mme, List<Long> imsis) {
     this(new Debt(mme, Debt.Cause.CUT_OFF), imsis);

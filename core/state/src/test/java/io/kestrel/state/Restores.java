@@ -20,6 +20,10 @@ public final class Restores {
     backup.subscribers().forEach(row -> changes.add(new Provision.Put(row.subscriber(), 0)));
     changes.add(new Maintenance.Suspect(0, List.of()));
     for (Uncancelled owed : backup.uncancelled()) {
+      if (owed.debt().cause() == Debt.Cause.RESET) {
+        changes.add(new Maintenance.Suspect(0, List.of(owed.mme())));
+        continue;
+      }
       for (long imsi : owed.imsis()) {
         if (owed.isCutOff()) {
           changes.add(new Maintenance.Cancel(imsi, List.of(owed.mme())));

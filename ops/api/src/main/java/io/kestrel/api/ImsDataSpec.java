@@ -7,6 +7,7 @@ import io.kestrel.protocol.Host;
 import io.kestrel.protocol.ImsData;
 import io.kestrel.protocol.ImsRegistration;
 import io.kestrel.protocol.ImsRequest;
+import io.kestrel.protocol.ImsService;
 import io.kestrel.protocol.NodeRegistration;
 import io.kestrel.protocol.RepositoryData;
 import io.kestrel.protocol.Scscf;
@@ -88,11 +89,16 @@ public record ImsDataSpec(
       @Nullable String state,
       @Nullable String scscf,
       @Nullable String host,
-      @Nullable String realm) {
+      @Nullable String realm,
+      @Nullable Told told) {
     static Registration of(ImsRegistration at) {
       Scscf scscf = at.scscf();
       return new Registration(
-          nameOf(at.state()), scscf.name(), scscf.host().name(), scscf.host().realm());
+          nameOf(at.state()),
+          scscf.name(),
+          scscf.host().name(),
+          scscf.host().realm(),
+          at.told() == null ? null : Told.of(at.told()));
     }
 
     ImsRegistration toData() {
@@ -100,7 +106,23 @@ public record ImsDataSpec(
           named("state", state, ImsRegistration.State.values()),
           new Scscf(
               matching("scscf", scscf, "[!-~]{1," + ImsRequest.MAX_TEXT + "}"),
-              hostOf(host, realm)));
+              hostOf(host, realm)),
+          told == null ? null : told.toData());
+    }
+  }
+
+  /** See {@link ImsRegistration.Told}. */
+  public record Told(long fingerprint, @Nullable String homeDomain, @Nullable String numberDomain) {
+    static Told of(ImsRegistration.Told told) {
+      return new Told(told.fingerprint(), told.domains().home(), told.domains().numbers());
+    }
+
+    ImsRegistration.Told toData() {
+      return new ImsRegistration.Told(
+          fingerprint,
+          new ImsService.Domains(
+              ImsServiceSpec.domain("homeDomain", homeDomain),
+              ImsServiceSpec.domain("numberDomain", numberDomain)));
     }
   }
 

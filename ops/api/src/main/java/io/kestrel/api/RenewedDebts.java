@@ -34,8 +34,8 @@ public record RenewedDebts(
   }
 
   public List<Maintenance.Renew> toRequests() {
-    if (cause == null || cause == Debt.Cause.CUT_OFF) {
-      throw ApiException.invalid("cause is missing, or is CUT_OFF");
+    if (cause == null || cause == Debt.Cause.CUT_OFF || cause == Debt.Cause.RESET) {
+      throw ApiException.invalid("cause is missing, or is CUT_OFF or RESET");
     }
     Uncancelled named = new OwedCancels(peer, imsis).checked();
     Debt debt = toDebt(named.mme());

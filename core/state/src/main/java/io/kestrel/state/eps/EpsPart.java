@@ -330,6 +330,7 @@ public final class EpsPart implements Part<Request.EpsChange>, EpsAccess {
       if (unlocated.hasMarksOfFormat8()) {
         chunks.add(UNLOCATED_MARKS, unlocated::saveMarksOfFormat8);
       }
+      unlocated.saveMarksOfFormat9(chunks);
       subscribers.journal.save(chunks);
       subscribers.coverage.save(chunks);
     }
@@ -345,6 +346,7 @@ public final class EpsPart implements Part<Request.EpsChange>, EpsAccess {
       }
       case UNLOCATED_SCOPE -> unlocated.loadScope(in);
       case UNLOCATED_MARKS -> unlocated.loadMarksOfFormat8(in);
+      case Unlocated.PERHAPS_ROUTED_CHUNK -> unlocated.loadMarksOfFormat9(in);
       case RECENT_SWAPS -> in.getAll(SwapStep::decode).forEach(swaps::add);
       case HELD_TEXTS -> in.getAll(HeldTexts.Hold::decode).forEach(messageWaiting.held::add);
       case SwapIntents.CHUNK -> intents.load(in);

@@ -290,6 +290,9 @@ public final class Records {
     if (all) {
       state.unlocated.deferred(row).forEach(mme -> debts.add(new Debt(mme, Debt.Cause.CUT_OFF)));
     }
+    if (all && state.unlocated.isFirstToAwaitAReset(row)) {
+      debts.add(new Debt(Uncancelled.OF_FORMER_HSS, Debt.Cause.RESET));
+    }
     for (Owed owed : state.notices.of(state.subscribers.imsi(row))) {
       if (all && owed.holdsOtherMmesBack() && state.registrations.awaitsNewSim(row)) {
         debts.add(new Debt(owed.target(), Debt.Cause.OLD_SIM_CUT_OFF));

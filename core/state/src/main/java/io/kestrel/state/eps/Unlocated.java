@@ -17,6 +17,7 @@ import io.kestrel.protocol.ServingNode;
 import io.kestrel.protocol.Uncancelled;
 import io.kestrel.state.entry.Applying;
 import io.kestrel.state.notice.Owed;
+import io.kestrel.state.part.Chunks;
 import io.kestrel.state.table.ShardTables;
 import io.kestrel.state.table.SubscriberTable.Flag;
 import java.util.BitSet;
@@ -26,6 +27,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 
 /**
@@ -37,6 +39,8 @@ import java.util.stream.IntStream;
 final class Unlocated {
   /** One change can owe a notice to every MME. Beyond this many, it waits for their answers. */
   static final int MAX_NOTICES = 100_000;
+
+  static final int PERHAPS_ROUTED_CHUNK = 49;
 
   private static final int MAX_RANGES = 1024;
 
@@ -68,6 +72,9 @@ final class Unlocated {
   /** The rows that another HSS has had, until the Reset of their range. */
   private BitSet routed = new BitSet();
 
+  /** The rows of a backup that had some of those, until the Reset that follows its restore. */
+  private BitSet perhapsRouted = new BitSet();
+
   /** The rows whose last ULR came before a loss, which may have taken a later one. */
   private BitSet doubted = new BitSet();
 
@@ -86,6 +93,10 @@ final class Unlocated {
   /** From now on, these MMEs may serve any subscriber of the ranges that has not registered. */
   Answer suspect(Applying entry, Maintenance.Suspect suspect) {
     List<Host> more = suspect.mmes();
+    if (entry.since(V9) && more.contains(Uncancelled.OF_FORMER_HSS)) {
+      change(perhapsRouted, () -> perhapsRouted.set(0, state.subscribers.size()));
+      return Answer.DONE;
+    }
     if (mmes.size() + more.stream().filter(mme -> !mmes.containsKey(mme.key())).count()
         > ShardTables.MAX_MMES) {
       return Refusal.CONFLICT.answer();
@@ -103,7 +114,37 @@ final class Unlocated {
         return Refusal.BUSY.answer();
       }
     }
+    endWait(
+        perhapsRouted,
+        row ->
+            suspect.ranges().isEmpty()
+                || ImsiRange.anyHas(suspect.ranges(), state.subscribers.imsi(row)));
     return cancelUnheard(entry, suspect);
+  }
+
+  /** In a backup, one row stands for all that another HSS may have attached. */
+  boolean isFirstToAwaitAReset(int row) {
+    return state.records.isAt(V9) && (isFirst(routed, row) || isFirst(perhapsRouted, row));
+  }
+
+  private static boolean isFirst(BitSet rows, int row) {
+    return rows.get(row) && rows.previousSetBit(row - 1) < 0;
+  }
+
+  private void endWait(BitSet awaiting, IntPredicate isReset) {
+    change(
+        awaiting,
+        () -> IntStream.of(awaiting.stream().filter(isReset).toArray()).forEach(awaiting::clear));
+  }
+
+  /** Keeps {@link #isFirstToAwaitAReset} current for the backup's follower. */
+  private void change(BitSet awaiting, Runnable change) {
+    int before = awaiting.nextSetBit(0);
+    change.run();
+    int after = awaiting.nextSetBit(0);
+    if (before != after && state.records.isAt(V9)) {
+      IntStream.of(before, after).filter(row -> row >= 0).forEach(state.subscribers::touch);
+    }
   }
 
   /** Changes were lost, so any phone may be at any MME. The next Reset names them. */
@@ -145,7 +186,8 @@ final class Unlocated {
       return true;
     }
     LastMmes.Place last = retired.get(row) ? state.lastMmes.of(state.subscribers.imsi(row)) : null;
-    if (last == null && hidesOldSim(row) && (mmes.isEmpty() || !isUnlocated(row, entry))) {
+    boolean awaitsItsMmes = mmes.isEmpty() || !isUnlocated(row, entry) || perhapsRouted.get(row);
+    if (last == null && hidesOldSim(row) && awaitsItsMmes) {
       return false;
     }
     return (cutOff.get(row) || cancelEverywhere(row, entry))
@@ -160,8 +202,9 @@ final class Unlocated {
     return state.records.isAt(V9)
         && revoked.get(row)
         && retired.get(row)
-        && unheard.get(row)
-        && (routed.get(row) || state.lastMmes.of(state.subscribers.imsi(row)) != null);
+        && ((perhapsRouted.get(row) && !isLocated(row))
+            || (unheard.get(row)
+                && (routed.get(row) || state.lastMmes.of(state.subscribers.imsi(row)) != null)));
   }
 
   private boolean listIfItFits(Host mme, Applying entry) {
@@ -196,9 +239,7 @@ final class Unlocated {
         }
       }
     }
-    for (int row = routed.nextSetBit(0); row >= 0; row = routed.nextSetBit(row + 1)) {
-      routed.set(row, !takesOver(reset, row));
-    }
+    endWait(routed, row -> takesOver(reset, row));
     return Answer.DONE;
   }
 
@@ -271,7 +312,7 @@ final class Unlocated {
    * @param afresh whether the copy replaces all that we knew, our own revocation included
    */
   void onCopied(int row, boolean afresh) {
-    routed.set(row);
+    change(routed, () -> routed.set(row));
     if (afresh && !cutOff.get(row)) {
       mark(revoked, row, false);
     }
@@ -289,6 +330,7 @@ final class Unlocated {
     cutOff.stream().forEach(row -> mark(revoked, row, false));
     cutOff.clear();
     doubted.clear();
+    endWait(perhapsRouted, _ -> true);
     rows = 0;
   }
 
@@ -436,6 +478,16 @@ final class Unlocated {
     doubted = rowsIn(in);
     unreleased = rowsIn(in);
     retired = rowsIn(in);
+  }
+
+  void saveMarksOfFormat9(Chunks chunks) {
+    if (!perhapsRouted.isEmpty()) {
+      chunks.add(PERHAPS_ROUTED_CHUNK, out -> put(perhapsRouted, out));
+    }
+  }
+
+  void loadMarksOfFormat9(Decoder in) {
+    perhapsRouted = rowsIn(in);
   }
 
   boolean isUnlocated(int row, Applying entry) {

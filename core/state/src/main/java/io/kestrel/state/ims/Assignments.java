@@ -4,6 +4,7 @@ import static io.kestrel.codec.Level.V8;
 import static io.kestrel.state.notice.ScscfDebts.NO_SAA;
 
 import io.kestrel.protocol.Answer;
+import io.kestrel.protocol.Debt;
 import io.kestrel.protocol.ImsAnswer;
 import io.kestrel.protocol.ImsAnswer.Outcome;
 import io.kestrel.protocol.ImsProfile;
@@ -173,12 +174,26 @@ public final class Assignments {
 
   /** Takes a backup's word, unless Cx has ever said anything of the subscriber here. */
   void restore(Applying entry, int row, ImsRegistration saved) {
-    ImsProfile profile = state.profileOf(row);
-    if (profile != null
-        && !state.isBarred(row)
-        && state.table.changedIndex(row) == 0
+    if (state.table.changedIndex(row) != 0) {
+      return;
+    }
+    ImsProfile profile = state.isBarred(row) ? null : state.profileOf(row);
+    ImsRegistration.Told told = saved.told();
+    // The backup may have ended before the sweep of an edit came by.
+    if (told != null && (profile == null || !profile.service().domains().equals(told.domains()))) {
+      Debt.Cause why =
+          profile == null ? Debt.Cause.PERMANENT_TERMINATION : Debt.Cause.SERVER_CHANGE;
+      var _ =
+          state.scscfNotices.renew(
+              entry,
+              state.subscribers.imsi(row),
+              new Debt(saved.scscf().host(), why, told.domains()));
+    } else if (profile != null
         && take(entry, row, saved.scscf(), saved.state(), profile, NO_SAA) == null) {
       state.table.noteKeys(row, state.subscribers.keysFingerprint(row));
+      if (told != null && !state.table.knowsService(row, told.fingerprint())) {
+        state.scscfNotices.owe(entry, row, Owed.Kind.PUSH);
+      }
     }
   }
 

@@ -11,6 +11,7 @@ import io.kestrel.protocol.ImsAnswer;
 import io.kestrel.protocol.ImsData;
 import io.kestrel.protocol.ImsIdentities;
 import io.kestrel.protocol.ImsProfile;
+import io.kestrel.protocol.ImsRegistration;
 import io.kestrel.protocol.ImsRequest;
 import io.kestrel.protocol.ImsService;
 import io.kestrel.protocol.Item;
@@ -217,7 +218,16 @@ public final class ImsPart implements Part<ImsRequest.ImsChange> {
     List<RepositoryData> all = Repository.read(deletions.marks, row);
     all.removeIf(mark -> Repository.find(data.documents(), mark.serviceIndication()) != null);
     all.addAll(data.documents());
-    return data.withDocuments(all);
+    ImsRegistration at = data.registration();
+    return data.withDocuments(all).withRegistration(at == null ? null : at.with(toldOf(row)));
+  }
+
+  private ImsRegistration.@Nullable Told toldOf(int row) {
+    return eps.isAt(Level.V9) && table.mayHaveProfile(row)
+        ? new ImsRegistration.Told(
+            table.knownService(row),
+            table.identities(subscribers.imsi(row), table.topic(row)).domains())
+        : null;
   }
 
   /** A notice of Cx or Sh as a backup holds it. */

@@ -354,18 +354,32 @@ class InsistentCancelTest {
     assertOthersWaitForFirst(some);
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "journal/bugs/restore-forgets-the-old-hss.md",
-      withExceptions = AssertionError.class)
-  @FailsOnlyWith("\\[the old SIM's ULR]")
-  void norDoesOneWhoseKeysAreReplacedAfterARestoreBeforeThatReset() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void norDoesOneWhoseKeysAreReplacedAfterARestoreBeforeThatReset(boolean restoredAgain) {
     importUnderRoute();
+    phones = phones.restored().restored();
+    writeNewKeys();
+    phones = restoredAgain ? phones.restored() : phones;
+    phones.reload();
+    ulr(SECOND);
+    phones.answer(1, CopyOutcome.ACCEPTED);
+    assertThat(ulr(SECOND)).as("the old SIM's ULR").isNotEqualTo(Answer.DONE);
+
+    phones.call(new Maintenance.Suspect(0, List.of(FIRST)));
+    ulr(SECOND);
+    assertOthersWaitForFirst(phones);
+  }
+
+  @Test
+  void aRestoreAfterThatResetHoldsNoNewSimBack() {
+    importUnderRoute();
+    phones.call(new Maintenance.Suspect(0, List.of(FIRST), RANGE));
     phones = phones.restored();
     writeNewKeys();
     ulr(SECOND);
     phones.answer(1, CopyOutcome.ACCEPTED);
-    assertThat(ulr(SECOND)).as("the old SIM's ULR").isNotEqualTo(Answer.DONE);
+    assertThat(ulr(SECOND)).isEqualTo(Answer.DONE);
   }
 
   @Test

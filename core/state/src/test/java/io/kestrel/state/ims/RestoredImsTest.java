@@ -4,12 +4,17 @@ import static io.kestrel.state.ims.OneUser.FIRST;
 import static io.kestrel.state.ims.OneUser.IMSI;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kestrel.protocol.Attributes;
 import io.kestrel.protocol.CopyOutcome;
+import io.kestrel.protocol.Digits;
 import io.kestrel.protocol.ImsAnswer;
 import io.kestrel.protocol.ImsData;
+import io.kestrel.protocol.ImsIdentities;
 import io.kestrel.protocol.ImsRequest;
+import io.kestrel.protocol.ImsService;
 import io.kestrel.protocol.Maintenance;
 import io.kestrel.protocol.Notice;
+import io.kestrel.protocol.Profile;
 import io.kestrel.protocol.Provision;
 import io.kestrel.protocol.ShSubscription;
 import io.kestrel.protocol.ShSubscription.Data;
@@ -17,12 +22,10 @@ import io.kestrel.protocol.Subscriber;
 import io.kestrel.state.Restores;
 import io.kestrel.state.entry.Command;
 import io.kestrel.state.notice.Owed;
-import io.kestrel.testing.FailsOnlyWith;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a backup holds for the IMS beside its data. */
 class RestoredImsTest {
@@ -66,21 +69,10 @@ class RestoredImsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/restore-loses-the-sweep-of-cx.md",
-      withExceptions = AssertionError.class)
-  @FailsOnlyWith("\\[owed after the restore].*actual:\\s+\\[]")
   void evenIfTheSweepHadYetToOweIt() {
     lost.register(FIRST);
     lost.putService("aaa://second");
-    Subscriber saved =
-        lost.state()
-            .eps
-            .records
-            .scan(new Provision.Scan(0, 0, 9, true, true), _ -> 0)
-            .subscribers()
-            .getFirst()
-            .subscriber();
+    Subscriber saved = savedRow();
     heir.putService("aaa://second");
 
     heir.put(saved);
@@ -91,6 +83,44 @@ class RestoredImsTest {
         .as("owed after the restore")
         .extracting(Owed::kind)
         .containsExactly(Owed.Kind.PUSH);
+  }
+
+  @Test
+  void soIsTheRtrOfAProfileThatHasLostItsService() {
+    lost.register(FIRST);
+    var plain =
+        new Profile("volte", 1, 1, 0, true, true, 0, Profile.DEFAULT.apns(), Attributes.NONE);
+    lost.succeed(new Provision.PutProfile(0, List.of(plain)));
+    heir.succeed(new Provision.PutProfile(0, List.of(plain)));
+
+    heir.put(savedRow());
+    heir.reload();
+
+    assertThat(heir.scscf()).isNull();
+    assertThat(heir.notices())
+        .singleElement()
+        .isEqualTo(
+            new Notice.Termination(
+                new ImsIdentities(IMSI, Digits.NONE, new ImsService.Domains("ims", "ims")),
+                Notice.Termination.Reason.PERMANENT_TERMINATION));
+  }
+
+  @Test
+  void anScscfThatIsCurrentIsOwedNothing() {
+    lost.register(FIRST);
+    heir.put(savedRow());
+    assertThat(heir.scscf()).isEqualTo(FIRST);
+    assertThat(heir.owed()).isEmpty();
+  }
+
+  private Subscriber savedRow() {
+    return lost.state()
+        .eps
+        .records
+        .scan(new Provision.Scan(0, 0, 9, true, true), _ -> 0)
+        .subscribers()
+        .getFirst()
+        .subscriber();
   }
 
   @ParameterizedTest

@@ -174,7 +174,8 @@ public final class ExportCommand extends ApiCommand {
                         Json.bytes(
                             new ImsRow(
                                 Digits.unpack(subscriber.imsi()),
-                                ImsDataSpec.of(data.forNumber(subscriber.msisdn())))));
+                                ImsDataSpec.of(
+                                    data.withoutTold().forNumber(subscriber.msisdn())))));
                 target.out().write('\n');
                 written++;
               }

@@ -76,6 +76,9 @@ final class PeerRestorer {
             .filter(host -> !Uncancelled.awaitsReset(host))
             .distinct()
             .toList());
+    if (end.facts().uncancelled().stream().anyMatch(PeerRestorer::isOfReset)) {
+      suspect(List.of(Uncancelled.OF_FORMER_HSS)); // After the others, which would end it.
+    }
     renewCancels(debts, (mme, imsi) -> !hasLeft(imsi, mme));
     List<Uncancelled> losses = ServiceLosses.of(backup, end);
     renewCancels(losses.stream().filter(Uncancelled::isCutOff).toList(), (_, _) -> true);
@@ -108,7 +111,7 @@ final class PeerRestorer {
     post(
         RenewedDebts.PATH,
         debts
-            .filter(owed -> owed.debt().cause() != Debt.Cause.CUT_OFF)
+            .filter(owed -> owed.debt().cause() != Debt.Cause.CUT_OFF && !isOfReset(owed))
             .flatMap(
                 owed -> batches(owed.imsis()).map(some -> RenewedDebts.of(owed.debt(), some))));
   }
@@ -146,6 +149,10 @@ final class PeerRestorer {
       batches(owed.imsis().stream().filter(imsi -> wanted.test(owed.mme(), imsi)).toList())
           .forEach(some -> api.call("POST", OwedCancels.PATH, OwedCancels.of(owed.mme(), some)));
     }
+  }
+
+  private static boolean isOfReset(Uncancelled owed) {
+    return owed.debt().cause() == Debt.Cause.RESET;
   }
 
   private static Stream<List<Long>> batches(List<Long> imsis) {

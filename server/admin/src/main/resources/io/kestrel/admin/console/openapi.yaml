@@ -818,6 +818,7 @@ components:
             scscf: {type: string}
             host: {type: string}
             realm: {type: string}
+            told: {type: object, description: "Only a restore writes it: the IMS service as the S-CSCF last heard it"}
         servingNodes: {allOf: [{$ref: "#/components/schemas/ServingNodes"}]}
     SubscriberWrite:
       type: object

@@ -136,8 +136,15 @@ final class SplitWatch {
   private boolean isExcused(int partition) {
     return !hasHadTimeToAsk()
         || mayFearAStandIn(partition)
+        || (keys.lacksAny(shard, partition) && mayReachANode())
         || (mesh.served().mayHaveMissedAWrite(shard, partition)
             && keys.lacksASiblings(shard, partition));
+  }
+
+  /** A node without the partition can tell a replica of later keys, and yet leave it cut off. */
+  private boolean mayReachANode() {
+    return !mesh.isCutOff(node)
+        || mesh.world().nowNanos() - mesh.network().changedNanos() < SETTLED_NANOS;
   }
 
   /** After a reboot, a trusted disk gives vectors alone only while all its siblings answer. */
