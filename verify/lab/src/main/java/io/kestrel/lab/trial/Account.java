@@ -16,6 +16,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 
 /** Where the time went in a phase, for each node and agent that ran through all of it. */
 final class Account {
@@ -30,22 +31,27 @@ final class Account {
   private final Map<Member, CoreTime> times = new LinkedHashMap<>();
   private final Relayed relayedBefore;
   private Relayed relayed;
-  private Counters counters;
+  private final Scraper scraper;
+  private final CompletableFuture<Counters> countersBefore;
+  private CompletableFuture<Counters> countersAfter;
 
   /** Begins it. */
-  Account(Lab lab, Load load) {
+  Account(Lab lab, Load load, Scraper scraper) {
+    this.scraper = scraper;
+    countersBefore = scraper.beforePhase();
+    countersAfter = countersBefore;
     this.lab = lab;
     this.load = load;
     relayedBefore = load.relayed();
     relayed = relayedBefore;
-    counters = readCounters();
+
     first = readProcesses();
   }
 
   void end() {
     Map<Member, Reading> last = readProcesses();
     relayed = load.relayed();
-    counters = readCounters().since(counters);
+    countersAfter = scraper.now();
     last.forEach((member, now) -> {
       Reading before = first.get(member);
       if (before != null && before.pid() == now.pid()) {
@@ -63,6 +69,7 @@ final class Account {
 
   /** The requests are all that the lab served. */
   void print(String phase, long requests, PrintWriter out) {
+    Counters counters = countersAfter.join().since(countersBefore.join());
     times.forEach((member, time) -> {
       String subject = phase + " " + member.name();
       out.printf(Locale.ROOT, "%s cores_percent of=%.1f", subject, time.cores());
@@ -126,10 +133,6 @@ final class Account {
     values.forEach((name, value) ->
         out.printf(Locale.ROOT, " %s=" + format, name, factor * value.doubleValue()));
     out.println();
-  }
-
-  private Counters readCounters() {
-    return Counters.of(lab, lab.answeringAgents());
   }
 
   private Map<Member, Reading> readProcesses() {

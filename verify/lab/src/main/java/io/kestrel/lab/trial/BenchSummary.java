@@ -59,7 +59,7 @@ final class BenchSummary {
   /** Plays a phase, and notes what the processes used in it. */
   void measure(Trial trial, String phase, Scene scene) throws InterruptedException {
     subscribers = trial.lab().folder().shape().subscribers();
-    var account = new Account(trial.lab(), trial.load());
+    var account = new Account(trial.lab(), trial.load(), trial.scraper);
     var used = new Usage(trial.lab());
     trial.phase(phase);
     scene.play();

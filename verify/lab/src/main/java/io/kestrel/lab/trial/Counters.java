@@ -1,15 +1,6 @@
 package io.kestrel.lab.trial;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
-import io.kestrel.api.AdminClient;
-import io.kestrel.api.ApiException;
-import io.kestrel.config.Member;
-import io.kestrel.lab.Lab;
-import java.io.IOException;
-import java.io.InputStream;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.regex.Matcher;
@@ -22,19 +13,7 @@ record Counters(Map<String, Double> values) {
       Pattern.compile("(?:^hss_shard_|event=\")(\\w+)_off_flat_path");
   private static final String OF_SHARD = "hss_shard_";
 
-  /** An agent that does not answer is left out. */
-  static Counters of(Lab lab, List<Member> agents) {
-    var counters = new Counters(new HashMap<>());
-    for (Member agent : agents) {
-      try (AdminClient admin = lab.admin(agent);
-          InputStream metrics = admin.download("GET", "/metrics", null)) {
-        counters.add(agent.name(), new String(metrics.readAllBytes(), UTF_8));
-      } catch (IOException | ApiException e) {
-        Trial.OUT.println("no metrics from " + agent.name() + ": " + e.getMessage());
-      }
-    }
-    return counters;
-  }
+  static final Counters NONE = new Counters(Map.of());
 
   /** Every agent shows its site's shards, and its own events. */
   void add(String agent, String metrics) {
@@ -50,12 +29,14 @@ record Counters(Map<String, Double> values) {
         });
   }
 
-  /** One that is lower than before has begun again. */
+  /** Of those that both have. One that is lower than before has begun again. */
   Counters since(Counters earlier) {
     Map<String, Double> gains = new HashMap<>();
     values.forEach((series, now) -> {
-      double before = earlier.values.getOrDefault(series, 0.0);
-      gains.put(series, now < before ? now : now - before);
+      Double before = earlier.values.get(series);
+      if (before != null) {
+        gains.put(series, now < before ? now : now - before);
+      }
     });
     return new Counters(gains);
   }

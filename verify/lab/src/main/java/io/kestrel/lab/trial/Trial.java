@@ -49,6 +49,8 @@ public final class Trial {
     Target to(Lab lab) throws IOException, InterruptedException, GeneralSecurityException;
   }
 
+  final Scraper scraper;
+
   private final Lab lab;
   private final Load load;
   private final Faults faults;
@@ -57,7 +59,8 @@ public final class Trial {
   /** A site will restart under the load. Set it before the warm-up. */
   boolean returnsSite;
 
-  private Trial(Lab lab, Load load, Starvation starvation) {
+  private Trial(Lab lab, Load load, Scraper scraper, Starvation starvation) {
+    this.scraper = scraper;
     this.starvation = starvation;
     this.lab = lab;
     this.load = load;
@@ -224,9 +227,10 @@ public final class Trial {
   private static LoadReport play(
       Lab lab, Target target, LoadOptions traffic, Script script, Starvation starvation)
       throws IOException, InterruptedException, GeneralSecurityException {
-    try (Load load = Load.start(target, traffic);
+    try (var scraper = new Scraper(lab);
+        Load load = Load.start(target, traffic);
         var footprint = new Footprint(lab, load)) {
-      var trial = new Trial(lab, load, starvation);
+      var trial = new Trial(lab, load, scraper, starvation);
       script.play(trial);
       trial.sampleStarvation("sweep");
       OUT.println("-- asking every site where the subscribers are");
