@@ -1,6 +1,5 @@
 package io.kestrel.aka;
 
-import static io.kestrel.aka.Libcrypto.LIBRARY;
 import static io.kestrel.aka.Libcrypto.failure;
 import static io.kestrel.aka.Libcrypto.function;
 import static io.kestrel.aka.Libcrypto.require;
@@ -24,19 +23,43 @@ final class Aes {
 
   private static final long NULL = 0;
   private static final Cleaner CLEANER = Cleaner.create();
-  private static final MethodHandle NEW = function("EVP_CIPHER_CTX_new", JAVA_LONG);
+  private static final CipherProvider ECB = new CipherProvider("AES-128-ECB");
+  private static final MethodHandle NEW =
+      function(ECB.function(CipherProvider.NEWCTX), JAVA_LONG, JAVA_LONG);
   private static final MethodHandle FREE =
       Linker.nativeLinker()
           .downcallHandle(
-              LIBRARY.findOrThrow("EVP_CIPHER_CTX_free"), FunctionDescriptor.ofVoid(JAVA_LONG));
-  private static final MethodHandle ECB = function("EVP_aes_128_ecb", JAVA_LONG);
+              ECB.function(CipherProvider.FREECTX), FunctionDescriptor.ofVoid(JAVA_LONG));
+
+  /** It takes the context, a key and its length, an IV and its length, and parameters. */
   private static final MethodHandle INIT =
-      function("EVP_EncryptInit_ex", JAVA_INT, JAVA_LONG, JAVA_LONG, JAVA_LONG, ADDRESS, JAVA_LONG);
+      function(
+          ECB.function(CipherProvider.ENCRYPT_INIT),
+          JAVA_INT,
+          JAVA_LONG,
+          ADDRESS,
+          JAVA_LONG,
+          JAVA_LONG,
+          JAVA_LONG,
+          JAVA_LONG);
+
+  /**
+   * It takes the context, the output, a place for its length, its room, the input and its length.
+   */
   private static final MethodHandle CIPHER =
-      function("EVP_Cipher", JAVA_INT, JAVA_LONG, ADDRESS, ADDRESS, JAVA_INT);
+      function(
+          ECB.function(CipherProvider.CIPHER),
+          JAVA_INT,
+          JAVA_LONG,
+          ADDRESS,
+          ADDRESS,
+          JAVA_LONG,
+          ADDRESS,
+          JAVA_LONG);
 
   private final byte[] key = new byte[BLOCK_BYTES];
   private final MemorySegment keySegment = MemorySegment.ofArray(key);
+  private final MemorySegment written = MemorySegment.ofArray(new long[1]);
   private final MemorySegment plain;
   private final MemorySegment encrypted;
   private final long context;
@@ -46,21 +69,28 @@ final class Aes {
     this.plain = MemorySegment.ofArray(plain);
     this.encrypted = MemorySegment.ofArray(encrypted).asSlice(0, plain.length);
     try {
-      long made = (long) NEW.invokeExact();
+      long made = (long) NEW.invokeExact(ECB.context);
       require(made != NULL);
       context = made;
       CLEANER.register(this, () -> free(made));
-      require((int) INIT.invokeExact(made, (long) ECB.invokeExact(), NULL, keySegment, NULL) == 1);
     } catch (Throwable e) {
       throw failure(e);
     }
+    init();
   }
 
   /** Takes the first 16 bytes. */
   void setKey(byte[] source) {
     System.arraycopy(source, 0, key, 0, BLOCK_BYTES);
+    init();
+  }
+
+  /** Encrypts the first blocks, each by itself. */
+  void encrypt(int length) {
     try {
-      require((int) INIT.invokeExact(context, NULL, NULL, keySegment, NULL) == 1);
+      long bytes = length;
+      require(bytes >= 0 && bytes <= plain.byteSize());
+      require((int) CIPHER.invokeExact(context, encrypted, written, bytes, plain, bytes) == 1);
     } catch (Throwable e) {
       throw failure(e);
     } finally {
@@ -68,11 +98,9 @@ final class Aes {
     }
   }
 
-  /** Encrypts the first blocks, each by itself. */
-  void encrypt(int length) {
+  private void init() {
     try {
-      require(length <= plain.byteSize());
-      require((int) CIPHER.invokeExact(context, encrypted, plain, length) > 0);
+      require((int) INIT.invokeExact(context, keySegment, (long) BLOCK_BYTES, NULL, 0L, NULL) == 1);
     } catch (Throwable e) {
       throw failure(e);
     } finally {

@@ -3,8 +3,7 @@ package io.kestrel.aka;
 import static io.kestrel.codec.BigEndian.getLong;
 import static io.kestrel.codec.BigEndian.putLong;
 
-import java.util.ArrayList;
-import java.util.List;
+import java.util.Arrays;
 import java.util.random.RandomGenerator;
 
 /**
@@ -15,11 +14,12 @@ public final class AuthenticationCentre {
   private final RandomGenerator random;
   private final Milenage milenage = new Milenage();
   private final AkaPrime akaPrime = new AkaPrime();
-  private final List<Kasme> kasmes = new ArrayList<>();
+  private final Kasme[] kasmes = new Kasme[Milenage.MAX_RANDS];
 
   /** RAND comes from {@code random.nextLong}, which must be unpredictable in production. */
   public AuthenticationCentre(RandomGenerator random) {
     this.random = random;
+    Arrays.setAll(kasmes, _ -> new Kasme());
   }
 
   /** Takes 32 bytes. The array is not kept. */
@@ -37,33 +37,30 @@ public final class AuthenticationCentre {
     eutranVectors(sqn, 1, amf, visitedPlmn, out, offset);
   }
 
-  /** Writes several, whose SEQs rise by one. Their hashes overlap. */
+  /** Writes up to five, whose SEQs rise by one. Their hashes overlap. */
   public void eutranVectors(
       long firstSqn, int count, int amf, int visitedPlmn, byte[] out, int offset) {
-    while (kasmes.size() < count) {
-      kasmes.add(new Kasme());
-    }
+    quintets(firstSqn, count, amf | Vector.SEPARATION_BIT, out, offset);
     for (int i = 0, at = offset; i < count; i++, at += Vector.BYTES) {
-      long sqn = Sqn.of(Sqn.seq(firstSqn) + i, Sqn.ind(firstSqn));
-      quintet(sqn, amf | Vector.SEPARATION_BIT, out, at);
-      kasmes.get(i).hashInner(visitedPlmn, sqn ^ milenage.ak(), out, at + Vector.KEYS);
+      kasmes[i].hashInner(
+          visitedPlmn, getLong(out, at + Vector.AUTN) >>> 16, out, at + Vector.KEYS);
     }
     for (int i = 0; i < count; i++) {
-      kasmes.get(i).hashOuter();
+      kasmes[i].hashOuter();
     }
     for (int i = 0; i < count; i++) {
-      kasmes.get(i).copyTo(out, offset + i * Vector.BYTES + Vector.KEYS);
+      kasmes[i].copyTo(out, offset + i * Vector.BYTES + Vector.KEYS);
     }
   }
 
   /** Writes a vector with CK and IK. */
   public void utranVector(long sqn, int amf, byte[] out, int offset) {
-    quintet(sqn, amf & ~Vector.SEPARATION_BIT, out, offset);
+    quintets(sqn, 1, amf & ~Vector.SEPARATION_BIT, out, offset);
   }
 
   /** Writes a vector with CK' and IK', which are bound to the access network's name. */
   public void akaPrimeVector(long sqn, int amf, byte[] accessNetwork, byte[] out, int offset) {
-    quintet(sqn, amf | Vector.SEPARATION_BIT, out, offset);
+    quintets(sqn, 1, amf | Vector.SEPARATION_BIT, out, offset);
     akaPrime.derive(accessNetwork, out, offset);
   }
 
@@ -75,13 +72,22 @@ public final class AuthenticationCentre {
     return milenage.macS() == getLong(randThenAuts, Vector.MAC_S) ? sqn : -1;
   }
 
-  private void quintet(long sqn, int amf, byte[] out, int offset) {
-    putLong(out, offset, random.nextLong());
-    putLong(out, offset + 8, random.nextLong());
-    milenage.compute(out, offset, sqn, amf);
-    putLong(out, offset + Vector.XRES, milenage.res());
-    putLong(out, offset + Vector.AUTN, (sqn ^ milenage.ak()) << 16 | amf & 0xffff);
-    putLong(out, offset + Vector.MAC_A, milenage.macA());
-    milenage.ckThenIk(out, offset + Vector.KEYS);
+  private void quintets(long firstSqn, int count, int amf, byte[] out, int offset) {
+    if (count == 0) {
+      return;
+    }
+    for (int i = 0, at = offset; i < count; i++, at += Vector.BYTES) {
+      putLong(out, at, random.nextLong());
+      putLong(out, at + 8, random.nextLong());
+    }
+    milenage.computeAll(out, offset, count, firstSqn, amf);
+    for (int i = 0, at = offset; i < count; i++, at += Vector.BYTES) {
+      long sqn = Sqn.of(Sqn.seq(firstSqn) + i, Sqn.ind(firstSqn));
+      milenage.select(i);
+      putLong(out, at + Vector.XRES, milenage.res());
+      putLong(out, at + Vector.AUTN, (sqn ^ milenage.ak()) << 16 | amf & 0xffff);
+      putLong(out, at + Vector.MAC_A, milenage.macA());
+      milenage.ckThenIk(out, at + Vector.KEYS);
+    }
   }
 }

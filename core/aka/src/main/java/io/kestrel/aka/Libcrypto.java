@@ -4,6 +4,7 @@ import java.lang.foreign.Arena;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
 import java.lang.foreign.MemoryLayout;
+import java.lang.foreign.MemorySegment;
 import java.lang.foreign.SymbolLookup;
 import java.lang.invoke.MethodHandle;
 
@@ -15,11 +16,19 @@ final class Libcrypto {
 
   /** The calls are short, so they may read the heap and need not leave Java's thread state. */
   static MethodHandle function(String name, MemoryLayout result, MemoryLayout... takes) {
+    return function(LIBRARY.findOrThrow(name), result, takes);
+  }
+
+  static MethodHandle function(MemorySegment address, MemoryLayout result, MemoryLayout... takes) {
     return Linker.nativeLinker()
         .downcallHandle(
-            LIBRARY.findOrThrow(name),
-            FunctionDescriptor.of(result, takes),
-            Linker.Option.critical(true));
+            address, FunctionDescriptor.of(result, takes), Linker.Option.critical(true));
+  }
+
+  /** One that may take a lock or read a file. */
+  static MethodHandle slowFunction(String name, MemoryLayout result, MemoryLayout... takes) {
+    return Linker.nativeLinker()
+        .downcallHandle(LIBRARY.findOrThrow(name), FunctionDescriptor.of(result, takes));
   }
 
   static void require(boolean succeeded) {

@@ -10,12 +10,17 @@ import static io.kestrel.codec.BigEndian.putLong;
 public final class Milenage {
   public static final int BLOCK_BYTES = Aes.BLOCK_BYTES;
 
+  /** The most RANDs that are computed together. */
+  static final int MAX_RANDS = 5;
+
+  // Each RAND has four blocks. Only a single one gets the fifth.
   private static final int OUT1 = 0;
   private static final int OUT2 = 16;
   private static final int OUT3 = 32;
   private static final int OUT4 = 48;
   private static final int OUT5 = 64;
-  private static final int ALL_BYTES = 80;
+  private static final int RAND_BYTES = OUT5;
+  private static final int ALL_BYTES = MAX_RANDS * RAND_BYTES;
 
   private final byte[] plain = new byte[ALL_BYTES];
   private final byte[] encrypted = new byte[ALL_BYTES];
@@ -24,6 +29,9 @@ public final class Milenage {
   private long opcLow;
   private long tempHigh;
   private long tempLow;
+
+  /** Where the outputs are read. */
+  private int selected;
 
   /** Derives a subscriber's OPc from the operator's OP. It replaces the keys that were set. */
   public byte[] opc(byte[] k, byte[] op) {
@@ -48,26 +56,29 @@ public final class Milenage {
 
   /** Computes every output for the RAND at this offset. */
   public void compute(byte[] rand, int offset, long sqn, int amf) {
-    putBlock(0, getLong(rand, offset) ^ opcHigh, getLong(rand, offset + 8) ^ opcLow);
-    aes.encrypt(BLOCK_BYTES);
-    tempHigh = getLong(encrypted, 0);
-    tempLow = getLong(encrypted, 8);
-
+    prepare(rand, offset, 1, sqn, amf);
     long high = tempHigh ^ opcHigh;
     long low = tempLow ^ opcLow;
-    long highBy32 = high << 32 | low >>> 32;
-    long lowBy32 = low << 32 | high >>> 32;
-    putMacBlock(sqn, amf);
-    putBlock(OUT2, high, low ^ 1);
-    putBlock(OUT3, highBy32, lowBy32 ^ 2);
-    putBlock(OUT4, low, high ^ 4);
-    putBlock(OUT5, lowBy32, highBy32 ^ 8);
-    aes.encrypt(ALL_BYTES);
+    putBlock(OUT5, low << 32 | high >>> 32, (high << 32 | low >>> 32) ^ 8);
+    aes.encrypt(OUT5 + BLOCK_BYTES);
+  }
+
+  /**
+   * Computes all but f5* for the RANDs of several {@link Vector}s, whose SEQs rise by one. It takes
+   * two calls to the cipher, whose blocks overlap. {@link #select} says whose outputs are read.
+   */
+  void computeAll(byte[] vectors, int offset, int count, long firstSqn, int amf) {
+    prepare(vectors, offset, count, firstSqn, amf);
+    aes.encrypt(count * RAND_BYTES);
+  }
+
+  void select(int vector) {
+    selected = vector * RAND_BYTES;
   }
 
   /** Computes the two MACs again, for an SQN that was hidden under this RAND's AK or AK*. */
   public void recomputeMacs(long sqn, int amf) {
-    putMacBlock(sqn, amf);
+    putMacBlock(OUT1, sqn, amf);
     aes.encrypt(BLOCK_BYTES);
   }
 
@@ -104,9 +115,29 @@ public final class Milenage {
     return high(OUT5) >>> 16;
   }
 
-  private void putMacBlock(long sqn, int amf) {
+  /** Computes each RAND's TEMP, and from it the inputs of its first four blocks. */
+  private void prepare(byte[] vectors, int offset, int count, long firstSqn, int amf) {
+    for (int i = 0, rand = offset; i < count; i++, rand += Vector.BYTES) {
+      putBlock(
+          i * BLOCK_BYTES, getLong(vectors, rand) ^ opcHigh, getLong(vectors, rand + 8) ^ opcLow);
+    }
+    aes.encrypt(count * BLOCK_BYTES);
+    for (int i = 0, at = 0; i < count; i++, at += RAND_BYTES) {
+      tempHigh = getLong(encrypted, i * BLOCK_BYTES);
+      tempLow = getLong(encrypted, i * BLOCK_BYTES + 8);
+      long high = tempHigh ^ opcHigh;
+      long low = tempLow ^ opcLow;
+      putMacBlock(at + OUT1, firstSqn + (long) i * Sqn.IND_COUNT, amf);
+      putBlock(at + OUT2, high, low ^ 1);
+      putBlock(at + OUT3, high << 32 | low >>> 32, (low << 32 | high >>> 32) ^ 2);
+      putBlock(at + OUT4, low, high ^ 4);
+    }
+    selected = 0;
+  }
+
+  private void putMacBlock(int offset, long sqn, int amf) {
     long half = sqn << 16 | amf & 0xffff;
-    putBlock(OUT1, tempHigh ^ half ^ opcLow, tempLow ^ half ^ opcHigh);
+    putBlock(offset, tempHigh ^ half ^ opcLow, tempLow ^ half ^ opcHigh);
   }
 
   private void putBlock(int offset, long high, long low) {
@@ -115,10 +146,10 @@ public final class Milenage {
   }
 
   private long high(int block) {
-    return getLong(encrypted, block) ^ opcHigh;
+    return getLong(encrypted, selected + block) ^ opcHigh;
   }
 
   private long low(int block) {
-    return getLong(encrypted, block + 8) ^ opcLow;
+    return getLong(encrypted, selected + block + 8) ^ opcLow;
   }
 }

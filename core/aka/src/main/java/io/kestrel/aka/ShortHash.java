@@ -40,7 +40,7 @@ final class ShortHash {
   final byte[] message = new byte[PADDED_BYTES];
 
   private final MemorySegment messageSegment = MemorySegment.ofArray(message);
-  private final int[] context = new int[CONTEXT_WORDS];
+  private final int[] context = INITIAL.clone();
   private final MemorySegment contextSegment = MemorySegment.ofArray(context);
 
   /** For messages of one length, from 56 to 119 bytes. FIPS 180-4 5.1.1 gives the padding. */
@@ -50,7 +50,8 @@ final class ShortHash {
   }
 
   void compute() {
-    System.arraycopy(INITIAL, 0, context, 0, CONTEXT_WORDS);
+    // Whole blocks leave nothing else behind but a length, which only SHA256_Final would read.
+    System.arraycopy(INITIAL, 0, context, 0, HASH_WORDS);
     try {
       require((int) UPDATE.invokeExact(contextSegment, messageSegment, (long) PADDED_BYTES) == 1);
     } catch (Throwable e) {
@@ -60,8 +61,9 @@ final class ShortHash {
 
   /** Writes the 32 bytes that were last computed. */
   void copyTo(byte[] out, int offset) {
-    for (int word = 0; word < HASH_WORDS; word++) {
-      BigEndian.putInt(out, offset + word * Integer.BYTES, context[word]);
+    for (int word = 0; word < HASH_WORDS; word += 2) {
+      long pair = (long) context[word] << Integer.SIZE | Integer.toUnsignedLong(context[word + 1]);
+      BigEndian.putLong(out, offset + word * Integer.BYTES, pair);
     }
   }
 }
