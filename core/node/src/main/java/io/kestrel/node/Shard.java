@@ -138,6 +138,7 @@ public final class Shard implements Core {
   /** The replicas and counters, as {@link Maintenance.GetStatus} gives them. */
   public Answer.Status status() {
     List<Counter> counters = new ArrayList<>(context.counters());
+    counters.add(new Counter("applies_off_flat_path_total", services.tables.ulrsOffFlatPath));
     counters.add(new Counter("table_bytes", tableBytes()));
     counters.add(
         new Counter(

@@ -4,14 +4,12 @@ import io.kestrel.codec.Decoder;
 import io.kestrel.codec.Encoder;
 import io.kestrel.codec.Level;
 import io.kestrel.codec.MalformedException;
-import io.kestrel.protocol.Digits;
 import io.kestrel.protocol.Request;
 import io.kestrel.raft.Overlap;
 import io.kestrel.state.entry.Command;
 import io.kestrel.state.entry.Issuers;
 import io.kestrel.state.entry.Settlement;
 import io.kestrel.state.entry.UlrEntry;
-import io.kestrel.state.ims.ImsPart;
 import java.util.List;
 
 /**
@@ -135,13 +133,13 @@ public final class Entries {
     return false;
   }
 
-  /** The IMSI of an encoded command, if it is a call of the IMS. */
-  static long imsiInIms(Decoder in) {
+  /** Whether a {@link Command.Call} follows. If so, the decoder goes to the tag of its change. */
+  static boolean takeHeadOfCall(Decoder in) {
     if (in.getByte() < LEVEL_MARK || in.getByte() != 1) {
-      return Digits.NONE;
+      return false;
     }
     in.skip(1);
-    return ImsPart.imsiIn(in);
+    return true;
   }
 
   /** The tags that only logs of formats up to 5 have. */

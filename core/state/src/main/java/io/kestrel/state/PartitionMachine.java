@@ -15,6 +15,8 @@ import io.kestrel.state.entry.Command;
 import io.kestrel.state.entry.Dating;
 import io.kestrel.state.entry.EntryTimes;
 import io.kestrel.state.entry.UlrEntry;
+import io.kestrel.state.eps.EpsChanges;
+import io.kestrel.state.ims.ImsPart;
 import io.kestrel.state.notice.OwedNotices;
 import io.kestrel.state.table.ShardTables;
 import io.kestrel.state.table.SubscriberTable;
@@ -61,9 +63,20 @@ public final class PartitionMachine implements StateMachine<Answer> {
       long imsi = UlrEntry.imsiOf(command);
       state.subscribers.expectUlr(imsi, tables.lookahead);
       state.notices.table.expect(imsi, tables.lookahead);
+    } else if (Entries.takeHeadOfCall(command)) {
+      expectChange(command);
+    }
+  }
+
+  private void expectChange(Decoder change) {
+    int start = change.position();
+    long imsi = EpsChanges.imsiIn(change);
+    if (imsi != Digits.NONE) {
+      state.subscribers.expectSrr(imsi, tables.lookahead);
       return;
     }
-    long imsi = Entries.imsiInIms(command);
+    change.rewind(start);
+    imsi = ImsPart.imsiIn(change);
     if (imsi != Digits.NONE) {
       state.ims.expect(imsi, tables.lookahead);
     }

@@ -2,7 +2,8 @@ package io.kestrel.node.context;
 
 import io.kestrel.protocol.Timings;
 import io.kestrel.protocol.ToNode;
-import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.OptionalLong;
 import org.agrona.collections.Long2ObjectHashMap;
 
@@ -27,13 +28,17 @@ public final class SendingTimes {
 
   private final Timings timings;
 
-  /** By host, in the order in which they came. No queue is empty. */
-  private final Long2ObjectHashMap<ArrayDeque<Sent>> samples = new Long2ObjectHashMap<>();
+  /** By host, in the order in which they came. No list is empty. */
+  private final Long2ObjectHashMap<List<Sent>> samples = new Long2ObjectHashMap<>();
 
   private long sweptNanos;
 
   SendingTimes(Timings timings) {
     this.timings = timings;
+  }
+
+  public boolean isEmpty() {
+    return samples.isEmpty();
   }
 
   public void add(ToNode.Sample sample, long nowNanos) {
@@ -42,13 +47,13 @@ public final class SendingTimes {
       dropBefore(nowNanos - timings.retransmissionNanos());
     }
     samples
-        .computeIfAbsent(sample.hostKey(), _ -> new ArrayDeque<>())
+        .computeIfAbsent(sample.hostKey(), _ -> new ArrayList<>())
         .add(new Sent(sample.endToEndId(), sample.sentAfterNanos(), nowNanos));
   }
 
   /** A time before the host first sent this id, if its samples show one. */
   public OptionalLong before(long hostKey, int endToEndId) {
-    ArrayDeque<Sent> ofHost = samples.get(hostKey);
+    List<Sent> ofHost = samples.get(hostKey);
     if (ofHost == null) {
       return OptionalLong.empty();
     }
@@ -80,7 +85,7 @@ public final class SendingTimes {
    *     while the higher ids keep coming.
    */
   public OptionalLong by(long hostKey, int endToEndId, boolean relayed, long nowNanos) {
-    ArrayDeque<Sent> ofHost = samples.get(hostKey);
+    List<Sent> ofHost = samples.get(hostKey);
     OptionalLong earliest = OptionalLong.empty();
     if (ofHost == null || nowNanos - ofHost.getLast().beforeNanos > CURRENT_NANOS) {
       return earliest;
@@ -89,7 +94,8 @@ public final class SendingTimes {
     int highest = 0;
     long higherNanos = nowNanos;
     boolean pastLower = false;
-    for (Sent sent : ofHost.reversed()) {
+    for (int place = ofHost.size() - 1; place >= 0; place--) {
+      Sent sent = ofHost.get(place);
       int above = sent.id - endToEndId;
       pastLower |= above < 0;
       if (above >= NEAR
@@ -113,10 +119,12 @@ public final class SendingTimes {
 
   private void dropBefore(long nanos) {
     for (var each = samples.values().iterator(); each.hasNext(); ) {
-      ArrayDeque<Sent> ofHost = each.next();
-      while (!ofHost.isEmpty() && ofHost.getFirst().afterNanos - nanos < 0) {
-        ofHost.removeFirst();
+      List<Sent> ofHost = each.next();
+      int old = 0;
+      while (old < ofHost.size() && ofHost.get(old).afterNanos - nanos < 0) {
+        old++;
       }
+      ofHost.subList(0, old).clear();
       if (ofHost.isEmpty()) {
         each.remove();
       }

@@ -8,7 +8,9 @@ import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.Hashes;
 import io.kestrel.protocol.Refusal;
 import io.kestrel.protocol.Request;
+import io.kestrel.protocol.ServingNode;
 import io.kestrel.protocol.Subscription;
+import io.kestrel.raft.Ticket;
 import io.kestrel.state.PartitionState;
 import io.kestrel.state.entry.Command;
 import io.kestrel.state.eps.EpsPart;
@@ -50,16 +52,8 @@ final class LocationUpdates {
       long arrivedNanos,
       Consumer<Answer> reply) {
     long heldUpIndex = age.isHeldUp() ? log.indexAt(arrivedNanos - age.heldUpNanos()) : 0;
-    long hostKey = request.mme().host().key();
-    OptionalLong sent =
-        context.sendingTimes.by(
-            hostKey,
-            Hashes.endToEndId(hostKey, request.requestKey()),
-            (route & Carrier.RELAYED) != 0,
-            context.nowNanos());
-    long leastAgeNanos = arrivedNanos - sent.orElse(arrivedNanos);
-    // Its MME's later requests have come by another way, so a relay has held it up.
-    boolean late = leastAgeNanos > context.timings.callNanos();
+    long leastAgeNanos = leastAgeNanos(request.mme(), request.requestKey(), route, arrivedNanos);
+    boolean late = isLate(leastAgeNanos);
     var update =
         new Update(
             late ? request.asRetransmitted() : request, route, heldUpIndex, arrivedNanos, reply);
@@ -69,6 +63,43 @@ final class LocationUpdates {
     } else {
       update.submit();
     }
+  }
+
+  /** How old its End-to-End id shows a ULR to have been when it arrived. */
+  long leastAgeNanos(ServingNode mme, long requestKey, long route, long arrivedNanos) {
+    if (context.sendingTimes.isEmpty()) {
+      return 0;
+    }
+    long hostKey = mme.host().key();
+    OptionalLong sent =
+        context.sendingTimes.by(
+            hostKey,
+            Hashes.endToEndId(hostKey, requestKey),
+            (route & Carrier.RELAYED) != 0,
+            context.nowNanos());
+    return arrivedNanos - sent.orElse(arrivedNanos);
+  }
+
+  /** Whether its MME's later requests have come by another way, so that a relay has held it up. */
+  boolean isLate(long leastAgeNanos) {
+    return leastAgeNanos > context.timings.callNanos();
+  }
+
+  /**
+   * Goes on with one of the {@link PromptUlrs} whose entry has not succeeded.
+   *
+   * @param request has its route in place of a connection
+   */
+  void resume(
+      Request.UpdateLocation request,
+      long datedIndex,
+      Answer result,
+      Ticket ticket,
+      Consumer<Answer> reply) {
+    var update = new Update(request, request.connection(), 0, ticket.bornNanos(), reply);
+    update.datedIndex = datedIndex;
+    update.submittedNanos = ticket.askedNanos();
+    update.onResult(result, ticket);
   }
 
   void tick() {
@@ -141,7 +172,7 @@ final class LocationUpdates {
     @Override
     void submit() {
       gaveWay = isOvertaken();
-      submit(!log.state().eps.registrations.holds(request.mme()));
+      submit(!log.state().eps.registrations.holds(request.mme().fingerprint()));
     }
 
     private void submit(boolean withNames) {

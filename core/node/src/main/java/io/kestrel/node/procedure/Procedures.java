@@ -42,6 +42,7 @@ public final class Procedures {
   private final LongUnaryOperator routes;
 
   private final LocationUpdates updates;
+  private final PromptUlrs promptUlrs;
   private final SmsRouting routing;
   private final WriteDates dates;
   private final ImsAuthentication imsAuthentication;
@@ -63,6 +64,7 @@ public final class Procedures {
     this.keys = keys;
     this.routes = routes;
     updates = new LocationUpdates(context, log);
+    promptUlrs = new PromptUlrs(context, log, updates);
     routing = new SmsRouting(context, log);
     dates = new WriteDates(context, log);
     imsAuthentication = new ImsAuthentication(context, log, authentication);
@@ -192,8 +194,7 @@ public final class Procedures {
   }
 
   public void register(UlrCall ulr, long arrivedNanos, int caller, long callId) {
-    register(
-        ulr.toRequest(), Age.PROMPT, arrivedNanos, context.replies.to(caller, callId, ulr.imsi));
+    promptUlrs.serve(ulr, routes.applyAsLong(ulr.connection), arrivedNanos, caller, callId);
   }
 
   public void route(SrrCall srr, long arrivedNanos, int caller, long callId) {

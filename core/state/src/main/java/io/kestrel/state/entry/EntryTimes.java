@@ -67,6 +67,12 @@ public record EntryTimes(
     return (flags & FORMAT_6) != 0 ? Level.V6 : Level.V5;
   }
 
+  /** Passes what {@link #reserve} wrote. */
+  public static void skipReserved(Decoder in) {
+    in.skip(DISTANCES + 3 * DISTANCE_BITS / Byte.SIZE);
+  }
+
+  /** Passes the times of an entry of the log. */
   public static void skip(Decoder in) {
     in.skip(FLAGS);
     in.skip((in.getByte() & FORMAT_5) != 0 ? 3 * DISTANCE_BITS / Byte.SIZE : 2 * Long.BYTES);

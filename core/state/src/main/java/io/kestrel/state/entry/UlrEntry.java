@@ -7,6 +7,7 @@ import io.kestrel.codec.Decoder;
 import io.kestrel.codec.Encoder;
 import io.kestrel.codec.Level;
 import io.kestrel.protocol.Request.UpdateLocation;
+import io.kestrel.protocol.flat.UlrCall;
 
 /**
  * The bytes of a {@link Command.Register}, and its fields in an object that is used again for each.
@@ -86,6 +87,20 @@ public final class UlrEntry {
   /** Takes one of the flags of {@link UpdateLocation}. */
   public boolean has(int flag) {
     return (flags & flag) != 0;
+  }
+
+  public UlrEntry copy(int takenAt, UlrCall call, long fingerprint, long ulaRoute) {
+    site = takenAt;
+    imsi = call.imsi;
+    mmeFingerprint = fingerprint;
+    requestKey = call.requestKey;
+    route = ulaRoute;
+    retransmitted = call.retransmitted;
+    ratRestriction = call.ratRestriction;
+    flags = call.flags;
+    device = call.device;
+    visit = call.visit;
+    return this;
   }
 
   public static UlrEntry of(Command.Register command) {

@@ -6,6 +6,7 @@ import io.kestrel.codec.Level;
 import io.kestrel.codec.MalformedException;
 import io.kestrel.protocol.Absence;
 import io.kestrel.protocol.Debt;
+import io.kestrel.protocol.Digits;
 import io.kestrel.protocol.Host;
 import io.kestrel.protocol.ImsiRange;
 import io.kestrel.protocol.Item;
@@ -281,6 +282,14 @@ public final class EpsChanges {
 
       case 3, 4, 6, 50, 51, 234, 235 -> readReport(tag, in, level);
       default -> null;
+    };
+  }
+
+  /** The IMSI of an encoded SRR, PUR, NOR or RDR, or else {@link Digits#NONE}. */
+  public static long imsiIn(Decoder in) {
+    return switch (in.getByte()) {
+      case 3, 5, 50, 51, 233, 234, 235 -> in.getLong();
+      default -> Digits.NONE;
     };
   }
 

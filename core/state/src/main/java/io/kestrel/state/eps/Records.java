@@ -3,6 +3,7 @@ package io.kestrel.state.eps;
 import static java.util.stream.Collectors.counting;
 import static java.util.stream.Collectors.groupingBy;
 
+import io.kestrel.codec.Decoder;
 import io.kestrel.codec.Encoder;
 import io.kestrel.codec.Level;
 import io.kestrel.protocol.Activity;
@@ -25,6 +26,7 @@ import io.kestrel.protocol.SubscriberState;
 import io.kestrel.protocol.Subscription;
 import io.kestrel.protocol.TariffFeatures;
 import io.kestrel.protocol.Uncancelled;
+import io.kestrel.protocol.flat.RegisteredReply;
 import io.kestrel.state.notice.Owed;
 import io.kestrel.state.notice.Withdrawn;
 import io.kestrel.state.table.ShardTables;
@@ -79,11 +81,21 @@ public final class Records {
     return level().atLeast(least);
   }
 
+  /** Writes the answer to the ULR that has just registered the row. */
+  public void putRegistered(int row, Encoder out) {
+    putSubscription(row, out.putByte(RegisteredReply.TAG));
+  }
+
   public Subscription subscription(int row) {
+    return Subscription.decode(new Decoder(Encoder.bytesOf(out -> putSubscription(row, out))));
+  }
+
+  private void putSubscription(int row, Encoder out) {
     SubscriberTable table = state.subscribers;
     ServingNode mme = state.registrations.mme(row);
     boolean sms = state.smsRegistrations.isConfirmed(row, mme);
-    return new Subscription(
+    RegisteredReply.putFields(
+        out,
         table.msisdn(row),
         table.has(row, Flag.BARRED),
         sms,

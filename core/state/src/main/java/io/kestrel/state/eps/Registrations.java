@@ -32,9 +32,9 @@ public final class Registrations {
     this.state = state;
   }
 
-  /** Whether a fingerprint can stand for this MME in a command. */
-  public boolean holds(ServingNode mme) {
-    return state.mmes.holds(mme.fingerprint());
+  /** Whether a fingerprint can stand for its MME in a command. */
+  public boolean holds(long mmeFingerprint) {
+    return state.mmes.holds(mmeFingerprint);
   }
 
   public boolean hasMme(long imsi) {
@@ -219,7 +219,9 @@ public final class Registrations {
    * A host takes a place for each number and network. It gets none once it has as many as are free.
    */
   boolean hasPlaceFor(ServingNode mme, Applying entry) {
-    if (!entry.since(Level.V8) || state.mmes.room() > ShardTables.MAX_MMES / 2 || holds(mme)) {
+    if (!entry.since(Level.V8)
+        || state.mmes.room() > ShardTables.MAX_MMES / 2
+        || holds(mme.fingerprint())) {
       return state.mmes.hasRoomFor(mme);
     }
     long places = state.records.namedMmes().filter(host -> isSame(host, mme.host())).count();

@@ -254,7 +254,7 @@ class PartitionMachineTest {
     provision(BOB);
     register(ALICE, mme(1));
     var update = new Request.UpdateLocation(BOB, mme(1), Hashes.mix(index), 1, false, 0, 0);
-    assertThat(machine.state().eps.registrations.holds(mme(1))).isTrue();
+    assertThat(machine.state().eps.registrations.holds(mme(1).fingerprint())).isTrue();
     Command command = new Command.Register(0, update, 1);
 
     register(ALICE, mme(2));

@@ -126,7 +126,7 @@ class UlrStepTest {
               any.flags(),
               any.device(),
               any.visit());
-      return draw == 1 || general.machine.state().eps.registrations.holds(ulr.mme())
+      return draw == 1 || general.machine.state().eps.registrations.holds(ulr.mme().fingerprint())
           ? new Command.Register(random.nextInt(3), ulr, ulr.connection())
           : new Command.Call(random.nextInt(3), ulr);
     }
