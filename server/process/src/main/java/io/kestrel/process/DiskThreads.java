@@ -6,7 +6,7 @@ import java.util.concurrent.locks.LockSupport;
 
 /** The threads that block on a node's disk. */
 final class DiskThreads {
-  private static final long PACE_NANOS = 1_000_000;
+  private static final long PACE_NANOS = 500_000;
 
   private DiskThreads() {}
 

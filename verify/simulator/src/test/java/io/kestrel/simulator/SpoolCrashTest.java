@@ -14,15 +14,17 @@ import io.kestrel.store.Spool;
 import io.kestrel.store.Store;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Queue;
 import java.util.concurrent.Executor;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /**
- * Three stores share a small spool. Their threads' jobs run in any order, and they are killed or
- * lose power at any step of any job.
+ * Three stores share a small spool. Their threads' jobs interleave in any way, and they are killed
+ * or lose power at any step of any job.
  */
 class SpoolCrashTest {
   private static final Keyring KEYS = new Keyring(new byte[Keyring.KEY_BYTES], List.of());
@@ -82,7 +84,8 @@ class SpoolCrashTest {
     }
   }
 
-  private final List<ArrayDeque<Runnable>> threads = new ArrayList<>();
+  private final List<Queue<Runnable>> threads = new ArrayList<>();
+  private final BitSet running = new BitSet();
   private World world;
   private Disk spoolDisk;
   private List<Counter> counters;
@@ -136,19 +139,38 @@ class SpoolCrashTest {
 
   private void live() {
     start();
+    interleave(() -> {
+      // Now and then a step takes so long that the spool goes round.
+      for (int turns = world.chance(0.05) ? 30 : world.between(0, 1); turns > 0; turns--) {
+        turn();
+      }
+    });
     while (true) {
-      world.pick(counters).act();
-      for (int jobs = 0; jobs < 4; jobs++) {
-        Runnable job = world.pick(threads).poll();
-        if (job != null) {
-          job.run();
-        }
+      turn();
+    }
+  }
+
+  private void turn() {
+    world.pick(counters).act();
+    for (int jobs = 0; jobs < 4; jobs++) {
+      int thread = world.between(0, threads.size() - 1);
+      if (!threads.get(thread).isEmpty() && !running.get(thread)) {
+        running.set(thread);
+        threads.get(thread).remove().run();
+        running.clear(thread);
       }
     }
   }
 
+  private void interleave(Runnable others) {
+    spoolDisk.interleave(others);
+    counters.forEach(counter -> counter.disk.interleave(others));
+  }
+
   private void start() {
+    interleave(() -> {});
     threads.clear();
+    running.clear();
     for (Counter one : counters) {
       one.store =
           new Store(

@@ -35,7 +35,7 @@ public final class Checkpoints {
   /** A checkpoint goes on at one byte in this many nanoseconds while the log stands still. */
   private static final long NANOS_PER_BYTE = 200;
 
-  /** The pace during a surge. It nearly keeps up with the storm on four shards. */
+  /** The least pace during a surge. It nearly keeps up with the storm on four shards. */
   private static final long SURGE_NANOS_PER_BYTE = 125;
 
   /** A new subscriber takes about a quarter of this in the log. */
@@ -276,15 +276,23 @@ public final class Checkpoints {
 
   /** Twice the pace that a round needs. */
   private void earnCredit() {
+    long grownBytes = log.totalBytes() - creditedLogBytes;
     long earned =
-        (log.totalBytes() - creditedLogBytes) * (2 * stateBytes / usualLogBytes + 1)
+        grownBytes * (2 * stateBytes / usualLogBytes + 1)
             + context.nanosSince(creditedNanos) / NANOS_PER_BYTE;
     if (!importing && logBytes <= longestLogBytes) {
-      earned = Math.min(earned, context.nanosSince(creditedNanos) / SURGE_NANOS_PER_BYTE);
+      long surgePace = context.nanosSince(creditedNanos) / SURGE_NANOS_PER_BYTE;
+      earned = Math.min(earned, Math.max(surgePace, leastFor(grownBytes)));
     }
     creditBytes = Math.min(MAX_CREDIT_BYTES, creditBytes + earned);
     creditedLogBytes = log.totalBytes();
     creditedNanos = context.nowNanos();
+  }
+
+  /** What ends a round just before the log is at its longest. Any less would come as a burst. */
+  private long leastFor(long grownBytes) {
+    double round = stateBytes * (1 + 2.0 / Math.max(1, subjects.size()));
+    return (long) (grownBytes * round / longestLogBytes);
   }
 
   private boolean isInHurry(Job current) {

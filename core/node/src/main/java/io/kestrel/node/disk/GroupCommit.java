@@ -4,6 +4,7 @@ import io.kestrel.codec.Encoder;
 import io.kestrel.node.context.Context;
 import io.kestrel.node.context.Stat;
 import io.kestrel.protocol.Timings;
+import io.kestrel.store.Spool;
 import io.kestrel.store.Store;
 import java.util.ArrayList;
 import java.util.List;
@@ -14,7 +15,7 @@ public final class GroupCommit {
   /** A flush costs far more than a record, so a busy shard lets each batch grow for this long. */
   private static final long GAP_NANOS = 1_000_000;
 
-  /** After a batch this large the thread is short of time, and the gap is doubled. */
+  /** After a batch this large the thread is short of time. Without a spool, the gap doubles. */
   private static final int LARGE_BATCH_BYTES = 6 << 10;
 
   /** A batch is in the spool alone for about this long. */
@@ -219,7 +220,8 @@ public final class GroupCommit {
     sealedNumber++;
     sealedNanos = context.nowNanos();
     totalBytes += batch.records.size();
-    gapNanos = batch.records.size() > LARGE_BATCH_BYTES ? 2 * GAP_NANOS : GAP_NANOS;
+    boolean dear = batch.records.size() > LARGE_BATCH_BYTES && !store.level().atLeast(Spool.SINCE);
+    gapNanos = dear ? 2 * GAP_NANOS : GAP_NANOS;
     store.append(batch.records.array(), batch.records.size(), onDurable);
   }
 

@@ -18,6 +18,7 @@ import java.nio.file.Path;
 import java.util.Iterator;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -28,6 +29,8 @@ class CheckpointsTest {
   private static final int PARTITIONS = 8;
   private static final int CHUNKS_EACH = 100;
   private static final long STATE_BYTES = (long) PARTITIONS * CHUNKS_EACH * CHUNK.length;
+
+  private final List<Table> tables = IntStream.range(0, PARTITIONS).mapToObj(Table::new).toList();
 
   @TempDir Path folder;
 
@@ -41,21 +44,51 @@ class CheckpointsTest {
     assertThat(logBytesAfterTurnsThatAdd(0)).isBetween(STATE_BYTES / 2, STATE_BYTES * 9 / 8);
   }
 
+  /** The log grows by 13 MB a second, and a turn could write 100. */
+  @Test
+  void aLongSurgeIsKeptUpWithEvenly() throws IOException {
+    int[] chunksByTick = new int[40];
+    long logBytes =
+        play(
+            chunksByTick.length * 1000,
+            Timings.TICK_NANOS / 1000,
+            130,
+            turn -> chunksByTick[turn / 1000] += takeWrittenChunks());
+    assertThat(logBytes).isLessThan(STATE_BYTES);
+    assertThat(IntStream.of(chunksByTick).max().orElseThrow() * CHUNK.length).isLessThan(200_000);
+  }
+
   private long logBytesAfterTurnsThatAdd(int subscribers) throws IOException {
+    return play(
+        600,
+        Timings.TICK_NANOS,
+        CHUNK.length,
+        turn -> tables.get(turn % PARTITIONS).subscribers += subscribers);
+  }
+
+  private int takeWrittenChunks() {
+    int chunks = tables.stream().mapToInt(table -> table.writtenChunks).sum();
+    tables.forEach(table -> table.writtenChunks = 0);
+    return chunks;
+  }
+
+  /** Returns how long the log then is. */
+  private long play(int turns, long turnNanos, int bytesEach, IntConsumer eachTurn)
+      throws IOException {
     var random = new SplittableRandom(1);
     var context = new Context(new Endpoint(Endpoint.Role.NODE, 0, 1, 0), Timings.DEFAULT, random);
     var keys = new Keyring(new byte[Keyring.KEY_BYTES], List.of());
-    List<Table> tables = IntStream.range(0, PARTITIONS).mapToObj(Table::new).toList();
     try (var disk = new DiskFolder(folder)) {
       var store =
           new Store(disk, new Blank(), keys, random, Runnable::run, Runnable::run, Runnable::run);
       var log = new GroupCommit(context, store, () -> true);
       log.start(store.open(new Blank()).lastBatch());
       var checkpoints = new Checkpoints(context, store, log, 1, Long.MAX_VALUE, tables);
-      for (int turn = 0; turn < 600; turn++) {
-        context.setTime(turn * Timings.TICK_NANOS);
-        log.records().putRaw(CHUNK, 0, CHUNK.length);
-        tables.get(turn % PARTITIONS).subscribers += subscribers;
+      for (int turn = 0; turn < turns; turn++) {
+        context.setTime(turn * turnNanos);
+        log.records().putRaw(CHUNK, 0, bytesEach);
+        log.afterFlush(() -> {});
+        eachTurn.accept(turn);
         checkpoints.tick();
         log.endTurn();
         checkpoints.endTurn();
@@ -70,6 +103,7 @@ class CheckpointsTest {
     Checkpoints.Mark mark = new Checkpoints.Mark(0, 0);
     int subscribers;
     int chunksLeft;
+    int writtenChunks;
 
     Table(int id) {
       this.id = id;
@@ -119,6 +153,7 @@ class CheckpointsTest {
     @Override
     public void next(Encoder out) {
       chunksLeft--;
+      writtenChunks++;
       out.putRaw(CHUNK, 0, CHUNK.length);
     }
 

@@ -64,6 +64,7 @@ public final class Disk implements Folder, Witness {
   private final Map<String, File> syncedNames = new TreeMap<>();
   private final List<Consumer<Map<String, File>>> unsyncedNames = new ArrayList<>();
   private long stepsLeft = Long.MAX_VALUE;
+  private Runnable beforeStep = () -> {};
   private long slowNanos;
   private int spoolEnd;
   private boolean hung;
@@ -87,6 +88,11 @@ public final class Disk implements Folder, Witness {
     } finally {
       stepsLeft = Long.MAX_VALUE;
     }
+  }
+
+  /** Has other threads' work run before each change, in the middle of a job. */
+  public void interleave(Runnable others) {
+    beforeStep = others;
   }
 
   public void losePower() {
@@ -435,6 +441,7 @@ public final class Disk implements Folder, Witness {
   }
 
   private void step() {
+    beforeStep.run();
     if (stepsLeft-- <= 0) {
       throw new Interrupted();
     }
