@@ -22,11 +22,10 @@ public final class Checker implements Consumer<Event> {
   private final VectorCheck vectors;
   private final RegistrationCheck registrations;
   private final NumberCheck numbers;
-  private final ImsCheck ims = new ImsCheck(findings);
-  private final HolderCheck gateways = new HolderCheck(findings, Promise.LATEST_GATEWAY, null);
-  private final HolderCheck aaaServers =
-      new HolderCheck(findings, Promise.LATEST_AAA_SERVER, Promise.REPLACED_AAA_SERVER_IS_TOLD);
-  private final RepositoryCheck repository = new RepositoryCheck(findings);
+  private final ImsCheck ims;
+  private final HolderCheck gateways;
+  private final HolderCheck aaaServers;
+  private final RepositoryCheck repository;
 
   public Checker(Conditions conditions) {
     this(conditions, null);
@@ -48,6 +47,13 @@ public final class Checker implements Consumer<Event> {
             conditions, fetches, losses == null ? restarts : losses, findings, background);
     registrations = new RegistrationCheck(conditions, open, findings);
     numbers = new NumberCheck(conditions, findings);
+    Range subscribers = conditions.subscribers();
+    ims = new ImsCheck(subscribers, findings);
+    gateways = new HolderCheck(subscribers, findings, Promise.LATEST_GATEWAY, null);
+    aaaServers =
+        new HolderCheck(
+            subscribers, findings, Promise.LATEST_AAA_SERVER, Promise.REPLACED_AAA_SERVER_IS_TOLD);
+    repository = new RepositoryCheck(subscribers, findings);
   }
 
   /**

@@ -20,9 +20,39 @@ final class HolderCheck {
     boolean awaitsTermination;
   }
 
-  private static final class User {
-    final Register holder = new Register(Register.ANY, Long.MAX_VALUE);
+  /** Its word has the holder in the low half, {@link #PACKED}, and {@link #BELIEVES}. */
+  private static final class User extends Users.User {
+    static final long PACKED = 1L << 32;
+    static final long BELIEVES = 1L << 33;
+
+    final Register holder;
     final Int2ObjectHashMap<Holding> holdings = new Int2ObjectHashMap<>();
+
+    User(long word) {
+      holder = new Register(word == 0 ? Register.ANY : (int) word, Long.MAX_VALUE);
+      if ((word & BELIEVES) != 0) {
+        at((int) word).sinceNanos = Write.LONG_AGO;
+      }
+    }
+
+    @Override
+    long pack(long nowNanos) {
+      if (!holder.isCertain()) {
+        return 0;
+      }
+      int value = holder.writes().getFirst().value;
+      long word = PACKED | Integer.toUnsignedLong(value);
+      for (Holding holding : holdings.values()) {
+        boolean believes = holding.sinceNanos != Long.MAX_VALUE;
+        if (holding.awaitsTermination
+            || holding.doubtUntilNanos >= Math.min(holding.sinceNanos, nowNanos)
+            || (believes && !holding.equals(holdings.get(value)))) {
+          return 0;
+        }
+        word |= believes ? BELIEVES : 0;
+      }
+      return word;
+    }
 
     Holding at(int party) {
       return holdings.computeIfAbsent(party, _ -> new Holding());
@@ -40,18 +70,19 @@ final class HolderCheck {
   private final Findings findings;
   private final Promise latest;
   private final @Nullable Promise told;
-  private final Int2ObjectHashMap<User> users = new Int2ObjectHashMap<>();
+  private final Users<User> users;
   private int awaited;
 
   /** {@code told} is null for a kind that gets no notices. */
-  HolderCheck(Findings findings, Promise latest, @Nullable Promise told) {
+  HolderCheck(Range subscribers, Findings findings, Promise latest, @Nullable Promise told) {
+    users = new Users<>(subscribers, User::new);
     this.findings = findings;
     this.latest = latest;
     this.told = told;
   }
 
   void onSent(Sent sent) {
-    User user = users.computeIfAbsent(sent.subject(), _ -> new User());
+    User user = users.get(sent.subject(), sent.nanos());
     switch (stepOf(sent)) {
       case QUERY -> user.holder.beginRead(sent);
       case TERMINATE -> {
@@ -74,7 +105,7 @@ final class HolderCheck {
     if (stepOf(sent) == Step.TERMINATE) {
       return;
     }
-    User user = users.get(sent.subject());
+    User user = users.get(sent.subject(), ended.nanos());
     if (stepOf(sent) != Step.QUERY) {
       onWritten(user, sent, ended);
     } else if (ended.outcome() == Outcome.SUCCESS) {
@@ -97,13 +128,15 @@ final class HolderCheck {
   }
 
   void onQuiet(long nanos) {
-    users.forEachInt((subscriber, user) ->
-        user.holdings.forEachInt((node, holding) -> {
-          if (holding.awaitsTermination && told != null) {
-            findings.violated(told, nanos, subscriber, () -> "server " + node + " got no RTR");
-            forget(holding);
-          }
-        }));
+    users
+        .awake()
+        .forEach((subscriber, user) ->
+            user.holdings.forEachInt((node, holding) -> {
+              if (holding.awaitsTermination && told != null) {
+                findings.violated(told, nanos, subscriber, () -> "server " + node + " got no RTR");
+                forget(holding);
+              }
+            }));
   }
 
   private static Step stepOf(Sent sent) {

@@ -4,38 +4,49 @@ import io.kestrel.aka.Sqn;
 import io.kestrel.check.Event.Sent;
 import java.util.HashMap;
 import java.util.Map;
-import org.agrona.collections.Int2ObjectHashMap;
 
 /** Checks the promises of Cx. */
 final class ImsCheck {
   private static final int IND = 31;
 
-  private static final class User {
+  private static final class User extends Users.User {
     /** The SQNs that an open MAR may overlap, with the times at which they came. */
     final Map<Long, Long> recentSqns = new HashMap<>();
 
-    long highestEarlierSqn = -1;
+    long highestEarlierSqn;
     int openMars;
+
+    User(long word) {
+      highestEarlierSqn = word == 0 ? -1 : word >> 1;
+    }
+
+    @Override
+    long pack(long nowNanos) {
+      return openMars > 0 ? 0 : highestEarlierSqn << 1 | 1;
+    }
   }
 
   final HolderCheck scscfs;
   private final Findings findings;
-  private final Int2ObjectHashMap<User> users = new Int2ObjectHashMap<>();
+  private final Users<User> users;
 
-  ImsCheck(Findings findings) {
+  ImsCheck(Range subscribers, Findings findings) {
+    users = new Users<>(subscribers, User::new);
     this.findings = findings;
-    scscfs = new HolderCheck(findings, Promise.LATEST_SCSCF, Promise.REPLACED_SCSCF_IS_TOLD);
+    scscfs =
+        new HolderCheck(
+            subscribers, findings, Promise.LATEST_SCSCF, Promise.REPLACED_SCSCF_IS_TOLD);
   }
 
   void onSent(Sent sent) {
     if (sent.procedure() == Procedure.CHALLENGE_IN_IMS) {
-      users.computeIfAbsent(sent.subject(), _ -> new User()).openMars++;
+      users.get(sent.subject(), sent.nanos()).openMars++;
     }
     scscfs.onSent(sent);
   }
 
   void onVector(Sent mar, Event.Vectors answer) {
-    User user = users.get(mar.subject());
+    User user = users.get(mar.subject(), answer.nanos());
     long sqn = answer.sqns()[0];
     findings.checked(Promise.IMS_SQN);
     if (sqn == Sims.FORGED) {
@@ -57,13 +68,18 @@ final class ImsCheck {
   }
 
   void onEnded(Sent sent, Event.Ended ended) {
-    User user = users.get(sent.subject());
-    if (sent.procedure() == Procedure.CHALLENGE_IN_IMS && --user.openMars == 0) {
+    if (sent.procedure() == Procedure.CHALLENGE_IN_IMS) {
+      closeMar(users.get(sent.subject(), ended.nanos()));
+    }
+    scscfs.onEnded(sent, ended);
+  }
+
+  private static void closeMar(User user) {
+    if (--user.openMars == 0) {
       user.recentSqns
           .keySet()
           .forEach(sqn -> user.highestEarlierSqn = Math.max(user.highestEarlierSqn, sqn));
       user.recentSqns.clear();
     }
-    scscfs.onEnded(sent, ended);
   }
 }

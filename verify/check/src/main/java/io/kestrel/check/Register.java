@@ -204,6 +204,11 @@ final class Register {
     return open.isEmpty() && writes.size() == 1;
   }
 
+  /** Whether {@link #settleOn} with the value of its one write would say all that it knows. */
+  boolean isCertain() {
+    return isSettled() && writes.getFirst().certain && !writes.getFirst().witness;
+  }
+
   /** Whether only the rule on stragglers keeps a write of this value from explaining a read. */
   boolean wouldStraggle(int value, long sentNanos) {
     return writes.stream()

@@ -2,31 +2,56 @@ package io.kestrel.check;
 
 import io.kestrel.check.Event.Sent;
 import java.util.function.Supplier;
-import org.agrona.collections.Int2ObjectHashMap;
 
 /** Checks the promises of Sh on one document for each subscriber, which is never deleted. */
 final class RepositoryCheck {
   private static final int NONE = -1;
 
-  private static final class User {
-    final Register document = new Register(Register.ANY, Long.MAX_VALUE);
-    long subscribedNanos = Long.MAX_VALUE;
+  /** From its low end, a word has 1, whether it is subscribed, written + 1, told + 1, the value. */
+  private static final class User extends Users.User {
+    static final int SUBSCRIBED = 1 << 1;
+    static final int WRITTEN_SHIFT = 2;
+    static final int TOLD_SHIFT = 17;
+    static final int NUMBER_MASK = 0x7fff;
+
+    final Register document;
+    long subscribedNanos;
 
     // The highest sequence numbers: acknowledged; the same since the subscription; in a PNR.
-    int written = NONE;
+    int written;
     int due = NONE;
-    int told = NONE;
+    int told;
+
+    User(long word) {
+      document = new Register(word == 0 ? Register.ANY : (int) (word >> 32), Long.MAX_VALUE);
+      subscribedNanos = (word & SUBSCRIBED) == 0 ? Long.MAX_VALUE : Write.LONG_AGO;
+      written = ((int) word >>> WRITTEN_SHIFT & NUMBER_MASK) - 1;
+      told = ((int) word >>> TOLD_SHIFT) - 1;
+    }
+
+    @Override
+    long pack(long nowNanos) {
+      if (!document.isCertain() || due > told || Math.max(written, told) >= NUMBER_MASK) {
+        return 0;
+      }
+      return (long) document.writes().getFirst().value << 32
+          | (told + 1L) << TOLD_SHIFT
+          | (written + 1L) << WRITTEN_SHIFT
+          | (subscribedNanos == Long.MAX_VALUE ? 0 : SUBSCRIBED)
+          | 1;
+    }
   }
 
   private final Findings findings;
-  private final Int2ObjectHashMap<User> users = new Int2ObjectHashMap<>();
+  private final Users<User> users;
 
-  RepositoryCheck(Findings findings) {
+  RepositoryCheck(Range subscribers, Findings findings) {
+    users = new Users<>(subscribers, User::new);
     this.findings = findings;
   }
 
   void onSent(Sent sent) {
-    User user = users.computeIfAbsent(sent.subject(), _ -> new User());
+    User user = users.get(sent.subject(), sent.nanos());
     switch (sent.procedure()) {
       case READ_REPOSITORY -> user.document.beginRead(sent);
       case WRITE_REPOSITORY -> user.document.beginWrite(sent, sent.party());
@@ -36,7 +61,7 @@ final class RepositoryCheck {
   }
 
   void onEnded(Sent sent, Event.Ended ended) {
-    User user = users.get(sent.subject());
+    User user = users.get(sent.subject(), ended.nanos());
     boolean success = ended.outcome() == Outcome.SUCCESS;
     if (sent.procedure() == Procedure.WRITE_REPOSITORY) {
       onWritten(user, sent, ended);
@@ -58,20 +83,22 @@ final class RepositoryCheck {
   }
 
   boolean awaitsNotifications() {
-    return users.values().stream().anyMatch(user -> user.due > user.told);
+    return users.awake().values().stream().anyMatch(user -> user.due > user.told);
   }
 
   void onQuiet(long nanos) {
-    users.forEachInt((subscriber, user) -> {
-      if (user.due > user.told) {
-        findings.violated(
-            Promise.SUBSCRIBER_IS_NOTIFIED,
-            nanos,
-            subscriber,
-            () -> "no PNR had the sequence number " + user.due);
-        user.due = NONE;
-      }
-    });
+    users
+        .awake()
+        .forEach((subscriber, user) -> {
+          if (user.due > user.told) {
+            findings.violated(
+                Promise.SUBSCRIBER_IS_NOTIFIED,
+                nanos,
+                subscriber,
+                () -> "no PNR had the sequence number " + user.due);
+            user.due = NONE;
+          }
+        });
   }
 
   private void onWritten(User user, Sent sent, Event.Ended ended) {

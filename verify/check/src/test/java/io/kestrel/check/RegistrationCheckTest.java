@@ -118,6 +118,12 @@ class RegistrationCheckTest {
   }
 
   @Test
+  void aStallExcusesNoRequestThatWasSentAfterIt() {
+    long slow = story.stallSeconds(1).send(REGISTER, 1);
+    assertThat(story.waitSeconds(1).register(2).end(slow, SUCCESS).query(1).broken()).isNotEmpty();
+  }
+
+  @Test
   void anUpdateThatWasGivenUpMayTakeEffectAfterItsMmesCancel() {
     story.call(REGISTER, 1, IN_DOUBT).register(1).register(2).cancel(1).cancel(2);
     assertThat(story.waitSeconds(5).query(1).quiet().broken()).isEmpty();

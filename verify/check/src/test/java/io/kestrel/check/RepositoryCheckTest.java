@@ -27,6 +27,22 @@ class RepositoryCheckTest {
         .containsExactly(Promise.SUBSCRIBER_IS_NOTIFIED);
   }
 
+  @Test
+  void theSameHoldsOnceOnlyAWordIsLeft() {
+    assertThat(read(rested(), SECOND).quiet().broken()).isEmpty();
+    assertThat(read(rested(), FIRST).broken()).containsExactly(LATEST_REPOSITORY_DATA);
+    assertThat(rested().call(WRITE_REPOSITORY, RIVAL, SUCCESS).broken())
+        .containsExactly(LATEST_REPOSITORY_DATA);
+    assertThat(rested().call(WRITE_REPOSITORY, ShMessages.value(4, 2), SUCCESS).quiet().broken())
+        .containsExactly(Promise.SUBSCRIBER_IS_NOTIFIED);
+    assertThat(read(updated().waitSeconds(5), SECOND).quiet().broken())
+        .containsExactly(Promise.SUBSCRIBER_IS_NOTIFIED);
+  }
+
+  private static Story rested() {
+    return updated().call(Procedure.NOTIFY, SECOND, SUCCESS).waitSeconds(5);
+  }
+
   private static Story updated() {
     return new Story()
         .call(WRITE_REPOSITORY, FIRST, SUCCESS)

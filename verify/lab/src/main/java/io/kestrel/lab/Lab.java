@@ -50,19 +50,25 @@ public final class Lab {
    */
   public void up(LabShape shape, Hosting hosting, Consumer<String> progress)
       throws IOException, InterruptedException, GeneralSecurityException {
+    up(shape, hosting, false, progress);
+  }
+
+  /** The same. If it is to be mixed, the subscribers get their tariffs, unless they have them. */
+  public void up(LabShape shape, Hosting hosting, boolean mixed, Consumer<String> progress)
+      throws IOException, InterruptedException, GeneralSecurityException {
     boolean founding = !folder.isComplete();
     if (founding) {
       create(shape);
     }
-    start(hosting, founding, progress);
+    start(hosting, founding, mixed && !folder.isMixed(), progress);
   }
 
   /** Starts a lab that was only {@linkplain #layOut laid out}, as a new cluster. */
   public void found() throws IOException, InterruptedException {
-    start(Hosting.PLAIN, true, _ -> {});
+    start(Hosting.PLAIN, true, false, _ -> {});
   }
 
-  private void start(Hosting hosting, boolean founding, Consumer<String> progress)
+  private void start(Hosting hosting, boolean founding, boolean mixing, Consumer<String> progress)
       throws IOException, InterruptedException {
     folder.writeHosting(hosting);
     List<Member> members = folder.cluster().members();
@@ -81,8 +87,11 @@ public final class Lab {
       network.reload();
       processes.awaitListening(members);
       awaitServing();
-      if (founding) {
-        new SubscriberLoader(this, progress).load();
+      if (founding || mixing) {
+        new SubscriberLoader(this, mixing, progress).load();
+      }
+      if (mixing) {
+        folder.markMixed();
       }
       folder.writeManifest();
     } catch (IOException | InterruptedException | RuntimeException e) {

@@ -33,6 +33,7 @@ import java.util.stream.Stream;
  * shape.json     what it was made with; written first
  * hosting.json   the cores and the release that it runs on
  * unfinished     there until the subscribers are loaded
+ * mixed          there once they have their tariffs
  * cluster.yaml   its cluster file
  * deployment/    what 'hss init' makes of that
  * data/NAME/     logs/NAME.log
@@ -52,6 +53,7 @@ public final class LabFolder {
           "run",
           "hosting.json",
           "unfinished",
+          "mixed",
           "shape.json");
 
   private final Path root;
@@ -119,6 +121,14 @@ public final class LabFolder {
   /** Whether {@code lab up} has ever succeeded here. */
   public boolean isComplete() {
     return isMade() && Files.notExists(unfinishedFile());
+  }
+
+  boolean isMixed() {
+    return Files.exists(root.resolve("mixed"));
+  }
+
+  void markMixed() throws IOException {
+    Files.createFile(root.resolve("mixed"));
   }
 
   public Set<Link> cuts() {

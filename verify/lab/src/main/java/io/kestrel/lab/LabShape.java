@@ -4,7 +4,7 @@ import io.kestrel.agent.settings.Role;
 import io.kestrel.config.Address;
 import io.kestrel.config.ClusterConfig;
 import io.kestrel.config.DiameterConfig;
-import io.kestrel.load.workload.Roamers;
+import io.kestrel.load.procedure.Pool;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -96,7 +96,7 @@ public record LabShape(
     int roundTripMillis = (int) wanDelay().multipliedBy(2).toMillis();
     var peers =
         DiameterConfig.admitting(
-            "*" + Roamers.HOST_SUFFIX + "." + REALM,
+            "*" + Pool.ROAMING_SUFFIX + "." + REALM,
             "*." + REALM,
             Role.MME,
             Role.SMS_CENTRE,

@@ -30,10 +30,12 @@ final class SubscriberLoader {
 
   private final Lab lab;
   private final LabShape shape;
+  private final boolean mixed;
   private final Consumer<String> progress;
   private final AtomicInteger loaded = new AtomicInteger();
 
-  SubscriberLoader(Lab lab, Consumer<String> progress) {
+  SubscriberLoader(Lab lab, boolean mixed, Consumer<String> progress) {
+    this.mixed = mixed;
     this.lab = lab;
     this.progress = progress;
     shape = lab.folder().shape();
@@ -44,6 +46,9 @@ final class SubscriberLoader {
     List<Member> agents = lab.agents();
     List<Member> members = lab.folder().cluster().members();
     switchImsOn(agents.getFirst());
+    if (mixed) {
+      putCatalogue(agents.getFirst(), TestCatalogue.tariffs());
+    }
     var shares = new CompletableFuture<?>[agents.size()];
     for (int i = 0; i < shares.length; i++) {
       Member agent = agents.get(i);
@@ -73,10 +78,14 @@ final class SubscriberLoader {
         List.of(
             ImsService.plain("volte", LabShape.IMS_DOMAIN),
             usual.with(usual.apns(), usual.attributes().with(Attribute.IMS, "volte")));
+    putCatalogue(agent, CatalogueSpec.show(List.of(Item.Kind.values()), items));
+  }
+
+  private void putCatalogue(Member agent, Object catalogue) {
     try (AdminClient admin = lab.admin(agent)) {
       for (int attempt = 1; ; attempt++) {
         try {
-          admin.putCatalogue(CatalogueSpec.show(List.of(Item.Kind.values()), items), true);
+          admin.putCatalogue(catalogue, true);
           return;
         } catch (ApiException refusal) {
           if (refusal.status() != ApiException.UNAVAILABLE || attempt == ATTEMPTS) {
@@ -123,14 +132,16 @@ final class SubscriberLoader {
     }
   }
 
-  private static SubscriberWrite row(TestSubscribers rule, int subscriber) {
+  private SubscriberWrite row(TestSubscribers rule, int subscriber) {
     byte[] keys = rule.keys(subscriber);
-    return SubscriberWrite.of(
-        TestSubscribers.imsi(subscriber),
-        TestSubscribers.msisdn(subscriber),
-        HEX.formatHex(keys, 0, keys.length / 2),
-        HEX.formatHex(keys, keys.length / 2, keys.length),
-        AMF,
-        0);
+    SubscriberWrite row =
+        SubscriberWrite.of(
+            TestSubscribers.imsi(subscriber),
+            TestSubscribers.msisdn(subscriber),
+            HEX.formatHex(keys, 0, keys.length / 2),
+            HEX.formatHex(keys, keys.length / 2, keys.length),
+            AMF,
+            0);
+    return mixed ? TestCatalogue.withTariff(row, subscriber) : row;
   }
 }

@@ -20,7 +20,11 @@ final class Layout {
   private static final int PROVISIONED = 32;
 
   /** What one thread simulates: ordinary traffic, or an adversary. */
-  record Share(@Nullable Adversary adversary, Range mmes, Range subscribers) {}
+  record Share(@Nullable Adversary adversary, Range mmes, Range subscribers, int imsPhones) {
+    Share(Adversary adversary, Range mmes, Range subscribers) {
+      this(adversary, mmes, subscribers, 0);
+    }
+  }
 
   private Layout() {}
 
@@ -76,9 +80,14 @@ final class Layout {
     Range mmes = new Range(0, options.mmes).part(part, options.parts);
     int threads =
         Math.min(options.threads(), Math.min(mmes.count() / LEAST_MMES, ordinary.count()));
+    LoadOptions.require(
+        options.imsPhones <= ordinary.count(), "--ims-phones is more than there are subscribers");
     List<Share> shares = new ArrayList<>();
     for (int i = 0; i < threads; i++) {
-      shares.add(new Share(null, mmes.part(i, threads), ordinary.part(i, threads)));
+      Range own = ordinary.part(i, threads);
+      int imsPhones =
+          Math.min(own.count(), new Range(0, options.imsPhones).part(i, threads).count());
+      shares.add(new Share(null, mmes.part(i, threads), own, imsPhones));
     }
     shares.addAll(adversaries);
     return shares;

@@ -10,6 +10,7 @@ import io.kestrel.load.workload.Comeback;
 import io.kestrel.load.workload.Rates;
 import io.kestrel.load.workload.Returns;
 import io.kestrel.load.workload.Traffic;
+import io.kestrel.load.workload.VoltePhones;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
@@ -33,6 +34,7 @@ public final class Load implements AutoCloseable {
   private static final Duration DRAIN_LIMIT = Duration.ofMinutes(3);
   private static final Duration SWEEP_LIMIT = Duration.ofHours(1);
   private static final Duration CANCEL_LIMIT = Duration.ofSeconds(60);
+  private static final Duration PROGRESS_GAP = Duration.ofSeconds(5);
   private static final Duration POLL = Duration.ofMillis(50);
 
   private final long originNanos = System.nanoTime();
@@ -141,6 +143,29 @@ public final class Load implements AutoCloseable {
   /** Lets this much time pass at once, for the phones. It must be within their idle time. */
   public void skip(Duration time) {
     tellTraffic(traffic -> traffic.skip(time.toNanos()));
+  }
+
+  /**
+   * Has the phones of {@link LoadOptions#imsPhones} register, if there are any, in a phase of its
+   * own. Their traffic then begins.
+   */
+  public void enrolInIms(Consumer<String> progress) throws InterruptedException {
+    if (!ask(worker -> worker.volte != null).contains(true)) {
+      return;
+    }
+    phase("ims-enrolment");
+    tell(worker -> Optional.ofNullable(worker.volte).ifPresent(VoltePhones::enrol));
+    Predicate<Worker> enrolled = worker -> worker.volte == null || worker.volte.hasEnrolled();
+    while (ask(enrolled::test).contains(false)) {
+      await(enrolled, PROGRESS_GAP);
+      progress.accept("%s  in the IMS %,d".formatted(progress(), registeredInIms()));
+    }
+  }
+
+  /** Those of the ordinary phones that are registered, and not in the middle of a procedure. */
+  public int registeredInIms() {
+    return ask(worker -> worker.volte == null ? 0 : worker.volte.registered()).stream()
+        .reduce(0, Integer::sum);
   }
 
   /** Stops or starts one of the adversaries in the options. */

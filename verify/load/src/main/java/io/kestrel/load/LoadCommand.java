@@ -91,6 +91,7 @@ public final class LoadCommand implements Callable<Integer> {
     try (Load load = Load.start(hss, options)) {
       setAdversaries(load, false);
       load.reserveMemory(0);
+      load.enrolInIms(spec.commandLine().getErr()::println);
       load.phase("warm-up");
       load.ramp(rates, Duration.ofSeconds(warmUpSeconds).multipliedBy(2).dividedBy(3));
       play(load, warmUpSeconds);

@@ -120,6 +120,22 @@ public final class LoadOptions {
   public int imsRate = 500;
 
   @Option(
+      names = "--ims-phones",
+      paramLabel = "N",
+      description = "So many ordinary phones first register in the IMS, and then make --ims-rate.")
+  public int imsPhones;
+
+  @Option(
+      names = "--ims-without-restoration",
+      description = "The S-CSCFs store no restoration data, which is 600 bytes a phone.")
+  public boolean imsWithoutRestoration;
+
+  @Option(
+      names = "--mix",
+      description = "The subscribers have many tariffs, and some MMEs are abroad. ULAs must fit.")
+  public boolean mix;
+
+  @Option(
       names = "--history",
       paramLabel = "DIR",
       description = "Record every event, for hss check.")
@@ -178,6 +194,10 @@ public final class LoadOptions {
     require(adversaryScale >= 0 && adversaryScale <= 100, "--adversary-scale must be 0 to 100");
     require(racingPercent >= 0 && racingPercent <= 100, "--racing-percent must be 0 to 100");
     require(relays >= 0 && relays <= 64, "--relays must be 0 to 64");
+    require(imsPhones >= 0 && imsRate >= 0, "--ims-phones and --ims-rate must be 0 or more");
+    require(
+        imsPhones == 0 || !adversaries.contains(Adversary.IMS),
+        "give --ims-phones or the adversary ims, not both");
     require(ageLimit >= 1, "--age-limit must be 1 or more");
     require(sweep >= 0 && floodRate >= 0, "--sweep and --flood-rate must be 0 or more");
   }

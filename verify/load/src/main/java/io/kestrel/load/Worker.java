@@ -46,6 +46,7 @@ final class Worker implements Turns.Work, History, AutoCloseable {
   private static final long POLL_NANOS = 10_000_000;
   private static final long STALL_NANOS = 50_000_000;
   private static final int HOT_RATE = 10_000;
+  private static final int MMES_FOR_ONE_ABROAD = 10;
   private static final double ADVERSARY_TRAFFIC = 0.01;
   private static final int FROZEN_RATE = 2_000;
   private static final Rates LIGHT_RATES = new Rates(240, 240, 0);
@@ -54,6 +55,10 @@ final class Worker implements Turns.Work, History, AutoCloseable {
   final Checker checker;
   final Pool pool;
   final Workload workload;
+
+  /** The IMS's side of some of the ordinary phones. */
+  final @Nullable VoltePhones volte;
+
   final Sweep sweep;
   boolean active;
 
@@ -115,7 +120,12 @@ final class Worker implements Turns.Work, History, AutoCloseable {
                             home,
                             share.adversary() == null ? traffic : ADVERSARY_TRAFFIC),
             share.mmes(),
-            share.adversary() == Adversary.ROAMERS ? Roamers.HOST_SUFFIX : "",
+            share.adversary() == Adversary.ROAMERS
+                ? share.mmes().count()
+                : options.mix && share.adversary() == null
+                    ? Math.ceilDiv(share.mmes().count(), MMES_FOR_ONE_ABROAD)
+                    : 0,
+            options.mix && share.adversary() == null,
             share.subscribers(),
             sims,
             new Meter(
@@ -132,7 +142,11 @@ final class Worker implements Turns.Work, History, AutoCloseable {
           case PROVISIONING ->
               new Provisioning(pool, admins(target), target.seed(), options.adversaryScale, turns);
           case ROAMERS -> new Roamers(pool, admins(target), turns);
-          case IMS -> new VoltePhones(pool, (double) options.imsRate / options.imsThreads());
+          case IMS ->
+              new VoltePhones(
+                  pool,
+                  (double) options.imsRate / options.imsThreads(),
+                  !options.imsWithoutRestoration);
           case WIFI -> new WifiPhones(pool, options.adversaryScale);
           case HOT_SUBSCRIBER -> Flood.ofOneSubscriber(pool, HOT_RATE);
           case FLOODING_MME -> Flood.ofOneMme(pool, options.floodRate);
@@ -143,6 +157,15 @@ final class Worker implements Turns.Work, History, AutoCloseable {
             yield light;
           }
         };
+    volte =
+        share.imsPhones() > 0 && workload instanceof Traffic traffic
+            ? new VoltePhones(
+                pool,
+                (double) options.imsRate * share.imsPhones() / options.imsPhones,
+                !options.imsWithoutRestoration,
+                share.imsPhones(),
+                traffic)
+            : null;
     turns.start(name, this);
   }
 
@@ -211,6 +234,9 @@ final class Worker implements Turns.Work, History, AutoCloseable {
       pool.clients().forEach(Client::poll);
     }
     workload.turn(active);
+    if (volte != null) {
+      volte.turn(active);
+    }
     sweep.turn();
   }
 

@@ -90,6 +90,7 @@ class LoadTest {
   void racingPhonesAreCheckedAndReportedApart() throws Exception {
     LoadOptions options = options();
     options.racingPercent = 50;
+    options.mix = true;
     try (var hss = new ModelHss(SUBSCRIBERS, Bug.NONE);
         Load load = Load.start(hss.target(), options)) {
       load.setRates(RATES);
@@ -158,15 +159,26 @@ class LoadTest {
   void everyPlantedBugIsCaught(int relays) throws Exception {
     Map<Bug, Promise> expected =
         Map.of(
-            Bug.REPEATED_SQN, Promise.UNIQUE_SQN,
-            Bug.ONE_IND, Promise.HELD_VECTOR,
-            Bug.WRONG_KASME, Promise.RIGHT_ANSWER,
-            Bug.IGNORED_AUTS, Promise.RESYNCHRONISATION,
-            Bug.STALE_QUERY, Promise.LATEST_REGISTRATION,
-            Bug.BUSY_TAKES_EFFECT, Promise.BUSY_HAS_NO_EFFECT,
-            Bug.CANCELS_THE_WINNER, Promise.REGISTERED_IS_NOT_CANCELLED,
-            Bug.WRONG_NUMBER, Promise.RIGHT_ANSWER,
-            Bug.SRR_FAILS_INSIDE, Promise.RIGHT_ANSWER);
+            Bug.REPEATED_SQN,
+            Promise.UNIQUE_SQN,
+            Bug.ONE_IND,
+            Promise.HELD_VECTOR,
+            Bug.WRONG_KASME,
+            Promise.RIGHT_ANSWER,
+            Bug.IGNORED_AUTS,
+            Promise.RESYNCHRONISATION,
+            Bug.STALE_QUERY,
+            Promise.LATEST_REGISTRATION,
+            Bug.BUSY_TAKES_EFFECT,
+            Promise.BUSY_HAS_NO_EFFECT,
+            Bug.CANCELS_THE_WINNER,
+            Promise.REGISTERED_IS_NOT_CANCELLED,
+            Bug.WRONG_NUMBER,
+            Promise.RIGHT_ANSWER,
+            Bug.ROAMER_IS_NOT_CAPPED,
+            Promise.RIGHT_ANSWER,
+            Bug.SRR_FAILS_INSIDE,
+            Promise.RIGHT_ANSWER);
     try (var runs = Executors.newFixedThreadPool(4)) {
       Map<Bug, Future<List<Promise>>> found =
           expected.keySet().stream()
@@ -278,6 +290,7 @@ class LoadTest {
 
   private static List<Promise> brokenBy(Bug bug, int relays) throws Exception {
     LoadOptions options = options();
+    options.mix = bug == Bug.ROAMER_IS_NOT_CAPPED;
     options.relays = relays;
     options.adversaries = EnumSet.of(Adversary.RACES);
     try (var hss = new ModelHss(SUBSCRIBERS, bug);

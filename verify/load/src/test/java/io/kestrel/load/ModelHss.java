@@ -4,6 +4,7 @@ import io.kestrel.aka.AuthenticationCentre;
 import io.kestrel.aka.Sqn;
 import io.kestrel.aka.Vector;
 import io.kestrel.check.TestSubscribers;
+import io.kestrel.check.TestTariffs;
 import io.kestrel.diameter.Application;
 import io.kestrel.diameter.Avp;
 import io.kestrel.diameter.AvpReader;
@@ -54,6 +55,7 @@ final class ModelHss implements AutoCloseable {
     BUSY_TAKES_EFFECT,
     CANCELS_THE_WINNER,
     WRONG_NUMBER,
+    ROAMER_IS_NOT_CAPPED,
     SRR_FAILS_INSIDE
   }
 
@@ -133,6 +135,8 @@ final class ModelHss implements AutoCloseable {
     /** The sender of the request in hand. */
     private String host = "";
 
+    private int visited;
+
     Session(Connection connection, int site) {
       this.connection = connection;
       this.site = site;
@@ -153,6 +157,7 @@ final class ModelHss implements AutoCloseable {
       host = request.avps().require(Avp.ORIGIN_HOST).text();
       AvpReader avps = request.avps();
       withoutRouteRecord.addAndGet(avps.find(Avp.ROUTE_RECORD) && avps.text().equals(host) ? 0 : 1);
+      visited = request.avps().find(Avp.VISITED_PLMN_ID) ? avps.int24() : 0;
       Envelope envelope = Envelope.of(request);
       int subscriber =
           Integer.parseInt(
@@ -186,7 +191,7 @@ final class ModelHss implements AutoCloseable {
         seqs[subscriber] = Math.max(seqs[subscriber], Sqn.seq(centre.sqnOf(asked.octets())));
       }
       int ind = ind(subscriber, site, host);
-      int plmn = TestSubscribers.PLMN + (bug == Bug.WRONG_KASME ? 1 : 0);
+      int plmn = visited + (bug == Bug.WRONG_KASME ? 1 : 0);
       byte[] vector = new byte[Vector.BYTES];
       envelope.beginAnswer(out, Result.SUCCESS).beginGroup(Avp.AUTHENTICATION_INFO);
       for (int i = 0; i < count; i++) {
@@ -217,6 +222,13 @@ final class ModelHss implements AutoCloseable {
           .beginAnswer(out, Result.SUCCESS)
           .beginGroup(Avp.SUBSCRIPTION_DATA)
           .putTbcd(Avp.MSISDN, TestSubscribers.msisdn(bug == Bug.WRONG_NUMBER ? 0 : subscriber))
+          .beginGroup(Avp.AMBR)
+          .putInt32(
+              Avp.MAX_REQUESTED_BANDWIDTH_DL,
+              (int)
+                  TestTariffs.downlink(
+                      subscriber, bug == Bug.ROAMER_IS_NOT_CAPPED ? TestSubscribers.PLMN : visited))
+          .endGroup()
           .beginGroup(Avp.APN_CONFIGURATION_PROFILE)
           .endGroup()
           .endGroup();

@@ -1,9 +1,7 @@
 package io.kestrel.lab.trial;
 
-import io.kestrel.api.AdminClient;
-import io.kestrel.lab.Lab;
 import io.kestrel.lab.LabException;
-import io.kestrel.lab.LabShape;
+import io.kestrel.lab.TestCatalogue;
 import io.kestrel.load.Adversary;
 import io.kestrel.load.LoadOptions;
 import io.kestrel.load.report.LoadReport;
@@ -13,9 +11,7 @@ import java.io.PrintWriter;
 import java.math.BigDecimal;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.Callable;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -56,17 +52,6 @@ public final class BenchCommand implements Callable<Integer> {
   @Mixin TrialOptions options = new TrialOptions(1_000_000);
   @Mixin LoadOptions traffic = LoadOptions.withRacingPhones();
 
-  private static final String CRITERION =
-      """
-      <InitialFilterCriteria><Priority>%1$d</Priority><TriggerPoint>
-      <ConditionTypeCNF>0</ConditionTypeCNF>
-      <SPT><Group>0</Group><Method>INVITE</Method></SPT>
-      <SPT><Group>0</Group><SessionCase>0</SessionCase></SPT></TriggerPoint>
-      <ApplicationServer><ServerName>sip:as-%1$d.example.org</ServerName>
-      <DefaultHandling>0</DefaultHandling></ApplicationServer>
-      <ProfilePartIndicator>0</ProfilePartIndicator></InitialFilterCriteria>\
-      """;
-
   private final BenchSummary summary = new BenchSummary();
 
   @Override
@@ -84,23 +69,11 @@ public final class BenchCommand implements Callable<Integer> {
     return Trial.run(options, traffic, trial -> play(trial, rates), this::print);
   }
 
-  /** A lab's service has none, where an operator's SAAs carry some 5 KB of them. */
-  private static void addFilterCriteria(Lab lab) {
-    List<String> criteria = IntStream.range(0, 10).mapToObj(CRITERION::formatted).toList();
-    try (AdminClient admin = lab.admin(lab.agents().getFirst())) {
-      admin.call(
-          "PUT",
-          "/v1/ims/volte",
-          Map.of("domain", LabShape.IMS_DOMAIN, "filterCriteria", criteria),
-          Object.class);
-    }
-  }
-
   private void play(Trial trial, Rates rates) throws IOException, InterruptedException {
     boolean deadThroughout = Duration.ZERO.equals(killAfter);
     trial.returnsSite = returns;
     if (traffic.adversaries.contains(Adversary.IMS)) {
-      addFilterCriteria(trial.lab());
+      TestCatalogue.addFilterCriteria(trial.lab());
     }
     if (deadThroughout) {
       outage.beginBeforeLoad(trial);

@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import io.kestrel.lab.LabShape;
 import io.kestrel.lab.trial.Usage.User;
-import io.kestrel.load.Adversary;
 import io.kestrel.load.measure.Kind;
 import io.kestrel.load.measure.Tally;
 import io.kestrel.load.report.LoadReport;
@@ -25,6 +24,7 @@ final class BenchSummary {
 
   private final Map<String, Usage> usage = new HashMap<>();
   private final Map<String, Account> accounts = new HashMap<>();
+  private final Map<String, Integer> imsPhones = new HashMap<>();
   private final double lateMillis;
   private int subscribers;
 
@@ -65,6 +65,7 @@ final class BenchSummary {
     scene.play();
     used.sample();
     account.end();
+    imsPhones.put(phase, trial.load().registeredInIms());
     usage.put(phase, used);
     accounts.put(phase, account);
   }
@@ -79,11 +80,7 @@ final class BenchSummary {
         if (figures.of(Kind.RACING_ULR).count() > 0) {
           printWaits(figures, Kind.RACING_ULR, out);
         }
-        for (Kind kind : Figures.OF_IMS) {
-          if (figures.of(Adversary.IMS, kind).count() > 0) {
-            out.println(waits(figures, lowerCase(kind), figures.of(Adversary.IMS, kind)));
-          }
-        }
+        printIms(figures, out);
         out.printf(
             Locale.ROOT,
             "%s attach on_time_percent=%.3f within_ms=%.0f%n",
@@ -118,6 +115,21 @@ final class BenchSummary {
     if (Figures.named(report, Outage.HANDOVER).isPresent()) {
       Figures.resumedSeconds(report)
           .ifPresent(seconds -> out.printf(Locale.ROOT, "handover resumed_s=%.2f%n", seconds));
+    }
+  }
+
+  private void printIms(Figures figures, PrintWriter out) {
+    List<Kind> kinds =
+        Figures.OF_IMS.stream().filter(kind -> figures.ofIms(kind).count() > 0).toList();
+    kinds.forEach(kind -> out.println(waits(figures, lowerCase(kind), figures.ofIms(kind))));
+    int phones = imsPhones.getOrDefault(figures.name(), 0);
+    if (phones > 0) {
+      out.printf(
+          Locale.ROOT,
+          "%s ims per_s=%.0f registered_phones=%d%n",
+          figures.name(),
+          kinds.stream().map(figures::ofIms).mapToDouble(figures::servedPerSecond).sum(),
+          phones);
     }
   }
 

@@ -52,6 +52,11 @@ record Figures(LoadReport.Phase phase) {
     return requests == null ? NONE : requests.all();
   }
 
+  /** Of the adversary, or else of the ordinary phones. */
+  Tally.Summary ofIms(Kind kind) {
+    return of(kind).count() > 0 ? of(kind) : of(Adversary.IMS, kind);
+  }
+
   /** The successes in each whole second of the phase, whenever their requests were due. */
   LongSummaryStatistics servedEachSecond(LoadReport report, List<Kind> kinds) {
     return report.seconds().stream()

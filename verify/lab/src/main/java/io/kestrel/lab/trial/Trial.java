@@ -7,6 +7,7 @@ import io.kestrel.lab.Faults;
 import io.kestrel.lab.Hosting;
 import io.kestrel.lab.Lab;
 import io.kestrel.lab.LabShape;
+import io.kestrel.lab.TestCatalogue;
 import io.kestrel.load.Adversary;
 import io.kestrel.load.Affinity;
 import io.kestrel.load.Load;
@@ -97,7 +98,10 @@ public final class Trial {
     LoadReport report;
     try (var stage = new Stage(options.dir)) {
       try {
-        stage.lab().up(shape, options.shape.hosting(stage.lab()), OUT::println);
+        stage.lab().up(shape, options.shape.hosting(stage.lab()), traffic.mix, OUT::println);
+        if (traffic.imsPhones > 0) {
+          TestCatalogue.addFilterCriteria(stage.lab());
+        }
         placeTools(stage.lab(), options.siteAStaysDead, traffic);
         report = play(stage.lab(), approach.to(stage.lab()), traffic, script, starvation);
         placeTools(stage.lab(), false, traffic);
@@ -147,6 +151,7 @@ public final class Trial {
   /** A first phase, in whose first half the rates rise to these. */
   void warmUp(Rates rates, Duration time) throws InterruptedException {
     load.reserveMemory(returnsSite ? 1 : 0);
+    load.enrolInIms(OUT::println);
     phase("warm-up");
     load.ramp(rates, time.dividedBy(2));
     watch(time);

@@ -23,6 +23,10 @@ import org.jspecify.annotations.Nullable;
  */
 public final class RoutingAgent {
   private static final long REDIAL_NANOS = 500_000_000;
+
+  /** Its clients time out first, and find it closed when they dial again. */
+  private static final long GRACE_NANOS = 400_000_000;
+
   private static final long NEVER = Long.MAX_VALUE;
 
   /** The relays of one site. Each can reach the clients of all, as if they were linked. */
@@ -90,7 +94,7 @@ public final class RoutingAgent {
           mesh.agents.get(nextAgent++ % mesh.agents.size()), this::onConnected, _ -> redial());
     }
     if (hss != null) {
-      hss.poll(timeoutNanos);
+      hss.poll(timeoutNanos + GRACE_NANOS);
     }
     // The HSS waits longer for a client than a client does for it.
     clients.forEach(client -> client.poll(10 * timeoutNanos));

@@ -28,8 +28,6 @@ final class Bodies {
           .endGroup()
           .putInt32(Avp.RAT_TYPE, RAT_EUTRAN)
           .putInt32(Avp.ULR_FLAGS, S6A_INDICATOR | INITIAL_ATTACH)
-          .putInt24(Avp.VISITED_PLMN_ID, TestSubscribers.PLMN)
-          .putInt32(Avp.SMS_REGISTER_REQUEST, SMS_REGISTRATION_REQUIRED)
           .toBytes();
 
   private static final byte[][] AIR_BY_COUNT = new byte[Pool.MOST_VECTORS + 1][];
@@ -46,13 +44,17 @@ final class Bodies {
     put(out, USER_NAME, subscriber);
   }
 
-  static void putAir(MessageWriter out, int subscriber, int count, byte @Nullable [] resync) {
+  static void putAir(
+      MessageWriter out, int subscriber, int plmn, int count, byte @Nullable [] resync) {
     put(out, resync == null ? AIR_BY_COUNT[count] : air(count, resync), subscriber);
+    out.putInt24(Avp.VISITED_PLMN_ID, plmn);
   }
 
   /** For an initial attach that also registers for SMS. */
-  static void putUlr(MessageWriter out, int subscriber, int mme) {
+  static void putUlr(MessageWriter out, int subscriber, int plmn, int mme) {
     put(out, ULR, subscriber);
+    out.putInt24(Avp.VISITED_PLMN_ID, plmn)
+        .putInt32(Avp.SMS_REGISTER_REQUEST, SMS_REGISTRATION_REQUIRED);
     Identities.putNumber(out, Avp.MME_NUMBER_FOR_MT_SMS, Identities.numberOfMme(mme));
   }
 
@@ -69,7 +71,7 @@ final class Bodies {
     if (resynchronisation != null) {
       out.putOctets(Avp.RE_SYNCHRONIZATION_INFO, resynchronisation);
     }
-    return out.endGroup().putInt24(Avp.VISITED_PLMN_ID, TestSubscribers.PLMN).toBytes();
+    return out.endGroup().toBytes();
   }
 
   private static MessageWriter s6a() {

@@ -37,8 +37,8 @@ public final class CxRequest extends Exchange {
     this.body = body;
   }
 
-  /** Makes the requests of one pool. */
-  public record Maker(Pool pool, CxMessages cx) {
+  /** Makes the requests of one pool, whose S-CSCFs may store data for their restoration. */
+  public record Maker(Pool pool, CxMessages cx, boolean restores) {
     public CxRequest uar(Client icscf, int subscriber) {
       return new CxRequest(
           pool,
@@ -87,8 +87,12 @@ public final class CxRequest extends Exchange {
           Kind.SAR,
           procedure,
           Command.SERVER_ASSIGNMENT,
-          out ->
-              CxMessages.putRestorationInfo(cx.sar(out, subscriber, scscf.number(), type), mark));
+          out -> {
+            cx.sar(out, subscriber, scscf.number(), type);
+            if (restores) {
+              CxMessages.putRestorationInfo(out, mark);
+            }
+          });
     }
   }
 

@@ -2,6 +2,7 @@ package io.kestrel.load.procedure;
 
 import io.kestrel.check.Outcome;
 import io.kestrel.check.Procedure;
+import io.kestrel.check.TestTariffs;
 import io.kestrel.diameter.Command;
 import io.kestrel.diameter.DiameterException;
 import io.kestrel.diameter.Message;
@@ -32,13 +33,18 @@ public final class LocationUpdate extends Exchange {
 
   @Override
   protected void write(MessageWriter out) {
-    Bodies.putUlr(out, subscriber, client.number());
+    Bodies.putUlr(out, subscriber, pool.plmnOf(client), client.number());
   }
 
   @Override
   void read(Message answer, Result result, long call) {
     long msisdn = pool.readings().msisdn(answer);
     if (RoutingQuery.hasFixedNumber(subscriber) && msisdn != Identities.msisdn(subscriber)) {
+      throw new DiameterException(Result.INVALID_AVP_VALUE);
+    }
+    if (pool.isMixed()
+        && pool.readings().downlink(answer)
+            != TestTariffs.downlink(subscriber, pool.plmnOf(client))) {
       throw new DiameterException(Result.INVALID_AVP_VALUE);
     }
     pool.end(call, Outcome.SUCCESS, 0);

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * far quicker than to follow them, where each read waits for the last.
  */
 final class Outlines {
-  private static final int SLOT_BITS = 8;
+  private static final int SLOT_BITS = 10;
   private static final int VENDOR_HEADER_BYTES = 12;
 
   /** The headers are in words of eight bytes, which overlap in those with a vendor. */

@@ -9,6 +9,8 @@ import io.kestrel.check.Procedure;
 import io.kestrel.check.Range;
 import io.kestrel.check.ShMessages;
 import io.kestrel.check.Sims;
+import io.kestrel.check.TestSubscribers;
+import io.kestrel.check.TestTariffs;
 import io.kestrel.diameter.Application;
 import io.kestrel.diameter.Avp;
 import io.kestrel.diameter.Command;
@@ -31,6 +33,9 @@ import org.jspecify.annotations.Nullable;
 public final class Pool {
   static final int MOST_VECTORS = 5;
 
+  /** It follows the first label of an MME's name. A lab lets such hosts name any network. */
+  public static final String ROAMING_SUFFIX = ".roaming";
+
   /** Of the usual traffic. */
   private static final double CENTRES_SHARE = 0.1;
 
@@ -43,6 +48,8 @@ public final class Pool {
   private final Network network;
   private final Dialler dialler;
   private final Range subscribers;
+  private final Range abroad;
+  private final boolean mixed;
   private final Sims sims;
   private final Readings readings = new Readings();
   private final Meter meter;
@@ -56,13 +63,19 @@ public final class Pool {
   private long calls;
   private long airCalls;
 
-  /** The MME at each index has as its usual home the site of that index, modulo their count. */
+  /**
+   * The MME at each index has as its usual home the site of that index, modulo their count.
+   *
+   * @param mmesAbroad so many of the last have names that may state any network
+   * @param mixed those do so, and the subscribers have {@link TestTariffs}
+   */
   public Pool(
       Network network,
       Dialler dialler,
       Ways ways,
       Range mmeNumbers,
-      String mmeSuffix,
+      int mmesAbroad,
+      boolean mixed,
       Range subscribers,
       Sims sims,
       Meter meter,
@@ -71,6 +84,8 @@ public final class Pool {
     this.dialler = dialler;
     this.subscribers = subscribers;
     this.sims = sims;
+    this.mixed = mixed;
+    abroad = new Range(mmeNumbers.first() + mmeNumbers.count() - mmesAbroad, mmesAbroad);
     this.meter = meter;
     this.history = history;
     held = new HeldVectors(this, subscribers.count());
@@ -81,7 +96,7 @@ public final class Pool {
           new Client(
               network,
               ways.of(home, (1 - CENTRES_SHARE) * shareOfMme(i, mmeNumbers.count()), i == 0),
-              Identities.MME_PREFIX + number + mmeSuffix,
+              Identities.MME_PREFIX + number + (abroad.contains(number) ? ROAMING_SUFFIX : ""),
               number,
               home,
               Application.S6A,
@@ -103,14 +118,14 @@ public final class Pool {
     clients.addAll(centres);
   }
 
-  /** Adds a CSCF beside each MME, and returns them. */
-  public List<Client> addCscfs() {
-    return addInIms(CxMessages::label, Application.CX);
+  /** Adds a CSCF beside each of the first so many MMEs, and returns them. */
+  public List<Client> addCscfs(int count) {
+    return add(network.ofIms(), count, 0, CxMessages::label, Application.CX);
   }
 
   /** The same for application servers. */
-  public List<Client> addApplicationServers() {
-    return addInIms(number -> "as-" + number, Application.SH);
+  public List<Client> addApplicationServers(int count) {
+    return add(network.ofIms(), count, 0, number -> "as-" + number, Application.SH);
   }
 
   /** Adds an IP-SM-GW beside each MME, for Sh. */
@@ -130,21 +145,26 @@ public final class Pool {
 
   /** Their numbers follow those of the MMEs, since both fetch vectors. */
   public List<Client> addAaaServers() {
-    return add(network, mmes.size(), number -> NodeMessages.AAA_SERVER + number, Application.SWX);
+    return add(
+        network,
+        mmes.size(),
+        mmes.size(),
+        number -> NodeMessages.AAA_SERVER + number,
+        Application.SWX);
   }
 
   public List<Client> addLocationCentres() {
-    return add(network, 0, number -> "gmlc-" + number, Application.SLH);
+    return add(network, mmes.size(), 0, number -> "gmlc-" + number, Application.SLH);
   }
 
   private List<Client> addInIms(IntFunction<String> label, Application application) {
-    return add(network.ofIms(), 0, label, application);
+    return add(network.ofIms(), mmes.size(), 0, label, application);
   }
 
   private List<Client> add(
-      Network in, int numbersOn, IntFunction<String> label, Application application) {
+      Network in, int count, int numbersOn, IntFunction<String> label, Application application) {
     List<Client> added = new ArrayList<>();
-    for (int i = 0; i < mmes.size(); i++) {
+    for (int i = 0; i < count; i++) {
       int number = mmes.get(i).number() + numbersOn;
       added.add(
           new Client(
@@ -254,6 +274,17 @@ public final class Pool {
   /** AIRs count down, so that the ids in the checker's table of open calls lie close together. */
   long nextAirCall() {
     return --airCalls;
+  }
+
+  /** The octets of the Visited-PLMN-Id that this MME states. */
+  int plmnOf(Client mme) {
+    return mixed && abroad.contains(mme.number())
+        ? TestTariffs.PARTNERS.get(mme.number() % TestTariffs.PARTNERS.size()).octets()
+        : TestSubscribers.PLMN;
+  }
+
+  boolean isMixed() {
+    return mixed;
   }
 
   /** The vectors of the last AIA. */

@@ -21,6 +21,7 @@ final class Readings {
 
   private final Outlines aias = new Outlines(2, Readings::searchAia);
   private final Outlines ulas = new Outlines(1, Readings::searchUla);
+  private final Outlines rates = new Outlines(2, Readings::searchRate);
   private final Outlines clrs = new Outlines(0, Readings::searchClr);
 
   /** Copies an AIA's vectors into the layout of {@link Vector}, and returns their count. */
@@ -45,6 +46,12 @@ final class Readings {
     return places.length == 0
         ? 0
         : BigEndian.getLong(ula.bytes(), ula.offset() + places[0] - 2) << Short.SIZE >>> Short.SIZE;
+  }
+
+  /** The subscriber's rate in a ULA, in bit/s. */
+  long downlink(Message ula) {
+    int at = ula.offset() + rates.placesIn(ula)[0];
+    return Integer.toUnsignedLong(BigEndian.getInt(ula.bytes(), at));
   }
 
   /** The test subscriber whom a CLR is about, or -1. */
@@ -78,6 +85,13 @@ final class Readings {
     AvpReader data = ula.avps().require(Avp.SUBSCRIPTION_DATA);
     data.group().require(Avp.APN_CONFIGURATION_PROFILE);
     return placeIf(ula, data.group().require(Avp.MSISDN), Identities.NUMBER_BYTES);
+  }
+
+  private static int[] searchRate(Message ula) {
+    AvpReader ambr = ula.avps().require(Avp.SUBSCRIPTION_DATA).group().require(Avp.AMBR);
+    AvpReader rate = ambr.group().require(Avp.MAX_REQUESTED_BANDWIDTH_DL);
+    rate.requireLength(Integer.BYTES);
+    return new int[] {placeOf(rate, ula)};
   }
 
   private static int[] searchClr(Message clr) {

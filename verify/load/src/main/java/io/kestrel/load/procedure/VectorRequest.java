@@ -5,7 +5,6 @@ import io.kestrel.check.Event;
 import io.kestrel.check.Outcome;
 import io.kestrel.check.Procedure;
 import io.kestrel.check.Sims;
-import io.kestrel.check.TestSubscribers;
 import io.kestrel.diameter.Avp;
 import io.kestrel.diameter.Command;
 import io.kestrel.diameter.DiameterException;
@@ -82,13 +81,13 @@ public class VectorRequest extends Exchange {
 
   @Override
   protected void write(MessageWriter out) {
-    Bodies.putAir(out, subscriber, count, resynchronisation);
+    Bodies.putAir(out, subscriber, pool.plmnOf(client), count, resynchronisation);
   }
 
   @Override
   void read(Message answer, Result result, long call) {
     sqns = new long[pool.readings().copyVectors(answer, count, pool.vectors())];
-    pool.sims().verify(subscriber, TestSubscribers.PLMN, pool.vectors(), sqns);
+    pool.sims().verify(subscriber, pool.plmnOf(client), pool.vectors(), sqns);
     boolean walks = sqns.length == 1 && resynchronisation != null && Sqn.ind(sqns[0]) == WALK_IND;
     if (sqns.length < count && !walks) {
       throw DiameterException.missing(Avp.E_UTRAN_VECTOR);

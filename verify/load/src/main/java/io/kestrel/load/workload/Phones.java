@@ -110,7 +110,13 @@ final class Phones {
         }
       }
     }
-    return anyNew && (state(attached++) & BUSY) == 0 ? attached - 1 : forAuthentication();
+    int phone = newcomer();
+    return phone == NONE ? forAuthentication() : phone;
+  }
+
+  /** The next that has yet to attach, or NONE if there is none or it is busy. */
+  int newcomer() {
+    return attached < count && (state(attached++) & BUSY) == 0 ? attached - 1 : NONE;
   }
 
   /** The index of the MME at which it last attached, or NONE. */

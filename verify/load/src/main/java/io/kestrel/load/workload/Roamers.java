@@ -32,8 +32,6 @@ import java.util.function.Consumer;
  * keeps to one MME, which names a different network each time.
  */
 public final class Roamers implements Workload {
-  /** It follows the first label of its MMEs' names. A lab lets such hosts name any network. */
-  public static final String HOST_SUFFIX = ".roaming";
 
   /** The first is home. */
   private static final List<String> PLMNS = List.of("00101", "20801", "21407", "310410");

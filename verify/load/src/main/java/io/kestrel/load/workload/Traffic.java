@@ -98,6 +98,14 @@ public final class Traffic implements Workload {
     return away;
   }
 
+  /** Registers the next phone that has yet to attach, if there is one. */
+  void registerNewcomer() {
+    int phone = phones.newcomer();
+    if (phone != Phones.NONE) {
+      register(phone, pool.nowNanos(), false);
+    }
+  }
+
   public Comeback comeback() {
     long idleNanos = retries.size() < away ? 0 : retries.idleNanos(pool.nowNanos());
     return new Comeback(away, lastBackNanos - comebackNanos, idleNanos);

@@ -1,5 +1,7 @@
 package io.kestrel.load.workload;
 
+import static java.util.Objects.requireNonNull;
+
 import io.kestrel.check.CxMessages;
 import io.kestrel.check.Event;
 import io.kestrel.load.peer.Client;
@@ -11,6 +13,7 @@ import io.kestrel.load.procedure.Pool;
 import io.kestrel.load.procedure.ShRequest;
 import java.util.BitSet;
 import java.util.List;
+import org.agrona.collections.IntArrayQueue;
 import org.jspecify.annotations.Nullable;
 
 /** Phones that use the IMS beside LTE, with one card for both. Any CSCF may be their I-CSCF. */
@@ -29,6 +32,13 @@ public final class VoltePhones implements Workload {
   /** So few phones take part that each acts about this often. */
   private static final int SECONDS_EACH = 3;
 
+  /** As many phones enrol at a time as the rate has requests in so long. */
+  private static final double ENROLLING_SECONDS = 0.15;
+
+  private static final int ENROLLED_A_TURN = 16;
+  private static final long RISE_NANOS = 5_000_000_000L;
+  private static final long NEVER = Long.MAX_VALUE;
+
   private static final byte[] NO_AUTS = {};
 
   private final Pool pool;
@@ -37,46 +47,117 @@ public final class VoltePhones implements Workload {
   private final List<Client> cscfs;
   private final List<Client> servers;
   private final CxRequest.Maker requests;
-  private final @Nullable Client[] registeredAt;
+  private final int phones;
+
+  /** For each phone, the index of its S-CSCF plus 1, or 0. */
+  private final byte[] registeredAt;
+
+  /** Those that have lost their registration, and are the first to register. */
+  private final IntArrayQueue away = new IntArrayQueue(-1);
+
+  /** If it has these phones too, it alone attaches them and moves their cards. */
+  private final @Nullable Traffic lte;
+
   private final BitSet busy = new BitSet();
   private final BitSet attached = new BitSet();
+  private int registered;
+  private int enrolled;
+  private int enrolling;
+  private long startNanos;
 
-  public VoltePhones(Pool pool, double requestsPerSecond) {
+  /** A few phones, which have their pool to themselves. */
+  public VoltePhones(Pool pool, double requestsPerSecond, boolean restores) {
+    this(
+        pool,
+        requestsPerSecond,
+        restores,
+        Math.clamp(
+            (long) (requestsPerSecond / REQUESTS_EACH * SECONDS_EACH),
+            1,
+            pool.subscribers().count()),
+        null);
+    enrolled = phones;
+    startNanos = -RISE_NANOS;
+  }
+
+  /** The first so many of the ordinary phones. They do nothing until they {@link #enrol}. */
+  public VoltePhones(
+      Pool pool, double requestsPerSecond, boolean restores, int phones, @Nullable Traffic lte) {
     this.pool = pool;
+    this.phones = phones;
+    this.lte = lte;
     perSecond = requestsPerSecond / REQUESTS_EACH;
     arrivals = new Arrivals(pool, this::act);
-    cscfs = pool.addCscfs();
-    servers = pool.addApplicationServers();
-    requests = new CxRequest.Maker(pool, new CxMessages(pool.imsDomain()));
-    registeredAt =
-        new Client[Math.clamp((long) (perSecond * SECONDS_EACH), 1, pool.subscribers().count())];
+    int clients = lte == null ? pool.mmes().size() : pool.sites();
+    cscfs = pool.addCscfs(clients);
+    servers = pool.addApplicationServers(clients);
+    requests = new CxRequest.Maker(pool, new CxMessages(pool.imsDomain()), restores);
+    registeredAt = new byte[phones];
+    startNanos = NEVER;
+  }
+
+  /** Has each phone register with an MME and an S-CSCF. Then their requests rise to the rate. */
+  public void enrol() {
+    startNanos = pool.nowNanos();
+  }
+
+  public boolean hasEnrolled() {
+    return enrolled == phones && enrolling == 0;
+  }
+
+  public int registered() {
+    return registered;
   }
 
   @Override
   public void turn(boolean active) {
-    arrivals.run(active ? perSecond : 0);
+    if (active && startNanos != NEVER && !hasEnrolled()) {
+      enrolMore();
+      startNanos = pool.nowNanos();
+    }
+    double risen = Math.clamp((double) (pool.nowNanos() - startNanos) / RISE_NANOS, 0, 1);
+    arrivals.run(active && phones > 0 ? perSecond * risen : 0);
   }
 
   @Override
   public int touched() {
-    return registeredAt.length;
+    return phones;
+  }
+
+  /** Few are under way at first, while both ends are cold. */
+  private void enrolMore() {
+    double most = Math.min(perSecond * REQUESTS_EACH * ENROLLING_SECONDS, enrolled / 8.0);
+    for (int i = 0; i < ENROLLED_A_TURN && enrolled < phones && enrolling <= most + 1; i++) {
+      enrolling++;
+      requireNonNull(lte).registerNewcomer();
+      var story = new Story(enrolled++, true);
+      Client scscf = any(cscfs);
+      story.begin();
+      story.challenge(
+          scscf,
+          NO_AUTS,
+          () ->
+              story.send(
+                  requests.sar(scscf, story.subscriber, CxMessages.REGISTRATION),
+                  () -> story.end(scscf)));
+    }
   }
 
   private void act(long dueNanos) {
     int choice = pool.random().nextInt(1000) - CALLS - FIRST_REGISTRATIONS;
     boolean needsRegistration = choice >= 0;
-    int index = pool.random().nextInt(registeredAt.length);
+    boolean returns = choice >= -FIRST_REGISTRATIONS && !needsRegistration && !away.isEmpty();
+    int index = returns ? away.pollInt() : pool.random().nextInt(phones);
     for (int i = 0; i < TRIES && !fits(index, needsRegistration); i++) {
-      index = pool.random().nextInt(registeredAt.length);
+      index = pool.random().nextInt(phones);
     }
-    var story = new Story(index);
+    var story = new Story(index, false);
     if (choice < -FIRST_REGISTRATIONS || !fits(index, needsRegistration)) {
       story.call(dueNanos);
       return;
     }
-    Client scscf = registeredAt[index];
-    busy.set(index);
-    registeredAt[index] = null;
+    Client scscf = registeredAt[index] == 0 ? null : cscfs.get(registeredAt[index] - 1);
+    story.begin();
     if (scscf == null || !needsRegistration) {
       story.register(scscf == null || oneIn(16) ? any(cscfs) : scscf, dueNanos);
     } else if (choice < CHALLENGED_REFRESHES) {
@@ -89,7 +170,7 @@ public final class VoltePhones implements Workload {
   }
 
   private boolean fits(int index, boolean needsRegistration) {
-    return !busy.get(index) && (!needsRegistration || registeredAt[index] != null);
+    return !busy.get(index) && (!needsRegistration || registeredAt[index] != 0);
   }
 
   private boolean oneIn(int count) {
@@ -105,7 +186,10 @@ public final class VoltePhones implements Workload {
     private final int index;
     private final int subscriber;
 
-    Story(int index) {
+    private final boolean enrols;
+
+    Story(int index, boolean enrols) {
+      this.enrols = enrols;
       this.index = index;
       subscriber = pool.subscribers().first() + index;
     }
@@ -137,7 +221,7 @@ public final class VoltePhones implements Workload {
                       send(
                           requests.sar(scscf, subscriber, CxMessages.RE_REGISTRATION),
                           () -> serve(scscf)));
-      if (attached.get(index) && !oneIn(16)) {
+      if (lte != null || attached.get(index) && !oneIn(16)) {
         authenticate(scscf, dueNanos, accepted);
         return;
       }
@@ -167,9 +251,21 @@ public final class VoltePhones implements Workload {
           .start(dueNanos, then(() -> send(requests.sar(scscf, subscriber, type), next)));
     }
 
+    void begin() {
+      busy.set(index);
+      registered -= registeredAt[index] == 0 ? 0 : 1;
+      registeredAt[index] = 0;
+    }
+
     void end(@Nullable Client scscf) {
-      registeredAt[index] = scscf;
       busy.clear(index);
+      enrolling -= enrols ? 1 : 0;
+      if (scscf != null) {
+        registeredAt[index] = (byte) (cscfs.indexOf(scscf) + 1);
+        registered++;
+      } else if (lte != null) {
+        away.addInt(index);
+      }
     }
 
     /** The application servers hear of a registration. One subscribes, and another may write. */
@@ -197,7 +293,7 @@ public final class VoltePhones implements Workload {
     }
 
     private void challenge(Client scscf, byte[] auts, Runnable accepted) {
-      if (auts.length == 0 && pool.random().nextInt(200) == 0) {
+      if (lte == null && auts.length == 0 && pool.random().nextInt(200) == 0) {
         pool.add(new Event.SimMoved(pool.nowNanos(), subscriber));
         pool.sims().advance(subscriber, 1000);
       }
@@ -210,7 +306,7 @@ public final class VoltePhones implements Workload {
             } else if (auts.length == 0) {
               challenge(scscf, mar.refusal(), accepted);
             } else {
-              busy.clear(index);
+              end(null);
             }
           }));
     }
@@ -220,7 +316,7 @@ public final class VoltePhones implements Workload {
         if (success) {
           next.run();
         } else {
-          busy.clear(index);
+          end(null);
         }
       };
     }
