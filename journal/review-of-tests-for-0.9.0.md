@@ -84,4 +84,4 @@ Another model read the tests that changed after 28925497, and ran none.
 | All others | As strict, or stricter |
 
 `ProvisioningTest.racingProfileWritesLeaveOneWinnerEverywhere` then failed in a full run, with a 503. Its message was not recorded, but by reading, the later write had passed the earlier, as it can since agents [take no turns](writes-as-intents.md).
-The test now accepts that one refusal in place of a 409, and demands that the profile which stands is an acknowledged write's. That is weaker on refusals, and the refusal is a known issue. No second reader has seen this change.
+The test now accepts that one refusal in place of a 409, and demands that the profile which stands is an acknowledged write's. That is weaker on refusals, and the refusal is a known issue. Since the turns came back, it accepts no 503 again.

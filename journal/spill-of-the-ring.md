@@ -26,8 +26,7 @@ They are deleted once the disk has caught up. An AIR that changes a slot reads t
 
 ## What is left
 
-The spill stops when less than a quarter of its file system is free. The lane then changes halves at its next start, as before.
-For a card to refuse a vector, the disk and the memory file system must both be full, the node must restart while it is cut off, and its site must replace it.
+The spill stops when less than a quarter of its file system is free. The lane must then change halves at its next start. From level 9 on it does so only once the log is in reach, or [every sibling has noted it](bugs/trusted-reboot-changes-halves-unseen.md), as after a trusted reboot.
+So a node that is cut off from its own site too gives no vectors after such a restart, where it gave some that cards refused. A site of one node is not affected.
 
-We think that no rule cures this. The node must answer, since it is in a split. It can record the slot nowhere that outlives its process, so after the restart any of its five INDs may be held. It cannot hear whether a stand-in has the other five, and the stand-in cannot hear of the overflow.
-Only reserving the room in advance would avoid it, which turns the case into a node that refuses to start. A second reader [refuted this argument](review-of-tests-for-0.9.0.md#a-full-spill-refuted), so the case stays a known issue.
+We had first argued that no rule cures this, since the node must answer in a split. Mapping the whole table from a file would keep it answering. That lost on paper: it takes 16 bytes a subscriber of the memory file system at all times, for three faults at once.

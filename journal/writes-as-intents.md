@@ -69,6 +69,19 @@ We first let stamps decide alone. The simulator then had a write that was held u
 
 **The cost.** In the simulator, nine writers at three sites wrote one subscriber without a break. Of their 45 writes, 8 to 12 yielded in each of 12 runs, where 0.8.1 stored all. At one agent none yields.
 
+**The turns came back.** Those refusals were a regression, and so was another: a write whose body was a second late yielded even to earlier ones. In a probe, 81 of 409 failed where 6 of 461 had.
+
+| Option | Verdict |
+|---|---|
+| Merge in the state machine | Besides the reasons above, it does not put two agents' writes in order. An earlier write that reaches the log second must still yield, or undo a later one. |
+| Revert | It brings back deferred entries, and 300 lines in each replica. |
+| **The agent's queue announces each place to the key's three replicas, and a write asks its own before it commits** | Chosen. Nothing of it is in the log, and 0.8.1 speaks the same calls. |
+
+A write commits no sooner than a round trip and 10 ms after its arrival, so one without a new number has lost the round trip that it had gained. Each row of a load makes one more call within its site.
+An announcement also tells the replica when a write had arrived. So one that was held up now passes those that came first by both the stamps and that clock.
+
+We first had the first reading wait for other agents too. A flood of writes that are all refused for their number then ran one at a time across the cluster, and `NumberMovesInASwapTest` never came to rest.
+
 **Shared addresses.** A restore's rows that name one address ran one after another, since each would void the others' puts by taking the claim over. They now take no claim over, join the further holders at once, and so need no order. With 80 holders, a restore went from 63 s to 3.1 s.
 
 ## Results

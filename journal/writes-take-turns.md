@@ -1,6 +1,6 @@
 # Writes take turns in the order of their arrival
 
-Release 0.9.0 has kept the stamps, and [dropped the waiting](writes-as-intents.md#a-write-is-one-entry-and-takes-no-turn).
+Release 0.9.0 has kept the stamps, and [made the waiting simpler](writes-as-intents.md#a-write-is-one-entry-and-takes-no-turn).
 
 ## The problem
 

@@ -1,4 +1,4 @@
-# A trusted node that reboots alone takes its stand-in's INDs (two cases are open)
+# A trusted node that reboots alone takes its stand-in's INDs
 
 No SQN repeats. It needs `trustDisks`, and a site of two or more nodes.
 
@@ -14,8 +14,12 @@ We had checked that a whole disk may be outlived only where it recovers, and not
 | It keeps its half | A held vector of the last 20 ms before the power cut can be spoiled, and the outlived keys remain. |
 | **It answers only while every sibling does, and none has more of the log** | Chosen. A node that is cut off from its own site too gives no vectors, as without the setting. |
 
-**Still open.** If that node is lost before the split heals, its standby changes to the same half without knowing its slots, and can spoil a vector that is held from the split.
-The lane could tell its standby of the change, but a standby is fed only while its replica has an owner.
-And a stand-in that returns on an empty disk has no more of the log, so the node that it had replaced issues on its half.
+**Two further cases,** fixed from level 9 on.
 
-**Tests.** `TrustedDisksTest.butNotOneThatASiblingHasStoodInFor`. `StandInIndsTest` has an expected failure for each open case.
+- If that node was lost before the split healed, its standby changed to the same half without knowing its slots. A lane that changes halves while the log is out of reach now opens only once every sibling has noted that (`Grants`). A stand-in commits that note before its own recovery, so it takes the other half, whose slots it has.
+  Feeding the standby in the split lost on paper: it needs a whole new copy after each reboot.
+- A stand-in that returned on an empty disk had no more of the log, so the node that it had replaced issued on its half. A shard that starts on an empty or damaged disk now vouches for nobody until it has seen its site serve every partition (`Amnesia`).
+
+The note is in the siblings' memory alone. If they all restart too after the node is lost, the stated limit applies again: a lost disk can spoil a held vector if the log had not heard of the restart before it.
+
+**Tests.** `TrustedDisksTest.butNotOneThatASiblingHasStoodInFor`, and one in `StandInIndsTest` for each further case. The planted bugs are `stand-in-ignores-a-change-of-halves` and `emptied-sibling-vouches`.

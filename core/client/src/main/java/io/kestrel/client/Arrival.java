@@ -42,14 +42,24 @@ public final class Arrival {
     return Turn.of(nanos, ageNanos(), inTime ? Turn.IN_TIME : 0, stamp());
   }
 
-  /** Has this agent's later requests for a key wait, until the result is run. */
+  /** Has later requests for a key wait, until the result is run. */
   public Runnable hold(long key) {
     return client.writes.enter(key, this);
   }
 
-  /** Waits for this agent's earlier requests that hold a key. */
+  /** Waits for this agent's earlier requests that hold a key, as before a first reading. */
   public void await(long key, Runnable then) {
-    inTime |= ageNanos() <= client.timings().stragglerNanos();
+    noteReadiness();
     client.writes.await(key, this, then);
+  }
+
+  /** Waits for those at any agent. That takes until a round trip after this one's arrival. */
+  public void awaitAll(long key, Runnable then) {
+    noteReadiness();
+    client.writes.awaitAll(key, this, then);
+  }
+
+  private void noteReadiness() {
+    inTime |= ageNanos() <= client.timings().stragglerNanos();
   }
 }

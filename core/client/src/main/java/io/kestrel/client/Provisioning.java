@@ -205,7 +205,8 @@ public final class Provisioning {
       @Override
       void writeOn(int version) {
         // Also where there is none, to void a creation that is still on its way.
-        commit(new Provision.Delete(imsi, version, usedSeq, client.isRoutedAway(imsi)));
+        var delete = new Provision.Delete(imsi, version, usedSeq, client.isRoutedAway(imsi));
+        writer.arrival.awaitAll(imsi, () -> commit(delete));
       }
     }.begin();
   }
@@ -377,7 +378,10 @@ public final class Provisioning {
       Consumer<Answer> next =
           claimed -> {
             if (claimed instanceof Answer.Done) {
-              newClaims().confirm(() -> commit(put), () -> giveUp(Refusal.BUSY.answer()));
+              writer.arrival.awaitAll(
+                  subscriber.imsi(),
+                  () ->
+                      newClaims().confirm(() -> commit(put), () -> giveUp(Refusal.BUSY.answer())));
             } else {
               giveUp(claimed);
             }

@@ -72,7 +72,7 @@ public final class SimSwap {
       return;
     }
     Runnable begin = () -> SwapBreak.await(arrival, () -> read(done));
-    arrival.await(oldImsi, () -> arrival.await(newImsi, begin));
+    arrival.awaitAll(oldImsi, () -> arrival.awaitAll(newImsi, begin));
   }
 
   /** Empty if it is the caller's condition that does not hold. */

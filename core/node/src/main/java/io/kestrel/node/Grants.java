@@ -4,6 +4,7 @@ import io.kestrel.codec.Level;
 import io.kestrel.codec.MalformedException;
 import io.kestrel.node.link.Neighbour;
 import io.kestrel.node.link.ToShard;
+import io.kestrel.state.entry.Command;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import org.jspecify.annotations.Nullable;
@@ -11,7 +12,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * The generations that this site's replicas have granted, in the memory of all its shards. Beside a
  * suspended site no other disk has them, and a rebooted one may be an image from before the last.
- * See journal/siblings-remember-grants.md.
+ * See journal/siblings-remember-grants.md. A lane's change of halves in a split is kept in the same
+ * way.
  */
 final class Grants {
   private record Held(Runnable answer, long sinceNanos) {}
@@ -68,6 +70,21 @@ final class Grants {
     }
   }
 
+  /** Whether every sibling knows of a lane's change of halves, and none may be standing in. */
+  boolean haveNotedTheLaneOf(Partition partition) {
+    publish(partition);
+    return haveAllNoted()
+        && shard.placement.isAheadOnNoSibling(partition.id(), partition.replica.stored());
+  }
+
+  /**
+   * The last change of halves that a lane of this site has told its siblings in place of the log.
+   */
+  Command.@Nullable ReportEpoch laneOf(int partition) {
+    ToShard.Granted granted = known[partition];
+    return granted == null ? null : granted.lane();
+  }
+
   /** Whether our site is sure to have let no successor of this generation begin. */
   boolean endWith(int partition, int site, long generation) {
     ToShard.Granted granted = known[partition];
@@ -83,7 +100,8 @@ final class Grants {
         new ToShard.Granted(
             id,
             partition.replica.generations(),
-            !partition.replica.isRecovering() && partition.log.wasEverCurrent());
+            !partition.replica.isRecovering() && partition.log.wasEverCurrent(),
+            partition.lane.unheardChange());
     if (isInForce() && !granted.equals(told[id])) {
       told[id] = granted;
       learn(granted);

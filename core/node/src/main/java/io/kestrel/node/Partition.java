@@ -296,7 +296,9 @@ final class Partition implements Checkpoints.Subject {
 
   /** A stand-in would have later keys, and would be on the half that a reboot changes to. */
   private boolean isTheSitesLatest() {
-    return replica.isTrusted() && shard.placement.isAheadOnNoSibling(id, replica.stored());
+    return replica.isTrusted()
+        && shard.amnesia.isAtNoSibling()
+        && shard.placement.isAheadOnNoSibling(id, replica.stored());
   }
 
   /** Whether it is being sent what it missed before its start. */

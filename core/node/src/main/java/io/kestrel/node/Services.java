@@ -60,6 +60,7 @@ final class Services {
   final Withdrawal withdrawal;
   final DiskDamage damage;
   final SiteKeys siteKeys;
+  final Amnesia amnesia = new Amnesia(this);
   final List<Partition> hosted = new ArrayList<>();
   final @Nullable Partition[] hostedById;
 

@@ -313,6 +313,7 @@ public final class Shard implements Core {
       services.siteKeys.forgetAll();
     }
     partitions.start(opened.vouched(), !opened.damage().isEmpty());
+    services.amnesia.start(opened.lastBatch() > 0 && opened.damage().isEmpty());
     // A folder that the operator has emptied leaves nothing to set aside.
     if (!opened.damage().isEmpty() && store.hasAside()) {
       services.damage.raiseAlarm();
@@ -347,6 +348,7 @@ public final class Shard implements Core {
       services.grants.tick();
       services.neighbours.recollection.save(store);
       services.siteKeys.tick();
+      services.amnesia.tick();
       services.rosters.forgetNeedlessNodes(services.placement::isServedHere);
       partitions.fetchMissing();
       askForMending();
@@ -487,6 +489,7 @@ public final class Shard implements Core {
           ToShard.Age _,
           ToShard.EarlierMove _,
           ToShard.Remembered _,
+          ToShard.Remembers _,
           ToShard.KeysChecked _,
           ToShard.Hosting _,
           ToShard.Dropped _,

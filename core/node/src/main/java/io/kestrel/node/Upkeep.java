@@ -52,6 +52,11 @@ final class Upkeep {
     context.level().require(state.level());
     lane.tick(state.epochs);
     lane.coverRows(state.subscribers.size());
+    if (lane.unheardChange() != null
+        && (log.stalenessNanos() < context.timings.keyLeaseNanos()
+            || shard.grants.haveNotedTheLaneOf(partition))) {
+      lane.onChangeHeard();
+    }
     sharesItsHalf = state.epochs.sharesItsHalf(context.site());
     if (replica.isRecovering() && lane.isRecovered(state.epochs, replica.waiver())) {
       lane.openRecovered(state.epochs);
@@ -94,7 +99,10 @@ final class Upkeep {
 
   private void recoverLane() {
     Command recovery = lane.recovery(log.state().epochs, replica.waiver(), replica.overlap());
-    if (recovery == null) {
+    Command.ReportEpoch unheard = shard.grants.laneOf(id);
+    if (unheard != null && unheard.restarts() > log.state().epochs.restarts(context.site())) {
+      laneChore.submit(unheard); // A former holder's, whose half the recovery must leave alone.
+    } else if (recovery == null) {
       laneChore.query(() -> lane.beginRecovery(log.state().epochs, replica.isTrusted()));
     } else {
       laneChore.submit(recovery);

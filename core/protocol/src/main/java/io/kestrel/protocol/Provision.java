@@ -352,9 +352,12 @@ public sealed interface Provision extends Request {
   }
 
   /**
-   * With the key {@link #SWAP_BREAK}, it asks one replica for a break in swaps if it has {@link
-   * Turn#PERSISTS}, and is refused as a conflict during one. Release 0.8.1 announces its other
-   * writes so too, which has no effect. It needs level 8.
+   * Tells one replica that a write has reached its agent, so that later ones wait for it. Without
+   * {@link Turn#PERSISTS}, they need not. The answer is a conflict while an earlier one stands.
+   * With the key {@link #SWAP_BREAK}, it asks for a break in swaps, or whether there is one. It
+   * needs level 8.
+   *
+   * @param ofClaim only release 0.8.1 reads it
    */
   record Announce(long key, boolean ofClaim, Turn turn) implements Provision, Keyed {
     public static final long SWAP_BREAK = Digits.keyOf("a break in swaps");

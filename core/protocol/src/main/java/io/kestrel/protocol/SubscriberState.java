@@ -52,8 +52,16 @@ public record SubscriberState(
   }
 
   public SubscriberState with(ImsData data) {
+    return with(subscriber, data);
+  }
+
+  public SubscriberState with(Subscriber record) {
+    return with(record, ims);
+  }
+
+  private SubscriberState with(Subscriber record, ImsData data) {
     return new SubscriberState(
-        subscriber,
+        record,
         version,
         servingNode,
         registeredIndex,

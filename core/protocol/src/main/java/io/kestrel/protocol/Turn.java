@@ -4,7 +4,7 @@ package io.kestrel.protocol;
  * When a write of the API arrived at its agent, so that it undoes none that arrived later. It needs
  * level 8.
  *
- * @param ticket 0 for a load's row or a swap's step. Only release 0.8.1 tells others apart.
+ * @param ticket 0 for a load's row or a swap's step. It names a request in its announcements.
  * @param ageMillis how long its agent had had the request when it sent this attempt
  * @param stamp the {@link ClusterClock}'s time at its arrival
  */

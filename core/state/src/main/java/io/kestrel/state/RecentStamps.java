@@ -23,9 +23,11 @@ public final class RecentStamps {
    * Stamps mislead while an agent has yet to hear the cluster's time. So a write also counts as
    * later if this replica's own clock says so by this much.
    */
-  private static final long SURELY_LATER_NANOS = 450_000_000;
+  public static final long SURELY_LATER_NANOS = 450_000_000;
 
   private record Write(long key, long stamp, long index, long arrivedNanos, long seenNanos) {}
+
+  public final OpenWrites open = new OpenWrites();
 
   private final Deque<Write> writes = new ArrayDeque<>();
   private long beganNanos;
@@ -40,7 +42,8 @@ public final class RecentStamps {
 
   void add(long key, Turn turn, long index, long nowNanos) {
     if (turn.isStamped()) {
-      writes.add(new Write(key, turn.stamp(), index, turn.latestArrival(nowNanos), nowNanos));
+      writes.add(
+          new Write(key, turn.stamp(), index, open.latestArrival(key, turn, nowNanos), nowNanos));
       forgetOld(nowNanos);
     }
   }
@@ -62,8 +65,10 @@ public final class RecentStamps {
    * @param stamp by the {@link ClusterClock}
    * @param arrivedNanos it arrived no sooner, by this replica's clock
    * @param earlierIndex the entries up to here are known to have come before it
+   * @param slackNanos how much later by that clock a write with an earlier stamp may have arrived
    */
-  public long overtakenAfter(long key, long stamp, long arrivedNanos, long earlierIndex) {
+  public long overtakenAfter(
+      long key, long stamp, long arrivedNanos, long earlierIndex, long slackNanos) {
     if (arrivedNanos - beganNanos < 0
         || (forgottenIndex > earlierIndex && forgottenStamp > stamp)) {
       return earlierIndex;
@@ -72,7 +77,7 @@ public final class RecentStamps {
       if (write.index > earlierIndex
           && (key == Digits.NONE || key == write.key)
           && write.stamp != stamp
-          && (write.stamp > stamp || write.arrivedNanos - arrivedNanos > SURELY_LATER_NANOS)) {
+          && (write.stamp > stamp || write.arrivedNanos - arrivedNanos > slackNanos)) {
         return write.index - 1;
       }
     }

@@ -435,9 +435,7 @@ class ProvisioningTest {
       at.call("PUT", "/v1/profiles/raced", Map.of("periodicUpdateSeconds", timer), JsonNode.class);
       return true;
     } catch (ApiException e) {
-      // A known issue: the later of two writes at different agents can pass the earlier.
-      assertThat(e.status()).isEqualTo(ApiException.UNAVAILABLE);
-      assertThat(e).hasMessageContaining("not stored, since this request was held up");
+      assertThat(e.status()).isEqualTo(ApiException.CONFLICT);
       return false;
     }
   }

@@ -7,6 +7,7 @@ import io.kestrel.api.AdminClient;
 import io.kestrel.api.ApiException;
 import io.kestrel.api.SubscriberWrite;
 import io.kestrel.api.Swap;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.stream.Gatherers;
@@ -44,8 +45,15 @@ class TornCopyTest {
       assertThat(backup[0].output()).contains("may lack an earlier SIM swap");
       assertThat(backup[0].exitCode()).isEqualTo(1);
       Run export = lab.run("export --local", work.resolve("a.csv"));
-      assertThat(export.output()).contains("lacks its half of a SIM swap");
+      assertThat(export.output()).contains("may lack an earlier SIM swap");
       assertThat(export.exitCode()).isEqualTo(1);
+      assertThat(Files.readAllLines(work.resolve("a.csv")))
+          .map(line -> line.split(","))
+          .filteredOn(cells -> cells.length > 1 && cells[1].startsWith("447711"))
+          .map(cells -> cells[1])
+          .as("the numbers in the export")
+          .doesNotHaveDuplicates()
+          .hasSize(CHAINS);
     }
   }
 

@@ -5,6 +5,7 @@ import static io.kestrel.protocol.ReplicaStatus.RESTART_EPOCHS;
 
 import io.kestrel.codec.Decoder;
 import io.kestrel.codec.Encoder;
+import io.kestrel.codec.Level;
 import io.kestrel.node.context.Context;
 import io.kestrel.node.context.Stat;
 import io.kestrel.raft.Overlap;
@@ -79,6 +80,13 @@ public final class Lane {
   private boolean confined;
   private long keptEpoch = NOT_KEPT;
   private boolean keptAfterReboot;
+
+  /**
+   * A change of halves that nobody else knows of. The lane's opening is held until somebody does.
+   */
+  private Command.@Nullable ReportEpoch unheardChange;
+
+  private @Nullable Runnable heldOpening;
 
   /** What a predecessor has offered, and its count of restarts. */
   private final List<byte[]> offered = new ArrayList<>();
@@ -203,6 +211,11 @@ public final class Lane {
     long first = Math.max(end(epochs), next * epochs.windowSeqs());
     if (!open && written.equals(durable)) {
       floorSeq = first;
+      boolean changesHalves = !isNew() && (restarts - epochs.restarts(context.site())) % 2 != 0;
+      if (changesHalves && context.level().atLeast(Level.V9)) {
+        unheardChange =
+            new Command.ReportEpoch(context.site(), 0, restarts, halves.issuers(restarts, epochs));
+      }
     }
     return take(
         next < epochs.ceiling()
@@ -210,6 +223,21 @@ public final class Lane {
             : slice(first, restarts, epochs),
         epochs.ceiling(),
         then);
+  }
+
+  /** A stand-in would take the half to which this lane is changing, unless it is told this. */
+  public Command.@Nullable ReportEpoch unheardChange() {
+    return unheardChange;
+  }
+
+  /** The siblings know of it, or the log is in reach and soon will. */
+  public void onChangeHeard() {
+    Runnable opening = heldOpening;
+    unheardChange = null;
+    heldOpening = null;
+    if (opening != null) {
+      opening.run();
+    }
   }
 
   /** Begins to {@link #open}, unless that is under way. */
@@ -528,14 +556,18 @@ public final class Lane {
   private void write(LaneRecord.Epoch epoch) {
     context.count(Stat.EPOCHS_TAKEN);
     written = epoch;
-    disk.write(
-        epoch,
-        () -> {
-          durable = epoch;
-          open = true;
-          List<Runnable> ready = List.copyOf(waiting);
-          waiting.clear();
-          ready.forEach(Runnable::run);
-        });
+    disk.write(epoch, () -> onDurable(epoch));
+  }
+
+  private void onDurable(LaneRecord.Epoch epoch) {
+    if (unheardChange != null) {
+      heldOpening = () -> onDurable(epoch);
+      return;
+    }
+    durable = epoch;
+    open = true;
+    List<Runnable> ready = List.copyOf(waiting);
+    waiting.clear();
+    ready.forEach(Runnable::run);
   }
 }

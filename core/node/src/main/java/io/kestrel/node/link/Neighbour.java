@@ -44,6 +44,8 @@ public final class Neighbour implements Origin {
   int nearSites;
   long stampNanos;
   boolean listed;
+  boolean remembers;
+  private boolean toldThatWeRemember;
   int unnotedGrants;
   ToShard.@Nullable Missed missed;
   ToShard.@Nullable Missed toldMissed;
@@ -134,6 +136,18 @@ public final class Neighbour implements Origin {
   public void tell(ToShard.Granted granted) {
     unnotedGrants++;
     send(granted);
+  }
+
+  public void sayThatWeRemember() {
+    if (!toldThatWeRemember) {
+      toldThatWeRemember = true;
+      send(new ToShard.Remembers());
+    }
+  }
+
+  /** Whether it has sent {@link ToShard.Remembers}. */
+  public boolean remembers() {
+    return remembers;
   }
 
   public boolean hasNotedAllGrants() {

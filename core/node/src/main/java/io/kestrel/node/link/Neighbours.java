@@ -189,6 +189,7 @@ public final class Neighbours {
       case ToShard.Seen seen -> recollection.onTold(seen);
       case ToShard.Missed missed -> from.missed = missed;
       case ToShard.Holds holds -> from.onHolds(holds);
+      case ToShard.Remembers _ -> from.remembers = true;
       case ToShard.Noted _ -> from.unnotedGrants--;
       case ToShard.Listed _ -> {
         from.listed = true;

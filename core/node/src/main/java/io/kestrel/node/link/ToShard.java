@@ -12,6 +12,8 @@ import io.kestrel.protocol.Request;
 import io.kestrel.raft.Envelope;
 import io.kestrel.raft.Position;
 import io.kestrel.state.KeyHistory;
+import io.kestrel.state.entry.Command;
+import io.kestrel.state.entry.Issuers;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -427,11 +429,29 @@ public sealed interface ToShard extends Encodable {
    * sibling, which answers with {@link Noted}. From level 8 on.
    *
    * @param complete it comes from a replica that has been current, whose disk thus was no old one
+   * @param lane the last change of halves that the log may lack. From level 9 on.
    */
-  record Granted(int partition, List<Long> generations, boolean complete) implements ToShard {
+  record Granted(
+      int partition, List<Long> generations, boolean complete, Command.@Nullable ReportEpoch lane)
+      implements ToShard {
+    private static final int LANE = 1;
+
     private static Granted decode(Decoder in) {
       return new Granted(
-          in.getShort(), List.of(in.getLong(), in.getLong(), in.getLong()), in.getBoolean());
+          in.getShort(),
+          List.of(in.getLong(), in.getLong(), in.getLong()),
+          in.getBoolean(),
+          in.getAddedOrNull(LANE, Granted::decodeLane));
+    }
+
+    private static Command.ReportEpoch decodeLane(Decoder in) {
+      return new Command.ReportEpoch(
+          in.getByte(), 0, in.getInt(), new Issuers(Roster.ids(in), Roster.ids(in)));
+    }
+
+    private static void encode(Command.ReportEpoch lane, Encoder out) {
+      out.putByte(lane.site()).putInt(lane.restarts());
+      out.putAll(lane.issuers().even(), out::putInt).putAll(lane.issuers().odd(), out::putInt);
     }
 
     public Granted with(Granted other) {
@@ -439,7 +459,9 @@ public sealed interface ToShard extends Encodable {
           IntStream.range(0, generations.size())
               .mapToObj(site -> Math.max(generations.get(site), other.generations.get(site)))
               .toList();
-      return new Granted(partition, highest, complete || other.complete);
+      boolean later =
+          lane == null || (other.lane != null && other.lane.restarts() > lane.restarts());
+      return new Granted(partition, highest, complete || other.complete, later ? other.lane : lane);
     }
 
     @Override
@@ -447,6 +469,17 @@ public sealed interface ToShard extends Encodable {
       out.putByte(33).putShort(partition);
       generations.forEach(out::putLong);
       out.putBoolean(complete);
+      if (lane != null) {
+        out.putAdded(LANE, Encoder.bytesOf(bytes -> encode(lane, bytes)));
+      }
+    }
+  }
+
+  /** The sender's disk has lost no replica that its site still lacks. From level 9 on. */
+  record Remembers() implements ToShard {
+    @Override
+    public void encode(Encoder out) {
+      out.putByte(52);
     }
   }
 
@@ -561,6 +594,7 @@ public sealed interface ToShard extends Encodable {
               in.getLong(), in.getBoolean(), in.getLong(), in.getEnum(Prospect.Stage.values()));
       case 50 -> new KeysChanged(KeyChange.decode(in));
       case 51 -> new KeysEnded(in.getShort(), in.getVarLong(), KeyHistory.Span.decode(in));
+      case 52 -> new Remembers();
       default -> throw MalformedException.unknown("ToShard", tag);
     };
   }

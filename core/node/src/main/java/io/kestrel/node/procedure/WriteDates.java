@@ -1,5 +1,7 @@
 package io.kestrel.node.procedure;
 
+import static io.kestrel.state.RecentStamps.SURELY_LATER_NANOS;
+
 import io.kestrel.codec.Level;
 import io.kestrel.node.context.Context;
 import io.kestrel.protocol.Answer;
@@ -8,6 +10,7 @@ import io.kestrel.protocol.Provision;
 import io.kestrel.protocol.Refusal;
 import io.kestrel.protocol.Turn;
 import io.kestrel.protocol.WriteDate;
+import io.kestrel.state.OpenWrites;
 import io.kestrel.state.RecentStamps;
 
 /**
@@ -46,19 +49,23 @@ final class WriteDates {
     tick();
     long arrivedNanos = date.turn().earliestArrival(sentNanos);
     long earlier = Math.max(date.isPrompt() ? 0 : date.index(), log.indexAt(arrivedNanos));
-    // Stamps of two agents can be a little out, so one that was held up alone passes nobody.
+    // Stamps of two agents can be a little out, so one that was held up alone passes only the
+    // writes that came first by this replica's clock too.
     boolean heldUp =
         !date.turn().isNone() && !date.turn().has(Turn.IN_TIME) && !isYoung(arrivedNanos);
     // Few have a write to pass. Before level 8, entries have no stamps.
-    if (heldUp
-        || log.state().lastWriteIndex(write.key()) <= earlier
-        || !context.level().atLeast(Level.V8)) {
+    if (log.state().lastWriteIndex(write.key()) <= earlier || !context.level().atLeast(Level.V8)) {
       return write.dated(date.after(earlier));
     }
     long overtakenAfter =
         log.state()
             .writeStamps
-            .overtakenAfter(write.key(), date.turn().stamp(), arrivedNanos, earlier);
+            .overtakenAfter(
+                write.key(),
+                date.turn().stamp(),
+                arrivedNanos,
+                earlier,
+                heldUp ? 0 : SURELY_LATER_NANOS);
     return write.dated(date.after(Math.min(overtakenAfter, log.appliedIndex())));
   }
 
@@ -70,7 +77,8 @@ final class WriteDates {
     boolean ofClaim = write.claim() != Digits.NONE;
     RecentStamps stamps = ofClaim ? log.state().claimStamps : log.state().writeStamps;
     long overtakenAfter =
-        stamps.overtakenAfter(write.claim(), write.stamp(), arrivedNanos, earlier);
+        stamps.overtakenAfter(
+            write.claim(), write.stamp(), arrivedNanos, earlier, SURELY_LATER_NANOS);
     if (ofClaim && overtakenAfter != RecentStamps.NOT_OVERTAKEN) {
       return Refusal.STRAGGLER.answer();
     }
@@ -84,7 +92,11 @@ final class WriteDates {
 
   Answer hear(Provision.Announce word) {
     if (word.key() != Provision.Announce.SWAP_BREAK) {
-      return Answer.DONE;
+      OpenWrites open = log.state().writeStamps.open;
+      open.hear(word.key(), word.turn(), context.nowNanos());
+      return open.hasEarlier(word.key(), word.turn().stamp())
+          ? Refusal.CONFLICT.answer()
+          : Answer.DONE;
     }
     tick();
     if (word.turn().has(Turn.PERSISTS)) {

@@ -131,7 +131,7 @@ public final class BackupCommand extends ApiCommand {
     long began = System.nanoTime();
     Instant time = Instant.now();
     ClusterStatus status = api.status();
-    for (String torn : source.tornSwaps(api, status, true)) {
+    for (String torn : LocalOption.warningsOf(source.tornSwaps(api, status))) {
       warn(torn);
       fail();
     }

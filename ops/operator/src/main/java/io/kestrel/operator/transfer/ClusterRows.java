@@ -27,6 +27,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.LongPredicate;
+import java.util.function.Supplier;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -62,10 +63,15 @@ final class ClusterRows {
     rows = new RowWriter(Format.CSV, text, List.of(), 0, Optional.empty());
   }
 
-  void copy(ClusterStatus status, Sink sink) throws IOException {
+  /** The {@code mended} rows replace those that the listing has given. */
+  void copy(ClusterStatus status, Supplier<List<SubscriberView>> mended, Sink sink)
+      throws IOException {
     Optional<String> cursor = cursorOfNow(status);
     try (var progress = TerminalProgress.ofSteps("Export", status.subscribers())) {
       list(status.owners().size(), progress);
+    }
+    for (SubscriberView each : mended.get()) {
+      add(each.imsi(), withoutKeys(each), true);
     }
     if (cursor.isPresent()) {
       readAgain(cursor.get());

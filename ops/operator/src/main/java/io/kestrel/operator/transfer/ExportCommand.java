@@ -8,7 +8,9 @@ import io.kestrel.api.ApiException;
 import io.kestrel.api.ClusterStatus;
 import io.kestrel.api.ImsDataSpec;
 import io.kestrel.api.Json;
+import io.kestrel.api.SubscriberView;
 import io.kestrel.api.SubscriberWrite;
+import io.kestrel.api.TornSwaps;
 import io.kestrel.backup.BackupReader;
 import io.kestrel.config.setup.PrivateFile;
 import io.kestrel.importer.Format;
@@ -28,6 +30,9 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -131,21 +136,38 @@ public final class ExportCommand extends ApiCommand {
   @Override
   protected void run(AdminClient api) throws IOException {
     ClusterStatus status = api.status();
-    for (String torn : source.tornSwaps(api, status, false)) {
-      warn(torn);
-      fail();
-    }
+    TornSwaps torn = source.tornSwaps(api, status);
+    List<String> flaws = new ArrayList<>(LocalOption.warningsOf(torn));
+    Set<String> unmended = new TreeSet<>(torn.sims());
+    // It asks again after the listing, since a node that has caught up needs no mending.
+    Supplier<List<SubscriberView>> mended =
+        () -> {
+          List<SubscriberView> rows =
+              requireNonNullElse(source.tornSwaps(api, status).mended(), List.of());
+          rows.forEach(row -> unmended.remove(row.imsi()));
+          return rows;
+        };
     write(
         List.of(),
         status.subscribers(),
         Optional.empty(),
         rows -> {
           try (var spool = new PrivateFile(file)) {
-            new ClusterRows(api, source.local, spool).copy(status, line -> copy(line, rows));
+            new ClusterRows(api, source.local, spool)
+                .copy(status, mended, line -> copy(line, rows));
           } catch (ApiException e) {
             throw source.withRemedy(e, status);
           }
         });
+    for (String imsi : unmended) {
+      flaws.add(
+          imsi
+              + " may lack its half of a SIM swap, which a node of this site missed. Correct its row, or export a backup that was taken with --local.");
+    }
+    for (String flaw : flaws) {
+      warn(flaw);
+      fail();
+    }
     if (source.local) {
       warn(
           LocalOption.mayLack(status, "since this one last heard them")

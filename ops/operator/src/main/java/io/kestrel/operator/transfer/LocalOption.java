@@ -23,18 +23,21 @@ final class LocalOption {
         .formatted(status.seenFrom(), when);
   }
 
-  /** What the file will lack of SIM swaps. Ask first, since a node may catch up as it is read. */
-  List<String> tornSwaps(AdminClient api, ClusterStatus status, boolean getsMended) {
-    if (!local || Objects.requireNonNullElse(status.level(), 0) < Level.V8.number()) {
-      return List.of();
-    }
-    TornSwaps torn = api.call("GET", TornSwaps.PATH, null, TornSwaps.class);
-    String advice =
-        getsMended
-            ? " may lack an earlier SIM swap, which a node of this site missed. After a restore, check it and the SIMs that it replaced."
-            : " lacks its half of a SIM swap, which a node of this site missed. Correct its row, or export a backup that was taken with --local.";
+  /** What the copy lacks of SIM swaps. Ask first, since a node may catch up as it is read. */
+  TornSwaps tornSwaps(AdminClient api, ClusterStatus status) {
+    return local && Objects.requireNonNullElse(status.level(), 0) >= Level.V8.number()
+        ? api.call("GET", TornSwaps.PATH, null, TornSwaps.class)
+        : new TornSwaps(List.of(), List.of(), false, List.of());
+  }
+
+  /** What a file lacks even though its rows were mended. */
+  static List<String> warningsOf(TornSwaps torn) {
     List<String> warnings = new ArrayList<>();
-    (getsMended ? torn.doubtful() : torn.sims()).forEach(imsi -> warnings.add(imsi + advice));
+    for (String imsi : torn.doubtful()) {
+      warnings.add(
+          imsi
+              + " may lack an earlier SIM swap, which a node of this site missed. After a restore or an import, check it and the SIMs that it replaced.");
+    }
     if (torn.incomplete()) {
       warnings.add(
           "A node of this site may have been behind, and older SIM swaps are no longer remembered. Check both SIMs of any swap that it may have missed.");

@@ -226,7 +226,7 @@ public class Cluster {
     return new Arrival(client, nanos, () -> System.nanoTime() - nanos);
   }
 
-  /** Has this agent's later requests for a key wait, for as long as the work takes. */
+  /** Has later requests for a key wait, for as long as the work takes. */
   public void holding(long key, Caller caller, Runnable work) {
     Arrival arrival = arrivalOf(caller);
     CompletableFuture<Runnable> end =

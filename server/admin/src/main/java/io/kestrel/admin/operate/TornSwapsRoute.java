@@ -3,7 +3,10 @@ package io.kestrel.admin.operate;
 import io.javalin.http.Context;
 import io.kestrel.admin.cluster.Cluster;
 import io.kestrel.admin.cluster.Refusals;
+import io.kestrel.admin.cluster.SqnMark;
+import io.kestrel.api.SubscriberView;
 import io.kestrel.api.TornSwaps;
+import io.kestrel.client.HalfSwaps;
 import io.kestrel.client.MissedSteps;
 import io.kestrel.codec.Level;
 import io.kestrel.protocol.Answer;
@@ -16,8 +19,11 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Gives the {@link TornSwaps} of this site's copy. */
 public final class TornSwapsRoute {
@@ -40,7 +46,17 @@ public final class TornSwapsRoute {
         new TornSwaps(
             missed.sims().stream().map(Digits::unpack).toList(),
             missed.doubtful().stream().map(Digits::unpack).toList(),
-            steps.contains(SwapStep.FORGOTTEN) && !isOfOneMoment(copy)));
+            steps.contains(SwapStep.FORGOTTEN) && !isOfOneMoment(copy),
+            mended(copy, new HalfSwaps(steps), missed.sims())));
+  }
+
+  private static List<SubscriberView> mended(Cluster copy, HalfSwaps halves, Set<Long> sims) {
+    SqnMark mark = copy.sqnMark();
+    return read(copy, sims.stream()).values().stream()
+        .filter(Answer.Found.class::isInstance)
+        .map(answer -> ((Answer.Found) answer).state())
+        .map(row -> mark.view(row.with(halves.mend(row)), copy.level()))
+        .toList();
   }
 
   static List<SwapStep> stepsIn(Cluster copy) {
@@ -55,16 +71,26 @@ public final class TornSwapsRoute {
 
   private static Map<Long, Integer> versionsIn(Cluster copy, List<SwapStep> steps) {
     Map<Long, Integer> versions = new HashMap<>();
-    steps.stream()
-        .filter(step -> !step.equals(SwapStep.FORGOTTEN))
-        .map(step -> new Provision.Get(step.otherImsi(), false, false))
+    read(
+            copy,
+            steps.stream()
+                .filter(step -> !step.equals(SwapStep.FORGOTTEN))
+                .map(SwapStep::otherImsi))
+        .forEach((imsi, answer) -> versions.put(imsi, versionIn(answer)));
+    return versions;
+  }
+
+  private static Map<Long, Answer> read(Cluster copy, Stream<Long> imsis) {
+    Map<Long, Answer> answers = new TreeMap<>();
+    imsis
         .distinct()
+        .map(imsi -> new Provision.Get(imsi, false, false))
         .gather(Gatherers.windowFixed(READS_AT_ONCE))
         .forEach(gets -> {
-          Iterator<Answer> answers = copy.askAll(gets).iterator();
-          gets.forEach(get -> versions.put(get.imsi(), versionIn(answers.next())));
+          Iterator<Answer> each = copy.askAll(gets).iterator();
+          gets.forEach(get -> answers.put(get.imsi(), each.next()));
         });
-    return versions;
+    return answers;
   }
 
   private static int versionIn(Answer read) {

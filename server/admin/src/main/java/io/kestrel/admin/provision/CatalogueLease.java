@@ -101,9 +101,10 @@ final class CatalogueLease implements AutoCloseable {
         ApiException.UNAVAILABLE, "other agents keep changing the catalogue: send it again");
   }
 
-  /** An earlier request may have joined the queue meanwhile. */
+  /** An earlier request may have joined the queue meanwhile. Asking keeps this one's turn. */
   private static void rest(Cluster cluster, Arrival arrival) {
     LockSupport.parkNanos(POLL_NANOS);
+    cluster.runAll(List.of(done -> arrival.await(KEY, () -> done.accept(Answer.DONE))));
     cluster.leaseQueue().awaitFirstPlace(arrival);
   }
 

@@ -43,7 +43,7 @@ final class ItemVersions {
     arrival = cluster.arrivalOf(caller);
   }
 
-  /** Serves a request. This agent's later ones wait for it, also while its body is parsed. */
+  /** Serves a request. Later ones wait for it, also while its body is parsed. */
   static void serve(Cluster cluster, Caller caller, Consumer<ItemVersions> request) {
     var versions = new ItemVersions(cluster, caller);
     cluster.holding(CatalogueLease.KEY, caller, () -> request.accept(versions));
@@ -58,10 +58,10 @@ final class ItemVersions {
     return HexFormat.of().toHexDigits(item.fingerprint() ^ version);
   }
 
-  /** Holds the lease for the work, once this agent's earlier requests have had it. */
+  /** Holds the lease for the work, once the earlier requests have had it. */
   <T> T inTurn(Function<CatalogueLease, T> work) {
     cluster.runAll(
-        List.of(done -> arrival.await(CatalogueLease.KEY, () -> done.accept(Answer.DONE))));
+        List.of(done -> arrival.awaitAll(CatalogueLease.KEY, () -> done.accept(Answer.DONE))));
     return CatalogueLease.hold(cluster, arrival, work);
   }
 

@@ -78,7 +78,7 @@ public final class SubscriberRoutes {
         : state;
   }
 
-  /** This agent's later writes of its subscriber wait for this one, also while its body is read. */
+  /** Later writes of its subscriber wait for this one, also while its body is read. */
   public Handler inTurn(Consumer<Context> write) {
     return http -> cluster.holding(imsi(http), new Caller(http), () -> write.accept(http));
   }

@@ -44,7 +44,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** Writes of one subscriber queue at their agent, and none undoes one that arrived later. */
+/** Writes of one subscriber take turns, and none undoes one that arrived later. */
 class RacingWritesTest {
   /** The checker does not watch subscribers from here on. */
   private static final int SIM = 500;
@@ -138,8 +138,6 @@ class RacingWritesTest {
   }
 
   @Test
-  @ExpectedToFail(value = "journal/writes-as-intents.md", withExceptions = AssertionError.class)
-  @FailsOnlyWith("\\[the writers' answers]")
   void noWriterAtAnySiteIsRefusedInAnUnbrokenRunOfRaces() {
     tell(s ->
         assertThat(race(s, writer -> writer % 3))
@@ -147,13 +145,31 @@ class RacingWritesTest {
             .allMatch(Answer.Stored.class::isInstance));
   }
 
-  @Test
-  void writersAtSeveralAgentsOnlyEverYield() {
+  @ParameterizedTest
+  @CsvSource({"0, 0, 10", "1, 1, 10", "0, 1, 50", "1, 0, 50", "1, 2, 50"})
+  void aWriteWhoseBodyIsLateDoesNotYieldToAnEarlierOne(int first, int second, int millis) {
     tell(s -> {
-      List<Answer> answers = race(s, writer -> writer % 3);
-      assertThat(answers)
-          .allMatch(answer -> answer instanceof Answer.Stored || Refusal.STRAGGLER.matches(answer))
-          .anyMatch(Answer.Stored.class::isInstance);
+      all(s, A, List.of(put(SIM, SIM)));
+      s.run(1000);
+      s.agent(first).administer(put(SIM, SIM + 1), _ -> {});
+      s.run(millis);
+      long arrivedNanos = s.world.nowNanos();
+      s.run(1000);
+      assertThat(all(s, second, List.of(deletionThatArrivedAt(arrivedNanos, s))))
+          .containsExactly(Answer.DONE);
+    });
+  }
+
+  @Test
+  void aDeadAgentsWriteHoldsOthersUpForASecond() {
+    tell(s -> {
+      all(s, A, List.of(put(SIM, SIM)));
+      s.agent(B).administer(put(SIM, SIM + 1), _ -> {});
+      s.run(40);
+      s.agent(B).kill();
+      long beganNanos = s.world.nowNanos();
+      assertThat(all(s, A, List.of(delete(SIM)))).containsExactly(Answer.DONE);
+      assertThat((s.world.nowNanos() - beganNanos) / MS).isBetween(900L, 1600L);
     });
   }
 
@@ -211,14 +227,16 @@ class RacingWritesTest {
         });
   }
 
-  @Test
-  void aLoadsRowWaitsForAnEarlierWrite() {
-    tell(s -> assertThatNeitherYields(s, put(SIM, SIM), 5, rowThatBuries(SIM)));
+  @ParameterizedTest
+  @CsvSource({"0, 5", "1, 40"})
+  void aLoadsRowWaitsForAnEarlierWrite(int site, int millis) {
+    tell(s -> assertThatNeitherYields(s, site, put(SIM, SIM), millis, rowThatBuries(SIM)));
   }
 
-  @Test
-  void aSwapFollowsAnEarlierWrite() {
-    tell(s -> assertThatNeitherYields(s, put(SIM, SIM), 5, swap(SIM)));
+  @ParameterizedTest
+  @CsvSource({"0, 5", "1, 40"})
+  void aSwapFollowsAnEarlierWrite(int site, int millis) {
+    tell(s -> assertThatNeitherYields(s, site, put(SIM, SIM), millis, swap(SIM)));
   }
 
   @Test
@@ -238,14 +256,15 @@ class RacingWritesTest {
                   packedImsi(SIM + 1))
               .start(done);
         };
-    tell(s -> assertThatNeitherYields(s, inABreak, 1500, put(SIM, SIM)));
+    tell(s -> assertThatNeitherYields(s, A, inABreak, 1500, put(SIM, SIM)));
   }
 
-  private static void assertThatNeitherYields(Story s, Call first, int millis, Call second) {
+  private static void assertThatNeitherYields(
+      Story s, int site, Call first, int millis, Call second) {
     all(s, A, List.of(put(SIM, SIM), stock(SIM + 1)));
     s.run(1000);
     List<Answer> answers = new ArrayList<>();
-    s.agent(A).administer(first, answers::add);
+    s.agent(site).administer(first, answers::add);
     s.run(millis);
     s.agent(A).administer(second, answers::add);
     assertThat(s.world.runUntil(() -> answers.size() == 2, 60_000 * MS)).isTrue();

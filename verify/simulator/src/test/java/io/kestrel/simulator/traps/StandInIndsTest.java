@@ -10,12 +10,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.protocol.Timings;
 import io.kestrel.simulator.cluster.NodeHost;
-import io.kestrel.testing.FailsOnlyWith;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A node that was given up and its stand-in must not spoil each other's vectors, or their own. */
 class StandInIndsTest {
@@ -129,16 +127,12 @@ class StandInIndsTest {
 
   @Test
   void soDoesANodeThatRestartsAloneAfterItsWitnessHasOverflowed() {
-    restartAloneAfterAnOverflow(_ -> {});
+    restartAloneAfterAnOverflow(_ -> {}, 1);
   }
 
   @Test
-  @ExpectedToFail(
-      value = "It changes halves unseen: journal/spill-of-the-ring.md",
-      withExceptions = AssertionError.class)
-  @FailsOnlyWith("\\[the lone node's vector]")
-  void andOneThatHadNoMemoryLeftForTheOverflow() {
-    restartAloneAfterAnOverflow(node -> node.spills().forEach(spill -> spill.setFull(true)));
+  void oneThatHadNoMemoryLeftForTheOverflowGivesNoVector() {
+    restartAloneAfterAnOverflow(node -> node.spills().forEach(spill -> spill.setFull(true)), 0);
   }
 
   @Test
@@ -164,10 +158,6 @@ class StandInIndsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "It changes halves unseen: journal/bugs/trusted-reboot-changes-halves-unseen.md",
-      withExceptions = AssertionError.class)
-  @FailsOnlyWith("\\[the held vector]")
   void aVectorFromATrustedRebootInASplitOutlastsThatNodesLoss() {
     Story.tellOnce(
         2,
@@ -191,10 +181,6 @@ class StandInIndsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "It changes halves unseen: journal/bugs/trusted-reboot-changes-halves-unseen.md",
-      withExceptions = AssertionError.class)
-  @FailsOnlyWith("\\[the former holder's vector]")
   void aTrustedNodeThatReturnsBesideItsEmptiedStandInGivesNoStaleVector() {
     Story.tellOnce(
         2,
@@ -217,7 +203,7 @@ class StandInIndsTest {
         });
   }
 
-  private static void restartAloneAfterAnOverflow(Consumer<NodeHost> first) {
+  private static void restartAloneAfterAnOverflow(Consumer<NodeHost> first, int vectors) {
     Story.tellOnce(
         2,
         QUICK,
@@ -237,8 +223,10 @@ class StandInIndsTest {
           s.cutOff(s.node(A), s.agent(A));
           s.agent(A).restart();
           s.run(1000);
-          long sqn = card.fetchAs(1, A, 1).getFirst();
-          assertThat(card.accepts(sqn)).as("the lone node's vector").isTrue();
+          assertThat(card.fetchAs(1, A, 1))
+              .as("the lone node's vector")
+              .hasSize(vectors)
+              .allMatch(card::accepts);
           s.node(A).setFull(false);
           card.delete();
         });
