@@ -21,6 +21,7 @@ import io.kestrel.diameter.Gist;
 import io.kestrel.diameter.Message;
 import io.kestrel.protocol.Digits;
 import io.kestrel.protocol.Host;
+import org.jspecify.annotations.Nullable;
 
 /** Finds the {@link Precedent} of an AIR, a ULR or an SRR, and admits the request by that. */
 final class FlatRequests {
@@ -42,12 +43,13 @@ final class FlatRequests {
   }
 
   private final Gist gist = new Gist();
-  private final Particulars particulars = new Particulars();
+
   private final Precedents precedents = new Precedents();
   private final Peers peers;
   private final NodeClient client;
   private final Doorway doorway;
   private final FlatTransactions transactions;
+  private final Particulars particulars;
 
   /** Whether the gist and the particulars are those of the request in hand. */
   private boolean isRead;
@@ -57,6 +59,7 @@ final class FlatRequests {
     this.doorway = doorway;
     this.transactions = transactions;
     client = peers.client();
+    particulars = transactions.inHand;
   }
 
   static boolean areFor(Command command) {
@@ -69,8 +72,8 @@ final class FlatRequests {
   boolean takes(PeerLink link, Message request, Arrival arrival) {
     Precedent like;
     try {
-      isRead = read(request, arrival);
-      like = isRead ? precedents.find(link, gist, client.level(), request, particulars) : null;
+      isRead = false;
+      like = mayHaveOne(request, arrival) ? precedentOf(link, request) : null;
     } catch (DiameterException _) {
       isRead = false;
       return false;
@@ -112,12 +115,28 @@ final class FlatRequests {
     precedents.sweep(client.level());
   }
 
-  private boolean read(Message request, Arrival arrival) {
-    if (!areFor(request.command())
-        || (request.command() == Command.UPDATE_LOCATION
-            && Transaction.mayBeACopy(request, arrival))
-        || !gist.read(request)
-        || !gist.has(Gist.Part.SESSION_ID)
+  private static boolean mayHaveOne(Message request, Arrival arrival) {
+    return areFor(request.command())
+        && !(request.command() == Command.UPDATE_LOCATION
+            && Transaction.mayBeACopy(request, arrival));
+  }
+
+  private @Nullable Precedent precedentOf(PeerLink link, Message request) {
+    Level level = client.level();
+    Precedent latest = precedents.latest(link, request.command(), level);
+    if (latest != null
+        && gist.readLike(request, latest.gist)
+        && readParticulars(request)
+        && latest.form.fits(gist, request, particulars)) {
+      return latest;
+    }
+    isRead = gist.read(request) && readParticulars(request);
+    return isRead ? precedents.find(link, gist, level, request, particulars) : null;
+  }
+
+  private boolean readParticulars(Message request) {
+    transactions.clearHand();
+    if (!gist.has(Gist.Part.SESSION_ID)
         || gist.envelopeBytes(request) > FlatTransactions.MOST_ENVELOPE_BYTES) {
       return false;
     }
@@ -142,7 +161,7 @@ final class FlatRequests {
 
   private void admit(Precedent like, Message request, Arrival arrival) {
     if (doorway.admits(like, subscriber(), request, arrival)) {
-      transactions.start(like, particulars, gist, request, arrival);
+      transactions.start(like, gist, request, arrival);
     }
   }
 

@@ -11,9 +11,10 @@ import io.kestrel.agent.watch.AgentMetrics;
 import io.kestrel.client.Call;
 import io.kestrel.client.FlatCalls;
 import io.kestrel.client.NodeClient;
-import io.kestrel.codec.BigEndian;
 import io.kestrel.codec.Decoder;
 import io.kestrel.codec.Encoder;
+import io.kestrel.codec.Invariant;
+import io.kestrel.codec.LittleEndian;
 import io.kestrel.diameter.Command;
 import io.kestrel.diameter.Gist;
 import io.kestrel.diameter.Message;
@@ -41,6 +42,7 @@ import java.util.Arrays;
  * </pre>
  */
 final class FlatTransactions implements FlatCalls.Caller {
+  private static final int NO_SLOT = -1;
   private static final int READ_NANOS = 0;
   private static final int CLAIM_VERSION = 8;
   private static final int PARTICULARS = 12;
@@ -48,7 +50,7 @@ final class FlatTransactions implements FlatCalls.Caller {
   static final int MOST_ENVELOPE_BYTES = FlatCalls.CALLERS_BYTES - ENVELOPE;
 
   private final MessageWriter out = new MessageWriter();
-  private final Particulars loaded = new Particulars();
+
   private final ClaimReply claim = new ClaimReply();
   private final Transactions general;
   private final OpenUpdates updates;
@@ -60,6 +62,12 @@ final class FlatTransactions implements FlatCalls.Caller {
 
   /** By slot. */
   private Precedent[] precedents = new Precedent[0];
+
+  /** Those of the request in hand. */
+  final Particulars inHand = new Particulars();
+
+  /** The slot whose particulars they are, if any. */
+  private int loadedSlot = NO_SLOT;
 
   // The time of day is read once for each of the thread's times.
   private long wallMillis;
@@ -81,8 +89,16 @@ final class FlatTransactions implements FlatCalls.Caller {
     calls.setCaller(this);
   }
 
+  /** Call it before a new request's particulars are read. */
+  void clearHand() {
+    loadedSlot = NO_SLOT;
+    inHand.stores = false;
+  }
+
   /** Starts a request that has been admitted. */
-  void start(Precedent like, Particulars particulars, Gist gist, Message request, Arrival arrival) {
+  void start(Precedent like, Gist gist, Message request, Arrival arrival) {
+    Invariant.check(loadedSlot == NO_SLOT, "no other request has been in hand since it was read");
+    Particulars particulars = inHand;
     if (like.isSampled) {
       general.sample(like.origin, request, arrival);
     }
@@ -95,7 +111,7 @@ final class FlatTransactions implements FlatCalls.Caller {
     precedents[slot] = like;
     byte[] bytes = calls.array(slot);
     int at = FlatCalls.offset(slot);
-    BigEndian.putLong(bytes, at + READ_NANOS, arrival.readNanos());
+    LittleEndian.putLong(bytes, at + READ_NANOS, arrival.readNanos());
     gist.packEnvelope(request, bytes, at + ENVELOPE);
     if (like.isUpdate()) {
       int session = PackedEnvelope.sessionHash(bytes, at + ENVELOPE);
@@ -103,6 +119,7 @@ final class FlatTransactions implements FlatCalls.Caller {
       like.form.start(particulars, wallMillis());
     }
     particulars.save(bytes, at + PARTICULARS);
+    loadedSlot = slot;
     calls.start(
         slot,
         like.byNumber ? particulars.msisdn : particulars.imsi,
@@ -154,13 +171,13 @@ final class FlatTransactions implements FlatCalls.Caller {
     int at = FlatCalls.offset(slot);
     Transaction transaction = general.takeSpare();
     PackedEnvelope.unpack(bytes, at + ENVELOPE, like.offersDoic, transaction.envelope);
-    transaction.open(like, subscriberOf(slot), BigEndian.getLong(bytes, at + READ_NANOS));
+    transaction.open(like, subscriberOf(slot), LittleEndian.getLong(bytes, at + READ_NANOS));
     peers.metrics().count(AgentMetrics.Event.REQUEST_OFF_FLAT_PATH);
     if (!like.byNumber) {
       return transaction;
     }
     long number = particulars.msisdn;
-    int version = BigEndian.getInt(bytes, at + CLAIM_VERSION);
+    int version = LittleEndian.getInt(bytes, at + CLAIM_VERSION);
     return general
         .callForHolder(transaction, number, imsi -> srrFor(like.form, imsi, number))
         .resume(
@@ -182,7 +199,7 @@ final class FlatTransactions implements FlatCalls.Caller {
     }
     particulars.imsi = hint.imsi;
     particulars.save(calls.array(slot), FlatCalls.offset(slot) + PARTICULARS);
-    BigEndian.putInt(calls.array(slot), FlatCalls.offset(slot) + CLAIM_VERSION, hint.version);
+    LittleEndian.putInt(calls.array(slot), FlatCalls.offset(slot) + CLAIM_VERSION, hint.version);
     calls.next(slot, hint.imsi);
     return true;
   }
@@ -217,7 +234,7 @@ final class FlatTransactions implements FlatCalls.Caller {
       link.connection().send(out);
     }
     link.metrics()
-        .record(like.command, result, nowNanos - BigEndian.getLong(bytes, at + READ_NANOS));
+        .record(like.command, result, nowNanos - LittleEndian.getLong(bytes, at + READ_NANOS));
     if (peers.traces().areOn()) {
       peers.traces().offer(subscriberOf(slot), link.host(), false, out.array(), 0);
     }
@@ -240,7 +257,11 @@ final class FlatTransactions implements FlatCalls.Caller {
   }
 
   private Particulars particularsOf(int slot) {
-    return loaded.load(calls.array(slot), FlatCalls.offset(slot) + PARTICULARS);
+    if (slot != loadedSlot) {
+      loadedSlot = slot;
+      inHand.load(calls.array(slot), FlatCalls.offset(slot) + PARTICULARS);
+    }
+    return inHand;
   }
 
   private long wallMillis() {

@@ -36,7 +36,7 @@ final class Precedent {
 
   final String destinationRealm;
   final int hash;
-  private final byte[] gist;
+  final byte[] gist;
   private final int revision;
   private final Level level;
 
@@ -76,7 +76,7 @@ final class Precedent {
   }
 
   @SuppressWarnings("ReferenceEquality")
-  boolean isFor(PeerLink from, Gist other) {
-    return link == from && other.is(gist);
+  boolean isOn(PeerLink from) {
+    return link == from;
   }
 }

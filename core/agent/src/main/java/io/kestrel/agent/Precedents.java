@@ -3,6 +3,7 @@ package io.kestrel.agent;
 import io.kestrel.agent.app.Particulars;
 import io.kestrel.agent.peers.PeerLink;
 import io.kestrel.codec.Level;
+import io.kestrel.diameter.Command;
 import io.kestrel.diameter.Gist;
 import io.kestrel.diameter.Message;
 import org.jspecify.annotations.Nullable;
@@ -19,12 +20,20 @@ final class Precedents {
    */
   private static final int TAKEN_AT_FIRST_SIGHT = 1024;
 
+  private static final int LATEST_KEPT = 256;
   private static final int MISSES_KEPT = 1 << 12;
 
   private @Nullable Precedent[] places = new Precedent[16 * BUCKET];
+  private final @Nullable Precedent[] latest = new Precedent[LATEST_KEPT];
   private int[] misses = new int[0];
   private int taken;
   private int swept;
+
+  /** The one that this connection's last such request had, if that still stands. */
+  @Nullable Precedent latest(PeerLink link, Command command, Level level) {
+    Precedent known = latest[placeOfLatest(link, command)];
+    return known != null && known.isOn(link) && known.stands(level) ? known : null;
+  }
 
   /** Reads the particulars that its form needs. A fault in them throws. */
   @Nullable Precedent find(
@@ -34,9 +43,11 @@ final class Precedents {
       Precedent known = places[hash + i & places.length - 1];
       if (known != null
           && known.hash == hash
-          && known.isFor(link, gist)
+          && known.isOn(link)
+          && gist.is(known.gist)
           && known.stands(level)
           && known.form.fits(gist, request, particulars)) {
+        latest[placeOfLatest(link, known.command)] = known;
         return known;
       }
     }
@@ -73,6 +84,7 @@ final class Precedents {
 
   /** Looks at a few, so that in time no closed connection is kept in memory. */
   void sweep(Level level) {
+    latest[swept % LATEST_KEPT] = null;
     for (int i = 0; i <= SWEPT_AT_ONCE; i++) {
       swept = swept + 1 & places.length - 1;
       Precedent known = places[swept];
@@ -80,6 +92,10 @@ final class Precedents {
         places[swept] = null;
       }
     }
+  }
+
+  private static int placeOfLatest(PeerLink link, Command command) {
+    return (int) link.id() + command.ordinal() & LATEST_KEPT - 1;
   }
 
   private boolean place(Precedent precedent, Level level) {

@@ -1,8 +1,8 @@
 package io.kestrel.client;
 
-import io.kestrel.codec.BigEndian;
 import io.kestrel.codec.Decoder;
 import io.kestrel.codec.Encoder;
+import io.kestrel.codec.LittleEndian;
 import io.kestrel.protocol.Request;
 import io.kestrel.protocol.flat.CallHead;
 import java.util.Arrays;
@@ -121,7 +121,7 @@ public final class FlatCalls {
   }
 
   public long arrivedNanos(int slot) {
-    return BigEndian.getLong(array(slot), startOf(slot) + ARRIVED);
+    return LittleEndian.getLong(array(slot), startOf(slot) + ARRIVED);
   }
 
   /** Asks the partition of an IMSI or a number. The answer never comes before this returns. */
@@ -135,10 +135,10 @@ public final class FlatCalls {
     }
     byte[] page = array(slot);
     int at = startOf(slot);
-    BigEndian.putLong(page, at + ARRIVED, arrivedNanos);
-    BigEndian.putLong(page, at + STARTED, client.nowNanos());
-    BigEndian.putLong(page, at + PASSED, order.passed());
-    BigEndian.putInt(page, at + PARTITION, partition);
+    LittleEndian.putLong(page, at + ARRIVED, arrivedNanos);
+    LittleEndian.putLong(page, at + STARTED, client.nowNanos());
+    LittleEndian.putLong(page, at + PASSED, order.passed());
+    LittleEndian.putInt(page, at + PARTITION, partition);
     attempt(slot, ring.addSlot(slot), 1, shard, arrivedNanos);
   }
 
@@ -166,11 +166,12 @@ public final class FlatCalls {
     endAttempt(slot);
     byte[] page = array(slot);
     int at = startOf(slot);
-    ShardLink shard = usualShard(BigEndian.getInt(page, at + PARTITION), arrivedNanos(slot));
+    ShardLink shard = usualShard(LittleEndian.getInt(page, at + PARTITION), arrivedNanos(slot));
     if (shard == null) {
       dispatcher.attempt(unfold(answered, slot), client.nowNanos());
     } else {
-      attempt(slot, answered, BigEndian.getInt(page, at + ATTEMPTS) + 1, shard, arrivedNanos(slot));
+      attempt(
+          slot, answered, LittleEndian.getInt(page, at + ATTEMPTS) + 1, shard, arrivedNanos(slot));
     }
   }
 
@@ -181,7 +182,7 @@ public final class FlatCalls {
     answered = number;
     return slot != CallRing.NO_SLOT
         && shards[slot] == from
-        && id == Call.attemptId(number, BigEndian.getInt(array(slot), startOf(slot) + ATTEMPTS))
+        && id == Call.attemptId(number, LittleEndian.getInt(array(slot), startOf(slot) + ATTEMPTS))
         && caller().takes(slot, answer);
   }
 
@@ -203,11 +204,11 @@ public final class FlatCalls {
   }
 
   long startedNanos(int slot) {
-    return BigEndian.getLong(array(slot), startOf(slot) + STARTED);
+    return LittleEndian.getLong(array(slot), startOf(slot) + STARTED);
   }
 
   long passedAtStart(int slot) {
-    return BigEndian.getLong(array(slot), startOf(slot) + PASSED);
+    return LittleEndian.getLong(array(slot), startOf(slot) + PASSED);
   }
 
   /** Brings a slot into the processor's cache. The sum means nothing. */
@@ -230,8 +231,8 @@ public final class FlatCalls {
   private void attempt(int slot, long number, int attempts, ShardLink shard, long arrivedNanos) {
     byte[] page = array(slot);
     int at = startOf(slot);
-    BigEndian.putLong(page, at + POSITION, shard.onAttempt());
-    BigEndian.putInt(page, at + ATTEMPTS, attempts);
+    LittleEndian.putLong(page, at + POSITION, shard.onAttempt());
+    LittleEndian.putInt(page, at + ATTEMPTS, attempts);
     shards[slot] = shard;
     Encoder out = shard.link.begin();
     CallHead.put(out, Call.attemptId(number, attempts), shard.clock.toPeer(arrivedNanos));
@@ -241,7 +242,7 @@ public final class FlatCalls {
 
   private void endAttempt(int slot) {
     ShardLink shard = Objects.requireNonNull(shards[slot]);
-    shard.onTaken(BigEndian.getLong(array(slot), startOf(slot) + POSITION));
+    shard.onTaken(LittleEndian.getLong(array(slot), startOf(slot) + POSITION));
     shard.attempts--;
     shards[slot] = null;
   }
@@ -252,13 +253,13 @@ public final class FlatCalls {
     Request request = requestOf(slot);
     Call call = release(slot).begin(request, arrivedNanos(slot));
     call.number = number;
-    call.partition = BigEndian.getInt(page, at + PARTITION);
+    call.partition = LittleEndian.getInt(page, at + PARTITION);
     call.startedNanos = startedNanos(slot);
     call.deadlineNanos = dispatcher.deadlineOf(call.startedNanos);
     call.passedAtStart = passedAtStart(slot);
     call.passedAtAttempt = call.passedAtStart;
-    call.position = BigEndian.getLong(page, at + POSITION);
-    call.attempts = (short) BigEndian.getInt(page, at + ATTEMPTS);
+    call.position = LittleEndian.getLong(page, at + POSITION);
+    call.attempts = (short) LittleEndian.getInt(page, at + ATTEMPTS);
     call.shard = shards[slot];
     shards[slot] = null;
     ring.replaceSlot(call);

@@ -10,8 +10,10 @@ import java.util.zip.CRC32C;
  * differ, and copies the rest for a single comparison.
  *
  * <pre>
- * flags without T, command code, application id | each AVP in turn: whole, or if it is a part,
- *                                                 its header with a length of 0
+ * flags without T, command code, application id | run | part | run | ... | part | run
+ *
+ * run:   length (4) | that many bytes of other AVPs, perhaps none
+ * part:  AVP code (4) | AVP flags (1) | the part's ordinal (3) | vendor id (4)
  * </pre>
  */
 public final class Gist {
@@ -44,6 +46,9 @@ public final class Gist {
   private static final int MOST_PROXIES = 8;
   private static final int PARTS = Part.values().length;
   private static final int SHARED = -1;
+  private static final int PART_BYTES = 12;
+  private static final long LENGTH = 0xffffff;
+  private static final long MALFORMED = 0;
   private static final int PROXY_INFO = Part.PROXY_INFO.ordinal();
 
   /** The ordinal of each AVP's part, by its {@link Avp#placeOf place}. */
@@ -60,7 +65,7 @@ public final class Gist {
     }
   }
 
-  private final byte[] bytes = new byte[MOST_BYTES];
+  private final byte[] bytes = new byte[2 * (MOST_BYTES + PART_BYTES)];
   private final CRC32C checksum = new CRC32C();
   private int length;
 
@@ -72,50 +77,74 @@ public final class Gist {
 
   /** Returns false for a request that is too long, or whose AVPs are not framed as is usual. */
   public boolean read(Message request) {
-    byte[] from = request.bytes();
-    int end = request.offset() + request.length();
-    if (request.length() > MOST_BYTES) {
+    if (!begin(request)) {
       return false;
     }
-    BigEndian.putLong(bytes, 0, BigEndian.getLong(from, request.offset() + 4));
-    bytes[0] &= (byte) ~Message.RETRANSMITTED;
-    for (int part = 0; part < PARTS; part++) {
-      starts[part] = 0;
-    }
-    proxies = 0;
+    byte[] from = request.bytes();
+    int end = request.offset() + request.length();
+    BigEndian.putLong(bytes, 0, headerOf(request));
     int size = Long.BYTES;
     int at = request.offset() + Message.HEADER_BYTES;
-    int uncopied = at;
-    while (end - at >= Long.BYTES) {
-      long head = BigEndian.getLong(from, at);
-      int avpBytes = (int) head & 0xffffff;
-      boolean hasVendor = (int) head < 0;
-      if (avpBytes < (hasVendor ? 12 : 8) || avpBytes > end - at) {
+    int run = at;
+    while (at < end) {
+      long head = headAt(from, at, end);
+      if (head == MALFORMED) {
         return false;
       }
-      int vendor = hasVendor ? BigEndian.getInt(from, at + 8) : Vendor.IETF;
+      int vendor = vendorAt(from, at, head);
       int part = PART_OF[Avp.placeOf((int) (head >>> Integer.SIZE), vendor)];
-      int next = at + (avpBytes + 3 & ~3);
+      int next = at + paddedLength(head);
       if (part != SHARED) {
-        if ((hasVendor && vendor == Vendor.IETF) || (part == PROXY_INFO && !notesProxy(at))) {
+        size = putRun(from, run, at, size);
+        if (size > MOST_BYTES || !notes(part, at)) {
           return false;
         }
-        starts[part] = at;
-        size = append(from, uncopied, at, size);
-        BigEndian.putLong(bytes, size, head & ~0xffffffL);
-        size += Long.BYTES;
-        if (hasVendor) {
-          BigEndian.putInt(bytes, size, vendor);
-          size += Integer.BYTES;
-        }
-        uncopied = next;
+        BigEndian.putLong(bytes, size, head & ~LENGTH | part);
+        BigEndian.putInt(bytes, size + Long.BYTES, vendor);
+        size += PART_BYTES;
+        run = next;
       }
       at = next;
     }
-    length = append(from, uncopied, end, size);
-    return at == end;
+    length = putRun(from, run, end, size);
+    return true;
   }
 
+  /**
+   * Whether a request has a gist that is known. If so, this finds its parts as {@link #read} would,
+   * without a look at each other AVP and without a copy.
+   */
+  public boolean readLike(Message request, byte[] known) {
+    if (!begin(request) || headerOf(request) != BigEndian.getLong(known, 0)) {
+      return false;
+    }
+    byte[] from = request.bytes();
+    int end = request.offset() + request.length();
+    int at = request.offset() + Message.HEADER_BYTES;
+    for (int place = Long.BYTES; ; place += PART_BYTES) {
+      int run = BigEndian.getInt(known, place);
+      place += Integer.BYTES + run;
+      if (run > end - at
+          || (run > 0 && !Arrays.equals(from, at, at + run, known, place - run, place))) {
+        return false;
+      }
+      at += run;
+      if (place == known.length) {
+        return at == end;
+      }
+      long head = headAt(from, at, end);
+      long part = BigEndian.getLong(known, place);
+      if (head == MALFORMED
+          || ((head ^ part) & ~LENGTH) != 0
+          || vendorAt(from, at, head) != BigEndian.getInt(known, place + Long.BYTES)
+          || !notes((int) (part & LENGTH), at)) {
+        return false;
+      }
+      at += paddedLength(head);
+    }
+  }
+
+  /** This and the next two are about the last {@link #read}. */
   public int hash() {
     checksum.reset();
     checksum.update(bytes, 0, length);
@@ -155,19 +184,58 @@ public final class Gist {
     }
   }
 
-  private static int paddedLength(Message request, int avp) {
-    return Message.lengthAt(request.bytes(), avp + 4) + 3 & ~3;
-  }
-
-  private boolean notesProxy(int at) {
-    proxyStarts[proxies % MOST_PROXIES] = at;
-    return ++proxies <= MOST_PROXIES;
-  }
-
-  private int append(byte[] from, int start, int end, int size) {
-    if (end > start) {
-      System.arraycopy(from, start, bytes, size, end - start);
+  private boolean begin(Message request) {
+    for (int part = 0; part < PARTS; part++) {
+      starts[part] = 0;
     }
-    return size + end - start;
+    proxies = 0;
+    return request.length() <= MOST_BYTES && request.length() % Integer.BYTES == 0;
+  }
+
+  private static long headerOf(Message request) {
+    return BigEndian.getLong(request.bytes(), request.offset() + 4)
+        & ~((long) Message.RETRANSMITTED << Long.SIZE - Byte.SIZE);
+  }
+
+  /** An AVP's code, flags and length. */
+  private static long headAt(byte[] from, int at, int end) {
+    if (end - at < Long.BYTES) {
+      return MALFORMED;
+    }
+    long head = BigEndian.getLong(from, at);
+    long length = head & LENGTH;
+    return length < (hasVendor(head) ? 12 : 8) || length > end - at ? MALFORMED : head;
+  }
+
+  private static int vendorAt(byte[] from, int at, long head) {
+    return hasVendor(head) ? BigEndian.getInt(from, at + Long.BYTES) : Vendor.IETF;
+  }
+
+  private static boolean hasVendor(long head) {
+    return (int) head < 0;
+  }
+
+  private static int paddedLength(long head) {
+    return (int) (head & LENGTH) + 3 & ~3;
+  }
+
+  private static int paddedLength(Message request, int avp) {
+    return paddedLength(BigEndian.getLong(request.bytes(), avp));
+  }
+
+  private boolean notes(int part, int at) {
+    starts[part] = at;
+    if (part == PROXY_INFO) {
+      proxyStarts[proxies++ % MOST_PROXIES] = at;
+    }
+    return proxies <= MOST_PROXIES;
+  }
+
+  private int putRun(byte[] from, int start, int end, int size) {
+    BigEndian.putInt(bytes, size, end - start);
+    if (end > start) {
+      System.arraycopy(from, start, bytes, size + Integer.BYTES, end - start);
+    }
+    return size + Integer.BYTES + end - start;
   }
 }

@@ -1,6 +1,6 @@
 package io.kestrel.agent.app;
 
-import io.kestrel.codec.BigEndian;
+import io.kestrel.codec.LittleEndian;
 
 /**
  * What one request adds to its {@link Form}. Each thread reuses one of these, and a request under
@@ -37,24 +37,24 @@ public final class Particulars {
   public boolean stores;
 
   public void save(byte[] bytes, int at) {
-    BigEndian.putLong(bytes, at, imsi);
-    BigEndian.putLong(bytes, at + 8, msisdn);
-    BigEndian.putLong(bytes, at + 16, requestKey);
-    BigEndian.putLong(bytes, at + 24, device);
-    BigEndian.putLong(bytes, at + 32, visit);
-    BigEndian.putInt(bytes, at + 40, vectors | (noAttach ? NO_ATTACH : 0) | (stores ? STORES : 0));
+    LittleEndian.putLong(bytes, at, imsi);
+    LittleEndian.putLong(bytes, at + 8, msisdn);
+    LittleEndian.putLong(bytes, at + 16, requestKey);
+    LittleEndian.putLong(bytes, at + 24, device);
+    LittleEndian.putLong(bytes, at + 32, visit);
+    LittleEndian.putInt(
+        bytes, at + 40, vectors | (noAttach ? NO_ATTACH : 0) | (stores ? STORES : 0));
   }
 
-  public Particulars load(byte[] bytes, int at) {
-    imsi = BigEndian.getLong(bytes, at);
-    msisdn = BigEndian.getLong(bytes, at + 8);
-    requestKey = BigEndian.getLong(bytes, at + 16);
-    device = BigEndian.getLong(bytes, at + 24);
-    visit = BigEndian.getLong(bytes, at + 32);
-    int flags = BigEndian.getInt(bytes, at + 40);
+  public void load(byte[] bytes, int at) {
+    imsi = LittleEndian.getLong(bytes, at);
+    msisdn = LittleEndian.getLong(bytes, at + 8);
+    requestKey = LittleEndian.getLong(bytes, at + 16);
+    device = LittleEndian.getLong(bytes, at + 24);
+    visit = LittleEndian.getLong(bytes, at + 32);
+    int flags = LittleEndian.getInt(bytes, at + 40);
     vectors = flags & 0xff;
     noAttach = (flags & NO_ATTACH) != 0;
     stores = (flags & STORES) != 0;
-    return this;
   }
 }

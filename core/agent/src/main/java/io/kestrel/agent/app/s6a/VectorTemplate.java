@@ -2,6 +2,7 @@ package io.kestrel.agent.app.s6a;
 
 import io.kestrel.aka.Vector;
 import io.kestrel.codec.BigEndian;
+import io.kestrel.codec.LittleEndian;
 import io.kestrel.diameter.Avp;
 import io.kestrel.diameter.MessageWriter;
 
@@ -41,8 +42,8 @@ final class VectorTemplate {
       byte[] message = out.putEncoded(avps).array();
       BigEndian.putInt(message, base + itemAt, item);
       for (int word = 0; word < WORDS; word++) {
-        BigEndian.putLong(
-            message, base + wordAt[word], BigEndian.getLong(vectors, at + word * Long.BYTES));
+        LittleEndian.putLong(
+            message, base + wordAt[word], LittleEndian.getLong(vectors, at + word * Long.BYTES));
       }
     }
   }
