@@ -14,11 +14,15 @@ import io.kestrel.client.NodeClient;
 import io.kestrel.diameter.Command;
 import io.kestrel.diameter.DiameterException;
 import io.kestrel.diameter.Envelope;
+import io.kestrel.diameter.Gist;
 import io.kestrel.diameter.Glance;
 import io.kestrel.diameter.Message;
 import io.kestrel.diameter.MessageWriter;
+import io.kestrel.diameter.PackedEnvelope;
 import io.kestrel.diameter.Result;
 import io.kestrel.diameter.peer.Connection;
+import io.kestrel.protocol.Digits;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Asks {@link Admission} about each request that we would serve, and writes the refusals. */
@@ -27,6 +31,13 @@ final class Doorway {
   private final MessageWriter out = new MessageWriter();
   private final Glance glance = new Glance();
   private final Envelope envelope = new Envelope();
+
+  /** That of the request in hand, if it has a precedent. */
+  final Gist gist = new Gist();
+
+  private final ToLongFunction<Message> subscriberByGlance = _ -> glance.subscriberHash();
+  private final ToLongFunction<Message> subscriberByGist = gist::subscriberHash;
+  private final byte[] packed = new byte[Gist.MOST_BYTES];
 
   private final Peers peers;
   private final NodeClient client;
@@ -76,27 +87,29 @@ final class Doorway {
     return judge(link, origin, work, request, echoed, arrival);
   }
 
-  /** The same for a request that has a precedent, and names this subscriber. */
+  /** As the other {@code setsAside}, for a request that has a precedent. */
+  boolean setsAside(Precedent like, Message request, Arrival arrival) {
+    return admission.isInDoubt(like.work, arrival)
+        && mayGoByGlance()
+        && !admits(like, Digits.NONE, request, arrival);
+  }
+
+  /** As the other {@code admits}. The subscriber is for traces. */
   boolean admits(Precedent like, long subscriber, Message request, Arrival arrival) {
-    boolean inDoubt = admission.isInDoubt(like.work, arrival) || !like.sender.hasRoomForAnswers();
-    if (inDoubt) {
-      glance.at(request);
-    }
     Verdict verdict =
         admission.admit(
-            like.sender, like.maxPerSecond, like.work, request, glance, like.offersDoic, arrival);
+            like.sender,
+            like.maxPerSecond,
+            like.work,
+            request,
+            like.priority,
+            subscriberByGist,
+            like.offersDoic,
+            arrival);
     if (verdict == Verdict.WAIT) {
       like.link.begin();
     } else if (verdict == Verdict.REFUSE) {
-      boolean plain = inDoubt && glance.isPlain() && mayGoByGlance();
-      refuse(
-          like.link,
-          like.origin,
-          like.work,
-          request,
-          plain ? null : envelope.open(request).keepAll(request),
-          subscriber,
-          arrival);
+      refuse(like, subscriber, request, arrival);
     }
     return verdict == Verdict.SERVE;
   }
@@ -116,11 +129,19 @@ final class Doorway {
     int maxPerSecond = origin.rule().maxRequestsPerSecond();
     boolean offersDoic = echoed != null && echoed.offersDoic();
     Verdict verdict =
-        admission.admit(origin.sender(), maxPerSecond, work, request, glance, offersDoic, arrival);
+        admission.admit(
+            origin.sender(),
+            maxPerSecond,
+            work,
+            request,
+            glance.priorityOr(peers.settings().limits().defaultPriority()),
+            subscriberByGlance,
+            offersDoic,
+            arrival);
     if (verdict == Verdict.WAIT) {
       link.begin();
     } else if (verdict == Verdict.REFUSE) {
-      refuse(link, origin, work, request, echoed, link.fields().subscriber(), arrival);
+      refuse(link, origin, work, request, echoed, arrival);
     }
     return verdict == Verdict.SERVE;
   }
@@ -131,28 +152,81 @@ final class Doorway {
       Handler.Work work,
       Message request,
       @Nullable Envelope echoed,
-      long subscriber,
       Arrival arrival) {
-    long nowNanos = client.nowNanos();
-    Repeats repeats = admission.repeatsOf(origin.sender(), origin.hostKey(), nowNanos);
-    repeats.onRefusal(request.endToEndId(), nowNanos);
+    Repeats repeats = admission.repeatsOf(origin.sender(), origin.hostKey(), client.nowNanos());
     Result result =
-        Transaction.busy(
-            link, origin, request.command(), work, Transaction.mayBeACopy(request, arrival));
-    if (result.code() == Result.TOO_BUSY.code()
-        && (client.isOverloadedEverywhere()
-            || repeats.wouldReturn(request.endToEndId(), nowNanos))) {
-      result = request.command().overloadResult();
-    }
+        refusalOf(
+            Transaction.busy(
+                link, origin, request.command(), work, Transaction.mayBeACopy(request, arrival)),
+            repeats,
+            request);
     if (echoed == null) {
       glance.putAnswer(out, request, result, answers.opening(request.command(), result));
     } else {
       putRefusal(origin, request, echoed, result);
-      peers.traces().offer(subscriber, link.host(), false, out.array(), 0);
+      peers.traces().offer(link.fields().subscriber(), link.host(), false, out.array(), 0);
     }
+    send(
+        link,
+        work,
+        request,
+        result,
+        echoed == null && isOneOfMany(link, request, arrival) ? repeats : null,
+        arrival);
+  }
+
+  private void refuse(Precedent like, long subscriber, Message request, Arrival arrival) {
+    Repeats repeats = admission.repeatsOf(like.sender, like.hostKey, client.nowNanos());
+    Result result =
+        refusalOf(
+            Transaction.busy(like.link, like.origin, like.command, like.work, false),
+            repeats,
+            request);
+    gist.packEnvelope(request, packed, 0);
+    PackedEnvelope.beginAnswer(out, like.command.application(), packed, 0)
+        .putEncoded(answers.opening(like.command, result));
+    if (result.isProtocolError()) {
+      out.markError();
+    }
+    if (like.offersDoic) {
+      admission.putReport(out, like.sender, like.hostRouted, client.nowNanos());
+    }
+    PackedEnvelope.endAnswer(out, packed, 0);
+    peers.traces().offer(subscriber, like.link.host(), false, out.array(), 0);
+    boolean goesOn =
+        !like.offersDoic
+            && isOneOfMany(like.link, request, arrival)
+            && mayGoByGlance()
+            && glance.at(request)
+            && glance.isPlain();
+    send(like.link, like.work, request, result, goesOn ? repeats : null, arrival);
+  }
+
+  private Result refusalOf(Result busy, Repeats repeats, Message request) {
+    long nowNanos = client.nowNanos();
+    repeats.onRefusal(request.endToEndId(), nowNanos);
+    boolean hasNoOtherWay =
+        busy.code() == Result.TOO_BUSY.code()
+            && (client.isOverloadedEverywhere()
+                || repeats.wouldReturn(request.endToEndId(), nowNanos));
+    return hasNoOtherWay ? request.command().overloadResult() : busy;
+  }
+
+  private static boolean isOneOfMany(PeerLink link, Message request, Arrival arrival) {
+    return arrival.isExcess() && Glance.mayHaveNextAlike(request) && !link.isRelay();
+  }
+
+  /** With {@code ofRun}, the requests that follow and are alike get the same refusal. */
+  private void send(
+      PeerLink link,
+      Handler.Work work,
+      Message request,
+      Result result,
+      @Nullable Repeats ofRun,
+      Arrival arrival) {
+    long nowNanos = client.nowNanos();
     link.connection().send(out);
-    boolean oneOfMany = echoed == null && arrival.isExcess() && !link.isRelay();
-    int more = oneOfMany ? refuseAlike(link.connection(), request, repeats, nowNanos) : 0;
+    int more = ofRun == null ? 0 : refuseAlike(link.connection(), request, ofRun, nowNanos);
     admission.gate(work).countRefused(more);
     link.metrics().record(request.command(), result, nowNanos - arrival.readNanos(), 1 + more);
     peers.metrics().count(AgentMetrics.Event.SHED, 1 + more);

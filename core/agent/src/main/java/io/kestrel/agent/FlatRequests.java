@@ -21,7 +21,6 @@ import io.kestrel.diameter.Gist;
 import io.kestrel.diameter.Message;
 import io.kestrel.protocol.Digits;
 import io.kestrel.protocol.Host;
-import org.jspecify.annotations.Nullable;
 
 /** Finds the {@link Precedent} of an AIR, a ULR or an SRR, and admits the request by that. */
 final class FlatRequests {
@@ -42,7 +41,7 @@ final class FlatRequests {
     }
   }
 
-  private final Gist gist = new Gist();
+  private final Gist gist;
 
   private final Precedents precedents = new Precedents();
   private final Peers peers;
@@ -51,7 +50,7 @@ final class FlatRequests {
   private final FlatTransactions transactions;
   private final Particulars particulars;
 
-  /** Whether the gist and the particulars are those of the request in hand. */
+  /** Whether the particulars are those of the request in hand. */
   private boolean isRead;
 
   FlatRequests(Peers peers, Doorway doorway, FlatTransactions transactions) {
@@ -59,6 +58,7 @@ final class FlatRequests {
     this.doorway = doorway;
     this.transactions = transactions;
     client = peers.client();
+    gist = doorway.gist;
     particulars = transactions.inHand;
   }
 
@@ -70,15 +70,29 @@ final class FlatRequests {
 
   /** Returns false, with nothing changed, if the request must be read in full. */
   boolean takes(PeerLink link, Message request, Arrival arrival) {
-    Precedent like;
-    try {
-      isRead = false;
-      like = mayHaveOne(request, arrival) ? precedentOf(link, request) : null;
-    } catch (DiameterException _) {
-      isRead = false;
+    isRead = false;
+    if (!mayHaveOne(request, arrival)) {
       return false;
     }
-    if (like == null || isRoutedAway(like, request)) {
+    Precedent like = precedents.latest(link, request.command(), client.level());
+    if (like == null || !gist.readLike(request, like.gist)) {
+      if (!gist.read(request)) {
+        return false;
+      }
+      like = precedents.find(link, gist, client.level());
+    }
+    if (like != null && doorway.setsAside(like, request, arrival)) {
+      return true;
+    }
+    try {
+      isRead = readParticulars(request);
+      while (isRead && like != null && !like.form.fits(gist, request, particulars)) {
+        like = like.other;
+      }
+    } catch (DiameterException _) {
+      isRead = false;
+    }
+    if (!isRead || like == null || isRoutedAway(like, request)) {
       return false;
     }
     if (!arrival.hasWaited()) {
@@ -89,11 +103,12 @@ final class FlatRequests {
   }
 
   /** Whether the request that it has just left to the general code should set a precedent. */
-  boolean wantsPrecedent(PeerLink link, Origin origin) {
+  boolean wantsPrecedent(PeerLink link, Origin origin, Message request) {
     // A User-Identifier is in the gist, and yet must agree with the User-Name.
     return isRead
         && !link.fields().has(Avp.USER_IDENTIFIER)
         && link.remembers(origin)
+        && gist.read(request)
         && precedents.wants(Precedent.hashOf(link, gist));
   }
 
@@ -105,8 +120,14 @@ final class FlatRequests {
     if (form == null || !form.fits(gist, request, particulars)) {
       return false;
     }
-    var precedent = new Precedent(link, origin, form, envelope, gist, level);
-    precedents.add(precedent, level);
+    var precedent =
+        new Precedent(link, origin, form, envelope, gist, level, peers.settings().limits());
+    Precedent first = precedents.find(link, gist, level);
+    if (first == null) {
+      precedents.add(precedent, level);
+    } else {
+      first.other = precedent;
+    }
     admit(precedent, request, arrival);
     return true;
   }
@@ -119,19 +140,6 @@ final class FlatRequests {
     return areFor(request.command())
         && !(request.command() == Command.UPDATE_LOCATION
             && Transaction.mayBeACopy(request, arrival));
-  }
-
-  private @Nullable Precedent precedentOf(PeerLink link, Message request) {
-    Level level = client.level();
-    Precedent latest = precedents.latest(link, request.command(), level);
-    if (latest != null
-        && gist.readLike(request, latest.gist)
-        && readParticulars(request)
-        && latest.form.fits(gist, request, particulars)) {
-      return latest;
-    }
-    isRead = gist.read(request) && readParticulars(request);
-    return isRead ? precedents.find(link, gist, level, request, particulars) : null;
   }
 
   private boolean readParticulars(Message request) {

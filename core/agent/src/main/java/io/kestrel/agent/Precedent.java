@@ -6,12 +6,14 @@ import io.kestrel.agent.app.Handler;
 import io.kestrel.agent.overload.Sender;
 import io.kestrel.agent.peers.Origin;
 import io.kestrel.agent.peers.PeerLink;
+import io.kestrel.agent.settings.Limits;
 import io.kestrel.codec.Level;
 import io.kestrel.diameter.Avp;
 import io.kestrel.diameter.Command;
 import io.kestrel.diameter.Envelope;
 import io.kestrel.diameter.Gist;
 import io.kestrel.protocol.Digits;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What was decided of an AIR, a ULR or an SRR that has been screened, routed, validated and
@@ -23,6 +25,7 @@ final class Precedent {
   final Sender sender;
   final long hostKey;
   final int maxPerSecond;
+  final int priority;
   final boolean isSampled;
   final Asked asked;
   final Command command;
@@ -40,8 +43,19 @@ final class Precedent {
   private final int revision;
   private final Level level;
 
+  /** The one for the same gist where the phone is abroad and not at home, or the reverse. */
+  @Nullable Precedent other;
+
   /** For the request whose fields the link holds. */
-  Precedent(PeerLink link, Origin origin, Form form, Envelope envelope, Gist gist, Level level) {
+  Precedent(
+      PeerLink link,
+      Origin origin,
+      Form form,
+      Envelope envelope,
+      Gist gist,
+      Level level,
+      Limits limits) {
+    priority = link.fields().priorityOr(limits.defaultPriority());
     this.link = link;
     this.origin = origin;
     this.form = form;

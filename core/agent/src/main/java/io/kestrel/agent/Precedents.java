@@ -1,11 +1,9 @@
 package io.kestrel.agent;
 
-import io.kestrel.agent.app.Particulars;
 import io.kestrel.agent.peers.PeerLink;
 import io.kestrel.codec.Level;
 import io.kestrel.diameter.Command;
 import io.kestrel.diameter.Gist;
-import io.kestrel.diameter.Message;
 import org.jspecify.annotations.Nullable;
 
 /** One thread's precedents, in buckets by their hashes. To lose one costs only a full reading. */
@@ -35,9 +33,7 @@ final class Precedents {
     return known != null && known.isOn(link) && known.stands(level) ? known : null;
   }
 
-  /** Reads the particulars that its form needs. A fault in them throws. */
-  @Nullable Precedent find(
-      PeerLink link, Gist gist, Level level, Message request, Particulars particulars) {
+  @Nullable Precedent find(PeerLink link, Gist gist, Level level) {
     int hash = Precedent.hashOf(link, gist);
     for (int i = 0; i < BUCKET; i++) {
       Precedent known = places[hash + i & places.length - 1];
@@ -45,8 +41,7 @@ final class Precedents {
           && known.hash == hash
           && known.isOn(link)
           && gist.is(known.gist)
-          && known.stands(level)
-          && known.form.fits(gist, request, particulars)) {
+          && known.stands(level)) {
         latest[placeOfLatest(link, known.command)] = known;
         return known;
       }

@@ -133,7 +133,7 @@ final class Router {
     FlatRequests flat = transactions.flat();
     boolean taken =
         elsewhere == null
-            && flat.wantsPrecedent(link, origin)
+            && flat.wantsPrecedent(link, origin, request)
             && forwarder.hasNoObjection(link, request)
             && flat.takesFirst(link, origin, request, transactions.next().envelope, arrival);
     if (!taken) {

@@ -42,7 +42,9 @@ public final class Gist {
     }
   }
 
-  private static final int MOST_BYTES = 2048;
+  /** A longer request has no gist. */
+  public static final int MOST_BYTES = 2048;
+
   private static final int MOST_PROXIES = 8;
   private static final int PARTS = Part.values().length;
   private static final int SHARED = -1;
@@ -166,6 +168,12 @@ public final class Gist {
   /** The request's reader, at a part that it {@linkplain #has has}. */
   public AvpReader at(Part part, Message request) {
     return request.avpAt(starts[part.ordinal()]);
+  }
+
+  /** As {@link Glance#subscriberHash}. */
+  public long subscriberHash(Message request) {
+    int last = Math.max(starts[Part.USER_NAME.ordinal()], starts[Part.MSISDN.ordinal()]);
+    return Glance.hashOf(request.bytes(), last);
   }
 
   /** The size of the request's {@link PackedEnvelope}. It must have a Session-Id. */

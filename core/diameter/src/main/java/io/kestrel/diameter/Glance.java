@@ -70,6 +70,14 @@ public final class Glance {
     return at == end;
   }
 
+  /** Whether the next message of the same read has the same length, flags and command. */
+  public static boolean mayHaveNextAlike(Message request) {
+    byte[] bytes = request.bytes();
+    return request.hasRoomForAnother()
+        && BigEndian.getLong(bytes, request.offset())
+            == BigEndian.getLong(bytes, request.offset() + request.length());
+  }
+
   /**
    * Moves the view and this glance on to the next message of the same read, if that has the same
    * header but for its ids, the same AVPs with the same lengths, and the same priority.
@@ -125,9 +133,14 @@ public final class Glance {
 
   /** The same for all requests that name one subscriber in one way; 0 if it names none. */
   public long subscriberHash() {
+    return hashOf(bytes, subscriber);
+  }
+
+  static long hashOf(byte[] bytes, int avp) {
     long hash = 0;
-    for (int i = 0; subscriber > 0 && i < lengthAt(subscriber); i += Integer.BYTES) {
-      hash = (hash + BigEndian.getInt(bytes, subscriber + i)) * 0x9e3779b97f4a7c15L;
+    int length = avp > 0 ? Message.lengthAt(bytes, avp + 4) : 0;
+    for (int i = 0; i < length; i += Integer.BYTES) {
+      hash = (hash + BigEndian.getInt(bytes, avp + i)) * 0x9e3779b97f4a7c15L;
     }
     return hash;
   }

@@ -36,7 +36,7 @@ public final class PackedEnvelope {
     return Envelope.sessionHash(bytes, at + Message.HEADER_BYTES, at + proxyInfos(bytes, at));
   }
 
-  /** Writes the header and the Session-Id, for a result that is no protocol error. */
+  /** Writes the header and the Session-Id. */
   public static MessageWriter beginAnswer(
       MessageWriter out, Application application, byte[] bytes, int at) {
     return out.beginCopy(application, bytes, at, proxyInfos(bytes, at));

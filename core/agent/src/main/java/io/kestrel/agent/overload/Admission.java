@@ -3,13 +3,13 @@ package io.kestrel.agent.overload;
 import io.kestrel.agent.app.Handler.Work;
 import io.kestrel.agent.settings.Limits;
 import io.kestrel.client.Window;
-import io.kestrel.diameter.Glance;
 import io.kestrel.diameter.Message;
 import io.kestrel.diameter.MessageWriter;
 import io.kestrel.protocol.Timings;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongSupplier;
+import java.util.function.ToLongFunction;
 
 /**
  * Decides for each request, before anybody works on it, whether it is served now, waits or is
@@ -87,14 +87,16 @@ public final class Admission {
    * Judges a request once. Later calls for the same arrival, also after its wait, repeat the
    * verdict.
    *
-   * @param glance has been at the request, if that {@linkplain #isInDoubt is in doubt}
+   * @param priority and {@code subscriber}, which gives a hash, count only if it is {@linkplain
+   *     #isInDoubt in doubt}
    */
   public Verdict admit(
       Sender sender,
       int maxPerSecond,
       Work work,
       Message request,
-      Glance glance,
+      int priority,
+      ToLongFunction<Message> subscriber,
       boolean offersDoic,
       Arrival arrival) {
     if (arrival.verdict != null) {
@@ -104,13 +106,7 @@ public final class Admission {
     long nowNanos = arrival.readNanos;
     Verdict verdict =
         sender.isWithin(maxPerSecond, arrival)
-            ? gate.offer(
-                sender,
-                gate.kind().ordinal(),
-                request,
-                arrival,
-                glance.priorityOr(limits.defaultPriority()),
-                glance)
+            ? gate.offer(sender, gate.kind().ordinal(), request, arrival, priority, subscriber)
             : Verdict.REFUSE;
     if (offersDoic) {
       sender.report.count(verdict != Verdict.REFUSE, nowNanos, wallMillis);

@@ -2,10 +2,10 @@ package io.kestrel.agent.overload;
 
 import io.kestrel.agent.overload.Admission.Verdict;
 import io.kestrel.agent.settings.Limits;
-import io.kestrel.diameter.Glance;
 import io.kestrel.diameter.Message;
 import io.kestrel.protocol.Timings;
 import java.util.ArrayDeque;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -52,6 +52,11 @@ public final class Gate {
 
   private static final int CALLS_IN_A_ROW = 4;
 
+  /** So many backlogs, as behind relays, are not looked through in every short turn. */
+  private static final int MANY_BACKLOGS = 64;
+
+  private static final long LOOK_GAP_NANOS = 4_000_000;
+
   private final RequestClass kind;
   private final Room room;
   private final long patienceNanos;
@@ -73,6 +78,7 @@ public final class Gate {
   private long wavePlaces;
   private long turnNanos;
   private boolean hasTurned;
+  private long lookedNanos;
   private long graceNanos;
   private long overloadStartNanos;
   private long promptNanos;
@@ -148,7 +154,7 @@ public final class Gate {
    *
    * @param index this gate's, by which the sender keeps its backlog
    * @param priority 0 has half as large a share again as 10
-   * @param glance names the subscriber, if a flood for one is to make nobody else late
+   * @param subscriber gives its hash, if a flood for one is to make nobody else late
    */
   Verdict offer(
       Sender sender,
@@ -156,7 +162,7 @@ public final class Gate {
       Message request,
       Arrival arrival,
       int priority,
-      @Nullable Glance glance) {
+      @Nullable ToLongFunction<Message> subscriber) {
     if (isStale(arrival)) {
       beginOverload(arrival.readNanos);
       arrival.excess = true;
@@ -175,8 +181,8 @@ public final class Gate {
         overloaded && (isBeyondShare(backlog, priority) || memory.usedBytes() > 2 * mostBytes);
     if (arrival.excess
         || (overloaded && sender.isSample(request.endToEndId(), arrival.readNanos))
-        || (glance != null
-            && hotSubscribers.isHot(glance.subscriberHash(), arrival.readNanos)
+        || (subscriber != null
+            && hotSubscribers.isHot(subscriber.applyAsLong(request), arrival.readNanos)
             && (overloaded || late))) {
       refused++;
       return Verdict.REFUSE;
@@ -218,6 +224,13 @@ public final class Gate {
     }
     boolean mayBeAWave = !overloaded || nowNanos - overloadStartNanos < LONGEST_WAVE_NANOS;
     wavePlaces = lastResort && mayBeAWave ? room.callsIn(WAVE_BACKLOG_NANOS) : 0;
+    if (backlogs.size() < MANY_BACKLOGS || nowNanos - lookedNanos >= LOOK_GAP_NANOS) {
+      lookedNanos = nowNanos;
+      reviewBacklogs(nowNanos);
+    }
+  }
+
+  private void reviewBacklogs(long nowNanos) {
     long longestNanos = 0;
     int waitingForUs = 0;
     int refusals = REFUSED_WINDOWS * room.window();
