@@ -80,6 +80,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [Where a request's time goes](where-the-time-goes.md)
 - [The main job's time, beside its limit](time-table.md)
 - [The order of a turn, and its pace](order-of-a-turn.md)
+- [Precedents and slots in the agent](flat-agent.md)
 - [Sockets in slices](flat-sockets.md)
 - [Threads, and pacing their turns](threading-and-pacing.md)
 - [Tuning for the storm](tuning.md)

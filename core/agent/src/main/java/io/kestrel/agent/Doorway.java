@@ -35,7 +35,7 @@ final class Doorway {
   /** That of the request in hand, if it has a precedent. */
   final Gist gist = new Gist();
 
-  private final ToLongFunction<Message> subscriberByGlance = _ -> glance.subscriberHash();
+  private final ToLongFunction<Message> subscriberByGlance = glance::subscriberHash;
   private final ToLongFunction<Message> subscriberByGist = gist::subscriberHash;
   private final byte[] packed = new byte[Gist.MOST_BYTES];
 

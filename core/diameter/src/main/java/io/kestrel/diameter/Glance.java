@@ -132,8 +132,8 @@ public final class Glance {
   }
 
   /** The same for all requests that name one subscriber in one way; 0 if it names none. */
-  public long subscriberHash() {
-    return hashOf(bytes, subscriber);
+  public long subscriberHash(Message request) {
+    return hashOf(request.bytes(), subscriber);
   }
 
   static long hashOf(byte[] bytes, int avp) {
