@@ -36,6 +36,17 @@ public record Column(int offset, int shift, int bits) {
     return -1L >>> Long.SIZE - bits;
   }
 
+  /** Its value in the long at its offset. */
+  public long in(long word) {
+    return word >>> shift & max();
+  }
+
+  /** That long with as many of the value's low bits as the column has. */
+  public long into(long word, long value) {
+    long mask = max() << shift;
+    return word & ~mask | value << shift & mask;
+  }
+
   private int endBit() {
     return offset * Byte.SIZE + shift + bits;
   }

@@ -78,14 +78,13 @@ public final class Rows {
   }
 
   public long get(int row, Column column) {
-    return getLong(row, column.offset()) >>> column.shift() & column.max();
+    return column.in(getLong(row, column.offset()));
   }
 
   /** Stores as many of the value's low bits as the column has. */
   public void put(int row, Column column, long value) {
     long address = writable(row, column.offset(), Long.BYTES);
-    long mask = column.max() << column.shift();
-    memory.putLong(address, memory.getLong(address) & ~mask | value << column.shift() & mask);
+    memory.putLong(address, column.into(memory.getLong(address), value));
   }
 
   public long getLong(int row, int offset) {

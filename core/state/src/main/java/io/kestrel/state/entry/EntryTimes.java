@@ -61,9 +61,11 @@ public record EntryTimes(
       entry.expiredIndex = NOTHING_EXPIRES;
       return (flags & GUARDS_REPORTS) != 0 ? Level.V4 : Level.V3;
     }
-    entry.retransmissionIndex = readIndex(in, entry.arrivalIndex);
-    entry.quietIndex = readIndex(in, entry.arrivalIndex);
-    entry.expiredIndex = readIndex(in, entry.arrivalIndex);
+    long distances = in.getLong();
+    int expired = (int) (distances >>> 2 * DISTANCE_BITS) | in.getByte() << Short.SIZE;
+    entry.retransmissionIndex = indexBelow(entry.arrivalIndex, (int) distances);
+    entry.quietIndex = indexBelow(entry.arrivalIndex, (int) (distances >>> DISTANCE_BITS));
+    entry.expiredIndex = indexBelow(entry.arrivalIndex, expired);
     return (flags & FORMAT_6) != 0 ? Level.V6 : Level.V5;
   }
 
@@ -118,10 +120,6 @@ public record EntryTimes(
             ? distance << 1
             : Math.clamp(Math.ceilDiv(distance, COARSE_STEP), -MAX_STEPS, MAX_STEPS) << 1 | 1;
     return coded & (1 << DISTANCE_BITS) - 1;
-  }
-
-  private static long readIndex(Decoder in, long arrivalIndex) {
-    return indexBelow(arrivalIndex, in.getShort() | in.getByte() << Short.SIZE);
   }
 
   /** Reads the distance in the low bits of {@code bits}. */

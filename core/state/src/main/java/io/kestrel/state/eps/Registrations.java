@@ -6,6 +6,7 @@ import static io.kestrel.codec.Level.V6;
 import io.kestrel.codec.Level;
 import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.Debt;
+import io.kestrel.protocol.Digits;
 import io.kestrel.protocol.Host;
 import io.kestrel.protocol.Maintenance;
 import io.kestrel.protocol.Profile;
@@ -152,8 +153,9 @@ public final class Registrations {
 
   /** A phone whose MME takes no update attaches again, and so gets the change in its ULA. */
   public void detachUnheeded(Applying entry) {
-    while (!state.notices.unheeded.isEmpty()) {
-      withdraw(state.subscribers.find(state.notices.unheeded.removeLong()), entry);
+    long imsi;
+    while ((imsi = state.notices.nextUnheeded()) != Digits.NONE) {
+      withdraw(state.subscribers.find(imsi), entry);
     }
   }
 

@@ -69,10 +69,12 @@ public final class UlrStep {
       return leaveToTheRules(entry, ulr);
     }
     ServingNode mme = mmes.get(mmeId);
-    if (!isNewest(row, entry, ulr) || !isPlain(row, entry, ulr) || !isServed(row, ulr, mme)) {
+    ServingNode previous = state.registrations.mme(row);
+    if (!isNewest(row, entry, ulr)
+        || !isPlain(row, entry, ulr, mme, previous == null ? mme : previous)
+        || !isServed(row, ulr, mme)) {
       return leaveToTheRules(entry, ulr);
     }
-    ServingNode previous = state.registrations.mme(row);
     if (previous == null || isSame(previous, mme)) {
       reroute(row, entry, ulr, mme, previous, true);
       register(row, entry, ulr, mme, mmeId, previous, true);
@@ -108,12 +110,14 @@ public final class UlrStep {
         && !state.applied.isCopy(row, entry, ulr.imsi, ulr.requestKey, ulr.retransmitted);
   }
 
-  /** Whether the subscriber has no notice, no waiting ULR, and no place in a side table. */
-  private boolean isPlain(int row, Applying entry, UlrEntry ulr) {
+  /** Whether no notice, no waiting ULR and no side table bears on it. */
+  private boolean isPlain(
+      int row, Applying entry, UlrEntry ulr, ServingNode mme, ServingNode former) {
     if (rarities == UNKNOWN) {
       rarities = findRarities();
     }
-    return notices.mayCancelAtOnce(entry, ulr.imsi, table.registeredIndex(row))
+    return notices.mayCancelAtOnce(
+            entry, ulr.imsi, table.registeredIndex(row), former.host().key(), mme.host().key())
         && !state.overtakings.has(ulr.imsi)
         && (rarities == 0 || !isRare(row, entry, ulr));
   }
@@ -143,8 +147,8 @@ public final class UlrStep {
    * Cancels the MME that the phone has left, and notes the way that the ULA takes. Even a copy of a
    * ULR does that.
    *
-   * @param plain whether it has passed the guard, so that there is no notice to look for. Its
-   *     caller then cancels.
+   * @param plain whether it has passed the guard, so that neither MME has a notice. Its caller then
+   *     cancels.
    */
   void reroute(
       int row,
@@ -203,8 +207,7 @@ public final class UlrStep {
     }
     boolean smsDenied = entry.since(V5) && !state.profileOf(row).sms();
     boolean offered = keepsSms || mme.smsNumber() != Digits.NONE;
-    table.setSmsDenied(row, smsDenied && (offered || !entry.since(V6)));
-    describe(row, entry, ulr, mme);
+    describe(row, entry, ulr, mme, smsDenied && (offered || !entry.since(V6)));
     if (!smsDenied && offered) {
       state.sightings.onUlr(row, entry, mme.host(), previous, lastIndex);
     }
@@ -215,15 +218,14 @@ public final class UlrStep {
   }
 
   /** Stores what the ULR says of the phone and its MME. */
-  private void describe(int row, Applying entry, UlrEntry ulr, ServingNode mme) {
+  private void describe(int row, Applying entry, UlrEntry ulr, ServingNode mme, boolean smsDenied) {
     long formerDevice = watched ? state.activities.device(row) : Digits.NONE;
     state.activities.onRegistered(row, ulr.device, ulr.visit);
     if (watched) {
       watched = state.feed.onUlr(entry.index(), row, formerDevice);
     }
-    table.setMissingFeatures(row, Request.UpdateLocation.missingFeaturesIn(ulr.flags));
-    table.set(row, Flag.PURGED, false);
-    table.set(row, Flag.ROAMING, entry.since(V5) && ulr.has(ROAMING));
+    boolean roaming = entry.since(V5) && ulr.has(ROAMING);
+    table.setAttached(row, roaming, Request.UpdateLocation.missingFeaturesIn(ulr.flags), smsDenied);
     if (entry.since(V6)) {
       table.setTraits(row, ulr.has(IGNORES_BARS));
       state.retiredMmes.onRegistration(mme.host());

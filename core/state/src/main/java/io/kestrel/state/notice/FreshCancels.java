@@ -54,7 +54,10 @@ final class FreshCancels {
     link(id, purged);
   }
 
-  /** The id of the subscriber's fresh cancel, or {@link #NO_ID}. It has one at most. */
+  /**
+   * The id of the subscriber's fresh cancel, or {@link #NO_ID}. Its next ULR moves that in, so it
+   * has one at most.
+   */
   long find(long imsi) {
     if (copies.freshCount() > 0) {
       for (long id = chains[chainOf(imsi)]; id >= copies.firstId(); id = earlier(id)) {

@@ -8,6 +8,7 @@ import static io.kestrel.codec.Level.V8;
 import static io.kestrel.state.notice.NoticeTable.NONE;
 
 import io.kestrel.protocol.CopyOutcome;
+import io.kestrel.protocol.Digits;
 import io.kestrel.protocol.Host;
 import io.kestrel.protocol.NoticeApplication;
 import io.kestrel.protocol.Request;
@@ -81,12 +82,16 @@ public final class OwedNotices {
   public final ScscfDebts scscfs;
 
   /** The IMSIs whose updates are to give way in this entry. */
-  public final LongArrayQueue unheeded = new LongArrayQueue();
+  private final LongArrayQueue unheeded = new LongArrayQueue();
 
   private final LiveCopies copies = new LiveCopies();
 
   /** The rows that get a copy at the end of this entry. */
   private final IntArrayList due = new IntArrayList();
+
+  // Every entry asks whether those two are empty, which would cost it two cache lines.
+  private boolean hasUnheeded;
+  private boolean mayHaveDue;
 
   private final Listener listener;
   private final Lookahead lookahead;
@@ -255,16 +260,29 @@ public final class OwedNotices {
   }
 
   /**
-   * Whether the subscriber has no notice, and a cancel would get this entry's first copy.
+   * Whether no notice bears on a ULR that replaces one MME by another, and its cancel would get
+   * this entry's first copy.
    *
    * @param registeredIndex no ULR of the subscriber was applied after this entry
    */
-  public boolean mayCancelAtOnce(Applying entry, long imsi, long registeredIndex) {
-    return due.isEmpty()
-        && entry.servingSites() != 0
-        && table.firstWithoutFresh(imsi) == NONE
-        && !(copies.mayHaveAnyUpTo(registeredIndex)
-            && table.fresh.find(imsi) != FreshCancels.NO_ID);
+  public boolean mayCancelAtOnce(
+      Applying entry, long imsi, long registeredIndex, long formerKey, long hostKey) {
+    int row =
+        copies.mayHaveAnyUpTo(registeredIndex) ? table.first(imsi) : table.firstWithoutFresh(imsi);
+    while (row != NONE && !bearsOnUlr(row, formerKey, hostKey)) {
+      row = table.after(row);
+    }
+    return row == NONE && !mayHaveDue && entry.servingSites() != 0;
+  }
+
+  /** An alert or an RTR does not, and nor does a plain cancel of a third MME. */
+  private boolean bearsOnUlr(int row, long formerKey, long hostKey) {
+    Owed.Kind kind = table.kind(row);
+    return kind.isForMme()
+        && (kind != Owed.Kind.CANCEL
+            || table.isInsistent(row)
+            || table.target(row).key() == formerKey
+            || table.target(row).key() == hostKey);
   }
 
   /**
@@ -289,7 +307,7 @@ public final class OwedNotices {
     row = isNew ? add(imsi, mme, NoticeTable.NO_TOPIC) : row;
     table.setDebt(row, kind, mme, carrier, answerIndex, gone);
     if (isNew) {
-      due.addInt(row); // One entry can add very many.
+      makeDue(row); // One entry can add very many.
     } else {
       onDebt(row);
     }
@@ -467,6 +485,23 @@ public final class OwedNotices {
 
   /** Authorises a copy for each new debt. */
   public void endEntry(Applying entry) {
+    if (mayHaveDue) {
+      authoriseDue(entry);
+    }
+  }
+
+  /** The IMSI of an update that is to give way in this entry, or {@link Digits#NONE}. */
+  public long nextUnheeded() {
+    hasUnheeded = hasUnheeded && !unheeded.isEmpty();
+    return hasUnheeded ? unheeded.removeLong() : Digits.NONE;
+  }
+
+  private void makeDue(int row) {
+    due.addInt(row);
+    mayHaveDue = true;
+  }
+
+  private void authoriseDue(Applying entry) {
     for (int i = 0; i < due.size(); i++) {
       int row = due.getInt(i);
       // The ULA of this very entry has yet to leave. And an earlier format names no serving site.
@@ -478,6 +513,7 @@ public final class OwedNotices {
       }
     }
     due.clear();
+    mayHaveDue = false;
   }
 
   public long bytes() {
@@ -524,7 +560,7 @@ public final class OwedNotices {
       long id = table.id(row);
       copies.setFlags(id, copies.flags(id) & ~LiveCopies.FINAL | LiveCopies.OUTDATED);
     } else if (!due.containsInt(row)) {
-      due.addInt(row);
+      makeDue(row);
     }
   }
 
@@ -620,7 +656,7 @@ public final class OwedNotices {
     if (!table.isOwed(row) || (outcome.endsDebt() && (flags & LiveCopies.FINAL) != 0)) {
       table.remove(row);
     } else if (outdated && !awaited) {
-      due.addInt(row);
+      makeDue(row);
     } else {
       // An answer to an outdated copy says nothing of the new debt, which was never written.
       listener.onWaiting(
@@ -641,6 +677,7 @@ public final class OwedNotices {
     }
     if (table.silences(row) >= MAX_SILENCES || (outcome == CopyOutcome.REJECTED && isFinal)) {
       unheeded.addLong(table.imsi(row));
+      hasUnheeded = true;
     }
   }
 

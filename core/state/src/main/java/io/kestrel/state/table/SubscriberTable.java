@@ -72,6 +72,7 @@ public final class SubscriberTable {
   // Before format 6 these two were the top of that index, and 0.
   private static final Column HAS_TRAITS = REGISTERED.next(1);
   private static final Column IGNORES_BARS = HAS_TRAITS.next(1);
+  private static final Column TRAITS = REGISTERED.next(2);
   private static final int CARRIER = IGNORES_BARS.end();
 
   /** The keys of the last three ULRs, newest first. */
@@ -307,8 +308,13 @@ public final class SubscriberTable {
     return (int) rows.get(row, MISSING_FEATURES);
   }
 
-  public void setMissingFeatures(int row, int features) {
-    rows.put(row, MISSING_FEATURES, features);
+  /** Sets all that a ULR does of the row's first long, and clears {@link Flag#PURGED}. */
+  public void setAttached(int row, boolean roaming, int missingFeatures, boolean smsDenied) {
+    long word = rows.getLong(row, 0);
+    long kept = FLAGS.in(word) & ~(1 << Flag.PURGED.ordinal() | 1 << Flag.ROAMING.ordinal());
+    word = FLAGS.into(word, roaming ? kept | 1 << Flag.ROAMING.ordinal() : kept);
+    word = MISSING_FEATURES.into(word, missingFeatures);
+    rows.putLong(row, 0, SMS_DENIED.into(word, smsDenied ? 1 : 0));
   }
 
   /** Whether the last ULR surely left its mark of roaming, and its MME's way with bars. */
@@ -321,8 +327,7 @@ public final class SubscriberTable {
   }
 
   public void setTraits(int row, boolean ignoresBars) {
-    rows.put(row, HAS_TRAITS, 1);
-    rows.put(row, IGNORES_BARS, ignoresBars ? 1 : 0);
+    rows.put(row, TRAITS, ignoresBars ? 0b11 : 0b01);
   }
 
   /** Whether the MME's number for SMS does not count. */
