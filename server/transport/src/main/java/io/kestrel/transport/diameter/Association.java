@@ -135,6 +135,11 @@ final class Association implements Wire {
   }
 
   @Override
+  public boolean getsHealthChecks() {
+    return false;
+  }
+
+  @Override
   public boolean showsDelivery() {
     return false;
   }

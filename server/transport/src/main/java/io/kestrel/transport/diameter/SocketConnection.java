@@ -423,8 +423,7 @@ final class SocketConnection implements Connection, Watch.Watcher {
 
   /** A broken socket, failed TLS or a stream that cannot be framed. */
   private void onBroken(IOException cause) {
-    // Health checks connect, say nothing and reset.
-    if (heard || !accepted) {
+    if (heard || !accepted || !wire.getsHealthChecks()) {
       fail(String.valueOf(cause.getMessage()));
     }
     reset();

@@ -131,6 +131,11 @@ final class TcpWire implements Wire {
   }
 
   @Override
+  public boolean getsHealthChecks() {
+    return true;
+  }
+
+  @Override
   public boolean showsDelivery() {
     return true;
   }

@@ -40,6 +40,9 @@ interface Wire {
   /** Writes as much as the kernel takes. */
   void write(ByteBuffer from) throws IOException;
 
+  /** Whether health checks use this kind of socket. They connect, say nothing and reset. */
+  boolean getsHealthChecks();
+
   /** Whether the kernel can tell {@link #undeliveredBytes}. If not, that counts as 0. */
   boolean showsDelivery();
 
