@@ -39,6 +39,11 @@ public final class Pace {
     return slices > 1;
   }
 
+  /** How long a socket may gather. */
+  public long roundNanos() {
+    return slices * SLOT_NANOS;
+  }
+
   /** When the next slot begins that belongs to this place. Places follow each other in a circle. */
   public long nextSlotNanos(int place, long nowNanos) {
     long next = Math.floorDiv(nowNanos, SLOT_NANOS) + 1;

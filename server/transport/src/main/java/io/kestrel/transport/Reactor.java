@@ -56,12 +56,13 @@ public final class Reactor implements Executor, AutoCloseable {
 
   private final Consumer<Throwable> onFailure;
   private final List<Runnable> flushHooks = new ArrayList<>();
+  private final List<Runnable> pollHooks = new ArrayList<>();
   private final List<Runnable> stepHooks = new ArrayList<>();
   private final List<Seat> seats = new ArrayList<>();
   private final List<LocalLink> localLinks = new ArrayList<>();
   private boolean busy;
 
-  /** Whether tasks have run since the cores last ended a turn. */
+  /** Whether work may be left that no poll would show. */
   private boolean unfinished;
 
   private volatile boolean paced;
@@ -142,6 +143,11 @@ public final class Reactor implements Executor, AutoCloseable {
   /** Costs a system call only if the thread sleeps. */
   void wake() {
     loop.wakeup();
+  }
+
+  /** Adds a hook that runs behind every poll. Any thread may call this. */
+  public void afterPoll(Runnable read) {
+    onThread(() -> pollHooks.add(read));
   }
 
   /** Adds a hook that runs at the end of every turn. Any thread may call this. */
@@ -265,9 +271,11 @@ public final class Reactor implements Executor, AutoCloseable {
     thisPollNanos = System.nanoTime();
     // Idle threads wake together, so that their heartbeats do not miss each other's packets.
     long idleNanos = IDLE_WAIT_NANOS - Math.floorMod(thisPollNanos, IDLE_WAIT_NANOS);
-    // A busy thread only naps, so that nobody pays for waking it.
-    polling = !unfinished && !pace.isSliced();
+    polling = !unfinished;
     busy = loop.run(busy ? BUSY_WAIT_NANOS : idleNanos) > 0;
+    for (int i = 0; i < pollHooks.size(); i++) {
+      pollHooks.get(i).run();
+    }
     endStep();
     // A shard comes before its thread's agent, so that a call to it is answered in the same turn.
     for (int i = 0; i < seats.size(); i++) {
@@ -291,6 +299,8 @@ public final class Reactor implements Executor, AutoCloseable {
     // Other threads' calls would otherwise wait half a turn for this shard.
     unfinished = seats.size() > 1 && deliver(seats.getFirst());
     unfinished |= endStep();
+    // A busy thread only naps, so that nobody pays for waking it.
+    unfinished |= pace.isSliced();
   }
 
   /** Gives a core what its local links hold, and returns whether they held anything. */

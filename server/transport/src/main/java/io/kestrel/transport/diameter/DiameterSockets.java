@@ -12,12 +12,14 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** The Diameter connections of one reactor. At the end of a turn it writes those that are due. */
 public final class DiameterSockets {
   private final Reactor reactor;
   private final ArrayDeque<SocketConnection> unfinished = new ArrayDeque<>();
+  private final ArrayDeque<SocketConnection> unwatched = new ArrayDeque<>();
   private final StreamFramer.Shared reads = new StreamFramer.Shared();
   private final ReadShares shares = new ReadShares();
   private final Set<SocketConnection> certified = new HashSet<>();
@@ -27,6 +29,7 @@ public final class DiameterSockets {
   public DiameterSockets(Reactor reactor) {
     this.reactor = reactor;
     Ioctl.prepare();
+    reactor.afterPoll(this::readUnwatched);
     reactor.beforeSleep(this::endTurn);
   }
 
@@ -104,6 +107,11 @@ public final class DiameterSockets {
     return new Turns(reactor.pace(), places++, reactor.pollNanos());
   }
 
+  /** It is read when it is due, with no poll, until it says otherwise. */
+  void unwatch(SocketConnection connection) {
+    unwatched.add(connection);
+  }
+
   void atEndOfTurn(SocketConnection connection) {
     unfinished.add(connection);
   }
@@ -120,12 +128,21 @@ public final class DiameterSockets {
     return new StreamFramer(reads, receiver);
   }
 
+  private void readUnwatched() {
+    visit(unwatched, SocketConnection::readUnwatched);
+  }
+
   private void endTurn() {
     shares.endTurn();
-    for (int left = unfinished.size(); left > 0; left--) {
-      SocketConnection connection = unfinished.remove();
-      if (connection.endTurn()) {
-        unfinished.add(connection);
+    visit(unfinished, SocketConnection::endTurn);
+  }
+
+  /** A visit may add connections, which wait for the next round. */
+  private static void visit(ArrayDeque<SocketConnection> queue, Predicate<SocketConnection> stays) {
+    for (int left = queue.size(); left > 0; left--) {
+      SocketConnection connection = queue.remove();
+      if (stays.test(connection)) {
+        queue.add(connection);
       }
     }
   }

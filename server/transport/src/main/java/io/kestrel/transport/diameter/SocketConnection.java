@@ -46,9 +46,10 @@ final class SocketConnection implements Connection, Watch.Watcher {
   private List<InetAddress> remoteHosts = List.of();
   private Consumer<Message> ifLate = _ -> {};
 
-  /** Whether a poll has found bytes since the last read. If so, when the one before it began. */
+  /** Whether bytes may have come since the last read. */
   private boolean unread;
 
+  /** If so, when the last poll began after which the socket was still empty. */
   private long emptyNanos;
 
   private long gatheredNanos;
@@ -57,6 +58,7 @@ final class SocketConnection implements Connection, Watch.Watcher {
   private long limitNanos = Long.MAX_VALUE;
   private boolean heard;
   private boolean reading = true;
+  private boolean watched = true;
   private boolean keepsReading;
   private boolean awaitsEndOfTurn;
   private boolean closing;
@@ -246,11 +248,35 @@ final class SocketConnection implements Connection, Watch.Watcher {
         noteUnread();
         if (ended || turns.mayRead(reactor.pollNanos())) {
           read();
+        } else if (watched) {
+          // Every poll would find it again, until its turn.
+          watched = false;
+          sockets.unwatch(this);
+          updateWatch();
         }
       }
     } catch (IOException broken) {
       onBroken(broken);
     }
+  }
+
+  /** Reads if that is due. Returns whether it is still too busy to be worth polling. */
+  boolean readUnwatched() {
+    try {
+      if (reading && !closed && !turns.mayRead(reactor.pollNanos())) {
+        return true;
+      }
+      if (reading && !closed && read() > 0 && reactor.pace().isSliced()) {
+        unread = true;
+        emptyNanos = reactor.pollNanos();
+        return true;
+      }
+      watched = true;
+      updateWatch();
+    } catch (IOException broken) {
+      onBroken(broken);
+    }
+    return false;
   }
 
   void review(DiameterTls settings) {
@@ -280,7 +306,8 @@ final class SocketConnection implements Connection, Watch.Watcher {
     }
   }
 
-  private void read() throws IOException {
+  /** Returns how many bytes it has read. */
+  private int read() throws IOException {
     int total = 0;
     boolean more;
     do {
@@ -288,7 +315,7 @@ final class SocketConnection implements Connection, Watch.Watcher {
       int bytes = wire.read(room);
       if (bytes < 0) {
         reset();
-        return;
+        return 0;
       }
       more = !room.hasRemaining();
       if (bytes > 0) {
@@ -307,6 +334,7 @@ final class SocketConnection implements Connection, Watch.Watcher {
     }
     unread = false;
     turns.onRead(total, more, reactor.pollNanos());
+    return total;
   }
 
   private void take(ByteBuffer room, int bytes) throws IOException {
@@ -356,7 +384,7 @@ final class SocketConnection implements Connection, Watch.Watcher {
         arrivals.onRead(false, emptyNanos, System.nanoTime());
       }
     }
-    watch.want((reads ? Watch.READABLE : 0) | (queue.bytes() > 0 ? Watch.WRITABLE : 0));
+    watch.want((reads && watched ? Watch.READABLE : 0) | (queue.bytes() > 0 ? Watch.WRITABLE : 0));
   }
 
   private void awaitEndOfTurn() {
