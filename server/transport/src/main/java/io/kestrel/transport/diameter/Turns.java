@@ -9,7 +9,7 @@ import io.kestrel.transport.Pace;
  */
 final class Turns {
   /** With this much, the call's fixed cost is less than that of its bytes. */
-  static final int WORTHWHILE_BYTES = 32 << 10;
+  static final int WORTHWHILE_BYTES = 64 << 10;
 
   /** A call to another thread's shard is answered in this many slots. */
   private static final int WRITE_LAG = 2;

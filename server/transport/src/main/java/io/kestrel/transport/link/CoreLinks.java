@@ -151,6 +151,7 @@ final class CoreLinks {
 
   private void deliver(TrunkLink link, Decoder batch) {
     try {
+      core.expect(message.wrap(batch.array(), batch.position(), batch.remaining()));
       while (!link.isClosed() && batch.remaining() > 0) {
         core.onMessage(link, batch.getSized(message));
       }

@@ -1,5 +1,6 @@
 package io.kestrel.transport.link;
 
+import io.kestrel.transport.Pace;
 import io.kestrel.transport.Reactor;
 import java.util.ArrayDeque;
 import java.util.concurrent.TimeUnit;
@@ -11,12 +12,15 @@ import java.util.concurrent.TimeUnit;
 final class Pacer {
   private final Reactor reactor;
   private final WriteBudget budget;
+  private final int writesARound;
   private final ArrayDeque<Trunk> waiting = new ArrayDeque<>();
   private final Runnable ring = this::ring;
   private long dueNanos = System.nanoTime();
   private boolean alarmed;
 
-  Pacer(Reactor reactor, WriteBudget budget) {
+  /** A busy thread writes only so often in each round of its {@link Pace}. */
+  Pacer(Reactor reactor, WriteBudget budget, int writesARound) {
+    this.writesARound = writesARound;
     this.reactor = reactor;
     this.budget = budget;
   }
@@ -29,7 +33,8 @@ final class Pacer {
     long nowNanos = reactor.nowNanos();
     int count = waiting.size();
     if (count > 0 && nowNanos - dueNanos >= 0) {
-      dueNanos = budget.spend(count, nowNanos);
+      long gapNanos = reactor.pace().roundNanos() / writesARound - Pace.SLOT_NANOS / 2;
+      dueNanos = nowNanos + Math.max(budget.spend(count, nowNanos) - nowNanos, gapNanos);
       for (int i = 0; i < count; i++) {
         Trunk trunk = waiting.remove();
         if (!trunk.write()) {
@@ -37,7 +42,7 @@ final class Pacer {
         }
       }
     }
-    if (!waiting.isEmpty() && !alarmed) {
+    if (!waiting.isEmpty() && !alarmed && !reactor.pace().isSliced()) {
       alarmed = true;
       var _ = reactor.eventLoop().schedule(ring, dueNanos - nowNanos, TimeUnit.NANOSECONDS);
     }

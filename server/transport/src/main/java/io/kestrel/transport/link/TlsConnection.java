@@ -14,6 +14,7 @@ import io.netty.channel.epoll.EpollTcpInfo;
 import io.netty.handler.ssl.SslHandler;
 import java.net.InetSocketAddress;
 import java.util.List;
+import java.util.stream.Stream;
 import javax.net.ssl.SSLPeerUnverifiedException;
 import org.jspecify.annotations.Nullable;
 
@@ -26,6 +27,8 @@ final class TlsConnection extends ChannelInboundHandlerAdapter implements Strand
   /** What may wait here, unsent. The rest stays in the outbox, for whichever has room first. */
   private static final int UNSENT_BYTES = 16 << 10;
 
+  private static final int MOST_READS = 16;
+
   private final Trunks thread;
   private final EpollSocketChannel channel;
   private final Handshake handshake;
@@ -33,7 +36,7 @@ final class TlsConnection extends ChannelInboundHandlerAdapter implements Strand
   private final Frames pieces = new Frames(HEADER_BYTES + Strands.PIECE_BYTES);
   private final EpollTcpInfo tcp = new EpollTcpInfo();
   private @Nullable Trunk trunk;
-  private boolean rationed;
+  private int agentThreads;
   private boolean closed;
   private int sweeps;
 
@@ -180,7 +183,7 @@ final class TlsConnection extends ChannelInboundHandlerAdapter implements Strand
     if (ours.from().site() != theirs.from().site()) {
       channel.config().setTcpNotSentLowAt(UNSENT_BYTES);
     }
-    rationed = links.stream().anyMatch(TlsConnection::carriesCalls);
+    agentThreads = agentThreadsOf(links);
     ration();
     trunk = thread.join(this, ours, theirs, links, handshake.dialler);
   }
@@ -192,21 +195,28 @@ final class TlsConnection extends ChannelInboundHandlerAdapter implements Strand
   }
 
   /**
-   * Calls get one read of up to 64 KiB a turn, since a shard that took in all of a flood would fall
-   * silent. Parcels cost little, and calls would wait behind those that were left unread.
+   * Each agent thread's calls and replies get one read of up to 64 KiB a turn, since a shard that
+   * took in all of a flood would fall silent. Parcels cost little, and calls would wait behind
+   * those that were left unread.
    */
   private void ration() {
-    if (rationed) {
+    if (agentThreads > 0) {
       channel
           .config()
           .<MaxMessagesRecvByteBufAllocator>getRecvByteBufAllocator()
-          .maxMessagesPerRead(trunk != null && trunk.wasBusyWithParcels() ? 16 : 1);
+          .maxMessagesPerRead(
+              trunk != null && trunk.wasBusyWithParcels() ? MOST_READS : agentThreads);
     }
   }
 
-  private static boolean carriesCalls(TrunkPlan.Ends ends) {
-    return ends.dialling().role() == Endpoint.Role.AGENT
-        || ends.accepting().role() == Endpoint.Role.AGENT;
+  private static int agentThreadsOf(List<TrunkPlan.Ends> links) {
+    return (int)
+        links.stream()
+            .flatMap(ends -> Stream.of(ends.dialling(), ends.accepting()))
+            .filter(end -> end.role() == Endpoint.Role.AGENT)
+            .distinct()
+            .limit(MOST_READS)
+            .count();
   }
 
   private void greet(Hello hello) {

@@ -31,6 +31,11 @@ final class Trunks {
   /** TLS and the hellos each get this much beside their round trip. */
   private static final long HANDSHAKE_NANOS = 800_000_000;
 
+  /** An attach crosses trunks within its site four times, and those between sites twice. */
+  private static final int NEAR_WRITES_A_ROUND = 4;
+
+  private static final int FAR_WRITES_A_ROUND = 2;
+
   private static final int SWEEPS_A_REFRESH = 40;
 
   final Reactor reactor;
@@ -67,8 +72,8 @@ final class Trunks {
     this.reactor = reactor;
     this.settings = settings;
     this.cores = cores;
-    near = new Pacer(reactor, nearWrites);
-    far = new Pacer(reactor, farWrites);
+    near = new Pacer(reactor, nearWrites, NEAR_WRITES_A_ROUND);
+    far = new Pacer(reactor, farWrites, FAR_WRITES_A_ROUND);
     reactor.betweenSteps(this::endTurn);
   }
 
