@@ -278,18 +278,27 @@ class DiameterSocketsTest {
   @Test
   void slicesKeepTheOrderAndDateNoMessageAfterItsArrival() throws Exception {
     keepBusy();
-    try (Socket peer = connect(listener.address())) {
-      Echo server = accepted.take();
-      long[] writtenNanos = new long[300];
-      for (int id = 0; id < writtenNanos.length; id++) {
-        write(peer, message(id, 0));
-        writtenNanos[id] = System.nanoTime();
-        LockSupport.parkNanos(MS / 4);
+    Wire peer = TcpWire.dial(listener.address());
+    Echo server = accepted.take();
+    peer.open();
+    long[] sentNanos = new long[300];
+    for (int id = 0; id < sentNanos.length; id++) {
+      peer.write(ByteBuffer.wrap(message(id, 0)));
+      // The peer's own congestion control may hold it back.
+      while (peer.unsentBytes() > 0) {
+        Thread.onSpinWait();
       }
-      for (int id = 0; id < writtenNanos.length; id++) {
-        assertThat(read(peer).hopByHopId()).isEqualTo(id);
-        assertThat(server.arrivals.take() - writtenNanos[id]).isNegative();
-      }
+      sentNanos[id] = System.nanoTime();
+      LockSupport.parkNanos(MS / 4);
+    }
+    ByteBuffer answers = ByteBuffer.allocate(sentNanos.length * message(0, 0).length);
+    while (answers.hasRemaining()) {
+      assertThat(peer.read(answers)).isNotNegative();
+    }
+    peer.close(true);
+    for (int id = 0; id < sentNanos.length; id++) {
+      assertThat(answers.getInt(id * message(0, 0).length + 12)).isEqualTo(id);
+      assertThat(server.arrivals.take() - sentNanos[id]).isNegative();
     }
   }
 
