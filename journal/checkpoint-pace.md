@@ -18,6 +18,8 @@ Only the last was built. The limit is 8 MB a second for a shard, which is just w
 
 An import is exempt, since we expect new rows to replay more slowly than registrations, and a restart often follows one. A shard tells an import by the growth of its state.
 
+[Later](flat-store.md#checkpoints-in-a-long-surge) the limit was doubled, and made to rise with the log.
+
 ## The gain
 
 One run had 40 million subscribers at eight times the peak, 4 cores a site, a site dead and 0.1% stolen. [Each second](tail.md#switching-within-a-run) had the limit on or off, at random.

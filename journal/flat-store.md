@@ -50,9 +50,9 @@ The ways took turns in runs of 1.5 s, and these are medians of 7, or of 3 where 
 | A spool for each shard* | 2 | 0 | 20.2 | 1.8, 2.8, 5.7 |
 | One for the node* | 2 | 1 | 14.0 | 2.4, 3.8, 6.7 |
 | The same | 1 | 1 | 11.5 | 1.7, 2.9, 6.4 |
-| **The same** | **1** | **0.5** | **13.7** | **1.4, 2.3, 6.1** |
+| The same | 1 | 0.5 | 13.7 | 1.4, 2.3, 6.1 |
 | With `O_DIRECT` and `O_DSYNC` | 1 | 0.5 | 13.0 | 1.4, 2.3, 5.7 |
-| With a scheduler's slice of 0.1 ms | 1 | 0.5 | 14.2 | 1.5, 2.6, 5.3 |
+| **With a scheduler's slice of 0.1 ms** | 1 | 0.5 | 14.2 | 1.5, 2.6, 5.3 |
 | With both | 1 | 0.5 | 12.5 | 1.4, 2.2, 4.8 |
 | With both | 1 | 0 | 14.9 | 1.2, 2.1, 4.5 |
 | With both, and all shards closing their batches on one beat* | 2 | 0 | 12.7 | 1.7, 2.9, 5.8 |
@@ -61,10 +61,52 @@ The ways took turns in runs of 1.5 s, and these are medians of 7, or of 3 where 
 - Our first landing rested for 1 ms and kept the gap of 2 ms. That is the third row, and it waited longer than the code that it replaced.
 - The drains take 4.3 of the 13.7%, which is all that one true log could save: 57 ns a request.
 - Direct I/O saves 10 to 20 ns a request. It needs an unsupported option of the JDK and a fallback, so it was left out. A disk with forced unit access may repay it.
-- The short slice helped in one series and not in the next, and needs a system call by number. It was left out.
+- The short slice helped in one series and not in the next, so we first left it out. That was wrong: this rig has no compiler thread to wait behind.
+
+### In real nodes
+
+Two sites of two cores and two shards carried 380,000 requests a second. Every 250 ms they changed to the next way. Each cell has the range over the four shards and the last four spans of 6 s, in one run.
+
+| A record's wait, ms | p50 | p90 | p99 |
+|---|---|---|---|
+| Two syncs for each shard | 1.9 to 2.3 | 3.2 to 4.6 | 6.1 to 9.2 |
+| The spool | 1.3 to 1.6 | 2.3 to 3.8 | 4.2 to 8.8 |
+| **The spool, with a slice of 0.1 ms** | 1.2 to 1.4 | 2.1 to 2.8 | 3.9 to 8.0 |
+
+Half a minute earlier, while the compilers were busy, the p90s were about 8, 7 and 5 ms. A ULR has this wait twice.
+In two separate runs, the log's threads took 811 ns a request without the spool and 641 with it. That is mostly a cost for each flush, so it falls with the rate and with more shards.
+Those two runs ranked the waits the other way round, but the compilers took three times as much in one of them.
 
 ## Checkpoints in a long surge
 
 A surge held checkpoints to [8 MB a second](checkpoint-pace.md) until the log was as long as the state, and then let them write 11 bytes for each of the log's. At 16 times the peak that is, by arithmetic,
 140 MB a second for each shard, first after two minutes and then in bursts. The limit now never falls below what ends a round just in time, which is about a byte for a byte.
-`CheckpointsTest.aLongSurgeIsKeptUpWithEvenly` failed before. In the rig above, snapshots of 13 MB a second for each shard took 6.3% of a core, or 83 ns a request, without the shard's copying.
+`CheckpointsTest.aLongSurgeIsKeptUpWithEvenly` failed before. It also caught two mistakes of ours: the time between two batches earned on top of their bytes, and the log's growth between two checkpoints earned nothing.
+In the rig above, snapshots of 13 MB a second for each shard took 6.3% of a core, or 83 ns a request, without the shard's copying.
+
+Beginning a checkpoint took 0.7 to 1.0 ms of a shard's step, once in 2 s, with 2 million subscribers in the shard. Handing a chunk over seemed to take 3 to 7 ms, dozens of times a second.
+But those stalls ended on the kernel's ticks, and died away in the first minute while the checkpoints went on. We take them for the compilers: waking any thread lets the scheduler give them the core.
+
+## A start
+
+Four shards each had the files of one real shard with 10 million subscribers, on a memory file system: 1.67 GB of snapshots, and 0.76 GB of log from an import and a storm.
+On four cores, with the ahead-of-time caches, two starts had read everything after 13.6 and 12.1 s. A third was profiled.
+
+| Step | CPU s |
+|---|---|
+| The log: applying entries 13.0, walking and storing records 5.1, reading and decrypting 1.7 | 19.8 |
+| The compilers | 14.3 |
+| The snapshots: reading and decrypting 3.6, indexes 2.5, copying and first touches 1.8, counting names 1.4 | 9.6 |
+| The warm-up's own threads | 2.8 |
+| The main thread, mostly before the first shard reads | 1.3 |
+
+**The goals of 6 s after an orderly stop and 9 s after a crash are missed.** Nine seconds leave about 20 CPU seconds for all of this. Only the log's length is cheap to change: a replay costs 6.5 s for each GB.
+So a surge's least pace is now 16 MB a second for a shard, and not 8. By arithmetic that takes a storm's log from 520 MB a shard to the usual 335, which is 1.2 s of a start,
+and halves it at eight times the peak. It costs about 4% of a core in such a surge, and nothing to speak of at 16 times. We did not time it.
+
+| Not built | Would save, by this profile | Why not |
+|---|---|---|
+| A round of checkpoints before an orderly stop | The whole log: 2 to 3 s | The stop would write 6.7 GB at full speed beside the traffic. |
+| Stored indexes | 0.5 s | 8% more bytes in every checkpoint and transfer |
+| Loading the links' certificates while the shards read | 0.3 s | A bad certificate would be found after the disk was opened, at each try. |
+| Tables that outlive the process | The log and the snapshots: 5 to 6 s | The only way to 6 s. Every table of every part would need a place in shared memory, and the keys would be sealed at the stop. It does nothing for a crash. |

@@ -19,6 +19,7 @@ final class DiskThreads {
   /** It rests between jobs. So each has more to write, and under load no shard has to wake it. */
   static Executor paced(String name) {
     Executor thread = plain(name);
+    thread.execute(ShortSlice::request); // It sleeps several times in each flush.
     return job ->
         thread.execute(() -> {
           long nextNanos = System.nanoTime() + PACE_NANOS;

@@ -35,12 +35,15 @@ public final class Checkpoints {
   /** A checkpoint goes on at one byte in this many nanoseconds while the log stands still. */
   private static final long NANOS_PER_BYTE = 200;
 
-  /** The least pace during a surge. It nearly keeps up with the storm on four shards. */
-  private static final long SURGE_NANOS_PER_BYTE = 125;
+  /**
+   * The least pace during a surge. It keeps the log at its usual length in a storm on four shards.
+   */
+  private static final long SURGE_NANOS_PER_BYTE = 64;
 
   /** A new subscriber takes about a quarter of this in the log. */
   private static final long IMPORT_BYTES_EACH = 1024;
 
+  private static final long BATCH_NANOS = 2_000_000;
   private static final long HUNG_NANOS = 5_000_000_000L;
   private static final long MEASURE_NANOS = 200_000_000;
 
@@ -239,8 +242,7 @@ public final class Checkpoints {
     job = begun;
     progressNanos = context.nowNanos();
     begunLogBytes = log.totalBytes();
-    creditedNanos = context.nowNanos();
-    creditedLogBytes = log.totalBytes();
+    creditedNanos = context.nowNanos(); // What the log has grown since the last one still earns.
     log.afterFlush(
         () -> begun.writer = store.beginSnapshot(begun.subject.id(), begun.mark.batch()));
   }
@@ -277,6 +279,9 @@ public final class Checkpoints {
   /** Twice the pace that a round needs. */
   private void earnCredit() {
     long grownBytes = log.totalBytes() - creditedLogBytes;
+    if (grownBytes == 0 && context.nanosSince(creditedNanos) < BATCH_NANOS) {
+      return; // Or the time between two batches would earn on top of their bytes.
+    }
     long earned =
         grownBytes * (2 * stateBytes / usualLogBytes + 1)
             + context.nanosSince(creditedNanos) / NANOS_PER_BYTE;

@@ -44,18 +44,21 @@ class CheckpointsTest {
     assertThat(logBytesAfterTurnsThatAdd(0)).isBetween(STATE_BYTES / 2, STATE_BYTES * 9 / 8);
   }
 
-  /** The log grows by 13 MB a second, and a turn could write 100. */
+  /** The log grows by 26 MB a second, and a turn could write 100. */
   @Test
   void aLongSurgeIsKeptUpWithEvenly() throws IOException {
-    int[] chunksByTick = new int[40];
+    tables.forEach(table -> table.chunks = 4 * CHUNKS_EACH); // So that each outlasts many flushes.
+    int[] chunksByTick = new int[60];
     long logBytes =
         play(
             chunksByTick.length * 1000,
             Timings.TICK_NANOS / 1000,
-            130,
+            260,
             turn -> chunksByTick[turn / 1000] += takeWrittenChunks());
-    assertThat(logBytes).isLessThan(STATE_BYTES);
-    assertThat(IntStream.of(chunksByTick).max().orElseThrow() * CHUNK.length).isLessThan(200_000);
+    assertThat(logBytes).isLessThan(4 * STATE_BYTES);
+    // The first checkpoint spends what the log has earned before it was due.
+    assertThat(IntStream.of(chunksByTick).skip(3).max().orElseThrow() * CHUNK.length)
+        .isLessThan(2 * 260_000);
   }
 
   private long logBytesAfterTurnsThatAdd(int subscribers) throws IOException {
@@ -102,6 +105,7 @@ class CheckpointsTest {
     final int id;
     Checkpoints.Mark mark = new Checkpoints.Mark(0, 0);
     int subscribers;
+    int chunks = CHUNKS_EACH;
     int chunksLeft;
     int writtenChunks;
 
@@ -121,7 +125,7 @@ class CheckpointsTest {
 
     @Override
     public long bytes() {
-      return STATE_BYTES / PARTITIONS;
+      return (long) chunks * CHUNK.length;
     }
 
     @Override
@@ -136,7 +140,7 @@ class CheckpointsTest {
 
     @Override
     public StateMachine.Source checkpoint() {
-      chunksLeft = CHUNKS_EACH;
+      chunksLeft = chunks;
       return this;
     }
 
