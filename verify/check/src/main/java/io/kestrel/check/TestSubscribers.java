@@ -5,7 +5,6 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 import java.security.DigestException;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
-import org.agrona.concurrent.UnsafeBuffer;
 
 /**
  * The rule that gives each test subscriber its identities and keys. One thread uses an instance.
@@ -27,13 +26,13 @@ public final class TestSubscribers {
 
   private static final int KEYS_BYTES = 32;
 
-  private final byte[] prefix;
-  private final byte[] digits = new byte[1 + IMSI_DIGITS];
-  private final UnsafeBuffer digitWriter = new UnsafeBuffer(digits);
+  /** The text that is hashed, whose last digits change. */
+  private final byte[] text;
+
   private final MessageDigest sha256;
 
   public TestSubscribers(long seed) {
-    prefix = (seed + ":").getBytes(US_ASCII);
+    text = (seed + ":" + imsi(0)).getBytes(US_ASCII);
     try {
       sha256 = MessageDigest.getInstance("SHA-256");
     } catch (NoSuchAlgorithmException e) {
@@ -48,20 +47,14 @@ public final class TestSubscribers {
 
   /** The same, in an array that it returns. */
   byte[] keys(int subscriber, byte[] keys) {
-    sha256.update(prefix);
-    sha256.update(packedImsiText(subscriber), 1, IMSI_DIGITS);
+    Digits.put(text, text.length - Digits.COUNT, subscriber);
+    sha256.update(text);
     try {
       sha256.digest(keys, 0, KEYS_BYTES);
     } catch (DigestException e) {
       throw new IllegalArgumentException("K and OPc need 32 bytes", e);
     }
     return keys;
-  }
-
-  /** {@link #packedImsi} in ASCII, so that the IMSI begins at 1. The next call overwrites it. */
-  private byte[] packedImsiText(int subscriber) {
-    digitWriter.putNaturalLongAscii(0, packedImsi(subscriber));
-    return digits;
   }
 
   public static String imsi(int subscriber) {

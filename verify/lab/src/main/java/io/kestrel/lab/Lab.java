@@ -22,6 +22,9 @@ import java.util.function.Consumer;
 public final class Lab {
   private static final Duration READY_LIMIT = Duration.ofMinutes(10);
 
+  /** So many subscribers are loaded on all cores, before the sites are held to their own. */
+  private static final int WORTH_A_RESTART = 10_000_000;
+
   private final LabFolder folder;
   private final Processes processes;
   private final Network network;
@@ -59,6 +62,12 @@ public final class Lab {
     boolean founding = !folder.isComplete();
     if (founding) {
       create(shape);
+    }
+    if (founding && hosting.coresPerSite() > 0 && shape.subscribers() >= WORTH_A_RESTART) {
+      // The nodes' CPU time limits a load, and a process sizes itself to its cores as it starts.
+      start(Hosting.PLAIN.withLauncher(hosting.launcher()), true, mixed, progress);
+      down();
+      founding = false;
     }
     start(hosting, founding, mixed && !folder.isMixed(), progress);
   }

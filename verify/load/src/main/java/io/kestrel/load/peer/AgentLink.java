@@ -178,7 +178,7 @@ final class AgentLink implements Peer.Handler {
   private void foreseeOldest(int failed) {
     if (failed % Lookout.BATCH == 0) {
       for (int i = 0; i < Lookout.BATCH; i++) {
-        Transaction transaction = pending.get(pending.firstId() + i);
+        Object transaction = pending.peek(pending.firstId() + i);
         if (transaction != null) {
           network.lookout().willEnd(transaction, false);
         }
@@ -237,7 +237,7 @@ final class AgentLink implements Peer.Handler {
         network.lookout().willAnswer(message);
         return;
       }
-      Transaction transaction = pending.get(message.hopByHopId());
+      Object transaction = pending.peek(message.hopByHopId());
       if (transaction != null) {
         network
             .lookout()

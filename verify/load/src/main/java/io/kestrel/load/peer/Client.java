@@ -2,6 +2,7 @@ package io.kestrel.load.peer;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.kestrel.check.Digits;
 import io.kestrel.check.Refusals;
 import io.kestrel.diameter.Application;
 import io.kestrel.diameter.Avp;

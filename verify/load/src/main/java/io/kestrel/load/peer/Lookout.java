@@ -7,8 +7,11 @@ public interface Lookout {
   /** The most that it is shown before a {@link #fetch}. */
   int BATCH = 32;
 
-  /** A transmission will end, and likely with a success if it seems served. */
-  void willEnd(Transaction transaction, boolean served);
+  /**
+   * A {@link Transaction}'s transmission will end, and likely with a success if it seems served. To
+   * check its type would wait for its memory.
+   */
+  void willEnd(Object transaction, boolean served);
 
   /** A request of the HSS will be answered. */
   void willAnswer(Message request);

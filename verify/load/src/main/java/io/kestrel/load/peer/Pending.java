@@ -39,8 +39,13 @@ final class Pending<T> {
 
   @SuppressWarnings("unchecked")
   @Nullable T get(int id) {
+    return (T) peek(id);
+  }
+
+  /** Without the cast, which waits for the request's memory. */
+  @Nullable Object peek(int id) {
     return Integer.compareUnsigned(id - firstId, endId - firstId) < 0
-        ? (T) ring[id & ring.length - 1]
+        ? ring[id & ring.length - 1]
         : null;
   }
 

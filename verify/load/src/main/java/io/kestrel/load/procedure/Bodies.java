@@ -1,10 +1,10 @@
 package io.kestrel.load.procedure;
 
+import io.kestrel.check.Digits;
 import io.kestrel.check.TestSubscribers;
 import io.kestrel.diameter.Application;
 import io.kestrel.diameter.Avp;
 import io.kestrel.diameter.MessageWriter;
-import io.kestrel.load.peer.Digits;
 import org.jspecify.annotations.Nullable;
 
 /** Writes the AVPs in which requests differ, from prepared bytes. */

@@ -8,7 +8,6 @@ import io.kestrel.diameter.Command;
 import io.kestrel.diameter.DiameterException;
 import io.kestrel.diameter.Message;
 import io.kestrel.load.peer.Lookout;
-import io.kestrel.load.peer.Transaction;
 
 /**
  * Brings what a batch of answers will need into the cache. In a tight loop the misses overlap; met
@@ -18,7 +17,7 @@ public final class Foresight implements Lookout {
   private final Checker checker;
   private final Sims sims;
   private final Range subscribers;
-  private final Transaction[] ending = new Transaction[BATCH];
+  private final Object[] ending = new Object[BATCH];
   private final boolean[] served = new boolean[BATCH];
   private final long[] calls = new long[BATCH];
   private final int[] located = new int[BATCH];
@@ -39,7 +38,7 @@ public final class Foresight implements Lookout {
   }
 
   @Override
-  public void willEnd(Transaction transaction, boolean served) {
+  public void willEnd(Object transaction, boolean served) {
     this.served[endingCount] = served;
     ending[endingCount++] = transaction;
   }

@@ -1,4 +1,4 @@
-package io.kestrel.load.peer;
+package io.kestrel.check;
 
 import io.kestrel.codec.BigEndian;
 

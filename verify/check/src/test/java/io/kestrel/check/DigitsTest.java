@@ -1,4 +1,4 @@
-package io.kestrel.load.peer;
+package io.kestrel.check;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
