@@ -1,12 +1,16 @@
 package io.kestrel.state.notice;
 
 import static io.kestrel.codec.Level.V8;
+import static io.kestrel.codec.Level.V9;
 import static io.kestrel.state.notice.NoticeTable.NONE;
 
 import io.kestrel.protocol.CopyOutcome;
 import io.kestrel.protocol.Host;
 import io.kestrel.protocol.NoticeApplication;
 import io.kestrel.state.entry.Applying;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
 import java.util.function.Predicate;
 
 /**
@@ -86,8 +90,8 @@ public final class ScscfDebts {
 
   /** A request is held back, so its RTRs wait for no turn in a backlog. */
   public void await(Applying entry, long imsi, long hostKey) {
-    for (int row = table.first(imsi); row != NONE; row = table.after(row)) {
-      if (isRtr(row, hostKey) && table.isOwed(row)) {
+    for (int row : rtrs(entry, imsi, hostKey)) {
+      if (table.isOwed(row)) {
         notices.callFor(row, entry);
       }
     }
@@ -95,8 +99,8 @@ public final class ScscfDebts {
 
   /** The S-CSCF may only have been deaf. So an RTR that its MAR is about to end goes once more. */
   public void repeatIgnoredRtrs(Applying entry, long imsi, long hostKey) {
-    for (int row = table.first(imsi); row != NONE; row = table.after(row)) {
-      if (isRtr(row, hostKey) && !table.kind(row).isReplacement() && isIgnored(row)) {
+    for (int row : rtrs(entry, imsi, hostKey)) {
+      if (!table.kind(row).isReplacement() && isIgnored(row)) {
         notices.callFor(row, entry);
       }
     }
@@ -145,7 +149,17 @@ public final class ScscfDebts {
         && !Carrier.keepOrder(copies.carrier(table.id(row)), carrier);
   }
 
-  private boolean isRtr(int row, long hostKey) {
-    return table.kind(row).isRtr() && table.target(row).key() == hostKey;
+  /** Copies get their ids in this order, and the table's own differs between replicas. */
+  private List<Integer> rtrs(Applying entry, long imsi, long hostKey) {
+    List<Integer> rows = new ArrayList<>(0);
+    for (int row = table.first(imsi); row != NONE; row = table.after(row)) {
+      if (table.kind(row).isRtr() && table.target(row).key() == hostKey) {
+        rows.add(row);
+      }
+    }
+    if (rows.size() > 1 && entry.since(V9)) {
+      rows.sort(Comparator.<Integer>comparingLong(table::topic).thenComparing(table::kind));
+    }
+    return rows;
   }
 }

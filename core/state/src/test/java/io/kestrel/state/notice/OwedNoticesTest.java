@@ -58,6 +58,42 @@ class OwedNoticesTest {
         .containsExactlyInAnyOrder(host(3), host(4));
   }
 
+  /** A replica that has loaded a snapshot may have them in any order. */
+  @Test
+  void twoRtrsThatAreCalledForGetTheSameIdsWhateverTheOrderOfTheirRows() {
+    servingSites = 0;
+    for (long topic : List.of(1L, 2L)) {
+      apply(_ ->
+          notices.oweInIms(ALICE, Owed.Kind.TERMINATION, MME, topic, ROUTE, 0, Withdrawn.NOTHING));
+    }
+    var reversed = new OwedNotices(tables, new NoticeEvents());
+    reversed.lastId = notices.lastId;
+    notices.saved.all().reversed().forEach(reversed.saved::load);
+    servingSites = 0b111;
+    apply(replica -> replica.scscfs.await(entry(), ALICE, MME.key()));
+    applyAt(reversed, replica -> replica.scscfs.await(entry(), ALICE, MME.key()));
+    assertThat(heard.copies).hasSize(2);
+    assertThat(reversed.of(ALICE)).isEqualTo(notices.of(ALICE));
+  }
+
+  @Test
+  void freshCancelsAreFoundAfterTheirRingHasGrownAndShrunk() {
+    for (long imsi = 1; imsi <= 6000; imsi++) {
+      long phone = imsi;
+      long carrier = Carrier.of(ROUTE, 0);
+      apply(_ -> notices.cancelAtOnce(entry(), phone, host((int) phone), carrier, 0, false));
+      for (long id = 1; imsi == 5900 && id <= 5800; id++) {
+        end(id, CopyOutcome.ACCEPTED);
+      }
+    }
+    assertThat(notices.size()).isEqualTo(200);
+    assertThat(notices.table.size()).as("none has needed a row").isZero();
+    for (int imsi = 1; imsi <= 6000; imsi++) {
+      assertThat(notices.blocks(imsi, host(imsi).key(), OTHER_ROUTE, 0)).isEqualTo(imsi > 5800);
+    }
+    assertThat(notices.size()).isEqualTo(200);
+  }
+
   @Test
   void aCopyBehindItsUlaEndsWithItsAnswerAndBlocksOnlyOtherRoutes() {
     cancel(ROUTE);
