@@ -32,7 +32,7 @@ import org.jspecify.annotations.Nullable;
  * made, for the general code.
  */
 final class Calls {
-  private static final int AT_ONCE = 32;
+  private static final int AT_ONCE = 64;
 
   private enum Kind {
     AIR,

@@ -68,11 +68,12 @@ public final class Rows {
     return pages[row >>> pageShift] + (long) (row & rowMask) * rowBytes;
   }
 
-  /** Brings the ends of these rows into the processor's cache, so that their misses overlap. */
+  /** Brings these short rows into the processor's cache, so that their misses overlap. */
   public void fetch(int[] rows, int count) {
     int sum = 0;
     for (int i = 0; i < count; i++) {
-      sum += memory.getByte(start(rows[i]) + rowBytes - 1);
+      long start = start(rows[i]);
+      sum += memory.getByte(start) + memory.getByte(start + rowBytes - 1);
     }
     fetched = sum;
   }
@@ -173,7 +174,11 @@ public final class Rows {
       lastStart = start(row);
       lastRow = row;
     }
-    return lastStart + Objects.checkFromIndexSize(offset, length, rowBytes);
+    // Nearly all offsets and lengths are constants, which leaves one comparison.
+    if ((offset | length) < 0 || (long) offset + length > rowBytes) {
+      throw new IndexOutOfBoundsException("a field lies outside its row");
+    }
+    return lastStart + offset;
   }
 
   private long writable(int row, int offset, int length) {

@@ -81,6 +81,10 @@ public final class Agents {
     private final Long2ObjectHashMap<LongHashSet> strays = new Long2ObjectHashMap<>();
 
     private boolean mayRelay;
+
+    /** Whether it leads to more hosts than one. */
+    private boolean relayed;
+
     private final Set<NoticeApplication> offered = NoticeApplication.allAssumed();
 
     /** Random, so that no later route has it, at this shard or any other. */
@@ -95,7 +99,7 @@ public final class Agents {
 
     /** What the log calls it. */
     public long name() {
-      return id | (isRelayed() ? Carrier.RELAYED : 0);
+      return id | (relayed ? Carrier.RELAYED : 0);
     }
 
     /** Whether its agent is heard, and its link has room. */
@@ -120,8 +124,7 @@ public final class Agents {
         int partition, long copyId, long deadlineNanos, long imsi, Host target, Notice notice) {
       Encoder out = agent.link.begin();
       long deadline = agent.clock.toPeer(deadlineNanos);
-      DeliverHead.put(
-          out, partition, copyId, connection, deadline, imsi, isRelayed() ? target : null);
+      DeliverHead.put(out, partition, copyId, connection, deadline, imsi, relayed ? target : null);
       notice.encode(out);
       agent.link.end(out);
     }
@@ -141,10 +144,6 @@ public final class Agents {
 
     private long doubt(long hostKey) {
       return hostKey == peerKey ? -1 : misses.get(hostKey);
-    }
-
-    private boolean isRelayed() {
-      return hostKeys.size() > 1;
     }
   }
 
@@ -410,6 +409,7 @@ public final class Agents {
 
   private void add(Route route, long hostKey) {
     if (route.hostKeys.add(hostKey)) {
+      route.relayed = route.hostKeys.size() > 1;
       List<Route> routes = byHost.computeIfAbsent(hostKey, _ -> new ArrayList<>());
       routes.add(route.agent.link.peer().site() == context.site() ? 0 : routes.size(), route);
     }
