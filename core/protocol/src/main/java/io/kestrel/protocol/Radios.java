@@ -1,7 +1,5 @@
 package io.kestrel.protocol;
 
-import java.util.stream.IntStream;
-
 /** Which bits of Access-Restriction-Data (TS 29.272 7.3.31) deny which RAT-Types. */
 public final class Radios {
   private static final int UTRAN = 1000;
@@ -39,8 +37,12 @@ public final class Radios {
   }
 
   private static boolean denyAll(int restrictions, int firstRatType, int lastRatType) {
-    return IntStream.rangeClosed(firstRatType, lastRatType)
-        .map(Radios::restrictionsOf)
-        .allMatch(bits -> bits == 0 || (bits & restrictions) != 0);
+    for (int ratType = firstRatType; ratType <= lastRatType; ratType++) {
+      int bits = restrictionsOf(ratType);
+      if (bits != 0 && (bits & restrictions) == 0) {
+        return false;
+      }
+    }
+    return true;
   }
 }

@@ -270,7 +270,7 @@ public final class Authentication {
   }
 
   private boolean hasEps(int row) {
-    return !log.state().eps.profileOf(row).apns().isEmpty();
+    return log.state().eps.hasApns(row);
   }
 
   private void storeSlot(Call call, int row) {

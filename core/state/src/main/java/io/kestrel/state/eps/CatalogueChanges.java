@@ -124,7 +124,7 @@ final class CatalogueChanges {
       Attributes own = slot.plan.own();
       if (profiles.contains(slot.plan.profile())
           || (own.has(Attribute.EXTRA_APNS) && own.references().stream().anyMatch(isChangedApn))) {
-        slot.tariff = items.resolve(slot.plan);
+        state.plans.setTariff(slot, items.resolve(slot.plan));
       } else if (!replaced.containsKey(before.agreement())) {
         continue;
       }

@@ -230,6 +230,10 @@ public final class EpsPart implements Part<Request.EpsChange>, EpsAccess {
     return hasStnSrs ? stnSrs.in(ofPlan, row) : ofPlan;
   }
 
+  public boolean hasApns(int row) {
+    return plans.hasApns(subscribers, row);
+  }
+
   Plans.Slot planOf(int row) {
     return plans.of(subscribers, row);
   }

@@ -67,7 +67,7 @@ public final class MessageWaiting {
       return found.is(Refusal.USER_UNKNOWN.answer());
     }
     Tariff tariff = state.planOf(row).tariff;
-    if (!tariff.profile().sms()) {
+    if (!tariff.sms()) {
       return found.is(Refusal.SMS_NOT_SUBSCRIBED.answer());
     }
     if (table.has(row, Flag.BARRED)) {

@@ -49,7 +49,11 @@ final class Plans {
   /** A plan, under an id that its subscribers' rows hold. */
   static final class Slot {
     final Plan plan;
+
+    /** Change it by {@link Plans#setTariff}. */
     Tariff tariff;
+
+    private final int id;
     private int subscribers;
 
     /** Set while a sweep is spreading a change. */
@@ -64,7 +68,8 @@ final class Plans {
     /** Whether the sweep must pass the last row first. */
     private boolean wraps = true;
 
-    private Slot(Plan plan, Tariff tariff) {
+    private Slot(int id, Plan plan, Tariff tariff) {
+      this.id = id;
       this.plan = plan;
       this.tariff = tariff;
     }
@@ -83,6 +88,10 @@ final class Plans {
   private final Object2IntHashMap<Plan> ids = new Object2IntHashMap<>(NONE);
   private final BitSet taken = new BitSet();
   private final BitSet swapping = new BitSet();
+
+  /** All that the usual AIR asks of a plan. Hundreds of slots would not stay in the cache. */
+  private final BitSet withApns = new BitSet();
+
   private final List<Slot> changed = new ArrayList<>();
 
   /** The next row of the sweep, or {@link #NONE}. It goes round, so no edit sets it back. */
@@ -100,8 +109,16 @@ final class Plans {
   }
 
   Slot of(SubscriberTable table, int row) {
-    int id = table.profile(row);
-    return byId[id < WIDE ? id : wideIds.getShort(row, 0)];
+    return byId[idOf(table, row)];
+  }
+
+  boolean hasApns(SubscriberTable table, int row) {
+    return withApns.get(idOf(table, row));
+  }
+
+  void setTariff(Slot slot, Tariff tariff) {
+    slot.tariff = tariff;
+    withApns.set(slot.id, !tariff.profile().apns().isEmpty());
   }
 
   Collection<Slot> all() {
@@ -287,6 +304,11 @@ final class Plans {
     return some.boxed().sorted(Comparator.comparing(id -> slot(id).plan.profile())).toList();
   }
 
+  private int idOf(SubscriberTable table, int row) {
+    int id = table.profile(row);
+    return id < WIDE ? id : wideIds.getShort(row, 0);
+  }
+
   private Slot slot(int id) {
     return slots.get(id);
   }
@@ -296,13 +318,14 @@ final class Plans {
   }
 
   private Slot add(int id, Plan plan) {
-    var slot = new Slot(shared.share(plan), items.resolve(plan));
+    var slot = new Slot(id, shared.share(plan), items.resolve(plan));
     slots.put(id, slot);
     if (id >= byId.length) {
       byId = Arrays.copyOf(byId, 2 * id);
     }
     byId[id] = slot;
     ids.put(slot.plan, id);
+    setTariff(slot, slot.tariff);
     taken.set(id);
     swapping.set(id, SimStatus.of(plan.own()) == SimStatus.SWAPPING);
     return slot;

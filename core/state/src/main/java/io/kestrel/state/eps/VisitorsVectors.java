@@ -1,6 +1,5 @@
 package io.kestrel.state.eps;
 
-import io.kestrel.protocol.Host;
 import io.kestrel.protocol.Profile;
 import io.kestrel.protocol.Radios;
 import io.kestrel.protocol.Refusal;
@@ -21,8 +20,6 @@ public final class VisitorsVectors {
 
   /** No kind either, since the subscriber may not roam there at all. */
   private static final int NO_ROAMING = 4;
-
-  private static final Host ANY_MME = new Host("mme", "realm");
 
   private final EpsPart state;
 
@@ -71,7 +68,6 @@ public final class VisitorsVectors {
 
   /** An AIR need not announce features, so the lack of one is left to the ULR. */
   private Profile profileIn(int row, int plmn) {
-    var mme = new ServingNode(ANY_MME, 0, TariffFeatures.ALL, plmn);
-    return state.items.narrow(state.tariffOf(row), mme, true).profile();
+    return state.items.narrow(state.tariffOf(row), TariffFeatures.ALL, plmn, true).profile();
   }
 }

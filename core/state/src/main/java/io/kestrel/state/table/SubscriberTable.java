@@ -2,6 +2,7 @@ package io.kestrel.state.table;
 
 import io.kestrel.codec.Decoder;
 import io.kestrel.codec.Level;
+import io.kestrel.codec.LittleEndian;
 import io.kestrel.protocol.Absence;
 import io.kestrel.protocol.Digits;
 import io.kestrel.protocol.Hashes;
@@ -195,7 +196,9 @@ public final class SubscriberTable {
   }
 
   public void readKeys(int row, byte[] into) {
-    rows.getBytes(row, KEYS, into, Subscriber.KEYS_BYTES);
+    for (int at = 0; at < Subscriber.KEYS_BYTES; at += Long.BYTES) {
+      LittleEndian.putLong(into, at, rows.getLong(row, KEYS + at));
+    }
   }
 
   /** Tells two sites' keys apart. */

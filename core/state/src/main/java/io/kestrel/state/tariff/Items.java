@@ -10,6 +10,7 @@ import io.kestrel.protocol.Profile;
 import io.kestrel.protocol.Selection;
 import io.kestrel.protocol.ServingNode;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -24,6 +25,11 @@ public final class Items {
 
   /** Nothing may name these, since they are about to be deleted everywhere. */
   private final Set<Item.Ref> closed = new TreeSet<>();
+
+  /**
+   * The agreements that roamers have lately needed. A search of all items misses the cache often.
+   */
+  private final @Nullable SharedItem[] agreements = new SharedItem[16];
 
   private int bytes;
   private long digest;
@@ -82,10 +88,14 @@ public final class Items {
 
   /** What an MME is told of a tariff. At home, that is nearly always all of it. */
   public Tariff narrow(Tariff whole, ServingNode mme, boolean abroad) {
-    if (!abroad && (whole.features() & ~mme.features()) == 0) {
+    return narrow(whole, mme.features(), mme.visitedPlmn(), abroad);
+  }
+
+  public Tariff narrow(Tariff whole, int mmeFeatures, int visitedPlmn, boolean abroad) {
+    if (!abroad && (whole.features() & ~mmeFeatures) == 0) {
       return whole;
     }
-    return shared.at(mme, abroad, whole, abroad ? find(whole.agreement()) : null);
+    return shared.at(mmeFeatures, visitedPlmn, abroad, whole, abroad ? agreementOf(whole) : null);
   }
 
   /** It also opens the item. */
@@ -148,7 +158,22 @@ public final class Items {
     count(item, 1);
   }
 
+  private @Nullable SharedItem agreementOf(Tariff tariff) {
+    Item.Ref ref = tariff.agreement();
+    if (ref == null) {
+      return null;
+    }
+    int place = ref.name().hashCode() & agreements.length - 1;
+    SharedItem known = agreements[place];
+    if (known == null || !known.ref().equals(ref)) {
+      agreements[place] = find(ref);
+    }
+    return agreements[place];
+  }
+
+  /** Each item that comes or goes passes here. */
   private void count(SharedItem item, int sign) {
+    Arrays.fill(agreements, null);
     bytes += sign * item.encoded().length;
     digest += sign * item.fingerprint();
   }

@@ -15,7 +15,8 @@ import org.jspecify.annotations.Nullable;
  * A resolved {@link io.kestrel.protocol.Plan}, with the bytes that go to an agent.
  *
  * @param features the {@link TariffFeatures} that an MME needs for all of it
- * @param mpsPriority the profile's, which each SRR needs
+ * @param sms the profile's, which each SRR needs
+ * @param mpsPriority likewise
  * @param smsGateway likewise; a SIM without service has none
  */
 public record Tariff(
@@ -24,6 +25,7 @@ public record Tariff(
     int hash,
     int features,
     Item.@Nullable Ref agreement,
+    boolean sms,
     int mpsPriority,
     @Nullable NodeRegistration smsGateway) {
   static Tariff of(Profile profile) {
@@ -41,6 +43,7 @@ public record Tariff(
         Arrays.hashCode(encoded),
         features,
         attributes.has(Attribute.ROAMING) ? Item.Kind.AGREEMENT.named(profile.roamingRule()) : null,
+        profile.sms(),
         attributes.bits(Attribute.MPS_PRIORITY),
         profile.apns().isEmpty() ? null : profile.smsGateway());
   }

@@ -8,7 +8,6 @@ import io.kestrel.protocol.Hashes;
 import io.kestrel.protocol.Item;
 import io.kestrel.protocol.Plan;
 import io.kestrel.protocol.Profile;
-import io.kestrel.protocol.ServingNode;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
@@ -60,9 +59,14 @@ public final class Tariffs {
 
   /** What an MME is told of a tariff. A view that was used lately costs no allocation. */
   @SuppressWarnings("ReferenceEquality")
-  Tariff at(ServingNode mme, boolean abroad, Tariff whole, @Nullable SharedItem agreement) {
-    int place = abroad ? mme.visitedPlmn() : HOME;
-    int features = mme.features() & whole.features();
+  Tariff at(
+      int mmeFeatures,
+      int visitedPlmn,
+      boolean abroad,
+      Tariff whole,
+      @Nullable SharedItem agreement) {
+    int place = abroad ? visitedPlmn : HOME;
+    int features = mmeFeatures & whole.features();
     long terms = agreement == null ? 0 : agreement.fingerprint();
     int at =
         (int) Hashes.mix(((long) whole.hash() << Integer.SIZE) + ((long) features << 21) + place)
