@@ -40,6 +40,7 @@ final class Outages {
   /** Rebuilds and moves under way, by site. They lose nothing. */
   private final int[] displacements = new int[SITES];
 
+  private final long foundedNanos;
   private boolean waived;
   private boolean healed;
   private long healedNanos;
@@ -48,6 +49,7 @@ final class Outages {
     this.world = world;
     this.cluster = cluster;
     this.history = history;
+    foundedNanos = world.nowNanos();
     cluster.onRebuild(
         node -> await(displacements, node.site(), () -> isAtHome(node.site()), () -> {}));
     logs = new LogWatch(world, cluster, site -> losses[site] > 0);
@@ -191,11 +193,26 @@ final class Outages {
         });
   }
 
-  /** A replica that is being rebuilt or moved begins as empty as one whose disk is lost. */
+  /**
+   * A replica that is being rebuilt or moved begins as empty as one whose disk is lost. Beside one
+   * of those, a rebooted disk may be an old one.
+   */
   private void noteLosses() {
     long empty = IntStream.range(0, SITES).filter(at -> losses[at] + displacements[at] > 0).count();
     waived &= empty > 0;
-    history.setLosingChanges(waived || empty > 1);
+    boolean besideAReboot =
+        empty > 0
+            && IntStream.range(0, SITES)
+                .filter(at -> losses[at] + displacements[at] == 0)
+                .anyMatch(this::isRecoveringFromAReboot);
+    history.setLosingChanges(waived || empty > 1 || besideAReboot);
+  }
+
+  private boolean isRecoveringFromAReboot(int site) {
+    return !cluster.hasRecovered(site)
+        && cluster.nodes(site).stream()
+            .anyMatch(
+                node -> node.isUp() && node.process().absences().bootedNanos() > foundedNanos);
   }
 
   private boolean isAtHome(int site) {
@@ -221,6 +238,7 @@ final class Outages {
   }
 
   private void watch() {
+    noteLosses();
     for (int site = 0; site < SITES; site++) {
       if (serving[site]) {
         continue;
