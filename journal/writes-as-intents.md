@@ -80,6 +80,18 @@ We first let stamps decide alone. The simulator then had a write that was held u
 A write commits no sooner than a round trip and 10 ms after its arrival, so one without a new number has lost the round trip that it had gained. Each row of a load makes one more call within its site.
 An announcement also tells the replica when a write had arrived. So one that was held up now passes those that came first by both the stamps and that clock.
 
+It still yields to one at another site whose announcement came after its own arrival, since nothing shows which was first.
+
+These are from one lab each, with 30 ms between the sites, on crowded cores. A pair is two PATCHes of one subscriber at random agents, 0 to 150 ms apart. The times are medians of 21 calls.
+
+| | 0.8.1 | Without turns | Now |
+|---|---|---|---|
+| Pairs with a 503, of 200 | 0 | 10 | 0 |
+| The same if the second's body is 1 s late | 85 | 142 | 26 |
+| PUT of a new subscriber | 151 ms | 151 ms | 141 ms |
+| The same without a number | 149 ms | 82 ms | 142 ms |
+| PATCH of a bar | 260 ms | 180 ms | 242 ms |
+
 We first had the first reading wait for other agents too. A flood of writes that are all refused for their number then ran one at a time across the cluster, and `NumberMovesInASwapTest` never came to rest.
 
 **Shared addresses.** A restore's rows that name one address ran one after another, since each would void the others' puts by taking the claim over. They now take no claim over, join the further holders at once, and so need no order. With 80 holders, a restore went from 63 s to 3.1 s.

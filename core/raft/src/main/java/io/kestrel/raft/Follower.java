@@ -27,6 +27,9 @@ final class Follower implements Standing {
   private long trimIndex;
   private boolean inStep;
 
+  /** Until then, a gap may be one that overtaken entries are about to close. */
+  private long graceEndNanos;
+
   /** Whether the owner is known to have all that we have committed. */
   private boolean sharesOurHistory;
 
@@ -48,14 +51,20 @@ final class Follower implements Standing {
     this.snapshotReceiver = snapshotReceiver;
     received = env.workspace().received;
     acceptedNanos = env.nowNanos();
+    graceEndNanos = acceptedNanos;
     sharesOurHistory =
         !env.level().atLeast(Level.V9)
             || !Eras.isOfALaterEra(hardState.term(), hardState.log.last().term());
   }
 
-  /** Whether we have all that the owner last called committed. */
+  /**
+   * Whether we have all that the owner last called committed, or soon will. Entries that it has
+   * sent through the third site are overtaken when its own link comes back. While that link is
+   * silent, those before a gap are lost.
+   */
   boolean isInStep() {
-    return inStep;
+    return inStep
+        || (env.nowNanos() - graceEndNanos < 0 && env.hearing(ownerSite) == Hearing.HEARD);
   }
 
   long ownerCommitIndex() {
@@ -71,6 +80,7 @@ final class Follower implements Standing {
   }
 
   void onAppend(AppendEntries append) {
+    boolean ownerWasInTouch = ownerClock.heardWithin(pace.electionNanos(), env.nowNanos());
     ownerClock.observe(append.ownerNanos, env.nowNanos());
     if (!sharesOurHistory && !checkHistory(append.previous())) {
       return;
@@ -84,6 +94,9 @@ final class Follower implements Standing {
     }
     long index = append.previousIndex;
     if (index > hardState.commitIndex() && !hardState.log.contains(append.previousTerm, index)) {
+      if (inStep && ownerWasInTouch) {
+        graceEndNanos = env.nowNanos() + 3 * pace.roundTripNanos();
+      }
       inStep = false;
       peers.send(ownerSite, new Message.Rejected(append.round, hardState.commitIndex()));
       return;

@@ -5,7 +5,6 @@ import static io.kestrel.raft.Trio.MS;
 import static io.kestrel.raft.Trio.ROUND_TRIP;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.kestrel.testing.FailsOnlyWith;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
@@ -14,7 +13,6 @@ import java.util.Random;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ReplicaTest {
   @Test
@@ -43,20 +41,22 @@ class ReplicaTest {
 
   @Test
   void aFollowerIsBehindIfAGapInItsEntriesStaysOpen() {
-    assertThat(isBehindAfterAGapOf(300 * MS)).isTrue();
+    assertThat(isBehindAfterAGapOf(300 * MS, Hearing.HEARD)).isTrue();
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/overtaken-entries-isolate-a-follower.md",
-      withExceptions = AssertionError.class)
-  @FailsOnlyWith("\\[is behind].*was true")
   void butNotWhileOvertakenEntriesMayStillCloseIt() {
-    assertThat(isBehindAfterAGapOf(150 * MS)).as("is behind").isFalse();
+    assertThat(isBehindAfterAGapOf(150 * MS, Hearing.HEARD)).as("is behind").isFalse();
   }
 
-  private static boolean isBehindAfterAGapOf(long nanos) {
+  @Test
+  void noneCanWhileTheOwnersLinkIsSilent() {
+    assertThat(isBehindAfterAGapOf(150 * MS, Hearing.FADING)).isTrue();
+  }
+
+  private static boolean isBehindAfterAGapOf(long nanos, Hearing ofTheOwner) {
     Trio trio = new Trio(1);
+    trio.hearing = site -> site == 0 ? ofTheOwner : Hearing.HEARD;
     Replica<Long> follower = trio.sites[1].replica;
     trio.lost = envelope -> envelope.to() == 1;
     trio.propose(0);

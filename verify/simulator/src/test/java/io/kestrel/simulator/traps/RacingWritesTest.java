@@ -148,6 +148,17 @@ class RacingWritesTest {
   @ParameterizedTest
   @CsvSource({"0, 0, 10", "1, 1, 10", "0, 1, 50", "1, 0, 50", "1, 2, 50"})
   void aWriteWhoseBodyIsLateDoesNotYieldToAnEarlierOne(int first, int second, int millis) {
+    deleteASecondLate(first, second, millis);
+  }
+
+  @Test
+  @ExpectedToFail(value = "journal/writes-as-intents.md", withExceptions = AssertionError.class)
+  @FailsOnlyWith("\\[the late write]")
+  void evenToOneThatReachedAnotherSiteJustBeforeIt() {
+    deleteASecondLate(A, B, 10);
+  }
+
+  private static void deleteASecondLate(int first, int second, int millis) {
     tell(s -> {
       all(s, A, List.of(put(SIM, SIM)));
       s.run(1000);
@@ -156,6 +167,7 @@ class RacingWritesTest {
       long arrivedNanos = s.world.nowNanos();
       s.run(1000);
       assertThat(all(s, second, List.of(deletionThatArrivedAt(arrivedNanos, s))))
+          .as("the late write")
           .containsExactly(Answer.DONE);
     });
   }
