@@ -69,6 +69,10 @@ final class FlatTransactions implements FlatCalls.Caller {
   /** The slot whose particulars they are, if any. */
   private int loadedSlot = NO_SLOT;
 
+  /** Keeps the compiler from dropping loads whose values nobody needs. */
+  @SuppressWarnings("UnusedVariable")
+  private int fetched;
+
   // The time of day is read once for each of the thread's times.
   private long wallMillis;
   private long wallReadNanos;
@@ -136,6 +140,19 @@ final class FlatTransactions implements FlatCalls.Caller {
     }
   }
 
+  /** Each loop goes one reference further. */
+  @Override
+  public void expect(int[] slots, int count) {
+    int sum = 0;
+    for (int i = 0; i < count; i++) {
+      sum += precedents[slots[i]].hash;
+    }
+    for (int i = 0; i < count; i++) {
+      sum += precedents[slots[i]].fetch();
+    }
+    fetched = sum;
+  }
+
   @Override
   public boolean takes(int slot, Decoder answer) {
     Precedent like = precedents[slot];
@@ -150,7 +167,7 @@ final class FlatTransactions implements FlatCalls.Caller {
     }
     if ((like.byNumber && ReplyHead.readSuccessor(answer) != Digits.NONE)
         || (like.isUpdate() && general.isTooLateForUla(calls.arrivedNanos(slot)))
-        || like.link.connection().isNearlyFull()) {
+        || like.connection.isNearlyFull()) {
       return false;
     }
     calls.end(slot);
@@ -231,10 +248,9 @@ final class FlatTransactions implements FlatCalls.Caller {
     if (like.isUpdate()) {
       link.sendWatched(out);
     } else {
-      link.connection().send(out);
+      like.connection.send(out);
     }
-    link.metrics()
-        .record(like.command, result, nowNanos - LittleEndian.getLong(bytes, at + READ_NANOS));
+    like.record(result, nowNanos - LittleEndian.getLong(bytes, at + READ_NANOS));
     if (peers.traces().areOn()) {
       peers.traces().offer(subscriberOf(slot), link.host(), false, out.array(), 0);
     }

@@ -7,11 +7,14 @@ import io.kestrel.agent.overload.Sender;
 import io.kestrel.agent.peers.Origin;
 import io.kestrel.agent.peers.PeerLink;
 import io.kestrel.agent.settings.Limits;
+import io.kestrel.agent.watch.PeerMetrics;
 import io.kestrel.codec.Level;
 import io.kestrel.diameter.Avp;
 import io.kestrel.diameter.Command;
 import io.kestrel.diameter.Envelope;
 import io.kestrel.diameter.Gist;
+import io.kestrel.diameter.Result;
+import io.kestrel.diameter.peer.Connection;
 import io.kestrel.protocol.Digits;
 import org.jspecify.annotations.Nullable;
 
@@ -21,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Precedent {
   final PeerLink link;
+  final Connection connection;
   final Origin origin;
   final Sender sender;
   final long hostKey;
@@ -40,6 +44,7 @@ final class Precedent {
   final String destinationRealm;
   final int hash;
   final byte[] gist;
+  private final long[] successes;
   private final int revision;
   private final Level level;
 
@@ -57,6 +62,7 @@ final class Precedent {
       Limits limits) {
     priority = link.fields().priorityOr(limits.defaultPriority());
     this.link = link;
+    connection = link.connection();
     this.origin = origin;
     this.form = form;
     this.level = level;
@@ -70,6 +76,7 @@ final class Precedent {
     asked = link.handler().asked();
     command = asked.command();
     work = asked.work();
+    successes = link.metrics().successesOf(command);
     offersDoic = envelope.offersDoic();
     hostRouted = link.fields().has(Avp.DESTINATION_HOST);
     byNumber = link.fields().imsi() == Digits.NONE;
@@ -78,6 +85,18 @@ final class Precedent {
 
   static int hashOf(PeerLink link, Gist gist) {
     return gist.hash() ^ (int) link.id();
+  }
+
+  void record(Result result, long waitNanos) {
+    if (!PeerMetrics.addsSuccess(successes, result, waitNanos, 1)) {
+      link.metrics().record(command, result, waitNanos);
+    }
+  }
+
+  /** Brings what an answer needs into the processor's cache. The sum means nothing. */
+  int fetch() {
+    return link.revision()
+        + (int) (successes[0] + successes[successes.length / 2] + connection.queuedBytes());
   }
 
   boolean isUpdate() {

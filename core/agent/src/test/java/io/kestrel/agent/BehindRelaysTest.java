@@ -113,6 +113,11 @@ class BehindRelaysTest {
 
   @Test
   void eachOfManyMmesIsKnownToMarkItsAttaches() {
+    for (int mme = 0; mme < 100; mme++) {
+      relay.originHost = "far" + mme + "." + Rig.REALM;
+      relay.write(relay.ulr(IMSI, 0x00f110, 1004, 0x02));
+      assertThat(((Request.UpdateLocation) rig.reply(Rig.registered())).isNoAttach()).isFalse();
+    }
     for (boolean attach : new boolean[] {true, false}) {
       for (int mme = 0; mme < 100; mme++) {
         relay.originHost = "far" + mme + "." + Rig.REALM;

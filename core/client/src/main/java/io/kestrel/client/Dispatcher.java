@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
 final class Dispatcher {
   static final int MAX_CALLS = 1 << 17;
 
+  private static final int EXPECTED_AT_ONCE = 64;
   private static final long RETRY_NANOS = 10_000_000;
 
   /** Few enough that unknown IMSIs at a lone site leave the other AIRs their places. */
@@ -37,7 +38,8 @@ final class Dispatcher {
   private final CallRing calls = new CallRing();
   final FlatCalls flat;
   private final Decoder expected = new Decoder();
-  private final long[] expectedNumbers = new long[64];
+  private final int[] expectedSlots = new int[EXPECTED_AT_ONCE];
+  private final Call[] expectedCalls = new Call[EXPECTED_AT_ONCE];
   private final ArrayDeque<Call> waiting = new ArrayDeque<>();
 
   /** Answered at the end of the turn, so that a caller is never re-entered. */
@@ -96,22 +98,31 @@ final class Dispatcher {
    */
   void expect(Decoder messages) {
     while (messages.remaining() > 0) {
-      int count = 0;
-      while (count < expectedNumbers.length && messages.remaining() > 0) {
-        if (messages.getSized(expected).takeIf(ReplyHead.TAG)) {
-          expectedNumbers[count++] = Call.numberOf(ReplyHead.readId(expected));
+      int slots = 0;
+      int objects = 0;
+      while (slots + objects < EXPECTED_AT_ONCE && messages.remaining() > 0) {
+        long number =
+            messages.getSized(expected).takeIf(ReplyHead.TAG)
+                ? Call.numberOf(ReplyHead.readId(expected))
+                : -1;
+        int slot = calls.slotOf(number);
+        Call call = slot == CallRing.NO_SLOT ? calls.get(number) : null;
+        if (slot != CallRing.NO_SLOT) {
+          expectedSlots[slots++] = slot;
+        } else if (call != null) {
+          expectedCalls[objects++] = call;
         }
       }
+      if (slots > 0) {
+        flat.expect(expectedSlots, slots);
+      }
       long sum = 0;
-      for (int i = 0; i < count; i++) {
-        int slot = calls.slotOf(expectedNumbers[i]);
-        Call call = calls.get(expectedNumbers[i]);
-        sum += slot != CallRing.NO_SLOT ? flat.fetch(slot) : call == null ? 0 : call.arrivedNanos;
+      for (int i = 0; i < objects; i++) {
+        sum += expectedCalls[i].arrivedNanos;
       }
       // Only now a call that depends on a record's class, which is itself a miss.
-      for (int i = 0; i < count; i++) {
-        Call call = calls.get(expectedNumbers[i]);
-        sum += call == null ? 0 : call.fetch();
+      for (int i = 0; i < objects; i++) {
+        sum += expectedCalls[i].fetch();
       }
       fetched = sum;
     }

@@ -36,6 +36,9 @@ public final class FlatCalls {
      */
     boolean takes(int slot, Decoder answer);
 
+    /** Brings what these slots' answers will need into the processor's cache. */
+    void expect(int[] slots, int count);
+
     /** A call that will do what the slot's would have done. The slot is then free. */
     Call unfold(int slot);
   }
@@ -62,6 +65,7 @@ public final class FlatCalls {
 
   public static final int CALLERS_BYTES = SLOT_BYTES - CALLERS;
 
+  private static final int FETCHED_AT_ONCE = 16;
   private static final int PAGE_BITS = 6;
   private static final int PAGE_SLOTS = 1 << PAGE_BITS;
 
@@ -75,11 +79,18 @@ public final class FlatCalls {
   private byte[][] pages = new byte[0][];
   private @Nullable ShardLink[] shards = new ShardLink[0];
 
-  /** The newest is used first, since it is in the processor's cache. */
+  /** The newest is used first, so that few are ever touched. */
   private int[] free = new int[0];
 
   private int freeCount;
   private int slots;
+
+  /** The free slots from here to the top are in the processor's cache. */
+  private int fetchedFrom;
+
+  /** Keeps the compiler from dropping loads whose values nobody needs. */
+  @SuppressWarnings("UnusedVariable")
+  private int fetched;
 
   /** The number of the call whose answer the caller has. */
   private long answered;
@@ -106,6 +117,10 @@ public final class FlatCalls {
   public int claim() {
     if (freeCount == 0) {
       addPage();
+    }
+    if (freeCount <= fetchedFrom) {
+      fetchedFrom = Math.max(0, freeCount - FETCHED_AT_ONCE);
+      fetch(free, fetchedFrom, freeCount);
     }
     return free[--freeCount];
   }
@@ -151,7 +166,7 @@ public final class FlatCalls {
   public void end(int slot) {
     endAttempt(slot);
     ring.remove(answered);
-    free[freeCount++] = slot;
+    giveBack(slot);
   }
 
   /** Ends it, and starts another in its slot, for a request that arrived at the same time. */
@@ -211,14 +226,21 @@ public final class FlatCalls {
     return LittleEndian.getLong(array(slot), startOf(slot) + PASSED);
   }
 
-  /** Brings a slot into the processor's cache. The sum means nothing. */
-  int fetch(int slot) {
-    byte[] page = array(slot);
-    int at = startOf(slot);
-    return page[at]
-        + page[at + LINE_BYTES]
-        + page[at + 2 * LINE_BYTES]
-        + page[at + USUAL_BYTES - 1];
+  void expect(int[] some, int count) {
+    fetch(some, 0, count);
+    caller().expect(some, count);
+  }
+
+  /** The misses of this short loop overlap. */
+  private void fetch(int[] some, int from, int to) {
+    int sum = 0;
+    for (int i = from; i < to; i++) {
+      byte[] page = array(some[i]);
+      int at = startOf(some[i]);
+      sum +=
+          page[at] + page[at + LINE_BYTES] + page[at + 2 * LINE_BYTES] + page[at + USUAL_BYTES - 1];
+    }
+    fetched = sum;
   }
 
   private @Nullable ShardLink usualShard(int partition, long arrivedNanos) {
@@ -274,8 +296,14 @@ public final class FlatCalls {
 
   private Call release(int slot) {
     Call call = caller().unfold(slot);
-    free[freeCount++] = slot;
+    giveBack(slot);
     return call;
+  }
+
+  /** The rest of the turn drives it out of the cache before a request needs it. */
+  private void giveBack(int slot) {
+    free[freeCount++] = slot;
+    fetchedFrom = freeCount;
   }
 
   private void addPage() {
@@ -288,7 +316,7 @@ public final class FlatCalls {
     pages[page] = new byte[PAGE_SLOTS * SLOT_BYTES];
     slots += PAGE_SLOTS;
     for (int i = 1; i <= PAGE_SLOTS; i++) {
-      free[freeCount++] = slots - i;
+      giveBack(slots - i);
     }
   }
 

@@ -123,11 +123,6 @@ public sealed interface ToAgent extends Encodable {
       this(id, answer, Digits.NONE);
     }
 
-    /** Reads no more than the id, which is 0 if the message is no reply. */
-    public static long idIn(Decoder message) {
-      return message.takeIf(ReplyHead.TAG) ? ReplyHead.readId(message) : 0;
-    }
-
     @Override
     public void encode(Encoder out) {
       ReplyHead.putSuccessor(ReplyHead.put(out, id).put(answer), successor);

@@ -54,6 +54,10 @@ final class WaitingRequests {
   private int head;
   private int size;
 
+  // The oldest's, so that a look at all backlogs touches no block.
+  private long readNanos;
+  private long arrivedNanos;
+
   WaitingRequests(Sender sender) {
     this.sender = sender;
   }
@@ -64,16 +68,20 @@ final class WaitingRequests {
 
   /** How long the oldest has waited since it was read; 0 if there is none. */
   long waitNanos(long nowNanos) {
-    return size == 0 ? 0 : nowNanos - blocks.getFirst().getLong(head);
+    return size == 0 ? 0 : nowNanos - readNanos;
   }
 
   /** The same, with the time that it may have lain in our socket. */
   long ageNanos(long nowNanos) {
-    return size == 0 ? 0 : nowNanos - blocks.getFirst().getLong(head + Long.BYTES);
+    return size == 0 ? 0 : nowNanos - arrivedNanos;
   }
 
   void add(Message request, Arrival arrival, Blocks memory) {
     int bytes = PREFIX_BYTES + request.length();
+    if (size == 0) {
+      readNanos = arrival.readNanos;
+      arrivedNanos = arrival.arrivedNanos;
+    }
     if (size++ == 0 || blocks.getLast().remaining() < bytes) {
       blocks.add(memory.take(bytes));
     }
@@ -90,8 +98,8 @@ final class WaitingRequests {
   void remove(Message request, Arrival arrival, Blocks memory) {
     ByteBuffer block = blocks.getFirst();
     arrival.of(
-        block.getLong(head + Long.BYTES),
-        block.getLong(head),
+        arrivedNanos,
+        readNanos,
         block.getLong(head + 2 * Long.BYTES),
         block.get(head + 3 * Long.BYTES) != 0);
     int length = block.getInt(head + PREFIX_BYTES) & 0xffffff;
@@ -102,6 +110,10 @@ final class WaitingRequests {
     if (head == block.position()) {
       head = 0;
       memory.give(blocks.remove());
+    }
+    if (size > 0) {
+      readNanos = blocks.getFirst().getLong(head);
+      arrivedNanos = blocks.getFirst().getLong(head + Long.BYTES);
     }
   }
 }

@@ -18,7 +18,7 @@ public final class PeerMetrics {
   private final List<Series> series = new ArrayList<>();
 
   /** The cells of each command's successes, so that counting one needs no search. */
-  private final long[] successes = new long[Command.values().length * Series.CELLS];
+  private final long[][] successes = new long[Command.values().length][];
 
   PeerMetrics(String peer, Consumer<Series> created) {
     this.peer = peer;
@@ -30,12 +30,26 @@ public final class PeerMetrics {
     record(command, result, waitNanos, 1);
   }
 
+  /** For {@link #addsSuccess}. A caller that keeps them spares each answer two cache misses. */
+  public long[] successesOf(Command command) {
+    if (successes[command.ordinal()] == null) {
+      successes[command.ordinal()] = new long[Series.CELLS];
+    }
+    return successes[command.ordinal()];
+  }
+
+  /** Returns false, with nothing counted, for a failure or while the series is yet to be listed. */
+  public static boolean addsSuccess(long[] cells, Result result, long waitNanos, int count) {
+    if (result.code() != Result.SUCCESS.code() || result.experimental() || cells[0] == 0) {
+      return false;
+    }
+    Series.add(cells, waitNanos, count);
+    return true;
+  }
+
   /** Counts several that ended alike. */
   public void record(Command command, Result result, long waitNanos, int count) {
-    boolean success = result.code() == Result.SUCCESS.code() && !result.experimental();
-    int sum = command.ordinal() * Series.CELLS;
-    if (success && successes[sum] != 0) {
-      Series.add(successes, sum, waitNanos, count);
+    if (addsSuccess(successesOf(command), result, waitNanos, count)) {
       return;
     }
     for (int i = 0; i < series.size(); i++) {
@@ -50,9 +64,11 @@ public final class PeerMetrics {
       return;
     }
     Series first =
-        success
-            ? new Series(peer, command, result, successes, sum)
-            : new Series(peer, command, result, new long[Series.CELLS], 0);
+        new Series(
+            peer,
+            command,
+            result,
+            result.equals(Result.SUCCESS) ? successesOf(command) : new long[Series.CELLS]);
     first.add(waitNanos, count);
     series.add(first);
     created.accept(first);

@@ -26,11 +26,9 @@ public final class Series {
   private final Result result;
 
   private final long[] cells;
-  private final int first;
 
-  Series(String peer, Command command, Result result, long[] cells, int first) {
+  Series(String peer, Command command, Result result, long[] cells) {
     this.cells = cells;
-    this.first = first;
     this.peer = peer;
     this.command = command;
     this.result = result;
@@ -55,7 +53,7 @@ public final class Series {
 
   /** The waits in this bucket alone. */
   public long count(int bucket) {
-    return (long) CELL.getAcquire(cells, first + 1 + bucket);
+    return (long) CELL.getAcquire(cells, 1 + bucket);
   }
 
   public long count() {
@@ -63,7 +61,7 @@ public final class Series {
   }
 
   public long sumNanos() {
-    return (long) CELL.getAcquire(cells, first);
+    return (long) CELL.getAcquire(cells, 0);
   }
 
   boolean counts(Command command, Result result) {
@@ -73,15 +71,15 @@ public final class Series {
   }
 
   void add(long waitNanos, int count) {
-    add(cells, first, waitNanos, count);
+    add(cells, waitNanos, count);
   }
 
-  static void add(long[] cells, int first, long waitNanos, int count) {
+  static void add(long[] cells, long waitNanos, int count) {
     int bucket = 0;
     while (waitNanos > boundNanos(bucket)) {
       bucket++;
     }
-    CELL.setRelease(cells, first + 1 + bucket, cells[first + 1 + bucket] + count);
-    CELL.setRelease(cells, first, cells[first] + count * waitNanos);
+    CELL.setRelease(cells, 1 + bucket, cells[1 + bucket] + count);
+    CELL.setRelease(cells, 0, cells[0] + count * waitNanos);
   }
 }
