@@ -1,12 +1,9 @@
-import com.sun.nio.file.ExtendedOpenOption;
 import io.kestrel.codec.*;
 import io.kestrel.store.*;
 import io.kestrel.store.file.*;
 import java.lang.foreign.*;
 import java.lang.invoke.MethodHandle;
 import java.lang.reflect.Proxy;
-import java.nio.ByteBuffer;
-import java.nio.channels.FileChannel;
 import java.nio.file.*;
 import java.util.*;
 import java.util.concurrent.*;
@@ -18,8 +15,9 @@ import java.util.concurrent.locks.LockSupport;
  *
  * <p>java -cp JARS Flushes.java FOLDER MB_A_SECOND_A_SHARD ROUNDS WAY...
  *
- * <p>A way is a list such as node,pace=1000,gap=1000,direct,slice=100 with times in µs. In place of
- * node, "own" gives each shard a spool, and "none" is level 8. snap=13 adds snapshots, in MB/s.
+ * <p>A way is a list such as node,pace=1000,gap=1000,slice=100 with times in µs. In place of
+ * node, "own" gives each shard a spool, and "none" is level 8. snap=13 adds snapshots, in MB/s,
+ * with chunks=8 at once. "surge" has logs and snapshots pass the cache by; "cached" has the spool use it.
  */
 public class Flushes {
   static final int SHARDS = 4;
@@ -70,7 +68,7 @@ public class Flushes {
     var groups = way.startsWith("node") ? List.of(stores) : way.startsWith("own") ? stores.stream().map(List::of).toList() : List.<List<Store>>of();
     for (List<Store> group : groups) {
       Path folder = root.resolve("spool" + pools.size());
-      new Spool(folder(folder, way.contains("direct")), group.size() * (4 << 20), new SplittableRandom(),
+      new Spool(folder(folder, way.contains("cached")), group.size() * (4 << 20), new SplittableRandom(),
           thread("spool", pools, option(way, "pace", 0) * 1000L, option(way, "slice", 0) * 1000L)).open(group);
     }
     long begin = System.nanoTime() + 400_000_000, gap = option(way, "gap", 1000) * 1000L;
@@ -85,10 +83,12 @@ public class Flushes {
         Store store = stores.get(shard);
         store.open((Replay) Proxy.newProxyInstance(Flushes.class.getClassLoader(), new Class<?>[] {Replay.class}, (_, _, _) -> false));
         store.raise(way.startsWith("none") ? Level.V8 : Level.V9);
+        store.setSurging(way.contains("surge"));
         byte[] bytes = new byte[16 << 20];
         long[] sealed = {System.nanoTime()};
         long drained = 0, written = 0, first = sealed[0];
         int[] busy = {0, 0};
+        Encoder chunk = new Encoder().putRaw(bytes, 0, 52_000);
         int snap = option(way, "snap", 0);
         SnapshotWriter snapshot = snap == 0 ? null : store.beginSnapshot(0, 0);
         for (long now = first; now < begin + RUN; now = System.nanoTime()) {
@@ -104,9 +104,10 @@ public class Flushes {
             });
           }
           if (snapshot != null && busy[1] < 32 && written < (now - first) * snap / 1000) {
-            written += 52_000;
+            int count = option(way, "chunks", 1);
+            written += 52_000 * count;
             busy[1]++;
-            snapshot.write(bytes, 52_000, () -> busy[1]--);
+            snapshot.write(Collections.nCopies(count, chunk), () -> busy[1]--);
           }
           long end = now + ThreadLocalRandom.current().nextLong(STEP / 2, STEP * 3 / 2);
           while (System.nanoTime() < end) Thread.onSpinWait();
@@ -126,16 +127,10 @@ public class Flushes {
         waits.get(n / 2) / 1e6, waits.get(n * 9 / 10) / 1e6, waits.get(n * 99 / 100) / 1e6, Arrays.stream(batches).sum() * 1e9 / RUN};
   }
 
-  static Folder folder(Path path, boolean direct) throws Exception {
+  static Folder folder(Path path, boolean cached) throws Exception {
     var plain = new DiskFolder(path);
     return (Folder) Proxy.newProxyInstance(Flushes.class.getClassLoader(), new Class<?>[] {Folder.class}, (_, method, args) -> {
-      if (!direct || !method.getName().startsWith("edit")) return method.invoke(plain, args);
-      var file = FileChannel.open(path.resolve((String) args[0]), StandardOpenOption.WRITE, StandardOpenOption.DSYNC, ExtendedOpenOption.DIRECT);
-      return new Folder.Editor() {
-        public void write(long at, byte[] bytes, int offset, int length) throws java.io.IOException { file.write(ByteBuffer.wrap(bytes, offset, length), at); }
-        public void sync() {}
-        public void close() {}
-      };
+      return cached && method.getName().equals("editPages") ? plain.edit((String) args[0]) : method.invoke(plain, args);
     });
   }
 

@@ -32,6 +32,11 @@ public interface Folder {
   /** Opens a file that exists, to write anywhere in it. */
   Editor edit(String name) throws IOException;
 
+  /** The same for writes of whole, aligned pages of 4 KiB, which no start is in a hurry to read. */
+  default Editor editPages(String name) throws IOException {
+    return edit(name);
+  }
+
   InputStream read(String name) throws IOException;
 
   /** Makes durable what an earlier process wrote to the file. */
@@ -57,6 +62,12 @@ public interface Folder {
   /** Asks that a snapshot of this size can be written even on a full disk. It does not block. */
   default void holdRoom(long snapshotBytes) {}
 
+  /**
+   * Has new snapshots, and new files with a reserve, pass the system's cache by. That saves CPU
+   * time, but a start must then read them from the disk. It does not block.
+   */
+  default void passCacheBy(boolean pass) {}
+
   /** A file that is changed in place. A power cut keeps or undoes each sector's change whole. */
   interface Editor extends Closeable {
     void write(long position, byte[] bytes, int offset, int length) throws IOException;
@@ -70,6 +81,11 @@ public interface Folder {
     void append(byte[] bytes, int length) throws IOException;
 
     void sync() throws IOException;
+
+    /** Sees to it that no other file's sync will find much of this one still to be written. */
+    default void writeOut() throws IOException {
+      sync();
+    }
 
     /** Durably replaces the file's first bytes. They fit a sector, which no power cut tears. */
     void overwrite(byte[] bytes) throws IOException;

@@ -75,6 +75,10 @@ final class RecordWriter {
     file.sync();
   }
 
+  void writeOut() throws IOException {
+    file.writeOut();
+  }
+
   /** Durably gives the file its name. */
   void install() throws IOException {
     install(folder, name, file);

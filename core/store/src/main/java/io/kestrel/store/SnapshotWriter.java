@@ -1,7 +1,9 @@
 package io.kestrel.store;
 
+import io.kestrel.codec.Encoder;
 import io.kestrel.codec.Invariant;
 import java.io.IOException;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -37,6 +39,18 @@ public final class SnapshotWriter {
     worker.submit(() -> append(chunk, length), written);
   }
 
+  /** The same for several chunks, with one wake-up of the thread. */
+  public void write(List<Encoder> chunks, Runnable written) {
+    Invariant.check(!finished, "a finished snapshot takes no more chunks");
+    worker.submit(
+        () -> {
+          for (Encoder chunk : chunks) {
+            append(chunk.array(), chunk.size());
+          }
+        },
+        written);
+  }
+
   /** From now on, speed counts for more than the log's waits. */
   public void hurry() {
     syncEveryBytes = HURRIED_SYNC_EVERY_BYTES;
@@ -68,7 +82,7 @@ public final class SnapshotWriter {
     out.write(chunk, length);
     unsyncedBytes += length;
     if (unsyncedBytes >= syncEveryBytes) {
-      out.sync();
+      out.writeOut();
       unsyncedBytes = 0;
     }
   }

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * segment. See journal/flat-store.md.
  */
 public final class Spool implements Closeable {
-  public static final Level SINCE = Level.V9;
+  static final Level SINCE = Level.V9;
 
   /** A disk with less than this many spools free needs the room for its log. */
   private static final int FREE_SPOOLS = 4;

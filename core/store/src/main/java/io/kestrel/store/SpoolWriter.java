@@ -40,7 +40,7 @@ final class SpoolWriter {
     byte[] header =
         new Header(Spool.SINCE.number(), Kind.SPOOL, 0, id, 0, 0, sectors, 0, 0).toBytes();
     folder.create(NAME, 0).close();
-    file = folder.edit(NAME);
+    file = folder.editPages(NAME);
     System.arraycopy(header, 0, flush, 0, header.length);
     file.write(0, flush, 0, PAGE_BYTES);
     int step = flush.length / Sector.BYTES;

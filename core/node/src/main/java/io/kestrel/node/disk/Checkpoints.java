@@ -7,7 +7,9 @@ import io.kestrel.raft.StateMachine;
 import io.kestrel.store.SnapshotWriter;
 import io.kestrel.store.Store;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Collection;
+import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -29,16 +31,21 @@ public final class Checkpoints {
   private static final long MIN_EXCESS_BYTES = 1 << 20;
 
   private static final int CHUNKS_IN_FLIGHT = 32;
+
+  /** Waking the thread that writes costs as much as a chunk. */
+  private static final int CHUNKS_AT_ONCE = 8;
+
   private static final int HURRIED_CHUNKS_PER_TURN = 16;
   private static final long MAX_CREDIT_BYTES = 1 << 20;
 
   /** A checkpoint goes on at one byte in this many nanoseconds while the log stands still. */
   private static final long NANOS_PER_BYTE = 200;
 
-  /**
-   * The least pace during a surge. It keeps the log at its usual length in a storm on four shards.
-   */
-  private static final long SURGE_NANOS_PER_BYTE = 64;
+  /** The most pace short of a surge. A storm on four shards leaves the log at its usual length. */
+  private static final long STORM_NANOS_PER_BYTE = 64;
+
+  /** The least pace during a surge. */
+  private static final long SURGE_NANOS_PER_BYTE = 125;
 
   /** A new subscriber takes about a quarter of this in the log. */
   private static final long IMPORT_BYTES_EACH = 1024;
@@ -74,6 +81,7 @@ public final class Checkpoints {
     final boolean awaited;
     final StateMachine.Source source;
     final Mark mark = here();
+    final List<Encoder> gathered = new ArrayList<>();
     @Nullable SnapshotWriter writer;
 
     Job(Subject subject, boolean awaited) {
@@ -104,6 +112,9 @@ public final class Checkpoints {
 
   /** Whether much of the log is new subscribers. An import can wait, so it is no surge. */
   private boolean importing;
+
+  /** Whether the log grows too fast to be kept at its usual length. */
+  private boolean surging;
 
   // As of the last tick.
   private long logBytes;
@@ -202,6 +213,7 @@ public final class Checkpoints {
   /** It reads every table of every partition. */
   private void measureState() {
     measuredSubjects = subjects.size();
+    long spanNanos = context.nanosSince(measuredNanos);
     measuredNanos = context.nowNanos();
     long earlierSubscribers = subscribers;
     subscribers = 0;
@@ -216,6 +228,9 @@ public final class Checkpoints {
     importing =
         (subscribers - earlierSubscribers) * IMPORT_BYTES_EACH
             > log.totalBytes() - measuredLogBytes;
+    long wantedBytes = (log.totalBytes() - measuredLogBytes) * STATE_PER_LOG;
+    surging = !importing && wantedBytes > spanNanos / STORM_NANOS_PER_BYTE;
+    store.setSurging(surging);
     measuredLogBytes = log.totalBytes();
     store.holdRoom(largestBytes + largestBytes / 4);
   }
@@ -262,7 +277,12 @@ public final class Checkpoints {
       chunk.clear();
       current.source.next(chunk);
       creditBytes = Math.max(creditBytes, 0) - chunk.size();
-      writer.write(chunk.array(), chunk.size(), () -> onWritten(chunk));
+      current.gathered.add(chunk);
+      if (current.gathered.size() == CHUNKS_AT_ONCE || !current.source.hasNext()) {
+        List<Encoder> handed = List.copyOf(current.gathered);
+        current.gathered.clear();
+        writer.write(handed, () -> onWritten(handed));
+      }
     }
     if (!current.source.hasNext()) {
       current.source.close();
@@ -271,8 +291,8 @@ public final class Checkpoints {
     }
   }
 
-  private void onWritten(Encoder chunk) {
-    idleChunks.push(chunk);
+  private void onWritten(List<Encoder> chunks) {
+    chunks.forEach(idleChunks::push);
     progressNanos = context.nowNanos();
   }
 
@@ -286,8 +306,10 @@ public final class Checkpoints {
         grownBytes * (2 * stateBytes / usualLogBytes + 1)
             + context.nanosSince(creditedNanos) / NANOS_PER_BYTE;
     if (!importing && logBytes <= longestLogBytes) {
-      long surgePace = context.nanosSince(creditedNanos) / SURGE_NANOS_PER_BYTE;
-      earned = Math.min(earned, Math.max(surgePace, leastFor(grownBytes)));
+      long pace =
+          context.nanosSince(creditedNanos)
+              / (surging ? SURGE_NANOS_PER_BYTE : STORM_NANOS_PER_BYTE);
+      earned = Math.min(earned, Math.max(pace, leastFor(grownBytes)));
     }
     creditBytes = Math.min(MAX_CREDIT_BYTES, creditBytes + earned);
     creditedLogBytes = log.totalBytes();

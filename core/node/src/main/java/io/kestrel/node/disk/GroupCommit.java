@@ -4,7 +4,6 @@ import io.kestrel.codec.Encoder;
 import io.kestrel.node.context.Context;
 import io.kestrel.node.context.Stat;
 import io.kestrel.protocol.Timings;
-import io.kestrel.store.Spool;
 import io.kestrel.store.Store;
 import java.util.ArrayList;
 import java.util.List;
@@ -15,7 +14,7 @@ public final class GroupCommit {
   /** A flush costs far more than a record, so a busy shard lets each batch grow for this long. */
   private static final long GAP_NANOS = 1_000_000;
 
-  /** After a batch this large the thread is short of time. Without a spool, the gap doubles. */
+  /** After a batch this large the thread is short of time, and closes one on every other beat. */
   private static final int LARGE_BATCH_BYTES = 6 << 10;
 
   /** A batch is in the spool alone for about this long. */
@@ -55,7 +54,7 @@ public final class GroupCommit {
   private boolean flushing;
   private long sealedNumber;
   private long sealedNanos;
-  private long gapNanos = GAP_NANOS;
+  private boolean large;
   private long stalledNanos;
   private long drainedNanos;
 
@@ -202,7 +201,7 @@ public final class GroupCommit {
     boolean awaited = !open.writers.isEmpty() || !open.callbacks.isEmpty();
     if (flushing
         || (!awaited && isAtBoundary())
-        || context.nanosSince(sealedNanos) < (awaited ? gapNanos : WRITE_BEHIND_NANOS)) {
+        || (awaited ? isInGap() : context.nanosSince(sealedNanos) < WRITE_BEHIND_NANOS)) {
       return;
     }
     for (Writer writer : open.writers) {
@@ -220,9 +219,15 @@ public final class GroupCommit {
     sealedNumber++;
     sealedNanos = context.nowNanos();
     totalBytes += batch.records.size();
-    boolean dear = batch.records.size() > LARGE_BATCH_BYTES && !store.level().atLeast(Spool.SINCE);
-    gapNanos = dear ? 2 * GAP_NANOS : GAP_NANOS;
+    large = batch.records.size() > LARGE_BATCH_BYTES;
     store.append(batch.records.array(), batch.records.size(), onDurable);
+  }
+
+  /** A node's shards have the same beat, so their large batches share a flush. */
+  private boolean isInGap() {
+    return large
+        ? Timings.beatOf(context.nowNanos(), 2 * GAP_NANOS) - sealedNanos <= 0
+        : context.nanosSince(sealedNanos) < GAP_NANOS;
   }
 
   private void onDurable() {

@@ -20,9 +20,15 @@ import java.util.stream.Stream;
 public final class DiskFolder implements Folder, Closeable {
   private static final String LOCK = "lock";
 
+  /** A drain fits one write. */
+  private static final int LOG_WRITE_BYTES = 1 << 20;
+
+  private static final int SNAPSHOT_WRITE_BYTES = 512 << 10;
+
   private final Path directory;
   private final FileChannel lock;
   private final Room room;
+  private volatile boolean passesCache;
 
   public DiskFolder(Path directory) throws IOException {
     this(directory, Room.UNGUARDED);
@@ -49,7 +55,7 @@ public final class DiskFolder implements Folder, Closeable {
 
   @Override
   public Output create(String name, int reserveBytes) throws IOException {
-    return create(name, reserveBytes, room);
+    return create(name, reserveBytes, reserveBytes > 0 ? LOG_WRITE_BYTES : 0, room);
   }
 
   @Override
@@ -57,6 +63,7 @@ public final class DiskFolder implements Folder, Closeable {
     return create(
         name,
         0,
+        SNAPSHOT_WRITE_BYTES,
         new Room() {
           @Override
           public <T> T write(Write<T> write) throws IOException {
@@ -68,6 +75,12 @@ public final class DiskFolder implements Folder, Closeable {
   @Override
   public Editor edit(String name) throws IOException {
     return new DiskEditor(FileChannel.open(directory.resolve(name), WRITE), room);
+  }
+
+  @Override
+  public Editor editPages(String name) throws IOException {
+    FileChannel direct = DirectIo.open(directory.resolve(name));
+    return direct == null ? edit(name) : new DiskEditor(direct, room);
   }
 
   @Override
@@ -121,16 +134,27 @@ public final class DiskFolder implements Folder, Closeable {
   }
 
   @Override
+  public void passCacheBy(boolean pass) {
+    passesCache = pass;
+  }
+
+  @Override
   public void close() throws IOException {
     lock.close();
   }
 
-  private Output create(String name, int reserveBytes, Room source) throws IOException {
+  /** {@code directBytes} is the size of a direct write, or 0 if the file must have none. */
+  private Output create(String name, int reserveBytes, int directBytes, Room source)
+      throws IOException {
     Path file = directory.resolve(name);
-    return new DiskOutput(
-        source.write(() -> FileChannel.open(file, CREATE, TRUNCATE_EXISTING, WRITE)),
-        reserveBytes,
-        source);
+    FileChannel cached =
+        source.write(() -> FileChannel.open(file, CREATE, TRUNCATE_EXISTING, WRITE));
+    FileChannel direct = passesCache && directBytes > 0 ? DirectIo.open(file) : null;
+    if (direct == null) {
+      return new DiskOutput(cached, reserveBytes, source);
+    }
+    cached.close();
+    return new DirectOutput(direct, directBytes, source);
   }
 
   private boolean tryLock() throws IOException {
