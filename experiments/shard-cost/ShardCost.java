@@ -51,6 +51,7 @@ public final class ShardCost {
     final Encoder sent = new Encoder();
     final Encoder received = new Encoder();
     End far;
+    int begunAt;
 
     End(Endpoint peer) {
       this.peer = peer;
@@ -62,6 +63,15 @@ public final class ShardCost {
 
     public void send(Encodable message) {
       sent.putSized(message);
+    }
+
+    public Encoder begin() {
+      begunAt = sent.beginSized();
+      return sent;
+    }
+
+    public void end(Encoder out) {
+      sent.endSized(begunAt);
     }
 
     public boolean isWritable() {
@@ -115,7 +125,7 @@ public final class ShardCost {
       var store =
           new Store(disk, disk, keys, random.split(), diskJobs::add, diskJobs::add, tasks::add);
       Tuning tuning = Tuning.DEFAULT.suspendingAfter(2 * SECOND);
-      var settings = new ShardSettings(self, topology, Timings.DEFAULT, true, tuning);
+      var settings = new ShardSettings(self, topology, Timings.DEFAULT, () -> true, tuning, Release.CURRENT);
       shard = new Shard(settings, store, random.split(), _ -> {});
       shard.setTime(now);
       agent = new End(new Endpoint(Endpoint.Role.AGENT, number, 1, 0));
@@ -216,6 +226,10 @@ public final class ShardCost {
       return this;
     }
 
+    public Editor edit(String name) {
+      throw new UnsupportedOperationException("there is no spool");
+    }
+
     public InputStream read(String name) {
       return InputStream.nullInputStream();
     }
@@ -249,6 +263,8 @@ public final class ShardCost {
     public void append(byte[] bytes, int length) {}
 
     public void sync() {}
+
+    public void overwrite(byte[] bytes) {}
 
     public void close() {}
 

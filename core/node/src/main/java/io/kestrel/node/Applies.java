@@ -4,7 +4,10 @@ import io.kestrel.raft.Workspace;
 import io.kestrel.store.Lookahead;
 import java.util.ArrayDeque;
 
-/** The partitions that have committed entries to apply. Their rows are fetched together first. */
+/**
+ * The partitions that have committed entries to apply. Their entries and tickets are fetched
+ * together, and then the rows that those name.
+ */
 final class Applies {
   private static final int PARTITIONS_AT_ONCE = 16;
 
@@ -17,6 +20,7 @@ final class Applies {
   private final Lookahead lookahead;
   private final Workspace workspace;
   private final ArrayDeque<Partition> due = new ArrayDeque<>();
+  private final ArrayDeque<Partition> fetched = new ArrayDeque<>();
   private final Partition[] batch = new Partition[PARTITIONS_AT_ONCE];
 
   Applies(Lookahead lookahead, Workspace workspace) {
@@ -32,34 +36,29 @@ final class Applies {
   }
 
   void run() {
-    if (!due.isEmpty()) {
-      fetchEntries();
-      applyDue();
-    }
-  }
-
-  /** An owner wrote them a round trip ago. The misses of this short loop overlap. */
-  private void fetchEntries() {
-    for (int left = due.size(); left > 0; left--) {
-      Partition partition = due.remove();
-      partition.replica.fetch();
-      due.add(partition);
-    }
-    workspace.fetch();
-  }
-
-  private void applyDue() {
     while (!due.isEmpty()) {
-      int count = 0;
-      while (count < batch.length && lookahead.keys() < ENOUGH_ROWS && !due.isEmpty()) {
+      // Tickets, and an owner's entries, were written a round trip ago.
+      while (!due.isEmpty() && !workspace.hasEnoughToFetch()) {
         Partition partition = due.remove();
+        partition.replica.prefetch();
+        fetched.add(partition);
+      }
+      workspace.fetch();
+      applyFetched();
+    }
+  }
+
+  private void applyFetched() {
+    while (!fetched.isEmpty()) {
+      int count = 0;
+      while (count < batch.length && lookahead.keys() < ENOUGH_ROWS && !fetched.isEmpty()) {
+        Partition partition = fetched.remove();
         partition.appliesSoon = false;
         if (!partition.hasStopped()) {
           partition.replica.expect();
           batch[count++] = partition;
         }
       }
-      workspace.fetch();
       lookahead.fetch();
       for (int i = 0; i < count; i++) {
         batch[i].replica.apply();

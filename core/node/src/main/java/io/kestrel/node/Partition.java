@@ -84,6 +84,7 @@ final class Partition implements Checkpoints.Subject {
   // In listening time: our own pause cuts nobody off.
   private long ownedNanos;
   private long inTouchNanos;
+  private long stirredNanos;
 
   Partition(int id, Services shard, Checkpoints.Mark mark) {
     this.id = id;
@@ -188,6 +189,7 @@ final class Partition implements Checkpoints.Subject {
 
   private void run() {
     startNanos = context.nowNanos();
+    stir();
     deliveries.start(log);
     if (!replica.isRecovering()) {
       enter(Phase.RUNNING);
@@ -234,6 +236,28 @@ final class Partition implements Checkpoints.Subject {
         || issuesFromAKeptLane() != announcedKeptLane) {
       announce(hosting);
     }
+    if (!isCalm()) {
+      stir();
+    }
+  }
+
+  /** Call it for each record that is written, and each event that is rare. */
+  void stir() {
+    stirredNanos = context.listenedNanos();
+  }
+
+  /** Whether so little has happened for so long that its timers only keep it in touch. */
+  boolean rests() {
+    return context.listenedNanos() - stirredNanos > context.timings.callNanos() && handOver == null;
+  }
+
+  private boolean isCalm() {
+    return announced.readiness() == Readiness.SERVING
+        && replica.owner() != Replica.NO_OWNER
+        && replica.appliedIndex() == replica.lastIndex()
+        && (mirror == null || mirror.isStored())
+        && procedures.isIdle()
+        && shard.neighbours.otherSitesServeQuickly(id);
   }
 
   /** Only committed entries are applied, so even a copy that is recovering can tell. */
@@ -330,6 +354,7 @@ final class Partition implements Checkpoints.Subject {
   void enter(Phase next) {
     check(next.compareTo(phase) >= 0, "a replica never goes back to an earlier phase");
     phase = next;
+    stir();
   }
 
   /** Whether it acts as if cut off from the other sites, so that its log stands still. */

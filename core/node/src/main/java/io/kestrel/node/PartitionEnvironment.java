@@ -354,6 +354,7 @@ final class PartitionEnvironment extends GroupCommit.Writer implements Environme
   @Override
   public void count(Event event) {
     context.count(event);
+    partition.stir();
   }
 
   private void append(RecordKind kind, Encodable record) {
@@ -368,6 +369,7 @@ final class PartitionEnvironment extends GroupCommit.Writer implements Environme
   }
 
   private void end() {
+    partition.stir();
     Encoder out = shard.log.records().endSized(recordAt);
     if (partition.hasStopped()) {
       out.truncate(recordAt);

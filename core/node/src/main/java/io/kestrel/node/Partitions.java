@@ -65,7 +65,7 @@ final class Partitions implements Replay, Replicas {
   private final Map<Long, List<Partition>> checkpointedAt = new HashMap<>();
 
   private final Decoder record = new Decoder();
-  private final Rota rota = new Rota();
+  private final Rota rota;
   private long unappliedBytes;
   private boolean full;
   private long renewedBatch = -1;
@@ -84,6 +84,7 @@ final class Partitions implements Replay, Replicas {
     byId = shard.hostedById;
     checkpoints = shard.checkpoints;
     hosted = shard.hosted;
+    rota = new Rota(shard.context.timings);
     arrivals = new Arrivals(shard, this::add);
     standbys = new Standbys(shard);
     retirees = new Retirees(shard);
@@ -170,10 +171,14 @@ final class Partitions implements Replay, Replicas {
     shard.rosters.tick();
     shard.damage.tick();
     rota.beginTick(
+        shard.context.nowNanos(),
         shard.context.total(Stat.CALLS),
         shard.stopping || shard.log.isStalled() || shard.neighbours.haveStirred());
     for (int i = hosted.size() - 1; i >= 0; i--) {
       Partition partition = hosted.get(i);
+      if (rota.allowsRest() && partition.rests()) {
+        continue;
+      }
       if (partition.isSuperseded()
           || isReplacedWhileApart(partition)
           || hasBegunTooSoon(partition)

@@ -54,8 +54,12 @@ final class Applier<R> {
     return appliedIndex < hardState.settledIndex();
   }
 
-  void fetchCommitted() {
-    workspace.fetched += hardState.log.fetch(appliedIndex, lastExpectedIndex());
+  void prefetch(Prefetch prefetch) {
+    long lastIndex = lastExpectedIndex();
+    if (lastIndex > appliedIndex) {
+      hardState.log.prefetch(appliedIndex, lastIndex, prefetch);
+      proposals.prefetch((int) (lastIndex - appliedIndex), prefetch);
+    }
   }
 
   private long lastExpectedIndex() {
@@ -64,15 +68,12 @@ final class Applier<R> {
 
   void expectCommitted() {
     long lastIndex = lastExpectedIndex();
-    int ours = 0;
     for (long index = appliedIndex + 1; index <= lastIndex; index++) {
       Entry entry = hardState.log.get(index, workspace.applied);
       if (entry.hasCommand()) {
         machine.expect(entry.command(workspace.command));
-        ours += proposals.isOurs(entry.proposalId()) ? 1 : 0;
       }
     }
-    proposals.expect(ours);
   }
 
   /**

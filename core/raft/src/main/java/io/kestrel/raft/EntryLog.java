@@ -4,6 +4,7 @@ import static io.kestrel.codec.Invariant.check;
 import static io.kestrel.raft.EntryPage.SHIFT;
 import static io.kestrel.raft.EntryPage.SLOTS;
 import static io.kestrel.raft.EntryPage.slotOf;
+import static io.kestrel.raft.Prefetch.LINE_BYTES;
 
 import io.kestrel.store.Shelf;
 import java.util.ArrayDeque;
@@ -22,8 +23,6 @@ final class EntryLog {
 
   /** A page that is dropped and made anew lives long enough for the collector to copy it. */
   private static final int MOST_SPARES = 8;
-
-  private static final int LINE_BYTES = 64;
 
   /** About what a busy partition appends between two flushes. */
   private static final int AHEAD_BYTES = 6 * LINE_BYTES;
@@ -44,6 +43,7 @@ final class EntryLog {
   private byte[] lastPage = NO_PAGE;
 
   private int lastEnd;
+  private int prefetchedEnd;
 
   // By a page's number, modulo their length. A page that is kept is in one of the two.
   private byte[] @Nullable [] pages = new byte[4][];
@@ -132,19 +132,17 @@ final class EntryLog {
         (int) (endIndex - afterIndex));
   }
 
-  /**
-   * Brings the same entries into the processor's cache, and the room for the next to be appended.
-   * The sum means nothing.
-   */
-  long fetch(long afterIndex, long toIndex) {
-    long sum = touch(lastPage, lastEnd, Math.min(lastEnd + AHEAD_BYTES, lastPage.length));
-    byte[] page = afterIndex < toIndex ? pages[placeOf(afterIndex + 1 >> SHIFT)] : null;
+  /** Adds the same entries, and the room for the next few that will be appended. */
+  void prefetch(long afterIndex, long toIndex, Prefetch prefetch) {
+    int ahead = Math.min(lastEnd + AHEAD_BYTES, lastPage.length);
+    prefetch.add(lastPage, Math.max(lastEnd, prefetchedEnd), ahead);
+    prefetchedEnd = ahead;
+    byte[] page = pages[placeOf(afterIndex + 1 >> SHIFT)];
     if (page != null) {
       int start = EntryPage.start(page, slotOf(afterIndex + 1));
       int end = EntryPage.start(page, slotOf(Math.min(toIndex, afterIndex + 1 | SLOTS - 1)) + 1);
-      sum += touch(page, start, Math.min(end, start + EntryPage.USUAL_BYTES)) + page[end - 1];
+      prefetch.add(page, start, Math.min(end + LINE_BYTES - 1, page.length));
     }
-    return sum;
   }
 
   /** Puts an entry at an index, dropping those from there on. */
@@ -224,11 +222,13 @@ final class EntryLog {
     if (number - firstNumber() == pages.length) {
       widenRing();
     }
+    // The spare comes first, since the page that is shelved may have the entry being applied.
+    lastPage = spares.isEmpty() ? new byte[EntryPage.USUAL_BYTES] : spares.removeLast();
     if (number - OPEN_PAGES >= firstNumber()) {
       shelve(placeOf(number - OPEN_PAGES));
     }
-    lastPage = spares.isEmpty() ? new byte[EntryPage.USUAL_BYTES] : spares.removeLast();
     lastEnd = EntryPage.HEAD_BYTES;
+    prefetchedEnd = 0;
     EntryPage.begin(lastPage, slotOf(index));
     pages[placeOf(number)] = lastPage;
   }
@@ -294,13 +294,5 @@ final class EntryLog {
 
   private static int excess(int pageBytes) {
     return Math.max(0, pageBytes - Shelf.MAX_BYTES);
-  }
-
-  private static long touch(byte[] page, int start, int end) {
-    long sum = 0;
-    for (int at = start; at < end; at += LINE_BYTES) {
-      sum += page[at];
-    }
-    return sum;
   }
 }

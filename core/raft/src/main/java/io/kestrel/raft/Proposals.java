@@ -4,6 +4,7 @@ import static io.kestrel.raft.Tickets.NONE;
 
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 
 /**
@@ -15,8 +16,8 @@ final class Proposals<R> {
   private final Environment env;
   private final Pace pace;
   private final Tickets tickets;
-  private final TicketQueue sent;
-  private final TicketQueue unsent;
+  private final TicketQueue sent = new TicketQueue();
+  private final TicketQueue unsent = new TicketQueue();
 
   /** Random, so that an entry from before a restart is not taken for a new proposal. */
   private final long firstId;
@@ -27,8 +28,6 @@ final class Proposals<R> {
     this.env = env;
     this.pace = pace;
     tickets = env.workspace().tickets;
-    sent = new TicketQueue(tickets);
-    unsent = new TicketQueue(tickets);
     firstId = env.random().nextLong(1, Long.MAX_VALUE / 2);
   }
 
@@ -56,7 +55,7 @@ final class Proposals<R> {
 
   /** The next proposal to send, which can from now on be appended in this term alone. */
   Ticket takeFor(long term) {
-    int number = unsent.removeFirst();
+    int number = unsent.remove(0);
     sent.add(number);
     Ticket proposal = held(number);
     proposal.setSent(term, env.nowNanos());
@@ -68,8 +67,8 @@ final class Proposals<R> {
    * new owner appends only what its log lacks, so no log can hold both copies.
    */
   void carryInto(long term, Predicate<Ticket> offer) {
-    for (int number = sent.first(); number != NONE; number = tickets.next(number)) {
-      Ticket proposal = held(number);
+    for (int place = 0; place < sent.size(); place++) {
+      Ticket proposal = held(sent.get(place));
       if (proposal.term() < term && offer.test(proposal)) {
         env.count(Environment.Event.PROPOSAL_CARRIED);
         proposal.setSent(term, env.nowNanos());
@@ -77,12 +76,12 @@ final class Proposals<R> {
     }
   }
 
-  /** So many of ours are about to be applied. */
-  void expect(int entries) {
-    tickets.expect(sent.first(), entries);
+  /** So many entries are about to be applied. Those that are not ours bring the next ones early. */
+  void prefetch(int entries, Prefetch prefetch) {
+    tickets.prefetch(sent, entries, 3, prefetch);
   }
 
-  boolean isOurs(long id) {
+  private boolean isOurs(long id) {
     return id >= firstId && id < firstId + count;
   }
 
@@ -96,8 +95,8 @@ final class Proposals<R> {
 
   /** Sends again what a link may have lost. The owner orders each once. */
   void repeatOverdue(long term, Consumer<Ticket> forward) {
-    for (int number = sent.first(); number != NONE; number = tickets.next(number)) {
-      Ticket proposal = held(number);
+    for (int place = 0; place < sent.size(); place++) {
+      Ticket proposal = held(sent.get(place));
       if (isOverdue(proposal)) {
         proposal.setSent(proposal.term(), env.nowNanos());
         if (proposal.term() == term) {
@@ -109,7 +108,7 @@ final class Proposals<R> {
   }
 
   boolean hasOverdue() {
-    return !sent.isEmpty() && isOverdue(held(sent.first()));
+    return !sent.isEmpty() && isOverdue(held(sent.get(0)));
   }
 
   private boolean isOverdue(Ticket proposal) {
@@ -128,7 +127,7 @@ final class Proposals<R> {
 
   /** What was sent in an earlier term and is not applied by now never will be: send it again. */
   void onTermCommitted(long term) {
-    for (int number : sent.extract(proposal -> proposal.term() < term).reversed()) {
+    for (int number : sent.extract(one -> held(one).term() < term).reversed()) {
       env.count(Environment.Event.PROPOSAL_REPEATED);
       unsent.addFirst(number);
     }
@@ -142,7 +141,7 @@ final class Proposals<R> {
   void expire() {
     // The queues are nearly in order of age, and any that is overlooked soon comes first.
     if (beginsExpired(unsent) || beginsExpired(sent)) {
-      fail(this::isExpired);
+      fail(number -> isExpired(held(number)));
     }
   }
 
@@ -151,14 +150,14 @@ final class Proposals<R> {
   }
 
   private boolean beginsExpired(TicketQueue queue) {
-    return !queue.isEmpty() && isExpired(held(queue.first()));
+    return !queue.isEmpty() && isExpired(held(queue.get(0)));
   }
 
   private boolean isExpired(Ticket proposal) {
     return env.nowNanos() - proposal.bornNanos() > pace.expiryNanos();
   }
 
-  private void fail(Predicate<Ticket> which) {
+  private void fail(IntPredicate which) {
     fail(unsent.extract(which), false);
     fail(sent.extract(which), true);
   }
@@ -175,13 +174,11 @@ final class Proposals<R> {
 
   /** Finds a sent proposal, which is nearly always the first. A term of 0 matches any. */
   private int remove(long id, long term) {
-    for (int previous = NONE, number = sent.first(); number != NONE; ) {
-      Ticket proposal = held(number);
+    for (int place = 0; place < sent.size(); place++) {
+      Ticket proposal = held(sent.get(place));
       if (proposal.id() == id && (term == 0 || proposal.term() == term)) {
-        return sent.removeAfter(previous);
+        return sent.remove(place);
       }
-      previous = number;
-      number = tickets.next(number);
     }
     return NONE;
   }

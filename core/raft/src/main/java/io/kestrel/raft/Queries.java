@@ -1,7 +1,5 @@
 package io.kestrel.raft;
 
-import static io.kestrel.raft.Tickets.NONE;
-
 /**
  * Reads that wait for one round trip. The owner and one follower that agree on the term, after a
  * read began, are a majority that no later owner can have passed by. There are no leases.
@@ -12,11 +10,10 @@ final class Queries {
   private final Tickets tickets;
   private final Probe probe;
 
-  /** Oldest first: those that are confirmed, those that are probed, the rest. */
-  private final TicketQueue reads;
-
-  private int firstUnconfirmed = NONE;
-  private int firstUnprobed = NONE;
+  // Oldest first: those that are confirmed, those that are probed, the rest.
+  private final TicketQueue reads = new TicketQueue();
+  private int firstUnconfirmed;
+  private int firstUnprobed;
 
   /** Starts at random, so that an answer from before a restart confirms nothing. */
   private long probeId;
@@ -33,7 +30,6 @@ final class Queries {
     this.pace = pace;
     tickets = env.workspace().tickets;
     probe = env.workspace().outgoing.probe;
-    reads = new TicketQueue(tickets);
     probeId = env.random().nextLong(1, Long.MAX_VALUE / 2);
   }
 
@@ -44,11 +40,9 @@ final class Queries {
   void add(int number) {
     if (reads.size() >= pace.windowEntries()) {
       refuse(number);
-      return;
+    } else {
+      reads.add(number);
     }
-    reads.add(number);
-    firstUnconfirmed = firstUnconfirmed == NONE ? number : firstUnconfirmed;
-    firstUnprobed = firstUnprobed == NONE ? number : firstUnprobed;
   }
 
   /** It may be inside another listener's call, so it has a view of its own. */
@@ -58,15 +52,16 @@ final class Queries {
 
   /** Whether there are new reads, or the last probe seems lost. */
   boolean needsProbe() {
-    return firstUnprobed != NONE
-        || (firstUnconfirmed != NONE && env.nowNanos() - probeNanos > 3 * pace.roundTripNanos());
+    return firstUnprobed < reads.size()
+        || (firstUnconfirmed < reads.size()
+            && env.nowNanos() - probeNanos > 3 * pace.roundTripNanos());
   }
 
   /** A probe for all reads so far. They must apply at least up to {@code readIndex}. */
   Probe probe(long readIndex) {
     probeId++;
     probeNanos = env.nowNanos();
-    for (; firstUnprobed != NONE; firstUnprobed = tickets.next(firstUnprobed)) {
+    for (; firstUnprobed < reads.size(); firstUnprobed++) {
       Ticket read = held(firstUnprobed);
       read.setProbeId(probeId);
       read.setReadIndex(readIndex);
@@ -75,7 +70,7 @@ final class Queries {
   }
 
   void onConfirmed(Confirmed answer) {
-    if (answer.id <= probeId && firstUnconfirmed != firstUnprobed) {
+    if (answer.id <= probeId && firstUnconfirmed < firstUnprobed) {
       answeredId = Math.max(answeredId, answer.id);
       answeredIndex = Math.max(answeredIndex, answer.readIndex);
       answers++;
@@ -83,42 +78,24 @@ final class Queries {
   }
 
   boolean hasConfirmed() {
-    return answers > 0 || reads.first() != firstUnconfirmed;
+    return answers > 0 || firstUnconfirmed > 0;
   }
 
   /** An answer confirms about one read, and the next is looked at. */
-  void expectAnswered() {
-    tickets.expect(firstUnconfirmed, answers == 0 ? 0 : answers + 1);
-  }
-
-  private void showAnswers() {
-    while (answers > 0 && firstUnconfirmed != firstUnprobed) {
-      Ticket read = held(firstUnconfirmed);
-      if (read.probeId() > answeredId) {
-        break;
-      }
-      read.setReadIndex(Math.max(read.readIndex(), answeredIndex));
-      firstUnconfirmed = tickets.next(firstUnconfirmed);
-    }
-    forgetAnswers();
-  }
-
-  private void forgetAnswers() {
-    answers = 0;
-    answeredId = 0;
-    answeredIndex = 0;
+  void prefetch(Prefetch prefetch) {
+    tickets.prefetch(reads, firstUnconfirmed + (answers == 0 ? 0 : answers + 1), 2, prefetch);
   }
 
   void expectConfirmed(long settledIndex) {
     showAnswers();
-    for (int read = reads.first(); isReady(read, settledIndex); read = tickets.next(read)) {
-      listener(read).expect(tickets.view(read, tickets.shown));
+    for (int place = 0; isReady(place, settledIndex); place++) {
+      listener(reads.get(place)).expect(tickets.view(reads.get(place), tickets.shown));
     }
   }
 
   void onApplied(long appliedIndex) {
     showAnswers();
-    while (isReady(reads.first(), appliedIndex)) {
+    while (isReady(0, appliedIndex)) {
       finish(take(), true, tickets.shown);
     }
   }
@@ -126,13 +103,13 @@ final class Queries {
   /** The owner has changed: every read starts again. */
   void restart() {
     forgetAnswers();
-    firstUnconfirmed = reads.first();
-    firstUnprobed = reads.first();
+    firstUnconfirmed = 0;
+    firstUnprobed = 0;
   }
 
   void expire() {
     // The reads are nearly in order of age, and any that is overlooked soon comes first.
-    while (!isEmpty() && env.nowNanos() - held(reads.first()).bornNanos() > pace.expiryNanos()) {
+    while (!isEmpty() && env.nowNanos() - held(0).bornNanos() > pace.expiryNanos()) {
       refuse(take());
     }
   }
@@ -144,15 +121,32 @@ final class Queries {
     }
   }
 
-  private boolean isReady(int read, long index) {
-    return read != firstUnconfirmed && held(read).readIndex() <= index;
+  private void showAnswers() {
+    while (answers > 0 && firstUnconfirmed < firstUnprobed) {
+      Ticket read = held(firstUnconfirmed);
+      if (read.probeId() > answeredId) {
+        break;
+      }
+      read.setReadIndex(Math.max(read.readIndex(), answeredIndex));
+      firstUnconfirmed++;
+    }
+    forgetAnswers();
+  }
+
+  private void forgetAnswers() {
+    answers = 0;
+    answeredId = 0;
+    answeredIndex = 0;
+  }
+
+  private boolean isReady(int place, long index) {
+    return place < firstUnconfirmed && held(place).readIndex() <= index;
   }
 
   private int take() {
-    int oldest = reads.removeFirst();
-    firstUnconfirmed = firstUnconfirmed == oldest ? reads.first() : firstUnconfirmed;
-    firstUnprobed = firstUnprobed == oldest ? reads.first() : firstUnprobed;
-    return oldest;
+    firstUnconfirmed = Math.max(0, firstUnconfirmed - 1);
+    firstUnprobed = Math.max(0, firstUnprobed - 1);
+    return reads.remove(0);
   }
 
   private void finish(int number, boolean current, Ticket view) {
@@ -160,8 +154,8 @@ final class Queries {
     tickets.release(number);
   }
 
-  private Ticket held(int number) {
-    return tickets.view(number, tickets.held);
+  private Ticket held(int place) {
+    return tickets.view(reads.get(place), tickets.held);
   }
 
   private QueryListener listener(int number) {

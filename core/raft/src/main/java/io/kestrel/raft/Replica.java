@@ -20,6 +20,7 @@ public final class Replica<R> {
   private final HardState hardState;
   private final Peers peers;
   private final Tickets tickets;
+  private final Prefetch prefetch;
   private final Proposals<R> proposals;
   private final Queries queries;
   private final Applier<R> applier;
@@ -39,6 +40,7 @@ public final class Replica<R> {
     this.env = env;
     this.pace = pace;
     tickets = env.workspace().tickets;
+    prefetch = env.workspace().prefetch;
     hardState = new HardState(env);
     peers = new Peers(partition, site, env, hardState);
     proposals = new Proposals<>(env, pace);
@@ -257,10 +259,10 @@ public final class Replica<R> {
     }
   }
 
-  /** Brings the entries that {@link #expect} reads into the cache, beside other replicas'. */
-  public void fetch() {
-    applier.fetchCommitted();
-    queries.expectAnswered();
+  /** Names the entries and tickets that {@link #expect} reads, for {@link Workspace#fetch}. */
+  public void prefetch() {
+    applier.prefetch(prefetch);
+    queries.prefetch(prefetch);
   }
 
   /** Tells the machine of the commands that {@link #apply} will bring. */

@@ -11,24 +11,23 @@ import io.kestrel.codec.Decoder;
  * A view of a proposal or a read that is under way. A listener may use it during its call alone.
  *
  * <pre>
- *            0      4      8      12     20      28      36           44      52
- * proposal   next   note   end    born   asked   term    sent         dated   entry, note
- * read       next   note   end    born   asked   probe   read index           note
+ *            0      4      8      16      24      32           40      48
+ * proposal   note   end    born   asked   term    sent         dated   entry, note
+ * read       note   end    born   asked   probe   read index           note
  * </pre>
  */
 public final class Ticket {
-  static final int HEAD_BYTES = 52;
+  static final int HEAD_BYTES = 48;
 
-  private static final int NEXT = 0;
-  private static final int NOTE = 4;
-  private static final int END = 8;
-  private static final int BORN = 12;
-  private static final int ASKED = 20;
-  private static final int TERM = 28;
-  private static final int PROBE_ID = 28;
-  private static final int SENT = 36;
-  private static final int READ_INDEX = 36;
-  private static final int DATED = 44;
+  private static final int NOTE = 0;
+  private static final int END = 4;
+  private static final int BORN = 8;
+  private static final int ASKED = 16;
+  private static final int TERM = 24;
+  private static final int PROBE_ID = 24;
+  private static final int SENT = 32;
+  private static final int READ_INDEX = 32;
+  private static final int DATED = 40;
   private static final byte[] NOTHING = {};
 
   private final Entry entry = new Entry();
@@ -80,19 +79,6 @@ public final class Ticket {
 
   int number() {
     return number;
-  }
-
-  /** Reads from the first three cache lines, which hold a usual ticket. */
-  static int touch(byte[] page, int offset) {
-    return page[offset] + page[offset + 64] + page[offset + 128];
-  }
-
-  static int next(byte[] page, int offset) {
-    return getInt(page, offset + NEXT);
-  }
-
-  static void setNext(byte[] page, int offset, int next) {
-    putInt(page, offset + NEXT, next);
   }
 
   /** It has no term, which the owner writes into the log's own copy. */

@@ -1,21 +1,14 @@
 package io.kestrel.raft;
 
-import static io.kestrel.raft.Tickets.NONE;
-
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Predicate;
+import java.util.function.IntPredicate;
 
-/** A list of tickets, linked through their own bytes. */
+/** A ring of the numbers of tickets, oldest first. */
 final class TicketQueue {
-  private final Tickets tickets;
-  private int first = NONE;
-  private int last = NONE;
+  private int[] numbers = new int[16];
+  private int first;
   private int size;
-
-  TicketQueue(Tickets tickets) {
-    this.tickets = tickets;
-  }
 
   boolean isEmpty() {
     return size == 0;
@@ -25,60 +18,60 @@ final class TicketQueue {
     return size;
   }
 
-  /** The oldest, or {@link Tickets#NONE}. */
-  int first() {
-    return first;
+  int get(int place) {
+    return numbers[slotOf(place)];
   }
 
   void add(int number) {
-    tickets.setNext(number, NONE);
-    if (size++ == 0) {
-      first = number;
-    } else {
-      tickets.setNext(last, number);
-    }
-    last = number;
+    makeRoom();
+    numbers[slotOf(size++)] = number;
   }
 
   void addFirst(int number) {
-    tickets.setNext(number, first);
-    first = number;
-    if (size++ == 0) {
-      last = number;
-    }
+    makeRoom();
+    first--;
+    size++;
+    numbers[slotOf(0)] = number;
   }
 
-  int removeFirst() {
-    return removeAfter(NONE);
-  }
-
-  /** Removes the one that follows another, or the first for {@link Tickets#NONE}. */
-  int removeAfter(int previous) {
-    int number = previous == NONE ? first : tickets.next(previous);
-    if (previous == NONE) {
-      first = tickets.next(number);
-    } else {
-      tickets.setNext(previous, tickets.next(number));
+  /** It costs as much as there are older ones. */
+  int remove(int place) {
+    int number = get(place);
+    for (int at = place; at > 0; at--) {
+      numbers[slotOf(at)] = get(at - 1);
     }
-    if (number == last) {
-      last = previous;
-    }
+    first++;
     size--;
     return number;
   }
 
-  /** Removes those that pass a test, and returns their numbers in order. */
-  List<Integer> extract(Predicate<Ticket> which) {
+  /** Removes those that pass a test, and returns them in order. */
+  List<Integer> extract(IntPredicate which) {
     List<Integer> taken = new ArrayList<>(0);
-    for (int previous = NONE, number = first; number != NONE; ) {
-      int next = tickets.next(number);
-      if (which.test(tickets.view(number, tickets.held))) {
-        taken.add(removeAfter(previous));
+    for (int place = 0; place < size; place++) {
+      int number = get(place);
+      if (which.test(number)) {
+        taken.add(number);
       } else {
-        previous = number;
+        numbers[slotOf(place - taken.size())] = number;
       }
-      number = next;
     }
+    size -= taken.size();
     return taken;
+  }
+
+  private void makeRoom() {
+    if (size == numbers.length) {
+      int[] more = new int[2 * size];
+      for (int place = 0; place < size; place++) {
+        more[place] = get(place);
+      }
+      numbers = more;
+      first = 0;
+    }
+  }
+
+  private int slotOf(int place) {
+    return first + place & numbers.length - 1;
   }
 }

@@ -2,6 +2,7 @@ package io.kestrel.raft;
 
 import io.kestrel.codec.Encoder;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -22,7 +23,6 @@ final class Tickets {
   /** Tickets are at least 64 bytes apart, which gives each a place for its listener. */
   private static final int LEAST_SHIFT = 6;
 
-  private static final int MOST_EXPECTED = 64;
   private static final int MOST_SPARES = 128;
   private static final byte[] DROPPED = {};
 
@@ -35,25 +35,16 @@ final class Tickets {
   private byte[][] pages = {};
   private int[] ticketCounts = {};
   private @Nullable Object[] listeners = {};
-  private int[] spares = {};
-  private int spareCount;
 
-  /** The spare pages that still have their arrays. */
-  private int keptCount;
+  // Free pages: those that have kept their arrays, and the others.
+  private final int[] spares = new int[MOST_SPARES];
+  private int spareCount;
+  private final BitSet vacant = new BitSet();
 
   private int openPage;
   private Encoder open;
   private int draftAt;
   private int noteAt;
-
-  // The next ticket of each queue that is to be fetched, and how many from there on.
-  private final int[] expected = new int[MOST_EXPECTED];
-  private final int[] expectedCounts = new int[MOST_EXPECTED];
-  private int expectedQueues;
-
-  /** Keeps the compiler from dropping loads whose values nobody needs. */
-  @SuppressWarnings("UnusedVariable")
-  private long fetched;
 
   Tickets() {
     open = takePage();
@@ -96,47 +87,21 @@ final class Tickets {
     return reused.moveTo(number, pages[number >>> PAGE_SHIFT], offsetOf(number));
   }
 
-  /** This ticket and so many that follow it in its queue are about to end. */
-  void expect(int number, int count) {
-    if (number != NONE && count > 0 && expectedQueues < MOST_EXPECTED) {
-      expected[expectedQueues] = number;
-      expectedCounts[expectedQueues++] = count;
-    }
-  }
-
   /**
-   * Brings those into the processor's cache. They were last used a round trip ago, and misses
-   * overlap only in a short loop, so it takes one of each queue at a time.
+   * Adds so many cache lines of each of a queue's oldest, which were last used a round trip ago.
    */
-  void fetch() {
-    long sum = 0;
-    while (expectedQueues > 0) {
-      for (int i = 0; i < expectedQueues; i++) {
-        sum += Ticket.touch(pages[expected[i] >>> PAGE_SHIFT], offsetOf(expected[i]));
-        sum += listener(expected[i]).getClass() == Object.class ? 1 : 0;
-      }
-      int left = 0;
-      for (int i = 0; i < expectedQueues; i++) {
-        expected[left] = next(expected[i]);
-        expectedCounts[left] = expectedCounts[i] - 1;
-        left += expected[left] != NONE && expectedCounts[left] > 0 ? 1 : 0;
-      }
-      expectedQueues = left;
+  void prefetch(TicketQueue queue, int oldest, int lines, Prefetch prefetch) {
+    for (int place = Math.min(oldest, queue.size()) - 1; place >= 0; place--) {
+      int number = queue.get(place);
+      prefetch.add(
+          pages[number >>> PAGE_SHIFT],
+          offsetOf(number),
+          offsetOf(number) + lines * Prefetch.LINE_BYTES);
     }
-    fetched = sum;
   }
 
   Object listener(int number) {
     return Objects.requireNonNull(listeners[number >>> LEAST_SHIFT]);
-  }
-
-  /** The one that follows it in its {@link TicketQueue}. */
-  int next(int number) {
-    return Ticket.next(pages[number >>> PAGE_SHIFT], offsetOf(number));
-  }
-
-  void setNext(int number, int next) {
-    Ticket.setNext(pages[number >>> PAGE_SHIFT], offsetOf(number), next);
   }
 
   void release(int number) {
@@ -146,45 +111,38 @@ final class Tickets {
 
   /** How many pages have tickets, the open one included. */
   int pagesInUse() {
-    return pages.length - spareCount;
+    return pages.length - spareCount - vacant.cardinality();
   }
 
   private void leave(int page) {
     if (--ticketCounts[page] == 0) {
-      if (keptCount == MOST_SPARES || pages[page].length > PAGE_BYTES + SPILL_BYTES) {
-        pages[page] = DROPPED;
+      if (spareCount < MOST_SPARES && pages[page].length == PAGE_BYTES + SPILL_BYTES) {
+        spares[spareCount++] = page;
       } else {
-        keptCount++;
+        pages[page] = DROPPED;
+        vacant.set(page);
       }
-      spares[spareCount++] = page;
     }
   }
 
   private Encoder takePage() {
-    if (spareCount == 0) {
-      addPages();
-    }
-    openPage = spares[--spareCount];
+    openPage = spareCount > 0 ? spares[--spareCount] : newPage();
     ticketCounts[openPage] = 1; // Being open counts as a ticket.
-    if (pages[openPage].length == 0) {
-      pages[openPage] = new byte[PAGE_BYTES + SPILL_BYTES];
-    } else {
-      keptCount--;
-    }
     return new Encoder(pages[openPage]);
   }
 
-  private void addPages() {
-    int known = pages.length;
-    int count = known + 1 + known / 4;
-    pages = Arrays.copyOf(pages, count);
-    ticketCounts = Arrays.copyOf(ticketCounts, count);
-    listeners = Arrays.copyOf(listeners, count << PAGE_SHIFT - LEAST_SHIFT);
-    spares = new int[count];
-    for (int page = count - 1; page >= known; page--) {
-      pages[page] = DROPPED;
-      spares[spareCount++] = page;
+  private int newPage() {
+    if (vacant.isEmpty()) {
+      int count = pages.length + 1 + pages.length / 4;
+      vacant.set(pages.length, count);
+      pages = Arrays.copyOf(pages, count);
+      ticketCounts = Arrays.copyOf(ticketCounts, count);
+      listeners = Arrays.copyOf(listeners, count << PAGE_SHIFT - LEAST_SHIFT);
     }
+    int page = vacant.nextSetBit(0);
+    vacant.clear(page);
+    pages[page] = new byte[PAGE_BYTES + SPILL_BYTES];
+    return page;
   }
 
   private static int offsetOf(int number) {

@@ -13,11 +13,15 @@ public final class Workspace {
   final Entry received = new Entry();
   final Decoder command = new Decoder();
 
-  /** Keeps the compiler from dropping loads whose values nobody needs. */
-  long fetched;
+  final Prefetch prefetch = new Prefetch();
 
-  /** Fetches the tickets that {@link Replica#fetch} or {@link Replica#expect} has named. */
+  /** Whether it is time to {@link #fetch}. */
+  public boolean hasEnoughToFetch() {
+    return prefetch.hasEnough();
+  }
+
+  /** Brings what {@link Replica#prefetch} has named into the cache. */
   public void fetch() {
-    tickets.fetch();
+    prefetch.run();
   }
 }

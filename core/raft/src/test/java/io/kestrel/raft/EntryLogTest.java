@@ -3,6 +3,7 @@ package io.kestrel.raft;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.codec.Encoder;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.IdentityHashMap;
 import java.util.List;
@@ -29,14 +30,31 @@ class EntryLogTest {
     assertThat(arrays.size()).isLessThanOrEqualTo(6);
   }
 
+  /** Applying an entry may append another. */
+  @Test
+  void aViewOfAnyEntryOutlastsAnAppend() {
+    var log = new EntryLog();
+    List<Entry> views = new ArrayList<>();
+    for (long index = 1; index < 5000; index++) {
+      views.clear();
+      for (long old = 64; old < index; old += 64) {
+        views.add(log.get(old));
+      }
+      log.put(index, new Entry(1, index, false, new byte[8]));
+      for (int i = 0; i < views.size(); i++) {
+        assertThat(views.get(i).proposalId()).isEqualTo(64L * (i + 1));
+      }
+    }
+  }
+
   /** With fewer cuts the log grows long, and its older pages leave the heap. */
   @ParameterizedTest
-  @ValueSource(ints = {1000, 10_000})
+  @ValueSource(ints = {1000, 10_000, 40_000})
   void agreesWithAMapThroughOverwritesTrimsAndResets(int actions) {
     var random = new Random(1);
     var log = new EntryLog();
     var model = new TreeMap<Long, Entry>();
-    for (int step = 0; step < 20 * actions; step++) {
+    for (int step = 0; step < Math.min(20 * actions, 200_000); step++) {
       long anyKept = random.nextLong(log.baseIndex(), log.lastIndex() + 1);
       int action = random.nextInt(actions);
       if (action == 0) {

@@ -4,8 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.codec.Decoder;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class TicketsTest {
@@ -16,7 +19,7 @@ class TicketsTest {
 
   @Test
   void ticketsOfAnySizeComeBackAsTheyWereAndFreeTheirPages() {
-    var queue = new TicketQueue(tickets);
+    var queue = new TicketQueue();
     List<Expected> model = new ArrayList<>();
     for (long step = 0; step < 30_000; step++) {
       if (model.isEmpty() || random.nextInt(100) < (step < 15_000 ? 55 : 45)) {
@@ -28,13 +31,29 @@ class TicketsTest {
         }
       } else {
         int place = random.nextInt(10) == 0 ? random.nextInt(model.size()) : 0;
-        int previous = place == 0 ? Tickets.NONE : model.get(place - 1).number;
-        end(queue.removeAfter(previous), model.remove(place));
+        end(queue.remove(place), model.remove(place));
       }
     }
-    model.forEach(expected -> end(queue.removeFirst(), expected));
+    model.forEach(expected -> end(queue.remove(0), expected));
     assertThat(queue.isEmpty()).isTrue();
     assertThat(tickets.pagesInUse()).isOne();
+  }
+
+  @Test
+  void pagesAreUsedAgainAfterABurst() {
+    IntStream.range(0, 100_000).map(_ -> issue()).boxed().toList().forEach(tickets::release);
+    var arrays = Collections.newSetFromMap(new IdentityHashMap<>());
+    for (int i = 0; i < 100_000; i++) {
+      int number = issue();
+      arrays.add(tickets.view(number, tickets.held).note().array());
+      tickets.release(number);
+    }
+    assertThat(arrays.size()).isLessThanOrEqualTo(3);
+  }
+
+  private int issue() {
+    tickets.draft();
+    return tickets.issue(this, 0, 0).number();
   }
 
   private byte[] draft() {

@@ -53,7 +53,7 @@ public final class PartitionMachine implements StateMachine<Answer> {
 
   @Override
   public void order(byte[] bytes, int commandOffset, long bornNanos) {
-    dating.timesOf(bornNanos).writeInto(bytes, commandOffset);
+    dating.stamp(bytes, commandOffset, bornNanos);
   }
 
   @Override

@@ -21,7 +21,7 @@ public final class Logged {
         }
 
         @Override
-        public EntryTimes timesOf(long bornNanos) {
+        public void stamp(byte[] bytes, int commandOffset, long bornNanos) {
           throw new AssertionError("a test dates its own entries");
         }
 

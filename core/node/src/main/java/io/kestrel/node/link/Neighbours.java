@@ -446,6 +446,12 @@ public final class Neighbours {
     return servesAt(otherSite(1), partition) && servesAt(otherSite(2), partition);
   }
 
+  public boolean otherSitesServeQuickly(int partition) {
+    return otherSitesServe(partition)
+        && !reachesSlowly(otherSite(1), partition)
+        && !reachesSlowly(otherSite(2), partition);
+  }
+
   /** Whether a site's replica is reached, and says that it serves. */
   public boolean servesAt(int site, int partition) {
     Neighbour host = host(site, partition);

@@ -48,9 +48,11 @@ public final class Timeline implements Dating {
   }
 
   @Override
-  public EntryTimes timesOf(long bornNanos) {
+  public void stamp(byte[] bytes, int commandOffset, long bornNanos) {
     boolean stale = context.nanosSince(bornNanos) > timings.stragglerNanos();
-    return new EntryTimes(
+    EntryTimes.write(
+        bytes,
+        commandOffset,
         fine.indexAt(bornNanos),
         stale,
         retransmissionIndex,
@@ -96,6 +98,10 @@ public final class Timeline implements Dating {
     private long lastNanos;
     private long lastIndex;
 
+    // The one before, for a request that came through the other site.
+    private long priorNanos;
+    private long priorIndex;
+
     Marks(int count, long spanNanos) {
       gapNanos = spanNanos / count;
       times = new long[count];
@@ -110,6 +116,8 @@ public final class Timeline implements Dating {
       int at = placeOf(marks++);
       times[at] = nowNanos;
       indexes[at] = appliedIndex;
+      priorNanos = lastNanos;
+      priorIndex = lastIndex;
       lastNanos = nowNanos;
       lastIndex = appliedIndex;
       return true;
@@ -120,6 +128,10 @@ public final class Timeline implements Dating {
       if (lastNanos - nanos <= 0) {
         return lastIndex;
       }
+      return marks > 1 && priorNanos - nanos <= 0 ? priorIndex : search(nanos);
+    }
+
+    private long search(long nanos) {
       long found = 0;
       long low = Math.max(0, marks - times.length);
       long high = marks - 1;

@@ -6,8 +6,8 @@ package io.kestrel.state.entry;
 public interface Dating {
   long nowNanos();
 
-  /** The times for a command that this replica, as the owner, is about to append. */
-  EntryTimes timesOf(long bornNanos);
+  /** Writes the {@link EntryTimes} of a command that this replica, as the owner, is appending. */
+  void stamp(byte[] bytes, int commandOffset, long bornNanos);
 
   /**
    * Shows the times that an owner wrote, before their entry is applied. See {@link

@@ -87,6 +87,27 @@ public record EntryTimes(
 
   /** Fills the room at the head of a command. Its proposer may have known its age better. */
   public void writeInto(byte[] bytes, int offset) {
+    write(
+        bytes,
+        offset,
+        arrivalIndex,
+        stale,
+        retransmissionIndex,
+        quietIndex,
+        expiredIndex,
+        servingSites);
+  }
+
+  /** The same with no record. */
+  public static void write(
+      byte[] bytes,
+      int offset,
+      long arrivalIndex,
+      boolean stale,
+      long retransmissionIndex,
+      long quietIndex,
+      long expiredIndex,
+      int servingSites) {
     long knownArrival = getLong(bytes, offset);
     long knownSent = getLong(bytes, offset + DISTANCES);
     if (bytes[offset + FLAGS] != 0) {

@@ -48,8 +48,8 @@ final class PlayedPartition implements Dating, OwedNotices.Listener {
   }
 
   @Override
-  public EntryTimes timesOf(long bornNanos) {
-    return new EntryTimes(index, false, index, index);
+  public void stamp(byte[] bytes, int commandOffset, long bornNanos) {
+    new EntryTimes(index, false, index, index).writeInto(bytes, commandOffset);
   }
 
   @Override

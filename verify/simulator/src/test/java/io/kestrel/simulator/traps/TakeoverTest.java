@@ -37,6 +37,19 @@ class TakeoverTest {
   }
 
   @Test
+  void soIsThatOfAPartitionThatRests() {
+    tell(t -> {
+      t.story.run(5000);
+      t.story.runUpTo(60);
+      long term = t.story.replica(B).term();
+      t.story.network.isolate(A);
+      t.story.run(220);
+      assertThat(t.story.replica(B).term()).isGreaterThan(term);
+      assertThat(t.story.replica(C).term()).isGreaterThan(term);
+    });
+  }
+
+  @Test
   void theFollowerWithTheLongerLogTakesOverAsQuickly() {
     for (int behind : SURVIVORS) {
       tell(t -> {
