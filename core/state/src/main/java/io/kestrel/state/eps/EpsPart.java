@@ -119,7 +119,7 @@ public final class EpsPart implements Part<Request.EpsChange>, EpsAccess {
     this.epochs = epochs;
     this.notices = notices;
     sightings = new Sightings(subscribers);
-    messageWaiting = new MessageWaiting(this, tables.memory);
+    messageWaiting = new MessageWaiting(this, tables);
     items = new Items(tables.tariffs);
     gateways = new ServingTable(NodeRegistration.Kind.IP_SM_GW, tables.memory);
     plans = new Plans(tables, items);

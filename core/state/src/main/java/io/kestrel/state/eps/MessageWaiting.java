@@ -24,10 +24,10 @@ import io.kestrel.protocol.flat.SrrCall;
 import io.kestrel.state.entry.Applying;
 import io.kestrel.state.notice.Carrier;
 import io.kestrel.state.notice.Owed;
+import io.kestrel.state.table.ShardTables;
 import io.kestrel.state.table.SubscriberTable;
 import io.kestrel.state.table.SubscriberTable.Flag;
 import io.kestrel.state.tariff.Tariff;
-import io.kestrel.store.Memory;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -44,9 +44,9 @@ public final class MessageWaiting {
   private final EpsPart state;
   private final TextRoute found = new TextRoute();
 
-  MessageWaiting(EpsPart state, Memory memory) {
+  MessageWaiting(EpsPart state, ShardTables tables) {
     this.state = state;
-    lists = new WaitingLists(state.subscribers, memory);
+    lists = new WaitingLists(state.subscribers, tables);
     sightings = state.sightings;
     byGateway = new GatewayTexts(state, this);
   }

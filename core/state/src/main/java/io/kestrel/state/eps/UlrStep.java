@@ -101,12 +101,15 @@ public final class UlrStep {
     return state.ulrs.register(entry, ulr.toCommand());
   }
 
-  /** Whether it surely came after all that its row has seen, so that its age cannot matter. */
+  /** Whether it is no copy, and too young to yield to what its row has seen. */
   private boolean isNewest(int row, Applying entry, UlrEntry ulr) {
-    return table.registeredIndex(row)
-            <= (ulr.retransmitted
-                ? Math.min(entry.arrivalIndex(), entry.retransmissionIndex())
-                : entry.arrivalIndex())
+    long lastIndex = table.registeredIndex(row);
+    // One that races with another of its phone has come before the row's last entry.
+    boolean inTime =
+        lastIndex <= entry.arrivalIndex()
+            || (lastIndex <= entry.stragglerIndex() && !state.applied.isUncheckable(row, entry));
+    return inTime
+        && !(ulr.retransmitted && lastIndex > entry.retransmissionIndex())
         && !state.applied.isCopy(row, entry, ulr.imsi, ulr.requestKey, ulr.retransmitted);
   }
 

@@ -9,6 +9,7 @@ import io.kestrel.protocol.ServiceCentre;
 import io.kestrel.state.entry.Applying;
 import io.kestrel.state.table.Catalogue;
 import io.kestrel.state.table.PeerKeys;
+import io.kestrel.state.table.ShardTables;
 import io.kestrel.state.table.SubscriberTable;
 import io.kestrel.store.Column;
 import io.kestrel.store.KeyIndex;
@@ -40,12 +41,14 @@ final class WaitingLists {
           .limit(MAX_HOSTS - FIRST_PLACES)
           .toList();
 
-  final Catalogue<ServiceCentre> centres = newCentres();
+  final Catalogue<ServiceCentre> centres;
   final Rows further;
   private final KeyIndex index;
   private final SubscriberTable subscribers;
 
-  WaitingLists(SubscriberTable subscribers, Memory memory) {
+  WaitingLists(SubscriberTable subscribers, ShardTables tables) {
+    Memory memory = tables.memory;
+    centres = newCentres(tables.centreKeys);
     this.subscribers = subscribers;
     further = new Rows(FURTHER_PLACES.getLast().end(), memory);
     index = new KeyIndex(further, SUBSCRIBER, memory);
@@ -75,15 +78,15 @@ final class WaitingLists {
       return true;
     }
     List<ServiceCentre> all = of(row);
-    long otherAddresses =
-        all.isEmpty()
-            ? 0
-            : all.stream()
-                .mapToLong(ServiceCentre::address)
-                .filter(address -> address != centre.address())
-                .distinct()
-                .count();
-    if (otherAddresses >= MAX_ADDRESSES || !centres.hasRoomFor(centre)) {
+    boolean full =
+        all.size() >= MAX_ADDRESSES
+            && all.stream()
+                    .mapToLong(ServiceCentre::address)
+                    .filter(address -> address != centre.address())
+                    .distinct()
+                    .count()
+                >= MAX_ADDRESSES;
+    if (full || !centres.hasRoomFor(centre)) {
       return false;
     }
     if (all.size() == (entry.since(V7) ? MAX_HOSTS : FIRST_PLACES)) {
@@ -230,11 +233,11 @@ final class WaitingLists {
     }
   }
 
-  static Catalogue<ServiceCentre> newCentres() {
+  static Catalogue<ServiceCentre> newCentres(PeerKeys keys) {
     return new Catalogue<>(
         MAX_CENTRES,
         centre -> centre.host().fingerprint() + centre.address(),
         centre -> centre,
-        new PeerKeys());
+        keys);
   }
 }

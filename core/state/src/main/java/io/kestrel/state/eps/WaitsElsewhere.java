@@ -15,6 +15,7 @@ import io.kestrel.state.notice.Owed;
 import io.kestrel.state.part.Chunks;
 import io.kestrel.state.table.Catalogue;
 import io.kestrel.state.table.NumberDirectory;
+import io.kestrel.state.table.PeerKeys;
 import io.kestrel.state.table.SparseTable;
 import io.kestrel.state.table.SubscriberTable;
 import io.kestrel.store.Column;
@@ -41,7 +42,7 @@ public final class WaitsElsewhere {
           .limit(16)
           .toList();
 
-  private final Catalogue<ServiceCentre> centres = WaitingLists.newCentres();
+  private final Catalogue<ServiceCentre> centres = WaitingLists.newCentres(new PeerKeys());
   private final EpsPart state;
   private final NumberDirectory numbers;
   private final SparseTable subjects;

@@ -16,6 +16,7 @@ public final class ShardTables {
   public final Lookahead lookahead;
   public final Memory memory;
   public final PeerKeys mmeKeys = new PeerKeys();
+  public final PeerKeys centreKeys = new PeerKeys();
   public final Tariffs tariffs = new Tariffs();
   public final Epochs.Rules rules;
 
