@@ -148,7 +148,7 @@ final class FlatTransactions implements FlatCalls.Caller {
       sum += precedents[slots[i]].hash;
     }
     for (int i = 0; i < count; i++) {
-      sum += precedents[slots[i]].fetch();
+      sum += precedents[slots[i]].fetchForAnswer();
     }
     fetched = sum;
   }

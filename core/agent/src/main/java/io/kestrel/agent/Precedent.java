@@ -94,9 +94,15 @@ final class Precedent {
   }
 
   /** Brings what an answer needs into the processor's cache. The sum means nothing. */
-  int fetch() {
+  int fetchForAnswer() {
     return link.revision()
-        + (int) (successes[0] + successes[successes.length / 2] + connection.queuedBytes());
+        + (int) (successes[0] + successes[successes.length / 2] + connection.queuedBytes())
+        + (offersDoic ? sender.fetch() : 0);
+  }
+
+  /** The same for a request. Behind a relay, each is from another host than the last. */
+  long fetchForRequest() {
+    return gist[0] + gist[gist.length / 2] + gist[gist.length - 1] + sender.fetch() + form.fetch();
   }
 
   boolean isUpdate() {

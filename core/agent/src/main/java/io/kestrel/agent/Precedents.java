@@ -22,6 +22,14 @@ final class Precedents {
   private static final int MISSES_KEPT = 1 << 12;
 
   private @Nullable Precedent[] places = new Precedent[16 * BUCKET];
+
+  /** By place, so that a search touches no other precedent than the one that it finds. */
+  private int[] hashes = new int[places.length];
+
+  /** Keeps the compiler from dropping loads whose values nobody needs. */
+  @SuppressWarnings("UnusedVariable")
+  private long fetched;
+
   private final @Nullable Precedent[] latest = new Precedent[LATEST_KEPT];
   private int[] misses = new int[0];
   private int taken;
@@ -36,12 +44,13 @@ final class Precedents {
   @Nullable Precedent find(PeerLink link, Gist gist, Level level) {
     int hash = Precedent.hashOf(link, gist);
     for (int i = 0; i < BUCKET; i++) {
-      Precedent known = places[hash + i & places.length - 1];
-      if (known != null
-          && known.hash == hash
-          && known.isOn(link)
-          && gist.is(known.gist)
-          && known.stands(level)) {
+      int place = hash + i & places.length - 1;
+      Precedent known = places[place];
+      if (hashes[place] != hash || known == null) {
+        continue;
+      }
+      fetched = known.fetchForRequest();
+      if (known.isOn(link) && gist.is(known.gist) && known.stands(level)) {
         latest[placeOfLatest(link, known.command)] = known;
         return known;
       }
@@ -64,11 +73,12 @@ final class Precedents {
     taken = Math.min(taken + 1, TAKEN_AT_FIRST_SIGHT);
     while (!place(precedent, level)) {
       if (places.length == MOST_PLACES) {
-        places[precedent.hash + swept % BUCKET & places.length - 1] = precedent;
+        put(precedent, precedent.hash + swept % BUCKET & places.length - 1);
         return;
       }
       @Nullable Precedent[] old = places;
       places = new Precedent[2 * old.length];
+      hashes = new int[places.length];
       for (Precedent kept : old) {
         if (kept != null) {
           place(kept, level);
@@ -98,10 +108,15 @@ final class Precedents {
       int place = precedent.hash + i & places.length - 1;
       Precedent known = places[place];
       if (known == null || !known.stands(level)) {
-        places[place] = precedent;
+        put(precedent, place);
         return true;
       }
     }
     return false;
+  }
+
+  private void put(Precedent precedent, int place) {
+    places[place] = precedent;
+    hashes[place] = precedent.hash;
   }
 }

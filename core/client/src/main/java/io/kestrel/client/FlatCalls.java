@@ -69,6 +69,8 @@ public final class FlatCalls {
   private static final int PAGE_BITS = 6;
   private static final int PAGE_SLOTS = 1 << PAGE_BITS;
 
+  private final Encoder scratch = new Encoder();
+  private final Decoder reader = new Decoder();
   private final NodeClient client;
   private final Dispatcher dispatcher;
   private final ReplicaMap replicas;
@@ -289,9 +291,9 @@ public final class FlatCalls {
   }
 
   private Request requestOf(int slot) {
-    var out = new Encoder();
-    caller().putRequest(out, slot);
-    return Request.decode(new Decoder(out.array(), 0, out.size()));
+    scratch.clear();
+    caller().putRequest(scratch, slot);
+    return Request.decode(reader.wrap(scratch.array(), 0, scratch.size()));
   }
 
   private Call release(int slot) {

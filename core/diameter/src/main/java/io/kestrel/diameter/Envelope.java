@@ -20,11 +20,25 @@ public final class Envelope {
 
   /** Starts afresh with the header alone: pass the AVPs to {@link #keep} while reading them. */
   public Envelope open(Message request) {
-    proxiable = request.flags() & Message.PROXIABLE;
-    commandCode = request.commandCode();
-    applicationId = request.applicationId();
-    hopByHopId = request.hopByHopId();
-    endToEndId = request.endToEndId();
+    return open(request.bytes(), request.offset());
+  }
+
+  /** Takes all of a {@link PackedEnvelope}. */
+  void openPacked(byte[] bytes, int start, int proxyInfos, int end, boolean offersDoic) {
+    open(bytes, start);
+    this.offersDoic = offersDoic;
+    keepSession(bytes, start + Message.HEADER_BYTES, proxyInfos - start - Message.HEADER_BYTES);
+    if (end > proxyInfos) {
+      proxyInfo = new MessageWriter().append(bytes, proxyInfos, end - proxyInfos);
+    }
+  }
+
+  private Envelope open(byte[] bytes, int header) {
+    proxiable = bytes[header + 4] & Message.PROXIABLE;
+    commandCode = BigEndian.getInt(bytes, header + 4) & 0xffffff;
+    applicationId = BigEndian.getInt(bytes, header + 8);
+    hopByHopId = BigEndian.getInt(bytes, header + 12);
+    endToEndId = BigEndian.getInt(bytes, header + 16);
     sessionBytes = 0;
     sessionId =
         sessionId.length > 4 * USUAL_SESSION_BYTES ? new byte[USUAL_SESSION_BYTES] : sessionId;
@@ -78,10 +92,6 @@ public final class Envelope {
   /** Whether the request had OC-Supported-Features, in an application that has that. */
   public boolean offersDoic() {
     return offersDoic;
-  }
-
-  void setOffersDoic(boolean offersDoic) {
-    this.offersDoic = offersDoic;
   }
 
   public boolean isOf(Application application) {

@@ -1,7 +1,6 @@
 package io.kestrel.diameter;
 
 import io.kestrel.codec.BigEndian;
-import java.util.Arrays;
 
 /**
  * An {@link Envelope} that lies in another's array. It begins as the answer will.
@@ -49,10 +48,7 @@ public final class PackedEnvelope {
   }
 
   public static void unpack(byte[] bytes, int at, boolean offersDoic, Envelope envelope) {
-    byte[] copy = Arrays.copyOfRange(bytes, at, at + end(bytes, at));
-    BigEndian.putInt(copy, 0, copy.length);
-    Message view = new Message().wrap(copy, 0);
-    envelope.open(view).keepAll(view).setOffersDoic(offersDoic);
+    envelope.openPacked(bytes, at, at + proxyInfos(bytes, at), at + end(bytes, at), offersDoic);
   }
 
   private static int proxyInfos(byte[] bytes, int at) {

@@ -20,6 +20,9 @@ public abstract class Form {
    */
   public abstract boolean fits(Gist gist, Message request, Particulars particulars);
 
+  /** Brings what its call needs into the processor's cache. The result means nothing. */
+  public abstract long fetch();
+
   /** Adds what is decided only as the request starts. */
   public void start(Particulars particulars, long wallMillis) {}
 

@@ -29,6 +29,11 @@ public final class Sender {
     return backlogs.get(gate);
   }
 
+  /** Brings it into the processor's cache. The result means nothing. */
+  public int fetch() {
+    return report.isInForce() ? 1 : 0;
+  }
+
   public boolean hasRoomForAnswers() {
     return pacer == null || pacer.hasRoom();
   }

@@ -49,6 +49,11 @@ final class AirForm extends Form {
   }
 
   @Override
+  public long fetch() {
+    return hostKey;
+  }
+
+  @Override
   public void putRequest(Encoder out, Particulars air) {
     AirCall.put(
         out, air.imsi, hostKey, visited.plmn(), air.vectors, utranVectors, abroad, sendersNetwork);

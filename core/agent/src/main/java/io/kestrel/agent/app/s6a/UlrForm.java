@@ -111,6 +111,11 @@ final class UlrForm extends Form {
   }
 
   @Override
+  public long fetch() {
+    return mme.host().fingerprint();
+  }
+
+  @Override
   public void putRequest(Encoder out, Particulars ulr) {
     UlrCall.put(
         out,

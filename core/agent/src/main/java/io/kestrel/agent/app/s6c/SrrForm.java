@@ -49,6 +49,11 @@ final class SrrForm extends Form {
   }
 
   @Override
+  public long fetch() {
+    return waitingCentre == null ? 0 : waitingCentre.host().fingerprint();
+  }
+
+  @Override
   public void putRequest(Encoder out, Particulars srr) {
     SrrCall.put(out, srr.imsi, srr.msisdn, waitingCentre, priority, srr.stores, ofGateway);
   }
