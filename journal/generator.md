@@ -95,3 +95,67 @@ A lab that is kept with `--dir` is loaded only once.
 They come on top of the ordinary ULRs, and not in place of some, so that the `ulr` line still shows the rate that was asked for. After
 a race the checker cannot know who won, and would keep an object for each such phone. So the next ordinary SRR asks for that phone, which
 also checks the winner. Their first run showed the known fault at once: a p99 of 586 ms and 3 failures in 830, with no fault injected.
+
+## A second pass, for twenty times the peak
+
+The aim was 400,000 requests a second from one thread. **It was missed: a thread is full at about 340,000.** The runs had one thread, 18 MMEs and 4 million subscribers against the stand-in.
+They had cores of their own on a 2.1 GHz Xeon virtual machine, whose other 20 were overloaded with builds. Each row is one run, and runs differ by about 10%.
+
+| Step | Offered | µs a request: user, kernel | Wrote late at p99 |
+|---|---|---|---|
+| Before | 250,000 | 2.69, 0.61 | 6 ms |
+| Before | 300,000 | 2.86, 0.42 | 29 ms, and full |
+| Answers read by outline, raw words, fewer rows fetched | 300,000 | 2.51, 0.64 | 5 ms |
+| The same with the server's cheaper AES calls | 350,000 | 2.49, 0.36 | 508 ms, and full |
+
+The profile was flat before, and is flatter now. The shares of the thread that each change took away:
+
+| Change | Before, % | After, % |
+|---|---|---|
+| An AIA, ULA or CLR whose AVP headers are where an earlier one's were is not parsed again | 8.2 | 3.5 |
+| The card's highest SEQ is looked for only if Δ or L can apply | 2.6 | 0 |
+| Fetching only the answering site's rows | 5.6 | 6.1: no gain that this size shows |
+
+**A stall fed the next one.** After 50 ms without a turn, the checker unpacked every open call into objects, which took longer than 50 ms. It had half the thread in one run. A deferred call now notes how many stalls came before it.
+
+**What stands in the way** is the vectors. Verifying an AIR's takes 1.4 µs alone on this machine, or 0.9 a request, and the sockets take 0.4 at best. The thread is at about twice that floor, and of the rest no part has over 10%.
+
+| Tried | Result |
+|---|---|
+| The parallel collector, huge pages and compact headers | 2.78 µs against ZGC's 2.69, with pauses of 12 to 45 ms |
+| The server's limits on inlining | 2.53 against 2.49 |
+| Verifying 20 answers in step: all keys, then all ciphers, then all hashes | 1.47 to 1.37, 1.34 to 1.30 and 1.48 to 1.10 µs an AIR. That is about 4% of the thread, for a second pass over each answer. |
+| Making each vector again with the server's code, and comparing | Not tried. A bug in that code would pass. |
+
+A wrong step: making the table of pending requests generic, for the relays, put a cast before the batch's fetch. Each answer then waited for its own miss, which took 3.8% of the thread.
+
+The aim was also more than the machine needs. Twenty threads offer twenty times the peak at 95,000 each. Three times a capacity of 16 is 228,000 each, of which a thread with two thirds refused took 63% of its core.
+Neither has been run on twenty threads. On two cores the load now has two threads, where it had one and left a core to the WAN.
+
+That made the WAN wait for a core, and it wrote 1.7 ms late at p99. It now asks for slices of 0.1 ms when the sites have cores of their own, and wrote 0.2 to 0.6 ms late in three later runs at other rates.
+Its cost was left alone: a quarter of a core at twelve times the peak.
+
+## Relays
+
+| Option | |
+|---|---|
+| A thread for each relay, playing its MMEs | A heavy relay carries a quarter of all traffic, which at 16 times the peak is more than a thread can check. |
+| The threads share sockets through rings | It spares the kernel, but needs a second kind of connection, with its own handshake and batches. |
+| **Real relays on threads of their own, over loopback** | The MMEs, their failover and the checks stay as they are. It costs two more system calls for each MME and turn. |
+
+On two cores, 50 MMEs behind relays took 1.3 cores at 114,000 requests a second, and a relay held messages for up to 3 ms. So rank a run with relays only where the tools have many cores.
+A relay first gave a silent site the same timeout as its MMEs did, and sometimes dropped them before they had timed out.
+
+## Millions of phones in the IMS
+
+The checker kept several hundred bytes of objects for each IMS user. Now one that has rested for a second is a word in each of three tables. Waiting that second means that no comparison of times changes.
+A synthetic history of 25 million registrations left 30 MiB on the heap, and its one wrong answer was found.
+
+The phones had to be the ordinary ones, on their threads. As an adversary they would have taken 25 million subscribers out of the storm, and no ULR would have met a registered phone.
+
+## Loading, again
+
+Five million subscribers took the three nodes about 35 µs of CPU each, the loader 2 and the WAN 1.5. No thread of the node that was watched ran for more than 40% of the time on those crowded cores.
+Two streams to each agent, to cover the end of a batch, showed no gain: 64 and 48 s against 57 and 70, for 6 million.
+
+So the limit is the nodes' cores. Forty million took 98 s on 24 cores, and about 270 s on another day with the sites held to 12. A large lab is now loaded on all cores and then restarted. The restart's cost at that size has not been timed.
