@@ -18,7 +18,7 @@ Only the last was built. The limit is 8 MB a second for a shard, which is just w
 
 An import is exempt, since we expect new rows to replay more slowly than registrations, and a restart often follows one. A shard tells an import by the growth of its state.
 
-[Later](flat-store.md#checkpoints-in-a-long-surge) the limit was doubled, and made to rise with the log.
+[Later](flat-store.md#checkpoints-in-a-long-surge) the limit was doubled for the storm, and made to rise with the log in a long surge.
 
 ## The gain
 

@@ -52,7 +52,7 @@ The ways took turns in runs of 1.5 s, and these are medians of 7, or of 3 where 
 | The same | 1 | 1 | 11.5 | 1.7, 2.9, 6.4 |
 | The same | 1 | 0.5 | 13.7 | 1.4, 2.3, 6.1 |
 | With `O_DIRECT` and `O_DSYNC` | 1 | 0.5 | 13.0 | 1.4, 2.3, 5.7 |
-| **With a scheduler's slice of 0.1 ms** | 1 | 0.5 | 14.2 | 1.5, 2.6, 5.3 |
+| With a scheduler's slice of 0.1 ms | 1 | 0.5 | 14.2 | 1.5, 2.6, 5.3 |
 | With both | 1 | 0.5 | 12.5 | 1.4, 2.2, 4.8 |
 | With both | 1 | 0 | 14.9 | 1.2, 2.1, 4.5 |
 | With both, and all shards closing their batches on one beat* | 2 | 0 | 12.7 | 1.7, 2.9, 5.8 |
@@ -60,7 +60,7 @@ The ways took turns in runs of 1.5 s, and these are medians of 7, or of 3 where 
 - One sync for each shard gains little by itself, since its drains cost what the receipt did. The gain is in sharing.
 - Our first landing rested for 1 ms and kept the gap of 2 ms. That is the third row, and it waited longer than the code that it replaced.
 - The drains take 4.3 of the 13.7%, which is all that one true log could save: 57 ns a request.
-- Direct I/O saves 10 to 20 ns a request. It needs an unsupported option of the JDK and a fallback, so it was left out. A disk with forced unit access may repay it.
+- Direct I/O saves only 10 to 20 ns a request here, so we first left it out. It came back [with the snapshots](#the-page-cache).
 - The short slice helped in one series and not in the next, so we first left it out. That was wrong: this rig has no compiler thread to wait behind.
 
 ### In real nodes
@@ -87,6 +87,26 @@ In the rig above, snapshots of 13 MB a second for each shard took 6.3% of a core
 Beginning a checkpoint took 0.7 to 1.0 ms of a shard's step, once in 2 s, with 2 million subscribers in the shard. Handing a chunk over seemed to take 3 to 7 ms, dozens of times a second.
 But those stalls ended on the kernel's ticks, and died away in the first minute while the checkpoints went on. We take them for the compilers: waking any thread lets the scheduler give them the core.
 
+## The page cache
+
+A run at full size, at ten times the peak, put the snapshots at 570 ns a request, where the rig had promised a sixth of that. Of those, 225 went to filling, writing and freeing the cache's pages,
+115 to a wake-up for each chunk, and only 50 to encryption. Each row adds to the one above it, in the same rig with snapshots of 13 MB a second for each shard. They are medians of 5.
+
+| % of a core | Spool | Drains | Snapshots | A record's wait, ms: p50, p90, p99 |
+|---|---|---|---|---|
+| Before | 11.6 | 5.1 | 8.1 | 1.5, 2.8, 5.4 |
+| The spool by direct I/O | 9.3 | 4.8 | 7.6 | 1.4, 2.4, 5.0 |
+| Eight chunks for each wake-up | 10.1 | 4.9 | 5.9 | 1.4, 2.2, 4.5 |
+| Segments and snapshots by direct I/O | 10.4 | 3.5 | 3.2 | 1.4, 2.3, 4.3 |
+| **Large batches close on a common beat of 2 ms** | 8.7 | 3.4 | 3.3 | 1.9, 3.0, 5.7 |
+
+The last row is 0.20 µs a request at 16 times the peak, without the shards' own copying. Its beat also spares the shards a third of their batches, which we did not time.
+Rests of 1 and 1.5 ms saved 0.5 and 1.8% more, and lengthened the median by 0.3 and 0.7 ms, so the rest stays at 0.5.
+In one run of real nodes at 380,000 requests a second, the snapshots' threads took 95 ns a request and the drains 62, against 286 and 106 in an earlier one. We have not run this at full size.
+
+A start must read such files from the disk, which here gave one reader 0.9 GB a second. So segments and snapshots pass the cache by only in a *surge*: while a shard logs over 3.1 MB a second, about four times the peak on four shards.
+The checkpoints that follow it go through the cache again.
+
 ## A start
 
 Four shards each had the files of one real shard with 10 million subscribers, on a memory file system: 1.67 GB of snapshots, and 0.76 GB of log from an import and a storm.
@@ -101,8 +121,7 @@ On four cores, with the ahead-of-time caches, two starts had read everything aft
 | The main thread, mostly before the first shard reads | 1.3 |
 
 **The goals of 6 s after an orderly stop and 9 s after a crash are missed.** Nine seconds leave about 20 CPU seconds for all of this. Only the log's length is cheap to change: a replay costs 6.5 s for each GB.
-So a surge's least pace is now 16 MB a second for a shard, and not 8. By arithmetic that takes a storm's log from 520 MB a shard to the usual 335, which is 1.2 s of a start,
-and halves it at eight times the peak. It costs about 4% of a core in such a surge, and nothing to speak of at 16 times. We did not time it.
+So short of a surge, checkpoints may now write 16 MB a second for a shard, and not 8. By arithmetic that takes a storm's log from 520 MB a shard to the usual 335, which is 1.2 s of a start. We did not time it.
 
 | Not built | Would save, by this profile | Why not |
 |---|---|---|
