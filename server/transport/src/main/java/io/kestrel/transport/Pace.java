@@ -15,14 +15,20 @@ package io.kestrel.transport;
 public final class Pace {
   public static final long SLOT_NANOS = 500_000;
 
-  static final int MOST_SLICES = 8;
+  static final int MOST_SLICES = 12;
 
   /** A lone request, and what follows from it, needs no more turns than this. */
   private static final int UNPACED_TURNS = 8;
 
   private static final long REVIEW_NANOS = 20_000_000;
-  private static final int BUSY_PERCENT = 65;
-  private static final int LIGHT_PERCENT = 45;
+
+  /** Each further slice saves less, and delays as much, so the thread must be busier to take it. */
+  private static final int BUSY_PERCENT = 62;
+
+  private static final int PERCENT_A_SLICE = 2;
+
+  /** About what the first slice saves, which would otherwise be given up at once. */
+  private static final int SLACK_PERCENT = 14;
 
   private int slices = 1;
   private long paidUntilNanos;
@@ -75,7 +81,8 @@ public final class Pace {
     long spanNanos = nowNanos - reviewedNanos;
     if (spanNanos >= REVIEW_NANOS) {
       long percent = 100 - 100 * idleNanos / spanNanos;
-      int change = percent > BUSY_PERCENT ? 1 : percent < LIGHT_PERCENT ? -1 : 0;
+      long excess = percent - BUSY_PERCENT - PERCENT_A_SLICE * slices;
+      int change = excess > 0 ? 1 : excess < -SLACK_PERCENT ? -1 : 0;
       slices = Math.clamp(slices + change, 1, MOST_SLICES);
       reviewedNanos = nowNanos;
       idleNanos = 0;

@@ -29,9 +29,9 @@ class PaceTest {
                 .mapToLong(place -> pace.nextSlotNanos(place, nowNanos))
                 .distinct())
         .hasSize(Pace.MOST_SLICES)
-        .allMatch(slot -> slot > nowNanos && slot <= nowNanos + 4_000_000);
+        .allMatch(slot -> slot > nowNanos && slot <= nowNanos + 6_000_000);
 
-    IntStream.range(0, 400).forEach(_ -> turn(SLOT_NANOS / 3));
+    IntStream.range(0, 600).forEach(_ -> turn(SLOT_NANOS / 3));
     assertThat(pace.isSliced()).isFalse();
   }
 

@@ -129,7 +129,8 @@ final class ScratchCluster implements Closeable {
             randoms.get(),
             System::currentTimeMillis,
             _ -> {});
-    Reactor reactor = shards.getFirst().reactor();
+    // As in a node, so that its sockets come to be served in slices.
+    Reactor reactor = shards.getFirst().reactor().paced();
     agents.add(new LocalLink.End(reactor, agent, self));
     LocalLink.connect(agents.getFirst(), shards.getFirst());
     var listener =

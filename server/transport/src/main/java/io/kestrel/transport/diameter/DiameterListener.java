@@ -12,7 +12,7 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 
-/** Accepts Diameter connections, and deals them out to the reactors in turn. */
+/** Accepts Diameter connections, and gives each to the reactor with the least {@link Burden}. */
 public final class DiameterListener implements AutoCloseable {
   static final int BACKLOG = 4096;
 
@@ -24,11 +24,11 @@ public final class DiameterListener implements AutoCloseable {
 
   private final Wire.Source source;
   private final List<Loop> loops;
+  private final List<Burden> burdens;
   private final Reactor reactor;
   private final Watch watch;
   private final CompletableFuture<Boolean> closed = new CompletableFuture<>();
   private volatile @Nullable DiameterTls tls;
-  private int next;
 
   /** Listens on plain TCP. */
   public DiameterListener(InetSocketAddress address, List<Loop> loops) throws IOException {
@@ -45,6 +45,7 @@ public final class DiameterListener implements AutoCloseable {
     this.source = source;
     this.tls = tls;
     this.loops = loops;
+    burdens = loops.stream().map(loop -> loop.sockets().burden()).toList();
     reactor = loops.getFirst().sockets().reactor();
     watch =
         new Watch(
@@ -94,8 +95,7 @@ public final class DiameterListener implements AutoCloseable {
     try {
       Wire wire;
       for (int left = 2 * BACKLOG; left > 0 && (wire = source.accept()) != null; left--) {
-        next = (next + 1) % loops.size();
-        handOver(wire, loops.get(next), reactor.lastPollNanos());
+        handOver(wire, loops.get(Burden.lightest(burdens)), reactor.lastPollNanos());
       }
     } catch (IOException refused) {
       // Out of descriptors, most likely. Trying again at once would take the whole thread.
@@ -108,12 +108,9 @@ public final class DiameterListener implements AutoCloseable {
 
   private void handOver(Wire wire, Loop loop, long sinceNanos) {
     DiameterTls secure = tls;
-    DiameterSockets sockets = loop.sockets();
-    sockets
-        .reactor()
-        .execute(() ->
-            sockets.adopt(
-                wire, secure == null ? null : secure.server(), true, sinceNanos, loop.accept()));
+    loop.sockets()
+        .adopt(
+            wire, () -> secure == null ? null : secure.server(), true, sinceNanos, loop.accept());
   }
 
   private void want(int events) {

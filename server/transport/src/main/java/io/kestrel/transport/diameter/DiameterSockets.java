@@ -13,6 +13,7 @@ import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The Diameter connections of one reactor. At the end of a turn it writes those that are due. */
@@ -22,6 +23,7 @@ public final class DiameterSockets {
   private final ArrayDeque<SocketConnection> unwatched = new ArrayDeque<>();
   private final StreamFramer.Shared reads = new StreamFramer.Shared();
   private final ReadShares shares = new ReadShares();
+  private final Burden burden = new Burden();
   private final Set<SocketConnection> certified = new HashSet<>();
   private @Nullable DiameterTls renewed;
   private int places;
@@ -66,7 +68,8 @@ public final class DiameterSockets {
         new Dial(
                 reactor,
                 wire,
-                () -> adopt(wire, tls == null ? null : tls.client(), false, startNanos, opened),
+                () ->
+                    adopt(wire, () -> tls == null ? null : tls.client(), false, startNanos, opened),
                 failed)
             .start());
   }
@@ -91,16 +94,20 @@ public final class DiameterSockets {
 
   void forget(SocketConnection connection) {
     certified.remove(connection);
+    burden.addConnections(-1);
   }
 
-  /** Takes over a connected wire that has not been read. Call it on the reactor. */
+  /** Takes over a connected wire that has not been read. Any thread may call this. */
   void adopt(
       Wire wire,
-      @Nullable SslHandler tls,
+      Supplier<@Nullable SslHandler> tls,
       boolean accepted,
       long sinceNanos,
       Function<Connection, Connection.Listener> opened) {
-    var _ = new SocketConnection(this, wire, tls, accepted, sinceNanos, opened);
+    burden.addConnections(1);
+    reactor.execute(() -> {
+      var _ = new SocketConnection(this, wire, tls.get(), accepted, sinceNanos, opened);
+    });
   }
 
   Turns newTurns() {
@@ -114,6 +121,10 @@ public final class DiameterSockets {
 
   void atEndOfTurn(SocketConnection connection) {
     unfinished.add(connection);
+  }
+
+  Burden burden() {
+    return burden;
   }
 
   ReadShares shares() {
@@ -134,6 +145,7 @@ public final class DiameterSockets {
 
   private void endTurn() {
     shares.endTurn();
+    burden.endTurn(reactor.nowNanos());
     visit(unfinished, SocketConnection::endTurn);
   }
 

@@ -333,6 +333,7 @@ final class SocketConnection implements Connection, Watch.Watcher {
       arrivals.onBacklog(System.nanoTime());
     }
     unread = false;
+    sockets.burden().onRead(total);
     turns.onRead(total, more, reactor.pollNanos());
     return total;
   }
@@ -475,8 +476,8 @@ final class SocketConnection implements Connection, Watch.Watcher {
     queue.discard();
     if (tls != null) {
       tls.discard();
-      sockets.forget(this);
     }
+    sockets.forget(this);
     reactor.execute(() -> listener.onClose());
   }
 
