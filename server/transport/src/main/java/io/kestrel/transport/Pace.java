@@ -22,13 +22,14 @@ public final class Pace {
 
   private static final long REVIEW_NANOS = 20_000_000;
 
-  /** Each further slice saves less, and delays as much, so the thread must be busier to take it. */
-  private static final int BUSY_PERCENT = 62;
+  /**
+   * A thread takes a slice above this plus 1% for each that it has. Below, a socket's wait would
+   * grow by more than the queues shrink.
+   */
+  private static final int BUSY_PERCENT = 76;
 
-  private static final int PERCENT_A_SLICE = 2;
-
-  /** About what the first slice saves, which would otherwise be given up at once. */
-  private static final int SLACK_PERCENT = 14;
+  /** About what the first slices save, which would otherwise be given up at once. */
+  private static final int SLACK_PERCENT = 8;
 
   private int slices = 1;
   private long paidUntilNanos;
@@ -81,7 +82,7 @@ public final class Pace {
     long spanNanos = nowNanos - reviewedNanos;
     if (spanNanos >= REVIEW_NANOS) {
       long percent = 100 - 100 * idleNanos / spanNanos;
-      long excess = percent - BUSY_PERCENT - PERCENT_A_SLICE * slices;
+      long excess = percent - BUSY_PERCENT - slices;
       int change = excess > 0 ? 1 : excess < -SLACK_PERCENT ? -1 : 0;
       slices = Math.clamp(slices + change, 1, MOST_SLICES);
       reviewedNanos = nowNanos;
