@@ -81,6 +81,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [The main job's time, beside its limit](time-table.md)
 - [The order of a turn, and its pace](order-of-a-turn.md)
 - [Precedents and slots in the agent](flat-agent.md)
+- [Calls served from their bytes](flat-shard.md)
 - [Sockets in slices](flat-sockets.md)
 - [Threads, and pacing their turns](threading-and-pacing.md)
 - [Tuning for the storm](tuning.md)
