@@ -62,7 +62,7 @@ class ReaderFuzzTest {
   }
 
   /** Cuts the file, overwrites a part with new bytes, or overwrites it with another file's. */
-  private static byte[] edit(byte[] file, byte[] other, FuzzedDataProvider edits) {
+  static byte[] edit(byte[] file, byte[] other, FuzzedDataProvider edits) {
     int at = edits.consumeInt(0, file.length);
     if (edits.consumeBoolean()) {
       return Arrays.copyOf(file, at);
