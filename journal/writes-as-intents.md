@@ -77,7 +77,7 @@ We first let stamps decide alone. The simulator then had a write that was held u
 | Revert | It brings back deferred entries, and 300 lines in each replica. |
 | **The agent's queue announces each place to the key's three replicas, and a write asks its own before it commits** | Chosen. Nothing of it is in the log, and 0.8.1 speaks the same calls. |
 
-A write commits no sooner than a round trip and 10 ms after its arrival, so one without a new number has lost the round trip that it had gained. Each row of a load makes one more call within its site.
+A write commits no sooner than a round trip and 10 ms after its arrival, so one without a new number has lost the round trip that it had gained. In the first 20 s of a load, each row makes one more call within its site. Three imports of 100,000 rows took 3.8 to 5.2 s, against 3.6 to 3.9 s, but on crowded cores and with other changes between the two builds.
 An announcement also tells the replica when a write had arrived. So one that was held up now passes those that came first by both the stamps and that clock.
 
 It still yields to one at another site whose announcement came after its own arrival, since nothing shows which was first.
