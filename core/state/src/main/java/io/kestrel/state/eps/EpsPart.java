@@ -145,7 +145,7 @@ public final class EpsPart implements Part<Request.EpsChange>, EpsAccess {
 
   @Override
   public Profile profileOf(int row) {
-    return planOf(row).tariff.profile();
+    return planTariff(row).profile();
   }
 
   @Override
@@ -226,12 +226,17 @@ public final class EpsPart implements Part<Request.EpsChange>, EpsAccess {
 
   /** All that a subscriber has, before it is narrowed for an MME. */
   Tariff tariffOf(int row) {
-    Tariff ofPlan = planOf(row).tariff;
+    Tariff ofPlan = planTariff(row);
     return hasStnSrs ? stnSrs.in(ofPlan, row) : ofPlan;
   }
 
   public boolean hasApns(int row) {
     return plans.hasApns(subscribers, row);
+  }
+
+  /** The same without an STN-SR of its own. */
+  Tariff planTariff(int row) {
+    return plans.tariffOf(subscribers, row);
   }
 
   Plans.Slot planOf(int row) {

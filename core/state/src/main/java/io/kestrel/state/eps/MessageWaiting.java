@@ -66,7 +66,7 @@ public final class MessageWaiting {
     if (row == SubscriberTable.NO_ROW) {
       return found.is(Refusal.USER_UNKNOWN.answer());
     }
-    Tariff tariff = state.planOf(row).tariff;
+    Tariff tariff = state.planTariff(row);
     if (!tariff.sms()) {
       return found.is(Refusal.SMS_NOT_SUBSCRIBED.answer());
     }

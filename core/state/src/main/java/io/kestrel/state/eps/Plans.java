@@ -85,6 +85,9 @@ final class Plans {
   /** The same slots, for requests. */
   private Slot[] byId = new Slot[1];
 
+  /** Their tariffs, which the shard's partitions share. A ULR or an SRR thus reads no slot. */
+  private Tariff[] tariffsById = new Tariff[1];
+
   private final Object2IntHashMap<Plan> ids = new Object2IntHashMap<>(NONE);
   private final BitSet taken = new BitSet();
   private final BitSet swapping = new BitSet();
@@ -112,13 +115,18 @@ final class Plans {
     return byId[idOf(table, row)];
   }
 
+  Tariff tariffOf(SubscriberTable table, int row) {
+    return tariffsById[idOf(table, row)];
+  }
+
   boolean hasApns(SubscriberTable table, int row) {
     return withApns.get(idOf(table, row));
   }
 
   void setTariff(Slot slot, Tariff tariff) {
     slot.tariff = tariff;
-    withApns.set(slot.id, !tariff.profile().apns().isEmpty());
+    tariffsById[slot.id] = tariff;
+    withApns.set(slot.id, tariff.hasApns());
   }
 
   Collection<Slot> all() {
@@ -191,6 +199,7 @@ final class Plans {
       taken.clear(id);
       swapping.clear(id);
       Arrays.fill(byId, id, id + 1, null);
+      Arrays.fill(tariffsById, id, id + 1, null);
       slots.remove(id).change = null;
     }
   }
@@ -322,6 +331,7 @@ final class Plans {
     slots.put(id, slot);
     if (id >= byId.length) {
       byId = Arrays.copyOf(byId, 2 * id);
+      tariffsById = Arrays.copyOf(tariffsById, 2 * id);
     }
     byId[id] = slot;
     ids.put(slot.plan, id);

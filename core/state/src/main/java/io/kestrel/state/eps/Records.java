@@ -14,7 +14,6 @@ import io.kestrel.protocol.Host;
 import io.kestrel.protocol.ImsData;
 import io.kestrel.protocol.MissingFeatures;
 import io.kestrel.protocol.Notice;
-import io.kestrel.protocol.Profile;
 import io.kestrel.protocol.Provision;
 import io.kestrel.protocol.Refusal;
 import io.kestrel.protocol.Selection;
@@ -133,14 +132,14 @@ public final class Records {
     if (roaming && Roaming.isInUnknownNetwork(state, row, mme)) {
       return Refusal.BUSY; // Its agent was still at level 6.
     }
-    Profile profile = offered(row, mme, roaming).profile();
-    if (profile.apns().isEmpty()) {
+    Tariff tariff = offered(row, mme, roaming);
+    if (!tariff.hasApns()) {
       return Refusal.NO_EPS_SUBSCRIPTION;
     }
-    if ((profile.accessRestrictions() & ratRestriction) != 0) {
+    if ((tariff.accessRestrictions() & ratRestriction) != 0) {
       return Refusal.RAT_NOT_ALLOWED;
     }
-    if (roaming && !profile.roaming()) {
+    if (roaming && !tariff.roaming()) {
       return Refusal.ROAMING_NOT_ALLOWED;
     }
     return null;

@@ -40,7 +40,7 @@ final class Roaming {
    * judge it by.
    */
   static boolean isInUnknownNetwork(EpsPart state, int row, ServingNode mme) {
-    return mme.visitedPlmn() == ServingNode.NO_PLMN && state.planOf(row).tariff.agreement() != null;
+    return mme.visitedPlmn() == ServingNode.NO_PLMN && state.planTariff(row).agreement() != null;
   }
 
   /** Whether the MME's realm names another network than the IMSI's. */

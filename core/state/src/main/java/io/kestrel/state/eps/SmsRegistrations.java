@@ -30,7 +30,7 @@ final class SmsRegistrations {
 
   /** Whether the MME is to hear that it is registered. */
   boolean isConfirmed(int row, @Nullable ServingNode mme) {
-    return exists(row, mme) && mayHoldSms(state.planOf(row));
+    return exists(row, mme) && (state.planTariff(row).sms() || isLosingSms(state.planOf(row)));
   }
 
   /** TS 29.272 7.3.162: a ULR that says nothing of SMS changes nothing about it. */
@@ -97,7 +97,7 @@ final class SmsRegistrations {
   }
 
   /** A profile that has lost SMS still has registrations, until its sweep has told each MME. */
-  private static boolean mayHoldSms(Plans.Slot slot) {
-    return slot.tariff.profile().sms() || (slot.change != null && slot.change.hasSms());
+  private static boolean isLosingSms(Plans.Slot slot) {
+    return slot.change != null && slot.change.hasSms();
   }
 }

@@ -208,7 +208,7 @@ public final class UlrStep {
       state.registrations.setMme(
           row, mmeId == Catalogue.NONE ? mmes.acquire(mme) : mmes.hold(mmeId));
     }
-    boolean smsDenied = entry.since(V5) && !state.profileOf(row).sms();
+    boolean smsDenied = entry.since(V5) && !state.planTariff(row).sms();
     boolean offered = keepsSms || mme.smsNumber() != Digits.NONE;
     describe(row, entry, ulr, mme, smsDenied && (offered || !entry.since(V6)));
     if (!smsDenied && offered) {

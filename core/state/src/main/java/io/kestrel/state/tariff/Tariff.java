@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * A resolved {@link io.kestrel.protocol.Plan}, with the bytes that go to an agent.
  *
  * @param features the {@link TariffFeatures} that an MME needs for all of it
+ * @param hasApns like the next two, it is the profile's, which a ULR thus need not fetch
  * @param sms the profile's, which each SRR needs
  * @param mpsPriority likewise
  * @param smsGateway likewise; a SIM without service has none
@@ -25,6 +26,9 @@ public record Tariff(
     int hash,
     int features,
     Item.@Nullable Ref agreement,
+    boolean hasApns,
+    int accessRestrictions,
+    boolean roaming,
     boolean sms,
     int mpsPriority,
     @Nullable NodeRegistration smsGateway) {
@@ -43,6 +47,9 @@ public record Tariff(
         Arrays.hashCode(encoded),
         features,
         attributes.has(Attribute.ROAMING) ? Item.Kind.AGREEMENT.named(profile.roamingRule()) : null,
+        !profile.apns().isEmpty(),
+        profile.accessRestrictions(),
+        profile.roaming(),
         profile.sms(),
         attributes.bits(Attribute.MPS_PRIORITY),
         profile.apns().isEmpty() ? null : profile.smsGateway());
