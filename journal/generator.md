@@ -98,8 +98,8 @@ also checks the winner. Their first run showed the known fault at once: a p99 of
 
 ## A second pass, for twenty times the peak
 
-The aim was 400,000 requests a second from one thread. **It was missed: a thread is full at about 340,000.** The runs had one thread, 18 MMEs and 4 million subscribers against the stand-in.
-They had cores of their own on a 2.1 GHz Xeon virtual machine, whose other 20 were overloaded with builds. Each row is one run, and runs differ by about 10%.
+The aim was 400,000 requests a second from one thread. **It was missed: a thread is full at 340,000 to 400,000, from about 300,000.** The runs had one thread, 18 MMEs and 4 million subscribers against the stand-in.
+They had cores of their own on a 2.1 GHz Xeon virtual machine, whose other 20 were overloaded with builds. Each row is one run, and the host's other work changes the cost by up to 60%.
 
 | Step | Offered | µs a request: user, kernel | Wrote late at p99 |
 |---|---|---|---|
@@ -107,6 +107,14 @@ They had cores of their own on a 2.1 GHz Xeon virtual machine, whose other 20 we
 | Before | 300,000 | 2.86, 0.42 | 29 ms, and full |
 | Answers read by outline, raw words, fewer rows fetched | 300,000 | 2.51, 0.64 | 5 ms |
 | The same with the server's cheaper AES calls | 350,000 | 2.49, 0.36 | 508 ms, and full |
+
+Then the start and the end ran alternately, the first two rows with turns of 1 ms. The end includes the server's cheaper AES calls, which the generator shares.
+
+| Offered | Before | After |
+|---|---|---|
+| 250,000, three times: user µs a request | 3.04, 2.95, 2.45 | 2.45, 2.28, 2.20 |
+| 350,000, in a calm minute | Not run | 1.41 µs and 62% of its core, writing 2.3 ms late |
+| 400,000, with turns as usual | Served 320,000, and was 3.4 s late | Served 403,000 and 389,000, but was 0.5 and 1.0 s late |
 
 The profile was flat before, and is flatter now. The shares of the thread that each change took away:
 
