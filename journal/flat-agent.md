@@ -32,6 +32,42 @@ The one thing beside the gist on which a verdict depends is whether the IMSI is 
 
 The last step may cost relays a little, since their next request is seldom from the same host.
 
+The next steps were for cold caches, so 1,500 KiB were swept between the phases of each step (`-Dswept=1500`). Each row is one pair of runs, best round and median, and the rows do not compare with each other.
+
+| Step | Direct | Behind relays |
+|---|---|---|
+| Free slots and the replies' connections fetched together; a success counted from its precedent | 1,099 to 1,074; 1,337 to 1,202 | 2,129 to 1,922; 2,525 to 2,231 |
+| A precedent's gist, sender and form fetched together; hashes beside the table | Not run | 1,491 to 1,339; 1,894 to 1,511 |
+
+| Other cases, with warm caches | Before | After |
+|---|---|---|
+| Three times what the shard takes, direct, for each request offered | 679, 901, 65 | 514, 663, 0 |
+| AIRs alone at an isolated replica, where every one is unfolded (the runs were minutes apart) | 568, 753, 161 | 481, 496, 169 |
+
+An overload behind relays took 2,142 before. A gate looked through a thousand backlogs in every step, and each refusal left 500 bytes of garbage. It now looks every 4 ms, and leaves none. That gave 1,417, though with more AIRs in the mix.
+
+## In a lab
+
+Two sites of one core beside a dead one, with 2 million subscribers and 50 MMEs, on a machine whose load average was 25 to 65. Each row is one run of 10 s under the profiler. A higher rate makes larger batches, and the other layers were changing too.
+
+| | Requests a second | The agent's frames, ns a request | Off the flat path |
+|---|---|---|---|
+| Before | 142,500 | 2,261 and 2,574 | |
+| Precedents and slots | 142,500 | 1,648 | |
+| All steps but the last | 237,500 | 933 | Under 0.001% |
+| The same, AIRs alone; the generator was late | 300,000 | 881 | Under 0.001% |
+| The first four steps and the refusals, with 200 tariffs, roamers, racing phones and the IMS; overloaded, and still compiling | 190,000 | 3,044 | Under 0.001% |
+
+**The share of 0.8 µs is missed, and so is 2.2 µs for a whole AIR outside the kernel.** That took 3.7: 0.9 in the agent, 1.2 in the shard, 0.7 in libcrypto and other code with no Java stack, and 0.9 in the rest, which includes a thread's idle steps.
+
+## What is left
+
+- The same AIR takes 340 to 500 ns in the thread alone, and twice that in a node, with no method above 7%. We take that for cold code and a shared core, but had no counters to show it.
+- Behind relays a request costs about twice as much, since its host's precedent, sender and name are all cold. Only a pass over a whole read, which finds all precedents before it uses the first, would overlap those misses.
+- A request that waits at a gate is copied twice and matched twice: about 450 ns more, just when the node is fullest.
+- With 200 tariffs, finding a ULA's AVPs by the profile's bytes took 130 ns a request. A short name for the profile in the reply would spare that.
+- The IMS's requests have no precedents. Sh's updates cost the most, in DEFLATE and XML.
+
 ## What we got wrong
 
 - We expected 150 ns to read and start a request, and it takes 250. What is left has no peak: it is bounds checks, short copies and calls.
@@ -42,4 +78,6 @@ The last step may cost relays a little, since their next request is seldom from 
 ## How we know that nothing else changed
 
 `PrecedentsTest` gives two agents the same 120,000 random steps: requests with flipped bits, refusals, reloads and deadlines. One's requests are padded, so that none has a gist. Calls, answers and log lines must be equal to the byte.
-Two planted bugs, a precedent that outlives a reload and one that ignores the IMSI, are for that test. Simulator seeds 1 to 200 had the same length and the same counts with the old code and the new.
+Two planted bugs, a precedent that outlives a reload and one that ignores the IMSI, are for that test. For each of the first steps, up to the refusals, 150 or 200 simulator seeds had the same length and the same counts before and after.
+
+The planted bug `unmarked-attach-is-a-move` passed its named test, which had no MME that never marks an attach. It now has.

@@ -18,6 +18,7 @@ public class AgentBench implements Link {
   static final String REALM = "epc.mnc001.mcc001.3gppnetwork.org";
   static final long STEP = 500_000;
   static final int FAR = 128;
+  static final int SWEPT_LINES = Integer.getInteger("swept", 64) * 16; // The property is in KiB.
   final SplittableRandom random = new SplittableRandom(1);
   final Encoder calls = new Encoder();
   final Encoder[] replies = new Encoder[256];
@@ -63,7 +64,7 @@ public class AgentBench implements Link {
     agent.onOpen(this);
     agent.onMessage(this, new Decoder(new byte[] {-1, 9}));
     tell(new ToAgent.Heartbeat(0, true));
-    tell(new ToAgent.Hosting(0, 1, Readiness.SERVING));
+    tell(new ToAgent.Hosting(0, 1, Boolean.getBoolean("isolated") ? Readiness.ISOLATED : Readiness.SERVING));
     for (int i = 0; i < (relay ? 4 : 50); i++) {
       var socket = new Socket();
       sockets.add(socket);
@@ -140,7 +141,7 @@ public class AgentBench implements Link {
 
   void start() { allocated -= threads.getCurrentThreadAllocatedBytes(); began = System.nanoTime(); }
   void stop(int phase) { nanos[phase] += System.nanoTime() - began; allocated += threads.getCurrentThreadAllocatedBytes(); }
-  void sweep() { for (int i = 0; i < 1024; i++) swept[(int) (sweep += 8) & swept.length - 1]++; }
+  void sweep() { for (int i = 0; i < SWEPT_LINES; i++) swept[(int) (sweep += 8) & swept.length - 1]++; }
 
   MessageWriter request(Host host) {
     int kind = random.nextInt(100);
