@@ -84,6 +84,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [Calls served from their bytes](flat-shard.md)
 - [Sockets in slices](flat-sockets.md)
 - [The ULR's step, and cancels without rows](flat-state.md)
+- [Tickets, and the log's messages in place](flat-raft.md)
 - [Threads, and pacing their turns](threading-and-pacing.md)
 - [Tuning for the storm](tuning.md)
 - [The slowest attaches](tail.md)

@@ -43,7 +43,7 @@ class TakeoverTest {
       t.story.runUpTo(60);
       long term = t.story.replica(B).term();
       t.story.network.isolate(A);
-      t.story.run(220);
+      t.story.run(172); // The silence, two ticks and the crossing of the vote.
       assertThat(t.story.replica(B).term()).isGreaterThan(term);
       assertThat(t.story.replica(C).term()).isGreaterThan(term);
     });
