@@ -31,6 +31,9 @@ The best runs show no cost of short steps, before or after. The noise is too lar
 The pass of a heading is sound because every check that it skips depends only on the heading, the replica's term and generations, and whether it is asking. The pass ends when any of those changes.
 The timers learn of a skipped message before anything reads them. The planted bugs `pass-outlasts-its-term`, `pass-fits-any-heading`, `answer-confirms-later-reads` and `rest-sleeps-through-a-fault` cover the new rules.
 
+With tariffs, roamers, racing phones and the IMS beside a dead site, `log_messages_off_flat_path` was 0.85% of the requests, in one run at 95,000 a second.
+That number fits two messages for each heartbeat to the dead site, which is relayed on the same link and so changes its last heading.
+
 ## What was not built, and what lost
 
 | Idea | Measurement | Verdict |
