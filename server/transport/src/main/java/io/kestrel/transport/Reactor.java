@@ -19,7 +19,7 @@ import org.slf4j.LoggerFactory;
 /**
  * The thread of an agent's {@link Core}, of a shard's, or of one of each. A turn is: socket events
  * and queued tasks; for each core its local links and then {@link Core#endTurn}; and last the flush
- * hooks.
+ * hooks. Its {@link Pace} says when a turn begins, and which Diameter sockets it serves.
  *
  * <p>A ULR waits for two disks and two trunks, so those are served between a turn's steps too. See
  * journal/order-of-a-turn.md.

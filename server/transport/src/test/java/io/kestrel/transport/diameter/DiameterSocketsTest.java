@@ -414,6 +414,27 @@ class DiameterSocketsTest {
   }
 
   @Test
+  void tlsCarriesMoreThanTheKernelTakesAndThenClosesInOrder() throws Exception {
+    X509Bundle authority = authority();
+    var secure = new DiameterListener(FREE_PORT, tls("hss.example", authority, authority), loops);
+    Echo client = dial(secure.address(), tls("mme.example", authority, authority));
+    Echo server = accepted.take();
+    client.arrivals.take();
+    reactor.execute(() ->
+        IntStream.range(0, 300).forEach(id -> client.connection.send(raw(message(id, 60_000)))));
+    for (int answer = 0; answer < 300; answer++) {
+      client.arrivals.take();
+    }
+    reactor.execute(() -> {
+      server.connection.send(raw(message(1, 0)));
+      server.connection.close();
+    });
+    client.closed.acquire();
+    assertThat(client.arrivals).hasSize(1);
+    assertThat(client.connection.fault()).isEmpty();
+  }
+
+  @Test
   void aConnectionEndsWhenItsAuthorityIsNoLongerTrusted() throws Exception {
     X509Bundle authority = authority();
     var secure = new DiameterListener(FREE_PORT, tls("hss.example", authority, authority), loops);
