@@ -15,7 +15,7 @@ package io.kestrel.transport;
 public final class Pace {
   public static final long SLOT_NANOS = 500_000;
 
-  static final int MOST_SLICES = 12;
+  static final int MOST_SLICES = 8;
 
   /** A lone request, and what follows from it, needs no more turns than this. */
   private static final int UNPACED_TURNS = 8;
@@ -23,10 +23,10 @@ public final class Pace {
   private static final long REVIEW_NANOS = 20_000_000;
 
   /**
-   * A thread takes a slice above this plus 1% for each that it has. Below, a socket's wait would
-   * grow by more than the queues shrink.
+   * By its slices: how busy a thread must be to take another. Each saves less than the last and
+   * delays as much, so beyond four they pay only on a thread that is full.
    */
-  private static final int BUSY_PERCENT = 76;
+  private static final int[] BUSY_PERCENT = {0, 78, 82, 86, 92, 95, 96, 97, 97};
 
   /** About what the first slices save, which would otherwise be given up at once. */
   private static final int SLACK_PERCENT = 8;
@@ -82,7 +82,7 @@ public final class Pace {
     long spanNanos = nowNanos - reviewedNanos;
     if (spanNanos >= REVIEW_NANOS) {
       long percent = 100 - 100 * idleNanos / spanNanos;
-      long excess = percent - BUSY_PERCENT - slices;
+      long excess = percent - BUSY_PERCENT[slices];
       int change = excess > 0 ? 1 : excess < -SLACK_PERCENT ? -1 : 0;
       slices = Math.clamp(slices + change, 1, MOST_SLICES);
       reviewedNanos = nowNanos;

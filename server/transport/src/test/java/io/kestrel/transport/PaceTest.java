@@ -23,13 +23,13 @@ class PaceTest {
     IntStream.range(0, 1000).forEach(_ -> turn(SLOT_NANOS / 3));
     assertThat(pace.isSliced()).isFalse();
 
-    IntStream.range(0, 1000).forEach(_ -> turn(SLOT_NANOS * 9 / 10));
+    IntStream.range(0, 1000).forEach(_ -> turn(SLOT_NANOS));
     assertThat(
             IntStream.range(0, 100)
                 .mapToLong(place -> pace.nextSlotNanos(place, nowNanos))
                 .distinct())
         .hasSize(Pace.MOST_SLICES)
-        .allMatch(slot -> slot > nowNanos && slot <= nowNanos + 6_000_000);
+        .allMatch(slot -> slot > nowNanos && slot <= nowNanos + 4_000_000);
 
     IntStream.range(0, 600).forEach(_ -> turn(SLOT_NANOS / 3));
     assertThat(pace.isSliced()).isFalse();
