@@ -51,7 +51,7 @@ Two shards a site, at 9 times. It wrote 1.9 ms late.
 | 12, written three slots later | 6.68 | 5.4 | 19.9 | 35 |
 | 4 slots of 1 ms | 6.52 | 5.2 | 17.3 | 29 |
 
-So [what lost before](request-path.md#what-lost) now gains about 1 µs, and most of that comes with the first four slices. A thread therefore takes its second slice at 77% busy, and its twelfth only at 87%.
+So [what lost before](request-path.md#what-lost) now gains about 1 µs, and most of that comes with the first four slices.
 Longer slots gain too, but a full thread's turns lengthen by themselves, so they would add no capacity.
 
 Taking busy sockets out of the poll did not show in these figures. In profiles `epoll_wait` fell from 147 ns to 9, though the second run had fewer turns.
@@ -65,6 +65,20 @@ We first took slices from 65% busy, and gave them up below 45%. That was too ear
 | From 65% | 14.2 | 2.9 | 10.7 | 20 |
 | 2 | 15.6 | 1.5 | 7.6 | 18 |
 | 1 | 15.8 | 1.3 | 7.6 | 15 |
+
+From 77% on, the same storm took none, and an attach's p99 was 12 ms.
+
+### A full thread
+
+We had expected more slices to win near capacity, and allowed twelve. Two shards a site, at 12 times, said otherwise. The generator wrote 7.7 ms late at p99, which all variants share.
+
+| Slices | CPU | AIR p50 | Attach p50 | Attach p99 | On time, % |
+|---|---|---|---|---|---|
+| 4 | 6.01 | 4.5 | 18.3 | 41 | 98.8 |
+| Up to 12, from 77 to 87% busy | 5.66 | 6.0 | 23.5 | 49 | 96.6 |
+| 12 | 5.56 | 6.3 | 24.0 | 50 | 95.2 |
+
+A thread now takes its second slice at 78% busy, its fifth at 92%, and its eighth and last at 97%. So the layer costs more CPU time than it might, in return for more attaches on time.
 
 ### The scheduler
 
@@ -122,3 +136,15 @@ That is about 80%, but **neither run found its highest rate**. The relays shared
 | Read less of a full connection in each turn | Not built. In an overload a turn lasts as long as the window's work, so a relay would back up, and its ULRs and CLAs with it. |
 
 By arithmetic, two heavy relays on one of four threads leave about 80% of the direct rate, if the agent and its sockets are a third of a request. That was not run.
+
+## What is left
+
+The budget of 0.9 µs is missed. With eight slices, on two shards that were overloaded at 11 times, a profile had 1.44 µs a request.
+
+| Part | µs | Of which for the bytes |
+|---|---|---|
+| `send` and `recv` on the Diameter sockets | 0.70 | 0.21: the kernel's copies, and its clearing of fresh pages |
+| Our copies and framing | 0.20 | 0.10 |
+| The trunks, the poll and the turn | 0.54 | |
+
+A visit to a socket costs about 14 µs, and on loopback that includes the receiver's half of TCP. Only longer rounds make fewer visits, and they cost an attach more than they save.
