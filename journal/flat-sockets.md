@@ -80,6 +80,17 @@ We had expected more slices to win near capacity, and allowed twelve. Two shards
 
 A thread now takes its second slice at 78% busy, its fifth at 92%, and its eighth and last at 97%. So the layer costs more CPU time than it might, in return for more attaches on time.
 
+That rule then ran at 13 times, on later code. The generator wrote 2.6 ms late. The whole run had 98.3% on time, for 5.9 µs in all, and its misses lay in a few seconds that we did not trace.
+
+| Slices | CPU | AIR p50 | Attach p50 | Attach p99 |
+|---|---|---|---|---|
+| 2 | 5.68 | 3.0 | 14.2 | 31 |
+| 4 | 5.53 | 3.8 | 15.3 | 30 |
+| By that rule: 5.7 on average | 5.43 | 4.1 | 16.3 | 32 |
+| 8 | 5.27 | 4.6 | 17.6 | 35 |
+
+So at high rates slices gain less than at 7 times: each call is fuller anyway, and turns lengthen by themselves.
+
 ### The scheduler
 
 Shards wait for their cores a tenth of the time, behind the disk's threads and the compiler. Each shard already [keeps to its share](uneven-threads.md) of the cores. None of these gained in all its runs, so none was taken.
