@@ -48,6 +48,20 @@ The SRR has only the flat path, since a replica that does not take it there refu
 **Reports of INDs.** A changed row used to be marked, read again to report it, and read a third time to see that the log had it: four misses, none overlapped.
 Now a report that the log has taken needs no second look, and one that failed is turned into marks. A busy subscriber no longer costs just one record a round, but a report that passes 4,096 rows is turned into marks too.
 
+## The test of the plan was missed
+
+An AIR alone was to take under 2.2 µs outside the kernel, from 4.2. These are two single runs of the rig, an hour apart, on the crowded machine, where the earlier build took 5.9 and not 4.2.
+The generator was late in the first. We got no cores for alternating runs.
+
+| ns an AIR, outside the kernel | Before, at 200,000 a second | After, at 250,000 |
+|---|---|---|
+| This layer, with the frames that have no caller | 3,100 | 1,800, of which vectors 1,080 |
+| The agent | 1,570 | 830 |
+| Sockets, polling, timers and the log | 1,190 | 1,090 |
+| **All** | **5,860** | **3,720** |
+
+The same ratio gives 2.7 µs for the 4.2. The vectors took twice their time alone, we guess because other work shared the physical core, and the last row grows whenever a thread has time to poll.
+
 ## The floor of the vectors
 
 On a Xeon at 2.8 GHz with SHA-NI, through OpenSSL 3.0, for an AIR of two vectors:
