@@ -81,7 +81,10 @@ Reading every walk over the table found [an older bug](bugs/two-rtrs-swap-their-
 
 ## What stands in the way
 
-At full size this layer took 730 ns a request of the mix, against a budget of 500. No line of it is over 40 ns: a ULR still touches some fifty cache lines of its partition's objects,
+At full size this layer took 730 ns a request of the mix, against a budget of 500. No one part stands out: a ULR still touches some fifty cache lines of its partition's objects,
 its two MMEs and its routes, and a turn of sockets pushes them out of the second-level cache. Fewer partitions for each thread would help, and so would one flat record for each.
 
-With 200 tariffs, the walk from a row through its plan and profile took another 220 ns. A ULR now reads only an array and the tariff. An SRR that stores its centre, its alerts, and the IMS's entries still make objects.
+With 200 tariffs, the walk from a row through its plan and profile took another 220 ns. A ULR now reads only an array and the tariff, in 120 ns.
+Those are two single runs. The whole step took 620 ns in both, while the other layers were up to a tenth slower in the second, so the gain is not shown.
+
+An SRR that stores its centre, its alerts, and the IMS's entries still make objects.

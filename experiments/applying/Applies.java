@@ -63,7 +63,6 @@ public class Applies {
     public long nowNanos() { return 0; }
     public EntryTimes timesOf(long bornNanos) { throw new AssertionError(); }
     public void stamp(byte[] bytes, int offset, long bornNanos) { throw new AssertionError(); }
-    public void stamp(byte[] bytes, int offset, long bornNanos) { throw new AssertionError(); }
     public void learn(Applying entry, Command command) {}
     public void learn(Applying entry, boolean datedByItself) {}
     public void onCopy(int row, long carrier, boolean anyRoute) {}
