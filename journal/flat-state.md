@@ -72,7 +72,7 @@ The profile had blamed the second search and the catalogue for a quarter of the 
 
 ## How we know that it is the same
 
-- The old and the new classes gave the same answers, notices and snapshots for 1,500 random logs of 1,500 entries, at levels 8 and 9. Each later step was compared with the one before.
+- The old and the new classes gave the same answers, notices and snapshots for 1,500 random logs of 1,500 entries, at levels 8 and 9. Later changes to the applying were compared with their predecessors. `PromptUlrs` has only the simulator's checks.
 - `UlrStepTest` keeps that comparison, between the step and the rules. Its first version left 86% of its ULRs to the rules, since no row held their MMEs, so it now asserts the share.
 - Six planted bugs break the guard and the ring, and the simulator catches each within 200 seeds.
 - `StalledUlrsTest` caught our one mistake: a refused ULR was read back as if its owner had already dated the entry.
