@@ -56,9 +56,12 @@ Two sites of one core beside a dead one, with 2 million subscribers and 50 MMEs,
 | Precedents and slots | 142,500 | 1,648 | |
 | All steps but the last | 237,500 | 933 | Under 0.001% |
 | The same, AIRs alone; the generator was late | 300,000 | 881 | Under 0.001% |
-| The first four steps and the refusals, with 200 tariffs, roamers, racing phones and the IMS; overloaded, and still compiling | 190,000 | 3,044 | Under 0.001% |
+| AIRs alone, before | 220,000 | 1,445 | |
+| AIRs alone, all steps; the generator was late, and p99 was 586 ms, which we did not trace | 220,000 | 919 | Under 0.001% |
+| All steps, behind 8 relays with DOIC; the generator was late | 190,000 | 1,638 | Under 0.001% |
+| The first three steps and the refusals, with 200 tariffs, roamers, racing phones and the IMS; overloaded, and still compiling | 190,000 | 3,044 | Under 0.001% |
 
-**The share of 0.8 µs is missed, and so is 2.2 µs for a whole AIR outside the kernel.** That took 3.7: 0.9 in the agent, 1.2 in the shard, 0.7 in libcrypto and other code with no Java stack, and 0.9 in the rest, which includes a thread's idle steps.
+**The share of 0.8 µs is missed, and so is 2.2 µs for a whole AIR outside the kernel.** That took 3.7: 0.9 in the agent, 1.2 in the shard, 0.7 in libcrypto and other code with no Java stack, and 0.9 in the rest, which includes a thread's idle steps. At 220,000 a second it fell from 6.1 to 4.1. This machine is slower than the one on which the AIR had taken 4.2.
 
 ## What is left
 
