@@ -50,3 +50,7 @@ By layer, the computing is: the hop, rows, lanes and vectors 2.4 µs; the agent 
 A shard waited for its own core 8% of the time. A log's thread waited for one twice as long as it ran, and every ULR waits for two of them.
 
 The machines were busy, so the cure is to give each less to do. No method of ours takes over 0.3 µs, so that needs a new path and not a fix.
+
+## A machine of its own
+
+The development machine is full of builds and tests while the path is rebuilt, so it can time only sites of one or two cores. The question for one borrowed machine of 32 cores: at full size, which rate holds, and what ends it?
