@@ -14,9 +14,35 @@ import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Executors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class NoRoomTest {
   private volatile boolean full = true;
+
+  /** Here the room is made by removing a file that is in the folder's way, or its lock's. */
+  @ParameterizedTest
+  @ValueSource(strings = {"spool", "spool/lock"})
+  void aNewFolderDrawsOnTheReserve(String name, @TempDir Path directory) throws IOException {
+    Path obstacle = directory.resolve(name);
+    Files.createDirectories(obstacle.getParent());
+    Files.createSymbolicLink(obstacle, obstacle);
+    Room room =
+        new Room() {
+          @Override
+          public <T> T write(Write<T> write) throws IOException {
+            try {
+              return write.run();
+            } catch (IOException e) {
+              Files.delete(obstacle);
+              return write.run();
+            }
+          }
+        };
+    try (var folder = new DiskFolder(directory.resolve("spool"), room)) {
+      assertThat(folder.list()).containsExactly("lock");
+    }
+  }
 
   @Test
   void aSnapshotThatFindsNoRoomHoldsUpNoDeletion(@TempDir Path directory) throws Exception {

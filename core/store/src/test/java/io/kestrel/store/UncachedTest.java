@@ -9,6 +9,8 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.concurrent.Callable;
+import java.util.concurrent.Executors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -54,5 +56,48 @@ class UncachedTest {
       assertThat(rig.snapshots.get(3)).containsExactly(chunks);
       rig.batches.forEach((number, bytes) -> assertThat(bytes).isEqualTo(Rig.batchBytes(number)));
     }
+  }
+
+  @Test
+  void pagesOfAnyNumberReachTheirPlace() throws IOException {
+    byte[] all = Rig.bytes(1, 3 << 20);
+    try (Rig rig = new Rig(directory)) {
+      rig.folder.create("file", 0).close();
+      try (Folder.Editor file = rig.folder.editPages("file")) {
+        file.write(8192, all, 8192, all.length - 8192);
+        file.write(0, all, 0, 8192);
+      }
+      assertThat(directory.resolve("file")).hasBinaryContent(all);
+    }
+  }
+
+  /** The JDK's leak stops while a thread's buffer happens to be aligned, so many threads write. */
+  @Test
+  void writingPagesLeaksNoMemory() throws Exception {
+    byte[] pages = Rig.bytes(1, 1 << 20);
+    try (Rig rig = new Rig(directory);
+        var threads = Executors.newFixedThreadPool(64)) {
+      rig.folder.create("file", 0).close();
+      try (Folder.Editor file = rig.folder.editPages("file")) {
+        Callable<Folder.Editor> writeTwice =
+            () -> {
+              file.write(0, pages, 0, pages.length);
+              file.write(0, pages, 0, pages.length);
+              return file;
+            };
+        long before = residentKibibytes();
+        for (int i = 0; i < 64; i++) {
+          threads.submit(writeTwice).get();
+        }
+        assertThat(residentKibibytes() - before).isLessThan(48 << 10);
+      }
+    }
+  }
+
+  private static long residentKibibytes() throws IOException {
+    return Files.readAllLines(Path.of("/proc/self/status")).stream()
+        .filter(line -> line.startsWith("RssAnon:"))
+        .mapToLong(line -> Long.parseLong(line.replaceAll("\\D", "")))
+        .sum();
   }
 }

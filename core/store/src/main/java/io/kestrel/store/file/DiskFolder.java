@@ -38,8 +38,11 @@ public final class DiskFolder implements Folder, Closeable {
   public DiskFolder(Path directory, Room room) throws IOException {
     this.room = room;
     this.directory = directory.toAbsolutePath();
-    Folders.createPrivate(this.directory);
-    lock = FileChannel.open(directory.resolve(LOCK), CREATE, WRITE);
+    lock =
+        room.write(() -> {
+          Folders.createPrivate(directory);
+          return FileChannel.open(directory.resolve(LOCK), CREATE, WRITE);
+        });
     if (!tryLock()) {
       lock.close();
       throw new IOException(directory + " is in use by another node: stop that one first");
@@ -80,7 +83,7 @@ public final class DiskFolder implements Folder, Closeable {
   @Override
   public Editor editPages(String name) throws IOException {
     FileChannel direct = DirectIo.open(directory.resolve(name));
-    return direct == null ? edit(name) : new DiskEditor(direct, room);
+    return direct == null ? edit(name) : new DirectEditor(direct, room);
   }
 
   @Override
