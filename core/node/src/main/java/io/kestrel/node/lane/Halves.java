@@ -32,10 +32,14 @@ final class Halves {
     return !rivals.on(restarts + 1).isEmpty() && rivals.on(restarts).isEmpty();
   }
 
-  /** Whether the log has another node on the half of this count, even one that has stopped. */
-  boolean hasHadAnother(int restarts, Epochs epochs) {
-    return epochs.issuers(context.site()).on(restarts).stream()
-        .anyMatch(name -> !Issuers.mayName(name, context.self.process()));
+  /**
+   * Whether a later holder may have used the other half than this count's. An earlier one has
+   * reported nothing since this lane began, so the log knows no more of its half than the lane.
+   */
+  boolean hasHadASuccessor(int restarts, Epochs epochs) {
+    int latest = epochs.restarts(context.site());
+    return hasHadAnother(restarts + 1, epochs)
+        && (latest > restarts || hasHadAnother(latest, epochs));
   }
 
   /** What the log should say while this lane has that count. */
@@ -46,6 +50,12 @@ final class Halves {
     return context.level().atLeast(Level.V7)
         ? rivals(epochs).with(ownName(), restarts)
         : Issuers.UNKNOWN;
+  }
+
+  /** Whether the log has another node on the half of this count, even one that has stopped. */
+  private boolean hasHadAnother(int restarts, Epochs epochs) {
+    return epochs.issuers(context.site()).on(restarts).stream()
+        .anyMatch(name -> !Issuers.mayName(name, context.self.process()));
   }
 
   /** The usual case, in which a tick must make no garbage. */

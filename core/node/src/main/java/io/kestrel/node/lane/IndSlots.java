@@ -112,12 +112,19 @@ final class IndSlots {
     }
   }
 
-  /** Takes a half's order from these orders, if they have another. Its names are then unknown. */
+  /**
+   * Takes a half's order from these orders, if they have another. Its names are then unknown. A
+   * slot that they lack stays given, as the least recently used.
+   */
   void reorder(int row, int half, int orders) {
     int theirs = orders & (1 << ORDER_BITS) - 1 << half * ORDER_BITS;
     if (theirs != 0 && theirs != order(row, half) << half * ORDER_BITS) {
+      LaneRecord.Slots own = recordOf(row, half);
       replay(new LaneRecord.Slots(row, half, 0, 0));
       addUnknown(row, theirs);
+      for (int place = 0; place < HALF_SLOTS && own.entry(place) != 0; place++) {
+        append(row, half, idOf(UNKNOWN_MME), slotOf(own.entry(place)));
+      }
       onChanged(row, half);
     }
   }

@@ -101,7 +101,7 @@ public final class Lane {
    */
   private int formerRestarts = -1;
 
-  /** Whether the recovery has found another node on the half that this lane was not using. */
+  /** Whether the recovery has found a later holder on the half that this lane was not using. */
   private boolean wasStoodInFor;
 
   /** The count that the recovery asks for. It selects the half of the INDs. */
@@ -250,7 +250,7 @@ public final class Lane {
   /** Begins a recovery from a current read of the log. */
   public void beginRecovery(Epochs epochs, boolean isTrusted) {
     formerRestarts = lastRestarts(epochs);
-    wasStoodInFor = !isNew() && halves.hasHadAnother(written.restarts() + 1, epochs);
+    wasStoodInFor = !isNew() && halves.hasHadASuccessor(written.restarts(), epochs);
     // A trusted lane that has opened in a split has changed halves for its reboot already.
     wantedRestarts = halves.next(formerRestarts, isTrusted && open, epochs);
     recoveryId = context.random.nextLong(1, Long.MAX_VALUE);

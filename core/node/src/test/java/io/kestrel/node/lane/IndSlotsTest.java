@@ -53,6 +53,19 @@ class IndSlotsTest implements LaneDisk {
     }
   }
 
+  @Test
+  void anOrderThatLacksASlotDoesNotFreeIt() {
+    IndSlots slots = restart();
+    slots.take(0, 0, false, 1);
+    int logged = slots.orders(0);
+    int held = slots.take(0, 0, false, 2);
+    slots.reorder(0, 0, logged);
+    IndSlots restarted = restart();
+    for (long mme = 3; mme <= 5; mme++) {
+      assertThat(restarted.take(0, 0, false, mme)).isGreaterThan(held);
+    }
+  }
+
   @Property(tries = 100, seed = "1")
   void anMmeKeepsItsSlotToItselfWhileFourOthersFetch(@ForAll long seed) {
     disk.clear();

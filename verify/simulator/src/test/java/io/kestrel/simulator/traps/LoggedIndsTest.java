@@ -14,6 +14,7 @@ import io.kestrel.codec.Level;
 import io.kestrel.codec.Release;
 import io.kestrel.node.Tuning;
 import io.kestrel.simulator.cluster.Host;
+import io.kestrel.simulator.cluster.NodeHost;
 import io.kestrel.simulator.world.Disk;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -116,6 +117,31 @@ class LoggedIndsTest {
             s.reboot(A);
             s.heal();
           }
+          assertOutlastsFourOthers(card, A, held);
+        });
+  }
+
+  /** The log has never heard of the slot. With 5 before it, the log has it as the next to go. */
+  @ParameterizedTest
+  @ValueSource(ints = {2, 5})
+  void andTheRebootOfAStandInThatWasToldOfItInASplit(int earlierMmes) {
+    tell(
+        2,
+        QUICK,
+        s -> {
+          Card card = new Card(s, 1).put(0);
+          hold(card, A, earlierMmes - 1);
+          s.run(500);
+          s.cutOff(s.node(A), s.agent(A));
+          s.run(11_000);
+          long held = card.fetchAs(20, A, 1).getFirst();
+          NodeHost standIn = standIn(s, A);
+          s.network.isolate(A);
+          s.network.rejoin();
+          s.run(4000);
+          standIn.losePower();
+          standIn.start();
+          s.heal();
           assertOutlastsFourOthers(card, A, held);
         });
   }
