@@ -6,6 +6,7 @@ import io.kestrel.simulator.world.SimProcess;
 import io.kestrel.simulator.world.World;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.stream.Stream;
 
 /** What all stations share: the network, who listens at each address, and what shards have done. */
 record Mesh(
@@ -31,11 +32,25 @@ record Mesh(
                 || network.hasLatelyFailed(node, other));
   }
 
+  /** Whether a node of another site is not cut off from this one, and has run in that time. */
+  boolean mayHearAnotherSite(SimProcess process, long nanos) {
+    return otherSitesNodes(process)
+        .anyMatch(other -> !network.isCut(process, other) && other.hasRunWithin(nanos));
+  }
+
+  boolean hasACutLink(SimProcess process) {
+    return otherSitesNodes(process).anyMatch(other -> network.isCut(process, other));
+  }
+
   /** Whether cuts keep this process from every node of the other sites. */
   boolean isCutOff(SimProcess process) {
+    return otherSitesNodes(process).allMatch(other -> network.isCut(process, other));
+  }
+
+  private Stream<SimProcess> otherSitesNodes(SimProcess process) {
     return listeners.entrySet().stream()
         .filter(one -> one.getKey().role() == Endpoint.Role.NODE)
         .filter(one -> one.getKey().site() != process.site())
-        .allMatch(one -> network.isCut(process, one.getValue().process()));
+        .map(one -> one.getValue().process());
   }
 }

@@ -16,7 +16,9 @@ import io.kestrel.protocol.ToAgent;
 import io.kestrel.protocol.ToNode;
 import io.kestrel.protocol.flat.CallHead;
 import io.kestrel.simulator.world.SimProcess;
+import io.kestrel.simulator.world.Suspensions;
 import io.kestrel.simulator.world.World;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.LongToIntFunction;
@@ -24,11 +26,11 @@ import java.util.function.LongToIntFunction;
 /**
  * Promise 4, on one link from a shard to an agent: a replica that runs and hears no other site
  * sends no AIR away. That holds for a stand-in too, and whatever has become of the rest of its
- * site, where the checker demands nothing. Only one that lacks a sibling's change of keys is
- * excused.
+ * site, where the checker demands nothing. Only one that may have missed a write, and can have been
+ * told so, is excused.
  *
- * <p>A replica is bound once it has given vectors behind the run's cuts, and also once it says that
- * it is cut off. Its announcements can add to the demand, and never excuse by themselves.
+ * <p>A replica that has served is bound once the run has cut it off, and any replica once it says
+ * that it is cut off. Its announcements can add to the demand, and never excuse by themselves.
  */
 final class SplitWatch {
   /** Nobody deletes these, so every replica knows them. */
@@ -54,8 +56,8 @@ final class SplitWatch {
   private final AnnouncedKeys keys;
   private final Map<Integer, Long> aloneSinceNanos = new HashMap<>();
 
-  /** When each replica last gave vectors while the run had it cut off. */
-  private final Map<Integer, Long> servedAloneNanos = new HashMap<>();
+  /** The partitions whose replicas have served, and have not given up since. */
+  private final BitSet serving = new BitSet();
 
   private final Map<Long, Call> calls = new HashMap<>();
 
@@ -90,8 +92,12 @@ final class SplitWatch {
     if (message instanceof ToAgent.Hosting hosting) {
       keys.note(shard, hosting.partition(), hosting.keysIndex());
       if (hosting.readiness() == Readiness.GONE || hosting.readiness() == Readiness.RECOVERING) {
-        onGivingUp(hosting.partition()); // The agent will send it no more AIRs.
+        onGivingUp(hosting.partition(), mesh.world().nowNanos()); // It will get no more AIRs.
+        serving.clear(hosting.partition());
+      } else if (hosting.readiness() == Readiness.SERVING) {
+        serving.set(hosting.partition());
       }
+      noteLapse(hosting);
       // A stop hides whether a replica that was behind still is.
       boolean stops = hosting.readiness() == Readiness.GONE && !hosting.extent().isNone();
       if (hosting.readiness() != Readiness.GONE) {
@@ -120,14 +126,29 @@ final class SplitWatch {
     }
   }
 
+  private void noteLapse(ToAgent.Hosting hosting) {
+    Suspensions suspensions = node.absences().suspensions();
+    if (hosting.readiness() == Readiness.SERVING || hosting.extent().isNone()) {
+      suspensions.forget(hosting.partition());
+      return;
+    }
+    long suspendNanos = mesh.shape().tuning().suspendNanos();
+    suspensions.onNotServing(
+        hosting.partition(),
+        mesh.world().nowNanos(),
+        suspendNanos,
+        !hosting.cutOff(),
+        node.isStopping()
+            || mesh.hasACutLink(node)
+            || node.absences().lastAbsenceNanos() > suspendNanos);
+  }
+
   private void onAnswered(Call call, Answer answer) {
     if (answer instanceof Answer.SmsRoute) {
       mesh.served().onCurrent(shard, call.partition, call.nanos);
     } else if (answer instanceof Answer.Vectors vectors && vectors.site() == shard.site()) {
       node.absences().onVectors(call.partition);
-      if (call.nanos - mesh.network().changedNanos() > SETTLED_NANOS && mesh.isCutOff(node)) {
-        servedAloneNanos.put(call.partition, call.nanos);
-      }
+      serving.set(call.partition);
     } else if (call.needsVectors && Refusal.NOT_HERE.matches(answer)) {
       onSentAway(call);
     }
@@ -136,15 +157,18 @@ final class SplitWatch {
   private boolean isExcused(int partition) {
     return !hasHadTimeToAsk()
         || mayFearAStandIn(partition)
-        || (keys.lacksAny(shard, partition) && mayReachANode())
         || (mesh.served().mayHaveMissedAWrite(shard, partition)
-            && keys.lacksASiblings(shard, partition));
+            && (keys.lacksASiblings(shard, partition)
+                || (keys.lacksAny(shard, partition) && mayReachANode())));
   }
 
   /** A node without the partition can tell a replica of later keys, and yet leave it cut off. */
   private boolean mayReachANode() {
-    return !mesh.isCutOff(node)
-        || mesh.world().nowNanos() - mesh.network().changedNanos() < SETTLED_NANOS;
+    return mesh.mayHearAnotherSite(node, SETTLED_NANOS) || !isSettledAt(mesh.world().nowNanos());
+  }
+
+  private boolean isSettledAt(long nanos) {
+    return nanos - mesh.network().changedNanos() > SETTLED_NANOS;
   }
 
   /** After a reboot, a trusted disk gives vectors alone only while all its siblings answer. */
@@ -154,9 +178,10 @@ final class SplitWatch {
         && mesh.mayMissASibling(node);
   }
 
-  private void onGivingUp(int partition) {
+  private void onGivingUp(int partition, long nanos) {
     Invariant.check(
-        servedAloneNanos.getOrDefault(partition, 0L) <= mesh.network().changedNanos()
+        !serving.get(partition)
+            || !isSettledAt(nanos)
             || node.isStopping()
             || !mesh.isCutOff(node)
             || isExcused(partition),
@@ -166,7 +191,7 @@ final class SplitWatch {
   /** A call from before the cut may be given back. The agent asks again, and that call counts. */
   private void onSentAway(Call call) {
     int partition = call.partition;
-    onGivingUp(partition);
+    onGivingUp(partition, call.nanos);
     Long sinceNanos = aloneSinceNanos.get(partition);
     if (sinceNanos != null && call.nanos >= sinceNanos && !isExcused(partition)) {
       // A replica announces a change at its next tick.

@@ -11,6 +11,7 @@ import io.kestrel.simulator.cluster.Host;
 import io.kestrel.simulator.traffic.History;
 import io.kestrel.simulator.world.World;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
@@ -40,7 +41,9 @@ final class Outages {
   /** Rebuilds and moves under way, by site. They lose nothing. */
   private final int[] displacements = new int[SITES];
 
-  private final long foundedNanos;
+  /** When each site was last seen with all its replicas recovered. That ends a reboot's excuse. */
+  private final long[] recoveredNanos = new long[SITES];
+
   private boolean waived;
   private boolean healed;
   private long healedNanos;
@@ -49,7 +52,7 @@ final class Outages {
     this.world = world;
     this.cluster = cluster;
     this.history = history;
-    foundedNanos = world.nowNanos();
+    Arrays.fill(recoveredNanos, world.nowNanos());
     cluster.onRebuild(
         node -> await(displacements, node.site(), () -> isAtHome(node.site()), () -> {}));
     logs = new LogWatch(world, cluster, site -> losses[site] > 0);
@@ -198,6 +201,9 @@ final class Outages {
    * of those, a rebooted disk may be an old one.
    */
   private void noteLosses() {
+    IntStream.range(0, SITES)
+        .filter(cluster::hasRecovered)
+        .forEach(site -> recoveredNanos[site] = world.nowNanos());
     long empty = IntStream.range(0, SITES).filter(at -> losses[at] + displacements[at] > 0).count();
     waived &= empty > 0;
     boolean besideAReboot =
@@ -209,10 +215,9 @@ final class Outages {
   }
 
   private boolean isRecoveringFromAReboot(int site) {
-    return !cluster.hasRecovered(site)
-        && cluster.nodes(site).stream()
-            .anyMatch(
-                node -> node.isUp() && node.process().absences().bootedNanos() > foundedNanos);
+    return cluster.nodes(site).stream()
+        .anyMatch(
+            node -> node.isUp() && node.process().absences().bootedNanos() > recoveredNanos[site]);
   }
 
   private boolean isAtHome(int site) {

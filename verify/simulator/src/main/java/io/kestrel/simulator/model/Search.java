@@ -6,6 +6,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.PriorityQueue;
@@ -142,6 +143,14 @@ final class Search {
     return nowNanos - newsNanos >= Timings.DEFAULT.retransmissionNanos();
   }
 
+  /** No hold ends within 70 s, and for 70 s more a waiting centre's report is of its try. */
+  private List<Step> readingsOf(Step step) {
+    boolean triesMayBeOver = nowNanos - absentNanos >= 2 * Timings.DEFAULT.retransmissionNanos();
+    return step instanceof Step.Report report && !triesMayBeOver
+        ? report.readingsAsATry()
+        : step.readings();
+  }
+
   private boolean end(long call, Predicate<State> such, long nanos) {
     explore(nanos);
     open.remove(call);
@@ -187,7 +196,7 @@ final class Search {
   private State withIdleAnswers(State state) {
     State widest = state;
     for (Map.Entry<Long, Step> call : open.entrySet()) {
-      for (Step reading : call.getValue().readings()) {
+      for (Step reading : readingsOf(call.getValue())) {
         Step.Effect effect = reading.apply(state.account());
         if (effect.account().equals(state.account())
             && mayAnswer(state, call.getKey(), call.getValue(), effect)) {
@@ -225,9 +234,9 @@ final class Search {
         .anyMatch(Search::namesMme)) {
       unseen.accept(TRUST_MOVE);
     }
-    doubts.keySet().forEach(step -> step.readings().forEach(unseen));
+    doubts.keySet().forEach(step -> readingsOf(step).forEach(unseen));
     open.forEach((call, sent) ->
-        sent.readings()
+        readingsOf(sent)
             .forEach(step -> {
               Step.Effect effect = step.apply(account);
               if (effect.account().equals(account)) {

@@ -361,6 +361,13 @@ public sealed interface Step {
       return level.atLeast(Level.V8) ? List.of(this, ofATry) : List.of(this, latest, ofATry);
     }
 
+    /**
+     * The same while it must be taken for the failure of a try, if its centre was asked for one.
+     */
+    List<Step> readingsAsATry() {
+      return level.atLeast(Level.V9) ? List.of(new ReportOfATry(this)) : readings();
+    }
+
     @Override
     public Effect applyToKnown(Account account) {
       if (msisdn != account.provisioned().msisdn()) {

@@ -11,6 +11,9 @@ public final class Absences {
   /** A little under the time of a call, which a program measures from tick to tick. */
   private static final long LONG_FREEZE_NANOS = 1450 * World.MS;
 
+  private static final long ALONE_NANOS = Timings.DEFAULT.keyLeaseNanos() + 5 * Timings.TICK_NANOS;
+
+  private final Suspensions suspensions = new Suspensions();
   private final World world;
   private final long bootedNanos;
 
@@ -37,6 +40,10 @@ public final class Absences {
 
   public long bootedNanos() {
     return bootedNanos;
+  }
+
+  long stillNanos() {
+    return still ? world.nowNanos() - sinceNanos : 0;
   }
 
   /** Negative while a node may still wait for news of keys. */
@@ -107,10 +114,22 @@ public final class Absences {
 
   /** Whether the last process had been cut off for a lease, after its wait for links. */
   public boolean endedAlone() {
-    long leaseNanos = Timings.DEFAULT.keyLeaseNanos() + 5 * Timings.TICK_NANOS;
-    return ranNanos - waitNanos > leaseNanos
-        && aloneSinceNanos.values().stream()
-            .allMatch(nanos -> nanos != null && sinceNanos - nanos > leaseNanos);
+    return ranNanos - waitNanos > ALONE_NANOS
+        && aloneSinceNanos.keySet().stream().allMatch(this::endedAlone);
+  }
+
+  private boolean endedAlone(int partition) {
+    Long nanos = aloneSinceNanos.get(partition);
+    return ranNanos - waitNanos > ALONE_NANOS && nanos != null && sinceNanos - nanos > ALONE_NANOS;
+  }
+
+  public Suspensions suspensions() {
+    return suspensions;
+  }
+
+  /** How long the program was frozen or down before it last began to run. */
+  public long lastAbsenceNanos() {
+    return lastAbsenceNanos;
   }
 
   /**
@@ -132,6 +151,9 @@ public final class Absences {
 
   /** The time for which the last process was behind at its end counts as downtime. */
   public void onStart(long longNanos) {
+    if (suspensions.onEnded(sinceNanos, this::endedAlone)) {
+      beginWait();
+    }
     long behindNanos =
         sinceNanos - behindSinceNanos.values().stream().reduce(sinceNanos, Math::min);
     behindSinceNanos.clear();

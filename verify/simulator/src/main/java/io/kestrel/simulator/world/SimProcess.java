@@ -123,6 +123,10 @@ public final class SimProcess {
     return alive && !paused && startedNanos < world.nowNanos() - nanos && hasRunSteadilyFor(nanos);
   }
 
+  public boolean hasRunWithin(long nanos) {
+    return absences.stillNanos() < nanos;
+  }
+
   public int site() {
     return site;
   }

@@ -82,6 +82,20 @@ class ExplanationsTest {
     assertThat(answers(ASK, believed, 4 * LATER_NANOS)).isTrue();
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {130, 150})
+  void aWaitingCentresReportHoldsNoTextsSoSoonAfterItsAlert(int seconds) {
+    Step report = new Step.Report(0, 2, DeliveryCause.ABSENT, false);
+    long second = LATER_NANOS / 60;
+    assertThat(answers(ATTACH, Step.DONE, 0)).isTrue();
+    assertThat(answers(report, Step.DONE, 100 * second)).isTrue();
+    assertThat(answers(ASK, ABSENT + " registered", 100 * second)).isTrue();
+    assertThat(model.alerted(2, 171 * second)).isTrue();
+    long nanos = (100 + seconds) * second;
+    assertThat(answers(report, Step.DONE, nanos)).isTrue();
+    assertThat(model.mayBe(account -> account.waiting().held(), nanos)).isEqualTo(seconds > 140);
+  }
+
   @Test
   void eachOpenQueryMayMissAChangeButALaterOneMayNot() {
     long early = model.begin(ASK, 0);

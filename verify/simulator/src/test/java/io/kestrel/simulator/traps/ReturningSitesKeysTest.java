@@ -88,7 +88,7 @@ class ReturningSitesKeysTest {
         s -> {
           Card old = new Card(s, 1).put(0);
           s.cluster.nodes(C).forEach(NodeHost::kill);
-          s.run(7000);
+          s.run(5000);
           Card card = new Card(s, 2).put(0);
           then.accept(s, old);
           card.delete();

@@ -253,6 +253,7 @@ class SickHostTest {
           assertThat(withdrawals(s)).isZero();
           sibling(s, A).setRoom(true);
           s.run(1000); // It withdraws now, and the ending must know that to wait for its return.
+          assertThat(withdrawals(s)).isPositive();
         });
   }
 

@@ -10,10 +10,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.protocol.Timings;
 import io.kestrel.simulator.cluster.NodeHost;
+import io.kestrel.testing.FailsOnlyWith;
+import java.util.List;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A node that was given up and its stand-in must not spoil each other's vectors, or their own. */
 class StandInIndsTest {
@@ -127,12 +130,21 @@ class StandInIndsTest {
 
   @Test
   void soDoesANodeThatRestartsAloneAfterItsWitnessHasOverflowed() {
-    restartAloneAfterAnOverflow(_ -> {}, 1);
+    restartAloneAfterAnOverflow(_ -> {}, true);
   }
 
   @Test
-  void oneThatHadNoMemoryLeftForTheOverflowGivesNoVector() {
-    restartAloneAfterAnOverflow(node -> node.spills().forEach(spill -> spill.setFull(true)), 0);
+  void oneThatHadNoMemoryLeftForTheOverflowGivesNoStaleVector() {
+    restartAloneAfterAnOverflow(StandInIndsTest::fillSpills, false);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "It waits for its siblings: journal/spill-of-the-ring.md",
+      withExceptions = AssertionError.class)
+  @FailsOnlyWith("\\[the lone node's answer]")
+  void butAFreshOne() {
+    restartAloneAfterAnOverflow(StandInIndsTest::fillSpills, true);
   }
 
   @Test
@@ -203,7 +215,11 @@ class StandInIndsTest {
         });
   }
 
-  private static void restartAloneAfterAnOverflow(Consumer<NodeHost> first, int vectors) {
+  private static void fillSpills(NodeHost node) {
+    node.spills().forEach(spill -> spill.setFull(true));
+  }
+
+  private static void restartAloneAfterAnOverflow(Consumer<NodeHost> first, boolean mustServe) {
     Story.tellOnce(
         2,
         QUICK,
@@ -223,10 +239,11 @@ class StandInIndsTest {
           s.cutOff(s.node(A), s.agent(A));
           s.agent(A).restart();
           s.run(1000);
-          assertThat(card.fetchAs(1, A, 1))
-              .as("the lone node's vector")
-              .hasSize(vectors)
-              .allMatch(card::accepts);
+          List<Long> sqns = card.fetchAs(1, A, 1);
+          assertThat(sqns).as("the lone node's vector").allMatch(card::accepts);
+          if (mustServe) {
+            assertThat(sqns).as("the lone node's answer").hasSize(1);
+          }
           s.node(A).setFull(false);
           card.delete();
         });
