@@ -44,3 +44,16 @@ All processes shared six cores with other work. Up to 0.1% of the time was stole
 | An MME fetches both before a lost disk and after the next return to that half | It has two slots for a while, so it counts twice among the four others. | Yes, with the ids: 51 more bytes a subscriber. |
 | An old image of a table in which all five slots were taken | It keeps its old order and names. | Partly, by preferring the log's order. The lane cannot tell an old image from a reboot, after which its own is the better one. |
 | The disk is lost before the slot was reported, as in a split, and a second recovery follows | The slot counts as free, and goes last. | No. Nothing that has survived knows of the vector, and the usual AIR may wait for no other site. |
+
+## A merged table that yielded to the log
+
+In seed 1830 at commit f4cdc283, a node was cut off and gave a slot that it could not report. Its site then lost the other two, and its stand-in merged its table. The stand-in lost power before it could report that.
+Its recovery saw another node on that half, and took the log's order, which freed the slot. The next MME got it. With all five slots taken, the log's outdated order did the same.
+
+| Option | Verdict |
+|---|---|
+| Keep the slots that the log lacks | Built, since no table may free a slot. Alone it leaves the outdated order. |
+| Record on disk that a table was merged, and keep it at the recovery | Not built. A stand-in offers its table to a returning node and goes on issuing, so there the log is the later one. It also needs a new record. |
+| **Yield only to a successor** | Built. A predecessor is fenced, and has reported nothing since this lane began. The log shows a successor by a higher count, or by another node on the half of its last count. |
+
+`LoggedIndsTest` has the story, with two earlier MMEs and with five. Both failed before the change.

@@ -85,3 +85,33 @@ Another model read the tests that changed after 28925497, and ran none.
 
 `ProvisioningTest.racingProfileWritesLeaveOneWinnerEverywhere` then failed in a full run, with a 503. Its message was not recorded, but by reading, the later write had passed the earlier, as it can since agents [take no turns](writes-as-intents.md).
 The test now accepts that one refusal in place of a 409, and demands that the profile which stands is an acknowledged write's. That is weaker on refusals, and the refusal is a known issue. Since the turns came back, it accepts no 503 again.
+
+## The flat request path
+
+A third model read the existing tests and checkers that changed after cfb3f76f, and wrote none of them. In `verify/load` it read the tests and the code that checks answers, but not the relays or the sockets. What it changed has had no second reader.
+
+| Test or check | Verdict | What was done |
+|---|---|---|
+| The full spill's story in `StandInIndsTest` | Weaker. It had demanded a vector, and came to demand none, so a refusal became a limit. | One story demands that no vector is stale. The old demand is back as an expected failure, and a known issue. |
+| `SplitWatch`'s excuse for later keys | Weaker. It rested on announcements alone, and held even if the other sites were dead. | It needs a caller's write that the replica may have missed, and a running node in reach. |
+| `Outages`, a lost disk beside a reboot | Right, but any earlier reboot counted, whenever the product said that it was recovering. | A reboot counts until its site is first seen recovered. |
+| `ReturningSitesKeysTest` | The story that it took over had site c down for 5 s before the change of keys, and got 7. Its demands are stricter. | It has 5 s again, and passes. |
+| `SickHostTest.aNodeStaysIfItsSiblingHasNoRoom` | As strict. The added second follows the assertion, and lets a withdrawal begin before the ending. The story passed without it too. | It also demands that withdrawal. |
+| `TakeoverTest.norDoTheyMoveTheOwner` | Its workload changed: a stall of 130 ms makes it fail whatever the draws. It is an expected failure, and the passing test's bound of one takeover stands. A stall of that length is a takeover by design, so a cure for random loss alone would not show here. | Nothing |
+| `writersAtSeveralAgentsOnlyEverYield`, deleted | The same race must now store every write. | Nothing |
+| `TornCopyTest`, `ProvisioningTest` | Stricter. The export must have each number once, and no 503 is accepted. | Nothing |
+| `LostHistoryTest.withLogOf` | As strict. It must damage the spool too, or nothing would be lost. | Nothing |
+| `FlushWatch` | As strict in kind. A slot counts as flushed once both threads are idle, so it is excused for one more thread's work. | Nothing |
+| The simulated disk's capacity | The limits are unchanged, but the spool takes none of that room, and no write to it finds the disk full. | **Open.** The simulator cannot show a spool that uses up a disk. |
+| `verify/check` | As strict. A subscriber is packed into a word only with nothing open, owed or in doubt. The cards' shortcut skips only checks that cannot fail, and a deferred call keeps its own count of stalls. | Nothing |
+| `verify/load` | As strict, with one more planted bug, and all of them behind relays too. A remembered outline is used only if every header matches. | Nothing |
+| `CheckpointsTest`, `EntryLogTest`, `BehindRelaysTest`, and the former expected failures of `ReplicaTest`, `InsistentCancelTest`, `RestoredImsTest`, `RacingWritesTest` and `StandInIndsTest` | Stricter. The old cases keep their limits. | Nothing |
+| `CallsTest`, `ReadBudgetTest`, `DigitsTest` and the bridged channel's test | The first three moved with their classes. The last went with the bridge, so no test outside `verify/interop` has a connection that cannot tell what it has delivered. | Nothing |
+| All others | Only names or calls changed. | Nothing |
+
+### The two loose checks
+
+| Check | Now | Still open |
+|---|---|---|
+| `SplitWatch` | It binds every replica that has served, from a second after the run's cut, whatever it announces. It has one [new excuse](simulator-findings.md#four-seeds-before-090), which needs a fault of the run. | A lag that a replica announces before it stops still buys 3 s. A replica that gives up in the cut's first second is bound only by the clients' checker. |
+| `ReportOfATry` | For 140 s after a customer's first report, a waiting centre's report must be taken for its try, at level 9. | After that it may be or not, since a fault can delay a hold's end. Random runs play for 85 s at most. |
