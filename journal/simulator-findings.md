@@ -265,9 +265,9 @@ fetches of a phone from one site had no gap, and none of 30,006 vectors was flag
 
 Of 150,000 seeds, 35760 failed the split check. It was a fault of [admission](admission.md#calls-that-are-stuck-and-not-queued). With that mended, all 150,000 pass, and all 44 planted bugs are caught.
 
-## Four seeds before 0.9.0
+## Five seeds before 0.9.0
 
-Each was replayed at its own commit, and passes there with only the change below.
+Each was replayed at its own commit, and passes there with the changes below.
 
 | Seed | Commit | Cause | Change |
 |---|---|---|---|
@@ -275,5 +275,6 @@ Each was replayed at its own commit, and passes there with only the change below
 | 1597 | f4cdc283 | The checker. A damaged disk recovered beside reboots at both other sites, which counts as a loss, so a bar detached the phone as the manual says. | `Outages` counts that as a loss. |
 | 1168 | f4cdc283 | The checker. Node b2 took 3 s to stop, heard of its suspension meanwhile, and so waited for its links after its start. | `Suspensions` |
 | 731060 | cfe3eff4 | The same, for a replica that cuts had left behind. It was killed 0.45 s after it lost its last link, before it had been alone for a lease. | `Suspensions` |
+| 20721 | With those changes | The checker. Slow links had left a replica behind for 1 s, which it does not announce, and it was then down for 1.3 s. The manual counts both towards its wait. | Time counts as downtime from an AIR that came beside a slow link, until the replica's next vector. |
 
 We first blamed site c's restarts for 1168, and then excused any stop that outlasts the time to suspend. Seed 731060 had no stop. The rule is now that the replica has not served for that time, beside a stop, a cut or a long absence of the run's own making.

@@ -38,6 +38,13 @@ record Mesh(
         .anyMatch(other -> !network.isCut(process, other) && other.hasRunWithin(nanos));
   }
 
+  boolean hasASlowLink(SimProcess process) {
+    return otherSitesNodes(process)
+        .anyMatch(other ->
+            network.queuedNanos(process.site(), other.site()) > 0
+                && !network.isCut(process, other));
+  }
+
   boolean hasACutLink(SimProcess process) {
     return otherSitesNodes(process).anyMatch(other -> network.isCut(process, other));
   }

@@ -84,7 +84,11 @@ final class SplitWatch {
       boolean isKnown =
           air.imsi() >= TestSubscribers.packedImsi(FIRST_SUBSCRIBER)
               && air.imsi() <= TestSubscribers.packedImsi(LAST_SUBSCRIBER);
-      calls.put(id, new Call(partitionOf.applyAsInt(air.key()), nanos, isKnown));
+      int partition = partitionOf.applyAsInt(air.key());
+      calls.put(id, new Call(partition, nanos, isKnown));
+      if (isKnown && mesh.hasASlowLink(node)) {
+        node.absences().onAirBesideSlowLinks(partition);
+      }
     }
   }
 

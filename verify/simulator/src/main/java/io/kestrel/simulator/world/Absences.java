@@ -4,6 +4,7 @@ import io.kestrel.protocol.Timings;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** For how long a machine's program has run since it was last frozen or down for long. */
@@ -19,6 +20,9 @@ public final class Absences {
 
   /** By partition, since when the other sites have gone on without its replica. */
   private final Map<Integer, Long> behindSinceNanos = new HashMap<>();
+
+  /** By partition, when the first AIR came over slow links after which it has given no vector. */
+  private final Map<Integer, Long> askedInVainNanos = new HashMap<>();
 
   /** By partition, since when its replica has heard no other site. Null while it hears one. */
   private final Map<Integer, @Nullable Long> aloneSinceNanos = new HashMap<>();
@@ -147,6 +151,12 @@ public final class Absences {
   /** A replica that is behind gives no vectors, whatever it says of itself. */
   public void onVectors(int partition) {
     behindSinceNanos.replace(partition, world.nowNanos());
+    askedInVainNanos.remove(partition);
+  }
+
+  /** Slow links can leave a replica behind for a while, and it does not announce that. */
+  public void onAirBesideSlowLinks(int partition) {
+    askedInVainNanos.putIfAbsent(partition, world.nowNanos());
   }
 
   /** The time for which the last process was behind at its end counts as downtime. */
@@ -155,7 +165,10 @@ public final class Absences {
       beginWait();
     }
     long behindNanos =
-        sinceNanos - behindSinceNanos.values().stream().reduce(sinceNanos, Math::min);
+        sinceNanos
+            - Stream.concat(behindSinceNanos.values().stream(), askedInVainNanos.values().stream())
+                .reduce(sinceNanos, Math::min);
+    askedInVainNanos.clear();
     behindSinceNanos.clear();
     aloneSinceNanos.clear();
     setWithdrawn(false);
