@@ -35,6 +35,8 @@ public final class Suspensions {
   }
 
   /**
+   * Notes an announcement.
+   *
    * @param hindered the run is stopping the node, has cut one of its links, or had it away for long
    */
   public void onNotServing(
