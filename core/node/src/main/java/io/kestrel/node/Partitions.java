@@ -473,7 +473,7 @@ final class Partitions implements Replay, Replicas {
   }
 
   private Partition create(int id) {
-    shard.context.count(Stat.REPLICAS_CREATED);
+    shard.context.count(Stat.REPLICAS_BEGUN);
     arrivals.discard(id);
     RecordKind.CREATE.write(id, NOTHING, shard.log);
     Partition partition = new Partition(id, shard, checkpoints.here());

@@ -314,6 +314,7 @@ class OperatorTest {
         .doesNotContainPattern("(?m)^# HELP \\S+ *$")
         .doesNotContainPattern("(?m)^[^#].*\\n# TYPE")
         .doesNotContain(FIRST);
+    assertIsInTheManual(Files.readString(seen.resolve("_metrics")));
     for (String file : List.of("alerts.yaml", "grafana.json")) {
       assertThat(Files.readString(seen.resolve("_metrics")))
           .contains(
@@ -423,5 +424,18 @@ class OperatorTest {
       }
     }
     return found;
+  }
+
+  /** The manual's page is made from the help texts, so a metric that it lacks has none. */
+  private static void assertIsInTheManual(String metrics) throws IOException {
+    String manual = Files.readString(Path.of("../../docs/reference/metrics.md"));
+    assertThat(firstGroups("(?m)^# HELP (hss_\\w+)", metrics))
+        // The lab has no routes, and its shards have heard the backup.
+        .containsExactlyInAnyOrderElementsOf(
+            firstGroups("(?m)^\\| `(hss_(?!route_|shard_backup_unheard)\\w+)`", manual));
+  }
+
+  private static List<String> firstGroups(String pattern, String text) {
+    return Pattern.compile(pattern).matcher(text).results().map(each -> each.group(1)).toList();
   }
 }

@@ -83,7 +83,8 @@ class FailsOnlyWithTest {
     assertThat(sources).isNotEmpty();
     for (Path source : sources) {
       assertThat(isStrict(Files.readString(source)))
-          .withFailMessage("%s has a loose expected failure; see docs/testing.md", source)
+          .withFailMessage(
+              "%s has a loose expected failure; see docs/development/testing.md", source)
           .isTrue();
     }
   }

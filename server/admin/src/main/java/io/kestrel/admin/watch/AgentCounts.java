@@ -67,7 +67,6 @@ public final class AgentCounts implements MultiCollector {
     return MetricSnapshots.of(
         counter(
             "hss_requests",
-            "Finished Diameter transactions, whichever side began them.",
             one ->
                 Labels.of(
                     "peer",
@@ -79,7 +78,6 @@ public final class AgentCounts implements MultiCollector {
             Series::count),
         counter(
             "hss_peer_wait_seconds",
-            "The sum of their waits.",
             one -> Labels.of("peer", one.peer(), "command", command(one)),
             one -> one.sumNanos() / NANOS_PER_SECOND),
         waits(),
@@ -90,8 +88,8 @@ public final class AgentCounts implements MultiCollector {
   }
 
   private CounterSnapshot counter(
-      String name, String help, Function<Series, Labels> labels, ToDoubleFunction<Series> value) {
-    var counter = CounterSnapshot.builder().name(name).help(help);
+      String name, Function<Series, Labels> labels, ToDoubleFunction<Series> value) {
+    var counter = CounterSnapshot.builder().name(name).help(MetricHelp.of(name + "_total"));
     seriesBy(labels)
         .forEach((key, series) ->
             counter.dataPoint(point(key, series.stream().mapToDouble(value).sum())));
@@ -107,9 +105,7 @@ public final class AgentCounts implements MultiCollector {
                     : Series.boundNanos(bucket) / NANOS_PER_SECOND)
             .toArray();
     var histogram =
-        HistogramSnapshot.builder()
-            .name("hss_wait_seconds")
-            .help("From a request's arrival to its answer.");
+        HistogramSnapshot.builder().name("hss_wait_seconds").help(MetricHelp.of("wait_seconds"));
     seriesBy(AgentCounts::command)
         .forEach((command, series) ->
             histogram.dataPoint(
@@ -123,7 +119,9 @@ public final class AgentCounts implements MultiCollector {
 
   private CounterSnapshot events() {
     var counter =
-        CounterSnapshot.builder().name("hss_agent_events").help(MetricHelp.of("agent_events"));
+        CounterSnapshot.builder()
+            .name("hss_agent_events")
+            .help(MetricHelp.of("agent_events_total"));
     for (AgentMetrics.Event event : AgentMetrics.Event.values()) {
       counter.dataPoint(
           point(

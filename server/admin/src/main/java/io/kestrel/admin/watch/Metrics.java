@@ -31,7 +31,9 @@ public final class Metrics implements AutoCloseable {
   }
 
   private void count(String name, AuditLog audit, ToDoubleFunction<AuditLog> value) {
-    FunctionCounter.builder(name, audit, value).description(MetricHelp.of(name)).register(registry);
+    FunctionCounter.builder(name, audit, value)
+        .description(MetricHelp.of(name + "_total"))
+        .register(registry);
   }
 
   public String scrape(ClusterStatus status) {

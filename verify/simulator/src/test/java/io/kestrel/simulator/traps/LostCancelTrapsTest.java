@@ -14,7 +14,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** A cancel that may be on its way blocks a return to its MME for 12 s (docs/limits.md). */
+/**
+ * A cancel that may be on its way blocks a return to its MME for 12 s (docs/development/limits.md).
+ */
 class LostCancelTrapsTest {
   @Test
   void aReturnPastAStalledSocketIsRefusedWithNoEffect() {

@@ -40,14 +40,14 @@ class OutdatedFileTest {
               s.cluster.nodes().stream().filter(node -> !omitted.contains(node)).toList();
           Topology outdated =
               Cluster.without(Cluster.without(s.cluster.topology(), s.node(A)), s.node(B));
-          long created = s.cluster.total("replicas_created_total");
+          long created = s.cluster.total("replicas_begun_total");
           for (NodeHost node : misled) {
             stop(node, how);
             node.reconfigure(outdated);
           }
           misled.forEach(NodeHost::start);
           s.run(12_000);
-          assertThat(s.cluster.total("replicas_created_total")).as("replicas").isEqualTo(created);
+          assertThat(s.cluster.total("replicas_begun_total")).as("replicas").isEqualTo(created);
           s.succeed(s.second.register(ALICE, A));
 
           s.copyFileOut();
@@ -269,7 +269,7 @@ class OutdatedFileTest {
     List<NodeHost> leaving = List.of(s.node(A), s.node(B));
     List<NodeHost> misled =
         s.cluster.nodes().stream().filter(node -> !leaving.contains(node)).toList();
-    long created = s.cluster.total("replicas_created_total");
+    long created = s.cluster.total("replicas_begun_total");
     Topology file = s.cluster.topology();
     Topology marked = Cluster.withLeaving(Cluster.withLeaving(file, s.node(A)), s.node(B));
     misled.forEach(node -> node.reconfigure(marked));
@@ -280,7 +280,7 @@ class OutdatedFileTest {
     s.run(500);
     leaving.forEach(NodeHost::start);
     s.run(12_000);
-    assertThat(s.cluster.total("replicas_created_total")).as("replicas").isEqualTo(created);
+    assertThat(s.cluster.total("replicas_begun_total")).as("replicas").isEqualTo(created);
     s.copyFileOut();
   }
 }

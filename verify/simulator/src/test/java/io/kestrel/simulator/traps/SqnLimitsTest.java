@@ -11,7 +11,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-/** What stays safe at the limits of sequence numbers (docs/limits.md). */
+/** What stays safe at the limits of sequence numbers (docs/development/limits.md). */
 class SqnLimitsTest {
   /** Three whole epochs and four slices, where a real lane has 15 and 512. */
   private static final Tuning SMALL_LANES =

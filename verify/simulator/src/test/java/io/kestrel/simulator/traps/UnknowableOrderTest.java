@@ -23,7 +23,10 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** Where no message shows the order of events, the phone's next ULR mends it (docs/limits.md). */
+/**
+ * Where no message shows the order of events, the phone's next ULR mends it
+ * (docs/development/limits.md).
+ */
 class UnknowableOrderTest {
   /** It has the bytes of a retransmission that is over 70 s late, so that cannot be refused. */
   @Test
