@@ -27,7 +27,7 @@ In the first case the other five agents gave the new keys. That PATCH had taken 
 Also, a site that had been paused during a revocation fed that token's reader until 1.0 s after it, where the drill allows 0.5.
 
 **Four held vectors lost their IND** to another MME, though at most 4 others had fetched. Three did so after a node was killed and started in a split, while its site's other node was down. The fourth was held across a stand-in, its site's restart and the node's return.
-The load knows nothing of faults, so we cannot say whether [the stated limits](../docs/corner-cases.md#held-vectors-and-restarts) cover them. Each would cost a resynchronisation.
+The load knows nothing of faults, so we cannot say whether [the stated limits](../docs/development/corner-cases.md#held-vectors-and-restarts) cover them. Each would cost a resynchronisation.
 The campaigns' loads found nothing, so [the seven violations in a resize](audit-of-keys-rights-and-the-relay.md) did not come again, and stay untraced.
 
 ## Other failures of the drills

@@ -32,7 +32,7 @@ One MME adds 50,000 requests a second to half the peak. The goal is that the oth
 | In the flood, ms | 19.6, 17.6 | 53, 60 |
 | Median change in a round, and its 95% interval | +24% (−19 to +75), +19% (−25 to +57) | −14% (−50 to +137), 0% (−43 to +78) |
 
-The site has room for this flood, so it is served. [`maxRequestsPerSecond`](../docs/overload.md#the-rules) holds a peer to a rate.
+The site has room for this flood, so it is served. [`maxRequestsPerSecond`](../docs/development/overload.md#the-rules) holds a peer to a rate.
 
 ## A slow disk
 
@@ -71,7 +71,7 @@ time out and move 70,000 requests at once. **No AIR or SRR failed in any run,** 
 | Failed ULRs, first sent to a | | 76, 117, 91 | 54, 82, 37 | 750, 733 | 756, 759 |
 
 - The silent death misses its goal while the moved requests drain, and has only two runs.
-- The ULRs at healthy sites are [returns past a lost cancel](../docs/corner-cases.md#a-phone-that-returns-during-a-failure), which go on for 12 s. Those from a are [retransmissions](../docs/diameter.md#retransmissions).
+- The ULRs at healthy sites are [returns past a lost cancel](../docs/development/corner-cases.md#a-phone-that-returns-during-a-failure), which go on for 12 s. Those from a are [retransmissions](../docs/development/diameter.md#retransmissions).
   Most of the latter after a silent death are of racing phones, which had registered elsewhere meanwhile. More phones would have moved lately in a longer run.
 - One kill at the storm's rate (`--scale 3`) had `oneIdCounter` set. Registration resumed in 0.27 s, with an attach p99 of 282 ms at the healthy sites. There 17 ULRs failed, and from a only 51 of racing phones.
 

@@ -1,6 +1,6 @@
 # The pace of IDRs and Resets
 
-These runs timed [the pacing](../docs/diameter.md#pacing) with separate agents, before [cancels were ordered by evidence](cancels-by-evidence.md).
+These runs timed [the pacing](../docs/development/diameter.md#pacing) with separate agents, before [cancels were ordered by evidence](cancels-by-evidence.md).
 The half-second wait that they show has since gone.
 
 Measured on a lab with 108,575 subscribers attached at 200 MMEs, each connected to all three agents. The lab and the load

@@ -87,7 +87,7 @@ One run with 40 million subscribers, four nodes on eight cores a site, and one s
 The alarm named the right node for bursts of 10 and of 50 ms. With the second, 64 to 94% of attaches were within 100 ms until the eviction had ended, after 28 s. Then 96 to 100% were in 12 of 15 samples, and 66 to 83% in the rest.
 Three nodes were then restarted in turn, in 37 s each. No sample showed a failed request. The fourth was 25 to 40 s overdue when a time limit ended the run, so there is no verdict. It may have been evicted for taking its partitions back.
 
-A later run with the final rules (`1f916adf`) had 8 million subscribers, and four cores a site. It passed, with no failed request. [The manual](../docs/scaling.md#a-slow-node-or-a-far-site) has its waits.
+A later run with the final rules (`1f916adf`) had 8 million subscribers, and four cores a site. It passed, with no failed request. [The manual](../docs/development/self-healing.md#a-slow-node-or-a-far-site) has its waits.
 All four restarts ended, 27 s apart. Meanwhile the attaches' p99 was 303 ms, and their p99.9 was 1.6 s.
 
 ## Just after a start

@@ -69,7 +69,7 @@ In the run with both orders and all four alive, each pair gets exactly the messa
 | Number the cluster files, or sign the orders | Neither pair hears of the other's. One shared admin folder would stop a slip, but not an operator with a copy on each side. |
 | An arbiter at a fourth place, or switching hosts off through their management ports | That works while it can be reached, but is outside the three sites. Once it is lost too, the same word is needed. |
 
-So the [limit](../docs/limits.md#lost-nodes) holds for a cluster of three sites. No test plays it.
+So the [limit](../docs/development/limits.md#lost-nodes) holds for a cluster of three sites. No test plays it.
 
 ## The last changes
 

@@ -1,6 +1,6 @@
 # Review of the limits
 
-A model that had written none of the arguments checked each entry of [the limits](../docs/limits.md), and each known issue that was said to have no fix.
+A model that had written none of the arguments checked each entry of [the limits](../docs/development/limits.md), and each known issue that was said to have no fix.
 An argument holds if two histories give the HSS the same input and demand different answers. It fails if it only names what a fix would cost.
 Several prove that some bound must exist, and not that ours is the best one. The tables say so.
 

@@ -18,8 +18,8 @@ Each seed in the table was replayed at its commit with the remedies, and then pa
 | 20169 | AIRs were refused just after a link slowed down. | [A fix](bugs/slowed-link-refuses-airs.md) |
 | 20405, 21343 | A follower never caught up, with a shrunken window. | [A fix](bugs/follower-starts-over-for-ever.md) |
 | 467, 20739, 27548 | After a waiver or two lost disks, a bar detached a phone at every MME, [as intended](../docs/backup.md). An SRR then called it deregistered, where the model had it purged. We had wrongly suspected the full memory in that answer. | The model allows it for a write that leaves a customer restricted, between such a loss and its next ULR. |
-| 1425, 21325, 23005, 24025, 24150, 25305, 25493, 25885, 26113 | A node waited for keys as [stated](../docs/corner-cases.md#a-site-that-is-alone), and the check did not see why. In those that we traced, a site had answered its dial, or it had been left behind while it showed as stopping or serving. | The check follows both, and the shorter absence that counts at a site of several nodes. |
-| 23236, 25788 | A [new SIM was refused once](../docs/corner-cases.md#a-replaced-sim): 50 ms after its MME's CLR, and for a plain subscriber that had been deleted. | The ending allows those too. The next ULR must succeed. |
+| 1425, 21325, 23005, 24025, 24150, 25305, 25493, 25885, 26113 | A node waited for keys as [stated](../docs/development/corner-cases.md#a-site-that-is-alone), and the check did not see why. In those that we traced, a site had answered its dial, or it had been left behind while it showed as stopping or serving. | The check follows both, and the shorter absence that counts at a site of several nodes. |
+| 23236, 25788 | A [new SIM was refused once](../docs/development/corner-cases.md#a-replaced-sim): 50 ms after its MME's CLR, and for a plain subscriber that had been deleted. | The ending allows those too. The next ULR must succeed. |
 | 25141 | An agent gave up one try of an SRR. That stored the centre after the other try had named the MME, which costs a spare alert. | The model allows it while the SRR is open. |
 | 26272 | One agent was finalized while all nodes ran 0.7.0. The model demanded level 8's rule for a full memory of an RDR through another. | An agent's level counts only while it has a shard. |
 | 20872 | An agent's clock jumped by 143 ms during a PUR, which then counted as older than the last ULA. | A PUR that meets a jump is taken as in doubt. Clocks are assumed to keep their rate. |

@@ -4,7 +4,7 @@ hssHost: hss.epc.mnc001.mcc001.3gppnetwork.org
 partitions: 96 # Fixed for the life of the cluster. Enough for 48 shards a site.
 roundTripMillis: 60 # The longest between two sites.
 # With true, two sites resume by themselves after a power cut. Set it only if no
-# disk or machine is ever put back to a snapshot or backup: see docs/install.md.
+# disk or machine is ever put back to a snapshot or backup: see docs/plan.md.
 trustDisks: false
 # Every node holds an agent, unless its site lists 'agents' that are processes of their own.
 sites:
@@ -23,8 +23,8 @@ sites:
       - {id: 1, host: 192.0.2.31}
 diameter:
   # Only these may connect, and only from their addresses. The first match counts.
-  # An Open5GS MME needs "busyCode: 5012, fateUnknownCode: 5012", or a refusal
-  # keeps its phone away for hours.
+  # An Open5GS MME behind a relay needs "busyCode: 5012, fateUnknownCode: 5012",
+  # or a refusal keeps its phone away for hours.
   peers:
     - {host: smsc.epc.mnc001.mcc001.3gppnetwork.org, roles: [sms-centre], addresses: [198.51.100.7]}
     - {host: '*.mme.epc.mnc001.mcc001.3gppnetwork.org', roles: [mme], addresses: [203.0.113.0/24]}

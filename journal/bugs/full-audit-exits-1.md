@@ -47,7 +47,7 @@ No SQN repeated, no vector was refused beyond the stated limits, nothing acknowl
 | Violation | Inside | Separate | What the record shows | Cause |
 |---|---|---|---|---|
 | An AIR got 4181 in `moving_split` | 1 | 1 | Its site had been alone until about 60 ms before. One was for a card far ahead, and one for a subscriber just created elsewhere. | [A returning site](returning-site-refuses-for-a-moment.md) |
-| A ULR got 3002 | 1 | 1 | Its own retransmission, 13 or 37 ms later at another site, got 2001. Another MME's ULR ran beside both, and stood. | The original came last, as a [copy of a superseded ULR](../../docs/corner-cases.md#late-and-repeated-ulrs). The manual gives that 3002, and the audit demands more. |
+| A ULR got 3002 | 1 | 1 | Its own retransmission, 13 or 37 ms later at another site, got 2001. Another MME's ULR ran beside both, and stood. | The original came last, as a [copy of a superseded ULR](../../docs/development/corner-cases.md#late-and-repeated-ulrs). The manual gives that 3002, and the audit demands more. |
 | A ULR got 3002 on lossy links, and one beside a cut | 0 | 2 | They took 1.6 and 0.63 s, in which later ULRs of the phone succeeded. | [A slow ULR yields](later-ulr-yields-to-an-earlier-one.md) |
 | A PUR got 3004 | 0 | 1 | It left 28 ms before its MME's ULA from another site. | [A PUR yields](pur-yields-with-no-fault.md) |
 

@@ -13,7 +13,7 @@ The load now prints each violation's promise and evidence as it finds it.
 | Two sites grow and shrink, and one is wiped | 4 | 1,636,353 | 153,476 | 0 | 883 | 1 |
 | The commit and the load of the seven: a lost disk, the three faults before their resize, and three resizes | 7 | 9,625,268 | 1,205,598 | 0 in the moves | 4,371 | 0 |
 
-The last run had 1,815 too early after its closing wipe of a site, which had also been rebooted in a split and resized. Each was across a jump of SEQs, for which the load promises nothing. We did not hold them against [the table of limits](../../docs/corner-cases.md#held-vectors-and-restarts) one by one.
+The last run had 1,815 too early after its closing wipe of a site, which had also been rebooted in a split and resized. Each was across a jump of SEQs, for which the load promises nothing. We did not hold them against [the table of limits](../../docs/development/corner-cases.md#held-vectors-and-restarts) one by one.
 
 **Cause.** An agent whose own node is silent for 0.2 s sends new AIRs to another site at once. If that one falls silent too, and its own node is back, it asks its own. Both give the MME an IND, as the manual says.
 The eight were answered by their own site in 42 to 85 ms. The load suspected a failover only from 100 ms on, or if another site's vector came.

@@ -8,7 +8,7 @@ registrations were gone, with no alarm.
 **Cause.** The old replica went on acknowledging entries after it had released the partition, so the owner committed them with it alone. The new replica's generation then fenced it, and it deleted its
 copy. The new replica needed a word from both other sites, and waited.
 
-**Fix.** Two parts, both in [the architecture](../../docs/internals.md#moves).
+**Fix.** Two parts, both in [the architecture](../../docs/development/internals.md#moves).
 
 - The old replica's log stands still before the release, until both other sites have said that they hold all of it (`Departure`). It stays so after a restart, until its own site shows that no successor began.
 - Once its disk has dropped the replica, it sends its successor a `Bequest`, which stands in for one silent site.

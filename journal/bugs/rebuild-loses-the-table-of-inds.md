@@ -20,7 +20,7 @@ With both, all 300 subscribers kept their MME's IND after a reboot, where 138 ha
 
 **Cost.** One more kind of message. A merge writes a record for each row that it changes.
 
-**What was left, up to level 8.** While the old node is down, only it has the table, so the rebuild counts as [an empty disk](../../docs/corner-cases.md#held-vectors-and-restarts). Waiting for that node would bring back the outage that the rebuild ended.
+**What was left, up to level 8.** While the old node is down, only it has the table, so the rebuild counts as [an empty disk](../../docs/development/corner-cases.md#held-vectors-and-restarts). Waiting for that node would bring back the outage that the rebuild ended.
 The simulator's checker takes every move to keep the table, so a rare seed can report this.
 
 **Third fix.** [A lane keeps its half through restarts and moves](../halves-of-the-inds.md#what-was-built), so the successor's half is unused unless the old node has rebooted.

@@ -12,7 +12,7 @@ Each time, processes had just started or the background load was making up for a
 | 0.2 s on a link | A dead node | The agent repeats the call elsewhere. A PUR whose repeat is refused ends in doubt, with 3002. So did a subscriber's write, with 503. |
 | 0.5 s for a ULR, in which a late heartbeat counts too | A straggler | It [yields to a ULR beside it](later-ulr-yields-to-an-earlier-one.md). |
 | 0.5 s for a DWA, or of the agent's own | A [peer that is held up](agent-pause-refuses-updates.md) | A move gets 3002. |
-| 0.1 s at a gate, for 10 s or beside one busy subscriber | An [overload](../../docs/overload.md), which it is | AIRs and ULRs get 3004. |
+| 0.1 s at a gate, for 10 s or beside one busy subscriber | An [overload](../../docs/development/overload.md), which it is | AIRs and ULRs get 3004. |
 
 A PUT that competes for a number makes many calls in a row, so it can also outlast the audit's 3 s.
 

@@ -45,8 +45,8 @@ class KnownTest(unittest.TestCase):
         """Such a test fails the build once it passes, and taking its mark off then fails this one."""
         for issue in Issue:
             with self.subTest(issue.name):
-                listed = (ROOT / "docs" / ("limits.md" if issue.is_a_limit else "known-issues.md")).read_text()
-                self.assertIn(f"(../journal/{issue.journal})", listed)
+                page = "development/limits.md" if issue.is_a_limit else "known-issues.md"
+                self.assertIn(f"../journal/{issue.journal})", (ROOT / "docs" / page).read_text())
                 name, method = issue.test.split(".")
                 source = (STORIES / f"{name}.java").read_text()
                 before, found, _ = source.partition(f" void {method}(")

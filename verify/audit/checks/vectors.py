@@ -69,7 +69,7 @@ class Vectors:
             last[lane] = call.sqns[-1]
 
     def _excuse(self, history: History, fetches: list[Call], fetch: Call, sqn: int, time: float, refusal: str) -> str:
-        """The limits that docs/corner-cases.md states, and no others."""
+        """The limits that docs/development/corner-cases.md states, and no others."""
         if sqn // sim.SLOTS <= self._advanced_seq.get(fetch.imsi, 0):
             return "a vector refused by a card that the audit had moved ahead"
         imported = self._imported_sqn.get(fetch.imsi, 0)

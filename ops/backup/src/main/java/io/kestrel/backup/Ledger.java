@@ -187,12 +187,12 @@ public final class Ledger {
       if (line.endsWith(TORN)) {
         throw new IOException(
             place
-                + "this line had no line break, so it may be cut short, and a restore could jump too little: see docs/backup-files.md");
+                + "this line had no line break, so it may be cut short, and a restore could jump too little: see docs/restore.md");
       }
       if (!line.equals(HEADING) && isChecked(words(line)) && !fitsItsChecksum(words(line))) {
         throw new IOException(
             place
-                + "this line is cut short or changed, so a restore could jump too little: see docs/backup-files.md");
+                + "this line is cut short or changed, so a restore could jump too little: see docs/restore.md");
       }
       if (line.isEmpty() || (line.equals(HEADING) && lines.isEmpty())) {
         continue;

@@ -34,7 +34,7 @@ class SecondFaultsTest {
     }
   }
 
-  /** The runbook's procedure for two sites that are lost for good. */
+  /** The manual's procedure for two sites that are lost for good. */
   @Test
   void theLastSiteFoundsASecondOnAnEmptyMachine() throws Exception {
     try (var lab = OperatedLab.ofNodes(work.resolve("lab"), SUBSCRIBERS)) {

@@ -44,7 +44,7 @@ import picocli.CommandLine.Parameters;
     name = "restore",
     description = {
       "Loads a backup into a cluster that 'hss init --restoring' has founded, or puts some subscribers back.",
-      "Every SQN jumps past what a cluster normally issues in the backup's age. docs/backup.md has the limits."
+      "Every SQN jumps past what a cluster normally issues in the backup's age. docs/restore.md has the limits."
     })
 public final class RestoreCommand extends ApiCommand {
   private static final DateTimeFormatter TIME = DateTimeFormatter.ISO_OFFSET_DATE_TIME;
@@ -399,7 +399,7 @@ public final class RestoreCommand extends ApiCommand {
     }
     if (restore.surcharge().seqs() >= Sqn.DELTA) {
       warn(
-          "New SIMs will resynchronise as they attach, until you end the surcharge: see docs/backup.md.");
+          "New SIMs will resynchronise as they attach, until you end the surcharge: see docs/restore.md.");
     }
     return restore;
   }
