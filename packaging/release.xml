@@ -10,26 +10,8 @@
       <fileMode>0755</fileMode>
     </fileSet>
     <fileSet>
-      <directory>${project.basedir}/../..</directory>
+      <directory>${release.texts}</directory>
       <outputDirectory>.</outputDirectory>
-      <includes>
-        <include>README.md</include>
-        <include>CHANGELOG.md</include>
-        <include>LICENSE</include>
-        <include>docs/**</include>
-        <include>journal/**</include>
-        <include>packaging/**</include>
-      </includes>
-      <excludes>
-        <exclude>packaging/release.xml</exclude>
-      </excludes>
-    </fileSet>
-    <fileSet>
-      <directory>${project.basedir}/../../verify/audit</directory>
-      <outputDirectory>verify/audit</outputDirectory>
-      <excludes>
-        <exclude>**/__pycache__/**</exclude>
-      </excludes>
     </fileSet>
   </fileSets>
   <dependencySets>

@@ -39,6 +39,12 @@
       <artifactId>archunit</artifactId>
       <scope>test</scope>
     </dependency>
+    <dependency>
+      <groupId>org.commonmark</groupId>
+      <artifactId>commonmark</artifactId>
+      <version>0.29.0</version>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
   <build>
     <resources>
@@ -100,8 +106,47 @@
     </profile>
     <profile>
       <id>release</id>
+      <properties>
+        <release.texts>${project.build.directory}/release-texts</release.texts>
+      </properties>
       <build>
         <plugins>
+          <!-- The archive has no journal and no source, so a link to those becomes a plain path. -->
+          <plugin>
+            <artifactId>maven-antrun-plugin</artifactId>
+            <version>3.1.0</version>
+            <executions>
+              <execution>
+                <phase>generate-resources</phase>
+                <goals>
+                  <goal>run</goal>
+                </goals>
+                <configuration>
+                  <target>
+                    <delete dir="${release.texts}"/>
+                    <copy todir="${release.texts}">
+                      <fileset dir="${project.basedir}/../.."
+                          includes="README.md CHANGELOG.md LICENSE docs/** packaging/** verify/audit/**"
+                          excludes="packaging/release.xml **/__pycache__/**"/>
+                    </copy>
+                    <replaceregexp flags="g" encoding="UTF-8"
+                        match="\[([^\]]*)\]\((?:\.\./)*((?:journal/|experiments/|core/|server/|ops/|verify/(?!audit/))[^)#]*)[^)]*\)"
+                        replace="\1 (in the source: `\2`)">
+                      <fileset dir="${release.texts}" includes="**/*.md"/>
+                    </replaceregexp>
+                  </target>
+                </configuration>
+              </execution>
+            </executions>
+          </plugin>
+          <plugin>
+            <artifactId>maven-surefire-plugin</artifactId>
+            <configuration>
+              <systemPropertyVariables>
+                <release.texts>${release.texts}</release.texts>
+              </systemPropertyVariables>
+            </configuration>
+          </plugin>
           <plugin>
             <artifactId>maven-assembly-plugin</artifactId>
             <version>3.7.1</version>
