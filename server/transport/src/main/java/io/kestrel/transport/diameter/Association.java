@@ -48,12 +48,16 @@ final class Association implements Wire {
       MessageInfo.createOutgoing(null, 0).payloadProtocolID(DIAMETER_PAYLOAD);
   private final Changes changes = new Changes();
 
-  /** Closes the channel if it throws. */
-  Association(SctpChannel channel) throws IOException {
+  Association(SctpChannel channel, int descriptor) {
     this.channel = channel;
+    this.descriptor = descriptor;
+  }
+
+  /** Closes the channel if it throws. */
+  static Association of(SctpChannel channel) throws IOException {
     try {
-      descriptor = descriptorOf(channel);
       channel.configureBlocking(false);
+      return new Association(channel, descriptorOf(channel));
     } catch (IOException failure) {
       channel.close();
       throw failure;

@@ -18,7 +18,7 @@ public final class SctpSockets {
     @Override
     public @Nullable Wire accept() throws IOException {
       SctpChannel accepted = channel.accept();
-      return accepted == null ? null : new Association(accepted);
+      return accepted == null ? null : Association.of(accepted);
     }
 
     @Override
@@ -100,7 +100,7 @@ public final class SctpSockets {
 
   private Wire connect(InetSocketAddress address) throws IOException {
     SctpChannel channel = SctpChannel.open();
-    var wire = new Association(channel);
+    Wire wire = Association.of(channel);
     try {
       channel.bind(firstHost(0));
       for (InetAddress host : otherHosts()) {

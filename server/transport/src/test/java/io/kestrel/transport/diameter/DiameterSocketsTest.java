@@ -3,6 +3,7 @@ package io.kestrel.transport.diameter;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.sun.nio.sctp.AssociationChangeNotification.AssocChangeEvent;
 import io.kestrel.diameter.Avp;
 import io.kestrel.diameter.Command;
 import io.kestrel.diameter.Message;
@@ -33,6 +34,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -49,6 +51,7 @@ class DiameterSocketsTest {
   private final Reactor reactor = new Reactor("test", Throwable::printStackTrace);
   private final DiameterSockets sockets = new DiameterSockets(reactor);
   private final BlockingQueue<Echo> accepted = new LinkedBlockingQueue<>();
+  private final BlockingQueue<SctpOverTcp> channels = new LinkedBlockingQueue<>();
   private final List<DiameterListener.Loop> loops =
       List.of(new DiameterListener.Loop(sockets, this::accept));
   private DiameterListener listener;
@@ -447,6 +450,108 @@ class DiameterSocketsTest {
 
     sockets.review(tls("hss.example", authority, authority()));
     assertThat(server.closed.tryAcquire(20, TimeUnit.SECONDS)).isTrue();
+  }
+
+  @Test
+  void anAssociationCarriesEachMessageInOneOfItsOwn() throws Exception {
+    try (Socket peer = connect(listenAsSctp())) {
+      Echo server = accepted.take();
+      SctpOverTcp channel = channels.take();
+      channel.changes.add(AssocChangeEvent.COMM_UP);
+      channel.room.drainPermits();
+      channel.room.release(3);
+      for (int id = 0; id < 20; id++) {
+        write(peer, message(id, 5000));
+      }
+      for (int id = 0; id < 20; id++) {
+        assertThat(read(peer).hopByHopId()).isEqualTo(id);
+        channel.room.release();
+      }
+      assertThat(channel.sent)
+          .hasSize(20)
+          .containsOnly(new SctpOverTcp.Sent(message(0, 5000).length, 0, 46, false));
+      assertThat(hasDeliveredAll(server.connection)).as("it cannot tell").isFalse();
+      reactor.execute(server.connection::reset);
+      server.closed.acquire();
+      assertThat(server.connection.remoteAddress()).isEqualTo("192.0.2.2");
+      assertThat(server.connection.remoteAddresses()).hasSize(2);
+      assertThat(server.connection.localAddresses())
+          .as("those that the peer can use")
+          .containsExactly(
+              InetAddress.ofLiteral("192.0.2.1").getAddress(),
+              InetAddress.ofLiteral("198.51.100.1").getAddress());
+      assertThatThrownBy(() -> read(peer)).hasMessageContaining("reset");
+    }
+  }
+
+  @Test
+  void anAssociationThatIsLostOrRestartedEndsItsConnection() throws Exception {
+    InetSocketAddress address = listenAsSctp();
+    for (var change : List.of(AssocChangeEvent.COMM_LOST, AssocChangeEvent.RESTART)) {
+      try (Socket peer = connect(address)) {
+        Echo server = accepted.take();
+        channels.take().changes.add(change);
+        write(peer, message(1, 0));
+        server.closed.acquire();
+        assertThat(server.connection.fault()).isPresent();
+        assertThat(server.arrivals).isEmpty();
+      }
+    }
+  }
+
+  @Test
+  void anAssociationClosesInOrderFromEitherEnd() throws Exception {
+    InetSocketAddress address = listenAsSctp();
+    try (Socket peer = connect(address)) {
+      Connection server = accepted.take().connection;
+      reactor.execute(() -> {
+        server.send(raw(message(1, 0)));
+        server.close();
+      });
+      assertThat(read(peer).hopByHopId()).isEqualTo(1);
+      assertThat(peer.getInputStream().read()).isEqualTo(-1);
+    }
+    try (Socket peer = connect(address)) {
+      write(peer, message(2, 0));
+      peer.shutdownOutput();
+      Echo server = accepted.take();
+      server.closed.acquire();
+      assertThat(server.arrivals).hasSize(1);
+      assertThat(server.connection.fault()).isEmpty();
+    }
+  }
+
+  private InetSocketAddress listenAsSctp() throws IOException {
+    Wire.Source tcp = TcpWire.Server.bind(FREE_PORT, DiameterListener.BACKLOG);
+    Wire.Source associations =
+        new Wire.Source() {
+          @Override
+          public int descriptor() {
+            return tcp.descriptor();
+          }
+
+          @Override
+          public InetSocketAddress address() {
+            return tcp.address();
+          }
+
+          @Override
+          public @Nullable Wire accept() throws IOException {
+            Wire wire = tcp.accept();
+            if (wire == null) {
+              return null;
+            }
+            var channel = new SctpOverTcp(wire);
+            channels.add(channel);
+            return new Association(channel, wire.descriptor());
+          }
+
+          @Override
+          public void close() {
+            tcp.close();
+          }
+        };
+    return new DiameterListener(associations, null, loops).address();
   }
 
   /** Returns once the thread serves its sockets in slices. */
