@@ -18,6 +18,7 @@ public class AgentBench implements Link {
   static final String REALM = "epc.mnc001.mcc001.3gppnetwork.org";
   static final long STEP = 500_000;
   static final int FAR = 128;
+  static final int HITCH = Integer.getInteger("hitch", 0); // The shard stands still for so many of each 500 steps.
   static final int SWEPT_LINES = Integer.getInteger("swept", 64) * 16; // The property is in KiB.
   final SplittableRandom random = new SplittableRandom(1);
   final Encoder calls = new Encoder();
@@ -190,7 +191,7 @@ public class AgentBench implements Link {
     }
     calls.clear();
     Encoder soon = replies[(int) step + 1 & 255], later = replies[(int) step + FAR & 255];
-    for (int left = 128; left > 0 && !queue.isEmpty(); left--) {
+    for (int left = step % 500 < HITCH ? 0 : 128; left > 0 && !queue.isEmpty(); left--) {
       ToNode.Call call = queue.remove();
       int other = random.nextInt(hosts.length);
       switch (call.request()) {

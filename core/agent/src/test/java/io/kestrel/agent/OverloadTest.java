@@ -421,6 +421,31 @@ class OverloadTest {
     assertThat(total("AIR 2001")).isEqualTo(phones);
   }
 
+  /** A second of a fast node's work, or of long requests, is more than the gate's memory holds. */
+  @ParameterizedTest
+  @CsvSource({"80, 0", "10, 1500"})
+  void aWaveLeavesALightMmeRoomInMemory(int callsPerMs, int paddingBytes) {
+    List<Link> fullSites = List.of(rig.linkToSite(1), rig.linkToSite(2));
+    capacityPerMs = callsPerMs;
+    byte[] padding = new byte[paddingBytes];
+    run(
+        2000,
+        () -> {
+          fullSites.forEach(link ->
+              rig.tell(link, new ToAgent.Heartbeat(rig.nowNanos, true, rig.nowNanos, true)));
+          for (TestPeer heavy : mmes.subList(1, 4)) {
+            repeat(callsPerMs, () -> heavy.write(heavy.air(imsi()).putOctets(Avp.CLASS, padding)));
+          }
+          if (rig.nowNanos / MS % 10 == 0) {
+            mme(0).write(mme(0).air(imsi()));
+          }
+        });
+    assertThat(total("AIR e4181")).isPositive();
+    assertThat(total("mme0.epc.example AIR 2001")).isGreaterThan(195);
+    assertThat(total("mme0.epc.example AIR e4181") + total("mme0.epc.example AIR 3004")).isZero();
+    assertThat(total("AIR 2001")).isGreaterThan(1950 * callsPerMs);
+  }
+
   @Test
   void aLastingOverloadOfEverySiteKeepsTheQueueShort() {
     Map<Link, Boolean> full = Map.of(rig.linkToSite(1), true, rig.linkToSite(2), true);

@@ -182,8 +182,8 @@ public final class Gate {
     if (arrival.excess
         || (overloaded && sender.isSample(request.endToEndId(), arrival.readNanos))
         || (subscriber != null
-            && hotSubscribers.isHot(subscriber.applyAsLong(request), arrival.readNanos)
-            && (overloaded || late))) {
+            && isFull()
+            && hotSubscribers.isHot(subscriber.applyAsLong(request), arrival.readNanos))) {
       refused++;
       return Verdict.REFUSE;
     }
@@ -293,10 +293,14 @@ public final class Gate {
     return kind == RequestClass.RELAYED || sender.hasRoomForAnswers();
   }
 
+  /** The memory is shared as the places are, since all are refused once it is full. */
   private boolean isBeyondShare(WaitingRequests backlog, int priority) {
     long places = Math.max((long) WAITING_WINDOWS * room.window(), wavePlaces);
     long allShares = Math.max((long) LEAST_SHARE * backlogs.size(), places);
-    return 20L * backlog.size() * backlogs.size() > allShares * (30 - priority);
+    long parts = 20L * backlogs.size();
+    return parts * backlog.size() > allShares * (30 - priority)
+        || (backlog.size() > LEAST_SHARE
+            && parts * backlog.usedBytes() > mostBytes * (30 - priority));
   }
 
   private boolean hasExpired(WaitingRequests backlog, long nowNanos) {

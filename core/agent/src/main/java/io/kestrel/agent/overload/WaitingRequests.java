@@ -53,6 +53,7 @@ final class WaitingRequests {
   private final ArrayDeque<ByteBuffer> blocks = new ArrayDeque<>(1);
   private int head;
   private int size;
+  private long usedBytes;
 
   // The oldest's, so that a look at all backlogs touches no block.
   private long readNanos;
@@ -64,6 +65,10 @@ final class WaitingRequests {
 
   int size() {
     return size;
+  }
+
+  long usedBytes() {
+    return usedBytes;
   }
 
   /** How long the oldest has waited since it was read; 0 if there is none. */
@@ -84,6 +89,7 @@ final class WaitingRequests {
     }
     if (size++ == 0 || blocks.getLast().remaining() < bytes) {
       blocks.add(memory.take(bytes));
+      usedBytes += blocks.getLast().capacity();
     }
     blocks
         .getLast()
@@ -109,6 +115,7 @@ final class WaitingRequests {
     size--;
     if (head == block.position()) {
       head = 0;
+      usedBytes -= block.capacity();
       memory.give(blocks.remove());
     }
     if (size > 0) {
