@@ -1,6 +1,6 @@
 # Journal
 
-Each file records one design decision: the problem, the options with their numbers, what failed, and why one was chosen. They were written at the time, and a later one may replace an earlier. The [manual](../README.md#documentation) describes what holds today.
+Each file records one design decision: the problem, the options with their numbers, what failed, and why one was chosen. They were written at the time, and a later one may replace an earlier. The [manual](../docs/README.md) describes what holds today.
 [`bugs/`](bugs/) has a note on each bug, open or fixed, and `../experiments/` has the code of options that lost.
 
 ## SQNs and keys
@@ -155,4 +155,5 @@ Each file records one design decision: the problem, the options with their numbe
 - [A second reading of the tests that changed for 0.9.0](review-of-tests-for-0.9.0.md)
 - [The reason of a refusal](reasons-of-refusals.md)
 - [Reading the manual as a newcomer](reading-the-manual.md)
+- [A manual by task](manual-by-task.md)
 - [The time that the tests take](test-time.md)

@@ -6,7 +6,7 @@
 
 **Cause.** Such an upgrade is a split that moves from the first site to the third. Builds after 0.6.0 suspend, so it ends as [a suspended site and one survivor](two-sites-wait-for-an-operator.md).
 
-**Remedy.** [The steps](../../docs/upgrade.md#upgrade-across-wire-versions) now put the suspension off first. The new release cannot mend it alone: the old one does the suspending. To speak both versions [was not tried](upgrade-refuses-ulrs.md).
+**Remedy.** [The steps](../../CHANGELOG.md#upgrade-across-wire-versions) now put the suspension off first. The new release cannot mend it alone: the old one does the suspending. To speak both versions [was not tried](upgrade-refuses-ulrs.md).
 
 **Test.** `SecondFaultTest.aSuspendedSiteAndOneSurvivorCannotGoOnUnlessTheOtherStaysOff` shows why they wait.
 
