@@ -26,7 +26,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.TempDir;
 
-class LinksTest {
+class MarkdownLinksTest {
   private static final String RELEASE_TEXTS = "release.texts";
 
   private final Map<Path, Page> pages = new HashMap<>();
