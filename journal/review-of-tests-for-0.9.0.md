@@ -115,3 +115,6 @@ A third model read the existing tests and checkers that changed after cfb3f76f, 
 |---|---|---|
 | `SplitWatch` | It binds every replica that has served, from a second after the run's cut, whatever it announces. It has two [new excuses](simulator-findings.md#five-seeds-before-090) for the wait after a start, and each needs a fault of the run. | A lag that a replica announces before it stops still buys 3 s. A replica that gives up in the cut's first second is bound only by the clients' checker. |
 | `ReportOfATry` | For 140 s after a customer's first report, a waiting centre's report must be taken for its try, at level 9. | After that it may be or not, since a fault can delay a hold's end. Random runs play for 85 s at most. |
+
+A last pass went up to commit aacf35ae. `TakeoverTest`'s resting partition, `OperatorTest`, `NoRoomTest` and `UncachedTest` are stricter. `PaceTest` follows a new rule for slices, and is no fault test. `OutdatedFileTest` and the audit follow a renamed counter and moved pages.
+No planted bug was deleted. The ported ones were not read or run.
