@@ -15,8 +15,14 @@ The disk threads run on the shards' cores, so their time and their wake-ups leng
 
 It rests on what the receipt already assumed, that a disk writes a sector whole. A disk that does not is called damaged, which is the safe mistake.
 
-The price is one case that the receipt caught. If a disk confirms the very last flush before a power cut, and later gives back exactly what those sectors had before, that reads as a tear.
-No design with one sync can catch that for the whole write. A second copy would catch it for a part. A later flush or a drain ends the doubt, within 0.1 s.
+The price is one case that the receipt caught. If a disk confirms the last flushes before a power cut, and later gives back exactly what their sectors had before, that reads as a tear.
+No design with one sync can catch that for the whole write. A second copy would catch it for a part. The shard's next drain ends the doubt, and so does any later flush that the disk keeps.
+
+We first wrote that this concerns one flush and ends within 0.1 s. `UndoneFlushTest` bears the 0.1 s out for an idle node, but the rest was too kind:
+
+- All flushes since a shard's last drain can be undone together. A drain begins every 0.1 s, and on a slow disk takes longer to end.
+- Only a running node drains. A kill leaves the last flushes in doubt until the next start, and so did an orderly stop, which usually comes before a reboot.
+  A shard that stops now drains, and sends its remaining batches straight to the segment.
 
 ## One write for all shards
 
@@ -103,6 +109,9 @@ A run at full size, at ten times the peak, put the snapshots at 570 ns a request
 The last row is 0.20 µs a request at 16 times the peak, without the shards' own copying. Its beat also spares the shards a third of their batches, which we did not time.
 Rests of 1 and 1.5 ms saved 0.5 and 1.8% more, and lengthened the median by 0.3 and 0.7 ms, so the rest stays at 0.5.
 In one run of real nodes at 380,000 requests a second, the snapshots' threads took 95 ns a request and the drains 62, against 286 and 106 in an earlier one. We have not run this at full size.
+
+The spool's first direct writes were from an array. JDK 25 copies that to an aligned buffer of its own, and at the next write drops the buffer unfreed, unless its allocation happens to begin on a page.
+A tester, a model, saw a node grow by 3 MiB a second under bulk loads. The spool now has its own aligned buffer. Our first test of this passed with the leak, since one lucky address ends it for a thread.
 
 A start must read such files from the disk, which here gave one reader 0.9 GB a second. So segments and snapshots pass the cache by only in a *surge*: while a shard logs over 3.1 MB a second, about four times the peak on four shards.
 The checkpoints that follow it go through the cache again.
