@@ -83,6 +83,7 @@ public final class Spool implements Closeable {
   /** Has the file made, if a shard with this much of the free room can afford it. */
   void prepare(long freeBytes) {
     if (freeBytes >= (long) FREE_SPOOLS * bytes / logs.length
+        && !folder.isFull()
         && wanted.compareAndSet(false, true)) {
       thread.execute(this::create);
     }
@@ -101,7 +102,10 @@ public final class Spool implements Closeable {
   }
 
   private void create() {
-    attempt(() -> file = new SpoolWriter(folder, id, bytes));
+    attempt(() -> {
+      file = SpoolWriter.create(folder, id, bytes);
+      wanted.set(file != null);
+    });
   }
 
   private void flush() {

@@ -2,6 +2,7 @@ package io.kestrel.store;
 
 import io.kestrel.codec.LittleEndian;
 import java.io.IOException;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Writes flushes round a spool's file. Only the spool's thread changes it.
@@ -31,25 +32,43 @@ final class SpoolWriter {
   private int payloadBytes = Integer.BYTES;
   private volatile long end;
 
-  /** Writes the whole file, so that no flush grows it or meets a sector that is not sound. */
-  SpoolWriter(Folder folder, long id, int bytes) throws IOException {
+  private SpoolWriter(Folder folder, long id, int bytes) throws IOException {
     this.id = id;
     sectors = bytes / PAGE_BYTES * PAGE_SECTORS;
     sector = new Sector(id);
     flush = new byte[Math.min(MOST_FLUSH_BYTES, sectors * Sector.BYTES)];
-    byte[] header =
-        new Header(Spool.SINCE.number(), Kind.SPOOL, 0, id, 0, 0, sectors, 0, 0).toBytes();
     folder.create(NAME, 0).close();
     file = folder.editPages(NAME);
+  }
+
+  /** Returns null if the disk has filled up meanwhile, since the logs need its reserve. */
+  static @Nullable SpoolWriter create(Folder folder, long id, int bytes) throws IOException {
+    var writer = new SpoolWriter(folder, id, bytes);
+    if (writer.fill(folder)) {
+      return writer;
+    }
+    writer.close();
+    folder.delete(NAME);
+    return null;
+  }
+
+  /** Writes the whole file, so that no flush grows it or meets a sector that is not sound. */
+  private boolean fill(Folder folder) throws IOException {
+    byte[] header =
+        new Header(Spool.SINCE.number(), Kind.SPOOL, 0, id, 0, 0, sectors, 0, 0).toBytes();
     System.arraycopy(header, 0, flush, 0, header.length);
     file.write(0, flush, 0, PAGE_BYTES);
     int step = flush.length / Sector.BYTES;
     for (int from = 0; from < sectors; from += step) {
       write(from, Math.min(sectors - from, step), sectors, sectors);
+      if (folder.isFull()) {
+        return false;
+      }
     }
     end = sectors;
     file.sync();
     folder.syncNames();
+    return true;
   }
 
   /** How many sectors a flush takes. */

@@ -3,12 +3,14 @@ package io.kestrel.store;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kestrel.codec.Level;
 import io.kestrel.store.file.DiskFolder;
 import io.kestrel.store.file.Reserve;
 import io.kestrel.store.file.Room;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Executors;
@@ -41,6 +43,39 @@ class NoRoomTest {
         };
     try (var folder = new DiskFolder(directory.resolve("spool"), room)) {
       assertThat(folder.list()).containsExactly("lock");
+    }
+  }
+
+  @Test
+  void aSpoolThatFillsTheDiskLeavesTheReserveAloneAndIsMadeLater(@TempDir Path directory)
+      throws IOException {
+    var room =
+        new Room() {
+          int writesLeft = Integer.MAX_VALUE;
+
+          @Override
+          public <T> T write(Write<T> write) throws IOException {
+            writesLeft--;
+            return write.run();
+          }
+
+          @Override
+          public boolean isFull() {
+            return writesLeft < 0;
+          }
+        };
+    try (Rig rig = new Rig(directory.resolve("shard"));
+        var folder = new DiskFolder(directory.resolve("spool"), room);
+        var spool = new Spool(folder, 16 << 20, new SplittableRandom(1), Runnable::run)) {
+      spool.open(List.of(rig.store));
+      rig.store.raise(Level.V9);
+      room.writesLeft = 4;
+      rig.append(2);
+      assertThat(room.writesLeft).isEqualTo(-1);
+      assertThat(folder.list()).doesNotContain(SpoolWriter.NAME);
+      room.writesLeft = Integer.MAX_VALUE;
+      rig.append(3);
+      assertThat(rig.store.batchesPastSpool()).isLessThan(5);
     }
   }
 
