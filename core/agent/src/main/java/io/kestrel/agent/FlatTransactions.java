@@ -22,12 +22,12 @@ import io.kestrel.diameter.MessageWriter;
 import io.kestrel.diameter.PackedEnvelope;
 import io.kestrel.diameter.Result;
 import io.kestrel.protocol.Answer;
+import io.kestrel.protocol.ClaimReply;
 import io.kestrel.protocol.Digits;
+import io.kestrel.protocol.NumberCall;
 import io.kestrel.protocol.Refusal;
+import io.kestrel.protocol.ReplyHead;
 import io.kestrel.protocol.Request;
-import io.kestrel.protocol.flat.ClaimReply;
-import io.kestrel.protocol.flat.NumberCall;
-import io.kestrel.protocol.flat.ReplyHead;
 import java.util.Arrays;
 
 /**

@@ -6,10 +6,6 @@ import io.kestrel.codec.Encoder;
 import io.kestrel.codec.Endpoint;
 import io.kestrel.codec.Level;
 import io.kestrel.codec.MalformedException;
-import io.kestrel.protocol.flat.ClaimReply;
-import io.kestrel.protocol.flat.RegisteredReply;
-import io.kestrel.protocol.flat.RouteReply;
-import io.kestrel.protocol.flat.VectorsReply;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

@@ -6,10 +6,6 @@ import io.kestrel.aka.Sqn;
 import io.kestrel.aka.Vector;
 import io.kestrel.codec.Endpoint;
 import io.kestrel.codec.MalformedException;
-import io.kestrel.protocol.flat.AirCall;
-import io.kestrel.protocol.flat.NumberCall;
-import io.kestrel.protocol.flat.SrrCall;
-import io.kestrel.protocol.flat.UlrCall;
 import java.net.InetAddress;
 
 /**

@@ -17,10 +17,6 @@ import static io.kestrel.protocol.Operation.Repeat.HARMLESS;
 import io.kestrel.codec.Decoder;
 import io.kestrel.codec.Encoder;
 import io.kestrel.codec.MalformedException;
-import io.kestrel.protocol.flat.AirCall;
-import io.kestrel.protocol.flat.NumberCall;
-import io.kestrel.protocol.flat.SrrCall;
-import io.kestrel.protocol.flat.UlrCall;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 

@@ -5,10 +5,6 @@ import io.kestrel.codec.Encodable;
 import io.kestrel.codec.Encoder;
 import io.kestrel.codec.Invariant;
 import io.kestrel.codec.Level;
-import io.kestrel.protocol.flat.AirCall;
-import io.kestrel.protocol.flat.NumberCall;
-import io.kestrel.protocol.flat.SrrCall;
-import io.kestrel.protocol.flat.UlrCall;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

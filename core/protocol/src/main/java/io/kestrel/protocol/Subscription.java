@@ -3,7 +3,6 @@ package io.kestrel.protocol;
 import io.kestrel.codec.Decoder;
 import io.kestrel.codec.Encodable;
 import io.kestrel.codec.Encoder;
-import io.kestrel.protocol.flat.RegisteredReply;
 import java.util.List;
 
 /**

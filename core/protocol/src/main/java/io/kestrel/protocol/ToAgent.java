@@ -6,8 +6,6 @@ import io.kestrel.codec.Encoder;
 import io.kestrel.codec.Endpoint;
 import io.kestrel.codec.Link;
 import io.kestrel.codec.MalformedException;
-import io.kestrel.protocol.flat.DeliverHead;
-import io.kestrel.protocol.flat.ReplyHead;
 import org.jspecify.annotations.Nullable;
 
 /** What a shard sends on its link to an agent. */

@@ -5,8 +5,6 @@ import io.kestrel.codec.Encodable;
 import io.kestrel.codec.Encoder;
 import io.kestrel.codec.Link;
 import io.kestrel.codec.MalformedException;
-import io.kestrel.protocol.flat.CallHead;
-import io.kestrel.protocol.flat.DeliveredReport;
 import java.util.List;
 
 /** What an agent sends on its link to a shard. */

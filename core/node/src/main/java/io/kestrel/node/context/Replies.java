@@ -6,7 +6,7 @@ import io.kestrel.codec.Link;
 import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.Digits;
 import io.kestrel.protocol.Refusal;
-import io.kestrel.protocol.flat.ReplyHead;
+import io.kestrel.protocol.ReplyHead;
 import java.util.Arrays;
 import java.util.IdentityHashMap;
 import java.util.Objects;

@@ -10,7 +10,7 @@ import io.kestrel.protocol.Age;
 import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.Request;
 import io.kestrel.protocol.ServingNode;
-import io.kestrel.protocol.flat.UlrCall;
+import io.kestrel.protocol.UlrCall;
 import io.kestrel.raft.Ticket;
 import io.kestrel.state.Entries;
 import io.kestrel.state.PartitionState;

@@ -5,7 +5,7 @@ import io.kestrel.codec.Encoder;
 import io.kestrel.node.context.Context;
 import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.Refusal;
-import io.kestrel.protocol.flat.SrrCall;
+import io.kestrel.protocol.SrrCall;
 import io.kestrel.raft.Ticket;
 import io.kestrel.state.Entries;
 import io.kestrel.state.entry.Command;

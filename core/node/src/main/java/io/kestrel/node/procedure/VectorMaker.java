@@ -10,7 +10,7 @@ import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.ImsRequest;
 import io.kestrel.protocol.Request;
 import io.kestrel.protocol.Subscriber;
-import io.kestrel.protocol.flat.VectorsReply;
+import io.kestrel.protocol.VectorsReply;
 import io.kestrel.state.table.SubscriberTable;
 import java.util.random.RandomGenerator;
 

@@ -7,7 +7,7 @@ import io.kestrel.codec.Decoder;
 import io.kestrel.codec.Encoder;
 import io.kestrel.codec.Level;
 import io.kestrel.protocol.Request.UpdateLocation;
-import io.kestrel.protocol.flat.UlrCall;
+import io.kestrel.protocol.UlrCall;
 
 /**
  * The bytes of a {@link Command.Register}, and its fields in an object that is used again for each.

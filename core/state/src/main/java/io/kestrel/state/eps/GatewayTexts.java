@@ -7,7 +7,7 @@ import io.kestrel.protocol.PeerReport;
 import io.kestrel.protocol.PeerReport.DeliveryCause;
 import io.kestrel.protocol.PeerReport.Paths;
 import io.kestrel.protocol.Refusal;
-import io.kestrel.protocol.flat.SrrCall;
+import io.kestrel.protocol.SrrCall;
 import io.kestrel.state.entry.Applying;
 import io.kestrel.state.table.SubscriberTable;
 import io.kestrel.state.table.SubscriberTable.Flag;

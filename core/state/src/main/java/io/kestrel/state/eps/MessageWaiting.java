@@ -20,7 +20,7 @@ import io.kestrel.protocol.Request;
 import io.kestrel.protocol.ServiceCentre;
 import io.kestrel.protocol.ServingAnswer;
 import io.kestrel.protocol.ServingNode;
-import io.kestrel.protocol.flat.SrrCall;
+import io.kestrel.protocol.SrrCall;
 import io.kestrel.state.entry.Applying;
 import io.kestrel.state.notice.Carrier;
 import io.kestrel.state.notice.Owed;

@@ -4,8 +4,8 @@ import io.kestrel.codec.Encodable;
 import io.kestrel.codec.Encoder;
 import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.MwdStatus;
+import io.kestrel.protocol.RouteReply;
 import io.kestrel.protocol.ServingNode;
-import io.kestrel.protocol.flat.RouteReply;
 import org.jspecify.annotations.Nullable;
 
 /** The answer to an SRR. It is reused, and lasts until the next SRR of its partition. */

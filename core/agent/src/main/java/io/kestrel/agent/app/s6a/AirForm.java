@@ -10,9 +10,9 @@ import io.kestrel.diameter.Gist;
 import io.kestrel.diameter.Message;
 import io.kestrel.diameter.MessageWriter;
 import io.kestrel.diameter.Result;
+import io.kestrel.protocol.AirCall;
 import io.kestrel.protocol.Request;
-import io.kestrel.protocol.flat.AirCall;
-import io.kestrel.protocol.flat.VectorsReply;
+import io.kestrel.protocol.VectorsReply;
 import org.jspecify.annotations.Nullable;
 
 /** The AIRs that are like one which had no AUTS. */

@@ -11,9 +11,9 @@ import io.kestrel.diameter.Message;
 import io.kestrel.diameter.Result;
 import io.kestrel.protocol.Notice;
 import io.kestrel.protocol.NoticeApplication;
+import io.kestrel.protocol.RegisteredReply;
 import io.kestrel.protocol.Request;
-import io.kestrel.protocol.flat.RegisteredReply;
-import io.kestrel.protocol.flat.VectorsReply;
+import io.kestrel.protocol.VectorsReply;
 import org.jspecify.annotations.Nullable;
 
 /** Serves AIR, ULR, PUR and NOR, and sends CLR, IDR and DSR. */

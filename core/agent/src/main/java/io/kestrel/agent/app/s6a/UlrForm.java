@@ -15,13 +15,13 @@ import io.kestrel.diameter.MessageWriter;
 import io.kestrel.diameter.Result;
 import io.kestrel.protocol.Digits;
 import io.kestrel.protocol.Radios;
+import io.kestrel.protocol.RegisteredReply;
 import io.kestrel.protocol.Request;
 import io.kestrel.protocol.ServingNode;
 import io.kestrel.protocol.Srvcc;
 import io.kestrel.protocol.TariffFeatures;
+import io.kestrel.protocol.UlrCall;
 import io.kestrel.protocol.Visit;
-import io.kestrel.protocol.flat.RegisteredReply;
-import io.kestrel.protocol.flat.UlrCall;
 import org.jspecify.annotations.Nullable;
 
 /** The ULRs that are like the one whose fields it is made from. */

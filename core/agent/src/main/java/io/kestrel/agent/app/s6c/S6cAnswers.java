@@ -13,9 +13,9 @@ import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.Digits;
 import io.kestrel.protocol.NodeRegistration;
 import io.kestrel.protocol.Refusal;
+import io.kestrel.protocol.RouteReply;
 import io.kestrel.protocol.ServingAnswer;
 import io.kestrel.protocol.ServingNode;
-import io.kestrel.protocol.flat.RouteReply;
 import org.jspecify.annotations.Nullable;
 
 /**

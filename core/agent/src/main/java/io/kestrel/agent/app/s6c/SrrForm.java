@@ -11,10 +11,10 @@ import io.kestrel.diameter.MessageWriter;
 import io.kestrel.diameter.Result;
 import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.Request;
+import io.kestrel.protocol.RouteReply;
 import io.kestrel.protocol.ServiceCentre;
 import io.kestrel.protocol.ServingAnswer;
-import io.kestrel.protocol.flat.RouteReply;
-import io.kestrel.protocol.flat.SrrCall;
+import io.kestrel.protocol.SrrCall;
 import org.jspecify.annotations.Nullable;
 
 /** The SRRs that are like one. */

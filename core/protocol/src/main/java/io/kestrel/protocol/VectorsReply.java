@@ -1,8 +1,7 @@
-package io.kestrel.protocol.flat;
+package io.kestrel.protocol;
 
 import io.kestrel.codec.Decoder;
 import io.kestrel.codec.Encoder;
-import io.kestrel.protocol.Answer;
 
 /**
  * The fields of an {@link Answer.Vectors}.

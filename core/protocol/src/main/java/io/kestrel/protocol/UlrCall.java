@@ -1,11 +1,7 @@
-package io.kestrel.protocol.flat;
+package io.kestrel.protocol;
 
 import io.kestrel.codec.Decoder;
 import io.kestrel.codec.Encoder;
-import io.kestrel.protocol.Digits;
-import io.kestrel.protocol.Request;
-import io.kestrel.protocol.ServingNode;
-import io.kestrel.protocol.Visit;
 
 /**
  * The fields of a {@link Request.UpdateLocation}.

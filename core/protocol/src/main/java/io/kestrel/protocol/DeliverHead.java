@@ -1,10 +1,7 @@
-package io.kestrel.protocol.flat;
+package io.kestrel.protocol;
 
 import io.kestrel.codec.Decoder;
 import io.kestrel.codec.Encoder;
-import io.kestrel.protocol.Host;
-import io.kestrel.protocol.Notice;
-import io.kestrel.protocol.ToAgent;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,10 +1,8 @@
-package io.kestrel.protocol.flat;
+package io.kestrel.protocol;
 
 import io.kestrel.codec.Decoder;
 import io.kestrel.codec.Encoder;
 import io.kestrel.codec.MalformedException;
-import io.kestrel.protocol.Request;
-import io.kestrel.protocol.ServiceCentre;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

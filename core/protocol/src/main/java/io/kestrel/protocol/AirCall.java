@@ -1,10 +1,7 @@
-package io.kestrel.protocol.flat;
+package io.kestrel.protocol;
 
 import io.kestrel.codec.Decoder;
 import io.kestrel.codec.Encoder;
-import io.kestrel.protocol.Request;
-import io.kestrel.protocol.ServingNode;
-import io.kestrel.protocol.ServingRequest;
 import org.jspecify.annotations.Nullable;
 
 /**

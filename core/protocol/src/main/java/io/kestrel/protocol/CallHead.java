@@ -1,4 +1,4 @@
-package io.kestrel.protocol.flat;
+package io.kestrel.protocol;
 
 import io.kestrel.codec.Decoder;
 import io.kestrel.codec.Encoder;

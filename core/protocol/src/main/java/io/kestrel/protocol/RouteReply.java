@@ -1,11 +1,7 @@
-package io.kestrel.protocol.flat;
+package io.kestrel.protocol;
 
 import io.kestrel.codec.Decoder;
 import io.kestrel.codec.Encoder;
-import io.kestrel.protocol.Absence;
-import io.kestrel.protocol.Answer;
-import io.kestrel.protocol.Digits;
-import io.kestrel.protocol.ServingNode;
 
 /**
  * The fields of an {@link Answer.SmsRoute}.

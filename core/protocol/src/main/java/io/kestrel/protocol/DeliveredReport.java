@@ -1,9 +1,7 @@
-package io.kestrel.protocol.flat;
+package io.kestrel.protocol;
 
 import io.kestrel.codec.Decoder;
 import io.kestrel.codec.Encoder;
-import io.kestrel.protocol.CopyOutcome;
-import io.kestrel.protocol.ToNode;
 
 /**
  * The fields of a {@link ToNode.Delivered}.

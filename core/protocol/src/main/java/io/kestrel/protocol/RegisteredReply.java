@@ -1,11 +1,7 @@
-package io.kestrel.protocol.flat;
+package io.kestrel.protocol;
 
 import io.kestrel.codec.Decoder;
 import io.kestrel.codec.Encoder;
-import io.kestrel.protocol.Answer;
-import io.kestrel.protocol.PdnGateway;
-import io.kestrel.protocol.StaticAddress;
-import io.kestrel.protocol.Subscription;
 import java.util.List;
 
 /**
