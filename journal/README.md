@@ -83,6 +83,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [Precedents and slots in the agent](flat-agent.md)
 - [Calls served from their bytes](flat-shard.md)
 - [Sockets in slices](flat-sockets.md)
+- [Overload on the flat path](overload-on-the-flat-path.md)
 - [The ULR's step, and cancels without rows](flat-state.md)
 - [Tickets, and the log's messages in place](flat-raft.md)
 - [Threads, and pacing their turns](threading-and-pacing.md)

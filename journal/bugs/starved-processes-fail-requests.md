@@ -27,3 +27,12 @@ The logs show the starts, and peers that were held up. They do not give the reas
 **Tests.** `StarvedNodeTest.norDoesALongOne` failed before the first fix. Those of the two linked bugs are expected to fail. The last row is as designed.
 
 **State.** Open for the PUR and the two linked bugs. The audit has no mark for it: its record cannot tell a starved machine from a product that has become slow.
+
+## A short split in an overload
+
+A chaos run at 190,000 requests a second broke "every site keeps authenticating in a split": site a failed 102 of 102 AIRs. The load had waited for a core 2.8 times as long as it ran. Only the run's own output is left, so this is inferred from that.
+
+All nodes had just rebooted, and were overloaded before the split began: 91,267 requests had failed, and the AIRs' p99 was 2.4 s. The check counts the AIRs that are both sent and answered within the split, and those were 1,028 at all sites, or about 10 ms of the traffic.
+In so short a time an overloaded site's only answers are refusals, since what it serves waits at its gate. So the 100% is the check's, and the refusals are the last row above.
+
+We left the check as it is. An excuse for an overload would rest on the product's own word.
