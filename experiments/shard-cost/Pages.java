@@ -2,8 +2,8 @@ import java.util.SplittableRandom;
 
 /**
  * Whether a huge page is one entry of the TLB, which in a guest depends on the host's pages too.
- * Run it with {@code -Xms4g -XX:+AlwaysPreTouch}, with and without {@code
- * -XX:+UseTransparentHugePages}.
+ * Run it with {@code -XX:+UseParallelGC -Xms4g -Xmn500m -XX:+AlwaysPreTouch}, with and without
+ * {@code -XX:+UseTransparentHugePages}. See journal/flat-misses.md.
  */
 public final class Pages {
   static final int LINE = 16;
@@ -40,7 +40,8 @@ public final class Pages {
     int rounds = COUNT / 8 / places;
     for (int round = 0; round < rounds; round++) {
       for (int i = 0; i < at.length; i++) {
-        at[i] = i % lines == 0 ? random.nextInt(memory.length / PAGE) * PAGE + random.nextInt(60) * LINE : at[i - 1] + LINE;
+        int place = random.nextInt(memory.length / PAGE) * PAGE + random.nextInt(60) * LINE;
+        at[i] = i % lines == 0 ? place : at[i - 1] + LINE;
       }
       nanos -= System.nanoTime();
       int sum = 0;
@@ -55,11 +56,12 @@ public final class Pages {
 
   public static void main(String[] args) {
     for (int round = 0; round < 3; round++) {
-      System.out.printf("cached line: %.1f ns close, %.1f a page apart; a place:", chase(64), chase(1));
+      System.out.printf("a cached line: %.1f ns close, %.1f a page apart%n", chase(64), chase(1));
       for (int places : new int[] {1, 8, 24, 64, 256}) {
-        System.out.printf(" %d at once %.0f/%.0f/%.0f", places, batches(places, 1), batches(places, 2), batches(places, 3));
+        System.out.printf(
+            "  %d places at once: %.0f, %.0f, %.0f ns a place of 1, 2, 3 lines%n",
+            places, batches(places, 1), batches(places, 2), batches(places, 3));
       }
-      System.out.println(" ns for 1/2/3 lines");
     }
   }
 }

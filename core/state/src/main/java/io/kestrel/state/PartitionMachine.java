@@ -143,7 +143,7 @@ public final class PartitionMachine implements StateMachine<Answer> {
       }
       case Command.ReportEpoch report -> state.epochs.report(report);
       case Command.ReportInds(int site, byte[] report) ->
-          state.givenInds.note(site, report, state.subscribers.size());
+          state.givenInds.note(site, report, state.subscribers.size(), tables.lookahead);
       case Command.CoverWaiver cover ->
           coverLoss(NO_ID, () -> state.epochs.coverWaiver(cover.waiver()));
       case Command.CoverLoss _ -> coverLoss(NO_ID, state.epochs::coverShownLoss);

@@ -5,27 +5,29 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Brings the rows of a batch of keys into the processor's cache. A look-up misses it four times:
- * for the page of its slot, the slot, the page of its row, and the row. Each step has a loop of its
- * own here, since only the misses of a very short loop overlap. Java has no prefetch instruction.
+ * for the page of its slot, the slot, the page of its row, and the row. Addresses are listed first
+ * and read in a loop of their own, since only the misses of a very short loop overlap. Java has no
+ * prefetch instruction. See journal/flat-misses.md.
  *
  * <p>No table may change between the first {@link #add} and {@link #fetch}.
  */
 public final class Lookahead {
   private static final int CAPACITY = 64;
+  private static final int LINE_SHIFT = 6;
+  private static final int LINES_A_ROW = 3;
 
   private final Memory memory;
   private final KeyIndex[] indexes = new KeyIndex[CAPACITY];
   private final @Nullable Rows[] besides = new Rows[CAPACITY];
   private final long[] hashes = new long[CAPACITY];
   private final int[] lengths = new int[CAPACITY];
-  private final int[] rows = new int[CAPACITY];
-  private final long[] addresses = new long[CAPACITY];
+  private final long[] slots = new long[CAPACITY];
   private int count;
 
-  // The rows that need no search.
-  private final long[] otherAddresses = new long[2 * CAPACITY];
-  private final int[] otherLengths = new int[2 * CAPACITY];
-  private int otherCount;
+  /** An address in each line of the rows: of those whose number is known, and two for each key. */
+  private final long[] lines = new long[3 * CAPACITY * LINES_A_ROW];
+
+  private int lineCount;
 
   private final long[][] arrays = new long[CAPACITY][];
   private final int[] places = new int[CAPACITY];
@@ -64,10 +66,10 @@ public final class Lookahead {
 
   /** Adds a row whose number is known. */
   public void add(Rows table, int row) {
-    if (otherCount >= CAPACITY) {
+    if (lineCount > (CAPACITY - 1) * LINES_A_ROW) {
       fetch();
     }
-    addOther(table, row);
+    list(table, row, table.rowBytes);
   }
 
   /** How many wait for the next {@link #fetch}. */
@@ -76,70 +78,52 @@ public final class Lookahead {
   }
 
   public void fetch() {
-    long sum = 0;
+    for (int i = 0; i < count; i++) {
+      slots[i] = indexes[i].firstAddress(hashes[i]);
+    }
+    long sum = touch(slots, count);
     for (int i = 0; i < arrayCount; i++) {
       sum += arrays[i][places[i]];
     }
-    for (int i = 0; i < count; i++) {
-      addresses[i] = indexes[i].firstAddress(hashes[i]);
-    }
-    for (int i = 0; i < count; i++) {
-      sum += memory.getByte(addresses[i]);
-    }
-    fetched = sum + fetchRows(findRows());
+    listRowsOfKeys();
+    fetched = sum + touch(lines, lineCount);
     Arrays.fill(indexes, 0, count, null);
     Arrays.fill(arrays, 0, arrayCount, null);
     count = 0;
     arrayCount = 0;
-    otherCount = 0;
+    lineCount = 0;
   }
 
-  /** Moves the keys that seem to have rows to the front, and returns how many they are. */
-  private int findRows() {
-    int found = 0;
+  private void listRowsOfKeys() {
     for (int i = 0; i < count; i++) {
-      int row = indexes[i].likelyRow(hashes[i]);
+      KeyIndex index = indexes[i];
+      int row = index.likelyRow(hashes[i]);
       if (row >= 0) {
-        if (found < i) {
-          indexes[found] = indexes[i];
-          besides[found] = besides[i];
-          lengths[found] = lengths[i];
+        list(index.rows, row, Math.min(lengths[i], index.rows.rowBytes));
+        Rows beside = besides[i];
+        if (beside != null && row < beside.size()) {
+          list(beside, row, beside.rowBytes);
         }
-        rows[found++] = row;
       }
     }
-    return found;
   }
 
-  private long fetchRows(int found) {
-    for (int i = 0; i < found; i++) {
-      Rows table = indexes[i].rows;
-      lengths[i] = Math.min(lengths[i], table.rowBytes);
-      addresses[i] = table.start(rows[i]);
-    }
-
-    for (int i = 0; i < found; i++) {
-      Rows table = besides[i];
-      if (table != null && rows[i] < table.size()) {
-        addOther(table, rows[i]);
-      }
-    }
-    return touch(addresses, lengths, found) + touch(otherAddresses, otherLengths, otherCount);
+  /** It keeps as many of the three as the bytes have lines. A branch on that would be a guess. */
+  private void list(Rows table, int row, int bytes) {
+    long first = table.start(row);
+    long last = first + bytes - 1;
+    int at = lineCount;
+    lines[at] = first;
+    lines[at + 1] = last;
+    lines[at + 2] = first + (bytes >> 1);
+    lineCount =
+        at + Math.min(LINES_A_ROW, 1 + (int) ((last >> LINE_SHIFT) - (first >> LINE_SHIFT)));
   }
 
-  private void addOther(Rows table, int row) {
-    otherLengths[otherCount] = table.rowBytes;
-    otherAddresses[otherCount++] = table.start(row);
-  }
-
-  private long touch(long[] starts, int[] bytes, int spans) {
+  private long touch(long[] addresses, int end) {
     long sum = 0;
-    for (int i = 0; i < spans; i++) {
-      long start = starts[i];
-      sum +=
-          memory.getByte(start)
-              + memory.getByte(start + (bytes[i] >> 1))
-              + memory.getByte(start + bytes[i] - 1);
+    for (int i = 0; i < end; i++) {
+      sum += memory.getByte(addresses[i]);
     }
     return sum;
   }

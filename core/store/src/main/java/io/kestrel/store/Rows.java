@@ -26,10 +26,6 @@ public final class Rows {
   private long lastRow = NO_ROW;
   private long lastStart;
 
-  /** Keeps the compiler from dropping loads whose values nobody needs. */
-  @SuppressWarnings("UnusedVariable")
-  private int fetched;
-
   public Rows(int rowBytes, Memory memory) {
     Invariant.check(rowBytes > 0 && rowBytes <= MAX_PAGE_BYTES, "a row fits a page");
     this.rowBytes = rowBytes;
@@ -66,16 +62,6 @@ public final class Rows {
   long start(int row) {
     Objects.checkIndex(row, size);
     return pages[row >>> pageShift] + (long) (row & rowMask) * rowBytes;
-  }
-
-  /** Brings these short rows into the processor's cache, so that their misses overlap. */
-  public void fetch(int[] rows, int count) {
-    int sum = 0;
-    for (int i = 0; i < count; i++) {
-      long start = start(rows[i]);
-      sum += memory.getByte(start) + memory.getByte(start + rowBytes - 1);
-    }
-    fetched = sum;
   }
 
   public long get(int row, Column column) {

@@ -6,6 +6,7 @@ import io.kestrel.codec.Encodable;
 import io.kestrel.state.entry.Command;
 import io.kestrel.state.table.GivenInds;
 import io.kestrel.state.table.PeerKeys;
+import io.kestrel.store.Lookahead;
 import io.kestrel.store.Memory;
 import io.kestrel.store.Rows;
 import java.util.SplittableRandom;
@@ -60,7 +61,7 @@ class SlotReportsTest implements LaneDisk {
 
   private void end(Command.@Nullable ReportInds report, boolean applied, boolean heard) {
     if (report != null && applied) {
-      logged.note(SITE, report.report(), rows.size());
+      logged.note(SITE, report.report(), rows.size(), new Lookahead(memory));
     }
     if (report != null && !(applied && heard)) {
       reports.onFailed(report);

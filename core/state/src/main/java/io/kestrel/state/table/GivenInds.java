@@ -4,7 +4,9 @@ import static io.kestrel.codec.Endpoint.SITES;
 
 import io.kestrel.codec.Decoder;
 import io.kestrel.codec.Encoder;
+import io.kestrel.codec.LittleEndian;
 import io.kestrel.store.Column;
+import io.kestrel.store.Lookahead;
 import io.kestrel.store.Memory;
 import io.kestrel.store.Rows;
 import java.util.stream.IntStream;
@@ -19,14 +21,11 @@ public final class GivenInds {
   /** A report has a row's number and its bits for each subscriber. */
   public static final int REPORTED_BYTES = Integer.BYTES + BITS / Byte.SIZE;
 
-  private static final int AT_ONCE = 32;
-
   private static final Column[] OF_SITE =
       IntStream.range(0, SITES).mapToObj(s -> Column.at(s * BITS, BITS)).toArray(Column[]::new);
   private static final int ROW_BYTES = OF_SITE[SITES - 1].end();
 
   public final Rows rows;
-  private final int[] fetched = new int[AT_ONCE];
 
   public GivenInds(Memory memory) {
     rows = new Rows(ROW_BYTES, memory);
@@ -55,27 +54,21 @@ public final class GivenInds {
   }
 
   /** A lane can have more rows than a log that has lost changes. */
-  public void note(int site, byte[] report, int subscribers) {
+  public void note(int site, byte[] report, int subscribers, Lookahead lookahead) {
     rows.growTo(subscribers);
-    var ahead = new Decoder(report);
-    for (var in = new Decoder(report); in.remaining() > 0; ) {
-      if (in.position() == ahead.position()) {
-        fetchSome(ahead, subscribers);
-      }
-      int row = in.getInt();
-      int inds = in.getShort() | in.getByte() << Short.SIZE;
+    for (int at = 0; at < report.length; at += REPORTED_BYTES) {
+      int row = LittleEndian.getInt(report, at);
       if (row < subscribers) {
-        rows.put(row, OF_SITE[site], inds);
+        lookahead.add(rows, row);
       }
     }
-  }
-
-  private void fetchSome(Decoder report, int subscribers) {
-    int count = 0;
-    while (count < AT_ONCE && report.remaining() > 0) {
-      fetched[count] = nextRow(report);
-      count += fetched[count] < subscribers ? 1 : 0;
+    lookahead.fetch();
+    for (int at = 0; at < report.length; at += REPORTED_BYTES) {
+      int row = LittleEndian.getInt(report, at);
+      int lastBytes = LittleEndian.getInt(report, at + REPORTED_BYTES - Integer.BYTES);
+      if (row < subscribers) {
+        rows.put(row, OF_SITE[site], lastBytes >>> Integer.SIZE - BITS);
+      }
     }
-    rows.fetch(fetched, count);
   }
 }
