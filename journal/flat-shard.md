@@ -97,6 +97,6 @@ An AIR costs a shard 1.1 to 1.3 µs in `shard-cost`, of which the vectors are ab
 | A slot's record in the witness and the log | 7% | It must outlast a restart. |
 
 At full size on a processor with 32 MB of L3, fetching rows took 470 ns a request, with the entries' rows, before the batches grew to 64.
-That is 70 to 90 ns for each table that a request touches, whatever the lines, which looks like the cost of page walks. We did not confirm that.
+That is 70 to 90 ns for each table that a request touches, whatever the lines, which looks like the cost of page walks. We did not confirm that, and [a later look](flat-misses.md) found the pages huge in the guest.
 An AIR touches three: the index, the subscriber's row and the lane's. Putting the lane's 26 bytes into the subscriber's row would save one, but a snapshot from another site replaces that row, and must not replace the lane's.
 Java has no prefetch instruction, so the misses cannot run behind the hashes either.
