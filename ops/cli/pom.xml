@@ -127,7 +127,7 @@
                     <copy todir="${release.texts}">
                       <fileset dir="${project.basedir}/../.."
                           includes="README.md CHANGELOG.md LICENSE docs/** packaging/** verify/audit/**"
-                          excludes="packaging/release.xml **/__pycache__/**"/>
+                          excludes="packaging/release.xml packaging/components.ftl **/__pycache__/**"/>
                     </copy>
                     <replaceregexp flags="g" encoding="UTF-8"
                         match="\[([^\]]*)\]\((?:\.\./)*((?:journal/|experiments/|core/|server/|ops/|verify/(?!audit/))[^)#]*)[^)]*\)"
@@ -135,6 +135,51 @@
                       <fileset dir="${release.texts}" includes="**/*.md"/>
                     </replaceregexp>
                   </target>
+                </configuration>
+              </execution>
+            </executions>
+          </plugin>
+          <!-- The list of components. One that names no licence stops the build. -->
+          <plugin>
+            <groupId>org.codehaus.mojo</groupId>
+            <artifactId>license-maven-plugin</artifactId>
+            <version>2.7.0</version>
+            <executions>
+              <execution>
+                <phase>process-resources</phase>
+                <goals>
+                  <goal>add-third-party</goal>
+                </goals>
+                <configuration>
+                  <includedScopes>compile,runtime</includedScopes>
+                  <excludedGroups>io\.kestrel</excludedGroups>
+                  <failOnMissing>true</failOnMissing>
+                  <force>true</force>
+                  <fileTemplate>${project.basedir}/../../packaging/components.ftl</fileTemplate>
+                  <outputDirectory>${release.texts}/third-party</outputDirectory>
+                  <thirdPartyFilename>COMPONENTS.txt</thirdPartyFilename>
+                </configuration>
+              </execution>
+            </executions>
+          </plugin>
+          <plugin>
+            <artifactId>maven-dependency-plugin</artifactId>
+            <version>3.11.0</version>
+            <executions>
+              <execution>
+                <id>notices</id>
+                <phase>process-resources</phase>
+                <goals>
+                  <goal>unpack-dependencies</goal>
+                </goals>
+                <configuration>
+                  <includeScope>runtime</includeScope>
+                  <excludeGroupIds>io.kestrel</excludeGroupIds>
+                  <includes>%regex[(?i).*(licen[cs]e|notice|copying|copyright).*]</includes>
+                  <excludes>**/*.class</excludes>
+                  <useSubDirectoryPerArtifact>true</useSubDirectoryPerArtifact>
+                  <outputDirectory>${release.texts}/third-party</outputDirectory>
+                  <overWriteReleases>true</overWriteReleases>
                 </configuration>
               </execution>
             </executions>
