@@ -25,7 +25,10 @@ groups:
         labels: {severity: critical}
         annotations: {summary: "The continuous backup does not keep up"}
       - alert: HssAgentDown
-        expr: up{job="hss"} == 0
+        # The agents of a site that was drained and then stopped are meant to be down.
+        expr: >
+          up{job="hss"} == 0 unless on (instance)
+          (last_over_time(hss_agent_site[7d]) and on (site_name) hss_site_taken_out == 1)
         for: 1m
         labels: {severity: critical}
         annotations: {summary: "{{ $labels.instance }} does not answer"}
@@ -76,6 +79,12 @@ groups:
         for: 0s
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.instance }} has lost lines of its audit log"}
+      - alert: HssTokenExpiring
+        # The wait passes over a token that was made for a few hours' work.
+        expr: max(max_over_time(hss_tokens_expiring[10m])) > 0
+        for: 24h
+        labels: {severity: warning}
+        annotations: {summary: "A token expires within 14 days: run 'hss token list'"}
       - alert: HssCertificateExpiring
         expr: >
           min by (site, node) (hss_shard_certificate_expiry_seconds) - time() < 30 * 86400

@@ -38,6 +38,7 @@ import io.kestrel.admin.provision.SearchRoutes;
 import io.kestrel.admin.provision.SubscriberRoutes;
 import io.kestrel.admin.provision.SwapRoute;
 import io.kestrel.admin.watch.AgentCounts;
+import io.kestrel.admin.watch.ExpiringTokens;
 import io.kestrel.admin.watch.Metrics;
 import io.kestrel.admin.watch.PeerWatch;
 import io.kestrel.admin.watch.Pulse;
@@ -109,10 +110,14 @@ final class Routes {
     http.get("/readyz", request -> ready(request, pulse));
     http.get(
         "/metrics",
-        request ->
-            request
-                .contentType("text/plain; version=0.0.4; charset=utf-8")
-                .result(metrics.scrape(peers.complete(Survey.take(cluster).status()))));
+        request -> {
+          var expiringTokens = ExpiringTokens.count(cluster);
+          var status = peers.complete(Survey.take(cluster).status());
+          request
+              .contentType("text/plain; version=0.0.4; charset=utf-8")
+              .result(metrics.scrape(status, expiringTokens.join()));
+        });
+    http.after("/v1/*", metrics::countCall);
     http.get("/v1/status", request -> request.json(peers.complete(Survey.take(cluster).status())));
     http.get("/v1/peers", request -> request.json(peers.peers()));
     http.get("/v1/traffic", request -> request.json(counts.traffic()));

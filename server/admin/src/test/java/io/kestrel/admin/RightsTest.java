@@ -21,6 +21,7 @@ import io.kestrel.protocol.Maintenance;
 import io.kestrel.protocol.Provision;
 import io.kestrel.protocol.Request;
 import io.kestrel.protocol.TokenList;
+import io.kestrel.protocol.Topology;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.Socket;
@@ -111,6 +112,7 @@ class RightsTest {
               yield Answer.DONE;
             }
             case Provision.DateWrite _ -> new Answer.Dated(0);
+            case Maintenance.GetStatus _ -> new Answer.Status(List.of(), List.of(), List.of());
             default -> super.serve(request);
           };
         }
@@ -439,6 +441,51 @@ class RightsTest {
         .hasSize(20)
         .allMatch(line -> line.contains("\"status\":401") && line.length() < 700);
     assertThat(lines).noneMatch(line -> line.contains(care));
+  }
+
+  @Test
+  void theMetricsCountTokensThatEndSoonAndNameNone() throws Exception {
+    create("lasting", "care");
+    createUntil("later", Instant.now().plus(Duration.ofDays(15)));
+    Instant end = Instant.now().plusSeconds(2);
+    createUntil("ended", end);
+    Thread.sleep(Duration.between(Instant.now(), end).plusMillis(1));
+    assertThat(metrics()).contains("\nhss_tokens_expiring 0");
+    createUntil("billing", Instant.now().plus(Duration.ofDays(13)));
+    assertThat(metrics()).contains("\nhss_tokens_expiring 1").doesNotContain("billing");
+  }
+
+  @Test
+  void theMetricsCountCallsByRouteAndHoldNothingThatACallerTyped() throws Exception {
+    String care = create("desk", "care");
+    status(care, "GET", AdminClient.subscriberPath(OWN), "");
+    status(care, "GET", AdminClient.subscriberPath(OWN), "");
+    status(care, "DELETE", AdminClient.subscriberPath(OWN), "");
+    status(care, "GET", "/v1/" + OWN, "");
+    status("wrong", "GET", AdminClient.subscriberPath(OWN), "");
+    assertThat(metrics().lines().filter(line -> line.startsWith("hss_api_calls_total")))
+        .containsExactlyInAnyOrder(
+            "hss_api_calls_total{call=\"POST /v1/tokens\",status=\"201\"} 1.0",
+            "hss_api_calls_total{call=\"GET /v1/subscribers/{imsi}\",status=\"200\"} 2.0",
+            "hss_api_calls_total{call=\"DELETE /v1/subscribers/{imsi}\",status=\"403\"} 1.0",
+            "hss_api_calls_total{call=\"other\",status=\"404\"} 1.0",
+            "hss_api_calls_total{call=\"other\",status=\"401\"} 1.0");
+  }
+
+  /** The page surveys the three sites, so the agent must know of a node at each. */
+  private String metrics() throws IOException {
+    var nodes = IntStream.range(0, 3).mapToObj(at -> new Topology.Node(at, 1, 1, false)).toList();
+    agent.server.reconfigure(
+        new Topology(1, nodes),
+        List.of(new Token("crm", PlayedAgent.TOKEN, true)),
+        Optional.empty());
+    try (var page = agent.api.download("GET", "/metrics", null)) {
+      return new String(page.readAllBytes(), UTF_8);
+    }
+  }
+
+  private void createUntil(String name, Instant end) {
+    create(agent.api, new TokenSpec(name, "care", end.toString(), null, null));
   }
 
   private String create(String name, String role, String... prefixes) {

@@ -26,6 +26,7 @@ class AlertRulesTest {
   private static final Path RULES = Path.of("../../docs/monitoring/alerts.yaml").toAbsolutePath();
   private static final int HOUR = 3600;
   private static final int DAY = 24 * HOUR;
+  private static final int ABSENT = -1;
   private static final String SHED = "hss_agent_events_total{event='shed'}";
   private static final String AIR = "command='authentication_information'";
 
@@ -46,6 +47,7 @@ class AlertRulesTest {
               "HssAlarm", "warning", 24 * 60 + 2, gauge("hss_alarms{alarm='NOT_FINALIZED'}", 0, 1)),
           new Story("HssBackupOld", "critical", 3, counter("hss_shard_backup_age_seconds", 0, 1)),
           new Story("HssAgentDown", "critical", 3, gauge("up{job='hss'}", 1, 0)),
+          agentDownBesideSiteTakenOut("b"),
           new Story("HssOverloaded", "critical", 4, counter(SHED, 0, 1)),
           new Story(
               "HssRequestsFailing",
@@ -84,6 +86,7 @@ class AlertRulesTest {
               23,
               new Series("hss_partitions_owned", at -> 85 + Math.max(0, at) / 60 % 2)),
           new Story("HssAuditLogLost", "warning", 2, gauge("hss_audit_entries_lost_total", 0, 1)),
+          new Story("HssTokenExpiring", "warning", 24 * 60 + 2, gauge("hss_tokens_expiring", 0, 1)),
           new Story(
               "HssCertificateExpiring",
               "warning",
@@ -107,6 +110,10 @@ class AlertRulesTest {
     }
     var burst = new Story("HssOverloaded", "critical", 10, gauge(SHED, 0, 5000));
     tests.add(test(burst, scrapeSeconds, 0));
+    tests.add(test(agentDownBesideSiteTakenOut("c"), scrapeSeconds, 0));
+    var briefToken = new Series("hss_tokens_expiring", at -> at >= 0 && at < 8 * HOUR ? 1 : 0);
+    tests.add(
+        test(new Story("HssTokenExpiring", "warning", 25 * 60, briefToken), scrapeSeconds, 0));
     Path file = folder.resolve("tests.yaml");
     new ObjectMapper()
         .writeValue(file.toFile(), Map.of("rule_files", List.of("" + RULES), "tests", tests));
@@ -128,6 +135,17 @@ class AlertRulesTest {
                 .filter(line -> line.contains("- alert: "))
                 .map(line -> line.split(": ", 2)[1])
                 .toList());
+  }
+
+  /** An agent of site c stops, and with it its series. */
+  private static Story agentDownBesideSiteTakenOut(String site) {
+    return new Story(
+        "HssAgentDown",
+        "critical",
+        30,
+        gauge("up{job='hss',instance='c1'}", 1, 0),
+        gauge("hss_agent_site{instance='c1',site_name='c'}", 1, ABSENT),
+        gauge("hss_site_taken_out{instance='a1',site_name='" + site + "'}", 0, 1));
   }
 
   private static Object test(Story story, int scrapeSeconds, int firing) {
@@ -161,7 +179,8 @@ class AlertRulesTest {
   private static Object scraped(Series series, int scrapeSeconds, int minutes) {
     String values =
         IntStream.iterate(-HOUR, at -> at <= 60 * minutes, at -> at + scrapeSeconds)
-            .mapToObj(at -> "" + series.value().applyAsInt(at))
+            .map(series.value())
+            .mapToObj(value -> value == ABSENT ? "stale" : "" + value)
             .collect(joining(" "));
     return Map.of("series", series.name(), "values", values);
   }

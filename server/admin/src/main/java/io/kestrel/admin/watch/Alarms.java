@@ -103,8 +103,12 @@ final class Alarms {
     for (int site = 0; site < sites.size(); site++) {
       if (!survey.isAlive(site)) {
         silent.add(sites.get(site).name());
-        alarms.raiseIf(
-            true, Kind.SITE_UNREACHABLE, sites.get(site).name(), "none of its nodes answers");
+        alarms.raised.add(
+            isTakenOut(sites.get(site), sites)
+                ? Kind.SITE_DRAINED.at(
+                    sites.get(site).name(),
+                    "none of its nodes answers, so do no maintenance at another site")
+                : Kind.SITE_UNREACHABLE.at(sites.get(site).name(), "none of its nodes answers"));
       } else if (sites.get(site).state() != State.UNREACHABLE) {
         alarms.checkSite(sites.get(site), survey.replicas(site));
       }
@@ -153,6 +157,13 @@ final class Alarms {
           "its link with site " + link.to() + " is down");
     }
     return alarms.raised;
+  }
+
+  /** A drained site may be stopped without paging anybody, as long as both others answer. */
+  static boolean isTakenOut(Site site, List<Site> sites) {
+    return site.drained()
+        && !site.answers()
+        && sites.stream().filter(Site::answers).count() == sites.size() - 1;
   }
 
   private void checkLevel(Level level, Releases releases) {

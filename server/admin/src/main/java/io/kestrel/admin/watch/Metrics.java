@@ -1,7 +1,9 @@
 package io.kestrel.admin.watch;
 
+import io.javalin.http.Context;
 import io.kestrel.admin.access.AuditLog;
 import io.kestrel.api.ClusterStatus;
+import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.binder.jvm.JvmGcMetrics;
 import io.micrometer.core.instrument.binder.jvm.JvmMemoryMetrics;
@@ -10,6 +12,7 @@ import io.micrometer.core.instrument.binder.system.UptimeMetrics;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.time.Instant;
+import java.util.OptionalLong;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.ToDoubleFunction;
 
@@ -36,8 +39,21 @@ public final class Metrics implements AutoCloseable {
         .register(registry);
   }
 
-  public String scrape(ClusterStatus status) {
-    return registry.scrape() + StatusMetrics.of(status);
+  /** The label is the route's pattern, so it holds no IMSI, and callers cannot add series. */
+  public void countCall(Context http) {
+    String route = http.endpointHandlerPath();
+    // A call without a valid token ends in the filter of all paths.
+    boolean routed = route.startsWith("/v1/") && !route.endsWith("*");
+    Counter.builder("hss_api_calls")
+        .description(MetricHelp.of("hss_api_calls_total"))
+        .tag("call", routed ? http.method() + " " + route : "other")
+        .tag("status", Integer.toString(http.statusCode()))
+        .register(registry)
+        .increment();
+  }
+
+  public String scrape(ClusterStatus status, OptionalLong expiringTokens) {
+    return registry.scrape() + StatusMetrics.of(status, expiringTokens);
   }
 
   public void setCertificateExpiry(Instant expiry) {

@@ -5,17 +5,22 @@ import io.kestrel.api.RouteStatus;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import java.util.OptionalLong;
 
 /** One status as Prometheus text. Each gets a new registry, so no series outlives its report. */
 final class StatusMetrics {
+  /** An alert joins on it. A label "site" on a scrape target would replace ours, and mislead it. */
+  private static final String SITE_NAME = "site_name";
+
   private final PrometheusMeterRegistry registry =
       new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
 
   private StatusMetrics() {}
 
-  static String of(ClusterStatus status) {
+  static String of(ClusterStatus status, OptionalLong expiringTokens) {
     var metrics = new StatusMetrics();
     metrics.addCluster(status);
+    expiringTokens.ifPresent(count -> metrics.add("tokens_expiring", count));
     return metrics.registry.scrape();
   }
 
@@ -31,7 +36,13 @@ final class StatusMetrics {
         add("process_version", 1, "process", process.name(), "version", process.version());
       }
     }
+    add("agent_site", 1, SITE_NAME, status.seenFrom());
     for (ClusterStatus.Site site : status.sites()) {
+      add(
+          "site_taken_out",
+          Alarms.isTakenOut(site, status.sites()) ? 1 : 0,
+          SITE_NAME,
+          site.name());
       if (status.knowsOwned(site)) {
         add("partitions_owned", site.owned(), "site", site.name());
       }

@@ -23,6 +23,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -73,6 +74,36 @@ class SurveyTest {
   }
 
   @Test
+  void aDrainedSiteThatIsStoppedIsOnlyAReminder() {
+    var status = seenFromA(Map.of(A, drained(2, List.of(B)), B, drained(2, List.of(A)))).status();
+    assertThat(status.alarms()).extracting(Alarm::name).containsExactly("SITE_DRAINED");
+    assertThat(StatusMetrics.of(status, OptionalLong.empty()))
+        .contains(
+            "hss_agent_site{site_name=\"a\"} 1",
+            "hss_site_taken_out{site_name=\"b\"} 0",
+            "hss_site_taken_out{site_name=\"c\"} 1");
+  }
+
+  @Test
+  void aDrainExcusesNeitherAnotherSiteNorTwoSilentOnes() {
+    var another = seenFromA(Map.of(A, drained(1, List.of(B)), B, drained(1, List.of(A)))).status();
+    var two = seenFromA(Map.of(A, drained(2, List.of()))).status();
+    for (var status : List.of(another, two)) {
+      assertThat(status.alarms())
+          .anyMatch(alarm -> alarm.name().equals("SITE_UNREACHABLE") && alarm.site().equals("c"));
+      assertThat(StatusMetrics.of(status, OptionalLong.empty()))
+          .doesNotContainPattern("(?m)^hss_site_taken_out.* 1");
+    }
+  }
+
+  private static Answer.Status drained(int site, List<Endpoint> heard) {
+    var replica =
+        new ReplicaStatus(
+            0, Readiness.SERVING, 0, 1, 1, 0, 0, 0, 0, 16, 1 << site, 0, 0, 0, Level.LATEST);
+    return new Answer.Status(List.of(replica), List.of(), heard, Level.LATEST, List.of());
+  }
+
+  @Test
   void aSiteThatIsAloneSaysNothingOfTheLinkBetweenTheOthers() {
     Survey survey = seenFromA(Map.of(A, hearing(List.of())));
     assertThat(survey.status().links())
@@ -86,18 +117,25 @@ class SurveyTest {
     var report = new Answer.Status(List.of(), List.of(new Counter("vectors_total", 7)), List.of(B));
     try (var audit = new AuditLog(new AuditPlace(folder.resolve("audit.log"), 1 << 30, 1));
         var metrics = new Metrics(new AgentCounts(List.of()), audit)) {
-      assertThat(metrics.scrape(seenFromA(Map.of(A, report, B, hearing(List.of(A, C)))).status()))
+      assertThat(
+              metrics.scrape(
+                  seenFromA(Map.of(A, report, B, hearing(List.of(A, C)))).status(),
+                  OptionalLong.empty()))
           .contains(link + " 1", counter + " 7");
-      assertThat(metrics.scrape(seenFromA(Map.of()).status())).doesNotContain(link, counter);
+      assertThat(metrics.scrape(seenFromA(Map.of()).status(), OptionalLong.empty()))
+          .doesNotContain(link, counter);
     }
   }
 
   @Test
   void aSiteThatDoesNotAnswerHasNoFiguresInTheMetrics() {
-    assertThat(StatusMetrics.of(seenFromA(Map.of(A, hearing(List.of()))).status()))
+    assertThat(
+            StatusMetrics.of(
+                seenFromA(Map.of(A, hearing(List.of()))).status(), OptionalLong.empty()))
         .contains("hss_partitions_owned{site=\"a\"} 0", "hss_notices_owed{site=\"a\"} 0")
         .doesNotContain("{site=\"b\"}");
-    assertThat(StatusMetrics.of(seenFromA(Map.of()).status())).doesNotContain("hss_subscribers");
+    assertThat(StatusMetrics.of(seenFromA(Map.of()).status(), OptionalLong.empty()))
+        .doesNotContain("hss_subscribers");
   }
 
   @Test
@@ -184,7 +222,7 @@ class SurveyTest {
         .singleElement()
         .asString()
         .contains("level 6", "still to upgrade: b-node1 (0.7.0), c-agent1 (0.7.0),");
-    assertThat(StatusMetrics.of(status))
+    assertThat(StatusMetrics.of(status, OptionalLong.empty()))
         .contains(
             "hss_feature_level 6", "hss_process_version{process=\"b-node1\",version=\"0.7.0\"} 1");
     assertThat(seenFromA(List.of(A)).status().alarms().toString()).doesNotContain("NOT_FINALIZED");
