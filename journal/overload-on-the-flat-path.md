@@ -24,6 +24,14 @@ So about half as many attaches again are completed, but **the goal of 90% is mis
 
 No run lost a quorum or broke a promise. In `hss lab neighbours`, at 0.6 times the peak with 8 rounds of 2 s, no adversary failed a request or measurably raised a p99, before or after. Its intervals were tens of percent wide.
 
+One site alone, beside two idle ones, left the generator a single core (`--scale 1 --threads 1`, and no `--kill-after`). That cannot offer three times the new capacity, so **this case is not measured at three times**.
+
+| Code | Capacity before and after | Offered, times | Attaches a second | % of capacity | Normal after, s | The generator's p99 lateness, ms |
+|---|---|---|---|---|---|---|
+| Before | 147, 143 | 3.0 | 40,200 | 106 | 0.46 | 122 |
+| Now, with `--factor 1.8` | 259, 173 | 1.8 | 61,100 | 93 | 0.42 | 137 |
+| Now | 262, 212 | 2.2 | 39,700 | **60** | **3.75** | **4,391** |
+
 ## The bug
 
 While every site is full, AIRs have [room for a second of work](comeback.md). That room was counted in requests, and the gate's memory in bytes. Once the memory is full, everybody is refused.
