@@ -362,6 +362,32 @@ class WritesTest {
   }
 
   @ParameterizedTest
+  @CsvSource({"4477, 200", "4478, 409"})
+  void aRepeatedNumberThatOutwaitsASwapRenumbersNobody(String numberSince, int status) {
+    finalizeUpgrade();
+    long other = Digits.pack(OTHER_IMSI);
+    assertThat(status("PATCH", ALICE, "{'msisdn': '4477'}")).isEqualTo(200);
+    String sale = "{'msisdn': '4478'}";
+    assertThat(status("PUT", "subscribers/" + OTHER_IMSI, sale)).isEqualTo(201);
+    Subscriber renumbered = node.subscribers.get(other);
+    node.store(renumbered.withoutNumber().becoming(SimStatus.STOCK, Digits.pack(IMSI)));
+    node.store(stored().becoming(SimStatus.SWAPPING, other));
+    node.afterAnswer =
+        request -> {
+          // The swap ends after the first reading, and a write of the new SIM may follow it.
+          if (request instanceof Provision.Get && stored().status() == SimStatus.SWAPPING) {
+            endSwap();
+            if (renumbered.msisdn() == Digits.pack(numberSince)) {
+              node.store(renumbered);
+            }
+          }
+        };
+    assertThat(status("PATCH", ALICE, "{'msisdn': '4477', 'barred': true}")).isEqualTo(status);
+    assertThat(node.subscribers.get(other).msisdn()).isEqualTo(Digits.pack(numberSince));
+    assertThat(node.subscribers.get(other).barred()).isEqualTo(status == 200);
+  }
+
+  @ParameterizedTest
   @CsvSource({"PATCH, " + ALICE + ", version, false", "POST, " + BULK + ", has been swapped, true"})
   void aLiftThatOutwaitsASwapReachesTheCustomerOrIsRefused(
       String method, String path, String answer, boolean staysBarred) {

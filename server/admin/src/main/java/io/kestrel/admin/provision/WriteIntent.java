@@ -67,6 +67,7 @@ final class WriteIntent {
       Subscriber wanted = over.apply(service);
       if (wanted.status() == SimStatus.SWAPPING
           && wanted.msisdn() == old.msisdn()
+          && wanted.msisdn() == service.msisdn() // The new SIM may have been renumbered since.
           && wanted.imsData() == null
           && (body.sqn() == null || SqnMark.mayBeOn(body.sqn()))
           && wanted.changesNothingIn(old.withServiceOf(wanted))) {
