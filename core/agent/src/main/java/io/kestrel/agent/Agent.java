@@ -99,8 +99,7 @@ public final class Agent implements Core {
     peers =
         new Peers(
             settings,
-            Registry.applications((host, command, nanos, body, done) ->
-                peerRequests().ask(host, command, nanos, body, done)),
+            Registry.applications(this::peerRequests),
             client,
             metrics,
             traces,

@@ -16,6 +16,12 @@ import org.jspecify.annotations.Nullable;
 
 /** Our own requests take the ways of another HSS's. */
 final class OwnRequests implements PeerRequests {
+  private static final long OFFER_NANOS = 1_000_000_000;
+
+  // The rests double. Together they outlast the repeat of a listing that was dropped.
+  private static final long FIRST_REST_NANOS = 50_000_000;
+  private static final long LAST_REST_NANOS = 1_600_000_000;
+
   private static final class Awaited {
     final long deadlineNanos;
     @Nullable Consumer<@Nullable Message> done;
@@ -54,20 +60,45 @@ final class OwnRequests implements PeerRequests {
       Consumer<@Nullable Message> done) {
     var waiting = new Awaited(nowNanos.getAsLong() + patienceNanos, done);
     awaited.add(waiting);
+    Relayed relayed = open(host, command, body, waiting.deadlineNanos);
+    relayed.asker =
+        (_, answer) -> waiting.end(answer != null && isFrom(host, answer) ? answer : null);
+    relay.forward(relayed);
+  }
+
+  @Override
+  public void tell(Host host, Command command, Consumer<MessageWriter> body) {
+    offer(host, command, body, FIRST_REST_NANOS);
+  }
+
+  private void offer(Host host, Command command, Consumer<MessageWriter> body, long restNanos) {
+    Relayed relayed = open(host, command, body, nowNanos.getAsLong() + OFFER_NANOS);
+    relayed.asker =
+        (_, answer) -> {
+          if (answer == null && !relayed.mayHaveActed && restNanos <= LAST_REST_NANOS) {
+            awaited.add(
+                new Awaited(
+                    nowNanos.getAsLong() + restNanos,
+                    _ -> offer(host, command, body, 2 * restNanos)));
+          }
+        };
+    relay.forward(relayed);
+  }
+
+  private Relayed open(
+      Host host, Command command, Consumer<MessageWriter> body, long deadlineNanos) {
     MessageWriter out = requests.begin(command, 0, host);
     body.accept(out);
     Message request = new Message().wrap(out.end().array(), 0);
     Relayed relayed = relay.open(Relayed.Purpose.FROM_HSS);
     relayed.request.beginLike(request, 0).putAvpsOf(request).end();
-    relayed.deadlineNanos = waiting.deadlineNanos;
-    relayed.asker =
-        (_, answer) -> waiting.end(answer != null && isFrom(host, answer) ? answer : null);
+    relayed.deadlineNanos = deadlineNanos;
     relayed.itinerary.open(request.applicationId(), Hashes.hostKey(host.realm()), false);
     relayed.itinerary.name(host.name(), host.key());
-    relay.forward(relayed);
+    return relayed;
   }
 
-  /** Gives up on the answers whose time has passed. */
+  /** Gives up on the answers whose time has passed, and ends the rests between offers. */
   void poll() {
     for (int left = awaited.size(); left > 0; left--) {
       Awaited next = awaited.remove();

@@ -26,4 +26,12 @@ public interface PeerRequests {
       long patienceNanos,
       Consumer<MessageWriter> body,
       Consumer<@Nullable Message> done);
+
+  /**
+   * Sends one request whose answer nobody awaits. Other agents hear of a new connection only after
+   * a while, so it is offered again for about 3 s, as long as it has certainly not left.
+   *
+   * @param body as in {@link #ask}, but it may run again later
+   */
+  void tell(Host host, Command command, Consumer<MessageWriter> body);
 }

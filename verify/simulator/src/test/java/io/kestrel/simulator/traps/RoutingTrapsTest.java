@@ -1,5 +1,6 @@
 package io.kestrel.simulator.traps;
 
+import static io.kestrel.check.TestSubscribers.packedImsi;
 import static io.kestrel.simulator.traffic.CreditControl.GATEWAY;
 import static io.kestrel.simulator.traps.Story.A;
 import static io.kestrel.simulator.traps.Story.ALICE;
@@ -9,6 +10,7 @@ import static io.kestrel.simulator.traps.Story.tell;
 import static io.kestrel.simulator.world.World.MS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kestrel.agent.app.ims.MmeRequests;
 import io.kestrel.diameter.Application;
 import io.kestrel.diameter.Avp;
 import io.kestrel.diameter.Command;
@@ -28,6 +30,7 @@ import java.util.function.BiConsumer;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Requests between peers at different sites: a gateway at a, and servers at b and c. */
@@ -163,6 +166,32 @@ class RoutingTrapsTest {
         s.run(70);
       }
       assertThat(results).containsExactly(Result.SUCCESS, Result.NONE);
+    });
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, false, 1", "0, true, 1", "2000, false, 1", "5000, false, 0"})
+  void aPcscfsRestorationReachesANewlyConnectedMmeOnce(long lateMillis, boolean slow, int idrs) {
+    tell(s -> {
+      var mme = new Host("far." + AgentHost.REALM, AgentHost.REALM);
+      Port port = new Port(s.world, mme.name(), Application.S6A.id(), List.of(s.agent(C)));
+      List<Command> heard = new ArrayList<>();
+      port.serve(
+          mme.name(),
+          request -> {
+            heard.add(request.command());
+            return Result.SUCCESS;
+          });
+      port.setAway(lateMillis > 0);
+      while (lateMillis == 0 && !port.isConnected()) {
+        s.run(1);
+      }
+      port.setDelays(message -> slow && message.command().isFromHss() ? 12 * World.SECOND : 0);
+      s.agent(A).ask(peers -> new MmeRequests(() -> peers).restorePcscf(mme, packedImsi(ALICE)));
+      s.run(lateMillis);
+      port.setAway(false);
+      s.run(30_000);
+      assertThat(heard).filteredOn(Command.INSERT_SUBSCRIBER_DATA::equals).hasSize(idrs);
     });
   }
 

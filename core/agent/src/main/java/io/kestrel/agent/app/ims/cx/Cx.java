@@ -19,6 +19,7 @@ import io.kestrel.protocol.Notice;
 import io.kestrel.protocol.NoticeApplication;
 import io.kestrel.protocol.Request;
 import java.util.Set;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Serves UAR, MAR, SAR and LIR, and sends RTR and PPR. */
@@ -34,7 +35,7 @@ public final class Cx extends ImsApp {
   private final MmeRequests mmes;
 
   /** The required AVPs are those of TS 29.229 6.1. */
-  public Cx(PeerRequests peers) {
+  public Cx(Supplier<PeerRequests> peers) {
     super(
         Role.CSCF,
         NoticeApplication.CX,

@@ -173,7 +173,7 @@ final class CxHandler extends ImsHandler {
   /** TS 23.380 5.4.2.1. The SAA does not depend on the MME's answer. */
   private void restorePcscf(Answer answer, Runnable next) {
     if (answer instanceof ImsAnswer ims && ims.mme() != null && ims.profile() != null) {
-      mmes.ask(ims.mme(), ims.profile().imsi(), MmeRequests.PCSCF_RESTORATION, _ -> {});
+      mmes.restorePcscf(ims.mme(), ims.profile().imsi());
     }
     next.run();
   }

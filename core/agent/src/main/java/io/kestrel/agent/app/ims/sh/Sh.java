@@ -12,6 +12,7 @@ import io.kestrel.diameter.Command;
 import io.kestrel.diameter.MessageWriter;
 import io.kestrel.protocol.Notice;
 import io.kestrel.protocol.NoticeApplication;
+import java.util.function.Supplier;
 
 /** Serves UDR, PUR and SNR, and sends PNR. */
 public final class Sh extends ImsApp {
@@ -21,7 +22,7 @@ public final class Sh extends ImsApp {
   private final MmeRequests mmes;
 
   /** The required AVPs are those of TS 29.329 6.1. */
-  public Sh(PeerRequests peers) {
+  public Sh(Supplier<PeerRequests> peers) {
     super(
         Role.APPLICATION_SERVER,
         NoticeApplication.SH,
