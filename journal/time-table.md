@@ -56,3 +56,4 @@ The machines were busy, so the cure is to give each less to do. No method of our
 The development machine is full of builds and tests while the path is rebuilt, so it can time only sites of one or two cores. The question for one borrowed machine of 32 cores: at full size, which rate holds, and what ends it?
 
 A second question for such a machine: with the flat path, when are 40 million phones back, and why are the last ones last?
+A third: what feeds the collapse that one run in three had at 14 times the peak?
