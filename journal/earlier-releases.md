@@ -164,3 +164,62 @@ Commit 58b11004 held eight times the peak for ten minutes with 99.61% on time, a
 | 6 | 99.9, 98.8, 99.4 | 67, 88, 84 |
 | 8 | 97.8, 95.1, 98.0 | 43, 86, 86 |
 | 10 | 91, 89, 61 | 76, 21, 43 |
+
+## The highest rate of 0.8.0
+
+```sh
+bin/hss bench --dir /tmp/lab --cores-per-site 4 --kill-after 0 --racing-percent 0 --scale 8 --duration 10m --sweep 500
+```
+
+With a site dead, eight times the peak was on time in [three short runs](#beside-070), but **not in this release's one run of ten minutes: 92.7% were on time, and 385,434 requests failed,** which is 0.08%.
+An [earlier commit](#before-the-last-changes-of-080) held that rate for ten minutes on another host, with 99.61% on time and no failure. The two did not run alternately, so we cannot tell whether the code or the host makes the difference.
+No lower rate has run for ten minutes on this release. The goal of ten times is missed.
+
+| Ten minutes at 760,000 requests a second | |
+|---|---|
+| Late attaches | Over 40% in the first 40 s, and mostly under 5% in the second half |
+| AIR p50 / p99 | 3.9 / 126 ms |
+| ULR p50 / p99 | 74 / 114 ms |
+| A node's resident memory | 8,750 MiB at first, and 8,864 at the end. That is **232** bytes a subscriber, against a goal of 200. |
+| A site's disk | 13.5 GiB at most, since a surge lengthens the log |
+| Stolen CPU time; the generator's lateness at p99 | 0.1%, but up to 2% in the first 40 s; 1.0 ms |
+
+That rate leaves no slack, so it needs a quiet host and warm nodes. Short runs of slightly earlier commits at that rate had 89% on time while the host stole 0.7% of the CPU time, and 45% while it stole 9%. At ten times, requests then failed.
+
+### Beside 0.7.0
+
+```sh
+find /tmp/lab -name cluster.yaml | xargs sed -i 's/suspendAfterSeconds: 60/suspendAfterSeconds: 28/'
+bin/hss bench --dir /tmp/lab --cores-per-site 4 --kill-after 0 --racing-percent 0 --scale 6 --then 8,10 --warm-up 20s --duration 12s --sweep 500
+# For 0.7.0, make the lab with its own bin/hss, and give that to bench as --launcher.
+```
+
+The two ran alternately under the same generator, each with its default partitions: 256 for 0.7.0, and 96 for 0.8.0. Each cell lists the runs in order. The dead site's suspension falls into the first rate. No request failed.
+
+| Times the peak | Release | % on time (goal 99) | AIR p99, ms | ULR p99, ms |
+|---|---|---|---|---|
+| 6 | 0.8.0 | 99.94, 99.15, **98.86** | 9, 11, 15 | 80, 81, 88 |
+| | 0.7.0 | 87, 83, 91 | 82, 74, 46 | 188, 190, 152 |
+| 8 | 0.8.0 | 99.92, 99.58, 99.42 | 12, 13, 15 | 83, 84, 87 |
+| | 0.7.0 | 66, 72, 96 | 127, 140, 21 | 187, 258, 108 |
+| 10 | 0.8.0 | **83, 89, 80** | 168, 72, 795 | 127, 110, 125 |
+| | 0.7.0 | 21, 49, 54 | 1,556, 114, 43 | 218, 166, 140 |
+
+The host stole 2.4% at the first rate of 0.7.0's second run, and otherwise 0.4% at most. The generator wrote 0.8 to 1.4 ms late at p99. A node of 0.7.0 held 208 bytes a subscriber, and one of 0.8.0 219 to 222.
+
+## The comeback of 0.8.0
+
+```sh
+bin/hss lab comeback --cores-per-site 1 --subscribers 3000000 --warm-up 12s --scale 2 --capacity 110000 --limit 60s
+```
+
+Three million phones attach within 10 s, with a site dead, on the same machine. The two versions ran alternately.
+
+| | 0.8.0 | 0.7.0 |
+|---|---|---|
+| The least that the best second allows, s | 19, 23, 22 | 22 or more |
+| The last phone attached after, s | 31, 39, 30 | 768; twice, a fifth or more were still away after 13 minutes |
+| Waits of 12 minutes | 0, 0, 0 | 207,000, 831,000, 1,011,000 |
+
+With 40 million phones and 4 cores a site, two runs each needed a third round, and the one that was played to its end took **1,532 s**. Their hosts stole 16 and 41% of the CPU time, and the generator fell behind.
+In the second, the sites could attach 367,000 phones a second, and attached 245,000 beside the refusals. By calculation, two rounds (13 minutes) need a capacity of 500,000, and [one round](../docs/development/overload.md#when-every-phone-comes-back) about 900,000.

@@ -51,9 +51,64 @@ A shard waited for its own core 8% of the time. A log's thread waited for one tw
 
 The machines were busy, so the cure is to give each less to do. No method of ours takes over 0.3 µs, so that needs a new path and not a fix.
 
-## A machine of its own
+## Machines of their own
 
-The development machine is full of builds and tests while the path is rebuilt, so it can time only sites of one or two cores. The question for one borrowed machine of 32 cores: at full size, which rate holds, and what ends it?
+The development machine was full of builds and tests while the path was rebuilt, so it could time only sites of one or two cores. We borrowed one machine of 32 cores four times, each for one question:
 
-A second question for such a machine: with the flat path, when are 40 million phones back, and why are the last ones last?
-A third: what feeds the collapse that one run in three had at 14 times the peak?
+| Question | Commit | Answer |
+|---|---|---|
+| Halfway, which rate holds at full size, and what ends it? | 5c7f2f5a | 98% on time at 8 times, and 90% at 12, for 6.8 µs. The prototype had 100.00% at 16 times on that machine, with an attach p99 of 81 ms. |
+| The same, after direct I/O | 8941e131 | Void: the host stole 20%, and the disk filled during the load. |
+| When are 40 million phones back, and why are the last ones last? | d71ad5b0 | [Below](#the-comeback) |
+| What feeds the collapse at 14 times? | 3b8b1ac1 | Not reproduced. That host was already full at 8 times. |
+
+A lab of 40 million takes 24 GB of disk, and up to 10 more under load. On a small disk, load it in `/dev/shm` and move the two live sites' folders to the disk.
+
+## After the flat path: d71ad5b0
+
+Three runs on 32 vCPUs of an AMD EPYC, alternating with 0.8.1. [The manual](../docs/performance.md#highest-rate) has both. This is another processor than above, so compare only with those runs.
+
+| | The limit | 8 times | 10 times | 12 times | 14 times |
+|---|---|---|---|---|---|
+| CPU for a request, µs | 1.8 | 9.4 to 9.8 | 7.9 to 8.2 | 6.7 to 6.8 | 5.9, 6.0, and 10.3 in the collapse |
+| Attaches on time, % | 100 | 99.0 to 99.7 | 73 to 98 | 62 to 88 | 1 to 32 |
+| The typical attach, ms | 61 | 73 to 76 | 77 to 92 | 84 to 93 | 116 to 758 |
+| The slowest 1% of attaches, ms | 61 | 90 to 100 | 112 to 647 | 139 to 440 | 1,876 to 5,210 |
+
+At 12 times, in the first two runs, the cores computed for 68 to 69% of the time, sent and received for 19 to 20, worked for the disk for 7 to 8, and were idle for 3 to 4.
+So the nodes now saturate at 3.3 times the limit's cost. That is about 14 times the peak, where 0.8.1 saturated at 10 to 11.
+
+**Why the last were last.** Every core is still full. The busiest shard ran for 88 to 90% of the time and the least busy for 85 to 87, so no thread was much slower. A hitch leaves a queue, and nothing has the slack to drain it.
+
+### What stands in the way
+
+| | µs a request | Measured by |
+|---|---|---|
+| The agent | 1.8 | A profile at 10 times, halfway (5c7f2f5a). One at the end was of an overloaded node, and had about the same shares, except the disk's. |
+| Hop, rows, lanes and vectors | 2.1 | The same |
+| Sockets and trunks, three quarters of it in the kernel | 2.0 | The same. Longer rounds of slices save CPU, and [lose attaches](flat-sockets.md). |
+| Applying and notices | 0.7 | The same |
+| Raft | 0.5 | The same |
+| The disk's threads | 1.1 then, 0.5 now | The scheduler's run times |
+
+- **The small rig flattered us.** The agent costs 0.9 µs on one Intel core with 300 MB of third-level cache, and twice that at full size on the EPYC. We had guessed that the rig's gains would carry over.
+- **The last borrowed host backs its guest with small pages.** `experiments/shard-cost/Pages.java` gave 22 to 28 ns for cached lines that lie a page apart, against 6 to 7 for close ones, and 330 to 400 ns for a lone miss. So there, each object that a request touches can cost a page walk. The prototype touches few, and was fast on such a machine.
+- **Each layer went flat by itself, and kept the bytes and objects between the layers.** That let six changes go ahead at once, and kept every rule. But a ULR still touches [about 50 cache lines](flat-state.md), and no method of ours takes much over 0.1 µs. Closing the gap to the prototype needs fewer layers, tuned on a host with small pages.
+- **The compiler's own limits for inlining** lowered the computing at 10 and 12 times by 2 to 5 points of the cores, in the two quiet pairs of three, with no clear gain in attaches on time. Ours [guard against overload](slow-nodes.md), so they stay. Those runs saturated at 12 to 16 times, as the host changed.
+
+### The collapse
+
+In one run at 14 times, the nodes served 660,000 of 1,330,000 requests a second. The collector took 7 to 8% of the cores, the compiler 5 to 7%, and 15% were idle. Nothing was stolen. The logs are lost.
+
+A lead, from the last borrowed machine: in an overload, both nodes paused for 129 to 144 ms in a young collection, with 50 to 90 MB surviving. Followers replace an owner after 120 ms of silence. So a pause may start takeovers, which send calls off the flat path, which makes more garbage. We have not shown that, nor found what survives.
+
+### The comeback
+
+| Phones attached, s after the outage's end | The least | Half | 90% | 99% | The last |
+|---|---|---|---|---|---|
+| 40 million | 43, at the rate of the best second | 35 | 770 | 782 | 783 |
+
+Over the whole run, the cores computed for 61 to 62% of the time, sent and received for 11, worked for the disk for 8, and were idle for 17 to 19, partly while the phones rested.
+
+The last were last because they waited for their own timers: 8.1 million phones failed five times, and rested for 720 s. Of the last tenth, 75% had last failed at the AIR, and 25% at the ULR.
+The first round lacked those 8.1 million. Of the 46 million attaches that got vectors, 6 million then failed at the ULR, with 15.7 million answers of 3004 and a million tries with no connection. The nodes also paused for 1.3 and 1.9 s in all. So the work that was thrown away is the first thing to win back. The generator was 0.6 s late at p99, which may have caused some of it.
