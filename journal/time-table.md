@@ -80,6 +80,22 @@ So the nodes now saturate at 3.3 times the limit's cost. That is about 14 times 
 
 **Why the last were last.** Every core is still full. The busiest shard ran for 88 to 90% of the time and the least busy for 85 to 87, so no thread was much slower. A hitch leaves a queue, and nothing has the slack to drain it.
 
+### Ten minutes at 16 times: 3b8b1ac1
+
+One run on the Intel machine of the first table, with nothing else running. The EPYC's figures had led us to expect 12 times at best. But 12 had 100.00% on time here for a minute, so we stopped that run and offered 16.
+
+| | The limit | 16 times |
+|---|---|---|
+| CPU for a request, µs | 1.8 | 4.8, with 8 to 10% of the cores idle |
+| Attaches on time, % | 100 | 96.9 |
+| The typical attach and the slowest 1%, ms | 61 | 74 and 132 |
+| Failed, of 912 million requests | 0 | 0 |
+
+The cores computed for 70 to 72% of the time, sent and received for 15 to 16, and worked for the disk for 4. Collections stopped each node for 0.2 s in all. For 100 requests, 1.9 calls, notices and log messages left the flat path.
+
+**The last were at one site.** The AIRs' p99 was 145 ms at b and 12 ms at c. Node b has 51% of the traffic, and its busiest shard ran for 90% of the time, against 84 to 88 at c. So we suspect one full thread, from which nothing moves a connection.
+All but a few of the late windows lay between 115 and 337 s of the run. We have not traced what ended then; the log grows to its limit in about that time, and a fresh lab's absent phones have registered.
+
 ### What stands in the way
 
 | | µs a request | Measured by |
