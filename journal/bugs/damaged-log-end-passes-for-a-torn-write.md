@@ -23,7 +23,7 @@ The changes themselves stay lost if both of their copies are destroyed. So the t
 The simulator showed a repeated SQN in a second partition. All of the shard's recovering replicas are now marked, once the first has been granted its generation, since one with a successor lags for a sound reason.
 
 **Cost.** Each batch takes two syncs in a row. On the development machine, the median of a write and sync of 500 bytes was 0.05 ms, and 0.10 ms with the receipt, in three alternating runs of 300. We did not time the cluster near its capacity.
-A disk's flush now counts as slow at half the time for one sync. Until an upgrade is finalized there is no receipt. From level 9 on, [a spool](../flat-store.md) does the same with one sync.
+A disk's flush now counts as slow at half the time for one sync. Until an upgrade is finalized there is no receipt. From level 9 on, [a spool](../flat-store.md) does the same with one receipt for all shards.
 
 **What is left.** A disk that takes back both the log's end and the receipt is an [old image](early-rebuild-hides-a-waiver.md).
 

@@ -51,7 +51,7 @@ final class Farewell {
         && (nanos > MAX_STOP_NANOS
             || (!arrivals.awaitAnHeir() && shard.hosted.stream().allMatch(Partition::isAtRest)))) {
       onStopped = null;
-      shard.log.afterLastDrain(stopped);
+      shard.log.afterFlush(stopped);
     }
   }
 

@@ -40,7 +40,6 @@ final class LogWriter {
   private final Worker.Job throughJob = this::writeThrough;
   private final Worker.Job drainJob = this::drainOwed;
   private @Nullable Spool spool;
-  private boolean hasLeftSpool;
 
   // The batch under way. The owner's thread sets these, and leaves them alone until it is durable.
   private byte[] records = {};
@@ -103,7 +102,7 @@ final class LogWriter {
     level = at;
     nextSegment = segment;
     // A start on a full disk may lack the room for what is owed.
-    if (spool != null && !hasLeftSpool && at.atLeast(Spool.SINCE) && !folder.isFull()) {
+    if (spool != null && at.atLeast(Spool.SINCE) && !folder.isFull()) {
       if (joined && segment == null) {
         posted = true;
         spool.requestFlush();
@@ -118,21 +117,11 @@ final class LogWriter {
     worker.submit(drainJob, done);
   }
 
-  /** Call it between two batches. */
-  void leaveSpool(Runnable drained) {
-    hasLeftSpool = true;
-    if (oldestOwed() == NOTHING) {
-      drained.run();
-    } else {
-      drain(drained);
-    }
-  }
-
   synchronized int owedBytes() {
     return growing.frames.size();
   }
 
-  /** The batches that have cost two syncs, though the level has a spool. */
+  /** The batches that have cost syncs of their own, though the level has a spool. */
   long batchesPastSpool() {
     return batchesPastSpool.get();
   }

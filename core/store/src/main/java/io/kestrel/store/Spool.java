@@ -12,7 +12,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The file in which the batches of all of a node's shards become durable, with one write and one
- * sync. Each shard drains the same bytes to its own segment later, many batches at a time.
+ * {@link SpoolReceipt}. Each shard drains the same bytes to its own segment later, many batches at
+ * a time.
  *
  * <p>Nothing ever waits for the spool to exist or to have room: such a batch goes straight to its
  * segment. See journal/flat-store.md.
@@ -58,10 +59,7 @@ public final class Spool implements Closeable {
       for (int shard = 0; shard < stores.size(); shard++) {
         Redo.run(stores.get(shard).folder(), left, shard);
       }
-      if (folder.list().contains(SpoolWriter.NAME)) {
-        folder.delete(SpoolWriter.NAME);
-        folder.syncNames();
-      }
+      SpoolWriter.delete(folder);
     } catch (IOException e) {
       throw Worker.diskFailure(e);
     }

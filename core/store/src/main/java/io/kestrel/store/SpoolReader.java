@@ -34,6 +34,7 @@ final class SpoolReader {
       sector = new Sector(id);
       bytes = in.readAllBytes();
       readFlushes();
+      whole &= SpoolReceipt.isMet(folder, id, end);
     } catch (DamagedException | MalformedException e) {
       whole = false;
     }

@@ -27,6 +27,7 @@ final class SpoolWriter {
   private final int sectors;
   private final Sector sector;
   private final Folder.Editor file;
+  private final SpoolReceipt receipt;
   private final byte[] flush;
   private final byte[] pieceHead = new byte[PIECE_HEAD_BYTES];
   private int payloadBytes = Integer.BYTES;
@@ -39,6 +40,7 @@ final class SpoolWriter {
     flush = new byte[Math.min(MOST_FLUSH_BYTES, sectors * Sector.BYTES)];
     folder.create(NAME, 0).close();
     file = folder.editPages(NAME);
+    receipt = new SpoolReceipt(folder, id);
   }
 
   /** Returns null if the disk has filled up meanwhile, since the logs need its reserve. */
@@ -48,8 +50,17 @@ final class SpoolWriter {
       return writer;
     }
     writer.close();
-    folder.delete(NAME);
+    delete(folder);
     return null;
+  }
+
+  static void delete(Folder folder) throws IOException {
+    for (String name : folder.list()) {
+      if (name.equals(NAME) || name.equals(SpoolReceipt.NAME)) {
+        folder.delete(name);
+        folder.syncNames();
+      }
+    }
   }
 
   /** Writes the whole file, so that no flush grows it or meets a sector that is not sound. */
@@ -67,6 +78,7 @@ final class SpoolWriter {
     }
     end = sectors;
     file.sync();
+    receipt.write(end);
     folder.syncNames();
     return true;
   }
@@ -116,12 +128,14 @@ final class SpoolWriter {
       write(first, count, first, oldest);
       file.sync();
       end = first + count;
+      receipt.write(end);
       payloadBytes = Integer.BYTES;
     }
   }
 
   void close() throws IOException {
     file.close();
+    receipt.close();
   }
 
   private void put(byte[] bytes, int from, int length) {

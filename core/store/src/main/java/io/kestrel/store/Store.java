@@ -108,15 +108,7 @@ public final class Store {
     log.drain();
   }
 
-  /**
-   * Drains, and has later batches go straight to the folder. Call it between two batches, before a
-   * stop: until a receipt covers a flush of the spool, a disk could undo that unnoticed.
-   */
-  public void leaveSpool(Runnable drained) {
-    log.writer().leaveSpool(drained);
-  }
-
-  /** The batches that have cost two syncs, though the level has a spool. */
+  /** The batches that have cost syncs of their own, though the level has a spool. */
   public long batchesPastSpool() {
     return log.writer().batchesPastSpool();
   }

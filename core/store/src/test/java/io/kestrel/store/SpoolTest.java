@@ -18,7 +18,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** With one sync a batch, no tear may count as damage, and no damage as a tear. */
+/** No tear may count as damage, and no damage as a tear. */
 class SpoolTest {
   private static final String SPOOL = SpoolWriter.NAME;
 
@@ -42,18 +42,24 @@ class SpoolTest {
     rig.append(3);
     rig.copy()
         .forEach((name, bytes) ->
-            assertThat(Arrays.equals(bytes, before.get(name))).isNotEqualTo(name.equals(SPOOL)));
+            assertThat(Arrays.equals(bytes, before.get(name)))
+                .isNotEqualTo(name.equals(SPOOL) || name.equals(SpoolReceipt.NAME)));
     assertThat(rig.open()).isEqualTo(new Opened(true, 5, List.of()));
     assertThat(rig.batches.get(5L)).isEqualTo(Rig.batchBytes(5));
   }
 
-  @Test
-  void noSetOfSectorsThatAFlushLeftUnwrittenIsDamage() throws IOException {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anySetOfAFlushsSectorsMayBeOldUntilItIsConfirmed(boolean confirmed) throws IOException {
     byte[] before = rig.copy().get(SPOOL);
+    byte[] receipt = rig.copy().get(SpoolReceipt.NAME);
     rig.append(1);
     Map<String, byte[]> after = rig.copy();
     int[] changed = changedSectors(before, after.get(SPOOL));
     assertThat(changed).hasSize(8);
+    if (!confirmed) {
+      after.put(SpoolReceipt.NAME, receipt);
+    }
     for (int unwritten = 0; unwritten < 1 << changed.length; unwritten++) {
       byte[] torn = after.get(SPOOL).clone();
       for (int i = 0; i < changed.length; i++) {
@@ -61,8 +67,9 @@ class SpoolTest {
           System.arraycopy(before, changed[i], torn, changed[i], Sector.BYTES);
         }
       }
-      assertThat(reboot(after, files -> files.put(SPOOL, torn)))
-          .isEqualTo(new Opened(false, unwritten == 0 ? 3 : 2, List.of()));
+      Opened opened = reboot(after, files -> files.put(SPOOL, torn));
+      assertThat(opened.lastBatch()).isEqualTo(unwritten == 0 ? 3 : 2);
+      assertThat(opened.damage()).hasSize(confirmed && unwritten != 0 ? 1 : 0);
     }
   }
 

@@ -117,6 +117,18 @@ class SpoolCrashTest {
     }
   }
 
+  @Test
+  void noFlushesThatTheDiskUndoesLoseABatchUnnoticed() {
+    for (long seed = 0; seed < 300; seed++) {
+      begin(seed);
+      liveAndDie();
+      losePower();
+      spoolDisk.undoSpoolEnd();
+      mayBeDamaged = true;
+      start();
+    }
+  }
+
   private void begin(long seed) {
     world = new World(seed, null);
     spoolDisk = new Disk(world);

@@ -126,11 +126,6 @@ public final class GroupCommit {
     open.callbacks.add(callback);
   }
 
-  /** The same, once the shard's own files have it. They get every later batch at once. */
-  public void afterLastDrain(Runnable callback) {
-    afterFlush(() -> store.leaveSpool(callback));
-  }
-
   /** The last batch that was closed. Every later record goes into a batch with a higher number. */
   public long sealedNumber() {
     return sealedNumber;

@@ -43,6 +43,9 @@ public final class Disk implements Folder, Witness {
     /** What each sector had before its unsynced change in place, by its offset. */
     final Map<Integer, byte[]> syncedSectors = new TreeMap<>();
 
+    /** The same for its last few syncs, oldest first. */
+    final List<Map<Integer, byte[]>> overwritten = new ArrayList<>();
+
     void write(int position, byte[] source, int offset, int count) {
       if (position + count > bytes.length) {
         bytes = Arrays.copyOf(bytes, 2 * (position + count));
@@ -54,7 +57,9 @@ public final class Disk implements Folder, Witness {
   }
 
   private static final int SECTOR_BYTES = 512;
+  private static final int UNDOABLE_SYNCS = 3;
   private static final String SPOOL = "spool-0000000000";
+  private static final String SPOOL_RECEIPT = "receipt-0000000001";
 
   private final World world;
   private final long[] witness = new long[Slot.values().length];
@@ -194,6 +199,17 @@ public final class Disk implements Folder, Witness {
     restore(new Copy(damaged));
   }
 
+  /** Gives back what the spool's sectors had before its last few flushes. */
+  public void undoSpoolEnd() {
+    File spool = files.get(SPOOL);
+    if (spool != null) {
+      spool.overwritten.reversed().stream()
+          .limit(world.between(1, UNDOABLE_SYNCS))
+          .forEach(sectors ->
+              sectors.forEach((at, old) -> System.arraycopy(old, 0, spool.bytes, at, old.length)));
+    }
+  }
+
   private byte @Nullable [] withDamagedEnd(byte[] bytes, int end) {
     int to = Math.min(end, bytes.length);
     int from = Math.max(0, to - (int) world.roughly(1, 4096));
@@ -250,9 +266,12 @@ public final class Disk implements Folder, Witness {
 
   /** Without the spool, whose size is fixed like the reserve's. */
   public long usedBytes() {
-    File spool = files.get(SPOOL);
-    return files.values().stream().distinct().mapToLong(file -> file.length).sum()
-        - (spool == null ? 0 : spool.length);
+    return files.entrySet().stream()
+        .filter(file -> !file.getKey().equals(SPOOL) && !file.getKey().equals(SPOOL_RECEIPT))
+        .map(Map.Entry::getValue)
+        .distinct()
+        .mapToLong(file -> file.length)
+        .sum();
   }
 
   /** Every write then ends in an error. */
@@ -417,6 +436,12 @@ public final class Disk implements Folder, Witness {
   private void syncFile(File file) {
     step();
     file.syncedLength = file.length;
+    if (!file.syncedSectors.isEmpty()) {
+      file.overwritten.add(new TreeMap<>(file.syncedSectors));
+      if (file.overwritten.size() > UNDOABLE_SYNCS) {
+        file.overwritten.removeFirst();
+      }
+    }
     file.syncedSectors.clear();
   }
 

@@ -7,11 +7,9 @@ import static io.kestrel.simulator.traps.Story.tell;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.simulator.world.Disk;
-import io.kestrel.testing.FailsOnlyWith;
 import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** After a reboot, a spool reads as it did before its last flush, which the disk had confirmed. */
 class UndoneFlushTest {
@@ -42,14 +40,13 @@ class UndoneFlushTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A flush that was undone before its drain leaves the bytes of one that never began",
-      withExceptions = AssertionError.class)
-  @FailsOnlyWith("damaged disks.*but was: 0L")
   void itIsDamageAfterASuddenPowerCut() {
     tell(s -> {
       var watch = new Watch(s);
       watch.register();
+      while (!watch.hasSeenAFlush()) { // The other two sites may have been quicker.
+        watch.step();
+      }
       watch.undoAndRequireDamage();
     });
   }
@@ -84,6 +81,10 @@ class UndoneFlushTest {
         latest = now;
         idleMillis = 0;
       }
+    }
+
+    boolean hasSeenAFlush() {
+      return !Arrays.equals(before, latest);
     }
 
     void undoAndRequireDamage() {
