@@ -18,6 +18,7 @@ import java.util.concurrent.locks.LockSupport;
  * <p>A way is a list such as node,pace=1000,gap=1000,slice=100 with times in µs. In place of
  * node, "own" gives each shard a spool, and "none" is level 8. snap=13 adds snapshots, in MB/s,
  * with chunks=8 at once. "surge" has logs and snapshots pass the cache by; "cached" has the spool use it.
+ * "bare" leaves the spool's receipt out, "twice" writes two copies in its place, and "dsync" lets each write sync itself.
  */
 public class Flushes {
   static final int SHARDS = 4;
@@ -68,7 +69,7 @@ public class Flushes {
     var groups = way.startsWith("node") ? List.of(stores) : way.startsWith("own") ? stores.stream().map(List::of).toList() : List.<List<Store>>of();
     for (List<Store> group : groups) {
       Path folder = root.resolve("spool" + pools.size());
-      new Spool(folder(folder, way.contains("cached")), group.size() * (4 << 20), new SplittableRandom(),
+      new Spool(folder(folder, way), group.size() * (4 << 20), new SplittableRandom(),
           thread("spool", pools, option(way, "pace", 0) * 1000L, option(way, "slice", 0) * 1000L)).open(group);
     }
     long begin = System.nanoTime() + 400_000_000, gap = option(way, "gap", 1000) * 1000L;
@@ -127,11 +128,34 @@ public class Flushes {
         waits.get(n / 2) / 1e6, waits.get(n * 9 / 10) / 1e6, waits.get(n * 99 / 100) / 1e6, Arrays.stream(batches).sum() * 1e9 / RUN};
   }
 
-  static Folder folder(Path path, boolean cached) throws Exception {
+  static Folder folder(Path path, String way) throws Exception {
     var plain = new DiskFolder(path);
     return (Folder) Proxy.newProxyInstance(Flushes.class.getClassLoader(), new Class<?>[] {Folder.class}, (_, method, args) -> {
-      return cached && method.getName().equals("editPages") ? plain.edit((String) args[0]) : method.invoke(plain, args);
+      if (!method.getName().equals("editPages")) return method.invoke(plain, args);
+      String name = (String) args[0];
+      if (name.startsWith("receipt") && (way.contains("bare") || way.contains("twice"))) return editor((_, _, _, _) -> {}, () -> {});
+      if (way.contains("dsync")) {
+        var channel = java.nio.channels.FileChannel.open(path.resolve(name), StandardOpenOption.WRITE, StandardOpenOption.DSYNC, com.sun.nio.file.ExtendedOpenOption.DIRECT);
+        var pages = Arena.ofAuto().allocate(1 << 20, 4096).asByteBuffer();
+        return editor((at, bytes, from, length) -> channel.write(pages.clear().put(bytes, from, length).flip(), at), () -> {});
+      }
+      Folder.Editor file = way.contains("cached") ? plain.edit(name) : plain.editPages(name);
+      return !way.contains("twice") ? file : editor((at, bytes, from, length) -> {
+        file.write(at, bytes, from, length);
+        file.write(at + (17 << 20), bytes, from, length);
+      }, file::sync);
     });
+  }
+
+  interface Write { void run(long at, byte[] bytes, int from, int length) throws java.io.IOException; }
+  interface Sync { void run() throws java.io.IOException; }
+
+  static Folder.Editor editor(Write write, Sync sync) {
+    return new Folder.Editor() {
+      public void write(long at, byte[] bytes, int from, int length) throws java.io.IOException { write.run(at, bytes, from, length); }
+      public void sync() throws java.io.IOException { sync.run(); }
+      public void close() {}
+    };
   }
 
   static Executor thread(String name, List<ExecutorService> pools, long pace, long slice) {

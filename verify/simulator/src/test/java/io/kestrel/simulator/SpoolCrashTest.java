@@ -111,6 +111,9 @@ class SpoolCrashTest {
       begin(seed);
       liveAndDie();
       losePower();
+      if (world.chance(0.5)) {
+        spoolDisk.undoSpoolReceipt();
+      }
       spoolDisk.damageSpoolEnd();
       mayBeDamaged = true;
       start();

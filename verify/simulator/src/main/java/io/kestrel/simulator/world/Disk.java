@@ -201,12 +201,19 @@ public final class Disk implements Folder, Witness {
 
   /** Gives back what the spool's sectors had before its last few flushes. */
   public void undoSpoolEnd() {
-    File spool = files.get(SPOOL);
-    if (spool != null) {
-      spool.overwritten.reversed().stream()
+    undoLastSyncs(files.get(SPOOL));
+  }
+
+  public void undoSpoolReceipt() {
+    undoLastSyncs(files.get(SPOOL_RECEIPT));
+  }
+
+  private void undoLastSyncs(@Nullable File file) {
+    if (file != null) {
+      file.overwritten.reversed().stream()
           .limit(world.between(1, UNDOABLE_SYNCS))
           .forEach(sectors ->
-              sectors.forEach((at, old) -> System.arraycopy(old, 0, spool.bytes, at, old.length)));
+              sectors.forEach((at, old) -> System.arraycopy(old, 0, file.bytes, at, old.length)));
     }
   }
 
