@@ -27,7 +27,7 @@ public final class Entries {
     return switch (command) {
       case Command.Call call ->
           Parts.write(call.request(), level, out.putByte(1).putByte(call.site()));
-      case Command.Register ulr -> UlrEntry.of(ulr).write(out, level);
+      case Command.Register(UlrEntry ulr) -> ulr.write(out, level);
       case Command.Overtaken late ->
           Parts.write(late.request(), level, out.putByte(21).putByte(late.site()));
       case Command.Settle settle -> out.putByte(20).putByte(settle.site()).put(settle.batch());
@@ -90,7 +90,7 @@ public final class Entries {
 
   public static Command read(Decoder in, Level level) {
     if (UlrEntry.isNext(in)) {
-      return new UlrEntry().read(in, level).toCommand();
+      return new Command.Register(new UlrEntry().read(in, level));
     }
     int tag = in.getByte();
     return switch (tag) {

@@ -94,7 +94,7 @@ public final class PartitionMachine implements StateMachine<Answer> {
 
   private Answer applyUlr() {
     prepare(ulr.retransmitted);
-    return state.eps.ulrStep.apply(entry, ulr);
+    return state.eps.ulrs.register(entry, ulr);
   }
 
   private Answer apply(Command command) {
@@ -103,7 +103,6 @@ public final class PartitionMachine implements StateMachine<Answer> {
       state.eps.messageWaiting.holdEarlierAbsences(entry);
     }
     prepare(command.hasOwnDate());
-    state.eps.ulrStep.onOtherEntry();
     return execute(command);
   }
 
@@ -118,11 +117,10 @@ public final class PartitionMachine implements StateMachine<Answer> {
         return Stamps.apply(state, entry, call.request(), dating);
       }
       case Command.Register register -> {
-        tables.ulrsOffFlatPath++;
-        return state.eps.ulrs.register(entry, register);
+        return state.eps.ulrs.register(entry, register.ulr());
       }
       case Command.Overtaken late -> {
-        return state.eps.ulrs.updateOvertaken(entry, late.request());
+        return state.eps.ulrs.updateOvertaken(entry, UlrEntry.of(late.site(), late.request()));
       }
       case Command.Walk walk -> {
         return walk(walk);

@@ -13,6 +13,7 @@ import io.kestrel.protocol.Subscription;
 import io.kestrel.raft.Ticket;
 import io.kestrel.state.PartitionState;
 import io.kestrel.state.entry.Command;
+import io.kestrel.state.entry.UlrEntry;
 import io.kestrel.state.eps.EpsPart;
 import io.kestrel.state.eps.Overtakings;
 import io.kestrel.state.notice.Carrier;
@@ -217,7 +218,7 @@ final class LocationUpdates {
     boolean isBlocked() {
       PartitionState state = log.state();
       return state.notices.blocks(request.imsi(), request.mme().host().key(), route, context.site())
-          || (state.level().atLeast(Level.V8) && state.eps.ulrs.mayBringOldSim(request));
+          || (state.level().atLeast(Level.V8) && state.eps.ulrs.mayBringOldSim(asEntry()));
     }
 
     @Override
@@ -245,7 +246,7 @@ final class LocationUpdates {
             && eps.recent.obstacle(index, datedIndex, stamp -> stamp.report()) == 0;
       }
       // Requests that this replica had proposed before this one reached its agent are older.
-      return !eps.ulrs.isRefusedAsOldSim(request)
+      return !eps.ulrs.isRefusedAsOldSim(asEntry())
           && eps.recent.obstacle(
                   index,
                   datedIndex,
@@ -296,7 +297,7 @@ final class LocationUpdates {
     private void block() {
       PartitionState state = log.state();
       suspect |= state.notices.insists(request.imsi(), request.mme().host().key());
-      if (state.eps.ulrs.isRefusedAsOldSim(request)) {
+      if (state.eps.ulrs.isRefusedAsOldSim(asEntry())) {
         refuse(Refusal.NOTICE_IN_FLIGHT);
         return;
       }
@@ -311,6 +312,10 @@ final class LocationUpdates {
         overtaking = log.state().eps.overtakings.watch(request);
       }
       blocked.add(this);
+    }
+
+    private UlrEntry asEntry() {
+      return UlrEntry.of(context.site(), request);
     }
 
     private void stopWatching() {

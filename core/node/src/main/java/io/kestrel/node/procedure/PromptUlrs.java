@@ -80,6 +80,6 @@ final class PromptUlrs extends Proposer {
   private Request.UpdateLocation requestOf(Ticket ticket, ServingNode mme) {
     Decoder command = ticket.command();
     EntryTimes.skipReserved(command);
-    return entry.read(command, Entries.readLevel(command)).toCommand().from(mme);
+    return entry.read(command, Entries.readLevel(command)).toRequest(mme);
   }
 }

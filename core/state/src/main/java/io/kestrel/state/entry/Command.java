@@ -5,7 +5,6 @@ import io.kestrel.protocol.Maintenance;
 import io.kestrel.protocol.PeerReport;
 import io.kestrel.protocol.Provision;
 import io.kestrel.protocol.Request;
-import io.kestrel.protocol.ServingNode;
 import io.kestrel.raft.Overlap;
 import java.util.List;
 
@@ -26,7 +25,7 @@ public sealed interface Command {
   /** Whether its entry's retransmission index is its own, and says nothing of the owner's time. */
   default boolean hasOwnDate() {
     return switch (this) {
-      case Register ulr -> ulr.retransmitted();
+      case Register(UlrEntry ulr) -> ulr.retransmitted;
       case Call(int _, Request.UpdateLocation ulr) -> ulr.retransmitted();
       case Overtaken _ -> true; // It may be dated by its wait for a revocation.
       case Call(int _, Request.Retransmitted(PeerReport.Purge _, long _)) -> true;
@@ -54,35 +53,14 @@ public sealed interface Command {
    * A ULR from an MME that other subscribers of the partition have too, so that a fingerprint can
    * stand for its names. It is refused as a conflict if none has that MME any more.
    */
-  record Register(
-      int site,
-      long imsi,
-      long mmeFingerprint,
-      long requestKey,
-      long route,
-      boolean retransmitted,
-      int ratRestriction,
-      int flags,
-      long device,
-      long visit)
-      implements Command {
-    public Register(int site, Request.UpdateLocation ulr, long route) {
-      this(
-          site,
-          ulr.imsi(),
-          ulr.mme().fingerprint(),
-          ulr.requestKey(),
-          route,
-          ulr.retransmitted(),
-          ulr.ratRestriction(),
-          ulr.flags(),
-          ulr.device(),
-          ulr.visit());
+  record Register(UlrEntry ulr) implements Command {
+    public Register(int site, Request.UpdateLocation request, long route) {
+      this(UlrEntry.of(site, request.via(route)));
     }
 
-    public Request.UpdateLocation from(ServingNode mme) {
-      return new Request.UpdateLocation(
-          imsi, mme, requestKey, route, retransmitted, ratRestriction, flags, device, visit);
+    @Override
+    public int site() {
+      return ulr.site;
     }
 
     @Override

@@ -7,10 +7,12 @@ import io.kestrel.codec.Decoder;
 import io.kestrel.codec.Encoder;
 import io.kestrel.codec.Level;
 import io.kestrel.protocol.Request.UpdateLocation;
+import io.kestrel.protocol.ServingNode;
 import io.kestrel.protocol.UlrCall;
 
 /**
- * The bytes of a {@link Command.Register}, and its fields in an object that is used again for each.
+ * A ULR as its rules see it, and the bytes of a {@link Command.Register}. One object serves all the
+ * usual entries of a shard, so no rule may keep it.
  *
  * <pre>
  *  0 tag   1 site   2 IMSI   10 MME's fingerprint   18 request key   26 route   34 retransmitted
@@ -45,6 +47,9 @@ public final class UlrEntry {
   public int flags;
   public long device;
   public long visit;
+
+  /** The bytes have only its fingerprint, so their reader must look it up. */
+  public ServingNode mme = ServingNode.NOBODY;
 
   /** Whether the decoder stands at the tag of one. */
   public static boolean isNext(Decoder in) {
@@ -103,32 +108,29 @@ public final class UlrEntry {
     return this;
   }
 
-  public static UlrEntry of(Command.Register command) {
+  /** The request's connection is its route. */
+  public static UlrEntry of(int site, UpdateLocation request) {
     var ulr = new UlrEntry();
-    ulr.site = command.site();
-    ulr.imsi = command.imsi();
-    ulr.mmeFingerprint = command.mmeFingerprint();
-    ulr.requestKey = command.requestKey();
-    ulr.route = command.route();
-    ulr.retransmitted = command.retransmitted();
-    ulr.ratRestriction = command.ratRestriction();
-    ulr.flags = command.flags();
-    ulr.device = command.device();
-    ulr.visit = command.visit();
+    ulr.site = site;
+    ulr.imsi = request.imsi();
+    ulr.mme = request.mme();
+    ulr.mmeFingerprint = request.mme().fingerprint();
+    ulr.requestKey = request.requestKey();
+    ulr.route = request.connection();
+    ulr.retransmitted = request.retransmitted();
+    ulr.ratRestriction = request.ratRestriction();
+    ulr.flags = request.flags();
+    ulr.device = request.device();
+    ulr.visit = request.visit();
     return ulr;
   }
 
-  public Command.Register toCommand() {
-    return new Command.Register(
-        site,
-        imsi,
-        mmeFingerprint,
-        requestKey,
-        route,
-        retransmitted,
-        ratRestriction,
-        flags,
-        device,
-        visit);
+  public UpdateLocation toRequest(ServingNode named) {
+    return new UpdateLocation(
+        imsi, named, requestKey, route, retransmitted, ratRestriction, flags, device, visit);
+  }
+
+  public long hostKey() {
+    return mme.host().key();
   }
 }

@@ -5,6 +5,7 @@ import static io.kestrel.codec.Level.V6;
 import io.kestrel.protocol.Hashes;
 import io.kestrel.protocol.Request;
 import io.kestrel.state.entry.Applying;
+import io.kestrel.state.entry.UlrEntry;
 import io.kestrel.state.table.SubscriberTable;
 
 /** Tells a copy of a ULR from a new one, by the keys that each row and its partition remember. */
@@ -17,25 +18,20 @@ public final class AppliedUlrs {
   }
 
   /** RFC 6733 3: a sender may use an End-to-End id again after 4 minutes. */
-  boolean isCopy(int row, Applying entry, Request.UpdateLocation request) {
-    return isCopy(row, entry, request.imsi(), request.requestKey(), request.retransmitted());
-  }
-
-  boolean isCopy(int row, Applying entry, long imsi, long requestKey, boolean retransmitted) {
-    int age = state.subscribers.requestAge(row, requestKey);
+  boolean isCopy(int row, Applying entry, UlrEntry ulr) {
+    int age = state.subscribers.requestAge(row, ulr.requestKey);
     if (age >= 0) {
-      return retransmitted || state.subscribers.requestIndex(row, age) > entry.expiredIndex();
+      return ulr.retransmitted || state.subscribers.requestIndex(row, age) > entry.expiredIndex();
     }
     return entry.since(V6)
         && state.subscribers.forgottenIndex(row) > earlier.lostIndex()
-        && earlier.indexOf(nameOf(imsi, requestKey)) > entry.expiredIndex();
+        && earlier.indexOf(nameOf(ulr.imsi, ulr.requestKey)) > entry.expiredIndex();
   }
 
   /** A deleted subscriber's row still remembers its ULRs. */
-  boolean mayHaveApplied(Applying entry, Request.UpdateLocation request) {
-    int row = state.subscribers.index.find(request.imsi());
-    return row != SubscriberTable.NO_ROW
-        && (isCopy(row, entry, request) || isUncheckable(row, entry));
+  boolean mayHaveApplied(Applying entry, UlrEntry ulr) {
+    int row = state.subscribers.index.find(ulr.imsi);
+    return row != SubscriberTable.NO_ROW && (isCopy(row, entry, ulr) || isUncheckable(row, entry));
   }
 
   /** Whether a copy of this ULR may have taken effect after an entry. */
@@ -73,15 +69,15 @@ public final class AppliedUlrs {
   }
 
   /** Its agent may have sent another copy, which must not take effect after the ULA. */
-  void rememberOnce(int row, Applying entry, Request.UpdateLocation overtaken) {
-    if (state.subscribers.requestAge(row, overtaken.requestKey()) >= 0) {
+  void rememberOnce(int row, Applying entry, UlrEntry overtaken) {
+    if (state.subscribers.requestAge(row, overtaken.requestKey) >= 0) {
       return;
     }
     keepOldest(row, entry);
     if (entry.since(V6)) {
-      state.subscribers.rememberEarlierRequest(row, overtaken.requestKey());
+      state.subscribers.rememberEarlierRequest(row, overtaken.requestKey);
     } else {
-      state.subscribers.rememberRequest(row, overtaken.requestKey());
+      state.subscribers.rememberRequest(row, overtaken.requestKey);
     }
   }
 }

@@ -15,10 +15,6 @@ final class DeniedRequests {
   /** By key, the entry that denied it. */
   private final LinkedHashMap<Long, Long> indexes = new LinkedHashMap<>();
 
-  boolean isEmpty() {
-    return indexes.isEmpty();
-  }
-
   /** Returns false if there is no room. */
   boolean add(long key, long index) {
     if (indexes.size() == CAPACITY) {

@@ -23,6 +23,7 @@ import io.kestrel.protocol.Srvcc;
 import io.kestrel.protocol.Subscription;
 import io.kestrel.protocol.SwapStep;
 import io.kestrel.state.entry.Applying;
+import io.kestrel.state.entry.UlrEntry;
 import io.kestrel.state.notice.OwedNotices;
 import io.kestrel.state.notice.Withdrawn;
 import io.kestrel.state.part.Changes;
@@ -68,8 +69,8 @@ public final class EpsPart implements Part<Request.EpsChange>, EpsAccess {
   public final Overtakings overtakings = new Overtakings();
   public final AppliedUlrs applied = new AppliedUlrs(this);
   final DeniedRequests denied = new DeniedRequests();
-  public final UlrRules ulrs = new UlrRules(this);
-  public final UlrStep ulrStep;
+  public final UlrRules ulrs;
+  final UlrStep ulrStep;
   public final MessageWaiting messageWaiting;
   public final Items items;
   public final ServingTable gateways;
@@ -131,6 +132,7 @@ public final class EpsPart implements Part<Request.EpsChange>, EpsAccess {
     lastMmes = new LastMmes(tables, newMmes(tables));
     activities = new Activities(tables, subscribers, newMmes(tables));
     ulrStep = new UlrStep(this, tables);
+    ulrs = new UlrRules(this);
   }
 
   /** See {@link Journal#watch}. */
@@ -246,7 +248,8 @@ public final class EpsPart implements Part<Request.EpsChange>, EpsAccess {
   @Override
   public Answer apply(Applying entry, Request.EpsChange change) {
     return switch (change) {
-      case Request.UpdateLocation update -> ulrs.updateLocation(entry, update);
+      case Request.UpdateLocation update ->
+          ulrs.updateLocation(entry, UlrEntry.of(entry.site(), update), Catalogue.NONE);
       case Request.NoteDenial note -> activities.note(note);
       case PeerReport.Purge purge -> reports.purge(entry, purge);
       case Request.EnforceBar bar -> reports.enforceBar(entry, bar);

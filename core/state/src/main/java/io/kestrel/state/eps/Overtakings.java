@@ -1,6 +1,8 @@
 package io.kestrel.state.eps;
 
 import io.kestrel.protocol.Request;
+import io.kestrel.state.entry.Command;
+import io.kestrel.state.entry.UlrEntry;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
@@ -12,11 +14,11 @@ import java.util.function.Predicate;
 public final class Overtakings {
   /** One waiting ULR's watch on its subscriber. */
   public final class Watch {
-    private final Request.UpdateLocation request;
+    private final UlrEntry ulr;
     private boolean fired;
 
-    private Watch(Request.UpdateLocation request) {
-      this.request = request;
+    private Watch(UlrEntry ulr) {
+      this.ulr = ulr;
     }
 
     public boolean hasFired() {
@@ -31,25 +33,21 @@ public final class Overtakings {
   private final List<Watch> watches = new ArrayList<>();
 
   public Watch watch(Request.UpdateLocation request) {
-    watches.add(new Watch(request));
+    watches.add(new Watch(UlrEntry.of(Command.NO_SITE, request)));
     return watches.getLast();
-  }
-
-  boolean isEmpty() {
-    return watches.isEmpty();
   }
 
   /** Whether a ULR of this subscriber waits. */
   boolean has(long imsi) {
     for (int i = 0; i < watches.size(); i++) {
-      if (watches.get(i).request.imsi() == imsi) {
+      if (watches.get(i).ulr.imsi == imsi) {
         return true;
       }
     }
     return false;
   }
 
-  void fire(Predicate<Request.UpdateLocation> overtaken) {
-    watches.forEach(watch -> watch.fired |= overtaken.test(watch.request));
+  void fire(Predicate<UlrEntry> overtaken) {
+    watches.forEach(watch -> watch.fired |= overtaken.test(watch.ulr));
   }
 }

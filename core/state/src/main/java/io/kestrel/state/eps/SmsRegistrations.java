@@ -7,6 +7,7 @@ import io.kestrel.protocol.Host;
 import io.kestrel.protocol.Request;
 import io.kestrel.protocol.ServingNode;
 import io.kestrel.state.entry.Applying;
+import io.kestrel.state.entry.UlrEntry;
 import io.kestrel.state.notice.Withdrawn;
 import io.kestrel.state.table.SubscriberTable;
 import org.jspecify.annotations.Nullable;
@@ -42,10 +43,12 @@ final class SmsRegistrations {
   }
 
   /** Whether a ULR of the row's own MME would begin or end its registration for SMS. */
-  boolean wouldChange(int row, Request.UpdateLocation request) {
-    boolean offered = request.mme().smsNumber() != Digits.NONE;
+  boolean wouldChange(int row, UlrEntry ulr) {
+    boolean offered = ulr.mme.smsNumber() != Digits.NONE;
     return state.profileOf(row).sms()
-        && (exists(row, state.registrations.mme(row)) ? !offered && !request.keepsSms() : offered);
+        && (exists(row, state.registrations.mme(row))
+            ? !offered && !ulr.has(Request.UpdateLocation.KEEPS_SMS)
+            : offered);
   }
 
   /**

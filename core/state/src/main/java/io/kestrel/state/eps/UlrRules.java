@@ -2,6 +2,10 @@ package io.kestrel.state.eps;
 
 import static io.kestrel.codec.Level.V5;
 import static io.kestrel.codec.Level.V6;
+import static io.kestrel.protocol.Request.UpdateLocation.IGNORES_BARS;
+import static io.kestrel.protocol.Request.UpdateLocation.NO_ATTACH;
+import static io.kestrel.protocol.Request.UpdateLocation.REPEATED;
+import static io.kestrel.protocol.Request.UpdateLocation.ROAMING;
 
 import io.kestrel.codec.Level;
 import io.kestrel.protocol.Answer;
@@ -27,11 +31,19 @@ import org.jspecify.annotations.Nullable;
  * it then does is the {@link UlrStep}.
  */
 public final class UlrRules {
+  /** How a ULR is accepted. Only a new one changes the registration. */
+  private enum As {
+    NEW,
+    COPY,
+    OVERTAKEN
+  }
+
   private final EpsPart state;
   private final Registrations registrations;
   private final AppliedUlrs applied;
   private final DeniedRequests denied;
   private final Overtakings overtakings;
+  private final UlrStep step;
 
   UlrRules(EpsPart state) {
     this.state = state;
@@ -39,17 +51,18 @@ public final class UlrRules {
     applied = state.applied;
     denied = state.denied;
     overtakings = state.overtakings;
+    step = state.ulrStep;
   }
 
   /** Whether this ULR is the one that the subscriber's registration rests on. */
-  private boolean isLatest(int row, Request.UpdateLocation request) {
-    return state.subscribers.requestAge(row, request.requestKey()) == 0
-        && isAttachedAt(row, request.mme().host());
+  private boolean isLatest(int row, UlrEntry ulr) {
+    return state.subscribers.requestAge(row, ulr.requestKey) == 0
+        && isAttachedAt(row, ulr.mme.host());
   }
 
   /** Whether the subscriber is barred, and this ULR's MME would serve it all the same. */
-  private boolean ignoresBar(int row, Request.UpdateLocation request) {
-    return request.ignoresBars() && state.subscribers.has(row, Flag.BARRED);
+  private boolean ignoresBar(int row, UlrEntry ulr) {
+    return ulr.has(IGNORES_BARS) && state.subscribers.has(row, Flag.BARRED);
   }
 
   /** The data for the ULA of a ULR that has just been applied as {@link Command.Overtaken}. */
@@ -65,107 +78,117 @@ public final class UlrRules {
             request.missingFeatures());
   }
 
-  public Answer register(Applying entry, Command.Register command) {
+  /** For an entry that has only its MME's fingerprint. The usual one makes no object. */
+  public Answer register(Applying entry, UlrEntry ulr) {
     // A phone that returns at once may have been its MME's last.
-    ServingNode mme =
+    int mmeId =
         entry.since(V5)
-            ? state.mmes.known(command.mmeFingerprint())
-            : state.mmes.held(command.mmeFingerprint());
-    return mme == null ? Refusal.CONFLICT.answer() : updateLocation(entry, command.from(mme));
+            ? state.mmes.idOf(ulr.mmeFingerprint)
+            : state.mmes.heldId(ulr.mmeFingerprint);
+    if (mmeId == Catalogue.NONE) {
+      return Refusal.CONFLICT.answer();
+    }
+    ulr.mme = state.mmes.get(mmeId);
+    return updateLocation(entry, ulr, mmeId);
   }
 
-  Answer updateLocation(Applying entry, Request.UpdateLocation request) {
-    int row = state.subscribers.find(request.imsi());
-    Refusal refusal =
-        row == SubscriberTable.NO_ROW ? Refusal.USER_UNKNOWN : refusal(row, entry, request);
-    long name = AppliedUlrs.nameOf(request.imsi(), request.requestKey());
+  /** {@code mmeId} is {@link Catalogue#NONE} if the entry has brought its MME's names. */
+  Answer updateLocation(Applying entry, UlrEntry ulr, int mmeId) {
+    int row = state.subscribers.find(ulr.imsi);
+    Refusal refusal = Refusal.USER_UNKNOWN;
+    boolean copy = false;
+    if (row != SubscriberTable.NO_ROW) {
+      state.notices.beginUlr(ulr.imsi, state.subscribers.registeredIndex(row));
+      copy = applied.isCopy(row, entry, ulr);
+      refusal = refusal(row, entry, ulr, mmeId, copy);
+    }
+    long name = AppliedUlrs.nameOf(ulr.imsi, ulr.requestKey);
     if (denied.contains(name, entry.quietIndex()) && refusal == null) {
-      refusal = ignoresBar(row, request) ? Refusal.BARRED : Refusal.OLD_COPY;
+      refusal = ignoresBar(row, ulr) ? Refusal.BARRED : Refusal.OLD_COPY;
     }
-    Answer answer = refusal != null ? refusal.answer() : accept(row, entry, request, false);
+    Answer answer =
+        refusal != null
+            ? refusal.answer()
+            : accept(row, entry, ulr, mmeId, copy ? As.COPY : As.NEW);
     // Its failover may come after the CLA. If need be, the row knows it as a superseded ULR.
-    if (isRefusedAsOldSim(request) && !denied.add(name, entry.index())) {
-      applied.rememberOnce(row, entry, request);
+    if (isRefusedAsOldSim(ulr) && !denied.add(name, entry.index())) {
+      applied.rememberOnce(row, entry, ulr);
     }
-    if (request.isRepeated()
+    if (ulr.has(REPEATED)
         && answer instanceof Answer.Refused(Refusal reason)
         && reason.deniesService()
-        && (applied.mayHaveApplied(entry, request) || !denied.add(name, entry.index()))) {
+        && (applied.mayHaveApplied(entry, ulr) || !denied.add(name, entry.index()))) {
       return Refusal.OLD_COPY.answer();
     }
     if (answer instanceof Answer.Refused(Refusal reason) && reason.deniesService()) {
-      state.activities.onDenied(row, reason, request.mme().host(), request.visit());
+      state.activities.onDenied(row, reason, ulr.mme.host(), ulr.visit);
     }
     return answer;
   }
 
   /** Whether it must not take effect even once every cancel has been accepted. */
-  public boolean isRefusedAsOldSim(Request.UpdateLocation request) {
-    return mayDisplaceNewSim(request) || movesOldSim(request);
+  public boolean isRefusedAsOldSim(UlrEntry ulr) {
+    return mayDisplaceNewSim(ulr) || movesOldSim(ulr);
   }
 
   /**
    * Whether a phone comes with its context though no MME is registered, while another MME may still
    * hand a revoked SIM's context out. A new SIM would have had to attach first.
    */
-  private boolean movesOldSim(Request.UpdateLocation request) {
-    return request.isNoAttach() && mayBringOldSim(request);
+  private boolean movesOldSim(UlrEntry ulr) {
+    return ulr.has(NO_ATTACH) && mayBringOldSim(ulr);
   }
 
   /** The same for any ULR, since an attach can use that context too. From level 8 on, it waits. */
-  public boolean mayBringOldSim(Request.UpdateLocation request) {
-    if (!state.notices.insistsOnWithdrawalElsewhere(request.imsi(), request.mme().host().key())) {
+  public boolean mayBringOldSim(UlrEntry ulr) {
+    if (!state.notices.insistsOnWithdrawalElsewhere(ulr.imsi, ulr.hostKey())) {
       return false;
     }
-    int row = state.subscribers.find(request.imsi());
+    int row = state.subscribers.find(ulr.imsi);
     return row != SubscriberTable.NO_ROW && registrations.awaitsNewSim(row);
   }
 
   /** Whether its MME may still serve a revoked SIM, while another has registered the IMSI. */
-  private boolean mayDisplaceNewSim(Request.UpdateLocation request) {
-    return state.notices.insists(request.imsi(), request.mme().host().key())
-        && registrations.hasMme(request.imsi());
+  private boolean mayDisplaceNewSim(UlrEntry ulr) {
+    return state.notices.insists(ulr.imsi, ulr.hostKey()) && registrations.hasMme(ulr.imsi);
   }
 
-  private Answer accept(
-      int row, Applying entry, Request.UpdateLocation request, boolean overtaken) {
-    Host host = request.mme().host();
+  private Answer accept(int row, Applying entry, UlrEntry ulr, int mmeId, As as) {
+    Host host = ulr.mme.host();
     if (!state.unlocated.tellBeforeUlr(row, entry, host)) {
       return Refusal.BUSY.answer();
     }
-    if (ignoresBar(row, request)) {
+    if (ignoresBar(row, ulr)) {
       registrations.withdrawFrom(host.key(), row, entry); // An MME drops a phone that is refused.
       return Refusal.BARRED.answer();
     }
-    if (state.notices.blocks(request.imsi(), host.key(), request.connection(), entry.site())) {
-      state.notices.await(request, entry.site(), entry);
+    if (state.notices.blocks(ulr.imsi, host.key(), ulr.route, entry.site())) {
+      state.notices.await(ulr.imsi, host.key(), ulr.route, entry);
       return Refusal.NOTICE_IN_FLIGHT.answer();
     }
-    if (entry.since(Level.V8) ? mayBringOldSim(request) : movesOldSim(request)) {
+    if (entry.since(Level.V8) ? mayBringOldSim(ulr) : movesOldSim(ulr)) {
       return Refusal.NOTICE_IN_FLIGHT.answer();
     }
-    var ulr = UlrEntry.of(new Command.Register(entry.site(), request, request.connection()));
     ServingNode previous = registrations.mme(row);
-    state.ulrStep.reroute(row, entry, ulr, request.mme(), previous, false);
+    step.reroute(row, entry, ulr, mmeId, previous);
     if (!registrations.hasRegistered(row)) {
-      state.rollbacks.onArrived(request.imsi(), host, entry);
+      state.rollbacks.onArrived(ulr.imsi, host, entry);
     }
     state.unlocated.onUlr(row);
-    if (overtaken || applied.isCopy(row, entry, request)) {
-      if (overtaken) {
-        applied.rememberOnce(row, entry, request);
+    if (as != As.NEW) {
+      if (as == As.OVERTAKEN) {
+        applied.rememberOnce(row, entry, ulr);
       }
       registrations.stamp(row, entry.index());
       return Answer.DONE; // RFC 6733 3: a copy must not undo a NOR or an RDR that came between.
     }
     // A copy that was not recognised may have been answered before a waiting ULR was sent.
     boolean uncheckable = applied.isUncheckable(row, entry);
-    if (state.ulrStep.register(row, entry, ulr, request.mme(), Catalogue.NONE, previous, false)
-        && !uncheckable) {
-      overtake(row, entry, request);
+    if (step.register(row, entry, ulr, mmeId, previous) && !uncheckable) {
+      overtake(row, entry, ulr);
     }
     if (entry.since(V6)) {
-      state.notices.onRenewed(request.imsi(), host.key());
+      state.notices.onRenewed(ulr.imsi, host.key());
     }
     return Answer.DONE;
   }
@@ -174,74 +197,74 @@ public final class UlrRules {
    * Takes a ULR as if it had come just before a later one that it overlapped. It then changes no
    * registration, so neither its age nor a notice in flight can make it wrong.
    */
-  public Answer updateOvertaken(Applying entry, Request.UpdateLocation request) {
-    int row = state.subscribers.find(request.imsi());
-    Host host = request.mme().host();
+  public Answer updateOvertaken(Applying entry, UlrEntry ulr) {
+    int row = state.subscribers.find(ulr.imsi);
+    Host host = ulr.mme.host();
     if (row == SubscriberTable.NO_ROW
         || registrations.mme(row) == null
         || state.subscribers.has(row, Flag.PURGED)
-        || ignoresBar(row, request)
-        || state.notices.insists(request.imsi(), host.key())
-        || profileRefusal(row, request) != null) {
-      return updateLocation(entry, request);
+        || ignoresBar(row, ulr)
+        || state.notices.insists(ulr.imsi, host.key())
+        || profileRefusal(row, ulr) != null) {
+      return updateLocation(entry, ulr, Catalogue.NONE);
     }
     return isAttachedAt(row, host)
-        ? accept(row, entry, request, true)
-        : acceptAndCancel(row, entry, request);
+        ? accept(row, entry, ulr, Catalogue.NONE, As.OVERTAKEN)
+        : acceptAndCancel(row, entry, ulr);
   }
 
-  private Answer acceptAndCancel(int row, Applying entry, Request.UpdateLocation request) {
-    Host host = request.mme().host();
-    applied.rememberOnce(row, entry, request);
-    long carrier = Carrier.of(request.connection(), entry.site());
-    if (state.notices.onReturn(request.imsi(), host.key(), carrier, entry.quietIndex())) {
+  private Answer acceptAndCancel(int row, Applying entry, UlrEntry ulr) {
+    Host host = ulr.mme.host();
+    applied.rememberOnce(row, entry, ulr);
+    long carrier = Carrier.of(ulr.route, entry.site());
+    if (state.notices.onReturn(ulr.imsi, host.key(), carrier, entry.quietIndex())) {
       carrier = Carrier.of(Carrier.ANY_ROUTE, entry.site());
     }
-    state.notices.owe(
-        request.imsi(), Owed.Kind.CANCEL, host, carrier, entry.index(), Withdrawn.NOTHING);
+    state.notices.owe(ulr.imsi, Owed.Kind.CANCEL, host, carrier, entry.index(), Withdrawn.NOTHING);
     return Answer.DONE;
   }
 
-  private @Nullable Refusal refusal(int row, Applying entry, Request.UpdateLocation request) {
+  private @Nullable Refusal refusal(
+      int row, Applying entry, UlrEntry ulr, int mmeId, boolean copy) {
     SubscriberTable table = state.subscribers;
-    if (applied.isCopy(row, entry, request)) {
-      if (!isLatest(row, request)) {
+    if (copy) {
+      if (!isLatest(row, ulr)) {
         return Refusal.OLD_COPY; // It took effect once, and has been superseded.
       }
     } else if (table.registeredIndex(row) > entry.stragglerIndex()) {
       return Refusal.STRAGGLER;
     } else {
       boolean overtaken =
-          request.retransmitted() && table.registeredIndex(row) > entry.retransmissionIndex();
-      if ((applied.isUncheckable(row, entry) || overtaken)
-          && !isAttachedAt(row, request.mme().host())) {
+          ulr.retransmitted && table.registeredIndex(row) > entry.retransmissionIndex();
+      if ((applied.isUncheckable(row, entry) || overtaken) && !isAttachedAt(row, ulr.mme.host())) {
         return overtaken ? Refusal.OLD_COPY : Refusal.STRAGGLER;
       }
-      if (overtaken && entry.since(V6) && state.smsRegistrations.wouldChange(row, request)) {
+      if (overtaken && entry.since(V6) && state.smsRegistrations.wouldChange(row, ulr)) {
         return Refusal.OLD_COPY; // Its MME may have asked otherwise since.
       }
     }
-    Refusal byProfile = profileRefusal(row, request);
+    Refusal byProfile = profileRefusal(row, ulr);
     if (byProfile != null) {
       return byProfile;
     }
-    return registrations.hasPlaceFor(request.mme(), entry) ? null : Refusal.BUSY;
+    return state.mmes.isHeld(mmeId) || registrations.hasPlaceFor(ulr.mme, entry)
+        ? null
+        : Refusal.BUSY;
   }
 
   /** Tells each waiting ULR that would have left no trace, had it come just before this one. */
-  private void overtake(int row, Applying entry, Request.UpdateLocation later) {
+  private void overtake(int row, Applying entry, UlrEntry later) {
     // A straggler or a retransmission may be far older than the one that waits.
-    if (!overtakings.isEmpty() && !entry.stale() && !later.retransmitted()) {
+    if (overtakings.has(later.imsi) && !entry.stale() && !later.retransmitted) {
       overtakings.fire(waiting ->
-          waiting.imsi() == later.imsi()
+          waiting.imsi == later.imsi
               && profileRefusal(row, waiting) == null
-              && (later.mme().smsNumber() != Digits.NONE
-                  || waiting.mme().smsNumber() == Digits.NONE));
+              && (later.mme.smsNumber() != Digits.NONE || waiting.mme.smsNumber() == Digits.NONE));
     }
   }
 
-  private @Nullable Refusal profileRefusal(int row, Request.UpdateLocation request) {
-    return state.records.refusalAt(request.mme(), row, request.roaming(), request.ratRestriction());
+  private @Nullable Refusal profileRefusal(int row, UlrEntry ulr) {
+    return state.records.refusalAt(ulr.mme, row, ulr.has(ROAMING), ulr.ratRestriction);
   }
 
   private boolean isAttachedAt(int row, Host host) {

@@ -154,15 +154,6 @@ final class Unlocated {
     doubted.set(0, state.subscribers.size());
   }
 
-  /** If not, neither {@link #tellBeforeUlr} nor {@link #onUlr} does anything. */
-  boolean mattersToUlr(int row) {
-    return doubted.get(row) || retired.get(row) || (revoked.get(row) && !isLocated(row));
-  }
-
-  boolean mattersToAnyUlr() {
-    return !(doubted.isEmpty() && retired.isEmpty() && revoked.isEmpty());
-  }
-
   void onUlr(int row) {
     doubted.clear(row);
     retired.clear(row);

@@ -34,6 +34,8 @@ public final class NoticeTable {
   static final long NO_TOPIC = Digits.NONE;
 
   private static final long ANY_HOST = ToNode.Reaches.ANY_HOST;
+  private static final long NOBODY = Long.MIN_VALUE;
+
   private static final int ID = 8;
   private static final int CARRIER = 16;
   private static final int ANSWER_INDEX = 24;
@@ -79,6 +81,9 @@ public final class NoticeTable {
 
   private int freeRows;
   private int size;
+
+  /** The last IMSI that had no notice, until any is added. A ULR's rules ask several times. */
+  private long imsiWithout = NOBODY;
 
   private LongConsumer backedUpDebts = _ -> {};
 
@@ -193,11 +198,24 @@ public final class NoticeTable {
 
   /** A subscriber's first row, or {@link #NONE}. */
   int first(long imsi) {
+    return imsi == imsiWithout ? NONE : search(imsi);
+  }
+
+  private int search(long imsi) {
     long id = fresh.find(imsi);
     if (id != FreshCancels.NO_ID) {
       moveIn(id);
     }
     return firstWithoutFresh(imsi);
+  }
+
+  void noteNoFreshCancel(long imsi) {
+    firstWithoutFresh(imsi);
+  }
+
+  void addFresh(long id, long imsi, Host mme, long carrier, long answerIndex, boolean purged) {
+    imsiWithout = NOBODY;
+    fresh.add(id, imsi, mme, carrier, answerIndex, purged);
   }
 
   /** Gives a fresh cancel its row. */
@@ -206,9 +224,11 @@ public final class NoticeTable {
     copies.setRow(id, add(cancel, cancel.target()));
   }
 
-  int firstWithoutFresh(long imsi) {
+  private int firstWithoutFresh(long imsi) {
     long bucket = size == 0 ? 0 : buckets[bucketOf(imsi)];
-    return (bucket & bitOf(imsi)) == 0 ? NONE : seek((int) bucket, imsi);
+    int row = bucket == 0 || (bucket & bitOf(imsi)) == 0 ? NONE : seek((int) bucket, imsi);
+    imsiWithout = row == NONE ? imsi : NOBODY;
+    return row;
   }
 
   /** Adds what a ULR reads here. */
@@ -274,6 +294,7 @@ public final class NoticeTable {
 
   /** A row with no debt and no id. */
   int add(long imsi, Host target, long topic) {
+    imsiWithout = NOBODY;
     if (++size > buckets.length) {
       grow();
     }

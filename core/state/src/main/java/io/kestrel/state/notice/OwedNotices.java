@@ -11,7 +11,6 @@ import io.kestrel.protocol.CopyOutcome;
 import io.kestrel.protocol.Digits;
 import io.kestrel.protocol.Host;
 import io.kestrel.protocol.NoticeApplication;
-import io.kestrel.protocol.Request;
 import io.kestrel.protocol.ServiceCentre;
 import io.kestrel.state.entry.Applying;
 import io.kestrel.state.entry.Settlement;
@@ -22,6 +21,7 @@ import java.util.Comparator;
 import java.util.List;
 import org.agrona.collections.IntArrayList;
 import org.agrona.collections.LongArrayQueue;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What is owed to peers, and the order in which they may hear it. An MME believes the last thing
@@ -92,6 +92,13 @@ public final class OwedNotices {
   // Every entry asks whether those two are empty, which would cost it two cache lines.
   private boolean hasUnheeded;
   private boolean mayHaveDue;
+
+  // The MME that this entry's phone has left, if it is to get a fresh cancel.
+  private @Nullable Host leftMme;
+  private long leftImsi;
+  private long leftCarrier;
+  private long leftAnswerIndex;
+  private boolean leftPurged;
 
   private final Listener listener;
   private final Lookahead lookahead;
@@ -243,11 +250,12 @@ public final class OwedNotices {
    * Notes that a ULR waits for the copy that {@link #blocks} it. The next copy takes that ULR's
    * way, so that it does not block the phone's next attempt.
    */
-  public void await(Request.UpdateLocation ulr, int site, Applying entry) {
-    int row = table.findForMme(ulr.imsi(), ulr.mme().host().key());
-    if (entry.since(V6) && table.carrier(row) != Carrier.of(ulr.connection(), site)) {
+  public void await(long imsi, long hostKey, long route, Applying entry) {
+    int site = entry.site();
+    int row = table.findForMme(imsi, hostKey);
+    if (entry.since(V6) && table.carrier(row) != Carrier.of(route, site)) {
       // The last ULA went another way, so this one must not count as keeping order with it.
-      table.setCarrier(row, Carrier.of(ulr.connection() | Carrier.RELAYED, site));
+      table.setCarrier(row, Carrier.of(route | Carrier.RELAYED, site));
     }
     if (!isLive(row)) {
       onDebt(row);
@@ -260,43 +268,49 @@ public final class OwedNotices {
   }
 
   /**
-   * Whether no notice bears on a ULR that replaces one MME by another, and its cancel would get
-   * this entry's first copy.
+   * Spares the rules of most ULRs every search.
    *
    * @param registeredIndex no ULR of the subscriber was applied after this entry
    */
-  public boolean mayCancelAtOnce(
-      Applying entry, long imsi, long registeredIndex, long formerKey, long hostKey) {
-    int row =
-        copies.mayHaveAnyUpTo(registeredIndex) ? table.first(imsi) : table.firstWithoutFresh(imsi);
-    while (row != NONE && !bearsOnUlr(row, formerKey, hostKey)) {
+  public void beginUlr(long imsi, long registeredIndex) {
+    if (!copies.mayHaveAnyUpTo(registeredIndex)) {
+      table.noteNoFreshCancel(imsi);
+    }
+  }
+
+  /** Whether a cancel would replace no notice, and would get this entry's first copy. */
+  public boolean mayCancelAfresh(Applying entry, long imsi, long hostKey) {
+    int row = table.first(imsi);
+    while (row != NONE && !isReplacedByCancel(row, hostKey)) {
       row = table.after(row);
     }
     return row == NONE && !mayHaveDue && entry.servingSites() != 0;
   }
 
-  /** An alert or an RTR does not, and nor does a plain cancel of a third MME. */
-  private boolean bearsOnUlr(int row, long formerKey, long hostKey) {
+  private boolean isReplacedByCancel(int row, long hostKey) {
     Owed.Kind kind = table.kind(row);
-    return kind.isForMme()
-        && (kind != Owed.Kind.CANCEL
-            || table.isInsistent(row)
-            || table.target(row).key() == formerKey
-            || table.target(row).key() == hostKey);
+    return kind == Owed.Kind.UPDATE || (kind.isForMme() && table.target(row).key() == hostKey);
   }
 
   /**
-   * Does what {@link #owe} and {@link #endEntry} would, for the cancel of a ULR that has passed
-   * {@link #mayCancelAtOnce}. It must be that entry's last step.
+   * As {@link #owe}, for a cancel that has passed {@link #mayCancelAfresh}. It joins the {@link
+   * FreshCancels} at the end of this entry, and no search finds it until then.
    */
-  public void cancelAtOnce(
-      Applying entry, long imsi, Host mme, long ulaCarrier, long answerIndex, boolean purged) {
-    long carrier = firstCarrier(ulaCarrier, entry);
-    boolean quiet = answerIndex <= entry.quietIndex();
-    boolean behind = Carrier.keepOrder(ulaCarrier, carrier);
+  public void cancelAfresh(long imsi, Host mme, long ulaCarrier, long answerIndex, boolean purged) {
+    leftImsi = imsi;
+    leftMme = mme;
+    leftCarrier = ulaCarrier;
+    leftAnswerIndex = answerIndex;
+    leftPurged = purged;
+  }
+
+  private void authoriseFresh(Applying entry, Host mme) {
+    long carrier = firstCarrier(leftCarrier, entry);
+    boolean quiet = leftAnswerIndex <= entry.quietIndex();
+    boolean behind = Carrier.keepOrder(leftCarrier, carrier);
     addCopy(LiveCopies.FRESH, carrier, entry, 0, quiet || behind);
-    table.fresh.add(lastId, imsi, mme, ulaCarrier, answerIndex, purged);
-    listener.onCancel(lastId, imsi, mme, carrier, quiet || !behind);
+    table.addFresh(lastId, leftImsi, mme, leftCarrier, leftAnswerIndex, leftPurged);
+    listener.onCancel(lastId, leftImsi, mme, carrier, quiet || !behind);
   }
 
   /** Replaces what the MME was owed for this subscriber. */
@@ -485,6 +499,11 @@ public final class OwedNotices {
 
   /** Authorises a copy for each new debt. */
   public void endEntry(Applying entry) {
+    Host left = leftMme;
+    if (left != null) {
+      leftMme = null;
+      authoriseFresh(entry, left);
+    }
     if (mayHaveDue) {
       authoriseDue(entry);
     }

@@ -59,13 +59,17 @@ public final class Catalogue<T extends Encodable> {
 
   /** The id of the value with this fingerprint if any row holds it, or else {@link #NONE}. */
   public int heldId(long wanted) {
-    int id = ids.get(wanted);
-    return holders[id] > 0 ? id : NONE;
+    int id = idOf(wanted);
+    return isHeld(id) ? id : NONE;
   }
 
-  /** The value with this fingerprint, if any row holds it. */
-  public @Nullable T held(long wanted) {
-    return holds(wanted) ? known(wanted) : null;
+  public boolean isHeld(int id) {
+    return holders[id] > 0;
+  }
+
+  /** The id of the value with this fingerprint, or {@link #NONE} if another has taken it. */
+  public int idOf(long wanted) {
+    return ids.get(wanted);
   }
 
   public Stream<T> held() {

@@ -118,10 +118,6 @@ public final class ServingTable {
     return notReachable.get(row);
   }
 
-  public boolean isAnyNotReachable() {
-    return !notReachable.isEmpty();
-  }
-
   public void setNotReachable(int row, boolean value) {
     if (value != isNotReachable(row)) {
       put(row, NOT_REACHABLE, value ? 1 : 0);

@@ -26,7 +26,7 @@ public final class ShardTables {
   /** Set it before any partition is made. */
   public SubscriberTable.Raises raises = (_, _, _) -> {};
 
-  /** How many ULRs' entries have needed the general rules. */
+  /** How many ULRs' cancels have needed a row among the notices. */
   public long ulrsOffFlatPath;
 
   private final Map<ServingNode, ServingNode> mmes = new HashMap<>();

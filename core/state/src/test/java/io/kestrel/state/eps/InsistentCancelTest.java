@@ -20,6 +20,7 @@ import io.kestrel.protocol.Refusal;
 import io.kestrel.protocol.Request;
 import io.kestrel.protocol.ServingNode;
 import io.kestrel.protocol.Subscriber;
+import io.kestrel.state.entry.UlrEntry;
 import io.kestrel.state.notice.Carrier;
 import io.kestrel.state.notice.Owed;
 import io.kestrel.testing.FailsOnlyWith;
@@ -422,7 +423,8 @@ class InsistentCancelTest {
 
   private static void assertOthersWaitForFirst(Phones some) {
     some.reload();
-    assertThat(some.state().eps.ulrs.mayBringOldSim(request(1, SECOND, 0))).isTrue();
+    assertThat(some.state().eps.ulrs.mayBringOldSim(UlrEntry.of(0, request(1, SECOND, 0))))
+        .isTrue();
     assertThat(some.call(request(1, SECOND, 0))).isEqualTo(Refusal.NOTICE_IN_FLIGHT.answer());
     some.answer(1, CopyOutcome.ACCEPTED);
     some.register(1, SECOND, 0);

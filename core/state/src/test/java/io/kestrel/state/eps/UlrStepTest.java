@@ -11,6 +11,7 @@ import io.kestrel.protocol.Host;
 import io.kestrel.protocol.PeerReport;
 import io.kestrel.protocol.Provision;
 import io.kestrel.protocol.Request;
+import io.kestrel.protocol.ServingNode;
 import io.kestrel.protocol.Subscriber;
 import io.kestrel.raft.StateMachine;
 import io.kestrel.state.Logged;
@@ -19,6 +20,7 @@ import io.kestrel.state.Snapshots;
 import io.kestrel.state.entry.Command;
 import io.kestrel.state.entry.EntryTimes;
 import io.kestrel.state.entry.Settlement;
+import io.kestrel.state.entry.UlrEntry;
 import io.kestrel.state.notice.NoticeTable;
 import io.kestrel.state.notice.Owed;
 import io.kestrel.state.notice.OwedNotices;
@@ -35,8 +37,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /**
- * The guard lets no ULR by that the rules would treat otherwise, and a fresh cancel acts as its row
- * would. One replica gets each ULR as written at a lower level, which sends it through the rules.
+ * A fresh cancel acts as its row would, and a fingerprint as its MME's names. One replica gets each
+ * ULR with those names, and so keeps every cancel in a row.
  */
 class UlrStepTest {
   private static final int SEEDS = 60;
@@ -47,8 +49,8 @@ class UlrStepTest {
   /** The chunks that list notices in an order of the replica's own. */
   private static final Set<Byte> UNORDERED = Set.of((byte) 3, (byte) 26);
 
-  private long ulrs;
-  private long leftToTheRules;
+  private long cancels;
+  private long inRows;
 
   @ParameterizedTest
   @EnumSource(names = {"V8", "V9"})
@@ -56,7 +58,7 @@ class UlrStepTest {
     for (int seed = 0; seed < SEEDS; seed++) {
       applyToBoth(seed, level);
     }
-    assertThat((double) leftToTheRules / ulrs).as("both ways are taken").isBetween(0.2, 0.8);
+    assertThat((double) inRows / cancels).as("both ways are taken").isBetween(0.2, 0.8);
   }
 
   private void applyToBoth(int seed, Level level) {
@@ -81,21 +83,29 @@ class UlrStepTest {
               Math.max(0, index - quietEntries),
               Math.max(0, index - 4 * quietEntries),
               random.nextBoolean() ? 0b111 : random.nextInt(8));
-      boolean isUlr = command instanceof Command.Register;
-      ulrs += isUlr ? 1 : 0;
       boolean whole = random.nextInt(10) == 0;
       assertThat(flat.apply(index, command, level, times, whole))
           .as("seed %d, entry %d: %s", seed, index, command)
-          .isEqualTo(general.apply(index, command, isUlr ? Level.V7 : level, times, whole));
+          .isEqualTo(general.apply(index, named(command, general), level, times, whole));
       if (random.nextInt(300) == 0) {
         Snapshots.copy(flat.machine, flat.machine);
         Snapshots.copy(general.machine, general.machine);
         commands = new RandomCommands(random, general.machine.state());
       }
     }
-    leftToTheRules += flat.tables.ulrsOffFlatPath;
+    cancels += general.tables.ulrsOffFlatPath;
+    inRows += flat.tables.ulrsOffFlatPath;
     flat.machine.close();
     general.machine.close();
+  }
+
+  /** The general replica has not yet applied it. */
+  private static Command named(Command command, Replica general) {
+    if (command instanceof Command.Register(UlrEntry ulr)) {
+      ServingNode mme = general.machine.state().eps.mmes.known(ulr.mmeFingerprint);
+      return mme == null ? command : new Command.Call(ulr.site, ulr.toRequest(mme));
+    }
+    return command;
   }
 
   private static boolean exists(Command command, Level level) {

@@ -24,6 +24,7 @@ import io.kestrel.protocol.ServingNode;
 import io.kestrel.protocol.Subscriber;
 import io.kestrel.protocol.Surcharge;
 import io.kestrel.protocol.Uncancelled;
+import io.kestrel.state.entry.UlrEntry;
 import io.kestrel.state.notice.Carrier;
 import io.kestrel.testing.FailsOnlyWith;
 import java.util.List;
@@ -485,7 +486,7 @@ class UnlocatedTest {
         .filteredOn(host -> {
           var mme = new ServingNode(host, Digits.NONE);
           var ulr = new Request.UpdateLocation(imsi(1), mme, 1, 2, false, 0, 0);
-          return phones.state().eps.ulrs.mayBringOldSim(ulr);
+          return phones.state().eps.ulrs.mayBringOldSim(UlrEntry.of(0, ulr));
         })
         .containsExactly(SECOND);
   }

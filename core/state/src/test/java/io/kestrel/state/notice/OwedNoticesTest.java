@@ -81,7 +81,7 @@ class OwedNoticesTest {
     for (long imsi = 1; imsi <= 6000; imsi++) {
       long phone = imsi;
       long carrier = Carrier.of(ROUTE, 0);
-      apply(_ -> notices.cancelAtOnce(entry(), phone, host((int) phone), carrier, 0, false));
+      apply(_ -> notices.cancelAfresh(phone, host((int) phone), carrier, 0, false));
       for (long id = 1; imsi == 5900 && id <= 5800; id++) {
         end(id, CopyOutcome.ACCEPTED);
       }
