@@ -14,6 +14,7 @@ public final class AuthenticationCentre {
   private final RandomGenerator random;
   private final Milenage milenage = new Milenage();
   private final AkaPrime akaPrime = new AkaPrime();
+  private final FiveGAka fiveG = new FiveGAka();
   private final Kasme[] kasmes = new Kasme[Milenage.MAX_RANDS];
 
   /** RAND comes from {@code random.nextLong}, which must be unpredictable in production. */
@@ -62,6 +63,12 @@ public final class AuthenticationCentre {
   public void akaPrimeVector(long sqn, int amf, byte[] accessNetwork, byte[] out, int offset) {
     quintets(sqn, 1, amf | Vector.SEPARATION_BIT, out, offset);
     akaPrime.derive(accessNetwork, out, offset);
+  }
+
+  /** Writes a vector with KAUSF and XRES*, which are bound to a network: 1000 × MCC + MNC. */
+  public void fiveGVector(long sqn, int amf, int network, byte[] out, int offset) {
+    quintets(sqn, 1, amf | Vector.SEPARATION_BIT, out, offset);
+    fiveG.derive(network, out, offset);
   }
 
   /** Returns SQN_MS from the 30 bytes of Re-Synchronization-Info, or -1 if MAC-S is wrong. */

@@ -1,5 +1,7 @@
 package io.kestrel.aka;
 
+import static java.lang.foreign.ValueLayout.ADDRESS;
+
 import java.lang.foreign.Arena;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
@@ -29,6 +31,25 @@ final class Libcrypto {
   static MethodHandle slowFunction(String name, MemoryLayout result, MemoryLayout... takes) {
     return Linker.nativeLinker()
         .downcallHandle(LIBRARY.findOrThrow(name), FunctionDescriptor.of(result, takes));
+  }
+
+  static MethodHandle destructor(String name) {
+    return Linker.nativeLinker()
+        .downcallHandle(LIBRARY.findOrThrow(name), FunctionDescriptor.ofVoid(ADDRESS));
+  }
+
+  /** An object of OpenSSL's, which is freed with the arena. */
+  static MemorySegment owned(MemorySegment object, Arena arena, MethodHandle destructor) {
+    require(object.address() != 0);
+    return object.reinterpret(
+        arena,
+        address -> {
+          try {
+            destructor.invokeExact(address);
+          } catch (Throwable e) {
+            throw failure(e);
+          }
+        });
   }
 
   static void require(boolean succeeded) {

@@ -17,6 +17,7 @@ import io.kestrel.protocol.DeliveredReport;
 import io.kestrel.protocol.Maintenance;
 import io.kestrel.protocol.Relief;
 import io.kestrel.protocol.Request;
+import io.kestrel.protocol.Reveal;
 import io.kestrel.protocol.Running;
 import io.kestrel.protocol.Timings;
 import io.kestrel.protocol.ToAgent;
@@ -28,6 +29,7 @@ import io.kestrel.store.Store;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
@@ -110,6 +112,11 @@ public final class Shard implements Core {
   /** Adds what the core cannot see, such as its disk's free space, to each {@link #status}. */
   public void report(Supplier<List<Counter>> counters) {
     processCounters = counters;
+  }
+
+  /** Names who has the home network's keys. It must answer on this shard's thread. */
+  public void revealWith(BiConsumer<Reveal, Consumer<Answer>> revealer) {
+    services.context.revealer = revealer;
   }
 
   /** Says for how many more bytes of tables this shard has memory and disk. */

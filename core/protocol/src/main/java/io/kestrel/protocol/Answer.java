@@ -333,6 +333,18 @@ public sealed interface Answer extends Encodable {
     }
   }
 
+  /**
+   * What a SUCI conceals.
+   *
+   * @param msin in BCD, or empty if the SUCI was not made for the key
+   */
+  record Revealed(boolean keyKnown, byte[] msin) implements Answer {
+    @Override
+    public void encode(Encoder out) {
+      out.putByte(240).putBoolean(keyKnown).putBytes(msin);
+    }
+  }
+
   record Forgotten(int notices) implements Answer {
 
     @Override
@@ -456,6 +468,7 @@ public sealed interface Answer extends Encodable {
               Level.of((int) in.getAdded(Status.LEVEL, Level.V6.number())),
               in.getAdded(Status.RUNNING, list -> list.getAll(Running::decode), List.of()));
       case 86 -> new Tokens(TokenList.decode(in), in.getLong());
+      case 240 -> new Revealed(in.getBoolean(), in.getBytes());
       case 14 -> new Forgotten(in.getInt());
       case 30 -> new Mmes(in.getAll(Host::decode));
       case 55 -> new Cancels(in.getAll(Uncancelled::decode), in.getInt());

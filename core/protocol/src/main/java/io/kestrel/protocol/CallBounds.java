@@ -2,6 +2,7 @@ package io.kestrel.protocol;
 
 import static io.kestrel.protocol.Request.Authenticate.MAX_VECTORS;
 
+import io.kestrel.aka.HomeKey;
 import io.kestrel.aka.Sqn;
 import io.kestrel.aka.Vector;
 import io.kestrel.codec.Endpoint;
@@ -49,6 +50,7 @@ public final class CallBounds {
         int length = air.resynchronisation().length;
         require("an AUTS", length == 0 || length == Vector.RESYNCHRONISATION_BYTES);
       }
+      case Reveal suci -> within("a SUCI", suci.output().length, 1, HomeKey.MAX_OUTPUT_BYTES);
       case Request.UpdateLocation ulr -> digits(ulr.mme().smsNumber());
       case Request.HeldUp held -> {
         within("an age", held.ageNanos(), 0, Long.MAX_VALUE / 2);
@@ -198,6 +200,9 @@ public final class CallBounds {
     within("a count of vectors", eutran, 0, MAX_VECTORS);
     within("a count of vectors", utran, eutran > 0 ? 0 : 1, MAX_VECTORS);
     require("a host's key", hostKey != 0);
+    require(
+        "one vector for 5G",
+        hostKey != Request.Authenticate.FIVE_G_HOST || (eutran == 1 && utran == 0));
     digits(abroad);
     digits(sendersNetwork);
   }

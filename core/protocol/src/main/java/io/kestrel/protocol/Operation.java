@@ -70,6 +70,9 @@ public enum Operation {
   ASSIGN_AAA(
       232, WRITE, APPLIES_AGAIN, TOLD_ONCE_IT_YIELDS, PLAIN, ServingRequest.AssignAaa::decode),
 
+  // Nudm_UEAU. Its request for a vector is an AIR.
+  REVEAL(240, LOCAL_READ, HARMLESS, TOLD_AT_ONCE, PLAIN, Reveal::decode),
+
   // SLh
   RIR(230, READ, HARMLESS, TOLD_AT_ONCE, EAGER_AND_PATIENT, ServingRequest.Locate::decode),
 

@@ -32,6 +32,11 @@ public final class Radios {
     return denyAll(restrictions, EUTRAN, LAST_OF_EUTRAN);
   }
 
+  /** Bit 10 denies NR in the 5G core. */
+  public static boolean denyFiveG(int restrictions) {
+    return (restrictions & 1 << 10) != 0;
+  }
+
   public static boolean denyUtranAndGeran(int restrictions) {
     return denyAll(restrictions, UTRAN, GERAN);
   }

@@ -20,6 +20,7 @@ public sealed interface Request extends Encodable
   /** A request for the partition of an IMSI or MSISDN. */
   sealed interface Keyed extends Request
       permits Authenticate,
+          Reveal,
           ImsRequest,
           ServingRequest,
           UpdateLocation,
@@ -145,6 +146,19 @@ public sealed interface Request extends Encodable
       implements Keyed {
     /** Of each kind. */
     public static final int MAX_VECTORS = 5;
+
+    /**
+     * The host key of every 5G request. No AUSF holds spare vectors, so all share one IND. Such a
+     * request asks for one vector, in the place of one for E-UTRAN, and its {@code visitedPlmn} is
+     * 1000 × MCC + MNC. It needs level 9.
+     */
+    public static final long FIVE_G_HOST = Hashes.hostKey(" 5G");
+
+    /** From an AUSF. */
+    public static Authenticate forFiveG(
+        long imsi, int network, int abroad, byte[] resynchronisation) {
+      return new Authenticate(imsi, FIVE_G_HOST, network, 1, 0, resynchronisation, abroad, abroad);
+    }
 
     /** From a home network. */
     public Authenticate(

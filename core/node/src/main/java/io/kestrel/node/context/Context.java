@@ -2,15 +2,19 @@ package io.kestrel.node.context;
 
 import io.kestrel.codec.Endpoint;
 import io.kestrel.codec.Level;
+import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.Contact;
 import io.kestrel.protocol.Counter;
 import io.kestrel.protocol.ListeningClock;
+import io.kestrel.protocol.Reveal;
 import io.kestrel.protocol.Timings;
 import io.kestrel.raft.Environment;
 import io.kestrel.state.table.PeerKeys;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 
@@ -24,6 +28,11 @@ public final class Context {
   public final SendingTimes sendingTimes;
   public final Dials dials;
   public final BackupFollower follower = new BackupFollower(this::nowNanos);
+
+  /** Answers on this thread, once another has done the work. */
+  public BiConsumer<Reveal, Consumer<Answer>> revealer =
+      (suci, reply) -> reply.accept(suci.answerWith(null));
+
   private final long[] stats = new long[Stat.values().length];
   private final long[] events = new long[Environment.Event.values().length];
   private final ListeningClock listening = new ListeningClock();

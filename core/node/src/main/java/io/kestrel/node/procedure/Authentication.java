@@ -1,6 +1,7 @@
 package io.kestrel.node.procedure;
 
 import io.kestrel.aka.Sqn;
+import io.kestrel.codec.Encoder;
 import io.kestrel.node.context.BackupFollower;
 import io.kestrel.node.context.Context;
 import io.kestrel.node.context.Stat;
@@ -116,7 +117,7 @@ public final class Authentication {
     PartitionState state = log.state();
     int row = state.subscribers.find(air.imsi);
     int kinds = kindsFor(row, air.abroad, air.sendersNetwork);
-    int eutran = VisitorsVectors.eutran(kinds, air.eutranVectors);
+    int eutran = VisitorsVectors.eutran(kinds, air.eutranVectors, air.hostKey);
     int utran = VisitorsVectors.utran(kinds, air.utranVectors);
     int count = eutran + utran;
     if (hindrance(state, air.imsi, count == 0, false) != Hindrance.NONE) {
@@ -131,14 +132,12 @@ public final class Authentication {
     int ind = lane.issue(row, offset, state.epochs, seq, count, air.hostKey);
     maker.useKeysOf(state.subscribers, row);
     context.count(Stat.VECTORS, count);
-    maker.write(
-        context.replies.begin(caller, callId),
-        eutran,
-        utran,
-        air.visitedPlmn,
-        context.site(),
-        seq,
-        ind);
+    Encoder out = context.replies.begin(caller, callId);
+    if (air.hostKey == Request.Authenticate.FIVE_G_HOST) {
+      maker.writeForFiveG(out, air.visitedPlmn, context.site(), seq, ind);
+    } else {
+      maker.write(out, eutran, utran, air.visitedPlmn, context.site(), seq, ind);
+    }
     context.replies.end();
     if (runsShort(room, state.epochs)) {
       raises.raiseSoon(air.imsi, seq + count);

@@ -16,6 +16,7 @@ import io.kestrel.protocol.PeerReport;
 import io.kestrel.protocol.Provision;
 import io.kestrel.protocol.Refusal;
 import io.kestrel.protocol.Request;
+import io.kestrel.protocol.Reveal;
 import io.kestrel.protocol.ServingRequest;
 import io.kestrel.protocol.SrrCall;
 import io.kestrel.protocol.UlrCall;
@@ -97,6 +98,7 @@ public final class Procedures {
       case Request.RouteSms _ -> reply.accept(Refusal.NOT_HERE.answer());
       case ServingRequest.Locate rir ->
           read(true, arrivedNanos, reply, () -> log.state().locate(rir));
+      case Reveal suci -> context.revealer.accept(suci, reply);
       case Request.FindNumber find ->
           read(find.fresh(), arrivedNanos, reply, () -> log.state().numbers.find(find.msisdn()));
       case Provision.Get get ->

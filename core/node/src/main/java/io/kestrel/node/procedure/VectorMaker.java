@@ -43,6 +43,12 @@ public final class VectorMaker {
     return vector;
   }
 
+  /** Writes an AUSF's vector as its answer. */
+  void writeForFiveG(Encoder out, int network, int site, long seq, int ind) {
+    int at = VectorsReply.put(out, site, ind, seq, Vector.FIVE_G_BYTES, 0);
+    centre.fiveGVector(Sqn.of(seq, ind), amf, network, out.array(), at);
+  }
+
   /** Writes an MME's vectors as their answer. */
   void write(
       Encoder out, int eutran, int utran, int visitedPlmn, int site, long firstSeq, int ind) {
@@ -53,6 +59,10 @@ public final class VectorMaker {
 
   /** The answer is valid until the next call. */
   Answer make(Request.Authenticate air, int site, long firstSeq, int ind) {
+    if (air.hostKey() == Request.Authenticate.FIVE_G_HOST) {
+      centre.fiveGVector(Sqn.of(firstSeq, ind), amf, air.visitedPlmn(), vectors, 0);
+      return new Answer.Vectors(vectors, 0, Vector.FIVE_G_BYTES, 0, site, ind, firstSeq);
+    }
     int eutran = air.eutranVectors();
     int utran = air.utranVectors();
     String accessNetwork = air.eap() == null ? "" : air.eap().accessNetwork();

@@ -17,6 +17,7 @@ public final class VisitorsVectors {
   public static final int NONE = 0;
   private static final int EUTRAN = 1;
   private static final int UTRAN = 2;
+  private static final int FIVE_G = 8;
 
   /** No kind either, since the subscriber may not roam there at all. */
   private static final int NO_ROAMING = 4;
@@ -27,9 +28,11 @@ public final class VisitorsVectors {
     this.state = state;
   }
 
-  /** So many of the vectors for E-UTRAN that were asked for are of these kinds. */
-  public static int eutran(int kinds, int asked) {
-    return (kinds & EUTRAN) == 0 ? 0 : asked;
+  /** So many of the vectors for E-UTRAN or 5G that were asked for are of these kinds. */
+  public static int eutran(int kinds, int asked, long hostKey) {
+    return (kinds & (hostKey == Request.Authenticate.FIVE_G_HOST ? FIVE_G : EUTRAN)) == 0
+        ? 0
+        : asked;
   }
 
   public static int utran(int kinds, int asked) {
@@ -48,13 +51,14 @@ public final class VisitorsVectors {
   /** The AIR without the kinds of vector that it may not have. */
   public Request.Authenticate allowed(int row, Request.Authenticate air) {
     int kinds = kinds(row, air.abroad(), air.sendersNetwork());
-    return air.withCounts(eutran(kinds, air.eutranVectors()), utran(kinds, air.utranVectors()));
+    return air.withCounts(
+        eutran(kinds, air.eutranVectors(), air.hostKey()), utran(kinds, air.utranVectors()));
   }
 
   /** The kinds of vector whose radios are not all denied in either of an AIR's networks. */
   public int kinds(int row, int abroad, int sendersNetwork) {
     if (abroad == ServingNode.NO_PLMN) {
-      return EUTRAN | UTRAN;
+      return EUTRAN | UTRAN | FIVE_G;
     }
     Profile there = profileIn(row, abroad);
     Profile senders = sendersNetwork == abroad ? there : profileIn(row, sendersNetwork);
@@ -63,7 +67,8 @@ public final class VisitorsVectors {
     }
     int denied = there.accessRestrictions() | senders.accessRestrictions();
     return (Radios.denyEutran(denied) ? 0 : EUTRAN)
-        | (Radios.denyUtranAndGeran(denied) ? 0 : UTRAN);
+        | (Radios.denyUtranAndGeran(denied) ? 0 : UTRAN)
+        | (Radios.denyFiveG(denied) ? 0 : FIVE_G);
   }
 
   /** An AIR need not announce features, so the lack of one is left to the ULR. */
