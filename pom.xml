@@ -25,7 +25,9 @@
     <module>core/node</module>
     <module>core/client</module>
     <module>core/agent</module>
+    <module>core/udm</module>
     <module>server/transport</module>
+    <module>server/sbi</module>
     <module>server/config</module>
     <module>ops/api</module>
     <module>ops/backup</module>

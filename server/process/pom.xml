@@ -36,6 +36,11 @@
     </dependency>
     <dependency>
       <groupId>io.kestrel</groupId>
+      <artifactId>kestrel-sbi</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.kestrel</groupId>
       <artifactId>kestrel-config</artifactId>
       <version>${project.version}</version>
     </dependency>

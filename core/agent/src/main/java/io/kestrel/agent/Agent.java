@@ -72,6 +72,7 @@ public final class Agent implements Core {
   private Switchboard switchboard =
       new Switchboard(List.of(new Switchboard.Line(this, Runnable::run)));
   private @Nullable Redialler redialler;
+  private @Nullable FrontEnd frontEnd;
   private BooleanSupplier relieved = () -> false;
   private @Nullable Runnable stopped;
   private long polledNanos;
@@ -151,6 +152,12 @@ public final class Agent implements Core {
     peers.share(switchboard.evidence);
     admission.share(switchboard.repeats);
     redialler = new Redialler(peers, dialler, host -> switchboard.dials(this, host));
+  }
+
+  /** Gives a front end its turns from now on. */
+  public FrontEnd.Seat attach(FrontEnd other) {
+    frontEnd = other;
+    return new FrontEnd.Seat(client, peers.settings(), log, traces, wallMillis);
   }
 
   /** Peers that have another agent are sent there, and kept out, while this holds. */
@@ -266,6 +273,9 @@ public final class Agent implements Core {
   @Override
   public void endTurn() {
     long nowNanos = client.nowNanos();
+    if (frontEnd != null) {
+      frontEnd.endTurn();
+    }
     admission.endTurn(nowNanos);
     client.endTurn();
     otherAgents.endTurn();

@@ -89,6 +89,11 @@ public final class Window {
     return size - queued();
   }
 
+  /** How many more calls fit just now, or less than 0. */
+  public int room() {
+    return size - queued();
+  }
+
   /** Call it once a turn's calls have started. */
   public void probe(long nowNanos) {
     if (probing || queued() < Math.min(size, LEAST)) {

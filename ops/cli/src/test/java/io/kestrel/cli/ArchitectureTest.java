@@ -43,6 +43,7 @@ class ArchitectureTest {
           "node",
           "client",
           "agent",
+          "udm",
           "check");
 
   private static final Pattern OUTSIDE_WORLD =
@@ -92,7 +93,7 @@ class ArchitectureTest {
         .should()
         .dependOnClassesThat()
         .resideInAnyPackage(
-            packages("transport", "store.file", "config", "admin", "process", "load", "lab"))
+            packages("transport", "sbi", "store.file", "config", "admin", "process", "load", "lab"))
         .check(PRODUCT);
   }
 

@@ -44,7 +44,8 @@ public record ClusterConfig(
     @Default("false") boolean standbys,
     @Default("false") @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean trustDisks,
     List<Site> sites,
-    DiameterConfig diameter) {
+    DiameterConfig diameter,
+    @Nullable UdmConfig udm) {
 
   public static final int USUAL_SUSPEND_SECONDS = 60;
   public static final int USUAL_REBUILD_SECONDS = 300;
@@ -84,6 +85,10 @@ public record ClusterConfig(
       Site site = sites.get(i);
       require(names.add(site.name), "sites/" + i + "/name", "give each site its own name");
       site.claimPorts(listeners, "sites/" + i);
+      require(
+          udm != null || site.allAgents().stream().allMatch(agent -> agent.udm == null),
+          "sites/" + i,
+          "an agent here has a udm address, so add the section 'udm'");
     }
   }
 
@@ -199,6 +204,7 @@ public record ClusterConfig(
           inner.diameter,
           inner.diameterTls,
           inner.diameterSctp,
+          inner.udm,
           inner.admin,
           shards,
           inner.peerHost);
@@ -210,10 +216,11 @@ public record ClusterConfig(
       @Nullable Address diameter,
       @Nullable Address diameterTls,
       @OneOrMore @Nullable List<Address> diameterSctp,
+      @Nullable Address udm,
       @Default(USUAL_ADMIN) Address admin,
       @Nullable String peerHost) {
     public static final InnerAgent USUAL =
-        new InnerAgent(null, null, null, Address.parse(USUAL_ADMIN), null);
+        new InnerAgent(null, null, null, null, Address.parse(USUAL_ADMIN), null);
 
     public InnerAgent {
       if (diameterSctp != null) {
@@ -232,6 +239,7 @@ public record ClusterConfig(
           diameter == null ? null : move.apply(diameter),
           diameterTls == null ? null : move.apply(diameterTls),
           diameterSctp == null ? null : diameterSctp.stream().map(move).toList(),
+          udm == null ? null : move.apply(udm),
           move.apply(admin),
           peerHost);
     }
@@ -243,6 +251,7 @@ public record ClusterConfig(
    * @param diameter where it listens for Diameter over TCP, if not on the usual port of its host
    * @param diameterTls where it listens for Diameter over TLS, if it does
    * @param diameterSctp the addresses of its SCTP endpoint, if it listens on one
+   * @param udm where it listens for a 5G core, if it does
    * @param peerHost its name in the capabilities exchange, if that is not hssHost
    */
   public record Agent(
@@ -251,6 +260,7 @@ public record ClusterConfig(
       @Nullable Address diameter,
       @Nullable Address diameterTls,
       @OneOrMore @Nullable List<Address> diameterSctp,
+      @Nullable Address udm,
       @Default(USUAL_ADMIN) Address admin,
       @Default("4") int threads,
       @Nullable String peerHost) {

@@ -1,6 +1,7 @@
 package io.kestrel.config;
 
 import io.kestrel.agent.settings.AgentSettings;
+import io.kestrel.aka.HomeKey;
 import io.kestrel.backup.BackupKeys;
 import io.kestrel.codec.Endpoint;
 import io.kestrel.config.ProcessConfig.Access;
@@ -13,7 +14,9 @@ import java.time.Instant;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.stream.Collectors;
 
 /** All that one process is told: its own file and the cluster file, checked against each other. */
 public record Configuration(ProcessConfig process, ClusterConfig cluster, Member self) {
@@ -46,6 +49,8 @@ public record Configuration(ProcessConfig process, ClusterConfig cluster, Member
     process.via().keySet().forEach(site -> at(yaml, "/via/" + site, () -> cluster.siteIndex(site)));
     if (self.isNode()) {
       configuration.checkNode(yaml);
+    } else if (!process.homeKeys().isEmpty()) {
+      throw yaml.error("/homeKeys", "only nodes use these, so take them off this agent");
     }
     if (self.hasAgent()) {
       configuration.checkAgent(yaml);
@@ -93,6 +98,12 @@ public record Configuration(ProcessConfig process, ClusterConfig cluster, Member
     return process.masterKeys().stream().map(MasterKey::read).toList();
   }
 
+  /** A node's keys for SUCIs by their ids, read now. */
+  public Map<Integer, HomeKey> homeKeys() {
+    return process.homeKeys().stream()
+        .collect(Collectors.toMap(HomeKeyEntry::id, HomeKeyEntry::read));
+  }
+
   /** An agent's tokens, read now. */
   public List<Token> adminTokens() {
     return process.adminTokens().stream()
@@ -103,7 +114,8 @@ public record Configuration(ProcessConfig process, ClusterConfig cluster, Member
   /** When the first of this process's own certificates expires, read now. */
   public Instant certificateExpiry() throws IOException {
     Instant first = Instant.MAX;
-    for (var tls : Arrays.asList(process.tls(), process.adminTls(), process.diameterTls())) {
+    for (var tls :
+        Arrays.asList(process.tls(), process.adminTls(), process.diameterTls(), process.udmTls())) {
       if (tls != null) {
         X509Certificate own = Certificates.in(tls.certificate()).getFirst();
         first = Collections.min(List.of(first, own.getNotAfter().toInstant()));
@@ -140,6 +152,9 @@ public record Configuration(ProcessConfig process, ClusterConfig cluster, Member
       }
       at(yaml, "/masterKeys/" + i, key::read);
     }
+    for (int i = 0; i < process.homeKeys().size(); i++) {
+      at(yaml, "/homeKeys/" + i, process.homeKeys().get(i)::read);
+    }
   }
 
   private void checkAgent(YamlFile yaml) {
@@ -173,6 +188,30 @@ public record Configuration(ProcessConfig process, ClusterConfig cluster, Member
       checkTls(yaml, "/diameterTls", process.diameterTls());
     } else if (agent().diameterTls() != null) {
       throw yaml.error("", "add 'diameterTls', for the listener at " + agent().diameterTls());
+    }
+    checkUdm(yaml);
+  }
+
+  private void checkUdm(YamlFile yaml) {
+    Address listener = agent().udm();
+    UdmConfig udm = cluster.udm();
+    if (process.udmTls() != null) {
+      checkTls(yaml, "/udmTls", process.udmTls());
+    }
+    if (listener == null || udm == null) {
+      return;
+    }
+    if (process.udmTls() == null && !listener.onLoopback()) {
+      throw yaml.error(
+          "", "add 'udmTls', or move the 5G listener from " + listener + " to 127.0.0.1");
+    }
+    if (process.udmTls() != null && udm.peers().isEmpty()) {
+      throw yaml.error("/udmTls", "list who may call in the cluster file, under udm.peers");
+    }
+    String scheme = process.udmTls() == null ? "http://" : "https://";
+    if (!udm.nrfs().stream().allMatch(nrf -> nrf.startsWith(scheme))) {
+      throw yaml.error(
+          "/udmTls", "with this setting, each of udm.nrfs needs https, and without it http");
     }
   }
 

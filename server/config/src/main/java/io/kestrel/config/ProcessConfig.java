@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param witnessDir a node's folder in memory, which outlives the process but not the machine
  * @param tls for links between processes
  * @param masterKeys a node's keys: the first encrypts, and all decrypt
+ * @param homeKeys those with which a node reveals SUCIs
  * @param backupKey the public key to which an agent encrypts backups
  * @param restoring set while an agent of a cluster that was founded for a restore admits no peer
  * @param via by site name, a host to dial in place of that site's nodes, on their own ports
@@ -26,16 +27,22 @@ public record ProcessConfig(
     @Nullable Path witnessDir,
     Tls tls,
     @Default("[]") List<MasterKey> masterKeys,
+    @Default("[]") List<HomeKeyEntry> homeKeys,
     @Default("[]") List<TokenFile> adminTokens,
     @Nullable AuditLog auditLog,
     @Nullable Path backupKey,
     @Nullable Boolean restoring,
     @Nullable Tls adminTls,
     @Nullable Tls diameterTls,
+    @Nullable Tls udmTls,
     @Default("{}") Map<String, String> via) {
 
   public ProcessConfig {
     via.forEach((site, host) -> ClusterConfig.requireHost("via/" + site, host));
+    InvalidSetting.require(
+        homeKeys.stream().map(HomeKeyEntry::id).distinct().count() == homeKeys.size(),
+        "homeKeys",
+        "use each id once");
   }
 
   /** PEM files. The key is PKCS #8, and {@code ca} holds the authorities that are trusted. */
@@ -83,9 +90,10 @@ public record ProcessConfig(
   public List<Path> files() {
     List<Path> files = new ArrayList<>(List.of(cluster));
     masterKeys.stream().flatMap(MasterKey::files).forEach(files::add);
+    homeKeys.forEach(key -> Stream.ofNullable(key.file()).forEach(files::add));
     adminTokens.forEach(token -> files.add(token.file()));
     Stream.ofNullable(backupKey).forEach(files::add);
-    Stream.of(tls, adminTls, diameterTls)
+    Stream.of(tls, adminTls, diameterTls, udmTls)
         .filter(Objects::nonNull)
         .forEach(each -> files.addAll(List.of(each.ca(), each.certificate(), each.key())));
     return files;

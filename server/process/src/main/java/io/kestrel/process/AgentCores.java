@@ -5,6 +5,7 @@ import io.kestrel.agent.Switchboard;
 import io.kestrel.agent.settings.AgentSettings;
 import io.kestrel.codec.Endpoint;
 import io.kestrel.codec.Level;
+import io.kestrel.config.Address;
 import io.kestrel.config.ClusterConfig;
 import io.kestrel.config.ConfigException;
 import io.kestrel.config.Configuration;
@@ -17,6 +18,7 @@ import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 
 /**
@@ -28,6 +30,7 @@ final class AgentCores {
   private final Threads<Agent> agents = new Threads<>();
   private final DiameterEndpoint diameter;
   private final AdminEndpoint admin;
+  private final @Nullable UdmEndpoint udm;
 
   /** Opens the links, and returns once Diameter listens, which waits for the site to catch up. */
   AgentCores(Configuration configuration, ClusterLinks links, List<Reactor> reactors)
@@ -57,6 +60,8 @@ final class AgentCores {
     admin.awaitOpening();
     checkPeers(configuration);
     diameter = new DiameterEndpoint(configuration, agents, new Switchboard(lines));
+    Address udmAddress = configuration.agent().udm();
+    udm = udmAddress == null ? null : new UdmEndpoint(configuration, udmAddress, agents);
     admin.onOpened();
   }
 
@@ -83,10 +88,12 @@ final class AgentCores {
     }
     Runnable reloadAdmin = admin.prepareReload(next);
     Runnable reloadDiameter = diameter.prepareReload(next);
+    Runnable reloadUdm = udm == null ? () -> {} : udm.prepareReload(next);
     Topology topology = next.cluster().topology();
     return () -> {
       reloadAdmin.run();
       reloadDiameter.run();
+      reloadUdm.run();
       agents.tell(agent -> {
         agent.reconfigure(topology);
         agent.expectAgents(firstThreads(next.cluster()));
@@ -116,6 +123,9 @@ final class AgentCores {
   /** Sends the peers away, and returns once their requests are answered. The reactors go on. */
   void stop() throws IOException {
     admin.beginStop();
+    if (udm != null) {
+      udm.stop();
+    }
     diameter.close();
     agents.stop(Agent::stop);
     admin.close();

@@ -1,5 +1,6 @@
 package io.kestrel.process;
 
+import io.kestrel.aka.HomeKey;
 import io.kestrel.codec.Release;
 import io.kestrel.config.ClusterConfig;
 import io.kestrel.config.ConfigException;
@@ -28,6 +29,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -63,6 +65,7 @@ final class NodeProcess implements Service {
       Executors.newSingleThreadScheduledExecutor(
           Thread.ofPlatform().name("vitals").daemon().factory());
   private final ClusterLinks links;
+  private final Revealers revealers;
   private final Threads<Shard> shards = new Threads<>();
   private final @Nullable AgentCores agent;
 
@@ -86,6 +89,8 @@ final class NodeProcess implements Service {
     keys = new Keyring(masterKeys.getFirst(), masterKeys);
     currentKey = new Keyring(masterKeys.getFirst(), List.of());
     links = new ClusterLinks(configuration);
+    revealers = new Revealers(node.shards());
+    revealers.use(configuration.homeKeys());
     certificateExpiry = configuration.certificateExpiry();
     data =
         new DataFolder(
@@ -168,9 +173,11 @@ final class NodeProcess implements Service {
           "masterKeys lacks an old key that files still need; put it back before the next start, and keep it until 'hss status' says that none does");
     }
     Instant expiry = next.certificateExpiry();
+    Map<Integer, HomeKey> homeKeys = next.homeKeys();
     Runnable reloadAgent = agent == null ? () -> {} : agent.prepareReload(next);
     links.reload(next);
     reloadAgent.run();
+    revealers.use(homeKeys);
     certificateExpiry = expiry;
     keys.replace(masterKeys.getFirst(), masterKeys);
     if (keys.currentId() != keyId) {
@@ -292,6 +299,7 @@ final class NodeProcess implements Service {
           var core = new Shard(settings, store, new BufferedDrbg(), LOG::info);
           core.rememberNodes(data.knownNodes.nodes(), index == 0 ? this::keepNodes : _ -> {});
           core.report(vitals::latest);
+          core.revealWith((suci, reply) -> revealers.reveal(suci, reactor, reply));
           core.setClusterFile(started.clusterFingerprint());
           core.limitRebuilds(() -> vitals.roomBytes() / folders.size());
           subscribersRead.addAndGet(

@@ -3,6 +3,7 @@ package io.kestrel.lab;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
+import io.kestrel.aka.HomeKey;
 import io.kestrel.config.ClusterConfig;
 import io.kestrel.config.Member;
 import io.kestrel.config.YamlFile;
@@ -165,6 +166,19 @@ public final class LabFolder {
     Files.createFile(unfinishedFile());
     PrivateFiles.write(clusterFile(), YamlFile.format(cluster));
     deploy();
+    if (cluster.udm() != null) {
+      // The published keys of TS 33.501 C.4.
+      deployment()
+          .addHomeKey(
+              1,
+              HomeKey.Profile.A,
+              "c53c22208b61860b06c62e5406a7b330c2b577aa5558981510d128247d38bd1d");
+      deployment()
+          .addHomeKey(
+              2,
+              HomeKey.Profile.B,
+              "f1ab1074477ebcc7f554ea1c5fc368b1616730155e0041ac447d6301975fecda");
+    }
   }
 
   /** Refuses a folder in which a lab would overwrite someone's files. */

@@ -4,10 +4,12 @@ import io.kestrel.agent.settings.Role;
 import io.kestrel.config.Address;
 import io.kestrel.config.ClusterConfig;
 import io.kestrel.config.DiameterConfig;
+import io.kestrel.config.UdmConfig;
 import io.kestrel.load.procedure.Pool;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a lab is made with.
@@ -15,6 +17,7 @@ import java.util.List;
  * @param agentsPerSite those that are processes of their own; with none, every node holds one
  * @param shards of each node
  * @param wanDelayMicros one way
+ * @param udm null unless the agents listen for a 5G core
  * @param basePort the first of {@link #ports()} in a row
  */
 public record LabShape(
@@ -28,7 +31,8 @@ public record LabShape(
     long wanDelayMicros,
     int basePort,
     boolean standbys,
-    boolean trustDisks) {
+    boolean trustDisks,
+    @Nullable UdmConfig udm) {
 
   public static final String HOST = "127.0.0.1";
   public static final String IMS_DOMAIN = "ims.mnc001.mcc001.3gppnetwork.org";
@@ -41,16 +45,53 @@ public record LabShape(
   /** Read once, before a run holds itself to the load's cores. */
   private static final boolean CRAMPED = Runtime.getRuntime().availableProcessors() <= 4;
 
+  /** One without 5G. */
+  public LabShape(
+      int subscribers,
+      long seed,
+      int nodesPerSite,
+      int agentsPerSite,
+      int shards,
+      int agentThreads,
+      int partitions,
+      long wanDelayMicros,
+      int basePort,
+      boolean standbys,
+      boolean trustDisks) {
+    this(
+        subscribers,
+        seed,
+        nodesPerSite,
+        agentsPerSite,
+        shards,
+        agentThreads,
+        partitions,
+        wanDelayMicros,
+        basePort,
+        standbys,
+        trustDisks,
+        null);
+  }
+
   public Duration wanDelay() {
     return Duration.ofNanos(wanDelayMicros * 1000);
   }
 
   public int ports() {
-    return SITES.size() * (2 * agentsPerSite + nodesPerSite * nodePorts());
+    return SITES.size() * (agentPorts() * agentsPerSite + nodesPerSite * nodePorts());
   }
 
   int nodePorts() {
-    return shards + (agentsPerSite == 0 ? 2 : 0);
+    return shards + (agentsPerSite == 0 ? agentPorts() : 0);
+  }
+
+  /** Diameter, the admin API, and 5G. */
+  private int agentPorts() {
+    return udm == null ? 2 : 3;
+  }
+
+  private @Nullable Address udmAddress(int firstPort) {
+    return udm == null ? null : new Address(HOST, firstPort + 2);
   }
 
   /** A node on {@link #nodePorts} from this one on. */
@@ -60,8 +101,13 @@ public record LabShape(
     }
     var agent =
         new ClusterConfig.InnerAgent(
-            new Address(HOST, port), null, null, new Address(HOST, port + 1), null);
-    return new ClusterConfig.Node(id, HOST, port + 2, shards, false, agent);
+            new Address(HOST, port),
+            null,
+            null,
+            udmAddress(port),
+            new Address(HOST, port + 1),
+            null);
+    return new ClusterConfig.Node(id, HOST, port + agentPorts(), shards, false, agent);
   }
 
   /**
@@ -81,10 +127,12 @@ public record LabShape(
     for (String site : SITES) {
       List<ClusterConfig.Agent> agents = new ArrayList<>();
       for (int id = 1; id <= agentsPerSite; id++) {
-        var diameter = new Address(HOST, port++);
-        var admin = new Address(HOST, port++);
+        var diameter = new Address(HOST, port);
+        var admin = new Address(HOST, port + 1);
         agents.add(
-            new ClusterConfig.Agent(id, HOST, diameter, null, null, admin, agentThreads, null));
+            new ClusterConfig.Agent(
+                id, HOST, diameter, null, null, udmAddress(port), admin, agentThreads, null));
+        port += agentPorts();
       }
       List<ClusterConfig.Node> nodes = new ArrayList<>();
       for (int id = 1; id <= nodesPerSite; id++) {
@@ -116,6 +164,7 @@ public record LabShape(
             .withFirst("gmlc*." + REALM, Role.GMLC)
             .withFirst("aaa*." + REALM, Role.AAA_SERVER)
             .withFirst(
-                "ipsmgw*." + IMS_DOMAIN, Role.APPLICATION_SERVER, Role.SMS_CENTRE, Role.IP_SM_GW));
+                "ipsmgw*." + IMS_DOMAIN, Role.APPLICATION_SERVER, Role.SMS_CENTRE, Role.IP_SM_GW),
+        udm);
   }
 }

@@ -14,8 +14,15 @@ public record Manifest(
     List<Site> sites,
     List<Entry> processes) {
 
-  /** A site: every agent's Diameter address, its first agent's admin API, and the others'. */
-  public record Site(String name, List<String> diameter, String admin, List<String> otherAdmins) {}
+  /**
+   * A site: every agent's Diameter address, its first agent's admin API, the others', and any UDMs.
+   */
+  public record Site(
+      String name,
+      List<String> diameter,
+      String admin,
+      List<String> otherAdmins,
+      List<String> udm) {}
 
   /** A node or an agent. */
   public record Entry(String name, String site, String role, String dataDir) {}
@@ -43,6 +50,10 @@ public record Manifest(
         site.name(),
         site.allAgents().stream().map(agent -> agent.diameterAddress().toString()).toList(),
         admins.getFirst(),
-        admins.subList(1, admins.size()));
+        admins.subList(1, admins.size()),
+        site.allAgents().stream()
+            .filter(agent -> agent.udm() != null)
+            .map(agent -> "http://" + agent.udm())
+            .toList());
   }
 }

@@ -107,6 +107,7 @@ public final class Ports {
     if (member.hasAgent()) {
       var agent = cluster.agent(member.site(), member.id());
       addresses.addAll(List.of(agent.diameterAddress(), agent.admin()));
+      Stream.ofNullable(agent.udm()).forEach(addresses::add);
     }
     return addresses;
   }

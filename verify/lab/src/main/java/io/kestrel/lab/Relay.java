@@ -79,7 +79,8 @@ public final class Relay {
         plain.standbys(),
         plain.trustDisks(),
         plain.sites(),
-        diameter);
+        diameter,
+        null);
   }
 
   private static DiameterConfig.RouteEntry route(

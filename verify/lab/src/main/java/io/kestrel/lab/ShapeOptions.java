@@ -2,11 +2,14 @@ package io.kestrel.lab;
 
 import static java.util.Objects.requireNonNullElse;
 
+import io.kestrel.config.UdmConfig;
 import io.kestrel.load.Affinity;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -58,6 +61,15 @@ public final class ShapeOptions {
       names = "--trust-disks",
       description = "An undamaged disk counts as whole after a reboot.")
   boolean trustDisks;
+
+  @Option(names = "--5g", description = "Each agent is a UDM too, on plain HTTP/2.")
+  boolean fiveG;
+
+  @Option(
+      names = "--nrf",
+      paramLabel = "URL",
+      description = "An NRF for them to register with. It implies --5g.")
+  List<String> nrfs = new ArrayList<>();
 
   @Option(
       names = "--agents-per-site",
@@ -179,7 +191,10 @@ public final class ShapeOptions {
         wanDelay.toNanos() / 1000,
         port,
         requireNonNullElse(standbys, nodesPerSite > 1),
-        trustDisks);
+        trustDisks,
+        fiveG || !nrfs.isEmpty()
+            ? new UdmConfig(List.of(), List.of("127.0.0.0/8", "localhost"), nrfs)
+            : null);
   }
 
   private int separateAgents() {

@@ -32,6 +32,15 @@ public final class Plmn {
     return packed;
   }
 
+  /** The octets for an MCC and MNC of 5 or 6 digits. */
+  public static int octets(String plmn) {
+    int octets = 0;
+    for (int i = 0; i < SHIFTS.length; i++) {
+      octets |= (i < plmn.length() ? plmn.charAt(i) - '0' : FILLER) << SHIFTS[i];
+    }
+    return octets;
+  }
+
   /** Takes a network's {@link #digits}. */
   public static boolean begins(long digits, long imsi) {
     return digits != Digits.NONE && head(imsi, digits < 1_000_000 ? 5 : 6) == digits;

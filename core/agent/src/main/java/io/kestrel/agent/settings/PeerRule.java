@@ -47,7 +47,7 @@ public record PeerRule(
   public static final int NO_CODE = 0;
 
   public PeerRule {
-    Checks.requireName(host.replaceFirst("^([^.*]*)\\*\\.", "$1any."));
+    requireHost(host);
     Checks.require(
         !roles.isEmpty() || !applications.isEmpty(),
         "give the peer " + host + " at least one role, or applications");
@@ -125,7 +125,16 @@ public record PeerRule(
     return host.indexOf('*') >= 0;
   }
 
+  /** Refuses what is neither a name nor a pattern. */
+  public static void requireHost(String host) {
+    Checks.requireName(host.replaceFirst("^([^.*]*)\\*\\.", "$1any."));
+  }
+
   public boolean matches(String name) {
+    return matches(host, name);
+  }
+
+  public static boolean matches(String host, String name) {
     int star = host.indexOf('*');
     int suffix = host.length() - star - 1;
     return star < 0

@@ -58,6 +58,7 @@ public final class AgentMetrics {
   private final AtomicLongArray events = new AtomicLongArray(Event.values().length);
   private final Queue<Series> series = new ConcurrentLinkedQueue<>();
   private final Map<String, PeerMetrics> peers = new HashMap<>();
+  private final HttpMetrics http = new HttpMetrics();
   private final PeerSightings sightings = new PeerSightings();
   private volatile List<RouteState> routes = List.of();
   private volatile List<PeerRule> rules = List.of();
@@ -74,6 +75,10 @@ public final class AgentMetrics {
 
   public Gauges gauges() {
     return gauges;
+  }
+
+  public HttpMetrics http() {
+    return http;
   }
 
   public PeerSightings sightings() {

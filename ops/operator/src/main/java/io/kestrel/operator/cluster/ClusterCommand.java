@@ -1,14 +1,17 @@
 package io.kestrel.operator.cluster;
 
+import io.kestrel.aka.HomeKey;
 import io.kestrel.api.AdminClient;
 import io.kestrel.config.Address;
 import io.kestrel.config.ClusterConfig;
 import io.kestrel.config.ConfigException;
 import io.kestrel.config.Member;
+import io.kestrel.config.Secrets;
 import io.kestrel.config.setup.ClusterEditor;
 import io.kestrel.operator.ApiOptions;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.HexFormat;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -44,6 +47,11 @@ public final class ClusterCommand {
                   "Where the agent inside it listens. Default: port 3868 of its host, at a site without separate agents.")
           @Nullable String diameter,
       @Option(
+              names = "--udm",
+              paramLabel = "HOST:PORT",
+              description = "Where that agent listens for a 5G core. Default: nowhere.")
+          @Nullable String udm,
+      @Option(
               names = "--admin-address",
               paramLabel = "HOST:PORT",
               description = "That agent's admin API. Default: 127.0.0.1:8080.")
@@ -59,12 +67,13 @@ public final class ClusterCommand {
             port == null ? last.port() : port,
             shards == null ? last.shards() : shards,
             false,
-            diameter == null && admin == null
+            diameter == null && admin == null && udm == null
                 ? null
                 : new ClusterConfig.InnerAgent(
                     diameter == null ? null : Address.parse(diameter),
                     null,
                     null,
+                    udm == null ? null : Address.parse(udm),
                     admin == null ? ClusterConfig.InnerAgent.USUAL.admin() : Address.parse(admin),
                     null));
     files.editor().add(index, node);
@@ -124,6 +133,29 @@ public final class ClusterCommand {
   void addMasterKey(@Mixin DeploymentOptions files) throws Exception {
     Path key = files.deployment().addMasterKey();
     System.out.println("made " + key + "; keep a private copy, and the older keys too");
+    files.adviseCopy();
+  }
+
+  @Command(
+      name = "add-home-key",
+      description = "Give the nodes a key that reveals SUCIs, and print its public key.")
+  void addHomeKey(
+      @Mixin DeploymentOptions files,
+      @Parameters(paramLabel = "ID", description = "The id that SIMs give it, from 0 to 255.")
+          int id,
+      @Parameters(paramLabel = "PROFILE", description = "a (X25519) or b (P-256).")
+          HomeKey.Profile profile,
+      @Option(
+              names = "--from",
+              paramLabel = "FILE",
+              description = "A private key in use, as 64 hex digits. Default: a new one.")
+          @Nullable Path from)
+      throws Exception {
+    byte[] publicKey =
+        files.deployment().addHomeKey(id, profile, from == null ? null : Secrets.read(from));
+    System.out.println("public key for the SIMs: " + HexFormat.of().formatHex(publicKey));
+    System.out.println(
+        "the private key is in the folder 'authority'; keep a copy, since no backup has it");
     files.adviseCopy();
   }
 

@@ -1,6 +1,7 @@
 package io.kestrel.admin.watch;
 
 import io.kestrel.agent.watch.AgentMetrics;
+import io.kestrel.agent.watch.HttpMetrics;
 import io.kestrel.agent.watch.Series;
 import io.kestrel.api.Traffic;
 import io.kestrel.diameter.Result;
@@ -80,7 +81,11 @@ public final class AgentCounts implements MultiCollector {
             "hss_peer_wait_seconds",
             one -> Labels.of("peer", one.peer(), "command", command(one)),
             one -> one.sumNanos() / NANOS_PER_SECOND),
-        waits(),
+        waits("hss_wait_seconds", "command", seriesBy(AgentCounts::command)),
+        httpCounter("hss_udm_requests", true),
+        httpCounter("hss_udm_sent", false),
+        waits("hss_udm_wait_seconds", "operation", httpBy(true, HttpMetrics.Outcome::operation)),
+        httpRefusals(),
         events(),
         gauge("hss_agent_overloaded", isOverloaded() ? 1 : 0),
         gauge("hss_agent_in_flight", inFlight()),
@@ -96,7 +101,40 @@ public final class AgentCounts implements MultiCollector {
     return counter.build();
   }
 
-  private HistogramSnapshot waits() {
+  private CounterSnapshot httpCounter(String name, boolean inbound) {
+    var counter = CounterSnapshot.builder().name(name).help(MetricHelp.of(name + "_total"));
+    httpBy(inbound, one -> Labels.of("operation", one.operation(), "status", one.status()))
+        .forEach((labels, series) -> counter.dataPoint(point(labels, (double) total(series))));
+    return counter.build();
+  }
+
+  private CounterSnapshot httpRefusals() {
+    var counter =
+        CounterSnapshot.builder()
+            .name("hss_udm_refusals")
+            .help(MetricHelp.of("udm_refusals_total"));
+    threads.stream()
+        .flatMap(thread -> thread.http().refusals().entrySet().stream())
+        .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue, Long::sum))
+        .forEach((reason, count) ->
+            counter.dataPoint(point(Labels.of("reason", reason), count.doubleValue())));
+    return counter.build();
+  }
+
+  private <K extends Comparable<K>> Map<K, List<Series>> httpBy(
+      boolean inbound, Function<HttpMetrics.Outcome, K> key) {
+    return threads.stream()
+        .flatMap(thread -> thread.http().outcomes().stream())
+        .filter(one -> one.inbound() == inbound)
+        .collect(
+            Collectors.groupingBy(
+                key,
+                TreeMap::new,
+                Collectors.mapping(HttpMetrics.Outcome::waits, Collectors.toList())));
+  }
+
+  private static HistogramSnapshot waits(
+      String name, String label, Map<String, List<Series>> byLabel) {
     double[] bounds =
         IntStream.range(0, Series.BUCKETS)
             .mapToDouble(bucket ->
@@ -104,16 +142,14 @@ public final class AgentCounts implements MultiCollector {
                     ? Double.POSITIVE_INFINITY
                     : Series.boundNanos(bucket) / NANOS_PER_SECOND)
             .toArray();
-    var histogram =
-        HistogramSnapshot.builder().name("hss_wait_seconds").help(MetricHelp.of("wait_seconds"));
-    seriesBy(AgentCounts::command)
-        .forEach((command, series) ->
-            histogram.dataPoint(
-                HistogramSnapshot.HistogramDataPointSnapshot.builder()
-                    .labels(Labels.of("command", command))
-                    .classicHistogramBuckets(ClassicHistogramBuckets.of(bounds, buckets(series)))
-                    .sum(series.stream().mapToLong(Series::sumNanos).sum() / NANOS_PER_SECOND)
-                    .build()));
+    var histogram = HistogramSnapshot.builder().name(name).help(MetricHelp.of(name));
+    byLabel.forEach((value, series) ->
+        histogram.dataPoint(
+            HistogramSnapshot.HistogramDataPointSnapshot.builder()
+                .labels(Labels.of(label, value))
+                .classicHistogramBuckets(ClassicHistogramBuckets.of(bounds, buckets(series)))
+                .sum(series.stream().mapToLong(Series::sumNanos).sum() / NANOS_PER_SECOND)
+                .build()));
     return histogram.build();
   }
 

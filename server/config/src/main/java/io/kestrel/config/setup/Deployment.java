@@ -1,7 +1,9 @@
 package io.kestrel.config.setup;
 
+import io.kestrel.aka.HomeKey;
 import io.kestrel.config.ClusterConfig;
 import io.kestrel.config.ConfigException;
+import io.kestrel.config.HomeKeyEntry;
 import io.kestrel.config.MasterKey;
 import io.kestrel.config.Member;
 import io.kestrel.config.ProcessConfig;
@@ -17,6 +19,7 @@ import java.security.KeyPair;
 import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -256,6 +259,39 @@ public final class Deployment {
   }
 
   /**
+   * Gives every node a key for SUCIs, and returns its public key. An id is never given another key,
+   * since SIMs may still have the first.
+   *
+   * @param hex the private key, or null for a new one
+   */
+  public byte[] addHomeKey(int id, HomeKey.Profile profile, @Nullable String hex)
+      throws IOException {
+    List<Member> nodes = cluster().members().stream().filter(Member::isNode).toList();
+    String secret = hex == null ? Secrets.generate() : hex;
+    if (id < 0 || id > HomeKeyEntry.HIGHEST_ID || !secret.matches("\\p{XDigit}{64}")) {
+      throw new ConfigException("a home key has an id from 0 to 255, and 64 hex digits");
+    }
+    if (secretsOf(nodes)
+        .flatMap(each -> each.homeKeys().stream())
+        .anyMatch(key -> key.id() == id)) {
+      throw new ConfigException("home key " + id + " is in use; give the new key another id");
+    }
+    byte[] publicKey = new HomeKey(profile, HexFormat.of().parseHex(secret)).publicKey();
+    Path file = Path.of("home-%d-%s.key".formatted(id, HexFormat.of().formatHex(publicKey, 1, 7)));
+    PrivateFiles.write(authority.resolve(file), secret + "\n");
+    for (Member node : nodes) {
+      handOut(node, authority, List.of(file));
+      List<HomeKeyEntry> keys =
+          new ArrayList<>(ProcessConfig.readAsWritten(processFile(node)).homeKeys());
+      keys.add(new HomeKeyEntry(id, profile, file, List.of()));
+      var document = new YamlDocument(YamlFile.textOf(processFile(node)));
+      document.setRecords("homeKeys", keys);
+      PrivateFiles.write(processFile(node), document.text());
+    }
+    return publicKey;
+  }
+
+  /**
    * A new cluster with a site of several nodes has standbys, unless its file says otherwise. They
    * are written into that file, since one without the setting may be that of a cluster which has
    * none.
@@ -293,8 +329,7 @@ public final class Deployment {
 
   private void add(Member member, ClusterConfig cluster, List<Member> known, Layout layout)
       throws IOException, GeneralSecurityException {
-    List<MasterKey> masterKeys =
-        member.isNode() ? handOut(member, nodeSecrets(known)).masterKeys() : List.of();
+    SecretFiles secrets = member.isNode() ? handOut(member, nodeSecrets(known)) : null;
     handOut(member, authority, List.of(CA));
     ProcessConfig.Tls own = issue(member, cluster);
     Optional<Path> former =
@@ -310,13 +345,15 @@ public final class Deployment {
             layout.dataRoot.resolve(member.name()),
             member.isNode() ? layout.witnessRoot.resolve(member.name()) : null,
             own,
-            masterKeys,
+            secrets == null ? List.of() : secrets.masterKeys(),
+            secrets == null ? List.of() : secrets.homeKeys(),
             List.of(),
             former.map(ProcessConfig::readAsWritten).map(ProcessConfig::auditLog).orElse(null),
             null,
             null,
             carry(member, former, ProcessConfig::adminTls),
             carry(member, former, ProcessConfig::diameterTls),
+            carry(member, former, ProcessConfig::udmTls),
             layout.via.apply(member));
     PrivateFiles.write(processFile(member), YamlFile.format(process));
   }
@@ -373,6 +410,8 @@ public final class Deployment {
 
     boolean changed = !agent.admin().onLoopback() && document.copyIfAbsent("tls", "adminTls");
     changed |= agent.diameterTls() != null && document.copyIfAbsent("tls", "diameterTls");
+    changed |=
+        agent.udm() != null && !agent.udm().onLoopback() && document.copyIfAbsent("tls", "udmTls");
     if (changed) {
       PrivateFiles.write(processFile(member), document.text());
     }
@@ -386,7 +425,11 @@ public final class Deployment {
         .findFirst()
         .orElse(
             new SecretFiles(
-                authority, masterKeys().stream().map(MasterKey::in).toList(), List.of(), null));
+                authority,
+                masterKeys().stream().map(MasterKey::in).toList(),
+                List.of(),
+                List.of(),
+                null));
   }
 
   /** The same for an agent. One that the cluster file has just dropped counts too. */
@@ -395,7 +438,9 @@ public final class Deployment {
         .map(SecretFiles::ofAgent)
         .filter(named -> !named.tokens().isEmpty())
         .findFirst()
-        .orElse(new SecretFiles(authority, List.of(), List.of(ADMIN, MONITOR), BACKUP_PUBLIC));
+        .orElse(
+            new SecretFiles(
+                authority, List.of(), List.of(), List.of(ADMIN, MONITOR), BACKUP_PUBLIC));
   }
 
   private Stream<SecretFiles> secretsOf(List<Member> members) {

@@ -1,5 +1,6 @@
 package io.kestrel.config.setup;
 
+import io.kestrel.config.HomeKeyEntry;
 import io.kestrel.config.MasterKey;
 import io.kestrel.config.ProcessConfig;
 import io.kestrel.config.ProcessConfig.TokenFile;
@@ -11,7 +12,11 @@ import org.jspecify.annotations.Nullable;
 
 /** The shared secrets that a process file names. Relative paths are in {@code folder}. */
 record SecretFiles(
-    Path folder, List<MasterKey> masterKeys, List<TokenFile> tokens, @Nullable Path backupKey) {
+    Path folder,
+    List<MasterKey> masterKeys,
+    List<HomeKeyEntry> homeKeys,
+    List<TokenFile> tokens,
+    @Nullable Path backupKey) {
 
   static SecretFiles namedIn(Path processFile) {
     Path file = processFile.toAbsolutePath().normalize();
@@ -24,6 +29,12 @@ record SecretFiles(
         process.masterKeys().stream()
             .map(key -> key.files().map(local).map(MasterKey::in).findAny().orElse(key))
             .toList(),
+        process.homeKeys().stream()
+            .map(key ->
+                key.file() == null
+                    ? key
+                    : new HomeKeyEntry(key.id(), key.profile(), local.apply(key.file()), List.of()))
+            .toList(),
         process.adminTokens().stream()
             .map(token -> new TokenFile(token.name(), token.role(), local.apply(token.file())))
             .toList(),
@@ -34,6 +45,7 @@ record SecretFiles(
   List<Path> inFolder() {
     return Stream.of(
             masterKeys.stream().flatMap(MasterKey::files),
+            homeKeys.stream().flatMap(key -> Stream.ofNullable(key.file())),
             tokens.stream().map(TokenFile::file),
             Stream.ofNullable(backupKey))
         .flatMap(files -> files)
@@ -42,10 +54,10 @@ record SecretFiles(
   }
 
   SecretFiles ofNode() {
-    return new SecretFiles(folder, masterKeys, List.of(), null);
+    return new SecretFiles(folder, masterKeys, homeKeys, List.of(), null);
   }
 
   SecretFiles ofAgent() {
-    return new SecretFiles(folder, List.of(), tokens, backupKey);
+    return new SecretFiles(folder, List.of(), List.of(), tokens, backupKey);
   }
 }

@@ -1,5 +1,6 @@
 package io.kestrel.transport.diameter;
 
+import io.kestrel.transport.PeerCertificates;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
@@ -39,7 +40,7 @@ final class TlsSession {
   }
 
   List<String> peerNames() {
-    return DiameterTls.peerNames(tls);
+    return PeerCertificates.namesOf(tls);
   }
 
   boolean isTrustedBy(DiameterTls settings) {

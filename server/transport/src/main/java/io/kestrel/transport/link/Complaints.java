@@ -55,7 +55,7 @@ public final class Complaints {
   }
 
   /** The innermost message, which says what happened without the wrappers. */
-  static String reason(Throwable failure) {
+  public static String reason(Throwable failure) {
     Throwable cause = failure.getCause();
     String message = failure.getMessage();
     if (cause != null) {

@@ -2,6 +2,7 @@ package io.kestrel.agent.app.s6a;
 
 import io.kestrel.agent.app.Form;
 import io.kestrel.agent.app.Particulars;
+import io.kestrel.agent.border.VisitedNetwork;
 import io.kestrel.client.FlatCalls;
 import io.kestrel.codec.Decoder;
 import io.kestrel.codec.Encoder;

@@ -1,5 +1,6 @@
 package io.kestrel.agent.app.s6a;
 
+import io.kestrel.agent.border.VisitedNetwork;
 import io.kestrel.agent.messages.DigitAvps;
 import io.kestrel.agent.messages.GatewayFields;
 import io.kestrel.agent.messages.RequestFields;

@@ -3,6 +3,7 @@ package io.kestrel.agent.app.s6a;
 import io.kestrel.agent.app.Form;
 import io.kestrel.agent.app.Handler;
 import io.kestrel.agent.app.Particulars;
+import io.kestrel.agent.border.VisitedNetwork;
 import io.kestrel.agent.settings.AgentSettings;
 import io.kestrel.client.FlatCalls;
 import io.kestrel.codec.Decoder;

@@ -1,0 +1,21 @@
+package io.kestrel.agent;
+
+import io.kestrel.agent.settings.AgentSettings;
+import io.kestrel.agent.watch.EventLog;
+import io.kestrel.agent.watch.Traces;
+import io.kestrel.client.NodeClient;
+import java.util.function.LongSupplier;
+
+/** Another protocol than Diameter, which shares an agent's thread and its links to the shards. */
+public interface FrontEnd {
+  /** What it gets of the agent. */
+  record Seat(
+      NodeClient client,
+      AgentSettings settings,
+      EventLog log,
+      Traces traces,
+      LongSupplier wallMillis) {}
+
+  /** Starts its calls, before the agent's own. */
+  void endTurn();
+}

@@ -1,0 +1,71 @@
+package io.kestrel.udm;
+
+import io.kestrel.client.NodeClient;
+import io.kestrel.protocol.Answer;
+import io.kestrel.protocol.Request;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.function.Consumer;
+
+/**
+ * Starts the exchanges' calls as the shards have room. Whatever follows a phone's authentication
+ * goes first, so an overload turns away only phones that have yet to begin.
+ */
+final class CallQueue {
+  /** Diameter may take all the room, and must not starve 5G. */
+  private static final int LEAST_A_TURN = 16;
+
+  /** A second's wait is better than a refusal, which costs the phone ten. */
+  private static final long SHED_NANOS = 1_000_000_000;
+
+  private record Waiting(Exchange exchange, Runnable start) {}
+
+  private final NodeClient client;
+  private final Queue<Waiting> sequels = new ArrayDeque<>();
+  private final Queue<Waiting> beginnings = new ArrayDeque<>();
+
+  CallQueue(NodeClient client) {
+    this.client = client;
+  }
+
+  /** Makes a phone's first call once, unless that would be too late. */
+  void begin(Exchange exchange, Request request, Consumer<Answer> done) {
+    beginnings.add(once(exchange, request, done));
+  }
+
+  /** Makes a later call once. */
+  void follow(Exchange exchange, Request request, Consumer<Answer> done) {
+    sequels.add(once(exchange, request, done));
+  }
+
+  void endTurn() {
+    while (!beginnings.isEmpty()
+        && client.nowNanos() - beginnings.element().exchange.arrivedNanos > SHED_NANOS) {
+      beginnings.remove().exchange.giveUp();
+    }
+    if (sequels.isEmpty() && beginnings.isEmpty()) {
+      return;
+    }
+    for (int room = Math.max(LEAST_A_TURN, client.window().room() / 2); room > 0; ) {
+      Waiting next = sequels.isEmpty() ? beginnings.poll() : sequels.poll();
+      if (next == null) {
+        return;
+      }
+      if (next.exchange.isAwaited() && client.nowNanos() - next.exchange.deadlineNanos() < 0) {
+        next.exchange.guard(next.start);
+        room--;
+      } else {
+        next.exchange.giveUp();
+      }
+    }
+  }
+
+  private Waiting once(Exchange exchange, Request request, Consumer<Answer> done) {
+    return new Waiting(
+        exchange, () -> client.call(request, client.nowNanos(), guarded(exchange, done)));
+  }
+
+  private static Consumer<Answer> guarded(Exchange exchange, Consumer<Answer> done) {
+    return answer -> exchange.guard(() -> done.accept(answer));
+  }
+}

@@ -1,0 +1,188 @@
+package io.kestrel.udm;
+
+import static java.util.Objects.requireNonNull;
+
+import io.kestrel.agent.Agent;
+import io.kestrel.agent.FrontEnd;
+import io.kestrel.agent.settings.AgentSettings;
+import io.kestrel.agent.watch.HttpMetrics;
+import io.kestrel.udm.http.HttpRequest;
+import io.kestrel.udm.http.HttpResponse;
+import io.kestrel.udm.http.HttpSender;
+import io.kestrel.udm.http.Problem;
+import io.kestrel.udm.http.Responder;
+import java.net.URI;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
+
+/**
+ * One thread's UDM. It shares the thread, and the links to the shards, with an {@link Agent}. See
+ * journal/udm-front-end.md.
+ */
+public final class Udm implements FrontEnd {
+  /** Of the requests in hand. Those for vectors are refused from half of it. */
+  private static final int MOST_HELD_BYTES = 64 << 20;
+
+  private static final long POLL_NANOS = 100_000_000;
+
+  /** A takeover or a lost link is over by then. */
+  private static final long CUT_OFF_NANOS = 2_000_000_000;
+
+  private final Surroundings world;
+  private final NfProfile profile;
+  private final HttpSender sender;
+  private final HttpMetrics metrics;
+  private final Ueau ueau;
+  private final Map<URI, NrfRegistration> nrfs = new LinkedHashMap<>();
+  private final boolean speaksForProcess;
+  private final Exchange.Ledger ledger = new Books();
+
+  private long heldBytes;
+  private long polledNanos;
+  private long servedNanos;
+  private boolean announced;
+
+  /**
+   * Attaches itself to the agent, on whose thread it must be made.
+   *
+   * @param speaksForProcess whether this is the one thread that registers with the NRFs
+   */
+  public Udm(
+      Agent agent,
+      UdmSettings settings,
+      NfProfile profile,
+      HttpSender sender,
+      boolean speaksForProcess,
+      RandomGenerator random) {
+    FrontEnd.Seat seat = agent.attach(this);
+    world =
+        new Surroundings(seat.client(), seat.log(), profile.scheme(), settings, seat.settings());
+    this.profile = profile;
+    this.sender = sender;
+    this.speaksForProcess = speaksForProcess;
+    metrics = agent.metrics().http();
+    ueau = new Ueau(world);
+    servedNanos = world.client.nowNanos() - CUT_OFF_NANOS;
+  }
+
+  public void reconfigure(UdmSettings settings, AgentSettings agentSettings) {
+    world.reconfigure(settings, agentSettings);
+  }
+
+  /** Its listener is open, so it may show itself to the NRFs. */
+  public void announce() {
+    announced = true;
+  }
+
+  /** Gives the request exactly one answer, or cancels it. */
+  public void serve(Nf caller, HttpRequest request, Responder responder) {
+    var exchange = new Exchange(caller, request, responder, world.client.nowNanos(), ledger);
+    heldBytes += request.weight();
+    exchange.guard(() -> route(exchange));
+  }
+
+  /** Leaves the NRFs, and says when each has answered. Requests are still served. */
+  public void stop(Runnable done) {
+    announced = false;
+    var left = new AtomicInteger(nrfs.size() + 1);
+    Runnable countDown =
+        () -> {
+          if (left.decrementAndGet() == 0) {
+            done.run();
+          }
+        };
+    nrfs.values().forEach(nrf -> nrf.end(countDown));
+    countDown.run();
+  }
+
+  @Override
+  public void endTurn() {
+    world.calls.endTurn();
+    long nowNanos = world.client.nowNanos();
+    if (speaksForProcess && announced && Math.abs(nowNanos - polledNanos) >= POLL_NANOS) {
+      polledNanos = nowNanos;
+      pollNrfs(nowNanos);
+    }
+  }
+
+  private void route(Exchange exchange) {
+    String path = exchange.request.path();
+    ServiceOperation operation = ServiceOperation.of(exchange.request.method(), path);
+    exchange.operation = operation;
+    if (!exchange.caller.mayAsk(operation, world.settings)) {
+      world.log.add(
+          "Refused %s of %s, which has none of the roles %s in udm.peers"
+              .formatted(operation.label, exchange.caller.name(), operation.callers));
+      throw new Problem(
+          403, "UNSPECIFIED", "the allow list gives this certificate no role for the request");
+    }
+    boolean isVector = operation == ServiceOperation.GENERATE_AUTH_DATA;
+    if (!isVector) {
+      exchange.imsi = UeIds.imsi(operation.ueId(path));
+    }
+    if (!world.isOpen()
+        || heldBytes > (isVector ? MOST_HELD_BYTES / 2 : MOST_HELD_BYTES)
+        || (!isVector && !world.isOurs(exchange.imsi))) {
+      exchange.giveUp();
+      return;
+    }
+    switch (operation) {
+      case GENERATE_AUTH_DATA -> ueau.generate(exchange, operation.ueId(path));
+      case CONFIRM_AUTH, DELETE_AUTH -> ueau.confirm(exchange);
+      default -> throw new Problem(501, "", "this UDM does not serve the request");
+    }
+  }
+
+  private void pollNrfs(long nowNanos) {
+    if (world.isOpen() && world.client.reachesAnOwner()) {
+      servedNanos = nowNanos;
+    }
+    for (URI nrf : List.copyOf(nrfs.keySet())) {
+      if (!world.settings.nrfs().contains(nrf)) {
+        requireNonNull(nrfs.remove(nrf)).end(() -> {});
+      }
+    }
+    for (URI nrf : world.settings.nrfs()) {
+      nrfs.computeIfAbsent(nrf, _ -> new NrfRegistration(nrf, profile, metered("nrf"), world))
+          .poll(nowNanos - servedNanos < CUT_OFF_NANOS);
+    }
+  }
+
+  private HttpSender metered(String operation) {
+    return (request, deadlineNanos, done) -> {
+      long startNanos = world.client.nowNanos();
+      sender.send(
+          request,
+          deadlineNanos,
+          response -> {
+            metrics.add(false, operation, response.status(), world.client.nowNanos() - startNanos);
+            done.accept(response);
+          });
+    };
+  }
+
+  private final class Books implements Exchange.Ledger {
+    @Override
+    public void onEnd(Exchange exchange, HttpResponse response) {
+      heldBytes -= exchange.request.weight();
+      metrics.add(
+          true,
+          exchange.operation == null ? "unknown" : exchange.operation.label,
+          response.status(),
+          world.client.nowNanos() - exchange.arrivedNanos);
+    }
+
+    @Override
+    public void onFailure(RuntimeException failure) {
+      world.log.add(
+          "A 5G request has failed: "
+              + failure
+              + " at "
+              + Stream.of(failure.getStackTrace()).limit(4).toList());
+    }
+  }
+}
