@@ -8,6 +8,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [The SQN scheme](sqn-scheme.md)
 - [Which event changes a site's half of the INDs](halves-of-the-inds.md)
 - [Keeping a site's given INDs in the log](inds-in-the-log.md)
+- [INDs for an HLR](inds-for-an-hlr.md)
 - [What the ring of slots does when it is full](spill-of-the-ring.md)
 - [Excuses that rest on the run's own faults](narrower-excuses.md)
 - [A reboot at a site that is alone](seal.md)

@@ -101,7 +101,13 @@ final class Partition implements Checkpoints.Subject {
     tenure = new Tenure(this, shard);
     ring = new SlotRing(id, shard.store, shard.log, env);
     lane =
-        new Lane(context, shard.memory, ring, tenure::unfencedNodes, () -> log.state().givenInds);
+        new Lane(
+            context,
+            shard.memory,
+            ring,
+            tenure::unfencedNodes,
+            () -> log.state().givenInds,
+            shard.settings.tuning().leavesIndsToHlr());
     var downtime =
         new Downtime(
             context,

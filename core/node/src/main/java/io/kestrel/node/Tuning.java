@@ -19,6 +19,7 @@ import io.kestrel.protocol.Topology;
  *     file sets it
  * @param patience so it does this
  * @param trustsDisks and this: whether an undamaged disk counts as whole after a reboot
+ * @param leavesIndsToHlr and this: whether every fifth IND is never used
  */
 public record Tuning(
     long windowSeqs,
@@ -31,7 +32,8 @@ public record Tuning(
     long settleNanos,
     long suspendNanos,
     Patience patience,
-    boolean trustsDisks) {
+    boolean trustsDisks,
+    boolean leavesIndsToHlr) {
   public static final Tuning DEFAULT =
       new Tuning(1 << 14, 16, 16_384, 4096, 64L << 20, 16L << 30, 3_000_000_000L, 60_000_000_000L);
 
@@ -57,6 +59,7 @@ public record Tuning(
         settleNanos,
         suspendNanos,
         Patience.DEFAULT,
+        false,
         false);
   }
 
@@ -74,7 +77,8 @@ public record Tuning(
         settleNanos,
         suspendNanos,
         patience,
-        trustsDisks);
+        trustsDisks,
+        leavesIndsToHlr);
   }
 
   public Tuning suspendingAfter(long nanos) {
@@ -82,14 +86,19 @@ public record Tuning(
   }
 
   public Tuning waiting(long forASiteNanos, Patience forANode) {
-    return withSettings(forASiteNanos, forANode, trustsDisks);
+    return withSettings(forASiteNanos, forANode, trustsDisks, leavesIndsToHlr);
   }
 
   public Tuning trustingDisks(boolean trusts) {
-    return withSettings(suspendNanos, patience, trusts);
+    return withSettings(suspendNanos, patience, trusts, leavesIndsToHlr);
   }
 
-  private Tuning withSettings(long forASiteNanos, Patience forANode, boolean trusts) {
+  public Tuning leavingIndsToHlr(boolean leaves) {
+    return withSettings(suspendNanos, patience, trustsDisks, leaves);
+  }
+
+  private Tuning withSettings(
+      long forASiteNanos, Patience forANode, boolean trusts, boolean leaves) {
     return new Tuning(
         windowSeqs,
         ceilingEpochs,
@@ -101,6 +110,7 @@ public record Tuning(
         settleNanos,
         forASiteNanos,
         forANode,
-        trusts);
+        trusts,
+        leaves);
   }
 }

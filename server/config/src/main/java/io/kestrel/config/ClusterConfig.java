@@ -33,6 +33,9 @@ import org.jspecify.annotations.Nullable;
  *     sites then resume by themselves after a power cut, and a lone one authenticates. It is off
  *     because an old disk that is trusted loses changes and repeats SQNs. Turn it on where no
  *     machine is ever restored from an image: see journal/trusted-disks.md
+ * @param leaveIndsToHlr no site uses IND 4, 9, 14, 19, 24 or 29, so an HLR with the same SIMs' keys
+ *     repeats no SQN on them. It is off because each site then keeps the vectors of four MMEs
+ *     apart, and not of five. Turn it on beside such an HLR: see journal/inds-for-an-hlr.md
  */
 public record ClusterConfig(
     String realm,
@@ -43,6 +46,7 @@ public record ClusterConfig(
     @Default("" + ClusterConfig.USUAL_REBUILD_SECONDS) int rebuildAfterSeconds,
     @Default("false") boolean standbys,
     @Default("false") @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean trustDisks,
+    @Default("false") @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean leaveIndsToHlr,
     List<Site> sites,
     DiameterConfig diameter,
     @Nullable UdmConfig udm) {

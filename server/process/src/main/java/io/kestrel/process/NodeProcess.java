@@ -161,6 +161,7 @@ final class NodeProcess implements Service {
         "rebuildAfterSeconds", started, next, each -> each.cluster().rebuildAfter());
     Restarts.refuseChange("standbys", started, next, each -> each.cluster().standbys());
     Restarts.refuseChange("trustDisks", started, next, each -> each.cluster().trustDisks());
+    Restarts.refuseChange("leaveIndsToHlr", started, next, each -> each.cluster().leaveIndsToHlr());
     Restarts.refuseChange("witnessDir", started, next, Configuration::witnessDir);
     List<byte[]> masterKeys = next.masterKeys();
     long keyId = keys.currentId();
@@ -292,7 +293,8 @@ final class NodeProcess implements Service {
             Tuning.DEFAULT
                 .ofPartitions(started.cluster().partitions())
                 .waiting(started.cluster().suspendAfter().toNanos(), patience())
-                .trustingDisks(started.cluster().trustDisks()),
+                .trustingDisks(started.cluster().trustDisks())
+                .leavingIndsToHlr(started.cluster().leaveIndsToHlr()),
             Release.CURRENT);
     return CompletableFuture.supplyAsync(
         () -> {

@@ -158,6 +158,7 @@ public record LabShape(
         ClusterConfig.USUAL_REBUILD_SECONDS,
         standbys,
         trustDisks,
+        false,
         sites,
         peers
             .withIms(IMS_DOMAIN)

@@ -78,6 +78,7 @@ public final class Relay {
         plain.rebuildAfterSeconds(),
         plain.standbys(),
         plain.trustDisks(),
+        plain.leaveIndsToHlr(),
         plain.sites(),
         diameter,
         null);

@@ -15,6 +15,9 @@ import org.agrona.collections.Long2LongHashMap;
  * <p>A half is five 16-bit entries, the most recently used first: an MME's id, then 3 bits of slot.
  * Its <i>order</i> is the slots alone: each plus 1 is a digit in base 5, and the most recently used
  * is the highest.
+ *
+ * <p>Beside an HLR, the last slot of each half is never given. An entry that has it from before
+ * stays in the table, and is passed over.
  */
 final class IndSlots {
   static final int HALF_SLOTS = 5;
@@ -34,9 +37,14 @@ final class IndSlots {
   private final LaneDisk disk;
   private final PeerKeys.Ids ids;
   private final Long2LongHashMap hostKeys = new Long2LongHashMap(0);
+
+  /** A bit for each slot of a half that may be given. */
+  private final int ours;
+
   private int lastId;
 
-  IndSlots(Rows rows, int offset, LaneDisk disk, PeerKeys keys) {
+  IndSlots(Rows rows, int offset, LaneDisk disk, PeerKeys keys, boolean leavesIndsToHlr) {
+    ours = (1 << (leavesIndsToHlr ? HALF_SLOTS - 1 : HALF_SLOTS)) - 1;
     ids = keys.newMap();
     this.rows = rows;
     this.offset = offset;
@@ -53,11 +61,12 @@ final class IndSlots {
     int base = baseOf(half);
     long first = rows.getLong(row, base);
     int entry = (char) first;
-    if (entry >>> SLOT_BITS != id) {
+    if (!isHeldBy(id, entry)) {
       int last = rows.getShort(row, base + Long.BYTES);
       int place = 0;
-      int free = (1 << HALF_SLOTS) - 1;
-      while (entry != 0 && entry >>> SLOT_BITS != id && place < HALF_SLOTS - 1) {
+      int free = ours;
+      // The last of our slots to appear is the least recently used.
+      while (entry != 0 && !isHeldBy(id, entry) && free != 1 << slotOf(entry)) {
         free &= ~(1 << slotOf(entry));
         entry = LaneRecord.Slots.entry(first, last, ++place);
       }
@@ -167,6 +176,10 @@ final class IndSlots {
       replay(new LaneRecord.MmeId(in.getShort(), in.getLong()));
     }
     lastId = in.getShort();
+  }
+
+  private boolean isHeldBy(int id, int entry) {
+    return entry >>> SLOT_BITS == id && (ours & 1 << slotOf(entry)) != 0;
   }
 
   /** After 8,191 different MMEs the oldest id is used again, which at worst shares a slot. */

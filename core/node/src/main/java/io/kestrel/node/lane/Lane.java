@@ -113,12 +113,13 @@ public final class Lane {
       Memory memory,
       LaneDisk disk,
       Supplier<IntStream> unfencedNodes,
-      Supplier<GivenInds> logged) {
+      Supplier<GivenInds> logged,
+      boolean leavesIndsToHlr) {
     halves = new Halves(context, unfencedNodes);
     this.context = context;
     this.disk = disk;
     rows = new Rows(LAST_SEQ.end() + IndSlots.BYTES, memory);
-    slots = new IndSlots(rows, LAST_SEQ.end(), disk, context.hostKeys);
+    slots = new IndSlots(rows, LAST_SEQ.end(), disk, context.hostKeys, leavesIndsToHlr);
     reports = new SlotReports(context.site(), slots, logged);
   }
 

@@ -19,6 +19,7 @@ import org.junit.jupiter.api.Test;
 
 class IndSlotsTest implements LaneDisk {
   private final List<byte[]> disk = new ArrayList<>();
+  private boolean leavesIndsToHlr;
 
   @Override
   public void keep(Encodable record) {
@@ -33,7 +34,7 @@ class IndSlotsTest implements LaneDisk {
   private IndSlots restart() {
     Rows rows = new Rows(IndSlots.BYTES, new Memory());
     rows.growTo(1);
-    IndSlots slots = new IndSlots(rows, 0, this, new PeerKeys());
+    IndSlots slots = new IndSlots(rows, 0, this, new PeerKeys(), leavesIndsToHlr);
     for (byte[] bytes : disk) {
       switch (LaneRecord.decode(new Decoder(bytes))) {
         case LaneRecord.Slots changed -> slots.replay(changed);
@@ -92,6 +93,34 @@ class IndSlotsTest implements LaneDisk {
       }
       taken.add(slot);
     }
+  }
+
+  /** The table is first filled without the setting, to any depth and from either end. */
+  @Property(tries = 200, seed = "1")
+  void besideAnHlrItDoesSoWhileThreeFetchAndTheLastSlotIsNeverGiven(@ForAll long seed) {
+    disk.clear();
+    leavesIndsToHlr = false;
+    Random random = new Random(seed);
+    IndSlots slots = restart();
+    int turnedOn = random.nextInt(12);
+    List<Long> mmes = new ArrayList<>();
+    List<Integer> taken = new ArrayList<>();
+    for (int step = 0; step < 100; step++) {
+      leavesIndsToHlr = step >= turnedOn;
+      if (step == turnedOn || random.nextInt(20) == 0) {
+        slots = restart();
+      }
+      long mme = 1L + random.nextInt(6);
+      int slot = slots.take(0, 0, random.nextBoolean(), mme);
+      assertThat(slot).isLessThan(leavesIndsToHlr ? 4 : 5);
+      mmes.add(mme);
+      int earlier = taken.lastIndexOf(slot);
+      if (earlier >= 0 && mmes.get(earlier) != mme) {
+        assertThat(new HashSet<>(mmes.subList(earlier, mmes.size()))).hasSizeGreaterThan(4);
+      }
+      taken.add(slot);
+    }
+    leavesIndsToHlr = false;
   }
 
   @Test

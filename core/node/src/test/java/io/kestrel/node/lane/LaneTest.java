@@ -73,7 +73,8 @@ class LaneTest implements LaneDisk {
         new Memory(),
         this,
         IntStream::empty,
-        () -> new GivenInds(new Memory()));
+        () -> new GivenInds(new Memory()),
+        false);
   }
 
   @Test

@@ -19,7 +19,7 @@ class SlotReportsTest implements LaneDisk {
 
   private final Memory memory = new Memory();
   private final Rows rows = new Rows(IndSlots.BYTES, memory);
-  private final IndSlots slots = new IndSlots(rows, 0, this, new PeerKeys());
+  private final IndSlots slots = new IndSlots(rows, 0, this, new PeerKeys(), false);
   private final GivenInds logged = new GivenInds(memory);
   private final SlotReports reports = new SlotReports(SITE, slots, () -> logged);
 
