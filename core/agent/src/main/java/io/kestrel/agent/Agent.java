@@ -116,7 +116,7 @@ public final class Agent implements Core {
             .toBytes();
     requests = new RequestEncoder(self, settings.hssHost(), origin, random);
     Transactions transactions =
-        new Transactions(peers, client, admission, new AnswerEncoder(origin), timings, wallMillis);
+        new Transactions(peers, client, admission, new AnswerEncoder(origin), wallMillis);
     roster = new Roster(self);
     migration = new Migration(peers, client, () -> switchboard.roster(), wallMillis);
     homeChanges = new HomeChanges(client, roster, settings.homePlmns());

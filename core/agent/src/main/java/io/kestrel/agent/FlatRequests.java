@@ -1,7 +1,6 @@
 package io.kestrel.agent;
 
 import io.kestrel.agent.app.Form;
-import io.kestrel.agent.app.Handler;
 import io.kestrel.agent.app.Particulars;
 import io.kestrel.agent.messages.DigitAvps;
 import io.kestrel.agent.messages.RequestFields;
@@ -10,7 +9,6 @@ import io.kestrel.agent.peers.Origin;
 import io.kestrel.agent.peers.PeerLink;
 import io.kestrel.agent.peers.Peers;
 import io.kestrel.agent.settings.AgentSettings;
-import io.kestrel.agent.settings.Role;
 import io.kestrel.client.NodeClient;
 import io.kestrel.codec.Level;
 import io.kestrel.diameter.Avp;
@@ -20,26 +18,10 @@ import io.kestrel.diameter.Envelope;
 import io.kestrel.diameter.Gist;
 import io.kestrel.diameter.Message;
 import io.kestrel.protocol.Digits;
-import io.kestrel.protocol.Host;
 
 /** Finds the {@link Precedent} of an AIR, a ULR or an SRR, and admits the request by that. */
 final class FlatRequests {
-  private record Asker(PeerLink link, Origin origin, Level level) implements Handler.Asker {
-    @Override
-    public Host host() {
-      return origin.host();
-    }
-
-    @Override
-    public boolean has(Role role) {
-      return link.has(origin, role);
-    }
-
-    @Override
-    public long mmeConnection() {
-      return link.id();
-    }
-  }
+  private record Asker(PeerLink link, Origin origin, Level level) implements LinkAsker {}
 
   private final Gist gist;
 

@@ -3,9 +3,7 @@ package io.kestrel.agent;
 import io.kestrel.agent.app.Form;
 import io.kestrel.agent.app.Particulars;
 import io.kestrel.agent.messages.AnswerEncoder;
-import io.kestrel.agent.overload.Admission;
 import io.kestrel.agent.overload.Arrival;
-import io.kestrel.agent.peers.PeerLink;
 import io.kestrel.agent.peers.Peers;
 import io.kestrel.agent.watch.AgentMetrics;
 import io.kestrel.client.Call;
@@ -57,7 +55,7 @@ final class FlatTransactions implements FlatCalls.Caller {
   private final Peers peers;
   private final NodeClient client;
   private final FlatCalls calls;
-  private final Admission admission;
+  private final Serving serving;
   private final AnswerEncoder answers;
 
   /** By slot. */
@@ -81,12 +79,12 @@ final class FlatTransactions implements FlatCalls.Caller {
       Transactions general,
       OpenUpdates updates,
       Peers peers,
-      Admission admission,
+      Serving serving,
       AnswerEncoder answers) {
     this.general = general;
     this.updates = updates;
     this.peers = peers;
-    this.admission = admission;
+    this.serving = serving;
     this.answers = answers;
     client = peers.client();
     calls = client.flatCalls();
@@ -106,8 +104,7 @@ final class FlatTransactions implements FlatCalls.Caller {
     if (like.isSampled) {
       general.sample(like.origin, request, arrival);
     }
-    admission.gate(like.work).enter();
-    like.link.begin();
+    serving.begin(like);
     int slot = calls.claim();
     if (slot >= precedents.length) {
       precedents = Arrays.copyOf(precedents, 2 * slot + 1);
@@ -166,13 +163,12 @@ final class FlatTransactions implements FlatCalls.Caller {
       return like.command == Command.SEND_ROUTING_INFO_FOR_SM && turnsToStoring(slot, answer);
     }
     if ((like.byNumber && ReplyHead.readSuccessor(answer) != Digits.NONE)
-        || (like.isUpdate() && general.isTooLateForUla(calls.arrivedNanos(slot)))
-        || like.connection.isNearlyFull()) {
+        || !serving.mayPassOn(like, like.isUpdate(), calls.arrivedNanos(slot))) {
       return false;
     }
     calls.end(slot);
-    admission.gate(like.work).leave();
-    like.link.end();
+    serving.leaveGate(like);
+    serving.end(like);
     if (like.isUpdate() && !updates.isEmpty()) {
       updates.remove(keyOf(slot));
     }
@@ -196,7 +192,8 @@ final class FlatTransactions implements FlatCalls.Caller {
     long number = particulars.msisdn;
     int version = LittleEndian.getInt(bytes, at + CLAIM_VERSION);
     return general
-        .callForHolder(transaction, number, imsi -> srrFor(like.form, imsi, number))
+        .callForHolder(
+            transaction, number, imsi -> ((Form.ByNumber) like.form).requestFor(imsi, number))
         .resume(
             particulars.imsi == Digits.NONE ? null : new Answer.Claim(particulars.imsi, version));
   }
@@ -236,31 +233,14 @@ final class FlatTransactions implements FlatCalls.Caller {
   private void write(int slot, Precedent like, Result result, Decoder answer) {
     byte[] bytes = calls.array(slot);
     int at = FlatCalls.offset(slot);
-    long nowNanos = client.nowNanos();
-    PeerLink link = like.link;
     PackedEnvelope.beginAnswer(out, like.command.application(), bytes, at + ENVELOPE)
         .putEncoded(answers.opening(like.command, result));
-    if (like.offersDoic) {
-      admission.putReport(out, like.sender, like.hostRouted, nowNanos);
-    }
+    serving.putReport(out, like);
     like.form.putBody(out, answer);
     PackedEnvelope.endAnswer(out, bytes, at + ENVELOPE);
-    if (like.isUpdate()) {
-      link.sendWatched(out);
-    } else {
-      like.connection.send(out);
-    }
-    like.record(result, nowNanos - LittleEndian.getLong(bytes, at + READ_NANOS));
-    if (peers.traces().areOn()) {
-      peers.traces().offer(subscriberOf(slot), link.host(), false, out.array(), 0);
-    }
-  }
-
-  private static Request srrFor(Form form, long imsi, long msisdn) {
-    var particulars = new Particulars();
-    particulars.imsi = imsi;
-    particulars.msisdn = msisdn;
-    return Request.decode(new Decoder(Encoder.bytesOf(call -> form.putRequest(call, particulars))));
+    long readNanos = LittleEndian.getLong(bytes, at + READ_NANOS);
+    long subscriber = peers.traces().areOn() ? subscriberOf(slot) : Digits.NONE;
+    serving.send(out, like, result, like.isUpdate(), readNanos, subscriber);
   }
 
   private long keyOf(int slot) {

@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * What was decided of an AIR, a ULR or an SRR that has been screened, routed, validated and
  * authorised. It holds for each request with the same {@link Gist} on that connection.
  */
-final class Precedent {
+final class Precedent implements Serving.Served {
   final PeerLink link;
   final Connection connection;
   final Origin origin;
@@ -87,7 +87,33 @@ final class Precedent {
     return gist.hash() ^ (int) link.id();
   }
 
-  void record(Result result, long waitNanos) {
+  @Override
+  public PeerLink link() {
+    return link;
+  }
+
+  @Override
+  public Sender sender() {
+    return sender;
+  }
+
+  @Override
+  public Handler.Work work() {
+    return work;
+  }
+
+  @Override
+  public boolean offersDoic() {
+    return offersDoic;
+  }
+
+  @Override
+  public boolean isHostRouted() {
+    return hostRouted;
+  }
+
+  @Override
+  public void record(Result result, long waitNanos) {
     if (!PeerMetrics.addsSuccess(successes, result, waitNanos, 1)) {
       link.metrics().record(command, result, waitNanos);
     }
@@ -103,10 +129,6 @@ final class Precedent {
   /** The same for a request. Behind a relay, each is from another host than the last. */
   long fetchForRequest() {
     return gist[0] + gist[gist.length / 2] + gist[gist.length - 1] + sender.fetch() + form.fetch();
-  }
-
-  boolean isUpdate() {
-    return work == Handler.Work.UPDATE;
   }
 
   /** New settings, a new level and the end of its connection all end it. */

@@ -7,10 +7,10 @@ import io.kestrel.agent.app.Handler;
 import io.kestrel.agent.messages.RequestFields;
 import io.kestrel.agent.messages.Results;
 import io.kestrel.agent.overload.Arrival;
+import io.kestrel.agent.overload.Sender;
 import io.kestrel.agent.peers.Origin;
 import io.kestrel.agent.peers.PeerLink;
 import io.kestrel.agent.peers.RetryCodes;
-import io.kestrel.agent.settings.Role;
 import io.kestrel.client.Call;
 import io.kestrel.codec.Level;
 import io.kestrel.diameter.Avp;
@@ -23,7 +23,6 @@ import io.kestrel.protocol.Age;
 import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.Digits;
 import io.kestrel.protocol.Hashes;
-import io.kestrel.protocol.Host;
 import io.kestrel.protocol.Refusal;
 import io.kestrel.protocol.Request;
 import io.kestrel.protocol.ServingAnswer;
@@ -34,7 +33,7 @@ import org.jspecify.annotations.Nullable;
 /** A request that we serve, from its arrival to its answer. The record is then used for another. */
 // Only a record that has been opened is read.
 @SuppressWarnings("NullAway.Init")
-final class Transaction extends Call implements Handler.Caller {
+final class Transaction extends Call implements Handler.Caller, LinkAsker, Serving.Served {
   /** Relays a request that names a number, if its holder is another HSS's. */
   interface Elsewhere {
     /** {@code imsi} is {@link Digits#NONE} if none of our subscribers has the number. */
@@ -140,18 +139,38 @@ final class Transaction extends Call implements Handler.Caller {
   }
 
   @Override
-  public Host host() {
-    return origin.host();
+  public PeerLink link() {
+    return link;
   }
 
   @Override
-  public boolean has(Role role) {
-    return link.has(origin, role);
+  public Origin origin() {
+    return origin;
   }
 
   @Override
-  public long mmeConnection() {
-    return link.id();
+  public Sender sender() {
+    return origin.sender();
+  }
+
+  @Override
+  public Handler.Work work() {
+    return asked.work();
+  }
+
+  @Override
+  public boolean offersDoic() {
+    return envelope.offersDoic();
+  }
+
+  @Override
+  public boolean isHostRouted() {
+    return hostRouted;
+  }
+
+  @Override
+  public void record(Result result, long waitNanos) {
+    link.metrics().record(command(), result, waitNanos);
   }
 
   @Override
@@ -203,10 +222,6 @@ final class Transaction extends Call implements Handler.Caller {
 
   Request marked(Request request) {
     return age.mark(request);
-  }
-
-  boolean isUpdate() {
-    return asked.work() == Handler.Work.UPDATE;
   }
 
   /** Busy says that nothing happened, which we cannot know of a retransmitted update. */

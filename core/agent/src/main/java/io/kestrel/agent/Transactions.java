@@ -27,7 +27,6 @@ import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.Digits;
 import io.kestrel.protocol.Refusal;
 import io.kestrel.protocol.Request;
-import io.kestrel.protocol.Timings;
 import io.kestrel.protocol.Visit;
 import java.util.List;
 import java.util.function.LongFunction;
@@ -49,9 +48,8 @@ final class Transactions {
   private final Doorway doorway;
   private final FlatTransactions slots;
   private final FlatRequests flat;
-  private final Admission admission;
+  private final Serving serving;
   private final AnswerEncoder answers;
-  private final Timings timings;
   private final LongSupplier wallMillis;
 
   Transactions(
@@ -59,17 +57,15 @@ final class Transactions {
       NodeClient client,
       Admission admission,
       AnswerEncoder answers,
-      Timings timings,
       LongSupplier wallMillis) {
     this.wallMillis = wallMillis;
     this.peers = peers;
     this.client = client;
     updates = new OpenUpdates(client);
     doorway = new Doorway(peers, client, admission, answers);
-    this.admission = admission;
+    serving = new Serving(peers, admission);
     this.answers = answers;
-    this.timings = timings;
-    slots = new FlatTransactions(this, updates, peers, admission, answers);
+    slots = new FlatTransactions(this, updates, peers, serving, answers);
     flat = new FlatRequests(peers, doorway, slots);
   }
 
@@ -142,11 +138,6 @@ final class Transactions {
     }
   }
 
-  /** It might arrive after its entry is quiet, and so behind a final cancel. */
-  boolean isTooLateForUla(long arrivedNanos) {
-    return client.nowNanos() - arrivedNanos >= timings.answerNanos();
-  }
-
   Handler.Work workOf(Command command) {
     return peers.applications().of(command.application()).work(command);
   }
@@ -185,8 +176,7 @@ final class Transactions {
   }
 
   private void start(Transaction transaction, RequestFields fields) {
-    admission.gate(transaction.asked.work()).enter();
-    transaction.link.begin();
+    serving.begin(transaction);
     if (LargeAnswers.mayFollow(transaction.command())) {
       transaction.largeCount = transaction.link.largeAnswers().begin(transaction.origin.sender());
     }
@@ -246,9 +236,8 @@ final class Transactions {
     return true;
   }
 
-  /** It leaves its gate first, so that a slow MME holds up no other request. */
   void finish(Transaction original, Answer answer) {
-    admission.gate(original.asked.work()).leave();
+    serving.leaveGate(original);
     if (original.largeCount > 0) {
       original.link.largeAnswers().end();
     }
@@ -260,14 +249,16 @@ final class Transactions {
   }
 
   private void reply(Transaction original, Answer answer) {
-    original.link.end();
+    serving.end(original);
     updates.remove(original);
-    if (answer instanceof Answer.Registered && isTooLateForUla(original.arrivedNanos())) {
-      peers.metrics().count(AgentMetrics.Event.ANSWER_TOO_LATE);
+
+    boolean isUla = answer instanceof Answer.Registered;
+    if (!(answer instanceof Answer.Refused)
+        && !serving.mayPassOn(original, isUla, original.arrivedNanos())) {
+      serving.onWithheld(isUla, original.arrivedNanos());
       answer = original.timeOut();
-    } else if (!(answer instanceof Answer.Refused) && original.link.connection().isNearlyFull()) {
-      answer = original.timeOut(); // A reset would lose all that is queued.
     }
+
     for (Transaction next = original; next != null; next = next.retry) {
       if (next.retry != null) {
         next.retry.failAs(original);
@@ -313,12 +304,8 @@ final class Transactions {
   }
 
   private void write(Transaction transaction, Result result, @Nullable Answer answer) {
-    PeerLink link = transaction.link;
-    long nowNanos = client.nowNanos();
     answers.begin(out, transaction.envelope, result);
-    if (transaction.envelope.offersDoic()) {
-      admission.putReport(out, transaction.origin.sender(), transaction.hostRouted, nowNanos);
-    }
+    serving.putReport(out, transaction);
     if (answer == null) {
       AnswerEncoder.putBareBody(out, transaction.envelope, result, transaction.subscriber);
     } else if (!result.isProtocolError()) {
@@ -329,14 +316,9 @@ final class Transactions {
     }
     transaction.envelope.endAnswer(out);
     if (transaction.largeCount > 0) {
-      link.largeAnswers().onAnswer(out.length(), transaction.largeCount);
+      transaction.link.largeAnswers().onAnswer(out.length(), transaction.largeCount);
     }
-    if (answer instanceof Answer.Registered) {
-      link.sendWatched(out);
-    } else {
-      link.connection().send(out);
-    }
-    link.metrics().record(transaction.command(), result, nowNanos - transaction.readNanos);
-    peers.traces().offer(transaction.subscriber, link.host(), false, out.array(), 0);
+    boolean isUla = answer instanceof Answer.Registered;
+    serving.send(out, transaction, result, isUla, transaction.readNanos, transaction.subscriber);
   }
 }

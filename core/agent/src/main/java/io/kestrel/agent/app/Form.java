@@ -7,6 +7,7 @@ import io.kestrel.diameter.Gist;
 import io.kestrel.diameter.Message;
 import io.kestrel.diameter.MessageWriter;
 import io.kestrel.diameter.Result;
+import io.kestrel.protocol.Request;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,6 +15,13 @@ import org.jspecify.annotations.Nullable;
  * Particulars}. It also reads the usual answers where they lie.
  */
 public abstract class Form {
+
+  /** That of a request which may name a number alone. */
+  public interface ByNumber {
+    /** For the subscriber who turns out to have the number. */
+    Request requestFor(long imsi, long msisdn);
+  }
+
   /**
    * Reads what the application needs beside the IMSI and the number, and changes nothing else.
    * Returns false, or throws as the general code would, if the request does not fit.

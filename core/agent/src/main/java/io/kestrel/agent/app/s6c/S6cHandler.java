@@ -16,7 +16,6 @@ import io.kestrel.protocol.PeerReport;
 import io.kestrel.protocol.Refusal;
 import io.kestrel.protocol.Request;
 import io.kestrel.protocol.ServiceCentre;
-import java.util.List;
 import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -94,7 +93,7 @@ final class S6cHandler implements Handler {
     }
     LongFunction<Request> request =
         switch (S6cCommand.of(command)) {
-          case SRR -> routeSms(caller.host(), caller.has(Role.IP_SM_GW));
+          case SRR -> routeSms(caller);
           case RDR -> reportDelivery(caller.host());
         };
     if (fields.common.imsi() == Digits.NONE) {
@@ -106,23 +105,26 @@ final class S6cHandler implements Handler {
 
   @Override
   public @Nullable Form form(AgentSettings settings, Asker asker) {
-    if (command != Command.SEND_ROUTING_INFO_FOR_SM || fields.paths() == PeerReport.Paths.GATEWAY) {
-      return null;
-    }
-    var model =
-        (Request.RouteSms) routeSms(asker.host(), asker.has(Role.IP_SM_GW)).apply(Digits.NONE);
-    return new SrrForm(model, asker.host().key(), asked(), reply);
+    return command == Command.SEND_ROUTING_INFO_FOR_SM && fields.paths() != PeerReport.Paths.GATEWAY
+        ? srrForm(asker)
+        : null;
+  }
+
+  private SrrForm srrForm(Asker asker) {
+    return new SrrForm(
+        asker.host().key(),
+        waitingAddress() == Digits.NONE ? null : asker.host().asCentre(fields.centreAddress),
+        (fields.flags & SRR_PRIORITY) != 0,
+        asker.has(Role.IP_SM_GW),
+        asked(),
+        reply);
   }
 
   /** An SRR, for whichever IMSI turns out to have the number. */
-  private LongFunction<Request> routeSms(Host centre, boolean ofGateway) {
-    List<ServiceCentre> waiting =
-        waitingAddress() != Digits.NONE
-            ? List.of(centre.asCentre(fields.centreAddress))
-            : List.of();
+  private LongFunction<Request> routeSms(Asker asker) {
+    SrrForm form = srrForm(asker);
     long msisdn = fields.common.msisdn();
-    boolean priority = (fields.flags & SRR_PRIORITY) != 0;
-    return imsi -> new Request.RouteSms(imsi, msisdn, waiting, priority, false, ofGateway);
+    return imsi -> form.requestFor(imsi, msisdn);
   }
 
   /** An RDR, for whichever IMSI turns out to have the number. */

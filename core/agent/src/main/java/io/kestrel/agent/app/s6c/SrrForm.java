@@ -15,10 +15,11 @@ import io.kestrel.protocol.RouteReply;
 import io.kestrel.protocol.ServiceCentre;
 import io.kestrel.protocol.ServingAnswer;
 import io.kestrel.protocol.SrrCall;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The SRRs that are like one. */
-final class SrrForm extends Form {
+final class SrrForm extends Form implements Form.ByNumber {
   /** The answer in hand. A thread's forms share it. */
   static final class Reply {
     private final RouteReply route = new RouteReply();
@@ -34,13 +35,26 @@ final class SrrForm extends Form {
   private final boolean priority;
   private final boolean ofGateway;
 
-  SrrForm(Request.RouteSms model, long hostKey, S6cAnswers answers, Reply reply) {
+  /** {@code waitingCentre} is null unless it asks to be alerted. */
+  SrrForm(
+      long hostKey,
+      @Nullable ServiceCentre waitingCentre,
+      boolean priority,
+      boolean ofGateway,
+      S6cAnswers answers,
+      Reply reply) {
+    this.hostKey = hostKey;
+    this.waitingCentre = waitingCentre;
+    this.priority = priority;
+    this.ofGateway = ofGateway;
     this.answers = answers;
     this.reply = reply;
-    this.hostKey = hostKey;
-    waitingCentre = model.waitingCentre().isEmpty() ? null : model.waitingCentre().getFirst();
-    priority = model.priority();
-    ofGateway = model.ofGateway();
+  }
+
+  @Override
+  public Request requestFor(long imsi, long msisdn) {
+    List<ServiceCentre> waiting = waitingCentre == null ? List.of() : List.of(waitingCentre);
+    return new Request.RouteSms(imsi, msisdn, waiting, priority, false, ofGateway);
   }
 
   @Override
