@@ -9,9 +9,11 @@ import org.jspecify.annotations.Nullable;
 
 /** Appends little-endian fields to a growing array. {@link Decoder} reads them back. */
 public final class Encoder {
+  private static final int NO_FRAME = -1;
+
   private byte[] bytes;
   private int size;
-  private int frameAt;
+  private int frameAt = NO_FRAME;
 
   public Encoder() {
     this(128);
@@ -139,6 +141,15 @@ public final class Encoder {
 
   public void endFrame() {
     endSized(frameAt);
+    frameAt = NO_FRAME;
+  }
+
+  /** Drops a frame that has begun and not ended. */
+  public void abandonFrame() {
+    if (frameAt != NO_FRAME) {
+      truncate(frameAt);
+      frameAt = NO_FRAME;
+    }
   }
 
   /** Writes the value behind its length, so that a reader can skip it. */

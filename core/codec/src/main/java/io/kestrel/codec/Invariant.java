@@ -1,6 +1,9 @@
 package io.kestrel.codec;
 
-/** Checks that stay on in production. A broken invariant stops the process. */
+/**
+ * Checks that stay on in production. A broken one stops the process, unless a {@link Bulkhead}
+ * holds it.
+ */
 public final class Invariant {
   private Invariant() {}
 

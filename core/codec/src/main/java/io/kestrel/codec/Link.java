@@ -38,6 +38,9 @@ public interface Link {
     send(out -> out.putRaw(begun.array(), 0, begun.size()));
   }
 
+  /** Drops a message that was begun, or whose encoding has thrown. */
+  default void abandon() {}
+
   /**
    * Like {@link #send} for a heartbeat, which may wait 2 ms to share a packet with other threads'.
    */

@@ -1,5 +1,6 @@
 package io.kestrel.node;
 
+import io.kestrel.codec.Bulkhead;
 import io.kestrel.raft.Workspace;
 import io.kestrel.store.Lookahead;
 import java.util.ArrayDeque;
@@ -19,11 +20,13 @@ final class Applies {
 
   private final Lookahead lookahead;
   private final Workspace workspace;
+  private final Bulkhead bulkhead;
   private final ArrayDeque<Partition> due = new ArrayDeque<>();
   private final ArrayDeque<Partition> fetched = new ArrayDeque<>();
   private final Partition[] batch = new Partition[PARTITIONS_AT_ONCE];
 
-  Applies(Lookahead lookahead, Workspace workspace) {
+  Applies(Lookahead lookahead, Workspace workspace, Bulkhead bulkhead) {
+    this.bulkhead = bulkhead;
     this.workspace = workspace;
     this.lookahead = lookahead;
   }
@@ -48,6 +51,15 @@ final class Applies {
     }
   }
 
+  /** What throws here will throw again, where it has a request or an entry to fail. */
+  private void expect(Partition partition) {
+    try {
+      partition.replica.expect();
+    } catch (RuntimeException fault) {
+      bulkhead.contain(fault, "a row was not fetched ahead");
+    }
+  }
+
   private void applyFetched() {
     while (!fetched.isEmpty()) {
       int count = 0;
@@ -55,7 +67,7 @@ final class Applies {
         Partition partition = fetched.remove();
         partition.appliesSoon = false;
         if (!partition.hasStopped()) {
-          partition.replica.expect();
+          expect(partition);
           batch[count++] = partition;
         }
       }

@@ -55,17 +55,14 @@ final class Calls {
     final SrrCall srr = new SrrCall();
     @Nullable Request other;
 
-    Request takeRequest() {
-      Request request =
-          switch (kind) {
-            case AIR -> air.toRequest();
-            case ULR -> ulr.toRequest();
-            case NUMBER -> number.toRequest();
-            case SRR -> srr.toRequest();
-            case OTHER -> Objects.requireNonNull(other);
-          };
-      other = null;
-      return request;
+    Request request() {
+      return switch (kind) {
+        case AIR -> air.toRequest();
+        case ULR -> ulr.toRequest();
+        case NUMBER -> number.toRequest();
+        case SRR -> srr.toRequest();
+        case OTHER -> Objects.requireNonNull(other);
+      };
     }
   }
 
@@ -139,24 +136,46 @@ final class Calls {
       return;
     }
     for (int i = 0; i < count; i++) {
-      expect(pending[i]);
+      try {
+        expect(pending[i]);
+      } catch (RuntimeException fault) {
+        context.bulkhead.contain(fault, "a row was not fetched ahead");
+      }
     }
     lookahead.fetch();
     for (int i = 0; i < count; i++) {
-      if (!serveFlat(pending[i])) {
-        serveInGeneral(pending[i]);
+      try {
+        if (!serveFlat(pending[i])) {
+          serveInGeneral(pending[i]);
+        }
+      } catch (RuntimeException | StackOverflowError fault) {
+        fail(pending[i], fault);
       }
     }
     count = 0;
   }
 
+  /** Only an entry changes the state, but a write may have been proposed. */
+  private void fail(Pending call, Throwable fault) {
+    Request request = call.request();
+    call.other = null;
+    context.bulkhead.contain(fault, Halts.nameOf(request) + " has failed");
+    context.replies.send(call.caller, call.id, Digits.NONE, request.operation().brokenOff());
+  }
+
   void serve(Neighbour sender, ToShard.Detour detour) {
     CallBounds.check(detour.air());
-    serve(
-        topology.partitionOf(detour.air().key()),
-        detour.air(),
-        context.nowNanos() - Math.clamp(detour.ageNanos(), 0, 2 * context.timings.callNanos()),
-        answer -> sender.send(new ToShard.Return(detour.id(), answer)));
+    Consumer<Answer> reply = answer -> sender.send(new ToShard.Return(detour.id(), answer));
+    try {
+      serve(
+          topology.partitionOf(detour.air().key()),
+          detour.air(),
+          context.nowNanos() - Math.clamp(detour.ageNanos(), 0, 2 * context.timings.callNanos()),
+          reply);
+    } catch (RuntimeException | StackOverflowError fault) {
+      context.bulkhead.contain(fault, Halts.nameOf(detour.air()) + " has failed");
+      reply.accept(Refusal.BUSY.answer());
+    }
   }
 
   private void serve(int id, Request request, long arrivedNanos, Consumer<Answer> reply) {
@@ -206,7 +225,7 @@ final class Calls {
 
   private void serveInGeneral(Pending call) {
     context.count(Stat.CALLS_OFF_FLAT_PATH, call.kind == Kind.OTHER ? 0 : 1);
-    Request request = call.takeRequest();
+    Request request = call.request();
     long key = request instanceof Request.Keyed keyed ? keyed.key() : Digits.NONE;
     Consumer<Answer> reply = context.replies.to(call.caller, call.id, key);
     serve(
@@ -214,6 +233,7 @@ final class Calls {
         request,
         call.arrivedNanos,
         request instanceof Request.Authenticate air ? orElsewhere(air, call, reply) : reply);
+    call.other = null;
   }
 
   /** An AIR that this replica declines goes to another site. */

@@ -33,6 +33,7 @@ import io.kestrel.raft.StateMachine;
 import io.kestrel.state.PartitionMachine;
 import io.kestrel.state.PartitionState;
 import io.kestrel.state.table.SubscriberTable;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** This site's replica of one partition: its log, state, lane and procedures, and its readiness. */
@@ -47,9 +48,13 @@ final class Partition implements Checkpoints.Subject {
   final Deliveries deliveries;
   final Tenure tenure;
   final Fork fork;
+  final Halt halt;
   final Reception reception;
 
   boolean appliesSoon;
+
+  /** Whether its {@link Halt} is on. Every call asks, so it lies here. */
+  boolean halted;
 
   @Nullable HandOver handOver;
 
@@ -65,6 +70,7 @@ final class Partition implements Checkpoints.Subject {
   private final int id;
   private final Services shard;
   private final Context context;
+  private final PartitionEnvironment env;
   private final Timeline timeline;
   private final KeyWatch keys;
   private final SlotRing ring;
@@ -73,6 +79,7 @@ final class Partition implements Checkpoints.Subject {
   private Checkpoints.Mark mark;
   private ToShard.Hosting announced;
 
+  private boolean started;
   private boolean waived;
   private boolean announcedCutOff;
   private boolean announcedKeptLane;
@@ -92,7 +99,7 @@ final class Partition implements Checkpoints.Subject {
     this.mark = mark;
     context = shard.context;
 
-    PartitionEnvironment env = new PartitionEnvironment(this, shard);
+    env = new PartitionEnvironment(this, shard);
     deliveries = new Deliveries(id, context, shard.agents, shard.backlog);
     timeline = new Timeline(context);
     machine = new PartitionMachine(shard.tables, timeline, deliveries);
@@ -128,6 +135,7 @@ final class Partition implements Checkpoints.Subject {
     procedures = new Procedures(context, log, lane, authentication, keys, deliveries::routeOf);
 
     fork = new Fork(id, context, log);
+    halt = new Halt(this, shard);
     upkeep = new Upkeep(this, shard);
     reception = new Reception(this, shard, procedures, upkeep);
     announced = new ToShard.Hosting(id, 0, Readiness.RECOVERING, 0, 0, 0);
@@ -140,7 +148,9 @@ final class Partition implements Checkpoints.Subject {
         return false;
       }
       case REPLICA -> {
-        return replica.replay(record);
+        boolean joins = replica.replay(record);
+        halt.followVerdict();
+        return joins;
       }
       case LANE -> lane.replay(record);
       case WAKE -> tenure.onRead(Dormancy.AWAKE);
@@ -193,7 +203,34 @@ final class Partition implements Checkpoints.Subject {
     mirror = next;
   }
 
+  /** An entry has thrown. Whatever waits for the log fails, and callers go to other sites. */
+  void onHalted() {
+    deliveries.close();
+    if (takesPart()) {
+      handOver = null;
+      setMirror(null);
+      announce(hosting());
+      log.setRefusing(true);
+      stir();
+    }
+  }
+
+  /** Whether it has started as its site's replica, and not stopped. */
+  boolean takesPart() {
+    return started && !hasStopped();
+  }
+
+  /** Has the next batch say how far the log is committed. */
+  void flushCommit() {
+    if (takesPart()) {
+      env.requestFlush();
+    }
+  }
+
+  void wantState() {}
+
   private void run() {
+    started = true;
     startNanos = context.nowNanos();
     stir();
     deliveries.start(log);
@@ -222,12 +259,16 @@ final class Partition implements Checkpoints.Subject {
       replica.tellFarPeer();
     }
     procedures.tick();
-    deliveries.tick(announced.readiness());
+    if (!replica.isHalted()) {
+      deliveries.tick(announced.readiness());
+    }
     if (isRecovering() && !replica.isRecovering() && lane.isOpen()) {
       enter(Phase.RUNNING);
       context.count(Stat.RECOVERIES_FINISHED);
     }
-    upkeep.tick();
+    if (!replica.isStateInDoubt()) {
+      upkeep.tick();
+    }
 
     ring.tick(mark.batch());
     shard.offers.watch(this);
@@ -319,6 +360,7 @@ final class Partition implements Checkpoints.Subject {
 
   boolean isAloneWithAKeptLane() {
     return lane.isKept(log.state().epochs)
+        && !replica.isStateInDoubt()
         && isCutOff()
         && !shard.neighbours.reachesAnotherSite(id)
         && (!lane.isKeptAfterReboot() || isTheSitesLatest());
@@ -372,6 +414,7 @@ final class Partition implements Checkpoints.Subject {
     return phase == Phase.RUNNING
         && !shard.stopping
         && handOver == null
+        && !replica.isHalted()
         && !shard.log.isStalled()
         && !shard.neighbours.isOutlying(id)
         && !isDrained();
@@ -422,7 +465,9 @@ final class Partition implements Checkpoints.Subject {
         replica.awaitedSites(),
         replica.suspendedSites(),
         replica.waivedSites(),
-        state.level());
+        state.level(),
+        Stream.concat(state.quarantine.faults().stream(), Stream.ofNullable(halt.status()))
+            .toList());
   }
 
   /** An heir may have records that no disk has flushed. */
@@ -475,6 +520,7 @@ final class Partition implements Checkpoints.Subject {
   @Override
   public void onCheckpointed(Checkpoints.Mark newMark) {
     mark = newMark;
+    halt.onSaved();
     replica.onSaved();
     if (onStored != null) {
       onStored.run();
@@ -498,8 +544,15 @@ final class Partition implements Checkpoints.Subject {
   }
 
   @Override
+  public boolean canBeSaved() {
+    return replica.canBeSaved();
+  }
+
+  @Override
   public StateMachine.Source checkpoint() {
-    return new PartitionImage(this, tenure.stored());
+    var image = new PartitionImage(this, tenure.stored());
+    halt.onSaving();
+    return image;
   }
 
   /** Whether it may read a peer's message. */
@@ -594,6 +647,7 @@ final class Partition implements Checkpoints.Subject {
   /** A change of owner takes several flushes in a row, which a slow disk makes too long. */
   private boolean isLagging() {
     return replica.isBehind()
+        || replica.isHalted()
         || isApart()
         || shard.log.isStalled()
         || (shard.log.isTooSlowToOwn() && replica.owner() == Replica.NO_OWNER);
@@ -613,7 +667,7 @@ final class Partition implements Checkpoints.Subject {
     if (shard.stopping || context.isWithdrawn() || (handOver != null && handOver.isLeaving())) {
       return Readiness.GONE;
     }
-    if (phase != Phase.RUNNING) {
+    if (phase != Phase.RUNNING || replica.isStateInDoubt()) {
       return Readiness.RECOVERING;
     }
     boolean ownerless = ownerlessNanos() >= context.timings.callNanos();

@@ -80,6 +80,16 @@ final class PartitionEnvironment extends GroupCommit.Writer implements Environme
   }
 
   @Override
+  public void onHalted(Throwable fault) {
+    partition.halt.onFault(fault);
+  }
+
+  @Override
+  public boolean othersCarryOn() {
+    return shard.neighbours.otherSitesServe(partition.id());
+  }
+
+  @Override
   public void requestCheckpoint() {
     shard.health.onCopying(); // A whole state has arrived.
     shard.checkpoints.request(partition);
@@ -364,13 +374,14 @@ final class PartitionEnvironment extends GroupCommit.Writer implements Environme
 
   private Encoder begin(RecordKind kind) {
     Encoder out = shard.log.records();
-    recordAt = kind.begin(partition.id(), out);
-    return out;
+    recordAt = out.size();
+    return kind.begin(partition.id(), out);
   }
 
   private void end() {
     partition.stir();
-    Encoder out = shard.log.records().endSized(recordAt);
+    Encoder out = shard.log.records();
+    out.endFrame();
     if (partition.hasStopped()) {
       out.truncate(recordAt);
     } else if (partition.mirror != null) {

@@ -2,6 +2,7 @@ package io.kestrel.node;
 
 import io.kestrel.codec.Decoder;
 import io.kestrel.codec.Encoder;
+import io.kestrel.codec.Invariant;
 import io.kestrel.raft.StateMachine;
 import io.kestrel.store.Image;
 import java.util.function.Consumer;
@@ -10,16 +11,19 @@ import org.jspecify.annotations.Nullable;
 /** A checkpoint of one partition: the replica's ledger and the lane, then the replicated state. */
 final class PartitionImage implements StateMachine.Source {
   private static final int DORMANT = 1;
+  private static final int HALTED = 2;
 
   private final Image laneRows;
   private final StateMachine.Source state;
   private byte @Nullable [] head;
 
   PartitionImage(Partition partition, Dormancy dormancy) {
+    Invariant.check(partition.replica.canBeSaved(), "no state that is in doubt is copied");
     Encoder out = new Encoder();
     state = partition.replica.save(out);
     laneRows = partition.lane.save(out);
-    head = out.putInt(laneRows.chunks()).putAdded(DORMANT, dormancy.ordinal(), 0).toBytes();
+    out.putInt(laneRows.chunks()).putAdded(DORMANT, dormancy.ordinal(), 0);
+    head = out.putAdded(HALTED, partition.halt.mark(), 0).toBytes();
   }
 
   /** Makes a new partition what another would be after a restart. */
@@ -39,6 +43,7 @@ final class PartitionImage implements StateMachine.Source {
     private final StateMachine.Sink state;
     private @Nullable Consumer<Decoder> laneRows;
     private int laneChunks;
+    private long haltedIndex;
 
     Loader(Partition partition) {
       this.partition = partition;
@@ -51,6 +56,7 @@ final class PartitionImage implements StateMachine.Source {
         laneRows = partition.lane.load(chunk);
         laneChunks = chunk.getInt();
         partition.tenure.onRead(Dormancy.values()[(int) chunk.getAdded(DORMANT, 0)]);
+        haltedIndex = chunk.getAdded(HALTED, 0);
       } else if (laneChunks > 0) {
         laneChunks--;
         laneRows.accept(chunk);
@@ -61,6 +67,7 @@ final class PartitionImage implements StateMachine.Source {
 
     void install() {
       state.install();
+      partition.halt.onLoaded(haltedIndex);
     }
 
     void abort() {

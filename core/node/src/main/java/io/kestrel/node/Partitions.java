@@ -170,6 +170,7 @@ final class Partitions implements Replay, Replicas {
   void tick() {
     shard.rosters.tick();
     shard.damage.tick();
+    shard.halts.tick();
     rota.beginTick(
         shard.context.nowNanos(),
         shard.context.total(Stat.CALLS),

@@ -3,6 +3,7 @@ package io.kestrel.node;
 import io.kestrel.codec.Endpoint;
 import io.kestrel.codec.Level;
 import io.kestrel.node.context.Context;
+import io.kestrel.node.context.Stat;
 import io.kestrel.node.lane.Lane;
 import io.kestrel.node.procedure.PartitionLog;
 import io.kestrel.node.procedure.Procedures;
@@ -48,11 +49,13 @@ final class Reception {
   // Each of these four takes its call if nothing is unusual, and else changes nothing.
 
   boolean serve(AirCall air, int caller, long callId) {
-    return servesAll() && !upkeep.sharesItsHalf() && procedures.authenticate(air, caller, callId);
+    return serves(air.imsi)
+        && !upkeep.sharesItsHalf()
+        && procedures.authenticate(air, caller, callId);
   }
 
   boolean serve(UlrCall ulr, long arrivedNanos, int caller, long callId) {
-    boolean serves = servesAll();
+    boolean serves = serves(ulr.imsi);
     if (serves) {
       procedures.register(ulr, arrivedNanos, caller, callId);
     }
@@ -60,7 +63,7 @@ final class Reception {
   }
 
   boolean serve(NumberCall number, int caller, long callId) {
-    if (number.fresh || !servesAll()) {
+    if (number.fresh || !serves(number.msisdn)) {
       return false;
     }
     log.state().numbers.find(number.msisdn, context.replies.begin(caller, callId));
@@ -69,7 +72,7 @@ final class Reception {
   }
 
   boolean serve(SrrCall srr, long arrivedNanos, int caller, long callId) {
-    boolean serves = servesAll();
+    boolean serves = serves(srr.imsi);
     if (serves) {
       procedures.route(srr, arrivedNanos, caller, callId);
     }
@@ -77,9 +80,27 @@ final class Reception {
   }
 
   void serve(Request request, long arrivedNanos, Consumer<Answer> reply) {
-    if (context.isWithdrawn()) {
+    if (context.isWithdrawn()
+        || replica.isStateInDoubt()
+        || (replica.isHalted() && request.operation().needsOwner())) {
       reply.accept(Refusal.NOT_HERE.answer());
-    } else if (!partition.isRunning()
+    } else if (request instanceof Request.Keyed keyed && partition.halt.isAbout(keyed.key())) {
+      reply.accept(Refusal.NOT_HERE.answer());
+    } else if (request instanceof Request.Keyed keyed && log.state().isSetAside(keyed.key())) {
+      context.count(Stat.CALLS_SET_ASIDE);
+      reply.accept(Refusal.BUSY.answer());
+    } else {
+      // A request may wait while an entry throws.
+      admit(
+          request,
+          arrivedNanos,
+          answer ->
+              reply.accept(replica.isStateInDoubt() ? request.operation().brokenOff() : answer));
+    }
+  }
+
+  private void admit(Request request, long arrivedNanos, Consumer<Answer> reply) {
+    if (!partition.isRunning()
         && (readsTheLastCopy(request)
             || (request instanceof Request.Authenticate
                 && partition.isRecovering()
@@ -106,8 +127,12 @@ final class Reception {
     }
   }
 
-  private boolean servesAll() {
-    return !context.isWithdrawn() && isInService() && !partition.isApart();
+  private boolean serves(long key) {
+    return !context.isWithdrawn()
+        && isInService()
+        && !partition.isApart()
+        && !partition.halted
+        && !log.state().isSetAside(key);
   }
 
   private boolean isInService() {

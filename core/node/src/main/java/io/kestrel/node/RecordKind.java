@@ -31,15 +31,12 @@ enum RecordKind {
 
   void write(int partition, Encodable body, GroupCommit log) {
     Encoder out = log.records();
-    int start = begin(partition, out);
-    body.encode(out);
-    out.endSized(start);
+    body.encode(begin(partition, out));
+    out.endFrame();
   }
 
-  /** Writes a record's head, and returns the argument for {@link Encoder#endSized}. */
-  int begin(int partition, Encoder out) {
-    int start = out.beginSized();
-    out.putShort(partition).putEnum(this);
-    return start;
+  /** Writes a record's head, which {@link Encoder#endFrame} ends. */
+  Encoder begin(int partition, Encoder out) {
+    return out.beginFrame().putShort(partition).putEnum(this);
   }
 }

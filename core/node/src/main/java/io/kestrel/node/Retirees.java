@@ -160,6 +160,7 @@ final class Retirees {
     Partition retiree = retirees.get(id);
     if (retiree == null
         || shard.checkpoints.isWriting(retiree)
+        || !retiree.canBeSaved()
         || returnedBytes > RETURN_BYTES_PER_TICK) {
       return null;
     }

@@ -1,7 +1,9 @@
 package io.kestrel.node;
 
+import io.kestrel.codec.Bulkhead;
 import io.kestrel.codec.ClusterLevel;
 import io.kestrel.codec.Level;
+import io.kestrel.codec.Link;
 import io.kestrel.node.context.Context;
 import io.kestrel.node.disk.Checkpoints;
 import io.kestrel.node.disk.GroupCommit;
@@ -60,6 +62,7 @@ final class Services {
   final Withdrawal withdrawal;
   final DiskDamage damage;
   final SiteKeys siteKeys;
+  final Halts halts = new Halts(this);
   final Amnesia amnesia = new Amnesia(this);
   final List<Partition> hosted = new ArrayList<>();
   final @Nullable Partition[] hostedById;
@@ -82,7 +85,7 @@ final class Services {
     hostedById = new Partition[settings.topology().partitions()];
     Timings timings = settings.timings();
     Tuning tuning = settings.tuning();
-    context = new Context(settings.self(), timings, random);
+    context = new Context(settings.self(), timings, random, new Bulkhead(say, this::tidy));
     pace =
         new Pace(
             timings.roundTripNanos(),
@@ -96,7 +99,7 @@ final class Services {
             tuning.patience().standbys() ? tuning.windowEntries() / 8 : 0);
     tables = new ShardTables(memory, new Epochs.Rules(tuning.windowSeqs(), tuning.ceilingEpochs()));
     tables.raises = context.follower::onRaise;
-    applies = new Applies(tables.lookahead, workspace);
+    applies = new Applies(tables.lookahead, workspace, context.bulkhead);
     vectors = new VectorMaker(random);
     agents = new Agents(context);
     neighbours = new Neighbours(context, settings.topology().partitions());
@@ -128,6 +131,11 @@ final class Services {
       RecordKind.FILLER.write(0, _ -> {}, log); // So that an idle disk has it too.
       say.accept("the cluster's feature level is now " + higher.number());
     }
+  }
+
+  private void tidy() {
+    level.links().forEach(Link::abandon);
+    log.records().abandonFrame();
   }
 
   /** Takes a partition off the disk. */

@@ -24,6 +24,7 @@ import io.kestrel.protocol.ToAgent;
 import io.kestrel.protocol.ToNode;
 import io.kestrel.protocol.Topology;
 import io.kestrel.raft.Envelope;
+import io.kestrel.state.table.ShardTables;
 import io.kestrel.store.Opened;
 import io.kestrel.store.Store;
 import java.util.ArrayList;
@@ -35,6 +36,7 @@ import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** One thread of a node. It owns a set of partitions outright, so nothing here takes a lock. */
 public final class Shard implements Core {
@@ -60,8 +62,19 @@ public final class Shard implements Core {
 
   /** Reads the whole store, which can take seconds. */
   public Shard(ShardSettings settings, Store store, RandomGenerator random, Consumer<String> log) {
+    this(settings, store, random, log, null);
+  }
+
+  /** The same for a simulation, in which entries throw. */
+  public Shard(
+      ShardSettings settings,
+      Store store,
+      RandomGenerator random,
+      Consumer<String> log,
+      ShardTables.@Nullable Tripwire tripwire) {
     this.store = store;
     services = new Services(settings, store, random, log);
+    services.tables.tripwire = tripwire;
     context = services.context;
     partitions = new Partitions(services, store);
     calls = new Calls(services, partitions);
@@ -119,6 +132,11 @@ public final class Shard implements Core {
     services.context.revealer = revealer;
   }
 
+  /** Has a text kept under its name for each entry that throws. It has no keys. */
+  public void keepEvidence(BiConsumer<String, String> keep) {
+    services.halts.evidence = keep;
+  }
+
   /** Says for how many more bytes of tables this shard has memory and disk. */
   public void limitRebuilds(LongSupplier roomBytes) {
     services.roomBytes = roomBytes;
@@ -146,6 +164,7 @@ public final class Shard implements Core {
   public Answer.Status status() {
     List<Counter> counters = new ArrayList<>(context.counters());
     counters.add(new Counter("applies_off_flat_path_total", services.tables.ulrsOffFlatPath));
+    counters.add(new Counter("bugs_contained_total", context.bulkhead.count()));
     counters.add(new Counter("table_bytes", tableBytes()));
     counters.add(
         new Counter(
@@ -452,6 +471,13 @@ public final class Shard implements Core {
       }
       case Maintenance.Suspend(int site) -> {
         services.absentees.orderSuspension(site);
+        link.send(new ToAgent.Reply(head.id, Answer.DONE));
+      }
+      case Maintenance.SetAside(int id, long index) -> {
+        Partition partition = partitions.get(id);
+        if (partition != null) {
+          partition.halt.order(index);
+        }
         link.send(new ToAgent.Reply(head.id, Answer.DONE));
       }
       case Maintenance.Waive waive -> {

@@ -1,7 +1,9 @@
 package io.kestrel.node;
 
+import io.kestrel.codec.FatalException;
+
 /** The cluster has gone on without this node's data, so this process must stop. */
-public final class SupersededException extends RuntimeException {
+public final class SupersededException extends FatalException {
   private static final long serialVersionUID = 1;
 
   private final boolean waived;

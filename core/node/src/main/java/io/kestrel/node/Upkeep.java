@@ -62,7 +62,7 @@ final class Upkeep {
       lane.openRecovered(state.epochs);
       replica.finishRecovery();
     }
-    if (replica.owner() == Replica.NO_OWNER || replica.isBehind()) {
+    if (replica.owner() == Replica.NO_OWNER || replica.isBehind() || replica.isHalted()) {
       return;
     }
     if (replica.isRecovering()) {

@@ -169,6 +169,8 @@ public final class CallBounds {
           Maintenance.EndDoubt _,
           Maintenance.EndCover _,
           Maintenance.NoteLedger _,
+          Maintenance.SetAside _,
+          Maintenance.Resume _,
           Maintenance.GetSurcharge _ -> {}
     }
   }

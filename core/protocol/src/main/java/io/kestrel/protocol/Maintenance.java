@@ -249,6 +249,49 @@ public sealed interface Maintenance extends Request {
   }
 
   /**
+   * Has the receiving shard set aside the entry at which a partition has halted, where it would not
+   * do so unasked. Answered with {@link Answer.Done} at once; {@link ReplicaStatus#faults} shows
+   * the outcome. From level 9 on.
+   */
+  record SetAside(int partition, long index) implements Maintenance {
+    @Override
+    public Operation operation() {
+      return Operation.SET_ASIDE;
+    }
+
+    static SetAside decode(Decoder in) {
+      return new SetAside(in.getShort(), in.getLong());
+    }
+
+    @Override
+    public void encode(Encoder out) {
+      operation().begin(out).putShort(partition).putLong(index);
+    }
+  }
+
+  /**
+   * Applies the entries that were kept with the one at this index, and serves their subscriber
+   * again. Answered with {@link Answer.Done}. From level 9 on.
+   *
+   * @param discards whether to drop them instead, but for any that hands out SEQs
+   */
+  record Resume(int partition, long index, boolean discards) implements Maintenance, Partitioned {
+    @Override
+    public Operation operation() {
+      return Operation.RESUME;
+    }
+
+    static Resume decode(Decoder in) {
+      return new Resume(in.getShort(), in.getLong(), in.getBoolean());
+    }
+
+    @Override
+    public void encode(Encoder out) {
+      operation().begin(out).putShort(partition).putLong(index).putBoolean(discards);
+    }
+  }
+
+  /**
    * Lets the receiving shard's replicas give up their own site's lost disk, or a silent site, if
    * they wait for that. For a silent one, nothing happens unless the third site gets the same order
    * within {@link Timings#callNanos}. Answered with {@link Answer.Done} at once; {@link

@@ -151,6 +151,8 @@ public enum Operation {
   DRAIN_NODE(120, WRITE, HARMLESS, TOLD_AT_ONCE, PLAIN, Maintenance.DrainNode::decode),
   GET_STATUS(18, LOCAL_READ, HARMLESS, TOLD_AT_ONCE, PLAIN, _ -> new Maintenance.GetStatus()),
   SUSPEND(150, WRITE, HARMLESS, TOLD_AT_ONCE, PLAIN, Maintenance.Suspend::decode),
+  SET_ASIDE(220, WRITE, HARMLESS, TOLD_AT_ONCE, PLAIN, Maintenance.SetAside::decode),
+  RESUME(221, WRITE, HARMLESS, TOLD_AT_ONCE, PLAIN, Maintenance.Resume::decode),
   WAIVE(19, WRITE, HARMLESS, TOLD_AT_ONCE, PLAIN, Maintenance.Waive::decode),
   FORGET(21, WRITE, HARMLESS, TOLD_ONCE_IT_EXPIRES, PLAIN, Maintenance.Forget::decode);
 
@@ -254,6 +256,11 @@ public enum Operation {
   /** Whether a replica that reaches no owner can only wait or refuse. */
   public boolean needsOwner() {
     return access == READ || access == WRITE;
+  }
+
+  /** The answer to a request that was begun and cannot be finished. */
+  public Answer brokenOff() {
+    return (access == WRITE ? Refusal.FATE_UNKNOWN : Refusal.BUSY).answer();
   }
 
   /** Writes the tag, which the request's fields follow. */

@@ -4,6 +4,7 @@ import io.kestrel.codec.Decoder;
 import io.kestrel.codec.Encodable;
 import io.kestrel.codec.Encoder;
 import io.kestrel.codec.Level;
+import java.util.List;
 
 /**
  * One replica, for the operator.
@@ -15,6 +16,7 @@ import io.kestrel.codec.Level;
  * @param suspendedSites a bit for the site that the other two can recover without, if any
  * @param waivedSites a bit for each site that was given up, and has not come back
  * @param level the highest of the entries that it has applied
+ * @param faults the entries that are set aside, and the one at which it has halted
  */
 public record ReplicaStatus(
     int partition,
@@ -31,13 +33,15 @@ public record ReplicaStatus(
     int awaitedSites,
     int suspendedSites,
     int waivedSites,
-    Level level)
+    Level level,
+    List<EntryFault> faults)
     implements Encodable {
 
   /** The epochs just under the ceiling that only a restart may take. */
   public static final int RESTART_EPOCHS = 3;
 
   private static final int LEVEL = 1;
+  private static final int FAULTS = 21;
 
   public static ReplicaStatus decode(Decoder in) {
     return new ReplicaStatus(
@@ -55,7 +59,8 @@ public record ReplicaStatus(
         in.getByte(),
         in.getByte(),
         in.getByte(),
-        Level.of((int) in.getAdded(LEVEL, Level.V6.number())));
+        Level.of((int) in.getAdded(LEVEL, Level.V6.number())),
+        in.getAdded(FAULTS, added -> added.getAll(EntryFault::decode), List.of()));
   }
 
   @Override
@@ -75,5 +80,8 @@ public record ReplicaStatus(
         .putByte(suspendedSites)
         .putByte(waivedSites)
         .putAdded(LEVEL, level.number(), Level.V6.number());
+    if (!faults.isEmpty()) {
+      out.putAdded(FAULTS, Encoder.bytesOf(added -> added.putAll(faults, added::put)));
+    }
   }
 }

@@ -73,6 +73,7 @@ public sealed interface Request extends Encodable
           Maintenance.GetTokens,
           Maintenance.ReplaceTokens,
           Maintenance.GetCancels,
+          Maintenance.Resume,
           Maintenance.GetMmes {
     int partition();
   }

@@ -15,6 +15,9 @@ final class Applier<R> {
   /** The data of many more would be out of the cache again by its turn. */
   private static final long MOST_EXPECTED = 32;
 
+  /** What a halted replica stores while the partition needs its disk: minutes of the storm. */
+  private static final long HALTED_WINDOWS = 256;
+
   final StateMachine<R> machine;
   private final Environment env;
   private final Pace pace;
@@ -23,6 +26,11 @@ final class Applier<R> {
   private final Workspace workspace;
   private long appliedIndex;
   private long appliedTerm;
+
+  /** It applies no entry beyond this one. */
+  private long limitIndex = Long.MAX_VALUE;
+
+  private boolean inDoubt;
 
   Applier(
       Environment env,
@@ -51,7 +59,33 @@ final class Applier<R> {
   }
 
   boolean hasWork() {
-    return appliedIndex < hardState.settledIndex();
+    return appliedIndex < lastApplicableIndex();
+  }
+
+  boolean isHalted() {
+    return appliedIndex >= limitIndex;
+  }
+
+  /** Whether an entry has thrown, and may have left the machine's state half changed. */
+  boolean isInDoubt() {
+    return inDoubt;
+  }
+
+  /** Says that the state is sound, and how far it may go. */
+  void limitTo(long lastIndex) {
+    limitIndex = lastIndex;
+    inDoubt = false;
+    env.requestApply();
+  }
+
+  /** Whether it has halted so long ago that it stores no more, and falls behind instead. */
+  boolean isBrimming() {
+    long bound = env.othersCarryOn() ? 1 : HALTED_WINDOWS;
+    return isHalted() && hardState.log.lastIndex() - appliedIndex > bound * pace.windowEntries();
+  }
+
+  private long lastApplicableIndex() {
+    return Math.min(hardState.settledIndex(), limitIndex);
   }
 
   void prefetch(Prefetch prefetch) {
@@ -63,7 +97,7 @@ final class Applier<R> {
   }
 
   private long lastExpectedIndex() {
-    return Math.min(hardState.settledIndex(), appliedIndex + MOST_EXPECTED);
+    return Math.min(lastApplicableIndex(), appliedIndex + MOST_EXPECTED);
   }
 
   void expectCommitted() {
@@ -105,10 +139,23 @@ final class Applier<R> {
         proposals.onTermCommitted(appliedTerm);
       }
       if (entry.hasCommand()) {
-        proposals.onApplied(
-            entry.proposalId(), machine.apply(appliedIndex, entry.command(workspace.command)));
+        R result;
+        try {
+          result = machine.apply(appliedIndex, entry.command(workspace.command));
+        } catch (RuntimeException | StackOverflowError fault) {
+          halt(fault);
+          return;
+        }
+        proposals.onApplied(entry.proposalId(), result);
       }
     }
+  }
+
+  private void halt(Throwable fault) {
+    limitIndex = --appliedIndex;
+    appliedTerm = hardState.log.termAt(appliedIndex);
+    inDoubt = true;
+    env.onHalted(fault);
   }
 
   /** Drops applied entries that no one needs, and any beyond the bound for a lagging follower. */
@@ -126,6 +173,7 @@ final class Applier<R> {
     hardState.reset(base);
     onLoaded();
     state.install();
+    limitTo(Long.MAX_VALUE);
     proposals.onHistorySkipped();
   }
 

@@ -27,6 +27,19 @@ public interface Environment {
   /** Asks for {@link Replica#onSeal} as the open batch closes, then {@link Replica#onFlushed}. */
   void requestFlush();
 
+  /**
+   * The entry after {@link Replica#appliedIndex} has thrown. The replica goes on storing and
+   * voting, and applies nothing until {@link Replica#applyUpTo} or an owner's state ends that.
+   */
+  default void onHalted(Throwable fault) {
+    throw new IllegalStateException(fault);
+  }
+
+  /** Whether both other sites serve the partition. */
+  default boolean othersCarryOn() {
+    return false;
+  }
+
   /** Asks for {@link Replica#save} soon, then {@link Replica#onSaved}. */
   void requestCheckpoint();
 

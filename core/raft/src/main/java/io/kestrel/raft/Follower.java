@@ -92,6 +92,10 @@ final class Follower implements Standing {
     if (snapshotReceiver.isComplete()) {
       return;
     }
+    if (applier.isBrimming()) {
+      accept(); // Once the owner's log has left it behind, it is sent the state.
+      return;
+    }
     long index = append.previousIndex;
     if (index > hardState.commitIndex() && !hardState.log.contains(append.previousTerm, index)) {
       if (inStep && ownerWasInTouch) {

@@ -176,6 +176,7 @@ final class Progress {
         && needsState
         && isInTouch()
         && !unable
+        && !applier.isInDoubt()
         && env.transfers().hasRoomFor(site, env.host(site))) {
       env.count(Environment.Event.STATE_SENT);
       transfer =

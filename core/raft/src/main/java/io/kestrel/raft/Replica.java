@@ -280,6 +280,38 @@ public final class Replica<R> {
     serveWaiting();
   }
 
+  /** Whether it applies no more: see {@link Environment#onHalted}. */
+  public boolean isHalted() {
+    return applier.isHalted();
+  }
+
+  /** Whether the machine's state may be half changed, so that nothing may rest on it. */
+  public boolean isStateInDoubt() {
+    return applier.isInDoubt();
+  }
+
+  /** Says that the machine's state is sound, and that it halts behind this entry. */
+  public void applyUpTo(long lastIndex) {
+    applier.limitTo(lastIndex);
+  }
+
+  /** A checkpoint holds all entries that are not applied, in one piece. */
+  public boolean canBeSaved() {
+    return !isHalted()
+        || snapshotReceiver.hasWholeState()
+        || (!applier.isInDoubt() && lastIndex() - appliedIndex() <= 4L * pace.windowEntries());
+  }
+
+  /** The command of an entry that is yet to be applied. It is empty for one of the log's own. */
+  public Decoder commandAt(long index) {
+    return hardState.log.get(index).command(new Decoder());
+  }
+
+  /** Whether it knows an owner, and has all that earlier ones have committed. */
+  public boolean isUpToDate() {
+    return owner() != NO_OWNER && !isBehind() && settled().term() == term();
+  }
+
   /** Runs the timers. Call it a few times in each heartbeat interval. */
   public void tick() {
     inbox.tellTimers();

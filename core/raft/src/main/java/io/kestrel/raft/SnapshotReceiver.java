@@ -40,6 +40,11 @@ final class SnapshotReceiver {
     return saving;
   }
 
+  /** Whether the next checkpoint would be of a state that has arrived. */
+  boolean hasWholeState() {
+    return sink != null && end != null;
+  }
+
   void onChunk(int site, Message.Chunk chunk) {
     boolean next = sink != null && chunk.transfer() == transfer && chunk.number() == received;
     if (!saving && (next || chunk.number() == 0)) {

@@ -47,6 +47,7 @@ final class CommonChunks {
   // From level 9 on.
   private static final int GIVEN_INDS = 47;
   private static final int KEY_HISTORY = 48;
+  private static final int QUARANTINE = 220;
 
   private CommonChunks() {}
 
@@ -82,6 +83,7 @@ final class CommonChunks {
     if (state.tokens.version() != 0) {
       chunks.add(TOKENS, state.tokens);
     }
+    state.quarantine.save(QUARANTINE, chunks);
     Parts.of(state).forEach(part -> part.save(chunks));
     chunks.addAll(NOTICES, state.notices.saved.all());
     chunks.addAll(COPIES, state.notices.saved.copies());
@@ -125,6 +127,10 @@ final class CommonChunks {
         state.endedKeys.noteForAll(state.keysIndex());
       }
       case KEY_HISTORY -> state.keyHistory = new KeyHistory(KeyHistory.Span.decode(in));
+      case QUARANTINE -> {
+        state.quarantine.load(in);
+        state.hasQuarantine = true;
+      }
       case DOUBT -> state.numbers.beginDoubt(in.getLong());
       case TOKENS -> state.tokens = TokenList.decode(in);
       case SIZES -> {

@@ -2,11 +2,14 @@ package io.kestrel.state;
 
 import io.kestrel.codec.Decoder;
 import io.kestrel.codec.Encoder;
+import io.kestrel.codec.FatalException;
 import io.kestrel.codec.Level;
 import io.kestrel.codec.MalformedException;
 import io.kestrel.protocol.Request;
 import io.kestrel.raft.Overlap;
+import io.kestrel.state.entry.Applying;
 import io.kestrel.state.entry.Command;
+import io.kestrel.state.entry.EntryTimes;
 import io.kestrel.state.entry.Issuers;
 import io.kestrel.state.entry.Settlement;
 import io.kestrel.state.entry.UlrEntry;
@@ -71,6 +74,18 @@ public final class Entries {
         level.require(Level.V7);
         yield out.putByte(70).putByte(site).putLong(afterIndex).putLong(lastIndex);
       }
+      case Command.Halted(int site, long index) -> {
+        level.require(Level.V9);
+        yield out.putByte(90).putByte(site).putLong(index);
+      }
+      case Command.SetAside(long index, long ownIndex) -> {
+        level.require(Level.V9);
+        yield out.putByte(91).putLong(index).putLong(ownIndex);
+      }
+      case Command.Resume(long index, boolean discards) -> {
+        level.require(Level.V9);
+        yield out.putByte(92).putLong(index).putBoolean(discards);
+      }
       case Command.Sweep _ -> out.putByte(7);
       case Command.BeginMove move -> out.putByte(8).putByte(move.site());
       case Command.EndMove move -> out.putByte(9).putByte(move.site());
@@ -119,8 +134,24 @@ public final class Entries {
       case 62 -> new Command.CoverWaiver(in.getLong());
       case 64 -> new Command.ReportInds(in.getByte(), in.getBytes());
       case 70 -> new Command.Disown(in.getByte(), in.getLong(), in.getLong());
+      case 90 -> new Command.Halted(in.getByte(), in.getLong());
+      case 91 -> new Command.SetAside(in.getLong(), in.getLong());
+      case 92 -> new Command.Resume(in.getLong(), in.getBoolean());
       default -> readEarlier(tag, in);
     };
+  }
+
+  /** Reads a whole entry and its times, with no effect on any state. The decoder stays. */
+  public static Command peek(Decoder in, Applying times) {
+    int start = in.position();
+    try {
+      EntryTimes.read(in, times);
+      return read(in, readLevel(in));
+    } catch (MalformedException unreadable) {
+      throw new FatalException("this version cannot read a log entry", unreadable);
+    } finally {
+      in.rewind(start);
+    }
   }
 
   /** Whether a {@link UlrEntry} of this level follows. If so, the decoder goes to its tag. */

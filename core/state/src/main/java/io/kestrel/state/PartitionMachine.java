@@ -4,6 +4,7 @@ import static io.kestrel.codec.Level.V6;
 import static io.kestrel.state.entry.Command.RecoverLane.NO_ID;
 
 import io.kestrel.codec.Decoder;
+import io.kestrel.codec.FatalException;
 import io.kestrel.codec.Level;
 import io.kestrel.codec.MalformedException;
 import io.kestrel.protocol.Answer;
@@ -84,12 +85,62 @@ public final class PartitionMachine implements StateMachine<Answer> {
 
   @Override
   public Answer apply(long index, Decoder in) {
+    Answer refusal = state.hasQuarantine ? intercept(index, in) : null;
+    if (refusal != null) {
+      return refusal;
+    }
     Command command = read(index, in);
+    trip(command, false);
     state.subscribers.beginEntry(entry);
     state.notices.beginEntry(entry);
     Answer result = command == null ? applyUlr() : apply(command);
     state.notices.endEntry(entry);
+    trip(command, true);
     return result;
+  }
+
+  /** Has the next entry, and its subscriber's up to the verdict, kept instead of applied. */
+  public void setAside(Command.SetAside verdict, Command faulty) {
+    state.quarantine.open(verdict, faulty);
+    state.hasQuarantine = true;
+  }
+
+  /** Gives its own state to the other machine, to be closed with that. */
+  public void takeStateOf(PartitionMachine other) {
+    PartitionState sound = other.state;
+    other.state = state;
+    state = begun(sound);
+    state.notices.setListener(listener);
+    listener.onReplaced();
+  }
+
+  private @Nullable Answer intercept(long index, Decoder in) {
+    int start = in.position();
+    EntryTimes.skip(in);
+    long key = Entries.takeMarkOfUlr(in, state.level) ? UlrEntry.imsiOf(in) : Digits.NONE;
+    in.rewind(start);
+    return state.quarantine.intercept(
+        index, in, key != Digits.NONE ? key : state.quarantine.keyOf(in));
+  }
+
+  private void trip(@Nullable Command command, boolean applied) {
+    if (tables.tripwire != null) {
+      tables.tripwire.cross(
+          entry.index(), command == null ? new Command.Register(ulr) : command, applied);
+    }
+  }
+
+  private Answer resume(Command.Resume order) {
+    Answer answer =
+        state.quarantine.resume(
+            entry,
+            order,
+            kept -> {
+              trip(kept, false);
+              return execute(kept);
+            });
+    state.hasQuarantine = state.quarantine.size() > 0;
+    return answer;
   }
 
   private Answer applyUlr() {
@@ -148,6 +199,11 @@ public final class PartitionMachine implements StateMachine<Answer> {
       case Command.RecoverLane lane -> {
         coverLoss(lane.id(), () -> state.epochs.recover(entry, lane));
         endMove(lane.site());
+      }
+      case Command.Halted _ -> {}
+      case Command.SetAside verdict -> state.quarantine.onVerdict(entry, verdict);
+      case Command.Resume order -> {
+        return resume(order);
       }
       case Command.Sweep _ -> state.sweep(entry);
       case Command.BeginMove move ->
@@ -210,7 +266,7 @@ public final class PartitionMachine implements StateMachine<Answer> {
       }
       return readCommand(index, in, ordered);
     } catch (MalformedException unreadable) {
-      throw new IllegalStateException("this version cannot read log entry " + index, unreadable);
+      throw new FatalException("this version cannot read log entry " + index, unreadable);
     }
   }
 

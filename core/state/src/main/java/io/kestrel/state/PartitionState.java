@@ -40,6 +40,10 @@ public final class PartitionState {
   public final EpsPart eps;
   public final ImsPart ims;
   public final ServingPart serving;
+  public final Quarantine quarantine = new Quarantine();
+
+  /** Whether {@link #quarantine} has anything. Every call and entry asks, so it lies here. */
+  boolean hasQuarantine;
 
   // These two are each replica's own.
   public final RecentStamps writeStamps = new RecentStamps();
@@ -75,7 +79,13 @@ public final class PartitionState {
 
   /** Whether a change to the catalogue has yet to reach some subscribers' peers. */
   public boolean isSweeping() {
-    return eps.isSweeping() || ims.scscfNotices.isSweeping() || serving.isSweeping();
+    return (eps.isSweeping() || ims.scscfNotices.isSweeping() || serving.isSweeping())
+        && !quarantine.holdsSweeps();
+  }
+
+  /** Whether this IMSI or number is refused, since an entry for it has made the code throw. */
+  public boolean isSetAside(long key) {
+    return hasQuarantine && quarantine.holds(key);
   }
 
   void sweep(Applying entry) {

@@ -74,6 +74,10 @@ final class Log {
     return writer;
   }
 
+  List<StoredFile> segments() {
+    return List.copyOf(segments);
+  }
+
   long lastBatch() {
     return lastBatch;
   }

@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.util.Collection;
 import java.util.Map;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The set of installed snapshots, as it is once the queued jobs have run. The witness holds a
@@ -30,6 +31,10 @@ final class Snapshots {
     found.forEach(file -> installed.put(file.header().subject(), file));
     witness.set(Slot.SNAPSHOTS, digest(found));
     witness.set(Slot.NEXT_SNAPSHOTS, digest(found));
+  }
+
+  @Nullable StoredFile of(long partition) {
+    return installed.get(partition);
   }
 
   /** The log must keep the batches above this. */

@@ -1,10 +1,13 @@
 package io.kestrel.store;
 
+import io.kestrel.codec.Decoder;
+import io.kestrel.codec.Encoder;
 import io.kestrel.codec.Invariant;
 import io.kestrel.codec.Level;
 import io.kestrel.store.Witness.Slot;
 import java.io.IOException;
 import java.util.concurrent.Executor;
+import java.util.function.BiConsumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -148,6 +151,29 @@ public final class Store {
     StoredFile file = StoredFile.of(header, keys);
     lastBegun = new SnapshotWriter(folder, file, snapshotWorker, snapshots);
     return lastBegun;
+  }
+
+  /**
+   * Reads a partition again, up to the last batch that is durable now. No snapshot of it may be
+   * under way or begin meanwhile.
+   *
+   * @param afterBatch where its records begin if it has no snapshot
+   * @param filter copies its records out of a batch, on another thread
+   */
+  public Reread reread(
+      int partition, long afterBatch, BiConsumer<Decoder, Encoder> filter, Reread.Reader reader) {
+    var reread =
+        new Reread(
+            folder,
+            snapshotWorker,
+            snapshots.of(partition),
+            log.segments(),
+            afterBatch,
+            log.lastBatch(),
+            filter,
+            reader);
+    log.writer().drain(reread::proceed);
+    return reread;
   }
 
   /** The level at which files are begun. An open takes it from those that it finds. */

@@ -76,7 +76,8 @@ public final class LocalLink implements Link {
 
   @Override
   public void send(Encodable sent) {
-    batch.putSized(sent);
+    sent.encode(batch.beginFrame());
+    batch.endFrame();
   }
 
   @Override
@@ -87,6 +88,11 @@ public final class LocalLink implements Link {
   @Override
   public void end(Encoder begun) {
     begun.endFrame();
+  }
+
+  @Override
+  public void abandon() {
+    batch.abandonFrame();
   }
 
   @Override

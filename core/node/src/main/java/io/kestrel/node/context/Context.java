@@ -1,5 +1,6 @@
 package io.kestrel.node.context;
 
+import io.kestrel.codec.Bulkhead;
 import io.kestrel.codec.Endpoint;
 import io.kestrel.codec.Level;
 import io.kestrel.protocol.Answer;
@@ -33,6 +34,7 @@ public final class Context {
   public BiConsumer<Reveal, Consumer<Answer>> revealer =
       (suci, reply) -> reply.accept(suci.answerWith(null));
 
+  public final Bulkhead bulkhead;
   private final long[] stats = new long[Stat.values().length];
   private final long[] events = new long[Environment.Event.values().length];
   private final ListeningClock listening = new ListeningClock();
@@ -41,6 +43,11 @@ public final class Context {
   private boolean withdrawn;
 
   public Context(Endpoint self, Timings timings, RandomGenerator random) {
+    this(self, timings, random, new Bulkhead(_ -> {}, () -> {}));
+  }
+
+  public Context(Endpoint self, Timings timings, RandomGenerator random, Bulkhead bulkhead) {
+    this.bulkhead = bulkhead;
     this.self = self;
     this.timings = timings;
     this.random = random;

@@ -69,6 +69,11 @@ public final class Checkpoints {
 
     boolean isClosed();
 
+    /** While it cannot, its last checkpoint stays, and so does the log since then. */
+    default boolean canBeSaved() {
+      return true;
+    }
+
     /** Everything as of now. */
     StateMachine.Source checkpoint();
 
@@ -204,7 +209,7 @@ public final class Checkpoints {
     } else if (log.isAtBoundary()) {
       boolean awaited = !requested.isEmpty();
       Subject next = awaited ? requested.remove() : due;
-      if (next != null && !next.isClosed()) {
+      if (next != null && !next.isClosed() && next.canBeSaved()) {
         begin(new Job(next, awaited));
       }
     }

@@ -569,6 +569,6 @@ public final class Lane {
     open = true;
     List<Runnable> ready = List.copyOf(waiting);
     waiting.clear();
-    ready.forEach(Runnable::run);
+    ready.forEach(context.bulkhead::run);
   }
 }

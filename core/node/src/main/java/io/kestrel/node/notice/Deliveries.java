@@ -76,6 +76,10 @@ public final class Deliveries implements OwedNotices.Listener {
 
   private long disownedNanos;
 
+  // See distrust.
+  private long soundId;
+  private long doubtfulId;
+
   public Deliveries(int partition, Context context, Agents agents, Backlog backlog) {
     this.partition = partition;
     this.context = context;
@@ -130,9 +134,21 @@ public final class Deliveries implements OwedNotices.Listener {
     return agents.routeOf(connection);
   }
 
+  /**
+   * A state that is given up has numbered the copies in this range, and the log may give their ids
+   * to others. Those then end without evidence, once they are quiet.
+   */
+  public void distrust(long afterId, long lastId) {
+    if (lastId > afterId && settler != null) {
+      soundId = doubtfulId > afterId ? Math.min(soundId, afterId) : afterId;
+      doubtfulId = Math.max(doubtfulId, lastId);
+      settler.forgetEnds(afterId, lastId);
+    }
+  }
+
   /** An agent's evidence. */
   public void onEnded(long copyId, CopyOutcome outcome) {
-    if (copyId != NO_COPY) {
+    if (copyId != NO_COPY && (copyId <= soundId || copyId > doubtfulId)) {
       settler().addEnd(copyId, outcome);
     }
   }
@@ -286,6 +302,16 @@ public final class Deliveries implements OwedNotices.Listener {
 
   /** Asks for a copy. Returns false if the notice no longer waits, or is left to another site. */
   boolean claim(long notice, boolean homeIsAtWork) {
+    try {
+      return tryToClaim(notice, homeIsAtWork);
+    } catch (RuntimeException | StackOverflowError fault) {
+      context.bulkhead.contain(fault, "a notice has to wait");
+      rests.add(notice, DEFERRAL_LEVEL, context.nowNanos());
+      return false;
+    }
+  }
+
+  private boolean tryToClaim(long notice, boolean homeIsAtWork) {
     if (!stillWaits(notice)) {
       return false;
     }

@@ -51,6 +51,14 @@ final class Settler {
     dueNanos = context.nowNanos();
   }
 
+  /** Drops the evidence on the copies above one id. None has an id above {@code lastId}. */
+  void forgetEnds(long afterId, long lastId) {
+    failed.forEach(batch -> batch.dropEnds(afterId, lastId));
+    if (open != null) {
+      open.dropEnds(afterId, lastId);
+    }
+  }
+
   void hurry() {
     hurryUntilNanos = context.nowNanos() + HURRY_NANOS;
   }

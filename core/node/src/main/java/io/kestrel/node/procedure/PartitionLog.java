@@ -1,6 +1,8 @@
 package io.kestrel.node.procedure;
 
+import io.kestrel.codec.Bulkhead;
 import io.kestrel.codec.Encoder;
+import io.kestrel.codec.FatalException;
 import io.kestrel.codec.Level;
 import io.kestrel.node.context.Context;
 import io.kestrel.protocol.Answer;
@@ -178,7 +180,11 @@ public final class PartitionLog {
   }
 
   public void propose(Proposer proposer, boolean durableCommit, long bornNanos) {
-    replica.propose(proposer, durableCommit, bornNanos);
+    try {
+      replica.propose(proposer, durableCommit, bornNanos);
+    } catch (RuntimeException | StackOverflowError fault) {
+      throw new FatalException("the log has failed", fault);
+    }
   }
 
   public void query(long bornNanos, Consumer<Boolean> done) {
@@ -204,7 +210,15 @@ public final class PartitionLog {
 
   /** Ends {@link #draftRead}. */
   public void read(Reader reader, long bornNanos) {
-    replica.query(reader, bornNanos);
+    try {
+      replica.query(reader, bornNanos);
+    } catch (RuntimeException | StackOverflowError fault) {
+      throw new FatalException("the log has failed", fault);
+    }
+  }
+
+  Bulkhead bulkhead() {
+    return context.bulkhead;
   }
 
   /** Has what an SRR reads fetched with the rows of the next entries. */

@@ -1,5 +1,6 @@
 package io.kestrel.node.procedure;
 
+import io.kestrel.codec.Level;
 import io.kestrel.node.context.BackupFollower;
 import io.kestrel.node.context.Context;
 import io.kestrel.node.lane.Lane;
@@ -20,6 +21,7 @@ import io.kestrel.protocol.Reveal;
 import io.kestrel.protocol.ServingRequest;
 import io.kestrel.protocol.SrrCall;
 import io.kestrel.protocol.UlrCall;
+import io.kestrel.state.Quarantine;
 import io.kestrel.state.entry.Command;
 import java.util.ArrayList;
 import java.util.List;
@@ -180,8 +182,10 @@ public final class Procedures {
       case Request.NoteDenial note when !log.state().eps.activities.isNews(note) ->
           reply.accept(Answer.DONE);
       case Maintenance.Cover report -> cover(report, arrivedNanos, reply);
+      case Maintenance.Resume resume -> resume(resume, arrivedNanos, reply);
       case Request.Change change -> change(change, arrivedNanos, reply);
       case Maintenance.GetStatus _,
+          Maintenance.SetAside _,
           Maintenance.BackedUp _,
           Maintenance.DrainNode _,
           Maintenance.Suspend _,
@@ -204,15 +208,23 @@ public final class Procedures {
   }
 
   public void tick() {
-    authentication.tick();
-    updates.tick();
-    dates.tick();
+    try {
+      authentication.tick();
+      updates.tick();
+      dates.tick();
+      releaseHeld();
+    } catch (RuntimeException | StackOverflowError fault) {
+      context.bulkhead.contain(fault, "a request that waited has failed");
+    }
+  }
+
+  private void releaseHeld() {
     if (!held.isEmpty()) {
       List<Held> due = new ArrayList<>();
       held.removeIf(one ->
           (context.nanosSince(one.untilNanos) >= 0 || one.releasesEarly.getAsBoolean())
               && due.add(one));
-      due.forEach(one -> one.answer.run());
+      due.forEach(one -> context.bulkhead.run(one.answer));
     }
   }
 
@@ -232,6 +244,24 @@ public final class Procedures {
     } else {
       done.accept(Refusal.BUSY.answer());
     }
+  }
+
+  /** Each kept entry takes an entry of its own. */
+  private void resume(Maintenance.Resume request, long arrivedNanos, Consumer<Answer> reply) {
+    if (!context.level().atLeast(Level.V9)) {
+      reply.accept(Answer.DONE);
+      return;
+    }
+    log.submit(
+        new Command.Resume(request.index(), request.discards()),
+        arrivedNanos,
+        answer -> {
+          if (Quarantine.MORE_KEPT.matches(answer)) {
+            resume(request, arrivedNanos, reply);
+          } else {
+            reply.accept(answer);
+          }
+        });
   }
 
   private void query(ImsRequest.Query query, long arrivedNanos, Consumer<Answer> reply) {

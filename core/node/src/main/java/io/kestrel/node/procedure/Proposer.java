@@ -26,12 +26,18 @@ public abstract class Proposer implements ProposalListener<Answer> {
 
   @Override
   public final void onApplied(Answer result, Ticket ticket) {
-    log.onApplied(firstAskedNanos(ticket), ticket.askedNanos());
-    onResult(result, ticket);
+    try {
+      log.onApplied(firstAskedNanos(ticket), ticket.askedNanos());
+      onResult(result, ticket);
+    } catch (RuntimeException | StackOverflowError fault) {
+      log.bulkhead().contain(fault, "the answer to a change has failed");
+      onFailed(true, ticket);
+    }
   }
 
   @Override
   public final void onFailed(boolean mayTakeEffect, Ticket ticket) {
-    onResult((mayTakeEffect ? Refusal.FATE_UNKNOWN : Refusal.BUSY).answer(), ticket);
+    Refusal refusal = mayTakeEffect ? Refusal.FATE_UNKNOWN : Refusal.BUSY;
+    log.bulkhead().run(() -> onResult(refusal.answer(), ticket));
   }
 }

@@ -19,6 +19,13 @@ public abstract class Reader implements QueryListener {
     if (current) {
       log.wasCurrentAt(ticket.askedNanos());
     }
-    onResult(current, ticket);
+    try {
+      onResult(current, ticket);
+    } catch (RuntimeException | StackOverflowError fault) {
+      log.bulkhead().contain(fault, "a read has failed");
+      if (current) {
+        onDone(false, ticket);
+      }
+    }
   }
 }

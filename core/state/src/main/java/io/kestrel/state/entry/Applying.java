@@ -74,6 +74,15 @@ public final class Applying {
     return stale ? arrivalIndex : Long.MAX_VALUE;
   }
 
+  /** Makes it stand for an earlier entry, whose request keeps its age. */
+  public void standFor(Applying earlier, int proposingSite) {
+    site = proposingSite;
+    arrivalIndex = earlier.arrivalIndex;
+    stale = earlier.stale;
+    retransmissionIndex = earlier.retransmissionIndex;
+    expiredIndex = earlier.expiredIndex;
+  }
+
   /** From here on, the request may be as old as any retransmission. */
   public void ageAsRetransmission() {
     arrivalIndex = Math.min(arrivalIndex, retransmissionIndex);

@@ -1,7 +1,9 @@
 package io.kestrel.state.entry;
 
+import io.kestrel.protocol.Digits;
 import io.kestrel.protocol.ImsRequest;
 import io.kestrel.protocol.Maintenance;
+import io.kestrel.protocol.Operation;
 import io.kestrel.protocol.PeerReport;
 import io.kestrel.protocol.Provision;
 import io.kestrel.protocol.Request;
@@ -15,6 +17,27 @@ public sealed interface Command {
   /** The site that it speaks for, if any. */
   default int site() {
     return NO_SITE;
+  }
+
+  /** The IMSI or number that it is about, or {@link Digits#NONE} if that is none or several. */
+  default long key() {
+    return switch (this) {
+      case Call(int _, Request.Keyed request) -> request.key();
+      case Register ulr -> ulr.ulr().imsi;
+      case Overtaken late -> late.request().imsi();
+      case RaiseOffset raise -> raise.imsi();
+      case Walk walk -> walk.imsi();
+      default -> Digits.NONE;
+    };
+  }
+
+  /** What an operator is told that it is. */
+  default String kind() {
+    return switch (this) {
+      case Call call -> call.request().operation().name();
+      case Register _, Overtaken _ -> Operation.ULR.name();
+      default -> getClass().getSimpleName();
+    };
   }
 
   /** Whether a lane may act on it, and so must still know of it after a restart. */
@@ -180,6 +203,19 @@ public sealed interface Command {
       return false;
     }
   }
+
+  /** A site cannot apply this entry, and waits for a verdict. From level 9 on. */
+  record Halted(int site, long index) implements Command {}
+
+  /**
+   * The verdict on an entry that no site has applied. From level 9 on.
+   *
+   * @param ownIndex where it must stand to count, since it rests on all entries before it
+   */
+  record SetAside(long index, long ownIndex) implements Command {}
+
+  /** Takes up the next entry that was kept with the one at this index. From level 9 on. */
+  record Resume(long index, boolean discards) implements Command {}
 
   /** Up to 0.8.1, a site took this lock before it gave up its copy to another node. */
   record BeginMove(int site) implements Command {}

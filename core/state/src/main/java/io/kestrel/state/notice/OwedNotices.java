@@ -100,7 +100,7 @@ public final class OwedNotices {
   private long leftAnswerIndex;
   private boolean leftPurged;
 
-  private final Listener listener;
+  private Listener listener;
   private final Lookahead lookahead;
   public long lastId;
 
@@ -119,6 +119,10 @@ public final class OwedNotices {
     table = new NoticeTable(tables.memory, copies);
     saved = new SavedNotices(table, copies, tables);
     scscfs = new ScscfDebts(this, table, copies);
+  }
+
+  public void setListener(Listener next) {
+    listener = next;
   }
 
   /** The notices that are owed, or of which a copy may still arrive. */

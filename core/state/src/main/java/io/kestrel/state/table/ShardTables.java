@@ -1,15 +1,22 @@
 package io.kestrel.state.table;
 
 import io.kestrel.protocol.ServingNode;
+import io.kestrel.state.entry.Command;
 import io.kestrel.state.entry.UlrEntry;
 import io.kestrel.state.tariff.Tariffs;
 import io.kestrel.store.Lookahead;
 import io.kestrel.store.Memory;
 import java.util.HashMap;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** What the states of all of a shard's partitions have in common. */
 public final class ShardTables {
+  /** Is told of each entry before and after it changes the state, and may throw as a bug would. */
+  public interface Tripwire {
+    void cross(long index, Command command, boolean applied);
+  }
+
   /** As many as one partition can name. */
   public static final int MAX_MMES = 8192;
 
@@ -25,6 +32,9 @@ public final class ShardTables {
 
   /** Set it before any partition is made. */
   public SubscriberTable.Raises raises = (_, _, _) -> {};
+
+  /** Null but in a simulation. */
+  public @Nullable Tripwire tripwire;
 
   /** How many ULRs' cancels have needed a row among the notices. */
   public long ulrsOffFlatPath;

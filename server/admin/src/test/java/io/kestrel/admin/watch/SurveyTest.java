@@ -99,7 +99,22 @@ class SurveyTest {
   private static Answer.Status drained(int site, List<Endpoint> heard) {
     var replica =
         new ReplicaStatus(
-            0, Readiness.SERVING, 0, 1, 1, 0, 0, 0, 0, 16, 1 << site, 0, 0, 0, Level.LATEST);
+            0,
+            Readiness.SERVING,
+            0,
+            1,
+            1,
+            0,
+            0,
+            0,
+            0,
+            16,
+            1 << site,
+            0,
+            0,
+            0,
+            Level.LATEST,
+            List.of());
     return new Answer.Status(List.of(replica), List.of(), heard, Level.LATEST, List.of());
   }
 
@@ -289,7 +304,22 @@ class SurveyTest {
     }
     var alone =
         new ReplicaStatus(
-            0, Readiness.ISOLATED, -1, 1, 1, 0, 0, 0, 0, 16, 0, 0, suspended, 0, Level.LATEST);
+            0,
+            Readiness.ISOLATED,
+            -1,
+            1,
+            1,
+            0,
+            0,
+            0,
+            0,
+            16,
+            0,
+            0,
+            suspended,
+            0,
+            Level.LATEST,
+            List.of());
     var reports =
         Map.of(A, hearing(List.of(B)), B, new Answer.Status(List.of(alone), List.of(), List.of(A)));
     var survey =
@@ -325,7 +355,22 @@ class SurveyTest {
   private static Answer.Status awaiting(int sites, List<Endpoint> heard, int seconds) {
     var replica =
         new ReplicaStatus(
-            0, Readiness.RECOVERING, -1, 1, 1, 0, 0, 0, 0, 16, 0, sites, 0, 0, Level.LATEST);
+            0,
+            Readiness.RECOVERING,
+            -1,
+            1,
+            1,
+            0,
+            0,
+            0,
+            0,
+            16,
+            0,
+            sites,
+            0,
+            0,
+            Level.LATEST,
+            List.of());
     return new Answer.Status(
         List.of(replica), List.of(new Counter("ownerless_seconds", seconds)), heard);
   }

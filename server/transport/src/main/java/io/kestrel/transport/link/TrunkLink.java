@@ -66,6 +66,11 @@ final class TrunkLink implements Link {
   }
 
   @Override
+  public void abandon() {
+    batch.abandonFrame();
+  }
+
+  @Override
   public boolean isWritable() {
     return !closed && trunk.outbox.hasRoom();
   }

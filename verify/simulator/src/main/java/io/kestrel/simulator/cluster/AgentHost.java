@@ -199,7 +199,7 @@ public final class AgentHost extends Host {
             SETTINGS,
             world.random().split(),
             () -> world.nowNanos() / World.MS,
-            this::trace);
+            this::log);
     agent.expectAgents(allAgents());
     agent.dismissPeersWhile(dismissesPeers);
     front = new Front(agent, loop, new Station(mesh, self, release(), loop, agent));

@@ -2,9 +2,11 @@ package io.kestrel.simulator.cluster;
 
 import static io.kestrel.simulator.world.World.MS;
 
+import io.kestrel.codec.Bulkhead;
 import io.kestrel.codec.Release;
 import io.kestrel.protocol.Timings;
 import io.kestrel.protocol.Topology;
+import io.kestrel.simulator.world.PlayedBug;
 import io.kestrel.simulator.world.SimProcess;
 import io.kestrel.simulator.world.World;
 import java.util.Objects;
@@ -203,6 +205,18 @@ public abstract sealed class Host permits NodeHost, AgentHost {
 
   void trace(String what) {
     world.trace(() -> name + " " + what);
+  }
+
+  /** Takes a line of the program's log. A bug that it survives is still one. */
+  void log(String line) {
+    trace(line);
+    if (line.startsWith(Bulkhead.PREFIX) && !line.contains(PlayedBug.class.getName())) {
+      world.after(
+          0,
+          () -> {
+            throw new IllegalStateException(name + ": " + line);
+          });
+    }
   }
 
   /** After this it may soon be suspended or given up. A program measures it from tick to tick. */

@@ -297,8 +297,9 @@ public final class NodeHost extends Host {
   }
 
   /** With the usual patience no run lasts until a node is given up, so a fault has that rebuild. */
-  private void log(String line) {
-    trace(line);
+  @Override
+  void log(String line) {
+    super.log(line);
     if (line.startsWith("rebuilding partition") && mesh.shape().losesNodes()) {
       onRebuild.accept(this);
     }

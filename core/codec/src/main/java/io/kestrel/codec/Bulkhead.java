@@ -1,0 +1,75 @@
+package io.kestrel.codec;
+
+import static java.util.stream.Collectors.joining;
+
+import java.io.UncheckedIOException;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+
+/**
+ * Keeps a bug that one request or entry runs into from ending its thread. See journal/one-bug.md.
+ */
+public final class Bulkhead {
+  /** Each line that it logs begins so. */
+  public static final String PREFIX = "a bug was contained: ";
+
+  private static final int MAX_PLACES = 256;
+  private static final int SHOWN_FRAMES = 12;
+
+  private final Consumer<String> log;
+  private final Runnable tidy;
+  private final Set<String> places = new HashSet<>();
+  private long count;
+
+  /** {@code tidy} drops what was left half written in buffers that others share. */
+  public Bulkhead(Consumer<String> log, Runnable tidy) {
+    this.log = log;
+    this.tidy = tidy;
+  }
+
+  /**
+   * Takes a fault that has been caught, and throws it again if the process cannot go on. It logs
+   * the first from each place in the code.
+   *
+   * @param outcome what has come of it, for the log
+   */
+  public void contain(Throwable fault, String outcome) {
+    switch (fault) {
+      case FatalException shared -> throw shared;
+      case UncheckedIOException disk -> throw disk;
+      default -> tidy.run();
+    }
+    count++;
+    String frames = framesOf(fault);
+    if (places.size() < MAX_PLACES && places.add(fault.getClass().getName() + frames)) {
+      log.accept(PREFIX + outcome + ": " + describe(fault));
+    }
+  }
+
+  /** Runs a step whose failure harms only its own request. */
+  public void run(Runnable step) {
+    try {
+      step.run();
+    } catch (RuntimeException | StackOverflowError fault) {
+      contain(fault, "a request has failed");
+    }
+  }
+
+  public long count() {
+    return count;
+  }
+
+  /** On one line, since a message may quote a peer. */
+  public static String describe(Throwable fault) {
+    return fault.toString().replaceAll("\\p{Cntrl}", " ") + framesOf(fault);
+  }
+
+  private static String framesOf(Throwable fault) {
+    return Stream.of(fault.getStackTrace())
+        .limit(SHOWN_FRAMES)
+        .map(frame -> " at " + frame)
+        .collect(joining());
+  }
+}

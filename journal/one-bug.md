@@ -1,0 +1,50 @@
+# One bug must not stop all three sites
+
+## The problem
+
+Three sites apply one log, any exception ended the process, and a restart replays the same entry. In 0.8.0 two API calls stopped two sites in that way.
+Of eight public outages of subscriber databases that we read, several came from software that all sites share.
+
+## A request that throws
+
+Only an entry changes the replicated state, so a call that throws has changed nothing that the sites share. What else it can have touched:
+
+| Touched | Why it may go on |
+|---|---|
+| The lane | A SEQ is spent before its vector is made, and only rises. An IND may have been given for nothing, as when an answer is lost. |
+| A link's batch, with half a message | It is cut back to the last whole message. |
+| A draft of a proposal | The next draft overwrites it. |
+| A proposal that was made | It goes on, so a write is answered "fate unknown" and never "busy". |
+| The log or the batch for the disk | That is shared machinery. A throw in there still ends the process. |
+
+## An entry that throws
+
+| Option | Verdict |
+|---|---|
+| Catch it and go on | Three half-changed states that are alike only if the bug is deterministic. No. |
+| Restart the replica: new generation, recovery | A recovery needs both other sites. Beside a dead site, one fault would stop the partition for a minute or for good. |
+| Skip the entry locally, and agree afterwards | Sites differ in between, and answer. No. |
+| **Stop applying, go on storing and voting, rebuild only the state** | Chosen. The log, the vote and the lane were never in doubt. Any one site that can apply the entry carries the partition, even beside a dead site. |
+
+The replica *halts*. It reads its checkpoint and records again, on the thread that writes checkpoints, into a second state that stops one entry short. That takes the doubtful one's place.
+It is then like a replica with a stalled disk, and authenticates the other subscribers by the same rules.
+
+## What is safe unasked
+
+Setting an entry aside rewrites history from that entry on. Later entries are not independent of it: copies of notices are numbered in order, and evidence names those numbers.
+So it is safe only if nobody has applied the entry and acted on what follows. Each halted replica says so in the log, once its checkpoint has a mark that makes it wait for the verdict after a restart too. The owner then decides:
+
+| Case | What happens |
+|---|---|
+| All three have halted | Set aside. |
+| Two have, and the third is suspended, or is silent and has had no part in any entry since | Set aside. |
+| Two have, and the third is silent but served when the entry was ordered | It waits for that site, its suspension, or `hss partition set-aside`. |
+| A later entry was dated by a site that had passed this one | Never set aside, not even by the command. The halted replicas take that site's state, or run a release that can apply the entry. |
+| The entry names no subscriber, and nobody waits for its result: evidence on notices, INDs, a step of a sweep | It is passed over, as a lost proposal is. A sweep then rests. |
+| Any other that names no subscriber | Only by the command. It is not kept: applied hours later, it could undo a newer change. |
+| 16 are already set aside in the partition | Only by the command. |
+| The cluster is at level 8 | Nothing may be written that 0.8.1 cannot read. It stays halted, and authenticates. |
+
+The decision names its own place in the log, and is void elsewhere, so a copy that turns up under another owner decides nothing. A replica that has applied the entry after all, and meets the decision, halts and takes the owner's state.
+
+The subscriber's entries from the faulty one up to the decision are kept in the state, and later ones are refused. They are applied again only by `hss partition resume`, since each try in vain halts the partition again.
