@@ -476,6 +476,8 @@ public sealed interface Answer extends Encodable {
       case ServingAnswer.Located.TAG -> ServingAnswer.Located.decode(in);
       case ServingAnswer.ViaGateway.TAG -> ServingAnswer.ViaGateway.decode(in);
       case ServingAnswer.AaaProfile.TAG -> new ServingAnswer.AaaProfile(Subscription.decode(in));
+      case ServingAnswer.NodeStored.TAG -> new ServingAnswer.NodeStored(in.getBoolean());
+      case ServingAnswer.UdmData.TAG -> ServingAnswer.UdmData.decode(in);
       case ImsAnswer.TAG -> ImsAnswer.decodeFields(in);
       case ShAnswer.TAG -> ShAnswer.decodeFields(in);
       case 60 -> Surcharged.decode(in);

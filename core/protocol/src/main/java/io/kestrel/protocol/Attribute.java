@@ -97,6 +97,12 @@ public enum Attribute {
   SMS_GATEWAY(60, "smsGateway", Syntax.HOST, Wire.NONE, Scope.PROFILE),
   SMS_GATEWAY_NUMBER(61, "smsGatewayNumber", Syntax.E164, Wire.NONE, Scope.PROFILE),
   DENY_WIFI(62, "denyWifi", Syntax.FLAG, Wire.NONE, Scope.PROFILE),
+  /** No DSR withdraws it, so its loss has the phone attach again. */
+  DENY_5G(63, "deny5g", Syntax.NO_5GC, Wire.of(Avp.CORE_NETWORK_RESTRICTIONS), Scope.PROFILE),
+  /** See {@link Slices}. */
+  SLICES(64, "slices", Syntax.SLICE.list(8), Wire.NONE, Scope.PROFILE, Scope.APN),
+  /** Whether a session may move between LTE and 5G. */
+  INTERWORKING(65, "interworking", Syntax.FLAG, Wire.of(Avp.INTERWORKING_5GS_INDICATOR), Scope.APN),
 
   ICCID(50, "iccid", Syntax.ICCID, Wire.NONE, Scope.SUBSCRIBER),
   /** See {@link SimStatus}. */

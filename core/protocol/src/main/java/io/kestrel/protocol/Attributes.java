@@ -3,6 +3,7 @@ package io.kestrel.protocol;
 import io.kestrel.codec.Decoder;
 import io.kestrel.codec.Encodable;
 import io.kestrel.codec.Encoder;
+import io.kestrel.codec.Level;
 import io.kestrel.codec.MalformedException;
 import io.kestrel.diameter.MessageWriter;
 import java.util.ArrayList;
@@ -64,6 +65,16 @@ public record Attributes(Map<Attribute, String> values) implements Encodable {
       some = some.with(each, text(each));
     }
     return some;
+  }
+
+  /** The lowest level that can hold them, which is 7 at least. */
+  Level level() {
+    for (Attribute each : values.keySet()) {
+      if (each.level() == Level.V9) {
+        return Level.V9;
+      }
+    }
+    return Level.V7;
   }
 
   /** The items of the catalogue that they name. */

@@ -15,6 +15,8 @@ import java.net.InetAddress;
  * at each start.
  */
 public final class CallBounds {
+  private static final int MAX_NAME = 255;
+
   private CallBounds() {}
 
   public static boolean hold(Request request) {
@@ -123,6 +125,7 @@ public final class CallBounds {
       case ServingRequest.RegisterGateway pur -> digits(pur.number());
       case ServingRequest.AssignAaa sar ->
           require("a gateway", sar.gateway() == null || sar.gateway().isSound());
+      case UdmRequest udm -> udm(udm);
       case PeerReport.Notify nor ->
           require("a gateway", nor.gateway() == null || nor.gateway().isSound());
       case Provision.Put put -> subscriber(put.subscriber());
@@ -209,6 +212,47 @@ public final class CallBounds {
     digits(sendersNetwork);
   }
 
+  private static void udm(UdmRequest request) {
+    if (request instanceof UdmRequest.Write write) {
+      within("an age", write.sent().ageNanos(), 0, UdmRequest.Sent.UNKNOWN_AGE);
+    }
+    switch (request) {
+      case UdmRequest.RegisterAmf put -> {
+        require("an AMF", put.amf().isSound());
+        digits(put.abroad());
+      }
+      case UdmRequest.PurgeAmf purge -> within("a name", purge.guami().length(), 1, MAX_NAME);
+      case UdmRequest.Subscribe post -> {
+        within("a name", post.instanceId().length(), 1, MAX_NAME);
+        require("a callback", Amf.isWord(post.callback(), Amf.MAX_CALLBACK));
+      }
+      case UdmRequest.RegisterSmsf put -> {
+        require("a name", Amf.isWord(put.smsf().name(), MAX_NAME));
+        require("a realm", Amf.isWord(put.smsf().realm(), MAX_NAME));
+        digits(put.number());
+      }
+      case UdmRequest.StoreGateway put -> {
+        Host host = put.gateway().host();
+        require("a gateway", put.gateway().isSound() && !put.gateway().apn().isEmpty());
+        require(
+            "a name",
+            host == null
+                || (Amf.isWord(host.name(), MAX_NAME) && Amf.isWord(host.realm(), MAX_NAME)));
+      }
+      case UdmRequest.Read read ->
+          within("a network", read.abroad(), UdmRequest.Read.AS_REGISTERED, Integer.MAX_VALUE);
+      case UdmRequest.ReleaseSmsf _ -> {}
+    }
+  }
+
+  private static void node(NodeRegistration node) {
+    digits(node.number());
+    if (node.kind() == NodeRegistration.Kind.AMF) {
+      require("an AMF", Amf.of(node.host()).isSound());
+      within("a network", node.number(), 0, Integer.MAX_VALUE);
+    }
+  }
+
   private static void surcharge(Surcharge least) {
     within("a surcharge", least.totalSeqs(), 0, Sqn.MAX_SEQ);
     within("a surcharge", least.seqs(), 0, least.totalSeqs());
@@ -235,7 +279,7 @@ public final class CallBounds {
       require("an STN-SR", ImsData.isStnSr(ims.stnSr()));
       require("repository data", RepositoryData.fit(ims.documents()));
       ims.documents().forEach(CallBounds::document);
-      ims.nodes().forEach(node -> digits(node.number()));
+      ims.nodes().forEach(CallBounds::node);
       ims.subscriptions().forEach(CallBounds::subscription);
     }
     digits(subscriber.msisdn());

@@ -49,10 +49,29 @@ public record Debt(
      * A Reset, for some subscribers that another HSS has had. They can be millions, so it is noted
      * only for the first of each partition.
      */
-    RESET;
+    RESET,
+    // What an AMF is owed, from level 9 on.
+    AMF_WITHDRAWAL,
+    /** The same for a SIM that was replaced or deleted, for which every registration waits. */
+    AMF_OLD_SIM,
+    AMF_DATA,
+    // The phone has moved or registered anew, at another AMF or at an MME.
+    AMF_MOVE,
+    AMF_ANEW,
+    AMF_MOVE_TO_MME,
+    AMF_ANEW_AT_MME;
+
+    /** Whether it only says that the phone has moved on, from an MME or an AMF. */
+    public boolean isOfAMove() {
+      return this == NEW_MME || compareTo(AMF_MOVE) >= 0;
+    }
+
+    public boolean isOfAmf() {
+      return compareTo(AMF_WITHDRAWAL) >= 0;
+    }
 
     public boolean isOfServingNode() {
-      return compareTo(AAA_TERMINATION) >= 0 && compareTo(AAA_PROFILE) <= 0;
+      return (compareTo(AAA_TERMINATION) >= 0 && compareTo(AAA_PROFILE) <= 0) || isOfAmf();
     }
 
     public boolean isOfRtr() {

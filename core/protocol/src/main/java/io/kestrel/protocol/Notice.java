@@ -104,7 +104,7 @@ public sealed interface Notice extends Encodable {
   }
 
   /** RTR, with the identities as the S-CSCF knows them. */
-  record Termination(ImsIdentities identities, Reason reason) implements Notice {
+  record Termination(ImsIdentities identities, Termination.Reason reason) implements Notice {
     /** Reason-Code (TS 29.229 6.3.17), in the order of its values. */
     public enum Reason {
       PERMANENT_TERMINATION,
@@ -183,6 +183,44 @@ public sealed interface Notice extends Encodable {
     }
   }
 
+  /** A callback of 5G. */
+  sealed interface ToAmf extends Notice {
+    String uri();
+  }
+
+  /** TS 29.503 5.3.2.3. */
+  record AmfDeregistration(String uri, AmfDeregistration.Reason reason) implements ToAmf {
+    /** DeregistrationReason. The order is part of the formats. */
+    public enum Reason {
+      UE_INITIAL_REGISTRATION("UE_INITIAL_REGISTRATION"),
+      UE_REGISTRATION_AREA_CHANGE("UE_REGISTRATION_AREA_CHANGE"),
+      SUBSCRIPTION_WITHDRAWN("SUBSCRIPTION_WITHDRAWN"),
+      REREGISTRATION_REQUIRED("REREGISTRATION_REQUIRED"),
+      TO_EPS_MOBILITY("5GS_TO_EPS_MOBILITY"),
+      TO_EPS_INITIAL_REGISTRATION("5GS_TO_EPS_MOBILITY_UE_INITIAL_REGISTRATION");
+
+      /** As JSON has it. */
+      public final String text;
+
+      Reason(String text) {
+        this.text = text;
+      }
+    }
+
+    @Override
+    public void encode(Encoder out) {
+      out.putByte(240).putString(uri).putEnum(reason);
+    }
+  }
+
+  /** The data as it is now, of which any part may have changed (TS 29.503 5.2.2.5). */
+  record AmfUpdate(String uri, Subscription subscription) implements ToAmf {
+    @Override
+    public void encode(Encoder out) {
+      out.putByte(241).putString(uri).put(subscription);
+    }
+  }
+
   default NoticeApplication application() {
     return switch (this) {
       case Cancel _, Update _ -> NoticeApplication.S6A;
@@ -190,6 +228,7 @@ public sealed interface Notice extends Encodable {
       case Termination _, Push _ -> NoticeApplication.CX;
       case Changed _ -> NoticeApplication.SH;
       case AaaTermination _, AaaPush _ -> NoticeApplication.SWX;
+      case ToAmf _ -> NoticeApplication.NUDM;
     };
   }
 
@@ -206,6 +245,9 @@ public sealed interface Notice extends Encodable {
       case 12 -> Changed.decode(in);
       case 230 -> new AaaTermination(in.getEnum(Termination.Reason.values()));
       case 231 -> new AaaPush(Subscription.decode(in));
+      case 240 ->
+          new AmfDeregistration(in.getString(), in.getEnum(AmfDeregistration.Reason.values()));
+      case 241 -> new AmfUpdate(in.getString(), Subscription.decode(in));
       default -> throw MalformedException.unknown("Notice", tag);
     };
   }

@@ -4,13 +4,14 @@ import java.util.EnumSet;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** The Diameter application of a {@link Notice}. Only a connection that offers it carries one. */
+/** The application of a {@link Notice}. Only a connection that offers it carries one. */
 public enum NoticeApplication {
   S6A(ToNode.Reaches.NO_S6A, true),
   S6C(ToNode.Reaches.NO_S6C, true),
   CX(ToNode.Reaches.CX, false),
   SH(ToNode.Reaches.SH, false),
-  SWX(ToNode.Reaches.SWX, false);
+  SWX(ToNode.Reaches.SWX, false),
+  NUDM(ToNode.Reaches.NUDM, false);
 
   private static final NoticeApplication[] ALL = values();
 

@@ -72,6 +72,19 @@ public enum Operation {
 
   // Nudm_UEAU. Its request for a vector is an AIR.
   REVEAL(240, LOCAL_READ, HARMLESS, TOLD_AT_ONCE, PLAIN, Reveal::decode),
+  // 5G. Its vector is an AIR.
+  REGISTER_AMF(
+      241, WRITE, APPLIES_AGAIN, TOLD_ONCE_IT_YIELDS, PLAIN, UdmRequest.RegisterAmf::decode),
+  PURGE_AMF(242, WRITE, APPLIES_AGAIN, TOLD_ONCE_IT_YIELDS, PLAIN, UdmRequest.PurgeAmf::decode),
+  SUBSCRIBE_AMF(
+      243, WRITE, APPLIES_AGAIN, TOLD_ONCE_IT_YIELDS, PLAIN, UdmRequest.Subscribe::decode),
+  REGISTER_SMSF(
+      244, WRITE, APPLIES_AGAIN, TOLD_ONCE_IT_YIELDS, PLAIN, UdmRequest.RegisterSmsf::decode),
+  RELEASE_SMSF(
+      245, WRITE, APPLIES_AGAIN, TOLD_ONCE_IT_YIELDS, PLAIN, UdmRequest.ReleaseSmsf::decode),
+  STORE_GATEWAY(
+      246, WRITE, APPLIES_AGAIN, TOLD_ONCE_IT_YIELDS, PLAIN, UdmRequest.StoreGateway::decode),
+  READ_UDM(247, READ, HARMLESS, TOLD_AT_ONCE, EAGER_AND_PATIENT, UdmRequest.Read::decode),
 
   // SLh
   RIR(230, READ, HARMLESS, TOLD_AT_ONCE, EAGER_AND_PATIENT, ServingRequest.Locate::decode),

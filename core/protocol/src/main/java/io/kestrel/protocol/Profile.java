@@ -3,6 +3,7 @@ package io.kestrel.protocol;
 import io.kestrel.codec.Decoder;
 import io.kestrel.codec.Encoder;
 import io.kestrel.codec.Level;
+import java.util.Comparator;
 import java.util.List;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -121,7 +122,8 @@ public record Profile(
 
   @Override
   public Level level() {
-    if (attributes.values().keySet().stream().anyMatch(each -> each.level() == Level.V9)) {
+    if (attributes.level() == Level.V9
+        || apns.stream().anyMatch(apn -> apn.attributes().level() == Level.V9)) {
       return Level.V9;
     }
 
@@ -148,6 +150,15 @@ public record Profile(
             apnName.isEmpty()
                 ? apn.contextId() == contextId
                 : apn.name().equalsIgnoreCase(apnName) || apn.name().equals(Apn.WILDCARD));
+  }
+
+  /** Whether a session of this APN may move between LTE and 5G. */
+  public boolean interworks(String apnName) {
+    return apns.stream()
+        .filter(apn -> apn.name().equalsIgnoreCase(apnName) || apn.name().equals(Apn.WILDCARD))
+        .min(Comparator.comparing(apn -> apn.name().equals(Apn.WILDCARD)))
+        .filter(apn -> apn.attributes().has(Attribute.INTERWORKING))
+        .isPresent();
   }
 
   public static Profile decode(Decoder in) {

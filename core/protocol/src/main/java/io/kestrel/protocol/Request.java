@@ -323,6 +323,12 @@ public sealed interface Request extends Encodable
      */
     public static final int NO_ATTACH = 1 << 8;
 
+    /** It has Dual-Registration-5G-Indicator, so an AMF stays registered. From level 9 on. */
+    public static final int DUAL = 1 << 9;
+
+    /** It has the Initial-Attach flag. From level 9 on. */
+    public static final int ATTACH = 1 << 10;
+
     public UpdateLocation repeated() {
       return new UpdateLocation(
           imsi,

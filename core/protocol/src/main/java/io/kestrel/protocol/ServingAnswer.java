@@ -47,6 +47,35 @@ public sealed interface ServingAnswer extends Answer.OfNodes {
     }
   }
 
+  /** A 5G node is registered. It is {@code created} unless it has replaced one, or itself. */
+  record NodeStored(boolean created) implements ServingAnswer {
+    static final int TAG = 241;
+
+    @Override
+    public void encode(Encoder out) {
+      out.putByte(TAG).putBoolean(created);
+    }
+  }
+
+  /** The subscription as a 5G core in one network is to have it, and the nodes that serve it. */
+  record UdmData(
+      Subscription subscription, @Nullable NodeRegistration amf, @Nullable NodeRegistration smsf)
+      implements ServingAnswer {
+    static final int TAG = 242;
+
+    static UdmData decode(Decoder in) {
+      return new UdmData(
+          Subscription.decode(in.getSized()),
+          in.getBoolean() ? NodeRegistration.decode(in) : null,
+          in.getBoolean() ? NodeRegistration.decode(in) : null);
+    }
+
+    @Override
+    public void encode(Encoder out) {
+      out.putByte(TAG).putSized(subscription).putOptional(amf).putOptional(smsf);
+    }
+  }
+
   record AaaProfile(Subscription subscription) implements ServingAnswer {
     static final int TAG = 232;
 

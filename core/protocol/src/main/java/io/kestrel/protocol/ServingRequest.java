@@ -7,11 +7,11 @@ import io.kestrel.codec.Level;
 import org.jspecify.annotations.Nullable;
 
 /** A request about the nodes that serve a subscriber. It needs level 9. */
-public sealed interface ServingRequest extends Request.Keyed {
+public sealed interface ServingRequest extends Request.Keyed
+    permits ServingRequest.NodeChange, ServingRequest.Locate, UdmRequest {
   /** A node's write. The log holds it as a link carries it, so it takes no added field. */
-  sealed interface NodeChange extends ServingRequest, Request.Change {
-    Sender sender();
-
+  sealed interface NodeChange extends ServingRequest, Request.Change
+      permits RegisterGateway, AssignAaa, UdmRequest.Write {
     @Override
     default Level level() {
       return Level.V9;

@@ -107,6 +107,16 @@ public record Syntax(
       text("true or false", "true|false", flag -> flag.equals("true") ? flag : "")
           .shaped(Shape.FLAG, 1)
           .writing((out, avp, _) -> out.putInt32(avp, 1));
+
+  /** Bit 1 of Core-Network-Restrictions. */
+  static final Syntax NO_5GC = FLAG.writing((out, avp, _) -> out.putInt32(avp, 1 << 1));
+
+  static final Syntax SLICE =
+      text(
+          "an SST from 0 to 255, or that with a hyphen and an SD of 6 hex digits",
+          "(25[0-5]|2[0-4]\\d|1\\d\\d|[1-9]?\\d)(-\\p{XDigit}{6})?",
+          slice -> lower(slice).replace("-ffffff", "")); // TS 23.003 28.4.2: that SD means none.
+
   static final Syntax FLAG_OR_NAME =
       text("true, false or a name", NAME_PATTERN, name -> isFlag(name) ? lower(name) : name)
           .shaped(Shape.FLAG_OR_TEXT, 1);

@@ -111,6 +111,9 @@ public sealed interface ToNode extends Encodable {
     /** The same for SWx. */
     public static final long SWX = 6;
 
+    /** The same for the callbacks of 5G, for which one connection stands for an HTTP client. */
+    public static final long NUDM = 7;
+
     @Override
     public void encode(Encoder out) {
       out.putByte(3).putLong(connection).putLong(hostKey);

@@ -3,7 +3,6 @@ package io.kestrel.state;
 import io.kestrel.codec.Level;
 import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.Notice;
-import io.kestrel.protocol.NoticeApplication;
 import io.kestrel.protocol.Provision;
 import io.kestrel.protocol.Refusal;
 import io.kestrel.protocol.ServingAnswer;
@@ -67,14 +66,23 @@ public final class PartitionState {
     ims = new ImsPart(tables, subscribers, epochs, notices, eps.items, eps);
     serving =
         new ServingPart(
-            tables, eps.gateways, subscribers, notices, eps, ims::mayRegister, ims::forShUser);
+            tables,
+            eps.gateways,
+            eps.smsfs,
+            subscribers,
+            notices,
+            eps,
+            ims::mayRegister,
+            ims::forShUser);
     eps.records.goByLevel(this::level);
     eps.records.includeImsData(
         row -> ims.forBackup(row).withNodes(serving.nodesOf(row)),
         owed ->
-            owed.kind().application == NoticeApplication.SWX
-                ? serving.aaa.debtOf(owed)
-                : ims.debtOf(owed));
+            switch (owed.kind().application) {
+              case SWX -> serving.aaa.debtOf(owed);
+              case NUDM -> serving.amfs.debtOf(owed);
+              default -> ims.debtOf(owed);
+            });
   }
 
   /** Whether a change to the catalogue has yet to reach some subscribers' peers. */
@@ -124,6 +132,7 @@ public final class PartitionState {
       case CX -> ims.scscfNotices.notice(owed);
       case SH -> ims.repository.notice(owed, level);
       case SWX -> serving.aaa.notice(owed);
+      case NUDM -> serving.amfs.notice(owed);
     };
   }
 

@@ -15,6 +15,7 @@ import io.kestrel.protocol.Provision;
 import io.kestrel.protocol.Refusal;
 import io.kestrel.protocol.Request;
 import io.kestrel.protocol.ServingRequest;
+import io.kestrel.protocol.UdmRequest;
 import io.kestrel.state.entry.Applying;
 import io.kestrel.state.eps.EpsChanges;
 import io.kestrel.state.ims.ImsPart;
@@ -73,15 +74,26 @@ final class Parts {
           state.ims.scscfNotices.renewPush(entry, imsi, debt.peer());
       case Maintenance.Renew(long imsi, Debt debt) when debt.cause() == Debt.Cause.NEW_DATA ->
           state.ims.repository.renew(entry, imsi, debt);
+      case Maintenance.Renew(long imsi, Debt debt) when debt.cause().isOfAmf() ->
+          state.serving.amfs.renew(entry, imsi, debt);
       case Maintenance.Renew(long imsi, Debt debt) when debt.cause().isOfServingNode() ->
           state.serving.aaa.renew(entry, imsi, debt);
       case Maintenance.Forget forget -> {
         state.serving.forget(entry, forget.hostKey());
         yield state.eps.apply(entry, forget);
       }
-      case PeerReport.Notify nor -> applyNor(state, entry, nor);
+      case Maintenance.Cancel cancel when cancel.owedTo().isEmpty() -> {
+        Answer answer = state.eps.apply(entry, cancel);
+        if (answer instanceof Answer.Mmes) {
+          state.serving.cancel(entry, state.subscribers.find(cancel.imsi()));
+        }
+        yield answer;
+      }
+      case UdmRequest.StoreGateway put ->
+          reviewing(state, entry, put, state.serving.apply(entry, put));
+      case PeerReport.Notify nor -> reviewing(state, entry, nor, state.eps.apply(entry, nor));
       case Request.Retransmitted copy when copy.original() instanceof PeerReport.Notify ->
-          applyNor(state, entry, copy);
+          reviewing(state, entry, copy, state.eps.apply(entry, copy));
       case ServingRequest.NodeChange node -> state.serving.apply(entry, node);
       case Request.EpsChange eps -> state.eps.apply(entry, eps);
       case ImsRequest.ImsChange ims -> state.ims.apply(entry, ims);
@@ -112,11 +124,10 @@ final class Parts {
     throw MalformedException.unknown("change", tag);
   }
 
-  /** An AAA server must hear of a gateway that the MME has chosen. */
-  private static <N extends Request.EpsChange & Request.Keyed> Answer applyNor(
-      PartitionState state, Applying entry, N nor) {
-    Answer answer = state.eps.apply(entry, nor);
-    int row = state.subscribers.find(nor.key());
+  /** An AAA server must hear of a gateway that an MME or an SMF has chosen. */
+  private static Answer reviewing(
+      PartitionState state, Applying entry, Request.Keyed applied, Answer answer) {
+    int row = state.subscribers.find(applied.key());
     if (row != SubscriberTable.NO_ROW) {
       state.serving.onSubscriber(entry, row, false);
     }

@@ -2,6 +2,7 @@ package io.kestrel.api;
 
 import static java.util.Objects.requireNonNullElse;
 
+import io.kestrel.protocol.Amf;
 import io.kestrel.protocol.Digits;
 import io.kestrel.protocol.Host;
 import io.kestrel.protocol.ImsData;
@@ -131,23 +132,60 @@ public record ImsDataSpec(
       @Nullable String kind,
       @Nullable String host,
       @Nullable String realm,
-      @Nullable String number) {
+      @Nullable String number,
+      @Nullable String instanceId,
+      @Nullable String callback,
+      @Nullable String dataCallback,
+      @Nullable String roamingIn,
+      @Nullable Boolean purged) {
     static Node of(NodeRegistration node) {
+      String kind = nameOf(node.kind());
+      String digits = node.number() == Digits.NONE ? null : Digits.unpack(node.number());
+      if (node.kind() != NodeRegistration.Kind.AMF) {
+        return new Node(
+            kind, node.host().name(), node.host().realm(), digits, null, null, null, null, null);
+      }
+      Amf amf = Amf.of(node.host());
+      String dataCallback = amf.dataCallback().isEmpty() ? null : amf.dataCallback();
       return new Node(
-          nameOf(node.kind()),
-          node.host().name(),
-          node.host().realm(),
-          node.number() == Digits.NONE ? null : Digits.unpack(node.number()));
+          kind,
+          amf.guami(),
+          null,
+          null,
+          amf.instanceId(),
+          amf.callback(),
+          dataCallback,
+          digits,
+          node.purged());
     }
 
     NodeRegistration toData() {
       NodeRegistration.Kind named = named("kind", kind, NodeRegistration.Kind.values());
+      if (named == NodeRegistration.Kind.AMF) {
+        return toAmf();
+      }
+      boolean hasNumber =
+          named == NodeRegistration.Kind.IP_SM_GW
+              || (named == NodeRegistration.Kind.SMSF && number != null);
       return new NodeRegistration(
           named,
           hostOf(host, realm),
-          named == NodeRegistration.Kind.IP_SM_GW
-              ? Digits.pack(matching("number", number, "\\d{1,15}"))
-              : Digits.NONE);
+          hasNumber ? Digits.pack(matching("number", number, "\\d{1,15}")) : Digits.NONE);
+    }
+
+    NodeRegistration toAmf() {
+      String uri = "[!-~]{1," + Amf.MAX_CALLBACK + "}";
+      var amf =
+          new Amf(
+              matching("host", host, Amf.GUAMI.pattern()),
+              matching("instanceId", instanceId, "[!-~]{1," + Amf.MAX_INSTANCE_ID + "}"),
+              matching("callback", callback, uri),
+              dataCallback == null ? "" : matching("dataCallback", dataCallback, uri));
+      long abroad =
+          roamingIn == null
+              ? Digits.NONE
+              : Digits.pack(matching("roamingIn", roamingIn, "\\d{5,6}"));
+      return NodeRegistration.ofAmf(amf, (int) abroad).withPurged(Objects.equals(purged, true));
     }
   }
 

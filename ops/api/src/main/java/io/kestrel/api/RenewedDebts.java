@@ -5,14 +5,16 @@ import io.kestrel.protocol.Digits;
 import io.kestrel.protocol.Host;
 import io.kestrel.protocol.ImsService;
 import io.kestrel.protocol.Maintenance;
+import io.kestrel.protocol.NodeRegistration;
 import io.kestrel.protocol.ShSubscription;
-import io.kestrel.protocol.Uncancelled;
+import java.util.Collections;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The requests of one kind, other than cut-offs, that a lost cluster owed to one peer. */
 public record RenewedDebts(
-    MmeList.Mme peer,
+    MmeList.@Nullable Mme peer,
+    ImsDataSpec.@Nullable Node amf,
     Debt.Cause cause,
     String homeDomain,
     String numberDomain,
@@ -24,7 +26,11 @@ public record RenewedDebts(
   public static RenewedDebts of(Debt debt, List<Long> imsis) {
     OwedCancels named = OwedCancels.of(debt.peer(), imsis);
     return new RenewedDebts(
-        named.mme(),
+        debt.cause().isOfAmf() ? null : named.mme(),
+        debt.cause().isOfAmf()
+            ? ImsDataSpec.Node.of(
+                new NodeRegistration(NodeRegistration.Kind.AMF, debt.peer(), Digits.NONE))
+            : null,
         debt.cause(),
         debt.domains().home(),
         debt.domains().numbers(),
@@ -37,9 +43,21 @@ public record RenewedDebts(
     if (cause == null || cause == Debt.Cause.CUT_OFF || cause == Debt.Cause.RESET) {
       throw ApiException.invalid("cause is missing, or is CUT_OFF or RESET");
     }
-    Uncancelled named = new OwedCancels(peer, imsis).checked();
-    Debt debt = toDebt(named.mme());
-    return named.imsis().stream().map(imsi -> new Maintenance.Renew(imsi, debt)).toList();
+    if (imsis == null) {
+      throw ApiException.invalid("imsis is missing");
+    }
+    Debt debt = toDebt(target());
+    return imsis.stream().map(imsi -> new Maintenance.Renew(Fields.imsi(imsi), debt)).toList();
+  }
+
+  private Host target() {
+    if (!cause.isOfAmf()) {
+      return new MmeList(Collections.singletonList(peer)).toHosts().getFirst();
+    }
+    if (amf == null) {
+      throw ApiException.invalid("amf is missing");
+    }
+    return amf.toAmf().host();
   }
 
   private Debt toDebt(Host host) {

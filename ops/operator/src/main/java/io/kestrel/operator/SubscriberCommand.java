@@ -32,6 +32,7 @@ import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
@@ -168,7 +169,14 @@ public final class SubscriberCommand {
       }
       if (state.ims() instanceof ImsDataSpec(_, _, _, _, List<ImsDataSpec.Node> nodes)
           && nodes != null) {
-        nodes.forEach(each -> say("Served by the %s %s".formatted(each.kind(), each.host())));
+        nodes.forEach(each ->
+            say(
+                "%s by the %s %s%s"
+                    .formatted(
+                        Objects.equals(each.purged(), true) ? "Purged" : "Served",
+                        each.kind(),
+                        each.host(),
+                        each.roamingIn() == null ? "" : ", roaming in " + each.roamingIn())));
       }
       LastRefusal last = state.lastRefusal();
       if (last != null) {

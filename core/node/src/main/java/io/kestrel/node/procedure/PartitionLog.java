@@ -153,6 +153,11 @@ public final class PartitionLog {
     submit(submission(command, bornNanos, done), 0, 0);
   }
 
+  /** The same for a request that was first sent no longer than this before it was born. */
+  void submit(Command command, long bornNanos, long ageNanos, Consumer<Answer> done) {
+    submit(submission(command, bornNanos, done), indexAt(bornNanos), indexAt(bornNanos - ageNanos));
+  }
+
   /**
    * The same for a request whose age is better known.
    *

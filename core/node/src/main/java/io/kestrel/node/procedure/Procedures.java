@@ -20,6 +20,7 @@ import io.kestrel.protocol.Request;
 import io.kestrel.protocol.Reveal;
 import io.kestrel.protocol.ServingRequest;
 import io.kestrel.protocol.SrrCall;
+import io.kestrel.protocol.UdmRequest;
 import io.kestrel.protocol.UlrCall;
 import io.kestrel.state.Quarantine;
 import io.kestrel.state.entry.Command;
@@ -171,6 +172,9 @@ public final class Procedures {
       case ImsRequest.Assign sar ->
           assign(sar.via(routes.applyAsLong(sar.connection())), arrivedNanos, reply);
       case ServingRequest.AssignAaa sar -> assignAaa(sar, arrivedNanos, reply);
+      case UdmRequest.Read get ->
+          read(true, arrivedNanos, reply, () -> log.state().serving.udm.read(get));
+      case UdmRequest.Write write -> udmWrite(write, arrivedNanos, reply);
       case Request.RegisteredElsewhere ulr ->
           changeIf(() -> log.state().eps.rollbacks.concerns(ulr.imsi()), ulr, arrivedNanos, reply);
       case Request.RoutedWait wait ->
@@ -317,6 +321,17 @@ public final class Procedures {
         arrivedNanos,
         done -> change(sar, arrivedNanos, done),
         reply);
+  }
+
+  private void udmWrite(UdmRequest.Write write, long arrivedNanos, Consumer<Answer> reply) {
+    if (!context.level().atLeast(write.level())) {
+      reply.accept(Refusal.BUSY.answer());
+    } else if (log.state().serving.udm.isMoot(write)) {
+      reply.accept(Answer.DONE);
+    } else {
+      log.submit(
+          new Command.Call(context.site(), write), arrivedNanos, write.sent().ageNanos(), reply);
+    }
   }
 
   /** A server that takes a user back waits for the end of its RTR, as a ULR does for its CLA. */

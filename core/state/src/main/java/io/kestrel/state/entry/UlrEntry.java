@@ -15,7 +15,7 @@ import io.kestrel.protocol.UlrCall;
  * usual entries of a shard, so no rule may keep it.
  *
  * <pre>
- *  0 tag   1 site   2 IMSI   10 MME's fingerprint   18 request key   26 route   34 retransmitted
+ *  0 tag   1 site   2 IMSI   10 MME's fingerprint   18 request key   26 route   34 marks
  * 35 RAT restriction   39 flags   from level 7 on: 40 device   48 visit
  * </pre>
  */
@@ -30,12 +30,16 @@ public final class UlrEntry {
   private static final int MME = 10;
   private static final int REQUEST_KEY = 18;
   private static final int ROUTE = 26;
-  private static final int RETRANSMITTED = 34;
+  private static final int MARKS = 34;
   private static final int RAT_RESTRICTION = 35;
   private static final int FLAGS = 39;
   private static final int DEVICE = 40;
   private static final int VISIT = 48;
   private static final int BYTES = 56;
+
+  // The marks say whether it is retransmitted, and from level 9 on hold these two flags.
+  private static final int RETRANSMITTED = 1;
+  private static final int MARKED_FLAGS = UpdateLocation.DUAL | UpdateLocation.ATTACH;
 
   public int site;
   public long imsi;
@@ -74,9 +78,12 @@ public final class UlrEntry {
     mmeFingerprint = getLong(bytes, at + MME);
     requestKey = getLong(bytes, at + REQUEST_KEY);
     route = getLong(bytes, at + ROUTE);
-    retransmitted = bytes[at + RETRANSMITTED] != 0;
+    retransmitted = isRetransmitted(bytes[at + MARKS]);
     ratRestriction = getInt(bytes, at + RAT_RESTRICTION);
-    flags = bytes[at + FLAGS] & 0xff | (bytes[at] == NO_ATTACH_TAG ? UpdateLocation.NO_ATTACH : 0);
+    flags =
+        bytes[at + FLAGS] & 0xff
+            | flagsIn(bytes[at + MARKS])
+            | (bytes[at] == NO_ATTACH_TAG ? UpdateLocation.NO_ATTACH : 0);
     device = hasActivity ? getLong(bytes, at + DEVICE) : 0;
     visit = hasActivity ? getLong(bytes, at + VISIT) : 0;
     return this;
@@ -85,8 +92,21 @@ public final class UlrEntry {
   public Encoder write(Encoder out, Level level) {
     out.putByte(has(UpdateLocation.NO_ATTACH) ? NO_ATTACH_TAG : ATTACH_TAG).putByte(site);
     out.putLong(imsi).putLong(mmeFingerprint).putLong(requestKey).putLong(route);
-    out.putBoolean(retransmitted).putInt(ratRestriction).putByte(flags);
+    out.putByte(marks(retransmitted, flags, level)).putInt(ratRestriction).putByte(flags);
     return level.atLeast(Level.V7) ? out.putLong(device).putLong(visit) : out;
+  }
+
+  public static int marks(boolean retransmitted, int flags, Level level) {
+    return (retransmitted ? RETRANSMITTED : 0)
+        | (level.atLeast(Level.V9) ? (flags & MARKED_FLAGS) >> Byte.SIZE : 0);
+  }
+
+  public static boolean isRetransmitted(int marks) {
+    return (marks & RETRANSMITTED) != 0;
+  }
+
+  public static int flagsIn(int marks) {
+    return marks << Byte.SIZE & MARKED_FLAGS;
   }
 
   /** Takes one of the flags of {@link UpdateLocation}. */

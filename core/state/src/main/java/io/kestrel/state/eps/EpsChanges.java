@@ -24,6 +24,7 @@ import io.kestrel.protocol.Srvcc;
 import io.kestrel.protocol.Subscriber;
 import io.kestrel.protocol.Turn;
 import io.kestrel.protocol.WriteDate;
+import io.kestrel.state.entry.UlrEntry;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -47,7 +48,7 @@ public final class EpsChanges {
                   .put(ulr.mme())
                   .putLong(ulr.requestKey())
                   .putLong(ulr.connection())
-                  .putBoolean(ulr.retransmitted())
+                  .putByte(UlrEntry.marks(ulr.retransmitted(), ulr.flags(), level))
                   .putInt(ulr.ratRestriction())
                   .putByte(ulr.flags()));
       case Request.NoteDenial note -> {
@@ -198,17 +199,7 @@ public final class EpsChanges {
   /** Returns null if the tag is not this part's. */
   public static Request.@Nullable EpsChange read(int tag, Decoder in, Level level) {
     return switch (tag) {
-      case 2, 72 ->
-          new Request.UpdateLocation(
-              in.getLong(),
-              ServingNode.decode(in),
-              in.getLong(),
-              in.getLong(),
-              in.getBoolean(),
-              in.getInt(),
-              in.getByte() | (tag == 72 ? Request.UpdateLocation.NO_ATTACH : 0),
-              readActivity(in, level),
-              readActivity(in, level));
+      case 2, 72 -> readUlr(in, level, tag == 72 ? Request.UpdateLocation.NO_ATTACH : 0);
       case 100 -> new Request.NoteDenial(in.getLong(), Host.decode(in), in.getLong());
       case 201 ->
           new Request.NoteDenial(
@@ -291,6 +282,24 @@ public final class EpsChanges {
       case 3, 5, 50, 51, 233, 234, 235 -> in.getLong();
       default -> Digits.NONE;
     };
+  }
+
+  private static Request.UpdateLocation readUlr(Decoder in, Level level, int flagOfTag) {
+    long imsi = in.getLong();
+    ServingNode mme = ServingNode.decode(in);
+    long requestKey = in.getLong();
+    long route = in.getLong();
+    int marks = in.getByte();
+    return new Request.UpdateLocation(
+        imsi,
+        mme,
+        requestKey,
+        route,
+        UlrEntry.isRetransmitted(marks),
+        in.getInt(),
+        in.getByte() | UlrEntry.flagsIn(marks) | flagOfTag,
+        readActivity(in, level),
+        readActivity(in, level));
   }
 
   private static Encoder writeActivity(long device, long visit, Level level, Encoder out) {

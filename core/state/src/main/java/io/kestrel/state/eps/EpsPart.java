@@ -22,6 +22,8 @@ import io.kestrel.protocol.SimStatus;
 import io.kestrel.protocol.Srvcc;
 import io.kestrel.protocol.Subscription;
 import io.kestrel.protocol.SwapStep;
+import io.kestrel.protocol.TariffFeatures;
+import io.kestrel.protocol.ToNode;
 import io.kestrel.state.entry.Applying;
 import io.kestrel.state.entry.UlrEntry;
 import io.kestrel.state.notice.OwedNotices;
@@ -29,6 +31,7 @@ import io.kestrel.state.notice.Withdrawn;
 import io.kestrel.state.part.Changes;
 import io.kestrel.state.part.Chunks;
 import io.kestrel.state.part.EpsAccess;
+import io.kestrel.state.part.OtherCore;
 import io.kestrel.state.part.Part;
 import io.kestrel.state.table.Catalogue;
 import io.kestrel.state.table.Epochs;
@@ -74,6 +77,7 @@ public final class EpsPart implements Part<Request.EpsChange>, EpsAccess {
   public final MessageWaiting messageWaiting;
   public final Items items;
   public final ServingTable gateways;
+  public final ServingTable smsfs;
   public final Records records = new Records(this);
   public final Activities activities;
   public final VisitorsVectors visitorsVectors = new VisitorsVectors(this);
@@ -105,6 +109,9 @@ public final class EpsPart implements Part<Request.EpsChange>, EpsAccess {
   final Catalogue<ServingNode> mmes;
   private final StnSrs stnSrs;
 
+  /** Null until the partition has had an AMF, which spares a ULR the look-up. */
+  @Nullable OtherCore otherCore;
+
   /** Spares a ULR the look-up, in a partition that has none. */
   private boolean hasStnSrs;
 
@@ -123,6 +130,7 @@ public final class EpsPart implements Part<Request.EpsChange>, EpsAccess {
     messageWaiting = new MessageWaiting(this, tables);
     items = new Items(tables.tariffs);
     gateways = new ServingTable(NodeRegistration.Kind.IP_SM_GW, tables.memory);
+    smsfs = new ServingTable(NodeRegistration.Kind.SMSF, tables.memory);
     plans = new Plans(tables, items);
     cards = new Cards(tables.memory);
     pdnGateways = new PdnGateways(this, tables.memory);
@@ -189,6 +197,45 @@ public final class EpsPart implements Part<Request.EpsChange>, EpsAccess {
   }
 
   @Override
+  public Subscription subscriptionIn(int row, int abroad) {
+    return records.subscriptionWith(row, tariffIn(row, abroad));
+  }
+
+  @Override
+  public Profile profileIn(int row, int abroad) {
+    return tariffIn(row, abroad).profile();
+  }
+
+  @Override
+  public @Nullable Refusal refusalIn(int row, int abroad, int ratRestriction) {
+    return Records.refusal(tariffIn(row, abroad), abroad != ServingNode.NO_PLMN, ratRestriction);
+  }
+
+  @Override
+  public boolean mayBringOldSim(int row) {
+    return ulrs.mayBringOldSim(subscribers.imsi(row), ToNode.Reaches.ANY_HOST);
+  }
+
+  @Override
+  public void onRegisteredAtAmf(Applying entry, int row, boolean dual) {
+    registrations.onRegisteredAtAmf(row, entry, dual);
+  }
+
+  @Override
+  public void retireSim(int row) {
+    unlocated.retire(row);
+  }
+
+  @Override
+  public void standBeside(OtherCore core) {
+    otherCore = core;
+  }
+
+  private Tariff tariffIn(int row, int abroad) {
+    return items.narrow(planTariff(row), TariffFeatures.ALL, abroad, abroad != ServingNode.NO_PLMN);
+  }
+
+  @Override
   public List<NodeRegistration> gatewayOf(int row) {
     NodeRegistration gateway = messageWaiting.byGateway.gateway(row);
     return gateway == null ? List.of() : List.of(gateway);
@@ -215,7 +262,7 @@ public final class EpsPart implements Part<Request.EpsChange>, EpsAccess {
   }
 
   @Override
-  public void storeFromWifi(Applying entry, int row, PdnGateway report) {
+  public void storeGateway(Applying entry, int row, PdnGateway report) {
     if (pdnGateways.store(entry, row, report)) {
       registrations.update(row, entry, Withdrawn.NOTHING);
     }

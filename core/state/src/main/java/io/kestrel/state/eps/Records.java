@@ -106,12 +106,16 @@ public final class Records {
 
   /** With nothing left out for an MME, and nothing that is for one alone. */
   Subscription wholeSubscription(int row) {
+    return subscriptionWith(row, state.planOf(row).tariff);
+  }
+
+  Subscription subscriptionWith(int row, Tariff tariff) {
     SubscriberTable table = state.subscribers;
     return new Subscription(
         table.msisdn(row),
         table.has(row, Flag.BARRED),
         false,
-        state.planOf(row).tariff.encoded(),
+        tariff.encoded(),
         staticAddresses(row),
         0,
         state.pdnGateways.of(row));
@@ -132,7 +136,10 @@ public final class Records {
     if (roaming && Roaming.isInUnknownNetwork(state, row, mme)) {
       return Refusal.BUSY; // Its agent was still at level 6.
     }
-    Tariff tariff = offered(row, mme, roaming);
+    return refusal(offered(row, mme, roaming), roaming, ratRestriction);
+  }
+
+  static @Nullable Refusal refusal(Tariff tariff, boolean roaming, int ratRestriction) {
     if (!tariff.hasApns()) {
       return Refusal.NO_EPS_SUBSCRIPTION;
     }
@@ -155,15 +162,6 @@ public final class Records {
   /** What to send for a notice that is still owed, from the subscription as it is now. */
   public Notice notice(Owed owed) {
     return switch (owed.kind()) {
-      case TERMINATION,
-          REPLACEMENT,
-          SERVER_CHANGE,
-          PUSH,
-          NOTIFICATION,
-          AAA_TERMINATION,
-          AAA_REPLACEMENT,
-          AAA_PUSH ->
-          throw new IllegalArgumentException("other parts build their own notices");
       case CANCEL -> new Notice.Cancel(false);
       case WITHDRAWAL -> new Notice.Cancel(true, mayAttach(owed.imsi()));
       case ALERT ->
@@ -187,6 +185,7 @@ public final class Records {
             gone.dsrFlags(mme == null ? TariffFeatures.NONE : mme.features()),
             gone.contexts());
       }
+      default -> throw new IllegalArgumentException("other parts build their own notices");
     };
   }
 
@@ -305,7 +304,11 @@ public final class Records {
       debts.add(new Debt(Uncancelled.OF_FORMER_HSS, Debt.Cause.RESET));
     }
     for (Owed owed : state.notices.of(state.subscribers.imsi(row))) {
-      if (all && owed.holdsOtherMmesBack() && state.registrations.awaitsNewSim(row)) {
+      if (owed.kind().isRtrOrPpr() || owed.kind() == Owed.Kind.NOTIFICATION) {
+        if (all) {
+          debts.add(Objects.requireNonNull(debtOfIms).apply(owed));
+        }
+      } else if (all && owed.holdsOtherMmesBack() && state.registrations.awaitsNewSim(row)) {
         debts.add(new Debt(owed.target(), Debt.Cause.OLD_SIM_CUT_OFF));
       } else if (owed.kind() == Owed.Kind.WITHDRAWAL
           || (owed.kind() == Owed.Kind.UPDATE && state.subscribers.has(row, Flag.BARRED))) {
@@ -314,8 +317,6 @@ public final class Records {
         debts.add(new Debt(owed.target(), Debt.Cause.OLD_SIM));
       } else if (all && owed.isOverdue() && !state.rollbacks.leftMmes.isParting(owed)) {
         debts.add(new Debt(owed.target(), Debt.Cause.NEW_MME));
-      } else if (all && (owed.kind().isRtrOrPpr() || owed.kind() == Owed.Kind.NOTIFICATION)) {
-        debts.add(Objects.requireNonNull(debtOfIms).apply(owed));
       }
     }
     return debts;

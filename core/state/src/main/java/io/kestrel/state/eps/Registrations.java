@@ -68,6 +68,16 @@ public final class Registrations {
     state.subscribers.set(row, Flag.PURGED, false);
   }
 
+  /** An AMF has registered the phone. A late ULR yields to that, as it does to another MME's. */
+  void onRegisteredAtAmf(int row, Applying entry, boolean dual) {
+    if (!dual) {
+      cancel(row, entry, Owed.Kind.CANCEL);
+      end(row, entry.index());
+      state.subscribers.set(row, Flag.PURGED, false);
+    }
+    state.subscribers.setRegisteredIndex(row, entry.index());
+  }
+
   /** Withdraws the subscriber from the MME that serves it, or else from each that may. */
   void cutOff(int row, Applying entry) {
     boolean confirmed = isConfirmed(row, entry);

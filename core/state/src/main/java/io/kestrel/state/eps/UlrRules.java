@@ -141,10 +141,14 @@ public final class UlrRules {
 
   /** The same for any ULR, since an attach can use that context too. From level 8 on, it waits. */
   public boolean mayBringOldSim(UlrEntry ulr) {
-    if (!state.notices.insistsOnWithdrawalElsewhere(ulr.imsi, ulr.hostKey())) {
+    return mayBringOldSim(ulr.imsi, ulr.hostKey());
+  }
+
+  boolean mayBringOldSim(long imsi, long hostKey) {
+    if (!state.notices.insistsOnWithdrawalElsewhere(imsi, hostKey)) {
       return false;
     }
-    int row = state.subscribers.find(ulr.imsi);
+    int row = state.subscribers.find(imsi);
     return row != SubscriberTable.NO_ROW && registrations.awaitsNewSim(row);
   }
 
@@ -181,6 +185,9 @@ public final class UlrRules {
       }
       registrations.stamp(row, entry.index());
       return Answer.DONE; // RFC 6733 3: a copy must not undo a NOR or an RDR that came between.
+    }
+    if (state.otherCore != null && !ulr.has(Request.UpdateLocation.DUAL)) {
+      state.otherCore.onMovedToMme(entry, row, ulr.has(Request.UpdateLocation.ATTACH));
     }
     // A copy that was not recognised may have been answered before a waiting ULR was sent.
     boolean uncheckable = applied.isUncheckable(row, entry);

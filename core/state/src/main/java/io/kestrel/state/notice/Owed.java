@@ -48,7 +48,14 @@ public record Owed(
     // The RTRs and the PPR of SWx, which have no topic.
     AAA_TERMINATION(NoticeApplication.SWX, true),
     AAA_REPLACEMENT(NoticeApplication.SWX, true),
-    AAA_PUSH(NoticeApplication.SWX, true);
+    AAA_PUSH(NoticeApplication.SWX, true),
+    // An AMF's deregistrations, which count as RTRs, and its change of data, which counts as a PPR.
+    AMF_WITHDRAWAL(NoticeApplication.NUDM, true),
+    AMF_MOVE(NoticeApplication.NUDM, true),
+    AMF_ANEW(NoticeApplication.NUDM, true),
+    AMF_MOVE_TO_MME(NoticeApplication.NUDM, true),
+    AMF_ANEW_AT_MME(NoticeApplication.NUDM, true),
+    AMF_DATA(NoticeApplication.NUDM, true);
 
     public final NoticeApplication application;
 
@@ -69,18 +76,24 @@ public record Owed(
     }
 
     public boolean isRtrOrPpr() {
-      return isForScscf() || application == NoticeApplication.SWX;
+      return isForScscf()
+          || application == NoticeApplication.SWX
+          || application == NoticeApplication.NUDM;
     }
 
     public boolean isRtr() {
-      return isRtrOrPpr() && this != PUSH && this != AAA_PUSH;
+      return isRtrOrPpr() && this != PUSH && this != AAA_PUSH && this != AMF_DATA;
     }
 
     /**
      * Whether it is an RTR that only names a successor. Its server may take the subscriber back.
      */
     public boolean isReplacement() {
-      return this == REPLACEMENT || this == AAA_REPLACEMENT;
+      return switch (this) {
+        case REPLACEMENT, AAA_REPLACEMENT, AMF_MOVE, AMF_ANEW, AMF_MOVE_TO_MME, AMF_ANEW_AT_MME ->
+            true;
+        default -> false;
+      };
     }
 
     /** Whether it counts the copies that have failed, and so has a {@link Withdrawn}. */
@@ -111,9 +124,11 @@ public record Owed(
     return kind == Kind.CANCEL && withdrawn.silences() > 0;
   }
 
-  /** Whether its MME may hand a revoked SIM's context to another. */
+  /** Whether its MME or AMF may hand a revoked SIM's context to another. */
   public boolean holdsOtherMmesBack() {
-    return insistent && kind == Kind.WITHDRAWAL && Carrier.route(carrier) != Carrier.NO_ULR;
+    return insistent
+        && (kind == Kind.WITHDRAWAL || kind == Kind.AMF_WITHDRAWAL)
+        && Carrier.route(carrier) != Carrier.NO_ULR;
   }
 
   /** What stands for a number in place of an IMSI. It is negative, and its own inverse. */

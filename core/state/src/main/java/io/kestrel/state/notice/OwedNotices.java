@@ -203,6 +203,11 @@ public final class OwedNotices {
     }
   }
 
+  /** The same for one notice that is owed. */
+  public void insist(Owed notice) {
+    table.setInsistent(find(notice.imsi(), notice.id()), true);
+  }
+
   /** The same for one MME, which is owed a cancel. */
   public void insist(long imsi, long hostKey) {
     table.setInsistent(table.findForMme(imsi, hostKey), true);

@@ -34,6 +34,7 @@ public record Withdrawn(int flags, List<Integer> contexts, int silences) impleme
   // Our own flags, which no MME gets.
   private static final int ROAMING = 1 << SILENCES_SHIFT - 1;
   private static final int RFSP = 1 << 25;
+  private static final int DENY_5G = 1 << 18;
 
   /** With RAT-Types from 1004 to 1007, bits 19 to 22 stand for the eDRX of single radios. */
   private static final int RAT_TYPE_TO_BIT = 19 - 1004;
@@ -66,10 +67,13 @@ public record Withdrawn(int flags, List<Integer> contexts, int silences) impleme
   }
 
   private static int partsLost(Profile before, Profile after) {
-    boolean rfsp =
-        before.attributes().has(Attribute.RFSP) && !after.attributes().has(Attribute.RFSP);
+    return (withoutDsr(before) & ~withoutDsr(after)) | (withoutEdrx(after) & ~withoutEdrx(before));
+  }
 
-    return (rfsp ? RFSP : 0) | (withoutEdrx(after) & ~withoutEdrx(before));
+  /** What it has that no DSR can withdraw. */
+  private static int withoutDsr(Profile profile) {
+    return (profile.attributes().has(Attribute.RFSP) ? RFSP : 0)
+        | (profile.attributes().has(Attribute.DENY_5G) ? DENY_5G : 0);
   }
 
   private static int withoutEdrx(Profile profile) {
@@ -109,7 +113,7 @@ public record Withdrawn(int flags, List<Integer> contexts, int silences) impleme
 
   /** Whether the MME holds something that the profile lacks, and that no DSR can withdraw. */
   public boolean needsNewAttach(Profile now) {
-    return (flags & RFSP) != 0 && !now.attributes().has(Attribute.RFSP);
+    return (flags & (RFSP | DENY_5G) & ~withoutDsr(now)) != 0;
   }
 
   public boolean hasSms() {

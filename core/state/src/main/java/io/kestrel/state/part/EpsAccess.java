@@ -35,6 +35,27 @@ public interface EpsAccess {
   /** With nothing left out for an MME. */
   Subscription wholeSubscription(int row);
 
+  /** The same as a 5G core has it. {@code abroad} is as {@link ServingNode#visitedPlmn}. */
+  Subscription subscriptionIn(int row, int abroad);
+
+  /** The profile of that. */
+  Profile profileIn(int row, int abroad);
+
+  /** Why the profile keeps the phone from a network or a radio, or null. */
+  @Nullable Refusal refusalIn(int row, int abroad, int ratRestriction);
+
+  /** Whether a node may still hand out the context of a SIM that was revoked. */
+  boolean mayBringOldSim(int row);
+
+  /** Has that be so while a withdrawal is insistent, as after new keys. */
+  void retireSim(int row);
+
+  /** From now on, ULRs may concern AMFs. */
+  void standBeside(OtherCore core);
+
+  /** Cancels the MME, unless the phone is registered in both cores. */
+  void onRegisteredAtAmf(Applying entry, int row, boolean dual);
+
   /** The IP-SM-GW that has registered the subscriber, or that its profile names: one or none. */
   List<NodeRegistration> gatewayOf(int row);
 
@@ -53,5 +74,5 @@ public interface EpsAccess {
   @Nullable Refusal refusalOf(int row, PdnGateway report, long sentAfter);
 
   /** Stores a gateway that has no refusal, and tells the MME if it is news. */
-  void storeFromWifi(Applying entry, int row, PdnGateway report);
+  void storeGateway(Applying entry, int row, PdnGateway report);
 }

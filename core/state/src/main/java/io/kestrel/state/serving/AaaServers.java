@@ -51,8 +51,9 @@ public final class AaaServers {
     this.eps = eps;
     var rules =
         new NodeRules(
-            this::mayUseWifi,
-            row -> Hashes.of(Encoder.bytesOf(eps.wholeSubscription(row))),
+            (row, _) -> mayUseWifi(row),
+            (row, _) -> Hashes.of(Encoder.bytesOf(eps.wholeSubscription(row))),
+            _ -> 0,
             new NodeRules.Notices(
                 Owed.Kind.AAA_TERMINATION, Owed.Kind.AAA_REPLACEMENT, Owed.Kind.AAA_PUSH));
     registrar = new Registrar(table, rules, subscribers, notices);
@@ -169,7 +170,7 @@ public final class AaaServers {
     if (refusal != null) {
       return refusal.answer();
     }
-    eps.storeFromWifi(entry, row, gateway);
+    eps.storeGateway(entry, row, gateway);
     registrar.table.noteWrite(entry, row, sender.requestKey());
     registrar.noteTold(row);
     return Outcome.SUCCESS.answer();

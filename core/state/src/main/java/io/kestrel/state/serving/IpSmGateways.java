@@ -32,7 +32,9 @@ public final class IpSmGateways {
     registrar =
         new Registrar(
             table,
-            new NodeRules(mayRegisterInIms, row -> Hashes.mix(subscribers.msisdn(row)), null),
+            new NodeRules(
+                (row, _) -> mayRegisterInIms.test(row),
+                (row, _) -> Hashes.mix(subscribers.msisdn(row))),
             subscribers,
             notices);
   }

@@ -14,6 +14,8 @@ import io.kestrel.state.notice.OwedNotices;
 import io.kestrel.state.notice.Withdrawn;
 import io.kestrel.state.table.ServingTable;
 import io.kestrel.state.table.SubscriberTable;
+import java.util.List;
+import java.util.Objects;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -23,6 +25,8 @@ final class Registrar {
 
   /** With about 256 steps every 100 ms in a cluster, nodes get about 10,000 notices a second. */
   private static final int SWEEP_CHANGES = 4;
+
+  private static final long ANY_WAY = Carrier.of(Carrier.ANY_ROUTE, 0);
 
   final ServingTable table;
   private final NodeRules rules;
@@ -43,25 +47,36 @@ final class Registrar {
     this.notices = notices;
   }
 
-  boolean mayServe(int row) {
-    return subscribers.has(row, SubscriberTable.Flag.PROVISIONED) && rules.mayServe().test(row);
+  boolean mayServe(int row, NodeRegistration node) {
+    return subscribers.has(row, SubscriberTable.Flag.PROVISIONED)
+        && rules.mayServe().test(row, node);
   }
 
   /** Null if there is none, or if it is this host. */
   @Nullable Host otherThan(int row, Host host) {
     NodeRegistration stored = table.node(row);
-    return stored == null || stored.host().key() == host.key() ? null : stored.host();
+    return stored == null || table.kind.isSame(stored.host(), host) ? null : stored.host();
   }
 
   /** Why a write must yield to a later one, of a node or of the operator; or null. */
   @Nullable Refusal refusalIfLate(
       Applying entry, int row, ServingRequest.Sender sender, boolean changesNothing) {
+    return refusalIfLate(entry, row, sender, 0, changesNothing);
+  }
+
+  /** The same for one that must also yield to the entry at {@code rivalIndex}. */
+  @Nullable Refusal refusalIfLate(
+      Applying entry,
+      int row,
+      ServingRequest.Sender sender,
+      long rivalIndex,
+      boolean changesNothing) {
     return table.writes.refusal(
         entry,
         table.placeOf(row),
         sender.requestKey(),
         sender.mayBeACopy(),
-        Math.max(table.lastIndex(row), subscribers.lastWrites.index(row)),
+        Math.max(Math.max(table.lastIndex(row), rivalIndex), subscribers.lastWrites.index(row)),
         () -> changesNothing);
   }
 
@@ -69,7 +84,7 @@ final class Registrar {
   @Nullable Refusal register(
       Applying entry, int row, ServingRequest.Sender sender, NodeRegistration node) {
     Refusal refusal = refusalIfLate(entry, row, sender, node.equals(table.node(row)));
-    refusal = refusal == null ? take(entry, row, node) : refusal;
+    refusal = refusal == null ? take(entry, row, node, usualReplacement()) : refusal;
     if (refusal == null) {
       table.noteWrite(entry, row, sender.requestKey());
     }
@@ -98,10 +113,15 @@ final class Registrar {
   /** Call it after any change to a subscriber. Returns whether the node was out of date. */
   boolean review(Applying entry, int row) {
     NodeRegistration node = table.node(row);
-    if (node == null || (mayServe(row) && table.knows(row, rules.knowledge().applyAsLong(row)))) {
+    if (node == null) {
       return false;
     }
-    if (mayServe(row) && rules.notices() != null) {
+    boolean mayServe = mayServe(row, node);
+    long news = mayServe ? table.news(row, rules.knowledge().of(row, node)) : NodeRules.ALL_BITS;
+    if (news == 0) {
+      return false;
+    }
+    if (mayServe && rules.notices() != null && (news & rules.vital().applyAsLong(node)) == 0) {
       noteTold(row);
       owe(entry, row, rules.notices().push(), node.host());
     } else {
@@ -112,7 +132,7 @@ final class Registrar {
 
   /** The node needs no word of the subscriber as it is now. */
   void noteTold(int row) {
-    table.noteKnown(row, rules.knowledge().applyAsLong(row));
+    table.noteKnown(row, rules.knowledge().of(row, Objects.requireNonNull(table.node(row))));
   }
 
   /** Ends the service. A node that was replaced, and has yet to hear so, may still give it too. */
@@ -121,7 +141,7 @@ final class Registrar {
     NodeRegistration node = table.node(row);
     if (kinds != null) {
       for (Owed owed : notices.of(subscribers.imsi(row))) {
-        if (owed.kind() == kinds.replacement()) {
+        if (owed.kind().isReplacement() && owed.kind().application == kinds.push().application) {
           owe(entry, row, kinds.termination(), owed.target());
         }
       }
@@ -135,6 +155,15 @@ final class Registrar {
     table.setNotReachable(row, false);
   }
 
+  /** A node of another kind has taken over. */
+  void displace(Applying entry, int row, Owed.Kind replacement) {
+    NodeRegistration node = table.node(row);
+    if (node != null) {
+      owe(entry, row, replacement, node.host());
+      set(entry, row, null);
+    }
+  }
+
   /**
    * Takes a backup's word, unless such a node has ever written for the subscriber here. No backup
    * says how far a sweep had got, so the node may have missed any change.
@@ -143,12 +172,12 @@ final class Registrar {
     if (table.lastIndex(row) != 0) {
       return;
     }
-    Refusal refusal = take(entry, row, saved);
+    Refusal refusal = take(entry, row, saved, usualReplacement());
     NodeRules.Notices kinds = rules.notices();
     if (kinds != null && refusal != null) {
       owe(entry, row, kinds.termination(), saved.host());
     } else if (kinds != null) {
-      table.noteKnown(row, ~rules.knowledge().applyAsLong(row));
+      table.noteKnown(row, rules.knowledge().of(row, saved) ^ 1);
       beginSweep(); // It paces the pushes.
     }
   }
@@ -200,24 +229,29 @@ final class Registrar {
     sweepEnd = in.getInt();
   }
 
-  private @Nullable Refusal take(Applying entry, int row, NodeRegistration node) {
-    if (!mayServe(row)) {
+  /** Stores a node that is in time, and owes its predecessor this notice, if it gets any. */
+  @Nullable Refusal take(
+      Applying entry, int row, NodeRegistration node, Owed.@Nullable Kind replacement) {
+    if (!mayServe(row, node)) {
       return Refusal.BARRED;
     }
     if (!table.hasRoomFor(node)) {
       return Refusal.BUSY;
     }
     NodeRules.Notices kinds = rules.notices();
-    if (kinds != null) {
+    if (kinds != null && replacement != null) {
       long imsi = subscribers.imsi(row);
-      if (notices.holdsBackServer(imsi, kinds.termination().application, node.host().key())) {
-        notices.scscfs.await(entry, imsi, node.host().key());
+      Predicate<Host> isSame = host -> table.kind.isSame(host, node.host());
+      if (notices.scscfs.holdsBack(imsi, replacement.application, isSame, ANY_WAY)) {
+        for (Owed owed : debtsTo(row, node.host())) {
+          notices.scscfs.await(entry, imsi, owed.target().key());
+        }
         return Refusal.NOTICE_IN_FLIGHT;
       }
       forgive(row, node.host(), Owed.Kind::isRtr);
       Host former = otherThan(row, node.host());
       if (former != null) {
-        owe(entry, row, kinds.replacement(), former);
+        owe(entry, row, replacement, former);
       }
     }
     if (!node.equals(table.node(row))) {
@@ -227,13 +261,28 @@ final class Registrar {
     return null;
   }
 
+  private Owed.@Nullable Kind usualReplacement() {
+    return rules.notices() == null ? null : rules.notices().replacement();
+  }
+
   private void set(Applying entry, int row, @Nullable NodeRegistration node) {
     table.setNode(entry, row, node);
     subscribers.journal.touch(entry, row); // A backup holds it.
   }
 
+  /** Changes the record of the node that stays. */
+  void amend(Applying entry, int row, NodeRegistration node) {
+    table.amend(row, node);
+    subscribers.journal.touch(entry, row);
+  }
+
   /** While an answer to the node may be on its way, the notice goes again once that is over. */
   private void owe(Applying entry, int row, Owed.Kind kind, Host host) {
+    for (Owed owed : debtsTo(row, host)) {
+      if (owed.target().key() != host.key() && !owed.kind().isRtr()) {
+        notices.remove(owed.imsi(), owed.id()); // It is to an earlier name of the node.
+      }
+    }
     long answerIndex = table.writes.index(table.placeOf(row));
     notices.oweInIms(
         subscribers.imsi(row),
@@ -246,14 +295,22 @@ final class Registrar {
   }
 
   private void forgive(int row, Host host, Predicate<Owed.Kind> which) {
-    NodeRules.Notices kinds = rules.notices();
-    for (Owed owed : notices.of(subscribers.imsi(row))) {
-      if (kinds != null
-          && owed.kind().application == kinds.push().application
-          && which.test(owed.kind())
-          && owed.target().key() == host.key()) {
+    for (Owed owed : debtsTo(row, host)) {
+      if (which.test(owed.kind())) {
         notices.remove(owed.imsi(), owed.id());
       }
     }
+  }
+
+  List<Owed> debtsTo(int row, Host host) {
+    NodeRules.Notices kinds = rules.notices();
+    List<Owed> all = notices.of(subscribers.imsi(row));
+    return kinds == null || all.isEmpty()
+        ? List.of()
+        : all.stream()
+            .filter(owed ->
+                owed.kind().application == kinds.push().application
+                    && table.kind.isSame(owed.target(), host))
+            .toList();
   }
 }

@@ -8,6 +8,7 @@ import io.kestrel.protocol.ImsRequest;
 import io.kestrel.protocol.NodeRegistration;
 import io.kestrel.protocol.Request;
 import io.kestrel.protocol.ServingRequest;
+import io.kestrel.protocol.UdmRequest;
 import io.kestrel.state.entry.Applying;
 import io.kestrel.state.notice.OwedNotices;
 import io.kestrel.state.part.Chunks;
@@ -32,16 +33,19 @@ public final class ServingPart implements Part<ServingRequest.NodeChange> {
   }
 
   public final AaaServers aaa;
+  public final Amfs amfs;
+  public final UdmRules udm;
   private final IpSmGateways gateways;
   private final ShUsers shUsers;
 
   /** In the order of {@link NodeRegistration.Kind}. */
   private final List<Registrar> registrars;
 
-  /** The rules of S6c read the gateways' table too. */
+  /** The rules of S6c read the tables of gateways and SMSFs too. */
   public ServingPart(
       ShardTables tables,
       ServingTable ofGateways,
+      ServingTable ofSmsfs,
       SubscriberTable subscribers,
       OwedNotices notices,
       EpsAccess eps,
@@ -55,7 +59,11 @@ public final class ServingPart implements Part<ServingRequest.NodeChange> {
             subscribers,
             notices,
             eps);
-    registrars = List.of(gateways.registrar, aaa.registrar);
+    amfs =
+        new Amfs(
+            new ServingTable(NodeRegistration.Kind.AMF, tables.memory), subscribers, notices, eps);
+    udm = new UdmRules(amfs, ofSmsfs, subscribers, notices, eps);
+    registrars = List.of(gateways.registrar, aaa.registrar, amfs.registrar, udm.smsfs);
   }
 
   public static Encoder write(ServingRequest.NodeChange change, Level level, Encoder out) {
@@ -68,6 +76,12 @@ public final class ServingPart implements Part<ServingRequest.NodeChange> {
     return switch (tag) {
       case 231 -> ServingRequest.RegisterGateway.decode(in);
       case 232 -> ServingRequest.AssignAaa.decode(in);
+      case 241 -> UdmRequest.RegisterAmf.decode(in);
+      case 242 -> UdmRequest.PurgeAmf.decode(in);
+      case 243 -> UdmRequest.Subscribe.decode(in);
+      case 244 -> UdmRequest.RegisterSmsf.decode(in);
+      case 245 -> UdmRequest.ReleaseSmsf.decode(in);
+      case 246 -> UdmRequest.StoreGateway.decode(in);
       default -> null;
     };
   }
@@ -78,6 +92,7 @@ public final class ServingPart implements Part<ServingRequest.NodeChange> {
       case ServingRequest.RegisterGateway pur ->
           shUsers.with(pur.user(), row -> gateways.apply(entry, row, pur));
       case ServingRequest.AssignAaa sar -> aaa.apply(entry, sar);
+      case UdmRequest.Write write -> udm.apply(entry, write);
     };
   }
 
@@ -85,6 +100,7 @@ public final class ServingPart implements Part<ServingRequest.NodeChange> {
   public void onSubscriber(Applying entry, int row, boolean endsKeys) {
     if (endsKeys) {
       aaa.onKeysEnded(entry, row);
+      amfs.onKeysEnded(entry, row);
     }
     for (Registrar each : registrars) {
       if (endsKeys) {
@@ -93,6 +109,11 @@ public final class ServingPart implements Part<ServingRequest.NodeChange> {
         each.review(entry, row);
       }
     }
+  }
+
+  /** The operator has the phone register again. */
+  public void cancel(Applying entry, int row) {
+    amfs.registrar.cutOff(entry, row);
   }
 
   public List<NodeRegistration> nodesOf(int row) {

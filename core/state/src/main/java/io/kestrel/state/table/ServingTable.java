@@ -1,6 +1,8 @@
 package io.kestrel.state.table;
 
 import io.kestrel.codec.Decoder;
+import io.kestrel.codec.Encoder;
+import io.kestrel.protocol.Amf;
 import io.kestrel.protocol.NodeRegistration;
 import io.kestrel.state.entry.Applying;
 import io.kestrel.state.part.Chunks;
@@ -19,6 +21,7 @@ public final class ServingTable {
   /** With names of the greatest length, they still fit one chunk. */
   private static final int MAX_NODES = 512;
 
+  private static final int MAX_REALM = 255;
   private static final int CHUNKS = 3;
 
   private static final Column SUBSCRIBER = Column.at(0, Integer.SIZE);
@@ -27,6 +30,13 @@ public final class ServingTable {
   private static final Column SINCE = NOT_REACHABLE.next(44);
   private static final Column RETURNED = SINCE.next(44);
   private static final Column KNOWN = RETURNED.next(44);
+  private static final Column PURGED = KNOWN.next(1);
+  private static final Column OWN = PURGED.next(1);
+
+  /** The chunks of {@link #own}. Only the table of AMFs has any. */
+  private static final int OWN_CHUNKS = 250;
+
+  public final NodeRegistration.Kind kind;
 
   /** By places. */
   public final RecentWrites writes;
@@ -41,14 +51,21 @@ public final class ServingTable {
           same -> same,
           new PeerKeys());
 
+  /** By subscribers' rows: each AMF whose callback is no template, or finds no room among nodes. */
+  private final Blobs own;
+
   // By subscribers' rows. They repeat two columns, so that the usual request needs no search.
   private final BitSet served = new BitSet();
   private final BitSet notReachable = new BitSet();
 
+  private Runnable used = () -> {};
+
   /** Each kind has its own three kinds of chunk. */
   public ServingTable(NodeRegistration.Kind kind, Memory memory) {
     firstChunk = 230 + CHUNKS * kind.ordinal();
-    rows = new Rows(KNOWN.end(), memory);
+    this.kind = kind;
+    own = new Blobs(OWN_CHUNKS, memory);
+    rows = new Rows(OWN.end(), memory);
     index = new KeyIndex(rows, SUBSCRIBER, memory);
     writes = new RecentWrites(memory);
   }
@@ -68,20 +85,52 @@ public final class ServingTable {
   }
 
   public @Nullable NodeRegistration node(int row) {
-    return served.get(row) ? nodes.get((int) get(row, NODE)) : null;
+    if (!served.get(row)) {
+      return null;
+    }
+    int place = index.find(row);
+    NodeRegistration node =
+        rows.get(place, OWN) == 0
+            ? nodes.get((int) rows.get(place, NODE))
+            : NodeRegistration.decode(new Decoder(own.get(row)));
+    return node.withPurged(rows.get(place, PURGED) != 0);
+  }
+
+  public boolean serves(int row) {
+    return served.get(row);
+  }
+
+  /** The listener hears of it before any node is stored, and perhaps again. */
+  public void onUse(Runnable listener) {
+    used = listener;
   }
 
   public boolean hasRoomFor(NodeRegistration node) {
-    return nodes.hasRoomFor(node);
+    return kind == NodeRegistration.Kind.AMF || nodes.hasRoomFor(node);
   }
 
   public void setNode(Applying entry, int row, @Nullable NodeRegistration node) {
-    int id = node == null ? Catalogue.NONE : nodes.acquire(node);
-    nodes.release((int) get(row, NODE));
-    put(row, NODE, id);
+    amend(row, node);
     put(row, SINCE, entry.index());
-    served.set(row, node != null);
     setNotReachable(row, false);
+  }
+
+  /** The same for a change in the node's record that is no new registration. */
+  public void amend(int row, @Nullable NodeRegistration node) {
+    used.run();
+    int place = take(row);
+    int id =
+        node != null && isShared(node) ? nodes.acquire(node.withPurged(false)) : Catalogue.NONE;
+    nodes.release((int) rows.get(place, NODE));
+    if (node != null && id == Catalogue.NONE) {
+      own.put(row, Encoder.bytesOf(node));
+    } else if (rows.get(place, OWN) != 0) {
+      own.remove(row);
+    }
+    rows.put(place, NODE, id);
+    rows.put(place, OWN, node != null && id == Catalogue.NONE ? 1 : 0);
+    rows.put(place, PURGED, node != null && node.purged() ? 1 : 0);
+    served.set(row, node != null);
   }
 
   /** The entry that brought the node, or ended the last. */
@@ -125,9 +174,9 @@ public final class ServingTable {
     }
   }
 
-  /** Whether the node was last told what has this fingerprint. */
-  public boolean knows(int row, long fingerprint) {
-    return get(row, KNOWN) == (fingerprint & KNOWN.max());
+  /** The bits in which this fingerprint differs from that of what the node was last told. */
+  public long news(int row, long fingerprint) {
+    return get(row, KNOWN) ^ (fingerprint & KNOWN.max());
   }
 
   public void noteKnown(int row, long fingerprint) {
@@ -139,40 +188,50 @@ public final class ServingTable {
       chunks.add(firstChunk, nodes::save);
       chunks.addRows(firstChunk + 1, rows);
       chunks.addRows(firstChunk + 2, writes.rows);
+      own.save(chunks);
     }
   }
 
   /** Returns false if the kind of chunk is another's. */
-  public boolean load(int kind, Decoder in) {
-    switch (kind - firstChunk) {
+  public boolean load(int chunk, Decoder in) {
+    switch (chunk - firstChunk) {
       case 0 -> nodes.load(in, NodeRegistration::decode);
       case 1 -> loadRows(in);
       case 2 -> writes.rows.load(in);
       default -> {
-        return false;
+        return kind == NodeRegistration.Kind.AMF && own.load(chunk, in);
       }
     }
     return true;
   }
 
   public long bytes() {
-    return (long) rows.size() * KNOWN.end() + writes.bytes();
+    return (long) rows.size() * OWN.end() + writes.bytes() + own.bytes();
   }
 
   public void close() {
     index.close();
     rows.close();
     writes.rows.close();
+    own.close();
+  }
+
+  private boolean isShared(NodeRegistration node) {
+    return kind != NodeRegistration.Kind.AMF
+        || (node.host().realm().length() <= MAX_REALM
+            && nodes.hasRoomFor(node)
+            && Amf.of(node.host()).isShared());
   }
 
   private void loadRows(Decoder page) {
+    used.run();
     int first = rows.size();
     rows.load(page);
     index.addLoaded();
     for (int place = first; place < rows.size(); place++) {
       int id = (int) rows.get(place, NODE);
       nodes.hold(id);
-      served.set(rowAt(place), id != Catalogue.NONE);
+      served.set(rowAt(place), id != Catalogue.NONE || rows.get(place, OWN) != 0);
       notReachable.set(rowAt(place), rows.get(place, NOT_REACHABLE) != 0);
     }
   }

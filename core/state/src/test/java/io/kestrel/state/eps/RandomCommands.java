@@ -4,6 +4,7 @@ import io.kestrel.codec.Level;
 import io.kestrel.protocol.Absence;
 import io.kestrel.protocol.AccessToken;
 import io.kestrel.protocol.Agreement;
+import io.kestrel.protocol.Amf;
 import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.Apn;
 import io.kestrel.protocol.Attribute;
@@ -39,6 +40,7 @@ import io.kestrel.protocol.Surcharge;
 import io.kestrel.protocol.SwapIntent;
 import io.kestrel.protocol.TariffFeatures;
 import io.kestrel.protocol.TokenList;
+import io.kestrel.protocol.UdmRequest;
 import io.kestrel.protocol.Visit;
 import io.kestrel.protocol.WriteDate;
 import io.kestrel.raft.Overlap;
@@ -219,6 +221,27 @@ final class RandomCommands {
     };
   }
 
+  private UdmRequest.Write of5g(long imsi) {
+    var sent =
+        new UdmRequest.Sent(
+            Hashes.mix(random.nextInt(20)), rarely() ? UdmRequest.Sent.UNKNOWN_AGE : 0);
+    String callback = "http://amf" + random.nextInt(3) + (rarely() ? "/opaque" : "/{supi}");
+    var amf =
+        Amf.of(imsi, "amf-00101-00000" + random.nextInt(3), "id" + random.nextInt(4), callback);
+    return switch (random.nextInt(9)) {
+      case 0 -> new UdmRequest.PurgeAmf(imsi, amf.guami(), sent);
+      case 1 -> new UdmRequest.Subscribe(imsi, amf.instanceId(), callback + "/data", sent);
+      case 2, 3 -> new UdmRequest.RegisterSmsf(imsi, oneOf(SCSCFS), oneOf(NUMBERS), sent);
+      case 4 -> new UdmRequest.ReleaseSmsf(imsi, sent);
+      case 5 ->
+          new UdmRequest.StoreGateway(
+              imsi, new PdnGateway("apn1", 0, List.of(), oneOf(SCSCFS), ""), sent);
+      default ->
+          new UdmRequest.RegisterAmf(
+              imsi, amf, rarely() ? (int) Digits.pack("20801") : 0, 0, rarely(), rarely(), sent);
+    };
+  }
+
   private RepositoryData document() {
     String indication = oneOf(List.of("one", "two"));
     String data =
@@ -241,7 +264,7 @@ final class RandomCommands {
   private Request.Change change() {
     long imsi = imsi();
     if (hasTariffs() && rarely()) {
-      return ofIms(imsi);
+      return random.nextInt(3) == 0 ? of5g(imsi) : ofIms(imsi);
     }
     return switch (random.nextInt(16)) {
       case 0, 1, 2 -> ulr();
@@ -359,7 +382,7 @@ final class RandomCommands {
 
   Request.UpdateLocation ulr() {
     var mme = new ServingNode(oneOf(MMES), rarely() ? Digits.NONE : NUMBERS.getFirst());
-    int flags = rarely() ? random.nextInt(1 << 9) : 0;
+    int flags = rarely() ? random.nextInt(1 << 11) : 0;
     if (hasTariffs() && rarely()) {
       mme =
           mme.host()

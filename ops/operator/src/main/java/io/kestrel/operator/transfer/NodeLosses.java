@@ -62,10 +62,16 @@ final class NodeLosses {
       return Stream.empty();
     }
     return last.nodes.stream()
-        .filter(node -> node.kind() == NodeRegistration.Kind.AAA_SERVER)
-        .flatMap(node ->
-            Stream.of(Debt.Cause.AAA_TERMINATION, Debt.Cause.AAA_PROFILE)
-                .map(cause -> new Debt(node.host(), cause)));
+        .flatMap(node -> causesFor(node.kind()).map(cause -> new Debt(node.host(), cause)));
+  }
+
+  /** The cluster owes the first if the node no longer serves, and else the second. */
+  private static Stream<Debt.Cause> causesFor(NodeRegistration.Kind kind) {
+    return switch (kind) {
+      case AAA_SERVER -> Stream.of(Debt.Cause.AAA_TERMINATION, Debt.Cause.AAA_PROFILE);
+      case AMF -> Stream.of(Debt.Cause.AMF_WITHDRAWAL, Debt.Cause.AMF_DATA);
+      case IP_SM_GW, SMSF -> Stream.empty();
+    };
   }
 
   private static long serviceHashOf(Subscriber row) {

@@ -92,11 +92,11 @@ final class PeerRestorer {
                         LocatedPhones.of(at.getKey().mme(), at.getKey().homePlmn(), some))));
     renewCancels(debts, (mme, imsi) -> hasLeft(imsi, mme));
     awaitTexts(end.facts(), true);
-    // A phone has had days to return to an MME that a single file shows as replaced.
+    // A phone has had days to return to an MME or AMF that a single file shows as replaced.
     renew(
         end.facts().uncancelled().stream()
             .filter(owed -> owed.debt().cause() != Debt.Cause.NEW_DATA)
-            .filter(owed -> backup.choice() != null || owed.debt().cause() != Debt.Cause.NEW_MME));
+            .filter(owed -> backup.choice() != null || !owed.debt().cause().isOfAMove()));
     renew(losses.stream());
     renew(ims.debts().stream());
   }

@@ -27,6 +27,9 @@ function linesAbout({ iccid, status, swappedTo, state, staticAddresses = {} }) {
     status === "swapping" && `Its swap to ${swappedTo} has not ended. Swap it again.`,
     status === "swapped" && `This SIM was swapped to ${swappedTo}.`,
     state.scscf && `In the IMS: ${state.imsState} at ${state.scscf}`,
+    ...(state.ims?.servingNodes ?? []).map(
+      (each) => `${each.purged ? "Purged" : "Served"} by the ${each.kind} ${each.host}${each.roamingIn ? `, roaming in ${each.roamingIn}` : ""}`,
+    ),
     ...(state.ims?.repositoryData ?? []).map(
       (each) => `Repository data: ${each.serviceIndication}, sequence number ${each.sequenceNumber}`,
     ),

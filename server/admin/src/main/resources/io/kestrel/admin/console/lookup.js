@@ -3,7 +3,8 @@ import { call, callTagged, FORBIDDEN, hasStatus, NOT_FOUND, UNAVAILABLE } from "
 
 /**
  * @typedef {{mme?: string, registeredForSms: boolean, purged: boolean, nextSeq: number, scscf?: string, imsState?: string,
- *   ims?: {repositoryData: {serviceIndication: string, sequenceNumber: number}[]},
+ *   ims?: {repositoryData: {serviceIndication: string, sequenceNumber: number}[],
+ *     servingNodes?: {kind: string, host: string, purged?: boolean, roamingIn?: string}[]},
  *   noticesOwed: string[], waitingCentres: string[], imeisv?: string, visitedPlmn?: string, rat?: string, registeredAt?: string,
  *   lastRefusal?: {time: string, result: number, reason: string, mme?: string, visitedPlmn?: string}}} State
  * @typedef {{imsi: string, msisdn?: string, amf: string, profile: string, barred: boolean,

@@ -957,12 +957,19 @@ components:
         smsGateway: {type: string, description: "The host name of the IP-SM-GW that takes the texts, unless another has registered"}
         smsGatewayNumber: {type: string, description: That gateway's number}
         denyWifi: {type: boolean, description: Whether SWx refuses the subscribers}
+        deny5g: {type: boolean, description: Whether a 5G core is refused the subscribers}
+        slices: {allOf: [{$ref: "#/components/schemas/Slices"}]}
         mpsPriority: {allOf: [{$ref: "#/components/schemas/MpsPriority"}]}
         barring: {allOf: [{$ref: "#/components/schemas/Barring"}]}
         zoneCodes: {allOf: [{$ref: "#/components/schemas/FourHexDigitsList"}], maxItems: 10}
         rfsp: {type: integer, minimum: 1, maximum: 256}
         ueUsageType: {type: integer, minimum: 0, maximum: 255}
         edrx: {allOf: [{$ref: "#/components/schemas/Edrx"}]}
+    Slices:
+      type: array
+      maxItems: 8
+      description: "5G's slices, each an SST or SST-SD. A profile's default is 1, and an APN's is all of its profile's"
+      items: {type: string, pattern: "^[0-9]{1,3}(-[0-9a-fA-F]{6})?$"}
     ExtraApns: {type: array, maxItems: 16, description: Names of APNs in the catalogue, items: {type: string}}
     Roaming:
       description: "Everywhere, nowhere, or by the agreement of this name. A profile's default is true. A subscriber's overrides it, unless it is empty"
@@ -1018,6 +1025,8 @@ components:
         localBreakout: {type: boolean, description: "In every visited network. By default false"}
         gateway: {type: string, description: "A static PDN gateway, as an IP address or a host name"}
         scefId: {$ref: "#/components/schemas/Domain"}
+        slices: {allOf: [{$ref: "#/components/schemas/Slices"}]}
+        interworking: {type: boolean, description: Whether a session may move between LTE and 5G}
         scefRealm: {$ref: "#/components/schemas/Domain"}
     ImsService:
       type: object
@@ -1054,14 +1063,19 @@ components:
     ProfileList: {type: array, items: {$ref: "#/components/schemas/Profile"}}
     ServingNodes:
       type: array
-      description: The IP-SM-GW and the AAA server that have registered the SIM. A write sets each only if no such node has written for it in this cluster
+      description: The IP-SM-GW, AAA server, AMF and SMSF that have registered the SIM. A write sets each only if no such node has written for it in this cluster
       items:
         type: object
         properties:
-          kind: {type: string, enum: [ip-sm-gw, aaa-server]}
-          host: {type: string}
+          kind: {type: string, enum: [ip-sm-gw, aaa-server, amf, smsf]}
+          host: {type: string, description: "For an AMF, its GUAMI, as in amf-00101-cafe00"}
           realm: {type: string}
           number: {type: string}
+          instanceId: {type: string, description: An AMF's}
+          callback: {type: string, description: "Where an AMF's deregistration goes, with {supi} for the subscriber"}
+          dataCallback: {type: string, description: The same for changes of data}
+          roamingIn: {type: string, description: "The MCC and MNC of an AMF's network, unless that is the subscriber's own"}
+          purged: {type: boolean, description: Whether an AMF has dropped the phone}
     RepositoryData:
       type: array
       maxItems: 16

@@ -29,6 +29,7 @@ import org.jspecify.annotations.Nullable;
 final class UlrForm extends Form {
   private static final int INITIAL_ATTACH = 1 << 5;
   private static final int SMS_ONLY = 1 << 7;
+  private static final int DUAL_REGISTRATION = 1 << 8;
   private static final int SMS_REQUIRED = 0;
   private static final int SMS_NO_PREFERENCE = 2;
 
@@ -72,7 +73,8 @@ final class UlrForm extends Form {
         (roaming ? Request.UpdateLocation.ROAMING : 0)
             | (fields.features.enforcesBars() ? 0 : Request.UpdateLocation.IGNORES_BARS)
             | (wanted && !offered ? Request.UpdateLocation.KEEPS_SMS : 0)
-            | Request.UpdateLocation.missing(fields.features.missing());
+            | Request.UpdateLocation.missing(fields.features.missing())
+            | (asker.level().atLeast(Level.V9) ? flagsFor5g(fields.flags) : 0);
     srvcc = asker.level().atLeast(Level.V9) ? fields.srvcc : Srvcc.UNKNOWN;
   }
 
@@ -145,6 +147,11 @@ final class UlrForm extends Form {
     RegisteredReply told = answers.app().registered;
     answers.beginUla(out, told.registeredForSms);
     answers.app().subscriptions.put(out, told, answer);
+  }
+
+  private static int flagsFor5g(int ulrFlags) {
+    return ((ulrFlags & DUAL_REGISTRATION) == 0 ? 0 : Request.UpdateLocation.DUAL)
+        | ((ulrFlags & INITIAL_ATTACH) == 0 ? 0 : Request.UpdateLocation.ATTACH);
   }
 
   private int flagsOf(Particulars ulr) {

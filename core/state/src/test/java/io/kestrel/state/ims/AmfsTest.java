@@ -1,0 +1,301 @@
+package io.kestrel.state.ims;
+
+import static io.kestrel.protocol.Request.UpdateLocation.ATTACH;
+import static io.kestrel.protocol.Request.UpdateLocation.DUAL;
+import static io.kestrel.state.ims.OneUser.IMSI;
+import static io.kestrel.state.ims.OneUser.NUMBER;
+import static io.kestrel.state.ims.OneUser.subscriber;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kestrel.protocol.Amf;
+import io.kestrel.protocol.Answer;
+import io.kestrel.protocol.Attribute;
+import io.kestrel.protocol.Attributes;
+import io.kestrel.protocol.CopyOutcome;
+import io.kestrel.protocol.Digits;
+import io.kestrel.protocol.Hashes;
+import io.kestrel.protocol.Host;
+import io.kestrel.protocol.Maintenance;
+import io.kestrel.protocol.NodeRegistration;
+import io.kestrel.protocol.Notice;
+import io.kestrel.protocol.Notice.AmfDeregistration.Reason;
+import io.kestrel.protocol.Provision;
+import io.kestrel.protocol.Refusal;
+import io.kestrel.protocol.Request;
+import io.kestrel.protocol.ServingAnswer;
+import io.kestrel.protocol.UdmRequest;
+import io.kestrel.protocol.UdmRequest.Sent;
+import io.kestrel.state.entry.Command;
+import java.util.Objects;
+import org.junit.jupiter.api.Test;
+
+class AmfsTest {
+  private static final Amf ONE = amf("000001", "id1", "one");
+  private static final Amf TWO = amf("000002", "id2", "two");
+  private static final Host MME = new Host("mme", "epc");
+  private static final Answer HELD = Refusal.NOTICE_IN_FLIGHT.answer();
+  private static final Answer YIELDED = Refusal.OLD_COPY.answer();
+
+  private final OneUser user = new OneUser();
+  private long requests;
+
+  @Test
+  void theReplacedAmfIsToldWhy() {
+    assertThat(user.call(put(ONE))).isEqualTo(new ServingAnswer.NodeStored(true));
+    assertThat(user.call(put(TWO))).isEqualTo(new ServingAnswer.NodeStored(false));
+    assertThat(user.notices()).containsExactly(told("one", Reason.UE_REGISTRATION_AREA_CHANGE));
+    settle();
+
+    user.succeed(new UdmRequest.RegisterAmf(IMSI, ONE, 0, 0, true, false, prompt()));
+
+    assertThat(user.notices()).containsExactly(told("two", Reason.UE_INITIAL_REGISTRATION));
+    assertThat(stored()).isEqualTo(ONE);
+  }
+
+  @Test
+  void anAmfWithTheSameIdNameOrCallbackIsNoRival() {
+    user.succeed(put(ONE));
+
+    user.succeed(put(amf("000001", "restarted", "one")));
+    user.succeed(put(amf("000003", "again", "one")));
+    user.succeed(put(amf("000004", "again", "moved")));
+    user.succeed(put(amf("000004", "last", "far")));
+
+    assertThat(user.owed()).isEmpty();
+    assertThat(stored().instanceId()).isEqualTo("last");
+  }
+
+  @Test
+  void aReturningPhoneWaitsForTheNoticeOnItsWayAndDropsOneThatIsNot() {
+    user.succeed(put(ONE));
+    user.succeed(put(TWO));
+    Amf restarted = amf("000009", "restarted", "one");
+
+    assertThat(user.call(put(restarted))).isEqualTo(HELD);
+    user.answerAtOnce(CopyOutcome.REFUSED);
+    user.succeed(put(restarted));
+
+    assertThat(user.notices()).containsExactly(told("two", Reason.UE_REGISTRATION_AREA_CHANGE));
+  }
+
+  @Test
+  void thePurgeThatANoticeCausedLeavesTheReturnedPhoneAlone() {
+    user.succeed(put(ONE));
+    user.succeed(put(TWO));
+    assertThat(user.call(purge(ONE))).isEqualTo(Refusal.NOT_SERVING_NODE.answer());
+    user.answerAtOnce(CopyOutcome.ACCEPTED);
+    user.succeed(put(ONE));
+
+    user.succeed(purge(ONE));
+    assertThat(node().purged()).isFalse();
+    user.waitLong();
+    user.succeed(purge(ONE));
+    assertThat(node().purged()).isTrue();
+  }
+
+  @Test
+  void aRepeatOrAStragglerTakesNoPhoneBack() {
+    UdmRequest.RegisterAmf first = put(ONE);
+    user.succeed(first);
+    user.succeed(first);
+    user.succeed(put(TWO));
+    user.answerAtOnce(CopyOutcome.ACCEPTED);
+
+    assertThat(user.call(first)).isEqualTo(YIELDED);
+    assertThat(user.call(late(put(ONE)))).isEqualTo(YIELDED);
+    assertThat(stored()).isEqualTo(TWO);
+  }
+
+  @Test
+  void neitherCoreIsUndoneByTheOthersLateRequest() {
+    user.waitLong();
+    user.succeed(ulr(0));
+    assertThat(user.call(late(put(ONE)))).isEqualTo(YIELDED);
+
+    user.waitLong();
+    user.succeed(put(ONE));
+    user.answerAtOnce(CopyOutcome.ACCEPTED);
+    assertThat(user.call(ulr(0).asRetransmitted())).isEqualTo(YIELDED);
+    assertThat(stored()).isEqualTo(ONE);
+  }
+
+  @Test
+  void withN26EachCoreCancelsTheOther() {
+    user.succeed(ulr(ATTACH));
+    user.succeed(put(ONE));
+    assertThat(user.notices()).containsExactly(new Notice.Cancel(false));
+    assertThat(user.state().eps.registrations.hasMme(IMSI)).isFalse();
+    settle();
+
+    user.succeed(ulr(0));
+    assertThat(user.notices()).containsExactly(told("one", Reason.TO_EPS_MOBILITY));
+    assertThat(user.state().serving.amfs.of(row())).isNull();
+    settle();
+
+    user.succeed(put(ONE));
+    settle();
+    user.succeed(ulr(ATTACH));
+    assertThat(user.notices()).containsExactly(told("one", Reason.TO_EPS_INITIAL_REGISTRATION));
+  }
+
+  @Test
+  void withoutN26BothStayUntilAUlrOnTheFlatPathSaysOtherwise() {
+    user.succeed(ulr(DUAL));
+    user.succeed(new UdmRequest.RegisterAmf(IMSI, ONE, 0, 0, true, true, prompt()));
+    assertThat(user.apply(new Command.Register(0, ulr(DUAL), OneUser.ROUTE)))
+        .isEqualTo(Answer.DONE);
+    assertThat(user.owed()).isEmpty();
+    assertThat(stored()).isEqualTo(ONE);
+
+    assertThat(user.apply(new Command.Register(0, ulr(0), OneUser.ROUTE))).isEqualTo(Answer.DONE);
+    assertThat(user.notices()).containsExactly(told("one", Reason.TO_EPS_MOBILITY));
+  }
+
+  @Test
+  void anOldSimMovesNowhereUntilItsAmfHasDroppedIt() {
+    user.succeed(put(ONE));
+
+    user.put(subscriber(IMSI, NUMBER, 1, false));
+    user.reload();
+
+    assertThat(user.notices()).containsExactly(told("one", Reason.REREGISTRATION_REQUIRED));
+    assertThat(user.call(put(TWO))).isEqualTo(HELD);
+    assertThat(user.call(ulr(ATTACH))).isEqualTo(HELD);
+    user.answerAtOnce(CopyOutcome.ACCEPTED);
+    user.succeed(put(TWO));
+  }
+
+  @Test
+  void aBarOrALostPermissionWithdrawsThePhone() {
+    user.succeed(put(ONE));
+    user.put(subscriber(IMSI, NUMBER, 0, true));
+    assertThat(user.notices()).containsExactly(told("one", Reason.SUBSCRIPTION_WITHDRAWN));
+    assertThat(user.call(put(TWO))).isEqualTo(Refusal.BARRED.answer());
+    settle();
+    user.put(subscriber(IMSI, NUMBER, 0, false));
+    user.succeed(put(ONE));
+
+    change(Attributes.NONE.with(Attribute.DENY_5G, "true"));
+
+    assertThat(user.notices()).containsExactly(told("one", Reason.SUBSCRIPTION_WITHDRAWN));
+    assertThat(user.call(put(TWO))).isEqualTo(Refusal.NO_EPS_SUBSCRIPTION.answer());
+  }
+
+  @Test
+  void aChangeIsPushedUnlessOnlyANewRegistrationCanBringIt() {
+    user.succeed(put(ONE));
+    user.put(subscriber(IMSI, NUMBER + 1, 0, false));
+    assertThat(user.notices()).containsExactly(told("one", Reason.REREGISTRATION_REQUIRED));
+    settle();
+    user.succeed(put(ONE));
+    user.succeed(subscription());
+    user.succeed(put(ONE));
+    assertThat(user.state().serving.udm.isMoot(subscription())).isTrue();
+
+    user.put(subscriber(IMSI, NUMBER, 0, false));
+    var update = (Notice.AmfUpdate) user.notices().getFirst();
+    assertThat(update.uri()).isEqualTo("http://one/data/imsi-001010000000001");
+    assertThat(update.subscription().msisdn()).isEqualTo(NUMBER);
+
+    change(Attributes.NONE.with(Attribute.SLICES, "2"));
+    assertThat(user.notices()).containsExactly(told("one", Reason.REREGISTRATION_REQUIRED));
+  }
+
+  @Test
+  void callbacksWithoutATemplateOrWithoutEndAreKeptWhole() {
+    for (int token = 0; token < 600; token++) {
+      long imsi = IMSI + 1 + token;
+      user.put(subscriber(imsi, Digits.NONE, 0, false));
+      String uri = "http://one/" + (token % 9 == 0 ? "" : "{supi}/") + token;
+      user.succeed(
+          new UdmRequest.RegisterAmf(
+              imsi, Amf.of(imsi, ONE.guami(), "id1", uri), 0, 0, true, false, prompt()));
+    }
+    user.reload();
+
+    for (int token = 0; token < 600; token++) {
+      NodeRegistration node =
+          user.state().serving.nodesOf(user.state().subscribers.find(IMSI + 1 + token)).getFirst();
+      assertThat(Amf.of(node.host()).callback()).endsWith("/" + token);
+    }
+  }
+
+  @Test
+  void aBackupHoldsTheAmfAndWhatIsOwedToTheLast() {
+    user.succeed(put(TWO));
+    user.succeed(put(ONE));
+    user.succeed(subscription());
+    var page = user.state().eps.records.scan(new Provision.Scan(0, 0, 9, true, true), _ -> 0);
+    var restored = new OneUser();
+
+    restored.put(page.subscribers().getFirst().subscriber());
+    restored.succeed(new Maintenance.Renew(IMSI, page.uncancelled().getFirst().debt()));
+    restored.apply(new Command.Sweep());
+
+    assertThat(restored.state().serving.nodesOf(row())).containsExactly(node());
+    assertThat(restored.notices())
+        .hasSize(2)
+        .contains(told("two", Reason.UE_REGISTRATION_AREA_CHANGE))
+        .anyMatch(Notice.AmfUpdate.class::isInstance);
+  }
+
+  private void change(Attributes ofProfile) {
+    user.putService("aaa://first", ofProfile);
+    user.apply(new Command.Sweep());
+  }
+
+  private void settle() {
+    user.answer(CopyOutcome.ACCEPTED);
+    user.answer(CopyOutcome.ACCEPTED);
+    assertThat(user.owed()).isEmpty();
+  }
+
+  private int row() {
+    return user.state().subscribers.find(IMSI);
+  }
+
+  private NodeRegistration node() {
+    return Objects.requireNonNull(user.state().serving.amfs.of(row()));
+  }
+
+  private Amf stored() {
+    return Amf.of(node().host());
+  }
+
+  private Sent prompt() {
+    return new Sent(Hashes.mix(++requests), 0);
+  }
+
+  private UdmRequest.RegisterAmf put(Amf amf) {
+    return new UdmRequest.RegisterAmf(IMSI, amf, 0, 0, false, false, prompt());
+  }
+
+  private UdmRequest.PurgeAmf purge(Amf amf) {
+    return new UdmRequest.PurgeAmf(IMSI, amf.guami(), prompt());
+  }
+
+  private UdmRequest.Subscribe subscription() {
+    return new UdmRequest.Subscribe(IMSI, "id1", "http://one/data/imsi-001010000000001", prompt());
+  }
+
+  private Request.UpdateLocation ulr(int flags) {
+    return new Request.UpdateLocation(
+        IMSI, MME.asMme(Digits.NONE), Hashes.mix(++requests), OneUser.ROUTE, false, 0, flags);
+  }
+
+  private static UdmRequest.Write late(UdmRequest.Write write) {
+    return write.with(write.sent().olderBy(Sent.UNKNOWN_AGE));
+  }
+
+  private static Amf amf(String amfId, String instanceId, String address) {
+    return Amf.of(IMSI, Amf.guami("001", "01", amfId), instanceId, uriAt(address));
+  }
+
+  private static Notice told(String address, Reason reason) {
+    return new Notice.AmfDeregistration(uriAt(address), reason);
+  }
+
+  private static String uriAt(String address) {
+    return "http://" + address + "/imsi-001010000000001/dereg";
+  }
+}
