@@ -29,6 +29,7 @@ import io.kestrel.diameter.Message;
 import io.kestrel.diameter.MessageWriter;
 import io.kestrel.diameter.peer.Connection;
 import io.kestrel.protocol.Host;
+import io.kestrel.protocol.Notice;
 import io.kestrel.protocol.Timings;
 import io.kestrel.protocol.Topology;
 import java.time.Duration;
@@ -69,6 +70,7 @@ public final class Agent implements Core {
   private final OtherAgents otherAgents;
   private final OwnRequests peerRequests;
   private final Router router;
+  private final Notices notices;
   private Switchboard switchboard =
       new Switchboard(List.of(new Switchboard.Line(this, Runnable::run)));
   private @Nullable Redialler redialler;
@@ -132,7 +134,8 @@ public final class Agent implements Core {
             () -> switchboard.lastRelays,
             new Switchboard.View(this, () -> switchboard));
     otherAgents = new OtherAgents(self, client, peers, relay, () -> switchboard.roster());
-    client.deliverTo(new Notices(peers, client, requests, wallMillis)::deliver);
+    notices = new Notices(peers, client, requests, wallMillis);
+    client.deliverTo(notices::deliver);
     peerRequests = new OwnRequests(relay, requests, client::nowNanos);
     var hssRoutes = new HssRoutes(peers, transactions, admission, table, relay, migration);
     router =
@@ -154,10 +157,17 @@ public final class Agent implements Core {
     redialler = new Redialler(peers, dialler, host -> switchboard.dials(this, host));
   }
 
-  /** Gives a front end its turns from now on. */
+  /** Gives a front end its turns and its notices from now on. */
   public FrontEnd.Seat attach(FrontEnd other) {
     frontEnd = other;
-    return new FrontEnd.Seat(client, peers.settings(), log, traces, wallMillis);
+    client.deliverTo((shard, head, notice) -> {
+      if (notice instanceof Notice.ToAmf callback) {
+        other.deliver(shard, head, callback);
+      } else {
+        notices.deliver(shard, head, notice);
+      }
+    });
+    return new FrontEnd.Seat(client, peers.settings(), log, metrics.http(), traces, wallMillis);
   }
 
   /** Peers that have another agent are sent there, and kept out, while this holds. */

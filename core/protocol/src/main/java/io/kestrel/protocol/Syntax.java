@@ -285,7 +285,7 @@ public record Syntax(
   }
 
   /** TS 29.272 7.3.43: a node's realm is that of its network, with which its name usually ends. */
-  static String realmOf(String host) {
+  public static String realmOf(String host) {
     int ofNetwork = Math.max(host.lastIndexOf(".epc.mnc"), host.lastIndexOf(".ims.mnc"));
     return host.substring(Math.max(host.indexOf('.'), ofNetwork) + 1);
   }

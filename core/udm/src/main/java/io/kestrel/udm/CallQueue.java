@@ -1,11 +1,15 @@
 package io.kestrel.udm;
 
 import io.kestrel.client.NodeClient;
+import io.kestrel.client.UdmCalls;
 import io.kestrel.protocol.Answer;
+import io.kestrel.protocol.Refusal;
 import io.kestrel.protocol.Request;
+import io.kestrel.protocol.UdmRequest;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Starts the exchanges' calls as the shards have room. Whatever follows a phone's authentication
@@ -20,12 +24,14 @@ final class CallQueue {
 
   private record Waiting(Exchange exchange, Runnable start) {}
 
+  final UdmCalls repeater;
   private final NodeClient client;
   private final Queue<Waiting> sequels = new ArrayDeque<>();
   private final Queue<Waiting> beginnings = new ArrayDeque<>();
 
   CallQueue(NodeClient client) {
     this.client = client;
+    repeater = new UdmCalls(client);
   }
 
   /** Makes a phone's first call once, unless that would be too late. */
@@ -36,6 +42,33 @@ final class CallQueue {
   /** Makes a later call once. */
   void follow(Exchange exchange, Request request, Consumer<Answer> done) {
     sequels.add(once(exchange, request, done));
+  }
+
+  /** Repeats a call for as long as its caller waits. A refusal ends the exchange. */
+  void insist(Exchange exchange, UdmRequest request, Consumer<Answer> succeeded) {
+    insist(exchange, request, null, succeeded);
+  }
+
+  /** The same, with a refusal that counts as a success. */
+  void insist(
+      Exchange exchange,
+      UdmRequest request,
+      @Nullable Refusal harmless,
+      Consumer<Answer> succeeded) {
+    Consumer<Answer> done =
+        answer -> {
+          if (answer instanceof Answer.Refused(Refusal reason) && reason != harmless) {
+            Problems.end(exchange, answer);
+          } else {
+            succeeded.accept(answer);
+          }
+        };
+    sequels.add(
+        new Waiting(
+            exchange,
+            () ->
+                repeater.call(
+                    aged(request, exchange), exchange.deadlineNanos(), guarded(exchange, done))));
   }
 
   void endTurn() {
@@ -58,6 +91,13 @@ final class CallQueue {
         next.exchange.giveUp();
       }
     }
+  }
+
+  private UdmRequest aged(UdmRequest request, Exchange exchange) {
+    long waitedNanos = Math.max(0, client.nowNanos() - exchange.arrivedNanos);
+    return request instanceof UdmRequest.Write write
+        ? write.with(write.sent().olderBy(waitedNanos))
+        : request;
   }
 
   private Waiting once(Exchange exchange, Request request, Consumer<Answer> done) {

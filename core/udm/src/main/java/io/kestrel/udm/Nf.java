@@ -32,6 +32,11 @@ public final class Nf {
     return name;
   }
 
+  /** As of its last request. */
+  boolean has(NfRole role) {
+    return roles.contains(role);
+  }
+
   @SuppressWarnings("ReferenceEquality") // New settings are a new object.
   boolean mayAsk(ServiceOperation operation, UdmSettings settings) {
     if (settings != judgedBy) {

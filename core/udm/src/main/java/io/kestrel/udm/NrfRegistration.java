@@ -1,5 +1,6 @@
 package io.kestrel.udm;
 
+import io.kestrel.protocol.Digits;
 import io.kestrel.udm.http.HttpResponse;
 import io.kestrel.udm.http.HttpSender;
 import io.kestrel.udm.http.JsonIn;
@@ -16,7 +17,7 @@ final class NrfRegistration {
 
   private final URI instance;
   private final NfProfile profile;
-  private final HttpSender sender;
+
   private final Surroundings world;
 
   private int heartbeatSeconds = USUAL_HEARTBEAT_SECONDS;
@@ -26,10 +27,10 @@ final class NrfRegistration {
   private boolean shownServing;
   private long dueNanos;
 
-  NrfRegistration(URI nrf, NfProfile profile, HttpSender sender, Surroundings world) {
+  NrfRegistration(URI nrf, NfProfile profile, Surroundings world) {
     instance = URI.create(nrf + "/nnrf-nfm/v1/nf-instances/" + profile.instanceId());
     this.profile = profile;
-    this.sender = sender;
+
     this.world = world;
     dueNanos = world.client.nowNanos();
   }
@@ -48,7 +49,9 @@ final class NrfRegistration {
             out.objects(
                 List.of(status),
                 value -> out.put("op", "replace").put("path", "/nfStatus").put("value", value)));
-    sender.send(
+    world.send(
+        "nrf",
+        Digits.NONE,
         registered
             ? new HttpSender.Outgoing("PATCH", instance, patch)
             : new HttpSender.Outgoing(
@@ -58,7 +61,9 @@ final class NrfRegistration {
   }
 
   void end(Runnable done) {
-    sender.send(
+    world.send(
+        "nrf",
+        Digits.NONE,
         new HttpSender.Outgoing("DELETE", instance, new byte[0]),
         world.client.nowNanos() + RETRY_NANOS,
         _ -> done.run());

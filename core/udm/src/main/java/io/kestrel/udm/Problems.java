@@ -11,20 +11,29 @@ final class Problems {
   static final HttpResponse CONGESTION =
       new Problem(503, "NF_CONGESTION", "nothing happened; try again").response();
 
+  static final HttpResponse OTHER_AMF =
+      forbidden("INVALID_GUAMI", "this is not the registered AMF");
+
   private static final Map<Refusal, HttpResponse> FINAL =
       Map.of(
-          Refusal.USER_UNKNOWN, new Problem(404, "USER_NOT_FOUND", "no such subscriber").response(),
+          Refusal.USER_UNKNOWN,
+          new Problem(404, "USER_NOT_FOUND", "no such subscriber").response(),
           Refusal.NO_EPS_SUBSCRIPTION,
-              forbidden("UNKNOWN_5GS_SUBSCRIPTION", "the subscriber has no 5G service"),
+          forbidden("UNKNOWN_5GS_SUBSCRIPTION", "the subscriber has no 5G service"),
           Refusal.ROAMING_NOT_ALLOWED,
-              forbidden("ROAMING_NOT_ALLOWED", "the subscriber may not roam there"),
+          forbidden("ROAMING_NOT_ALLOWED", "the subscriber may not roam there"),
           Refusal.RAT_NOT_ALLOWED,
-              forbidden("RAT_NOT_ALLOWED", "the subscriber may not use this radio"),
-          Refusal.BARRED, forbidden("ACCESS_NOT_ALLOWED", "the subscriber is barred"),
-          Refusal.SMS_NOT_SUBSCRIBED, forbidden("ACCESS_NOT_ALLOWED", "the subscriber has no SMS"),
+          forbidden("RAT_NOT_ALLOWED", "the subscriber may not use this radio"),
+          Refusal.BARRED,
+          forbidden("ACCESS_NOT_ALLOWED", "the subscriber is barred"),
+          Refusal.SMS_NOT_SUBSCRIBED,
+          forbidden("ACCESS_NOT_ALLOWED", "the subscriber has no SMS"),
           Refusal.APN_NOT_SUBSCRIBED,
-              forbidden("DNN_NOT_ALLOWED", "the subscriber has no such DNN"),
-          Refusal.NOT_SERVING_NODE, forbidden("INVALID_GUAMI", "this is not the registered AMF"));
+          forbidden("DNN_NOT_ALLOWED", "the subscriber has no such DNN"),
+          Refusal.NOT_SERVING_NODE,
+          OTHER_AMF,
+          Refusal.OUT_OF_BOUNDS,
+          new Problem(400, "MANDATORY_IE_INCORRECT", "a value is beyond its limits").response());
 
   private Problems() {}
 

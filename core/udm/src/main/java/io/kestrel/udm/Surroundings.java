@@ -1,14 +1,22 @@
 package io.kestrel.udm;
 
+import io.kestrel.agent.FrontEnd;
 import io.kestrel.agent.border.VisitedNetwork;
 import io.kestrel.agent.messages.Plmn;
 import io.kestrel.agent.settings.AgentSettings;
 import io.kestrel.agent.watch.EventLog;
+import io.kestrel.agent.watch.HttpMetrics;
 import io.kestrel.client.NodeClient;
 import io.kestrel.codec.Level;
 import io.kestrel.protocol.Digits;
 import io.kestrel.protocol.ServingNode;
+import io.kestrel.udm.http.HttpResponse;
+import io.kestrel.udm.http.HttpSender;
+import io.kestrel.udm.http.Problem;
+import java.net.URI;
+import java.net.URISyntaxException;
 import java.util.List;
+import java.util.function.Consumer;
 
 /** What the services of one thread share. The settings change with each reload. */
 final class Surroundings {
@@ -16,8 +24,11 @@ final class Surroundings {
   final CallQueue calls;
   final EventLog log;
 
+  final HttpMetrics metrics;
+  private final HttpSender sender;
+
   /** Of the listener, and so of the callbacks. */
-  final String scheme;
+  private final String scheme;
 
   UdmSettings settings;
   AgentSettings agentSettings;
@@ -25,17 +36,14 @@ final class Surroundings {
   private int lastNetwork = Plmn.NO_NETWORK;
   private List<VisitedNetwork> spellings = List.of();
 
-  Surroundings(
-      NodeClient client,
-      EventLog log,
-      String scheme,
-      UdmSettings settings,
-      AgentSettings agentSettings) {
-    this.client = client;
-    this.log = log;
+  Surroundings(FrontEnd.Seat seat, HttpSender sender, String scheme, UdmSettings settings) {
+    client = seat.client();
+    log = seat.log();
+    metrics = seat.metrics();
+    this.sender = sender;
     this.scheme = scheme;
     this.settings = settings;
-    this.agentSettings = agentSettings;
+    agentSettings = seat.settings();
     calls = new CallQueue(client);
   }
 
@@ -53,6 +61,49 @@ final class Surroundings {
   /** While an IMSI is routed away, the other HSS issues its SQNs and knows where it is. */
   boolean isOurs(long imsi) {
     return !agentSettings.routesAway(imsi);
+  }
+
+  /** Reads a callback, and refuses one that may not be called. */
+  URI requireAllowed(String callback) {
+    URI uri;
+    try {
+      uri = new URI(callback);
+    } catch (URISyntaxException _) {
+      throw Problem.incorrect("a callback", "a URI");
+    }
+    if (uri.getHost() == null
+        || uri.getRawUserInfo() != null
+        || uri.getPort() > 65_535
+        || !callback.equals(uri.toASCIIString())) {
+      throw Problem.incorrect("a callback", "an absolute URI with a host, in ASCII");
+    }
+    if (!scheme.equalsIgnoreCase(uri.getScheme()) || !settings.allowsCallbackTo(uri.getHost())) {
+      log.add(
+          "Refused a callback to %s://%s: it needs %s, and a host in udm.callbacks"
+              .formatted(uri.getScheme(), uri.getRawAuthority(), scheme));
+      throw new Problem(
+          403,
+          "UNSPECIFIED",
+          "a callback needs " + scheme + ", and a host that is on the allow list");
+    }
+    return uri;
+  }
+
+  /** Sends a request of ours, which may be about a subscriber. */
+  void send(
+      String operation,
+      long imsi,
+      HttpSender.Outgoing request,
+      long deadlineNanos,
+      Consumer<HttpResponse> done) {
+    long startNanos = client.nowNanos();
+    sender.send(
+        request,
+        deadlineNanos,
+        response -> {
+          metrics.add(false, operation, response.status(), client.nowNanos() - startNanos);
+          done.accept(response);
+        });
   }
 
   /** Where a phone in this network, as MCC and MNC, would roam: {@link ServingNode#visitedPlmn}. */

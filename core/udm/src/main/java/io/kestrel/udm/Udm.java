@@ -5,7 +5,9 @@ import static java.util.Objects.requireNonNull;
 import io.kestrel.agent.Agent;
 import io.kestrel.agent.FrontEnd;
 import io.kestrel.agent.settings.AgentSettings;
-import io.kestrel.agent.watch.HttpMetrics;
+import io.kestrel.codec.Link;
+import io.kestrel.protocol.DeliverHead;
+import io.kestrel.protocol.Notice;
 import io.kestrel.udm.http.HttpRequest;
 import io.kestrel.udm.http.HttpResponse;
 import io.kestrel.udm.http.HttpSender;
@@ -34,9 +36,14 @@ public final class Udm implements FrontEnd {
 
   private final Surroundings world;
   private final NfProfile profile;
-  private final HttpSender sender;
-  private final HttpMetrics metrics;
   private final Ueau ueau;
+  private final Uecm uecm;
+  private final Sdm sdm;
+  private final Callbacks callbacks;
+
+  /** The route by which shards send it notices. */
+  private final long connection;
+
   private final Map<URI, NrfRegistration> nrfs = new LinkedHashMap<>();
   private final boolean speaksForProcess;
   private final Exchange.Ledger ledger = new Books();
@@ -59,12 +66,15 @@ public final class Udm implements FrontEnd {
       boolean speaksForProcess,
       RandomGenerator random) {
     FrontEnd.Seat seat = agent.attach(this);
-    world =
-        new Surroundings(seat.client(), seat.log(), profile.scheme(), settings, seat.settings());
+    world = new Surroundings(seat, sender, profile.scheme(), settings);
     this.profile = profile;
-    this.sender = sender;
+
     this.speaksForProcess = speaksForProcess;
-    metrics = agent.metrics().http();
+    var senders = new Senders(seat.wallMillis(), random);
+    uecm = new Uecm(world, senders);
+    sdm = new Sdm(world, senders);
+    callbacks = new Callbacks(world);
+    connection = random.nextLong(1, 1L << 60);
     ueau = new Ueau(world);
     servedNanos = world.client.nowNanos() - CUT_OFF_NANOS;
   }
@@ -73,7 +83,7 @@ public final class Udm implements FrontEnd {
     world.reconfigure(settings, agentSettings);
   }
 
-  /** Its listener is open, so it may show itself to the NRFs. */
+  /** Its listener is open, so it may show itself to the NRFs and carry notices. */
   public void announce() {
     announced = true;
   }
@@ -88,6 +98,7 @@ public final class Udm implements FrontEnd {
   /** Leaves the NRFs, and says when each has answered. Requests are still served. */
   public void stop(Runnable done) {
     announced = false;
+    world.client.disconnected(connection);
     var left = new AtomicInteger(nrfs.size() + 1);
     Runnable countDown =
         () -> {
@@ -103,10 +114,21 @@ public final class Udm implements FrontEnd {
   public void endTurn() {
     world.calls.endTurn();
     long nowNanos = world.client.nowNanos();
-    if (speaksForProcess && announced && Math.abs(nowNanos - polledNanos) >= POLL_NANOS) {
+    if (announced && Math.abs(nowNanos - polledNanos) >= POLL_NANOS) {
       polledNanos = nowNanos;
-      pollNrfs(nowNanos);
+      // An older node would take the route for a relay's.
+      if (world.isOpen()) {
+        world.calls.repeater.carryNotices(connection);
+      }
+      if (speaksForProcess) {
+        pollNrfs(nowNanos);
+      }
     }
+  }
+
+  @Override
+  public void deliver(Link shard, DeliverHead head, Notice.ToAmf notice) {
+    callbacks.deliver(shard, head, notice);
   }
 
   private void route(Exchange exchange) {
@@ -133,7 +155,22 @@ public final class Udm implements FrontEnd {
     switch (operation) {
       case GENERATE_AUTH_DATA -> ueau.generate(exchange, operation.ueId(path));
       case CONFIRM_AUTH, DELETE_AUTH -> ueau.confirm(exchange);
-      default -> throw new Problem(501, "", "this UDM does not serve the request");
+      case REGISTER_AMF -> uecm.registerAmf(exchange);
+      case UPDATE_AMF -> uecm.updateAmf(exchange);
+      case GET_AMF -> uecm.getAmf(exchange);
+      case REGISTER_SMF -> uecm.registerSmf(exchange);
+      case REGISTER_SMSF -> uecm.registerSmsf(exchange);
+      case DEREGISTER_SMSF -> uecm.deregisterSmsf(exchange);
+      case GET_DATA_SETS -> sdm.getDataSets(exchange);
+      case GET_NSSAI -> sdm.get(exchange, SubscriptionData::nssai);
+      case GET_AM_DATA -> sdm.get(exchange, SubscriptionData::accessAndMobility);
+      case GET_SMF_SELECT_DATA -> sdm.get(exchange, SubscriptionData::smfSelection);
+      case GET_UE_CONTEXT_IN_SMF_DATA -> sdm.get(exchange, SubscriptionData::ueContextInSmf);
+      case GET_SM_DATA -> sdm.getSmData(exchange);
+      case GET_SMS_DATA -> sdm.get(exchange, SubscriptionData::sms);
+      case GET_SMS_MNG_DATA -> sdm.get(exchange, SubscriptionData::smsManagement);
+      case SUBSCRIBE -> sdm.subscribe(exchange);
+      case DEREGISTER_SMF, UNSUBSCRIBE -> exchange.end(HttpResponse.NO_CONTENT);
     }
   }
 
@@ -147,29 +184,16 @@ public final class Udm implements FrontEnd {
       }
     }
     for (URI nrf : world.settings.nrfs()) {
-      nrfs.computeIfAbsent(nrf, _ -> new NrfRegistration(nrf, profile, metered("nrf"), world))
+      nrfs.computeIfAbsent(nrf, _ -> new NrfRegistration(nrf, profile, world))
           .poll(nowNanos - servedNanos < CUT_OFF_NANOS);
     }
-  }
-
-  private HttpSender metered(String operation) {
-    return (request, deadlineNanos, done) -> {
-      long startNanos = world.client.nowNanos();
-      sender.send(
-          request,
-          deadlineNanos,
-          response -> {
-            metrics.add(false, operation, response.status(), world.client.nowNanos() - startNanos);
-            done.accept(response);
-          });
-    };
   }
 
   private final class Books implements Exchange.Ledger {
     @Override
     public void onEnd(Exchange exchange, HttpResponse response) {
       heldBytes -= exchange.request.weight();
-      metrics.add(
+      world.metrics.add(
           true,
           exchange.operation == null ? "unknown" : exchange.operation.label,
           response.status(),

@@ -60,8 +60,7 @@ final class Ueau {
   }
 
   void generate(Exchange exchange, String ueId) {
-    var asked = new Asked();
-    JsonIn.readObject(exchange.request.body(), asked);
+    var asked = JsonIn.readObject(exchange.request.body(), new Asked());
     int network = networkOf(asked.networkName);
     UeIds.Suci suci = UeIds.isSuci(ueId) ? UeIds.suci(ueId) : null;
     if (suci == null || !suci.isConcealed()) {

@@ -1,5 +1,6 @@
 package io.kestrel.state.eps;
 
+import io.kestrel.protocol.Attribute;
 import io.kestrel.protocol.Profile;
 import io.kestrel.protocol.Radios;
 import io.kestrel.protocol.Refusal;
@@ -68,7 +69,7 @@ public final class VisitorsVectors {
     int denied = there.accessRestrictions() | senders.accessRestrictions();
     return (Radios.denyEutran(denied) ? 0 : EUTRAN)
         | (Radios.denyUtranAndGeran(denied) ? 0 : UTRAN)
-        | (Radios.denyFiveG(denied) ? 0 : FIVE_G);
+        | (Radios.denyFiveG(denied) || there.attributes().has(Attribute.DENY_5G) ? 0 : FIVE_G);
   }
 
   /** An AIR need not announce features, so the lack of one is left to the ULR. */

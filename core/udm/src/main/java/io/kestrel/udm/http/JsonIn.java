@@ -43,18 +43,19 @@ public final class JsonIn {
     this.parser = parser;
   }
 
-  /** Reads a document that is one object. */
-  public static void readObject(byte[] document, Members members) {
-    readObject(new String(document, UTF_8), members);
+  /** Reads a document that is one object, and returns its reader. */
+  public static <T extends Members> T readObject(byte[] document, T members) {
+    return readObject(new String(document, UTF_8), members);
   }
 
-  public static void readObject(String document, Members members) {
+  public static <T extends Members> T readObject(String document, T members) {
     try (JsonParser parser = FACTORY.createParser(document)) {
       parser.nextToken();
       new JsonIn(parser).object(members);
       if (parser.nextToken() != null) {
         throw new IOException("text follows the object");
       }
+      return members;
     } catch (IOException _) {
       throw new Problem(
           400,

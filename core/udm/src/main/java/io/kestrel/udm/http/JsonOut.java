@@ -66,6 +66,10 @@ public final class JsonOut {
             .take(() -> generator.writeArray(texts.toArray(String[]::new), 0, texts.size()));
   }
 
+  public JsonOut text(String text) {
+    return take(() -> generator.writeString(text));
+  }
+
   /** An empty text is left out. */
   public JsonOut put(String name, String text) {
     return text.isEmpty() ? this : take(() -> generator.writeStringField(name, text));

@@ -1,0 +1,103 @@
+package io.kestrel.udm;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.kestrel.protocol.Hashes;
+import io.kestrel.protocol.UdmRequest;
+import io.kestrel.udm.http.HttpRequest;
+import java.time.DateTimeException;
+import java.time.Instant;
+import java.time.ZoneOffset;
+import java.time.format.DateTimeFormatter;
+import java.util.HashMap;
+import java.util.Locale;
+import java.util.Map;
+import java.util.function.LongSupplier;
+import java.util.random.RandomGenerator;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds a write's identity and age, for which 5G has only optional headers (TS 29.500 5.2.3). A
+ * sender's clock need not agree with ours: a request is as old as it is later than the sender's
+ * promptest of the last minute or two.
+ */
+final class Senders {
+  private static final int MAX_SENDERS = 4096;
+  private static final long PERIOD_MILLIS = 60_000;
+  private static final Pattern RETRANSMITTED = Pattern.compile("(?i)(^|;)\\s*retrans\\s*=\\s*true");
+  private static final Pattern IDEMPOTENCY_KEY =
+      Pattern.compile("(?i)(?:^|;)\\s*idempotency-key\\s*=\\s*([^;\\s]+)");
+  private static final DateTimeFormatter TIMESTAMP =
+      DateTimeFormatter.ofPattern("EEE, dd MMM uuuu HH:mm:ss.SSS 'GMT'", Locale.US)
+          .withZone(ZoneOffset.UTC);
+
+  private final LongSupplier wallMillis;
+  private final RandomGenerator random;
+
+  // By sender, the least by which our clock was ahead of a timestamp: in this period and the last.
+  private Map<String, Long> leastLags = new HashMap<>();
+  private Map<String, Long> earlierLags = new HashMap<>();
+  private long periodStartMillis;
+
+  private String lastTimestamp = "";
+  private @Nullable Instant lastTime;
+
+  Senders(LongSupplier wallMillis, RandomGenerator random) {
+    this.wallMillis = wallMillis;
+    this.random = random;
+  }
+
+  UdmRequest.Sent of(HttpRequest request, String sender) {
+    String info = request.requestInfo();
+    Matcher named = IDEMPOTENCY_KEY.matcher(info);
+    Instant sent = timeOf(request.senderTimestamp());
+    String identity = named.find() ? named.group(1) : sent == null ? "" : request.senderTimestamp();
+    long key =
+        identity.isEmpty()
+            ? random.nextLong()
+            : Hashes.of(
+                (sender + ' ' + identity + ' ' + request.method() + request.path())
+                    .getBytes(UTF_8));
+    // A sender or a proxy may stamp each copy afresh.
+    if (RETRANSMITTED.matcher(info).find()) {
+      return new UdmRequest.Sent(key, UdmRequest.Sent.UNKNOWN_AGE);
+    }
+    long ageMillis = sent == null ? 0 : ageMillis(sender, sent.toEpochMilli());
+    return new UdmRequest.Sent(
+        key, Math.clamp(ageMillis, 0, UdmRequest.Sent.UNKNOWN_AGE / 1_000_000) * 1_000_000);
+  }
+
+  private long ageMillis(String sender, long sentMillis) {
+    long nowMillis = wallMillis.getAsLong();
+    if (Math.abs(nowMillis - periodStartMillis) > PERIOD_MILLIS
+        || leastLags.size() >= MAX_SENDERS) {
+      periodStartMillis = nowMillis;
+      earlierLags = leastLags;
+      leastLags = new HashMap<>();
+    }
+    long lag = nowMillis - sentMillis;
+    long least =
+        Math.min(
+            leastLags.getOrDefault(sender, Long.MAX_VALUE),
+            earlierLags.getOrDefault(sender, Long.MAX_VALUE));
+    leastLags.merge(sender, lag, Math::min);
+    return least == Long.MAX_VALUE ? lag : lag - least;
+  }
+
+  private @Nullable Instant timeOf(String timestamp) {
+    if (!timestamp.equals(lastTimestamp)) {
+      lastTimestamp = timestamp;
+      try {
+        lastTime =
+            timestamp.length() == "Sat, 09 Jan 2027 23:56:41.616 GMT".length()
+                ? TIMESTAMP.parse(timestamp, Instant::from)
+                : null;
+      } catch (DateTimeException _) {
+        lastTime = null;
+      }
+    }
+    return lastTime;
+  }
+}
