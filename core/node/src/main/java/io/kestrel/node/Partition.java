@@ -49,6 +49,7 @@ final class Partition implements Checkpoints.Subject {
   final Tenure tenure;
   final Fork fork;
   final Halt halt;
+  final Comparer comparer;
   final Reception reception;
 
   boolean appliesSoon;
@@ -136,6 +137,7 @@ final class Partition implements Checkpoints.Subject {
 
     fork = new Fork(id, context, log);
     halt = new Halt(this, shard);
+    comparer = new Comparer(this, shard);
     upkeep = new Upkeep(this, shard);
     reception = new Reception(this, shard, procedures, upkeep);
     announced = new ToShard.Hosting(id, 0, Readiness.RECOVERING, 0, 0, 0);
@@ -227,13 +229,16 @@ final class Partition implements Checkpoints.Subject {
     }
   }
 
-  void wantState() {}
+  void wantState() {
+    comparer.wantState();
+  }
 
   private void run() {
     started = true;
     startNanos = context.nowNanos();
     stir();
     deliveries.start(log);
+    comparer.start();
     if (!replica.isRecovering()) {
       enter(Phase.RUNNING);
     }
@@ -269,6 +274,7 @@ final class Partition implements Checkpoints.Subject {
     if (!replica.isStateInDoubt()) {
       upkeep.tick();
     }
+    comparer.tick();
 
     ring.tick(mark.batch());
     shard.offers.watch(this);
@@ -417,6 +423,7 @@ final class Partition implements Checkpoints.Subject {
         && !replica.isHalted()
         && !shard.log.isStalled()
         && !shard.neighbours.isOutlying(id)
+        && !comparer.isOdd()
         && !isDrained();
   }
 
@@ -467,7 +474,8 @@ final class Partition implements Checkpoints.Subject {
         replica.waivedSites(),
         state.level(),
         Stream.concat(state.quarantine.faults().stream(), Stream.ofNullable(halt.status()))
-            .toList());
+            .toList(),
+        state.comparisons.likeness());
   }
 
   /** An heir may have records that no disk has flushed. */
@@ -648,6 +656,7 @@ final class Partition implements Checkpoints.Subject {
   private boolean isLagging() {
     return replica.isBehind()
         || replica.isHalted()
+        || comparer.isOdd()
         || isApart()
         || shard.log.isStalled()
         || (shard.log.isTooSlowToOwn() && replica.owner() == Replica.NO_OWNER);

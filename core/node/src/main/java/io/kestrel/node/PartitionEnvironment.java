@@ -101,6 +101,11 @@ final class PartitionEnvironment extends GroupCommit.Writer implements Environme
   }
 
   @Override
+  public void beforeInstalling() {
+    partition.comparer.beforeInstalling();
+  }
+
+  @Override
   public void requestApply() {
     shard.applies.add(partition);
   }

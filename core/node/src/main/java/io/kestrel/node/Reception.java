@@ -108,6 +108,8 @@ final class Reception {
       procedures.serve(request, arrivedNanos, reply);
     } else if (!isInService()) {
       reply.accept(Refusal.NOT_HERE.answer());
+    } else if (partition.comparer.isOdd() && shard.neighbours.anotherSiteServes(id)) {
+      reply.accept(Refusal.NOT_HERE.answer());
     } else if (partition.isApart() && isBetterServedElsewhere(request)) {
       reply.accept(Refusal.NOT_HERE.answer());
     } else if (request instanceof Request.Authenticate && leavesVectorsToAnotherSite()) {
@@ -132,6 +134,7 @@ final class Reception {
         && isInService()
         && !partition.isApart()
         && !partition.halted
+        && !partition.comparer.isOdd()
         && !log.state().isSetAside(key);
   }
 

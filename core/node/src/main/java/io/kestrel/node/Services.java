@@ -58,6 +58,7 @@ final class Services {
   final Grants grants;
   final Farewell farewell = new Farewell(this);
   final Offers offers = new Offers(this);
+  final Digests digests = new Digests(this);
   final Health health;
   final Withdrawal withdrawal;
   final DiskDamage damage;

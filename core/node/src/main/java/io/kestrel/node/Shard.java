@@ -381,6 +381,7 @@ public final class Shard implements Core {
     }
     services.backlog.tick();
     services.detours.tick();
+    services.digests.tick();
     partitions.tick();
   }
 
@@ -389,8 +390,10 @@ public final class Shard implements Core {
         || partitions.all().stream().anyMatch(Partition::isCatchingUp)) {
       services.health.onCopying();
     }
+    long tableBytes = tableBytes();
+    services.digests.setTableBytes(tableBytes);
     services.health.endWindow(
-        tableBytes(), services.roomBytes.getAsLong(), services.agents.isSiteOverloaded());
+        tableBytes, services.roomBytes.getAsLong(), services.agents.isSiteOverloaded());
   }
 
   private long tableBytes() {

@@ -132,6 +132,7 @@ public final class CallBounds {
       case Provision.Delete delete ->
           within("a SEQ", delete.usedSeq(), Provision.Delete.NO_SEQ, Sqn.MAX_SEQ);
       case Maintenance.Drain drain -> within("a site", drain.site(), 0, Endpoint.SITES - 1);
+      case Maintenance.Rebuild order -> within("a site", order.site(), 0, Endpoint.SITES - 1);
       case Maintenance.Suspend order -> within("a site", order.site(), 0, Endpoint.SITES - 1);
       case Maintenance.Waive waive -> within("a site", waive.site(), 0, Endpoint.SITES - 1);
       case Maintenance.RaiseSurcharge raise -> surcharge(raise.least());
@@ -159,6 +160,7 @@ public final class CallBounds {
           Provision.GetSwapSteps _,
           Maintenance.GetStatus _,
           Maintenance.DrainNode _,
+          Maintenance.Compare _,
           Maintenance.Forget _,
           Maintenance.Cancel _,
           Maintenance.Suspect _,

@@ -648,6 +648,56 @@ public sealed interface Maintenance extends Request {
     }
   }
 
+  /**
+   * Has each replica sum up its state as of this entry, and tell the log. Answered with {@link
+   * Answer.Done}, before they have. Their {@link Likeness} is part of their status.
+   */
+  record Compare(int partition) implements Maintenance, Partitioned, CommonChange {
+    @Override
+    public Operation operation() {
+      return Operation.COMPARE;
+    }
+
+    @Override
+    public Level level() {
+      return Level.V9;
+    }
+
+    public static Compare decode(Decoder in) {
+      return new Compare(in.getShort());
+    }
+
+    @Override
+    public void encode(Encoder out) {
+      operation().begin(out).putShort(partition);
+    }
+  }
+
+  /**
+   * Has a site's replica take the owner's state in place of its own. Answered with {@link
+   * Answer.Done} before it has, or refused as a conflict if it is not the odd one out.
+   */
+  record Rebuild(int partition, int site) implements Maintenance, Partitioned, CommonChange {
+    @Override
+    public Operation operation() {
+      return Operation.REBUILD;
+    }
+
+    @Override
+    public Level level() {
+      return Level.V9;
+    }
+
+    public static Rebuild decode(Decoder in) {
+      return new Rebuild(in.getShort(), in.getByte());
+    }
+
+    @Override
+    public void encode(Encoder out) {
+      operation().begin(out).putShort(partition).putByte(site);
+    }
+  }
+
   /** Answered with {@link Answer.Tokens}. From level 7 on. */
   record GetTokens(boolean fresh) implements Maintenance, Partitioned {
     @Override

@@ -161,6 +161,8 @@ public enum Operation {
 
   // The cluster
   DRAIN(17, WRITE, APPLIES_AGAIN, TOLD_ONCE_IT_EXPIRES, PLAIN, Maintenance.Drain::decode),
+  COMPARE(215, WRITE, HARMLESS, TOLD_AT_ONCE, PLAIN, Maintenance.Compare::decode),
+  REBUILD(216, WRITE, HARMLESS, TOLD_AT_ONCE, PLAIN, Maintenance.Rebuild::decode),
   DRAIN_NODE(120, WRITE, HARMLESS, TOLD_AT_ONCE, PLAIN, Maintenance.DrainNode::decode),
   GET_STATUS(18, LOCAL_READ, HARMLESS, TOLD_AT_ONCE, PLAIN, _ -> new Maintenance.GetStatus()),
   SUSPEND(150, WRITE, HARMLESS, TOLD_AT_ONCE, PLAIN, Maintenance.Suspend::decode),

@@ -34,7 +34,8 @@ public record ReplicaStatus(
     int suspendedSites,
     int waivedSites,
     Level level,
-    List<EntryFault> faults)
+    List<EntryFault> faults,
+    Likeness likeness)
     implements Encodable {
 
   /** The epochs just under the ceiling that only a restart may take. */
@@ -42,6 +43,7 @@ public record ReplicaStatus(
 
   private static final int LEVEL = 1;
   private static final int FAULTS = 21;
+  private static final int LIKENESS = 20;
 
   public static ReplicaStatus decode(Decoder in) {
     return new ReplicaStatus(
@@ -60,7 +62,8 @@ public record ReplicaStatus(
         in.getByte(),
         in.getByte(),
         Level.of((int) in.getAdded(LEVEL, Level.V6.number())),
-        in.getAdded(FAULTS, added -> added.getAll(EntryFault::decode), List.of()));
+        in.getAdded(FAULTS, added -> added.getAll(EntryFault::decode), List.of()),
+        in.getAdded(LIKENESS, Likeness::decode, Likeness.UNKNOWN));
   }
 
   @Override
@@ -82,6 +85,9 @@ public record ReplicaStatus(
         .putAdded(LEVEL, level.number(), Level.V6.number());
     if (!faults.isEmpty()) {
       out.putAdded(FAULTS, Encoder.bytesOf(added -> added.putAll(faults, added::put)));
+    }
+    if (!likeness.equals(Likeness.UNKNOWN)) {
+      out.putAdded(LIKENESS, Encoder.bytesOf(likeness));
     }
   }
 }

@@ -55,6 +55,8 @@ public sealed interface Request extends Encodable
           Provision.Scan,
           Provision.Search,
           Maintenance.Drain,
+          Maintenance.Compare,
+          Maintenance.Rebuild,
           Maintenance.Forget,
           Maintenance.ShareHsses,
           Maintenance.Release,
@@ -97,6 +99,8 @@ public sealed interface Request extends Encodable
           Maintenance.AnnounceSurcharge,
           Maintenance.EndDoubt,
           Maintenance.Drain,
+          Maintenance.Compare,
+          Maintenance.Rebuild,
           Maintenance.RaiseSurcharge,
           Maintenance.EndSurcharge {}
 

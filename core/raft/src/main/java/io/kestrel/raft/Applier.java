@@ -169,6 +169,7 @@ final class Applier<R> {
   }
 
   void install(StateMachine.Sink state, Base base) {
+    env.beforeInstalling();
     env.count(Environment.Event.STATE_INSTALLED);
     hardState.reset(base);
     onLoaded();

@@ -49,6 +49,9 @@ public interface Environment {
   /** Asks for {@link Replica#apply} before the turn ends. */
   void requestApply();
 
+  /** The owner's state is about to take the place of the machine's. */
+  default void beforeInstalling() {}
+
   /**
    * Encodes a message now, and sends it. It may be lost, delayed or overtaken, but never doubled.
    */

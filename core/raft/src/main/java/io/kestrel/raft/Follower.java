@@ -33,6 +33,9 @@ final class Follower implements Standing {
   /** Whether the owner is known to have all that we have committed. */
   private boolean sharesOurHistory;
 
+  /** Whether the log stands still, so that the owner's state can pass its end. */
+  private boolean wantsState;
+
   Follower(
       int ownerSite,
       Environment env,
@@ -92,6 +95,11 @@ final class Follower implements Standing {
     if (snapshotReceiver.isComplete()) {
       return;
     }
+    if (wantsState) {
+      inStep = false;
+      peers.send(ownerSite, new Message.WantsState(hardState.log.lastIndex()));
+      return;
+    }
     if (applier.isBrimming()) {
       accept(); // Once the owner's log has left it behind, it is sent the state.
       return;
@@ -131,11 +139,25 @@ final class Follower implements Standing {
     if (!sharesOurHistory && !checkHistory(position)) {
       return;
     }
-    if (position.index() > hardState.commitIndex() && !hardState.log.contains(position)) {
+    if (wantsState) {
+      // The state takes the place of the log, so it must hold all that we have acknowledged.
+      if (position.index() >= hardState.log.lastIndex()) {
+        snapshotReceiver.onChunk(ownerSite, chunk);
+      }
+    } else if (position.index() > hardState.commitIndex() && !hardState.log.contains(position)) {
       snapshotReceiver.onChunk(ownerSite, chunk);
     } else {
       verifiedIndex = Math.max(verifiedIndex, position.index());
       accept();
+    }
+  }
+
+  /** It begins only with a log that is all the owner's, whose end the owner is sure to reach. */
+  void setWantsState(boolean wanted) {
+    boolean wants = wanted && (wantsState || verifiedIndex == hardState.log.lastIndex());
+    if (wants != wantsState) {
+      wantsState = wants;
+      acceptedIndex = 0; // The next acknowledgement ends the transfer.
     }
   }
 
@@ -161,7 +183,7 @@ final class Follower implements Standing {
   }
 
   void onFlushed() {
-    if (matchIndex() > acceptedIndex) {
+    if (matchIndex() > acceptedIndex && !wantsState) {
       accept();
     }
   }

@@ -291,6 +291,7 @@ final class Inbox<R> {
   private void receiveAsLeader(Leader leader, int site, Message.ToLeader message) {
     switch (message) {
       case Message.Rejected rejected -> leader.feed(site).onRejected(rejected);
+      case Message.WantsState(long lastIndex) -> leader.feed(site).onWantsState(lastIndex);
       case Message.CheckHistory(Position committed) -> {
         boolean lacksIt = hardState.log.lacks(committed);
         if (lacksIt) {

@@ -264,6 +264,14 @@ public sealed interface Message extends Encodable {
     }
   }
 
+  /** A follower takes no entries until it has a state that reaches this index. From level 9 on. */
+  record WantsState(long lastIndex) implements ToLeader {
+    @Override
+    public void encode(Encoder out) {
+      out.putByte(65).putLong(lastIndex);
+    }
+  }
+
   static Message decode(Decoder in) {
     return new UsualMessages().read(in);
   }
@@ -302,6 +310,7 @@ public sealed interface Message extends Encodable {
       case 24 -> new Recovered();
       case 60 -> new CheckHistory(Position.decode(in));
       case 61 -> new History(in.getBoolean());
+      case 65 -> new WantsState(in.getLong());
       default -> throw MalformedException.unknown("Message", tag);
     };
   }

@@ -139,6 +139,12 @@ final class Progress {
     }
   }
 
+  void onWantsState(long lastIndex) {
+    heardNanos = env.nowNanos();
+    fit = false;
+    needsState |= applier.appliedIndex() >= lastIndex;
+  }
+
   void onChunkTaken(Message.ChunkTaken taken) {
     heardNanos = env.nowNanos();
     if (transfer != null) {

@@ -355,6 +355,16 @@ public final class Replica<R> {
     dispatch();
   }
 
+  /**
+   * While it is set, a follower takes no entries, and has the owner's state take the place of its
+   * own. The other two must commit without it meanwhile. Call it at each tick.
+   */
+  public void setWantsState(boolean wanted) {
+    if (standings.current() instanceof Follower follower) {
+      follower.setWantsState(wanted);
+    }
+  }
+
   /** The one part of {@link #tick} that must not be put off. */
   public void witness() {
     recovery.witness();

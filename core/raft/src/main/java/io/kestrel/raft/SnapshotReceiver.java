@@ -52,7 +52,9 @@ final class SnapshotReceiver {
       transfer = chunk.transfer();
       accept(chunk.number(), chunk.bytes());
       confirm();
-      if (chunk.last()) {
+      if (chunk.last() && sink != null && !sink.isAdmitted()) {
+        close();
+      } else if (chunk.last()) {
         end = chunk.base();
         env.requestCheckpoint();
       }

@@ -41,6 +41,11 @@ public interface StateMachine<R> {
     /** The bytes are valid only during the call. */
     void accept(Decoder chunk);
 
+    /** Whether the whole state may take the place of the present one. If not, it is sent again. */
+    default boolean isAdmitted() {
+      return true;
+    }
+
     /** The state that has been built, for a checkpoint. */
     Source snapshot();
 

@@ -45,6 +45,10 @@ final class CommonChanges {
         }
         state.tokens = next;
       }
+      case Maintenance.Compare _ -> state.comparisons.begin(entry.index(), () -> new Digest(state));
+      case Maintenance.Rebuild order -> {
+        return state.comparisons.orderRebuild(order.site());
+      }
       case Maintenance.EndSurcharge _ -> state.epochs.endSurcharge();
       case Maintenance.Drain drain ->
           state.drainedSites =
@@ -97,6 +101,14 @@ final class CommonChanges {
         level.require(next.level());
         yield out.putByte(87).put(next);
       }
+      case Maintenance.Compare(int partition) -> {
+        level.require(Level.V9);
+        yield out.putByte(215).putShort(partition);
+      }
+      case Maintenance.Rebuild(int partition, int site) -> {
+        level.require(Level.V9);
+        yield out.putByte(216).putShort(partition).putByte(site);
+      }
       case Maintenance.EndSurcharge end -> out.putByte(61).putShort(end.partition());
     };
   }
@@ -120,6 +132,8 @@ final class CommonChanges {
       case 97 -> new Maintenance.Cover(in.getShort(), in.getInt(), FeedPosition.decode(in));
       case 98 -> new Maintenance.EndCover(in.getShort(), in.getInt());
       case 205 -> Maintenance.NoteLedger.decode(in);
+      case 215 -> Maintenance.Compare.decode(in);
+      case 216 -> Maintenance.Rebuild.decode(in);
       default -> null;
     };
   }

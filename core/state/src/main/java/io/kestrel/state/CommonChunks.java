@@ -48,6 +48,7 @@ final class CommonChunks {
   private static final int GIVEN_INDS = 47;
   private static final int KEY_HISTORY = 48;
   private static final int QUARANTINE = 220;
+  private static final int COMPARISONS = 215;
 
   private CommonChunks() {}
 
@@ -84,6 +85,9 @@ final class CommonChunks {
       chunks.add(TOKENS, state.tokens);
     }
     state.quarantine.save(QUARANTINE, chunks);
+    if (state.comparisons.likeness().index() != 0) {
+      chunks.add(COMPARISONS, state.comparisons::save);
+    }
     Parts.of(state).forEach(part -> part.save(chunks));
     chunks.addAll(NOTICES, state.notices.saved.all());
     chunks.addAll(COPIES, state.notices.saved.copies());
@@ -133,6 +137,7 @@ final class CommonChunks {
       }
       case DOUBT -> state.numbers.beginDoubt(in.getLong());
       case TOKENS -> state.tokens = TokenList.decode(in);
+      case COMPARISONS -> state.comparisons.load(in);
       case SIZES -> {
         state.subscribers.index.reserve(in.getInt());
         state.numbers.index.reserve(in.getInt());

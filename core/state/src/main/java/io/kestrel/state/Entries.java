@@ -12,6 +12,7 @@ import io.kestrel.state.entry.Command;
 import io.kestrel.state.entry.EntryTimes;
 import io.kestrel.state.entry.Issuers;
 import io.kestrel.state.entry.Settlement;
+import io.kestrel.state.entry.Sums;
 import io.kestrel.state.entry.UlrEntry;
 import java.util.List;
 
@@ -86,6 +87,10 @@ public final class Entries {
         level.require(Level.V9);
         yield out.putByte(92).putLong(index).putBoolean(discards);
       }
+      case Command.ReportDigest(int site, long index, Sums sums) -> {
+        level.require(Level.V9);
+        yield out.putByte(80).putByte(site).putLong(index).put(sums);
+      }
       case Command.Sweep _ -> out.putByte(7);
       case Command.BeginMove move -> out.putByte(8).putByte(move.site());
       case Command.EndMove move -> out.putByte(9).putByte(move.site());
@@ -137,6 +142,7 @@ public final class Entries {
       case 90 -> new Command.Halted(in.getByte(), in.getLong());
       case 91 -> new Command.SetAside(in.getLong(), in.getLong());
       case 92 -> new Command.Resume(in.getLong(), in.getBoolean());
+      case 80 -> new Command.ReportDigest(in.getByte(), in.getLong(), Sums.decode(in));
       default -> readEarlier(tag, in);
     };
   }

@@ -21,6 +21,7 @@ import io.kestrel.state.ims.ImsPart;
 import io.kestrel.state.notice.OwedNotices;
 import io.kestrel.state.table.ShardTables;
 import io.kestrel.state.table.SubscriberTable;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Applies the log's commands to a partition's state. */
@@ -33,6 +34,7 @@ public final class PartitionMachine implements StateMachine<Answer> {
   private final Applying entry = new Applying();
   private final UlrEntry ulr;
   private PartitionState state;
+  private Predicate<PartitionState> admission = _ -> true;
   private boolean beginsLevel9;
 
   public PartitionMachine(ShardTables tables, Dating dating, OwedNotices.Listener listener) {
@@ -46,6 +48,11 @@ public final class PartitionMachine implements StateMachine<Answer> {
   /** The state as of the last applied entry. A snapshot can replace it, so do not keep it. */
   public PartitionState state() {
     return state;
+  }
+
+  /** A state that the owner has sent takes the place of this one only if it passes the test. */
+  public void admitStates(Predicate<PartitionState> test) {
+    admission = test;
   }
 
   public void close() {
@@ -205,6 +212,7 @@ public final class PartitionMachine implements StateMachine<Answer> {
       case Command.Resume order -> {
         return resume(order);
       }
+      case Command.ReportDigest report -> state.comparisons.note(report);
       case Command.Sweep _ -> state.sweep(entry);
       case Command.BeginMove move ->
           state.movingSite =
@@ -231,6 +239,11 @@ public final class PartitionMachine implements StateMachine<Answer> {
       @Override
       public Source snapshot() {
         return new Snapshot(fresh);
+      }
+
+      @Override
+      public boolean isAdmitted() {
+        return admission.test(fresh);
       }
 
       @Override

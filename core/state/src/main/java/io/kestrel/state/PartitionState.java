@@ -39,6 +39,7 @@ public final class PartitionState {
   public final EpsPart eps;
   public final ImsPart ims;
   public final ServingPart serving;
+  public final Comparisons comparisons = new Comparisons();
   public final Quarantine quarantine = new Quarantine();
 
   /** Whether {@link #quarantine} has anything. Every call and entry asks, so it lies here. */
@@ -218,6 +219,7 @@ public final class PartitionState {
   }
 
   void close() {
+    comparisons.close();
     subscribers.index.close();
     subscribers.rows.close();
     subscribers.extras.index.close();

@@ -7,7 +7,7 @@ import java.util.NoSuchElementException;
  * {@link Rows} as they were at one moment, read a page at a time. A page that changes before it has
  * been read is copied first, so no step takes long.
  */
-public final class Image implements AutoCloseable {
+public final class Image extends View implements AutoCloseable {
   private final Rows rows;
   private final Memory memory;
   private final int size;
@@ -53,6 +53,7 @@ public final class Image implements AutoCloseable {
     rows.forget(this);
   }
 
+  @Override
   void preserve(int page) {
     if (page >= next && page < saved.length && saved[page] == 0) {
       saved[page] = memory.allocate(rows.pageBytes());

@@ -20,6 +20,10 @@ public final class KeyIndex {
   private final long keyMask;
   private final Memory memory;
   private long[] pages = {};
+
+  /** The exclusive or of each page's slots. No other site has the same slots to compare with. */
+  private int[] parities = {};
+
   private int slots;
 
   /** The bits of a slot that hold its row. */
@@ -42,6 +46,7 @@ public final class KeyIndex {
     keyMask = key.max();
     this.rows = rows;
     this.memory = memory;
+    rows.index = this;
     reserve(0);
   }
 
@@ -146,6 +151,7 @@ public final class KeyIndex {
     }
     mask = -1 >>> Integer.numberOfLeadingZeros(slots - 1);
     pages = new long[Math.ceilDiv(slots, PAGE_SLOTS)];
+    parities = new int[pages.length];
     for (int page = 0; page < pages.length; page++) {
       pages[page] = memory.allocate(pageBytes());
       memory.zero(pages[page], pageBytes());
@@ -166,6 +172,19 @@ public final class KeyIndex {
     lastRow = -1;
   }
 
+  int pageCount() {
+    return pages.length;
+  }
+
+  /** It is 0 if the page holds what was written to it. */
+  int damageOf(int page) {
+    long parity = 0;
+    for (long at = pages[page], end = at + pageBytes(); at < end; at += Long.BYTES) {
+      parity ^= memory.getLong(at);
+    }
+    return Long.hashCode(parity) ^ parities[page];
+  }
+
   private long keyOf(int row) {
     return memory.getLong(rows.start(row)) & keyMask;
   }
@@ -175,7 +194,9 @@ public final class KeyIndex {
     while (memory.getInt(address(slot)) != 0) {
       slot = next(slot);
     }
-    memory.putInt(address(slot), tag(hash) | row + 1);
+    int entry = tag(hash) | row + 1;
+    memory.putInt(address(slot), entry);
+    parities[slot >>> PAGE_SHIFT] ^= entry;
   }
 
   private static boolean fits(int count, int slots) {

@@ -3,10 +3,12 @@ package io.kestrel.store;
 import static java.lang.ref.Reference.reachabilityFence;
 
 import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
+import java.util.zip.CRC32C;
 import org.agrona.UnsafeApi;
 
 /**
@@ -132,6 +134,17 @@ public final class Memory {
   void zero(long address, int length) {
     try {
       UnsafeApi.setMemory(address, length, (byte) 0);
+    } finally {
+      reachabilityFence(this);
+    }
+  }
+
+  @SuppressWarnings("restricted")
+  int crc(long address, int length) {
+    try {
+      var crc = new CRC32C();
+      crc.update(MemorySegment.ofAddress(address).reinterpret(length).asByteBuffer());
+      return (int) crc.getValue();
     } finally {
       reachabilityFence(this);
     }

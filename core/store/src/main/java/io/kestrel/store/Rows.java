@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** A table of fixed-size rows off the Java heap. New rows are zero, and none is ever removed. */
 public final class Rows {
@@ -14,10 +15,11 @@ public final class Rows {
   private static final long NO_ROW = Long.MIN_VALUE;
 
   final int rowBytes;
+  @Nullable KeyIndex index;
   private final Memory memory;
   private final int pageShift;
   private final int rowMask;
-  private final List<Image> images = new ArrayList<>();
+  private final List<View> views = new ArrayList<>();
   private long[] pages = new long[1];
   private int size;
   private boolean imaged;
@@ -109,10 +111,12 @@ public final class Rows {
 
   /** A view of the rows as they are now. Several may be open. */
   public Image image() {
-    Image image = new Image(this, memory, size, pageCount());
-    images.add(image);
-    imaged = true;
-    return image;
+    return open(new Image(this, memory, size, pageCount()));
+  }
+
+  /** Begins to sum up the rows as they are now. */
+  public Checksum checksum() {
+    return open(new Checksum(this, memory, size, pageCount()));
   }
 
   /** Appends the rows of one chunk of an {@link Image}. */
@@ -150,9 +154,15 @@ public final class Rows {
     return rowBytes << pageShift;
   }
 
-  void forget(Image image) {
-    images.remove(image);
-    imaged = !images.isEmpty();
+  void forget(View view) {
+    views.remove(view);
+    imaged = !views.isEmpty();
+  }
+
+  private <V extends View> V open(V view) {
+    views.add(view);
+    imaged = true;
+    return view;
   }
 
   private long address(int row, int offset, int length) {
@@ -175,8 +185,8 @@ public final class Rows {
   }
 
   private void preserve(int page) {
-    for (int i = 0; i < images.size(); i++) {
-      images.get(i).preserve(page);
+    for (int i = 0; i < views.size(); i++) {
+      views.get(i).preserve(page);
     }
   }
 

@@ -11,6 +11,7 @@ import io.kestrel.operator.CatalogueCommand;
 import io.kestrel.operator.ChangesCommand;
 import io.kestrel.operator.ForgetCommand;
 import io.kestrel.operator.ImsCommand;
+import io.kestrel.operator.PartitionCommand;
 import io.kestrel.operator.PeersCommand;
 import io.kestrel.operator.ProfileCommand;
 import io.kestrel.operator.ResetCommand;
@@ -68,6 +69,7 @@ public final class Hss {
           RestoreCommand.class,
           AuditCommand.class,
           SiteCommand.class,
+          PartitionCommand.class,
           ResetCommand.class,
           ForgetCommand.class,
           TraceCommand.class,

@@ -22,6 +22,7 @@ import io.kestrel.admin.operate.FollowRoutes;
 import io.kestrel.admin.operate.ForgetRoute;
 import io.kestrel.admin.operate.KnownLedgers;
 import io.kestrel.admin.operate.NodeRoutes;
+import io.kestrel.admin.operate.ReplicaRoutes;
 import io.kestrel.admin.operate.SiteRoutes;
 import io.kestrel.admin.operate.SurchargeRoutes;
 import io.kestrel.admin.operate.SuspendRoute;
@@ -197,6 +198,9 @@ final class Routes {
     http.post(ClusterId.UNDOS_PATH, id::countUndo);
     http.post("/v1/cluster/finalize", new FinalizeRoute(cluster)::post);
     http.post("/v1/partitions/{partition}/claims", new ClaimsRoute(cluster)::post);
+    var replicas = new ReplicaRoutes(cluster);
+    http.post("/v1/partitions/{partition}/compare", replicas::compare);
+    http.post("/v1/partitions/{partition}/sites/{site}/rebuild", replicas::rebuild);
     http.delete("/v1/peers/{host}/notices", new ForgetRoute(cluster, threads)::delete);
     http.get("/v1/audit/{partition}", new AuditRoute(cluster)::get);
     http.post("/v1/backup", new BackupRoute(cluster, backupKey)::post);

@@ -96,6 +96,7 @@ class RightsTest {
       O        POST,DELETE surcharge unlocated
       O        POST sites/{site}/waive cluster/finalize partitions/{partition}/claims reset
       O        POST cluster/undos sites/{site}/suspend
+      O        POST partitions/{partition}/compare partitions/{partition}/sites/{site}/rebuild
       O        POST unlocated/registrations unlocated/cancels unlocated/centres unlocated/debts
       """;
 

@@ -61,6 +61,7 @@ final class Ending {
     attachCustomers();
     checkQuiet();
     checkAlerts();
+    new CompareRun(simulation).finish();
   }
 
   private void checkQuiet() {

@@ -65,6 +65,9 @@ public record RandomRun(
   /** One in so many has node ids 32 apart, slow links, and damage at the ends of logs. */
   private static final int ROUGH_EVERY = 4;
 
+  /** In one in so many, one replica's memory changes. */
+  private static final int TAMPER_EVERY = 9;
+
   public static RandomRun of(long seed, World.@Nullable Trace trace) {
     World world = new World(seed, trace);
     Cluster cluster =
@@ -90,6 +93,7 @@ public record RandomRun(
           seed % RELAY_EVERY == 0,
           seed % IMS_EVERY == 0 && seed % UPGRADE_EVERY != 0,
           seed % TOKENS_EVERY == 0,
+          seed % TAMPER_EVERY == 7,
           seed % FEED_EVERY == 0
               ? List.of(Feed.Scope.REGISTRATIONS, Feed.Scope.BACKUP)
               : List.of());
@@ -104,7 +108,12 @@ public record RandomRun(
   }
 
   private static void play(
-      Simulation simulation, boolean relays, boolean ims, boolean rights, List<Feed.Scope> feeds) {
+      Simulation simulation,
+      boolean relays,
+      boolean ims,
+      boolean rights,
+      boolean tampers,
+      List<Feed.Scope> feeds) {
     World world = simulation.world();
     Clients clients = simulation.clients();
     long farAhead = world.chance(0.2) ? world.roughly(Sqn.DELTA, 3 * Sqn.DELTA) : 0;
@@ -133,13 +142,20 @@ public record RandomRun(
         feeds.stream().map(scope -> new FeedRun(simulation, scope).play()).toList();
     Optional<TokenRun> tokens = rights ? Optional.of(new TokenRun(simulation)) : Optional.empty();
     tokens.ifPresent(TokenRun::play);
+    var comparing = new CompareRun(simulation);
+    comparing.play(tampers);
     Runnable stop =
         () -> {
           traffic.forEach(Mix::stop);
           tokens.ifPresent(TokenRun::stop);
+          comparing.stop();
         };
     try {
       endure(simulation, nemesis, stop);
+      if (tampers) {
+        simulation.world().run(8 * SECOND); // A rebuild may still be under way.
+        comparing.finish(); // An odd replica does not serve.
+      }
       volte.ifPresent(VolteRun::stop); // Only now, so that recoveries have to end under traffic.
       relayed.ifPresent(gx -> finish(simulation, gx));
       simulation.require("every command ends", mistaken::isIdle);

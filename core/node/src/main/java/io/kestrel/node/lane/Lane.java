@@ -72,6 +72,9 @@ public final class Lane {
   private LaneRecord.Epoch durable = written;
   private boolean open;
 
+  /** Whether it must open anew, once the epoch that it is writing is on disk. */
+  private boolean reopens;
+
   /** Where this run opened, above each offset. One subscriber's need of more moves no other. */
   private long floorSeq;
 
@@ -224,6 +227,16 @@ public final class Lane {
             : slice(first, restarts, epochs),
         epochs.ceiling(),
         then);
+  }
+
+  /** The rows may be about to stand for other subscribers, so it goes on as after a restart. */
+  public void forgetCounters(Epochs epochs) {
+    floorSeq = Math.max(floorSeq, end(epochs));
+    for (int row = 0; row < rows.size(); row++) {
+      rows.put(row, LAST_SEQ, 0);
+    }
+    reopens = true;
+    tick(epochs);
   }
 
   /** A stand-in would take the half to which this lane is changing, unless it is told this. */
@@ -396,6 +409,10 @@ public final class Lane {
 
   public void tick(Epochs epochs) {
     confined = halves.isConfined(durable.restarts(), epochs);
+    if (reopens && written.equals(durable)) {
+      reopens = false;
+      open = false;
+    }
   }
 
   /**

@@ -196,6 +196,14 @@ public sealed interface Command {
     }
   }
 
+  /** A replica's sums for the comparison that began at this index. From level 9 on. */
+  record ReportDigest(int site, long index, Sums sums) implements Command {
+    @Override
+    public boolean needsDurableCommit() {
+      return false;
+    }
+  }
+
   /** Tells the MMEs of a few more subscribers that their profile has changed. */
   record Sweep() implements Command {
     @Override

@@ -123,7 +123,7 @@ public final class Coverage {
   }
 
   void onRaise(int row, long seqs, long index) {
-    if (seqs <= 0 || followers.isEmpty()) {
+    if (seqs <= 0 || index <= coveredIndex) {
       return;
     }
     long sum = uncoveredSeqs(row) + seqs;

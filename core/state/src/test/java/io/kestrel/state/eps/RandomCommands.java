@@ -119,7 +119,9 @@ final class RandomCommands {
   }
 
   private Command ofALane() {
-    return switch (random.nextInt(11)) {
+    return switch (random.nextInt(state.level().atLeast(Level.V9) ? 13 : 11)) {
+      case 12 -> new Command.Call(site(), new Maintenance.Compare(0));
+      case 11 -> new Command.Call(site(), new Maintenance.Rebuild(0, site()));
       case 10 -> new Command.Call(site(), new Maintenance.ReplaceTokens(tokens()));
       case 9 -> new Command.Disown(site(), random.nextInt(100), random.nextInt(10_000));
       case 8 -> new Command.Call(site(), new Request.NoteDenial(imsi(), oneOf(MMES), visit()));

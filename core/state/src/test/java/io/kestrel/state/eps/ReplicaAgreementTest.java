@@ -10,12 +10,14 @@ import io.kestrel.protocol.Maintenance;
 import io.kestrel.protocol.Provision;
 import io.kestrel.protocol.Request;
 import io.kestrel.protocol.Selection;
+import io.kestrel.state.Digest;
 import io.kestrel.state.Logged;
 import io.kestrel.state.PartitionMachine;
 import io.kestrel.state.PartitionState;
 import io.kestrel.state.Snapshots;
 import io.kestrel.state.entry.Command;
 import io.kestrel.state.entry.EntryTimes;
+import io.kestrel.state.entry.Sums;
 import io.kestrel.state.notice.Owed;
 import java.lang.reflect.Field;
 import java.util.ArrayList;
@@ -74,9 +76,20 @@ class ReplicaAgreementTest {
       assertThat(apply(rebuilt, index, entry))
           .as("seed %d, entry %d: %s", seed, index, command)
           .isEqualTo(apply(steady, index, entry));
+      if (index % 10 == 0 && steady.state().level().atLeast(Level.V9)) {
+        assertThat(sumsOf(rebuilt).kindsUnlike(sumsOf(steady)))
+            .as("the chunks that would raise a false alarm, in seed %d at entry %d", seed, index)
+            .isEmpty();
+      }
     }
     steady.close();
     rebuilt.close();
+  }
+
+  private static Sums sumsOf(PartitionMachine machine) {
+    var digest = new Digest(machine.state());
+    while (digest.step()) {}
+    return digest.sums();
   }
 
   private static byte[] entry(SplittableRandom random, long index, Command command, Level highest) {

@@ -45,6 +45,8 @@ final class Alarms {
     RECOVERING("Let this finish before any maintenance at another site."),
     RECOVERY_BLOCKED("Bring back what it names. That loses nothing."),
     CHANGES_LOST("Repeat the latest provisioning, and follow the runbook's other steps."),
+    REPLICA_ODD("Take a backup, and run `hss partition rebuild --site SITE`."),
+    REPLICAS_DIFFER("Bring back any site that is down, and run `hss partition compare`."),
     NUMBERS_IN_DOUBT("Wait until it ends, and then run `hss subscriber mend-numbers`."),
     REPLICATION_LAG("Check its disks, its CPU and the links' bandwidth, and slow any import."),
     NOTICE_BACKLOG(
@@ -131,6 +133,8 @@ final class Alarms {
               + " partitions are suspended until they answer, so their nodes at other sites may reboot");
     }
     alarms.raised.addAll(new Waits(survey, sites).alarms());
+    alarms.raised.addAll(
+        Differences.alarms(survey.likenesses(), sites.stream().map(Site::name).toList()));
     alarms.checkBackup(sites);
     alarms.checkGreyFaults(sites);
     survey.releases().level().ifPresent(level -> alarms.checkLevel(level, survey.releases()));

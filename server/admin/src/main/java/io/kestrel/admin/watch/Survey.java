@@ -6,6 +6,7 @@ import io.kestrel.api.ClusterStatus.State;
 import io.kestrel.codec.Endpoint;
 import io.kestrel.codec.Level;
 import io.kestrel.protocol.Answer;
+import io.kestrel.protocol.Likeness;
 import io.kestrel.protocol.Maintenance;
 import io.kestrel.protocol.Readiness;
 import io.kestrel.protocol.ReplicaStatus;
@@ -199,6 +200,27 @@ public final class Survey {
         sitesBy((at, replica) -> replica.readiness() == Readiness.SERVING ? 1 << at : 0);
     return IntStream.range(0, serving.length)
         .filter(partition -> Integer.bitCount(serving[partition] | 1 << site) == Endpoint.SITES);
+  }
+
+  /** For each partition, the verdict of the replica that has applied the most. */
+  public List<Likeness> likenesses() {
+    List<Likeness> all =
+        new ArrayList<>(Collections.nCopies(topology.partitions(), Likeness.UNKNOWN));
+    IntStream.range(0, Endpoint.SITES)
+        .mapToObj(this::replicas)
+        .flatMap(List::stream)
+        .sorted(
+            Comparator.comparingLong(ReplicaStatus::term)
+                .thenComparingLong(ReplicaStatus::appliedIndex))
+        .forEach(replica -> all.set(replica.partition(), replica.likeness()));
+    return all;
+  }
+
+  /** A bit for each site whose replica of a partition is in touch with an owner. */
+  public int sitesInTouch(int partition) {
+    return sitesBy((site, replica) ->
+        replica.owner() >= 0 && replica.readiness() != Readiness.RECOVERING ? 1 << site : 0)[
+        partition];
   }
 
   private static boolean cannotWrite(ClusterStatus.Shard shard) {

@@ -569,6 +569,26 @@ paths:
       responses:
         "200": {description: Done, content: {application/json: {schema: {type: object}}}}
         default: {$ref: "#/components/responses/Error"}
+  /v1/partitions/{partition}/compare:
+    parameters: [{$ref: "#/components/parameters/partition"}]
+    post:
+      operationId: v1PartitionsPartitionComparePost
+      x-roles: [operator]
+      summary: Compare a partition's replicas now, as the nodes do every minute or so
+      description: The answer lists the `sites` that took part, says whether any `differs`, names the `oddSite` if two others agree, and words that as a `finding`. The call can take 25 s.
+      responses:
+        "200": {description: Done, content: {application/json: {schema: {type: object}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/partitions/{partition}/sites/{site}/rebuild:
+    parameters: [{$ref: "#/components/parameters/partition"}, {$ref: "#/components/parameters/site"}]
+    post:
+      operationId: v1PartitionsPartitionSitesSiteRebuildPost
+      x-roles: [operator]
+      summary: Replace a replica that differs from the two others with a copy of theirs
+      description: It compares them first. 409 means that nothing was done, since the site is not the odd one out or another is away. After 503 the rebuild may go on. The answer is that of a comparison afterwards.
+      responses:
+        "200": {description: Done, content: {application/json: {schema: {type: object}}}}
+        default: {$ref: "#/components/responses/Error"}
   /v1/peers/{host}/notices:
     parameters:
       - {name: host, in: path, required: true, description: The peer's Origin-Host, schema: {type: string}}

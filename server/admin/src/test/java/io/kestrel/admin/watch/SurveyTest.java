@@ -14,6 +14,7 @@ import io.kestrel.codec.Level;
 import io.kestrel.codec.Release;
 import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.Counter;
+import io.kestrel.protocol.Likeness;
 import io.kestrel.protocol.Readiness;
 import io.kestrel.protocol.ReplicaStatus;
 import io.kestrel.protocol.Running;
@@ -114,7 +115,8 @@ class SurveyTest {
             0,
             0,
             Level.LATEST,
-            List.of());
+            List.of(),
+            Likeness.UNKNOWN);
     return new Answer.Status(List.of(replica), List.of(), heard, Level.LATEST, List.of());
   }
 
@@ -319,7 +321,8 @@ class SurveyTest {
             suspended,
             0,
             Level.LATEST,
-            List.of());
+            List.of(),
+            Likeness.UNKNOWN);
     var reports =
         Map.of(A, hearing(List.of(B)), B, new Answer.Status(List.of(alone), List.of(), List.of(A)));
     var survey =
@@ -370,7 +373,8 @@ class SurveyTest {
             0,
             0,
             Level.LATEST,
-            List.of());
+            List.of(),
+            Likeness.UNKNOWN);
     return new Answer.Status(
         List.of(replica), List.of(new Counter("ownerless_seconds", seconds)), heard);
   }

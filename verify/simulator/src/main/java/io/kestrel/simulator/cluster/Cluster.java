@@ -10,6 +10,7 @@ import io.kestrel.protocol.ReplicaStatus;
 import io.kestrel.protocol.Topology;
 import io.kestrel.simulator.world.Network;
 import io.kestrel.simulator.world.World;
+import io.kestrel.state.PartitionState;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -166,6 +167,22 @@ public final class Cluster {
         .flatMap(List::stream)
         .filter(replica -> replica.partition() == partition)
         .findFirst();
+  }
+
+  /** The memory of that replica. */
+  public Optional<PartitionState> memory(int site, int partition) {
+    return holder(site, partition).stateOf(partition);
+  }
+
+  /** Changes it behind the log's back. From then on, replicas may be found to differ. */
+  public void tamper(int site, int partition, Consumer<PartitionState> change) {
+    memory(site, partition)
+        .ifPresent(state -> {
+          mesh.world().trace(() -> "partition %d is changed at site %d".formatted(partition, site));
+          tally.add("fault: changed memory", 1);
+          mesh.tampered().add(partition);
+          change.accept(state);
+        });
   }
 
   /** Whether each of the site's replicas is in its place, and has finished any recovery. */

@@ -5,7 +5,9 @@ import io.kestrel.simulator.world.Network;
 import io.kestrel.simulator.world.SimProcess;
 import io.kestrel.simulator.world.World;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Stream;
 
 /** What all stations share: the network, who listens at each address, and what shards have done. */
@@ -15,9 +17,17 @@ record Mesh(
     Shape shape,
     Map<Endpoint, Station> listeners,
     AnnouncedKeys keys,
-    ServedCalls served) {
+    ServedCalls served,
+    Set<Integer> tampered) {
   Mesh(World world, Network network, Shape shape) {
-    this(world, network, shape, new HashMap<>(), new AnnouncedKeys(), new ServedCalls());
+    this(
+        world,
+        network,
+        shape,
+        new HashMap<>(),
+        new AnnouncedKeys(),
+        new ServedCalls(),
+        new HashSet<>());
   }
 
   /** Whether a fault may keep another node of its site from answering this one. */

@@ -15,6 +15,7 @@ import io.kestrel.simulator.world.Disk;
 import io.kestrel.simulator.world.IoThread;
 import io.kestrel.simulator.world.Loop;
 import io.kestrel.simulator.world.SimSpill;
+import io.kestrel.state.PartitionState;
 import io.kestrel.store.Keyring;
 import io.kestrel.store.Spool;
 import io.kestrel.store.Store;
@@ -22,6 +23,7 @@ import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -35,6 +37,8 @@ public final class NodeHost extends Host {
 
   /** So small that a busy node finds it full. */
   private static final int SPOOL_BYTES = 64 << 10;
+
+  private static final String DIFFERENCE = "the replicas of partition ";
 
   private record Running(
       Endpoint self, Shard shard, Loop loop, Station station, FlushWatch flushes) {}
@@ -292,6 +296,14 @@ public final class NodeHost extends Host {
         : shards.stream().flatMap(running -> running.shard.storedLogs().stream()).toList();
   }
 
+  /** The very memory of a replica that it runs. */
+  Optional<PartitionState> stateOf(int partition) {
+    return shards.stream()
+        .filter(_ -> isUp())
+        .flatMap(running -> Insides.stateOf(running.shard, partition).stream())
+        .findFirst();
+  }
+
   public boolean hasFilesAside() {
     return stores.stream().anyMatch(Store::hasAside);
   }
@@ -300,6 +312,11 @@ public final class NodeHost extends Host {
   @Override
   void log(String line) {
     super.log(line);
+    if (line.startsWith(DIFFERENCE)) {
+      Invariant.check(
+          mesh.tampered().stream().anyMatch(id -> line.startsWith(DIFFERENCE + id + " ")),
+          "FALSE_ALARM " + line);
+    }
     if (line.startsWith("rebuilding partition") && mesh.shape().losesNodes()) {
       onRebuild.accept(this);
     }

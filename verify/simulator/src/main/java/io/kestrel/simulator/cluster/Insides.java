@@ -1,0 +1,29 @@
+package io.kestrel.simulator.cluster;
+
+import io.kestrel.node.Shard;
+import io.kestrel.state.PartitionMachine;
+import io.kestrel.state.PartitionState;
+import java.lang.reflect.Field;
+import java.util.Objects;
+import java.util.Optional;
+
+/** Reaches into a shard's memory, for which the product has no door. */
+final class Insides {
+  private Insides() {}
+
+  static Optional<PartitionState> stateOf(Shard shard, int partition) {
+    var hosted = (Object[]) field(field(shard, "services"), "hostedById");
+    return Optional.ofNullable(hosted[partition])
+        .map(replica -> ((PartitionMachine) field(replica, "machine")).state());
+  }
+
+  private static Object field(Object owner, String name) {
+    try {
+      Field field = owner.getClass().getDeclaredField(name);
+      field.setAccessible(true);
+      return Objects.requireNonNull(field.get(owner));
+    } catch (ReflectiveOperationException e) {
+      throw new IllegalStateException(e);
+    }
+  }
+}

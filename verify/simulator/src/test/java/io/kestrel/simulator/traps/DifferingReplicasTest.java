@@ -1,0 +1,199 @@
+package io.kestrel.simulator.traps;
+
+import static io.kestrel.protocol.Likeness.ALL_SITES;
+import static io.kestrel.protocol.Likeness.NO_SITE;
+import static io.kestrel.simulator.traps.Story.A;
+import static io.kestrel.simulator.traps.Story.ALICE;
+import static io.kestrel.simulator.traps.Story.B;
+import static io.kestrel.simulator.traps.Story.C;
+import static io.kestrel.simulator.traps.Story.tell;
+import static io.kestrel.simulator.world.World.MS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kestrel.aka.Sqn;
+import io.kestrel.check.TestSubscribers;
+import io.kestrel.node.Tuning;
+import io.kestrel.protocol.Likeness;
+import io.kestrel.protocol.Maintenance;
+import io.kestrel.protocol.Readiness;
+import io.kestrel.state.table.SubscriberTable;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.ObjIntConsumer;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** One replica's memory changes behind the log's back. */
+class DifferingReplicasTest {
+  private static final long WINDOW = Tuning.DEFAULT.windowSeqs();
+
+  @Test
+  void aChangedBitIsFoundUnaskedAndOutlastsARestartOfAll() {
+    Story.tellThrice(
+        1,
+        1,
+        Tuning.DEFAULT,
+        s -> {
+          spoilKeys(s, B, ALICE);
+          s.run(61_000);
+          assertThat(likeness(s).oddSite()).isEqualTo(B);
+          s.node(B).kill();
+          List.of(A, C).forEach(s::restart);
+          s.run(2000);
+          assertThat(likeness(s).oddSite()).isEqualTo(B);
+          // Its disk never had the change.
+          s.restart(B);
+          s.run(3000);
+          assertThat(likeness(s).differingPairs()).isZero();
+        });
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {A, B})
+  void theOddOneStandsAsideUntilItIsRebuilt(int site) {
+    tell(s -> {
+      spoilKeys(s, site, ALICE);
+      assertThat(compare(s).oddSite()).isEqualTo(site);
+      assertThat(s.replica(site).readiness()).isEqualTo(Readiness.ISOLATED);
+      assertThat(s.replica(C).owner()).isNotIn(site, NO_SITE);
+      assertThat(Sqn.ind(s.succeed(s.first.fetch(ALICE, site, 1)).value()) / 10).isNotEqualTo(site);
+      s.succeed(s.first.register(ALICE, site));
+      s.assertFails(s.operator.call(A, new Maintenance.Rebuild(0, C)));
+      rebuild(s, site);
+      s.seqFrom(site);
+    });
+  }
+
+  @Test
+  void twoSitesCanOnlyDiffer() {
+    tell(s -> {
+      s.node(A).kill();
+      s.run(1000);
+      spoilKeys(s, B, ALICE);
+      Likeness found = compare(s);
+      assertThat(found.oddSite()).isEqualTo(NO_SITE);
+      assertThat(found.differingPairs()).isEqualTo(1 << A);
+      for (int site : List.of(B, C)) {
+        assertThat(s.replica(site).readiness()).isEqualTo(Readiness.SERVING);
+        s.assertFails(s.operator.call(C, new Maintenance.Rebuild(0, site)));
+      }
+      s.node(A).start();
+      s.run(2000);
+      assertThat(compare(s).oddSite()).isEqualTo(B);
+      rebuild(s, B);
+    });
+  }
+
+  @Test
+  void aRebuildYieldsToTheLossOfASite() {
+    tell(s -> {
+      spoilKeys(s, B, 0);
+      compare(s);
+      s.succeed(s.operator.call(A, new Maintenance.Rebuild(0, B)));
+      s.runUpTo(100);
+      s.node(C).kill();
+      s.run(1500);
+      s.succeed(s.first.register(ALICE, A));
+      s.node(C).start();
+      s.run(6000);
+      assertThat(likeness(s).differingPairs()).isZero();
+    });
+  }
+
+  /** Site c lags, so only the owner and the odd one have the latest changes. */
+  @Test
+  void aRebuildKeepsWhatTheOddOneHasAcknowledged() {
+    tell(s -> {
+      spoilKeys(s, B, 0);
+      compare(s);
+      s.node(C).setSlow(40 * MS);
+      s.operator.call(A, new Maintenance.Rebuild(0, B));
+      long last = 0;
+      for (int step = 0; step < 300; step++) {
+        if (step < 100) {
+          (step % 2 == 0 ? s.first : s.second).register(1 + step / 2 % 2, A);
+        }
+        s.run(5);
+        assertThat(s.node(B).storedLogs().getFirst().last().index()).isGreaterThanOrEqualTo(last);
+        last = s.node(B).storedLogs().getFirst().last().index();
+      }
+      s.node(C).setSlow(0);
+      s.run(3000);
+      assertThat(likeness(s).differingPairs()).isZero();
+    });
+  }
+
+  /** The right offset would reach those SEQs after a few restarts. */
+  @Test
+  void noSqnOfAWrongOffsetIsIssuedAgain() {
+    tell(s -> {
+      Card card = new Card(s, 1).put(0);
+      tamper(
+          s, B, Card.INDEX, (table, row) -> table.raiseOffset(row, table.offset(row) + 3 * WINDOW));
+      List<Long> sqns = new ArrayList<>(card.fetch(B, 3));
+      compare(s);
+      rebuild(s, B);
+      for (int restart = 0; restart < 4; restart++) {
+        sqns.addAll(card.fetch(B, 3));
+        s.restart(B);
+        s.run(1000);
+      }
+      assertThat(sqns).hasSize(15).isSorted().doesNotHaveDuplicates();
+      card.delete();
+    });
+  }
+
+  /** The lane counts by row, and the rebuild gives this subscriber another. */
+  @Test
+  void norOneOfARowThatHasMoved() {
+    tell(s -> {
+      s.cluster.tamper(B, 0, state -> state.subscribers.findOrAdd(TestSubscribers.packedImsi(77)));
+      Card card = new Card(s, 1).put(0);
+      List<Long> sqns = new ArrayList<>(card.fetch(B, 3));
+      compare(s);
+      rebuild(s, B);
+      sqns.addAll(card.fetch(B, 3));
+      assertThat(sqns.stream().map(Sqn::seq)).hasSize(6).isSorted().doesNotHaveDuplicates();
+      card.delete();
+    });
+  }
+
+  private static void spoilKeys(Story s, int site, int subscriber) {
+    tamper(
+        s,
+        site,
+        subscriber,
+        (table, row) -> {
+          byte[] keys = new byte[32];
+          table.readKeys(row, keys);
+          keys[s.world.between(0, keys.length - 1)] ^= 4;
+          table.setKeys(row, keys);
+        });
+  }
+
+  private static void tamper(
+      Story s, int site, int subscriber, ObjIntConsumer<SubscriberTable> change) {
+    long imsi = TestSubscribers.packedImsi(subscriber);
+    s.cluster.tamper(
+        site, 0, state -> change.accept(state.subscribers, state.subscribers.find(imsi)));
+  }
+
+  private static Likeness compare(Story s) {
+    s.succeed(s.operator.call(C, new Maintenance.Compare(0)));
+    s.run(1000);
+    return likeness(s);
+  }
+
+  private static void rebuild(Story s, int site) {
+    s.succeed(s.operator.call(site, new Maintenance.Rebuild(0, site)));
+    s.run(4000);
+    assertThat(likeness(s).differingPairs()).isZero();
+    assertThat(likeness(s).reportedSites()).isEqualTo(ALL_SITES);
+    assertThat(s.replica(site).readiness()).isEqualTo(Readiness.SERVING);
+  }
+
+  private static Likeness likeness(Story s) {
+    return s.replica(C).likeness();
+  }
+}
