@@ -5,6 +5,7 @@ import static io.kestrel.agent.Rig.MS;
 import static io.kestrel.agent.TestPeer.at;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kestrel.agent.messages.FeatureLists;
 import io.kestrel.diameter.Application;
 import io.kestrel.diameter.Avp;
 import io.kestrel.diameter.Command;
@@ -18,11 +19,13 @@ import io.kestrel.protocol.Digits;
 import io.kestrel.protocol.Hashes;
 import io.kestrel.protocol.Host;
 import io.kestrel.protocol.MwdStatus;
+import io.kestrel.protocol.NodeRegistration;
 import io.kestrel.protocol.Notice;
 import io.kestrel.protocol.PeerReport;
 import io.kestrel.protocol.Refusal;
 import io.kestrel.protocol.Request;
 import io.kestrel.protocol.ServiceCentre;
+import io.kestrel.protocol.ServingAnswer;
 import io.kestrel.protocol.ServingNode;
 import java.util.List;
 import java.util.Map;
@@ -58,6 +61,31 @@ class S6cTest {
     assertThat(at(sra, Avp.SERVING_NODE, Avp.MME_REALM).text()).isEqualTo("realm");
     assertThat(at(sra, Avp.SERVING_NODE, Avp.MME_NUMBER_FOR_MT_SMS).tbcd()).isEqualTo("123");
     assertThat(at(sra, Avp.MWD_STATUS).int32()).isEqualTo(4);
+  }
+
+  @Test
+  void anSmsfIsNamedAsSuchOnlyToACentreThatKnowsOfThem() {
+    var smsf =
+        new NodeRegistration(
+            NodeRegistration.Kind.SMSF, new Host("smsf", "5gc"), Digits.pack("55"));
+    var mme = new ServingNode(new Host("mme", "realm"), Digits.pack("123"));
+    var alone = new ServingAnswer.ViaSmsf(Digits.pack(IMSI), Digits.NONE, smsf, null, 0, 0);
+    var both = new ServingAnswer.ViaSmsf(Digits.pack(IMSI), Digits.NONE, smsf, mme, 0, 0);
+    for (ServingAnswer.ViaSmsf route : List.of(alone, both, alone)) {
+      smsc.write(FeatureLists.put(srr(), 1, 1));
+      rig.reply(route);
+      Message sra = smsc.read();
+      assertThat(at(sra, Avp.SMSF_3GPP_ADDRESS, Avp.SMSF_3GPP_NAME).text()).isEqualTo("smsf");
+      assertThat(at(sra, Avp.SMSF_3GPP_ADDRESS, Avp.SMSF_3GPP_NUMBER).tbcd()).isEqualTo("55");
+      assertThat(sra.avps().find(Avp.SERVING_NODE)).isEqualTo(route.equals(both));
+
+      smsc.write(srr());
+      rig.reply(route);
+      sra = smsc.read();
+      assertThat(sra.avps().find(Avp.SMSF_3GPP_ADDRESS)).isFalse();
+      assertThat(at(sra, Avp.SERVING_NODE, Avp.MME_NAME).text())
+          .isEqualTo(route.equals(both) ? "mme" : "smsf");
+    }
   }
 
   @Test

@@ -478,6 +478,7 @@ public sealed interface Answer extends Encodable {
       case ServingAnswer.AaaProfile.TAG -> new ServingAnswer.AaaProfile(Subscription.decode(in));
       case ServingAnswer.NodeStored.TAG -> new ServingAnswer.NodeStored(in.getBoolean());
       case ServingAnswer.UdmData.TAG -> ServingAnswer.UdmData.decode(in);
+      case ServingAnswer.ViaSmsf.TAG -> ServingAnswer.ViaSmsf.decode(in);
       case ImsAnswer.TAG -> ImsAnswer.decodeFields(in);
       case ShAnswer.TAG -> ShAnswer.decodeFields(in);
       case 60 -> Surcharged.decode(in);

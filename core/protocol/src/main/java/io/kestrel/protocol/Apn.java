@@ -65,6 +65,13 @@ public record Apn(
         id, name, pdnType, qci, priorityLevel, mayPreempt, preemptable, uplink, downlink, others);
   }
 
+  /** Whether it stands for the APN of this name, or without a name, of this Context-Identifier. */
+  boolean isNamedBy(String apnName, int id) {
+    return apnName.isEmpty()
+        ? contextId == id
+        : name.equalsIgnoreCase(apnName) || name.equals(WILDCARD);
+  }
+
   public boolean isNonIp() {
     return pdnType == NON_IP;
   }

@@ -68,6 +68,8 @@ public sealed interface PeerReport extends Request.Keyed, Request.EpsChange {
    * @param gatewayContext the same by Context-Identifier, or 0
    * @param availableUntil for the alerts that it causes; see {@link Notice.Alert}
    * @param gateway the one to store, if any
+   * @param forWifi without it, the gateway is stored only for an APN that may move to 5G. No log
+   *     has it.
    */
   record Notify(
       long imsi,
@@ -79,13 +81,41 @@ public sealed interface PeerReport extends Request.Keyed, Request.EpsChange {
       int gatewayContext,
       int availableUntil,
       @Nullable PdnGateway gateway,
-      Srvcc srvcc)
+      Srvcc srvcc,
+      boolean forWifi)
       implements PeerReport {
     private static final int GATEWAY_APN = 1;
     private static final int GATEWAY_CONTEXT = 2;
     private static final int AVAILABLE_UNTIL = 3;
     private static final int GATEWAY = 4;
     private static final int SRVCC = 5;
+    private static final int NOT_FOR_WIFI = 6;
+
+    /** As the log has it. */
+    public Notify(
+        long imsi,
+        long hostKey,
+        boolean readyForSm,
+        boolean memoryAvailable,
+        boolean removeSmsRegistration,
+        String gatewayApn,
+        int gatewayContext,
+        int availableUntil,
+        @Nullable PdnGateway gateway,
+        Srvcc srvcc) {
+      this(
+          imsi,
+          hostKey,
+          readyForSm,
+          memoryAvailable,
+          removeSmsRegistration,
+          gatewayApn,
+          gatewayContext,
+          availableUntil,
+          gateway,
+          srvcc,
+          true);
+    }
 
     /** As it was before level 9. */
     public Notify(
@@ -139,6 +169,20 @@ public sealed interface PeerReport extends Request.Keyed, Request.EpsChange {
       return Operation.NOR;
     }
 
+    public Notify withoutGateway() {
+      return new Notify(
+          imsi,
+          hostKey,
+          readyForSm,
+          memoryAvailable,
+          removeSmsRegistration,
+          gatewayApn,
+          gatewayContext,
+          availableUntil,
+          null,
+          srvcc);
+    }
+
     /** Whether it has something to store, which only level 9 does. */
     public boolean hasData() {
       return gateway != null || srvcc != Srvcc.UNKNOWN;
@@ -155,7 +199,8 @@ public sealed interface PeerReport extends Request.Keyed, Request.EpsChange {
           (int) in.getAdded(GATEWAY_CONTEXT, 0),
           (int) in.getAdded(AVAILABLE_UNTIL, Notice.Alert.NO_TIME),
           in.getAddedOrNull(GATEWAY, PdnGateway::decode),
-          Srvcc.numbered(in.getAdded(SRVCC, 0)));
+          Srvcc.numbered(in.getAdded(SRVCC, 0)),
+          in.getAdded(NOT_FOR_WIFI, 0) == 0);
     }
 
     @Override
@@ -173,7 +218,7 @@ public sealed interface PeerReport extends Request.Keyed, Request.EpsChange {
       if (gateway != null) {
         out.putAdded(GATEWAY, Encoder.bytesOf(gateway));
       }
-      out.putAdded(SRVCC, srvcc.ordinal(), 0);
+      out.putAdded(SRVCC, srvcc.ordinal(), 0).putAdded(NOT_FOR_WIFI, forWifi ? 0 : 1, 0);
     }
   }
 

@@ -145,17 +145,13 @@ public record Profile(
 
   /** Whether it has the APN of this name, or without a name, of this Context-Identifier. */
   public boolean allowsApn(String apnName, int contextId) {
-    return apns.stream()
-        .anyMatch(apn ->
-            apnName.isEmpty()
-                ? apn.contextId() == contextId
-                : apn.name().equalsIgnoreCase(apnName) || apn.name().equals(Apn.WILDCARD));
+    return apns.stream().anyMatch(apn -> apn.isNamedBy(apnName, contextId));
   }
 
-  /** Whether a session of this APN may move between LTE and 5G. */
-  public boolean interworks(String apnName) {
+  /** Whether a session at this gateway may move between LTE and 5G. */
+  public boolean interworks(PdnGateway gateway) {
     return apns.stream()
-        .filter(apn -> apn.name().equalsIgnoreCase(apnName) || apn.name().equals(Apn.WILDCARD))
+        .filter(apn -> apn.isNamedBy(gateway.apn(), gateway.contextId()))
         .min(Comparator.comparing(apn -> apn.name().equals(Apn.WILDCARD)))
         .filter(apn -> apn.attributes().has(Attribute.INTERWORKING))
         .isPresent();

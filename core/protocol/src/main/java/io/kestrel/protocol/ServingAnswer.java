@@ -76,6 +76,39 @@ public sealed interface ServingAnswer extends Answer.OfNodes {
     }
   }
 
+  /** A text goes to an SMSF, or to the MME beside it. See {@link Answer.SmsRoute}. */
+  record ViaSmsf(
+      long imsi,
+      long msisdn,
+      NodeRegistration smsf,
+      @Nullable ServingNode mme,
+      int mwdStatus,
+      int mpsPriority)
+      implements ServingAnswer {
+    static final int TAG = 243;
+
+    static ViaSmsf decode(Decoder in) {
+      return new ViaSmsf(
+          in.getLong(),
+          in.getLong(),
+          NodeRegistration.decode(in),
+          in.getBoolean() ? ServingNode.decode(in) : null,
+          in.getByte(),
+          in.getByte());
+    }
+
+    @Override
+    public void encode(Encoder out) {
+      out.putByte(TAG)
+          .putLong(imsi)
+          .putLong(msisdn)
+          .put(smsf)
+          .putOptional(mme)
+          .putByte(mwdStatus)
+          .putByte(mpsPriority);
+    }
+  }
+
   record AaaProfile(Subscription subscription) implements ServingAnswer {
     static final int TAG = 232;
 

@@ -392,6 +392,15 @@ public final class Procedures {
   }
 
   private void report(PeerReport report, Age age, long arrivedNanos, Consumer<Answer> reply) {
+    // Only a move to Wi-Fi or 5G needs a gateway, so no other subscriber pays for its memory.
+    if (report instanceof PeerReport.Notify nor
+        && !nor.forWifi()
+        && nor.gateway() != null
+        && !log.state().serving.udm.needs(nor.imsi(), nor.gateway())) {
+      PeerReport rest = nor.withoutGateway();
+      report(rest, rest.mayUndoLaterNews() ? age : Age.PROMPT, arrivedNanos, reply);
+      return;
+    }
     LateRequest late =
         report instanceof PeerReport.Purge pur
             ? new Purge(context, log, pur, age, arrivedNanos, reply)

@@ -219,6 +219,12 @@ public final class EpsPart implements Part<Request.EpsChange>, EpsAccess {
   @Override
   public void onRegisteredAtAmf(Applying entry, int row, boolean dual) {
     registrations.onRegisteredAtAmf(row, entry, dual);
+    messageWaiting.onRegisteredAtAmf(row, entry);
+  }
+
+  @Override
+  public void onRegisteredAtSmsf(Applying entry, int row) {
+    messageWaiting.onRegisteredAtSmsf(row, entry);
   }
 
   @Override

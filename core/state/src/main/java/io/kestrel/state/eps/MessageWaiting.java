@@ -30,6 +30,7 @@ import io.kestrel.state.table.SubscriberTable.Flag;
 import io.kestrel.state.tariff.Tariff;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -73,7 +74,6 @@ public final class MessageWaiting {
     if (table.has(row, Flag.BARRED)) {
       return found.is(Refusal.BARRED.answer());
     }
-    ServingNode mme = state.registrations.mme(row);
     boolean notReachable = table.has(row, Flag.NOT_REACHABLE);
     ServiceCentre centre = request.waitingCentre;
     boolean stored = centre != null && lists.has(row, centre, byHost);
@@ -91,17 +91,36 @@ public final class MessageWaiting {
           new ServingAnswer.ViaGateway(
               request.imsi, found.msisdn, gateway, found.status, found.mpsPriority));
     }
-    if (table.has(row, Flag.PURGED)) {
-      return found.absent(Absence.PURGED);
-    }
-    if (mme == null || !state.smsRegistrations.exists(row, mme)) {
-      return found.absent(Absence.DEREGISTERED);
+    ServingNode mme = mmeForTexts(row);
+    NodeRegistration smsf = state.smsfs.node(row);
+    if (mme == null && smsf == null) {
+      return found.absent(table.has(row, Flag.PURGED) ? Absence.PURGED : Absence.DEREGISTERED);
     }
     int absence = notReachable ? table.absence(row) : Absence.UNEXPLAINED;
     // A full memory alone does not hold a text back.
-    return notReachable && !request.priority && isHeld(request.imsi)
-        ? found.absent(absence)
-        : found.to(mme, absence);
+    if (notReachable && !request.priority && isHeld(request.imsi)) {
+      return found.absent(absence);
+    }
+    return smsf == null
+        ? found.to(Objects.requireNonNull(mme), absence)
+        : found.is(
+            new ServingAnswer.ViaSmsf(
+                request.imsi, found.msisdn, smsf, mme, found.status, found.mpsPriority));
+  }
+
+  /** It has no other word for free memory, so its registration counts as that too. */
+  void onRegisteredAtSmsf(int row, Applying entry) {
+    sightings.onReturned(row, entry, true);
+    onReportedReachable(row, entry, true, Notice.Alert.NO_TIME);
+  }
+
+  /** An SMSF need not register again when the phone has moved to another AMF. */
+  void onRegisteredAtAmf(int row, Applying entry) {
+    if (state.smsfs.serves(row)) {
+      sightings.onReturned(row, entry, false);
+      onReachable(row, entry, false, Notice.Alert.NO_TIME);
+    }
+    byGateway.onReturn(row, entry);
   }
 
   /** Before level 9, MNRF held texts back for as long as it was set. */
@@ -176,12 +195,18 @@ public final class MessageWaiting {
       return reported(row, entry, report, null);
     }
     ServingNode mme = state.registrations.mme(row);
-    boolean ofFormerMme = report.namesMme() && mme != null && mme.host().key() != report.mmeKey();
+    NodeRegistration smsf = state.smsfs.node(row);
+    // A centre that knows of no SMSFs has had that one's name as an MME's.
+    boolean ofFormerMme =
+        report.namesMme()
+            && mme != null
+            && mme.host().key() != report.mmeKey()
+            && (smsf == null || smsf.host().key() != report.mmeKey());
     if (ofFormerMme && isReachable(row)) {
       if (!report.singleAttempt()) {
         askToTryAgain(row, entry, report.centre());
       }
-      return reported(row, entry, report, mme);
+      return reported(row, entry, report, mmeForTexts(row));
     }
     Refusal refusal = report.singleAttempt() ? null : noteFailure(row, entry, report, ofFormerMme);
     return refusal == null ? reported(row, entry, report, null) : refusal.answer();
@@ -205,7 +230,10 @@ public final class MessageWaiting {
     if (ofFormerMme) {
       return null; // What is known of the phone is newer.
     }
-    if (full && entry.since(V8) && state.registrations.mme(row) == null) {
+    if (full
+        && entry.since(V8)
+        && state.registrations.mme(row) == null
+        && !state.smsfs.serves(row)) {
       return null; // It may be of a former SIM, and a new one never reports free memory.
     }
     if (full && entry.since(V6)) {
@@ -253,14 +281,18 @@ public final class MessageWaiting {
         : Answer.DONE;
   }
 
-  /** Whether nothing speaks against a text to the serving MME. */
+  /** Whether nothing speaks against a text to the serving MME or SMSF. */
   boolean isReachable(int row) {
     return !state.subscribers.has(row, Flag.NOT_REACHABLE) && isRegistered(row);
   }
 
   private boolean isRegistered(int row) {
-    return !state.subscribers.has(row, Flag.PURGED)
-        && state.smsRegistrations.exists(row, state.registrations.mme(row));
+    return mmeForTexts(row) != null || state.smsfs.serves(row);
+  }
+
+  private @Nullable ServingNode mmeForTexts(int row) {
+    ServingNode mme = state.servingMme(row);
+    return mme != null && state.smsRegistrations.exists(row, mme) ? mme : null;
   }
 
   /** A NOR or an RDR says so. Like a ULR, it overtakes late requests, such as an older "absent". */

@@ -50,6 +50,8 @@ public interface EpsAccess {
   /** Has that be so while a withdrawal is insistent, as after new keys. */
   void retireSim(int row);
 
+  void onRegisteredAtSmsf(Applying entry, int row);
+
   /** From now on, ULRs may concern AMFs. */
   void standBeside(OtherCore core);
 

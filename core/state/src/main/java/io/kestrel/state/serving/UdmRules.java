@@ -2,6 +2,7 @@ package io.kestrel.state.serving;
 
 import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.NodeRegistration;
+import io.kestrel.protocol.PdnGateway;
 import io.kestrel.protocol.Refusal;
 import io.kestrel.protocol.ServingAnswer;
 import io.kestrel.protocol.ServingNode;
@@ -70,12 +71,15 @@ public final class UdmRules {
   public boolean isMoot(UdmRequest.Write write) {
     return switch (write) {
       case UdmRequest.Subscribe post -> amfs.has(post);
-      case UdmRequest.StoreGateway put -> {
-        int row = subscribers.find(put.imsi());
-        yield row != SubscriberTable.NO_ROW && !eps.profileOf(row).interworks(put.gateway().apn());
-      }
+      case UdmRequest.StoreGateway put -> !needs(put.imsi(), put.gateway());
       default -> false;
     };
+  }
+
+  /** Whether the gateway's session may move between the cores, for all that this copy knows. */
+  public boolean needs(long imsi, PdnGateway gateway) {
+    int row = subscribers.find(imsi);
+    return row == SubscriberTable.NO_ROW || eps.profileOf(row).interworks(gateway);
   }
 
   private @Nullable Refusal smsRefusal(int row) {
@@ -97,6 +101,7 @@ public final class UdmRules {
     if (replaces) {
       smsfs.table.noteReturn(entry, row);
     }
+    eps.onRegisteredAtSmsf(entry, row);
     return new ServingAnswer.NodeStored(created);
   }
 
@@ -110,7 +115,7 @@ public final class UdmRules {
   }
 
   private Answer store(Applying entry, int row, UdmRequest.StoreGateway put) {
-    if (!eps.profileOf(row).interworks(put.gateway().apn())) {
+    if (!needs(put.imsi(), put.gateway())) {
       return Answer.DONE;
     }
     if (put.sent().mayBeACopy()) {

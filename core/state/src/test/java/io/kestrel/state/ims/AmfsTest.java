@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.protocol.Amf;
 import io.kestrel.protocol.Answer;
+import io.kestrel.protocol.Apn;
 import io.kestrel.protocol.Attribute;
 import io.kestrel.protocol.Attributes;
 import io.kestrel.protocol.CopyOutcome;
@@ -19,13 +20,18 @@ import io.kestrel.protocol.Maintenance;
 import io.kestrel.protocol.NodeRegistration;
 import io.kestrel.protocol.Notice;
 import io.kestrel.protocol.Notice.AmfDeregistration.Reason;
+import io.kestrel.protocol.PdnGateway;
+import io.kestrel.protocol.PeerReport;
+import io.kestrel.protocol.Profile;
 import io.kestrel.protocol.Provision;
 import io.kestrel.protocol.Refusal;
 import io.kestrel.protocol.Request;
+import io.kestrel.protocol.ServiceCentre;
 import io.kestrel.protocol.ServingAnswer;
 import io.kestrel.protocol.UdmRequest;
 import io.kestrel.protocol.UdmRequest.Sent;
 import io.kestrel.state.entry.Command;
+import java.util.List;
 import java.util.Objects;
 import org.junit.jupiter.api.Test;
 
@@ -237,6 +243,69 @@ class AmfsTest {
         .hasSize(2)
         .contains(told("two", Reason.UE_REGISTRATION_AREA_CHANGE))
         .anyMatch(Notice.AmfUpdate.class::isInstance);
+  }
+
+  @Test
+  void anSmsfTakesTextsAndItsRegistrationAlertsTheCentre() {
+    var centre = new ServiceCentre(new Host("centre", "epc"), NUMBER);
+    var srr = new Request.RouteSms(IMSI, Digits.NONE, List.of(centre), false);
+    user.succeed(put(ONE));
+    assertThat(user.call(srr.storing())).isInstanceOf(Answer.Absent.class);
+
+    user.succeed(smsf("one"));
+
+    assertThat(user.notices()).containsExactly(new Notice.Alert(NUMBER, NUMBER));
+    var route = (ServingAnswer.ViaSmsf) user.call(srr);
+    assertThat(route.smsf().host().name()).isEqualTo("one");
+    assertThat(route.mme()).isNull();
+    settle();
+
+    user.succeed(
+        new PeerReport.ReportDelivery(
+            IMSI, Digits.NONE, centre, PeerReport.DeliveryCause.ABSENT, false, 0));
+    assertThat(user.call(srr)).isInstanceOf(Answer.Absent.class);
+    user.succeed(put(TWO));
+    assertThat(user.notices()).contains(new Notice.Alert(NUMBER, NUMBER));
+    assertThat(user.call(srr)).isInstanceOf(ServingAnswer.ViaSmsf.class);
+  }
+
+  @Test
+  void theLeavingOfAReplacedSmsfSparesItsSuccessor() {
+    user.succeed(smsf("one"));
+    user.succeed(smsf("two"));
+
+    user.succeed(new UdmRequest.ReleaseSmsf(IMSI, prompt()));
+    assertThat(user.state().serving.nodesOf(row())).hasSize(1);
+    user.waitLong();
+    user.succeed(new UdmRequest.ReleaseSmsf(IMSI, prompt()));
+    assertThat(user.state().serving.nodesOf(row())).isEmpty();
+  }
+
+  @Test
+  void anSmfsGatewayIsKeptForTheMmeIfItsApnInterworks() {
+    var gateway = new PdnGateway("internet", 0, List.of(), new Host("smf", "epc"), "");
+    var put = new UdmRequest.StoreGateway(IMSI, gateway, prompt());
+    assertThat(user.state().serving.udm.isMoot(put)).isTrue();
+    Apn apn =
+        Profile.DEFAULT
+            .apns()
+            .getFirst()
+            .with(Attributes.NONE.with(Attribute.INTERWORKING, "true"));
+    user.succeed(
+        new Provision.PutProfile(
+            0, user.state().eps.profileOf(row()).with(List.of(apn), Attributes.NONE)));
+    user.succeed(ulr(DUAL));
+
+    user.succeed(put);
+
+    assertThat(((Notice.Update) user.notices().getFirst()).subscription().gateways())
+        .containsExactly(gateway);
+    var data = (ServingAnswer.UdmData) user.state().serving.udm.read(new UdmRequest.Read(IMSI, 0));
+    assertThat(data.subscription().gateways()).containsExactly(gateway);
+  }
+
+  private UdmRequest.RegisterSmsf smsf(String name) {
+    return new UdmRequest.RegisterSmsf(IMSI, new Host(name, "epc"), NUMBER + 9, prompt());
   }
 
   private void change(Attributes ofProfile) {

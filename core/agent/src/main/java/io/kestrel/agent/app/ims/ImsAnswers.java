@@ -2,6 +2,7 @@ package io.kestrel.agent.app.ims;
 
 import io.kestrel.agent.app.Asked;
 import io.kestrel.agent.app.Handler;
+import io.kestrel.agent.messages.FeatureLists;
 import io.kestrel.agent.messages.Results;
 import io.kestrel.diameter.Command;
 import io.kestrel.diameter.MessageWriter;

@@ -3,6 +3,7 @@ package io.kestrel.agent.app.ims;
 import io.kestrel.agent.app.Asked;
 import io.kestrel.agent.app.Handler;
 import io.kestrel.agent.messages.DigitAvps;
+import io.kestrel.agent.messages.FeatureLists;
 import io.kestrel.agent.messages.RequestFields;
 import io.kestrel.agent.settings.AgentSettings;
 import io.kestrel.agent.settings.PeerRule;

@@ -2,6 +2,7 @@ package io.kestrel.agent.app.ims;
 
 import io.kestrel.agent.app.PeerRequests;
 import io.kestrel.agent.messages.DigitAvps;
+import io.kestrel.agent.messages.FeatureLists;
 import io.kestrel.diameter.Avp;
 import io.kestrel.diameter.Command;
 import io.kestrel.diameter.Message;

@@ -62,13 +62,7 @@ final class S6aRequests {
     boolean gateway = fields.has(Avp.MIP6_AGENT_INFO) && !fields.gateway.isForEmergency();
     PdnGateway chosen = fields.gateway.gateway();
     boolean stores = caller.level().atLeast(Level.V9);
-    // Only a move to Wi-Fi needs it, so no other network pays for its memory.
-    boolean keeps =
-        gateway
-            && stores
-            && fields.gateway.namesApn()
-            && !chosen.isEmpty()
-            && settings.admitsAny(Role.AAA_SERVER);
+    boolean keeps = gateway && stores && fields.gateway.namesApn() && !chosen.isEmpty();
     return new PeerReport.Notify(
         fields.imsi(),
         caller.host().key(),
@@ -79,6 +73,7 @@ final class S6aRequests {
         gateway ? chosen.contextId() : 0,
         fields.has(Avp.MAXIMUM_UE_AVAILABILITY_TIME) ? fields.availableUntil : Notice.Alert.NO_TIME,
         keeps ? chosen : null,
-        stores ? fields.srvcc : Srvcc.UNKNOWN);
+        stores ? fields.srvcc : Srvcc.UNKNOWN,
+        !keeps || settings.admitsAny(Role.AAA_SERVER));
   }
 }

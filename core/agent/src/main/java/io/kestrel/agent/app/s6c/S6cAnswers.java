@@ -3,6 +3,7 @@ package io.kestrel.agent.app.s6c;
 import io.kestrel.agent.app.Asked;
 import io.kestrel.agent.app.Handler;
 import io.kestrel.agent.messages.DigitAvps;
+import io.kestrel.agent.messages.FeatureLists;
 import io.kestrel.agent.messages.Results;
 import io.kestrel.diameter.Avp;
 import io.kestrel.diameter.Command;
@@ -23,12 +24,13 @@ import org.jspecify.annotations.Nullable;
  *
  * @param identityDigits for an SRR that intends no delivery, how much of the IMSI it wants; else 0
  */
-record S6cAnswers(S6cCommand kind, int identityDigits) implements Asked {
+record S6cAnswers(S6cCommand kind, int identityDigits, boolean knowsSmsfs) implements Asked {
   private static final int ONLY_MCC_MNC = 1;
   private static final int MCC_MNC_DIGITS = 6;
   private static final int MPS_FOR_MESSAGING = 1 << 2; // TS 29.272 7.3.131
-  private static final S6cAnswers ROUTE = new S6cAnswers(S6cCommand.SRR, 0);
-  private static final S6cAnswers REPORT = new S6cAnswers(S6cCommand.RDR, 0);
+  private static final S6cAnswers ROUTE = new S6cAnswers(S6cCommand.SRR, 0, false);
+  private static final S6cAnswers ROUTE_ON_5G = new S6cAnswers(S6cCommand.SRR, 0, true);
+  private static final S6cAnswers REPORT = new S6cAnswers(S6cCommand.RDR, 0, false);
 
   static S6cAnswers of(S6cCommand kind, S6cFields fields) {
     return switch (kind) {
@@ -36,8 +38,9 @@ record S6cAnswers(S6cCommand kind, int identityDigits) implements Asked {
           fields.has(Avp.SM_DELIVERY_NOT_INTENDED)
               ? new S6cAnswers(
                   kind,
-                  fields.deliveryNotIntended == ONLY_MCC_MNC ? MCC_MNC_DIGITS : Digits.MAX_DIGITS)
-              : ROUTE;
+                  fields.deliveryNotIntended == ONLY_MCC_MNC ? MCC_MNC_DIGITS : Digits.MAX_DIGITS,
+                  false)
+              : fields.knowsSmsfs ? ROUTE_ON_5G : ROUTE;
       case RDR -> REPORT;
     };
   }
@@ -96,7 +99,30 @@ record S6cAnswers(S6cCommand kind, int identityDigits) implements Asked {
           route.mwdStatus(),
           Absence.UNEXPLAINED);
       putPriority(out, route.mpsPriority());
+    } else if (answer instanceof ServingAnswer.ViaSmsf route) {
+      putSra(out, route);
     }
+  }
+
+  /** For a centre that knows of no SMSFs, one stands in the place of a missing MME. */
+  private void putSra(MessageWriter out, ServingAnswer.ViaSmsf route) {
+    NodeRegistration smsf = route.smsf();
+    ServingNode mme =
+        route.mme() == null && !knowsSmsfs ? smsf.host().asMme(smsf.number()) : route.mme();
+    if (knowsSmsfs) {
+      FeatureLists.put(out, 1, S6cFields.SMSF_SUPPORT);
+    }
+    putSra(out, route.imsi(), route.msisdn(), mme, null, route.mwdStatus(), Absence.UNEXPLAINED);
+    if (knowsSmsfs) {
+      out.beginGroup(Avp.SMSF_3GPP_ADDRESS);
+      if (smsf.number() != Digits.NONE) {
+        DigitAvps.putTbcd(out, Avp.SMSF_3GPP_NUMBER, smsf.number());
+      }
+      out.putOctets(Avp.SMSF_3GPP_NAME, smsf.host().nameOctets())
+          .putOctets(Avp.SMSF_3GPP_REALM, smsf.host().realmOctets())
+          .endGroup();
+    }
+    putPriority(out, route.mpsPriority());
   }
 
   /** TS 29.338 5.2.1.3: for a subscriber whose texts have priority. */
@@ -154,7 +180,10 @@ record S6cAnswers(S6cCommand kind, int identityDigits) implements Asked {
       out.beginGroup(Avp.SERVING_NODE)
           .putOctets(Avp.MME_NAME, mme.host().nameOctets())
           .putOctets(Avp.MME_REALM, mme.host().realmOctets());
-      DigitAvps.putTbcd(out, Avp.MME_NUMBER_FOR_MT_SMS, mme.smsNumber()).endGroup();
+      if (mme.smsNumber() != Digits.NONE) {
+        DigitAvps.putTbcd(out, Avp.MME_NUMBER_FOR_MT_SMS, mme.smsNumber());
+      }
+      out.endGroup();
     }
   }
 

@@ -5,6 +5,7 @@ import static io.kestrel.protocol.PeerReport.DeliveryCause.DELIVERED;
 import static io.kestrel.protocol.PeerReport.DeliveryCause.MEMORY_FULL;
 
 import io.kestrel.agent.messages.DigitAvps;
+import io.kestrel.agent.messages.FeatureLists;
 import io.kestrel.agent.messages.RequestFields;
 import io.kestrel.diameter.Avp;
 import io.kestrel.diameter.AvpReader;
@@ -18,9 +19,13 @@ import org.jspecify.annotations.Nullable;
 
 /** The S6c AVPs of the request in hand. */
 final class S6cFields {
+  /** In Feature-List 1. */
+  static final int SMSF_SUPPORT = 1;
+
   final RequestFields common;
 
   long failedMmeKey;
+  boolean knowsSmsfs;
 
   /** Set if the SC-Address is no number. That fails only a request that must store it. */
   @Nullable DiameterException centreFault;
@@ -41,6 +46,7 @@ final class S6cFields {
 
   void clear() {
     flags = 0;
+    knowsSmsfs = false;
     centreFault = null;
     byMme = null;
     byGateway = null;
@@ -55,16 +61,22 @@ final class S6cFields {
       case SM_DELIVERY_NOT_INTENDED -> deliveryNotIntended = common.once(avps).int32();
       case SM_DELIVERY_OUTCOME -> readOutcome(common.once(avps).group());
       case SERVING_NODE, ADDITIONAL_SERVING_NODE -> readFailedNode(common.once(avps).group());
+      case SUPPORTED_FEATURES -> knowsSmsfs |= announcesSmsfs(avps);
       default -> avps.ignore();
     }
   }
 
-  /** Of two outcomes, a delivery counts first, and then a full memory. */
   PeerReport.DeliveryCause deliveryCause() {
-    if (byMme == DELIVERED || byGateway == DELIVERED) {
+    return better(byMme, byGateway);
+  }
+
+  /** Of two outcomes, a delivery counts first, and then a full memory. */
+  private static PeerReport.DeliveryCause better(
+      PeerReport.@Nullable DeliveryCause one, PeerReport.@Nullable DeliveryCause other) {
+    if (one == DELIVERED || other == DELIVERED) {
       return DELIVERED;
     }
-    return byMme == MEMORY_FULL || byGateway == MEMORY_FULL ? MEMORY_FULL : ABSENT;
+    return one == MEMORY_FULL || other == MEMORY_FULL ? MEMORY_FULL : ABSENT;
   }
 
   PeerReport.Paths paths() {
@@ -78,6 +90,15 @@ final class S6cFields {
 
   boolean has(Avp avp) {
     return common.has(avp);
+  }
+
+  /** A list that cannot be read announces nothing, since no text needs one. */
+  private static boolean announcesSmsfs(AvpReader features) {
+    try {
+      return (FeatureLists.read(features, 1) & SMSF_SUPPORT) != 0;
+    } catch (DiameterException _) {
+      return false;
+    }
   }
 
   private void readCentre(AvpReader address) {
@@ -94,12 +115,16 @@ final class S6cFields {
     }
   }
 
-  /** The MME stands in the MSC's place (TS 23.272 annex C), so either outcome is about it. */
+  /**
+   * The MME stands in the MSC's place (TS 23.272 annex C), so either outcome is about it. An SMSF's
+   * counts alike, and the better of two.
+   */
   private void readOutcome(AvpReader nodes) {
     while (nodes.next()) {
       if (nodes.avp() == Avp.MME_SM_DELIVERY_OUTCOME
-          || nodes.avp() == Avp.MSC_SM_DELIVERY_OUTCOME) {
-        byMme = causeIn(nodes);
+          || nodes.avp() == Avp.MSC_SM_DELIVERY_OUTCOME
+          || nodes.avp() == Avp.SMSF_3GPP_SM_DELIVERY_OUTCOME) {
+        byMme = better(byMme, causeIn(nodes));
         AvpReader reason = nodes.group();
         absence =
             reason.find(Avp.ABSENT_USER_DIAGNOSTIC_SM)

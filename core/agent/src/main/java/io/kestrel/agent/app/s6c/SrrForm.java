@@ -82,6 +82,7 @@ final class SrrForm extends Form implements Form.ByNumber {
     Answer other = Answer.decode(answer);
     reply.other = other;
     return other instanceof Answer.Absent
+            || other instanceof ServingAnswer.ViaSmsf
             || (other instanceof ServingAnswer.ViaGateway route
                 && route.gateway().host().key() != hostKey)
         ? answers.resultOf(other)

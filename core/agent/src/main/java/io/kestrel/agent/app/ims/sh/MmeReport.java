@@ -1,7 +1,7 @@
 package io.kestrel.agent.app.ims.sh;
 
-import io.kestrel.agent.app.ims.FeatureLists;
 import io.kestrel.agent.app.ims.MmeRequests;
+import io.kestrel.agent.messages.FeatureLists;
 import io.kestrel.diameter.AvpReader;
 import io.kestrel.diameter.DiameterException;
 import io.kestrel.diameter.Message;

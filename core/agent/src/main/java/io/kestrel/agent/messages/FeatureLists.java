@@ -1,4 +1,4 @@
-package io.kestrel.agent.app.ims;
+package io.kestrel.agent.messages;
 
 import io.kestrel.diameter.Avp;
 import io.kestrel.diameter.AvpReader;
