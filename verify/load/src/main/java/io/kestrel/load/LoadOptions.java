@@ -171,9 +171,9 @@ public final class LoadOptions {
     return threads == null ? Math.max(1, defaultThreads - relayThreads()) : threads;
   }
 
-  /** They take a third of the default threads. */
+  /** They take three in eight of the default threads. */
   int relayThreads() {
-    return Math.min(relays, Math.max(1, defaultThreads / 3));
+    return Math.min(relays, Math.max(1, 3 * defaultThreads / 8));
   }
 
   Result busy() {

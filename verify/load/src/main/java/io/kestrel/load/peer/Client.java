@@ -77,9 +77,9 @@ public final class Client {
         new LocalNode(
             host, network.realm(), List.of(application), LocalNode.DEFAULT_WATCHDOG_NANOS);
     links = new SiteLink[network.sites()];
-    Arrays.setAll(
-        links, site -> new SiteLink(this, network, dialler, local, site, number / links.length));
-    int step = number / links.length % 2 == 0 ? 1 : links.length - 1;
+    int rank = number / links.length;
+    Arrays.setAll(links, site -> new SiteLink(this, network, dialler, local, site, rank));
+    int step = turnsForward(rank, network.agents().get(homeSite).size()) ? 1 : links.length - 1;
     following =
         IntStream.range(0, links.length).map(site -> (site + step) % links.length).toArray();
     var avps = new MessageWriter(application);
@@ -240,5 +240,13 @@ public final class Client {
       }
     }
     return -1;
+  }
+
+  /**
+   * Which of the other sites it tries first. The rank also picks its agent, so by that alone a dead
+   * site's clients would all come to every second agent.
+   */
+  static boolean turnsForward(int rank, int agents) {
+    return (rank % agents + rank / agents) % 2 == 0;
   }
 }
