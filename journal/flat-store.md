@@ -15,14 +15,27 @@ The disk threads run on the shards' cores, so their time and their wake-ups leng
 
 It rests on what the receipt already assumed, that a disk writes a sector whole. A disk that does not is called damaged, which is the safe mistake.
 
-The price is one case that the receipt caught. If a disk confirms the last flushes before a power cut, and later gives back exactly what their sectors had before, that reads as a tear.
-No design with one sync can catch that for the whole write. A second copy would catch it for a part. The shard's next drain ends the doubt, and so does any later flush that the disk keeps.
+The price was one case that the receipt had caught. If a disk confirms the last flushes before a power cut, and later gives back exactly what their sectors had before, that reads as a tear.
+We first wrote that this concerns one flush and ends within 0.1 s. It concerned all flushes since a shard's last drain, and after a kill it lasted until the next start. Two sites that suffered it at once lost a change without an alarm.
 
-We first wrote that this concerns one flush and ends within 0.1 s. `UndoneFlushTest` bears the 0.1 s out for an idle node, but the rest was too kind:
+## The receipt comes back
 
-- All flushes since a shard's last drain can be undone together. A drain begins every 0.1 s, and on a slow disk takes longer to end.
-- Only a running node drains. A kill leaves the last flushes in doubt until the next start, and so did an orderly stop, which usually comes before a reboot.
-  A shard that stops now drains, and sends its remaining batches straight to the segment.
+That was weaker than 0.8.1, which no gain in speed excuses. The rig and its load are [as below](#what-each-choice-gains), on another host, with snapshots and the common beat. These are medians of 7.
+
+| Way | Notices an undone flush | Spool and logs, % of a core | A record's wait, ms: p50, p90, p99 |
+|---|---|---|---|
+| One sync | No | 8.0 | 1.8, 2.8, 5.1 |
+| Two copies in one file and one sync | Not if the file goes back as a whole | 9.9 | 2.0, 3.3, 5.4 |
+| **A receipt for the spool, in a file of its own** | Yes | 10.0 | 1.9, 2.9, 5.6 |
+| The same, with `O_DSYNC` in place of both syncs | Yes | 10.1 | 1.9, 2.9, 5.1 |
+| The same, through the page cache | Yes | 11.0 | 1.9, 3.0, 5.7 |
+| Two syncs for each shard, as in 0.8.1 | Yes | 14.2 | 1.9, 3.1, 6.1 |
+
+The receipt costs 0.1 ms a flush on this disk, twice in a ULR, and 26 ns a request at 16 times the peak. The p99s of ways that do the same differ by 0.7 ms, so they rank nothing.
+On a slower disk it costs a whole sync, as in 0.8.1. Letting the next flush stand as the receipt would save that sync's work but not its wait, and is lost with the same file, so we did not build it.
+
+The sectors still check themselves, so damage is also seen where the receipt is undone with it. A stop's last drain was only there for this doubt, and is gone.
+`UndoneFlushTest`'s third case had undone nothing in one telling, where the other two sites had answered first. It now waits for a flush.
 
 ## One write for all shards
 
