@@ -14,6 +14,7 @@ import io.kestrel.config.setup.Authority;
 import io.kestrel.node.Shard;
 import io.kestrel.node.ShardSettings;
 import io.kestrel.node.Tuning;
+import io.kestrel.protocol.ReplicaStatus;
 import io.kestrel.protocol.Timings;
 import io.kestrel.protocol.Topology;
 import io.kestrel.store.Keyring;
@@ -43,6 +44,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.locks.LockSupport;
@@ -97,6 +99,7 @@ final class ScratchCluster implements Closeable {
 
   private final Path folder;
   private final Supplier<RandomGenerator> randoms;
+  private final Keyring keys;
   private final ArrayDeque<Closeable> opened = new ArrayDeque<>();
   private final Map<Endpoint, InetSocketAddress> addresses = new HashMap<>();
   private final Map<Endpoint, Links> callers = new HashMap<>();
@@ -108,6 +111,9 @@ final class ScratchCluster implements Closeable {
   ScratchCluster(Path folder, Supplier<RandomGenerator> randoms) {
     this.folder = folder;
     this.randoms = randoms;
+    byte[] key = new byte[Keyring.KEY_BYTES];
+    randoms.get().nextBytes(key);
+    keys = new Keyring(key, List.of());
   }
 
   /** Starts the shards and the agent, and returns the agent's Diameter address. */
@@ -216,12 +222,34 @@ final class ScratchCluster implements Closeable {
     }
   }
 
+  /**
+   * Ends the cluster, and reads its first shard's disk as a start does. Returns the subscribers.
+   */
+  int readBack() throws IOException {
+    close();
+    RandomGenerator random = randoms.get();
+    try (var data = new DiskFolder(dataFolder(0))) {
+      Executor idle = _ -> {};
+      var store = new Store(data, new Forgetful(), keys, random, idle, idle, idle);
+      new Spool(data, SPOOL_BYTES, random, idle).open(List.of(store));
+      return new Shard(settings(TOPOLOGY.endpoints().getFirst(), false), store, random, _ -> {})
+          .status().replicas().stream().mapToInt(ReplicaStatus::subscribers).sum();
+    }
+  }
+
+  private Path dataFolder(int disk) {
+    return folder.resolve("data-" + disk);
+  }
+
+  private static ShardSettings settings(Endpoint self, boolean founding) {
+    return new ShardSettings(
+        self, TOPOLOGY, Timings.DEFAULT, () -> founding, TUNING, Release.CURRENT);
+  }
+
   private void startShard(Endpoint self, boolean founding)
       throws IOException, GeneralSecurityException {
     RandomGenerator random = randoms.get();
-    byte[] key = new byte[Keyring.KEY_BYTES];
-    random.nextBytes(key);
-    var data = new DiskFolder(folder.resolve("data-" + ++disks));
+    var data = new DiskFolder(dataFolder(disks++));
     opened.push(data);
     ExecutorService disk = Executors.newSingleThreadExecutor();
     var spool = new Spool(data, SPOOL_BYTES, random, disk);
@@ -229,20 +257,9 @@ final class ScratchCluster implements Closeable {
     opened.push(disk::close);
     Reactor reactor = newReactor();
 
-    var store =
-        new Store(
-            data,
-            new Forgetful(),
-            new Keyring(key, List.of()),
-            random,
-            disk,
-            disk,
-            reactor,
-            SEGMENT_BYTES);
+    var store = new Store(data, new Forgetful(), keys, random, disk, disk, reactor, SEGMENT_BYTES);
     spool.open(List.of(store));
-    var settings =
-        new ShardSettings(self, TOPOLOGY, Timings.DEFAULT, () -> founding, TUNING, Release.CURRENT);
-    var shard = new Shard(settings, store, random, _ -> {});
+    var shard = new Shard(settings(self, founding), store, random, _ -> {});
     shard.onDialling();
     shards.add(new LocalLink.End(reactor, shard, self));
     Links links = link(reactor, shard, self);

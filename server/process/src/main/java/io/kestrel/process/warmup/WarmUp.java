@@ -1,5 +1,7 @@
 package io.kestrel.process.warmup;
 
+import static io.kestrel.codec.Invariant.check;
+
 import io.kestrel.agent.settings.Role;
 import io.kestrel.client.Provisioning;
 import io.kestrel.config.setup.FileTrees;
@@ -57,6 +59,10 @@ public final class WarmUp {
   private static final Duration SHORTEST = Duration.ofMillis(1500);
 
   private static final int ATTACHES = 60_000;
+
+  /** Code that was compiled without having seen a replay is thrown away at each start. */
+  private static final int TRAINED_STARTS = 60;
+
   private static final int FLOOD_AIRS_EACH_POLL = 32;
 
   /** Longer than an answer counts as prompt, than a call lasts, and than an AIR may wait. */
@@ -136,12 +142,16 @@ public final class WarmUp {
       }
     }
     // A start has no time for this, and gets its profiles from the training run.
-    if (limit.get().compareTo(TRAINING_LIMIT) >= 0) {
+    boolean training = limit.get().compareTo(TRAINING_LIMIT) >= 0;
+    if (training) {
       starve(mmeThread);
     }
     awaitAttaches(ATTACHES);
     if (cluster.failure.isDone()) {
       throw new IOException(cluster.failure.join());
+    }
+    for (int start = 0; training && start < TRAINED_STARTS; start++) {
+      check(cluster.readBack() == SUBSCRIBERS, "the scratch disk has every subscriber");
     }
     return attaches.get();
   }
