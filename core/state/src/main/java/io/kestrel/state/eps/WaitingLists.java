@@ -145,7 +145,8 @@ final class WaitingLists {
   }
 
   void onRowLoaded(int row) {
-    for (int place = 0; place < FIRST_PLACES; place++) {
+    int places = subscribers.has(row, SubscriberTable.Flag.EXTRAS) ? FIRST_PLACES : 1;
+    for (int place = 0; place < places; place++) {
       centres.hold(subscribers.waiting(row, place));
     }
   }
