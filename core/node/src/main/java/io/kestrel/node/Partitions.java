@@ -175,6 +175,7 @@ final class Partitions implements Replay, Replicas {
         shard.context.nowNanos(),
         shard.context.total(Stat.CALLS),
         shard.stopping || shard.log.isStalled() || shard.neighbours.haveStirred());
+    shard.transfers.setBusy(rota.isBusy());
     for (int i = hosted.size() - 1; i >= 0; i--) {
       Partition partition = hosted.get(i);
       if (rota.allowsRest() && partition.rests()) {

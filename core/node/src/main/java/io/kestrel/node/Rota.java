@@ -17,6 +17,7 @@ final class Rota {
   private final long restNanos;
   private long calls;
   private int turn;
+  private boolean busy;
   private boolean inTurns;
   private long beatNanos;
   private boolean allowsRest;
@@ -27,11 +28,16 @@ final class Rota {
 
   void beginTick(long nowNanos, long callsSoFar, boolean urgent) {
     long beat = Timings.beatOf(nowNanos, restNanos);
-    inTurns = !urgent && callsSoFar - calls >= BUSY_CALLS_A_TICK;
+    busy = callsSoFar - calls >= BUSY_CALLS_A_TICK;
+    inTurns = !urgent && busy;
     allowsRest = !urgent && callsSoFar == calls && beat == beatNanos;
     beatNanos = beat;
     calls = callsSoFar;
     turn = (turn + 1) % TURNS;
+  }
+
+  boolean isBusy() {
+    return busy;
   }
 
   /** Whether a partition that rests is left alone at this tick. */

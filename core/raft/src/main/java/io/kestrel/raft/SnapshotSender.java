@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Sends the whole state to a follower, at the pace that {@link Transfers} sets. */
 final class SnapshotSender {
-  static final int MAX_UNCONFIRMED = 128;
+  static final int MAX_UNCONFIRMED = 320;
 
   final Position position;
   final @Nullable Endpoint receiver;

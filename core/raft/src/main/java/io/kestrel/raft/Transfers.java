@@ -21,8 +21,11 @@ public final class Transfers {
   private static final int MIN_WINDOW_CHUNKS = 8;
   private static final int MAX_WINDOW_CHUNKS = SnapshotSender.MAX_UNCONFIRMED;
 
+  /** About 270 MB a second. Two such sources fill the thread that receives them. */
+  private static final long MIN_GAP_NANOS = 200_000;
+
   /** About 100 MB a second, which takes a tenth of the thread. */
-  private static final long MIN_GAP_NANOS = 500_000;
+  private static final long BUSY_GAP_NANOS = 500_000;
 
   /** Only a turn that follows a long one sends so many. */
   private static final int CHUNKS_PER_TURN = 8;
@@ -31,6 +34,7 @@ public final class Transfers {
   private final Encoder scratch = new Encoder();
   private final List<Way> ways = Stream.generate(Way::new).limit(SITES).toList();
   private int open;
+  private boolean busy;
 
   /** The transfers to one site. Only the last has chunks left to send. */
   private final class Way {
@@ -56,7 +60,7 @@ public final class Transfers {
         return;
       }
       long tripNanos = Math.min(leastTripNanos, pace.roundTripNanos());
-      long gapNanos = Math.max(MIN_GAP_NANOS, tripNanos / windowChunks);
+      long gapNanos = Math.max(busy ? BUSY_GAP_NANOS : MIN_GAP_NANOS, tripNanos / windowChunks);
       for (int i = 0; i < CHUNKS_PER_TURN && nowNanos - dueNanos >= 0 && hasRoom(); i++) {
         senders.getLast().sendNext(scratch);
         dueNanos = nowNanos - Math.min(nowNanos - dueNanos, CHUNKS_PER_TURN * gapNanos) + gapNanos;
@@ -93,6 +97,11 @@ public final class Transfers {
     for (int site = 0; open > 0 && site < SITES; site++) {
       ways.get(site).proceed(nowNanos);
     }
+  }
+
+  /** A thread that has many calls to serve sends more slowly. */
+  public void setBusy(boolean busy) {
+    this.busy = busy;
   }
 
   public boolean areUnderWay() {

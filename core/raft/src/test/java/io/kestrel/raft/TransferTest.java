@@ -7,9 +7,11 @@ import io.kestrel.codec.Decoder;
 import io.kestrel.codec.Encoder;
 import io.kestrel.codec.Endpoint;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A follower that has fallen behind. Site 0 owns, and site 2 follows. */
@@ -65,6 +67,26 @@ class TransferTest {
     trio.disabled[2] = false;
     trio.run(Trio.MINUTE);
     assertThat(trio.sites[2].values).isEqualTo(trio.sites[0].values);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, 4000, 5000", "true, 1600, 2000"})
+  void onlyAThreadWithTimeToSpareSendsAtFullPace(boolean busy, int leastASecond, int most) {
+    missChanges(100);
+    trio.sites[0].values.addAll(Collections.nCopies(1_500_000, 1L));
+    trio.sites[0].transfers().setBusy(busy);
+    trio.runUntil(() -> trio.sites[2].chunksTaken > 0);
+    chunksInASecond(); // The window opens.
+    assertThat(chunksInASecond()).isBetween(leastASecond, most + most / 20);
+  }
+
+  private int chunksInASecond() {
+    int before = trio.sites[2].chunksTaken;
+    for (int turn = 0; turn < 1000; turn++) {
+      trio.run(MS);
+      trio.sites[0].transfers().proceed(trio.now());
+    }
+    return trio.sites[2].chunksTaken - before;
   }
 
   @Test

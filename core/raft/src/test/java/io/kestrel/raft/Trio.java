@@ -186,6 +186,7 @@ final class Trio {
     final List<byte[]> disk;
     final Replica<Long> replica;
     List<Long> values = new ArrayList<>();
+    int chunksTaken;
     long checkpointNanos = MS;
     boolean logTooLong;
     boolean founder = true;
@@ -620,6 +621,7 @@ final class Trio {
       return new Sink() {
         @Override
         public void accept(Decoder in) {
+          chunksTaken++;
           while (in.remaining() > 0) {
             restored.add(in.getLong());
           }
