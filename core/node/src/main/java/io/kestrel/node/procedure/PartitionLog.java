@@ -153,9 +153,9 @@ public final class PartitionLog {
     submit(submission(command, bornNanos, done), 0, 0);
   }
 
-  /** The same for a request that was first sent no longer than this before it was born. */
-  void submit(Command command, long bornNanos, long ageNanos, Consumer<Answer> done) {
-    submit(submission(command, bornNanos, done), indexAt(bornNanos), indexAt(bornNanos - ageNanos));
+  /** The same for a request that was sent after this entry, which {@link Command#hasOwnDate}. */
+  void submit(Command command, long bornNanos, long sentIndex, Consumer<Answer> done) {
+    submit(submission(command, bornNanos, done), indexAt(bornNanos), sentIndex);
   }
 
   /**

@@ -329,8 +329,9 @@ public final class Procedures {
     } else if (log.state().serving.udm.isMoot(write)) {
       reply.accept(Answer.DONE);
     } else {
-      log.submit(
-          new Command.Call(context.site(), write), arrivedNanos, write.sent().ageNanos(), reply);
+      UdmRequest.Sent sent = write.sent();
+      long sentIndex = sent.mayBeACopy() ? log.indexAt(arrivedNanos - sent.ageNanos()) : 0;
+      log.submit(new Command.Call(context.site(), write), arrivedNanos, sentIndex, reply);
     }
   }
 

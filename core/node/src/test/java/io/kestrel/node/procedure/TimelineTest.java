@@ -11,6 +11,7 @@ import io.kestrel.protocol.Host;
 import io.kestrel.protocol.Request;
 import io.kestrel.protocol.ServingNode;
 import io.kestrel.protocol.Timings;
+import io.kestrel.protocol.UdmRequest;
 import io.kestrel.state.entry.Applying;
 import io.kestrel.state.entry.Command;
 import io.kestrel.state.entry.EntryTimes;
@@ -52,6 +53,8 @@ class TimelineTest {
   @Test
   void norDoesOneThatWaitedAndWasOvertaken() {
     timeline.learn(DATED, new Command.Overtaken(0, ULR).hasOwnDate());
+    var late = new UdmRequest.ReleaseSmsf(1, new UdmRequest.Sent(1, UdmRequest.Sent.UNKNOWN_AGE));
+    timeline.learn(DATED, new Command.Call(0, late).hasOwnDate());
     assertThat(timeline.retransmissionIndex()).isZero();
   }
 }

@@ -57,6 +57,11 @@ public final class Applying {
     return quietIndex;
   }
 
+  /** What came after this entry is recent, even to a request with a date of its own. */
+  public long latelyIndex() {
+    return Math.min(retransmissionIndex, quietIndex);
+  }
+
   public long expiredIndex() {
     return expiredIndex;
   }

@@ -7,6 +7,7 @@ import io.kestrel.protocol.Operation;
 import io.kestrel.protocol.PeerReport;
 import io.kestrel.protocol.Provision;
 import io.kestrel.protocol.Request;
+import io.kestrel.protocol.UdmRequest;
 import io.kestrel.raft.Overlap;
 import java.util.List;
 
@@ -50,6 +51,7 @@ public sealed interface Command {
     return switch (this) {
       case Register(UlrEntry ulr) -> ulr.retransmitted;
       case Call(int _, Request.UpdateLocation ulr) -> ulr.retransmitted();
+      case Call(int _, UdmRequest.Write write) -> write.sent().mayBeACopy();
       case Overtaken _ -> true; // It may be dated by its wait for a revocation.
       case Call(int _, Request.Retransmitted(PeerReport.Purge _, long _)) -> true;
       default -> false;

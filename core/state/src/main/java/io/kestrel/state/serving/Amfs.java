@@ -195,6 +195,8 @@ public final class Amfs implements OtherCore {
     NodeRegistration node = row == SubscriberTable.NO_ROW ? null : table.node(row);
     if (owed.kind() == Owed.Kind.AMF_DATA && node != null && registrar.mayServe(row, node)) {
       String callback = Amf.of(node.host()).dataCallback();
+      // An AMF that has restarted may have yet to subscribe again.
+      callback = callback.isEmpty() ? Amf.of(owed.target()).dataCallback() : callback;
       if (!callback.isEmpty()) {
         return new Notice.AmfUpdate(
             Amf.uri(owed.imsi(), callback), eps.subscriptionIn(row, abroad(node)));
@@ -254,8 +256,7 @@ public final class Amfs implements OtherCore {
   /** Whether this AMF may lately have had a notice, to which it reacts with a purge. */
   private boolean mayBeAReturn(Applying entry, int row, Host amf) {
     return (!table.serves(row) || registrar.otherThan(row, amf) != null)
-        && (table.sinceIndex(row) > entry.retransmissionIndex()
-            || !registrar.debtsTo(row, amf).isEmpty());
+        && (table.sinceIndex(row) > entry.latelyIndex() || !registrar.debtsTo(row, amf).isEmpty());
   }
 
   /** SMFs get no notices, so only a new registration ends a session that is no longer allowed. */

@@ -108,7 +108,7 @@ public final class UdmRules {
   /** It names no sender, so it yields if it may be that of an SMSF that was lately replaced. */
   private Answer releaseSmsf(Applying entry, int row, UdmRequest.Sent sent) {
     NodeRegistration node = smsfs.table.node(row);
-    if (node != null && smsfs.table.returnedIndex(row) <= entry.retransmissionIndex()) {
+    if (node != null && smsfs.table.returnedIndex(row) <= entry.latelyIndex()) {
       smsfs.release(entry, row, sent.by(node.host()));
     }
     return Answer.DONE;

@@ -203,6 +203,11 @@ class AmfsTest {
     assertThat(update.uri()).isEqualTo("http://one/data/imsi-001010000000001");
     assertThat(update.subscription().msisdn()).isEqualTo(NUMBER);
 
+    user.succeed(put(amf("000001", "restarted", "one")));
+    assertThat(user.notices()).singleElement().isInstanceOf(Notice.AmfUpdate.class);
+    user.succeed(put(ONE));
+    user.succeed(subscription());
+
     change(Attributes.NONE.with(Attribute.SLICES, "2"));
     assertThat(user.notices()).containsExactly(told("one", Reason.REREGISTRATION_REQUIRED));
   }
