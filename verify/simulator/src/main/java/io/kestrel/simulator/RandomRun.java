@@ -56,6 +56,9 @@ public record RandomRun(
   /** One in so many plays Cx too, unless it upgrades. */
   private static final int IMS_EVERY = 7;
 
+  /** Two in so many play AMFs too, unless their clocks jump. */
+  private static final int FIVE_G_EVERY = 13;
+
   /** One in so many has two readers of the change feed. */
   private static final int FEED_EVERY = 6;
 
@@ -92,6 +95,7 @@ public record RandomRun(
           new Simulation(world, cluster, history, clients),
           seed % RELAY_EVERY == 0,
           seed % IMS_EVERY == 0 && seed % UPGRADE_EVERY != 0,
+          seed % FIVE_G_EVERY < 2,
           seed % TOKENS_EVERY == 0,
           seed % TAMPER_EVERY == 7,
           seed % FEED_EVERY == 0
@@ -111,6 +115,7 @@ public record RandomRun(
       Simulation simulation,
       boolean relays,
       boolean ims,
+      boolean amfs,
       boolean rights,
       boolean tampers,
       List<Feed.Scope> feeds) {
@@ -121,7 +126,10 @@ public record RandomRun(
     Optional<VolteRun> volte = ims ? Optional.of(new VolteRun(simulation)) : Optional.empty();
     List<Mix> traffic = new ArrayList<>();
     // The model lets a change in doubt expire, which takes steady clocks.
-    if (world.chance(0.1)) {
+    boolean jumps = world.chance(0.1);
+    Optional<FiveGRun> fiveG =
+        amfs && !jumps ? Optional.of(new FiveGRun(simulation)) : Optional.empty();
+    if (jumps) {
       simulation.history().jumps().expect();
     } else if (world.chance(0.5)) {
       simulation.restoreCustomers(simulation.customers().open());
@@ -138,6 +146,7 @@ public record RandomRun(
             : Optional.empty();
     relayed.ifPresent(CreditControl::play);
     volte.ifPresent(VolteRun::play);
+    fiveG.ifPresent(FiveGRun::play);
     List<FeedRun> readers =
         feeds.stream().map(scope -> new FeedRun(simulation, scope).play()).toList();
     Optional<TokenRun> tokens = rights ? Optional.of(new TokenRun(simulation)) : Optional.empty();
@@ -148,6 +157,7 @@ public record RandomRun(
         () -> {
           traffic.forEach(Mix::stop);
           tokens.ifPresent(TokenRun::stop);
+          fiveG.ifPresent(FiveGRun::stop);
           comparing.stop();
         };
     try {
@@ -161,6 +171,7 @@ public record RandomRun(
       simulation.require("every command ends", mistaken::isIdle);
       tokens.ifPresent(TokenRun::finish);
       readers.forEach(FeedRun::finish);
+      fiveG.ifPresent(FiveGRun::finish);
       volte.ifPresent(VolteRun::finish);
       simulation.finish();
     } catch (Forfeit forfeit) {

@@ -51,9 +51,9 @@ public sealed interface Command {
     return switch (this) {
       case Register(UlrEntry ulr) -> ulr.retransmitted;
       case Call(int _, Request.UpdateLocation ulr) -> ulr.retransmitted();
-      case Call(int _, UdmRequest.Write write) -> write.sent().mayBeACopy();
       case Overtaken _ -> true; // It may be dated by its wait for a revocation.
       case Call(int _, Request.Retransmitted(PeerReport.Purge _, long _)) -> true;
+      case Call(int _, UdmRequest.Write write) -> write.sent().mayBeACopy();
       default -> false;
     };
   }

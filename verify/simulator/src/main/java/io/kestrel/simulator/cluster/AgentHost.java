@@ -10,14 +10,19 @@ import io.kestrel.agent.settings.Role;
 import io.kestrel.agent.settings.Route;
 import io.kestrel.check.NodeMessages;
 import io.kestrel.client.NodeClient;
+import io.kestrel.client.UdmCalls;
 import io.kestrel.codec.Endpoint;
 import io.kestrel.codec.Invariant;
 import io.kestrel.codec.Level;
 import io.kestrel.diameter.ApplicationIds;
 import io.kestrel.protocol.Answer;
+import io.kestrel.protocol.CopyOutcome;
+import io.kestrel.protocol.Notice;
 import io.kestrel.protocol.Refusal;
 import io.kestrel.protocol.Timings;
+import io.kestrel.protocol.ToNode;
 import io.kestrel.protocol.Topology;
+import io.kestrel.protocol.UdmRequest;
 import io.kestrel.simulator.world.Loop;
 import io.kestrel.simulator.world.SimProcess;
 import io.kestrel.simulator.world.Socket;
@@ -30,6 +35,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -52,12 +58,19 @@ public final class AgentHost extends Host {
 
   private record Front(Agent agent, Loop loop, Station station) {}
 
-  private record Admin(NodeClient client, Loop loop, Station station) {}
+  private record Admin(NodeClient client, UdmCalls udm, Loop loop, Station station) {}
+
+  /** Stands for the HTTP client that calls AMFs back. */
+  public interface Callbacks {
+    /** The outcome is lost if the agent has died meanwhile. */
+    void post(long imsi, Notice.ToAmf notice, Consumer<CopyOutcome> done);
+  }
 
   private final List<Consumer<Answer>> waiting = new ArrayList<>();
   private final BooleanSupplier dismissesPeers;
   private @Nullable Front front;
   private @Nullable Admin admin;
+  private @Nullable Callbacks callbacks;
 
   AgentHost(Mesh mesh, int site, int id, Topology topology, BooleanSupplier dismissesPeers) {
     super(mesh, "agent", site, id, topology);
@@ -169,6 +182,48 @@ public final class AgentHost extends Host {
             }));
   }
 
+  /** From now on, and after each start, a site's first agent serves a 5G core too. */
+  public void serve5g(Callbacks amfs) {
+    callbacks = amfs;
+    carryCallbacks();
+  }
+
+  /** Makes a call of that core. {@code onArrival} runs when the agent takes it up, if it does. */
+  public void callUdm(Supplier<UdmRequest> onArrival, long patienceNanos, Consumer<Answer> done) {
+    Admin through = admin;
+    administer(
+        (client, answer) ->
+            Objects.requireNonNull(through)
+                .udm
+                .call(onArrival.get(), client.nowNanos() + patienceNanos, answer),
+        done);
+  }
+
+  private void carryCallbacks() {
+    Admin through = admin;
+    Callbacks amfs = callbacks;
+    if (through == null || amfs == null || !isUp()) {
+      return;
+    }
+    long connection = world.random().nextLong(1, 1L << 59);
+    through.loop.execute(() -> {
+      through.udm.carryNotices(connection);
+      through.client.deliverTo((shard, head, notice) -> {
+        int partition = head.partition;
+        long copyId = head.copyId;
+        Consumer<CopyOutcome> report =
+            outcome ->
+                through.loop.execute(
+                    () -> shard.send(new ToNode.Delivered(partition, copyId, outcome)));
+        if (head.deadlineNanos - through.client.nowNanos() < 0) {
+          report.accept(CopyOutcome.UNWRITTEN);
+        } else {
+          amfs.post(head.imsi, (Notice.ToAmf) notice, report);
+        }
+      });
+    });
+  }
+
   /**
    * Starts a round of Resets, and says whether it is over or died with the agent, which must be up.
    */
@@ -210,8 +265,13 @@ public final class AgentHost extends Host {
       NodeClient client = new NodeClient(site(), topology(), Timings.DEFAULT);
       client.mendNumbers(this::trace);
       admin =
-          new Admin(client, adminLoop, new Station(mesh, adminSelf, release(), adminLoop, client));
+          new Admin(
+              client,
+              new UdmCalls(client),
+              adminLoop,
+              new Station(mesh, adminSelf, release(), adminLoop, client));
       admin.station.dial(topology().endpoints());
+      carryCallbacks();
     }
   }
 

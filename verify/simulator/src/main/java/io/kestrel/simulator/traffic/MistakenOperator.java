@@ -110,6 +110,9 @@ public final class MistakenOperator extends Mix {
   }
 
   private void checkReset(Reset.Outcome outcome, List<Integer> acceptedBefore) {
+    if (FiveGCore.isItsMme(outcome.mme())) {
+      return;
+    }
     int mme = Mme.numberOf(outcome.mme().name());
     if (outcome.isConfirmed()
         && clients.mmes().get(mme).resetsAccepted() == acceptedBefore.get(mme)) {
