@@ -85,7 +85,18 @@ public final class Decoder {
   /** Reads what {@link Encoder#putVarLong} wrote. */
   public long getVarLong() {
     long value = 0;
-    for (int shift = 0, at = position; shift < Long.SIZE; shift += 7, at++) {
+    int whole = 0;
+    if (end - position >= Long.BYTES) {
+      long word = LittleEndian.getLong(bytes, position);
+      long lasts = ~word & VarLongs.MORE;
+      value = VarLongs.gather(word & (lasts ^ lasts - 1));
+      if (lasts != 0) {
+        position += Long.numberOfTrailingZeros(lasts) / Byte.SIZE + 1;
+        return value;
+      }
+      whole = Long.BYTES;
+    }
+    for (int shift = 7 * whole, at = position + whole; shift < Long.SIZE; shift += 7, at++) {
       int next = at < end ? bytes[at] : 0;
       value |= (next & 0x7fL) << shift;
       if (next >= 0) {
@@ -209,7 +220,7 @@ public final class Decoder {
   private int seekAdded(int field) {
     while (position < end) {
       int found = getByte();
-      int length = (int) getVarLong();
+      int length = position < end && bytes[position] >= 0 ? getByte() : (int) getVarLong();
       int value = take(length);
       if (found == field) {
         position = value;

@@ -78,8 +78,19 @@ public final class Encoder {
 
   /** Seven bits a byte, the lowest first, so that small numbers are short. */
   public Encoder putVarLong(long value) {
-    int at = claim((Long.SIZE + 6 - Long.numberOfLeadingZeros(value | 1)) / 7);
+    int length = (Long.SIZE + 6 - Long.numberOfLeadingZeros(value | 1)) / 7;
+    int at = claim(length);
     long rest = value;
+    if (length >= Long.BYTES) {
+      // A device, a visit or a number: eight bytes at once.
+      long more = length > Long.BYTES ? VarLongs.MORE : VarLongs.MORE >>> Byte.SIZE;
+      LittleEndian.putLong(bytes, at, VarLongs.spread(value) | more);
+      if (length == Long.BYTES) {
+        return this;
+      }
+      at += Long.BYTES;
+      rest >>>= 7 * Long.BYTES;
+    }
     for (; (rest & ~0x7fL) != 0; rest >>>= 7) {
       bytes[at++] = (byte) (rest | 0x80);
     }
@@ -211,8 +222,12 @@ public final class Encoder {
     int at = size;
     size += length;
     if (size > bytes.length) {
-      bytes = Arrays.copyOf(bytes, Math.max(size, 2 * bytes.length));
+      grow();
     }
     return at;
+  }
+
+  private void grow() {
+    bytes = Arrays.copyOf(bytes, Math.max(size, 2 * bytes.length));
   }
 }

@@ -321,6 +321,7 @@ public final class Shard implements Core {
       services.checkpoints.endTurn();
       services.applies.run();
     }
+    services.workspace.setGathersReads(services.log.isBusy());
     services.transfers.proceed(context.nowNanos());
     services.agents.endTurn();
   }

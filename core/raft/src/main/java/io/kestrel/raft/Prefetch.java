@@ -1,5 +1,7 @@
 package io.kestrel.raft;
 
+import org.jspecify.annotations.Nullable;
+
 /**
  * Brings bytes into the processor's cache. Java has no prefetch instruction, and only the misses of
  * a very short loop overlap, so the places are gathered first.
@@ -14,6 +16,10 @@ final class Prefetch {
   private final byte[][] arrays = new byte[CAPACITY][];
   private final int[] offsets = new int[CAPACITY];
   private int count;
+
+  private @Nullable Object[] objects = {};
+  private final int[] places = new int[CAPACITY];
+  private int placeCount;
 
   /** Keeps the compiler from dropping loads whose values nobody needs. */
   @SuppressWarnings("UnusedVariable")
@@ -33,8 +39,23 @@ final class Prefetch {
     count = next;
   }
 
+  /** The array is the same each time, or a longer copy. */
+  @SuppressWarnings("ReferenceEquality")
+  void add(@Nullable Object[] array, int place) {
+    if (objects != array) {
+      objects = array;
+    }
+    if (placeCount < CAPACITY) {
+      places[placeCount++] = place;
+    }
+  }
+
   void run() {
     long sum = 0;
+    for (int i = 0; i < placeCount; i++) {
+      sum += objects[places[i]] == null ? 0 : 1;
+    }
+    placeCount = 0;
     for (int i = 0; i < count; i++) {
       sum += arrays[i][offsets[i]];
     }

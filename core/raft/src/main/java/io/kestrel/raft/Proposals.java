@@ -88,7 +88,7 @@ final class Proposals<R> {
   void onApplied(long id, R result) {
     int number = isOurs(id) ? remove(id, 0) : NONE;
     if (number != NONE) {
-      listener(number).onApplied(result, tickets.view(number, tickets.shown));
+      listener(number).onApplied(result, tickets.show(number, tickets.shown));
       tickets.release(number);
     }
   }
@@ -168,7 +168,7 @@ final class Proposals<R> {
 
   /** It may be inside another listener's call, so it has a view of its own. */
   private void fail(int number, boolean mayTakeEffect) {
-    listener(number).onFailed(mayTakeEffect, tickets.view(number, new Ticket()));
+    listener(number).onFailed(mayTakeEffect, tickets.show(number, new Ticket()));
     tickets.release(number);
   }
 

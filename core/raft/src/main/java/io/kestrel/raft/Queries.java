@@ -89,7 +89,7 @@ final class Queries {
   void expectConfirmed(long settledIndex) {
     showAnswers();
     for (int place = 0; isReady(place, settledIndex); place++) {
-      listener(reads.get(place)).expect(tickets.view(reads.get(place), tickets.shown));
+      listener(reads.get(place)).expect(tickets.show(reads.get(place), tickets.shown));
     }
   }
 
@@ -150,7 +150,7 @@ final class Queries {
   }
 
   private void finish(int number, boolean current, Ticket view) {
-    listener(number).onDone(current, tickets.view(number, view));
+    listener(number).onDone(current, tickets.show(number, view));
     tickets.release(number);
   }
 

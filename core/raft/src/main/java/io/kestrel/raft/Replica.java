@@ -5,6 +5,7 @@ import io.kestrel.codec.Encoder;
 import io.kestrel.codec.Endpoint;
 import io.kestrel.codec.MalformedException;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One site's member of a partition's Raft group. It is replayed from disk, started, and then either
@@ -19,6 +20,7 @@ public final class Replica<R> {
   private final Pace pace;
   private final HardState hardState;
   private final Peers peers;
+  private final Workspace workspace;
   private final Tickets tickets;
   private final Prefetch prefetch;
   private final Proposals<R> proposals;
@@ -39,8 +41,9 @@ public final class Replica<R> {
   public Replica(int partition, int site, Pace pace, Environment env, StateMachine<R> machine) {
     this.env = env;
     this.pace = pace;
-    tickets = env.workspace().tickets;
-    prefetch = env.workspace().prefetch;
+    workspace = env.workspace();
+    tickets = workspace.tickets;
+    prefetch = workspace.prefetch;
     hardState = new HardState(env);
     peers = new Peers(partition, site, env, hardState);
     proposals = new Proposals<>(env, pace);
@@ -185,6 +188,11 @@ public final class Replica<R> {
     tickets.beginNote();
   }
 
+  /** Gives the draft a {@link Ticket#subject}. It should be an object that is there anyway. */
+  public void setSubject(@Nullable Object subject) {
+    tickets.setSubject(subject);
+  }
+
   /**
    * Proposes the draft.
    *
@@ -214,6 +222,9 @@ public final class Replica<R> {
       queries.refuse(read);
     } else {
       queries.add(read);
+      if (workspace.gathersReads) {
+        env.requestFlush();
+      }
       dispatch();
     }
   }
@@ -244,6 +255,7 @@ public final class Replica<R> {
   /** The open batch is about to close. */
   public void onSeal() {
     hardState.onSeal();
+    probe();
   }
 
   /** The batch that was last sealed is on disk. */
@@ -353,6 +365,7 @@ public final class Replica<R> {
       }
     }
     dispatch();
+    probe();
   }
 
   /**
@@ -584,9 +597,15 @@ public final class Replica<R> {
 
   /** Hands waiting proposals and queries to the owner, if there is one. */
   private void dispatch() {
-    if ((!proposals.hasUnsent() && !queries.needsProbe()) || owner() == NO_OWNER) {
-      return;
+    if (proposals.hasUnsent() && owner() != NO_OWNER) {
+      sendProposals();
     }
+    if (!workspace.gathersReads) {
+      probe();
+    }
+  }
+
+  private void sendProposals() {
     long term = hardState.term();
     while (proposals.hasUnsent()) {
       Ticket next = proposals.takeFor(term);
@@ -597,7 +616,10 @@ public final class Replica<R> {
         proposals.onDeclined(next.id(), term, _ -> false);
       }
     }
-    if (queries.needsProbe()) {
+  }
+
+  private void probe() {
+    if (queries.needsProbe() && owner() != NO_OWNER) {
       if (standings.current() instanceof Follower follower) {
         peers.send(follower.ownerSite, queries.probe(0));
       } else if (standings.current() instanceof Leader leader) {

@@ -6,6 +6,7 @@ import static io.kestrel.codec.LittleEndian.putInt;
 import static io.kestrel.codec.LittleEndian.putLong;
 
 import io.kestrel.codec.Decoder;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A view of a proposal or a read that is under way. A listener may use it during its call alone.
@@ -36,6 +37,7 @@ public final class Ticket {
   private byte[] bytes = NOTHING;
   private int at;
   private int number;
+  @Nullable Object subject;
 
   Ticket() {}
 
@@ -43,6 +45,11 @@ public final class Ticket {
   public Decoder note() {
     int start = getInt(bytes, at + NOTE);
     return note.wrap(bytes, at + start, getInt(bytes, at + END) - start);
+  }
+
+  /** The object that its maker gave it, if any. */
+  public @Nullable Object subject() {
+    return subject;
   }
 
   /** A proposal's command as it was drafted. Each call begins at the start. */

@@ -20,7 +20,7 @@ final class Tickets {
   /** A page's last ticket begins before its end, and makes it grow only if this is too little. */
   private static final int SPILL_BYTES = 1 << 10;
 
-  /** Tickets are at least 64 bytes apart, which gives each a place for its listener. */
+  /** Tickets are at least 64 bytes apart, which gives each places for its two objects. */
   private static final int LEAST_SHIFT = 6;
 
   private static final int MOST_SPARES = 128;
@@ -34,7 +34,9 @@ final class Tickets {
 
   private byte[][] pages = {};
   private int[] ticketCounts = {};
-  private @Nullable Object[] listeners = {};
+
+  /** Each ticket's listener, and then its subject. */
+  private @Nullable Object[] objects = {};
 
   // Free pages: those that have kept their arrays, and the others.
   private final int[] spares = new int[MOST_SPARES];
@@ -45,6 +47,7 @@ final class Tickets {
   private Encoder open;
   private int draftAt;
   private int noteAt;
+  private @Nullable Object draftSubject;
 
   Tickets() {
     open = takePage();
@@ -59,11 +62,16 @@ final class Tickets {
     }
     draftAt = open.claim(Ticket.HEAD_BYTES);
     noteAt = NONE;
+    draftSubject = null;
     return open;
   }
 
   void beginNote() {
     noteAt = open.size();
+  }
+
+  void setSubject(@Nullable Object subject) {
+    draftSubject = subject;
   }
 
   /** Ends the draft, and returns it as {@link #held}. */
@@ -78,7 +86,8 @@ final class Tickets {
     }
     int number = openPage << PAGE_SHIFT | draftAt;
     ticketCounts[openPage]++;
-    listeners[number >>> LEAST_SHIFT] = listener;
+    objects[placeOf(number)] = listener;
+    objects[placeOf(number) + 1] = draftSubject;
     view(number, held).fillIn(noteAt == NONE ? end : noteAt, end, bornNanos, nowNanos);
     return held;
   }
@@ -97,15 +106,23 @@ final class Tickets {
           pages[number >>> PAGE_SHIFT],
           offsetOf(number),
           offsetOf(number) + lines * Prefetch.LINE_BYTES);
+      prefetch.add(objects, placeOf(number));
     }
   }
 
   Object listener(int number) {
-    return Objects.requireNonNull(listeners[number >>> LEAST_SHIFT]);
+    return Objects.requireNonNull(objects[placeOf(number)]);
+  }
+
+  /** The view for a listener. */
+  Ticket show(int number, Ticket reused) {
+    reused.subject = objects[placeOf(number) + 1];
+    return view(number, reused);
   }
 
   void release(int number) {
-    listeners[number >>> LEAST_SHIFT] = null;
+    objects[placeOf(number)] = null;
+    objects[placeOf(number) + 1] = null;
     leave(number >>> PAGE_SHIFT);
   }
 
@@ -137,12 +154,16 @@ final class Tickets {
       vacant.set(pages.length, count);
       pages = Arrays.copyOf(pages, count);
       ticketCounts = Arrays.copyOf(ticketCounts, count);
-      listeners = Arrays.copyOf(listeners, count << PAGE_SHIFT - LEAST_SHIFT);
+      objects = Arrays.copyOf(objects, placeOf(count << PAGE_SHIFT));
     }
     int page = vacant.nextSetBit(0);
     vacant.clear(page);
     pages[page] = new byte[PAGE_BYTES + SPILL_BYTES];
     return page;
+  }
+
+  private static int placeOf(int number) {
+    return number >>> LEAST_SHIFT << 1;
   }
 
   private static int offsetOf(int number) {

@@ -15,6 +15,13 @@ public final class Workspace {
 
   final Prefetch prefetch = new Prefetch();
 
+  boolean gathersReads;
+
+  /** While batches close on a beat anyway, a partition's reads share one probe in each. */
+  public void setGathersReads(boolean gathers) {
+    gathersReads = gathers;
+  }
+
   /** Whether it is time to {@link #fetch}. */
   public boolean hasEnoughToFetch() {
     return prefetch.hasEnough();

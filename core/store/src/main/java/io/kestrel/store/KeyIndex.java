@@ -13,6 +13,7 @@ public final class KeyIndex {
   private static final int MIN_SLOTS = 16;
   private static final int MAX_SLOTS = 1 << 30;
   private static final int FETCHED_SLOTS = 128;
+  private static final int GUESS_BITS = 4;
   private static final int PAGE_SHIFT = 14;
   private static final int PAGE_SLOTS = 1 << PAGE_SHIFT;
 
@@ -35,6 +36,8 @@ public final class KeyIndex {
   private long lastKey;
   private int lastRow = -1;
 
+  private final int[] guesses = new int[1 << GUESS_BITS];
+
   /** Keeps the compiler from dropping loads whose values nobody needs. */
   @SuppressWarnings("UnusedVariable")
   private int fetched;
@@ -53,7 +56,10 @@ public final class KeyIndex {
   /** The row with this key, or -1. */
   public int find(long key) {
     if (key != lastKey || lastRow < 0) {
-      lastRow = search(key);
+      int guess = guesses[placeOfGuess(key)];
+      boolean right =
+          guess >= 0 && guess < indexedRows && (rows.getLong(guess, 0) & keyMask) == key;
+      lastRow = right ? guess : search(key);
       lastKey = key;
     }
     return lastRow;
@@ -79,8 +85,8 @@ public final class KeyIndex {
     return address(firstSlot(hash));
   }
 
-  /** The row that {@link #find} would nearly always give. It reads no row itself. */
-  int likelyRow(long hash) {
+  /** The row that {@link #find} would nearly always give, and will try first. It reads no row. */
+  int likelyRow(long key, long hash) {
     int tag = tag(hash);
     int slot = firstSlot(hash);
     int entry = memory.getInt(address(slot));
@@ -88,7 +94,13 @@ public final class KeyIndex {
       slot = next(slot);
       entry = memory.getInt(address(slot));
     }
-    return (entry & mask) - 1;
+    int row = (entry & mask) - 1;
+    guesses[placeOfGuess(key)] = row;
+    return row;
+  }
+
+  private static int placeOfGuess(long key) {
+    return (int) (key * 0x9e3779b97f4a7c15L >>> Long.SIZE - GUESS_BITS);
   }
 
   /** Appends a row for a key that has none, and returns it. */

@@ -19,6 +19,7 @@ public final class Lookahead {
   private final Memory memory;
   private final KeyIndex[] indexes = new KeyIndex[CAPACITY];
   private final @Nullable Rows[] besides = new Rows[CAPACITY];
+  private final long[] keys = new long[CAPACITY];
   private final long[] hashes = new long[CAPACITY];
   private final int[] lengths = new int[CAPACITY];
   private final long[] slots = new long[CAPACITY];
@@ -52,6 +53,7 @@ public final class Lookahead {
     indexes[count] = index;
     besides[count] = beside;
     lengths[count] = bytes;
+    keys[count] = key;
     hashes[count++] = KeyIndex.hash(key);
   }
 
@@ -97,7 +99,7 @@ public final class Lookahead {
   private void listRowsOfKeys() {
     for (int i = 0; i < count; i++) {
       KeyIndex index = indexes[i];
-      int row = index.likelyRow(hashes[i]);
+      int row = index.likelyRow(keys[i], hashes[i]);
       if (row >= 0) {
         list(index.rows, row, Math.min(lengths[i], index.rows.rowBytes));
         Rows beside = besides[i];

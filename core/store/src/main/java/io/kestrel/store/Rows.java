@@ -13,6 +13,8 @@ import org.jspecify.annotations.Nullable;
 public final class Rows {
   private static final int MAX_PAGE_BYTES = 64 << 10;
   private static final long NO_ROW = Long.MIN_VALUE;
+  private static final int RUN_SHIFT = 5;
+  private static final long SCATTERED = 0;
 
   final int rowBytes;
   @Nullable KeyIndex index;
@@ -21,6 +23,13 @@ public final class Rows {
   private final int rowMask;
   private final List<View> views = new ArrayList<>();
   private long[] pages = new long[1];
+
+  /**
+   * Where each 32 pages begin, if they lie side by side, as those of a loaded table do. The list of
+   * all pages is too long to stay in the processor's cache.
+   */
+  private long[] runs = new long[1];
+
   private int size;
   private boolean imaged;
 
@@ -63,7 +72,10 @@ public final class Rows {
   /** The address of a row's first byte. */
   long start(int row) {
     Objects.checkIndex(row, size);
-    return pages[row >>> pageShift] + (long) (row & rowMask) * rowBytes;
+    long run = runs[row >>> pageShift + RUN_SHIFT];
+    return run != SCATTERED
+        ? run + (long) (row & (1 << pageShift + RUN_SHIFT) - 1) * rowBytes
+        : pages[row >>> pageShift] + (long) (row & rowMask) * rowBytes;
   }
 
   public long get(int row, Column column) {
@@ -199,9 +211,22 @@ public final class Rows {
         pages = Arrays.copyOf(pages, 2 * page);
       }
       pages[page] = memory.allocate(pageBytes());
+      noteRun(page);
     }
     size = Math.addExact(first, count);
     return address(first, 0, rowBytes);
+  }
+
+  private void noteRun(int page) {
+    int run = page >>> RUN_SHIFT;
+    if (run == runs.length) {
+      runs = Arrays.copyOf(runs, 2 * run);
+    }
+    if (page == run << RUN_SHIFT) {
+      runs[run] = pages[page];
+    } else if (pages[page] != pages[page - 1] + pageBytes()) {
+      runs[run] = SCATTERED;
+    }
   }
 
   private int roomInPage() {

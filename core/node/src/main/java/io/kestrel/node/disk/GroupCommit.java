@@ -17,6 +17,9 @@ public final class GroupCommit {
   /** After a batch this large the thread is short of time, and closes one on every other beat. */
   private static final int LARGE_BATCH_BYTES = 6 << 10;
 
+  /** At this rate it is on every fourth, which spares each partition half of its messages. */
+  private static final int BUSY_BYTES_A_BEAT = 8 << 10;
+
   /** A batch is in the spool alone for about this long. */
   private static final long DRAIN_NANOS = 100_000_000;
 
@@ -55,6 +58,7 @@ public final class GroupCommit {
   private long sealedNumber;
   private long sealedNanos;
   private boolean large;
+  private boolean busy;
   private long stalledNanos;
   private long drainedNanos;
 
@@ -160,6 +164,11 @@ public final class GroupCommit {
     return isCrawling() && isIdle();
   }
 
+  /** Whether records pour in, and the disk keeps up. Whatever waits for a batch waits 4 ms. */
+  public boolean isBusy() {
+    return busy && context.nanosSince(sealedNanos) < 2 * 4 * GAP_NANOS;
+  }
+
   public boolean isIdle() {
     return !flushing && isAtBoundary();
   }
@@ -217,6 +226,9 @@ public final class GroupCommit {
     }
     flushing = true;
     sealedNumber++;
+    busy =
+        batch.records.size() * GAP_NANOS
+            > BUSY_BYTES_A_BEAT * Math.max(context.nanosSince(sealedNanos), 2 * GAP_NANOS);
     sealedNanos = context.nowNanos();
     totalBytes += batch.records.size();
     large = batch.records.size() > LARGE_BATCH_BYTES;
@@ -226,7 +238,7 @@ public final class GroupCommit {
   /** A node's shards have the same beat, so their large batches share a flush. */
   private boolean isInGap() {
     return large
-        ? Timings.beatOf(context.nowNanos(), 2 * GAP_NANOS) - sealedNanos <= 0
+        ? Timings.beatOf(context.nowNanos(), (busy ? 4 : 2) * GAP_NANOS) - sealedNanos <= 0
         : context.nanosSince(sealedNanos) < GAP_NANOS;
   }
 

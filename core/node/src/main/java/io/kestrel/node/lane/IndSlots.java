@@ -78,7 +78,8 @@ final class IndSlots {
       first = first & staying | first << Short.SIZE & ~staying | entry;
       rows.putLong(row, base, first);
       rows.putShort(row, base + Long.BYTES, last);
-      unreported.add(row, orders(row));
+      int order = order(first, last) << half * ORDER_BITS;
+      unreported.add(row, order | order(row, 1 - half) << (1 - half) * ORDER_BITS);
       disk.writeBehind(row, half, first, last);
     }
     return half * HALF_SLOTS + slotOf(entry);
@@ -241,16 +242,20 @@ final class IndSlots {
 
   private int order(int row, int half) {
     long first = rows.getLong(row, baseOf(half));
-    if (first == 0) {
-      return 0;
-    }
-    int last = rows.getShort(row, baseOf(half) + Long.BYTES);
+    return first == 0 ? 0 : order(first, rows.getShort(row, baseOf(half) + Long.BYTES));
+  }
+
+  /** It has no branch, since how many slots a subscriber has given is anybody's guess. */
+  private static int order(long first, int last) {
     int order = 0;
-    for (int place = 0; place < HALF_SLOTS; place++) {
-      int entry = LaneRecord.Slots.entry(first, last, place);
-      order = entry == 0 ? order : order * HALF_SLOTS + slotOf(entry) + 1;
+    for (int shift = 0; shift < Long.SIZE; shift += Short.SIZE) {
+      order = withDigit(order, (char) (first >>> shift));
     }
-    return order;
+    return withDigit(order, last);
+  }
+
+  private static int withDigit(int order, int entry) {
+    return order + (order * (HALF_SLOTS - 1) + slotOf(entry) + 1 & -entry >> Integer.SIZE - 1);
   }
 
   private void onChanged(int row, int half) {

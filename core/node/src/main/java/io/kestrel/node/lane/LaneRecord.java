@@ -53,7 +53,9 @@ sealed interface LaneRecord extends Encodable {
     }
 
     static void put(Encoder out, int row, int half, long first, int last) {
-      out.putByte(3).putInt(row).putByte(half).putLong(first).putShort(last);
+      // Tag 1, row 4, half 1, first 8 and last 2.
+      out.putLong(3 | (long) row << 8 | (long) half << 40 | first << 48);
+      out.putLong(first >>> 16 | (long) last << 48);
     }
 
     @Override

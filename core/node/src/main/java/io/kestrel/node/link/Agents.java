@@ -131,7 +131,7 @@ public final class Agents {
 
     private boolean mayLeadTo(long hostKey, NoticeApplication application) {
       return offered.contains(application)
-          && (!unfit.contains(hostKey) || hostKeys.contains(hostKey));
+          && (hostKey == peerKey || !unfit.contains(hostKey) || hostKeys.contains(hostKey));
     }
 
     private void noteStray(long hostKey, long otherKey) {
@@ -402,6 +402,9 @@ public final class Agents {
           && route.mayLeadTo(hostKey, application)
           && (best == null || route.doubt(hostKey) < best.doubt(hostKey))) {
         best = route;
+        if (hostKey == route.peerKey) {
+          break; // The host's own connection has the least doubt.
+        }
       }
     }
     return best;

@@ -8,6 +8,7 @@ import io.kestrel.node.context.Context;
 import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.ImsRequest;
 import io.kestrel.raft.Replica;
+import io.kestrel.raft.Ticket;
 import io.kestrel.state.Entries;
 import io.kestrel.state.PartitionMachine;
 import io.kestrel.state.PartitionState;
@@ -16,6 +17,7 @@ import io.kestrel.state.entry.EntryTimes;
 import io.kestrel.state.ims.ImsPart;
 import io.kestrel.state.table.ShardTables;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** A partition's state, with the two ways to it through the owner: a change and a current read. */
 public final class PartitionLog {
@@ -182,6 +184,11 @@ public final class PartitionLog {
   /** Ends the draft's command. What follows comes back with the result, and stays here. */
   public void beginNote() {
     replica.beginNote();
+  }
+
+  /** Gives a draft its {@link Ticket#subject}. */
+  public void setSubject(@Nullable Object subject) {
+    replica.setSubject(subject);
   }
 
   public void propose(Proposer proposer, boolean durableCommit, long bornNanos) {

@@ -16,6 +16,7 @@ import io.kestrel.state.Entries;
 import io.kestrel.state.PartitionState;
 import io.kestrel.state.entry.EntryTimes;
 import io.kestrel.state.entry.UlrEntry;
+import java.util.Objects;
 
 /**
  * Takes the usual ULR from its call's bytes to its entry's, and from that entry's success to the
@@ -23,7 +24,8 @@ import io.kestrel.state.entry.UlrEntry;
  * whose entry is refused.
  *
  * <pre>
- * the proposal's note:  caller 4 | call id 8 | IMSI 8 | dated index 8 | MME
+ * the proposal's note:  caller 4 | call id 8 | IMSI 8 | dated index 8
+ * its subject:          the MME
  * </pre>
  */
 final class PromptUlrs extends Proposer {
@@ -52,7 +54,8 @@ final class PromptUlrs extends Proposer {
     Encoder out = Entries.mark(context.level(), log.draft(datedIndex, 0));
     entry.copy(context.site(), ulr, fingerprint, route).write(out, context.level());
     log.beginNote();
-    ulr.mme.encode(out.putInt(caller).putLong(callId).putLong(ulr.imsi).putLong(datedIndex));
+    out.putInt(caller).putLong(callId).putLong(ulr.imsi).putLong(datedIndex);
+    log.setSubject(ulr.mme);
     log.propose(this, false, arrivedNanos);
   }
 
@@ -70,14 +73,15 @@ final class PromptUlrs extends Proposer {
     } else {
       context.count(Stat.UPDATES_OFF_FLAT_PATH);
       long datedIndex = note.getLong();
-      Request.UpdateLocation request = requestOf(ticket, ServingNode.decode(note));
+      Request.UpdateLocation request = requestOf(ticket);
       check(request.imsi() == imsi, "an entry reads as it was written");
       others.resume(request, datedIndex, result, ticket, context.replies.to(caller, callId, imsi));
     }
   }
 
   /** Its connection is its route. */
-  private Request.UpdateLocation requestOf(Ticket ticket, ServingNode mme) {
+  private Request.UpdateLocation requestOf(Ticket ticket) {
+    var mme = (ServingNode) Objects.requireNonNull(ticket.subject());
     Decoder command = ticket.command();
     EntryTimes.skipReserved(command);
     return entry.read(command, Entries.readLevel(command)).toRequest(mme);

@@ -5,19 +5,23 @@ import io.kestrel.codec.Encoder;
 import io.kestrel.node.context.Context;
 import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.Refusal;
+import io.kestrel.protocol.ServiceCentre;
 import io.kestrel.protocol.SrrCall;
 import io.kestrel.raft.Ticket;
 import io.kestrel.state.Entries;
 import io.kestrel.state.entry.Command;
 import io.kestrel.state.eps.TextRoute;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Answers SRRs. One for an absent subscriber must come again as a write, and the local copy guesses
  * which it is. An SRR that waits for the log is only a note in its ticket:
  *
  * <pre>
- * imsi 8 | caller 4 | call's id 8 | for a read, the request
+ * imsi 8 | caller 4 | call's id 8 | for a read: MSISDN 8 | priority 1 | of a gateway 1
  * </pre>
+ *
+ * <p>A read's subject is the centre that would wait.
  */
 final class SmsRouting {
   private final Context context;
@@ -38,7 +42,7 @@ final class SmsRouting {
 
           @Override
           protected void onResult(boolean current, Ticket ticket) {
-            onRead(current, ticket.note());
+            onRead(current, ticket.note(), (ServiceCentre) ticket.subject());
           }
         };
     proposer =
@@ -62,12 +66,14 @@ final class SmsRouting {
     } else if (log.state().eps.messageWaiting.route(srr).mustStore()) {
       context.replies.send(caller, callId, srr.imsi, Refusal.CONFLICT.answer());
     } else {
-      srr.put(putNote(log.draftRead(), srr, caller, callId));
+      Encoder note = putNote(log.draftRead(), srr, caller, callId);
+      note.putLong(srr.msisdn).putBoolean(srr.priority).putBoolean(srr.ofGateway);
+      log.setSubject(srr.waitingCentre);
       log.read(reader, arrivedNanos);
     }
   }
 
-  private void onRead(boolean current, Decoder note) {
+  private void onRead(boolean current, Decoder note, @Nullable ServiceCentre centre) {
     long imsi = note.getLong();
     int caller = note.getInt();
     long callId = note.getLong();
@@ -75,8 +81,12 @@ final class SmsRouting {
       context.replies.send(caller, callId, imsi, Refusal.BUSY.answer());
       return;
     }
-    note.takeIf(SrrCall.TAG);
-    TextRoute route = log.state().eps.messageWaiting.route(noted.read(note));
+    noted.imsi = imsi;
+    noted.msisdn = note.getLong();
+    noted.priority = note.getBoolean();
+    noted.ofGateway = note.getBoolean();
+    noted.waitingCentre = centre;
+    TextRoute route = log.state().eps.messageWaiting.route(noted);
     context
         .replies
         .begin(caller, callId)
