@@ -166,6 +166,7 @@ public final class Shard implements Core {
     counters.add(new Counter("applies_off_flat_path_total", services.tables.ulrsOffFlatPath));
     counters.add(new Counter("bugs_contained_total", context.bulkhead.count()));
     counters.add(new Counter("table_bytes", tableBytes()));
+    counters.add(new Counter("held_bytes", services.memory.heldBytes()));
     counters.add(
         new Counter(
             "disk_stalled", services.log.isStalled() || services.checkpoints.isHung() ? 1 : 0));
@@ -370,6 +371,7 @@ public final class Shard implements Core {
       services.withdrawal.tick();
       services.placement.drained = services.health.givesUp(Relief.PARTITIONS);
       services.absentees.tick(services.stopping, services.placement.drained);
+      services.memory.giveBack(context.nowNanos());
       context.follower.tick();
       services.neighbours.look();
       services.grants.tick();

@@ -105,6 +105,7 @@ final class CommonChunks {
     chunks.addRows(NUMBERS, state.numbers.rows);
     chunks.addRows(LAST_WRITES, state.subscribers.lastWrites.rows);
     chunks.addRows(GIVEN_INDS, state.givenInds.rows);
+    state.subscribers.graves.save(chunks);
   }
 
   /** Adds one chunk to a state that began empty. */
@@ -170,7 +171,8 @@ final class CommonChunks {
         }
       }
       default -> {
-        if (Parts.of(state).stream().noneMatch(part -> part.load(kind, in))) {
+        if (!state.subscribers.graves.load(kind, in)
+            && Parts.of(state).stream().noneMatch(part -> part.load(kind, in))) {
           throw MalformedException.unknown("kind of chunk", kind);
         }
       }
@@ -178,7 +180,7 @@ final class CommonChunks {
   }
 
   private static void onRowsLoaded(PartitionState state, int firstRow) {
-    state.subscribers.index.addLoaded();
+    state.subscribers.onRowsLoaded(firstRow);
     Parts.of(state).forEach(part -> part.onRowsLoaded(firstRow));
   }
 

@@ -91,6 +91,10 @@ public final class Entries {
         level.require(Level.V9);
         yield out.putByte(80).putByte(site).putLong(index).put(sums);
       }
+      case Command.Bury(List<Long> imsis) -> {
+        level.require(Level.V9);
+        yield out.putByte(81).putAll(imsis, out::putLong);
+      }
       case Command.Sweep _ -> out.putByte(7);
       case Command.BeginMove move -> out.putByte(8).putByte(move.site());
       case Command.EndMove move -> out.putByte(9).putByte(move.site());
@@ -143,6 +147,7 @@ public final class Entries {
       case 91 -> new Command.SetAside(in.getLong(), in.getLong());
       case 92 -> new Command.Resume(in.getLong(), in.getBoolean());
       case 80 -> new Command.ReportDigest(in.getByte(), in.getLong(), Sums.decode(in));
+      case 81 -> new Command.Bury(in.getAll(Decoder::getLong));
       default -> readEarlier(tag, in);
     };
   }

@@ -213,6 +213,7 @@ public final class PartitionMachine implements StateMachine<Answer> {
         return resume(order);
       }
       case Command.ReportDigest report -> state.comparisons.note(report);
+      case Command.Bury bury -> bury.imsis().forEach(imsi -> state.bury(entry, imsi));
       case Command.Sweep _ -> state.sweep(entry);
       case Command.BeginMove move ->
           state.movingSite =

@@ -103,6 +103,26 @@ public final class PartitionState {
     serving.sweep(entry);
   }
 
+  /** Whether this row is a tombstone that nothing needs, and that no later entry has used. */
+  public boolean mayBury(int row, long lastIndex) {
+    long imsi = subscribers.imsi(row);
+    return subscribers.fitsAGrave(row, lastIndex)
+        && !notices.hasAny(imsi)
+        && !isSetAside(imsi)
+        && eps.isDoneWith(row);
+  }
+
+  /** No copy of a request from before the expired index can still come. */
+  void bury(Applying entry, long imsi) {
+    int row = subscribers.index.find(imsi);
+    if (row != SubscriberTable.NO_ROW && mayBury(row, entry.expiredIndex())) {
+      int marks = eps.marksForGrave(row);
+      Parts.of(this).forEach(part -> part.vacate(entry, row));
+      givenInds.rows.clear(row);
+      subscribers.bury(entry, row, marks);
+    }
+  }
+
   /** A subscriber, with what each part has of it. */
   public Answer get(Provision.Get get, IntToLongFunction nextSeq) {
     Answer answer = eps.records.get(get, nextSeq);
@@ -172,8 +192,7 @@ public final class PartitionState {
 
   /** The entry of a subscriber's last put or deletion, or 0. */
   public long lastWriteIndex(long imsi) {
-    int row = subscribers.index.find(imsi);
-    return row == SubscriberTable.NO_ROW ? 0 : subscribers.lastWrites.index(row);
+    return subscribers.lastWriteIndexOf(imsi);
   }
 
   public TokenList tokens() {
@@ -186,6 +205,7 @@ public final class PartitionState {
         + subscribers.extras.rows.bytes()
         + subscribers.extras.index.bytes()
         + subscribers.lastWrites.bytes()
+        + subscribers.graves.bytes()
         + numbers.rows.bytes()
         + numbers.index.bytes()
         + givenInds.bytes()
@@ -225,6 +245,7 @@ public final class PartitionState {
     subscribers.extras.index.close();
     subscribers.extras.rows.close();
     subscribers.lastWrites.rows.close();
+    subscribers.graves.close();
     numbers.index.close();
     numbers.rows.close();
     givenInds.rows.close();

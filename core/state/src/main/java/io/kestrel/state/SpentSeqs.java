@@ -2,6 +2,8 @@ package io.kestrel.state;
 
 import io.kestrel.aka.Sqn;
 import io.kestrel.state.entry.Command;
+import io.kestrel.state.table.Graves;
+import io.kestrel.state.table.Places;
 import io.kestrel.state.table.SubscriberTable;
 import java.util.ArrayList;
 import java.util.List;
@@ -30,31 +32,51 @@ public final class SpentSeqs {
               site, epoch, next.epochs.restarts(site), next.epochs.issuers(site)));
     }
     SubscriberTable ours = own.subscribers;
-    SubscriberTable theirs = next.subscribers;
-    for (int row = 0; row < ours.size() && commands.size() < MOST_COMMANDS; row++) {
-      if (!ours.hasOffset(row)) {
+    var places = new Places(ours);
+    for (int place = places.from(0);
+        place != Places.END && commands.size() < MOST_COMMANDS;
+        place = places.from(place + 1)) {
+      int row = places.rowAt(place);
+      if (row == SubscriberTable.NO_ROW && places.graveAt(place) == Graves.NONE) {
         continue;
       }
-      long imsi = ours.imsi(row);
-      int their = row < theirs.size() && theirs.imsi(row) == imsi ? row : theirs.index.find(imsi);
-      boolean lacksIt = their == SubscriberTable.NO_ROW;
-      long seq = lacksIt || ours.offset(row) > theirs.offset(their) ? boundOf(next, ours, row) : 0;
-      long imsSeq = own.ims.assignments.lastSeq(row);
-      if (imsSeq > 0 && (lacksIt || imsSeq >= next.ims.assignments.nextSeq(their))) {
-        seq = Math.max(seq, imsSeq + 1);
-      }
+      long imsi = places.imsiAt(place);
+      long seq = seqToPass(imsi, row, next, own);
       if (seq > 0 && seq <= Sqn.MAX_SEQ) {
         commands.add(new Command.RaiseOffset(imsi, seq));
       }
-      int walks = lacksIt ? 0 : ours.walks(row) - theirs.walks(their);
-      if (walks > 0 && theirs.find(imsi) == their) {
-        commands.add(new Command.Walk(imsi, Math.min(walks, MOST_WALKS), waiver));
+      int walks = row == SubscriberTable.NO_ROW ? 0 : ours.walks(row);
+      int their = walks == 0 ? SubscriberTable.NO_ROW : next.subscribers.find(imsi);
+      if (their != SubscriberTable.NO_ROW && walks > next.subscribers.walks(their)) {
+        int more = Math.min(walks - next.subscribers.walks(their), MOST_WALKS);
+        commands.add(new Command.Walk(imsi, more, waiver));
       }
     }
     return commands;
   }
 
-  private static long boundOf(PartitionState next, SubscriberTable ours, int row) {
-    return next.epochs.boundFor(ours.offset(row));
+  /** It is 0 if the next state has passed all. The row is in our own, if there is one. */
+  private static long seqToPass(long imsi, int row, PartitionState next, PartitionState own) {
+    long ours =
+        row == SubscriberTable.NO_ROW
+            ? own.subscribers.offsetOf(imsi)
+            : own.subscribers.offset(row);
+    boolean isInSameRow =
+        row != SubscriberTable.NO_ROW
+            && row < next.subscribers.size()
+            && next.subscribers.imsi(row) == imsi;
+    long theirs = isInSameRow ? next.subscribers.offset(row) : next.subscribers.offsetOf(imsi);
+    long seq = ours > theirs ? next.epochs.boundFor(ours) : 0;
+
+    long imsSeq = row == SubscriberTable.NO_ROW ? 0 : own.ims.assignments.lastSeq(row);
+    if (imsSeq == 0) {
+      return seq;
+    }
+    int their = isInSameRow ? row : next.subscribers.index.find(imsi);
+    long nextImsSeq =
+        their == SubscriberTable.NO_ROW
+            ? next.epochs.boundFor(theirs)
+            : next.ims.assignments.nextSeq(their);
+    return imsSeq < nextImsSeq ? seq : Math.max(seq, imsSeq + 1);
   }
 }

@@ -16,7 +16,8 @@ import java.lang.invoke.MethodHandle;
  */
 final class Chunks {
   private static final long PAGE_BYTES = 4 << 10;
-  private static final long HUGE_PAGE_BYTES = 2 << 20;
+  static final long HUGE_PAGE_BYTES = 2 << 20;
+  private static final int MADV_DONTNEED = 4;
   private static final int MADV_HUGEPAGE = 14;
   private static final MethodHandle ALIGNED_ALLOC =
       function("aligned_alloc", FunctionDescriptor.of(ADDRESS, JAVA_LONG, JAVA_LONG));
@@ -43,6 +44,15 @@ final class Chunks {
       throw new OutOfMemoryError("the system has no memory left for subscribers");
     }
     return chunk.reinterpret(lifetime, Chunks::free).address();
+  }
+
+  /** The system takes this part of a block back, until it is next touched. */
+  static void discard(long address, long bytes) {
+    try {
+      MADVISE.invokeExact(MemorySegment.ofAddress(address), bytes, MADV_DONTNEED);
+    } catch (Throwable e) {
+      throw new IllegalStateException("cannot call the C library", e);
+    }
   }
 
   private static void free(MemorySegment chunk) {

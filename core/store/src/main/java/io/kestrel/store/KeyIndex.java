@@ -8,6 +8,8 @@ import io.kestrel.codec.Invariant;
  *
  * <p>A slot has 4 bytes: the row + 1 in as many low bits as the slot's own number needs, and hash
  * bits above them, so that a probe almost never reads a row in vain. An empty slot is 0.
+ *
+ * <p>A row whose key has all its bits set is vacant, and has no slot.
  */
 public final class KeyIndex {
   private static final int MIN_SLOTS = 16;
@@ -19,6 +21,7 @@ public final class KeyIndex {
 
   final Rows rows;
   private final long keyMask;
+  private final long vacantHash;
   private final Memory memory;
   private long[] pages = {};
 
@@ -47,6 +50,7 @@ public final class KeyIndex {
         key.offset() == 0 && key.shift() == 0 && rows.rowBytes >= Long.BYTES,
         "a key comes first, in a whole long");
     keyMask = key.max();
+    vacantHash = hash(keyMask);
     this.rows = rows;
     this.memory = memory;
     rows.index = this;
@@ -109,6 +113,43 @@ public final class KeyIndex {
     rows.putLong(row, 0, key & keyMask);
     addLoaded();
     return row;
+  }
+
+  /** Gives a vacant row to a key that has none. */
+  public void occupy(int row, long key) {
+    rows.putLong(row, 0, key & keyMask);
+    insert(hash(key & keyMask), row);
+  }
+
+  /** Clears a row, which keeps its place. */
+  public void vacate(int row) {
+    unlink(row);
+    rows.clear(row);
+    rows.putLong(row, 0, keyMask);
+  }
+
+  /** Removes a row. The last one takes its number. */
+  public void remove(int row) {
+    int last = --indexedRows;
+    unlink(row);
+    if (row != last) {
+      unlink(last);
+      insert(hash(keyOf(last)), row);
+    }
+    rows.replaceByLast(row);
+  }
+
+  public boolean isVacant(int row) {
+    return keyOf(row) == keyMask;
+  }
+
+  /** Clears all of a key's row but the key, if it has one. */
+  public void clear(long key) {
+    int row = find(key);
+    if (row >= 0) {
+      rows.clear(row);
+      rows.putLong(row, 0, key & keyMask);
+    }
   }
 
   /** Indexes the rows that {@link Rows#load} has added, best while the cache still has them. */
@@ -202,13 +243,43 @@ public final class KeyIndex {
   }
 
   private void insert(long hash, int row) {
+    if (hash == vacantHash) {
+      return;
+    }
     int slot = firstSlot(hash);
     while (memory.getInt(address(slot)) != 0) {
       slot = next(slot);
     }
-    int entry = tag(hash) | row + 1;
-    memory.putInt(address(slot), entry);
-    parities[slot >>> PAGE_SHIFT] ^= entry;
+    change(slot, 0, tag(hash) | row + 1);
+  }
+
+  /** Later entries of its run move up, so that no search ends early (Knuth 6.4, Algorithm R). */
+  private void unlink(int row) {
+    int hole = firstSlot(hash(keyOf(row)));
+    while ((entryAt(hole) & mask) != row + 1) {
+      Invariant.check(entryAt(hole) != 0, "an index has each of its rows");
+      hole = next(hole);
+    }
+    change(hole, entryAt(hole), 0);
+    for (int slot = next(hole); entryAt(slot) != 0; slot = next(slot)) {
+      int entry = entryAt(slot);
+      int first = firstSlot(hash(keyOf((entry & mask) - 1)));
+      if (Math.floorMod(slot - first, slots) >= Math.floorMod(slot - hole, slots)) {
+        change(hole, 0, entry);
+        change(slot, entry, 0);
+        hole = slot;
+      }
+    }
+    lastRow = -1;
+  }
+
+  private int entryAt(int slot) {
+    return memory.getInt(address(slot));
+  }
+
+  private void change(int slot, int from, int to) {
+    memory.putInt(address(slot), to);
+    parities[slot >>> PAGE_SHIFT] ^= from ^ to;
   }
 
   private static boolean fits(int count, int slots) {

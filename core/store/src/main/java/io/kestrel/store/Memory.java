@@ -12,8 +12,8 @@ import java.util.zip.CRC32C;
 import org.agrona.UnsafeApi;
 
 /**
- * One thread's pages off the Java heap. Freed pages are pooled, and all are returned to the system
- * once this object is unreachable. {@code MaxDirectMemorySize} does not limit them.
+ * One thread's pages off the Java heap. Freed pages are pooled. The system gets them back by {@link
+ * #giveBack}, or once this object is unreachable. {@code MaxDirectMemorySize} does not limit them.
  *
  * <p>Pages are plain addresses, which saves a cache miss on each access. This package checks the
  * bounds, and the fences keep the memory alive during an access. A {@code MemorySegment} would
@@ -26,20 +26,39 @@ public final class Memory {
   private static final int CACHE_LINE_BYTES = 64;
 
   private final Arena lifetime = Arena.ofAuto();
+  private final HugePages hugePages = new HugePages();
   private final Map<Integer, ArrayDeque<Long>> freeBySize = new HashMap<>();
   private long chunkBytes = FIRST_CHUNK_BYTES;
   private long next;
   private long end;
 
+  /** Returns a little of what has been free for a while. Call it many times a second. */
+  public void giveBack(long nowNanos) {
+    try {
+      hugePages.giveBack(nowNanos);
+    } finally {
+      reachabilityFence(this);
+    }
+  }
+
+  /** What it holds of the system's memory, in use or not, beyond its first 4 MiB. */
+  public long heldBytes() {
+    return hugePages.residentBytes();
+  }
+
   /** A page of at most 64 KiB, with any contents. */
   long allocate(int bytes) {
     Long freed = free(bytes).pollLast();
-    if (freed != null) {
-      return freed;
-    }
+    long page = freed == null ? fresh(bytes) : freed;
+    hugePages.count(page, bytes, 1);
+    return page;
+  }
+
+  private long fresh(int bytes) {
     if (next + bytes > end) {
       next = Chunks.allocate(chunkBytes, lifetime);
       end = next + chunkBytes;
+      hugePages.add(next, chunkBytes);
       chunkBytes = Math.min(2 * chunkBytes, MAX_CHUNK_BYTES);
     }
     long page = next;
@@ -49,6 +68,7 @@ public final class Memory {
 
   void release(long page, int bytes) {
     free(bytes).addLast(page);
+    hugePages.count(page, bytes, -1);
   }
 
   byte getByte(long address) {

@@ -9,7 +9,7 @@ import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** A table of fixed-size rows off the Java heap. New rows are zero, and none is ever removed. */
+/** A table of fixed-size rows off the Java heap. New rows are zero. */
 public final class Rows {
   private static final int MAX_PAGE_BYTES = 64 << 10;
   private static final long NO_ROW = Long.MIN_VALUE;
@@ -119,6 +119,25 @@ public final class Rows {
 
   public void putBytes(int row, int offset, byte[] from) {
     memory.putBytes(writable(row, offset, from.length), from, 0, from.length);
+  }
+
+  /** Makes a row as a new one is, if the table has it. */
+  public void clear(int row) {
+    if (row < size) {
+      memory.zero(writable(row, 0, rowBytes), rowBytes);
+    }
+  }
+
+  /** The last row takes the place of this one. */
+  void replaceByLast(int row) {
+    int last = size - 1;
+    long from = writable(last, 0, rowBytes); // An open view must not see the next row here.
+    memory.copy(from, writable(row, 0, rowBytes), rowBytes);
+    if ((last & rowMask) == 0) {
+      memory.release(pages[last >>> pageShift], pageBytes());
+    }
+    size = last;
+    lastRow = NO_ROW;
   }
 
   /** A view of the rows as they are now. Several may be open. */

@@ -214,7 +214,11 @@ public final class Checker implements Consumer<Event> {
     }
     switch (sent.procedure()) {
       case AUTHENTICATE, RESYNCHRONISE -> beginAir(sent);
-      case REGISTER, PURGE, QUERY, CREATE, DELETE -> registrations.onSent(sent);
+      case REGISTER, PURGE, QUERY -> registrations.onSent(sent);
+      case CREATE, DELETE -> {
+        vectors.absences.onSent(sent);
+        registrations.onSent(sent);
+      }
       case GIVE_NUMBER, RELEASE_NUMBER, QUERY_NUMBER, SWAP_NUMBER -> numbers.onSent(sent);
       case CHALLENGE_IN_IMS, REGISTER_IN_IMS, LEAVE_IMS, QUERY_SCSCF, TERMINATE_IN_IMS ->
           ims.onSent(sent);
@@ -228,7 +232,12 @@ public final class Checker implements Consumer<Event> {
   private void onEnded(Sent sent, Event.Ended ended) {
     switch (sent.procedure()) {
       case AUTHENTICATE, RESYNCHRONISE -> endAir(sent, ended);
-      case REGISTER, PURGE, QUERY, CREATE, DELETE -> {
+      case CREATE, DELETE -> {
+        checkResult(sent, ended);
+        vectors.absences.onEnded(sent, ended);
+        registrations.onEnded(sent, ended);
+      }
+      case REGISTER, PURGE, QUERY -> {
         checkResult(sent, ended);
         registrations.onEnded(sent, ended);
       }

@@ -42,6 +42,8 @@ final class VectorCheck {
     final ArrayDeque<Arrival> arrivals = new ArrayDeque<>(0);
   }
 
+  final LongAbsences absences = new LongAbsences();
+
   private final Range subscribers;
   private final long failoverNanos;
   private final SlotLosses losses;
@@ -237,6 +239,7 @@ final class VectorCheck {
     boolean crossed = askedNanos == sent.nanos() && overlap.arrivals.size() > OTHER_MMES;
     if (others <= OTHER_MMES
         && !crossed
+        && !absences.hasReturnedSince(subscriber, askedNanos)
         && !mayBeForgotten(subscriber, ind, askedNanos, seq(later) - seq(earlier), overlap)) {
       int count = others;
       findings.violated(

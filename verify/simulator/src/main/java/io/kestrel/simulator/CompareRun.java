@@ -29,6 +29,7 @@ final class CompareRun {
   private final World world;
   private final Cluster cluster;
   private boolean playing = true;
+  private boolean followsAlarms;
 
   CompareRun(Simulation simulation) {
     this.simulation = simulation;
@@ -39,6 +40,7 @@ final class CompareRun {
   void play(boolean tampers) {
     next(world.roughly(200 * MS, 4 * SECOND));
     if (tampers) {
+      followsAlarms = true;
       var claim = new Provision.ClaimNumber(STRAY_NUMBER, STRAY_NUMBER, 0);
       world.after(
           world.roughly(MS, 2 * SECOND),
@@ -47,11 +49,18 @@ final class CompareRun {
   }
 
   void stop() {
-    playing = false;
+    if (playing) {
+      playing = false;
+      followAlarms();
+    }
   }
 
   /** In a healed cluster, the verdict must be what the replicas' memory shows. */
   void finish() {
+    if (followsAlarms) {
+      world.run(8 * SECOND); // A rebuild may still be under way.
+      followsAlarms = false;
+    }
     for (int partition = 0; partition < cluster.topology().partitions(); partition++) {
       int id = partition;
       if (cluster.agents().getFirst().level().atLeast(Level.V9)) {
@@ -66,6 +75,20 @@ final class CompareRun {
         }
       }
     }
+  }
+
+  /** An odd replica does not serve until the operator has done what the alarm asks. */
+  private void followAlarms() {
+    if (!followsAlarms) {
+      return;
+    }
+    for (int partition = 0; partition < cluster.topology().partitions(); partition++) {
+      int odd = likeness(partition).oddSite();
+      if (odd != Likeness.NO_SITE) {
+        call(odd, new Maintenance.Rebuild(partition, odd));
+      }
+    }
+    world.after(SECOND, this::followAlarms);
   }
 
   private void requireVerdict(int partition, int odd) {

@@ -8,6 +8,7 @@ import io.kestrel.check.Verdict;
 import io.kestrel.codec.Level;
 import io.kestrel.codec.Release;
 import io.kestrel.protocol.Feed;
+import io.kestrel.protocol.Timings;
 import io.kestrel.simulator.cluster.AgentHost;
 import io.kestrel.simulator.cluster.Cluster;
 import io.kestrel.simulator.cluster.Host;
@@ -20,6 +21,7 @@ import io.kestrel.simulator.traffic.CustomerWorkload;
 import io.kestrel.simulator.traffic.History;
 import io.kestrel.simulator.traffic.MistakenOperator;
 import io.kestrel.simulator.traffic.Mix;
+import io.kestrel.simulator.traffic.Mme;
 import io.kestrel.simulator.traffic.Workload;
 import io.kestrel.simulator.world.World;
 import java.util.ArrayList;
@@ -71,6 +73,11 @@ public record RandomRun(
   /** In one in so many, one replica's memory changes. */
   private static final int TAMPER_EVERY = 9;
 
+  /**
+   * One in so many first deletes subscribers, and waits for about as long as their burial takes.
+   */
+  private static final int BURY_EVERY = 26;
+
   public static RandomRun of(long seed, World.@Nullable Trace trace) {
     World world = new World(seed, trace);
     Cluster cluster =
@@ -98,6 +105,7 @@ public record RandomRun(
           seed % FIVE_G_EVERY < 2,
           seed % TOKENS_EVERY == 0,
           seed % TAMPER_EVERY == 7,
+          seed % BURY_EVERY == 3,
           seed % FEED_EVERY == 0
               ? List.of(Feed.Scope.REGISTRATIONS, Feed.Scope.BACKUP)
               : List.of());
@@ -118,11 +126,15 @@ public record RandomRun(
       boolean amfs,
       boolean rights,
       boolean tampers,
+      boolean buries,
       List<Feed.Scope> feeds) {
     World world = simulation.world();
     Clients clients = simulation.clients();
     long farAhead = world.chance(0.2) ? world.roughly(Sqn.DELTA, 3 * Sqn.DELTA) : 0;
     simulation.start(subscriber -> subscriber == clients.subscribers() - 2 ? farAhead : 0);
+    if (buries) {
+      useAndDelete(simulation);
+    }
     Optional<VolteRun> volte = ims ? Optional.of(new VolteRun(simulation)) : Optional.empty();
     List<Mix> traffic = new ArrayList<>();
     // The model lets a change in doubt expire, which takes steady clocks.
@@ -163,7 +175,6 @@ public record RandomRun(
     try {
       endure(simulation, nemesis, stop);
       if (tampers) {
-        simulation.world().run(8 * SECOND); // A rebuild may still be under way.
         comparing.finish(); // An odd replica does not serve.
       }
       volte.ifPresent(VolteRun::stop); // Only now, so that recoveries have to end under traffic.
@@ -181,6 +192,21 @@ public record RandomRun(
       new Salvage(world, simulation.cluster(), forfeit.site()).run();
     }
     simulation.cluster().nodes().forEach(Host::kill); // Its counters are added up as it ends.
+  }
+
+  /** The traffic creates them again in any order, so each may get the other's row. */
+  private static void useAndDelete(Simulation simulation) {
+    World world = simulation.world();
+    Clients clients = simulation.clients();
+    for (int each = 0; each < Workload.DELETABLE; each++) {
+      for (Mme mme : clients.mmes().subList(0, world.between(0, 2))) {
+        int site = world.pick(mme.port().sites());
+        simulation.await(mme.authenticate(each, site, world.between(1, 5)));
+        simulation.await(mme.register(each, site));
+      }
+      simulation.await(clients.operator().delete(each, 0));
+    }
+    world.run(Timings.DEFAULT.duplicateNanos() + world.between(8, 14) * SECOND);
   }
 
   private static void endure(Simulation simulation, Nemesis nemesis, Runnable stopTraffic) {

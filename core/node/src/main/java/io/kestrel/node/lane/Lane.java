@@ -386,7 +386,9 @@ public final class Lane {
 
   public long nextSeq(int row, long offset, Epochs epochs) {
     long last = row < rows.size() ? rows.get(row, LAST_SEQ) : 0;
-    return Math.max(last + 1, offset + Math.max(floorSeq, epochs.epoch() * epochs.windowSeqs()));
+    // No window ever falls, so a SEQ beyond this one was that of the row's former subscriber.
+    long next = last < windowEnd(offset, epochs) ? last + 1 : 0;
+    return Math.max(next, offset + Math.max(floorSeq, epochs.epoch() * epochs.windowSeqs()));
   }
 
   /** The next SEQ for an operator. A lane that is not yet open will first take a new epoch. */

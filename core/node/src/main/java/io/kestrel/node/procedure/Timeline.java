@@ -76,6 +76,10 @@ public final class Timeline implements Dating {
     return retransmissionIndex;
   }
 
+  long expiredIndex() {
+    return expiredIndex;
+  }
+
   long quietIndex() {
     return quietIndex;
   }

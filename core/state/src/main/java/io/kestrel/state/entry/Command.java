@@ -206,6 +206,14 @@ public sealed interface Command {
     }
   }
 
+  /** Frees the rows of those of these deleted subscribers that can spare them. From level 9 on. */
+  record Bury(List<Long> imsis) implements Command {
+    @Override
+    public boolean needsDurableCommit() {
+      return false;
+    }
+  }
+
   /** Tells the MMEs of a few more subscribers that their profile has changed. */
   record Sweep() implements Command {
     @Override

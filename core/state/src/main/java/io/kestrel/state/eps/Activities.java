@@ -126,6 +126,13 @@ public final class Activities {
     return Answer.DONE;
   }
 
+  void vacate(int row) {
+    visits.clear(row);
+    setMme(row, Catalogue.NONE);
+    denials.remove(row);
+    reports.remove(row);
+  }
+
   /** False if the last ULR came before level 7. */
   boolean hasVisit(int row) {
     return row < visits.size() && visits.getLong(row, VISIT) != Visit.NONE;

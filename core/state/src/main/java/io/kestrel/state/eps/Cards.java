@@ -11,6 +11,7 @@ import io.kestrel.state.table.SparseTable;
 import io.kestrel.store.Column;
 import io.kestrel.store.Memory;
 import io.kestrel.store.Rows;
+import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
@@ -34,7 +35,11 @@ final class Cards {
   /** From each of an ICCID's places to a row. It is a hint, which that row must confirm. */
   private final SparseTable holders;
 
-  Cards(Memory memory) {
+  /** Whether a place among them is given up with its ICCID, as from level 9 on. */
+  private final BooleanSupplier freesPlaces;
+
+  Cards(Memory memory, BooleanSupplier freesPlaces) {
+    this.freesPlaces = freesPlaces;
     iccids = new Rows(Long.BYTES, memory);
     holders = new SparseTable(ROW_PLUS_1, memory);
     successors = new SparseTable(SUCCESSOR, memory);
@@ -65,12 +70,20 @@ final class Cards {
     if (iccid == iccid(row)) {
       return;
     }
+    if (freesPlaces.getAsBoolean()) {
+      placesOf(iccid(row)).filter(place -> holder(place) == row).forEach(holders::remove);
+    }
     placesOf(iccid)
         .filter(place -> iccid(holder(place)) != iccid)
         .findFirst()
         .ifPresent(free -> holders.put(free, ROW_PLUS_1, row + 1));
     iccids.growTo(row + 1);
     iccids.putLong(row, 0, iccid);
+  }
+
+  /** Its ICCID went with the deletion. */
+  void vacate(int row) {
+    successors.remove(row);
   }
 
   IntStream rowsWith(long iccid) {

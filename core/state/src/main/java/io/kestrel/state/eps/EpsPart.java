@@ -132,7 +132,7 @@ public final class EpsPart implements Part<Request.EpsChange>, EpsAccess {
     gateways = new ServingTable(NodeRegistration.Kind.IP_SM_GW, tables.memory);
     smsfs = new ServingTable(NodeRegistration.Kind.SMSF, tables.memory);
     plans = new Plans(tables, items);
-    cards = new Cards(tables.memory);
+    cards = new Cards(tables.memory, () -> isAt(Level.V9));
     pdnGateways = new PdnGateways(this, tables.memory);
     stnSrs = new StnSrs(tables);
     mmes = newMmes(tables);
@@ -140,6 +140,7 @@ public final class EpsPart implements Part<Request.EpsChange>, EpsAccess {
     lastMmes = new LastMmes(tables, newMmes(tables));
     activities = new Activities(tables, subscribers, newMmes(tables));
     ulrStep = new UlrStep(this, tables);
+    subscribers.exhumed = unlocated::onExhumed;
     ulrs = new UlrRules(this);
   }
 
@@ -351,6 +352,29 @@ public final class EpsPart implements Part<Request.EpsChange>, EpsAccess {
       unlocated.onLoss();
       swaps.onLoss();
     }
+  }
+
+  /** Whether nothing waits for a tombstone, or would miss it. */
+  public boolean isDoneWith(int row) {
+    long imsi = subscribers.imsi(row);
+    return unlocated.marksFitAGrave(row)
+        && messageWaiting.lists.of(row).isEmpty()
+        && !intents.locks(imsi)
+        && lastMmes.of(imsi) == null;
+  }
+
+  public int marksForGrave(int row) {
+    return unlocated.marksForGrave(row);
+  }
+
+  @Override
+  public void vacate(Applying entry, int row) {
+    unlocated.vacate(row);
+    activities.vacate(row);
+    cards.vacate(row);
+    pdnGateways.vacate(row);
+    stnSrs.table.remove(row);
+    sentApns.arrivals.clear(row);
   }
 
   @Override

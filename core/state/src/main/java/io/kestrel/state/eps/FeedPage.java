@@ -9,7 +9,9 @@ import io.kestrel.protocol.Feed.Scope;
 import io.kestrel.protocol.FeedEvent.Kind;
 import io.kestrel.protocol.FeedPosition;
 import io.kestrel.protocol.FeedRecord;
+import io.kestrel.state.table.Graves;
 import io.kestrel.state.table.Journal;
+import io.kestrel.state.table.Places;
 import io.kestrel.state.table.SubscriberTable;
 import io.kestrel.state.table.SubscriberTable.Flag;
 import io.kestrel.store.RecordRing;
@@ -27,6 +29,7 @@ public final class FeedPage {
 
   private final EpsPart state;
   private final SubscriberTable table;
+  private final Places places;
   private final Journal journal;
   private final Feed.Read read;
   private final Scope scope;
@@ -42,7 +45,7 @@ public final class FeedPage {
   private boolean missed;
   private int scannedRows;
 
-  /** {@code backupOf} gives what a backup holds of a row. */
+  /** {@code backupOf} gives what a backup holds of one of the {@link Places}. */
   public FeedPage(
       EpsPart state,
       Feed.Read read,
@@ -57,6 +60,7 @@ public final class FeedPage {
     this.nowNanos = nowNanos;
     this.backupOf = backupOf;
     table = state.subscribers;
+    places = new Places(table);
     journal = table.journal;
     scope = read.scope();
   }
@@ -119,9 +123,9 @@ public final class FeedPage {
           event.copyTo(out);
         }
       } else if (event == registrations && event.kind() != Kind.ROW) {
-        addRegistration(table.index.find(event.imsi()), appliedIndex);
+        addRegistration(table.find(event.imsi()), appliedIndex);
       } else if (event.imsi() != Digits.NONE) {
-        addSubscriber(table.index.find(event.imsi()), appliedIndex);
+        addSubscriber(places.of(event.imsi()), appliedIndex);
       }
       event.advance();
     }
@@ -142,25 +146,42 @@ public final class FeedPage {
       missed = true;
       add(stateIndex, Kind.CATALOGUE, Digits.NONE, _ -> {});
     }
-    int row = from.row();
-    for (; row < table.size() && scannedRows < size.rows && out.size() < size.bytes; row++) {
+    int place = places.from(from.row());
+    for (;
+        place != Places.END && scannedRows < size.rows && out.size() < size.bytes;
+        place = places.from(place + 1)) {
       scannedRows++;
-      if (isSubscriberOwed(row, from.index())) {
+      int row = places.rowAt(place);
+      if (row == SubscriberTable.NO_ROW
+          ? isGraveOwed(places.graveAt(place), from.index())
+          : isSubscriberOwed(row, from.index())) {
         missed = true;
-        if (!rewritten.contains(table.imsi(row))) {
-          addSubscriber(row, stateIndex);
+        if (!rewritten.contains(places.imsiAt(place))) {
+          addSubscriber(place, stateIndex);
         }
       }
-      if (scope != Scope.PROVISIONING && table.registeredIndex(row) > Math.max(0, from.index())) {
+      if (scope != Scope.PROVISIONING
+          && row != SubscriberTable.NO_ROW
+          && table.registeredIndex(row) > Math.max(0, from.index())) {
         missed = true;
         if (!moved.contains(table.imsi(row))) {
           addRegistration(row, stateIndex);
         }
       }
     }
-    return row < table.size()
-        ? new FeedPosition(from.history(), from.index(), from.scanIndex(), row, !eventsFollow)
+    return place != Places.END
+        ? new FeedPosition(from.history(), from.index(), from.scanIndex(), place, !eventsFollow)
         : new FeedPosition(from.history(), from.scanIndex(), 0, 0, !eventsFollow);
+  }
+
+  private boolean isGraveOwed(int grave, long afterIndex) {
+    Graves graves = table.graves;
+    if (grave == Graves.NONE) {
+      return false;
+    }
+    return scope == Scope.BACKUP
+        ? graves.touchedIndex(grave) > afterIndex
+        : graves.lastWriteIndex(grave) > afterIndex && afterIndex >= 0 && graves.hasOffset(grave);
   }
 
   private boolean isCatalogueOwed(long afterIndex) {
@@ -201,19 +222,22 @@ public final class FeedPage {
     return imsis;
   }
 
-  private void addSubscriber(int row, long index) {
+  private void addSubscriber(int place, long index) {
+    long imsi = places.imsiAt(place);
+    int row = table.find(imsi);
     if (scope == Scope.BACKUP) {
-      if (copied.add(row)) {
-        add(index, Kind.ROW, table.imsi(row), backupOf.apply(row));
+      if (copied.add(place)) {
+        add(index, Kind.ROW, imsi, backupOf.apply(place));
       }
+    } else if (row == SubscriberTable.NO_ROW) {
+      add(index, Kind.DELETED, imsi, _ -> {});
     } else {
-      Kind kind = table.has(row, Flag.PROVISIONED) ? Kind.CHANGED : Kind.DELETED;
-      add(index, kind, table.imsi(row), body -> state.feed.putSubscriber(body, row));
+      add(index, Kind.CHANGED, imsi, body -> state.feed.putSubscriber(body, row));
     }
   }
 
   private void addRegistration(int row, long index) {
-    if (!table.has(row, Flag.PROVISIONED)) {
+    if (row == SubscriberTable.NO_ROW || !table.has(row, Flag.PROVISIONED)) {
       return;
     }
     if (scope == Scope.BACKUP) {

@@ -104,6 +104,11 @@ final class PdnGateways {
     }
   }
 
+  void vacate(int row) {
+    lists.forget(row);
+    listed.clear(row);
+  }
+
   void save(Chunks chunks) {
     lists.save(chunks);
     if (!listed.isEmpty()) {

@@ -23,6 +23,7 @@ import io.kestrel.state.entry.Applying;
 import io.kestrel.state.notice.Owed;
 import io.kestrel.state.notice.Withdrawn;
 import io.kestrel.state.part.Changes.Event;
+import io.kestrel.state.table.Graves;
 import io.kestrel.state.table.SubscriberTable;
 import io.kestrel.state.table.SubscriberTable.Flag;
 import java.util.List;
@@ -159,7 +160,7 @@ final class Provisioner {
    * would change nothing.
    */
   private boolean isOvertaken(long imsi, WriteDate date) {
-    int row = state.subscribers.index.find(imsi);
+    int row = state.subscribers.recall(imsi);
     return row != SubscriberTable.NO_ROW && state.subscribers.lastWrites.hasOvertaken(row, date);
   }
 
@@ -427,7 +428,7 @@ final class Provisioner {
   }
 
   private void setProvisioned(int row, Applying entry, boolean exists) {
-    state.subscribers.set(row, Flag.PROVISIONED, exists);
+    state.subscribers.setProvisioned(row, exists);
     if (entry.since(V7)) {
       state.activities.reset(row);
     }
@@ -436,7 +437,15 @@ final class Provisioner {
   private void create(int row, Applying entry, Subscriber wanted) {
     SubscriberTable table = state.subscribers;
     if (table.hasOffset(row)) {
-      table.raiseOffset(entry, row, table.offset(row) + state.epochs.windowSeqs());
+      // In another row, no lane's counter says how far it has gone beyond the log's epoch.
+      boolean hasMoved = table.graves.find(wanted.imsi()) != Graves.NONE;
+      long offset = table.offset(row);
+      table.raiseOffset(
+          entry,
+          row,
+          hasMoved
+              ? state.epochs.offsetFor(state.epochs.boundFor(offset))
+              : offset + state.epochs.windowSeqs());
     }
     table.raiseVersionTo(row, firstVersion(entry));
     state.subscribers.provisioned++;

@@ -14,6 +14,7 @@ import io.kestrel.protocol.Host;
 import io.kestrel.protocol.ImsData;
 import io.kestrel.protocol.MissingFeatures;
 import io.kestrel.protocol.Notice;
+import io.kestrel.protocol.Profile;
 import io.kestrel.protocol.Provision;
 import io.kestrel.protocol.Refusal;
 import io.kestrel.protocol.RegisteredReply;
@@ -28,6 +29,8 @@ import io.kestrel.protocol.TariffFeatures;
 import io.kestrel.protocol.Uncancelled;
 import io.kestrel.state.notice.Owed;
 import io.kestrel.state.notice.Withdrawn;
+import io.kestrel.state.table.Graves;
+import io.kestrel.state.table.Places;
 import io.kestrel.state.table.ShardTables;
 import io.kestrel.state.table.SubscriberTable;
 import io.kestrel.state.table.SubscriberTable.Flag;
@@ -197,33 +200,46 @@ public final class Records {
   }
 
   private long boundOfDeleted(long imsi) {
-    int row = state.subscribers.index.find(imsi);
-    return row != SubscriberTable.NO_ROW
-            && state.subscribers.hasOffset(row)
-            && level.get().atLeast(Level.V8)
-        ? state.epochs.boundFor(state.subscribers.offset(row))
+    long offset = state.subscribers.offsetOf(imsi);
+    return offset != SubscriberTable.NO_OFFSET && level.get().atLeast(Level.V8)
+        ? state.epochs.boundFor(offset)
         : 0;
   }
 
   public Answer.Page scan(Provision.Scan scan, IntToLongFunction nextSeq) {
     SubscriberTable table = state.subscribers;
-    int from = Math.clamp(scan.fromRow(), 0, table.size());
-    int end = Math.min(table.size(), from + Math.clamp(scan.rows(), 1, Provision.Scan.MAX_ROWS));
+    var places = new Places(table);
+    int left = Math.clamp(scan.rows(), 1, Provision.Scan.MAX_ROWS);
     List<SubscriberState> found = new ArrayList<>();
     List<Subscriber> deleted = new ArrayList<>();
     Map<Debt, List<Long>> uncancelled = new LinkedHashMap<>();
     var measured = new Encoder();
-    int row = from;
-    for (int bytes = 0; row < end && bytes < Provision.Scan.FULL_BYTES; row++) {
+    int place = places.from(Math.max(0, scan.fromRow()));
+    for (int bytes = 0;
+        place != Places.END && left-- > 0 && bytes < Provision.Scan.FULL_BYTES;
+        place = places.from(place + 1)) {
+      int row = places.rowAt(place);
+      int grave = row == SubscriberTable.NO_ROW ? places.graveAt(place) : Graves.NONE;
+      if (row == SubscriberTable.NO_ROW && grave == Graves.NONE) {
+        continue;
+      }
       measured.clear();
-      for (Debt debt : debts(row, scan.withKeys())) {
+      for (Debt debt :
+          grave == Graves.NONE
+              ? debts(row, scan.withKeys())
+              : buriedDebts(grave, scan.withKeys())) {
         if (debt.subscription() != null && !uncancelled.containsKey(debt)) {
           measured.put(debt); // Each row may have its own.
         }
-        uncancelled.computeIfAbsent(debt, _ -> new ArrayList<>()).add(table.imsi(row));
+        uncancelled.computeIfAbsent(debt, _ -> new ArrayList<>()).add(places.imsiAt(place));
         bytes += DEBT_BYTES;
       }
-      if (table.has(row, Flag.PROVISIONED)) {
+      if (grave != Graves.NONE) {
+        if (table.graves.hasOffset(grave)) {
+          deleted.add(buried(grave));
+          measured.put(deleted.getLast());
+        }
+      } else if (table.has(row, Flag.PROVISIONED)) {
         found.add(
             scan.withKeys()
                 ? describe(
@@ -242,7 +258,20 @@ public final class Records {
         uncancelled.entrySet().stream()
             .map(at -> new Uncancelled(at.getKey(), at.getValue()))
             .toList(),
-        row == table.size() ? -1 : row);
+        place);
+  }
+
+  private Subscriber buried(int grave) {
+    Graves graves = state.subscribers.graves;
+    long seq = state.epochs.boundFor(graves.offset(grave));
+    return new Subscriber(
+        graves.imsi(grave), Digits.NONE, NO_KEYS, 0, seq, Profile.DEFAULT.name(), false, List.of());
+  }
+
+  private List<Debt> buriedDebts(int grave, boolean forBackup) {
+    return Unlocated.deferredBy(forBackup ? state.subscribers.graves.marks(grave) : 0).stream()
+        .map(mme -> new Debt(mme, Debt.Cause.CUT_OFF))
+        .toList();
   }
 
   public Answer.Items items(Selection selection, Level level) {
@@ -266,8 +295,7 @@ public final class Records {
   }
 
   int version(long imsi) {
-    int row = state.subscribers.index.find(imsi);
-    return row == SubscriberTable.NO_ROW ? 0 : state.subscribers.version(row);
+    return state.subscribers.versionOf(imsi);
   }
 
   /** With all that a restore must put back. */

@@ -21,6 +21,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 
 /**
@@ -88,7 +89,7 @@ public final class Rollbacks {
   }
 
   Answer onRouted(Applying entry, Request.RoutedUlr ulr) {
-    int row = state.subscribers.index.find(ulr.imsi());
+    int row = state.subscribers.recall(ulr.imsi());
     boolean hasRow = row != SubscriberTable.NO_ROW;
     if (hasRow && hasRegisteredSince(row, entry)) {
       spare(ulr); // Either ULR may be the later one, so this MME may be the winner.
@@ -148,7 +149,7 @@ public final class Rollbacks {
 
   /** The other HSS has accepted a ULR, so its MME is owed nothing and we have lost the phone. */
   Answer onRegistered(Applying entry, Request.RegisteredElsewhere ulr) {
-    int row = state.subscribers.index.find(ulr.imsi());
+    int row = state.subscribers.recall(ulr.imsi());
     if (row == SubscriberTable.NO_ROW) {
       return Answer.DONE;
     }
@@ -204,9 +205,12 @@ public final class Rollbacks {
   }
 
   Answer release(Applying entry, Maintenance.Release release) {
+    LongPredicate goesBack =
+        imsi -> ImsiRange.anyHas(release.named(), imsi) && ImsiRange.anyHas(release.routed(), imsi);
+    state.unlocated.exhume(grave -> goesBack.test(state.subscribers.graves.imsi(grave)));
     for (int row = 0; row < state.subscribers.size(); row++) {
       long imsi = state.subscribers.imsi(row);
-      if (ImsiRange.anyHas(release.named(), imsi) && ImsiRange.anyHas(release.routed(), imsi)) {
+      if (!state.subscribers.vacant.get(row) && goesBack.test(imsi)) {
         if (entry.since(Level.V8)) {
           leftMmes.remember(row);
         }

@@ -18,6 +18,7 @@ import io.kestrel.protocol.Uncancelled;
 import io.kestrel.state.entry.Applying;
 import io.kestrel.state.notice.Owed;
 import io.kestrel.state.part.Chunks;
+import io.kestrel.state.table.Graves;
 import io.kestrel.state.table.ShardTables;
 import io.kestrel.state.table.SubscriberTable.Flag;
 import java.util.BitSet;
@@ -43,6 +44,11 @@ final class Unlocated {
   static final int PERHAPS_ROUTED_CHUNK = 49;
 
   private static final int MAX_RANGES = 1024;
+
+  // The marks that a grave keeps.
+  private static final int UNHEARD = 1;
+  private static final int REVOKED = 1 << 1;
+  private static final int RETIRED = 1 << 2;
 
   private final EpsPart state;
   private final Map<Long, Host> mmes = new TreeMap<>();
@@ -94,7 +100,8 @@ final class Unlocated {
   Answer suspect(Applying entry, Maintenance.Suspect suspect) {
     List<Host> more = suspect.mmes();
     if (entry.since(V9) && more.contains(Uncancelled.OF_FORMER_HSS)) {
-      change(perhapsRouted, () -> perhapsRouted.set(0, state.subscribers.size()));
+      exhume(_ -> true);
+      change(perhapsRouted, () -> markAll(perhapsRouted));
       return Answer.DONE;
     }
     if (mmes.size() + more.stream().filter(mme -> !mmes.containsKey(mme.key())).count()
@@ -151,7 +158,7 @@ final class Unlocated {
   void onLoss() {
     everyone = true;
     ranges.clear();
-    doubted.set(0, state.subscribers.size());
+    markAll(doubted);
   }
 
   void onUlr(int row) {
@@ -219,6 +226,12 @@ final class Unlocated {
 
   /** A range is ours before its Reset, while its phones are still attached by the old HSS. */
   private Answer cancelUnheard(Applying entry, Maintenance.Suspect reset) {
+    Graves graves = state.subscribers.graves;
+    if (!reset.ranges().isEmpty()) {
+      exhume(grave ->
+          (graves.marks(grave) & UNHEARD) != 0
+              && ImsiRange.anyHas(reset.ranges(), graves.imsi(grave)));
+    }
     for (int row = unheard.nextSetBit(0); row >= 0; row = unheard.nextSetBit(row + 1)) {
       if (takesOver(reset, row)) {
         if (state.registrations.hasRegistered(row)
@@ -412,9 +425,48 @@ final class Unlocated {
     if (hidesOldSim(row)) {
       return List.of(Uncancelled.REPLACED_AT_RESET);
     }
-    return unheard.get(row)
-        ? List.of(revoked.get(row) ? Uncancelled.REVOKED_AT_RESET : Uncancelled.AT_RESET)
+    return deferredBy(marksForGrave(row));
+  }
+
+  static List<Host> deferredBy(int marks) {
+    return (marks & UNHEARD) != 0
+        ? List.of((marks & REVOKED) != 0 ? Uncancelled.REVOKED_AT_RESET : Uncancelled.AT_RESET)
         : List.of();
+  }
+
+  /** The others end with a restore or a migration. */
+  boolean marksFitAGrave(int row) {
+    return !cutOff.get(row) && !routed.get(row) && !perhapsRouted.get(row) && !unreleased.get(row);
+  }
+
+  int marksForGrave(int row) {
+    return (unheard.get(row) ? UNHEARD : 0)
+        | (revoked.get(row) ? REVOKED : 0)
+        | (retired.get(row) ? RETIRED : 0);
+  }
+
+  void vacate(int row) {
+    onExhumed(row, 0);
+    doubted.clear(row);
+  }
+
+  void onExhumed(int row, int marks) {
+    unheard.set(row, (marks & UNHEARD) != 0);
+    revoked.set(row, (marks & REVOKED) != 0);
+    retired.set(row, (marks & RETIRED) != 0);
+  }
+
+  /** Gives rows back to the graves that a step of a migration concerns. */
+  void exhume(IntPredicate concerned) {
+    Graves graves = state.subscribers.graves;
+    IntStream.range(0, graves.size())
+        .filter(concerned)
+        .forEach(grave -> state.subscribers.recall(graves.imsi(grave)));
+  }
+
+  private void markAll(BitSet marks) {
+    marks.set(0, state.subscribers.size());
+    marks.andNot(state.subscribers.vacant);
   }
 
   private void mark(BitSet backedUp, int row, boolean value) {

@@ -311,6 +311,16 @@ public final class ImsPart implements Part<ImsRequest.ImsChange> {
   }
 
   @Override
+  public void vacate(Applying entry, int row) {
+    table.vacate(row);
+    restorationInfo.forget(row);
+    repository.documents.forget(row);
+    subscriptions.set(entry, row, List.of());
+    lateWrites.vacate(row);
+    deletions.marks.forget(row);
+  }
+
+  @Override
   public void save(Chunks chunks) {
     if (table.size() > 0) {
       chunks.add(SWEEP_CHUNK, scscfNotices::saveSweep);

@@ -182,6 +182,11 @@ final class ImsTable {
     rows.put(row, INDEX, entry.index());
   }
 
+  void vacate(int row) {
+    scscfs.release((int) get(row, SCSCF));
+    rows.clear(row);
+  }
+
   void noteVector(int row, long seq, long keysFingerprint) {
     rows.put(row, SEQ, seq);
     noteKeys(row, keysFingerprint);

@@ -54,6 +54,11 @@ final class LateWrites {
     }
   }
 
+  void vacate(int row) {
+    cx.rows.clear(row);
+    sh.rows.clear(row);
+  }
+
   void save(Chunks chunks) {
     chunks.addRows(OF_CX, cx.rows);
     chunks.addRows(OF_SH, sh.rows);

@@ -146,6 +146,11 @@ public final class OwedNotices {
     return found;
   }
 
+  /** Whether the subscriber has a notice that is owed, or whose copy may be on its way. */
+  public boolean hasAny(long imsi) {
+    return table.first(imsi) != NONE;
+  }
+
   /** Whether the row is owed, and has no live copy. */
   public boolean isWaiting(int row) {
     return table.isOwed(row) && !isLive(row);

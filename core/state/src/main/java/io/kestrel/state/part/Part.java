@@ -23,6 +23,12 @@ public interface Part<C extends Request.Change> {
   /** Every replica must reach the same state and answer. */
   Answer apply(Applying entry, C change);
 
+  /**
+   * A tombstone is being buried, and another IMSI will get its row. Every table that goes by rows
+   * must be left as if it had never had this one.
+   */
+  void vacate(Applying entry, int row);
+
   void save(Chunks out);
 
   /** Returns false, and reads nothing, if the kind of chunk is another's. */

@@ -153,6 +153,11 @@ public final class ServingPart implements Part<ServingRequest.NodeChange> {
   }
 
   @Override
+  public void vacate(Applying entry, int row) {
+    registrars.forEach(each -> each.table.vacate(row));
+  }
+
+  @Override
   public void save(Chunks chunks) {
     registrars.forEach(each -> each.table.save(chunks));
     aaa.revoked.save(chunks);

@@ -94,6 +94,12 @@ public final class Blobs {
     put(key, EMPTY);
   }
 
+  /** The same, and gives up the key's place. No release before level 9 does that. */
+  public void forget(long key) {
+    remove(key);
+    heads.remove(key);
+  }
+
   public void save(Chunks chunks) {
     if (blocks.size() > 0) {
       chunks.add(firstKind, out -> out.putInt(free));

@@ -122,6 +122,17 @@ public final class Coverage {
                 && (one.getKey() == notedBy || one.getValue() >= announcedIndex));
   }
 
+  /** Whether every follower has each raise of this row. */
+  boolean hasAllOf(int row) {
+    return raises == null || raises.get(row, INDEX) <= coveredIndex;
+  }
+
+  void vacate(int row) {
+    if (raises != null) {
+      raises.remove(row);
+    }
+  }
+
   void onRaise(int row, long seqs, long index) {
     if (seqs <= 0 || index <= coveredIndex) {
       return;

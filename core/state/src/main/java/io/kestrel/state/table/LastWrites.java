@@ -44,4 +44,18 @@ public final class LastWrites {
     rows.put(row, WRITER, nameless ? WriteDate.NOBODY : date.writer());
     rows.put(row, INDEX, index);
   }
+
+  /** All that it has of a row. */
+  long word(int row) {
+    return row < rows.size() ? rows.getLong(row, 0) : 0;
+  }
+
+  void setWord(int row, long word) {
+    rows.growTo(row + 1);
+    rows.putLong(row, 0, word);
+  }
+
+  static long indexIn(long word) {
+    return INDEX.in(word);
+  }
 }

@@ -183,6 +183,16 @@ public final class ServingTable {
     put(row, KNOWN, fingerprint & KNOWN.max());
   }
 
+  /** Leaves nothing of the subscriber, for the row's next. */
+  public void vacate(int row) {
+    if (index.find(row) >= 0) {
+      amend(row, null);
+      notReachable.clear(row);
+      writes.rows.clear(placeOf(row));
+      index.clear(row);
+    }
+  }
+
   public void save(Chunks chunks) {
     if (rows.size() > 0) {
       chunks.add(firstChunk, nodes::save);

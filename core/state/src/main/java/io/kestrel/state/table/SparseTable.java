@@ -33,6 +33,13 @@ public final class SparseTable {
     }
   }
 
+  public void remove(long key) {
+    int row = index.find(key);
+    if (row >= 0) {
+      index.remove(row);
+    }
+  }
+
   public void load(Decoder page) {
     rows.load(page);
     index.addLoaded();

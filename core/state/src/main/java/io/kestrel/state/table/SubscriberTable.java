@@ -14,14 +14,20 @@ import io.kestrel.store.KeyIndex;
 import io.kestrel.store.Lookahead;
 import io.kestrel.store.Memory;
 import io.kestrel.store.Rows;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntToLongFunction;
+import org.agrona.collections.IntIntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The subscribers of a partition, off the heap. A row is never removed or moved, so it has one
- * number at every site. What an AIR reads comes first, then what an SRR reads.
+ * The subscribers of a partition, off the heap. A row never moves, and has one number at every
+ * site. What an AIR reads comes first, then what an SRR reads.
+ *
+ * <p>A deletion leaves a tombstone. That is later buried among the {@link Graves}, and its row is
+ * vacant until another IMSI takes it.
  */
 public final class SubscriberTable {
   public static final int NO_ROW = -1;
@@ -82,7 +88,7 @@ public final class SubscriberTable {
   private static final int ROW_BYTES = REQUESTS + MAX_REQUESTS * Long.BYTES;
 
   /** An offset is a SEQ less some windows, so it may be negative. The lowest stands for none. */
-  private static final long NO_OFFSET = -1L << OFFSET.bits() - 1;
+  public static final long NO_OFFSET = -1L << OFFSET.bits() - 1;
 
   /** The low bits of a ULR's key give way to those of the index of the registration before it. */
   private static final long INDEX_MASK = (1 << 20) - 1;
@@ -105,6 +111,19 @@ public final class SubscriberTable {
   /** How many rows are no tombstones. */
   public int provisioned;
 
+  public final Graves graves;
+
+  /** Both follow from the rows. */
+  public final BitSet vacant = new BitSet();
+
+  public final BitSet tombstones = new BitSet();
+
+  /** Is given each row that has come back from its grave, and the marks that were buried. */
+  public IntIntConsumer exhumed = (_, _) -> {};
+
+  /** No row below it is vacant. */
+  private int firstVacant;
+
   private final Raises raises;
 
   /** Null while a snapshot is being loaded. */
@@ -123,6 +142,7 @@ public final class SubscriberTable {
     lastWrites = new LastWrites(memory);
     journal = new Journal(memory, this::imsi);
     coverage = new Coverage(memory);
+    graves = new Graves(memory);
     visits = new Rows(2 * Long.BYTES, memory);
   }
 
@@ -185,10 +205,103 @@ public final class SubscriberTable {
     lookahead.add(index, imsi, ROW_BYTES, visits);
   }
 
-  /** The row of an IMSI, which is added as a tombstone of version 0 if there is none. */
+  /** The row of an IMSI, which is added as a tombstone if there is none. Only entries may ask. */
   public int findOrAdd(long imsi) {
     int row = index.find(imsi);
-    return row == NO_ROW ? index.add(imsi) : row;
+    return row == NO_ROW ? add(imsi) : row;
+  }
+
+  /** The same, but {@link #NO_ROW} for an IMSI that has never had one. */
+  public int recall(long imsi) {
+    int row = index.find(imsi);
+    return row == NO_ROW && graves.find(imsi) != Graves.NONE ? add(imsi) : row;
+  }
+
+  private int add(long imsi) {
+    int row = vacant.nextSetBit(firstVacant);
+    if (row < 0) {
+      row = index.add(imsi);
+    } else {
+      index.occupy(row, imsi);
+      vacant.clear(row);
+    }
+    firstVacant = row + 1;
+    tombstones.set(row);
+
+    int grave = graves.find(imsi);
+    if (grave != Graves.NONE) {
+      raiseOffset(row, graves.offset(grave));
+      raiseVersionTo(row, graves.version(grave));
+      lastWrites.setWord(row, graves.rows.get(grave, Graves.LAST_WRITE));
+      touch(row); // From now on, a backup goes by the row.
+      exhumed.accept(row, graves.marks(grave));
+    }
+    return row;
+  }
+
+  public void setProvisioned(int row, boolean exists) {
+    set(row, Flag.PROVISIONED, exists);
+    tombstones.set(row, !exists);
+  }
+
+  /** Whether a grave could hold all that still counts of a row, which no later entry has used. */
+  public boolean fitsAGrave(int row, long lastIndex) {
+    return !has(row, Flag.PROVISIONED)
+        && Math.max(lastWrites.index(row), registeredIndex(row)) <= lastIndex
+        && mme(row) == Catalogue.NONE
+        && walks(row) == 0
+        && rows.get(row, VERSION) <= Graves.VERSION.max()
+        && coverage.hasAllOf(row);
+  }
+
+  /** Every other table must have cleared the row. */
+  public void bury(Applying entry, int row, int marks) {
+    int grave = graves.dig(imsi(row), entry.index());
+    graves.rows.put(grave, Graves.MARKS, marks);
+    graves.rows.put(grave, Graves.VERSION, version(row));
+    graves.rows.put(grave, Graves.OFFSET, rows.get(row, OFFSET));
+    graves.rows.put(grave, Graves.LAST_WRITE, lastWrites.word(row));
+
+    extras.index.clear(row);
+    lastWrites.rows.clear(row);
+    coverage.vacate(row);
+    index.vacate(row);
+    tombstones.clear(row);
+    vacant.set(row);
+    firstVacant = Math.min(firstVacant, row);
+  }
+
+  public void onRowsLoaded(int firstRow) {
+    index.addLoaded();
+    for (int row = firstRow; row < size(); row++) {
+      if (!has(row, Flag.PROVISIONED)) {
+        (index.isVacant(row) ? vacant : tombstones).set(row);
+      }
+    }
+  }
+
+  // These three read the row, or else the grave.
+
+  /** It is {@link #NO_OFFSET} for an IMSI that was never provisioned. */
+  public long offsetOf(long imsi) {
+    return lookUp(imsi, this::offset, graves::offset, NO_OFFSET);
+  }
+
+  public int versionOf(long imsi) {
+    return (int) lookUp(imsi, this::version, graves::version, 0);
+  }
+
+  public long lastWriteIndexOf(long imsi) {
+    return lookUp(imsi, lastWrites::index, graves::lastWriteIndex, 0);
+  }
+
+  private long lookUp(long imsi, IntToLongFunction ofRow, IntToLongFunction ofGrave, long absent) {
+    int row = index.find(imsi);
+    if (row != NO_ROW) {
+      return ofRow.applyAsLong(row);
+    }
+    int grave = graves.find(imsi);
+    return grave == Graves.NONE ? absent : ofGrave.applyAsLong(grave);
   }
 
   public long imsi(int row) {

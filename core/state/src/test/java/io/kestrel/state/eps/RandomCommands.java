@@ -60,7 +60,6 @@ import org.jspecify.annotations.Nullable;
 /** Commands of every kind, on so few subscribers, numbers and peers that they keep meeting. */
 final class RandomCommands {
   static final List<Long> NUMBERS = fourFrom("447700900001");
-  private static final List<Long> IMSIS = fourFrom("001010000000001");
   private static final List<Host> MMES = hosts("mme1", "mme2", "MME2", "mme3", "mme4");
   private static final List<Host> CENTRES = hosts("smsc1", "smsc2", "smsc3");
   private static final List<Host> SCSCFS = hosts("a.scscf1", "b.scscf1", "c.scscf1", "a.scscf2");
@@ -69,6 +68,7 @@ final class RandomCommands {
   private final SplittableRandom random;
   private final PartitionState state;
   private boolean dwellsOnIms;
+  private List<Long> imsis = fourFrom("001010000000001");
 
   /** The state supplies the versions and ids without which most commands would be refused. */
   RandomCommands(SplittableRandom random, PartitionState state) {
@@ -79,6 +79,14 @@ final class RandomCommands {
   /** From now on, most commands are of the IMS, whose deep states an even mix seldom reaches. */
   void dwellOnIms() {
     dwellsOnIms = true;
+  }
+
+  List<Long> imsis() {
+    return imsis;
+  }
+
+  void turnToOtherImsis() {
+    imsis = fourFrom("001010000000101");
   }
 
   Command next() {
@@ -119,7 +127,8 @@ final class RandomCommands {
   }
 
   private Command ofALane() {
-    return switch (random.nextInt(state.level().atLeast(Level.V9) ? 13 : 11)) {
+    return switch (random.nextInt(state.level().atLeast(Level.V9) ? 14 : 11)) {
+      case 13 -> new Command.Bury(imsis);
       case 12 -> new Command.Call(site(), new Maintenance.Compare(0));
       case 11 -> new Command.Call(site(), new Maintenance.Rebuild(0, site()));
       case 10 -> new Command.Call(site(), new Maintenance.ReplaceTokens(tokens()));
@@ -498,7 +507,7 @@ final class RandomCommands {
   }
 
   private List<ImsiRange> ranges() {
-    return someOf(IMSIS).stream().map(imsi -> new ImsiRange(imsi, imsi + 1)).toList();
+    return someOf(imsis).stream().map(imsi -> new ImsiRange(imsi, imsi + 1)).toList();
   }
 
   private ServiceCentre centre() {
@@ -506,7 +515,7 @@ final class RandomCommands {
   }
 
   private long imsi() {
-    return steadyForIms(IMSIS);
+    return steadyForIms(imsis);
   }
 
   /** The IMS forgets a subscriber whose number or service changes. */

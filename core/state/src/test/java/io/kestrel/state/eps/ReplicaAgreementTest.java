@@ -99,6 +99,7 @@ class ReplicaAgreementTest {
         (command instanceof Command.Call(_, Request.Change change) && change.level() != Level.V6)
             || command instanceof Command.CoverWaiver
             || command instanceof Command.Disown
+            || command instanceof Command.Bury
             || command instanceof Command.Call(int _, Maintenance.EndDoubt _);
     Level level = lags && !isNew ? Level.V6 : highest;
     byte[] entry = Logged.proposal(command, level);
@@ -108,7 +109,7 @@ class ReplicaAgreementTest {
             random.nextBoolean(),
             Math.max(0, index - 60),
             Math.max(0, index - 30),
-            Math.max(0, index - 120),
+            Math.max(0, index - (command instanceof Command.Bury ? 2 : 120)),
             random.nextInt(1, 8))
         .writeInto(entry, 0);
     return entry;
