@@ -145,6 +145,11 @@ public final class FiveGCore {
     return contexts.containsKey(new At(amf, user));
   }
 
+  /** When an AMF that serves the phone had the answer to its registration. */
+  public long registeredNanos(int amf, int user) {
+    return Objects.requireNonNull(contexts.get(new At(amf, user))).registration.endNanos;
+  }
+
   public boolean mmeServes(int mme, int user) {
     return attached.contains(new At(mme, user));
   }

@@ -9,6 +9,7 @@ import io.kestrel.node.Tuning;
 import io.kestrel.protocol.Feed;
 import io.kestrel.protocol.ReplicaStatus;
 import io.kestrel.simulator.FeedRun;
+import io.kestrel.simulator.FiveGRun;
 import io.kestrel.simulator.Simulation;
 import io.kestrel.simulator.cluster.AgentHost;
 import io.kestrel.simulator.cluster.Cluster;
@@ -177,6 +178,10 @@ final class Story {
   Customers openCustomers() {
     simulation.restoreCustomers(simulation.customers().open());
     return simulation.customers();
+  }
+
+  FiveGRun open5g() {
+    return new FiveGRun(simulation);
   }
 
   Cscfs openIms() {

@@ -1,0 +1,204 @@
+package io.kestrel.simulator.traps;
+
+import static io.kestrel.simulator.traffic.FiveGCore.NOBODY;
+import static io.kestrel.simulator.traffic.FiveGCore.WITHOUT_N26;
+import static io.kestrel.simulator.traffic.FiveGCore.WITH_N26;
+import static io.kestrel.simulator.traps.Story.A;
+import static io.kestrel.simulator.traps.Story.B;
+import static io.kestrel.simulator.traps.Story.C;
+import static io.kestrel.simulator.world.World.MS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kestrel.check.Outcome;
+import io.kestrel.codec.Release;
+import io.kestrel.node.Tuning;
+import io.kestrel.simulator.FiveGRun;
+import io.kestrel.simulator.traffic.FiveGCore;
+import io.kestrel.simulator.traffic.Reply;
+import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.function.IntFunction;
+import org.junit.jupiter.api.Test;
+
+/** What real AMFs do, and the requests of 5G that come late or twice. */
+class FiveGTrapsTest {
+  private static final int USER = WITH_N26;
+
+  @Test
+  void aRegistrationTakesOneRoundTripFromAnySite() {
+    tell((story, core) -> {
+      for (int site : List.of(A, B, C)) {
+        long startNanos = story.world.nowNanos();
+        story.succeed(core.register(site, USER, site, true));
+        assertThat((core.registeredNanos(site, USER) - startNanos) / MS).isBetween(56L, 90L);
+      }
+    });
+  }
+
+  @Test
+  void aRegistrationInASplitIsNeverRefusedAndSucceedsOnceItEnds() {
+    tell((story, core) -> {
+      story.cutOff(story.node(C), story.agent(C));
+      story.run(3000);
+      assertThat(story.await(core.register(0, USER, C, true)).outcome())
+          .isEqualTo(Outcome.IN_DOUBT);
+
+      Reply waiting = core.register(0, USER, C, true);
+      story.run(4000);
+      assertThat(waiting.hasEnded()).isFalse();
+      story.heal();
+
+      story.succeed(waiting);
+    });
+  }
+
+  @Test
+  void aRegistrationThatHasWaitedTakesNobodyBack() {
+    tell((story, core) -> {
+      story.cutOff(story.node(C), story.agent(C));
+      story.run(3000);
+      Reply waiting = core.register(0, USER, C, true);
+      story.run(1000);
+      story.succeed(core.attach(1, USER, A, true));
+
+      story.heal();
+
+      story.assertFails(waiting);
+      assertThat(story.succeed(core.queryMme(USER, C)).value()).isEqualTo(1);
+    });
+  }
+
+  @Test
+  void registrationsGoOnThroughATakeover() {
+    tell((story, core) -> {
+      story.succeed(core.register(0, USER, B, true));
+      story.run(200);
+      Reply move = core.register(1, USER, B, false);
+      story.runUpTo(60);
+
+      story.node(A).kill();
+      story.agent(A).kill();
+
+      story.succeed(move);
+      story.run(14_000);
+      assertThat(core.amfServes(0, USER)).isFalse();
+      assertThat(story.succeed(core.queryAmf(USER, C)).value()).isEqualTo(1);
+    });
+  }
+
+  @Test
+  void aPhoneThatReturnsIsRegisteredBehindTheNoticeOfItsLeaving() {
+    tell((story, core) -> {
+      core.setConditions(() -> 3000 * MS, () -> 0, 0);
+      story.succeed(core.register(0, USER, A, true));
+      story.succeed(core.register(1, USER, B, false));
+
+      story.succeed(core.register(0, USER, C, false));
+
+      story.run(30_000);
+      assertThat(core.amfServes(0, USER)).isTrue();
+      assertThat(core.amfServes(1, USER)).isFalse();
+    });
+  }
+
+  @Test
+  void aRestartedAmfIsNotToldOfItself() {
+    tell((story, core) -> {
+      for (int life = 0; life < 3; life++) {
+        story.succeed(core.register(0, USER, B, true));
+        story.run(1000);
+        assertThat(core.amfServes(0, USER)).isTrue();
+        core.restart(0);
+      }
+    });
+  }
+
+  @Test
+  void aRepeatIsKnownByItsKeyOrByItsTimestamp() {
+    tell((story, core) -> {
+      for (boolean dated : List.of(false, true)) {
+        Reply first = core.register(0, USER, A, true);
+        IntFunction<Reply> copy = core.copyOfLast(dated);
+        story.succeed(first);
+        story.succeed(core.register(1, USER, B, false));
+        story.run(1000);
+
+        story.assertFails(copy.apply(C));
+
+        assertThat(story.succeed(core.queryAmf(USER, C)).value()).isEqualTo(1);
+      }
+    });
+  }
+
+  @Test
+  void aUlrThatStuckOnItsWayTakesNobodyBackFromAnAmf() {
+    tell((story, core) -> {
+      List.of(A, B, C).forEach(site -> story.stall(story.agent(C), story.node(site)));
+      Reply straggler = core.attach(0, USER, C, true);
+      story.run(900);
+      story.succeed(core.register(1, USER, A, true));
+
+      story.heal();
+      story.await(straggler);
+      story.run(500);
+      assertThat(story.succeed(core.queryAmf(USER, B)).value()).isEqualTo(1);
+      assertThat(story.succeed(core.queryMme(USER, B)).value()).isEqualTo(NOBODY);
+    });
+  }
+
+  @Test
+  void onlyWithoutN26DoBothCoresKeepThePhone() {
+    tell((story, core) -> {
+      for (int user : FiveGCore.USERS) {
+        story.succeed(core.attach(0, user, B, true));
+        story.succeed(core.register(0, user, C, false));
+        story.run(500);
+        assertThat(core.mmeServes(0, user)).isEqualTo(user == WITHOUT_N26);
+        story.succeed(core.attach(1, user, B, false));
+        story.run(500);
+        assertThat(core.amfServes(0, user)).isEqualTo(user == WITHOUT_N26);
+      }
+    });
+  }
+
+  @Test
+  void aRestoreYieldsToAnAmfThatHasRegisteredSince() {
+    tell((story, core) -> {
+      story.succeed(core.restore(USER, A, 0));
+      story.succeed(core.register(1, USER, B, false));
+
+      story.succeed(core.restore(USER, A, 2));
+
+      assertThat(story.succeed(core.queryAmf(USER, C)).value()).isEqualTo(1);
+    });
+  }
+
+  @Test
+  void nothingOf5gIsStoredBeforeAnUpgradeIsFinalized() {
+    Story.tellAt(
+        Release.PREVIOUS,
+        1,
+        Tuning.DEFAULT,
+        withCore((story, core) -> {
+          story.succeed(core.attach(0, USER, A, true));
+          assertThat(story.await(core.register(0, USER, B, true)).outcome())
+              .isEqualTo(Outcome.IN_DOUBT);
+          assertThat(story.succeed(core.queryMme(USER, C)).value()).isZero();
+        }));
+  }
+
+  private static void tell(BiConsumer<Story, FiveGCore> plot) {
+    Story.tellThrice(1, 1, Tuning.DEFAULT, withCore(plot));
+  }
+
+  private static Consumer<Story> withCore(BiConsumer<Story, FiveGCore> plot) {
+    return story -> {
+      FiveGRun run = story.open5g();
+      story.run(200);
+      plot.accept(story, run.core);
+      story.heal();
+      run.finish();
+    };
+  }
+}
