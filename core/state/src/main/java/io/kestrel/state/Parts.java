@@ -7,6 +7,7 @@ import io.kestrel.codec.MalformedException;
 import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.Debt;
 import io.kestrel.protocol.Digits;
+import io.kestrel.protocol.Host;
 import io.kestrel.protocol.ImsData;
 import io.kestrel.protocol.ImsRequest;
 import io.kestrel.protocol.Maintenance;
@@ -23,6 +24,7 @@ import io.kestrel.state.part.Part;
 import io.kestrel.state.serving.ServingPart;
 import io.kestrel.state.table.SubscriberTable;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** The registry of the applications' parts: whose a change is, in the state and in the log. */
 final class Parts {
@@ -84,8 +86,9 @@ final class Parts {
       }
       case Maintenance.Cancel cancel when cancel.owedTo().isEmpty() -> {
         Answer answer = state.eps.apply(entry, cancel);
-        if (answer instanceof Answer.Mmes) {
-          state.serving.cancel(entry, state.subscribers.find(cancel.imsi()));
+        if (answer instanceof Answer.Mmes(List<Host> mmes)) {
+          List<Host> amfs = state.serving.cancel(entry, state.subscribers.find(cancel.imsi()));
+          yield new Answer.Mmes(Stream.concat(mmes.stream(), amfs.stream()).toList());
         }
         yield answer;
       }

@@ -213,6 +213,11 @@ public final class EpsPart implements Part<Request.EpsChange>, EpsAccess {
   }
 
   @Override
+  public boolean mayHaveLostTrack() {
+    return unlocated.coversEveryone();
+  }
+
+  @Override
   public boolean mayBringOldSim(int row) {
     return ulrs.mayBringOldSim(subscribers.imsi(row), ToNode.Reaches.ANY_HOST);
   }

@@ -476,8 +476,14 @@ final class Unlocated {
     }
   }
 
+  boolean coversEveryone() {
+    return everyone;
+  }
+
   boolean hasRoomToCancel(int row, Applying entry) {
-    return mmes.isEmpty() || !isUnlocated(row, entry) || state.notices.size() < MAX_NOTICES;
+    return (mmes.isEmpty() && state.otherCore == null)
+        || !isUnlocated(row, entry)
+        || state.notices.size() < MAX_NOTICES;
   }
 
   void save(Encoder out) {

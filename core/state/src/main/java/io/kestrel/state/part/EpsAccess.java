@@ -44,6 +44,9 @@ public interface EpsAccess {
   /** Why the profile keeps the phone from a network or a radio, or null. */
   @Nullable Refusal refusalIn(int row, int abroad, int ratRestriction);
 
+  /** Whether any registration may have been lost, as from a restore until its Reset has ended. */
+  boolean mayHaveLostTrack();
+
   /** Whether a node may still hand out the context of a SIM that was revoked. */
   boolean mayBringOldSim(int row);
 

@@ -24,7 +24,10 @@ import io.kestrel.state.part.EpsAccess;
 import io.kestrel.state.part.OtherCore;
 import io.kestrel.state.table.ServingTable;
 import io.kestrel.state.table.SubscriberTable;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -187,6 +190,34 @@ public final class Amfs implements OtherCore {
         notices.insist(owed);
       }
     }
+  }
+
+  /**
+   * Call it when a subscriber's service has ended. If no AMF has registered the phone since a
+   * restore, any may have it.
+   */
+  void cutOffSuspects(Applying entry, int row) {
+    if (eps.mayHaveLostTrack() && table.writes.index(table.placeOf(row)) == 0) {
+      Set<String> told = new HashSet<>();
+      for (NodeRegistration amf : table.shared().toList()) {
+        if (told.add(Amf.of(amf.host()).callback())
+            && registrar.debtsTo(row, amf.host()).isEmpty()) {
+          registrar.owe(entry, row, Owed.Kind.AMF_WITHDRAWAL, amf.host());
+        }
+      }
+    }
+  }
+
+  /** The names of those that have yet to accept a withdrawal. */
+  List<Host> withdrawalsOwed(int row) {
+    return notices.of(subscribers.imsi(row)).stream()
+        .filter(owed -> owed.kind() == Owed.Kind.AMF_WITHDRAWAL)
+        .map(owed -> new Host(owed.target().name(), "5gc"))
+        .toList();
+  }
+
+  boolean hasNoService(int row) {
+    return subscribers.has(row, SubscriberTable.Flag.BARRED) || eps.profileOf(row).apns().isEmpty();
   }
 
   /** What to send for a notice that is still owed. */

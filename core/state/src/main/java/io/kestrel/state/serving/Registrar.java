@@ -277,7 +277,7 @@ final class Registrar {
   }
 
   /** While an answer to the node may be on its way, the notice goes again once that is over. */
-  private void owe(Applying entry, int row, Owed.Kind kind, Host host) {
+  void owe(Applying entry, int row, Owed.Kind kind, Host host) {
     for (Owed owed : debtsTo(row, host)) {
       if (owed.target().key() != host.key() && !owed.kind().isRtr()) {
         notices.remove(owed.imsi(), owed.id()); // It is to an earlier name of the node.

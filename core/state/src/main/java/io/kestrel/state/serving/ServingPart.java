@@ -4,6 +4,7 @@ import io.kestrel.codec.Decoder;
 import io.kestrel.codec.Encoder;
 import io.kestrel.codec.Level;
 import io.kestrel.protocol.Answer;
+import io.kestrel.protocol.Host;
 import io.kestrel.protocol.ImsRequest;
 import io.kestrel.protocol.NodeRegistration;
 import io.kestrel.protocol.Request;
@@ -109,11 +110,16 @@ public final class ServingPart implements Part<ServingRequest.NodeChange> {
         each.review(entry, row);
       }
     }
+    if (endsKeys || amfs.hasNoService(row)) {
+      amfs.cutOffSuspects(entry, row);
+    }
   }
 
-  /** The operator has the phone register again. */
-  public void cancel(Applying entry, int row) {
+  /** The operator has the phone register again. Returns the AMFs that are told. */
+  public List<Host> cancel(Applying entry, int row) {
     amfs.registrar.cutOff(entry, row);
+    amfs.cutOffSuspects(entry, row);
+    return amfs.withdrawalsOwed(row);
   }
 
   public List<NodeRegistration> nodesOf(int row) {

@@ -11,6 +11,7 @@ import io.kestrel.store.KeyIndex;
 import io.kestrel.store.Memory;
 import io.kestrel.store.Rows;
 import java.util.BitSet;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -98,6 +99,11 @@ public final class ServingTable {
 
   public boolean serves(int row) {
     return served.get(row);
+  }
+
+  /** The nodes that subscribers share. */
+  public Stream<NodeRegistration> shared() {
+    return nodes.held();
   }
 
   /** The listener hears of it before any node is stored, and perhaps again. */

@@ -251,6 +251,28 @@ class AmfsTest {
   }
 
   @Test
+  void afterARestoreABarReachesEveryAmfUntilOneHasRegisteredThePhone() {
+    for (Amf amf : List.of(ONE, TWO)) {
+      long imsi = IMSI + Integer.parseInt(amf.amfId());
+      user.put(subscriber(imsi, Digits.NONE, 0, false));
+      user.succeed(new UdmRequest.RegisterAmf(imsi, amf, 0, 0, true, false, prompt()));
+    }
+    user.succeed(new Maintenance.Suspect(0, List.of()));
+
+    user.put(subscriber(IMSI, NUMBER, 0, true));
+    assertThat(user.notices())
+        .containsExactlyInAnyOrder(
+            told("one", Reason.SUBSCRIPTION_WITHDRAWN), told("two", Reason.SUBSCRIPTION_WITHDRAWN));
+    settle();
+    user.put(subscriber(IMSI, NUMBER, 0, false));
+    user.succeed(put(TWO));
+
+    assertThat(user.call(new Maintenance.Cancel(IMSI)))
+        .isEqualTo(new Answer.Mmes(List.of(new Host(TWO.guami(), "5gc"))));
+    assertThat(user.notices()).containsExactly(told("two", Reason.REREGISTRATION_REQUIRED));
+  }
+
+  @Test
   void anSmsfTakesTextsAndItsRegistrationAlertsTheCentre() {
     var centre = new ServiceCentre(new Host("centre", "epc"), NUMBER);
     var srr = new Request.RouteSms(IMSI, Digits.NONE, List.of(centre), false);

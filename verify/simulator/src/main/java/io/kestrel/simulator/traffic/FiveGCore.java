@@ -193,7 +193,7 @@ public final class FiveGCore {
   /**
    * What sends a copy of the last registration. It is no move, so it must undo nothing.
    *
-   * @param dated whether it has its original's timestamp, or else its idempotency key
+   * @param dated whether it has its original's timestamp, or only its idempotency key
    */
   public IntFunction<Reply> copyOfLast(boolean dated) {
     UdmRequest.RegisterAmf put = Objects.requireNonNull(lastRegistration);
@@ -202,7 +202,7 @@ public final class FiveGCore {
       Reply reply = new Reply();
       call(
           site,
-          () -> dated ? put.with(sent().olderBy(world.nowNanos() - sentNanos)) : put,
+          () -> dated ? put.with(put.sent().olderBy(world.nowNanos() - sentNanos)) : put,
           answer -> reply.end(outcomeOf(answer), 0));
       return reply;
     };

@@ -121,7 +121,9 @@ class FiveGTrapsTest {
         Reply first = core.register(0, USER, A, true);
         IntFunction<Reply> copy = core.copyOfLast(dated);
         story.succeed(first);
-        story.succeed(core.register(1, USER, B, false));
+        for (int later = dated ? 4 : 1; later > 0; later--) { // Only the last three keys are kept.
+          story.succeed(core.register(1, USER, B, false));
+        }
         story.run(1000);
 
         story.assertFails(copy.apply(C));
