@@ -67,6 +67,7 @@ final class Lifecycle {
     // Until the service has started, the other signals keep their meaning: exit at once.
     handle(Signal.HUP);
     Thread.setDefaultUncaughtExceptionHandler((_, failure) -> Reactor.stopProcess(failure));
+    TrainedClasses.initialise();
     FileWatch watch = new FileWatch(file);
     watch.follow();
     Configuration running = Configuration.load(file, role);

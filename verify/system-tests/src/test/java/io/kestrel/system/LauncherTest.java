@@ -59,6 +59,11 @@ class LauncherTest {
 
     Run prepared = launchFrom(dir, "", "prepare");
     assertThat(prepared.exitCode()).as(prepared.output()).isZero();
+    try (var lists = Files.newDirectoryStream(jar.getParent(), "*.classes")) {
+      assertThat(Files.readAllLines(lists.iterator().next()))
+          .contains("io.kestrel.node.Shard")
+          .noneMatch(name -> name.contains("$$"));
+    }
     assertThat(launchFrom(dir, "", "--version").output().lines())
         .satisfiesExactly(
             line -> assertThat(line).endsWith("-commands.aot"),
