@@ -144,7 +144,9 @@ public final class PartitionMachine implements StateMachine<Answer> {
             order,
             kept -> {
               trip(kept, false);
-              return execute(kept);
+              Answer result = execute(kept);
+              trip(kept, true);
+              return result;
             });
     state.hasQuarantine = state.quarantine.size() > 0;
     return answer;

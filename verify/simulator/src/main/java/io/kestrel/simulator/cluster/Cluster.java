@@ -63,6 +63,19 @@ public final class Cluster {
     return mesh.network();
   }
 
+  public Bugs bugs() {
+    return mesh.bugs();
+  }
+
+  /** What all running replicas say of entries that have thrown, by partition. */
+  public List<ReplicaStatus> faultyReplicas() {
+    return nodes.stream()
+        .flatMap(node -> node.status().stream())
+        .flatMap(shard -> shard.replicas().stream())
+        .filter(replica -> !replica.faults().isEmpty())
+        .toList();
+  }
+
   public Shape shape() {
     return mesh.shape();
   }

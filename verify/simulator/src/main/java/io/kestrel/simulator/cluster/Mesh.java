@@ -18,7 +18,8 @@ record Mesh(
     Map<Endpoint, Station> listeners,
     AnnouncedKeys keys,
     ServedCalls served,
-    Set<Integer> tampered) {
+    Set<Integer> tampered,
+    Bugs bugs) {
   Mesh(World world, Network network, Shape shape) {
     this(
         world,
@@ -27,7 +28,8 @@ record Mesh(
         new HashMap<>(),
         new AnnouncedKeys(),
         new ServedCalls(),
-        new HashSet<>());
+        new HashSet<>(),
+        new Bugs(world));
   }
 
   /** Whether a fault may keep another node of its site from answering this one. */

@@ -46,6 +46,7 @@ public final class NodeHost extends Host {
   private final Consumer<NodeHost> onEnd;
   private final Consumer<NodeHost> onRebuild;
   private final List<Disk> disks;
+  private final List<String> evidence = new ArrayList<>();
   private final List<Store> stores = new ArrayList<>();
   private final List<Running> shards = new ArrayList<>();
   private final List<byte[]> keys = new ArrayList<>(List.of(new byte[Keyring.KEY_BYTES]));
@@ -235,7 +236,8 @@ public final class NodeHost extends Host {
       var settings =
           new ShardSettings(
               self, topology(), Timings.DEFAULT, () -> creating, mesh.shape().tuning(), release());
-      Shard shard = new Shard(settings, store, world.random().split(), this::log);
+      Shard shard = new Shard(settings, store, world.random().split(), this::log, mesh.bugs().at(site()));
+      shard.keepEvidence((_, text) -> evidence.add(text));
       shard.rememberNodes(knownNodes, self.thread() == 0 ? ids -> knownNodes = ids : _ -> {});
       shard.limitRebuilds(() -> hasRoom ? Long.MAX_VALUE : 0);
       Invariant.check(release().level().atLeast(store.level()), "LEVEL a release reads its disk");
@@ -302,6 +304,11 @@ public final class NodeHost extends Host {
         .filter(_ -> isUp())
         .flatMap(running -> Insides.stateOf(running.shard, partition).stream())
         .findFirst();
+  }
+
+  /** What its processes have kept of the entries that threw. */
+  public List<String> evidence() {
+    return List.copyOf(evidence);
   }
 
   public boolean hasFilesAside() {

@@ -160,6 +160,7 @@ final class SplitWatch {
 
   private boolean isExcused(int partition) {
     return !hasHadTimeToAsk()
+        || mesh.bugs().hasHaltedAny()
         || mayFearAStandIn(partition)
         || (mesh.served().mayHaveMissedAWrite(shard, partition)
             && (keys.lacksASiblings(shard, partition)

@@ -2,6 +2,7 @@ package io.kestrel.simulator.cluster;
 
 import static io.kestrel.simulator.world.World.MS;
 
+import io.kestrel.protocol.Answer;
 import io.kestrel.codec.Core;
 import io.kestrel.codec.Decoder;
 import io.kestrel.codec.Encodable;
@@ -185,6 +186,10 @@ final class Station {
           EarlierReader.check(self, peer, peerRelease, bytes);
         }
         Encodable shown = shown(message, bytes);
+        if (shown instanceof ToAgent.Reply(long _, Answer answer, _)
+            && !(answer instanceof Answer.Refused)) {
+          mesh.bugs().onMessage("a reply");
+        }
         splits.onSent(shown);
         mesh.world().traceMessage(() -> socket + " " + shown);
         unwrittenBytes += bytes.length;

@@ -154,6 +154,14 @@ public final class Operator {
                 Operator::outcome));
   }
 
+  /** Tells every shard to set aside the entry at which a partition has halted. */
+  public void setAside(int through, int partition, long index) {
+    var order = new Maintenance.SetAside(partition, index);
+    for (Endpoint shard : cluster.topology().endpoints()) {
+      run(through, (client, done) -> client.callShard(shard, order, done), Operator::outcome);
+    }
+  }
+
   public boolean hasWaived() {
     return hasWaived;
   }

@@ -1,0 +1,81 @@
+package io.kestrel.simulator.cluster;
+
+import io.kestrel.simulator.world.PlayedBug;
+import io.kestrel.simulator.world.World;
+import io.kestrel.state.entry.Command;
+import io.kestrel.state.table.ShardTables;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Predicate;
+import org.agrona.collections.Long2LongHashMap;
+
+/** Makes the product's code throw: in entries, and where it writes a call or an answer. */
+public final class Bugs {
+  public static final int EVERYWHERE = 0b111;
+
+  /** Like a real one, it spares the entries that have been applied before. */
+  private record Bug(
+      long key, Predicate<Command> hits, long afterIndex, int sites, boolean halfway) {}
+
+  private final World world;
+  private final List<Bug> bugs = new ArrayList<>();
+  private final Long2LongHashMap lastIndexes = new Long2LongHashMap(-1);
+  private double messageChance;
+  private boolean hasHaltedAny;
+
+  Bugs(World world) {
+    this.world = world;
+  }
+
+  /**
+   * Has later entries with this key throw, and returns the cure.
+   *
+   * @param sites a bit for each
+   * @param halfway whether they first change the state, and send their notices
+   */
+  public Runnable plant(long key, Predicate<Command> hits, int sites, boolean halfway) {
+    return add(new Bug(key, hits, lastIndexes.get(key), sites, halfway));
+  }
+
+  /** The same for a new release, which also throws in the replay of earlier entries. */
+  public Runnable plantInHistory(long key, Predicate<Command> hits, int sites) {
+    return add(new Bug(key, hits, 0, sites, true));
+  }
+
+  /** This share of calls and answers throws as it is written. */
+  public void setMessageChance(double chance) {
+    messageChance = chance;
+  }
+
+  boolean hasHaltedAny() {
+    return hasHaltedAny;
+  }
+
+  void onMessage(String what) {
+    if (messageChance > 0 && world.chance(messageChance)) {
+      throw new PlayedBug(what);
+    }
+  }
+
+  ShardTables.Tripwire at(int site) {
+    return (index, command, applied) -> {
+      long key = command.key();
+      for (Bug bug : bugs) {
+        if (bug.key == key
+            && index > bug.afterIndex
+            && (bug.sites & 1 << site) != 0
+            && (applied || !bug.halfway)
+            && bug.hits.test(command)) {
+          hasHaltedAny = true;
+          throw new PlayedBug("entry " + index);
+        }
+      }
+      lastIndexes.put(key, Math.max(index, lastIndexes.get(key)));
+    };
+  }
+
+  private Runnable add(Bug bug) {
+    bugs.add(bug);
+    return () -> bugs.remove(bug);
+  }
+}

@@ -1,0 +1,349 @@
+package io.kestrel.simulator.traps;
+
+import static io.kestrel.simulator.cluster.Bugs.EVERYWHERE;
+import static io.kestrel.simulator.traps.LostNodeTest.QUICK;
+import static io.kestrel.simulator.traps.Story.A;
+import static io.kestrel.simulator.traps.Story.ALICE;
+import static io.kestrel.simulator.traps.Story.B;
+import static io.kestrel.simulator.traps.Story.C;
+import static io.kestrel.simulator.world.World.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kestrel.check.TestSubscribers;
+import io.kestrel.codec.Release;
+import io.kestrel.node.Tuning;
+import io.kestrel.protocol.Digits;
+import io.kestrel.protocol.EntryFault;
+import io.kestrel.protocol.EntryFault.Stage;
+import io.kestrel.protocol.Maintenance;
+import io.kestrel.protocol.Readiness;
+import io.kestrel.simulator.cluster.Host;
+import io.kestrel.state.entry.Command;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** An entry makes the code throw. No process ends, and its subscriber alone is refused. */
+class PoisonTest {
+  private static final int BOB = ALICE + 1;
+  private static final List<Integer> SITES = List.of(A, B, C);
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void itsSubscriberIsSetAsideAndItsEntryTakesEffectOnceTheFaultIsGone(boolean halfway) {
+    tell(s -> {
+      s.succeed(s.first.register(ALICE, A));
+      Runnable cure = poison(s, ALICE, EVERYWHERE, halfway);
+      s.assertFails(s.second.register(ALICE, B));
+      awaitSetAside(s, SITES);
+      assertOnlyAliceIsRefused(s, SITES);
+      assertThat(s.node(B).evidence())
+          .singleElement()
+          .asString()
+          .contains("ULR for " + TestSubscribers.imsi(ALICE), "PlayedBug", "its bytes");
+
+      s.assertFails(s.operator.call(A, resumption(s, false)));
+      awaitSetAside(s, SITES);
+      assertOnlyAliceIsRefused(s, SITES);
+
+      cure.run();
+      s.succeed(s.operator.call(C, resumption(s, false)));
+      s.assertRegisteredAt(s.second);
+    });
+  }
+
+  @Test
+  void itsEntryCanBeDiscardedWhileTheFaultLasts() {
+    tell(s -> {
+      s.succeed(s.first.register(ALICE, A));
+      Runnable cure = poison(s, ALICE, EVERYWHERE, false);
+      s.assertFails(s.second.register(ALICE, B));
+      awaitSetAside(s, SITES);
+      s.succeed(s.operator.call(A, resumption(s, true)));
+      s.assertRegisteredAt(s.first);
+      cure.run();
+    });
+  }
+
+  /** The cancel that the faulty entry sent is answered late, and its number is another's by then. */
+  @Test
+  void anAnswerToTheFaultyEntrysCancelEndsNoOther() {
+    tell(s -> {
+      s.succeed(s.first.register(ALICE, A));
+      s.succeed(s.second.register(BOB, A));
+      Runnable cure = poison(s, ALICE, EVERYWHERE, true);
+      s.second.register(ALICE, A);
+      awaitSetAside(s, SITES);
+      s.stallTo(s.second, A);
+      s.succeed(s.first.register(BOB, B));
+      s.run(500);
+      assertThat(s.replica(A).noticesOwed()).as("Bob's cancel").isOne();
+      resume(s, cure);
+    });
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void twoSitesDecideBesideADeadOneWhichLaterTakesTheirState(boolean suspended) {
+    tell(s -> {
+      s.node(C).kill();
+      s.run(suspended ? 7000 : 1000);
+      Runnable cure = poison(s, ALICE, 1 << A | 1 << B, true);
+      s.assertFails(s.second.register(ALICE, B));
+      awaitSetAside(s, List.of(A, B));
+      assertOnlyAliceIsRefused(s, List.of(A, B));
+      s.node(C).start();
+      awaitSetAside(s, SITES);
+      assertOnlyAliceIsRefused(s, SITES);
+      resume(s, cure);
+      s.assertRegisteredAt(s.second);
+    });
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1 << A, 1 << B, 1 << A | 1 << B, 1 << B | 1 << C})
+  void aSiteThatCanApplyItCarriesThePartitionAndNobodyIsSetAside(int sites) {
+    tell(s -> {
+      Runnable cure = poison(s, ALICE, sites, true);
+      int sound = Integer.numberOfTrailingZeros(~sites);
+      s.succeed(s.second.register(ALICE, sound));
+      s.succeed(s.second.register(BOB, sound));
+      await(s, () -> s.cluster.faultyReplicas().isEmpty() && s.cluster.isServing());
+      assertThat(s.cluster.total("entries_failed_total")).isEqualTo(Integer.bitCount(sites));
+      cure.run();
+      s.assertServedOnlyBy(s.second);
+    });
+  }
+
+  @Test
+  void oneSoundSiteIsEnoughBesideADeadOne() {
+    tell(s -> {
+      s.node(C).kill();
+      s.run(1000);
+      Runnable cure = poison(s, ALICE, 1 << A, true);
+      s.succeed(s.second.register(ALICE, B));
+      await(s, () -> s.cluster.faultyReplicas().isEmpty());
+      s.succeed(s.first.register(BOB, B));
+      cure.run();
+      s.assertServedOnlyBy(s.second);
+    });
+  }
+
+  @Test
+  void aSilentSiteThatMayHaveAppliedItIsAwaitedUntilTheOperatorSaysOtherwise() {
+    Story.tell(
+        1,
+        Tuning.DEFAULT,
+        BOB + 1,
+        s -> {
+          Runnable cure = poison(s, ALICE, 1 << A | 1 << B, false);
+          s.second.register(ALICE, A);
+          s.run(10);
+          s.node(C).kill();
+          s.run(5000);
+          assertThat(stages(s, A)).containsExactly(Stage.AWAITS_SITES);
+          s.succeed(s.first.authenticate(BOB, B, 1));
+          s.operator.setAside(A, 0, s.replica(A).faults().getFirst().index());
+          awaitSetAside(s, List.of(A, B));
+          resume(s, cure);
+        });
+  }
+
+  @Test
+  void whatASiteHasBuiltOnIsNeverSetAside() {
+    tell(s -> {
+      s.succeed(s.second.register(ALICE, A));
+      s.run(300);
+      s.succeed(s.first.register(BOB, A));
+      s.run(300);
+      Runnable cure = s.cluster.bugs().plantInHistory(imsi(ALICE), PoisonTest::isUlr, EVERYWHERE);
+      s.cluster.nodes().forEach(Host::restart);
+      s.run(3000);
+      s.operator.setAside(A, 0, s.replica(A).faults().getFirst().index());
+      s.run(3000);
+      SITES.forEach(site -> assertThat(stages(s, site)).containsExactly(Stage.AWAITS_STATE));
+      cure.run();
+      s.node(B).restart();
+      await(s, () -> s.cluster.faultyReplicas().isEmpty());
+      s.assertServedOnlyBy(s.second);
+    });
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void restartsAtAnyMomentChangeNothing(boolean cured) {
+    tell(s -> {
+      s.succeed(s.first.register(ALICE, A));
+      Runnable cure = poison(s, ALICE, EVERYWHERE, false);
+      s.second.register(ALICE, B);
+      s.runUpTo(600);
+      if (cured) {
+        cure.run();
+      }
+      s.cluster.nodes().forEach(Host::restart);
+      s.run(3000);
+      assertThat(stages(s, A)).isEqualTo(stages(s, B)).isEqualTo(stages(s, C));
+      s.succeed(s.first.register(BOB, C));
+      resume(s, cure);
+    });
+  }
+
+  @Test
+  void aRestartWithoutTheFaultKeepsToTheVerdict() {
+    tell(s -> {
+      Runnable cure = poison(s, ALICE, EVERYWHERE, false);
+      s.second.register(ALICE, B);
+      awaitSetAside(s, SITES);
+      cure.run();
+      s.cluster.nodes().forEach(Host::restart);
+      s.run(2000);
+      awaitSetAside(s, SITES);
+      assertOnlyAliceIsRefused(s, SITES);
+      resume(s, cure);
+      s.assertRegisteredAt(s.second);
+    });
+  }
+
+  @Test
+  void aFaultThatHitsEveryoneSetsOnlySixteenAsideUnasked() {
+    int many = BOB + 18;
+    Story.tell(
+        1,
+        QUICK,
+        many,
+        s -> {
+          List<Runnable> cures =
+              IntStream.range(BOB, many).mapToObj(one -> poison(s, one, EVERYWHERE, true)).toList();
+          for (int each = BOB; each < many; each++) {
+            s.await(s.first.register(each, each % 3));
+            s.run(1500);
+          }
+          assertThat(stages(s, A)).hasSize(17).containsOnlyOnce(Stage.AWAITS_ORDER);
+          s.succeed(s.first.authenticate(ALICE, A, 1));
+          s.operator.setAside(A, 0, s.replica(A).faults().getLast().index());
+          awaitSetAside(s, SITES);
+          resume(s, () -> cures.forEach(Runnable::run));
+        });
+  }
+
+  @Test
+  void evidenceOnNoticesIsPassedOverAndAnOperatorsChangeOnlyOnHisOrder() {
+    tell(s -> {
+      s.succeed(s.first.register(ALICE, A));
+      Runnable cure =
+          s.cluster.bugs().plant(Digits.NONE, one -> one instanceof Command.Settle, EVERYWHERE, true);
+      s.succeed(s.second.register(ALICE, A));
+      await(s, () -> stages(s, C).contains(Stage.SET_ASIDE));
+      resume(s, cure);
+
+      cure = s.cluster.bugs().plant(Digits.NONE, one -> one.kind().equals("DRAIN"), EVERYWHERE, true);
+      s.assertFails(s.operator.call(A, new Maintenance.Drain(0, C, true)));
+      s.run(2000);
+      assertThat(stages(s, A)).containsExactly(Stage.AWAITS_ORDER);
+      s.operator.setAside(B, 0, s.replica(A).faults().getFirst().index());
+      awaitSetAside(s, SITES);
+      assertThat(s.replica(A).drainedSites()).isZero();
+      resume(s, cure);
+    });
+  }
+
+  @Test
+  void atTheLastReleasesLevelItAuthenticatesAndARestartWithoutTheFaultGoesOn() {
+    Story.tellAt(
+        Release.PREVIOUS,
+        1,
+        Tuning.DEFAULT,
+        s -> {
+          Runnable cure = poison(s, ALICE, EVERYWHERE, true);
+          s.assertFails(s.second.register(ALICE, B));
+          s.run(3000);
+          for (int site : SITES) {
+            assertThat(stages(s, site)).containsExactly(Stage.AWAITS_LEVEL);
+            s.succeed(s.first.authenticate(ALICE - 1, site, 1));
+            s.assertFails(s.first.fetch(ALICE, site, 1));
+          }
+          cure.run();
+          s.cluster.nodes().forEach(Host::restart);
+          s.assertRegisteredAt(s.second);
+        });
+  }
+
+  @Test
+  void aReplyThatThrowsFailsAlone() {
+    tell(s -> {
+      s.cluster.bugs().setMessageChance(1);
+      s.assertFails(s.first.fetch(ALICE, A, 1));
+      s.assertFails(s.first.register(ALICE, A));
+      s.assertFails(s.query(B));
+      s.cluster.bugs().setMessageChance(0);
+      assertThat(s.cluster.total("entries_failed_total")).isZero();
+      s.succeed(s.first.authenticate(ALICE, A, 1));
+      s.assertRegisteredAt(s.first);
+    });
+  }
+
+  private static void tell(Consumer<Story> plot) {
+    Story.tell(1, QUICK, BOB + 1, plot);
+  }
+
+  private static long imsi(int subscriber) {
+    return TestSubscribers.packedImsi(subscriber);
+  }
+
+  private static boolean isUlr(Command command) {
+    return command.kind().equals("ULR");
+  }
+
+  private static Runnable poison(Story s, int subscriber, int sites, boolean halfway) {
+    return s.cluster.bugs().plant(imsi(subscriber), PoisonTest::isUlr, sites, halfway);
+  }
+
+  private static List<Stage> stages(Story s, int site) {
+    return s.replica(site).faults().stream().map(EntryFault::stage).toList();
+  }
+
+  private static void await(Story s, BooleanSupplier condition) {
+    assertThat(s.world.poll(condition, 10 * SECOND)).as(s.cluster::describe).isTrue();
+  }
+
+  private static void awaitSetAside(Story s, List<Integer> sites) {
+    await(
+        s,
+        () ->
+            sites.stream()
+                .allMatch(site ->
+                    s.replica(site).readiness() == Readiness.SERVING
+                        && stages(s, site).stream()
+                            .distinct()
+                            .toList()
+                            .equals(List.of(Stage.SET_ASIDE))));
+    s.run(100);
+  }
+
+  private static void assertOnlyAliceIsRefused(Story s, List<Integer> sites) {
+    for (int site : sites) {
+      s.assertFails(s.first.fetch(ALICE, site, 1));
+      s.assertFails(s.first.register(ALICE, site));
+      s.assertFails(s.query(site));
+      s.succeed(s.first.authenticate(BOB, site, 1));
+      s.succeed(s.first.register(BOB, site));
+    }
+  }
+
+  private static Maintenance.Resume resumption(Story s, boolean discards) {
+    return new Maintenance.Resume(0, s.replica(A).faults().getFirst().index(), discards);
+  }
+
+  private static void resume(Story s, Runnable cure) {
+    cure.run();
+    s.heal();
+    for (EntryFault fault : s.replica(A).faults()) {
+      s.succeed(s.operator.call(A, new Maintenance.Resume(0, fault.index(), false)));
+    }
+    await(s, () -> s.cluster.faultyReplicas().isEmpty());
+  }
+}
