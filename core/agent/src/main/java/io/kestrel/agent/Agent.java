@@ -98,6 +98,7 @@ public final class Agent implements Core {
     this.wallMillis = wallMillis;
     this.log = new EventLog(log);
     client = new NodeClient(self.site(), topology, timings);
+    client.containBugs(log, () -> metrics.count(AgentMetrics.Event.BUG_CONTAINED));
     traces = new Traces(wallMillis);
     peers =
         new Peers(

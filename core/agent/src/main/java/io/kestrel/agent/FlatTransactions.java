@@ -104,8 +104,22 @@ final class FlatTransactions implements FlatCalls.Caller {
     if (like.isSampled) {
       general.sample(like.origin, request, arrival);
     }
-    serving.begin(like);
     int slot = calls.claim();
+    try {
+      fill(slot, like, gist, request, arrival);
+    } catch (RuntimeException | StackOverflowError fault) {
+      calls.giveBack(slot);
+      throw fault;
+    }
+    serving.begin(like);
+    calls.start(
+        slot,
+        like.byNumber ? particulars.msisdn : particulars.imsi,
+        Transaction.arrivalOf(like.work, arrival, client.nowNanos()));
+  }
+
+  private void fill(int slot, Precedent like, Gist gist, Message request, Arrival arrival) {
+    Particulars particulars = inHand;
     if (slot >= precedents.length) {
       precedents = Arrays.copyOf(precedents, 2 * slot + 1);
     }
@@ -121,10 +135,6 @@ final class FlatTransactions implements FlatCalls.Caller {
     }
     particulars.save(bytes, at + PARTICULARS);
     loadedSlot = slot;
-    calls.start(
-        slot,
-        like.byNumber ? particulars.msisdn : particulars.imsi,
-        Transaction.arrivalOf(like.work, arrival, client.nowNanos()));
   }
 
   @Override
@@ -172,7 +182,12 @@ final class FlatTransactions implements FlatCalls.Caller {
     if (like.isUpdate() && !updates.isEmpty()) {
       updates.remove(keyOf(slot));
     }
-    write(slot, like, result, answer);
+    try {
+      write(slot, like, result, answer);
+    } catch (RuntimeException | StackOverflowError fault) {
+      client.bulkhead().contain(fault, "the answer to " + like.command + " has failed");
+      general.writeFailure(open(slot));
+    }
     return true;
   }
 
@@ -180,22 +195,28 @@ final class FlatTransactions implements FlatCalls.Caller {
   public Call unfold(int slot) {
     Precedent like = precedents[slot];
     Particulars particulars = particularsOf(slot);
-    byte[] bytes = calls.array(slot);
-    int at = FlatCalls.offset(slot);
-    Transaction transaction = general.takeSpare();
-    PackedEnvelope.unpack(bytes, at + ENVELOPE, like.offersDoic, transaction.envelope);
-    transaction.open(like, subscriberOf(slot), LittleEndian.getLong(bytes, at + READ_NANOS));
+    Transaction transaction = open(slot);
     peers.metrics().count(AgentMetrics.Event.REQUEST_OFF_FLAT_PATH);
     if (!like.byNumber) {
       return transaction;
     }
     long number = particulars.msisdn;
-    int version = LittleEndian.getInt(bytes, at + CLAIM_VERSION);
+    int version = LittleEndian.getInt(calls.array(slot), FlatCalls.offset(slot) + CLAIM_VERSION);
     return general
         .callForHolder(
             transaction, number, imsi -> ((Form.ByNumber) like.form).requestFor(imsi, number))
         .resume(
             particulars.imsi == Digits.NONE ? null : new Answer.Claim(particulars.imsi, version));
+  }
+
+  private Transaction open(int slot) {
+    Precedent like = precedents[slot];
+    byte[] bytes = calls.array(slot);
+    int at = FlatCalls.offset(slot);
+    Transaction transaction = general.takeSpare();
+    PackedEnvelope.unpack(bytes, at + ENVELOPE, like.offersDoic, transaction.envelope);
+    transaction.open(like, subscriberOf(slot), LittleEndian.getLong(bytes, at + READ_NANOS));
+    return transaction;
   }
 
   /** Shows an update to {@link OpenUpdates}. */

@@ -1,5 +1,6 @@
 package io.kestrel.agent;
 
+import io.kestrel.codec.Bulkhead;
 import io.kestrel.agent.messages.RequestFields;
 import io.kestrel.agent.overload.Arrival;
 import io.kestrel.agent.peers.Origin;
@@ -62,7 +63,22 @@ final class Router {
     transactions.flat().poll();
   }
 
+  /** Whatever has taken a place at a gate answers for its own faults. */
   private void dispatch(PeerLink link, Message request, Arrival arrival) {
+    try {
+      route(link, request, arrival);
+    } catch (DiameterException refusal) {
+      throw refusal;
+    } catch (RuntimeException | StackOverflowError fault) {
+      Bulkhead bulkhead = peers.client().bulkhead();
+      bulkhead.contain(fault, request.command() + " from " + link.host() + " has failed");
+      var failure = new DiameterException(Result.UNABLE_TO_COMPLY);
+      bulkhead.run(() ->
+          transactions.reject(link, Envelope.of(request), request.command(), Digits.NONE, failure));
+    }
+  }
+
+  private void route(PeerLink link, Message request, Arrival arrival) {
     if (transactions.flat().takes(link, request, arrival)) {
       return;
     }

@@ -57,6 +57,9 @@ final class Transaction extends Call implements Handler.Caller, LinkAsker, Servi
 
   private Age age = Age.PROMPT;
 
+  /** Whether a call will end it, or it has ended. */
+  boolean hasBegun;
+
   boolean hostRouted;
   long readNanos;
 
@@ -118,6 +121,7 @@ final class Transaction extends Call implements Handler.Caller, LinkAsker, Servi
     this.origin = origin;
     this.asked = asked;
     this.subscriber = subscriber;
+    hasBegun = false;
     retry = null;
     lastStep = null;
     elsewhere = null;
@@ -209,6 +213,7 @@ final class Transaction extends Call implements Handler.Caller, LinkAsker, Servi
   @Override
   public void askForHolder(long msisdn, LongFunction<Request> request) {
     transactions.callForHolder(this, msisdn, request).start(arrivedNanos);
+    hasBegun = true;
   }
 
   @Override

@@ -183,11 +183,20 @@ final class Transactions {
     if (fields.has(Avp.RE_SYNCHRONIZATION_INFO)) {
       peers.metrics().count(AgentMetrics.Event.RESYNCHRONISATION);
     }
-    transaction.link.handler().start(peers.settings(), transaction);
+    try {
+      transaction.link.handler().start(peers.settings(), transaction);
+    } catch (RuntimeException | StackOverflowError fault) {
+      client.bulkhead().contain(fault, transaction.command() + " has failed");
+      if (!transaction.hasBegun) {
+        transaction.lastStep = null;
+        transaction.refuse(Refusal.OUT_OF_BOUNDS);
+      }
+    }
   }
 
   void call(Transaction transaction, Request request) {
     client.call(transaction, transaction.marked(request), transaction.arrivedNanos());
+    transaction.hasBegun = true;
   }
 
   /** The call has yet to be started. */
@@ -237,6 +246,7 @@ final class Transactions {
   }
 
   void finish(Transaction original, Answer answer) {
+    original.hasBegun = true;
     serving.leaveGate(original);
     if (original.largeCount > 0) {
       original.link.largeAnswers().end();
@@ -263,8 +273,13 @@ final class Transactions {
       if (next.retry != null) {
         next.retry.failAs(original);
       }
-      if (!isRelayed(original, next, answer)) {
-        write(next, next.resultOf(answer), answer);
+      try {
+        if (!isRelayed(original, next, answer)) {
+          write(next, next.resultOf(answer), answer);
+        }
+      } catch (RuntimeException | StackOverflowError fault) {
+        client.bulkhead().contain(fault, "the answer to " + next.command() + " has failed");
+        writeFailure(next);
       }
     }
     if (answer instanceof Answer.Refused(Refusal reason)
@@ -301,6 +316,11 @@ final class Transactions {
       write(copy, copy.fateUnknown(), null);
     }
     return true;
+  }
+
+  /** Answers a request whose own answer could not be written. */
+  void writeFailure(Transaction transaction) {
+    write(transaction, transaction.fateUnknown(), null);
   }
 
   private void write(Transaction transaction, Result result, @Nullable Answer answer) {

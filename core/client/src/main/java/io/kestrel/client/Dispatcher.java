@@ -31,6 +31,7 @@ final class Dispatcher {
 
   private record Held(long untilNanos, Call call, Answer answer) {}
 
+  private final NodeClient client;
   private final Timings timings;
   private final Function<Call, @Nullable ShardLink> router;
   private final ReplicaMap replicas;
@@ -62,6 +63,7 @@ final class Dispatcher {
       int site,
       Function<Call, @Nullable ShardLink> router,
       ReplicaMap replicas) {
+    this.client = client;
     this.timings = client.timings();
     this.router = router;
     this.replicas = replicas;
@@ -331,7 +333,13 @@ final class Dispatcher {
       call.passedAtAttempt = order.passed();
       call.position = shard.onAttempt();
       long arrivedNanos = shard.clock.toPeer(call.arrivedNanos);
-      shard.link.send(new ToNode.Call(call.attemptId(), arrivedNanos, call.request));
+      try {
+        shard.link.send(new ToNode.Call(call.attemptId(), arrivedNanos, call.request));
+      } catch (RuntimeException | StackOverflowError fault) {
+        client.bulkhead().contain(fault, "a call was not sent");
+        endAttempt(call, shard);
+        enqueue(refused, call);
+      }
     } else {
       // A full link is overload. Spilling it to another site would only spread that.
       call.timedOut = stale;
@@ -383,6 +391,10 @@ final class Dispatcher {
   private void finish(Call call, Answer answer) {
     call.answered = true;
     calls.remove(call.number);
-    call.end(answer);
+    try {
+      call.end(answer);
+    } catch (RuntimeException | StackOverflowError fault) {
+      client.bulkhead().contain(fault, "an answer is lost");
+    }
   }
 }

@@ -69,6 +69,9 @@ public final class FlatCalls {
   private static final int PAGE_BITS = 6;
   private static final int PAGE_SLOTS = 1 << PAGE_BITS;
 
+  /** Stands for a request that cannot be written. The dispatcher refuses it. */
+  private static final Request OUT_OF_BOUNDS = new Request.FindNumber(-1, false);
+
   private final Encoder scratch = new Encoder();
   private final Decoder reader = new Decoder();
   private final NodeClient client;
@@ -146,8 +149,7 @@ public final class FlatCalls {
     int partition = client.topology().partitionOf(key);
     ShardLink shard = dispatcher.takesAnother() ? usualShard(partition, arrivedNanos) : null;
     if (shard == null) {
-      Request request = requestOf(slot);
-      client.call(release(slot), request, arrivedNanos);
+      startInGeneral(slot, arrivedNanos);
       return;
     }
     byte[] page = array(slot);
@@ -258,10 +260,23 @@ public final class FlatCalls {
     LittleEndian.putLong(page, at + POSITION, shard.onAttempt());
     LittleEndian.putInt(page, at + ATTEMPTS, attempts);
     shards[slot] = shard;
-    Encoder out = shard.link.begin();
-    CallHead.put(out, Call.attemptId(number, attempts), shard.clock.toPeer(arrivedNanos));
-    caller().putRequest(out, slot);
-    shard.link.end(out);
+    try {
+      Encoder out = shard.link.begin();
+      CallHead.put(out, Call.attemptId(number, attempts), shard.clock.toPeer(arrivedNanos));
+      caller().putRequest(out, slot);
+      shard.link.end(out);
+    } catch (RuntimeException | StackOverflowError fault) {
+      client.bulkhead().contain(fault, "a call has left the flat path");
+      shard.attempts--;
+      shards[slot] = null;
+      ring.remove(number);
+      startInGeneral(slot, arrivedNanos);
+    }
+  }
+
+  private void startInGeneral(int slot, long arrivedNanos) {
+    Request request = requestOf(slot);
+    client.call(release(slot), request, arrivedNanos);
   }
 
   private void endAttempt(int slot) {
@@ -292,8 +307,13 @@ public final class FlatCalls {
 
   private Request requestOf(int slot) {
     scratch.clear();
-    caller().putRequest(scratch, slot);
-    return Request.decode(reader.wrap(scratch.array(), 0, scratch.size()));
+    try {
+      caller().putRequest(scratch, slot);
+      return Request.decode(reader.wrap(scratch.array(), 0, scratch.size()));
+    } catch (RuntimeException | StackOverflowError fault) {
+      client.bulkhead().contain(fault, "a call was not sent");
+      return OUT_OF_BOUNDS;
+    }
   }
 
   private Call release(int slot) {
@@ -302,8 +322,8 @@ public final class FlatCalls {
     return call;
   }
 
-  /** The rest of the turn drives it out of the cache before a request needs it. */
-  private void giveBack(int slot) {
+  /** Frees a slot that has not started. The rest of the turn drives it out of the cache. */
+  public void giveBack(int slot) {
     free[freeCount++] = slot;
     fetchedFrom = freeCount;
   }

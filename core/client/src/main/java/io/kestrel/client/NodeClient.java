@@ -1,5 +1,6 @@
 package io.kestrel.client;
 
+import io.kestrel.codec.Bulkhead;
 import io.kestrel.codec.ClusterLevel;
 import io.kestrel.codec.Core;
 import io.kestrel.codec.Decoder;
@@ -81,6 +82,7 @@ public final class NodeClient implements Core {
   private @Nullable Mender mender;
   private @Nullable AgentLinks agents;
   private Topology topology;
+  private Bulkhead bulkhead = Bulkhead.none();
   private long nowNanos;
   private long lastTurnNanos;
   private long pausesBegun;
@@ -335,13 +337,40 @@ public final class NodeClient implements Core {
       return;
     }
     shard.contact.onMessage();
-    if (message.takeIf(ReplyHead.TAG)) {
-      dispatcher.onReply(shard, message, nowNanos);
-    } else if (message.takeIf(DeliverHead.TAG)) {
-      notices.deliver(link, delivery.read(message), Notice.decode(message));
-    } else {
+    if (!takesReplyOrNotice(shard, message)) {
       onOther(shard, ToAgent.decode(message));
     }
+  }
+
+  /** From now on a bug that one call or notice runs into is logged, and ends nothing else. */
+  public void containBugs(Consumer<String> log, Runnable count) {
+    bulkhead =
+        new Bulkhead(
+            log,
+            () -> {
+              level.links().forEach(Link::abandon);
+              count.run();
+            });
+  }
+
+  public Bulkhead bulkhead() {
+    return bulkhead;
+  }
+
+  /** If one throws, its call ends at its deadline, and its notice is sent again. */
+  private boolean takesReplyOrNotice(ShardLink shard, Decoder message) {
+    try {
+      if (message.takeIf(ReplyHead.TAG)) {
+        dispatcher.onReply(shard, message, nowNanos);
+      } else if (message.takeIf(DeliverHead.TAG)) {
+        notices.deliver(shard.link, delivery.read(message), Notice.decode(message));
+      } else {
+        return false;
+      }
+    } catch (RuntimeException | StackOverflowError fault) {
+      bulkhead.containUnlessMalformed(fault, shard.link, "a reply or a notice is lost");
+    }
+    return true;
   }
 
   /** A link gives many messages in a row. */

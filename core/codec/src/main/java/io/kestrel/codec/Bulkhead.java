@@ -2,6 +2,7 @@ package io.kestrel.codec;
 
 import static java.util.stream.Collectors.joining;
 
+import org.jspecify.annotations.Nullable;
 import java.io.UncheckedIOException;
 import java.util.HashSet;
 import java.util.Set;
@@ -19,14 +20,19 @@ public final class Bulkhead {
   private static final int SHOWN_FRAMES = 12;
 
   private final Consumer<String> log;
-  private final Runnable tidy;
+  private final @Nullable Runnable tidy;
   private final Set<String> places = new HashSet<>();
   private long count;
 
   /** {@code tidy} drops what was left half written in buffers that others share. */
-  public Bulkhead(Consumer<String> log, Runnable tidy) {
+  public Bulkhead(Consumer<String> log, @Nullable Runnable tidy) {
     this.log = log;
     this.tidy = tidy;
+  }
+
+  /** For a thread that serves one user, who is better told. */
+  public static Bulkhead none() {
+    return new Bulkhead(_ -> {}, null);
   }
 
   /**
@@ -36,16 +42,23 @@ public final class Bulkhead {
    * @param outcome what has come of it, for the log
    */
   public void contain(Throwable fault, String outcome) {
-    switch (fault) {
-      case FatalException shared -> throw shared;
-      case UncheckedIOException disk -> throw disk;
-      default -> tidy.run();
+    if (tidy == null || fault instanceof FatalException || fault instanceof UncheckedIOException) {
+      throw fault instanceof RuntimeException thrown ? thrown : new FatalException(outcome, fault);
     }
+    tidy.run();
     count++;
     String frames = framesOf(fault);
     if (places.size() < MAX_PLACES && places.add(fault.getClass().getName() + frames)) {
       log.accept(PREFIX + outcome + ": " + describe(fault));
     }
+  }
+
+  /** The same, but a message that cannot be read closes its link, if that is a connection. */
+  public void containUnlessMalformed(Throwable fault, Link from, String outcome) {
+    if (fault instanceof MalformedException unreadable && !from.isLocal()) {
+      throw unreadable;
+    }
+    contain(fault, outcome);
   }
 
   /** Runs a step whose failure harms only its own request. */

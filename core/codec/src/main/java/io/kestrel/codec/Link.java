@@ -15,6 +15,11 @@ public interface Link {
 
   Endpoint peer();
 
+  /** Whether both ends are in one process, so that it never closes. */
+  default boolean isLocal() {
+    return false;
+  }
+
   default Release peerRelease() {
     return Release.CURRENT;
   }

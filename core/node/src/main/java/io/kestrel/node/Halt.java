@@ -1,5 +1,6 @@
 package io.kestrel.node;
 
+import io.kestrel.state.Quarantine;
 import io.kestrel.codec.Bulkhead;
 import io.kestrel.codec.Endpoint;
 import io.kestrel.codec.Level;
@@ -72,7 +73,9 @@ final class Halt {
 
   void onFault(Throwable thrown) {
     end();
-    context.bulkhead.contain(thrown, "partition " + partition.id() + " has halted");
+    if (!(thrown instanceof Quarantine.OtherHistoryException)) {
+      context.bulkhead.contain(thrown, "partition " + partition.id() + " has halted");
+    }
     Inquest begun = begin();
     fault = Bulkhead.describe(thrown);
     context.count(Stat.ENTRIES_FAILED);

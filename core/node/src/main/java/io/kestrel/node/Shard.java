@@ -1,5 +1,6 @@
 package io.kestrel.node;
 
+import io.kestrel.protocol.Refusal;
 import io.kestrel.codec.Core;
 import io.kestrel.codec.Decoder;
 import io.kestrel.codec.Endpoint;
@@ -417,9 +418,7 @@ public final class Shard implements Core {
 
   private void fromAgent(Link link, Decoder message) {
     if (message.takeIf(CallHead.TAG)) {
-      if (!calls.addIfUsual(link, head.read(message), message)) {
-        serve(link, Request.decode(message));
-      }
+      takeCall(link, message);
       context.count(Stat.CALLS);
     } else if (message.takeIf(DeliveredReport.TAG)) {
       Partition partition = partitions.get(delivered.read(message).partition);
@@ -428,6 +427,18 @@ public final class Shard implements Core {
       }
     } else {
       fromAgent(link, ToNode.decode(message));
+    }
+  }
+
+  private void takeCall(Link link, Decoder message) {
+    head.read(message);
+    try {
+      if (!calls.addIfUsual(link, head, message)) {
+        serve(link, Request.decode(message));
+      }
+    } catch (RuntimeException | StackOverflowError fault) {
+      context.bulkhead.containUnlessMalformed(fault, link, "a call has failed");
+      link.send(new ToAgent.Reply(head.id, Refusal.FATE_UNKNOWN.answer()));
     }
   }
 

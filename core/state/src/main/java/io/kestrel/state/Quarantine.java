@@ -1,7 +1,5 @@
 package io.kestrel.state;
 
-import static io.kestrel.codec.Invariant.check;
-
 import io.kestrel.codec.Decoder;
 import io.kestrel.codec.Encodable;
 import io.kestrel.codec.Encoder;
@@ -34,6 +32,11 @@ public final class Quarantine {
 
   /** The key of an attempt to resume. Its subscriber is set aside already. */
   private static final long ATTEMPT = -2;
+
+  /** This replica has applied an entry that the other two have set aside. */
+  public static final class OtherHistoryException extends RuntimeException {
+    private static final long serialVersionUID = 1;
+  }
 
   private record Case(long index, long verdictIndex, long key, String kind, ArrayDeque<byte[]> kept)
       implements Encodable {
@@ -120,11 +123,11 @@ public final class Quarantine {
     return keyOf(Entries.peek(entry, times));
   }
 
-  /** A replica that has applied the entry has another history than the rest, and halts here. */
   void onVerdict(Applying entry, Command.SetAside verdict) {
     if (verdict.ownIndex() == entry.index()) {
-      Case decided = find(verdict.index());
-      check(decided != null, "no replica has applied an entry that is set aside");
+      if (find(verdict.index()) == null) {
+        throw new OtherHistoryException();
+      }
       cases.removeIf(one -> one.index == verdict.index() && one.key == ATTEMPT);
     }
   }

@@ -91,6 +91,11 @@ public final class LocalLink implements Link {
   }
 
   @Override
+  public boolean isLocal() {
+    return true;
+  }
+
+  @Override
   public void abandon() {
     batch.abandonFrame();
   }

@@ -519,7 +519,13 @@ public final class PeerLink implements Peer.Handler {
       metrics()
           .record(message.command(), Result.orNone(message), peers.nowNanos() - request.sentNanos);
       peers.traces().offer(request.subscriber, host(), true, message.bytes(), message.offset());
-      awaited.end(request, message);
+      try {
+        awaited.end(request, message);
+      } catch (DiameterException malformed) {
+        throw malformed;
+      } catch (RuntimeException | StackOverflowError fault) {
+        peers.client().bulkhead().contain(fault, "an answer from " + host() + " is lost");
+      }
     }
   }
 

@@ -38,6 +38,8 @@ public final class AgentMetrics {
     PEER_REFUSED,
     /** A request from or for an external peer that screening refused, or only logged. */
     SCREENED,
+    /** An exception that failed one request or notice, and not the process. */
+    BUG_CONTAINED,
     /**
      * An AIR, a ULR or an SRR that needed a record of its own, which costs several times as much.
      */

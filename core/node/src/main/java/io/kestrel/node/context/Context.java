@@ -43,7 +43,7 @@ public final class Context {
   private boolean withdrawn;
 
   public Context(Endpoint self, Timings timings, RandomGenerator random) {
-    this(self, timings, random, new Bulkhead(_ -> {}, () -> {}));
+    this(self, timings, random, Bulkhead.none());
   }
 
   public Context(Endpoint self, Timings timings, RandomGenerator random, Bulkhead bulkhead) {

@@ -14,10 +14,12 @@ final class AgentConnection implements Connection {
 
   private final Socket socket;
   private final Loop loop;
+  private final Bugs bugs;
   private @Nullable Listener listener;
   private boolean closing;
 
-  AgentConnection(Socket socket, Loop loop) {
+  AgentConnection(Socket socket, Loop loop, Bugs bugs) {
+    this.bugs = bugs;
     this.socket = socket;
     this.loop = loop;
   }
@@ -41,6 +43,7 @@ final class AgentConnection implements Connection {
   public void send(MessageWriter message) {
     if (!closing) {
       byte[] bytes = message.toBytes();
+      bugs.onDiameter(bytes);
       loop.write(() -> socket.send(bytes));
     }
   }

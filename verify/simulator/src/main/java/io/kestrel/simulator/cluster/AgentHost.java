@@ -96,7 +96,7 @@ public final class AgentHost extends Host {
   /** Opens a Diameter connection, and returns the caller's end. The agent must be up. */
   public Socket connect(SimProcess from) {
     Socket socket = mesh.network().connect(from, process());
-    new AgentConnection(socket.peer(), front().loop).open(front().agent::accept);
+    new AgentConnection(socket.peer(), front().loop, mesh.bugs()).open(front().agent::accept);
     return socket;
   }
 

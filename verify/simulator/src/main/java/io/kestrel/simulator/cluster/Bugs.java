@@ -1,5 +1,8 @@
 package io.kestrel.simulator.cluster;
 
+import io.kestrel.diameter.Result;
+import io.kestrel.diameter.Message;
+import io.kestrel.diameter.Application;
 import io.kestrel.simulator.world.PlayedBug;
 import io.kestrel.simulator.world.World;
 import io.kestrel.state.entry.Command;
@@ -54,6 +57,20 @@ public final class Bugs {
   void onMessage(String what) {
     if (messageChance > 0 && world.chance(messageChance)) {
       throw new PlayedBug(what);
+    }
+  }
+
+  /** Only the successes and the notices of the HSS itself throw. */
+  void onDiameter(byte[] bytes) {
+    if (messageChance > 0) {
+      Message message = new Message().wrap(bytes, 0);
+      Application application = message.command().application();
+      if ((application == Application.S6A || application == Application.S6C)
+          && (message.isRequest()
+              ? message.command() == io.kestrel.diameter.Command.CANCEL_LOCATION
+              : Result.orNone(message).isSuccess())) {
+        onMessage(message.command().name());
+      }
     }
   }
 

@@ -2,6 +2,7 @@ package io.kestrel.simulator.cluster;
 
 import static io.kestrel.simulator.world.World.MS;
 
+import io.kestrel.protocol.Request;
 import io.kestrel.protocol.Answer;
 import io.kestrel.codec.Core;
 import io.kestrel.codec.Decoder;
@@ -189,6 +190,9 @@ final class Station {
         if (shown instanceof ToAgent.Reply(long _, Answer answer, _)
             && !(answer instanceof Answer.Refused)) {
           mesh.bugs().onMessage("a reply");
+        }
+        if (shown instanceof ToNode.Call(long _, long _, Request.Keyed _)) {
+          mesh.bugs().onMessage("a call");
         }
         splits.onSent(shown);
         mesh.world().traceMessage(() -> socket + " " + shown);

@@ -9,6 +9,7 @@ import static io.kestrel.simulator.traps.Story.C;
 import static io.kestrel.simulator.world.World.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kestrel.simulator.traffic.Reply;
 import io.kestrel.check.TestSubscribers;
 import io.kestrel.codec.Release;
 import io.kestrel.node.Tuning;
@@ -272,17 +273,22 @@ class PoisonTest {
         });
   }
 
+  /** A call, a reply, an answer or a cancel throws as it is written, on either path. */
   @Test
-  void aReplyThatThrowsFailsAlone() {
+  void aRequestThatThrowsGetsAnErrorAndKeepsNoPlace() {
     tell(s -> {
-      s.cluster.bugs().setMessageChance(1);
-      s.assertFails(s.first.fetch(ALICE, A, 1));
-      s.assertFails(s.first.register(ALICE, A));
-      s.assertFails(s.query(B));
+      s.cluster.bugs().setMessageChance(0.4);
+      for (int i = 0; i < 30; i++) {
+        List<Reply> replies =
+            List.of(s.first.fetch(ALICE, i % 3, 1), s.first.register(ALICE, A), s.query(i % 3));
+        s.run(1400);
+        assertThat(replies).allMatch(Reply::hasEnded);
+      }
       s.cluster.bugs().setMessageChance(0);
+      assertThat(s.cluster.total("bugs_contained_total")).isPositive();
       assertThat(s.cluster.total("entries_failed_total")).isZero();
       s.succeed(s.first.authenticate(ALICE, A, 1));
-      s.assertRegisteredAt(s.first);
+      s.succeed(s.first.register(ALICE, A));
     });
   }
 
