@@ -4,12 +4,12 @@ groups:
   - name: kestrel-hss
     rules:
       - alert: HssAlarm
-        expr: max by (alarm) (hss_alarms{alarm=~"SITE_UNREACHABLE|NO_OWNER|RECOVERY_BLOCKED|CHANGES_LOST|REPLICA_ODD|REPLICAS_DIFFER|EPOCHS_LOW|DISK_STALLED|DISK_FULL"}) > 0
+        expr: max by (alarm) (hss_alarms{alarm=~"SITE_UNREACHABLE|NO_OWNER|RECOVERY_BLOCKED|CHANGES_LOST|REPLICA_HALTED|SET_ASIDE|REPLICA_ODD|REPLICAS_DIFFER|EPOCHS_LOW|DISK_STALLED|DISK_FULL"}) > 0
         for: 30s
         labels: {severity: critical}
         annotations: {summary: "{{ $labels.alarm }}: run 'hss status'"}
       - alert: HssAlarm
-        expr: max by (alarm) (hss_alarms{alarm!~"SITE_UNREACHABLE|NO_OWNER|RECOVERY_BLOCKED|CHANGES_LOST|REPLICA_ODD|REPLICAS_DIFFER|EPOCHS_LOW|DISK_STALLED|DISK_FULL|NOT_FINALIZED"}) > 0
+        expr: max by (alarm) (hss_alarms{alarm!~"SITE_UNREACHABLE|NO_OWNER|RECOVERY_BLOCKED|CHANGES_LOST|REPLICA_HALTED|SET_ASIDE|REPLICA_ODD|REPLICAS_DIFFER|EPOCHS_LOW|DISK_STALLED|DISK_FULL|NOT_FINALIZED"}) > 0
         for: 5m
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.alarm }}: run 'hss status'"}

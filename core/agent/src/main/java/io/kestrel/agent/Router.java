@@ -1,12 +1,12 @@
 package io.kestrel.agent;
 
-import io.kestrel.codec.Bulkhead;
 import io.kestrel.agent.messages.RequestFields;
 import io.kestrel.agent.overload.Arrival;
 import io.kestrel.agent.peers.Origin;
 import io.kestrel.agent.peers.PeerLink;
 import io.kestrel.agent.peers.Peers;
 import io.kestrel.agent.settings.AgentSettings;
+import io.kestrel.codec.Bulkhead;
 import io.kestrel.diameter.Avp;
 import io.kestrel.diameter.Command;
 import io.kestrel.diameter.DiameterException;

@@ -64,7 +64,13 @@ final class Comparer {
 
   void tick() {
     if (partition.replica.isHalted()) {
-      partition.replica.setWantsState(isStuck && othersServe());
+      // It may hold the log up meanwhile, but cannot store that for ever.
+      int owner = partition.replica.owner();
+      partition.replica.setWantsState(
+          isStuck
+              && context.level().atLeast(Level.V9)
+              && owner != Replica.NO_OWNER
+              && shard.neighbours.servesAt(owner, partition.id()));
       return;
     }
     isStuck = false;
@@ -142,7 +148,7 @@ final class Comparer {
   void beforeInstalling() {
     isStuck = false;
     partition.replica.setWantsState(false);
-    if (isBeingReplaced) {
+    if (isBeingReplaced || partition.halt.hasAnotherHistory()) {
       isBeingReplaced = false;
       partition.lane.forgetCounters(log.state().epochs);
       context.count(Stat.DIFFERING_STATES_REPLACED);

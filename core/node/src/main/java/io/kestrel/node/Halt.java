@@ -1,6 +1,5 @@
 package io.kestrel.node;
 
-import io.kestrel.state.Quarantine;
 import io.kestrel.codec.Bulkhead;
 import io.kestrel.codec.Endpoint;
 import io.kestrel.codec.Level;
@@ -10,6 +9,7 @@ import io.kestrel.node.procedure.Chore;
 import io.kestrel.protocol.EntryFault;
 import io.kestrel.protocol.EntryFault.Stage;
 import io.kestrel.raft.Replica;
+import io.kestrel.state.Quarantine;
 import io.kestrel.state.entry.Command;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -32,7 +32,10 @@ final class Halt {
   private final Services shard;
   private final Context context;
   private final Replica<?> replica;
-  private final Chore chore;
+
+  // Neither is applied here before the verdict, so one would hold the other up.
+  private final Chore reporting;
+  private final Chore deciding;
 
   /** Only the copy of a {@link Reload} has one. */
   private long ceilingIndex = Long.MAX_VALUE;
@@ -54,7 +57,8 @@ final class Halt {
     this.shard = shard;
     context = shard.context;
     replica = partition.replica;
-    chore = new Chore(context, partition.log);
+    reporting = new Chore(context, partition.log);
+    deciding = new Chore(context, partition.log);
   }
 
   boolean isOn() {
@@ -64,6 +68,11 @@ final class Halt {
   /** Whether the replica has halted at an entry for this IMSI or number. */
   boolean isAbout(long key) {
     return inquest != null && inquest.faulty.key() == key;
+  }
+
+  /** Whether the replica has applied an entry that the others have set aside. */
+  boolean hasAnotherHistory() {
+    return inquest != null && inquest.isAtAVerdict();
   }
 
   void goNoFurtherThan(long index) {
@@ -237,11 +246,11 @@ final class Halt {
     } else if (replica.isStateInDoubt() || markedIndex != current.index) {
       return;
     } else if (!current.hasHalted(context.site())) {
-      chore.submit(new Command.Halted(context.site(), current.index));
+      reporting.submit(new Command.Halted(context.site(), current.index));
     } else if (partition.log.isOwner()
         && replica.settled().index() == replica.lastIndex()
         && maySetAside(current)) {
-      chore.submit(new Command.SetAside(current.index, replica.lastIndex() + 1));
+      deciding.submit(new Command.SetAside(current.index, replica.lastIndex() + 1));
     }
   }
 

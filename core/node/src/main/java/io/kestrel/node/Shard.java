@@ -1,6 +1,5 @@
 package io.kestrel.node;
 
-import io.kestrel.protocol.Refusal;
 import io.kestrel.codec.Core;
 import io.kestrel.codec.Decoder;
 import io.kestrel.codec.Endpoint;
@@ -16,6 +15,7 @@ import io.kestrel.protocol.CallHead;
 import io.kestrel.protocol.Counter;
 import io.kestrel.protocol.DeliveredReport;
 import io.kestrel.protocol.Maintenance;
+import io.kestrel.protocol.Refusal;
 import io.kestrel.protocol.Relief;
 import io.kestrel.protocol.Request;
 import io.kestrel.protocol.Reveal;

@@ -157,7 +157,7 @@ final class Follower implements Standing {
     boolean wants = wanted && (wantsState || verifiedIndex == hardState.log.lastIndex());
     if (wants != wantsState) {
       wantsState = wants;
-      acceptedIndex = 0; // The next acknowledgement ends the transfer.
+      acceptedIndex = wants ? acceptedIndex : 0; // The next acknowledgement ends the transfer.
     }
   }
 
@@ -183,7 +183,8 @@ final class Follower implements Standing {
   }
 
   void onFlushed() {
-    if (matchIndex() > acceptedIndex && !wantsState) {
+    // Beside a dead site, the owner's state reaches our last entry only once we acknowledge that.
+    if (matchIndex() > acceptedIndex) {
       accept();
     }
   }

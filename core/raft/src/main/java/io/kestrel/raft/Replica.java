@@ -370,7 +370,7 @@ public final class Replica<R> {
 
   /**
    * While it is set, a follower takes no entries, and has the owner's state take the place of its
-   * own. The other two must commit without it meanwhile. Call it at each tick.
+   * own. Meanwhile only the other two can commit. Call it at each tick.
    */
   public void setWantsState(boolean wanted) {
     if (standings.current() instanceof Follower follower) {

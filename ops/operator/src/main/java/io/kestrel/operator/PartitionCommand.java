@@ -15,8 +15,14 @@ import picocli.CommandLine.Parameters;
 /** {@code hss partition}. */
 @Command(
     name = "partition",
-    description = "Compares the sites' replicas of partitions, and rebuilds one that differs.",
-    subcommands = {PartitionCommand.Compare.class, PartitionCommand.Rebuild.class})
+    description = "Compares and rebuilds replicas, and deals with entries that hit a bug.",
+    subcommands = {
+      PartitionCommand.Compare.class,
+      PartitionCommand.Rebuild.class,
+      FaultCommands.Faults.class,
+      FaultCommands.SetAside.class,
+      FaultCommands.Resume.class
+    })
 public final class PartitionCommand {
   /** Each comparison costs the requests of its partition a little. */
   private static final int COMPARED_AT_ONCE = 4;

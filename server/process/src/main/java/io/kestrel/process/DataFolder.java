@@ -2,6 +2,7 @@ package io.kestrel.process;
 
 import io.kestrel.config.ConfigException;
 import io.kestrel.config.Member;
+import io.kestrel.config.setup.PrivateFiles;
 import io.kestrel.store.file.DiskFolder;
 import io.kestrel.store.file.MappedWitness;
 import io.kestrel.store.file.Reserve;
@@ -11,6 +12,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.slf4j.LoggerFactory;
 
 /**
@@ -22,6 +24,8 @@ import org.slf4j.LoggerFactory;
  */
 final class DataFolder implements Closeable {
   private static final String SHARD = ".shard-";
+  private static final String FAULTS = "faults";
+  private static final int MOST_FAULTS = 256;
   private static final String SPOOL = "spool";
   private static final String FOUNDING = "founding";
 
@@ -75,6 +79,17 @@ final class DataFolder implements Closeable {
   void endFounding() throws IOException {
     dataLock.delete(FOUNDING);
     dataLock.syncNames();
+  }
+
+  /** Keeps a text for the developers, unless there are enough. Any thread may call it. */
+  void keepFault(String name, String text) throws IOException {
+    Path folder = data.resolve(FAULTS);
+    PrivateFiles.createFolder(folder);
+    try (Stream<Path> kept = Files.list(folder)) {
+      if (kept.count() < MOST_FAULTS) {
+        PrivateFiles.write(folder.resolve(name + ".txt"), text);
+      }
+    }
   }
 
   void refillReserve() throws IOException {

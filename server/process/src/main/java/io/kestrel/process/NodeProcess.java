@@ -301,6 +301,7 @@ final class NodeProcess implements Service {
           var core = new Shard(settings, store, new BufferedDrbg(), LOG::info);
           core.rememberNodes(data.knownNodes.nodes(), index == 0 ? this::keepNodes : _ -> {});
           core.report(vitals::latest);
+          core.keepEvidence((name, text) -> Thread.startVirtualThread(() -> keep(name, text)));
           core.revealWith((suci, reply) -> revealers.reveal(suci, reactor, reply));
           core.setClusterFile(started.clusterFingerprint());
           core.limitRebuilds(() -> vitals.roomBytes() / folders.size());
@@ -311,6 +312,14 @@ final class NodeProcess implements Service {
           return core;
         },
         reactor);
+  }
+
+  private void keep(String fault, String text) {
+    try {
+      data.keepFault(fault, text);
+    } catch (IOException e) {
+      LOG.warn("Cannot keep {} in the data folder: {}", fault, e.toString());
+    }
   }
 
   private void onShardFailure(Throwable failure) {

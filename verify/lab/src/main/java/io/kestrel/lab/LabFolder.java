@@ -48,6 +48,7 @@ public final class LabFolder {
       List.of(
           "lab.json",
           "cluster.yaml",
+          "poison",
           "deployment",
           "data",
           "logs",

@@ -74,6 +74,7 @@ public final class Network {
           .startHss(
               List.of("lab", "wan", "--dir", folder.root().toString()),
               folder.shape().javaOptions(),
+              "",
               folder.hosting().toolCores(),
               null);
     }

@@ -118,6 +118,7 @@ public final class Processes {
           .startHss(
               arguments,
               folder.shape().javaOptions(),
+              hosting.launcher() == null ? new Poisons(folder).javaOption(member) : "",
               hosting.coresOf(member.site()),
               hosting.launcher());
     }

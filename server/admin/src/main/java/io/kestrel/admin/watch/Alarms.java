@@ -45,6 +45,8 @@ final class Alarms {
     RECOVERING("Let this finish before any maintenance at another site."),
     RECOVERY_BLOCKED("Bring back what it names. That loses nothing."),
     CHANGES_LOST("Repeat the latest provisioning, and follow the runbook's other steps."),
+    REPLICA_HALTED("If it lasts a minute, do what it waits for, and send in the nodes' faults/."),
+    SET_ASIDE("Send in the nodes' faults/. Once the bug is mended, run `hss partition resume`."),
     REPLICA_ODD("Take a backup, and run `hss partition rebuild --site SITE`."),
     REPLICAS_DIFFER("Bring back any site that is down, and run `hss partition compare`."),
     NUMBERS_IN_DOUBT("Wait until it ends, and then run `hss subscriber mend-numbers`."),
@@ -135,6 +137,7 @@ final class Alarms {
     alarms.raised.addAll(new Waits(survey, sites).alarms());
     alarms.raised.addAll(
         Differences.alarms(survey.likenesses(), sites.stream().map(Site::name).toList()));
+    alarms.raised.addAll(Bugs.alarms(survey.faults(), sites.stream().map(Site::name).toList()));
     alarms.checkBackup(sites);
     alarms.checkGreyFaults(sites);
     survey.releases().level().ifPresent(level -> alarms.checkLevel(level, survey.releases()));

@@ -3,6 +3,7 @@ package io.kestrel.admin.watch;
 import io.kestrel.admin.cluster.Cluster;
 import io.kestrel.api.ClusterStatus;
 import io.kestrel.api.ClusterStatus.State;
+import io.kestrel.api.FaultyEntry;
 import io.kestrel.codec.Endpoint;
 import io.kestrel.codec.Level;
 import io.kestrel.protocol.Answer;
@@ -200,6 +201,11 @@ public final class Survey {
         sitesBy((at, replica) -> replica.readiness() == Readiness.SERVING ? 1 << at : 0);
     return IntStream.range(0, serving.length)
         .filter(partition -> Integer.bitCount(serving[partition] | 1 << site) == Endpoint.SITES);
+  }
+
+  /** The entries that have made the code throw, and are halted at or set aside. */
+  public List<FaultyEntry> faults() {
+    return Bugs.list(this::replicas, siteNames);
   }
 
   /** For each partition, the verdict of the replica that has applied the most. */

@@ -589,6 +589,45 @@ paths:
       responses:
         "200": {description: Done, content: {application/json: {schema: {type: object}}}}
         default: {$ref: "#/components/responses/Error"}
+  /v1/faults:
+    get:
+      operationId: v1FaultsGet
+      x-roles: [operator]
+      summary: List the entries that have made the code throw
+      description: Each of the `faults` has its `partition`, `entry`, `kind`, `subject`, `state`, the `site` that has halted there, and how many entries are `kept`.
+      responses:
+        "200": {description: Done, content: {application/json: {schema: {type: object}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/partitions/{partition}/faults/{entry}/set-aside:
+    parameters: [{$ref: "#/components/parameters/partition"}, {$ref: "#/components/parameters/entry"}]
+    post:
+      operationId: v1PartitionsPartitionFaultsEntrySetAsidePost
+      x-roles: [operator]
+      summary: Set aside an entry at which a partition has halted, where the nodes would not do so unasked
+      description: 409 means that nothing was done. The call can take 20 s.
+      responses:
+        "200": {description: Done, content: {application/json: {schema: {type: object}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/partitions/{partition}/faults/{entry}/resume:
+    parameters: [{$ref: "#/components/parameters/partition"}, {$ref: "#/components/parameters/entry"}]
+    post:
+      operationId: v1PartitionsPartitionFaultsEntryResumePost
+      x-roles: [operator]
+      summary: Apply the entries that were kept, and serve their subscriber again
+      description: If one throws again, the answer is 503, the partition halts for some seconds, and the subscriber stays set aside.
+      responses:
+        "200": {description: Done, content: {application/json: {schema: {type: object}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/partitions/{partition}/faults/{entry}/discard:
+    parameters: [{$ref: "#/components/parameters/partition"}, {$ref: "#/components/parameters/entry"}]
+    post:
+      operationId: v1PartitionsPartitionFaultsEntryDiscardPost
+      x-roles: [operator]
+      summary: Drop the entries that were kept, and serve their subscriber again
+      description: One that hands out sequence numbers is applied instead.
+      responses:
+        "200": {description: Done, content: {application/json: {schema: {type: object}}}}
+        default: {$ref: "#/components/responses/Error"}
   /v1/peers/{host}/notices:
     parameters:
       - {name: host, in: path, required: true, description: The peer's Origin-Host, schema: {type: string}}
@@ -782,6 +821,7 @@ components:
     name: {name: name, in: path, required: true, schema: {type: string}}
     apn: {name: apn, in: path, required: true, schema: {type: string}}
     site: {name: site, in: path, required: true, schema: {type: string}}
+    entry: {name: entry, in: path, required: true, description: Its index in the log, schema: {type: integer, format: int64}}
     partition: {name: partition, in: path, required: true, schema: {type: integer}}
     verbatim: {name: verbatim, in: query, description: "For a restore: take values that provisioning refuses", schema: {type: boolean}}
     local: {name: local, in: query, description: "Read the copy at this agent's site, which needs no other site and may be stale", schema: {type: boolean}}

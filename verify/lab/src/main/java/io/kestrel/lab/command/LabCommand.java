@@ -39,6 +39,7 @@ import picocli.CommandLine.Parameters;
       LoseHostCommand.class,
       RelayCommand.class,
       WanCommand.class,
+      PoisonCommand.class,
     })
 public final class LabCommand {
   private static final String SITES = "The sites (default: all three).";

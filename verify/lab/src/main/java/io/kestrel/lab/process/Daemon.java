@@ -28,11 +28,16 @@ public record Daemon(String name, Path pidFile, Path log) {
    * Starts {@code hss}.
    *
    * @param javaOptions used unless HSS_JAVA_OPTS is set
+   * @param addedOption used in any case
    * @param cores empty for any
    * @param launcher another release's; null for this program's own jars, which no rebuild changes
    */
   public void startHss(
-      List<String> arguments, String javaOptions, List<Integer> cores, @Nullable String launcher)
+      List<String> arguments,
+      String javaOptions,
+      String addedOption,
+      List<Integer> cores,
+      @Nullable String launcher)
       throws IOException {
     List<String> command = new ArrayList<>(Affinity.prefix(cores));
     command.add(launcher == null ? System.getProperty("hss.launcher", "hss") : launcher);
@@ -43,7 +48,8 @@ public record Daemon(String name, Path pidFile, Path log) {
         Map.of(
             "JAVA_HOME", System.getProperty("java.home"),
             "HSS_CLASSPATH", launcher == null ? System.getProperty("java.class.path") : "",
-            "HSS_JAVA_OPTS", users.isBlank() ? javaOptions : users));
+            "HSS_JAVA_OPTS",
+                ((users.isBlank() ? javaOptions : users) + " " + addedOption).strip()));
   }
 
   /** Its own session keeps it from the terminal's signals. */

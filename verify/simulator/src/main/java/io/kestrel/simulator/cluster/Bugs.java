@@ -1,8 +1,8 @@
 package io.kestrel.simulator.cluster;
 
-import io.kestrel.diameter.Result;
-import io.kestrel.diameter.Message;
 import io.kestrel.diameter.Application;
+import io.kestrel.diameter.Message;
+import io.kestrel.diameter.Result;
 import io.kestrel.simulator.world.PlayedBug;
 import io.kestrel.simulator.world.World;
 import io.kestrel.state.entry.Command;

@@ -2,8 +2,6 @@ package io.kestrel.simulator.cluster;
 
 import static io.kestrel.simulator.world.World.MS;
 
-import io.kestrel.protocol.Request;
-import io.kestrel.protocol.Answer;
 import io.kestrel.codec.Core;
 import io.kestrel.codec.Decoder;
 import io.kestrel.codec.Encodable;
@@ -13,10 +11,12 @@ import io.kestrel.codec.Invariant;
 import io.kestrel.codec.Level;
 import io.kestrel.codec.Link;
 import io.kestrel.codec.Release;
+import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.CallHead;
 import io.kestrel.protocol.DeliverHead;
 import io.kestrel.protocol.DeliveredReport;
 import io.kestrel.protocol.ReplyHead;
+import io.kestrel.protocol.Request;
 import io.kestrel.protocol.ToAgent;
 import io.kestrel.protocol.ToNode;
 import io.kestrel.protocol.Topology;

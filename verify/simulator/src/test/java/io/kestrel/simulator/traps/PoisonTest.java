@@ -9,7 +9,6 @@ import static io.kestrel.simulator.traps.Story.C;
 import static io.kestrel.simulator.world.World.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.kestrel.simulator.traffic.Reply;
 import io.kestrel.check.TestSubscribers;
 import io.kestrel.codec.Release;
 import io.kestrel.node.Tuning;
@@ -19,6 +18,7 @@ import io.kestrel.protocol.EntryFault.Stage;
 import io.kestrel.protocol.Maintenance;
 import io.kestrel.protocol.Readiness;
 import io.kestrel.simulator.cluster.Host;
+import io.kestrel.simulator.traffic.Reply;
 import io.kestrel.state.entry.Command;
 import java.util.List;
 import java.util.function.BooleanSupplier;
@@ -70,7 +70,9 @@ class PoisonTest {
     });
   }
 
-  /** The cancel that the faulty entry sent is answered late, and its number is another's by then. */
+  /**
+   * The cancel that the faulty entry sent is answered late, and its number is another's by then.
+   */
   @Test
   void anAnswerToTheFaultyEntrysCancelEndsNoOther() {
     tell(s -> {
@@ -236,12 +238,15 @@ class PoisonTest {
     tell(s -> {
       s.succeed(s.first.register(ALICE, A));
       Runnable cure =
-          s.cluster.bugs().plant(Digits.NONE, one -> one instanceof Command.Settle, EVERYWHERE, true);
+          s.cluster
+              .bugs()
+              .plant(Digits.NONE, one -> one instanceof Command.Settle, EVERYWHERE, true);
       s.succeed(s.second.register(ALICE, A));
       await(s, () -> stages(s, C).contains(Stage.SET_ASIDE));
       resume(s, cure);
 
-      cure = s.cluster.bugs().plant(Digits.NONE, one -> one.kind().equals("DRAIN"), EVERYWHERE, true);
+      cure =
+          s.cluster.bugs().plant(Digits.NONE, one -> one.kind().equals("DRAIN"), EVERYWHERE, true);
       s.assertFails(s.operator.call(A, new Maintenance.Drain(0, C, true)));
       s.run(2000);
       assertThat(stages(s, A)).containsExactly(Stage.AWAITS_ORDER);

@@ -1,0 +1,111 @@
+package io.kestrel.operator;
+
+import io.kestrel.api.AdminClient;
+import io.kestrel.api.FaultyEntry;
+import io.kestrel.api.FaultyEntry.State;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** The commands of {@code hss partition} for entries that have made the code throw. */
+final class FaultCommands {
+  private FaultCommands() {}
+
+  private static List<FaultyEntry> all(AdminClient api) {
+    return api.call("GET", "/v1/faults", null, FaultyEntry.All.class).faults();
+  }
+
+  private static void post(AdminClient api, FaultyEntry fault, String action) {
+    String path = "/v1/partitions/" + fault.partition() + "/faults/" + fault.entry() + "/" + action;
+    api.call("POST", path, null, FaultyEntry.All.class);
+  }
+
+  @Command(name = "faults", description = "Lists the entries that have made the code throw.")
+  static final class Faults extends ApiCommand {
+    @Override
+    protected void run(AdminClient api) {
+      List<FaultyEntry> faults = all(api);
+      if (faults.isEmpty()) {
+        say("No replica has halted, and nothing is set aside.");
+      }
+      for (FaultyEntry one : faults) {
+        say(
+            one.state() == State.SET_ASIDE
+                ? "All sites: %s, with %d kept.".formatted(one.describe(), one.kept())
+                : "Site %s: %s.".formatted(one.site(), one.describe()));
+      }
+    }
+  }
+
+  @Command(
+      name = "set-aside",
+      description =
+          "Lets a halted partition go on without the entry. One that names no subscriber is lost.")
+  static final class SetAside extends ApiCommand {
+    @Parameters(paramLabel = "PARTITION", description = "Its number.")
+    int partition;
+
+    @Override
+    protected void run(AdminClient api) {
+      FaultyEntry halted =
+          all(api).stream()
+              .filter(one -> one.partition() == partition && one.state() != State.SET_ASIDE)
+              .reduce((_, later) -> later)
+              .orElse(null);
+      if (halted == null) {
+        warn("Nothing was set aside: partition " + partition + " has halted at no site.");
+        fail();
+        return;
+      }
+      post(api, halted, "set-aside");
+      say("Entry %d of partition %d is set aside.".formatted(halted.entry(), partition));
+    }
+  }
+
+  @Command(
+      name = "resume",
+      description = "Applies the entries that were set aside, and serves their subscribers again.")
+  static final class Resume extends ApiCommand {
+    @Parameters(paramLabel = "PARTITION", description = "Their numbers (default: all).")
+    List<Integer> partitions = List.of();
+
+    @Option(names = "--subscriber", paramLabel = "IMSI", description = "Only this one.")
+    @Nullable String subject;
+
+    @Option(
+        names = "--discard",
+        description = "Drop that subscriber's kept entries instead, while the bug is still there.")
+    boolean discards;
+
+    /** The first that throws again ends it, since each would halt a partition. */
+    @Override
+    protected void run(AdminClient api) {
+      if (discards && subject == null) {
+        warn("Nothing was discarded: name the subscriber with --subscriber.");
+        fail();
+        return;
+      }
+      List<FaultyEntry> chosen =
+          all(api).stream()
+              .filter(one -> one.state() == State.SET_ASIDE)
+              .filter(one -> partitions.isEmpty() || partitions.contains(one.partition()))
+              .filter(one -> subject == null || subject.equals(one.subject()))
+              .toList();
+      if (chosen.isEmpty()) {
+        warn("Nothing was resumed: no such entry is set aside.");
+        fail();
+      }
+      for (FaultyEntry one : chosen) {
+        post(api, one, discards ? "discard" : "resume");
+        say(
+            one.subject() == null
+                ? "Entry %d of partition %d is off the list."
+                    .formatted(one.entry(), one.partition())
+                : "%s is served again, and its kept entries are %s."
+                    .formatted(one.subject(), discards ? "dropped" : "applied"));
+      }
+    }
+  }
+}
