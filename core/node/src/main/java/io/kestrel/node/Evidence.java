@@ -12,7 +12,6 @@ import io.kestrel.state.Entries;
 import io.kestrel.state.PartitionState;
 import io.kestrel.state.entry.Applying;
 import io.kestrel.state.entry.Command;
-import io.kestrel.state.entry.EntryTimes;
 import java.util.HexFormat;
 
 /** What a developer needs to apply a faulty entry again. Zeros stand for any keys. */
@@ -37,9 +36,6 @@ final class Evidence {
 
   private static void addEntry(StringBuilder text, Decoder entry) {
     Command command = Entries.peek(entry, new Applying());
-    int start = entry.position();
-    EntryTimes.skip(entry);
-    var out = new Encoder().putRaw(entry.array(), start, entry.position() - start);
     switch (command) {
       case Command.Call(int _, Maintenance.ReplaceTokens _),
           Command.Call(int _, Provision.Swap _) -> {
@@ -58,9 +54,9 @@ final class Evidence {
                       put.otherVersion()));
       default -> {}
     }
-    Entries.write(command, Entries.readLevel(entry), out);
     text.append("\nentry: ").append(command);
-    text.append("\nits bytes: ").append(HexFormat.of().formatHex(out.toBytes()));
+    text.append("\nits bytes: ")
+        .append(HexFormat.of().formatHex(Entries.withCommand(entry, command)));
   }
 
   private static void addSubscriber(StringBuilder text, PartitionState state, long imsi) {

@@ -271,7 +271,8 @@ public sealed interface Maintenance extends Request {
 
   /**
    * Applies the entries that were kept with the one at this index, and serves their subscriber
-   * again. Answered with {@link Answer.Done}. From level 9 on.
+   * again. Answered with {@link Answer.Done}, or {@link Refusal#NOTICE_IN_FLIGHT} while one has to
+   * wait. From level 9 on.
    *
    * @param discards whether to drop them instead, but for any that hands out SEQs
    */

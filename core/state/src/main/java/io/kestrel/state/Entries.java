@@ -165,6 +165,16 @@ public final class Entries {
     }
   }
 
+  /** The bytes of an entry with the times and the level of this one, and another command. */
+  public static byte[] withCommand(Decoder entry, Command command) {
+    int start = entry.position();
+    EntryTimes.skip(entry);
+    var out = new Encoder().putRaw(entry.array(), start, entry.position() - start);
+    write(command, readLevel(entry), out);
+    entry.rewind(start);
+    return out.toBytes();
+  }
+
   /** Whether a {@link UlrEntry} of this level follows. If so, the decoder goes to its tag. */
   static boolean takeMarkOfUlr(Decoder in, Level level) {
     int start = in.position();

@@ -127,7 +127,7 @@ public final class PartitionMachine implements StateMachine<Answer> {
     long key = Entries.takeMarkOfUlr(in, state.level) ? UlrEntry.imsiOf(in) : Digits.NONE;
     in.rewind(start);
     return state.quarantine.intercept(
-        index, in, key != Digits.NONE ? key : state.quarantine.keyOf(in));
+        index, in, key != Digits.NONE ? key : state.quarantine.keyOf(in), state.eps.ulrs);
   }
 
   private void trip(@Nullable Command command, boolean applied) {

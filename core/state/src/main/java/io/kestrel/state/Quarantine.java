@@ -10,6 +10,7 @@ import io.kestrel.protocol.ImsRequest;
 import io.kestrel.protocol.Refusal;
 import io.kestrel.state.entry.Applying;
 import io.kestrel.state.entry.Command;
+import io.kestrel.state.eps.UlrRules;
 import io.kestrel.state.part.Chunks;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -102,7 +103,7 @@ public final class Quarantine {
   }
 
   /** The answer to an entry that is kept, passed over or refused, or null for any other. */
-  @Nullable Answer intercept(long index, Decoder entry, long key) {
+  @Nullable Answer intercept(long index, Decoder entry, long key, UlrRules ulrs) {
     for (int i = 0; i < cases.size(); i++) {
       Case one = cases.get(i);
       if (index == one.index || (key == one.key && key != Digits.NONE)) {
@@ -111,7 +112,10 @@ public final class Quarantine {
         }
         if (one.hasSubject()) {
           int start = entry.position();
-          one.kept.add(Arrays.copyOfRange(entry.array(), start, start + entry.remaining()));
+          one.kept.add(
+              Entries.peek(entry, times) instanceof Command.Register ulr
+                  ? Entries.withCommand(entry, ulrs.spelledOut(ulr))
+                  : Arrays.copyOfRange(entry.array(), start, start + entry.remaining()));
         }
         return Refusal.FATE_UNKNOWN.answer();
       }
@@ -139,13 +143,17 @@ public final class Quarantine {
     } else if (entry.index() < one.verdictIndex) {
       return Refusal.BUSY.answer();
     }
-    byte[] next = one.kept.poll();
+    byte[] next = one.kept.peek();
     if (next != null) {
       Command kept = Entries.peek(new Decoder(next), times);
       if (!order.discards() || handsOutSeqs(kept)) {
         entry.standFor(times, kept.site());
-        var _ = apply.apply(kept);
+        Answer answer = apply.apply(kept);
+        if (Refusal.NOTICE_IN_FLIGHT.matches(answer)) {
+          return answer; // Its sender is no longer there to submit it again.
+        }
       }
+      one.kept.remove();
     }
     if (!one.kept.isEmpty()) {
       return MORE_KEPT.answer();

@@ -51,6 +51,7 @@ final class AdminEndpoint implements Closeable {
     // It announces no Diameter connection, so no notice comes to it.
     client = new NodeClient(site, cluster.topology(), cluster.timings());
     client.mendNumbers(LoggerFactory.getLogger(NodeClient.class)::warn);
+    client.containBugs(LoggerFactory.getLogger(NodeClient.class)::warn, () -> {});
     client.routeAway(configuration.agentSettings()::routesAway);
     client.setClusterFile(configuration.clusterFingerprint());
     links.start(

@@ -78,6 +78,9 @@ public record RandomRun(
    */
   private static final int BURY_EVERY = 26;
 
+  /** In one of so many, entries and requests throw, unless it tampers. */
+  private static final int BUGS_EVERY = 13;
+
   public static RandomRun of(long seed, World.@Nullable Trace trace) {
     World world = new World(seed, trace);
     Cluster cluster =
@@ -106,6 +109,7 @@ public record RandomRun(
           seed % TOKENS_EVERY == 0,
           seed % TAMPER_EVERY == 7,
           seed % BURY_EVERY == 3,
+          seed % BUGS_EVERY == 3 && seed % TAMPER_EVERY != 7,
           seed % FEED_EVERY == 0
               ? List.of(Feed.Scope.REGISTRATIONS, Feed.Scope.BACKUP)
               : List.of());
@@ -127,6 +131,7 @@ public record RandomRun(
       boolean rights,
       boolean tampers,
       boolean buries,
+      boolean hasBugs,
       List<Feed.Scope> feeds) {
     World world = simulation.world();
     Clients clients = simulation.clients();
@@ -152,6 +157,9 @@ public record RandomRun(
         new MistakenOperator(world, simulation.cluster(), clients, simulation.customers());
     traffic.add(mistaken);
     var nemesis = new Nemesis(world, simulation.cluster(), clients, simulation.history());
+    if (hasBugs) {
+      nemesis.addBugs(clients);
+    }
     Optional<CreditControl> relayed =
         relays
             ? Optional.of(new CreditControl(world, simulation.cluster(), world.between(0, 2)))

@@ -40,7 +40,9 @@ class PoisonTest {
       assertThat(lab.run("partition resume").exitCode()).as("the bug is still there").isOne();
       awaitSetAside(lab);
       assertThatThrownBy(() -> api.get(IMSI)).hasFieldOrPropertyWithValue("status", 503);
-      assertThat(lab.ok("backup", work.resolve("backup"))).contains("201");
+      lab.ok("backup", work.resolve("backup"));
+      lab.ok("export", work.resolve("all.csv"));
+      assertThat(work.resolve("all.csv")).content().contains(IMSI).doesNotContain("9001");
       Run load = lab.play(2, 200).get();
       assertThat(load.exitCode()).as(load.output()).isZero();
 

@@ -25,7 +25,7 @@ public final class Context {
   public final Timings timings;
   public final RandomGenerator random;
   public final PeerKeys hostKeys = new PeerKeys();
-  public final Replies replies = new Replies();
+  public final Replies replies;
   public final SendingTimes sendingTimes;
   public final Dials dials;
   public final BackupFollower follower = new BackupFollower(this::nowNanos);
@@ -48,6 +48,7 @@ public final class Context {
 
   public Context(Endpoint self, Timings timings, RandomGenerator random, Bulkhead bulkhead) {
     this.bulkhead = bulkhead;
+    replies = new Replies(bulkhead);
     this.self = self;
     this.timings = timings;
     this.random = random;

@@ -1,5 +1,6 @@
 package io.kestrel.node.context;
 
+import io.kestrel.codec.Bulkhead;
 import io.kestrel.codec.Encoder;
 import io.kestrel.codec.Invariant;
 import io.kestrel.codec.Link;
@@ -27,6 +28,7 @@ public final class Replies {
   private static final int SMALL_BYTES = 1024;
 
   private final IdentityHashMap<Link, Integer> callersByLink = new IdentityHashMap<>();
+  private final Bulkhead bulkhead;
   private final Encoder dropped = new Encoder();
   private LongUnaryOperator successors = _ -> Digits.NONE;
 
@@ -42,6 +44,10 @@ public final class Replies {
   private @Nullable Link link;
   private Encoder out = dropped;
   private int answerStart;
+
+  Replies(Bulkhead bulkhead) {
+    this.bulkhead = bulkhead;
+  }
 
   /** Says where to find the new SIM of an IMSI that is in a swap. */
   public void setSuccessors(LongUnaryOperator byImsi) {
@@ -128,6 +134,13 @@ public final class Replies {
 
   /** For code that may make objects. */
   public Consumer<Answer> to(int caller, long callId, long key) {
-    return answer -> send(caller, callId, key, answer);
+    return answer -> {
+      try {
+        send(caller, callId, key, answer);
+      } catch (RuntimeException | StackOverflowError fault) {
+        bulkhead.contain(fault, "a reply has failed");
+        send(caller, callId, Digits.NONE, Refusal.FATE_UNKNOWN.answer());
+      }
+    };
   }
 }

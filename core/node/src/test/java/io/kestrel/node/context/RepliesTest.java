@@ -2,6 +2,7 @@ package io.kestrel.node.context;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kestrel.codec.Bulkhead;
 import io.kestrel.codec.Decoder;
 import io.kestrel.codec.Encodable;
 import io.kestrel.codec.Encoder;
@@ -18,7 +19,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class RepliesTest {
-  private final Replies replies = new Replies();
+  private final Replies replies = new Replies(Bulkhead.none());
 
   @Test
   void aLargeAnswerIsWithheldFromALinkThatItCouldClose() {

@@ -92,6 +92,15 @@ public final class UlrRules {
     return updateLocation(entry, ulr, mmeId);
   }
 
+  /** The same ULR with its MME's names, which the partition may have forgotten by a later entry. */
+  public Command spelledOut(Command.Register register) {
+    UlrEntry ulr = register.ulr();
+    int mmeId = state.mmes.idOf(ulr.mmeFingerprint);
+    return mmeId == Catalogue.NONE
+        ? register
+        : new Command.Call(ulr.site, ulr.toRequest(state.mmes.get(mmeId)));
+  }
+
   /** {@code mmeId} is {@link Catalogue#NONE} if the entry has brought its MME's names. */
   Answer updateLocation(Applying entry, UlrEntry ulr, int mmeId) {
     int row = state.subscribers.find(ulr.imsi);

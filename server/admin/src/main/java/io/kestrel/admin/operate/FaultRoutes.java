@@ -11,6 +11,7 @@ import io.kestrel.api.FaultyEntry.State;
 import io.kestrel.codec.Level;
 import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.Maintenance;
+import io.kestrel.protocol.Refusal;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
@@ -73,7 +74,18 @@ public final class FaultRoutes {
             .orElseThrow(
                 () -> new ApiException(ApiException.CONFLICT, "that entry is not set aside"));
     var request = new Maintenance.Resume(fault.partition(), fault.entry(), discards);
-    Answer answer = cluster.run(new Caller(http).whileWaiting(cluster.call(request)));
+    var caller = new Caller(http);
+    long lapsedNanos = cluster.nowNanos() + PATIENCE_NANOS;
+    Answer answer = cluster.run(caller.whileWaiting(cluster.call(request)));
+    while (Refusal.NOTICE_IN_FLIGHT.matches(answer) && cluster.nowNanos() - lapsedNanos < 0) {
+      LockSupport.parkNanos(POLL_NANOS);
+      answer = cluster.run(caller.whileWaiting(cluster.call(request)));
+    }
+    if (Refusal.NOTICE_IN_FLIGHT.matches(answer)) {
+      throw new ApiException(
+          ApiException.UNAVAILABLE,
+          fault.subject() + " stays set aside, until a peer has answered a notice for it");
+    }
     if (!(answer instanceof Answer.Done)) {
       throw new ApiException(
           ApiException.UNAVAILABLE,

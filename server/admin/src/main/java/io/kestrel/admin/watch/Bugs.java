@@ -43,7 +43,8 @@ final class Bugs {
             replica.faults().stream()
                 .filter(fault -> fault.stage() == Stage.SET_ASIDE)
                 .forEach(fault -> found.add(describe(replica, fault, ""))));
-    found.sort(Comparator.comparingInt(FaultyEntry::partition).thenComparing(FaultyEntry::entry));
+    found.sort(
+        Comparator.comparingInt(FaultyEntry::partition).thenComparingLong(FaultyEntry::entry));
     return found;
   }
 

@@ -264,6 +264,7 @@ public final class AgentHost extends Host {
       Endpoint adminSelf = new Endpoint(Endpoint.Role.AGENT, site(), id(), 1);
       NodeClient client = new NodeClient(site(), topology(), Timings.DEFAULT);
       client.mendNumbers(this::trace);
+      client.containBugs(this::log, () -> {});
       admin =
           new Admin(
               client,

@@ -154,6 +154,9 @@ final class Station {
     /** Two sites get every message as a later release might write it. */
     private static final int UNKNOWN_FIELD = 255;
 
+    /** That call is the same each time, and is no peer's request. */
+    private static final long PROBE_ID = 0;
+
     private final Socket socket;
     private final Endpoint peer;
     private final Release peerRelease;
@@ -191,7 +194,7 @@ final class Station {
             && !(answer instanceof Answer.Refused)) {
           mesh.bugs().onMessage("a reply");
         }
-        if (shown instanceof ToNode.Call(long _, long _, Request.Keyed _)) {
+        if (shown instanceof ToNode.Call(long id, long _, Request.Keyed _) && id != PROBE_ID) {
           mesh.bugs().onMessage("a call");
         }
         splits.onSent(shown);

@@ -27,6 +27,7 @@ public final class Nemesis {
   private final double share;
   private final long meanGapNanos;
 
+  private @Nullable Poisonings poisonings;
   private boolean stopped;
 
   public Nemesis(World world, Cluster cluster, Clients clients, History history) {
@@ -104,6 +105,17 @@ public final class Nemesis {
     next();
   }
 
+  /** From now on, the code throws now and then. */
+  public void addBugs(Clients clients) {
+    poisonings = new Poisonings(world, cluster, clients, outages);
+    int weight = 1 + mix.size() / 4;
+    mix.addAll(Collections.nCopies(weight, new Kind("entries throw", poisonings::poisonEntries)));
+    mix.addAll(
+        Collections.nCopies(
+            1 + weight / 3, new Kind("requests throw", poisonings::poisonRequests)));
+    poisonings.poisonEntries();
+  }
+
   /** Ends the faults and repairs all that are in force. */
   public void heal() {
     stopped = true;
@@ -120,6 +132,7 @@ public final class Nemesis {
     return waivers.isOver()
         && outages.mayRiskData()
         && !data.isPublishing()
+        && (poisonings == null || poisonings.isOver())
         && (upgrade == null || upgrade.isOver());
   }
 

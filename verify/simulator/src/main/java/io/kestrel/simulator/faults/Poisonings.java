@@ -1,0 +1,121 @@
+package io.kestrel.simulator.faults;
+
+import static io.kestrel.codec.Endpoint.SITES;
+import static io.kestrel.simulator.world.World.MS;
+import static io.kestrel.simulator.world.World.SECOND;
+
+import io.kestrel.check.TestSubscribers;
+import io.kestrel.codec.Level;
+import io.kestrel.protocol.Digits;
+import io.kestrel.protocol.EntryFault;
+import io.kestrel.protocol.Maintenance;
+import io.kestrel.protocol.ReplicaStatus;
+import io.kestrel.simulator.cluster.Bugs;
+import io.kestrel.simulator.cluster.Cluster;
+import io.kestrel.simulator.cluster.NodeHost;
+import io.kestrel.simulator.traffic.Clients;
+import io.kestrel.simulator.world.World;
+import java.util.List;
+
+/** Makes entries and requests throw for a while. Afterwards the operator follows the manual. */
+final class Poisonings {
+  private static final long LOOK_NANOS = 500 * MS;
+
+  /** Looks after which he restarts a node whose replica is still halted. */
+  private static final int PATIENT_LOOKS = 8;
+
+  /** Looks without a fault after which he believes that all is well. */
+  private static final int CALM_LOOKS = 4;
+
+  private final World world;
+  private final Cluster cluster;
+  private final Clients clients;
+  private final Outages outages;
+  private int bugs;
+  private int looks;
+  private int calmLooks = CALM_LOOKS;
+
+  Poisonings(World world, Cluster cluster, Clients clients, Outages outages) {
+    this.world = world;
+    this.cluster = cluster;
+    this.clients = clients;
+    this.outages = outages;
+    look();
+  }
+
+  void poisonEntries() {
+    long key =
+        world.chance(0.2)
+            ? Digits.NONE
+            : TestSubscribers.packedImsi(world.between(0, clients.subscribers() - 1));
+    int sites = world.chance(0.6) ? Bugs.EVERYWHERE : world.between(1, Bugs.EVERYWHERE);
+    world.trace(
+        () -> "entries for " + key + " throw at the sites " + Integer.toBinaryString(sites));
+    last(cluster.bugs().plant(key, _ -> true, sites, world.chance(0.5)));
+  }
+
+  void poisonRequests() {
+    world.trace(() -> "requests throw");
+    cluster.bugs().setMessageChance(world.pick(List.of(0.02, 0.3)));
+    last(() -> cluster.bugs().setMessageChance(0));
+  }
+
+  boolean isOver() {
+    return bugs == 0 && calmLooks >= CALM_LOOKS && cluster.faultyReplicas().isEmpty();
+  }
+
+  private void last(Runnable cure) {
+    bugs++;
+    calmLooks = 0;
+    for (int site = 0; site < SITES; site++) {
+      outages.disturbUntil(site, this::isOver);
+    }
+    outages.repairAfter(
+        world.roughly(100 * MS, 6 * SECOND),
+        () -> {
+          cure.run();
+          bugs--;
+        });
+  }
+
+  private void look() {
+    List<ReplicaStatus> faulty = cluster.faultyReplicas();
+    boolean allRun = cluster.nodes().stream().allMatch(NodeHost::isWorking);
+    if (!faulty.isEmpty() || bugs > 0) {
+      calmLooks = 0;
+    } else if (allRun) {
+      calmLooks++;
+    }
+    looks = faulty.isEmpty() || bugs > 0 ? 0 : looks + 1;
+    if (!faulty.isEmpty() && (bugs == 0 || world.chance(0.2))) {
+      ReplicaStatus replica = world.pick(faulty);
+      replica.faults().forEach(fault -> act(replica.partition(), fault));
+    }
+    if (looks > 0 && looks % PATIENT_LOOKS == 0) {
+      cluster.nodes().stream().filter(Poisonings::hasHalted).forEach(NodeHost::restart);
+    }
+    world.after(LOOK_NANOS, this::look);
+  }
+
+  /** He loses no entry that names no subscriber, since its command may have been acknowledged. */
+  private void act(int partition, EntryFault fault) {
+    int site = world.between(0, SITES - 1);
+    if (!cluster.firstAgent(site).isUp() || !cluster.firstAgent(site).level().atLeast(Level.V9)) {
+      return;
+    }
+    if (fault.stage() == EntryFault.Stage.SET_ASIDE) {
+      cluster.tally().add("command: resume", 1);
+      clients.operator().call(site, new Maintenance.Resume(partition, fault.index(), false));
+    } else if (fault.key() != Digits.NONE && world.chance(0.3)) {
+      clients.operator().setAside(site, partition, fault.index());
+    }
+  }
+
+  private static boolean hasHalted(NodeHost node) {
+    return node.isWorking()
+        && node.status().stream()
+            .flatMap(shard -> shard.replicas().stream())
+            .flatMap(replica -> replica.faults().stream())
+            .anyMatch(fault -> fault.stage() != EntryFault.Stage.SET_ASIDE);
+  }
+}
