@@ -330,6 +330,9 @@ public sealed interface Request extends Encodable
     /** It has Dual-Registration-5G-Indicator, so an AMF stays registered. From level 9 on. */
     public static final int DUAL = 1 << 9;
 
+    /** It lacks that indicator. One with neither flag has come by way of an earlier level. */
+    public static final int SINGLE = 1 << 11;
+
     /** It has the Initial-Attach flag. From level 9 on. */
     public static final int ATTACH = 1 << 10;
 

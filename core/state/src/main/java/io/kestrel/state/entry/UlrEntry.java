@@ -37,9 +37,10 @@ public final class UlrEntry {
   private static final int VISIT = 48;
   private static final int BYTES = 56;
 
-  // The marks say whether it is retransmitted, and from level 9 on hold these two flags.
+  // The marks say whether it is retransmitted, and from level 9 on hold these flags.
   private static final int RETRANSMITTED = 1;
-  private static final int MARKED_FLAGS = UpdateLocation.DUAL | UpdateLocation.ATTACH;
+  private static final int MARKED_FLAGS =
+      UpdateLocation.DUAL | UpdateLocation.SINGLE | UpdateLocation.ATTACH;
 
   public int site;
   public long imsi;

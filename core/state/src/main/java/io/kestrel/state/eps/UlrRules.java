@@ -2,10 +2,13 @@ package io.kestrel.state.eps;
 
 import static io.kestrel.codec.Level.V5;
 import static io.kestrel.codec.Level.V6;
+import static io.kestrel.protocol.Request.UpdateLocation.ATTACH;
+import static io.kestrel.protocol.Request.UpdateLocation.DUAL;
 import static io.kestrel.protocol.Request.UpdateLocation.IGNORES_BARS;
 import static io.kestrel.protocol.Request.UpdateLocation.NO_ATTACH;
 import static io.kestrel.protocol.Request.UpdateLocation.REPEATED;
 import static io.kestrel.protocol.Request.UpdateLocation.ROAMING;
+import static io.kestrel.protocol.Request.UpdateLocation.SINGLE;
 
 import io.kestrel.codec.Level;
 import io.kestrel.protocol.Answer;
@@ -168,6 +171,9 @@ public final class UlrRules {
 
   private Answer accept(int row, Applying entry, UlrEntry ulr, int mmeId, As as) {
     Host host = ulr.mme.host();
+    if (state.otherCore != null && !ulr.has(DUAL | SINGLE) && state.otherCore.hasAmf(row)) {
+      return Refusal.BUSY.answer(); // It was on its way as the upgrade was finalized.
+    }
     if (!state.unlocated.tellBeforeUlr(row, entry, host)) {
       return Refusal.BUSY.answer();
     }
@@ -195,8 +201,8 @@ public final class UlrRules {
       registrations.stamp(row, entry.index());
       return Answer.DONE; // RFC 6733 3: a copy must not undo a NOR or an RDR that came between.
     }
-    if (state.otherCore != null && !ulr.has(Request.UpdateLocation.DUAL)) {
-      state.otherCore.onMovedToMme(entry, row, ulr.has(Request.UpdateLocation.ATTACH));
+    if (state.otherCore != null && ulr.has(SINGLE)) {
+      state.otherCore.onMovedToMme(entry, row, ulr.has(ATTACH));
     }
     // A copy that was not recognised may have been answered before a waiting ULR was sent.
     boolean uncheckable = applied.isUncheckable(row, entry);

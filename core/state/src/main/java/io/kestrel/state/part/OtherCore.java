@@ -4,6 +4,8 @@ import io.kestrel.state.entry.Applying;
 
 /** What the rules of S6a may use of the 5G core's, by a subscriber's row. */
 public interface OtherCore {
+  boolean hasAmf(int row);
+
   /** An MME has taken the subscriber from its AMF, if it has one. */
   void onMovedToMme(Applying entry, int row, boolean attaches);
 }

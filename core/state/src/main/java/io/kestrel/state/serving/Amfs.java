@@ -88,6 +88,11 @@ public final class Amfs implements OtherCore {
   }
 
   @Override
+  public boolean hasAmf(int row) {
+    return table.serves(row);
+  }
+
+  @Override
   public void onMovedToMme(Applying entry, int row, boolean attaches) {
     registrar.displace(
         entry, row, attaches ? Owed.Kind.AMF_ANEW_AT_MME : Owed.Kind.AMF_MOVE_TO_MME);

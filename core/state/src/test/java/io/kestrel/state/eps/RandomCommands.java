@@ -393,7 +393,7 @@ final class RandomCommands {
 
   Request.UpdateLocation ulr() {
     var mme = new ServingNode(oneOf(MMES), rarely() ? Digits.NONE : NUMBERS.getFirst());
-    int flags = rarely() ? random.nextInt(1 << 11) : 0;
+    int flags = rarely() ? random.nextInt(1 << 12) : Request.UpdateLocation.SINGLE;
     if (hasTariffs() && rarely()) {
       mme =
           mme.host()

@@ -2,6 +2,7 @@ package io.kestrel.state.ims;
 
 import static io.kestrel.protocol.Request.UpdateLocation.ATTACH;
 import static io.kestrel.protocol.Request.UpdateLocation.DUAL;
+import static io.kestrel.protocol.Request.UpdateLocation.SINGLE;
 import static io.kestrel.state.ims.OneUser.IMSI;
 import static io.kestrel.state.ims.OneUser.NUMBER;
 import static io.kestrel.state.ims.OneUser.subscriber;
@@ -155,6 +156,16 @@ class AmfsTest {
 
     assertThat(user.apply(new Command.Register(0, ulr(0), OneUser.ROUTE))).isEqualTo(Answer.DONE);
     assertThat(user.notices()).containsExactly(told("one", Reason.TO_EPS_MOBILITY));
+  }
+
+  @Test
+  void aUlrFromBeforeTheUpgradeDoesNotGuessWhetherItsAmfIsToStay() {
+    var ulr =
+        new Request.UpdateLocation(
+            IMSI, MME.asMme(Digits.NONE), Hashes.mix(7), OneUser.ROUTE, false, 0, 0);
+    user.succeed(put(ONE));
+
+    assertThat(user.call(ulr)).isEqualTo(Refusal.BUSY.answer());
   }
 
   @Test
@@ -376,7 +387,13 @@ class AmfsTest {
 
   private Request.UpdateLocation ulr(int flags) {
     return new Request.UpdateLocation(
-        IMSI, MME.asMme(Digits.NONE), Hashes.mix(++requests), OneUser.ROUTE, false, 0, flags);
+        IMSI,
+        MME.asMme(Digits.NONE),
+        Hashes.mix(++requests),
+        OneUser.ROUTE,
+        false,
+        0,
+        (flags & DUAL) == 0 ? flags | SINGLE : flags);
   }
 
   private static UdmRequest.Write late(UdmRequest.Write write) {

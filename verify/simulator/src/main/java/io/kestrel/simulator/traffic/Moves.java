@@ -52,7 +52,8 @@ final class Moves {
     void end(Outcome outcome) {
       endNanos = world.nowNanos();
       acknowledged = outcome == Outcome.SUCCESS;
-      if (!acknowledged && outcome != Outcome.IN_DOUBT) {
+      // An AMF is never refused, and a copy of its request may have gone elsewhere.
+      if (!acknowledged && outcome != Outcome.IN_DOUBT && kind != Kind.AT_AMF) {
         all.remove(this);
       }
     }

@@ -150,7 +150,9 @@ final class UlrForm extends Form {
   }
 
   private static int flagsFor5g(int ulrFlags) {
-    return ((ulrFlags & DUAL_REGISTRATION) == 0 ? 0 : Request.UpdateLocation.DUAL)
+    return ((ulrFlags & DUAL_REGISTRATION) == 0
+            ? Request.UpdateLocation.SINGLE
+            : Request.UpdateLocation.DUAL)
         | ((ulrFlags & INITIAL_ATTACH) == 0 ? 0 : Request.UpdateLocation.ATTACH);
   }
 
