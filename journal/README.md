@@ -101,6 +101,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [Trunks](trunks.md)
 - [Packets for each process](packets.md)
 - [Uneven threads](uneven-threads.md)
+- [Stand-ins for a full thread](stand-ins.md)
 - [Bytes for a ULR](bytes-for-a-ulr.md)
 - [Narrower rows](row-layout.md)
 - [The log, the witness and the tables](storage.md)

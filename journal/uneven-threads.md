@@ -5,6 +5,7 @@
 Eight times the peak held, and ten times had 61 to 91% of attaches on time. A node's busiest thread had [110 to 116% of the mean bytes](packets.md#uneven-threads), and its requests were the tail. We expected 6 to 14% more capacity from evening that out.
 
 **Sharing work among the threads showed no gain at full size, and ten times is still missed.** We kept one small change: each shard has cores of its own.
+Behind relays the sharing does gain, and [a later form of it](stand-ins.md) is now in the product.
 
 ## Options
 

@@ -22,6 +22,7 @@ import io.kestrel.store.Spool;
 import io.kestrel.store.Store;
 import io.kestrel.transport.ExitStatus;
 import io.kestrel.transport.Reactor;
+import io.kestrel.transport.Seat;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.security.SecureRandom;
@@ -106,10 +107,12 @@ final class NodeProcess implements Service {
     awaitTurnToStart(configuration.witnessDir().resolve("starts"));
     vitals = new Vitals(configuration.process().dataDir(), folders);
     List<Reactor> reactors = new ArrayList<>();
+    List<Seat> seats = new ArrayList<>();
     List<CompletableFuture<Shard>> replays = new ArrayList<>();
     for (int index = 0; index < node.shards(); index++) {
       reactors.add(new Reactor("shard-" + index, this::onShardFailure).paced());
-      stores.add(newStore(index, reactors.get(index)));
+      seats.add(reactors.get(index).newSharedSeat());
+      stores.add(newStore(index, seats.get(index)));
     }
     new Spool(
             data.spool(),
@@ -118,7 +121,7 @@ final class NodeProcess implements Service {
             DiskThreads.paced("spool"))
         .open(stores);
     for (int index = 0; index < node.shards(); index++) {
-      replays.add(replay(index, reactors.get(index)));
+      replays.add(replay(index, seats.get(index)));
     }
     // A small node needs no warm-up, and soon knows that it is one. Others read on meanwhile.
     CompletableFuture.allOf(replays.toArray(CompletableFuture[]::new))
@@ -130,16 +133,17 @@ final class NodeProcess implements Service {
         () -> replays.stream().allMatch(CompletableFuture::isDone) ? subscribersRead.get() : 0);
     for (int index = 0; index < node.shards(); index++) {
       Shard core = replays.get(index).join();
-      shards.add(reactors.get(index), core);
+      shards.add(reactors.get(index), seats.get(index), core);
       links.start(reactors.get(index), core, configuration.self().endpoint(index));
     }
+    reactors.forEach(reactor -> reactor.standInAt(seats));
     if (!vitals.opensAll(currentKey)) {
       rewriteFiles();
     }
     var _ = measuring.scheduleWithFixedDelay(this::measure, 0, MEASURE_SECONDS, TimeUnit.SECONDS);
     if (configuration.self().hasAgent()) {
       agent = new AgentCores(configuration, links, reactors);
-      agent.dismissPeersWhile(reactor -> shards.on(reactor)::givesUpPeers);
+      agent.dismissPeersWhile(reactor -> shards.watch(reactor, Shard::givesUpPeers));
     } else {
       agent = null;
       links.open();
@@ -269,7 +273,7 @@ final class NodeProcess implements Service {
             .forEach(replica -> founded.add(replica.partition())));
   }
 
-  private Store newStore(int index, Reactor reactor) throws IOException {
+  private Store newStore(int index, Seat seat) throws IOException {
     Folder folder = data.folder(index);
     folders.add(folder);
     return new Store(
@@ -279,10 +283,10 @@ final class NodeProcess implements Service {
         new SecureRandom(),
         DiskThreads.plain("log-" + index),
         DiskThreads.plain("snapshot-" + index),
-        reactor);
+        seat);
   }
 
-  private CompletableFuture<Shard> replay(int index, Reactor reactor) {
+  private CompletableFuture<Shard> replay(int index, Seat seat) {
     Store store = stores.get(index);
     var settings =
         new ShardSettings(
@@ -296,22 +300,18 @@ final class NodeProcess implements Service {
                 .trustingDisks(started.cluster().trustDisks())
                 .leavingIndsToHlr(started.cluster().leaveIndsToHlr()),
             Release.CURRENT);
-    return CompletableFuture.supplyAsync(
-        () -> {
-          var core = new Shard(settings, store, new BufferedDrbg(), LOG::info);
-          core.rememberNodes(data.knownNodes.nodes(), index == 0 ? this::keepNodes : _ -> {});
-          core.report(vitals::latest);
-          core.keepEvidence((name, text) -> Thread.startVirtualThread(() -> keep(name, text)));
-          core.revealWith((suci, reply) -> revealers.reveal(suci, reactor, reply));
-          core.setClusterFile(started.clusterFingerprint());
-          core.limitRebuilds(() -> vitals.roomBytes() / folders.size());
-          subscribersRead.addAndGet(
-              core.status().replicas().stream().mapToInt(ReplicaStatus::subscribers).sum());
-          // At once: the store's callbacks may come before the links do.
-          reactor.drive(core);
-          return core;
-        },
-        reactor);
+    return seat.fill(() -> {
+      var core = new Shard(settings, store, new BufferedDrbg(), LOG::info);
+      core.rememberNodes(data.knownNodes.nodes(), index == 0 ? this::keepNodes : _ -> {});
+      core.report(vitals::latest);
+      core.keepEvidence((name, text) -> Thread.startVirtualThread(() -> keep(name, text)));
+      core.revealWith((suci, reply) -> revealers.reveal(suci, seat, reply));
+      core.setClusterFile(started.clusterFingerprint());
+      core.limitRebuilds(() -> vitals.roomBytes() / folders.size());
+      subscribersRead.addAndGet(
+          core.status().replicas().stream().mapToInt(ReplicaStatus::subscribers).sum());
+      return core;
+    });
   }
 
   private void keep(String fault, String text) {

@@ -4,9 +4,9 @@ import io.kestrel.aka.HomeKey;
 import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.Refusal;
 import io.kestrel.protocol.Reveal;
-import io.kestrel.transport.Reactor;
 import java.util.Map;
 import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
@@ -41,7 +41,7 @@ final class Revealers {
     keys = next;
   }
 
-  void reveal(Reveal suci, Reactor shard, Consumer<Answer> reply) {
+  void reveal(Reveal suci, Executor shard, Consumer<Answer> reply) {
     HomeKey key = keys.get(suci.keyId());
     if (key == null) {
       reply.accept(suci.answerWith(null));

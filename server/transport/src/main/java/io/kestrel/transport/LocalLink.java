@@ -65,8 +65,8 @@ public final class LocalLink implements Link {
   public static void connect(End one, End other) {
     Pipe forth = new Pipe();
     Pipe back = new Pipe();
-    one.reactor.attach(one.core, new LocalLink(one, other, forth, back));
-    other.reactor.attach(other.core, new LocalLink(other, one, back, forth));
+    one.reactor.drive(one.core).attach(new LocalLink(one, other, forth, back));
+    other.reactor.drive(other.core).attach(new LocalLink(other, one, back, forth));
   }
 
   @Override
@@ -138,12 +138,10 @@ public final class LocalLink implements Link {
     return !in.unread.isEmpty();
   }
 
-  /** Gives the core the batches that are there now, and returns whether there were any. */
-  boolean deliver() {
+  /** Gives the core the batches that are there now, at a time later than their arrival. */
+  void deliver(Seat seat) {
     int batches = in.unread.size();
-    if (batches > 0) {
-      near.reactor.tick();
-    }
+    seat.tick();
     for (int left = batches; left > 0; left--) {
       Batch received = in.unread.remove();
       fetch(received);
@@ -153,7 +151,6 @@ public final class LocalLink implements Link {
       }
       in.read.add(received);
     }
-    return batches > 0;
   }
 
   private void deliverSome(Decoder frames, Decoder view) {

@@ -8,6 +8,7 @@ import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.util.ResourceLeakDetector;
 import io.netty.util.concurrent.FastThreadLocalThread;
 import java.util.ArrayList;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
@@ -23,29 +24,31 @@ import org.slf4j.LoggerFactory;
  *
  * <p>A ULR waits for two disks and two trunks, so those are served between a turn's steps too. See
  * journal/order-of-a-turn.md.
+ *
+ * <p>Connections differ in traffic and processors in speed, so a node's threads {@linkplain
+ * #standInAt stand in} for the one that falls behind. See journal/uneven-threads.md.
  */
 public final class Reactor implements Executor, AutoCloseable {
 
   private static final long CLOSE_SECONDS = 3;
   private static final long IDLE_WAIT_NANOS = 5_000_000;
 
-  private static final long TASKS_NANOS = 1_000_000;
+  static final long TASKS_NANOS = 1_000_000;
 
   /** A turn that did something may have left a batch to close a moment later. */
   private static final long BUSY_WAIT_NANOS = 1_000_000;
 
-  private record Seat(Core core, List<LocalLink> links, List<Runnable> flushHooks) {
-    void endTurn() {
-      core.endTurn();
-      flush();
-    }
+  /** A shorter wait for a turn does not repay a cold cache. */
+  private static final long LEAST_OVERDUE_NANOS = 1_000_000;
 
-    void flush() {
-      for (int i = 0; i < flushHooks.size(); i++) {
-        flushHooks.get(i).run();
-      }
-    }
-  }
+  /** A shard waits for about half of its thread's turn, so equal threads stay below this. */
+  private static final int OVERDUE_PERCENT_OF_A_TURN = 80;
+
+  /**
+   * A shard's trunks are read at home. If it went on for longer without them, it would take a stall
+   * of that thread for the silence of other sites.
+   */
+  static final long LONGEST_UNPOLLED_NANOS = 20_000_000;
 
   static {
     // It records a stack trace for one buffer in 128.
@@ -59,7 +62,8 @@ public final class Reactor implements Executor, AutoCloseable {
   private final List<Runnable> pollHooks = new ArrayList<>();
   private final List<Runnable> stepHooks = new ArrayList<>();
   private final List<Seat> seats = new ArrayList<>();
-  private final List<LocalLink> localLinks = new ArrayList<>();
+  private final List<Seat> othersSeats = new ArrayList<>();
+  private final IdentityHashMap<Core, Seat> seatsByCore = new IdentityHashMap<>();
   private boolean busy;
 
   /** Whether work may be left that no poll would show. */
@@ -76,6 +80,7 @@ public final class Reactor implements Executor, AutoCloseable {
   private long nowNanos = System.nanoTime();
   private long thisPollNanos = nowNanos;
   private long lastPollNanos = nowNanos;
+  private volatile long takesHelpUntilNanos = nowNanos;
 
   /** Starts the thread. A failure on it stops the process. */
   public Reactor(String name) {
@@ -89,7 +94,7 @@ public final class Reactor implements Executor, AutoCloseable {
         new ManualIoEventLoop(thread, EpollIoHandler.newFactory()) {
           @Override
           protected boolean canBlock() {
-            return polling && !hasUnread();
+            return polling && !hasWork();
           }
         };
     thread.start();
@@ -110,16 +115,23 @@ public final class Reactor implements Executor, AutoCloseable {
   }
 
   /**
-   * Gives the core its time and its turns from now on, after those before it. Any thread may call
-   * this.
+   * Gives the core its time and its turns from now on, after those before it, unless it has them
+   * already. Any thread may call this and the next two.
    */
-  public void drive(Core core) {
-    onThread(() -> seat(core));
+  public synchronized Seat drive(Core core) {
+    Seat seat = seatsByCore.get(core);
+    return seat == null ? drive(core, new Seat(this, false)) : seat;
   }
 
-  /** The same, with a hook that runs whenever this core has ended a turn. */
-  public void drive(Core core, Runnable flush) {
-    onThread(() -> seat(core).flushHooks.add(flush));
+  /** Its core may be touched through the seat alone, and not by this reactor's own tasks. */
+  public Seat newSharedSeat() {
+    return new Seat(this, true);
+  }
+
+  /** Has this thread give the others' cores a turn when they have waited longer than its own do. */
+  public void standInAt(List<Seat> shared) {
+    Invariant.check(shared.stream().allMatch(Seat::isShared), "only shared seats take stand-ins");
+    onThread(() -> shared.stream().filter(seat -> !seats.contains(seat)).forEach(othersSeats::add));
   }
 
   /** A socket that the last turn left empty holds nothing that arrived before this. */
@@ -132,12 +144,19 @@ public final class Reactor implements Executor, AutoCloseable {
     return thisPollNanos;
   }
 
-  void attach(Core core, LocalLink link) {
-    execute(() -> {
-      seat(core).links.add(link);
-      localLinks.add(link);
-      core.onOpen(link);
+  synchronized Seat drive(Core core, Seat seat) {
+    seatsByCore.put(core, seat);
+    seat.assign(core);
+    onThread(() -> {
+      seats.add(seat);
+      seat.tick();
     });
+    return seat;
+  }
+
+  /** Whether the thread is busy, and still polls. Any thread may ask. */
+  boolean takesHelp() {
+    return System.nanoTime() - takesHelpUntilNanos < 0;
   }
 
   /** Costs a system call only if the thread sleeps. */
@@ -173,7 +192,10 @@ public final class Reactor implements Executor, AutoCloseable {
     return this;
   }
 
-  /** Reads the clock and tells the core. Call it after each socket read, before its messages. */
+  /**
+   * Reads the clock and tells the cores that are not shared. Call it after each socket read, before
+   * its messages.
+   */
   public void tick() {
     nowNanos = System.nanoTime();
     if (polling) {
@@ -181,7 +203,9 @@ public final class Reactor implements Executor, AutoCloseable {
       pace.onIdle(nowNanos - thisPollNanos);
     }
     for (int i = 0; i < seats.size(); i++) {
-      seats.get(i).core.setTime(nowNanos);
+      if (!seats.get(i).isShared()) {
+        seats.get(i).core().setTime(nowNanos);
+      }
     }
   }
 
@@ -273,25 +297,16 @@ public final class Reactor implements Executor, AutoCloseable {
     long idleNanos = IDLE_WAIT_NANOS - Math.floorMod(thisPollNanos, IDLE_WAIT_NANOS);
     polling = !unfinished;
     busy = loop.run(busy ? BUSY_WAIT_NANOS : idleNanos) > 0;
+    takesHelpUntilNanos = thisPollNanos + (pace.isSliced() ? LONGEST_UNPOLLED_NANOS : 0);
     for (int i = 0; i < pollHooks.size(); i++) {
       pollHooks.get(i).run();
     }
     endStep();
     // A shard comes before its thread's agent, so that a call to it is answered in the same turn.
     for (int i = 0; i < seats.size(); i++) {
-      Seat seat = seats.get(i);
-      deliver(seat);
-      if (i < seats.size() - 1) {
-        endStep();
-      }
-      tick();
-      seat.endTurn();
-      if (i < seats.size() - 1 && deliver(seat)) {
-        seat.core.startWrites();
-      }
+      giveTurn(seats.get(i), i < seats.size() - 1);
     }
     tick();
-    post();
 
     for (int i = 0; i < flushHooks.size(); i++) {
       flushHooks.get(i).run();
@@ -299,20 +314,61 @@ public final class Reactor implements Executor, AutoCloseable {
     // Other threads' calls would otherwise wait half a turn for this shard.
     unfinished = seats.size() > 1 && deliver(seats.getFirst());
     unfinished |= endStep();
+    standIn();
     // A busy thread only naps, so that nobody pays for waking it.
     unfinished |= pace.isSliced();
   }
 
+  private void giveTurn(Seat seat, boolean beforeAnAgent) {
+    if (seat.isShared()) {
+      seat.recall(System.nanoTime() - (pace.isSliced() ? overdueNanos() : 0));
+    }
+    deliver(seat);
+    if (beforeAnAgent) {
+      endStep();
+    }
+    if (enter(seat)) {
+      seat.endTurn();
+      if (beforeAnAgent && seat.deliver()) {
+        busy = true;
+        seat.core().startWrites();
+        seat.flush();
+      }
+      seat.leave();
+    }
+  }
+
   /** Gives a core what its local links hold, and returns whether they held anything. */
   private boolean deliver(Seat seat) {
-    boolean any = false;
-    post();
-    for (int i = 0; i < seat.links.size(); i++) {
-      any |= seat.links.get(i).deliver();
-      post();
+    if (!enter(seat)) {
+      return false;
     }
+    boolean any = seat.deliver();
+    seat.leave();
     busy |= any;
     return any;
+  }
+
+  /** A step is left out while the seat is away, since its stand-ins do the same work. */
+  private boolean enter(Seat seat) {
+    boolean entered = seat.tryEnter();
+    busy |= !entered;
+    return entered;
+  }
+
+  /** The stand-in's own turns grow by this, so it stops once they are as long as the other's. */
+  private void standIn() {
+    long sinceNanos = System.nanoTime() - overdueNanos();
+    for (int i = 0; i < othersSeats.size(); i++) {
+      if (othersSeats.get(i).standIn(sinceNanos)) {
+        return;
+      }
+    }
+  }
+
+  private long overdueNanos() {
+    long turnNanos = thisPollNanos - lastPollNanos;
+    return Math.max(LEAST_OVERDUE_NANOS, turnNanos * OVERDUE_PERCENT_OF_A_TURN / 100);
   }
 
   /**
@@ -320,13 +376,18 @@ public final class Reactor implements Executor, AutoCloseable {
    */
   private boolean endStep() {
     boolean ran = loop.runNonBlockingTasks(TASKS_NANOS) > 0;
-    busy |= ran;
-    tick();
     for (int i = 0; i < seats.size(); i++) {
-      seats.get(i).core.startWrites();
-      seats.get(i).flush();
+      Seat seat = seats.get(i);
+      if (enter(seat)) {
+        ran |= seat.runTasks();
+        seat.core().startWrites();
+        seat.flush();
+        seat.leave();
+      }
     }
-    post();
+    busy |= ran;
+
+    tick();
     for (int i = 0; i < stepHooks.size(); i++) {
       stepHooks.get(i).run();
     }
@@ -342,29 +403,12 @@ public final class Reactor implements Executor, AutoCloseable {
     }
   }
 
-  private void post() {
-    for (int i = 0; i < localLinks.size(); i++) {
-      localLinks.get(i).post();
-    }
-  }
-
-  private boolean hasUnread() {
-    for (int i = 0; i < localLinks.size(); i++) {
-      if (localLinks.get(i).hasUnread()) {
+  private boolean hasWork() {
+    for (int i = 0; i < seats.size(); i++) {
+      if (seats.get(i).hasWork()) {
         return true;
       }
     }
     return false;
-  }
-
-  private Seat seat(Core core) {
-    for (Seat seat : seats) {
-      if (seat.core.equals(core)) {
-        return seat;
-      }
-    }
-    seats.add(new Seat(core, new ArrayList<>(), new ArrayList<>()));
-    tick();
-    return seats.getLast();
   }
 }

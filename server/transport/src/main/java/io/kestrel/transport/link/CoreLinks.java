@@ -6,16 +6,17 @@ import io.kestrel.codec.Encoder;
 import io.kestrel.codec.Endpoint;
 import io.kestrel.codec.MalformedException;
 import io.kestrel.transport.Reactor;
+import io.kestrel.transport.Seat;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 
 /**
  * The links of one core to other processes. What a trunk on another thread has for the core waits
- * here, in order.
+ * here, in order, as does all that comes while its {@link Seat} is away.
  */
 final class CoreLinks {
   /** Trunks stop reading above this. A shard that took in all of a flood would fall silent. */
@@ -32,10 +33,11 @@ final class CoreLinks {
   }
 
   final Reactor reactor;
+  private final Seat seat;
   private final Core core;
 
   /** The links that the core has been told are open. */
-  private final Map<Endpoint, TrunkLink> open = new HashMap<>();
+  private final Map<Endpoint, TrunkLink> open = new ConcurrentHashMap<>();
 
   private final ArrayDeque<TrunkLink> unflushed = new ArrayDeque<>();
   private final Decoder message = new Decoder();
@@ -43,16 +45,21 @@ final class CoreLinks {
   private Mail arriving = new Mail();
   private Mail spare = new Mail();
 
+  /** Whether the core's own thread has posted mail, which its next event must not overtake. */
+  private boolean postedAtHome;
+
   CoreLinks(Reactor reactor, Core core) {
     this.reactor = reactor;
     this.core = core;
-    reactor.drive(core, this::flush);
+    seat = reactor.drive(core);
+    seat.afterSteps(this::flush);
   }
 
   /** Called on the trunk's thread, as are the next two. */
   void onOpen(TrunkLink link) {
-    if (reactor.eventLoop().inEventLoop()) {
-      open(link);
+    if (enter()) {
+      reactor.guard(() -> open(link));
+      seat.leave();
     } else {
       post(link, OPENED);
     }
@@ -60,8 +67,9 @@ final class CoreLinks {
 
   /** Returns whether the core can take more. */
   boolean onBatch(TrunkLink link, Decoder batch) {
-    if (reactor.eventLoop().inEventLoop()) {
+    if (enter()) {
       deliver(link, batch);
+      seat.leave();
       return true;
     }
     synchronized (this) {
@@ -77,7 +85,7 @@ final class CoreLinks {
 
   /** Any thread may call this. */
   void tell(Consumer<Core> event) {
-    reactor.execute(() -> event.accept(core));
+    seat.execute(() -> event.accept(core));
   }
 
   synchronized boolean hasRoom() {
@@ -92,6 +100,19 @@ final class CoreLinks {
     unflushed.add(link);
   }
 
+  /** Returns false if the event must go by mail. */
+  private boolean enter() {
+    if (!reactor.eventLoop().inEventLoop()) {
+      return false;
+    }
+    boolean entered = seat.tryEnter();
+    if (entered && postedAtHome) {
+      reactor.guard(readMail);
+    }
+    postedAtHome = !entered;
+    return entered;
+  }
+
   private void flush() {
     while (!unflushed.isEmpty()) {
       unflushed.remove().flush();
@@ -100,7 +121,7 @@ final class CoreLinks {
 
   private synchronized void post(TrunkLink link, int event) {
     if (arriving.links.isEmpty()) {
-      reactor.execute(readMail);
+      seat.execute(readMail);
     }
     arriving.links.add(link);
     arriving.events.putInt(event);
@@ -113,7 +134,7 @@ final class CoreLinks {
       arriving = spare;
     }
     // A core's time must be later than the arrival of what it is given.
-    reactor.tick();
+    seat.tick();
     var events = new Decoder(mail.events.array(), 0, mail.events.size());
     var batch = new Decoder();
     for (TrunkLink link : mail.links) {

@@ -17,6 +17,7 @@ import io.kestrel.codec.Link;
 import io.kestrel.codec.MalformedException;
 import io.kestrel.codec.Release;
 import io.kestrel.transport.Reactor;
+import io.kestrel.transport.Seat;
 import io.netty.pkitesting.CertificateBuilder;
 import io.netty.pkitesting.X509Bundle;
 import java.io.IOException;
@@ -140,6 +141,33 @@ class LinksTest {
     for (Peer peer : all) {
       assertThat(List.of(peer.next(), peer.next())).containsExactly("close", "open");
     }
+  }
+
+  @Test
+  void whatCameWhileAnotherThreadHadTheSeatIsNotOvertaken() throws Exception {
+    Peer node = new Peer(SHARD);
+    connect(node);
+    Peer shard = new Peer(SHARD);
+    Seat seat = node.reactor.newSharedSeat();
+    seat.fill(() -> shard).join();
+    var links = new CoreLinks(node.reactor, shard);
+    var link = new TrunkLink(((TrunkLink) node.link).trunk, 0, links, LOOP);
+
+    node.reactor.execute(() -> {
+      assertThat(seat.tryEnter()).isTrue();
+      links.onOpen(link);
+      links.onBatch(link, batchOf(body(1, 0)));
+      shard.events.add("left");
+      seat.leave();
+      links.onBatch(link, batchOf(body(2, 0)));
+    });
+
+    assertThat(List.of(shard.next(), shard.next(), shard.next(), shard.next()))
+        .containsExactly(
+            "left",
+            "open",
+            "message " + Arrays.hashCode(body(1, 0)),
+            "message " + Arrays.hashCode(body(2, 0)));
   }
 
   @Test
@@ -498,6 +526,11 @@ class LinksTest {
     byte[] body = new byte[number * 100 + 1];
     new Random(4L * number + sender).nextBytes(body);
     return body;
+  }
+
+  private static Decoder batchOf(byte[] body) {
+    byte[] bytes = Encoder.bytesOf(batch -> batch.putSized(out -> out.putBytes(body)));
+    return new Decoder(bytes, 0, bytes.length);
   }
 
   private Peer connect(Peer node) throws Exception {
