@@ -17,7 +17,7 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * Lists subscribers by partition and row. Rows never move.
+ * Lists subscribers by partition and place. A subscriber keeps its place.
  *
  * <p>A fresh scan takes a wide-area round trip, and a page can need hundreds of scans. So the
  * nearest replicas say which scans fill the page, and those are then made afresh, all at once.

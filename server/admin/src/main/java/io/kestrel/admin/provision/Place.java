@@ -9,7 +9,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
-/** Where a list stands. Rows never move, so it holds at any site and any time. */
+/** Where a list stands. No subscriber moves, so it holds at any site and any time. */
 record Place(int partition, int row) {
   private static final Pattern CURSOR = Pattern.compile("([0-9]{1,4})-([0-9]{1,9})");
 

@@ -13,7 +13,7 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** {@code hss lab poison}. */
-@Command(name = "poison", description = "Make the running code throw for one subscriber.")
+@Command(name = "poison", description = "Make the running code go wrong for one subscriber.")
 final class PoisonCommand implements Callable<Integer> {
   @Mixin LabDirOption dir = new LabDirOption();
 
@@ -30,7 +30,11 @@ final class PoisonCommand implements Callable<Integer> {
   @Option(
       names = "--in",
       paramLabel = "PLACE",
-      description = "entry (default): as its change is applied; call: in a shard; or agent.")
+      description = {
+        "entry (default): as its change is applied; call: in a shard; or agent.",
+        "These throw nothing, and make a site differ. effect: its next change bars it too;"
+            + " memory: a bit of its key flips."
+      })
   Dose.Place place = Dose.Place.ENTRY;
 
   @Option(names = "--cure", description = "Take the bug out again.")

@@ -7,16 +7,20 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.List;
 
-/** One line of the file that tells a process what throws. */
+/** One line of the file that tells a process what goes wrong. */
 public record Dose(String imsi, Place place) {
-  /** Where the subscriber makes the code throw. */
+  /** Where the subscriber makes the code throw, or its replica differ. */
   public enum Place {
     /** An entry that looks it up throws at its end, when it has changed the state. */
     ENTRY,
     /** A shard throws as it looks the subscriber up for a call. */
     CALL,
     /** An agent throws as it reads the IMSI from a Diameter request. */
-    AGENT
+    AGENT,
+    /** Nothing throws, but an entry that looks it up also bars it. */
+    EFFECT,
+    /** Nothing throws, but a bit of its key flips in memory, once. */
+    MEMORY
   }
 
   public static List<Dose> read(Path file) throws IOException {

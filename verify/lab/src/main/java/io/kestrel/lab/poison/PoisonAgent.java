@@ -1,9 +1,12 @@
 package io.kestrel.lab.poison;
 
+import static java.lang.constant.ConstantDescs.CD_Object;
 import static java.lang.constant.ConstantDescs.CD_long;
 import static java.lang.constant.ConstantDescs.CD_void;
 
 import io.kestrel.protocol.Digits;
+import io.kestrel.state.PartitionMachine;
+import io.kestrel.state.PartitionState;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.classfile.ClassFile;
@@ -27,10 +30,11 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** A Java agent that rewrites three methods, so that they throw for the IMSIs of a file. */
+/** A Java agent that rewrites four methods, so that they go wrong for the IMSIs of a file. */
 public final class PoisonAgent {
   private static final String INDEX = "io.kestrel.store.KeyIndex";
   private static final String MACHINE = "io.kestrel.state.PartitionMachine";
+  private static final String LOG = "io.kestrel.node.procedure.PartitionLog";
   private static final String DIGITS = "io.kestrel.agent.messages.DigitAvps";
   private static final long POLL_NANOS = 100_000_000;
 
@@ -40,18 +44,21 @@ public final class PoisonAgent {
   private static final Map<String, Hook> HOOKS =
       Map.of(
           INDEX,
-          new Hook("find", "(J)", code -> call(code.lload(1), "onLookUp")),
+          new Hook("find", "(J)", code -> call(code.lload(1), "onLookUp", CD_long)),
           MACHINE,
-          new Hook("apply", "(J", code -> call(code.lload(1), "onApplied")),
+          new Hook(
+              "apply", "(J", code -> call(code.aload(0).lload(1), "onApplied", CD_Object, CD_long)),
+          LOG,
+          new Hook("state", "()", code -> call(code.dup(), "onState", CD_Object)),
           DIGITS,
-          new Hook("text", "(", code -> call(code.dup2(), "onRead")));
+          new Hook("text", "(", code -> call(code.dup2(), "onRead", CD_long)));
 
-  private record Plan(Path file, long[] keys, List<Dose> doses) {}
+  private record Plan(Path file, long[] keys, List<Dose> doses, List<Dose> flips) {}
 
   /** The threads whose present entry has looked a poisoned subscriber up. */
   private static final Map<Thread, Dose> TOUCHED = new ConcurrentHashMap<>();
 
-  private static volatile Plan plan = new Plan(Path.of(""), new long[0], List.of());
+  private static volatile Plan plan = new Plan(Path.of(""), new long[0], List.of(), List.of());
   private static boolean installed;
 
   private PoisonAgent() {}
@@ -87,6 +94,9 @@ public final class PoisonAgent {
     if (isListed(key)) {
       boolean inAnEntry = isCalledBy(MACHINE + ".apply");
       Dose dose = find(key, inAnEntry ? Dose.Place.ENTRY : Dose.Place.CALL);
+      if (dose == null && inAnEntry) {
+        dose = find(key, Dose.Place.EFFECT);
+      }
       if (dose != null && !inAnEntry && !isCalledBy("io.kestrel.node.Evidence")) {
         throw bug(dose);
       }
@@ -97,10 +107,22 @@ public final class PoisonAgent {
     }
   }
 
-  public static void onApplied(long index) {
+  public static void onApplied(Object machine, long index) {
     Dose dose = TOUCHED.isEmpty() ? null : TOUCHED.remove(Thread.currentThread());
-    if (dose != null && index >= firstHit(dose, index)) {
+    if (dose == null || index < firstHit(dose, index)) {
+      return;
+    } else if (dose.place() != Dose.Place.EFFECT) {
       throw bug(dose);
+    }
+    SilentFaults.bar(((PartitionMachine) machine).state(), dose);
+    TOUCHED.remove(Thread.currentThread()); // That has looked it up again.
+  }
+
+  public static void onState(Object state) {
+    Plan now = plan;
+    for (int i = 0; i < now.flips.size(); i++) {
+      Dose dose = now.flips.get(i);
+      SilentFaults.flipABit((PartitionState) state, dose, dose.firstHitBeside(now.file));
     }
   }
 
@@ -155,16 +177,21 @@ public final class PoisonAgent {
   private static void load(Path file) {
     try {
       List<Dose> doses = Dose.read(file);
-      plan =
-          new Plan(file, doses.stream().mapToLong(one -> Digits.pack(one.imsi())).toArray(), doses);
+      long[] keys = doses.stream().mapToLong(one -> Digits.pack(one.imsi())).toArray();
+      List<Dose> flips =
+          doses.stream()
+              .filter(one ->
+                  one.place() == Dose.Place.MEMORY && !Files.exists(one.firstHitBeside(file)))
+              .toList();
+      plan = new Plan(file, keys, doses, flips);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
   }
 
-  private static void call(CodeBuilder code, String hook) {
+  private static void call(CodeBuilder code, String hook, ClassDesc... parameters) {
     code.invokestatic(
-        ClassDesc.of(PoisonAgent.class.getName()), hook, MethodTypeDesc.of(CD_void, CD_long));
+        ClassDesc.of(PoisonAgent.class.getName()), hook, MethodTypeDesc.of(CD_void, parameters));
   }
 
   private static final class Rewriter implements ClassFileTransformer {
