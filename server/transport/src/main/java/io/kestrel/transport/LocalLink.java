@@ -25,7 +25,11 @@ public final class LocalLink implements Link {
   private static final int EXPECTED_AT_ONCE = 32;
 
   /** A core, and where it runs. */
-  public record End(Reactor reactor, Core core, Endpoint endpoint) {}
+  public record End(Reactor reactor, Core core, Endpoint endpoint) {
+    public Seat seat() {
+      return reactor.drive(core);
+    }
+  }
 
   private record Batch(byte[] bytes, int size) {}
 
@@ -65,8 +69,8 @@ public final class LocalLink implements Link {
   public static void connect(End one, End other) {
     Pipe forth = new Pipe();
     Pipe back = new Pipe();
-    one.reactor.drive(one.core).attach(new LocalLink(one, other, forth, back));
-    other.reactor.drive(other.core).attach(new LocalLink(other, one, back, forth));
+    one.seat().attach(new LocalLink(one, other, forth, back));
+    other.seat().attach(new LocalLink(other, one, back, forth));
   }
 
   @Override

@@ -24,6 +24,7 @@ import io.kestrel.store.Witness;
 import io.kestrel.store.file.DiskFolder;
 import io.kestrel.transport.LocalLink;
 import io.kestrel.transport.Reactor;
+import io.kestrel.transport.Seat;
 import io.kestrel.transport.diameter.DiameterListener;
 import io.kestrel.transport.diameter.DiameterSockets;
 import io.kestrel.transport.link.Complaints;
@@ -135,7 +136,8 @@ final class ScratchCluster implements Closeable {
             randoms.get(),
             System::currentTimeMillis,
             _ -> {});
-    // As in a node, so that its sockets come to be served in slices.
+    // As in a node, so that its sockets come to be served in slices, and its shard gets help.
+    shards.get(1).reactor().standInAt(List.of(shards.getFirst().seat()));
     Reactor reactor = shards.getFirst().reactor().paced();
     agents.add(new LocalLink.End(reactor, agent, self));
     LocalLink.connect(agents.getFirst(), shards.getFirst());
@@ -199,7 +201,7 @@ final class ScratchCluster implements Closeable {
     LocalLink.End first = shards.getFirst();
     var shard = (Shard) first.core();
     first
-        .reactor()
+        .seat()
         .execute(() ->
             suspendedPartitions =
                 (int)
@@ -256,11 +258,13 @@ final class ScratchCluster implements Closeable {
     opened.push(spool);
     opened.push(disk::close);
     Reactor reactor = newReactor();
+    Seat seat = reactor.newSharedSeat();
 
-    var store = new Store(data, new Forgetful(), keys, random, disk, disk, reactor, SEGMENT_BYTES);
+    var store = new Store(data, new Forgetful(), keys, random, disk, disk, seat, SEGMENT_BYTES);
     spool.open(List.of(store));
     var shard = new Shard(settings(self, founding), store, random, _ -> {});
     shard.onDialling();
+    seat.fill(() -> shard).join();
     shards.add(new LocalLink.End(reactor, shard, self));
     Links links = link(reactor, shard, self);
     addresses.remove(self);
