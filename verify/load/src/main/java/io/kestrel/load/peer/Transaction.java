@@ -30,6 +30,14 @@ public abstract class Transaction {
   boolean pinned;
   boolean barred;
 
+  /** Makes one that has ended as good as new. */
+  protected void renew() {
+    attempts = 0;
+    inDoubt = false;
+    pinned = false;
+    barred = false;
+  }
+
   protected abstract Command command();
 
   /** Writes the AVPs that follow Destination-Realm. */

@@ -5,23 +5,34 @@ import io.kestrel.check.Freshness;
 import io.kestrel.check.Procedure;
 import io.kestrel.load.measure.Kind;
 import io.kestrel.load.peer.Client;
+import java.util.ArrayDeque;
 
 /**
  * An MME fetches vectors and challenges the SIM with the first. If the SIM refuses it, the MME
- * resynchronises once (TS 24.301 clause 5.4.2.7). It is its own first request, so that one which is
- * refused costs one object.
+ * resynchronises once (TS 24.301 clause 5.4.2.7). It is its own first request. Millions may wait at
+ * an overloaded HSS, so each is used again, and the collector need not copy them.
  */
 public final class Authentication extends VectorRequest implements Exchange.Done {
   /** How many vectors are asked for: 1 to 5, and 2 on average. */
   private static final int[] COUNTS = {1, 1, 1, 1, 1, 1, 1, 2, 2, 2, 3, 3, 4, 5};
 
-  private final boolean holds;
-  private final boolean attaches;
+  private boolean holds;
+  private boolean attaches;
 
-  private Authentication(Pool pool, Client mme, int subscriber, boolean holds, boolean attaches) {
-    super(pool, mme, subscriber, count(pool), null);
-    this.holds = holds;
-    this.attaches = attaches;
+  private Authentication(Pool pool, Client mme) {
+    super(pool, mme, 0, 1, null);
+  }
+
+  private static Authentication of(
+      Pool pool, Client mme, int subscriber, boolean holds, boolean attaches) {
+    ArrayDeque<Authentication> spare = pool.spareOf(mme);
+    Authentication next = spare.isEmpty() ? new Authentication(pool, mme) : spare.pop();
+    next.renew();
+    next.subscriber = subscriber;
+    next.count = count(pool);
+    next.holds = holds;
+    next.attaches = attaches;
+    return next;
   }
 
   /**
@@ -31,13 +42,13 @@ public final class Authentication extends VectorRequest implements Exchange.Done
    */
   public static void start(
       Pool pool, Client mme, int subscriber, boolean holds, long dueNanos, Done done) {
-    new Authentication(pool, mme, subscriber, holds, false).start(dueNanos, done);
+    of(pool, mme, subscriber, holds, false).start(dueNanos, done);
   }
 
   /** Authenticates a phone and then registers it. The two are also timed as one attach. */
   public static void attach(
       Pool pool, Client mme, int subscriber, boolean holds, long dueNanos, Done done) {
-    new Authentication(pool, mme, subscriber, holds, true).start(dueNanos, done);
+    of(pool, mme, subscriber, holds, true).start(dueNanos, done);
   }
 
   @Override
@@ -92,6 +103,7 @@ public final class Authentication extends VectorRequest implements Exchange.Done
       time(Kind.ATTACH, success);
     }
     done.accept(success, last);
+    pool.spareOf(client).push(this);
   }
 
   private static int count(Pool pool) {

@@ -56,8 +56,8 @@ public final class EapRequest extends VectorRequest {
   @Override
   void read(Message answer, Result result, long call) {
     vector = CxMessages.vectorIn(answer);
-    sqns = new long[] {pool.sims().verifyUtran(subscriber, vector, 0)};
-    pool.history().endAir(sent(), new Event.Vectors(pool.nowNanos(), call, sqns));
+    pool.sqns = new long[] {pool.sims().verifyUtran(subscriber, vector, 0)};
+    pool.history().endAir(sent(), new Event.Vectors(pool.nowNanos(), call, pool.sqns));
   }
 
   /** An earlier load may have left the subscriber with another server. */
@@ -74,8 +74,9 @@ public final class EapRequest extends VectorRequest {
       done.accept(false, this);
       return;
     }
-    Freshness verdict = pool.sims().challenge(subscriber, sqns[0]);
-    pool.add(new Event.Challenged(pool.nowNanos(), subscriber, sqns[0], verdict, auts != null));
+    Freshness verdict = pool.sims().challenge(subscriber, pool.sqns[0]);
+    pool.add(
+        new Event.Challenged(pool.nowNanos(), subscriber, pool.sqns[0], verdict, auts != null));
     if (verdict == Freshness.FRESH || auts != null) {
       done.accept(verdict == Freshness.FRESH, this);
     } else {

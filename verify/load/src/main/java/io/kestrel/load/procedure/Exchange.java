@@ -25,10 +25,10 @@ public abstract class Exchange extends Transaction {
 
   final Pool pool;
   final Client client;
-  final int subscriber;
+  int subscriber;
   private final Kind kind;
   final Procedure procedure;
-  private final Ledger ledger;
+  private Ledger ledger;
   Done done = Done.IGNORED;
   private long dueNanos;
   private int firstSite;
@@ -48,10 +48,26 @@ public abstract class Exchange extends Transaction {
     ledger = pool.meter().ledger();
   }
 
+  /**
+   * Here and in {@link #start}, a needless store of a reference would make the collector scan it.
+   */
+  @Override
+  protected void renew() {
+    super.renew();
+    if (!ledger.equals(pool.meter().ledger())) {
+      ledger = pool.meter().ledger();
+    }
+    call = NO_CALL;
+    refused = false;
+    unanswered = false;
+  }
+
   /** Sends it, with retries. Its wait counts from when it was due. */
   public final void start(long dueNanos, Done done) {
     this.dueNanos = dueNanos;
-    this.done = done;
+    if (!done.equals(this.done)) {
+      this.done = done;
+    }
     firstSite = client.currentSite();
     client.send(this, firstSite);
   }

@@ -19,6 +19,7 @@ import io.kestrel.load.measure.Meter;
 import io.kestrel.load.peer.Client;
 import io.kestrel.load.peer.Dialler;
 import io.kestrel.load.peer.Network;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -57,9 +58,14 @@ public final class Pool {
   private final List<Client> mmes = new ArrayList<>();
   private final List<Client> centres = new ArrayList<>();
   private final List<Client> clients = new ArrayList<>();
+  private final List<ArrayDeque<Authentication>> spares = new ArrayList<>();
   private final HeldVectors held;
   private final byte[] vectors = new byte[MOST_VECTORS * Vector.BYTES];
   private @Nullable Consumer<Message> listener;
+
+  /** Those of the answer in hand. */
+  long[] sqns = {};
+
   private long calls;
   private long airCalls;
 
@@ -92,6 +98,7 @@ public final class Pool {
     for (int i = 0; i < mmeNumbers.count(); i++) {
       int number = mmeNumbers.first() + i;
       int home = network.homeOr(i % network.sites());
+      spares.add(new ArrayDeque<>());
       mmes.add(
           new Client(
               network,
@@ -265,6 +272,10 @@ public final class Pool {
 
   public void add(Event event) {
     history.add(event);
+  }
+
+  ArrayDeque<Authentication> spareOf(Client mme) {
+    return spares.get(mme.number() - mmes.getFirst().number());
   }
 
   History history() {

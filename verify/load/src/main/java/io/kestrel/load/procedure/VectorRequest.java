@@ -20,11 +20,8 @@ public class VectorRequest extends Exchange {
   /** A step that walks a card up has one vector on this IND, unless it is the last. */
   private static final int WALK_IND = 30;
 
-  private static final long[] NONE = {};
-
   private final byte @Nullable [] resynchronisation;
-  private final int count;
-  long[] sqns = NONE;
+  int count;
 
   public VectorRequest(
       Pool pool, Client mme, int subscriber, int count, byte @Nullable [] resynchronisation) {
@@ -53,14 +50,14 @@ public class VectorRequest extends Exchange {
     return false;
   }
 
-  /** After a success, the SQN of each vector. Null if any was forged. */
+  /** As it ends with success, the SQN of each vector. Null if any was forged. */
   long @Nullable [] genuineSqns() {
-    for (long sqn : sqns) {
+    for (long sqn : pool.sqns) {
       if (sqn == Sims.FORGED) {
         return null;
       }
     }
-    return sqns;
+    return pool.sqns;
   }
 
   @Override
@@ -86,7 +83,8 @@ public class VectorRequest extends Exchange {
 
   @Override
   void read(Message answer, Result result, long call) {
-    sqns = new long[pool.readings().copyVectors(answer, count, pool.vectors())];
+    long[] sqns = new long[pool.readings().copyVectors(answer, count, pool.vectors())];
+    pool.sqns = sqns;
     pool.sims().verify(subscriber, pool.plmnOf(client), pool.vectors(), sqns);
     boolean walks = sqns.length == 1 && resynchronisation != null && Sqn.ind(sqns[0]) == WALK_IND;
     if (sqns.length < count && !walks) {

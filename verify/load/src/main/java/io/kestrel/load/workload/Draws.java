@@ -5,7 +5,7 @@ import java.util.function.IntSupplier;
 
 /** Random subscribers, drawn a batch ahead, so that the misses of their memory overlap. */
 final class Draws {
-  private static final int BATCH = 32;
+  static final int BATCH = 32;
 
   private final IntSupplier source;
   private final Consumer<int[]> prefetch;

@@ -53,12 +53,17 @@ final class Phones {
     first = pool.subscribers().first();
     count = pool.subscribers().count();
     this.checker = checker;
-    forState = batch -> prefetched += checker.prefetchAirs(batch, batch.length);
+    forState = batch -> prefetch(batch, batch.length);
     Consumer<int[]> forLocation =
         batch -> prefetched += checker.prefetchRegistrations(batch, batch.length);
     toQuery = new Draws(() -> first + drawForQuery(), forLocation);
     toAuthenticate = new Draws(() -> first + pick(count), forState);
     toAttach = new Draws(() -> first + pick(attached), forState);
+  }
+
+  /** Brings these subscribers' state into the processor's cache. */
+  void prefetch(int[] subscribers, int number) {
+    prefetched += checker.prefetchAirs(subscribers, number);
   }
 
   /** How many have tried to attach. */

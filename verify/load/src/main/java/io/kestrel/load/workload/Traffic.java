@@ -41,6 +41,9 @@ public final class Traffic implements Workload {
   private final Exchange.Done onRegistered = this::onRegistered;
   private final Exchange.Done onAuthenticated;
   private final Long2ObjectHashMap<Returns> returns = new Long2ObjectHashMap<>();
+  private final int[] retrying = new int[Draws.BATCH];
+  private final long[] retryingDueNanos = new long[Draws.BATCH];
+  private int retryingCount;
   private boolean phonesRetry;
   private Rates rates = Rates.NONE;
   private Rates from = Rates.NONE;
@@ -140,6 +143,7 @@ public final class Traffic implements Workload {
     queries.run(now.srr());
     reattaches.run(active && phonesToReattach > 0 ? reattachesPerSecond : 0);
     retries.run(pool.nowNanos(), active ? MOST_RETRIES : 0, retry);
+    beginRetries();
   }
 
   @Override
@@ -232,7 +236,20 @@ public final class Traffic implements Workload {
 
   private void retry(int phone, long dueNanos) {
     pool.meter().begun(dueNanos);
-    register(phone, dueNanos, true);
+    retrying[retryingCount] = pool.subscribers().first() + phone;
+    retryingDueNanos[retryingCount] = dueNanos;
+    if (++retryingCount == retrying.length) {
+      beginRetries();
+    }
+  }
+
+  /** They begin in batches, so that the misses of their memory overlap. */
+  private void beginRetries() {
+    phones.prefetch(retrying, retryingCount);
+    for (int i = 0; i < retryingCount; i++) {
+      register(retrying[i] - pool.subscribers().first(), retryingDueNanos[i], true);
+    }
+    retryingCount = 0;
   }
 
   private int phoneOf(Exchange request) {
