@@ -22,7 +22,7 @@ final class EntryLog {
   private static final int OPEN_PAGES = 32;
 
   /** A page that is dropped and made anew lives long enough for the collector to copy it. */
-  private static final int MOST_SPARES = 8;
+  private static final int MOST_SPARES = OPEN_PAGES;
 
   /** About what a busy partition appends between two flushes. */
   private static final int AHEAD_BYTES = 6 * LINE_BYTES;

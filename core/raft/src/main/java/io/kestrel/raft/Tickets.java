@@ -23,7 +23,9 @@ final class Tickets {
   /** Tickets are at least 64 bytes apart, which gives each places for its two objects. */
   private static final int LEAST_SHIFT = 6;
 
-  private static final int MOST_SPARES = 128;
+  /** An overload's worth, or the collector would copy the pages that each wave makes anew. */
+  private static final int MOST_SPARES = 2048;
+
   private static final byte[] DROPPED = {};
 
   /** For listeners. The code that calls them is never entered from one. */
