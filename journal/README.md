@@ -71,6 +71,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [An overload that fed on the compiler](slow-nodes.md)
 - [Bulk reads yield to attaches](bulk-reads.md)
 - [Timing the return of every phone](comeback.md)
+- [Holding refusals back](late-refusals.md)
 - [Callers and logs that could stop an agent](bounded-callers.md)
 
 ## Speed and size

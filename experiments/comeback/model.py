@@ -97,7 +97,7 @@ class PatientThenDrain(PatientThenDump):
 
 
 class Chosen(Policy):
-    """The product's rules, for attaches alone, which are half of its calls. Its memory holds 4 s of them."""
+    """The rules of release 0.8, for attaches alone, which are half of its calls. Its memory holds 4 s of them."""
 
     room, began, calm_at = 4 * RATE, 0, -1
 
@@ -114,6 +114,28 @@ class Chosen(Policy):
             self.overload(now)
         self.room = 4 * RATE if now > self.calm_at else 2 * RATE if now - self.began < 12 * SECOND else SHORT
         super().review(now)
+
+
+class LateRefusals(Chosen):
+    """The rules of journal/late-refusals.md: the backlog shrinks slowly, and refusals are held for longer and longer."""
+
+    first, last = 0, -(10**9)
+
+    def __init__(self, refuse: Refuse) -> None:
+        super().__init__(refuse)
+        self.late = deque[Phone]()
+
+    def shed(self, phone: Phone, now: int) -> None:
+        self.overload(now)
+        self.first = now if now - self.last > 3 * SECOND else self.first
+        self.last = now
+        self.late.append(phone)
+
+    def review(self, now: int) -> None:
+        super().review(now)
+        shrunk = (now - self.began) * EACH_TICK * 2 // 17
+        self.room = 12 * RATE // 5 if now > self.calm_at else max(RATE, 12 * RATE // 5 - shrunk)
+        self.expire(self.late, now - max(0, min(PATIENCE - 5, (now - self.first - SECOND) // 4)))
 
 
 class ChosenNewestFirst(Chosen):
@@ -257,7 +279,7 @@ def bound(work: int, over: int, hold: float) -> float:
 
 
 CASES = [(8, 1), (15, 1), (25, 1), (15, 10), (25, 10), (45, 10), (55, 10), (90, 10), (170, 10), (90, 60)]
-POLICIES = [PatientThenDump, PatientThenDrain, Chosen, ChosenNewestFirst, Policy, LastAttemptFirst, Silence, LongQueue, Standby, BoundedNewestFirst, NewestFirst, HoldAll]
+POLICIES = [PatientThenDump, PatientThenDrain, Chosen, LateRefusals, ChosenNewestFirst, Policy, LastAttemptFirst, Silence, LongQueue, Standby, BoundedNewestFirst, NewestFirst, HoldAll]
 
 
 def row(name: str, cells: list[float]) -> None:

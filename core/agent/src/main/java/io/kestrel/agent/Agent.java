@@ -111,7 +111,13 @@ public final class Agent implements Core {
             random,
             this::onRequest);
     admission =
-        new Admission(timings, settings.limits(), wallMillis, client.window(), this::onTurn);
+        new Admission(
+            timings,
+            settings.limits(),
+            wallMillis,
+            client.window(),
+            this::onTurn,
+            this::onLateRefusal);
     byte[] origin =
         new MessageWriter()
             .putText(Avp.ORIGIN_HOST, settings.hssHost())
@@ -364,6 +370,10 @@ public final class Agent implements Core {
 
   private void onRequest(PeerLink link, Message request, long arrivedNanos) {
     router.onRequest(link, request, arrivedNanos);
+  }
+
+  private void onLateRefusal(long connection, MessageWriter answer) {
+    Doorway.sendLate(peers.find(connection), answer);
   }
 
   private void onTurn(long connection, Message request, Arrival arrival) {

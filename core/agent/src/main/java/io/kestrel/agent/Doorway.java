@@ -172,6 +172,7 @@ final class Doorway {
         request,
         result,
         echoed == null && isOneOfMany(link, request, arrival) ? repeats : null,
+        echoed != null && echoed.offersDoic(),
         arrival);
   }
 
@@ -199,7 +200,7 @@ final class Doorway {
             && mayGoByGlance()
             && glance.at(request)
             && glance.isPlain();
-    send(like.link, like.work, request, result, goesOn ? repeats : null, arrival);
+    send(like.link, like.work, request, result, goesOn ? repeats : null, like.offersDoic, arrival);
   }
 
   private Result refusalOf(Result busy, Repeats repeats, Message request) {
@@ -216,32 +217,67 @@ final class Doorway {
     return arrival.isExcess() && Glance.mayHaveNextAlike(request) && !link.isRelay();
   }
 
-  /** With {@code ofRun}, the requests that follow and are alike get the same refusal. */
+  /**
+   * With {@code ofRun}, the requests that follow and are alike get the same refusal. One with an
+   * overload report is never held.
+   */
   private void send(
       PeerLink link,
       Handler.Work work,
       Message request,
       Result result,
       @Nullable Repeats ofRun,
+      boolean offersDoic,
       Arrival arrival) {
     long nowNanos = client.nowNanos();
-    link.connection().send(out);
-    int more = ofRun == null ? 0 : refuseAlike(link.connection(), request, ofRun, nowNanos);
+    long delayNanos =
+        !offersDoic && sendsPhoneAway(request, result, arrival)
+            ? admission.lateRefusals().delayNanos(arrival, nowNanos)
+            : 0;
+    send(link, nowNanos, delayNanos);
+    int more = ofRun == null ? 0 : refuseAlike(link, request, ofRun, nowNanos, delayNanos);
     admission.gate(work).countRefused(more);
-    link.metrics().record(request.command(), result, nowNanos - arrival.readNanos(), 1 + more);
+    link.metrics()
+        .record(request.command(), result, nowNanos + delayNanos - arrival.readNanos(), 1 + more);
     peers.metrics().count(AgentMetrics.Event.SHED, 1 + more);
+  }
+
+  private boolean sendsPhoneAway(Message request, Result result, Arrival arrival) {
+    return request.command() == Command.AUTHENTICATION_INFORMATION
+        && arrival.isExcess()
+        && !result.isProtocolError()
+        && client.isOverloadedEverywhere();
+  }
+
+  private void send(PeerLink link, long nowNanos, long delayNanos) {
+    if (delayNanos > 0 && admission.lateRefusals().holds(link.id(), out, nowNanos + delayNanos)) {
+      link.begin();
+    } else {
+      link.connection().send(out);
+    }
+  }
+
+  /** Sends a refusal that was held, unless its connection has gone or it would be far too late. */
+  static void sendLate(@Nullable PeerLink link, MessageWriter answer) {
+    if (link != null) {
+      link.end();
+      if (link.connection().queuedBytes() < Connection.MAX_QUEUED_BYTES / 4) {
+        link.connection().send(answer);
+      }
+    }
   }
 
   /**
    * Gives the refusal that was just sent to the requests that follow, while they are alike. The
    * heavier an overload is, the longer are such runs. Returns their number.
    */
-  private int refuseAlike(Connection connection, Message request, Repeats repeats, long nowNanos) {
+  private int refuseAlike(
+      PeerLink link, Message request, Repeats repeats, long nowNanos, long delayNanos) {
     int count = 0;
     for (; glance.atNextAlike(request); count++) {
       repeats.onRefusal(request.endToEndId(), nowNanos);
       glance.readdress(out, request);
-      connection.send(out);
+      send(link, nowNanos, delayNanos);
     }
     return count;
   }

@@ -393,21 +393,36 @@ class OverloadTest {
   @ParameterizedTest
   @CsvSource({"45, 10", "25, 10", "8, 1"})
   void phonesThatAllComeBackAttachWithinTheirFiveTries(int secondsOfWork, int overSeconds) {
+    assertThat(phonesLeftAfterARound(secondsOfWork, overSeconds, false)).isZero();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"59, 10", "52, 10", "54, 20", "30, 5"})
+  void lateRefusalsLetMorePhonesAttachInARound(int secondsOfWork, int overSeconds) {
+    assertThat(phonesLeftAfterARound(secondsOfWork, overSeconds, true)).isZero();
+    assertThat(total("ULR 2001")).isEqualTo(total("AIR 2001"));
+  }
+
+  private int phonesLeftAfterARound(int secondsOfWork, int overSeconds, boolean register) {
     List<Link> fullSites = List.of(rig.linkToSite(1), rig.linkToSite(2));
-    capacityPerMs = 2;
-    int phones = 1000 * secondsOfWork * capacityPerMs;
+    capacityPerMs = register ? 4 : 2;
+    int phones = 2000 * secondsOfWork;
+    int registering = 0;
     record Attempt(long dueNanos, int number) {}
     var due = new PriorityQueue<>(Comparator.comparingLong(Attempt::dueNanos));
     for (int i = 0; i < phones; i++) {
       due.add(new Attempt(rig.nowNanos + 1000 * MS * overSeconds * i / phones, 1));
     }
     Map<Integer, Attempt> open = new HashMap<>();
-    for (int millis = 0; millis < 65_000; millis++) {
+    for (int millis = 0; millis < 65_000 + (overSeconds > 10 ? 10_000 : 0); millis++) {
       fullSites.forEach(
           link -> rig.tell(link, new ToAgent.Heartbeat(rig.nowNanos, true, rig.nowNanos, true)));
       while (!due.isEmpty() && due.element().dueNanos() <= rig.nowNanos) {
         mme(0).write(mme(0).air(imsi()));
         open.put(mme(0).lastId, due.remove());
+      }
+      for (int served = register ? total("AIR 2001") : 0; registering < served; registering++) {
+        mme(0).write(mme(0).ulr(imsi()));
       }
       refusedIds.clear();
       carryOn(1, () -> {});
@@ -418,7 +433,22 @@ class OverloadTest {
         }
       }
     }
-    assertThat(total("AIR 2001")).isEqualTo(phones);
+    return phones - total("AIR 2001");
+  }
+
+  /** The updates in flight reach their bound, as behind a slow site or disk. */
+  @Test
+  void noAttachBeginsThatItsUpdateCouldNotEnd() {
+    commitNanos = 900 * MS;
+    int registering = 0;
+    for (int millis = 0; millis < 10_000; millis++) {
+      for (int served = total("AIR 2001"); registering < served; registering++) {
+        mme(0).write(mme(0).ulr(imsi()));
+      }
+      carryOn(1, () -> repeat(30, () -> mme(0).write(mme(0).air(imsi()))));
+    }
+    assertThat(total("ULR 2001")).isGreaterThan(8 * MAX_IN_FLIGHT * 9 / 10);
+    assertThat(total("ULR 3004") + total("ULR 3002")).isZero();
   }
 
   /** A second of a fast node's work, or of long requests, is more than the gate's memory holds. */
@@ -447,12 +477,34 @@ class OverloadTest {
   }
 
   @Test
-  void aLastingOverloadOfEverySiteKeepsTheQueueShort() {
+  void aLastingOverloadOfEverySiteIsWorkedOffInASecond() {
     Map<Link, Boolean> full = Map.of(rig.linkToSite(1), true, rig.linkToSite(2), true);
     storm(15_000, full);
-    run(100, () -> {});
-    run(100, () -> {});
-    assertThat(tally).isEmpty();
+    run(900, () -> {});
+    run(2000, () -> {});
+    assertThat(total("2001")).isZero();
+  }
+
+  @Test
+  void everyRefusalThatIsHeldComesOnceAndBeforeItsMmeGivesUp() {
+    List<Link> fullSites = List.of(rig.linkToSite(1), rig.linkToSite(2));
+    Map<Integer, Long> sentNanos = new HashMap<>();
+    long longestNanos = 0;
+    for (int millis = 0; millis < 18_000; millis++) {
+      fullSites.forEach(
+          link -> rig.tell(link, new ToAgent.Heartbeat(rig.nowNanos, true, rig.nowNanos, true)));
+      for (int i = 0; i < 30 && millis < 15_000; i++) {
+        mme(0).write(mme(0).air(imsi()));
+        sentNanos.put(mme(0).lastId, rig.nowNanos);
+      }
+      refusedIds.clear();
+      carryOn(1, () -> {});
+      for (int id : refusedIds) {
+        longestNanos = Math.max(longestNanos, rig.nowNanos - sentNanos.remove(id));
+      }
+    }
+    assertThat(sentNanos).hasSize(total("AIR 2001"));
+    assertThat(longestNanos / MS).isBetween(2400L, 2510L);
   }
 
   @ParameterizedTest

@@ -75,6 +75,11 @@ public final class MessageWriter {
     return append(from, offset, count);
   }
 
+  /** Takes a whole message that was written before. */
+  public MessageWriter copy(byte[] from, int offset, int count) {
+    return beginCopy(application, from, offset, count);
+  }
+
   public MessageWriter setHopByHopId(int hopByHopId) {
     BigEndian.putInt(bytes, 12, hopByHopId);
     return this;

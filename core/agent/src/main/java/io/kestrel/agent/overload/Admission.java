@@ -43,6 +43,7 @@ public final class Admission {
   private final Waiters waiters;
   private final Window window;
   private final Room room;
+  private final LateRefusals late;
   private final Timings timings;
   private final LongSupplier wallMillis;
   private Limits limits;
@@ -54,12 +55,18 @@ public final class Admission {
   private int servingLeft;
 
   public Admission(
-      Timings timings, Limits limits, LongSupplier wallMillis, Window window, Waiters waiters) {
+      Timings timings,
+      Limits limits,
+      LongSupplier wallMillis,
+      Window window,
+      Waiters waiters,
+      LateRefusals.Sink refusals) {
     this.waiters = waiters;
     this.timings = timings;
     this.limits = limits;
     this.wallMillis = wallMillis;
     this.window = window;
+    late = new LateRefusals(RequestClass.AUTHENTICATION.patienceNanos(timings), refusals);
     reconfigure(limits);
     room = new Room(window.size());
     for (RequestClass kind :
@@ -78,6 +85,7 @@ public final class Admission {
   public void reconfigure(Limits limits) {
     this.limits = limits;
     window.limit(Math.ceilDiv(limits.maxInFlight(), NODE_WINDOWS));
+    late.limit(RequestClass.AUTHENTICATION.waitingBytes(limits.maxInFlight()));
     for (Gate gate : gates) {
       gate.reconfigure(limits);
     }
@@ -155,6 +163,10 @@ public final class Admission {
     return byWork[work.ordinal()];
   }
 
+  public LateRefusals lateRefusals() {
+    return late;
+  }
+
   public Gate routeGate(int route) {
     while (gates.size() <= FIRST_ROUTE + route) {
       gates.add(new Gate(RequestClass.RELAYED, new Room(routeWindow()), timings, limits, waiters));
@@ -187,6 +199,7 @@ public final class Admission {
   /** Says whether this thread is full, and every other site too. */
   public void setFullEverywhere(boolean full) {
     gate(Work.AUTHENTICATION).setLastResort(full);
+    gate(Work.UPDATE).setLastResort(full);
   }
 
   public boolean isOverloaded() {
@@ -200,6 +213,7 @@ public final class Admission {
     for (int i = 0; i < gates.size(); i++) {
       gates.get(i).review(nowNanos);
     }
+    late.endTurn(nowNanos);
     startInShares(nowNanos);
     window.probe(nowNanos);
     for (int i = FIRST_ROUTE; i < gates.size(); i++) {

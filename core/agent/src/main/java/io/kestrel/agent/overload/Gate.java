@@ -38,11 +38,14 @@ public final class Gate {
   /** In an overload, the waiting senders share this many windows. */
   private static final int WAITING_WINDOWS = 2;
 
-  /** Refused phones return after 10 s, so an overload that outlasts this has no gaps. */
-  private static final long LONGEST_WAVE_NANOS = 12_000_000_000L;
+  /**
+   * While no site has room, so much work is kept for the gaps between waves of phones. It shrinks
+   * slowly, since all are refused while it does, and they would return together.
+   */
+  private static final long FIRST_WAVE_BACKLOG_NANOS = 1_200_000_000;
 
-  /** So much of a wave's work is kept for the gap behind it. */
-  private static final long WAVE_BACKLOG_NANOS = 1_000_000_000;
+  private static final long LASTING_WAVE_BACKLOG_NANOS = 500_000_000;
+  private static final int NANOS_FOR_EACH_OF_SHRINKING = 17;
 
   /** So many of a sender's requests may always wait, since they come in bunches. */
   private static final int LEAST_SHARE = 8;
@@ -62,7 +65,8 @@ public final class Gate {
   private final long patienceNanos;
   private final Admission.Waiters waiters;
   private final ArrayDeque<WaitingRequests> backlogs = new ArrayDeque<>();
-  private final WaitingRequests.Blocks memory = new WaitingRequests.Blocks();
+  private final Blocks memory = new Blocks();
+  private final byte[] inHand = new byte[Message.MAX_BYTES];
   private final HotSubscribers hotSubscribers = new HotSubscribers();
   private final Message request = new Message();
   private final Arrival arrival = new Arrival();
@@ -222,8 +226,10 @@ public final class Gate {
       overloaded = refused * STARTED_PER_REFUSAL > started;
       beginPeriod(nowNanos);
     }
-    boolean mayBeAWave = !overloaded || nowNanos - overloadStartNanos < LONGEST_WAVE_NANOS;
-    wavePlaces = lastResort && mayBeAWave ? room.callsIn(WAVE_BACKLOG_NANOS) : 0;
+    long shrunkNanos =
+        overloaded ? (nowNanos - overloadStartNanos) / NANOS_FOR_EACH_OF_SHRINKING : 0;
+    long waveNanos = Math.max(LASTING_WAVE_BACKLOG_NANOS, FIRST_WAVE_BACKLOG_NANOS - shrunkNanos);
+    wavePlaces = lastResort ? room.callsIn(waveNanos) : 0;
     if (backlogs.size() < MANY_BACKLOGS || nowNanos - lookedNanos >= LOOK_GAP_NANOS) {
       lookedNanos = nowNanos;
       reviewBacklogs(nowNanos);
@@ -280,13 +286,24 @@ public final class Gate {
 
   private boolean turnToOneThatMayStart() {
     for (int left = backlogs.size(); left > 0; left--) {
-      if (mayStart(backlogs.getFirst().sender)) {
+      if (mayStart(backlogs.getFirst().sender) && !givesWay(backlogs.getFirst())) {
         return true;
       }
       backlogs.add(backlogs.remove());
       inARow = 0;
     }
     return false;
+  }
+
+  /**
+   * Each attach that begins adds an update, which costs several times as much. So a host whose
+   * updates are waiting ends those attaches before it begins more.
+   */
+  private boolean givesWay(WaitingRequests backlog) {
+    return kind == RequestClass.AUTHENTICATION
+        && isFull()
+        && backlog.size() > LEAST_SHARE
+        && backlog.sender.backlog(RequestClass.UPDATE.ordinal()).size() > 0;
   }
 
   private boolean mayStart(Sender sender) {
@@ -314,7 +331,7 @@ public final class Gate {
   }
 
   private void pass(WaitingRequests backlog, Verdict verdict) {
-    backlog.remove(request, arrival, memory);
+    backlog.remove(request, inHand, arrival, memory);
     waiting--;
     arrival.waited = true;
     arrival.verdict = verdict;

@@ -7,7 +7,7 @@ import io.kestrel.protocol.Timings;
 enum RequestClass {
   AUTHENTICATION(5, 1, 1600),
   /** An attach has no more of these than of AIRs, so one that has begun is not held back. */
-  UPDATE(10, 5, 800),
+  UPDATE(10, 5, 1600),
   QUERY(1, 1, 200),
   /**
    * A registration in the IMS has more of these than its attach has AIRs. Its MAR is a query, and

@@ -4,46 +4,10 @@ import io.kestrel.diameter.Message;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 
-/**
- * One sender's waiting requests of one class, oldest first. They wait as bytes, in blocks off the
- * heap that are used again, so a backlog that grows gives the collector nothing to copy.
- */
+/** One sender's waiting requests of one class, oldest first. They wait as bytes. */
 final class WaitingRequests {
-  private static final int BLOCK_BYTES = 8 << 10;
-  private static final int BLOCKS_AT_ONCE = 32;
-
   /** A request follows its three times, and whether it was held up. */
   private static final int PREFIX_BYTES = 3 * Long.BYTES + 1;
-
-  /** The memory that a gate's backlogs share. */
-  static final class Blocks {
-    private final ArrayDeque<ByteBuffer> spare = new ArrayDeque<>();
-    private final byte[] inHand = new byte[Message.MAX_BYTES];
-    private long usedBytes;
-
-    long usedBytes() {
-      return usedBytes;
-    }
-
-    private ByteBuffer take(int bytes) {
-      if (spare.isEmpty()) {
-        ByteBuffer all = ByteBuffer.allocateDirect(BLOCKS_AT_ONCE * BLOCK_BYTES);
-        for (int at = 0; at < all.capacity(); at += BLOCK_BYTES) {
-          spare.push(all.slice(at, BLOCK_BYTES));
-        }
-      }
-      ByteBuffer block = bytes > BLOCK_BYTES ? ByteBuffer.allocate(bytes) : spare.pop().clear();
-      usedBytes += block.capacity();
-      return block;
-    }
-
-    private void give(ByteBuffer block) {
-      usedBytes -= block.capacity();
-      if (block.capacity() == BLOCK_BYTES) {
-        spare.push(block);
-      }
-    }
-  }
 
   final Sender sender;
 
@@ -100,8 +64,8 @@ final class WaitingRequests {
         .put(request.bytes(), request.offset(), request.length());
   }
 
-  /** Takes the oldest out. Its bytes last until the next is taken from the same memory. */
-  void remove(Message request, Arrival arrival, Blocks memory) {
+  /** Takes the oldest out, and copies its bytes to {@code inHand}. */
+  void remove(Message request, byte[] inHand, Arrival arrival, Blocks memory) {
     ByteBuffer block = blocks.getFirst();
     arrival.of(
         arrivedNanos,
@@ -109,8 +73,8 @@ final class WaitingRequests {
         block.getLong(head + 2 * Long.BYTES),
         block.get(head + 3 * Long.BYTES) != 0);
     int length = block.getInt(head + PREFIX_BYTES) & 0xffffff;
-    block.get(head + PREFIX_BYTES, memory.inHand, 0, length);
-    request.wrap(memory.inHand, 0);
+    block.get(head + PREFIX_BYTES, inHand, 0, length);
+    request.wrap(inHand, 0);
     head += PREFIX_BYTES + length;
     size--;
     if (head == block.position()) {

@@ -74,7 +74,8 @@ public final class OverloadCommand implements Callable<Integer> {
       description = "Requests a second, from an earlier run (default: search for it).")
   @Nullable Double knownCapacity;
 
-  @Mixin TrialOptions options = new TrialOptions(2_000_000);
+  // A phone whose refusal is held back can make no other request for 2.5 s.
+  @Mixin TrialOptions options = new TrialOptions(5_000_000);
   @Mixin LoadOptions traffic = new LoadOptions();
 
   private final BenchSummary summary = new BenchSummary(Shortfall.RATES_MILLIS);

@@ -1,0 +1,67 @@
+package io.kestrel.agent.overload;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kestrel.diameter.Avp;
+import io.kestrel.diameter.Command;
+import io.kestrel.diameter.MessageWriter;
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
+
+class LateRefusalsTest {
+  private final List<String> sent = new ArrayList<>();
+  private final MessageWriter out = new MessageWriter();
+  private final LateRefusals late =
+      new LateRefusals(2_500_000_000L, (connection, answer) -> sent.add(text(connection, answer)));
+
+  @Test
+  void eachComesOutAsItWentInOnceItIsDue() {
+    late.limit(Long.MAX_VALUE);
+    var random = new SplittableRandom(1);
+    List<String> expected = new ArrayList<>();
+    List<Integer> dueByTime = new ArrayList<>();
+    byte[] session = new byte[1];
+    for (int now = 0; now < 3000; now++) {
+      for (int left = now % 100 < 70 ? random.nextInt(20) : 0; left > 0; left--) {
+        session = random.nextInt(5) == 0 ? new byte[1 + random.nextInt(460)] : session;
+        session[random.nextInt(session.length)] ^= (byte) random.nextInt(2);
+        long connection = random.nextInt(2);
+        assertThat(late.holds(connection, message(random.nextInt(2), session), now + 10)).isTrue();
+        expected.add(text(connection, out));
+      }
+      dueByTime.add(expected.size());
+      late.endTurn(now);
+      assertThat(sent).hasSize(now < 10 ? 0 : dueByTime.get(now - 10));
+    }
+    assertThat(sent).isEqualTo(expected);
+  }
+
+  @Test
+  void likeOnesTakeAFewBytesEachUntilTheMemoryIsFull() {
+    late.limit(20 << 20);
+    int held = 0;
+    while (late.holds(1, message(held, new byte[100]), 0)) {
+      held++;
+    }
+    assertThat(held).isBetween(800_000, 1_400_000);
+  }
+
+  @Test
+  void aLongOneIsNotTaken() {
+    late.limit(Long.MAX_VALUE);
+    assertThat(late.holds(1, message(0, new byte[469]), 0)).isFalse();
+    assertThat(late.holds(1, message(0, new byte[468]), 0)).isTrue();
+  }
+
+  private MessageWriter message(int id, byte[] session) {
+    out.beginRequest(Command.AUTHENTICATION_INFORMATION, id, id).putOctets(Avp.SESSION_ID, session);
+    return out.end();
+  }
+
+  private static String text(long connection, MessageWriter answer) {
+    return connection + " " + HexFormat.of().formatHex(answer.toBytes());
+  }
+}
