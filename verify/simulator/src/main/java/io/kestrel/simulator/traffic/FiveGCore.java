@@ -403,6 +403,14 @@ public final class FiveGCore {
     if (!notice.uri().startsWith(uri(at))) {
       throw new Violation("CALLBACK a notice for " + at + " goes to " + notice.uri());
     }
+    if (!USERS.contains(at.user)) {
+      // After a restore, any subscriber's end of service goes to every AMF.
+      if (!(notice instanceof Notice.AmfDeregistration end) || !Moves.isWithdrawal(end.reason())) {
+        throw new Violation("CALLBACK " + at + " has never been on 5G, and gets " + notice);
+      }
+      done.accept(CopyOutcome.ACCEPTED);
+      return;
+    }
     world.trace(() -> "5G: a notice leaves for " + at);
     if (world.chance(failingShare)) {
       done.accept(world.pick(List.of(CopyOutcome.UNWRITTEN, CopyOutcome.REFUSED)));

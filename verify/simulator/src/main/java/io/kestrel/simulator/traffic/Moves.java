@@ -125,6 +125,10 @@ final class Moves {
     }
   }
 
+  static boolean isWithdrawal(Reason reason) {
+    return reason == Reason.SUBSCRIPTION_WITHDRAWN || reason == Reason.REREGISTRATION_REQUIRED;
+  }
+
   private boolean bearsOn(Kind core, Move move) {
     return move.kind == core || (!dual && (move.kind == Kind.AT_AMF || move.kind == Kind.AT_MME));
   }
