@@ -8,6 +8,7 @@ import io.kestrel.protocol.Attribute;
 import io.kestrel.protocol.Attributes;
 import io.kestrel.protocol.Item;
 import io.kestrel.protocol.Profile;
+import io.kestrel.protocol.Slices;
 import io.kestrel.protocol.Syntax;
 import java.util.ArrayList;
 import java.util.List;
@@ -115,6 +116,12 @@ public record ProfileSpec(
         profile.apns().size() + given.list(Attribute.EXTRA_APNS).size(),
         0,
         MAX_APNS);
+    for (Apn apn : profile.apns()) {
+      if (!Slices.of(profile).containsAll(apn.attributes().list(Attribute.SLICES))) {
+        throw ApiException.invalid(
+            "the APN %s names a slice that the profile lacks".formatted(apn.name()));
+      }
+    }
     return profile.withRoaming(profile.roamingRule());
   }
 
