@@ -24,10 +24,10 @@ final class SpoolReceipt implements Closeable {
   /** Whether it is this spool's, and counts no sector from {@code end} on. */
   static boolean isMet(Folder folder, long spoolId, long end) throws IOException {
     if (!folder.list().contains(NAME)) {
-      return true;
+      return false;
     }
     Header receipt = Header.read(folder, NAME);
-    return receipt.id() != spoolId || receipt.position() <= end;
+    return receipt.id() == spoolId && receipt.position() <= end;
   }
 
   /** Call it once the sectors before {@code end} are synced, and before they count for anything. */

@@ -128,12 +128,35 @@ class SpoolTest {
     assertThat(reboot(rig.copy(), _ -> {}).damage()).isNotEmpty();
   }
 
-  @Test
-  void anOlderReceiptLosesNothing() throws IOException {
+  @ParameterizedTest
+  @ValueSource(strings = {"missing", "zeros", "of another run"})
+  void aSpoolWithoutItsOwnReceiptIsDamageButLosesNothing(String harm) throws IOException {
+    byte[] earlierRun = rig.copy().get(SpoolReceipt.NAME);
     rig.open();
-    byte[] withoutSpool = rig.copy().get(Receipt.NAME);
     rig.append(3);
-    assertThat(reboot(rig.copy(), files -> files.put(Receipt.NAME, withoutSpool)))
+    Opened opened =
+        reboot(
+            rig.copy(),
+            files -> {
+              switch (harm) {
+                case "missing" -> files.remove(SpoolReceipt.NAME);
+                case "zeros" -> Arrays.fill(files.get(SpoolReceipt.NAME), (byte) 0);
+                default -> files.put(SpoolReceipt.NAME, earlierRun);
+              }
+            });
+    assertThat(opened.damage()).isNotEmpty();
+    assertThat(opened.lastBatch()).isEqualTo(5);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anOlderReceiptLosesNothing(boolean ofTheSpool) throws IOException {
+    String name = ofTheSpool ? SpoolReceipt.NAME : Receipt.NAME;
+    rig.open();
+    rig.append(ofTheSpool ? 1 : 0); // It has the spool made.
+    byte[] older = rig.copy().get(name);
+    rig.append(ofTheSpool ? 2 : 3);
+    assertThat(reboot(rig.copy(), files -> files.put(name, older)))
         .isEqualTo(new Opened(false, 5, List.of()));
   }
 
