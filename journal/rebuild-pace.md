@@ -83,3 +83,20 @@ Not measured: a rebuild at ten times the peak, which these cores cannot carry, a
 same transfers.
 
 Transfers have since been rebuilt: see [a node's restart, and a site's return](return.md).
+
+## Fifty million in 20 s
+
+We meant to add sources. But each partition comes from its owner, so both other sites already send, from all their shards. The limit was each sender's fixed pace: a partition of 58 MB arrived every 0.6 s from each.
+
+A sender with under 40,000 calls a second now leaves 0.2 ms between chunks, and not 0.5, with a window of 320 chunks. The rule that backs off from a queue is unchanged.
+
+| An empty disk, no load, one run each | From the end of the warm-up until it serves, s | Rate between the first and last partition, MB/s |
+|---|---|---|
+| 10 million on one shard, before | 9.0 | 195 |
+| The same, after | 6.1 | 365 |
+| 40 million on four shards and four cores, after | 7.5 | 1,020 |
+
+The first two shared crowded cores. In the third the node served 13.7 s after its start, which by arithmetic is 15.2 s for 50 million. We had no room for a lab of that size.
+Its shards took 11.9 CPU seconds, a third of that for the tables, and the threads that write took 4.4. With the compilers that is over three of its four cores, and the disk gave `dd` 0.9 to 1.5 GB a second. So a faster sender would gain nothing.
+
+An empty node could copy while it warms up, which would save up to 5 s. We left that, since a node that joins a site would then serve its first partitions on crowded cores.

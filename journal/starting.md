@@ -39,3 +39,52 @@ Old and new ran alternately. All three sites shared two cores, on a machine with
 | `hss --version` | 0.96, 1.01, 1.02 | 0.70, 0.67, 0.66 |
 
 With 256 partitions and busier neighbours, the cache alone took a restart from 12.8 to 9.5 s, and the shorter warm-up to 7.0 s. Touching the heap's 1,200 MiB took 0.06 to 1.4 s, as the host had the pages or not.
+
+## Forty million subscribers
+
+The goals, on four cores, are 6 s after an orderly stop, 9 s after a crash, and 15 s after a long absence.
+
+### The rig
+
+One node read four copies of a real shard with 10 million subscribers, from memory, on four Xeon cores of its own. Each had 1.7 GB of snapshots, and 672 MB of log from an import and ULRs, which is twice the usual.
+The host's speed varied by 40% within minutes, so only runs in one batch compare. CPU seconds, from one profile:
+
+| Step | CPU s | Floor, by estimate |
+|---|---|---|
+| Snapshots: reading 1.3, decrypting 1.4, copying and first touches 1.7, indexes 1.8, counting names 1.0 | 7.4 | 5.5 |
+| The log: applying 6.7, fetching rows 1.3, walking and storing records 1.9, reading and decrypting 1.1 | 11.2 | 3.5 at its usual length |
+| The compilers: 2,800 methods optimised, and 7,800 compiled quickly | 10.8 | 4 to 5.8 without a warm-up |
+| The warm-up's own threads | 2.3 | |
+
+The first shard reads after 1.3 s: 0.5 for the JVM, and about 0.25 each for the command line, the configuration and TLS. Linking and catching up take 1 s at the end.
+So the floor is 2.3 s plus a quarter of the CPU time: **5.6 s with no warm-up at all, and 7.8 s with it.** An orderly stop leaves the same files as a crash, so it starts no sooner.
+
+### What the JVM does with its profiles
+
+A third of the replay ran in quickly compiled code, although `hss prepare` had optimised those very methods. Java 25 optimises a trained method only once every class that its compilation met in training is initialised.
+Until then it demands 250 times the usual number of calls. The training plays an overload, and a start does not, so classes such as `Request.HeldUp` held dozens of methods back. That also slowed a node that served.
+
+| Change | By itself |
+|---|---|
+| **A start initialises the 900 classes that the training used**, in 0.09 s | The disk was read after 9.0 and 8.4 s, from 9.4 and 9.3. Under load, in a node's first 15 s, slow code took 1.3% of the shards' time, from 4.1. |
+| **The training also reads a disk back** | The replay's loops need no profiling first. |
+| **A loaded row's further waiting centres are read only if it has any** | Counting names takes 0.5 s, from 1.0. With the row above, three pairs of starts differed by less than their noise. |
+| `Tier2ProfileDelayFactor=5` | 9.2 and 10.0 s, against 9.0 and 8.4. Slow code under load: 1.2%. |
+| `SkipTier2IfPossible` | 10.8 and 9.1 s, and the warm-up gets a third as far at best |
+| Two compiler threads, not three | 12.3 s, against 10.2 |
+| No profiles, but the cache of classes | 9.2 and 7.8 s, and the warm-up gets a third as far |
+| No warm-up | 8.3 s, against 10.2 |
+
+### Not built
+
+| Option | Would save | Why not |
+|---|---|---|
+| A flatter replay | 0.1 s | It already fetches rows together, and applies entries by the code that serves. Only the walk over the records is its own. |
+| Stored indexes | 0.4 s | 8% more bytes in every checkpoint, and to read |
+| A log of a tenth of the state | 0.6 s | Twice the writes, all day |
+| Checkpoints before an orderly stop | 1.3 s | The stop would write 6.7 GB beside the traffic. |
+| Opening the disk before TLS is checked | 0.2 s | A wrong authority would be found only after the disk was changed. |
+| Serving before the warm-up | 2 s | Other agents of the site would send a cold shard its whole share. |
+| Tables that outlive the process | 2 to 3 s | The warm-up would then be the limit, at about 7 s. |
+
+No single one reaches 6 s. That needs compiled code that outlives a process, which Java 25 cannot keep, or more cores.
