@@ -51,7 +51,7 @@ final class Callbacks {
             report.accept(CopyOutcome.UNWRITTEN);
           } else if (response.isSuccess() || response.status() == 404) {
             report.accept(CopyOutcome.ACCEPTED); // An AMF that lacks the phone has nothing to drop.
-          } else if (response.status() != HttpResponse.SILENCE.status()) {
+          } else if (response.isAnswer()) {
             world.log.add(
                 "The AMF at "
                     + uri.getRawAuthority()

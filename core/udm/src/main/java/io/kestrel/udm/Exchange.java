@@ -84,10 +84,10 @@ final class Exchange {
     }
     ended = true;
     ledger.onEnd(this, isAwaited() ? response : HttpResponse.SILENCE);
-    if (response.status() == HttpResponse.SILENCE.status()) {
-      responder.cancel();
-    } else {
+    if (response.isAnswer()) {
       responder.answer(response);
+    } else {
+      responder.cancel();
     }
   }
 }

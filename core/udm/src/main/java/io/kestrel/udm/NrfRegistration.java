@@ -82,7 +82,7 @@ final class NrfRegistration {
       if (!complained) {
         world.log.add(
             "The NRF "
-                + (response.status() < 100 ? "does not answer" : "answers " + response.status())
+                + (response.isAnswer() ? "answers " + response.status() : "does not answer")
                 + " at "
                 + instance);
       }

@@ -25,6 +25,7 @@ final class Surroundings {
   final EventLog log;
 
   final HttpMetrics metrics;
+  final HttpTraces traces;
   private final HttpSender sender;
 
   /** Of the listener, and so of the callbacks. */
@@ -40,6 +41,7 @@ final class Surroundings {
     client = seat.client();
     log = seat.log();
     metrics = seat.metrics();
+    traces = new HttpTraces(seat.traces());
     this.sender = sender;
     this.scheme = scheme;
     this.settings = settings;
@@ -101,7 +103,20 @@ final class Surroundings {
         request,
         deadlineNanos,
         response -> {
-          metrics.add(false, operation, response.status(), client.nowNanos() - startNanos);
+          long waitedNanos = client.nowNanos() - startNanos;
+          metrics.add(false, operation, response.status(), waitedNanos);
+          if (traces.areOn() && response.status() != HttpResponse.UNSENT.status()) {
+            URI uri = request.uri();
+            traces.offer(
+                imsi,
+                uri.getHost(),
+                false,
+                request.method(),
+                uri.toString(),
+                request.body(),
+                waitedNanos,
+                response);
+          }
           done.accept(response);
         });
   }

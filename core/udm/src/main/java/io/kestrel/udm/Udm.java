@@ -192,12 +192,25 @@ public final class Udm implements FrontEnd {
   private final class Books implements Exchange.Ledger {
     @Override
     public void onEnd(Exchange exchange, HttpResponse response) {
-      heldBytes -= exchange.request.weight();
+      HttpRequest request = exchange.request;
+      long waitedNanos = world.client.nowNanos() - exchange.arrivedNanos;
+      heldBytes -= request.weight();
       world.metrics.add(
           true,
           exchange.operation == null ? "unknown" : exchange.operation.label,
           response.status(),
-          world.client.nowNanos() - exchange.arrivedNanos);
+          waitedNanos);
+      if (world.traces.areOn()) {
+        world.traces.offer(
+            exchange.imsi,
+            exchange.caller.name(),
+            true,
+            request.method(),
+            request.target(),
+            request.body(),
+            waitedNanos,
+            response);
+      }
     }
 
     @Override

@@ -7,6 +7,7 @@ import java.io.DataOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -14,8 +15,8 @@ import java.util.Map;
 import java.util.stream.IntStream;
 
 /**
- * Writes Diameter messages as Wireshark's exported PDUs, in the order of their times. The addresses
- * are made up: 10.0.0.n is the nth agent, and each peer has one from 10.1.0.1 up.
+ * Writes messages as Wireshark's exported PDUs, in the order of their times. The addresses are made
+ * up: 10.0.0.n is the nth agent, and each peer has one from 10.1.0.1 up.
  */
 final class Pcap {
   private static final int MAGIC = 0xa1b2c3d4;
@@ -26,7 +27,8 @@ final class Pcap {
   private static final short TAG_IPV4_SOURCE = 20;
   private static final short TAG_IPV4_DESTINATION = 21;
   private static final int TAGS_BYTES = 32;
-  private static final byte[] DISSECTOR = "diameter".getBytes(US_ASCII);
+  private static final byte[] DIAMETER = "diameter".getBytes(US_ASCII);
+  private static final byte[] HTTP = Arrays.copyOf("http".getBytes(US_ASCII), DIAMETER.length);
   private static final int FIRST_AGENT = 0x0a00_0001;
   private static final int FIRST_PEER = 0x0a01_0001;
 
@@ -53,7 +55,9 @@ final class Pcap {
     for (Packet packet : packets) {
       Trace.Message message = packet.message;
       int peer = peers.computeIfAbsent(message.peer(), _ -> FIRST_PEER + peers.size());
-      int length = TAGS_BYTES + message.diameter().length;
+      boolean isHttp = message.http().length > 0;
+      byte[] bytes = isHttp ? message.http() : message.diameter();
+      int length = TAGS_BYTES + bytes.length;
       out.writeInt((int) (message.epochMillis() / 1000));
       out.writeInt((int) (message.epochMillis() % 1000 * 1000));
       out.writeInt(length);
@@ -62,8 +66,8 @@ final class Pcap {
       out.write(
           ByteBuffer.allocate(TAGS_BYTES)
               .putShort(TAG_DISSECTOR)
-              .putShort((short) DISSECTOR.length)
-              .put(DISSECTOR)
+              .putShort((short) DIAMETER.length)
+              .put(isHttp ? HTTP : DIAMETER)
               .putShort(TAG_IPV4_SOURCE)
               .putShort((short) Integer.BYTES)
               .putInt(message.inbound() ? peer : packet.agent)
@@ -71,7 +75,7 @@ final class Pcap {
               .putShort((short) Integer.BYTES)
               .putInt(message.inbound() ? packet.agent : peer)
               .array());
-      out.write(message.diameter());
+      out.write(bytes);
     }
   }
 }

@@ -15,7 +15,8 @@ import picocli.CommandLine.Parameters;
 /** {@code hss trace}. */
 @Command(
     name = "trace",
-    description = "Records one subscriber's Diameter messages as a pcap, with the secrets masked.")
+    description =
+        "Records one subscriber's Diameter and 5G messages as a pcap, with the secrets masked.")
 public final class TraceCommand extends EveryAgentCommand {
   private static final int MAX_AGENTS = 256;
 

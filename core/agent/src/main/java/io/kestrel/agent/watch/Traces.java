@@ -10,6 +10,7 @@ import java.util.Arrays;
 import java.util.EnumSet;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 
 /** Copies the messages of chosen subscribers for a limited time, with the vectors masked. */
 public final class Traces {
@@ -47,8 +48,9 @@ public final class Traces {
           Avp.SC_ADDRESS,
           Avp.SM_RP_SMEA);
 
-  /** One whole message, to or from a peer. */
-  public record Traced(long wallMillis, String peer, boolean inbound, byte[] message) {}
+  /** One whole message, to or from a peer: of Diameter, or one of 5G as the text of HTTP/1.1. */
+  public record Traced(
+      long wallMillis, String peer, boolean inbound, byte[] message, boolean http) {}
 
   private static final class Trace {
     final long imsi;
@@ -97,12 +99,30 @@ public final class Traces {
     if (traces.isEmpty()) {
       return;
     }
+    offer(
+        subscriber,
+        () -> {
+          Message message = new Message().wrap(new Message().wrap(bytes, offset).copy(), 0);
+          mask(message.avps(), Message.HEADER_BYTES, message.length());
+          return new Traced(wallMillis.getAsLong(), peer, inbound, message.bytes(), false);
+        });
+  }
+
+  /** Offers a message of 5G, whose secrets the caller has masked. */
+  public void offerHttp(
+      long imsi, String peer, boolean inbound, long agoNanos, Supplier<byte[]> text) {
+    offer(
+        imsi,
+        () ->
+            new Traced(
+                wallMillis.getAsLong() - agoNanos / 1_000_000, peer, inbound, text.get(), true));
+  }
+
+  private void offer(long subscriber, Supplier<Traced> copy) {
     for (Trace trace : traces) {
       if (trace.covers(subscriber) && trace.messages < MAX_MESSAGES) {
         trace.messages++;
-        Message message = new Message().wrap(new Message().wrap(bytes, offset).copy(), 0);
-        mask(message.avps(), Message.HEADER_BYTES, message.length());
-        trace.sink.accept(new Traced(wallMillis.getAsLong(), peer, inbound, message.bytes()));
+        trace.sink.accept(copy.get());
       }
     }
   }

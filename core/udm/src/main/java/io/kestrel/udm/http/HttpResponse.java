@@ -22,6 +22,10 @@ public record HttpResponse(int status, String location, byte[] body) {
     return new HttpResponse(201, location, body);
   }
 
+  public boolean isAnswer() {
+    return status > UNSENT.status;
+  }
+
   public boolean isSuccess() {
     return status / 100 == 2;
   }

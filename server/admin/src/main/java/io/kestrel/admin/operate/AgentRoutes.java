@@ -139,7 +139,8 @@ public final class AgentRoutes {
                                     seen.wallMillis(),
                                     seen.peer(),
                                     seen.inbound(),
-                                    seen.message()));
+                                    seen.http() ? new byte[0] : seen.message(),
+                                    seen.http() ? seen.message() : new byte[0]));
                           }
                         }));
       }

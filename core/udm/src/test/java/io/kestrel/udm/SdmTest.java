@@ -1,0 +1,118 @@
+package io.kestrel.udm;
+
+import static io.kestrel.udm.Rig.CALLBACK;
+import static io.kestrel.udm.Rig.SDM;
+import static io.kestrel.udm.Rig.parse;
+import static io.kestrel.udm.Rig.subscription;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.kestrel.protocol.Apn;
+import io.kestrel.protocol.Attribute;
+import io.kestrel.protocol.Attributes;
+import io.kestrel.protocol.Digits;
+import io.kestrel.protocol.Profile;
+import io.kestrel.protocol.Refusal;
+import io.kestrel.protocol.StaticAddress;
+import io.kestrel.protocol.Syntax;
+import io.kestrel.protocol.UdmRequest;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class SdmTest {
+  private static final Apn INTERNET = Profile.DEFAULT.apns().getFirst();
+  private static final Apn FACTORY =
+      new Apn(
+          2,
+          "factory",
+          0,
+          7,
+          3,
+          true,
+          false,
+          10,
+          20,
+          Attributes.NONE.with(Attribute.SLICES, "2-00000a").with(Attribute.INTERWORKING, "true"));
+  private static final Profile PROFILE =
+      Profile.DEFAULT
+          .withAccess(Syntax.RATS.bitsOf("nb-iot,geran"), true)
+          .with(
+              List.of(INTERNET, FACTORY),
+              Attributes.NONE
+                  .with(Attribute.SLICES, "1,2-00000a")
+                  .with(Attribute.RFSP, "3")
+                  .with(Attribute.EDRX, "nb-iot=5")
+                  .with(Attribute.BARRING, "roamer-home-apns"));
+
+  private final Rig rig = new Rig();
+
+  @Test
+  void amDataFollowsTheProfile() {
+    assertThat(get("/am-data"))
+        .isEqualTo(
+            parse(
+                """
+                {'gpsis':['msisdn-15550100123'],'subscribedUeAmbr':{'uplink':'100000000 bps','downlink':'200000000 bps'},
+                 'nssai':{'defaultSingleNssais':[{'sst':1},{'sst':2,'sd':'00000a'}]},'ratRestrictions':['NBIOT'],
+                 'subscribedDnnList':['internet','factory'],'odbPacketServices':'ROAMER_ACCESS_HPLMN_AP',
+                 'edrxParametersList':[{'ratType':'NBIOT','edrxValue':'0101'}],'subsRegTimer':3240,'rfspIndex':3}\
+                """));
+  }
+
+  @Test
+  void eachSliceHasItsOwnDnns() {
+    JsonNode sets = get("?dataset-names=SMF_SEL%2CLCS_MO,SMF_SEL");
+    assertThat(sets).hasSize(1);
+    JsonNode slices = sets.at("/smfSelData/subscribedSnssaiInfos");
+    assertThat(slices.get("1").findValuesAsText("dnn")).containsExactly("internet");
+    assertThat(slices.get("2-00000a").findValuesAsText("dnn"))
+        .containsExactly("internet", "factory");
+  }
+
+  @Test
+  void smDataIsFilteredBySliceAndDnn() {
+    assertThat(get("/sm-data?single-nssai=%7B%22sst%22:2,%22sd%22:%2200000A%22%7D&dnn=Factory"))
+        .isEqualTo(
+            parse(
+                """
+                [{'singleNssai':{'sst':2,'sd':'00000a'},'odbPacketServices':'ROAMER_ACCESS_HPLMN_AP','dnnConfigurations':{'factory':{
+                  'pduSessionTypes':{'defaultSessionType':'IPV4','allowedSessionTypes':['IPV4']},
+                  'sscModes':{'defaultSscMode':'SSC_MODE_1','allowedSscModes':['SSC_MODE_1']},'iwkEpsInd':true,
+                  '5gQosProfile':{'5qi':7,'arp':{'priorityLevel':3,'preemptCap':'MAY_PREEMPT','preemptVuln':'NOT_PREEMPTABLE'}},
+                  'staticIpAddress':[{'ipv4Addr':'10.1.1.1'}],'sessionAmbr':{'uplink':'10 bps','downlink':'20 bps'}}}}]\
+                """));
+    assertThat(get("/sm-data")).hasSize(2);
+    assertThat(get("/sm-data?dnn=factory&single-nssai=%7B%22sst%22:1%7D").get("cause").asText())
+        .isEqualTo("DATA_NOT_FOUND");
+  }
+
+  @Test
+  void aNamedNetworkNarrowsTheRead() {
+    rig.ask("GET", SDM + "/nssai?plmn-id=%7B%22mcc%22:%22208%22,%22mnc%22:%2210%22%7D", "");
+    assertThat(((UdmRequest.Read) rig.calls.element().request()).abroad())
+        .isEqualTo(Digits.pack("20810"));
+  }
+
+  @Test
+  void aSubscriptionThatCannotBeStoredFailsNoPhone() {
+    String body =
+        "{'nfInstanceId':'a-1','callbackReference':'"
+            + CALLBACK
+            + "','monitoredResourceUris':['"
+            + SDM
+            + "/am-data']}";
+    var ofOldAmf = rig.ask("POST", SDM + "/sdm-subscriptions", body);
+    rig.reply(Refusal.NOT_SERVING_NODE.answer());
+    assertThat(ofOldAmf.response.location())
+        .isEqualTo("http://udm" + SDM + "/sdm-subscriptions/a-1");
+    rig.caller = Nf.certified(List.of("smf.example"), "");
+    assertThat(rig.ask("POST", SDM + "/sdm-subscriptions", body).response.status()).isEqualTo(201);
+    assertThat(rig.calls).isEmpty();
+  }
+
+  private JsonNode get(String tail) {
+    var stream = rig.ask("GET", SDM + tail, "");
+    rig.reply(Rig.data(subscription(PROFILE, new StaticAddress("factory", "10.1.1.1"))));
+    return parse(stream.response.body());
+  }
+}
