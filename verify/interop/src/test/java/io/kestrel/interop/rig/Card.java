@@ -3,6 +3,7 @@ package io.kestrel.interop.rig;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import io.kestrel.aka.Milenage;
 import java.io.IOException;
 import java.security.GeneralSecurityException;
@@ -57,6 +58,19 @@ public final class Card {
     return Long.parseLong(expected.get("SQN"));
   }
 
+  /** The same for 5G (TS 33.501 A.2 and A.4). */
+  public long verifyFiveG(JsonNode vector, String networkName) throws Exception {
+    String rand = vector.get("rand").asText();
+    String autn = vector.get("autn").asText();
+    Map<String, String> expected = verify(rand, autn, "8000");
+    String keys = expected.get("CK") + expected.get("IK");
+    byte[] name = networkName.getBytes(UTF_8);
+    assertThat(vector.get("kausf").asText()).isEqualTo(derive(keys, "6a", name, autn));
+    assertThat(vector.get("xresStar").asText())
+        .isEqualTo(kdf(keys, "6b", HEX.formatHex(name), rand, expected.get("RES")).substring(32));
+    return Long.parseLong(expected.get("SQN"));
+  }
+
   /** RAND and AUTS. osmo-auc-gen cannot make an AUTS, so we do, and it reads the SQN back. */
   public byte[] resynchronisation(String rand, long sqn) throws Exception {
     Milenage milenage = new Milenage();
@@ -73,11 +87,16 @@ public final class Card {
 
   private Map<String, String> verify(String rand, String autn, String xres, String amf)
       throws Exception {
+    Map<String, String> expected = verify(rand, autn, amf);
+    assertThat(xres).isEqualTo(expected.get("RES"));
+    return expected;
+  }
+
+  private Map<String, String> verify(String rand, String autn, String amf) throws Exception {
     // With an SQN of zero, AUTN starts with the bare anonymity key.
     long sqn = maskedSqn(autn) ^ maskedSqn(osmo(rand, "-s", "0").get("AUTN"));
     Map<String, String> expected = osmo(rand, "-s", Long.toString(sqn), "-f", amf);
     assertThat(autn).isEqualTo(expected.get("AUTN"));
-    assertThat(xres).isEqualTo(expected.get("RES"));
     return expected;
   }
 
@@ -101,14 +120,17 @@ public final class Card {
   /** TS 33.401 A.2 and TS 33.402 A.2. */
   private static String derive(String ckThenIk, String code, byte[] network, String autn)
       throws GeneralSecurityException {
+    return kdf(ckThenIk, code, HEX.formatHex(network), autn.substring(0, 12));
+  }
+
+  private static String kdf(String key, String code, String... parameters)
+      throws GeneralSecurityException {
     Mac mac = Mac.getInstance("HmacSHA256");
-    mac.init(new SecretKeySpec(HEX.parseHex(ckThenIk), "HmacSHA256"));
-    String input =
-        code
-            + HEX.formatHex(network)
-            + "%04x".formatted(network.length)
-            + autn.substring(0, 12)
-            + "0006";
-    return HEX.formatHex(mac.doFinal(HEX.parseHex(input)));
+    mac.init(new SecretKeySpec(HEX.parseHex(key), "HmacSHA256"));
+    mac.update(HEX.parseHex(code));
+    for (String parameter : parameters) {
+      mac.update(HEX.parseHex(parameter + "%04x".formatted(parameter.length() / 2)));
+    }
+    return HEX.formatHex(mac.doFinal());
   }
 }

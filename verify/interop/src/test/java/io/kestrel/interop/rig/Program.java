@@ -13,9 +13,11 @@ import java.util.stream.Stream;
 
 /** An outside program, and the Debian packages that bring it. */
 public enum Program {
+  CURL("curl", "curl"),
   ERLANG("erl", "erlang-diameter erlang-dev", "erlc", "diameterc"),
   FREEDIAMETER("freeDiameterd", "freediameterd"),
   KAMAILIO("kamailio", "kamailio kamailio-ims-modules kamailio-presence-modules"),
+  NGHTTP2("h2load", "nghttp2-client nghttp2-server", "nghttpd"),
   OPENSSL("openssl", "openssl"),
   OSMO_AUC_GEN("osmo-auc-gen", "libosmocore-utils"),
   PROMTOOL("promtool", "prometheus"),
