@@ -52,6 +52,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [Cx](cx.md)
 - [Sh and restoration](sh.md)
 - [One mechanism for serving nodes](serving-nodes.md)
+- [The UDM's front end](udm-front-end.md)
 - [Texts over the IMS](texts-over-ims.md)
 
 ## Diameter peers

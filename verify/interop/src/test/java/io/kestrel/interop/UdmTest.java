@@ -276,7 +276,7 @@ class UdmTest {
 
   /** The status is 0 if there was no answer. */
   private static Reply curl(int site, String method, String path, String body, String... options)
-      throws IOException, InterruptedException {
+      throws IOException {
     List<String> command =
         new ArrayList<>(
             List.of(
@@ -303,7 +303,7 @@ class UdmTest {
     command.addAll(List.of(options));
     Process curl = new ProcessBuilder(command).redirectErrorStream(true).start();
     String output = new String(curl.getInputStream().readAllBytes(), UTF_8);
-    curl.waitFor();
+    curl.onExit().join();
     int status = output.length() - 3;
     return new Reply(Integer.parseInt(output.substring(status)), output.substring(0, status));
   }
