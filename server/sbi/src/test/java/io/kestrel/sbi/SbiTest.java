@@ -228,7 +228,9 @@ class SbiTest {
   private SbiThread listen(SbiTls tls) throws Exception {
     SbiThread thread = onThread(() -> new SbiThread(reactor, tls, refusals::add));
     server = onThread(() -> new SbiServer(thread, this::serve));
-    listener = new SbiListener(new InetSocketAddress("127.0.0.1", 0), List.of(server));
+    listener =
+        new SbiListener(
+            new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), List.of(server));
     return thread;
   }
 

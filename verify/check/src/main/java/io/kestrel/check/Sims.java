@@ -3,10 +3,12 @@ package io.kestrel.check;
 import static io.kestrel.codec.BigEndian.getLong;
 import static io.kestrel.codec.BigEndian.putLong;
 
+import io.kestrel.aka.FiveGAka;
 import io.kestrel.aka.Kasme;
 import io.kestrel.aka.Milenage;
 import io.kestrel.aka.Sqn;
 import io.kestrel.aka.Vector;
+import io.kestrel.codec.BigEndian;
 import java.util.Arrays;
 import java.util.concurrent.Executor;
 
@@ -26,6 +28,7 @@ public final class Sims {
   private final SlotTable acceptedSeqs;
   private final Milenage milenage = new Milenage();
   private final Kasme kasme = new Kasme();
+  private final FiveGAka fiveG = new FiveGAka();
   private final byte[] keys = new byte[Kasme.BYTES];
   private int keyedSubscriber = -1;
   private long highestSeqOfAll;
@@ -64,6 +67,20 @@ public final class Sims {
   /** The same for a UTRAN vector, which has CK and IK in place of KASME. */
   public long verifyUtran(int subscriber, byte[] vector, int offset) {
     return verify(subscriber, false, 0, vector, offset);
+  }
+
+  /** The same for a vector of 5G, whose network is 1000 × MCC + MNC. */
+  public long verifyFiveG(int subscriber, int network, byte[] vector) {
+    long autn = getLong(vector, Vector.AUTN);
+    compute(subscriber, vector, 0);
+    long sqn = autn >>> 16 ^ milenage.ak();
+    milenage.recomputeMacs(sqn, (int) autn & 0xffff);
+    byte[] expected = Arrays.copyOf(vector, Vector.FIVE_G_BYTES);
+    BigEndian.putLong(expected, Vector.XRES, milenage.res());
+    BigEndian.putLong(expected, Vector.MAC_A, milenage.macA());
+    milenage.ckThenIk(expected, Vector.KEYS);
+    fiveG.derive(network, expected, 0);
+    return (autn & Vector.SEPARATION_BIT) != 0 && Arrays.equals(expected, vector) ? sqn : FORGED;
   }
 
   private long verify(int subscriber, boolean eutran, int visitedPlmn, byte[] vector, int offset) {

@@ -264,7 +264,7 @@ paths:
       operationId: v1SubscribersImsiTracePost
       x-roles: [care, provisioning, operator]
       x-changes-nothing: true
-      summary: Record the subscriber's Diameter messages at this agent, masked, and answer at the end
+      summary: Record the subscriber's Diameter and 5G messages at this agent, masked, and answer at the end
       parameters:
         - {name: seconds, in: query, schema: {type: integer, minimum: 1, maximum: 3600, default: 60}}
       responses:

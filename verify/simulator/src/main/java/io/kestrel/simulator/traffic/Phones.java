@@ -48,6 +48,10 @@ public final class Phones {
         : sims.verify(subscriber, TestSubscribers.PLMN, vector, 0);
   }
 
+  long verifyFiveG(int subscriber, int network, byte[] vector) {
+    return sims.verifyFiveG(subscriber, network, vector);
+  }
+
   boolean accepts(int subscriber, long sqn, boolean afterResynchronisation) {
     Freshness verdict = sims.challenge(subscriber, sqn);
     history.add(

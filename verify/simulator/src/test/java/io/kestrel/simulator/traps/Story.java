@@ -16,6 +16,7 @@ import io.kestrel.simulator.cluster.Cluster;
 import io.kestrel.simulator.cluster.Host;
 import io.kestrel.simulator.cluster.NodeHost;
 import io.kestrel.simulator.cluster.Shape;
+import io.kestrel.simulator.traffic.Ausf;
 import io.kestrel.simulator.traffic.Clients;
 import io.kestrel.simulator.traffic.Cscfs;
 import io.kestrel.simulator.traffic.Customers;
@@ -182,6 +183,10 @@ final class Story {
 
   FiveGRun open5g() {
     return new FiveGRun(simulation);
+  }
+
+  Ausf ausf() {
+    return new Ausf(cluster, simulation.history(), clients);
   }
 
   Cscfs openIms() {
