@@ -265,13 +265,9 @@ class UdmTest {
   private static Reply register(int site, Phone phone, int amf, String... options)
       throws Exception {
     String body =
-        "{'amfInstanceId':'amf-%d','deregCallbackUri':'%s/gone','ratType':'NR','guami':{'plmnId':{'mcc':'001','mnc':'01'},'amfId':'00000%d'}}";
-    return curl(
-        site,
-        "PUT",
-        registrationPath(phone),
-        body.formatted(amf, callback(phone, amf), amf),
-        options);
+        "{'amfInstanceId':'amf-%d','deregCallbackUri':'%s/gone','ratType':'NR','guami':{'plmnId':{'mcc':'001','mnc':'01'},'amfId':'00000%d'}}"
+            .formatted(amf, callback(phone, amf), amf);
+    return curl(site, "PUT", registrationPath(phone), body, options);
   }
 
   /** The status is 0 if there was no answer. */
