@@ -45,6 +45,10 @@ public record ReplicaStatus(
   private static final int FAULTS = 21;
   private static final int LIKENESS = 20;
 
+  public boolean isHalted() {
+    return faults.stream().anyMatch(fault -> fault.stage() != EntryFault.Stage.SET_ASIDE);
+  }
+
   public static ReplicaStatus decode(Decoder in) {
     return new ReplicaStatus(
         in.getShort(),

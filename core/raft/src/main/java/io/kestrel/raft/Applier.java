@@ -1,5 +1,7 @@
 package io.kestrel.raft;
 
+import io.kestrel.codec.Level;
+
 /**
  * Feeds committed entries to the machine, and tells their proposers.
  *
@@ -78,10 +80,16 @@ final class Applier<R> {
     env.requestApply();
   }
 
-  /** Whether it has halted so long ago that it stores no more, and falls behind instead. */
+  /**
+   * Whether it has halted so long ago that it stores no more, and falls behind instead. Before
+   * level 9, that is its only way to ask for the state.
+   */
   boolean isBrimming() {
-    long bound = env.othersCarryOn() ? 1 : HALTED_WINDOWS;
-    return isHalted() && hardState.log.lastIndex() - appliedIndex > bound * pace.windowEntries();
+    if (!isHalted()) {
+      return false;
+    }
+    long windows = env.othersCarryOn() && !env.level().atLeast(Level.V9) ? 1 : HALTED_WINDOWS;
+    return hardState.log.lastIndex() - appliedIndex > windows * pace.windowEntries();
   }
 
   private long lastApplicableIndex() {

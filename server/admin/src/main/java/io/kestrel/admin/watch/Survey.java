@@ -302,12 +302,13 @@ public final class Survey {
     return reportsOf(site).findAny().isEmpty();
   }
 
-  /** Believes the serving replica with the highest term. */
+  /** Believes the serving replica with the highest term. One that has halted still votes. */
   private List<Integer> owners() {
     List<Integer> owners = new ArrayList<>(Collections.nCopies(topology.partitions(), -1));
     reports.values().stream()
         .flatMap(report -> report.replicas().stream())
-        .filter(replica -> replica.readiness() == Readiness.SERVING && replica.owner() >= 0)
+        .filter(replica -> replica.readiness() == Readiness.SERVING || replica.isHalted())
+        .filter(replica -> replica.owner() >= 0)
         .sorted(Comparator.comparingLong(ReplicaStatus::term))
         .forEach(replica -> owners.set(replica.partition(), replica.owner()));
     return owners;

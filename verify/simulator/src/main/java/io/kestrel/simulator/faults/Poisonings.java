@@ -115,7 +115,6 @@ final class Poisonings {
     return node.isWorking()
         && node.status().stream()
             .flatMap(shard -> shard.replicas().stream())
-            .flatMap(replica -> replica.faults().stream())
-            .anyMatch(fault -> fault.stage() != EntryFault.Stage.SET_ASIDE);
+            .anyMatch(ReplicaStatus::isHalted);
   }
 }

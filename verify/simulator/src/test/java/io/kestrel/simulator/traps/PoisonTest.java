@@ -10,8 +10,10 @@ import static io.kestrel.simulator.world.World.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.check.TestSubscribers;
+import io.kestrel.codec.Level;
 import io.kestrel.codec.Release;
 import io.kestrel.node.Tuning;
+import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.Digits;
 import io.kestrel.protocol.EntryFault;
 import io.kestrel.protocol.EntryFault.Stage;
@@ -60,12 +62,12 @@ class PoisonTest {
   @Test
   void itsEntryCanBeDiscardedWhileTheFaultLasts() {
     tell(s -> {
-      s.succeed(s.first.register(ALICE, A));
-      Runnable cure = poison(s, ALICE, EVERYWHERE, false);
+      Runnable cure = poison(s, ALICE, EVERYWHERE, true);
       s.assertFails(s.second.register(ALICE, B));
       awaitSetAside(s, SITES);
       s.succeed(s.operator.call(A, resumption(s, true)));
-      s.assertRegisteredAt(s.first);
+      s.run(100);
+      assertThat(s.succeed(s.query(C)).value()).as("the registered MME").isNegative();
       cure.run();
     });
   }
@@ -79,10 +81,12 @@ class PoisonTest {
       s.succeed(s.first.register(ALICE, A));
       s.succeed(s.second.register(BOB, A));
       Runnable cure = poison(s, ALICE, EVERYWHERE, true);
-      s.second.register(ALICE, A);
-      awaitSetAside(s, SITES);
+      s.stallTo(s.first, A);
       s.stallTo(s.second, A);
+      s.second.register(ALICE, B);
+      awaitSetAside(s, SITES);
       s.succeed(s.first.register(BOB, B));
+      s.first.port().sockets(A).forEach(socket -> socket.peer().setStalled(false));
       s.run(500);
       assertThat(s.replica(A).noticesOwed()).as("Bob's cancel").isOne();
       resume(s, cure);
@@ -274,6 +278,32 @@ class PoisonTest {
           }
           cure.run();
           s.cluster.nodes().forEach(Host::restart);
+          s.assertRegisteredAt(s.second);
+        });
+  }
+
+  @Test
+  void finalizingLetsAHaltedPartitionGoOn() {
+    Story.tellAt(
+        Release.PREVIOUS,
+        1,
+        Tuning.DEFAULT,
+        s -> {
+          s.cluster.hosts().forEach(host -> host.install(Release.CURRENT));
+          s.cluster.hosts().forEach(Host::restart);
+          s.heal();
+          Runnable cure = poison(s, ALICE, EVERYWHERE, true);
+          s.assertFails(s.second.register(ALICE, B));
+          s.run(1000);
+          s.agent(A)
+              .administer(
+                  (client, done) -> {
+                    client.raiseLevel(Level.LATEST);
+                    done.accept(Answer.DONE);
+                  },
+                  _ -> {});
+          awaitSetAside(s, SITES);
+          resume(s, cure);
           s.assertRegisteredAt(s.second);
         });
   }
