@@ -48,3 +48,28 @@ So it is safe only if nobody has applied the entry and acted on what follows. Ea
 The decision names its own place in the log, and is void elsewhere, so a copy that turns up under another owner decides nothing. A replica that has applied the entry after all, and meets the decision, halts and takes the owner's state.
 
 The subscriber's entries from the faulty one up to the decision are kept in the state, and later ones are refused. They are applied again only by `hss partition resume`, since each try in vain halts the partition again.
+
+## What the tests found
+
+| Find | By | Cure |
+|---|---|---|
+| A kept ULR met a cancel on its way when it was resumed, was refused, and was dropped. It could also name an MME by a fingerprint that the partition had forgotten. | Seed 81 | It stays kept until it takes effect, and is kept with its MME's names. |
+| A reply that came back from another site's replica threw outside any bulkhead. | Three seeds of 137 | Every reply has its own. |
+| A halted follower stopped storing after one window, and after a restart could then not ask for the state. | Seed 2343 | From level 9 on it stores up to 256 windows. |
+| The status called a halted partition ownerless, so `hss cluster finalize`, the way out at level 8, was refused. | A lab made by 0.8.1 | A halted replica's owner counts. |
+| The verdict waited 1.5 s for the owner's own report to expire, since a halted replica applies none of its proposals. | A lab | Each has its own turn. |
+
+A wrong guess: we first meant a halted site's word to be a promise never to apply the entry. Then a release without the bug could not have ended a halt that gets no verdict.
+The mark only makes a restart wait until its log is up to date.
+
+One trap was seen in the design. An entry can send a cancel and then throw. The answer names that copy by a number which, once the entry is set aside, belongs to another subscriber's cancel.
+So a replica ignores evidence on the numbers that its doubtful state gave out, and those copies end when they are quiet.
+
+## What is left
+
+- The proof that nobody has applied an entry is that no later entry was dated by such a site. That misses the last round trip. If all sites restart within it into a release that cannot replay the entry, or the one site that applied it is suspended, a later entry of that round trip can end otherwise than its sender was told. No entry is dropped.
+- A copy's timeout runs inside whatever entry comes next. A bug there blames that entry's subscriber, and the next, up to the limit.
+- A bug in writing or reading a snapshot, in a comparison or in a timer ends the process as before.
+- While a replica cannot rebuild its state from its own disk, and no other site has one to give, its shard writes no checkpoints, so its log grows.
+- If the faulty entry has sent a cancel, that MME drops the phone. After `--discard` it is still the registered one, until the phone attaches again.
+- A partition that waits refuses backups, since they need every partition.
