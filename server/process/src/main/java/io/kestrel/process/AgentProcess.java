@@ -17,7 +17,11 @@ final class AgentProcess implements Service {
   AgentProcess(Configuration configuration) throws IOException, InterruptedException {
     links = new ClusterLinks(configuration);
     PrivateFiles.createFolder(configuration.process().dataDir());
-    WarmUp.run(configuration.process().dataDir().resolve("warm-up"), BufferedDrbg::new, () -> 0);
+    WarmUp.run(
+        configuration.process().dataDir().resolve("warm-up"),
+        BufferedDrbg::new,
+        () -> 0,
+        configuration.cluster().udm() != null);
     reactors =
         IntStream.range(0, configuration.agent().threads())
             .mapToObj(thread -> new Reactor("agent-" + thread).paced())

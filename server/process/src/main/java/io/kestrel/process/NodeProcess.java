@@ -130,7 +130,8 @@ final class NodeProcess implements Service {
     WarmUp.run(
         configuration.witnessDir().resolve("warm-up"),
         BufferedDrbg::new,
-        () -> replays.stream().allMatch(CompletableFuture::isDone) ? subscribersRead.get() : 0);
+        () -> replays.stream().allMatch(CompletableFuture::isDone) ? subscribersRead.get() : 0,
+        configuration.cluster().udm() != null);
     for (int index = 0; index < node.shards(); index++) {
       Shard core = replays.get(index).join();
       shards.add(reactors.get(index), seats.get(index), core);

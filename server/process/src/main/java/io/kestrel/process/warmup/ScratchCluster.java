@@ -48,6 +48,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
@@ -155,6 +156,13 @@ final class ScratchCluster implements Closeable {
     callers.put(self, link(reactor, operator, self));
     callers.forEach(this::dialShards);
     return reactor;
+  }
+
+  /** Makes the agent a UDM, and plays 5G phones against it from this thread. */
+  void startFiveG(Reactor thread, AtomicInteger registrations) throws IOException {
+    LocalLink.End agent = agents.getFirst();
+    new ScratchCore((Agent) agent.core(), agent.reactor(), thread, randoms.get(), registrations)
+        .start();
   }
 
   /** Has the other sites tell our agent that they are full, by agents that do nothing else. */

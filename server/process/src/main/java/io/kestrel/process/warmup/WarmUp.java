@@ -29,6 +29,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -96,13 +97,19 @@ public final class WarmUp {
    *
    * @param scratch a folder, which is deleted before and after
    * @param subscribers how many the process holds, or 0 while that says nothing of its load
+   * @param fiveG whether the cluster is a UDM. No other pays for that code in its profiles.
    */
-  public static void run(Path scratch, Supplier<RandomGenerator> randoms, IntSupplier subscribers) {
+  public static void run(
+      Path scratch, Supplier<RandomGenerator> randoms, IntSupplier subscribers, boolean fiveG) {
     try {
       if (limitFor(subscribers.getAsInt()).compareTo(SHORTEST) >= 0) {
         LOG.info(
             "Warmed up on {} scratch attaches",
-            play(scratch, randoms, () -> limitFor(subscribers.getAsInt())));
+            play(
+                scratch,
+                randoms,
+                () -> limitFor(subscribers.getAsInt()),
+                fiveG ? new AtomicInteger() : null));
       }
     } catch (IOException | GeneralSecurityException e) {
       LOG.warn("Starting without a warm-up: {}", e.toString());
@@ -123,17 +130,30 @@ public final class WarmUp {
   /** Returns how many subscribers were authenticated, registered and then found by number. */
   static int play(Path scratch, Supplier<RandomGenerator> randoms, Supplier<Duration> limit)
       throws IOException, GeneralSecurityException {
+    return play(scratch, randoms, limit, null);
+  }
+
+  /** With a count of their registrations, 5G phones are played too. */
+  static int play(
+      Path scratch,
+      Supplier<RandomGenerator> randoms,
+      Supplier<Duration> limit,
+      @Nullable AtomicInteger fiveG)
+      throws IOException, GeneralSecurityException {
     long startNanos = System.nanoTime();
     FileTrees.delete(scratch);
     try (var cluster = new ScratchCluster(Files.createDirectories(scratch), randoms)) {
-      return new WarmUp(cluster, randoms.get(), startNanos, limit).play();
+      return new WarmUp(cluster, randoms.get(), startNanos, limit).play(fiveG);
     } finally {
       FileTrees.delete(scratch);
     }
   }
 
-  private int play() throws IOException, GeneralSecurityException {
+  private int play(@Nullable AtomicInteger fiveG) throws IOException, GeneralSecurityException {
     Reactor mmeThread = begin();
+    if (fiveG != null && provisioned.get() == SUBSCRIBERS) {
+      cluster.startFiveG(mmeThread, fiveG);
+    }
     for (int loss = 0; loss < LOSSES && awaitAttaches(ATTACHES_BEFORE_LOSS); loss++) {
       cluster.loseSite();
       if (awaitAttaches(ScratchCluster.ULRS_TO_TRIM) && await(cluster::isSuspendedEverywhere)) {

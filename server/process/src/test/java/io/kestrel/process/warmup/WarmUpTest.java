@@ -6,6 +6,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.SplittableRandom;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -22,6 +24,15 @@ class WarmUpTest {
   }
 
   @Test
+  void phonesOf5gRegisterBesideTheAttaches(@TempDir Path folder) throws Exception {
+    var registrations = new AtomicInteger();
+    Supplier<Duration> limit = () -> Duration.ofSeconds(registrations.get() < 500 ? 50 : 0);
+    assertThat(WarmUp.play(folder.resolve("warm-up"), SplittableRandom::new, limit, registrations))
+        .isPositive();
+    assertThat(registrations).hasValueGreaterThanOrEqualTo(500);
+  }
+
+  @Test
   void onlyANodeThatIsKnownToBeSmallStopsEarly() {
     assertThat(WarmUp.limitFor(10_000)).isEqualTo(Duration.ofSeconds(1));
     assertThat(WarmUp.limitFor(40_000_000)).isEqualTo(Duration.ofSeconds(5));
@@ -31,7 +42,7 @@ class WarmUpTest {
   @Test
   void aFolderThatCannotBeWrittenDoesNotStopTheStart(@TempDir Path folder) throws Exception {
     Path file = Files.writeString(folder.resolve("file"), "kept");
-    WarmUp.run(file.resolve("warm-up"), SplittableRandom::new, () -> 0);
+    WarmUp.run(file.resolve("warm-up"), SplittableRandom::new, () -> 0, false);
     assertThat(file).hasContent("kept");
   }
 }
