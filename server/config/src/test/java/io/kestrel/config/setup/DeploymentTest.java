@@ -5,6 +5,7 @@ import static io.kestrel.codec.Endpoint.Role.NODE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.kestrel.aka.HomeKey;
 import io.kestrel.codec.Endpoint;
 import io.kestrel.config.Address;
 import io.kestrel.config.ClusterConfig;
@@ -15,6 +16,7 @@ import io.kestrel.config.ProcessConfig;
 import io.kestrel.config.ProcessConfig.Access;
 import io.kestrel.config.Secrets;
 import java.io.InputStream;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
@@ -492,6 +494,49 @@ class DeploymentTest {
   void theWrongCommandForAFileIsNamed() {
     assertThatThrownBy(() -> Configuration.load(host.resolve("a-node1.yaml"), AGENT))
         .hasMessageEndingWith("start a-node1 with 'hss node'");
+  }
+
+  @Test
+  void homeKeysReachEveryNodeAndNoAgent() throws Exception {
+    byte[] publicKey = deployment.addHomeKey(7, HomeKey.Profile.B, null);
+    deployment.addHomeKey(8, HomeKey.Profile.A, "ab".repeat(32));
+    assertThatThrownBy(() -> deployment.addHomeKey(7, HomeKey.Profile.A, null))
+        .hasMessageContaining("in use");
+    new ClusterEditor(clusterFile)
+        .add(0, new ClusterConfig.Node(2, "192.0.2.12", 7400, 4, false, null));
+    for (Configuration each :
+        List.of(node(), Configuration.load(deployment.processFile(update().getFirst()), NODE))) {
+      assertThat(each.homeKeys()).containsOnlyKeys(7, 8);
+      assertThat(each.homeKeys().get(7).publicKey()).isEqualTo(publicKey);
+    }
+    assertThat(agent().homeKeys()).isEmpty();
+    Path file = host.resolve("a-agent1.yaml");
+    Files.writeString(file, Files.readString(file) + "homeKeys: [{id: 1, profile: a, file: x}]\n");
+    assertThatThrownBy(this::agent).hasMessageContaining("only nodes use these");
+  }
+
+  @Test
+  void aUdmOffLoopbackNeedsMutualTlsAndAnAllowList() throws Exception {
+    String listening =
+        Files.readString(clusterFile).replace("threads: 4}", "udm: '192.0.2.11:7777'}");
+    Files.writeString(clusterFile, listening);
+    assertThatThrownBy(this::update).hasMessageContaining("add the section 'udm'");
+    String section = "udm:\n  callbacks: [198.51.100.0/24, '*.5gc.example']\n";
+    Files.writeString(host.resolve("cluster.yaml"), listening + section);
+    assertThatThrownBy(this::agent).hasMessageContaining("add 'udmTls'");
+
+    Files.writeString(clusterFile, listening + section);
+    update();
+    assertThatThrownBy(this::agent).hasMessageContaining("udm.peers");
+    section += "  peers: [{host: 'amf*.5gc.example', roles: [amf]}]\n";
+    Files.writeString(clusterFile, listening + section + "  nrfs: ['http://nrf.5gc.example']\n");
+    update();
+    assertThatThrownBy(this::agent).hasMessageContaining("needs https");
+    Files.writeString(clusterFile, listening + section + "  nrfs: ['https://nrf.5gc.example/']\n");
+    update();
+    assertThat(agent().process().udmTls()).isEqualTo(agent().process().tls());
+    assertThat(agent().cluster().udm().settings().nrfs())
+        .containsExactly(URI.create("https://nrf.5gc.example"));
   }
 
   private List<Member> update() throws Exception {
