@@ -43,6 +43,16 @@ groups:
         for: 2m
         labels: {severity: critical}
         annotations: {summary: "Over 1% of requests get a transient error"}
+      - alert: HssUdmFailing
+        expr: sum(rate(hss_udm_requests_total{status=~"503|none"}[3m])) / sum(rate(hss_udm_requests_total[3m])) > 0.01
+        for: 2m
+        labels: {severity: critical}
+        annotations: {summary: "Over 1% of 5G requests are refused as busy, or get no answer"}
+      - alert: HssNrfFailing
+        expr: sum by (instance) (rate(hss_udm_sent_total{operation="nrf", status!~"2.."}[2m])) > 0
+        for: 3m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} cannot stay registered with an NRF"}
       - alert: HssSlowAuthentication
         expr: histogram_quantile(0.99, sum by (instance, le) (rate(hss_wait_seconds_bucket{command="authentication_information"}[5m]))) > 0.02
         for: 5m

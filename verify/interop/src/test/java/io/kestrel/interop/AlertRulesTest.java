@@ -56,6 +56,18 @@ class AlertRulesTest {
               counter("hss_requests_total{result='2001'}", 1000, 980),
               counter("hss_requests_total{result='3004'}", 5, 20)),
           new Story(
+              "HssUdmFailing",
+              "critical",
+              5,
+              counter("hss_udm_requests_total{status='200'}", 1000, 980),
+              counter("hss_udm_requests_total{status='none'}", 5, 20)),
+          new Story(
+              "HssNrfFailing",
+              "warning",
+              6,
+              counter("hss_udm_sent_total{operation='nrf',status='204'}", 1, 0),
+              counter("hss_udm_sent_total{operation='nrf',status='unsent'}", 0, 1)),
+          new Story(
               "HssSlowAuthentication",
               "warning",
               8,
