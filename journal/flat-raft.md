@@ -55,3 +55,14 @@ The rest is spread over some 25 classes, of which none has much over 50 ns. It i
 a longer gap between flushes gives that.
 
 An idle shard still wakes about 550 times a second, for its own 5 ms turns, the heartbeats of two sites, and a follow-up after each. A wake-up costs about 70 µs on this host.
+
+A later trial switched the waits within one idle lab of three nodes of four shards, on crowded cores. Each row is two spells of 4 s.
+
+| | % of a core | Times that the thread got a core, a second |
+|---|---|---|
+| As it is | 3.0, 3.2 | 650 |
+| No follow-up | 3.0, 2.7 | 550 |
+| Also turns 10 ms apart | 2.6, 2.5 | 450 |
+| Also 20 ms apart | 2.8, 2.5 | 410 |
+
+So the thread's own timers are a sixth of it, and we left them. Heartbeats cause the rest. The two twins' pulses alone are 100 writes and 100 wake-ups a second, about 1% by the costs above, and a takeover in 120 ms needs them.

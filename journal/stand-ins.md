@@ -35,6 +35,18 @@ We had [tried that](uneven-threads.md#shared-turns) with direct MMEs, and found 
 
 The setting changed within each run, unless a table says otherwise.
 
+With 40 million subscribers and 200 direct MMEs, help was on or off for 4 s at a time. At most 0.3% was stolen, and the generator wrote 3.5 ms late at p99 in the first step.
+
+| Times the peak | Stand-ins | % on time in each window of 2 s | The slowest thread's turn beside the quickest's, ms |
+|---|---|---|---|
+| 16 | On | 100, 100, 99.7, 98.7, 99.8 | 0.8 and 0.7 |
+| 16 | Off | 50.7, 100, 99.3, 99.9, 89.9 | 0.9 and 0.7 |
+| 17, which was all that the host carried | On | 27 to 51 | 2.6 and 2.5 |
+| 17 | Off | 4 to 74 | 13 and 3 |
+
+The turns are those of one typical second. **So the threads are even now, but five windows do not prove a gain in attaches.** The late windows have turns of 10 to 40 ms on several threads at once, which no sharing cures.
+At 17 times, young collections of about 130 ms began a collapse of 6 s, while help was off.
+
 | 40 million, 8 relays, 10 times; both heavy ones on one thread; 6 s each | That thread's turn, ms | The others' | On time, % |
 |---|---|---|---|
 | With stand-ins | 1.1 to 1.4 | 0.8 to 0.9 | 97.6 |
@@ -62,7 +74,29 @@ The relay itself added 7 to 13 ms at p99 in each direction, and in both collapse
 
 Each row is one second at 11 times. We took 1 ms and 80%.
 
+## Relays against direct connections
+
+The run at 16 times was followed at once by one behind 8 relays, with help on and off in turn. The heavy two had a thread each.
+
+| Times the peak | Share of the direct rate | % on time | Failed | Cores idle | The relays' own delay for a pass, p99 |
+|---|---|---|---|---|---|
+| 12 | 75% | 74.6 | 0 | 22% | 15.6 ms |
+| 13 | 81% | 85.2 | 0 | 25% | 13.8 ms |
+
+**The goal of 80% is met for the rate, and missed for the waits.** The nodes' turns took about 1 ms, as at 16 times without relays. But an attach passes a relay four times, and the relays share the generator's eight cores.
+Windows with help were no better than those without: 88 against 92% at the median, at 13 times. Relays on cores of their own would settle it.
+
+Of 100 requests, 10 to 14 made a second copy of a cancel. One through a relay is final only if the phone's last ULA is 12 s old, but that explains about 4. The rest fell as the run went on, so we take it for a start's backlog, and did not trace it.
+
+## What we got wrong
+
+- The limit of 64 KiB of unsent bytes, above which a connection gets no cancel, looked too low for a relay. It was reached in one of 571 seconds of a thread.
+- We first ran the relays on two of the generator's threads, which were full at 11 times. They now have three.
+- One run on starved cores, whose relays lay 2.4 s behind at p99 and silent for 13 s, had a phone taken back and six registered MMEs left cancelled. The replicas were alike.
+  That fits [what a relay that holds requests does](bugs/cancel-of-unknown-fate.md), but the run kept no history, and a second one passed.
+
 ## How we know that a shard cannot tell
 
 `SeatTest` has three threads and a trunk call one core, whose events must keep their order and never overlap. With help forced in every turn, 150 s of `hss lab chaos` had 1.8 million stand-ins and 11 faults.
 No promise broke, and the three sites' replicas were alike afterwards.
+Three planted bugs cover the lock, the order of a trunk's batches, and the end of help for a stalled thread.
