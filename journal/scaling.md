@@ -72,3 +72,36 @@ Every run of 8 or 16 had a machine whose host withheld about two of its six core
 | One node is killed at 12 times the peak, and started 18 s later | No AIR or SRR failed. Of 21 million ULRs, 54 did, within 15 s of the kill. |
 | 200 million subscribers | Loaded in 114 s. A node had 3.3 GiB resident and 2.4 GiB on disk. |
 | Those at 20 times the peak for 90 s, with one node killed and started again | 53% on time. Of 45 million ULRs, 3,251 failed, and no other request. |
+
+## On the flat path
+
+Four nodes of one core each should carry three times what one does. This ran on one machine, an Intel Xeon, with a site dead, no standbys, and 500,000 subscribers and 50 MMEs for each node.
+
+**The generator had spoiled every earlier run with a dead site and an even number of nodes, unless it gave `--home`.** One number chose both an MME's agent and the site to which it failed over. So half of the nodes got all of the dead site's MMEs: 67 MB a second against 33. We found it only by printing each thread's bytes.
+
+| Run | One node: times the peak, % on time | Four nodes | Ratio |
+|---|---|---|---|
+| With that fault | 5, 96.8 | 12, 98.4; more was not tried | |
+| Without it, on a host whose other cores were full. The one node's generator was 20 ms late. | 4, 83 | 12, 89; full at 13.5 | |
+| Without it, one run straight after the other | 5, 97.0 | 14, 96.6 | 2.8 |
+| The same pair | 5.5, 77.7 | 16, 76.2 | 2.9 |
+
+So the goal is narrowly missed. At the end a request cost 3.7 µs in one node, and 4.8 in four. A profile of the second run at its limit had this:
+
+| | µs a request |
+|---|---|
+| Writing trunks, half of it in the kernel | 0.31 |
+| Reading them, with the poll | 0.20 |
+| Requests that wait at a gate, and are so copied and matched twice | Up to 0.5, only while the nodes are full |
+| The spool, which each node flushes by itself | 0.32, against 0.12 in one node of four shards |
+| Eight compilers, in a run of a minute | 0.31 |
+
+Calls between nodes stayed on the flat path: 0.4 to 0.8% of the work left it. The cipher was under a sixth of the trunks' cost. Most is paid for each write, and a process makes at most 4,000 of those a second however many cores it has.
+So we did not rebuild the trunks: without Netty's pipeline they might save 0.15 µs on these nodes, and an eighth of that on nodes of eight cores. Half the writes would pass the goal here by arithmetic, but would add a wait to four hops of every attach.
+Nodes of several shards, whose calls also change threads at each end, were not timed. Nor was one node of eight cores, since the generator then has none left.
+
+### A pause that spread
+
+In the first run, at 10 times, every node's turns rose from 1 ms to between 50 and 250 ms within one second. One node had a collection of 42 ms in that step, and no other had any.
+The compilers then took a quarter of all cores for 5 s, and 287,000 AIRs failed. Straight afterwards the same processes held 12 times.
+We take it that the pause sent all nodes down branches that they had never taken, so that their compiled code was thrown away together. The lab's build had no `hss prepare`, whose training plays such stalls.
