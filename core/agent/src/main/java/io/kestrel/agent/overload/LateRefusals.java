@@ -1,22 +1,10 @@
 package io.kestrel.agent.overload;
 
-import io.kestrel.codec.LittleEndian;
-import io.kestrel.diameter.Message;
 import io.kestrel.diameter.MessageWriter;
-import java.nio.ByteBuffer;
-import java.util.ArrayDeque;
 
 /**
  * Holds back the refusals that send phones away. A phone's five tries then last a quarter longer,
  * and so many more phones are served before they rest for 12 minutes (journal/comeback.md).
- *
- * <p>A thread holds over a million. Each is kept as the words of 8 bytes in which it differs from
- * the one before, usually two or three.
- *
- * <pre>
- * a refusal:  its connection | when it is due | the answer, whose last word may overlap
- * as kept:    a bit for each word that differs | those words
- * </pre>
  */
 public final class LateRefusals {
   /** Takes the refusals that are due. */
@@ -44,21 +32,15 @@ public final class LateRefusals {
   private static final int MOST_IN_A_TURN = 1 << 15;
 
   private static final int CONNECTION = 0;
-  private static final int DUE = Long.BYTES;
-  private static final int ANSWER = 2 * Long.BYTES;
-  private static final int MOST_BYTES = Long.SIZE * Long.BYTES;
+  private static final int DUE = 1;
 
   private final Blocks memory = new Blocks();
-  private final ArrayDeque<ByteBuffer> blocks = new ArrayDeque<>();
+  private final MessageQueue queue = new MessageQueue(2);
+  private final long[] tags = new long[2];
   private final MessageWriter out = new MessageWriter();
-  private final long[] newest = new long[Long.SIZE];
-  private final byte[] oldest = new byte[MOST_BYTES];
   private final long patienceNanos;
   private final Sink sink;
   private long mostBytes;
-  private int newestLength;
-  private int head;
-  private int size;
   private boolean hasRefused;
   private long firstNanos;
   private long lastNanos;
@@ -90,68 +72,24 @@ public final class LateRefusals {
 
   /** Returns false if there is no room for it. */
   public boolean holds(long connection, MessageWriter answer, long dueNanos) {
-    int length = answer.length();
-    if (ANSWER + length > MOST_BYTES || memory.usedBytes() > mostBytes) {
+    if (memory.usedBytes() > mostBytes) {
       return false;
     }
-    if (blocks.isEmpty() || blocks.getLast().remaining() < Long.BYTES + MOST_BYTES) {
-      blocks.add(memory.take(Long.BYTES + MOST_BYTES));
-    }
-    ByteBuffer block = blocks.getLast();
-    int start = block.position();
-    boolean all = length != newestLength;
-    newestLength = length;
-    block.putLong(0);
-    long bits = put(block, 0, connection, all) | put(block, 1, dueNanos, all);
-    byte[] bytes = answer.array();
-    for (int at = 0, word = 2; at < length; at += Long.BYTES, word++) {
-      bits |= put(block, word, LittleEndian.getLong(bytes, Math.min(at, length - Long.BYTES)), all);
-    }
-    block.putLong(start, bits);
-    if (size++ == 0) {
-      readOldest();
-    }
+    tags[CONNECTION] = connection;
+    tags[DUE] = dueNanos;
+    queue.add(tags, answer.array(), 0, answer.length(), memory);
     return true;
   }
 
   /** Sends those that are due. */
   void endTurn(long nowNanos) {
-    for (int left = MOST_IN_A_TURN; left > 0 && size > 0; left--) {
-      if (nowNanos - LittleEndian.getLong(oldest, DUE) < 0) {
-        return;
-      }
-      out.copy(oldest, ANSWER, Message.lengthAt(oldest, ANSWER));
-      long connection = LittleEndian.getLong(oldest, CONNECTION);
-      if (--size > 0) {
-        readOldest();
-      }
+    for (int left = MOST_IN_A_TURN;
+        left > 0 && queue.size() > 0 && nowNanos - queue.tag(DUE) >= 0;
+        left--) {
+      long connection = queue.tag(CONNECTION);
+      out.copy(queue.bytes(), 0, queue.length());
+      queue.remove(memory);
       sink.send(connection, out);
     }
-  }
-
-  private long put(ByteBuffer block, int word, long value, boolean always) {
-    if (value == newest[word] && !always) {
-      return 0;
-    }
-    newest[word] = value;
-    block.putLong(value);
-    return 1L << word;
-  }
-
-  private void readOldest() {
-    if (head == blocks.getFirst().position()) {
-      head = 0;
-      memory.give(blocks.remove());
-    }
-    ByteBuffer block = blocks.getFirst();
-    for (long bits = block.getLong(head); bits != 0; bits &= bits - 1) {
-      head += Long.BYTES;
-      int at = Long.BYTES * Long.numberOfTrailingZeros(bits);
-      if (at > ANSWER) {
-        at = Math.min(at, ANSWER + Message.lengthAt(oldest, ANSWER) - Long.BYTES);
-      }
-      LittleEndian.putLong(oldest, at, block.getLong(head));
-    }
-    head += Long.BYTES;
   }
 }

@@ -12,6 +12,8 @@ import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 
 class LateRefusalsTest {
+  private static final int[] LONGEST = {8, 100, 400, 2100, 10_000};
+
   private final List<String> sent = new ArrayList<>();
   private final MessageWriter out = new MessageWriter();
   private final LateRefusals late =
@@ -26,8 +28,14 @@ class LateRefusalsTest {
     byte[] session = new byte[1];
     for (int now = 0; now < 3000; now++) {
       for (int left = now % 100 < 70 ? random.nextInt(20) : 0; left > 0; left--) {
-        session = random.nextInt(5) == 0 ? new byte[1 + random.nextInt(460)] : session;
-        session[random.nextInt(session.length)] ^= (byte) random.nextInt(2);
+        session =
+            random.nextInt(5) == 0
+                ? new byte[1 + random.nextInt(LONGEST[random.nextInt(LONGEST.length)])]
+                : session;
+        int changes = random.nextInt(10) == 0 ? 2 * session.length : random.nextInt(3);
+        for (; changes > 0; changes--) {
+          session[random.nextInt(session.length)]++;
+        }
         long connection = random.nextInt(2);
         assertThat(late.holds(connection, message(random.nextInt(2), session), now + 10)).isTrue();
         expected.add(text(connection, out));
@@ -46,14 +54,7 @@ class LateRefusalsTest {
     while (late.holds(1, message(held, new byte[100]), 0)) {
       held++;
     }
-    assertThat(held).isBetween(800_000, 1_400_000);
-  }
-
-  @Test
-  void aLongOneIsNotTaken() {
-    late.limit(Long.MAX_VALUE);
-    assertThat(late.holds(1, message(0, new byte[469]), 0)).isFalse();
-    assertThat(late.holds(1, message(0, new byte[468]), 0)).isTrue();
+    assertThat(held).isBetween(1_000_000, 1_500_000);
   }
 
   private MessageWriter message(int id, byte[] session) {
