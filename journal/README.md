@@ -53,6 +53,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [Sh and restoration](sh.md)
 - [One mechanism for serving nodes](serving-nodes.md)
 - [The UDM's front end](udm-front-end.md)
+- [The AMF's registration](amf-registration.md)
 - [Texts over the IMS](texts-over-ims.md)
 
 ## Diameter peers

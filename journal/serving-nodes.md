@@ -12,7 +12,7 @@ and 5G an AMF and an SMSF. Four more copies would repeat every bug that the firs
 | A bar, new keys or a swap | CLR or IDR | RTR | It ends | RTR | A callback | It ends |
 | A changed subscription | IDR, DSR | PPR | A new number ends it | PPR | A callback | A callback |
 
-The AMF's and SMSF's columns are from memory of TS 29.503, and nothing of them is built.
+The AMF's and SMSF's columns were from memory of TS 29.503. They were [built later](amf-registration.md).
 
 ## What is shared
 

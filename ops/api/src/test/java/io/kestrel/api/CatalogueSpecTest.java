@@ -65,6 +65,8 @@ class CatalogueSpecTest {
       quoteCharacter = '"',
       textBlock =
           """
+          profiles | 'slices': ['256']                       | slices must be a list
+          profiles | 'apns': [{'name':'a','slices':['2']}]   | a slice that the profile lacks
           profiles | 'chargingCharacteristics': 800          | chargingCharacteristics must be a string
           profiles | 'stnSr': '07700'                        | stnSr must be
           profiles | 'mpsPriority': 'eps'                    | mpsPriority must be a list

@@ -449,7 +449,7 @@ public final class SubscriberCommand {
               .toList();
       say(
           mmes.isEmpty()
-              ? "No MME serves " + imsi
+              ? "No MME or AMF serves " + imsi
               : "Cancelling " + imsi + " at " + String.join(", ", mmes));
     }
   }

@@ -630,7 +630,7 @@ paths:
         default: {$ref: "#/components/responses/Error"}
   /v1/peers/{host}/notices:
     parameters:
-      - {name: host, in: path, required: true, description: The peer's Origin-Host, schema: {type: string}}
+      - {name: host, in: path, required: true, description: The peer's Origin-Host or an AMF's name, schema: {type: string}}
     delete:
       operationId: v1PeersHostNoticesDelete
       x-roles: [operator]
