@@ -13,9 +13,12 @@ import picocli.CommandLine.Parameters;
 /** {@code hss forget}. */
 @Command(
     name = "forget",
-    description = "Drops the notices that are owed to an MME, AMF or SMS centre that is gone for good.")
+    description =
+        "Drops the notices that are owed to an MME, AMF or SMS centre that is gone for good.")
 public final class ForgetCommand extends ApiCommand {
-  @Parameters(paramLabel = "HOST", description = "The peer's Origin-Host, or an AMF's name, as in amf-00101-cafe00.")
+  @Parameters(
+      paramLabel = "HOST",
+      description = "The peer's Origin-Host, or an AMF's name, as in amf-00101-cafe00.")
   String host = "";
 
   @Option(names = "--confirm", paramLabel = "HOST", description = "The peer's name again.")

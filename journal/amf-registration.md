@@ -1,0 +1,92 @@
+# The AMF's registration
+
+## Problem
+
+A 5G phone is served by an AMF, and moves between AMFs and MMEs. The second promise must hold across both cores. Three things differ from S6a:
+
+- No request has a mandatory identity, and no connection keeps our notices in order with our answers.
+- Open5GS's AMF turns any error on a registration, 503 included, into an invalid SIM.
+- One registration is several requests, and its callbacks differ for each subscriber.
+
+The AMF became [one more kind of serving node](serving-nodes.md). Its rules are in `Amfs`, and the registration, the MME's cancel and the former AMF's notice are one entry. The rejected options below were not built, so they have no numbers.
+
+## Who an AMF is
+
+| Option | Why not |
+|---|---|
+| Its instance id, as TS 29.503 has it | A restarted AMF has a new id and its old callback. It would be told to drop the phone that it has just registered. |
+| Its callback | An opaque one differs for each phone, so each notice would get its own queue in the backlog. |
+| Its GUAMI | One AMF may have several. |
+| **The GUAMI names it, and any one of the three makes two registrations the same AMF** | Chosen. The same test decides who is told, whose debt is dropped, and who is held back. |
+
+Tables, notices and backups hold a peer as a `Host`. An AMF's has the GUAMI as its name, and the id and both callbacks where a realm would be. That is a stretch, but no notice's row, snapshot or backup needed a new field.
+
+## Memory
+
+A callback with the SUPI in it is a template, and one record serves all of that AMF's phones. A subscriber on 5G has 23 bytes in `ServingTable`, 19 in `RecentWrites`, and 5 to 8 in their index: 47 to 50 by the layout, against a goal of 40.
+Dropping the third request key and the index of the last return would save 10. We kept one layout for all kinds. Any other subscriber costs at most a bit.
+
+A record that is no template is stored whole, in about 200 bytes more. So is one that finds the partition's 512 places full. The first design refused those as busy, but an AMF that put a token beside the SUPI would then have locked every other AMF out.
+
+## Subscriptions
+
+Open5GS subscribes after each registration, with a second callback. Logging that would double the writes.
+
+| Option | Why not |
+|---|---|
+| A map from AMF to template in each partition | It needs a bound, a place in backups, and a second way for opaque callbacks. |
+| **The template is part of the AMF's record. Each agent thread remembers it, and adds it to that AMF's next registrations.** | Chosen. The subscription then finds itself stored in the local copy. |
+
+In a lab with 60 ms between sites, curl took 65 to 77 ms for a registration, 68 ms for a thread's first subscription, and 2 to 6 ms for its later ones. An AMF that never subscribes has the phone register again at each change.
+
+SMFs' subscriptions are not stored, since that would be a write for each session. So 16 bits of the fingerprint of what an AMF knows stand for the DNNs, slices and static addresses, and a change in those has the phone register again.
+A fingerprint cannot tell an added DNN from a removed one, so both do. A collision, once in 65,536, leaves only the notice of the change.
+
+The reads of the subscription go through the owner, and cost a round trip each. A local read could miss a change from just before the registration, of which no notice would ever tell. Remembering the registration's index at the agent
+would close that only while both requests take one way, which an SCP does not promise.
+
+## Never busy
+
+`UdmCalls` repeats a call until its sender's deadline, and then gives no answer. A repeat that looked new could take the phone back after 10 s, and one marked as a retransmission would yield to everything of the last 70 s, which is every returning phone.
+So each carries its true age, and its entry names the last entry before that time. A request that has yielded is not repeated.
+
+An AMF's registration stamps the MME's row, so a late ULR yields to it by the rule that it already had. The other way round, the registration reads that stamp.
+
+## Notices
+
+A notice is ordered as an RTR is. While a copy may be on its way to an AMF, that AMF cannot take the phone back. A copy that is not on its way is dropped when it does.
+One that leaves within 12 s of the AMF's registration is repeated after that time, since it may have overtaken the answer.
+
+That keeps the record right, and cannot protect the phone: it is at the AMF before we hear of it. Dropping old notices of mere moves would narrow that window, but an AMF that was away would then keep its phones for good.
+
+After new keys, every registration in either core waits until the old SIM's AMF has accepted its withdrawal, since that AMF would hand the context to any other. An MME's withdrawal holds AMFs back likewise.
+
+## Purges
+
+An AMF answers a notice with a purge, which can arrive after the phone's return, and nothing tells it from a true one. If a purge erased the AMF, a wrong one would hide the phone from the next bar.
+So it only sets a flag, and a purged AMF gets every notice. It is ignored for 12 s after a registration that may be a return.
+
+## Restores
+
+A backup holds the AMF, the SMSF and what is owed, and each restored AMF gets a notice of change. TS 29.503 has a callback for lost data, which is not built. While the MMEs' Reset is unfinished,
+the end of a subscriber's service goes to every AMF with a template, unless one has registered that phone since.
+
+## Texts
+
+The SMSF shares the MME's waiting list and flags, and needs no client for the AMF's reachability events: the hold that follows a report of absence ends by asking the centre to try again.
+
+## The ULR
+
+Its entry had no spare flag, but the byte that says "retransmitted" had seven spare bits. A partition that has never had an AMF tests one null field, and any other one bit.
+
+## What the simulator found
+
+| Fault | Cause | Rule now |
+|---|---|---|
+| Late registrations took phones back, and so did late ULRs of subscribers who had never been on 5G. It showed in 5 of the first 93 runs. | A 5G entry's own date was taken for the owner's horizon of retransmissions, in the whole partition. The tests of the state set that horizon by hand, and all passed. | Only a late request has a date, and it is marked as its own. |
+| A phone that was registered in both cores lost its AMF, in 3 of about 1,100 runs | Its ULR was written at level 8 as the upgrade was finalized, and so had lost its flag. I had thought that window too short to matter. | A ULR says either that the AMF stays or that it goes. One that says neither is refused while there is an AMF. |
+
+Reading found a third: a notice of change that was owed to an AMF which then restarted had no callback, and left as a deregistration that nothing held back. It now goes to the earlier callback.
+The first model also gave a dated repeat a new request key, and so blamed the product for copies under 100 ms old. A timestamp is the key too.
+
+After those changes, 1,385 runs with AMFs broke no rule of 5G, in 124,000 queries and 36,000 deregistrations.
