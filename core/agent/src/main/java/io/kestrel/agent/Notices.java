@@ -9,6 +9,7 @@ import io.kestrel.agent.watch.AgentMetrics;
 import io.kestrel.client.NodeClient;
 import io.kestrel.codec.Encoder;
 import io.kestrel.codec.Link;
+import io.kestrel.codec.Spares;
 import io.kestrel.diameter.Application;
 import io.kestrel.diameter.Command;
 import io.kestrel.diameter.DiameterException;
@@ -25,7 +26,6 @@ import io.kestrel.protocol.NoticeApplication;
 import io.kestrel.protocol.Refusal;
 import io.kestrel.protocol.Request;
 import io.kestrel.protocol.ShSubscription;
-import java.util.ArrayDeque;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -35,10 +35,9 @@ import org.jspecify.annotations.Nullable;
  * still reach its peer.
  */
 final class Notices {
-  private static final int MOST_SPARE = 4096;
 
   private final Message view = new Message();
-  private final ArrayDeque<Copy> spare = new ArrayDeque<>();
+  private final Spares<Copy> spare = new Spares<>(Copy::new);
   private final Peers peers;
   private final NodeClient client;
   private final RequestEncoder requests;
@@ -54,7 +53,7 @@ final class Notices {
   }
 
   void deliver(Link shard, DeliverHead head, Notice notice) {
-    Copy copy = spare.isEmpty() ? new Copy() : spare.pop();
+    Copy copy = spare.take();
     copy.open(shard, head, notice);
     if (notice instanceof Notice.Cancel clr && clr.isParting()) {
       copy.report(CopyOutcome.ACCEPTED); // The phone may have returned, so it ends unsent.
@@ -185,9 +184,7 @@ final class Notices {
     /** Tells the shard how it has ended. Nothing may hold the record any longer. */
     void report(CopyOutcome outcome) {
       tell(outcome);
-      if (spare.size() < MOST_SPARE) {
-        spare.push(this);
-      }
+      spare.giveBack(this);
     }
 
     private void tell(CopyOutcome outcome) {

@@ -231,7 +231,12 @@ public final class FlatCalls {
   }
 
   void expect(int[] some, int count) {
+    int sum = 0;
+    for (int i = 0; i < count; i++) {
+      sum += shards[some[i]] == null ? 0 : 1;
+    }
     fetch(some, 0, count);
+    fetched += sum;
     caller().expect(some, count);
   }
 

@@ -1,8 +1,8 @@
 package io.kestrel.agent.peers;
 
+import io.kestrel.codec.Spares;
 import io.kestrel.diameter.Command;
 import io.kestrel.diameter.Message;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -35,10 +35,9 @@ final class AwaitedAnswers {
     private @Nullable Awaited nextInSlot;
   }
 
-  /** The records that a thread's connections are not using. The newest is in the cache. */
+  /** The records that a thread's connections are not using. */
   static final class Spare {
-    private static final int MOST = 4096;
-    private final ArrayDeque<Awaited> records = new ArrayDeque<>();
+    private final Spares<Awaited> records = new Spares<>(Awaited::new);
   }
 
   private final Spare spare;
@@ -66,7 +65,7 @@ final class AwaitedAnswers {
   }
 
   Awaited add(Message request, long subscriber, long nowNanos, Consumer<@Nullable Message> done) {
-    Awaited awaited = spare.records.isEmpty() ? new Awaited() : spare.records.pop();
+    Awaited awaited = spare.records.take();
     awaited.failOverNanos = 0;
     awaited.failOverWithinNanos = 0;
     awaited.hopByHopId = request.hopByHopId();
@@ -112,8 +111,8 @@ final class AwaitedAnswers {
     lastUnanswered = answer == null;
     done.accept(answer);
     // Only an answered one: those that end together lie in a list while the first is told.
-    if (answer != null && spare.records.size() < Spare.MOST) {
-      spare.records.push(awaited);
+    if (answer != null) {
+      spare.records.giveBack(awaited);
     }
   }
 

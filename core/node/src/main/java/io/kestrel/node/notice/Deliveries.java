@@ -20,6 +20,7 @@ import io.kestrel.state.notice.OwedNotices;
 import io.kestrel.state.table.SubscriberTable;
 import java.util.Objects;
 import java.util.function.LongConsumer;
+import org.agrona.collections.LongArrayList;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -44,6 +45,7 @@ public final class Deliveries implements OwedNotices.Listener {
   /** Waiting ULRs run a revocation's failures up, so only so many count: a rest of 8 s. */
   private static final int INSISTENT_FAILURES = 7;
 
+  private static final int RESTED_AT_ONCE = 32;
   private static final int ATTEMPTS_PER_ROUTE = 4;
   private static final long REFRESH_NANOS = 500_000_000;
   private static final long MAX_STEP_NANOS = 250_000_000;
@@ -59,7 +61,8 @@ public final class Deliveries implements OwedNotices.Listener {
 
   private long steadyNanos;
   private long tickedNanos;
-  private final LongConsumer rested = this::onRested;
+  private final LongArrayList restedNotices = new LongArrayList();
+  private final LongConsumer rested = this::expect;
 
   /** Both are absent during the replay, when nothing is sent. */
   private @Nullable PartitionLog log;
@@ -116,6 +119,7 @@ public final class Deliveries implements OwedNotices.Listener {
     steadyNanos += Math.clamp(context.nanosSince(tickedNanos), 0, MAX_STEP_NANOS);
     tickedNanos = context.nowNanos();
     lastAlerts.poll(steadyNanos, rested);
+    takeRested();
     log().keepCurrent(leaving && !hasSeenLastCopy() ? 0 : REFRESH_NANOS);
     settler().tick();
   }
@@ -403,6 +407,25 @@ public final class Deliveries implements OwedNotices.Listener {
   private boolean hasSeenLastCopy() {
     return log().stalenessNanos()
         < context.nanosSince(offeredNanos) - context.timings.roundTripNanos();
+  }
+
+  /** Their rows are fetched together, a few at a time. */
+  private void expect(long notice) {
+    restedNotices.addLong(notice);
+    table().expectRow(rowOf(notice), log().lookahead());
+    if (restedNotices.size() == RESTED_AT_ONCE) {
+      takeRested();
+    }
+  }
+
+  private void takeRested() {
+    if (!restedNotices.isEmpty()) {
+      log().lookahead().fetch();
+      for (int i = 0; i < restedNotices.size(); i++) {
+        onRested(restedNotices.getLong(i));
+      }
+      restedNotices.clear();
+    }
   }
 
   private void onRested(long notice) {

@@ -16,6 +16,7 @@ import io.kestrel.state.entry.Command;
 import io.kestrel.state.entry.EntryTimes;
 import io.kestrel.state.ims.ImsPart;
 import io.kestrel.state.table.ShardTables;
+import io.kestrel.store.Lookahead;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -254,6 +255,10 @@ public final class PartitionLog {
             done.accept(answer);
           }
         });
+  }
+
+  public Lookahead lookahead() {
+    return tables.lookahead;
   }
 
   public void expectIms(long imsi) {

@@ -37,6 +37,9 @@ final class FreshCancels {
   private int slots;
   private int chainMask;
 
+  /** The last IMSI that was known to have none. A ULR's rules ask several times. */
+  private long imsiWithout = NoticeTable.NOBODY;
+
   FreshCancels(LiveCopies copies) {
     this.copies = copies;
   }
@@ -46,6 +49,7 @@ final class FreshCancels {
     if (slots != copies.slots()) {
       resize(id);
     }
+    imsiWithout = NoticeTable.NOBODY;
     int at = at(id);
     words[at + IMSI] = imsi;
     words[at + CARRIER] = carrier;
@@ -59,14 +63,23 @@ final class FreshCancels {
    * has one at most.
    */
   long find(long imsi) {
-    if (copies.freshCount() > 0) {
+    if (imsi != imsiWithout && copies.freshCount() > 0) {
       for (long id = chains[chainOf(imsi)]; id >= copies.firstId(); id = earlier(id)) {
         if (imsi(id) == imsi && copies.isFresh(id)) {
           return id;
         }
       }
     }
+    imsiWithout = imsi;
     return NO_ID;
+  }
+
+  void noteNone(long imsi) {
+    imsiWithout = imsi;
+  }
+
+  void expectSlot(long id, Lookahead lookahead) {
+    lookahead.add(words, at(id));
   }
 
   void expect(long imsi, Lookahead lookahead) {

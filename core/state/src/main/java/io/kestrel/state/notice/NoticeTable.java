@@ -34,7 +34,7 @@ public final class NoticeTable {
   static final long NO_TOPIC = Digits.NONE;
 
   private static final long ANY_HOST = ToNode.Reaches.ANY_HOST;
-  private static final long NOBODY = Long.MIN_VALUE;
+  static final long NOBODY = Long.MIN_VALUE;
 
   private static final int ID = 8;
   private static final int CARRIER = 16;
@@ -206,11 +206,9 @@ public final class NoticeTable {
     if (id != FreshCancels.NO_ID) {
       moveIn(id);
     }
-    return firstWithoutFresh(imsi);
-  }
-
-  void noteNoFreshCancel(long imsi) {
-    firstWithoutFresh(imsi);
+    int row = firstWithoutFresh(imsi);
+    imsiWithout = row == NONE ? imsi : NOBODY;
+    return row;
   }
 
   void addFresh(long id, long imsi, Host mme, long carrier, long answerIndex, boolean purged) {
@@ -226,9 +224,7 @@ public final class NoticeTable {
 
   private int firstWithoutFresh(long imsi) {
     long bucket = size == 0 ? 0 : buckets[bucketOf(imsi)];
-    int row = bucket == 0 || (bucket & bitOf(imsi)) == 0 ? NONE : seek((int) bucket, imsi);
-    imsiWithout = row == NONE ? imsi : NOBODY;
-    return row;
+    return bucket == 0 || (bucket & bitOf(imsi)) == 0 ? NONE : seek((int) bucket, imsi);
   }
 
   /** Adds what a ULR reads here. */
@@ -239,13 +235,19 @@ public final class NoticeTable {
     }
   }
 
-  void expectRow(int row, Lookahead lookahead) {
-    lookahead.add(rows, row);
+  public void expectRow(int row, Lookahead lookahead) {
+    if (row < rows.size()) {
+      lookahead.add(rows, row);
+    }
   }
 
-  /** It reads the row. */
-  void expectBucket(int row, Lookahead lookahead) {
-    lookahead.add(buckets, bucketOf(imsi(row)));
+  void expectBucket(long imsi, Lookahead lookahead) {
+    lookahead.add(buckets, bucketOf(imsi));
+  }
+
+  /** It reads the bucket. */
+  void expectFirstRow(long imsi, Lookahead lookahead) {
+    expectRow((int) buckets[bucketOf(imsi)], lookahead);
   }
 
   /** The same subscriber's next row, or {@link #NONE}. */
@@ -255,7 +257,12 @@ public final class NoticeTable {
 
   /** The row of the notice that has this id, or {@link #NONE}. */
   int find(long imsi, long id) {
-    int row = first(imsi);
+    int row = seekId(firstWithoutFresh(imsi), id);
+    return row != NONE ? row : seekId(first(imsi), id);
+  }
+
+  private int seekId(int first, long id) {
+    int row = first;
     while (row != NONE && id(row) != id) {
       row = after(row);
     }

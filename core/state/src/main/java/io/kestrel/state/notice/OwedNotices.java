@@ -15,7 +15,6 @@ import io.kestrel.protocol.ServiceCentre;
 import io.kestrel.state.entry.Applying;
 import io.kestrel.state.entry.Settlement;
 import io.kestrel.state.table.ShardTables;
-import io.kestrel.store.Lookahead;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -101,7 +100,7 @@ public final class OwedNotices {
   private boolean leftPurged;
 
   private Listener listener;
-  private final Lookahead lookahead;
+  private final NoticeFetch fetch;
   public long lastId;
 
   /** The last id that a new row has got for the rest of this entry. They count down from 0. */
@@ -115,8 +114,8 @@ public final class OwedNotices {
 
   public OwedNotices(ShardTables tables, Listener listener) {
     this.listener = listener;
-    lookahead = tables.lookahead;
     table = new NoticeTable(tables.memory, copies);
+    fetch = new NoticeFetch(table, copies, tables.lookahead);
     saved = new SavedNotices(table, copies, tables);
     scscfs = new ScscfDebts(this, table, copies);
   }
@@ -288,7 +287,7 @@ public final class OwedNotices {
    */
   public void beginUlr(long imsi, long registeredIndex) {
     if (!copies.mayHaveAnyUpTo(registeredIndex)) {
-      table.noteNoFreshCancel(imsi);
+      table.fresh.noteNone(imsi);
     }
   }
 
@@ -475,8 +474,8 @@ public final class OwedNotices {
   }
 
   public void settle(Applying entry, Settlement batch) {
-    if (copies.freshCount() < table.size()) {
-      fetch(batch);
+    if (table.size() > 0) {
+      fetch.forSettling(batch, lastId);
     }
     for (int i = 0; i < batch.ends(); i++) {
       end(batch.copyId(i, lastId), batch.outcome(i), entry);
@@ -555,24 +554,6 @@ public final class OwedNotices {
 
   public void close() {
     table.close();
-  }
-
-  /** The copies' rows and buckets were last touched a round trip ago. */
-  private void fetch(Settlement batch) {
-    for (int i = 0; i < batch.ends(); i++) {
-      int row = copies.row(batch.copyId(i, lastId));
-      if (row != NONE && row != LiveCopies.FRESH) {
-        table.expectRow(row, lookahead);
-      }
-    }
-    lookahead.fetch();
-    for (int i = 0; i < batch.ends(); i++) {
-      int row = copies.row(batch.copyId(i, lastId));
-      if (row != NONE && row != LiveCopies.FRESH) {
-        table.expectBucket(row, lookahead);
-      }
-    }
-    lookahead.fetch();
   }
 
   private int add(long imsi, Host target, long topic) {
