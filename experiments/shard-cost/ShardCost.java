@@ -21,6 +21,9 @@ public final class ShardCost {
   static final double ULRS = Double.parseDouble(System.getProperty("ulr", "31.25"));
   static final double SRRS = Double.parseDouble(System.getProperty("srr", "12.5"));
 
+  /** A connection that leads to a second host keeps no order. */
+  static final boolean RELAYED = Boolean.getBoolean("relayed");
+
   static final int MMES_A_SITE = 100;
   static final long WAN_NANOS = 30_000_000;
   static final long SECOND = 1_000_000_000;
@@ -135,6 +138,9 @@ public final class ShardCost {
         String realm = "epc.mnc001.mcc001.3gppnetwork.org";
         mmes[i] = new Host("mme" + connection(i) + "." + realm, realm).asMme(19_000 + i);
         agent.received.putSized(new ToNode.Reaches(connection(i), mmes[i].host().key()));
+        if (RELAYED) {
+          agent.received.putSized(new ToNode.Reaches(connection(i), 1000 + connection(i)));
+        }
       }
     }
 

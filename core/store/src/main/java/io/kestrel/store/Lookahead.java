@@ -25,13 +25,16 @@ public final class Lookahead {
   private final long[] slots = new long[CAPACITY];
   private int count;
 
-  /** An address in each line of the rows: of those whose number is known, and two for each key. */
-  private final long[] lines = new long[3 * CAPACITY * LINES_A_ROW];
+  /**
+   * An address in each line of the rows: of those that are known or named, and two for each key.
+   */
+  private final long[] lines = new long[4 * CAPACITY * LINES_A_ROW];
 
   private int lineCount;
 
   private final long[][] arrays = new long[CAPACITY][];
   private final int[] places = new int[CAPACITY];
+  private final @Nullable Rows[] nameds = new Rows[CAPACITY];
   private int arrayCount;
 
   /** Keeps the compiler from dropping loads whose values nobody needs. */
@@ -59,9 +62,15 @@ public final class Lookahead {
 
   /** Adds an element of an array on the heap. */
   public void add(long[] array, int place) {
+    add(array, place, null);
+  }
+
+  /** The same, and the row of this table that the element's low half names, unless that is 0. */
+  public void add(long[] array, int place, @Nullable Rows named) {
     if (arrayCount == CAPACITY) {
       fetch();
     }
+    nameds[arrayCount] = named;
     arrays[arrayCount] = array;
     places[arrayCount++] = place;
   }
@@ -88,6 +97,7 @@ public final class Lookahead {
       sum += arrays[i][places[i]];
     }
     listRowsOfKeys();
+    listNamedRows();
     fetched = sum + touch(lines, lineCount);
     Arrays.fill(indexes, 0, count, null);
     Arrays.fill(arrays, 0, arrayCount, null);
@@ -106,6 +116,16 @@ public final class Lookahead {
         if (beside != null && row < beside.size()) {
           list(beside, row, beside.rowBytes);
         }
+      }
+    }
+  }
+
+  private void listNamedRows() {
+    for (int i = 0; i < arrayCount; i++) {
+      Rows table = nameds[i];
+      int row = (int) arrays[i][places[i]];
+      if (table != null && row != 0) {
+        list(table, row, table.rowBytes);
       }
     }
   }

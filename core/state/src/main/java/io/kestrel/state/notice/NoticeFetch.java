@@ -4,7 +4,6 @@ import static io.kestrel.state.notice.NoticeTable.NONE;
 
 import io.kestrel.state.entry.Settlement;
 import io.kestrel.store.Lookahead;
-import org.agrona.collections.LongArrayList;
 
 /**
  * Brings the notices of a settlement into the processor's cache. Behind a relay, many a cancel gets
@@ -14,7 +13,6 @@ final class NoticeFetch {
   private final NoticeTable table;
   private final LiveCopies copies;
   private final Lookahead lookahead;
-  private final LongArrayList imsis = new LongArrayList();
 
   NoticeFetch(NoticeTable table, LiveCopies copies, Lookahead lookahead) {
     this.table = table;
@@ -34,29 +32,18 @@ final class NoticeFetch {
       }
     }
     lookahead.fetch();
-    listImsis(batch, lastId);
-    for (int i = 0; i < imsis.size(); i++) {
-      table.expectBucket(imsis.getLong(i), lookahead);
-    }
-    lookahead.fetch();
-    for (int i = 0; i < imsis.size(); i++) {
-      table.expectFirstRow(imsis.getLong(i), lookahead);
-    }
-    lookahead.fetch();
-  }
-
-  private void listImsis(Settlement batch, long lastId) {
-    imsis.clear();
     for (int i = 0; i < batch.ends(); i++) {
       long id = batch.copyId(i, lastId);
       int row = rowToEnd(id);
       if (row != NONE) {
-        imsis.addLong(row == LiveCopies.FRESH ? table.fresh.imsi(id) : table.imsi(row));
+        long imsi = row == LiveCopies.FRESH ? table.fresh.imsi(id) : table.imsi(row);
+        table.expectBucket(imsi, lookahead);
       }
     }
     for (int i = 0; i < batch.claims.size(); i++) {
-      imsis.addLong(batch.claims.get(i).imsi());
+      table.expectBucket(batch.claims.get(i).imsi(), lookahead);
     }
+    lookahead.fetch();
   }
 
   /** The final copy of a fresh cancel nearly always ends without the table. */

@@ -50,10 +50,15 @@ public final class NoticeTable {
   private static final int ACCEPTED_ONCE = 1 << 11;
   private static final int OVERDUE = 1 << 12;
   private static final int PURGED = 1 << 13;
-  private static final int LEAST_BUCKETS = 64;
+  private static final int LEAST_PLACES = 64;
 
   /** A table that has grown past this gives its memory back when it is empty. */
-  private static final int USUAL_BUCKETS = 4096;
+  private static final int USUAL_PLACES = 4096;
+
+  /** Each other subscriber's row in a chain is a cache miss. A huge table saves memory instead. */
+  private static final int BUCKETS_A_PLACE = 4;
+
+  private static final int MOST_SPARSE_BUCKETS = 1 << 17;
 
   private static final Owed.Kind[] KINDS = Owed.Kind.values();
 
@@ -68,16 +73,16 @@ public final class NoticeTable {
    * IMSI that has joined since it was last empty. So the search for an absent IMSI seldom reads a
    * row.
    */
-  private long[] buckets = new long[LEAST_BUCKETS];
+  private long[] buckets = new long[LEAST_PLACES];
 
   /** Kept here, since the array's length lies in another cache line than most of its buckets. */
-  private int bucketMask = LEAST_BUCKETS - 1;
+  private int bucketMask = LEAST_PLACES - 1;
 
   /** Null in a free row. */
-  private @Nullable Host[] targets = new Host[LEAST_BUCKETS + 1];
+  private @Nullable Host[] targets = new Host[LEAST_PLACES + 1];
 
   /** A stack of the free rows. */
-  private int[] free = new int[LEAST_BUCKETS];
+  private int[] free = new int[LEAST_PLACES];
 
   private int freeRows;
   private int size;
@@ -231,7 +236,7 @@ public final class NoticeTable {
   public void expect(long imsi, Lookahead lookahead) {
     fresh.expect(imsi, lookahead);
     if (size > 0) {
-      lookahead.add(buckets, bucketOf(imsi));
+      expectBucket(imsi, lookahead);
     }
   }
 
@@ -241,13 +246,9 @@ public final class NoticeTable {
     }
   }
 
+  /** Adds its first row too. */
   void expectBucket(long imsi, Lookahead lookahead) {
-    lookahead.add(buckets, bucketOf(imsi));
-  }
-
-  /** It reads the bucket. */
-  void expectFirstRow(long imsi, Lookahead lookahead) {
-    expectRow((int) buckets[bucketOf(imsi)], lookahead);
+    lookahead.add(buckets, bucketOf(imsi), rows);
   }
 
   /** The same subscriber's next row, or {@link #NONE}. */
@@ -302,7 +303,7 @@ public final class NoticeTable {
   /** A row with no debt and no id. */
   int add(long imsi, Host target, long topic) {
     imsiWithout = NOBODY;
-    if (++size > buckets.length) {
+    if (++size > free.length) {
       grow();
     }
     rows.growTo(1);
@@ -457,7 +458,7 @@ public final class NoticeTable {
     }
     targets[row] = null;
     free[freeRows++] = row;
-    if (--size == 0 && buckets.length > USUAL_BUCKETS) {
+    if (--size == 0 && free.length > USUAL_PLACES) {
       close();
     }
   }
@@ -468,7 +469,7 @@ public final class NoticeTable {
 
   void close() {
     rows.close();
-    resize(LEAST_BUCKETS);
+    resize(LEAST_PLACES);
     Arrays.fill(targets, null);
   }
 
@@ -482,15 +483,15 @@ public final class NoticeTable {
 
   /** The table grows only when no row is free. */
   private void grow() {
-    resize(2 * buckets.length);
+    resize(2 * free.length);
     for (int row = 1; row < rows.size(); row++) {
       link(row);
     }
   }
 
   private void resize(int count) {
-    buckets = new long[count];
-    bucketMask = count - 1;
+    buckets = new long[Math.max(count, Math.min(BUCKETS_A_PLACE * count, MOST_SPARSE_BUCKETS))];
+    bucketMask = buckets.length - 1;
     targets = Arrays.copyOf(targets, count + 1);
     free = new int[count];
     freeRows = 0;
