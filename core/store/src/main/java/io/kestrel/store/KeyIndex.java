@@ -63,7 +63,7 @@ public final class KeyIndex {
       int guess = guesses[placeOfGuess(key)];
       boolean right =
           guess >= 0 && guess < indexedRows && (rows.getLong(guess, 0) & keyMask) == key;
-      lastRow = right ? guess : search(key);
+      lastRow = right && key != keyMask ? guess : search(key);
       lastKey = key;
     }
     return lastRow;
