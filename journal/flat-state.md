@@ -9,6 +9,8 @@ The floor is the row: a slot of the index, two or three lines of the row and one
 
 ## What was built
 
+The guard and the word for the side tables have [since been removed](one-path.md#one-set-of-rules).
+
 | Step | Design |
 |---|---|
 | Applying | `UlrStep` reads the entry in place. Its guard is a few comparisons, and the general `UlrRules` end in the same step. |
@@ -56,7 +58,7 @@ A flag in the row for "nothing unusual" lost for the same lack of a bit. A parti
 The first guard also refused a subscriber with any notice at all. An alert lasts 12 s and an ignored PPR for days, so it now looks for one that bears on the ULR.
 
 **Behind relays, 11 notices for 100 requests took the general code**, in a run with 2 million subscribers. A relay keeps no order, so a CLR within 12 s of its MME's ULA must be sent again, and
-that second copy has a row. We take that for the cause, and have not traced it. It falls with the share of phones that move twice in 12 s.
+that second copy has a row. A [later trace](one-path.md#what-leaves-the-path) confirmed that cause. It falls with the share of phones that move twice in 12 s.
 
 ## What lost
 
