@@ -35,7 +35,9 @@ final class LiveCopies {
   private static final int WORDS = 3;
   private static final int FLAG_BITS = 8;
   private static final int LEAST_SLOTS = 16;
-  private static final int USUAL_SLOTS = 1024;
+
+  /** It never shrinks below an overload's size, since the collector copies each new ring. */
+  private static final int USUAL_SLOTS = 8192;
 
   private long[] words = new long[LEAST_SLOTS * WORDS];
   private int slots = LEAST_SLOTS;
