@@ -75,6 +75,13 @@ Until then it demands 250 times the usual number of calls. The training plays an
 | No profiles, but the cache of classes | 9.2 and 7.8 s, and the warm-up gets a third as far |
 | No warm-up | 8.3 s, against 10.2 |
 
+### At full size
+
+Under the storm, a node with 0.5 and 0.7 GB of log served after 7.4 s, both after a stop and after a crash. It had read its disk after 6.0 and 6.6 s, and its warm-up ended at 6.5, so each is now as much the limit as the other.
+This host is quicker than the one that took 15 s, and we did not time the old code on it under load. Our changes account for about half a second.
+
+We twice failed to time a long absence. With 96 partitions the owners keep 4.2 million entries, and not 1.6 as we had thought. So after 35 s they still had all that the node lacked, and it caught up in 1.5 s.
+
 ### Not built
 
 | Option | Would save | Why not |
