@@ -28,6 +28,23 @@ class EncodingTest {
     assertThat(in.remaining()).isZero();
   }
 
+  @Property(tries = 200, seed = "1")
+  void aNumberOfAnyWidthTakesSevenBitsAByte(@ForAll long bits, @ForAll long next) {
+    for (int shift = 0; shift < Long.SIZE; shift++) {
+      long number = (bits | Long.MIN_VALUE) >>> shift;
+      Encoder byBytes = new Encoder();
+      for (long rest = number; rest != 0; rest >>>= 7) {
+        byBytes.putByte((int) (rest & 0x7f) | (rest >>> 7 == 0 ? 0 : 0x80));
+      }
+      assertThat(new Encoder(0).putVarLong(number).toBytes()).isEqualTo(byBytes.toBytes());
+      assertThat(new Decoder(byBytes.toBytes()).getVarLong()).isEqualTo(number);
+
+      Decoder followed = new Decoder(byBytes.putLong(next).toBytes());
+      assertThat(followed.getVarLong()).isEqualTo(number);
+      assertThat(followed.getLong()).isEqualTo(next);
+    }
+  }
+
   @Test
   void aLengthBeyondTheMessageIsRefusedBeforeAnythingIsAllocated() {
     for (int length : new int[] {-1, 5, Integer.MAX_VALUE}) {
