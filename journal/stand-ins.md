@@ -93,7 +93,7 @@ Of 100 requests, 10 to 14 made a second copy of a cancel. One through a relay is
 - The limit of 64 KiB of unsent bytes, above which a connection gets no cancel, looked too low for a relay. It was reached in one of 571 seconds of a thread.
 - We first ran the relays on two of the generator's threads, which were full at 11 times. They now have three.
 - One run on starved cores, whose relays lay 2.4 s behind at p99 and silent for 13 s, had a phone taken back and six registered MMEs left cancelled. The replicas were alike.
-  That fits [what a relay that holds requests does](bugs/cancel-of-unknown-fate.md), but the run kept no history, and a second one passed.
+  That fits [what a relay that holds requests does](bugs/cancel-of-unknown-fate.md), but the run kept no history, and four more passed. Their relays were never over 0.11 s behind.
 
 ## How we know that a shard cannot tell
 
