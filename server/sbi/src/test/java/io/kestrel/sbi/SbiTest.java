@@ -5,6 +5,7 @@ import static io.kestrel.sbi.RawCaller.END_STREAM;
 import static io.kestrel.sbi.RawCaller.RST_STREAM;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.kestrel.transport.Reactor;
 import io.kestrel.udm.Nf;
@@ -15,6 +16,7 @@ import io.kestrel.udm.http.Responder;
 import io.netty.handler.codec.http2.Http2Error;
 import io.netty.pkitesting.CertificateBuilder;
 import io.netty.pkitesting.X509Bundle;
+import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
@@ -109,6 +111,26 @@ class SbiTest {
       Thread.sleep(10);
     }
     assertThat(refusals).contains("no_memory");
+  }
+
+  @Test
+  void aCallerThatNeverReadsHoldsBoundedMemoryAndIsClosed() throws Exception {
+    listen(null);
+    try (var deaf = new RawCaller(listener.address())) {
+      assertThatThrownBy(
+              () -> {
+                for (int stream = 1; stream > 0; stream += 2) {
+                  deaf.open(stream, "/echo", END_STREAM);
+                }
+              })
+          .isInstanceOf(IOException.class);
+    }
+    assertThat(served).hasValueLessThan(50_000);
+    while (onThread(() -> server.heldBytes) != 0) {
+      Thread.sleep(10);
+    }
+    assertThat(send(client(null, 30 * SECOND), "http://127.0.0.1", "/echo", "").get().status())
+        .isEqualTo(200);
   }
 
   @Test
