@@ -51,3 +51,27 @@ The CPU time is the whole node's, so it includes the shard's Milenage. Seven run
 | µs each | 20.1 | 11.6 | 8.8 | 8.1 | 8.7 | 9.4 | 10.2 |
 
 None failed. The load was closed-loop, and the answers were not checked.
+
+A second series had a warm-up that plays 5G phones, `ScratchCore`:
+
+| Load | Requests a second | µs each |
+|---|---|---|
+| The same, in four runs from the start | 47,500; 119,200; 123,900; 132,300 | 21.1; 8.4; 8.1; 7.6 |
+| 200 connections of one stream, once | 66,800 | 15.0 |
+| One SUCI of profile A, in three runs | 11,100; 14,400; 14,500 | 90; 70; 69 |
+| One of profile B, in two | 8,100; 8,400 | 124; 119 |
+| Reads of two data sets, 8,000 at once, in four | 40,800; 58,900; 59,700; 59,300 | 23.1; 15.0; 14.8; 15.1 |
+| 160,000 streams at once | 73,800, beside 116,408 streams refused in 5 s | 10.2 |
+
+The warm-up did nothing for the first 5 s, against our guess. Three nodes shared four cores for it, and had no ahead-of-time cache, so it got through only 258 attaches.
+It did take the first request from 82 ms to 15 and 16, though those were timed on crowded cores. We keep it for that, since the shard waits too.
+
+The last row met the limit on memory, and no request got 503. Probably h2load sends all its headers before any body, so that few requests were whole.
+Two seconds after the SUCIs ended, as the reads began, the node went on probation as slow. Its SUCI thread had shared the shard's only core. We did not find which of the two loads caused it.
+
+Writes of registrations and TLS were not timed.
+
+## Against real software
+
+Open5GS 2.8.0 (5a4a14e4d) ran with UERANSIM against a lab of three sites, on plain HTTP/2 and with NGAP carried over TCP. A registration took 0.26 to 0.41 s, and once 1.9.
+With each site killed in turn, a new phone registered in 0.3 s twice, and in 20 s when the dead site was the one that Open5GS used.
