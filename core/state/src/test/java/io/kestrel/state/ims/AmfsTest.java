@@ -8,6 +8,8 @@ import static io.kestrel.state.ims.OneUser.NUMBER;
 import static io.kestrel.state.ims.OneUser.subscriber;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kestrel.codec.Decoder;
+import io.kestrel.protocol.Agreement;
 import io.kestrel.protocol.Amf;
 import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.Apn;
@@ -29,6 +31,7 @@ import io.kestrel.protocol.Refusal;
 import io.kestrel.protocol.Request;
 import io.kestrel.protocol.ServiceCentre;
 import io.kestrel.protocol.ServingAnswer;
+import io.kestrel.protocol.SimStatus;
 import io.kestrel.protocol.UdmRequest;
 import io.kestrel.protocol.UdmRequest.Sent;
 import io.kestrel.state.entry.Command;
@@ -199,6 +202,41 @@ class AmfsTest {
   }
 
   @Test
+  void theFirstStepOfASwapWithdrawsTheOldSim() {
+    user.succeed(put(ONE));
+    user.succeed(smsf("one"));
+
+    user.put(subscriber(IMSI, NUMBER, 0, false).becoming(SimStatus.SWAPPING, IMSI + 1));
+
+    assertThat(user.state().serving.nodesOf(row())).isEmpty();
+    assertThat(user.notices()).containsExactly(told("one", Reason.SUBSCRIPTION_WITHDRAWN));
+  }
+
+  @Test
+  void anAgreementNarrowsWhatAPartnersAmfHasAndItsEndWithdrawsTheRoamer() {
+    int abroad = (int) Digits.pack("20801");
+    Attributes partner = Attributes.NONE.with(Attribute.PLMNS, "20801");
+    agree(partner);
+    change(Attributes.NONE.with(Attribute.ROAMING, "eu"));
+    user.succeed(new UdmRequest.RegisterAmf(IMSI, ONE, abroad, 0, true, false, prompt()));
+    user.succeed(subscription());
+
+    agree(partner.with(Attribute.MAX_UPLINK, "5"));
+    var update = (Notice.AmfUpdate) user.notices().getFirst();
+    assertThat(
+            Profile.decode(new Decoder(update.subscription().profile()))
+                .apns()
+                .getFirst()
+                .uplinkBitsPerSecond())
+        .isEqualTo(5);
+
+    agree(partner.with(Attribute.DENY, "true"));
+    assertThat(user.notices()).containsExactly(told("one", Reason.REREGISTRATION_REQUIRED));
+    assertThat(user.call(new UdmRequest.RegisterAmf(IMSI, TWO, abroad, 0, true, false, prompt())))
+        .isEqualTo(Refusal.ROAMING_NOT_ALLOWED.answer());
+  }
+
+  @Test
   void aChangeIsPushedUnlessOnlyANewRegistrationCanBringIt() {
     user.succeed(put(ONE));
     user.put(subscriber(IMSI, NUMBER + 1, 0, false));
@@ -344,6 +382,12 @@ class AmfsTest {
 
   private UdmRequest.RegisterSmsf smsf(String name) {
     return new UdmRequest.RegisterSmsf(IMSI, new Host(name, "epc"), NUMBER + 9, prompt());
+  }
+
+  private void agree(Attributes partner) {
+    user.succeed(
+        new Provision.PutProfile(0, List.of(new Agreement("eu", false, List.of(partner)))));
+    user.apply(new Command.Sweep());
   }
 
   private void change(Attributes ofProfile) {
