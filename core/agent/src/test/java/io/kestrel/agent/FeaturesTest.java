@@ -19,6 +19,9 @@ import io.kestrel.diameter.MessageWriter;
 import io.kestrel.diameter.Result;
 import io.kestrel.diameter.Vendor;
 import io.kestrel.protocol.Answer;
+import io.kestrel.protocol.Apn;
+import io.kestrel.protocol.Attribute;
+import io.kestrel.protocol.Attributes;
 import io.kestrel.protocol.Digits;
 import io.kestrel.protocol.MissingFeatures;
 import io.kestrel.protocol.Notice;
@@ -113,6 +116,27 @@ class FeaturesTest {
     var asked = (PeerReport.Notify) rig.reply(Refusal.APN_NOT_SUBSCRIBED.answer());
     assertThat(asked.gatewayApn()).isEqualTo(apn);
     assertThat(mme.result()).isEqualTo(Result.UNABLE_TO_COMPLY);
+  }
+
+  @Test
+  void aUlaSaysWhatMayMoveTo5g() {
+    Apn apn = FAST.apns().getFirst().with(Attributes.NONE.with(Attribute.INTERWORKING, "true"));
+    byte[] profile =
+        Encoder.bytesOf(FAST.with(List.of(apn), Attributes.NONE.with(Attribute.DENY_5G, "true")));
+    mme.write(mme.ulr(IMSI));
+    rig.reply(new Answer.Registered(new Subscription(1, false, true, profile, List.of(), 0)));
+
+    Message ula = mme.read();
+    assertThat(at(ula, Avp.SUBSCRIPTION_DATA, Avp.CORE_NETWORK_RESTRICTIONS).int32()).isEqualTo(2);
+    assertThat(
+            at(
+                    ula,
+                    Avp.SUBSCRIPTION_DATA,
+                    Avp.APN_CONFIGURATION_PROFILE,
+                    Avp.APN_CONFIGURATION,
+                    Avp.INTERWORKING_5GS_INDICATOR)
+                .int32())
+        .isOne();
   }
 
   private void assertSent(int missing, int restrictions, boolean extended, String... services) {

@@ -557,7 +557,7 @@ public final class FiveGCore {
     return TestSubscribers.packedImsi(user);
   }
 
-  private static String mme(int number) {
+  public static String mme(int number) {
     return MME + number + "." + AgentHost.REALM;
   }
 }

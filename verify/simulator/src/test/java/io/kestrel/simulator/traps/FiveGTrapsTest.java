@@ -10,11 +10,25 @@ import static io.kestrel.simulator.world.World.MS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.check.Outcome;
+import io.kestrel.check.TestSubscribers;
 import io.kestrel.codec.Release;
 import io.kestrel.node.Tuning;
+import io.kestrel.protocol.Answer;
+import io.kestrel.protocol.Apn;
+import io.kestrel.protocol.Attribute;
+import io.kestrel.protocol.Attributes;
+import io.kestrel.protocol.Hashes;
+import io.kestrel.protocol.PdnGateway;
+import io.kestrel.protocol.PeerReport;
+import io.kestrel.protocol.Profile;
+import io.kestrel.protocol.Provision;
+import io.kestrel.protocol.ServingAnswer;
+import io.kestrel.protocol.Srvcc;
+import io.kestrel.protocol.UdmRequest;
 import io.kestrel.simulator.FiveGRun;
 import io.kestrel.simulator.traffic.FiveGCore;
 import io.kestrel.simulator.traffic.Reply;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -160,6 +174,46 @@ class FiveGTrapsTest {
         story.succeed(core.attach(1, user, B, false));
         story.run(500);
         assertThat(core.amfServes(0, user)).isEqualTo(user == WITHOUT_N26);
+      }
+    });
+  }
+
+  @Test
+  void withoutWifiAnMmesGatewayIsKeptOnlyForAnApnThatInterworks() {
+    tell((story, core) -> {
+      long imsi = TestSubscribers.packedImsi(USER);
+      var gateway = new PdnGateway("internet", 0, List.of("192.0.2.1"), null, "");
+      var nor =
+          new PeerReport.Notify(
+              imsi,
+              Hashes.hostKey(FiveGCore.mme(0)),
+              false,
+              false,
+              false,
+              "internet",
+              0,
+              0,
+              gateway,
+              Srvcc.UNKNOWN,
+              false);
+      story.succeed(core.attach(0, USER, A, true));
+      for (String interworks : List.of("", "true")) {
+        Apn apn =
+            Profile.DEFAULT
+                .apns()
+                .getFirst()
+                .with(Attributes.NONE.with(Attribute.INTERWORKING, interworks));
+        var profile = new Profile(FiveGCore.PROFILE + USER, 1, 1, 0, true, true, 0, List.of(apn));
+        story.succeed(story.operator.call(A, new Provision.PutProfile(0, profile)));
+        story.run(200);
+
+        story.succeed(story.operator.call(B, nor));
+
+        List<Answer> read = new ArrayList<>();
+        story.agent(C).callUdm(() -> new UdmRequest.Read(imsi, 0), 1000 * MS, read::add);
+        story.run(500);
+        assertThat(((ServingAnswer.UdmData) read.getFirst()).subscription().gateways())
+            .isEqualTo(interworks.isEmpty() ? List.of() : List.of(gateway));
       }
     });
   }
