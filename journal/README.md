@@ -33,6 +33,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [Alarms for slow disks, slow links and files that differ](grey-alarms.md)
 - [A sick host is treated as a dead one](sick-hosts.md)
 - [One bug must not stop all three sites](one-bug.md)
+- [Comparing replicas](comparing-replicas.md)
 - [Links that lose packets](lossy-links.md)
 - [A full disk](full-disk.md)
 
@@ -108,6 +109,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [Stand-ins for a full thread](stand-ins.md)
 - [Bytes for a ULR](bytes-for-a-ulr.md)
 - [Narrower rows](row-layout.md)
+- [Memory that comes back](graves.md)
 - [The log, the witness and the tables](storage.md)
 - [One sync for a node's batches](flat-store.md)
 - [Our table against RocksDB](table-against-rocksdb.md)

@@ -8,10 +8,10 @@ final class Digests {
   /** The least time between two comparisons of a partition. */
   static final long PERIOD_NANOS = TimeUnit.MINUTES.toNanos(1);
 
-  /** A shard with much data takes longer: 16 MB a second, which is about 0.3% of its thread. */
+  /** A shard with much data takes longer: 16 MB a second, which is about 0.2% of its thread. */
   private static final long NANOS_A_BYTE = 60;
 
-  /** About 2 MB, or a third of a millisecond. */
+  /** About 2 MB, or a quarter of a millisecond. */
   private static final int STEPS_A_TICK = 32;
 
   private final Services shard;

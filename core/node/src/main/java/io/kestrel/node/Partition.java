@@ -21,6 +21,7 @@ import io.kestrel.node.procedure.PartitionLog;
 import io.kestrel.node.procedure.Procedures;
 import io.kestrel.node.procedure.Timeline;
 import io.kestrel.protocol.Answer;
+import io.kestrel.protocol.Likeness;
 import io.kestrel.protocol.Readiness;
 import io.kestrel.protocol.ReplicaStatus;
 import io.kestrel.protocol.ToAgent;
@@ -441,9 +442,11 @@ final class Partition implements Checkpoints.Subject {
     return false;
   }
 
-  /** A bit for each other site that is neither drained nor suspended. */
+  /** A bit for each other site that is neither drained, suspended nor the odd one out. */
   int otherUndrainedSites() {
+    int odd = log.state().comparisons.likeness().oddSite();
     int excluded = log.state().drainedSites() | replica.suspendedSites() | 1 << context.site();
+    excluded |= odd == Likeness.NO_SITE ? 0 : 1 << odd;
     return ~excluded & (1 << Endpoint.SITES) - 1;
   }
 

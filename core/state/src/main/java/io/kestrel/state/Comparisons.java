@@ -19,7 +19,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Compares a partition's replicas. One entry has each take its {@link Digest}, and each reports
- * that by an entry of its own. So all come to the same verdict, and it outlasts a restart.
+ * that by an entry of its own. So all come to the same verdict, and it outlasts a restart. See
+ * journal/comparing-replicas.md.
  */
 public final class Comparisons {
   private final SortedMap<Integer, Sums> reports = new TreeMap<>();

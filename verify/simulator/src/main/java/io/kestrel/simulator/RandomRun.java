@@ -76,7 +76,7 @@ public record RandomRun(
   /**
    * One in so many first deletes subscribers, and waits for about as long as their burial takes.
    */
-  private static final int BURY_EVERY = 26;
+  private static final int BURY_EVERY = 29;
 
   /** In one of so many, entries and requests throw, unless it tampers. */
   private static final int BUGS_EVERY = 13;

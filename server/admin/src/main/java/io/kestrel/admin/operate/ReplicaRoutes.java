@@ -25,6 +25,9 @@ public final class ReplicaRoutes {
   private static final long POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
   private static final long PATIENCE_NANOS = TimeUnit.SECONDS.toNanos(25);
 
+  /** A replica that lags or has halted is left out after this long. */
+  private static final long THIRD_SITE_NANOS = TimeUnit.SECONDS.toNanos(15);
+
   private final Cluster cluster;
 
   public ReplicaRoutes(Cluster cluster) {
@@ -52,20 +55,22 @@ public final class ReplicaRoutes {
         await(
             partition,
             survey -> !survey.likenesses().get(partition).differs(site),
-            "is still being rebuilt, and needs all three sites for that");
+            "still differs. Its rebuild goes on while all sites serve, unless the fault has struck again");
     http.json(describe(partition, after));
   }
 
   private Likeness compare(Caller caller, int partition) {
     long before = Survey.take(cluster).likenesses().get(partition).index();
     order(caller, new Maintenance.Compare(partition));
+    long lateNanos = cluster.nowNanos() + THIRD_SITE_NANOS;
     return await(
         partition,
         survey -> {
           Likeness now = survey.likenesses().get(partition);
           return now.index() > before
               && Integer.bitCount(now.reportedSites()) > 1
-              && (survey.sitesInTouch(partition) & ~now.reportedSites()) == 0;
+              && ((survey.sitesInTouch(partition) & ~now.reportedSites()) == 0
+                  || cluster.nowNanos() - lateNanos > 0);
         },
         "has not been compared in time");
   }

@@ -66,6 +66,19 @@ class DifferingReplicasTest {
   }
 
   @Test
+  void drainedSitesTakeOverFromAnOddOwner() {
+    tell(s -> {
+      for (int site : List.of(B, C)) {
+        s.succeed(s.operator.call(A, new Maintenance.Drain(0, site, true)));
+      }
+      spoilKeys(s, A, ALICE);
+      compare(s);
+      assertThat(s.replica(C).owner()).isIn(B, C);
+      rebuild(s, A);
+    });
+  }
+
+  @Test
   void twoSitesCanOnlyDiffer() {
     tell(s -> {
       s.node(A).kill();
