@@ -52,6 +52,8 @@ The old and the new classes gave the same answers, notices and snapshots for 400
 
 We did not measure the parts of the first row one by one.
 
+No test is aimed at the shared probes. With the thresholds lowered by hand to 16 and 32 bytes, 500 seeds of the simulator passed.
+
 ## What lost
 
 | Option | Result |
