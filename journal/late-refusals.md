@@ -32,7 +32,9 @@ The old rules reached about 46 s of the 50. So this machine lay just at the edge
 | **Hold refusals for a time that grows by a quarter of a second each second** | Chosen. It stretches the first wave to 12.5 s, and the later ones then follow without a gap. |
 | Serve held requests when idle | It needs the whole request. The gate's own backlog fills the gaps that are left. |
 
-A refusal is written as before, in the cache and in runs, and then kept as the words in which it differs from the last. That is about 40 bytes in place of 170.
+A refusal is written as before, in the cache and in runs, and then kept as the bytes in which it differs from the last. That is about 40 in place of 170.
+Waiting requests now lie in the same kind of queue. In profiles of one core's overload, taking them out fell from 3.5% of the time to 1.3%, and putting them in rose from 1.1 to 2.1. The second profile's host stole 40%.
+`Arrays.mismatch` finds the differences in 56 ns, where two loops over words took 66 to 81.
 
 Seconds of work that one round attaches, in `experiments/comeback` with a pace that changed by up to 25% every 1.5 s. Each cell is the number of ten seeds in which nobody had to rest.
 
@@ -49,7 +51,7 @@ Seconds of work that one round attaches, in `experiments/comeback` with a pace t
 We had guessed that a long backlog is needed only for the last tries. But every sudden change of its length refuses all or none for a while, and those phones return as a clump or a gap.
 So it now shrinks slowly, from the calls of 1.2 s to those of 0.5, and stays there. An attach is two calls. With 0.6 from the start, `OverloadTest` left phones away at 52 s of work, and with the slope at none up to 59.
 
-**The price.** In a lasting overload of every site, a heavy MME's served AIRs now wait about 0.8 s, where they waited 0.1 after the first 12 s. That backlog also drains after the overload.
+**The price.** In a lasting overload of every site, a heavy MME's served AIRs now wait about 1 s, where they waited 0.1 after the first 12 s. That backlog also drains after the overload, so service was normal after 1.7 and 1.9 s, and not 0.3 to 0.6.
 
 ## An attach that has vectors
 
@@ -57,7 +59,7 @@ Its ULR failed in three ways, all of which began with a burst. While the generat
 
 | What happened | Change |
 |---|---|
-| 60,000 ULRs filled their gate's 32 MB, which began an overload after 0.6 s of work. | 64 MB |
+| 60,000 ULRs filled their gate's 32 MB, which began an overload after 0.6 s of work. | 64 MB, in which they are now also smaller |
 | An overloaded gate kept two windows, and sent the rest to the other site, which was as full. | While every site is full, updates keep their places, as AIRs do. |
 | AIRs kept a third of the calls, and all of them while the updates in flight were at their bound. | A host's AIRs give way to its own waiting updates. Giving way to everybody's would let one host's ULRs starve the others' AIRs. |
 
@@ -74,3 +76,37 @@ Holding refusals leaves it ten million open requests, and its collector copied e
 | All used again, by the same MME and with no store of a reference; a young generation a third as large | 11 to 56 | 134 |
 
 The first try failed since each store into an old object makes the next pause scan it, and a pause that copied nothing still took 170 ms. Retries now also fetch their rows in batches.
+
+The generator is still too late for a run to rank anything by its own rule: 134 and 222 ms, against 100. A phone's timer starts when its refusal is read, so that lengthens a round by about a second at most.
+
+## The collapse
+
+**The lead was wrong.** A takeover needs both followers, so with a site dead a pause cannot start one. We stopped one node at 16 times the peak:
+
+| Pause | Quorums lost | Requests off the flat path | Failed | Late for |
+|---|---|---|---|---|
+| 0.14 s, twice | 0 | 0 | 0 | About 1 s |
+| 0.25 s | 0 | 0 | 0 | About 2 s |
+| 0.45 s, which passes the election's timer | 61 | 405,000 | 87,000 | 6 s |
+
+That run began cold, with 16 times after one second. It caught up within 4 s, and no AIR failed. At 24 times, an earlier commit served 21 and did not collapse either.
+
+**What survives** is buffers that grow, and pools that gave their pages up after each burst and made them anew: tickets, entries, the rings of live copies, and connections' answers.
+The first three now keep an overload's worth. That matters beyond the young pauses, since a full old generation costs one of 180 to 190 ms, which came twice a minute in a lab that also owed millions of cancels.
+
+| In a comeback | Promoted, MB a second | Collections in it, for each node | Their time, ms |
+|---|---|---|---|
+| Before | 5 to 30 | 15 to 20 | 170 to 314 |
+| With the pages kept, and other changes to the path | 2 to 9, after the first 10 s | 8 to 10 | 78 to 134 |
+
+A first overload still promotes about 150 MB in a pause, which takes 35 ms here. That memory is touched for the first time, so we guess that the slower host's small pages made it 130 ms. The rings' change was not measured by itself.
+
+**A feedback that is left.** On a host that stole 41 to 48%, with 3 cores a site, a comeback offered 15 times the capacity. Stolen time and reading made turns of over 100 ms, and the window fell to 32 calls, though that shortened no turn.
+In its worst second, 31,000 phones attached, against 260,000 later. No promise was broken. A floor for the window, at some milliseconds of the recent pace, might cure that. It was not tried, since we could not get the same stealing twice.
+
+## Three times the capacity
+
+Two runs of `hss lab overload`, on one core a site, completed 88.3 and 88.4% of the attaches that the capacity allows. The goal is 90.
+
+A node refuses 535,000 requests a second there, so the 12% are 225 ns each: by a profile about 95 in the kernel, and 130 of ours, of which holding a refusal back is half. A third of them are SRRs that come three times.
+The compiler also took 2 to 3% of the core in those 15 s. Serving fewer SRRs would meet the goal at the cost of texts, so we did not.

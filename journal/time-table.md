@@ -116,7 +116,7 @@ All but a few of the late windows lay between 115 and 337 s of the run. We have 
 
 In one run at 14 times, the nodes served 660,000 of 1,330,000 requests a second. The collector took 7 to 8% of the cores, the compiler 5 to 7%, and 15% were idle. Nothing was stolen. The logs are lost.
 
-A lead, from the last borrowed machine: in an overload, both nodes paused for 129 to 144 ms in a young collection, with 50 to 90 MB surviving. Followers replace an owner after 120 ms of silence. So a pause may start takeovers, which send calls off the flat path, which makes more garbage. We have not shown that, nor found what survives.
+A lead, from the last borrowed machine: in an overload, both nodes paused for 129 to 144 ms in a young collection, with 50 to 90 MB surviving. Followers replace an owner after 120 ms of silence. So a pause may start takeovers, which send calls off the flat path, which makes more garbage. We had not shown that, and [it was wrong](late-refusals.md#the-collapse).
 
 ### The comeback
 
@@ -128,3 +128,18 @@ Over the whole run, the cores computed for 61 to 62% of the time, sent and recei
 
 The last were last because they waited for their own timers: 8.1 million phones failed five times, and rested for 720 s. Of the last tenth, 75% had last failed at the AIR, and 25% at the ULR.
 The first round lacked those 8.1 million. Of the 46 million attaches that got vectors, 6 million then failed at the ULR, with 15.7 million answers of 3004 and a million tries with no connection. The nodes also paused for 1.3 and 1.9 s in all. So the work that was thrown away is the first thing to win back. The generator was 0.6 s late at p99, which may have caused some of it.
+
+## The comeback, with refusals held back: d5b031a8
+
+On the Intel machine, whose other 16 vCPUs were busy. Every phone had been registered, and 94% of the ULRs caused a CLR. [The changes](late-refusals.md) have a page of their own.
+
+| Phones attached, s after the outage's end | The least | Half | 90% | 99% | The last |
+|---|---|---|---|---|---|
+| Before, at 249fdd2f | 37 | 26 | 48 | 767 | 770 |
+| Now | 38 | 22 | 41 | 46 | 46 |
+
+The least is at the rate of the run's best second. Two runs are not alternating ones, and the path of a request got faster between them too.
+
+The cores computed for 79% of the time, sent and received for 10, worked for the disk for 5, and were idle for 5. Collections stopped each node for 0.13 s in all. No ULR was refused, where 4.9 million had been.
+
+The last tenth were last since they had been refused three times: they spent 30 s in their own timers, and 13 s before their first try or in requests. None needed a fifth try, so a round had about a quarter to spare.
