@@ -148,7 +148,9 @@ final class Halt {
     if (inquest == null || ceilingIndex != Long.MAX_VALUE) {
       return;
     }
-    if (!hasTriedReload && replica.isStateInDoubt()) {
+    if (reload != null) {
+      reload.tick();
+    } else if (!hasTriedReload && replica.isStateInDoubt()) {
       beginReload();
     } else if (!replica.isStateInDoubt()
         && markedIndex != mark()

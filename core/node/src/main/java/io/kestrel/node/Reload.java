@@ -31,6 +31,10 @@ final class Reload implements Reread.Reader {
         shard.store.reread(id, original.mark().batch(), (in, out) -> filter(id, in, out), this);
   }
 
+  void tick() {
+    reread.tick();
+  }
+
   void cancel() {
     reread.cancel();
     discardCopy();

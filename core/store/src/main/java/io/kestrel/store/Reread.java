@@ -35,6 +35,8 @@ public final class Reread {
   private final BiConsumer<Decoder, Encoder> filter;
   private final Reader reader;
   private boolean cancelled;
+  private boolean rests;
+  private int tickBytes;
 
   // The two threads take turns with these.
   private final Encoder piece = new Encoder();
@@ -71,6 +73,16 @@ public final class Reread {
 
   public void cancel() {
     cancelled = true;
+    tick();
+  }
+
+  /** Allows another piece. All at once would overload a busy thread's other partitions. */
+  public void tick() {
+    tickBytes = 0;
+    if (rests) {
+      rests = false;
+      proceed();
+    }
   }
 
   void proceed() {
@@ -93,7 +105,11 @@ public final class Reread {
         reader.records(in);
       }
     }
-    proceed();
+    tickBytes += piece.size();
+    rests = tickBytes >= PIECE_BYTES && !cancelled;
+    if (!rests) {
+      proceed();
+    }
   }
 
   private void readPiece() throws IOException {
