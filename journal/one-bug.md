@@ -49,6 +49,20 @@ The decision names its own place in the log, and is void elsewhere, so a copy th
 
 The subscriber's entries from the faulty one up to the decision are kept in the state, and later ones are refused. They are applied again only by `hss partition resume`, since each try in vain halts the partition again.
 
+## Measured
+
+One shard's share of the storm on one core a site: 45,000 AIRs, 18,750 ULRs and 7,500 SRRs a second, 5 million subscribers in 12 partitions, so each partition has its full size of 74 MB.
+`hss lab poison` planted the fault, `hss subscriber cancel` set it off, and the failures were sorted by partition from `hss load --history`. One run each. No process ended, and no promise broke.
+
+| Run | Stolen CPU | Its partition | Other partitions |
+|---|---|---|---|
+| All three sites throw; reading unpaced | 0.1% | AIRs again after 1.1 s, all else after 2.4 s; 4,175 requests failed | Only the 279 SRRs whose number lies in the halted partition failed. The p99 of AIRs rose to 290 ms for 2 s. |
+| One site of three throws | 0.1% | No request of the load failed | None failed |
+| Both sites beside a dead one throw; reading unpaced | 49% | Set aside after 5.8 s | The starved nodes fell into overload for 5 s, and each partition failed about 3,700 requests. |
+| One site beside a dead one throws | 49% | ULRs and SRRs waited up to 2.7 s while the state was copied | None failed |
+
+The third run shows the price of reading at full speed. The goal allows the partition 30 s and the others no failure, so the reading now takes 256 KB a tick.
+
 ## What the tests found
 
 | Find | By | Cure |
