@@ -79,6 +79,9 @@ The SMSF shares the MME's waiting list and flags, and needs no client for the AM
 
 Its entry had no spare flag, but the byte that says "retransmitted" had seven spare bits. A partition that has never had an AMF tests one null field, and any other one bit.
 
+The cost to an LTE-only load is not settled. Two alternating pairs of runs, at 142,500 requests a second on two sites of one core, took 9.0 and 7.3 µs a request before, and 7.4 and 9.5 after.
+The host stole 0, 32, 56 and 9% of the time in them, so they rank nothing.
+
 ## What the simulator found
 
 | Fault | Cause | Rule now |
