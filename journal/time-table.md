@@ -138,7 +138,7 @@ On the Intel machine, whose other 16 vCPUs were busy. Every phone had been regis
 | Before, at 249fdd2f | 37 | 26 | 48 | 767 | 770 |
 | Now | 38 | 22 | 41 | 46 | 46 |
 
-The least is at the rate of the run's best second. Two runs are not alternating ones, and the path of a request got faster between them too.
+The least is at the rate of the run's best second. The two runs did not alternate, and the path of a request got faster between them too.
 
 The cores computed for 79% of the time, sent and received for 10, worked for the disk for 5, and were idle for 5. Collections stopped each node for 0.13 s in all. No ULR was refused, where 4.9 million had been.
 

@@ -486,6 +486,26 @@ class OverloadTest {
   }
 
   @Test
+  void refusalsThatAreHeldAreDroppedWithTheirConnection() {
+    storm(6000, Map.of(rig.linkToSite(1), true, rig.linkToSite(2), true));
+    mme(0).agent.onClose();
+    run(3000, () -> mme(1).write(mme(1).air(imsi())));
+    assertThat(total("e4181")).isZero();
+    assertThat(total("mme1.epc.example AIR 2001")).isEqualTo(3000);
+  }
+
+  /** One that was too long in our socket begins an overload of the updates. */
+  @Test
+  void whileNoSiteHasRoomABurstOfUpdatesKeepsItsPlaces() {
+    Map<Link, Boolean> full = Map.of(rig.linkToSite(1), true, rig.linkToSite(2), true);
+    storm(3000, full);
+    mme(1).write(mme(1).ulr(imsi()).end().toBytes(), rig.nowNanos - 2000 * MS);
+    repeat(5000, () -> mme(0).write(mme(0).ulr(imsi())));
+    storm(1200, full);
+    assertThat(total("mme0.epc.example ULR 2001")).isEqualTo(5000);
+  }
+
+  @Test
   void everyRefusalThatIsHeldComesOnceAndBeforeItsMmeGivesUp() {
     List<Link> fullSites = List.of(rig.linkToSite(1), rig.linkToSite(2));
     Map<Integer, Long> sentNanos = new HashMap<>();
