@@ -60,8 +60,12 @@ One shard's share of the storm on one core a site: 45,000 AIRs, 18,750 ULRs and 
 | One site of three throws | 0.1% | No request of the load failed | None failed |
 | Both sites beside a dead one throw; reading unpaced | 49% | Set aside after 5.8 s | The starved nodes fell into overload for 5 s, and each partition failed about 3,700 requests. |
 | One site beside a dead one throws | 49% | ULRs and SRRs waited up to 2.7 s while the state was copied | None failed |
+| Both sites beside a dead one throw; reading paced | 27% | AIRs again after 2.9 s, all else after 4.0 s; 12,340 requests failed | Only about 1,300 SRRs failed, as many as have their number in the halted partition. |
 
 The third run shows the price of reading at full speed. The goal allows the partition 30 s and the others no failure, so the reading now takes 256 KB a tick.
+The last run had less stolen from it, so it does not show how much the pace gains by itself.
+
+With no fault, a request cost 7.4 µs both with and without the bulkheads and the halt, at 142,500 a second on one core a site beside a dead one. That is one pair of runs, with 31% and 44% of the CPU time stolen, so it rules out only a large cost.
 
 ## What the tests found
 
