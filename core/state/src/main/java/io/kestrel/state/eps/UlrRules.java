@@ -258,7 +258,7 @@ public final class UlrRules {
     } else {
       boolean overtaken =
           ulr.retransmitted && table.registeredIndex(row) > entry.retransmissionIndex();
-      if ((applied.isUncheckable(row, entry) || overtaken) && !isAttachedAt(row, ulr.mme.host())) {
+      if ((applied.isUncheckable(row, entry) || overtaken) && displaces(row, ulr)) {
         return overtaken ? Refusal.OLD_COPY : Refusal.STRAGGLER;
       }
       if (overtaken && entry.since(V6) && state.smsRegistrations.wouldChange(row, ulr)) {
@@ -287,6 +287,12 @@ public final class UlrRules {
 
   private @Nullable Refusal profileRefusal(int row, UlrEntry ulr) {
     return state.records.refusalAt(ulr.mme, row, ulr.has(ROAMING), ulr.ratRestriction);
+  }
+
+  /** Whether it would take the subscriber from a node of either core, or undo a purge. */
+  private boolean displaces(int row, UlrEntry ulr) {
+    return !isAttachedAt(row, ulr.mme.host())
+        || (state.otherCore != null && ulr.has(SINGLE) && state.otherCore.hasAmf(row));
   }
 
   private boolean isAttachedAt(int row, Host host) {

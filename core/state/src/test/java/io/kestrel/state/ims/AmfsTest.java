@@ -162,6 +162,21 @@ class AmfsTest {
   }
 
   @Test
+  void aLateUlrOfTheRegisteredMmeEndsNoNewerAmf() {
+    user.succeed(ulr(ATTACH));
+    user.waitLong();
+    user.succeed(new UdmRequest.RegisterAmf(IMSI, ONE, 0, 0, true, true, prompt()));
+
+    assertThat(user.call(ulr(0).asRetransmitted())).isEqualTo(YIELDED);
+    user.succeed(ulr(DUAL).asRetransmitted());
+
+    assertThat(stored()).isEqualTo(ONE);
+    user.waitLong();
+    user.succeed(ulr(0).asRetransmitted());
+    assertThat(user.notices()).containsExactly(told("one", Reason.TO_EPS_MOBILITY));
+  }
+
+  @Test
   void aUlrFromBeforeTheUpgradeDoesNotGuessWhetherItsAmfIsToStay() {
     var ulr =
         new Request.UpdateLocation(
