@@ -11,11 +11,15 @@ import org.jspecify.annotations.Nullable;
 
 /** Where a list stands. No subscriber moves, so it holds at any site and any time. */
 record Place(int partition, int row) {
-  private static final Pattern CURSOR = Pattern.compile("([0-9]{1,4})-([0-9]{1,9})");
+  /** Graves are listed from place 2^30 on. */
+  private static final Pattern CURSOR = Pattern.compile("([0-9]{1,4})-(1?[0-9]{1,9})");
 
   static Place start(Context http, int firstPartition, int endPartition) {
-    Matcher cursor =
-        CURSOR.matcher(requireNonNullElse(http.queryParam("cursor"), firstPartition + "-0"));
+    return of(http.queryParam("cursor"), firstPartition, endPartition);
+  }
+
+  static Place of(@Nullable String text, int firstPartition, int endPartition) {
+    Matcher cursor = CURSOR.matcher(requireNonNullElse(text, firstPartition + "-0"));
     int partition = cursor.matches() ? Integer.parseInt(cursor.group(1)) : -1;
     if (partition < firstPartition || partition >= endPartition) {
       throw ApiException.invalid("cursor must be the 'next' of an earlier page");
