@@ -40,7 +40,7 @@ So it is safe only if nobody has applied the entry and acted on what follows. Ea
 | Two have, and the third is suspended, or is silent and has had no part in any entry since | Set aside. |
 | Two have, and the third is silent but served when the entry was ordered | It waits for that site, its suspension, or `hss partition set-aside`. |
 | A later entry was dated by a site that had passed this one | Never set aside, not even by the command. The halted replicas take that site's state, or run a release that can apply the entry. |
-| The entry names no subscriber, and nobody waits for its result: evidence on notices, INDs, a step of a sweep | It is passed over, as a lost proposal is. A sweep then rests. |
+| The entry names no subscriber, and nobody waits for its result: evidence on notices, INDs, a step of a sweep, a burial, a comparison | It is passed over, as a lost proposal is. The last three kinds then rest, since the next try would halt again. |
 | Any other that names no subscriber | Only by the command. It is not kept: applied hours later, it could undo a newer change. |
 | 16 are already set aside in the partition | Only by the command. |
 | The cluster is at level 8 | Nothing may be written that 0.8.1 cannot read. It stays halted, and authenticates. |
@@ -75,6 +75,7 @@ With no fault, a request cost 7.4 µs both with and without the bulkheads and th
 | A reply that came back from another site's replica threw outside any bulkhead. | Three seeds of 137 | Every reply has its own. |
 | A halted follower stopped storing after one window, and after a restart could then not ask for the state. | Seed 2343 | From level 9 on it stores up to 256 windows. |
 | The status called a halted partition ownerless, so `hss cluster finalize`, the way out at level 8, was refused. | A lab made by 0.8.1 | A halted replica's owner counts. |
+| A burial that threw halted its partition until an operator came, though nobody waits for one. | A tester, a model | Burials and comparisons rest as sweeps do. |
 | The verdict waited 1.5 s for the owner's own report to expire, since a halted replica applies none of its proposals. | A lab | Each has its own turn. |
 
 A wrong guess: we first meant a halted site's word to be a promise never to apply the entry. Then a release without the bug could not have ended a halt that gets no verdict.
@@ -86,6 +87,7 @@ So a replica ignores evidence on the numbers that its doubtful state gave out, a
 ## What is left
 
 - The proof that nobody has applied an entry is that no later entry was dated by such a site. That misses the last round trip. If all sites restart within it into a release that cannot replay the entry, or the one site that applied it is suspended, a later entry of that round trip can end otherwise than its sender was told. No entry is dropped.
+- Only an owner that serves gives its state. So if two sites halt at an entry that the third has passed, and that one then halts at a later entry, none goes on. Its reloaded state is sound, and could be given. A tester, a model, met this with two faults that each spared some site.
 - A copy's timeout runs inside whatever entry comes next. A bug there blames that entry's subscriber, and the next, up to the limit.
 - A bug in writing or reading a snapshot, in a comparison or in a timer ends the process as before.
 - While a replica cannot rebuild its state from its own disk, and no other site has one to give, its shard writes no checkpoints, so its log grows.

@@ -4,6 +4,7 @@ import io.kestrel.codec.Decoder;
 import io.kestrel.protocol.Digits;
 import io.kestrel.raft.Replica;
 import io.kestrel.state.Entries;
+import io.kestrel.state.Quarantine;
 import io.kestrel.state.entry.Applying;
 import io.kestrel.state.entry.Command;
 import org.jspecify.annotations.Nullable;
@@ -70,7 +71,7 @@ final class Inquest {
         || faulty instanceof Command.Settle
         || faulty instanceof Command.Disown
         || faulty instanceof Command.ReportInds
-        || faulty instanceof Command.Sweep
+        || Quarantine.isUpkeep(faulty)
         || faulty instanceof Command.Halted
         || faulty instanceof Command.Resume;
   }

@@ -7,6 +7,7 @@ import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.Digits;
 import io.kestrel.protocol.EntryFault;
 import io.kestrel.protocol.ImsRequest;
+import io.kestrel.protocol.Maintenance;
 import io.kestrel.protocol.Refusal;
 import io.kestrel.state.entry.Applying;
 import io.kestrel.state.entry.Command;
@@ -34,6 +35,10 @@ public final class Quarantine {
   /** The key of an attempt to resume. Its subscriber is set aside already. */
   private static final long ATTEMPT = -2;
 
+  // These are proposed again and again too, so each kind rests as a whole.
+  private static final long BURIALS = -3;
+  private static final long COMPARISONS = -4;
+
   /** This replica has applied an entry that the other two have set aside. */
   public static final class OtherHistoryException extends RuntimeException {
     private static final long serialVersionUID = 1;
@@ -57,7 +62,7 @@ public final class Quarantine {
     }
 
     boolean hasSubject() {
-      return key != Digits.NONE && key != SWEEPS && key != ATTEMPT;
+      return key != Digits.NONE && !isOfUpkeep(key) && key != ATTEMPT;
     }
   }
 
@@ -80,6 +85,19 @@ public final class Quarantine {
 
   public boolean holdsSweeps() {
     return holds(SWEEPS);
+  }
+
+  public boolean holdsBurials() {
+    return holds(BURIALS);
+  }
+
+  public boolean holdsComparisons() {
+    return holds(COMPARISONS);
+  }
+
+  /** Whether it is of work that can rest until an operator resumes it. */
+  public static boolean isUpkeep(Command command) {
+    return isOfUpkeep(keyOf(command));
   }
 
   public List<EntryFault> faults() {
@@ -175,7 +193,16 @@ public final class Quarantine {
   }
 
   private static long keyOf(Command command) {
-    return command instanceof Command.Sweep ? SWEEPS : command.key();
+    return switch (command) {
+      case Command.Sweep _ -> SWEEPS;
+      case Command.Bury _ -> BURIALS;
+      case Command.ReportDigest _, Command.Call(int _, Maintenance.Compare _) -> COMPARISONS;
+      default -> command.key();
+    };
+  }
+
+  private static boolean isOfUpkeep(long key) {
+    return key == SWEEPS || key == BURIALS || key == COMPARISONS;
   }
 
   /** A site that has been lost since may have applied it, and issued them. */

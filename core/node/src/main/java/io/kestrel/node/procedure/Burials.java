@@ -35,7 +35,7 @@ public final class Burials {
       }
       roundNanos = context.nowNanos();
     }
-    if (!chore.isTooSoon()) {
+    if (!chore.isTooSoon() && !log.state().quarantine.holdsBurials()) {
       step(log.state());
     }
   }

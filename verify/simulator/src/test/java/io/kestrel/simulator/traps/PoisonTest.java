@@ -22,6 +22,7 @@ import io.kestrel.protocol.Readiness;
 import io.kestrel.simulator.cluster.Host;
 import io.kestrel.simulator.traffic.Reply;
 import io.kestrel.state.entry.Command;
+import io.kestrel.testing.FailsOnlyWith;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -29,6 +30,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An entry makes the code throw. No process ends, and its subscriber alone is refused. */
 class PoisonTest {
@@ -259,6 +261,43 @@ class PoisonTest {
       assertThat(s.replica(A).drainedSites()).isZero();
       resume(s, cure);
     });
+  }
+
+  @ParameterizedTest
+  @ValueSource(classes = {Command.Bury.class, Command.ReportDigest.class})
+  void upkeepThatThrowsRestsAndHaltsOnlyOnce(Class<?> kind) {
+    Story.tellOnce(
+        1,
+        QUICK,
+        s -> {
+          s.succeed(s.operator.delete(0, A));
+          Runnable cure = s.cluster.bugs().plant(Digits.NONE, kind::isInstance, EVERYWHERE, true);
+          s.run(300_000);
+          for (int site : SITES) {
+            assertThat(stages(s, site)).containsExactly(Stage.SET_ASIDE);
+            s.succeed(s.first.register(ALICE, site));
+          }
+          resume(s, cure);
+        });
+  }
+
+  @Test
+  @ExpectedToFail(value = "journal/one-bug.md", withExceptions = AssertionError.class)
+  @FailsOnlyWith("a ULR")
+  void sitesThatHaltAtDifferentEntriesCarryEachOther() {
+    Story.tell(
+        1,
+        QUICK,
+        BOB + 2,
+        s -> {
+          List<Runnable> cures =
+              List.of(poison(s, ALICE, 1 << B | 1 << C, true), poison(s, BOB, 1 << A, true));
+          s.first.register(ALICE, A);
+          s.first.register(BOB, A);
+          s.run(30_000);
+          assertThat(s.await(s.first.register(BOB + 1, A)).succeeded()).as("a ULR").isTrue();
+          cures.forEach(Runnable::run);
+        });
   }
 
   @Test
