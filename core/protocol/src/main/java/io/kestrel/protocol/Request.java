@@ -159,10 +159,13 @@ public sealed interface Request extends Encodable
      */
     public static final long FIVE_G_HOST = Hashes.hostKey(" 5G");
 
-    /** From an AUSF. */
+    /**
+     * From an AUSF. Its network's name cannot tell the MNC 20 from 020, so {@code abroad} and
+     * {@code padded} are the two readings. The second takes the place of {@link #sendersNetwork}.
+     */
     public static Authenticate forFiveG(
-        long imsi, int network, int abroad, byte[] resynchronisation) {
-      return new Authenticate(imsi, FIVE_G_HOST, network, 1, 0, resynchronisation, abroad, abroad);
+        long imsi, int network, int abroad, int padded, byte[] resynchronisation) {
+      return new Authenticate(imsi, FIVE_G_HOST, network, 1, 0, resynchronisation, abroad, padded);
     }
 
     /** From a home network. */

@@ -141,6 +141,11 @@ final class Surroundings {
     return (int) spellings.getFirst().digits();
   }
 
+  /** The network with an MNC of three digits. */
+  int padded(int network) {
+    return (int) spellingsOf(network).getLast().digits();
+  }
+
   private List<VisitedNetwork> spellingsOf(int network) {
     if (network != lastNetwork) {
       lastNetwork = network;

@@ -8,6 +8,7 @@ import io.kestrel.aka.Vector;
 import io.kestrel.codec.Invariant;
 import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.Request;
+import io.kestrel.protocol.ServingNode;
 import io.kestrel.udm.http.HttpResponse;
 import io.kestrel.udm.http.JsonIn;
 import io.kestrel.udm.http.Problem;
@@ -92,9 +93,9 @@ final class Ueau {
 
   private void ask(Exchange exchange, int network, byte[] resynchronisation, boolean isFirstCall) {
     long imsi = exchange.imsi;
-    var request =
-        Request.Authenticate.forFiveG(
-            imsi, network, world.abroad(imsi, network), resynchronisation);
+    int abroad = world.abroad(imsi, network);
+    int padded = abroad == ServingNode.NO_PLMN ? abroad : world.padded(network);
+    var request = Request.Authenticate.forFiveG(imsi, network, abroad, padded, resynchronisation);
     Consumer<Answer> done =
         answer -> {
           if (answer instanceof Answer.Vectors vector) {

@@ -46,6 +46,7 @@ class UeauTest {
             .formatted("bb".repeat(14), "AA".repeat(16)));
     var air = (Request.Authenticate) rig.reply(Rig.vector());
     assertThat(Digits.unpack(air.abroad())).isEqualTo("20810");
+    assertThat(Digits.unpack(air.sendersNetwork())).isEqualTo("208010");
     assertThat(HexFormat.of().formatHex(air.resynchronisation()))
         .isEqualTo("aa".repeat(16) + "bb".repeat(14));
   }

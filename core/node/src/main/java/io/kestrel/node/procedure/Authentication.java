@@ -116,7 +116,7 @@ public final class Authentication {
   boolean serveAtOnce(AirCall air, int caller, long callId) {
     PartitionState state = log.state();
     int row = state.subscribers.find(air.imsi);
-    int kinds = kindsFor(row, air.abroad, air.sendersNetwork);
+    int kinds = kindsFor(row, air);
     int eutran = VisitorsVectors.eutran(kinds, air.eutranVectors, air.hostKey);
     int utran = VisitorsVectors.utran(kinds, air.utranVectors);
     int count = eutran + utran;
@@ -262,9 +262,9 @@ public final class Authentication {
   }
 
   /** The kinds of vector that an MME may have, as {@link VisitorsVectors} gives them. */
-  private int kindsFor(int row, int abroad, int sendersNetwork) {
+  private int kindsFor(int row, AirCall air) {
     return row != SubscriberTable.NO_ROW && hasEps(row)
-        ? log.state().eps.visitorsVectors.kinds(row, abroad, sendersNetwork)
+        ? log.state().eps.visitorsVectors.kinds(row, air.abroad, air.sendersNetwork, air.hostKey)
         : VisitorsVectors.NONE;
   }
 

@@ -7,6 +7,7 @@ import io.kestrel.protocol.Refusal;
 import io.kestrel.protocol.Request;
 import io.kestrel.protocol.ServingNode;
 import io.kestrel.protocol.TariffFeatures;
+import io.kestrel.state.tariff.Tariff;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,7 +43,7 @@ public final class VisitorsVectors {
 
   /** Null if the AIR may have some of its vectors. */
   public @Nullable Refusal refusal(int row, Request.Authenticate air) {
-    if (kinds(row, air.abroad(), air.sendersNetwork()) == NO_ROAMING) {
+    if (kinds(row, air.abroad(), air.sendersNetwork(), air.hostKey()) == NO_ROAMING) {
       return Refusal.ROAMING_NOT_ALLOWED;
     }
     Request.Authenticate allowed = allowed(row, air);
@@ -51,16 +52,37 @@ public final class VisitorsVectors {
 
   /** The AIR without the kinds of vector that it may not have. */
   public Request.Authenticate allowed(int row, Request.Authenticate air) {
-    int kinds = kinds(row, air.abroad(), air.sendersNetwork());
+    int kinds = kinds(row, air.abroad(), air.sendersNetwork(), air.hostKey());
     return air.withCounts(
         eutran(kinds, air.eutranVectors(), air.hostKey()), utran(kinds, air.utranVectors()));
   }
 
   /** The kinds of vector whose radios are not all denied in either of an AIR's networks. */
-  public int kinds(int row, int abroad, int sendersNetwork) {
+  public int kinds(int row, int abroad, int sendersNetwork, long hostKey) {
     if (abroad == ServingNode.NO_PLMN) {
       return EUTRAN | UTRAN | FIVE_G;
     }
+    return hostKey == Request.Authenticate.FIVE_G_HOST
+        ? kindsByName(row, abroad, sendersNetwork)
+        : kindsIn(row, abroad, sendersNetwork);
+  }
+
+  /**
+   * Of the two readings of a network's name, the one counts that the agreement lists. If it lists
+   * both, either may have the vector, and the registration tells them apart.
+   */
+  private int kindsByName(int row, int plain, int padded) {
+    Tariff tariff = state.planTariff(row);
+    if (!state.items.hasPartner(tariff, padded)) {
+      return kindsIn(row, plain, plain);
+    }
+    int kinds = kindsIn(row, padded, padded);
+    return (kinds & FIVE_G) == 0 && state.items.hasPartner(tariff, plain)
+        ? kindsIn(row, plain, plain)
+        : kinds;
+  }
+
+  private int kindsIn(int row, int abroad, int sendersNetwork) {
     Profile there = profileIn(row, abroad);
     Profile senders = sendersNetwork == abroad ? there : profileIn(row, sendersNetwork);
     if (!there.roaming() || !senders.roaming()) {

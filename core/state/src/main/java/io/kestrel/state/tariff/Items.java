@@ -4,6 +4,7 @@ import io.kestrel.codec.Decoder;
 import io.kestrel.codec.Encoder;
 import io.kestrel.codec.Level;
 import io.kestrel.protocol.Answer;
+import io.kestrel.protocol.Digits;
 import io.kestrel.protocol.Item;
 import io.kestrel.protocol.Plan;
 import io.kestrel.protocol.Profile;
@@ -146,6 +147,12 @@ public final class Items {
 
   public void loadClosed(Decoder in) {
     closed.addAll(in.getAll(Item.Ref::decode));
+  }
+
+  /** Whether the tariff's agreement lists this network, if only to deny it. */
+  public boolean hasPartner(Tariff tariff, int plmn) {
+    SharedItem agreement = agreementOf(tariff);
+    return agreement != null && agreement.conditionsByPlmn().containsKey(Digits.unpack(plmn));
   }
 
   private void put(SharedItem item) {

@@ -46,7 +46,11 @@ public final class Ausf {
             site);
     var request =
         Request.Authenticate.forFiveG(
-            TestSubscribers.packedImsi(subscriber), HOME, ServingNode.NO_PLMN, refusal);
+            TestSubscribers.packedImsi(subscriber),
+            HOME,
+            ServingNode.NO_PLMN,
+            ServingNode.NO_PLMN,
+            refusal);
     cluster
         .firstAgent(site)
         .administer(

@@ -9,10 +9,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.aka.Sqn;
 import io.kestrel.check.TestSubscribers;
+import io.kestrel.protocol.Agreement;
 import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.Attribute;
 import io.kestrel.protocol.Attributes;
 import io.kestrel.protocol.Digits;
+import io.kestrel.protocol.Item;
 import io.kestrel.protocol.Profile;
 import io.kestrel.protocol.Provision;
 import io.kestrel.protocol.Refusal;
@@ -82,11 +84,47 @@ class FiveGVectorsTest {
     });
   }
 
-  private static Answer askAbroad(Story s, Profile profile) {
-    s.succeed(s.operator.call(A, new Provision.PutProfile(0, profile)));
+  @Test
+  void theAgreementTellsWhichMncANetworksNameMeans() {
+    tell(s -> {
+      for (String plmn : List.of("20810", "208010")) {
+        assertThat(askUnder(s, false, partner(plmn))).isInstanceOf(Answer.Vectors.class);
+        assertThat(askUnder(s, true, denied(plmn))).isEqualTo(Refusal.ROAMING_NOT_ALLOWED.answer());
+      }
+      assertThat(askUnder(s, false, partner("208010"), denied("20810")))
+          .isInstanceOf(Answer.Vectors.class);
+      assertThat(askUnder(s, false, denied("208010"), partner("20810")))
+          .isInstanceOf(Answer.Vectors.class);
+      assertThat(askUnder(s, false, partner("208100")))
+          .isEqualTo(Refusal.ROAMING_NOT_ALLOWED.answer());
+    });
+  }
+
+  private static Attributes partner(String plmn) {
+    return Attributes.NONE.with(Attribute.PLMNS, plmn);
+  }
+
+  private static Attributes denied(String plmn) {
+    return partner(plmn).with(Attribute.DENY, "true");
+  }
+
+  private static Answer askUnder(Story s, boolean allowsOthers, Attributes... partners) {
+    return askAbroad(
+        s,
+        new Agreement("eu", allowsOthers, List.of(partners)),
+        Profile.DEFAULT.with(
+            Profile.DEFAULT.apns(), Attributes.NONE.with(Attribute.ROAMING, "eu")));
+  }
+
+  private static Answer askAbroad(Story s, Item... catalogue) {
+    s.succeed(s.operator.call(A, new Provision.PutProfile(0, List.of(catalogue))));
     var request =
         Request.Authenticate.forFiveG(
-            TestSubscribers.packedImsi(ALICE), 208_010, (int) Digits.pack("20810"), new byte[0]);
+            TestSubscribers.packedImsi(ALICE),
+            208_010,
+            (int) Digits.pack("20810"),
+            (int) Digits.pack("208010"),
+            new byte[0]);
     List<Answer> answers = new ArrayList<>();
     s.agent(A)
         .administer((client, done) -> client.call(request, client.nowNanos(), done), answers::add);
