@@ -60,6 +60,7 @@ One that leaves within 12 s of the AMF's registration is repeated after that tim
 That keeps the record right, and cannot protect the phone: it is at the AMF before we hear of it. Dropping old notices of mere moves would narrow that window, but an AMF that was away would then keep its phones for good.
 
 After new keys, every registration in either core waits until the old SIM's AMF has accepted its withdrawal, since that AMF would hand the context to any other. An MME's withdrawal holds AMFs back likewise.
+Only an initial one is then accepted. At first all were, so a move that had already taken the old SIM's context only had to wait. It is now refused for good, as such a ULR is.
 
 ## Purges
 

@@ -23,7 +23,6 @@ import io.kestrel.protocol.Srvcc;
 import io.kestrel.protocol.Subscription;
 import io.kestrel.protocol.SwapStep;
 import io.kestrel.protocol.TariffFeatures;
-import io.kestrel.protocol.ToNode;
 import io.kestrel.state.entry.Applying;
 import io.kestrel.state.entry.UlrEntry;
 import io.kestrel.state.notice.OwedNotices;
@@ -218,8 +217,9 @@ public final class EpsPart implements Part<Request.EpsChange>, EpsAccess {
   }
 
   @Override
-  public boolean mayBringOldSim(int row) {
-    return ulrs.mayBringOldSim(subscribers.imsi(row), ToNode.Reaches.ANY_HOST);
+  public @Nullable Refusal refusalAsOldSim(
+      Applying entry, int row, long requestKey, boolean initial) {
+    return ulrs.refusalAtAmf(entry, subscribers.imsi(row), requestKey, initial);
   }
 
   @Override

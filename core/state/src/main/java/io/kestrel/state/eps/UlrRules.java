@@ -18,6 +18,7 @@ import io.kestrel.protocol.Refusal;
 import io.kestrel.protocol.Request;
 import io.kestrel.protocol.ServingNode;
 import io.kestrel.protocol.Subscription;
+import io.kestrel.protocol.ToNode;
 import io.kestrel.state.entry.Applying;
 import io.kestrel.state.entry.Command;
 import io.kestrel.state.entry.UlrEntry;
@@ -167,6 +168,20 @@ public final class UlrRules {
   /** Whether its MME may still serve a revoked SIM, while another has registered the IMSI. */
   private boolean mayDisplaceNewSim(UlrEntry ulr) {
     return state.notices.insists(ulr.imsi, ulr.hostKey()) && registrations.hasMme(ulr.imsi);
+  }
+
+  /** An AMF's registration has a ULR's rule: an attach waits, and a move is refused for good. */
+  @Nullable Refusal refusalAtAmf(Applying entry, long imsi, long requestKey, boolean attaches) {
+    long name = AppliedUlrs.nameOf(imsi, requestKey);
+    if (denied.contains(name, entry.quietIndex())) {
+      return Refusal.OLD_COPY;
+    } else if (!mayBringOldSim(imsi, ToNode.Reaches.ANY_HOST)) {
+      return null;
+    } else if (attaches) {
+      return Refusal.NOTICE_IN_FLIGHT;
+    }
+    denied.add(name, entry.index());
+    return Refusal.OLD_COPY;
   }
 
   private Answer accept(int row, Applying entry, UlrEntry ulr, int mmeId, As as) {

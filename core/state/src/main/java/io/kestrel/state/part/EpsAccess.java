@@ -47,8 +47,8 @@ public interface EpsAccess {
   /** Whether any registration may have been lost, as from a restore until its Reset has ended. */
   boolean mayHaveLostTrack();
 
-  /** Whether a node may still hand out the context of a SIM that was revoked. */
-  boolean mayBringOldSim(int row);
+  /** Refuses a registration while a node may hand out the context of a SIM that was revoked. */
+  @Nullable Refusal refusalAsOldSim(Applying entry, int row, long requestKey, boolean initial);
 
   /** Has that be so while a withdrawal is insistent, as after new keys. */
   void retireSim(int row);

@@ -115,8 +115,8 @@ public final class Amfs implements OtherCore {
             subscribers.registeredIndex(row),
             changesNothing);
     refusal = refusal == null ? refusal(row, put.abroad(), put.ratRestriction()) : refusal;
-    if (refusal == null && eps.mayBringOldSim(row)) {
-      refusal = Refusal.NOTICE_IN_FLIGHT;
+    if (refusal == null) {
+      refusal = eps.refusalAsOldSim(entry, row, put.sent().requestKey(), put.initial());
     }
     boolean returns = mayBeAReturn(entry, row, node.host());
     if (refusal == null) {

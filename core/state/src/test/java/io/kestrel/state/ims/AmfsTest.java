@@ -194,9 +194,23 @@ class AmfsTest {
     user.reload();
 
     assertThat(user.notices()).containsExactly(told("one", Reason.REREGISTRATION_REQUIRED));
-    assertThat(user.call(put(TWO))).isEqualTo(HELD);
+    assertThat(user.call(initial(TWO))).isEqualTo(HELD);
     assertThat(user.call(ulr(ATTACH))).isEqualTo(HELD);
     user.answerAtOnce(CopyOutcome.ACCEPTED);
+    user.succeed(initial(TWO));
+  }
+
+  @Test
+  void aPhoneThatCameWithTheOldSimsContextIsRefusedForGood() {
+    user.succeed(put(ONE));
+    user.put(subscriber(IMSI, NUMBER, 1, false));
+    UdmRequest.RegisterAmf move = put(TWO);
+
+    assertThat(user.call(move)).isEqualTo(YIELDED);
+    user.answerAtOnce(CopyOutcome.ACCEPTED);
+    user.reload();
+
+    assertThat(user.call(move)).isEqualTo(YIELDED);
     user.succeed(put(TWO));
   }
 
@@ -434,6 +448,10 @@ class AmfsTest {
 
   private UdmRequest.RegisterAmf put(Amf amf) {
     return new UdmRequest.RegisterAmf(IMSI, amf, 0, 0, false, false, prompt());
+  }
+
+  private UdmRequest.RegisterAmf initial(Amf amf) {
+    return new UdmRequest.RegisterAmf(IMSI, amf, 0, 0, true, false, prompt());
   }
 
   private UdmRequest.PurgeAmf purge(Amf amf) {
