@@ -142,6 +142,7 @@ public final class PartitionMachine implements StateMachine<Answer> {
         state.quarantine.resume(
             entry,
             order,
+            state.epochs,
             kept -> {
               trip(kept, false);
               Answer result = execute(kept);
@@ -210,7 +211,7 @@ public final class PartitionMachine implements StateMachine<Answer> {
         endMove(lane.site());
       }
       case Command.Halted _ -> {}
-      case Command.SetAside verdict -> state.quarantine.onVerdict(entry, verdict);
+      case Command.SetAside verdict -> state.quarantine.onVerdict(entry, verdict, state.epochs);
       case Command.Resume order -> {
         return resume(order);
       }

@@ -1,5 +1,6 @@
 package io.kestrel.state;
 
+import io.kestrel.aka.Sqn;
 import io.kestrel.codec.Decoder;
 import io.kestrel.codec.Encodable;
 import io.kestrel.codec.Encoder;
@@ -13,6 +14,7 @@ import io.kestrel.state.entry.Applying;
 import io.kestrel.state.entry.Command;
 import io.kestrel.state.eps.UlrRules;
 import io.kestrel.state.part.Chunks;
+import io.kestrel.state.table.Epochs;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -145,16 +147,19 @@ public final class Quarantine {
     return keyOf(Entries.peek(entry, times));
   }
 
-  void onVerdict(Applying entry, Command.SetAside verdict) {
+  /** A silent site may have applied the entries, and issued SEQs that they would open again. */
+  void onVerdict(Applying entry, Command.SetAside verdict, Epochs epochs) {
     if (verdict.ownIndex() == entry.index()) {
       if (find(verdict.index()) == null) {
         throw new OtherHistoryException();
       }
       cases.removeIf(one -> one.index == verdict.index() && one.key == ATTEMPT);
+      epochs.coverLastMoments();
     }
   }
 
-  Answer resume(Applying entry, Command.Resume order, Function<Command, Answer> apply) {
+  Answer resume(
+      Applying entry, Command.Resume order, Epochs epochs, Function<Command, Answer> apply) {
     Case one = find(order.index());
     if (one == null) {
       return Answer.DONE;
@@ -166,7 +171,12 @@ public final class Quarantine {
       Command kept = Entries.peek(new Decoder(next), times);
       if (!order.discards() || handsOutSeqs(kept)) {
         entry.standFor(times, kept.site());
-        Answer answer = apply.apply(kept);
+        Answer answer =
+            apply.apply(
+                kept instanceof Command.RaiseOffset(long imsi, long seq)
+                    ? new Command.RaiseOffset(
+                        imsi, Math.min(Sqn.MAX_SEQ, seq + epochs.surcharge().seqs()))
+                    : kept);
         if (Refusal.NOTICE_IN_FLIGHT.matches(answer)) {
           return answer; // Its sender is no longer there to submit it again.
         }

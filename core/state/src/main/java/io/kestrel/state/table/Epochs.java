@@ -157,6 +157,13 @@ public final class Epochs {
     }
   }
 
+  /**
+   * Passes what a site may have issued by entries of its last moments that no other has applied.
+   */
+  public void coverLastMoments() {
+    pass(REBOOT_RECOVERIES * (rules.headroom() + 1L));
+  }
+
   /** Two lost disks count as a waiver. Recoveries that overlap jump once between them. */
   private void coverLoss(Applying entry, long waiver, Overlap overlap) {
     int[] sites =
@@ -169,7 +176,7 @@ public final class Epochs {
           && sites.length > 1
           && Arrays.stream(sites)
               .allMatch(s -> recoveredGenerations[s] < overlap.generations().get(s))) {
-        pass(REBOOT_RECOVERIES * (rules.headroom() + 1L));
+        coverLastMoments();
       }
       return;
     } else if (isFounded()

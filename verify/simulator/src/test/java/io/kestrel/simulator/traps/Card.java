@@ -28,7 +28,7 @@ import java.util.function.Function;
  */
 final class Card {
   static final int INDEX = 50;
-  private static final long IMSI = TestSubscribers.packedImsi(INDEX);
+  static final long IMSI = TestSubscribers.packedImsi(INDEX);
 
   private final Story story;
   private final long keySeed;
@@ -82,6 +82,11 @@ final class Card {
   void delete() {
     story.heal();
     story.succeed(story.operator.call(A, new Provision.Delete(IMSI, version())));
+  }
+
+  /** Sends a write, and does not wait for its answer. */
+  Reply beginWrite(long usedSeq) {
+    return story.operator.call(A, new Provision.Put(subscriber(usedSeq), version()));
   }
 
   /** Sends a deletion, and does not wait for its answer. */

@@ -9,6 +9,7 @@ import static io.kestrel.simulator.traps.Story.C;
 import static io.kestrel.simulator.world.World.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kestrel.aka.Sqn;
 import io.kestrel.check.TestSubscribers;
 import io.kestrel.codec.Level;
 import io.kestrel.codec.Release;
@@ -159,6 +160,42 @@ class PoisonTest {
           s.operator.setAside(A, 0, s.replica(A).faults().getFirst().index());
           awaitSetAside(s, List.of(A, B));
           resume(s, cure);
+        });
+  }
+
+  /** Site A applies the entry, gives a vector by it, and dies before it dates another. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void whatASilentSiteIssuedByTheEntryIsNotIssuedAgain(boolean resynchronises) {
+    Story.tellOnce(
+        1,
+        Tuning.DEFAULT,
+        s -> {
+          long far = 1 << 24;
+          Card card = new Card(s, 1).put(0);
+          s.run(1000);
+          Runnable cure = s.cluster.bugs().plant(Card.IMSI, _ -> true, 1 << B | 1 << C, false);
+          List<Long> issued;
+          if (resynchronises) {
+            card.advance(far);
+            issued = card.resynchronise(A, 3);
+          } else {
+            card.beginWrite(far);
+            do {
+              issued = card.fetch(A, 3);
+            } while (issued.isEmpty() || Sqn.seq(issued.getFirst()) < far);
+          }
+          s.node(A).kill();
+          s.run(5000);
+          s.operator.setAside(B, 0, s.replica(B).faults().getFirst().index());
+          awaitSetAside(s, List.of(B, C));
+          s.node(A).start();
+          awaitSetAside(s, SITES);
+          resume(s, cure);
+          assertThat(Sqn.seq(issued.getLast()))
+              .isGreaterThan(far)
+              .isLessThan(Sqn.seq(card.fetch(B, 1).getFirst()));
+          card.delete();
         });
   }
 
