@@ -62,6 +62,19 @@ That keeps the record right, and cannot protect the phone: it is at the AMF befo
 After new keys, every registration in either core waits until the old SIM's AMF has accepted its withdrawal, since that AMF would hand the context to any other. An MME's withdrawal holds AMFs back likewise.
 Only an initial one is then accepted. At first all were, so a move that had already taken the old SIM's context only had to wait. It is now refused for good, as such a ULR is.
 
+### An AMF at a new address
+
+An AMF that restarted with its GUAMI at another address never got its withdrawals, so a new SIM was locked out of both cores for good, and a phone whose bar had been lifted out of that AMF.
+
+| Option | Why not |
+|---|---|
+| Drop the debt when the GUAMI has a new instance id | An AMF with a shared store keeps its contexts through a restart. |
+| Send every notice to the GUAMI's last address | It needs a map in each snapshot, and a notice of a move could reach the AMF that has the phone under a second GUAMI. |
+| Let the agent remember addresses | The thread that carries a notice may never hear from that AMF. |
+| **A request that waits for a withdrawal that has failed gives it a new address** | Chosen. The old address is always tried first, and the debt itself changes, so every rule of order still holds. |
+
+The address is that of the request, if it is the same AMF's. Otherwise `MovedAmfs` searches the partition for the GUAMI's newest registration, but only if some template shows it at another address.
+
 ## Purges
 
 An AMF answers a notice with a purge, which can arrive after the phone's return, and nothing tells it from a true one. If a purge erased the AMF, a wrong one would hide the phone from the next bar.

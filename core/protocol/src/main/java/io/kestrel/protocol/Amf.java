@@ -1,6 +1,7 @@
 package io.kestrel.protocol;
 
 import java.util.Locale;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /**
@@ -15,6 +16,7 @@ public record Amf(String guami, String instanceId, String callback, String dataC
   public static final int MAX_CALLBACK = 1024;
   public static final int MAX_INSTANCE_ID = 64;
   private static final String SUPI = "{supi}";
+  private static final Pattern ADDRESS = Pattern.compile("\\w+://[^/?#]*");
   public static final Pattern GUAMI = Pattern.compile("amf-\\d{5,6}-[0-9a-f]{6}");
 
   /** For a registration with this deregCallbackUri. */
@@ -71,6 +73,12 @@ public record Amf(String guami, String instanceId, String callback, String dataC
     return new Amf(guami, instanceId, callback, template);
   }
 
+  /** With the other's host and port in its callback. The path may name a context, and stays. */
+  public Amf atAddressOf(Amf other) {
+    String moved = other.callback.substring(0, other.pathStart()) + callback.substring(pathStart());
+    return new Amf(guami, instanceId, moved, dataCallback);
+  }
+
   /**
    * Whether a notice to the one could end a registration at the other. A restarted AMF has a new id
    * with its old callback, and one AMF may have several GUAMIs.
@@ -100,6 +108,11 @@ public record Amf(String guami, String instanceId, String callback, String dataC
       fits = text.charAt(i) > ' ' && text.charAt(i) <= '~';
     }
     return fits;
+  }
+
+  private int pathStart() {
+    Matcher address = ADDRESS.matcher(callback);
+    return address.lookingAt() ? address.end() : 0;
   }
 
   private static String supiOf(long imsi) {

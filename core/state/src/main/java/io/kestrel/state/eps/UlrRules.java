@@ -201,6 +201,9 @@ public final class UlrRules {
       return Refusal.NOTICE_IN_FLIGHT.answer();
     }
     if (entry.since(Level.V8) ? mayBringOldSim(ulr) : movesOldSim(ulr)) {
+      if (state.otherCore != null) {
+        state.otherCore.onUlrHeld(entry, row);
+      }
       return Refusal.NOTICE_IN_FLIGHT.answer();
     }
     ServingNode previous = registrations.mme(row);

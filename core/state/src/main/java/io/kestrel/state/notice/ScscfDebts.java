@@ -88,6 +88,12 @@ public final class ScscfDebts {
     return true;
   }
 
+  /** Whether an RTR holds a request back, and its last copy has ended without an acceptance. */
+  public boolean hasFailed(Owed rtr) {
+    int row = notices.find(rtr.imsi(), rtr.id());
+    return !notices.isLive(row) && (rtr.insistent() || holdsBack(row, NO_SAA));
+  }
+
   /** A request is held back, so its RTRs wait for no turn in a backlog. */
   public void await(Applying entry, long imsi, long hostKey) {
     for (int row : rtrs(entry, imsi, hostKey)) {

@@ -8,4 +8,7 @@ public interface OtherCore {
 
   /** An MME has taken the subscriber from its AMF, if it has one. */
   void onMovedToMme(Applying entry, int row, boolean attaches);
+
+  /** A ULR waits until a revoked SIM is withdrawn, perhaps from an AMF. */
+  void onUlrHeld(Applying entry, int row);
 }

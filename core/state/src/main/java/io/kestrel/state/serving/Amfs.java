@@ -48,6 +48,7 @@ public final class Amfs implements OtherCore {
           Debt.Cause.AMF_ANEW_AT_MME, Owed.Kind.AMF_ANEW_AT_MME);
 
   final Registrar registrar;
+  private final MovedAmfs moved;
   private final ServingTable table;
   private final SubscriberTable subscribers;
   private final OwedNotices notices;
@@ -66,6 +67,7 @@ public final class Amfs implements OtherCore {
             new NodeRules.Notices(
                 Owed.Kind.AMF_WITHDRAWAL, Owed.Kind.AMF_MOVE, Owed.Kind.AMF_DATA));
     registrar = new Registrar(table, rules, subscribers, notices);
+    moved = new MovedAmfs(registrar, subscribers, notices);
     table.onUse(() -> eps.standBeside(this));
   }
 
@@ -98,6 +100,11 @@ public final class Amfs implements OtherCore {
         entry, row, attaches ? Owed.Kind.AMF_ANEW_AT_MME : Owed.Kind.AMF_MOVE_TO_MME);
   }
 
+  @Override
+  public void onUlrHeld(Applying entry, int row) {
+    moved.pursue(entry, row, null);
+  }
+
   Answer register(Applying entry, int row, UdmRequest.RegisterAmf put) {
     NodeRegistration former = table.node(row);
     var node = NodeRegistration.ofAmf(withKnownCallback(put.amf(), former), put.abroad());
@@ -116,6 +123,7 @@ public final class Amfs implements OtherCore {
             changesNothing);
     refusal = refusal == null ? refusal(row, put.abroad(), put.ratRestriction()) : refusal;
     if (refusal == null) {
+      moved.pursue(entry, row, put.amf());
       refusal = eps.refusalAsOldSim(entry, row, put.sent().requestKey(), put.initial());
     }
     boolean returns = mayBeAReturn(entry, row, node.host());

@@ -215,6 +215,53 @@ class AmfsTest {
   }
 
   @Test
+  void aWithdrawalThatHasFailedFollowsItsAmfToANewAddress() {
+    Amf moved = amf("000001", "restarted", "new:80");
+    for (int keys = 0; keys < 2; keys++) {
+      user.succeed(initial(ONE));
+      user.put(subscriber(IMSI, NUMBER, keys, true));
+      user.put(subscriber(IMSI, NUMBER, keys, false));
+      assertThat(user.call(initial(moved))).isEqualTo(HELD);
+      assertThat(user.notices()).containsExactly(told("one", Reason.REREGISTRATION_REQUIRED));
+      user.answerAtOnce(CopyOutcome.UNWRITTEN);
+
+      assertThat(user.call(initial(moved))).isEqualTo(HELD);
+      user.reload();
+
+      assertThat(user.notices()).containsExactly(told("new:80", Reason.REREGISTRATION_REQUIRED));
+      assertThat(user.call(initial(moved))).isEqualTo(HELD);
+      user.answerAtOnce(CopyOutcome.ACCEPTED);
+      user.succeed(initial(moved));
+      assertThat(user.owed()).isEmpty();
+    }
+  }
+
+  @Test
+  void aNewSimElsewhereFindsTheOldSimsAmfWhereOtherPhonesLastHadIt() {
+    int keys = 0;
+    for (Request.Change attach : List.of(initial(TWO), ulr(ATTACH))) {
+      registerOther(1, amf("000001", "earlier", "past"));
+      user.succeed(initial(ONE));
+      settle();
+      user.put(subscriber(IMSI, NUMBER, ++keys, false));
+      user.answerAtOnce(CopyOutcome.UNWRITTEN);
+      assertThat(user.call(attach)).isEqualTo(HELD);
+      assertThat(user.notices()).containsExactly(told("one", Reason.REREGISTRATION_REQUIRED));
+      user.answerAtOnce(CopyOutcome.UNWRITTEN);
+      registerOther(2, amf("000001", "second", "brief"));
+      registerOther(1, amf("000001", "third", "now"));
+      registerOther(3, amf("000003", "stranger", "far" + keys));
+
+      assertThat(user.call(attach)).isEqualTo(HELD);
+
+      assertThat(user.notices()).containsExactly(told("now", Reason.REREGISTRATION_REQUIRED));
+      user.answerAtOnce(CopyOutcome.ACCEPTED);
+      user.succeed(attach);
+      settle();
+    }
+  }
+
+  @Test
   void aBarOrALostPermissionWithdrawsThePhone() {
     user.succeed(put(ONE));
     user.put(subscriber(IMSI, NUMBER, 0, true));
@@ -411,6 +458,11 @@ class AmfsTest {
 
   private UdmRequest.RegisterSmsf smsf(String name) {
     return new UdmRequest.RegisterSmsf(IMSI, new Host(name, "epc"), NUMBER + 9, prompt());
+  }
+
+  private void registerOther(int number, Amf amf) {
+    user.put(subscriber(IMSI + number, Digits.NONE, 0, false));
+    user.succeed(new UdmRequest.RegisterAmf(IMSI + number, amf, 0, 0, true, false, prompt()));
   }
 
   private void agree(Attributes partner) {
