@@ -26,8 +26,10 @@ import java.util.stream.Stream;
  * journal/udm-front-end.md.
  */
 public final class Udm implements FrontEnd {
-  /** Of the requests in hand. Those for vectors are refused from half of it. */
-  private static final int MOST_HELD_BYTES = 64 << 20;
+  // Of the requests in hand. The others wait out a split, and must leave vectors their room, here
+  // and among the open streams, where each weighs nearly twice as much.
+  private static final int MOST_VECTOR_BYTES = 16 << 20;
+  private static final int MOST_OTHER_BYTES = 32 << 20;
 
   private static final long POLL_NANOS = 100_000_000;
 
@@ -48,7 +50,8 @@ public final class Udm implements FrontEnd {
   private final boolean speaksForProcess;
   private final Exchange.Ledger ledger = new Books();
 
-  private long heldBytes;
+  private long vectorBytes;
+  private long otherBytes;
   private long polledNanos;
   private long servedNanos;
   private boolean announced;
@@ -91,7 +94,6 @@ public final class Udm implements FrontEnd {
   /** Gives the request exactly one answer, or cancels it. */
   public void serve(Nf caller, HttpRequest request, Responder responder) {
     var exchange = new Exchange(caller, request, responder, world.client.nowNanos(), ledger);
-    heldBytes += request.weight();
     exchange.guard(() -> route(exchange));
   }
 
@@ -135,6 +137,7 @@ public final class Udm implements FrontEnd {
     String path = exchange.request.path();
     ServiceOperation operation = ServiceOperation.of(exchange.request.method(), path);
     exchange.operation = operation;
+    hold(operation, exchange.request.weight());
     if (!exchange.caller.mayAsk(operation, world.settings)) {
       world.log.add(
           "Refused %s of %s, which has none of the roles %s in udm.peers"
@@ -147,7 +150,7 @@ public final class Udm implements FrontEnd {
       exchange.imsi = UeIds.imsi(operation.ueId(path));
     }
     if (!world.isOpen()
-        || heldBytes > (isVector ? MOST_HELD_BYTES / 2 : MOST_HELD_BYTES)
+        || (isVector ? vectorBytes > MOST_VECTOR_BYTES : otherBytes > MOST_OTHER_BYTES)
         || (!isVector && !world.isOurs(exchange.imsi))) {
       exchange.giveUp();
       return;
@@ -174,6 +177,14 @@ public final class Udm implements FrontEnd {
     }
   }
 
+  private void hold(ServiceOperation operation, int bytes) {
+    if (operation == ServiceOperation.GENERATE_AUTH_DATA) {
+      vectorBytes += bytes;
+    } else {
+      otherBytes += bytes;
+    }
+  }
+
   private void pollNrfs(long nowNanos) {
     if (world.isOpen() && world.client.reachesAnOwner()) {
       servedNanos = nowNanos;
@@ -194,7 +205,9 @@ public final class Udm implements FrontEnd {
     public void onEnd(Exchange exchange, HttpResponse response) {
       HttpRequest request = exchange.request;
       long waitedNanos = world.client.nowNanos() - exchange.arrivedNanos;
-      heldBytes -= request.weight();
+      if (exchange.operation != null) {
+        hold(exchange.operation, -request.weight());
+      }
       world.metrics.add(
           true,
           exchange.operation == null ? "unknown" : exchange.operation.label,

@@ -91,6 +91,18 @@ class BusyTest {
   }
 
   @Test
+  void registrationsThatWaitOutASplitCrowdOutNoVector() {
+    long held =
+        IntStream.range(0, 100_000)
+            .mapToObj(_ -> rig.offer("PUT", REGISTRATION, Rig.bytes(registration(CALLBACK))))
+            .filter(Rig.Stream::isOpen)
+            .count();
+
+    assertThat(rig.offer("POST", VECTOR, Rig.bytes(HOME)).isOpen()).isTrue();
+    assertThat(held).isBetween(20_000L, 33_000L);
+  }
+
+  @Test
   void nobodyIsUnknownBeforeARestore() {
     rig.udm.reconfigure(Rig.settings(), Rig.AGENT.closedForRestore());
     assertThat(rig.ask("POST", VECTOR, HOME).response.status()).isEqualTo(503);
