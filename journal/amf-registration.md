@@ -39,7 +39,9 @@ Open5GS subscribes after each registration, with a second callback. Logging that
 
 In a lab with 60 ms between sites, curl took 65 to 77 ms for a registration, 68 ms for a thread's first subscription, and 2 to 6 ms for its later ones. An AMF that never subscribes has the phone register again at each change.
 
-SMFs' subscriptions are not stored, since that would be a write for each session. So 16 bits of the fingerprint of what an AMF knows stand for the DNNs, slices and static addresses, and a change in those has the phone register again.
+The remembered template is a guess. One with a context's id beside the SUPI replaced other phones' subscriptions, whose changes then got 404 and were lost. So two phones must have shared it, and it never replaces a stored one.
+
+SMFs' subscriptions are not stored, since that would be a write for each session. So 16 bits of the fingerprint of what an AMF knows stand for the DNNs, slices, static addresses and `sms`, and a change in those has the phone register again.
 A fingerprint cannot tell an added DNN from a removed one, so both do. A collision, once in 65,536, leaves only the notice of the change.
 
 The reads of the subscription go through the owner, and cost a round trip each. A local read could miss a change from just before the registration, of which no notice would ever tell. Remembering the registration's index at the agent

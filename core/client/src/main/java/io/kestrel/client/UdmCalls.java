@@ -20,13 +20,16 @@ public final class UdmCalls {
   private static final long LAST_PAUSE_NANOS = 400_000_000;
   private static final int MAX_AMFS = 4096;
 
+  /** One subscription does not show that all else in its callback is the same for every phone. */
+  private record Habit(String template, long firstImsi, boolean shared) {}
+
   private final NodeClient client;
 
   /**
    * By instance id, the template with which each AMF has subscribed. Its registrations bring that
    * along, so its further subscriptions need no entry of their own.
    */
-  private final Map<String, String> dataCallbacks = new HashMap<>();
+  private final Map<String, Habit> dataCallbacks = new HashMap<>();
 
   public UdmCalls(NodeClient client) {
     this.client = client;
@@ -94,8 +97,10 @@ public final class UdmCalls {
 
   private UdmRequest completed(UdmRequest request) {
     if (request instanceof UdmRequest.RegisterAmf put) {
-      String template = dataCallbacks.get(put.amf().instanceId());
-      return template == null ? put : put.by(put.amf().withDataCallback(template));
+      Habit habit = dataCallbacks.get(put.amf().instanceId());
+      return habit == null || !habit.shared
+          ? put
+          : put.by(put.amf().withDataCallback(habit.template));
     }
     return request;
   }
@@ -106,8 +111,12 @@ public final class UdmCalls {
       if (dataCallbacks.size() >= MAX_AMFS) {
         dataCallbacks.clear();
       }
-      if (Amf.isTemplate(template)) {
-        dataCallbacks.put(post.instanceId().toLowerCase(Locale.ROOT), template);
+      String id = post.instanceId().toLowerCase(Locale.ROOT);
+      Habit last = dataCallbacks.get(id);
+      if (last == null || !last.template.equals(template)) {
+        dataCallbacks.put(id, new Habit(template, post.imsi(), false));
+      } else if (last.firstImsi != post.imsi() && Amf.isTemplate(template)) {
+        dataCallbacks.put(id, new Habit(template, last.firstImsi, true));
       }
     }
   }

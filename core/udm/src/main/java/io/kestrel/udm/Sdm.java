@@ -18,8 +18,9 @@ import java.util.regex.Pattern;
 
 /** Nudm_SDM (TS 29.503 5.2): a phone's subscription, and word of its changes. */
 final class Sdm {
-  /** The resources of which no AMF keeps a copy. */
-  private static final Pattern NOT_OF_AMF = Pattern.compile("/(sm-data|sms-mng-data)(\\?|$)");
+  /** The resources that are am-data or hold it. No notice is about any other. */
+  private static final Pattern WITH_AM_DATA =
+      Pattern.compile("/am-data/?(\\?|$)|imsi-\\d+/?$|(dataset-names=|,|%2[Cc])AM($|[,%&])");
 
   /** An SdmSubscription. */
   private static final class Asked implements JsonIn.Members {
@@ -115,7 +116,7 @@ final class Sdm {
     if (asked.callback.isEmpty()
         || !exchange.caller.has(NfRole.AMF)
         || (!asked.resources.isEmpty()
-            && asked.resources.stream().allMatch(NOT_OF_AMF.asPredicate()))) {
+            && asked.resources.stream().noneMatch(WITH_AM_DATA.asPredicate()))) {
       exchange.end(created);
       return;
     }

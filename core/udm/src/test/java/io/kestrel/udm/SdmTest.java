@@ -7,12 +7,14 @@ import static io.kestrel.udm.Rig.subscription;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.Apn;
 import io.kestrel.protocol.Attribute;
 import io.kestrel.protocol.Attributes;
 import io.kestrel.protocol.Digits;
 import io.kestrel.protocol.Profile;
 import io.kestrel.protocol.Refusal;
+import io.kestrel.protocol.ServingAnswer;
 import io.kestrel.protocol.StaticAddress;
 import io.kestrel.protocol.Syntax;
 import io.kestrel.protocol.UdmRequest;
@@ -108,6 +110,45 @@ class SdmTest {
     rig.caller = Nf.certified(List.of("smf.example"), "");
     assertThat(rig.ask("POST", SDM + "/sdm-subscriptions", body).response.status()).isEqualTo(201);
     assertThat(rig.calls).isEmpty();
+  }
+
+  @Test
+  void onlyASubscriptionThatCoversAmDataIsStored() {
+    for (String tail : List.of("/smf-select-data", "/sm-data", "?dataset-names=SMF_SEL,UEC_AMF")) {
+      assertThat(subscribe(SDM, CALLBACK, tail).response).as(tail).isNotNull();
+    }
+    assertThat(rig.calls).isEmpty();
+    for (String tail : List.of("/am-data", "/am-data?plmn-id=1", "?dataset-names=SM%2CAM", "")) {
+      subscribe(SDM, CALLBACK, tail);
+      assertThat(rig.reply(Answer.DONE)).isInstanceOf(UdmRequest.Subscribe.class);
+    }
+  }
+
+  @Test
+  void aCallbackIsGuessedOnlyWhileTwoPhonesHaveSharedIt() {
+    assertThat(guessAfter(1, "/context-7")).isEmpty();
+    assertThat(guessAfter(1, "/context-7")).isEmpty();
+    assertThat(guessAfter(2, "/data")).isEmpty();
+    assertThat(guessAfter(3, "/data")).isEqualTo("http://10.0.0.5/{supi}/data");
+    assertThat(guessAfter(3, "/data")).isEqualTo("http://10.0.0.5/{supi}/data");
+    assertThat(guessAfter(4, "/context-9")).isEmpty();
+  }
+
+  private String guessAfter(int phone, String tail) {
+    String supi = "imsi-00101000000000" + phone;
+    subscribe("/nudm-sdm/v2/" + supi, "http://10.0.0.5/" + supi + tail, "/am-data");
+    rig.reply(Answer.DONE);
+    rig.ask("PUT", Rig.REGISTRATION, Rig.registration(CALLBACK));
+    var put = (UdmRequest.RegisterAmf) rig.reply(new ServingAnswer.NodeStored(true));
+    return put.amf().dataCallback();
+  }
+
+  private Rig.Stream subscribe(String root, String callback, String tail) {
+    return rig.ask(
+        "POST",
+        root + "/sdm-subscriptions",
+        "{'nfInstanceId':'a-1','callbackReference':'%s','monitoredResourceUris':['%s']}"
+            .formatted(callback, root + tail));
   }
 
   private JsonNode get(String tail) {

@@ -35,7 +35,7 @@ import org.jspecify.annotations.Nullable;
  * (TS 23.632 5.3). See journal/amf-registration.md.
  */
 public final class Amfs implements OtherCore {
-  /** The bits of what an AMF knows that stand for its slices and DNNs. */
+  /** The bits of what an AMF knows that stand for its slices, DNNs and texts. */
   private static final long SESSIONS = -1L << 28;
 
   private static final Map<Debt.Cause, Owed.Kind> KINDS =
@@ -289,10 +289,10 @@ public final class Amfs implements OtherCore {
     return (int) amf.number();
   }
 
-  /** An AMF that registers a phone again need not subscribe again. */
+  /** An AMF need not subscribe again, and the callback that comes with it is only a guess. */
   private static Amf withKnownCallback(Amf amf, @Nullable NodeRegistration former) {
     Amf stored = former == null ? amf : Amf.of(former.host());
-    return amf.dataCallback().isEmpty() && stored.instanceId().equals(amf.instanceId())
+    return !stored.dataCallback().isEmpty() && stored.instanceId().equals(amf.instanceId())
         ? amf.withDataCallback(stored.dataCallback())
         : amf;
   }
@@ -303,11 +303,11 @@ public final class Amfs implements OtherCore {
         && (table.sinceIndex(row) > entry.latelyIndex() || !registrar.debtsTo(row, amf).isEmpty());
   }
 
-  /** SMFs get no notices, so only a new registration ends a session that is no longer allowed. */
+  /** SMFs and SMSFs get no notices, so only a new registration changes what they serve. */
   private long knowledge(int row, NodeRegistration amf) {
     Subscription told = eps.subscriptionIn(row, abroad(amf));
     Profile profile = eps.profileIn(row, abroad(amf));
-    long sessions = Hashes.mix(told.staticAddresses().hashCode());
+    long sessions = Hashes.mix(2L * told.staticAddresses().hashCode() + (profile.sms() ? 1 : 0));
     for (Apn apn : profile.apns()) {
       sessions += Hashes.mix(31L * apn.name().hashCode() + Slices.of(profile, apn).hashCode());
     }

@@ -338,6 +338,16 @@ class AmfsTest {
   }
 
   @Test
+  void anAgentsGuessReplacesNoStoredSubscription() {
+    user.succeed(put(ONE));
+    user.succeed(subscription());
+
+    user.succeed(put(ONE.withDataCallback("http://one/{supi}/context-7")));
+
+    assertThat(stored().dataCallback()).isEqualTo("http://one/data/{supi}");
+  }
+
+  @Test
   void callbacksWithoutATemplateOrWithoutEndAreKeptWhole() {
     for (int token = 0; token < 600; token++) {
       long imsi = IMSI + 1 + token;
@@ -419,6 +429,25 @@ class AmfsTest {
     user.succeed(put(TWO));
     assertThat(user.notices()).contains(new Notice.Alert(NUMBER, NUMBER));
     assertThat(user.call(srr)).isInstanceOf(ServingAnswer.ViaSmsf.class);
+  }
+
+  @Test
+  void aPhoneRegistersAgainWhenItLosesOrGainsTexts() {
+    Profile with = user.state().eps.profileOf(row());
+    var without = new Profile(with.name(), 1, 1, 0, true, false, 0, with.apns(), with.attributes());
+    assertThat(without.sms()).isFalse();
+    user.succeed(smsf("one"));
+    for (Profile next : List.of(without, with)) {
+      user.succeed(put(ONE));
+      user.succeed(subscription());
+
+      user.succeed(new Provision.PutProfile(0, next));
+      user.apply(new Command.Sweep());
+
+      assertThat(user.state().serving.nodesOf(row())).isEmpty();
+      assertThat(user.notices()).containsExactly(told("one", Reason.REREGISTRATION_REQUIRED));
+      settle();
+    }
   }
 
   @Test
