@@ -41,7 +41,6 @@ final class NrfRegistration {
     if (waiting || (nowNanos - dueNanos < 0 && (!registered || serving == shownServing))) {
       return;
     }
-    waiting = true;
     shownServing = serving;
     String status = serving ? "REGISTERED" : "UNDISCOVERABLE";
     byte[] patch =
@@ -49,13 +48,16 @@ final class NrfRegistration {
             out.objects(
                 List.of(status),
                 value -> out.put("op", "replace").put("path", "/nfStatus").put("value", value)));
-    world.send(
-        "nrf",
-        Digits.NONE,
+    HttpSender.Outgoing request =
         registered
             ? new HttpSender.Outgoing("PATCH", instance, patch)
             : new HttpSender.Outgoing(
-                "PUT", instance, profile.toJson(status, USUAL_HEARTBEAT_SECONDS)),
+                "PUT", instance, profile.toJson(status, USUAL_HEARTBEAT_SECONDS));
+    waiting = true;
+    world.send(
+        "nrf",
+        Digits.NONE,
+        request,
         nowNanos + RETRY_NANOS,
         response -> onResponse(response, nowNanos));
   }

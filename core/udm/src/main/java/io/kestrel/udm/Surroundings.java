@@ -99,26 +99,39 @@ final class Surroundings {
       long deadlineNanos,
       Consumer<HttpResponse> done) {
     long startNanos = client.nowNanos();
-    sender.send(
-        request,
-        deadlineNanos,
+    Consumer<HttpResponse> ended =
         response -> {
-          long waitedNanos = client.nowNanos() - startNanos;
-          metrics.add(false, operation, response.status(), waitedNanos);
-          if (traces.areOn() && response.status() != HttpResponse.UNSENT.status()) {
-            URI uri = request.uri();
-            traces.offer(
-                imsi,
-                uri.getHost(),
-                false,
-                request.method(),
-                uri.toString(),
-                request.body(),
-                waitedNanos,
-                response);
-          }
-          done.accept(response);
-        });
+          client.bulkhead().run(() -> note(operation, imsi, request, startNanos, response));
+          client.bulkhead().run(() -> done.accept(response));
+        };
+    try {
+      sender.send(request, deadlineNanos, ended);
+    } catch (RuntimeException fault) {
+      client.bulkhead().contain(fault, "a 5G request of ours has failed");
+      ended.accept(HttpResponse.SILENCE); // It may have been written.
+    }
+  }
+
+  private void note(
+      String operation,
+      long imsi,
+      HttpSender.Outgoing request,
+      long startNanos,
+      HttpResponse response) {
+    long waitedNanos = client.nowNanos() - startNanos;
+    metrics.add(false, operation, response.status(), waitedNanos);
+    if (traces.areOn() && response.status() != HttpResponse.UNSENT.status()) {
+      URI uri = request.uri();
+      traces.offer(
+          imsi,
+          uri.getHost(),
+          false,
+          request.method(),
+          uri.toString(),
+          request.body(),
+          waitedNanos,
+          response);
+    }
   }
 
   /** Where a phone in this network, as MCC and MNC, would roam: {@link ServingNode#visitedPlmn}. */

@@ -19,7 +19,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.random.RandomGenerator;
-import java.util.stream.Stream;
 
 /**
  * One thread's UDM. It shares the thread, and the links to the shards, with an {@link Agent}. See
@@ -123,7 +122,7 @@ public final class Udm implements FrontEnd {
         world.calls.repeater.carryNotices(connection);
       }
       if (speaksForProcess) {
-        pollNrfs(nowNanos);
+        world.client.bulkhead().run(() -> pollNrfs(nowNanos));
       }
     }
   }
@@ -228,11 +227,7 @@ public final class Udm implements FrontEnd {
 
     @Override
     public void onFailure(RuntimeException failure) {
-      world.log.add(
-          "A 5G request has failed: "
-              + failure
-              + " at "
-              + Stream.of(failure.getStackTrace()).limit(4).toList());
+      world.client.bulkhead().contain(failure, "a 5G request has failed");
     }
   }
 }

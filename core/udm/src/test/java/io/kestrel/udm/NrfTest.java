@@ -5,6 +5,7 @@ import static io.kestrel.udm.Rig.parse;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.kestrel.codec.Bulkhead;
 import io.kestrel.protocol.Readiness;
 import io.kestrel.protocol.ToAgent;
 import io.kestrel.udm.http.HttpResponse;
@@ -54,6 +55,27 @@ class NrfTest {
     rig.tell(new ToAgent.Hosting(0, 1, Readiness.SERVING));
     rig.advance(200 * MS);
     assertThat(answer("PATCH", 204, "").at("/0/value").asText()).isEqualTo("REGISTERED");
+  }
+
+  @Test
+  void aBugInASendOrAfterItEndsNeitherTheThreadNorTheRegistration() {
+    rig.advance(200 * MS);
+    answer("PUT", 503, "");
+    rig.sender =
+        _ -> {
+          throw new IllegalStateException("in a send");
+        };
+    rig.advance(2200 * MS);
+    rig.sender = rig.sent::add;
+    rig.advance(2200 * MS);
+    answer("PUT", 201, "");
+
+    rig.udm.stop(() -> {
+      throw new IllegalStateException("after an answer");
+    });
+    answer("DELETE", 204, "");
+
+    assertThat(rig.log).filteredOn(line -> line.startsWith(Bulkhead.PREFIX)).hasSize(2);
   }
 
   private JsonNode answer(String method, int status, String body) {

@@ -97,6 +97,7 @@ final class Rig implements Link {
   final List<ToNode> told = new ArrayList<>();
   final Queue<Sent> sent = new ArrayDeque<>();
   final List<String> log = new ArrayList<>();
+  Consumer<Sent> sender = sent::add;
   Nf caller = Nf.onLoopback("127.0.0.1");
   long nowNanos = -7000 * MS;
 
@@ -128,7 +129,7 @@ final class Rig implements Link {
             agent,
             settings(nrfs),
             profile,
-            (request, _, done) -> sent.add(new Sent(request, done)),
+            (request, _, done) -> sender.accept(new Sent(request, done)),
             true,
             new SplittableRandom(2));
     udm.announce();

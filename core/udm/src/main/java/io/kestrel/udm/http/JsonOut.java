@@ -3,7 +3,6 @@ package io.kestrel.udm.http;
 import com.fasterxml.jackson.core.JsonGenerator;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.function.Consumer;
 
@@ -28,7 +27,7 @@ public final class JsonOut {
     try (JsonGenerator generator = JsonIn.FACTORY.createGenerator(bytes)) {
       value.accept(new JsonOut(generator));
     } catch (IOException e) {
-      throw new UncheckedIOException(e);
+      throw new IllegalStateException(e);
     }
     return bytes.toByteArray();
   }
@@ -88,7 +87,7 @@ public final class JsonOut {
       step.write();
       return this;
     } catch (IOException e) {
-      throw new UncheckedIOException(e);
+      throw new IllegalStateException(e);
     }
   }
 }
