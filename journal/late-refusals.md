@@ -53,6 +53,9 @@ So it now shrinks slowly, from the calls of 1.2 s to those of 0.5, and stays the
 
 **The price.** In a lasting overload of every site, a heavy MME's served AIRs now wait about 1 s, where they waited 0.1 after the first 12 s. That backlog also drains after the overload, so service was normal after 1.7 and 1.9 s, and not 0.3 to 0.6.
 
+**The hold is now 1.8 s at most, and grows by a fifth.** We had forgotten that the manual lets an MME wait only 2 s. Such MMEs timed out on every held refusal and asked the other sites, which more than doubled the load.
+`OverloadTest` now holds one round to 56 s of work. Every other figure on this page is of 2.4 s.
+
 ## An attach that has vectors
 
 Its ULR failed in three ways, all of which began with a burst. While the generator paused for its collector, the agents went on serving their backlog of AIRs, at twice the usual rate since no ULRs came. Then all those ULRs came at once.
@@ -102,7 +105,7 @@ The first three now keep an overload's worth. That matters beyond the young paus
 A first overload still promotes about 150 MB in a pause, which takes 35 ms here. That memory is touched for the first time, so we guess that the slower host's small pages made it 130 ms. The rings' change was not measured by itself.
 
 **A feedback that is left.** On a host that stole 41 to 48%, with 3 cores a site, a comeback offered 15 times the capacity. Stolen time and reading made turns of over 100 ms, and the window fell to 32 calls, though that shortened no turn.
-In its worst second, 31,000 phones attached, against 260,000 later. No promise was broken. A floor for the window, at some milliseconds of the recent pace, might cure that. It was not tried, since we could not get the same stealing twice.
+In its worst second, 31,000 phones attached, against 260,000 later. No promise was broken. A floor for the window, at some milliseconds of the recent pace, might cure that. We switched floors of 32, 312 and 1,000 calls every 2 s within one overload, and they completed 15,400, 15,200 and 16,300 ULRs a half second. But that host stole only 16% and the window seldom fell, so this shows little.
 
 ## Three times the capacity
 

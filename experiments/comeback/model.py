@@ -135,7 +135,7 @@ class LateRefusals(Chosen):
         super().review(now)
         shrunk = (now - self.began) * EACH_TICK * 2 // 17
         self.room = 12 * RATE // 5 if now > self.calm_at else max(RATE, 12 * RATE // 5 - shrunk)
-        self.expire(self.late, now - max(0, min(PATIENCE - 5, (now - self.first - SECOND) // 4)))
+        self.expire(self.late, now - max(0, min(9 * SECOND // 5, (now - self.first - SECOND) // 5)))
 
 
 class ChosenNewestFirst(Chosen):

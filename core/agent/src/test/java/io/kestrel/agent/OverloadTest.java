@@ -397,7 +397,7 @@ class OverloadTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"59, 10", "52, 10", "54, 20", "30, 5"})
+  @CsvSource({"56, 10", "52, 10", "53, 20", "30, 5"})
   void lateRefusalsLetMorePhonesAttachInARound(int secondsOfWork, int overSeconds) {
     assertThat(phonesLeftAfterARound(secondsOfWork, overSeconds, true)).isZero();
     assertThat(total("ULR 2001")).isEqualTo(total("AIR 2001"));
@@ -520,11 +520,14 @@ class OverloadTest {
       refusedIds.clear();
       carryOn(1, () -> {});
       for (int id : refusedIds) {
-        longestNanos = Math.max(longestNanos, rig.nowNanos - sentNanos.remove(id));
+        long waitNanos = rig.nowNanos - sentNanos.remove(id);
+        // The backlog from before the overload was known has an AIR's longest wait.
+        longestNanos = Math.max(longestNanos, millis > 4000 ? waitNanos : 0);
+        assertThat(waitNanos / MS).isLessThan(2510);
       }
     }
     assertThat(sentNanos).hasSize(total("AIR 2001"));
-    assertThat(longestNanos / MS).isBetween(2400L, 2510L);
+    assertThat(longestNanos / MS).isBetween(1800L, 1900L);
   }
 
   @ParameterizedTest

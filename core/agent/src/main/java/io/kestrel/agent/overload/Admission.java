@@ -66,7 +66,7 @@ public final class Admission {
     this.limits = limits;
     this.wallMillis = wallMillis;
     this.window = window;
-    late = new LateRefusals(RequestClass.AUTHENTICATION.patienceNanos(timings), refusals);
+    late = new LateRefusals(refusals);
     reconfigure(limits);
     room = new Room(window.size());
     for (RequestClass kind :

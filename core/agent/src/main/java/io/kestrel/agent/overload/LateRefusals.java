@@ -3,8 +3,8 @@ package io.kestrel.agent.overload;
 import io.kestrel.diameter.MessageWriter;
 
 /**
- * Holds back the refusals that send phones away. A phone's five tries then last a quarter longer,
- * and so many more phones are served before they rest for 12 minutes (journal/comeback.md).
+ * Holds back the refusals that send phones away. A phone's five tries then last a sixth longer, and
+ * so many more phones are served before they rest for 12 minutes (journal/comeback.md).
  */
 public final class LateRefusals {
   /** Takes the refusals that are due. */
@@ -20,12 +20,15 @@ public final class LateRefusals {
    * The delay reaches its longest within a phone's 10 s. A sudden one would leave a gap in the next
    * wave, and us idle.
    */
-  private static final int NANOS_FOR_EACH_OF_DELAY = 4;
+  private static final int NANOS_FOR_EACH_OF_DELAY = 5;
 
   /** It begins anew after so long with no refusal. Nothing is held by then. */
   private static final long CALM_NANOS = 3_000_000_000L;
 
-  /** This much of an AIR's longest wait is left for the time that it lay in our socket. */
+  /** An MME may wait as little as 2 s, and would then send the AIR again. */
+  private static final long LONGEST_NANOS = 1_900_000_000;
+
+  /** This much of that is left for the time that the AIR lay in our socket. */
   private static final long UNREAD_NANOS = 100_000_000;
 
   /** A pause of ours makes many due at once. */
@@ -38,15 +41,13 @@ public final class LateRefusals {
   private final MessageQueue queue = new MessageQueue(2);
   private final long[] tags = new long[2];
   private final MessageWriter out = new MessageWriter();
-  private final long patienceNanos;
   private final Sink sink;
   private long mostBytes;
   private boolean hasRefused;
   private long firstNanos;
   private long lastNanos;
 
-  LateRefusals(long patienceNanos, Sink sink) {
-    this.patienceNanos = patienceNanos;
+  LateRefusals(Sink sink) {
     this.sink = sink;
   }
 
@@ -65,9 +66,9 @@ public final class LateRefusals {
         Math.clamp(
             (nowNanos - firstNanos - PROMPT_NANOS) / NANOS_FOR_EACH_OF_DELAY,
             0,
-            patienceNanos - UNREAD_NANOS);
+            LONGEST_NANOS - UNREAD_NANOS);
     // They leave in order, so one cannot be held for less than the others.
-    return nowNanos - arrival.arrivedNanos + delayNanos > patienceNanos ? 0 : delayNanos;
+    return nowNanos - arrival.arrivedNanos + delayNanos > LONGEST_NANOS ? 0 : delayNanos;
   }
 
   /** Returns false if there is no room for it. */

@@ -17,7 +17,7 @@ class LateRefusalsTest {
   private final List<String> sent = new ArrayList<>();
   private final MessageWriter out = new MessageWriter();
   private final LateRefusals late =
-      new LateRefusals(2_500_000_000L, (connection, answer) -> sent.add(text(connection, answer)));
+      new LateRefusals((connection, answer) -> sent.add(text(connection, answer)));
 
   @Test
   void eachComesOutAsItWentInOnceItIsDue() {

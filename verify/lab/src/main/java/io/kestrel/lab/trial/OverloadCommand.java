@@ -74,7 +74,7 @@ public final class OverloadCommand implements Callable<Integer> {
       description = "Requests a second, from an earlier run (default: search for it).")
   @Nullable Double knownCapacity;
 
-  // A phone whose refusal is held back can make no other request for 2.5 s.
+  // A phone whose refusal is held back can make no other request for 2 s.
   @Mixin TrialOptions options = new TrialOptions(5_000_000);
   @Mixin LoadOptions traffic = new LoadOptions();
 
