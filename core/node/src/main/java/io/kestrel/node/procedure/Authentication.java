@@ -62,7 +62,6 @@ public final class Authentication {
     LAPSED_LANE,
     REFUSAL,
     BACKUP,
-    UNSTORED_SLOT,
     CLOSED_LANE
   }
 
@@ -120,7 +119,7 @@ public final class Authentication {
     int eutran = VisitorsVectors.eutran(kinds, air.eutranVectors, air.hostKey);
     int utran = VisitorsVectors.utran(kinds, air.utranVectors);
     int count = eutran + utran;
-    if (hindrance(state, air.imsi, count == 0, false) != Hindrance.NONE) {
+    if (hindrance(state, air.imsi, count == 0) != Hindrance.NONE || lane.storesSlotsFirst()) {
       return false;
     }
     long offset = state.subscribers.offset(row);
@@ -220,11 +219,10 @@ public final class Authentication {
     PartitionState state = log.state();
     int row = state.subscribers.find(call.request.imsi());
     boolean refused = finalRefusal(row, call.request) != null;
-    switch (hindrance(state, call.request.imsi(), refused, call.hasStoredSlot)) {
+    switch (hindrance(state, call.request.imsi(), refused)) {
       case LAPSED_LANE -> call.reply.accept(Refusal.NOT_HERE.answer());
       case REFUSAL -> await(call, () -> askOwner(call));
       case BACKUP -> await(call, () -> farAhead.add(call));
-      case UNSTORED_SLOT -> await(call, () -> storeSlot(call, row));
       case CLOSED_LANE -> {
         lane.beginOpening(state.epochs); // Even if this call goes elsewhere: a split may follow.
         awaitEpoch(call, done -> lane.open(state.epochs, done));
@@ -234,18 +232,15 @@ public final class Authentication {
     }
   }
 
-  private Hindrance hindrance(
-      PartitionState state, long imsi, boolean refused, boolean hasStoredSlot) {
+  private Hindrance hindrance(PartitionState state, long imsi, boolean refused) {
     if (lane.hasLapsed(state.epochs)) {
       return Hindrance.LAPSED_LANE;
     } else if (refused) {
       return Hindrance.REFUSAL;
     } else if (awaitsBackup(imsi)) {
       return Hindrance.BACKUP;
-    } else if (!lane.isOpen()) {
-      return Hindrance.CLOSED_LANE;
     }
-    return lane.storesSlotsFirst() && !hasStoredSlot ? Hindrance.UNSTORED_SLOT : Hindrance.NONE;
+    return lane.isOpen() ? Hindrance.NONE : Hindrance.CLOSED_LANE;
   }
 
   private @Nullable Refusal finalRefusal(int row, Request.Authenticate air) {
@@ -353,6 +348,9 @@ public final class Authentication {
       await(call, () -> beginStep(call, Math.max(cardSeq, 0), state.epochs.boundFor(offset)));
     } else if (room < 0) {
       await(call, () -> makeRoom(call, seq, ahead ? leadAbove(seq) : 0));
+    } else if (lane.storesSlotsFirst() && !call.hasStoredSlot) {
+      // Only now, or a refusal would bring a held vector closer to its end.
+      await(call, () -> storeSlot(call, row));
     } else {
       int ind = lane.issue(row, offset, state.epochs, seq, count, call.request.hostKey());
       answer(call, call.request, seq, ind);
@@ -380,7 +378,7 @@ public final class Authentication {
       return -1;
     }
     long sqn = maker.sqnOf(call.request.resynchronisation());
-    if (call.tries == 1) {
+    if (call.tries == 1 && !call.hasStoredSlot) {
       context.count(sqn < 0 ? Stat.BAD_AUTS : Stat.RESYNCHRONISATIONS);
     }
     return sqn < 0 ? -1 : Sqn.seq(sqn);

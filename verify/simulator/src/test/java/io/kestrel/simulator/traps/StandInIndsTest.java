@@ -8,6 +8,7 @@ import static io.kestrel.simulator.traps.Story.tell;
 import static io.kestrel.simulator.world.World.MS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kestrel.aka.Sqn;
 import io.kestrel.protocol.Timings;
 import io.kestrel.simulator.cluster.NodeHost;
 import io.kestrel.testing.FailsOnlyWith;
@@ -49,6 +50,33 @@ class StandInIndsTest {
           for (long mme = 10; mme < 15; mme++) {
             assertThat(card.fetchAs(mme, A, 1)).hasSize(1).allMatch(card::accepts);
           }
+          card.delete();
+        });
+  }
+
+  /** A stand-in stores a slot before it answers. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aResynchronisationThatItRefusesTakesNoInd(boolean cardIsAhead) {
+    tell(
+        2,
+        QUICK,
+        s -> {
+          long farSeq = 4 * Sqn.DELTA;
+          Card card = new Card(s, 1).put(farSeq);
+          card.advance(farSeq);
+          s.node(A).kill();
+          s.run(10_500);
+          s.network.isolate(A);
+          s.run(3000);
+          long held = card.fetchAs(10, A, 1).getFirst();
+          Card far = new Card(s, 1);
+          far.advance(cardIsAhead ? 2 * farSeq : 1);
+          assertThat(far.resynchronise(A, 1)).isEmpty();
+          for (long mme = 11; mme < 15; mme++) {
+            assertThat(card.fetchAs(mme, A, 1)).hasSize(1).allMatch(card::accepts);
+          }
+          assertThat(card.accepts(held)).as("the held vector").isTrue();
           card.delete();
         });
   }
