@@ -52,7 +52,7 @@ The old and the new classes gave the same answers, notices and snapshots for 400
 
 We did not measure the parts of the first row one by one.
 
-No test is aimed at the shared probes. With the thresholds lowered by hand to 16 and 32 bytes, 500 seeds of the simulator passed.
+Three random runs in seventeen lower the threshold to between 2 and 64 bytes, and so gather batches and probes. They catch the planted bugs `gathered-read-joins-an-old-probe` and `busy-batch-counts-before-its-beat`.
 
 ## What lost
 

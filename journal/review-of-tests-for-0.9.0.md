@@ -118,3 +118,33 @@ A third model read the existing tests and checkers that changed after cfb3f76f, 
 
 A last pass went up to commit aacf35ae. `TakeoverTest`'s resting partition, `OperatorTest`, `NoRoomTest` and `UncachedTest` are stricter. `PaceTest` follows a new rule for slices, and is no fault test. `OutdatedFileTest` and the audit follow a renamed counter and moved pages.
 No planted bug was deleted. The ported ones were not read or run.
+
+## 5G, halts, graves and the spool's receipt
+
+A fourth model read the existing tests and checkers that changed from 249fdd2f to 0f35cbaa, and wrote none of them. It read the new excuses too, but not the new tests. What it changed has had no second reader.
+
+| Test or check | Verdict | What was done |
+|---|---|---|
+| `SplitWatch`, after an entry has thrown | Weaker. Every replica was excused for the rest of the run. | Only that site's replica of that partition is. An entry without a key still excuses its whole site. |
+| `Poisonings` | It excuses all failed requests while a bug is on, and then for as long as a replica reports a fault. That end is the product's word, but the run fails if it never comes. | `SplitWatch` now binds the other replicas meanwhile. **Open:** only `PoisonTest` demands answers to the clients. |
+| `LongAbsences` | It rests on the callers' requests alone. But it narrows the first promise, and the manual did not say so. | A known issue, with an expected failure. The grave could keep the log's 9 bytes of INDs, so that a lane gives the other INDs first, as after a lost disk. That is a third more for each grave, and was not built. |
+| `MistakenOperator` | Weaker. It skipped the Resets of the two MMEs beside the AMFs. | Those count their Resets, and are checked. |
+| `Moves`, a refused registration | Weaker. Each could explain an answer, though only a copy had needed that. | It counts only once a copy has been sent. |
+| `FiveGCore`, other subscribers' notices | Weaker than its comment: any withdrawal passed at any time. | The operator must have ordered a suspicion, or the run lost changes. |
+| `OverloadTest`, a lasting overload | Weaker. The queue had to be empty after 0.1 s, and then got 0.9 s. The product now keeps 0.5 s of calls, and [holds refusals back](../docs/development/overload.md). Nothing demanded that those end. | It has 0.6 s, and all must be quiet after 2.6 s. The other cases keep their loads. |
+| `SpoolTest` | Stricter, but it had dropped the demand that such a disk is not vouched for. | That is back. |
+| `UlrStepTest` | Narrower, of necessity. One set of rules is left, so it compares only fresh cancels with rows, and fingerprints with names. | Nothing. The model and the ported planted bugs judge the rules. |
+| `UndoneFlushTest` | Stricter: an expected failure passes. It waits for a flush to undo, since the other two sites can acknowledge without one. | Nothing |
+| `stop-stays-in-the-spool`, deleted | Its safeguard is gone, and `spool-has-no-receipt` names its test. | Nothing |
+| `flat-path-serves-when-gone` | No seed caught it any more. | It names a new story. |
+| `SpoolCrashTest`, `ReplicaAgreementTest`, `Ending`, `TimelineTest` | Stricter | Nothing |
+| `Card`, and `verify/load` | As strict. RES is still compared wherever a vector has it. | Nothing |
+| `RandomRunTest` | Unchanged | Nothing |
+| All others | Only names or calls changed, or cases were added. | Nothing |
+
+### The two excuses for the wait after a start
+
+| Excuse | Does it rest on the product's word? | What was done |
+|---|---|---|
+| A replica that may have heard of its suspension | In part. It needs a stop, a cut or a long absence of the run's making, but of any length. The time without service is what the replica announces. | **Open.** An announced lag buys the same 3 s anyway, so both need one cure: a record of how long the run hindered each node. |
+| A lag behind slow links | No, it rests on the run's queues and on vectors. But any queue counted, even one far too short to cost a lease, and the time ran on after the queue had ended. | The queues must add over 0.34 s. An AIR that comes 1.5 s after their end stops the count. |

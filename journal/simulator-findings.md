@@ -278,3 +278,17 @@ Each was replayed at its own commit, and passes there with the changes below.
 | 20721 | With those changes | The checker. Slow links had left a replica behind for 1 s, which it does not announce, and it was then down for 1.3 s. The manual counts both towards its wait. | Time counts as downtime from an AIR that came beside a slow link, until the replica's next vector. |
 
 We first blamed site c's restarts for 1168, and then excused any stop that outlasts the time to suspend. Seed 731060 had no stop. The rule is now that the replica has not served for that time, beside a stop, a cut or a long absence of the run's own making.
+
+## Five more, beside 5G and the comparisons
+
+Each was replayed at its own commit.
+
+| Seed | Commit | Cause | Change |
+|---|---|---|---|
+| 315 | bf3ee85a | The product. A stand-in stores an MME's slot before it answers, and did so for a resynchronisation that it then refused. A held vector thus went stale after four other MMEs had fetched. | It stores the slot only once it knows that it can issue. `StandInIndsTest` failed before. A call that is sent on while its slot is being stored still takes one. |
+| 4160 | f70c2cec | The product. A suspended site heard that keys had changed up to entry 189. That was before finalizing, so nobody had a list, and the one disk in reach had lost its log's end. The site refused the whole partition, as [designed](bugs/returning-site-uses-old-keys.md), but against the fourth promise. | None. A cure needs the list on every node's disk. It is a known issue, and the checker does not excuse it. |
+| 7853 | f70c2cec | The checker. A replica behind a round trip of 1.26 s sent its AIRs on. A cut then moved 160 calls to one link of 8 KiB, and the agent shed AIRs as overload, which the manual allows. | `SplitLimits` excuses that, only on a shrunken link that the run has slowed. The seed passes. |
+| 7020 | f70c2cec | The checker. It demanded that the partition's own node stop as waived. That had handed the partition to its standby, which did stop. | It demands that of the node with the log. The seed passes. |
+| 101302 | 0f35cbaa | The simulated operator. He read the alarm of an odd replica only at the node to which it was to move, and so never had it rebuilt. | He reads every replica's. The seed passes. |
+
+For 7853 we first asked that the link be slow at that moment. Its queue had just ended, and the messages on their way were still late.

@@ -480,9 +480,11 @@ class OverloadTest {
   void aLastingOverloadOfEverySiteIsWorkedOffInASecond() {
     Map<Link, Boolean> full = Map.of(rig.linkToSite(1), true, rig.linkToSite(2), true);
     storm(15_000, full);
-    run(900, () -> {});
+    run(600, () -> {});
     run(2000, () -> {});
     assertThat(total("2001")).isZero();
+    run(1000, () -> {});
+    assertThat(tally).isEmpty();
   }
 
   @Test

@@ -106,7 +106,7 @@ final class Services {
     neighbours = new Neighbours(context, settings.topology().partitions());
     files = new ClusterFiles(context);
     detours = new Detours(context, neighbours);
-    log = new GroupCommit(context, store, neighbours::otherSitesFlushQuickly);
+    log = new GroupCommit(context, store, tuning.busyBytes(), neighbours::otherSitesFlushQuickly);
     checkpoints =
         new Checkpoints(context, store, log, tuning.minLogBytes(), tuning.maxLogBytes(), stored);
     transfers = new Transfers(pace);

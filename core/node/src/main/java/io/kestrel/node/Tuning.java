@@ -12,6 +12,7 @@ import io.kestrel.protocol.Topology;
  *     state
  * @param windowEntries the most entries, proposals or queries under way in one partition
  * @param sweepSteps how many steps of a sweep an owner submits at once
+ * @param busyBytes a shard that writes this much log a millisecond gathers its batches and probes
  * @param minLogBytes checkpoints keep the write-ahead log no shorter than this, if it has room
  * @param maxLogBytes and no longer than this; in between, its length follows the state's size
  * @param settleNanos how long a site must be fit before ownership begins to return to it
@@ -27,6 +28,7 @@ public record Tuning(
     int retainedEntries,
     int windowEntries,
     int sweepSteps,
+    int busyBytes,
     long minLogBytes,
     long maxLogBytes,
     long settleNanos,
@@ -54,6 +56,7 @@ public record Tuning(
         retainedEntries,
         windowEntries,
         1,
+        8 << 10,
         minLogBytes,
         maxLogBytes,
         settleNanos,
@@ -72,6 +75,7 @@ public record Tuning(
         (int) Math.round(weight * retainedEntries),
         (int) Math.round(weight * windowEntries),
         (int) Math.round(weight * sweepSteps),
+        busyBytes,
         minLogBytes,
         maxLogBytes,
         settleNanos,
@@ -86,25 +90,30 @@ public record Tuning(
   }
 
   public Tuning waiting(long forASiteNanos, Patience forANode) {
-    return withSettings(forASiteNanos, forANode, trustsDisks, leavesIndsToHlr);
+    return withSettings(busyBytes, forASiteNanos, forANode, trustsDisks, leavesIndsToHlr);
   }
 
   public Tuning trustingDisks(boolean trusts) {
-    return withSettings(suspendNanos, patience, trusts, leavesIndsToHlr);
+    return withSettings(busyBytes, suspendNanos, patience, trusts, leavesIndsToHlr);
   }
 
   public Tuning leavingIndsToHlr(boolean leaves) {
-    return withSettings(suspendNanos, patience, trustsDisks, leaves);
+    return withSettings(busyBytes, suspendNanos, patience, trustsDisks, leaves);
+  }
+
+  public Tuning busyFrom(int bytes) {
+    return withSettings(bytes, suspendNanos, patience, trustsDisks, leavesIndsToHlr);
   }
 
   private Tuning withSettings(
-      long forASiteNanos, Patience forANode, boolean trusts, boolean leaves) {
+      int busyFromBytes, long forASiteNanos, Patience forANode, boolean trusts, boolean leaves) {
     return new Tuning(
         windowSeqs,
         ceilingEpochs,
         retainedEntries,
         windowEntries,
         sweepSteps,
+        busyFromBytes,
         minLogBytes,
         maxLogBytes,
         settleNanos,

@@ -68,7 +68,7 @@ class SpoolTest {
         }
       }
       Opened opened = reboot(after, files -> files.put(SPOOL, torn));
-      assertThat(opened.lastBatch()).isEqualTo(unwritten == 0 ? 3 : 2);
+      assertThat(opened).isEqualTo(new Opened(false, unwritten == 0 ? 3 : 2, opened.damage()));
       assertThat(opened.damage()).hasSize(confirmed && unwritten != 0 ? 1 : 0);
     }
   }

@@ -82,12 +82,14 @@ final class CompareRun {
     if (!followsAlarms) {
       return;
     }
-    for (int partition = 0; partition < cluster.topology().partitions(); partition++) {
-      int odd = likeness(partition).oddSite();
-      if (odd != Likeness.NO_SITE) {
-        call(odd, new Maintenance.Rebuild(partition, odd));
-      }
-    }
+    // The alarm comes from any replica, since one that is odd is not moved to where it belongs.
+    cluster.nodes().stream()
+        .flatMap(node -> node.status().stream())
+        .flatMap(shard -> shard.replicas().stream())
+        .filter(replica -> replica.likeness().oddSite() != Likeness.NO_SITE)
+        .map(replica -> new Maintenance.Rebuild(replica.partition(), replica.likeness().oddSite()))
+        .distinct()
+        .forEach(order -> call(order.site(), order));
     world.after(SECOND, this::followAlarms);
   }
 

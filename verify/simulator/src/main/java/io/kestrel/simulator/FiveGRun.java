@@ -24,7 +24,9 @@ public final class FiveGRun {
   public FiveGRun(Simulation simulation) {
     this.simulation = simulation;
     world = simulation.world();
-    core = new FiveGCore(world, simulation.cluster());
+    core =
+        new FiveGCore(
+            world, simulation.cluster(), simulation.history(), simulation.clients().operator());
     for (int user : FiveGCore.USERS) {
       simulation.requireSuccess("storing a profile", core.setRate(user, site(), rate));
       simulation.requireSuccess("storing a 5G phone", core.put(user, site(), true, false, true));

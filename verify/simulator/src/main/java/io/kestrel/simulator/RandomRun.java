@@ -7,6 +7,7 @@ import io.kestrel.aka.Sqn;
 import io.kestrel.check.Verdict;
 import io.kestrel.codec.Level;
 import io.kestrel.codec.Release;
+import io.kestrel.node.Tuning;
 import io.kestrel.protocol.Feed;
 import io.kestrel.protocol.Timings;
 import io.kestrel.simulator.cluster.AgentHost;
@@ -81,6 +82,9 @@ public record RandomRun(
   /** In one of so many, entries and requests throw, unless it tampers. */
   private static final int BUGS_EVERY = 13;
 
+  /** In three of so many, a shard counts as busy at the little that a run writes. */
+  private static final int BUSY_EVERY = 17;
+
   public static RandomRun of(long seed, World.@Nullable Trace trace) {
     World world = new World(seed, trace);
     Cluster cluster =
@@ -90,6 +94,7 @@ public record RandomRun(
                 world,
                 seed % HEALING_EVERY == 0,
                 seed % ROUGH_EVERY == 1,
+                seed % BUSY_EVERY < 3,
                 seed >= FIRST_TRUSTING_SEED));
     if (seed % UPGRADE_EVERY == 0 || seed % (2 * UPGRADE_EVERY) == 2) {
       cluster.hosts().forEach(host -> host.install(Release.PREVIOUS));
@@ -154,7 +159,12 @@ public record RandomRun(
     }
     traffic.add(new Workload(world, clients, simulation.cluster().topology().partitions()));
     var mistaken =
-        new MistakenOperator(world, simulation.cluster(), clients, simulation.customers());
+        new MistakenOperator(
+            world,
+            simulation.cluster(),
+            clients,
+            simulation.customers(),
+            fiveG.map(run -> run.core));
     traffic.add(mistaken);
     var nemesis = new Nemesis(world, simulation.cluster(), clients, simulation.history());
     if (hasBugs) {
@@ -257,7 +267,8 @@ public record RandomRun(
     }
   }
 
-  private static Shape shape(World world, boolean healing, boolean rough, boolean trusting) {
+  private static Shape shape(
+      World world, boolean healing, boolean rough, boolean busy, boolean trusting) {
     return new Shape(
         world.pick(List.of(1, 1, 2, 2, 3, 4)),
         healing ? world.between(2, 4) : world.chance(0.3) ? 2 : 1,
@@ -265,9 +276,11 @@ public record RandomRun(
         world.chance(0.25) ? 2 : 1,
         world.chance(0.7) ? 28 * MS : world.roughly(MS / 2, 28 * MS),
         world.roughly(1, 2 * MS),
-        (healing ? Tunings.drawImpatient(world) : Tunings.draw(world)).trustingDisks(trusting),
+        (healing ? Tunings.drawImpatient(world) : Tunings.draw(world))
+            .trustingDisks(trusting)
+            .busyFrom(busy ? (int) world.roughly(2, 64) : Tuning.DEFAULT.busyBytes()),
         world.roughly(300, 1 << 16),
-        world.chance(0.2) ? 8 << 10 : 1 << 20,
+        world.chance(0.2) ? Shape.NARROW_LINK_BYTES : 1 << 20,
         rough ? 32 : 1);
   }
 }

@@ -14,12 +14,6 @@ public final class GroupCommit {
   /** A flush costs far more than a record, so a busy shard lets each batch grow for this long. */
   private static final long GAP_NANOS = 1_000_000;
 
-  /** After a batch this large the thread is short of time, and closes one on every other beat. */
-  private static final int LARGE_BATCH_BYTES = 6 << 10;
-
-  /** At this rate it is on every fourth, which spares each partition half of its messages. */
-  private static final int BUSY_BYTES_A_BEAT = 8 << 10;
-
   /** A batch is in the spool alone for about this long. */
   private static final long DRAIN_NANOS = 100_000_000;
 
@@ -52,6 +46,13 @@ public final class GroupCommit {
   private final Store store;
   private final BooleanSupplier othersFlushQuickly;
   private final Runnable onDurable = this::onDurable;
+
+  /** After a batch this large the thread is short of time, and closes one on every other beat. */
+  private final int largeBatchBytes;
+
+  /** At this rate it is on every fourth, which spares each partition half of its messages. */
+  private final int busyBytesABeat;
+
   private Batch open = new Batch();
   private Batch sealed = new Batch();
   private boolean flushing;
@@ -70,7 +71,10 @@ public final class GroupCommit {
   private long totalBytes;
   private long droppedRecords;
 
-  public GroupCommit(Context context, Store store, BooleanSupplier othersFlushQuickly) {
+  public GroupCommit(
+      Context context, Store store, int busyBytesABeat, BooleanSupplier othersFlushQuickly) {
+    this.busyBytesABeat = busyBytesABeat;
+    largeBatchBytes = busyBytesABeat * 3 / 4;
     this.context = context;
     this.store = store;
     this.othersFlushQuickly = othersFlushQuickly;
@@ -228,10 +232,10 @@ public final class GroupCommit {
     sealedNumber++;
     busy =
         batch.records.size() * GAP_NANOS
-            > BUSY_BYTES_A_BEAT * Math.max(context.nanosSince(sealedNanos), 2 * GAP_NANOS);
+            > busyBytesABeat * Math.max(context.nanosSince(sealedNanos), 2 * GAP_NANOS);
     sealedNanos = context.nowNanos();
     totalBytes += batch.records.size();
-    large = batch.records.size() > LARGE_BATCH_BYTES;
+    large = batch.records.size() > largeBatchBytes;
     store.append(batch.records.array(), batch.records.size(), onDurable);
   }
 

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.kestrel.codec.Decoder;
 import io.kestrel.codec.Encoder;
 import io.kestrel.codec.Endpoint;
+import io.kestrel.node.Tuning;
 import io.kestrel.node.context.Context;
 import io.kestrel.protocol.Timings;
 import io.kestrel.raft.StateMachine;
@@ -84,7 +85,7 @@ class CheckpointsTest {
     try (var disk = new DiskFolder(folder)) {
       var store =
           new Store(disk, new Blank(), keys, random, Runnable::run, Runnable::run, Runnable::run);
-      var log = new GroupCommit(context, store, () -> true);
+      var log = new GroupCommit(context, store, Tuning.DEFAULT.busyBytes(), () -> true);
       log.start(store.open(new Blank()).lastBatch());
       var checkpoints = new Checkpoints(context, store, log, 1, Long.MAX_VALUE, tables);
       for (int turn = 0; turn < turns; turn++) {

@@ -3,12 +3,16 @@ package io.kestrel.simulator.cluster;
 import io.kestrel.diameter.Application;
 import io.kestrel.diameter.Message;
 import io.kestrel.diameter.Result;
+import io.kestrel.protocol.Digits;
 import io.kestrel.simulator.world.PlayedBug;
 import io.kestrel.simulator.world.World;
 import io.kestrel.state.entry.Command;
 import io.kestrel.state.table.ShardTables;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
+import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import org.agrona.collections.Long2LongHashMap;
 
@@ -20,11 +24,13 @@ public final class Bugs {
   private record Bug(
       long key, Predicate<Command> hits, long afterIndex, int sites, boolean halfway) {}
 
+  private record Thrown(int site, long key) {}
+
   private final World world;
   private final List<Bug> bugs = new ArrayList<>();
   private final Long2LongHashMap lastIndexes = new Long2LongHashMap(-1);
+  private final Set<Thrown> thrown = new HashSet<>();
   private double messageChance;
-  private boolean hasHaltedAny;
 
   Bugs(World world) {
     this.world = world;
@@ -50,8 +56,11 @@ public final class Bugs {
     messageChance = chance;
   }
 
-  boolean hasHaltedAny() {
-    return hasHaltedAny;
+  /** An entry without a key may have been any partition's. */
+  boolean mayHaveHalted(int site, LongPredicate isOfThePartition) {
+    return thrown.stream()
+        .anyMatch(
+            one -> one.site == site && (one.key == Digits.NONE || isOfThePartition.test(one.key)));
   }
 
   void onMessage(String what) {
@@ -83,7 +92,7 @@ public final class Bugs {
             && (bug.sites & 1 << site) != 0
             && (applied || !bug.halfway)
             && bug.hits.test(command)) {
-          hasHaltedAny = true;
+          thrown.add(new Thrown(site, key));
           throw new PlayedBug("entry " + index);
         }
       }

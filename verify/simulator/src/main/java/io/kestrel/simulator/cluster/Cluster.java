@@ -63,6 +63,11 @@ public final class Cluster {
     return mesh.network();
   }
 
+  /** Whether an agent has found a narrow, slow link to another site full since then. */
+  public boolean wasCongestedSince(int site, long nanos) {
+    return mesh.congestedNanos().getOrDefault(site, Long.MIN_VALUE) >= nanos;
+  }
+
   public Bugs bugs() {
     return mesh.bugs();
   }

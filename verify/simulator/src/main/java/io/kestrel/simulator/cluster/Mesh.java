@@ -1,6 +1,7 @@
 package io.kestrel.simulator.cluster;
 
 import io.kestrel.codec.Endpoint;
+import io.kestrel.protocol.Timings;
 import io.kestrel.simulator.world.Network;
 import io.kestrel.simulator.world.SimProcess;
 import io.kestrel.simulator.world.World;
@@ -19,6 +20,7 @@ record Mesh(
     AnnouncedKeys keys,
     ServedCalls served,
     Set<Integer> tampered,
+    Map<Integer, Long> congestedNanos,
     Bugs bugs) {
   Mesh(World world, Network network, Shape shape) {
     this(
@@ -29,6 +31,7 @@ record Mesh(
         new AnnouncedKeys(),
         new ServedCalls(),
         new HashSet<>(),
+        new HashMap<>(),
         new Bugs(world));
   }
 
@@ -51,10 +54,14 @@ record Mesh(
   }
 
   boolean hasASlowLink(SimProcess process) {
-    return otherSitesNodes(process)
-        .anyMatch(other ->
-            network.queuedNanos(process.site(), other.site()) > 0
-                && !network.isCut(process, other));
+    return otherSitesNodes(process).anyMatch(other -> isSlow(process, other));
+  }
+
+  /** Whether messages pass, but late. Those that are on their way stay late as a queue ends. */
+  boolean isSlow(SimProcess one, SimProcess other) {
+    return network.wasSlowSince(
+            one.site(), other.site(), world.nowNanos() - Timings.DEFAULT.callNanos())
+        && !network.isCut(one, other);
   }
 
   boolean hasACutLink(SimProcess process) {

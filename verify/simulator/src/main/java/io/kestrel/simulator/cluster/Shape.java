@@ -20,6 +20,10 @@ public record Shape(
     long segmentBytes,
     long linkBytes,
     int nodeIdStep) {
+
+  /** A few dozen calls fill such a link. */
+  public static final long NARROW_LINK_BYTES = 8 << 10;
+
   public Shape(
       int partitions,
       int nodesPerSite,

@@ -53,6 +53,7 @@ final class SplitWatch {
   private final Mesh mesh;
   private final SimProcess node;
   private final Endpoint shard;
+  private final LongToIntFunction partitionOf;
   private final AnnouncedKeys keys;
   private final Map<Integer, Long> aloneSinceNanos = new HashMap<>();
 
@@ -61,14 +62,15 @@ final class SplitWatch {
 
   private final Map<Long, Call> calls = new HashMap<>();
 
-  SplitWatch(Mesh mesh, SimProcess node, Endpoint shard) {
+  SplitWatch(Mesh mesh, SimProcess node, Endpoint shard, LongToIntFunction partitionOf) {
+    this.partitionOf = partitionOf;
     this.mesh = mesh;
     this.node = node;
     this.shard = shard;
     keys = mesh.keys();
   }
 
-  void onReceived(byte[] message, LongToIntFunction partitionOf) {
+  void onReceived(byte[] message) {
     if (message[0] != CallHead.TAG
         || !(ToNode.decode(new Decoder(message))
             instanceof ToNode.Call(long id, long _, Request request))) {
@@ -86,8 +88,8 @@ final class SplitWatch {
               && air.imsi() <= TestSubscribers.packedImsi(LAST_SUBSCRIBER);
       int partition = partitionOf.applyAsInt(air.key());
       calls.put(id, new Call(partition, nanos, isKnown));
-      if (isKnown && mesh.hasASlowLink(node)) {
-        node.absences().onAirBesideSlowLinks(partition);
+      if (isKnown) {
+        node.absences().onAir(partition, mesh.hasASlowLink(node));
       }
     }
   }
@@ -160,7 +162,7 @@ final class SplitWatch {
 
   private boolean isExcused(int partition) {
     return !hasHadTimeToAsk()
-        || mesh.bugs().hasHaltedAny()
+        || mesh.bugs().mayHaveHalted(shard.site(), key -> partitionOf.applyAsInt(key) == partition)
         || mayFearAStandIn(partition)
         || (mesh.served().mayHaveMissedAWrite(shard, partition)
             && (keys.lacksASiblings(shard, partition)

@@ -160,7 +160,8 @@ final class Station {
     private final Socket socket;
     private final Endpoint peer;
     private final Release peerRelease;
-    private final SplitWatch splits = new SplitWatch(mesh, process, self);
+    private final SplitWatch splits =
+        new SplitWatch(mesh, process, self, key -> partitionOf.applyAsInt(key));
     private long unwrittenBytes;
     private int silentSweeps;
     private boolean closed;
@@ -213,6 +214,20 @@ final class Station {
     }
 
     @Override
+    public boolean isFull() {
+      if (isWritable()) {
+        return false;
+      }
+      if (!closed
+          && self.role() == Endpoint.Role.AGENT
+          && mesh.shape().linkBytes() == Shape.NARROW_LINK_BYTES
+          && mesh.isSlow(process, socket.peer().owner())) {
+        mesh.congestedNanos().put(self.site(), mesh.world().nowNanos());
+      }
+      return true;
+    }
+
+    @Override
     public boolean hasSpareRoom() {
       return !closed && unwrittenBytes + socket.queuedBytes() < mesh.shape().linkBytes() / 4;
     }
@@ -240,7 +255,7 @@ final class Station {
       if (!closed) {
         silentSweeps = 0;
         if (peer.role() == Endpoint.Role.AGENT) {
-          splits.onReceived(bytes, partitionOf);
+          splits.onReceived(bytes);
         }
         core.onMessage(this, new Decoder(bytes));
       }

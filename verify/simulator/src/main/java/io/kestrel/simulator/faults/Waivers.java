@@ -17,6 +17,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * An operator who waives sites, rightly and by mistake. The orders go straight to the nodes, past
@@ -27,7 +28,7 @@ final class Waivers {
   private static final long ORDER_NANOS = Timings.DEFAULT.callNanos() + 500 * MS;
 
   private record Order(
-      int site, boolean secondLoss, long nanos, List<Reply> replies, Set<NodeHost> seen) {}
+      int site, boolean secondLoss, long nanos, List<Reply> replies, Set<Integer> seen) {}
 
   private final World world;
   private final Cluster cluster;
@@ -180,8 +181,9 @@ final class Waivers {
     if (!order.secondLoss) {
       partitions()
           .filter(partition -> knowers(order.site, partition) == SITES - 1)
-          .mapToObj(partition -> cluster.holder(order.site, partition))
-          .filter(node -> !node.wasWaivedSince(order.nanos) && order.seen.add(node))
+          .filter(order.seen::add)
+          .mapToObj(partition -> keeper(order.site, partition))
+          .filter(node -> !node.wasWaivedSince(order.nanos) && !givenUp.contains(node))
           .forEach(givenUp::add);
     } else if (agreed() > explained) {
       world.trace(() -> "two sites have lost data");
@@ -197,6 +199,15 @@ final class Waivers {
       explained = agreed();
       ordering = false;
     }
+  }
+
+  /** The partition's own node, unless that has no log of it and a stand-in has. */
+  private NodeHost keeper(int site, int partition) {
+    NodeHost home = cluster.holder(site, partition);
+    return Stream.concat(Stream.of(home), cluster.nodes(site).stream())
+        .filter(node -> node.storedLogs().stream().anyMatch(log -> log.partition() == partition))
+        .findFirst()
+        .orElse(home);
   }
 
   private void emptyStoppedNodes() {

@@ -19,7 +19,6 @@ import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.CopyOutcome;
 import io.kestrel.protocol.Digits;
 import io.kestrel.protocol.Hashes;
-import io.kestrel.protocol.Host;
 import io.kestrel.protocol.ImsData;
 import io.kestrel.protocol.NodeRegistration;
 import io.kestrel.protocol.Notice;
@@ -46,6 +45,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.function.LongSupplier;
@@ -88,6 +88,8 @@ public final class FiveGCore {
 
   private record At(int node, int user) {}
 
+  private record Registration(UdmRequest.RegisterAmf put, Move move) {}
+
   private final World world;
   private final Cluster cluster;
   private final Map<Integer, Moves> moves = new HashMap<>();
@@ -96,6 +98,8 @@ public final class FiveGCore {
   private final int[] lives = new int[AMFS];
   private final List<Port> mmes = new ArrayList<>();
   private final Port centre;
+  private final BooleanSupplier mayHaveLostTrack;
+  private final Map<String, Integer> resetsAccepted = new HashMap<>();
 
   /** By phone, when the last acknowledged change of its keys began. */
   private final Map<Integer, Long> rekeyedNanos = new HashMap<>();
@@ -105,11 +109,12 @@ public final class FiveGCore {
   private double failingShare;
   private int open;
   private int requests;
-  private UdmRequest.@Nullable RegisterAmf lastRegistration;
+  private @Nullable Registration lastRegistration;
 
-  public FiveGCore(World world, Cluster cluster) {
+  public FiveGCore(World world, Cluster cluster, History history, Operator operator) {
     this.world = world;
     this.cluster = cluster;
+    mayHaveLostTrack = () -> operator.hasSuspected() || history.mayHaveLostChangesSince(0);
     USERS.forEach(user -> moves.put(user, new Moves(world, user == WITHOUT_N26)));
     for (int each = 0; each < MMES; each++) {
       int mme = each;
@@ -129,8 +134,9 @@ public final class FiveGCore {
     failingShare = failing;
   }
 
-  static boolean isItsMme(Host host) {
-    return host.name().startsWith(MME);
+  /** By the MME's name. */
+  Map<String, Integer> resetsAccepted() {
+    return resetsAccepted;
   }
 
   public boolean isIdle() {
@@ -167,8 +173,8 @@ public final class FiveGCore {
     var at = new At(amf, user);
     var put =
         new UdmRequest.RegisterAmf(imsi(user), record(at), 0, 0, initial, moves(user).dual, sent());
-    lastRegistration = put;
     Move move = moves(user).begin(Kind.AT_AMF, amf, initial);
+    lastRegistration = new Registration(put, move);
     int life = lives[amf];
     Reply reply = new Reply();
     call(
@@ -196,9 +202,11 @@ public final class FiveGCore {
    * @param dated whether it has its original's timestamp, or only its idempotency key
    */
   public IntFunction<Reply> copyOfLast(boolean dated) {
-    UdmRequest.RegisterAmf put = Objects.requireNonNull(lastRegistration);
+    Registration original = Objects.requireNonNull(lastRegistration);
+    UdmRequest.RegisterAmf put = original.put;
     long sentNanos = world.nowNanos();
     return site -> {
+      original.move.onCopySent();
       Reply reply = new Reply();
       call(
           site,
@@ -405,7 +413,9 @@ public final class FiveGCore {
     }
     if (!USERS.contains(at.user)) {
       // After a restore, any subscriber's end of service goes to every AMF.
-      if (!(notice instanceof Notice.AmfDeregistration end) || !Moves.isWithdrawal(end.reason())) {
+      if (!mayHaveLostTrack.getAsBoolean()
+          || !(notice instanceof Notice.AmfDeregistration end)
+          || !Moves.isWithdrawal(end.reason())) {
         throw new Violation("CALLBACK " + at + " has never been on 5G, and gets " + notice);
       }
       done.accept(CopyOutcome.ACCEPTED);
@@ -455,6 +465,8 @@ public final class FiveGCore {
     if (request.command() == Command.CANCEL_LOCATION) {
       world.trace(() -> "5G: a CLR reaches MME " + mme + " for " + Messages.subscriber(request));
       attached.remove(new At(mme, Messages.subscriber(request)));
+    } else if (request.command() == Command.RESET) {
+      resetsAccepted.merge(mme(mme), 1, Integer::sum);
     }
     return Result.SUCCESS;
   }

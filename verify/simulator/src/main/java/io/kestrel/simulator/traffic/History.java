@@ -132,7 +132,7 @@ public final class History {
         sent.procedure() == Procedure.AUTHENTICATE
             && outcome != Outcome.SUCCESS
             && !disturbedSites.get(sent.site())
-            && limits.excuse(sent, value);
+            && limits.excuse(sent, value, world.nowNanos());
     if (excused) {
       mark(Fault.DISTURBED, sent.site());
     }

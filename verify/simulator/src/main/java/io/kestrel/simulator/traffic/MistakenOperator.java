@@ -16,7 +16,11 @@ import io.kestrel.simulator.model.Step;
 import io.kestrel.simulator.world.World;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntConsumer;
@@ -31,12 +35,19 @@ import java.util.stream.IntStream;
 public final class MistakenOperator extends Mix {
   private final Cluster cluster;
   private final Customers customers;
+  private final Optional<FiveGCore> fiveG;
   private final List<BooleanSupplier> ends = new ArrayList<>();
 
-  public MistakenOperator(World world, Cluster cluster, Clients clients, Customers customers) {
+  public MistakenOperator(
+      World world,
+      Cluster cluster,
+      Clients clients,
+      Customers customers,
+      Optional<FiveGCore> fiveG) {
     super(world, clients, world.roughly(100 * MS, 30 * SECOND));
     this.cluster = cluster;
     this.customers = customers;
+    this.fiveG = fiveG;
     always(() -> type("profile delete default", this::deleteDefaultProfile));
     include(6, () -> type("forget an MME", this::forgetMme));
     include(2, () -> type("forget the SMS centre", this::forgetCentre));
@@ -100,7 +111,7 @@ public final class MistakenOperator extends Mix {
     if (!agent.isUp()) {
       return;
     }
-    List<Integer> before = clients.mmes().stream().map(Mme::resetsAccepted).toList();
+    Map<String, Integer> before = resetsAccepted();
     List<Host> throughRelays = world.chance(0.5) ? mmes() : List.of();
     Duration gap = Duration.ofNanos(world.roughly(1, 200 * MS));
     ends.add(
@@ -109,15 +120,20 @@ public final class MistakenOperator extends Mix {
             outcomes -> outcomes.forEach(outcome -> checkReset(outcome, before))));
   }
 
-  private void checkReset(Reset.Outcome outcome, List<Integer> acceptedBefore) {
-    if (FiveGCore.isItsMme(outcome.mme())) {
-      return;
-    }
-    int mme = Mme.numberOf(outcome.mme().name());
+  private void checkReset(Reset.Outcome outcome, Map<String, Integer> acceptedBefore) {
+    String mme = outcome.mme().name();
     if (outcome.isConfirmed()
-        && clients.mmes().get(mme).resetsAccepted() == acceptedBefore.get(mme)) {
-      throw new Violation("COMMAND a Reset that MME " + mme + " never took is called confirmed");
+        && Objects.equals(resetsAccepted().get(mme), acceptedBefore.get(mme))) {
+      throw new Violation("COMMAND a Reset that " + mme + " never took is called confirmed");
     }
+  }
+
+  /** By the MME's name. */
+  private Map<String, Integer> resetsAccepted() {
+    Map<String, Integer> counts = new HashMap<>();
+    fiveG.ifPresent(core -> counts.putAll(core.resetsAccepted()));
+    clients.mmes().forEach(mme -> counts.put(Mme.host(mme.number()), mme.resetsAccepted()));
+    return counts;
   }
 
   /** What a restore or a Reset ends with. */

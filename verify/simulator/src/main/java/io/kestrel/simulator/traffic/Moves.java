@@ -42,6 +42,7 @@ final class Moves {
     long startNanos = world.nowNanos();
     long endNanos = NEVER;
     private boolean acknowledged;
+    private boolean copied;
 
     private Move(Kind kind, int node, boolean anew) {
       this.kind = kind;
@@ -52,9 +53,16 @@ final class Moves {
     void end(Outcome outcome) {
       endNanos = world.nowNanos();
       acknowledged = outcome == Outcome.SUCCESS;
-      // An AMF is never refused, and a copy of its request may have gone elsewhere.
-      if (!acknowledged && outcome != Outcome.IN_DOUBT && kind != Kind.AT_AMF) {
+      if (!acknowledged && outcome != Outcome.IN_DOUBT && !copied) {
         all.remove(this);
+      }
+    }
+
+    /** A copy may take effect though its original was refused. */
+    void onCopySent() {
+      copied = true;
+      if (!all.contains(this)) {
+        all.add(this);
       }
     }
 

@@ -54,6 +54,7 @@ public final class Operator {
   private final Set<Integer> deleted = new HashSet<>();
   private long lastOrderId;
   private boolean hasWaived;
+  private boolean hasSuspected;
   private @Nullable IntConsumer ambush;
 
   Operator(Cluster cluster, History history, Causes causes, Phones phones) {
@@ -162,6 +163,10 @@ public final class Operator {
     }
   }
 
+  boolean hasSuspected() {
+    return hasSuspected;
+  }
+
   public boolean hasWaived() {
     return hasWaived;
   }
@@ -173,6 +178,7 @@ public final class Operator {
 
   /** Makes a call that the history does not record. */
   public Reply call(int site, Request request) {
+    hasSuspected |= request instanceof Maintenance.Suspect;
     if (ambush != null
         && (request instanceof Maintenance.Cancel || request instanceof Maintenance.Forget)) {
       ambush.accept(site);

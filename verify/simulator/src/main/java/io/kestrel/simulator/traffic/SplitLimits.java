@@ -40,7 +40,7 @@ final class SplitLimits {
     cluster = watched;
   }
 
-  boolean excuse(Event.Sent air, int resultCode) {
+  boolean excuse(Event.Sent air, int resultCode, long nowNanos) {
     if (resultCode == Result.TOO_BUSY.code()) {
       return false;
     }
@@ -48,7 +48,14 @@ final class SplitLimits {
     boolean outOfRoom =
         2 * spentSeqs[air.subject()] >= tuning.windowSeqs() || restarts[air.site()] > SAFE_RESTARTS;
     return (outOfRoom && tuning.windowSeqs() < Tuning.DEFAULT.windowSeqs())
-        || (resultCode == Result.AUTHENTICATION_DATA_UNAVAILABLE.code() && asksForKeys(air));
+        || (resultCode == Result.AUTHENTICATION_DATA_UNAVAILABLE.code()
+            && (asksForKeys(air) || wasShed(air, nowNanos)));
+  }
+
+  /** A replica behind slow links sends its AIRs on, and a full link is an overload. */
+  private boolean wasShed(Event.Sent air, long nowNanos) {
+    return cluster != null
+        && cluster.wasCongestedSince(air.site(), Math.max(air.nanos(), nowNanos - REFUSAL_NANOS));
   }
 
   /** Whether the subscriber's own node has just come back from a long freeze or absence. */

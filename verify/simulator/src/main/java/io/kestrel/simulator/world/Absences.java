@@ -155,8 +155,12 @@ public final class Absences {
   }
 
   /** Slow links can leave a replica behind for a while, and it does not announce that. */
-  public void onAirBesideSlowLinks(int partition) {
-    askedInVainNanos.putIfAbsent(partition, world.nowNanos());
+  public void onAir(int partition, boolean besideSlowLinks) {
+    if (besideSlowLinks) {
+      askedInVainNanos.putIfAbsent(partition, world.nowNanos());
+    } else {
+      askedInVainNanos.remove(partition);
+    }
   }
 
   /** The time for which the last process was behind at its end counts as downtime. */

@@ -3,6 +3,7 @@ package io.kestrel.simulator.world;
 import static io.kestrel.simulator.world.World.MICROSECOND;
 
 import io.kestrel.codec.Endpoint;
+import io.kestrel.protocol.Timings;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -22,6 +23,10 @@ public final class Network {
   private Set<String> oneSide = Set.of();
   private Set<String> otherSide = Set.of();
   private long jitterNanos;
+
+  /** By pair of sites, when their link was last slow. */
+  private final Map<Set<Integer>, Long> slowNanos = new HashMap<>();
+
   private double loss;
   private long changedNanos;
 
@@ -39,6 +44,9 @@ public final class Network {
 
   /** Makes one direction slower by this much, as a standing queue does. */
   public void setQueue(int from, int to, long nanos) {
+    if (isSlow(from, to)) {
+      slowNanos.put(Set.of(from, to), world.nowNanos());
+    }
     queueNanos[from][to] = nanos;
   }
 
@@ -53,6 +61,18 @@ public final class Network {
   /** What queues add to a round trip. */
   public long queuedNanos(int site, int other) {
     return site == other ? 0 : queueNanos[site][other] + queueNanos[other][site];
+  }
+
+  /** Whether queues can have kept a lease from its renewal, at any moment since then. */
+  public boolean wasSlowSince(int site, int other, long nanos) {
+    return site != other
+        && (isSlow(site, other)
+            || slowNanos.getOrDefault(Set.of(site, other), Long.MIN_VALUE) >= nanos);
+  }
+
+  private boolean isSlow(int site, int other) {
+    return queuedNanos(site, other)
+        > Timings.DEFAULT.lateNanos() - Timings.DEFAULT.roundTripNanos();
   }
 
   /** Stops the traffic in one direction. It is held, as TCP holds it, and nobody is told. */

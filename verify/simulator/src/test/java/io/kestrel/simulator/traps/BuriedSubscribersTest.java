@@ -9,10 +9,12 @@ import io.kestrel.aka.Sqn;
 import io.kestrel.check.TestSubscribers;
 import io.kestrel.node.Tuning;
 import io.kestrel.state.table.SubscriberTable;
+import io.kestrel.testing.FailsOnlyWith;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A deleted subscriber's row goes to another, and the first returns. */
 class BuriedSubscribersTest {
@@ -80,6 +82,23 @@ class BuriedSubscribersTest {
       s.first.port().setAway(false);
       s.run(60_000);
       assertThat(rowOf(s, OTHER)).isEqualTo(SubscriberTable.NO_ROW);
+    });
+  }
+
+  @Test
+  @ExpectedToFail(value = "journal/graves.md", withExceptions = AssertionError.class)
+  @FailsOnlyWith("\\[the held vector]")
+  void aHeldVectorOutlastsItsSubscribersBurial() {
+    tell(s -> {
+      s.succeed(s.operator.delete(OTHER, A)); // The card returns in that row.
+      Card card = new Card(s, 1).put(0);
+      long held = card.fetchAs(10, A, 1).getFirst();
+      card.delete();
+      awaitBurial(s);
+      card.put(0);
+      assertThat(card.fetchAs(11, A, 1)).hasSize(1).allMatch(card::accepts);
+      assertThat(card.accepts(held)).as("the held vector").isTrue();
+      card.delete();
     });
   }
 

@@ -8,10 +8,16 @@ import static io.kestrel.simulator.traps.Story.tell;
 import static io.kestrel.simulator.world.World.MS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kestrel.check.TestSubscribers;
+import io.kestrel.codec.Endpoint;
 import io.kestrel.node.Tuning;
+import io.kestrel.protocol.Answer;
+import io.kestrel.protocol.Request;
 import io.kestrel.simulator.cluster.Host;
 import io.kestrel.simulator.cluster.NodeHost;
 import io.kestrel.simulator.traffic.Reply;
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -31,6 +37,22 @@ class RecoveryTrapsTest {
       s.assertFails(s.query(A));
       s.assertFails(s.query(B));
       s.assertRegisteredAt(s.first);
+    });
+  }
+
+  /** An agent sends such a call only before it has heard of the replica's state. */
+  @Test
+  void anEmptyReplicaCallsNoNumberUnknown() {
+    tell(s -> {
+      s.network.isolate(A);
+      s.wipe(A);
+      s.run(1000);
+      var find = new Request.FindNumber(TestSubscribers.packedMsisdn(ALICE), false);
+      Endpoint shard = s.cluster.topology().placement(A).getFirst();
+      List<Answer> answers = new ArrayList<>();
+      s.agent(A).administer((client, done) -> client.callShard(shard, find, done), answers::add);
+      s.run(2000);
+      assertThat(answers).singleElement().isInstanceOf(Answer.Refused.class);
     });
   }
 

@@ -8,10 +8,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.codec.Release;
 import io.kestrel.simulator.cluster.NodeHost;
+import io.kestrel.testing.FailsOnlyWith;
 import java.util.function.BiConsumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Site c is suspended and misses a change of keys. It returns, but cannot catch up. */
 class ReturningSitesKeysTest {
@@ -35,11 +37,24 @@ class ReturningSitesKeysTest {
     afterNewKeys(
         2,
         (s, old) -> {
-          s.node(A).kill();
-          s.node(B).kill();
-          s.cluster.nodes().stream().filter(NodeHost::isUp).toList().forEach(NodeHost::restart);
-          comeBack(s);
+          comeBackBesideRestartedSiblings(s);
           assertThat(old.fetch(C, 1)).as("vectors of the old keys").isEmpty();
+        });
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/returning-site-uses-old-keys.md",
+      withExceptions = AssertionError.class)
+  @FailsOnlyWith("\\[another SIM's AIR]")
+  void theOtherSimsAuthenticateAllTheSame() {
+    afterNewKeys(
+        2,
+        (s, _) -> {
+          comeBackBesideRestartedSiblings(s);
+          assertThat(s.await(s.first.fetch(Story.ALICE, C, 1)).succeeded())
+              .as("another SIM's AIR")
+              .isTrue();
         });
   }
 
@@ -93,6 +108,13 @@ class ReturningSitesKeysTest {
           then.accept(s, old);
           card.delete();
         });
+  }
+
+  private static void comeBackBesideRestartedSiblings(Story s) {
+    s.node(A).kill();
+    s.node(B).kill();
+    s.cluster.nodes().stream().filter(NodeHost::isUp).toList().forEach(NodeHost::restart);
+    comeBack(s);
   }
 
   private static void comeBack(Story s) {
