@@ -32,6 +32,7 @@ The call goes to an arbitrary partition, which gives it the usual spreading and 
 - Only a request for a vector is told 503. `Exchange.giveUp` is the one place that decides.
 - An answer repeats only the fields that we have read. An echo of the request would claim its `supportedFeatures`.
 - The first draft of a change notice replaced `am-data` and `smf-select-data`. Open5GS's source refuses the whole notice if it names the second.
+- An agent that is cut off deregisters. At first it showed itself as `UNDISCOVERABLE`, but Open5GS kept to it, and registered no phone for the 110 s of a split.
 - A subscription without a callback gets 201, since free5GC is said to send such, and an error fails the phone.
 - A callback that is not allowed gets 403, although that throws phones off. Silence would spare them, but would hide the mistake behind timeouts.
 

@@ -8,12 +8,19 @@ import io.kestrel.udm.http.JsonOut;
 import io.kestrel.udm.http.Problem;
 import java.net.URI;
 import java.util.List;
+import java.util.function.Consumer;
 
 /** Keeps one agent registered with one NRF (TS 29.510 5.2.2). */
 final class NrfRegistration {
   private static final long SECOND = 1_000_000_000;
   private static final long RETRY_NANOS = 2 * SECOND;
   private static final int USUAL_HEARTBEAT_SECONDS = 10;
+  private static final String STATUS = "REGISTERED";
+  private static final byte[] HEARTBEAT =
+      JsonOut.of(out ->
+          out.objects(
+              List.of(STATUS),
+              value -> out.put("op", "replace").put("path", "/nfStatus").put("value", value)));
 
   private final URI instance;
   private final NfProfile profile;
@@ -24,7 +31,8 @@ final class NrfRegistration {
   private boolean registered;
   private boolean complained;
   private boolean waiting;
-  private boolean shownServing;
+  private boolean wasServing;
+  private boolean mayBeListed;
   private long dueNanos;
 
   NrfRegistration(URI nrf, NfProfile profile, Surroundings world) {
@@ -35,44 +43,56 @@ final class NrfRegistration {
     dueNanos = world.client.nowNanos();
   }
 
-  /** An agent that can register no phone hides, so that the core turns to another site. */
+  /**
+   * An agent that can register no phone leaves, so that the core turns to another site. Open5GS
+   * keeps to one that is merely UNDISCOVERABLE.
+   */
   void poll(boolean serving) {
     long nowNanos = world.client.nowNanos();
-    if (waiting || (nowNanos - dueNanos < 0 && (!registered || serving == shownServing))) {
+    if (serving != wasServing && !waiting) {
+      wasServing = serving;
+      dueNanos = nowNanos;
+    }
+    if (waiting || nowNanos - dueNanos < 0) {
       return;
     }
-    shownServing = serving;
-    String status = serving ? "REGISTERED" : "UNDISCOVERABLE";
-    byte[] patch =
-        JsonOut.of(out ->
-            out.objects(
-                List.of(status),
-                value -> out.put("op", "replace").put("path", "/nfStatus").put("value", value)));
-    HttpSender.Outgoing request =
-        registered
-            ? new HttpSender.Outgoing("PATCH", instance, patch)
-            : new HttpSender.Outgoing(
-                "PUT", instance, profile.toJson(status, USUAL_HEARTBEAT_SECONDS));
+    if (serving) {
+      mayBeListed = true;
+      send(
+          registered ? "PATCH" : "PUT",
+          registered ? HEARTBEAT : profile.toJson(STATUS, USUAL_HEARTBEAT_SECONDS),
+          response -> onResponse(response, nowNanos));
+    } else if (mayBeListed) {
+      end(() -> {});
+    }
+  }
+
+  void end(Runnable done) {
+    registered = false;
+    send(
+        "DELETE",
+        new byte[0],
+        response -> {
+          mayBeListed = !response.isSuccess() && response.status() != 404;
+          dueNanos = world.client.nowNanos() + RETRY_NANOS;
+          done.run();
+        });
+  }
+
+  private void send(String method, byte[] body, Consumer<HttpResponse> done) {
     waiting = true;
     world.send(
         "nrf",
         Digits.NONE,
-        request,
-        nowNanos + RETRY_NANOS,
-        response -> onResponse(response, nowNanos));
-  }
-
-  void end(Runnable done) {
-    world.send(
-        "nrf",
-        Digits.NONE,
-        new HttpSender.Outgoing("DELETE", instance, new byte[0]),
+        new HttpSender.Outgoing(method, instance, body),
         world.client.nowNanos() + RETRY_NANOS,
-        _ -> done.run());
+        response -> {
+          waiting = false;
+          done.accept(response);
+        });
   }
 
   private void onResponse(HttpResponse response, long sentNanos) {
-    waiting = false;
     if (response.isSuccess()) {
       if (!registered) {
         world.log.add("Registered with the NRF as " + instance);

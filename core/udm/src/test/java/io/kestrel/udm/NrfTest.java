@@ -46,15 +46,19 @@ class NrfTest {
   }
 
   @Test
-  void itHidesWhileItsSiteIsCutOff() {
+  void itLeavesWhileItsSiteIsCutOff() {
     rig.advance(200 * MS);
     answer("PUT", 201, "");
     rig.tell(new ToAgent.Hosting(0, 1, Readiness.ISOLATED));
     rig.advance(2200 * MS);
-    assertThat(answer("PATCH", 204, "").at("/0/value").asText()).isEqualTo("UNDISCOVERABLE");
+    answer("DELETE", 503, "");
+    rig.advance(2200 * MS);
+    answer("DELETE", 404, "");
+    rig.advance(30_000 * MS);
+    assertThat(rig.sent).isEmpty();
     rig.tell(new ToAgent.Hosting(0, 1, Readiness.SERVING));
     rig.advance(200 * MS);
-    assertThat(answer("PATCH", 204, "").at("/0/value").asText()).isEqualTo("REGISTERED");
+    assertThat(answer("PUT", 201, "").get("nfStatus").asText()).isEqualTo("REGISTERED");
   }
 
   @Test
