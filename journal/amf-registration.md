@@ -47,10 +47,14 @@ A fingerprint cannot tell an added DNN from a removed one, so both do. A collisi
 The reads of the subscription go through the owner, and cost a round trip each. A local read could miss a change from just before the registration, of which no notice would ever tell. Remembering the registration's index at the agent
 would close that only while both requests take one way, which an SCP does not promise.
 
+A read can show an edit that the sweep has yet to bring to that phone's AMF. If the edit was then undone, the fingerprint matched again, and the AMF kept the wrong data for good.
+So such a read first has the sweep's step done for its phone, in an entry of its own. Doing that in the registration would miss reads that follow none, and telling every unswept phone after a second edit would tell those that neither concerned.
+
 ## Never busy
 
 `UdmCalls` repeats a call until its sender's deadline, and then gives no answer. A repeat that looked new could take the phone back after 10 s, and one marked as a retransmission would yield to everything of the last 70 s, which is every returning phone.
 So each carries its true age, and its entry names the last entry before that time. A request that has yielded is not repeated.
+One that is known to be over 70 s old cannot be dated, and always yields. An AMF whose clock is that slow so loses the request from which an agent's thread learns the offset.
 
 An AMF's registration stamps the MME's row, so a late ULR yields to it by the rule that it already had. The other way round, the registration reads that stamp.
 

@@ -243,7 +243,7 @@ public final class CallBounds {
       }
       case UdmRequest.Read read ->
           within("a network", read.abroad(), UdmRequest.Read.AS_REGISTERED, Integer.MAX_VALUE);
-      case UdmRequest.ReleaseSmsf _ -> {}
+      case UdmRequest.ReleaseSmsf _, UdmRequest.Review _ -> {}
     }
   }
 

@@ -85,6 +85,7 @@ public enum Operation {
   STORE_GATEWAY(
       246, WRITE, APPLIES_AGAIN, TOLD_ONCE_IT_YIELDS, PLAIN, UdmRequest.StoreGateway::decode),
   READ_UDM(247, READ, HARMLESS, TOLD_AT_ONCE, EAGER_AND_PATIENT, UdmRequest.Read::decode),
+  REVIEW_AMF(248, WRITE, APPLIES_AGAIN, TOLD_ONCE_IT_YIELDS, PLAIN, UdmRequest.Review::decode),
 
   // SLh
   RIR(230, READ, HARMLESS, TOLD_AT_ONCE, EAGER_AND_PATIENT, ServingRequest.Locate::decode),

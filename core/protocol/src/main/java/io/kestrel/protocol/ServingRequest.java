@@ -11,7 +11,7 @@ public sealed interface ServingRequest extends Request.Keyed
     permits ServingRequest.NodeChange, ServingRequest.Locate, UdmRequest {
   /** A node's write. The log holds it as a link carries it, so it takes no added field. */
   sealed interface NodeChange extends ServingRequest, Request.Change
-      permits RegisterGateway, AssignAaa, UdmRequest.Write {
+      permits RegisterGateway, AssignAaa, UdmRequest.Write, UdmRequest.Review {
     @Override
     default Level level() {
       return Level.V9;

@@ -37,6 +37,10 @@ public sealed interface UdmRequest extends ServingRequest {
       return ageNanos > PROMPT_NANOS;
     }
 
+    public boolean isKnownToBeOlderThan(long nanos) {
+      return ageNanos > nanos && ageNanos != UNKNOWN_AGE;
+    }
+
     public Sent olderBy(long nanos) {
       return new Sent(requestKey, Math.min(ageNanos + nanos, UNKNOWN_AGE));
     }
@@ -225,6 +229,25 @@ public sealed interface UdmRequest extends ServingRequest {
     @Override
     public void encode(Encoder out) {
       operation().begin(out).putLong(imsi).put(gateway).put(sent);
+    }
+  }
+
+  /**
+   * Does for one subscriber's AMF what the sweep would do later. Answered with {@link Answer.Done}.
+   */
+  record Review(long imsi) implements UdmRequest, NodeChange {
+    @Override
+    public Operation operation() {
+      return Operation.REVIEW_AMF;
+    }
+
+    public static Review decode(Decoder in) {
+      return new Review(in.getLong());
+    }
+
+    @Override
+    public void encode(Encoder out) {
+      operation().begin(out).putLong(imsi);
     }
   }
 

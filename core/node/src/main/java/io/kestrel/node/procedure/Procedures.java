@@ -173,7 +173,7 @@ public final class Procedures {
           assign(sar.via(routes.applyAsLong(sar.connection())), arrivedNanos, reply);
       case ServingRequest.AssignAaa sar -> assignAaa(sar, arrivedNanos, reply);
       case UdmRequest.Read get ->
-          read(true, arrivedNanos, reply, () -> log.state().serving.udm.read(get));
+          log.query(arrivedNanos, current -> udmRead(get, current, arrivedNanos, reply));
       case UdmRequest.Write write -> udmWrite(write, arrivedNanos, reply);
       case Request.RegisteredElsewhere ulr ->
           changeIf(() -> log.state().eps.rollbacks.concerns(ulr.imsi()), ulr, arrivedNanos, reply);
@@ -323,11 +323,28 @@ public final class Procedures {
         reply);
   }
 
+  /** What an AMF is shown must be what the log takes it to know. */
+  private void udmRead(
+      UdmRequest.Read get, boolean current, long arrivedNanos, Consumer<Answer> reply) {
+    if (!current) {
+      reply.accept(Refusal.BUSY.answer());
+    } else if (log.state().serving.udm.awaitsSweep(get.imsi())) {
+      change(
+          new UdmRequest.Review(get.imsi()),
+          arrivedNanos,
+          answer -> udmRead(get, answer instanceof Answer.Done, arrivedNanos, reply));
+    } else {
+      reply.accept(log.state().serving.udm.read(get));
+    }
+  }
+
   private void udmWrite(UdmRequest.Write write, long arrivedNanos, Consumer<Answer> reply) {
     if (!context.level().atLeast(write.level())) {
       reply.accept(Refusal.BUSY.answer());
     } else if (log.state().serving.udm.isMoot(write)) {
       reply.accept(Answer.DONE);
+    } else if (write.sent().isKnownToBeOlderThan(context.timings.retransmissionNanos())) {
+      reply.accept(Refusal.OLD_COPY.answer()); // No entry can be dated so far back.
     } else {
       UdmRequest.Sent sent = write.sent();
       long sentIndex = sent.mayBeACopy() ? log.indexAt(arrivedNanos - sent.ageNanos()) : 0;

@@ -130,6 +130,14 @@ final class Registrar {
     return true;
   }
 
+  /** Whether a node that may serve the subscriber has yet to be owed word of a change. */
+  boolean isOutdated(int row) {
+    NodeRegistration node = table.node(row);
+    return node != null
+        && mayServe(row, node)
+        && table.news(row, rules.knowledge().of(row, node)) != 0;
+  }
+
   /** The node needs no word of the subscriber as it is now. */
   void noteTold(int row) {
     table.noteKnown(row, rules.knowledge().of(row, Objects.requireNonNull(table.node(row))));

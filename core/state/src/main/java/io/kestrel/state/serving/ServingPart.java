@@ -83,6 +83,7 @@ public final class ServingPart implements Part<ServingRequest.NodeChange> {
       case 244 -> UdmRequest.RegisterSmsf.decode(in);
       case 245 -> UdmRequest.ReleaseSmsf.decode(in);
       case 246 -> UdmRequest.StoreGateway.decode(in);
+      case 248 -> UdmRequest.Review.decode(in);
       default -> null;
     };
   }
@@ -94,6 +95,7 @@ public final class ServingPart implements Part<ServingRequest.NodeChange> {
           shUsers.with(pur.user(), row -> gateways.apply(entry, row, pur));
       case ServingRequest.AssignAaa sar -> aaa.apply(entry, sar);
       case UdmRequest.Write write -> udm.apply(entry, write);
+      case UdmRequest.Review review -> udm.review(entry, review.imsi());
     };
   }
 

@@ -67,6 +67,22 @@ public final class UdmRules {
         : refusal.answer();
   }
 
+  /**
+   * Whether a read would show an edit that the sweep has yet to bring to the subscriber's AMF. If
+   * that edit were then undone, the sweep would find nothing to tell.
+   */
+  public boolean awaitsSweep(long imsi) {
+    int row = amfs.registrar.isSweeping() ? subscribers.find(imsi) : SubscriberTable.NO_ROW;
+    return row != SubscriberTable.NO_ROW && amfs.registrar.isOutdated(row);
+  }
+
+  Answer review(Applying entry, long imsi) {
+    if (awaitsSweep(imsi)) {
+      amfs.registrar.review(entry, subscribers.find(imsi));
+    }
+    return Answer.DONE;
+  }
+
   /** Whether this copy shows that the log has nothing to store. */
   public boolean isMoot(UdmRequest.Write write) {
     return switch (write) {

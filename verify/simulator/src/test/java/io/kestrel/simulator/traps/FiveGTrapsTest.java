@@ -148,6 +148,41 @@ class FiveGTrapsTest {
   }
 
   @Test
+  void aCopyThatIsOlderThanAnyRetransmissionTakesNobodyBack() {
+    tell((story, core) -> {
+      Reply first = core.register(0, USER, A, true);
+      IntFunction<Reply> copy = core.copyOfLast(true);
+      story.succeed(first);
+      for (int later = 0; later < 4; later++) {
+        story.succeed(core.register(1, USER, B, false));
+      }
+      story.run(100_000);
+
+      story.assertFails(copy.apply(C));
+
+      assertThat(story.succeed(core.queryAmf(USER, C)).value()).isEqualTo(1);
+    });
+  }
+
+  @Test
+  void anEditThatAnAmfHasReadIsUndoneThereToo() {
+    tell((story, core) -> {
+      story.succeed(core.setRate(USER, A, 5));
+      story.succeed(core.register(0, USER, A, true));
+      story.run(15_000);
+
+      // The registration's read falls between the two, and no step of the sweep does.
+      Reply again = core.register(0, USER, A, true);
+      story.run(45);
+      core.setRate(USER, A, 6);
+      story.run(40);
+      story.succeed(core.setRate(USER, A, 5));
+
+      story.succeed(again);
+    });
+  }
+
+  @Test
   void aUlrThatStuckOnItsWayTakesNobodyBackFromAnAmf() {
     tell((story, core) -> {
       List.of(A, B, C).forEach(site -> story.stall(story.agent(C), story.node(site)));
