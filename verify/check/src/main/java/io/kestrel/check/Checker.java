@@ -14,6 +14,9 @@ public final class Checker implements Consumer<Event> {
   /** So many can keep more calls open than a small table of them holds. */
   private static final int MANY_SUBSCRIBERS = 50_000;
 
+  /** An AMF follows no redirection. */
+  private static final int FIRST_HTTP_ERROR = 300;
+
   private final Findings findings = new Findings();
   private final SerialMap<Sent> open;
   private final SplitCheck splits;
@@ -26,6 +29,10 @@ public final class Checker implements Consumer<Event> {
   private final HolderCheck gateways;
   private final HolderCheck aaaServers;
   private final RepositoryCheck repository;
+  private final Conditions conditions;
+
+  /** Null until the first call of 5G, since it has a row for each subscriber. */
+  private @Nullable RegistrationCheck amfs;
 
   public Checker(Conditions conditions) {
     this(conditions, null);
@@ -39,13 +46,14 @@ public final class Checker implements Consumer<Event> {
   /** The background touches new memory ahead of its use. It may drop its tasks. */
   public Checker(Conditions conditions, @Nullable SlotLosses losses, Executor background) {
     open = new SerialMap<>(conditions.subscribers().count() < MANY_SUBSCRIBERS ? 14 : 18);
+    this.conditions = conditions;
     splits = new SplitCheck(conditions, findings);
     restarts = new Restarts(conditions);
     fetches = new Fetches(conditions.subscribers());
     vectors =
         new VectorCheck(
             conditions, fetches, losses == null ? restarts : losses, findings, background);
-    registrations = new RegistrationCheck(conditions, open, findings);
+    registrations = new RegistrationCheck(Core.EPC, conditions, open, findings);
     numbers = new NumberCheck(conditions, findings);
     Range subscribers = conditions.subscribers();
     ims = new ImsCheck(subscribers, findings);
@@ -77,7 +85,12 @@ public final class Checker implements Consumer<Event> {
       case Event.Challenged challenge -> vectors.onChallenged(challenge);
       case Event.SimMoved moved -> vectors.onSimMoved(moved.subscriber());
       case Event.Cancelled cancel -> registrations.onCancelled(cancel);
-      case Event.Stalled stall -> registrations.onStalled(stall.forNanos());
+      case Event.Stalled stall -> {
+        registrations.onStalled(stall.forNanos());
+        if (amfs != null) {
+          amfs.onStalled(stall.forNanos());
+        }
+      }
       case Event.Marked mark -> {
         splits.onMarked(mark);
         restarts.onMarked(mark);
@@ -85,6 +98,9 @@ public final class Checker implements Consumer<Event> {
       case Event.Quiet quiet -> {
         splits.judge(quiet.nanos());
         registrations.onQuiet(quiet.nanos());
+        if (amfs != null) {
+          amfs.onQuiet(quiet.nanos());
+        }
         ims.scscfs.onQuiet(quiet.nanos());
         aaaServers.onQuiet(quiet.nanos());
         repository.onQuiet(quiet.nanos());
@@ -203,6 +219,7 @@ public final class Checker implements Consumer<Event> {
   /** Whether some replaced MME still waits for its cancel, so that it is too early for quiet. */
   public boolean awaitsCancels() {
     return registrations.awaitsCancels()
+        || (amfs != null && amfs.awaitsCancels())
         || ims.scscfs.awaitsTerminations()
         || aaaServers.awaitsTerminations()
         || repository.awaitsNotifications();
@@ -214,7 +231,10 @@ public final class Checker implements Consumer<Event> {
     }
     switch (sent.procedure()) {
       case AUTHENTICATE, RESYNCHRONISE -> beginAir(sent);
-      case REGISTER, PURGE, QUERY -> registrations.onSent(sent);
+      case REGISTER, PURGE, QUERY, DISPLACE_MME -> registrations.onSent(sent);
+      case REGISTER_AMF, QUERY_AMF, DISPLACE_AMF -> amfs().onSent(sent);
+      case DEREGISTER_AMF -> amfs().onNotice(sent);
+      case SERVE_AMF -> {}
       case CREATE, DELETE -> {
         vectors.absences.onSent(sent);
         registrations.onSent(sent);
@@ -261,14 +281,44 @@ public final class Checker implements Consumer<Event> {
         checkResult(sent, ended);
         aaaServers.onEnded(sent, ended);
       }
+      case REGISTER_AMF -> {
+        checkNoError(sent, ended);
+        amfs().onEnded(sent, ended);
+      }
+      case SERVE_AMF -> checkNoError(sent, ended);
+      case QUERY_AMF -> {
+        checkResult(sent, ended);
+        amfs().onEnded(sent, ended);
+      }
+      case DEREGISTER_AMF -> checkResult(sent, ended);
+      case DISPLACE_MME -> registrations.onEnded(sent, ended);
+      case DISPLACE_AMF -> amfs().onEnded(sent, ended);
     }
   }
 
+  private RegistrationCheck amfs() {
+    if (amfs == null) {
+      amfs = new RegistrationCheck(Core.FIVE_G, conditions, open, findings);
+    }
+    return amfs;
+  }
+
+  /** An AMF takes any error for an invalid SIM. */
+  private void checkNoError(Sent sent, Event.Ended ended) {
+    findings.checked(Promise.AMF_IS_NEVER_REFUSED);
+    boolean isError = ended.value() >= FIRST_HTTP_ERROR;
+    checkResult(sent, ended, isError ? Promise.AMF_IS_NEVER_REFUSED : Promise.RIGHT_ANSWER);
+  }
+
   private void checkResult(Sent sent, Event.Ended ended) {
+    checkResult(sent, ended, Promise.RIGHT_ANSWER);
+  }
+
+  private void checkResult(Sent sent, Event.Ended ended, Promise ifWrong) {
     findings.checked(Promise.RIGHT_ANSWER);
     if (ended.outcome() == Outcome.WRONG) {
       findings.violated(
-          Promise.RIGHT_ANSWER,
+          ifWrong,
           ended.nanos(),
           sent.subject(),
           () -> sent.procedure() + " at site " + sent.site() + " got result " + ended.value());

@@ -11,6 +11,9 @@ public sealed interface Event {
   /** As the value of a query: the subscriber exists, and no MME takes its texts. */
   int ABSENT = -1;
 
+  /** The same for AMFs. It is numbered as they are, since a late request must yield to it too. */
+  int NO_AMF = MAX_MME + 1;
+
   long nanos();
 
   /**

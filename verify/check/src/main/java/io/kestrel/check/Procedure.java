@@ -59,5 +59,17 @@ public enum Procedure {
   /** RIR. Its value is the AAA server, or {@link Event#ABSENT}. */
   QUERY_AAA,
   /** The party gets an RTR of SWx. The call ends at once. */
-  TERMINATE_AAA
+  TERMINATE_AAA,
+  /** PUT of amf-3gpp-access. The value of a wrong answer is its status. */
+  REGISTER_AMF,
+  /** A request of Nudm_SDM that follows that, with the same value. */
+  SERVE_AMF,
+  /** GET of amf-3gpp-access. Its value is the AMF, or {@link Event#NO_AMF}. */
+  QUERY_AMF,
+  /** The party gets a notice of deregistration. The call ends at once. */
+  DEREGISTER_AMF,
+  /** An AMF's registration with N26, in its effect on the MME. */
+  DISPLACE_MME,
+  /** A ULR with N26, in its effect on the AMF. */
+  DISPLACE_AMF
 }

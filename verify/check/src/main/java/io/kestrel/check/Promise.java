@@ -22,7 +22,12 @@ public enum Promise {
   SUBSCRIBER_IS_NOTIFIED("a subscribed application server hears of the last update"),
   LATEST_GATEWAY("an SRR names the last acknowledged IP-SM-GW or a newer one"),
   LATEST_AAA_SERVER("an RIR names the last acknowledged AAA server or a newer one"),
-  REPLACED_AAA_SERVER_IS_TOLD("every replaced AAA server gets Registration-Termination");
+  REPLACED_AAA_SERVER_IS_TOLD("every replaced AAA server gets Registration-Termination"),
+  LATEST_AMF("a read names the last acknowledged AMF or a newer one"),
+  NO_TAKE_BACK_ON_5G("a late request never undoes a move to or from an AMF"),
+  REPLACED_AMF_IS_TOLD("every replaced AMF gets a notice"),
+  REGISTERED_AMF_IS_NOT_TOLD("the registered AMF gets no needless notice"),
+  AMF_IS_NEVER_REFUSED("an AMF's registration never gets an error");
 
   private final String statement;
 

@@ -320,7 +320,7 @@ final class Register {
 
   static String name(int value) {
     return switch (value) {
-      case Event.ABSENT -> "absent";
+      case Event.ABSENT, Event.NO_AMF -> "absent";
       case MISSING -> "unknown user";
       case ANY, ANY_PRESENT -> "any";
       default -> "#" + value;

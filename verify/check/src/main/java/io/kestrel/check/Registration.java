@@ -103,6 +103,13 @@ final class Registration {
     return believers.size() > 1 || !possibleValues(stragglerNanos).containsAll(believers);
   }
 
+  /** Whether this node has had its answer, and no request can have changed anything since. */
+  boolean isSurelyAt(int node) {
+    return believers.containsInt(node)
+        && !doubters.containsInt(node)
+        && register.writes().stream().allMatch(write -> write.value == node && !write.isOpen());
+  }
+
   void onUpdateEnded(int mme, boolean success, boolean hasStraggler) {
     boolean believes = success || believers.containsInt(mme);
     forget(mme);

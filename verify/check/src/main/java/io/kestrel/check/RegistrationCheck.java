@@ -8,8 +8,9 @@ import java.util.List;
 import org.agrona.collections.LongArrayList;
 import org.agrona.collections.LongHashSet;
 
-/** Checks each subscriber's existence and serving MME, and the cancels that follow from them. */
+/** Checks each subscriber's existence and MME or AMF, and the cancels that follow from them. */
 final class RegistrationCheck {
+  private final Core core;
   private final Conditions conditions;
   private final Findings findings;
   private final SerialMap<Sent> open;
@@ -22,7 +23,8 @@ final class RegistrationCheck {
   /** How long the clients had been stalled in all, at the start and after each stall. */
   private final LongArrayList stalledNanos = new LongArrayList();
 
-  RegistrationCheck(Conditions conditions, SerialMap<Sent> open, Findings findings) {
+  RegistrationCheck(Core core, Conditions conditions, SerialMap<Sent> open, Findings findings) {
+    this.core = core;
     this.open = open;
     stalledNanos.addLong(0);
     this.conditions = conditions;
@@ -30,7 +32,7 @@ final class RegistrationCheck {
     purges = new RecentPurges(conditions.stragglerNanos());
     int first =
         switch (conditions.start()) {
-          case NEW -> Event.ABSENT;
+          case NEW -> core.nobody;
           case USED -> Register.ANY_PRESENT;
           case UNKNOWN -> Register.ANY;
         };
@@ -79,8 +81,9 @@ final class RegistrationCheck {
       onSeen(state, sent, Register.MISSING, ended.nanos());
     }
     switch (sent.procedure()) {
-      case REGISTER, PURGE, CREATE, DELETE -> onWritten(state, sent, ended);
-      case QUERY -> {
+      case REGISTER, PURGE, CREATE, DELETE, REGISTER_AMF, DISPLACE_MME, DISPLACE_AMF ->
+          onWritten(state, sent, ended);
+      case QUERY, QUERY_AMF -> {
         if (ended.outcome() == Outcome.SUCCESS) {
           onSeen(state, sent, ended.value(), ended.nanos());
         }
@@ -121,10 +124,28 @@ final class RegistrationCheck {
   void onCancelled(Event.Cancelled cancel) {
     Registration state = table.get(cancel.subscriber());
     if (state.believers.containsInt(cancel.mme())) {
-      findings.checked(Promise.REPLACED_IS_CANCELLED);
+      findings.checked(core.replacedIsTold);
     }
     state.onCancelled(cancel.mme());
     settle(cancel.subscriber(), state, cancel.nanos());
+  }
+
+  /** An AMF drops the phone at any notice, so none may come behind the answer to its return. */
+  void onNotice(Sent notice) {
+    Registration state = table.get(notice.subject());
+    findings.checked(core.registeredIsNotTold);
+    if (state.isSurelyAt(notice.party())) {
+      findings.violated(
+          core.registeredIsNotTold,
+          notice.nanos(),
+          notice.subject(),
+          () ->
+              "#"
+                  + notice.party()
+                  + " got a notice, and nothing has replaced it "
+                  + state.register);
+    }
+    onCancelled(new Event.Cancelled(notice.nanos(), notice.subject(), notice.party()));
   }
 
   void onQuiet(long nanos) {
@@ -138,7 +159,7 @@ final class RegistrationCheck {
       if (word == 0 || Registration.isCancelled(word)) {
         checkBeliefs(subscriber, table.get(subscriber), nanos);
       } else if (Registration.isBelieved(word)) {
-        findings.checked(Promise.REGISTERED_IS_NOT_CANCELLED);
+        findings.checked(core.registeredIsNotTold);
       }
     }
     anyOrder.clear();
@@ -159,7 +180,8 @@ final class RegistrationCheck {
   }
 
   private void onWritten(Registration state, Sent sent, Event.Ended ended) {
-    boolean registers = sent.procedure() == Procedure.REGISTER;
+    boolean registers =
+        sent.procedure() == Procedure.REGISTER || sent.procedure() == Procedure.REGISTER_AMF;
     if (sent.procedure() == Procedure.PURGE) {
       purges.onEnded(sent, ended);
     }
@@ -202,8 +224,7 @@ final class RegistrationCheck {
   }
 
   private void onSeen(Registration state, Sent sent, int value, long nanos) {
-    Promise promise =
-        value == Register.MISSING ? Promise.PROVISIONING_KEPT : Promise.LATEST_REGISTRATION;
+    Promise promise = value == Register.MISSING ? Promise.PROVISIONING_KEPT : core.latest;
     findings.checked(promise);
     if (state.register.saw(sent, value, nanos)) {
       if (sent.nanos() > state.lastSeenNanos) {
@@ -213,30 +234,31 @@ final class RegistrationCheck {
       return;
     }
     if (value >= 0 && state.register.wouldStraggle(value, sent.nanos())) {
-      promise = Promise.NO_TAKE_BACK;
+      promise = core.noTakeBack;
     } else if (value >= 0 && value == state.failedMme) {
-      promise = state.failedAsBusy ? Promise.BUSY_HAS_NO_EFFECT : Promise.NO_TAKE_BACK;
+      promise = state.failedAsBusy ? Promise.BUSY_HAS_NO_EFFECT : core.noTakeBack;
     }
     fail(promise, state, sent, nanos, "found " + Register.name(value));
   }
 
   private void checkBeliefs(int subscriber, Registration state, long nanos) {
     List<Integer> possible = state.possibleValues(conditions.stragglerNanos());
-    findings.checked(Promise.REPLACED_IS_CANCELLED);
+    findings.checked(core.replacedIsTold);
     if (state.awaitsCancel(conditions.stragglerNanos())) {
       findings.violated(
-          Promise.REPLACED_IS_CANCELLED,
+          core.replacedIsTold,
           nanos,
           subscriber,
-          () -> "MMEs " + state.believers + " believe that they serve it " + state.register);
+          () ->
+              core.nodes + " " + state.believers + " believe that they serve it " + state.register);
     }
-    findings.checked(Promise.REGISTERED_IS_NOT_CANCELLED);
+    findings.checked(core.registeredIsNotTold);
     if (state.cancelled.containsAll(possible)) {
       findings.violated(
-          Promise.REGISTERED_IS_NOT_CANCELLED,
+          core.registeredIsNotTold,
           nanos,
           subscriber,
-          () -> "MMEs " + possible + " last heard a cancel " + state.register);
+          () -> core.nodes + " " + possible + " last heard a cancel " + state.register);
     }
   }
 
@@ -246,7 +268,9 @@ final class RegistrationCheck {
 
   private void begin(Registration state, Sent sent, int stallsBefore) {
     switch (sent.procedure()) {
-      case REGISTER ->
+      case DISPLACE_MME, DISPLACE_AMF ->
+          state.register.beginWrite(sent, core.nobody, stalledNanos.getLong(stallsBefore));
+      case REGISTER, REGISTER_AMF ->
           state.register.beginWrite(sent, sent.party(), stalledNanos.getLong(stallsBefore));
       case PURGE -> {
         state.forget(sent.party());
@@ -288,7 +312,7 @@ final class RegistrationCheck {
   private void settle(int subscriber, Registration state, long nanos) {
     int tooLate = state.register.forgetReplaced(nanos);
     if (tooLate >= 0) {
-      findings.checked(Promise.NO_TAKE_BACK);
+      findings.checked(core.noTakeBack);
       state.failedMme = tooLate;
       state.failedAsBusy = false;
     }

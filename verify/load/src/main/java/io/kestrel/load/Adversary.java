@@ -19,5 +19,7 @@ public enum Adversary {
   /** VoLTE phones that register, refresh, are called, and change their S-CSCF, on Cx and Sh. */
   IMS,
   /** Phones that take texts over the IMS, use Wi-Fi and are located, on Sh, S6c, SWx and SLh. */
-  WIFI
+  WIFI,
+  /** Phones that move among AMFs and MMEs, with and without N26. */
+  FIVE_G
 }

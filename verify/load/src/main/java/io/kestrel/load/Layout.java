@@ -44,7 +44,7 @@ final class Layout {
             case PROVISIONING -> 0;
             case HOT_SUBSCRIBER -> 1;
             case ROAMERS -> 48;
-            case FLOODING_MME, FROZEN_MME, LIGHT_MMES, IMS, WIFI -> 100_000;
+            case FLOODING_MME, FROZEN_MME, LIGHT_MMES, IMS, WIFI, FIVE_G -> 100_000;
           };
       int count = Math.min(wanted, subscribers.count() / 10);
       end -= count;

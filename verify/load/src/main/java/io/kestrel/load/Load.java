@@ -73,6 +73,10 @@ public final class Load implements AutoCloseable {
     LoadOptions.require(
         options.home == null || (options.home >= 1 && options.home <= target.sites().size()),
         "--home must be 1 to " + target.sites().size());
+    LoadOptions.require(
+        !options.adversaries.contains(Adversary.FIVE_G)
+            || target.sites().stream().noneMatch(site -> site.udms().isEmpty()),
+        "the adversary five_g needs a lab that was made with --5g");
     List<Layout.Share> shares = Layout.of(target.subscribers(), options);
     int ordinary = (int) shares.stream().filter(share -> share.adversary() == null).count();
     var load = new Load(target, options.sweep, ordinary);

@@ -131,6 +131,11 @@ public final class LoadOptions {
   public boolean imsWithoutRestoration;
 
   @Option(
+      names = "--5g-rate",
+      description = "Journeys a second of the adversary five_g (default: ${DEFAULT-VALUE}).")
+  public int fiveGRate = 100;
+
+  @Option(
       names = "--mix",
       description = "The subscribers have many tariffs, and some MMEs are abroad. ULAs must fit.")
   public boolean mix;
@@ -198,6 +203,7 @@ public final class LoadOptions {
     require(
         imsPhones == 0 || !adversaries.contains(Adversary.IMS),
         "give --ims-phones or the adversary ims, not both");
+    require(fiveGRate >= 0, "--5g-rate must be 0 or more");
     require(ageLimit >= 1, "--age-limit must be 1 or more");
     require(sweep >= 0 && floodRate >= 0, "--sweep and --flood-rate must be 0 or more");
   }

@@ -27,8 +27,12 @@ public record Target(
     long seed,
     Duration roundTrip) {
 
-  /** A site, in the order of the cluster file, with the Diameter address of each agent. */
-  public record Site(String name, List<InetSocketAddress> agents) {}
+  /** A site, in the order of the cluster file, with its agents' addresses for Diameter and 5G. */
+  public record Site(String name, List<InetSocketAddress> agents, List<InetSocketAddress> udms) {
+    public Site(String name, List<InetSocketAddress> agents) {
+      this(name, agents, List.of());
+    }
+  }
 
   public Target {
     if (sites.isEmpty() || sites.size() > 3 || sites.stream().anyMatch(s -> s.agents().isEmpty())) {
@@ -90,7 +94,11 @@ public record Target(
   private static Site site(JsonNode site) {
     return new Site(
         site.path("name").asText(),
-        site.path("diameter").valueStream().map(text -> address(text.asText())).toList());
+        site.path("diameter").valueStream().map(text -> address(text.asText())).toList(),
+        site.path("udm")
+            .valueStream()
+            .map(url -> address(URI.create(url.asText()).getAuthority()))
+            .toList());
   }
 
   /** Leaves out the token. */

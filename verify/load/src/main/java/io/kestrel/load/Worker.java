@@ -11,10 +11,12 @@ import io.kestrel.load.measure.Timeline;
 import io.kestrel.load.peer.Client;
 import io.kestrel.load.peer.Dialler;
 import io.kestrel.load.peer.Network;
+import io.kestrel.load.procedure.FiveGCore;
 import io.kestrel.load.procedure.Foresight;
 import io.kestrel.load.procedure.History;
 import io.kestrel.load.procedure.Pool;
 import io.kestrel.load.socket.DeafConnection;
+import io.kestrel.load.workload.FiveGPhones;
 import io.kestrel.load.workload.Flood;
 import io.kestrel.load.workload.Provisioning;
 import io.kestrel.load.workload.Races;
@@ -148,6 +150,12 @@ final class Worker implements Turns.Work, History, AutoCloseable {
                   (double) options.imsRate / options.imsThreads(),
                   !options.imsWithoutRestoration);
           case WIFI -> new WifiPhones(pool, options.adversaryScale);
+          case FIVE_G ->
+              new FiveGPhones(
+                  pool,
+                  new FiveGCore(
+                      pool, target.sites().stream().map(Target.Site::udms).toList(), turns),
+                  options.fiveGRate);
           case HOT_SUBSCRIBER -> Flood.ofOneSubscriber(pool, HOT_RATE);
           case FLOODING_MME -> Flood.ofOneMme(pool, options.floodRate);
           case FROZEN_MME -> Flood.ofOneMme(pool, FROZEN_RATE);

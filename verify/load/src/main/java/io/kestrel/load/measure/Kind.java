@@ -26,5 +26,17 @@ public enum Kind {
   GATEWAY_SRR,
   SWX_MAR,
   SWX_SAR,
-  RIR
+  RIR,
+  /** An AUSF's generate-auth-data. */
+  VECTOR_5G,
+  /** Its auth-events. */
+  AUTH_EVENT,
+  /** An AMF's registration. */
+  AMF_PUT,
+  /** A read of that. */
+  AMF_GET,
+  /** The two reads and the subscription that follow a registration. */
+  SDM,
+  /** All from the request for a vector to the subscription. */
+  ATTACH_5G
 }

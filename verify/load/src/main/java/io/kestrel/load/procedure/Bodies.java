@@ -12,6 +12,7 @@ final class Bodies {
   private static final int RAT_EUTRAN = 1004;
   private static final int S6A_INDICATOR = 1 << 1;
   private static final int INITIAL_ATTACH = 1 << 5;
+  private static final int DUAL_REGISTRATION = 1 << 8;
   private static final int SMS_REGISTRATION_REQUIRED = 0;
 
   /** User-Name comes first, and ends in the subscriber's digits and a byte of padding. */
@@ -20,15 +21,8 @@ final class Bodies {
 
   private static final int DIGITS_AT = USER_NAME.length - 1 - Digits.COUNT;
 
-  private static final byte[] ULR =
-      s6a()
-          .beginGroup(Avp.TERMINAL_INFORMATION)
-          .putText(Avp.IMEI, "00100000000001")
-          .putText(Avp.SOFTWARE_VERSION, "01")
-          .endGroup()
-          .putInt32(Avp.RAT_TYPE, RAT_EUTRAN)
-          .putInt32(Avp.ULR_FLAGS, S6A_INDICATOR | INITIAL_ATTACH)
-          .toBytes();
+  private static final byte[] ULR = ulr(0);
+  private static final byte[] DUAL_ULR = ulr(DUAL_REGISTRATION);
 
   private static final byte[][] AIR_BY_COUNT = new byte[Pool.MOST_VECTORS + 1][];
 
@@ -51,8 +45,8 @@ final class Bodies {
   }
 
   /** For an initial attach that also registers for SMS. */
-  static void putUlr(MessageWriter out, int subscriber, int plmn, int mme) {
-    put(out, ULR, subscriber);
+  static void putUlr(MessageWriter out, int subscriber, int plmn, int mme, boolean dual) {
+    put(out, dual ? DUAL_ULR : ULR, subscriber);
     out.putInt24(Avp.VISITED_PLMN_ID, plmn)
         .putInt32(Avp.SMS_REGISTER_REQUEST, SMS_REGISTRATION_REQUIRED);
     Identities.putNumber(out, Avp.MME_NUMBER_FOR_MT_SMS, Identities.numberOfMme(mme));
@@ -61,6 +55,17 @@ final class Bodies {
   private static void put(MessageWriter out, byte[] body, int subscriber) {
     int at = out.length() + DIGITS_AT;
     Digits.put(out.putEncoded(body).array(), at, subscriber);
+  }
+
+  private static byte[] ulr(int moreFlags) {
+    return s6a()
+        .beginGroup(Avp.TERMINAL_INFORMATION)
+        .putText(Avp.IMEI, "00100000000001")
+        .putText(Avp.SOFTWARE_VERSION, "01")
+        .endGroup()
+        .putInt32(Avp.RAT_TYPE, RAT_EUTRAN)
+        .putInt32(Avp.ULR_FLAGS, S6A_INDICATOR | INITIAL_ATTACH | moreFlags)
+        .toBytes();
   }
 
   private static byte[] air(int count, byte @Nullable [] resynchronisation) {

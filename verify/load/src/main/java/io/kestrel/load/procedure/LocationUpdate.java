@@ -12,12 +12,12 @@ import io.kestrel.load.measure.Kind;
 import io.kestrel.load.peer.Client;
 
 /** A ULR for an initial attach that also registers for SMS (TS 29.272 clause 5.2.1.1). */
-public final class LocationUpdate extends Exchange {
+public class LocationUpdate extends Exchange {
   public LocationUpdate(Pool pool, Client mme, int subscriber) {
     this(pool, mme, subscriber, Kind.ULR);
   }
 
-  private LocationUpdate(Pool pool, Client mme, int subscriber, Kind kind) {
+  LocationUpdate(Pool pool, Client mme, int subscriber, Kind kind) {
     super(pool, mme, subscriber, kind, Procedure.REGISTER);
   }
 
@@ -33,7 +33,7 @@ public final class LocationUpdate extends Exchange {
 
   @Override
   protected void write(MessageWriter out) {
-    Bodies.putUlr(out, subscriber, pool.plmnOf(client), client.number());
+    Bodies.putUlr(out, subscriber, pool.plmnOf(client), client.number(), false);
   }
 
   @Override

@@ -278,6 +278,10 @@ public final class Pool {
     return spares.get(mme.number() - mmes.getFirst().number());
   }
 
+  Network network() {
+    return network;
+  }
+
   History history() {
     return history;
   }
