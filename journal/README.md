@@ -55,6 +55,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [One mechanism for serving nodes](serving-nodes.md)
 - [The UDM's front end](udm-front-end.md)
 - [The AMF's registration](amf-registration.md)
+- [Checking 5G under load](five-g-load.md)
 - [Texts over the IMS](texts-over-ims.md)
 
 ## Diameter peers

@@ -39,7 +39,7 @@ The call goes to an arbitrary partition, which gives it the usual spreading and 
 ## A request's age
 
 `3gpp-Sbi-Sender-Timestamp` minus our clock would make every request of an AMF with a slow clock look like a straggler, and none of one with a fast clock.
-`Senders` subtracts the least such difference that the sender has lately shown. A request that is marked as a retransmission counts as of any age, since a proxy may have stamped it afresh.
+`Senders` subtracts the least such difference that the sender has lately shown, unless [late copies could explain it](bugs/late-amf-registration-looks-new.md). A request that is marked as a retransmission counts as of any age, since a proxy may have stamped it afresh.
 
 ## Measured
 

@@ -1,8 +1,10 @@
 package io.kestrel.udm;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.kestrel.protocol.Hashes;
+import io.kestrel.protocol.Timings;
 import io.kestrel.protocol.UdmRequest;
 import io.kestrel.udm.http.HttpRequest;
 import java.time.DateTimeException;
@@ -20,12 +22,13 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Finds a write's identity and age, for which 5G has only optional headers (TS 29.500 5.2.3). A
- * sender's clock need not agree with ours: a request is as old as it is later than the sender's
- * promptest of the last minute or two.
+ * timestamp is believed, unless the sender's promptest request of the last minute or two shows that
+ * its clock is wrong.
  */
 final class Senders {
   private static final int MAX_SENDERS = 4096;
   private static final long PERIOD_MILLIS = 60_000;
+  private static final long LATEST_COPY_MILLIS = Timings.DEFAULT.retransmissionNanos() / 1_000_000;
   private static final Pattern RETRANSMITTED = Pattern.compile("(?i)(^|;)\\s*retrans\\s*=\\s*true");
   private static final Pattern IDEMPOTENCY_KEY =
       Pattern.compile("(?i)(?:^|;)\\s*idempotency-key\\s*=\\s*([^;\\s]+)");
@@ -65,8 +68,8 @@ final class Senders {
       return new UdmRequest.Sent(key, UdmRequest.Sent.UNKNOWN_AGE);
     }
     long ageMillis = sent == null ? 0 : ageMillis(sender, sent.toEpochMilli());
-    return new UdmRequest.Sent(
-        key, Math.clamp(ageMillis, 0, UdmRequest.Sent.UNKNOWN_AGE / 1_000_000) * 1_000_000);
+    long ageNanos = Math.max(MILLISECONDS.toNanos(ageMillis), request.heldNanos());
+    return new UdmRequest.Sent(key, Math.clamp(ageNanos, 0, UdmRequest.Sent.UNKNOWN_AGE));
   }
 
   private long ageMillis(String sender, long sentMillis) {
@@ -83,7 +86,9 @@ final class Senders {
             leastLags.getOrDefault(sender, Long.MAX_VALUE),
             earlierLags.getOrDefault(sender, Long.MAX_VALUE));
     leastLags.merge(sender, lag, Math::min);
-    return least == Long.MAX_VALUE ? lag : lag - least;
+    // All that a sender has sent here may be late copies, so a lag that they can have is no offset.
+    boolean isClockWrong = least < 0 || (least > LATEST_COPY_MILLIS && least != Long.MAX_VALUE);
+    return isClockWrong ? lag - least : lag;
   }
 
   private @Nullable Instant timeOf(String timestamp) {

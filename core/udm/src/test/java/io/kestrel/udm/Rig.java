@@ -104,6 +104,7 @@ final class Rig implements Link {
   // The headers of the next requests.
   String maxResponseTime = "";
   String timestamp = "";
+  long heldNanos;
   String requestInfo = "";
 
   Rig(String... nrfs) {
@@ -198,7 +199,7 @@ final class Rig implements Link {
     udm.serve(
         caller,
         new HttpRequest(
-            method, target, body, "http://udm", maxResponseTime, timestamp, requestInfo),
+            method, target, body, "http://udm", maxResponseTime, timestamp, requestInfo, heldNanos),
         stream);
     return stream;
   }

@@ -27,7 +27,10 @@ import io.kestrel.protocol.ToAgent;
 import io.kestrel.protocol.ToNode;
 import io.kestrel.protocol.UdmRequest;
 import io.kestrel.udm.http.HttpResponse;
+import java.time.Instant;
+import java.time.ZoneOffset;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 
@@ -124,6 +127,37 @@ class UecmTest {
     assertThat(first.ageNanos()).isZero();
     rig.advance(2000 * MS);
     assertThat(register()).isEqualTo(first.olderBy(2000 * MS));
+  }
+
+  @Test
+  void lateCopiesAreNotTakenForASlowClock() {
+    rig.timestamp = stampIn(-3000);
+    for (int i = 0; i < 3; i++) {
+      assertThat(register().ageNanos()).isGreaterThanOrEqualTo(3000 * MS);
+    }
+  }
+
+  @Test
+  void aFastClockHidesNoDelay() {
+    rig.timestamp = stampIn(5000);
+    assertThat(register().ageNanos()).isZero();
+    rig.advance(2000 * MS);
+    assertThat(register().ageNanos()).isGreaterThanOrEqualTo(2000 * MS);
+  }
+
+  @Test
+  void theWaitInOurSocketCountsOnce() {
+    rig.heldNanos = 2000 * MS;
+    assertThat(register().ageNanos()).isEqualTo(2000 * MS);
+    rig.timestamp = stampIn(-3000);
+    assertThat(register().ageNanos()).isEqualTo(3000 * MS);
+  }
+
+  private String stampIn(long millis) {
+    return String.format(
+        Locale.US,
+        "%1$ta, %1$td %1$tb %1$tY %1$tT.%1$tL GMT",
+        Instant.ofEpochMilli(rig.wallMillis() + millis).atZone(ZoneOffset.UTC));
   }
 
   @Test

@@ -1,5 +1,6 @@
 package io.kestrel.sbi;
 
+import io.kestrel.transport.ArrivalClock;
 import io.kestrel.transport.HostNames;
 import io.kestrel.transport.link.Complaints;
 import io.kestrel.udm.http.HttpResponse;
@@ -171,7 +172,8 @@ final class ClientConnection extends Http2FrameAdapter {
                         thread.install(
                             channel,
                             tls == null ? null : tls.client(origin.host(), origin.port()),
-                            codec);
+                            codec,
+                            new ArrivalClock(thread.nowNanos(), thread.nowNanos()));
                   }
                 })
             .connect(address);

@@ -2,6 +2,7 @@ package io.kestrel.sbi;
 
 import static java.util.Objects.requireNonNull;
 
+import io.kestrel.transport.ArrivalClock;
 import io.kestrel.transport.Reactor;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
@@ -29,12 +30,12 @@ final class ReadTurns {
     reactor.beforeSleep(this::endTurn);
   }
 
-  /** Puts the first handler into a channel's pipeline. */
-  void govern(Channel channel) {
+  /** Puts the first handler into a channel's pipeline, which keeps this clock. */
+  void govern(Channel channel, ArrivalClock arrivals) {
     channel
         .config()
         .setRecvByteBufAllocator(new FixedRecvByteBufAllocator(READ_BYTES).maxMessagesPerRead(4));
-    channel.pipeline().addFirst(new Reader());
+    channel.pipeline().addFirst(new Reader(arrivals));
   }
 
   private void endTurn() {
@@ -50,10 +51,21 @@ final class ReadTurns {
   /** It also reads nothing from a peer that does not read our answers. */
   private final class Reader extends ChannelDuplexHandler {
     private final Queue<ByteBuf> held = new ArrayDeque<>(2);
+    private final ArrivalClock arrivals;
     private @Nullable ChannelHandlerContext context;
+
+    Reader(ArrivalClock arrivals) {
+      this.arrivals = arrivals;
+    }
 
     @Override
     public void channelRead(ChannelHandlerContext ctx, Object bytes) {
+      boolean filled = !((ByteBuf) bytes).isWritable();
+      reactor.tick();
+      arrivals.onRead(filled, reactor.lastPollNanos(), reactor.nowNanos());
+      if (filled) {
+        arrivals.onBacklog(reactor.nowNanos());
+      }
       if (spentNanos < TURN_NANOS && waiting.isEmpty()) {
         pass(ctx, bytes);
         return;
@@ -103,7 +115,11 @@ final class ReadTurns {
     }
 
     private void review(ChannelHandlerContext ctx) {
-      ctx.channel().config().setAutoRead(held.isEmpty() && ctx.channel().isWritable());
+      boolean reads = held.isEmpty() && ctx.channel().isWritable();
+      if (reads && !ctx.channel().config().isAutoRead()) {
+        arrivals.onBacklog(System.nanoTime());
+      }
+      ctx.channel().config().setAutoRead(reads);
     }
   }
 }

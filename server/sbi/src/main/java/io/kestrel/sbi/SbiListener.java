@@ -1,5 +1,7 @@
 package io.kestrel.sbi;
 
+import io.kestrel.transport.ArrivalClock;
+import io.kestrel.transport.Reactor;
 import io.kestrel.transport.link.Complaints;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.Channel;
@@ -20,11 +22,20 @@ public final class SbiListener implements AutoCloseable {
 
   /** Call it from outside the threads. */
   public SbiListener(InetSocketAddress address, List<SbiServer> servers) throws IOException {
+    Reactor reactor = servers.getFirst().thread.reactor;
+    var arrivals = new ArrivalClock(System.nanoTime(), System.nanoTime());
     var acceptor =
         new ChannelInboundHandlerAdapter() {
           @Override
           public void channelRead(ChannelHandlerContext ctx, Object accepted) {
-            hand((Channel) accepted, servers.get(Math.floorMod(next++, servers.size())));
+            // Netty accepts one in a turn, so more may have waited as long.
+            long nowNanos = System.nanoTime();
+            arrivals.onRead(false, reactor.lastPollNanos(), nowNanos);
+            arrivals.onBacklog(nowNanos);
+            hand(
+                (Channel) accepted,
+                servers.get(Math.floorMod(next++, servers.size())),
+                arrivals.arrivedNanos());
           }
 
           @Override
@@ -33,13 +44,13 @@ public final class SbiListener implements AutoCloseable {
             SbiThread thread = servers.getFirst().thread;
             thread.complain("Cannot accept a 5G connection: " + Complaints.reason(failure));
             ctx.channel().config().setAutoRead(false);
-            thread.reactor.executeIn(
+            reactor.executeIn(
                 TimeUnit.SECONDS.toNanos(1), () -> ctx.channel().config().setAutoRead(true));
           }
         };
     ChannelFuture binding =
         new Bootstrap()
-            .group(servers.getFirst().thread.reactor.eventLoop())
+            .group(reactor.eventLoop())
             .channel(EpollServerSocketChannel.class)
             .handler(acceptor)
             .bind(address)
@@ -64,14 +75,14 @@ public final class SbiListener implements AutoCloseable {
     listening.close().awaitUninterruptibly();
   }
 
-  private static void hand(Channel channel, SbiServer server) {
+  private static void hand(Channel channel, SbiServer server, long sinceNanos) {
     channel
         .pipeline()
         .addLast(
             new ChannelInitializer<>() {
               @Override
               protected void initChannel(Channel registered) {
-                server.accept(registered);
+                server.accept(registered, sinceNanos);
               }
             });
     var _ = server.thread.reactor.eventLoop().register(channel);

@@ -42,13 +42,14 @@ public final class SbiServer {
     reportIfStopped();
   }
 
-  void accept(Channel channel) {
+  /** Takes a connection that may have been receiving since some time. */
+  void accept(Channel channel, long sinceNanos) {
     if (connections.size() >= MAX_CONNECTIONS || stopped != null) {
       thread.count("too_many_connections");
       var _ = channel.close();
       return;
     }
-    var connection = new ServerConnection(this, channel, thread.tls());
+    var connection = new ServerConnection(this, channel, thread.tls(), sinceNanos);
     connections.add(connection);
     var _ =
         channel

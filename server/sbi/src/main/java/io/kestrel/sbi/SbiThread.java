@@ -1,6 +1,7 @@
 package io.kestrel.sbi;
 
 import io.kestrel.agent.watch.EventLog;
+import io.kestrel.transport.ArrivalClock;
 import io.kestrel.transport.Reactor;
 import io.kestrel.transport.link.Complaints;
 import io.netty.buffer.ByteBuf;
@@ -89,10 +90,13 @@ public final class SbiThread {
 
   /** Fills a channel's pipeline, and returns the codec's place in it. */
   ChannelHandlerContext install(
-      Channel channel, @Nullable SslHandler secure, Http2ConnectionHandler codec) {
+      Channel channel,
+      @Nullable SslHandler secure,
+      Http2ConnectionHandler codec,
+      ArrivalClock arrivals) {
     channels.add(channel);
     var _ = channel.closeFuture().addListener(_ -> channels.remove(channel));
-    turns.govern(channel);
+    turns.govern(channel, arrivals);
     if (secure != null) {
       channel.pipeline().addLast(secure);
     }

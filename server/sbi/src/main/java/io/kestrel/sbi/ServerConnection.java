@@ -3,6 +3,7 @@ package io.kestrel.sbi;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
+import io.kestrel.transport.ArrivalClock;
 import io.kestrel.transport.PeerCertificates;
 import io.kestrel.udm.Nf;
 import io.kestrel.udm.http.HttpRequest;
@@ -57,6 +58,7 @@ final class ServerConnection extends Http2FrameAdapter {
   private final ChannelHandlerContext context;
   private final String scheme;
 
+  private final ArrivalClock arrivals;
   private @Nullable Nf caller;
   private long heardNanos;
   private boolean pinged;
@@ -64,12 +66,13 @@ final class ServerConnection extends Http2FrameAdapter {
   private CharSequence authority = "";
   private String apiRoot = "";
 
-  ServerConnection(SbiServer server, Channel channel, @Nullable SbiTls tls) {
+  ServerConnection(SbiServer server, Channel channel, @Nullable SbiTls tls, long sinceNanos) {
     this.server = server;
     this.channel = channel;
     scheme = tls == null ? "http://" : "https://";
     heardNanos = server.thread.nowNanos();
-    context = server.thread.install(channel, tls == null ? null : tls.server(), codec);
+    arrivals = new ArrivalClock(sinceNanos, System.nanoTime());
+    context = server.thread.install(channel, tls == null ? null : tls.server(), codec, arrivals);
   }
 
   @Override
@@ -176,7 +179,8 @@ final class ServerConnection extends Http2FrameAdapter {
         apiRoot,
         text(headers.get(MAX_RESPONSE_TIME)),
         text(headers.get(SENDER_TIMESTAMP)),
-        text(headers.get(REQUEST_INFO)));
+        text(headers.get(REQUEST_INFO)),
+        0);
   }
 
   private static String text(@Nullable CharSequence header) {
@@ -195,6 +199,7 @@ final class ServerConnection extends Http2FrameAdapter {
   private final class Asked implements Responder {
     final HttpRequest head;
     final long openedNanos = heardNanos;
+    private final long arrivedNanos = arrivals.arrivedNanos();
     private final int id;
     private final Body body = new Body();
     boolean open = true;
@@ -240,7 +245,8 @@ final class ServerConnection extends Http2FrameAdapter {
                 head.apiRoot(),
                 head.maxResponseTime(),
                 head.senderTimestamp(),
-                head.requestInfo()),
+                head.requestInfo(),
+                Math.max(0, server.thread.nowNanos() - arrivedNanos)),
             this);
       }
     }

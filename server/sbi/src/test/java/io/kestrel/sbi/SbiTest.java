@@ -23,6 +23,7 @@ import java.net.ServerSocket;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
@@ -49,6 +50,7 @@ class SbiTest {
   private final Reactor reactor = new Reactor("sbi-test", failures::add);
   private final Set<String> refusals = ConcurrentHashMap.newKeySet();
   private final BlockingQueue<Responder> held = new LinkedBlockingQueue<>();
+  private final BlockingQueue<Long> waits = new LinkedBlockingQueue<>();
   private final AtomicInteger served = new AtomicInteger();
   @TempDir private Path folder;
   private SbiServer server;
@@ -73,6 +75,51 @@ class SbiTest {
       assertThat(all.get(i).get().body()).asString().isEqualTo("127.0.0.1 {}" + i);
     }
     assertThat(onThread(() -> server.heldBytes)).isZero();
+  }
+
+  @Test
+  void whatWaitedInAStallIsAsOldAsThat() throws Exception {
+    listen(null);
+    List<RawCaller> callers = new ArrayList<>(List.of(new RawCaller(listener.address())));
+    callers.getFirst().settle();
+    var stalled = new CompletableFuture<Void>();
+    var resumed = new CompletableFuture<Void>();
+    reactor.execute(() -> {
+      stalled.complete(null);
+      resumed.join();
+    });
+    stalled.get();
+    try {
+      // More connect meanwhile than Netty would accept in a turn.
+      for (int i = 0; i < 40; i++) {
+        callers.add(new RawCaller(listener.address()));
+      }
+      for (RawCaller caller : callers) {
+        caller.open(1, "/echo", RawCaller.END_STREAM);
+        caller.out.flush();
+      }
+      Thread.sleep(500);
+    } finally {
+      resumed.complete(null);
+    }
+    for (RawCaller caller : callers) {
+      try (caller) {
+        assertThat(waits.take()).isGreaterThanOrEqualTo(SECOND / 2);
+        caller.settle();
+      }
+    }
+  }
+
+  @Test
+  void anIdleConnectionDoesNotAgeItsNextRequest() throws Exception {
+    listen(null);
+    try (var caller = new RawCaller(listener.address())) {
+      caller.settle();
+      Thread.sleep(2000);
+      caller.open(1, "/echo", RawCaller.END_STREAM);
+      caller.settle();
+      assertThat(waits.take()).isLessThan(2 * SECOND);
+    }
   }
 
   @Test
@@ -258,6 +305,7 @@ class SbiTest {
 
   private void serve(Nf caller, HttpRequest request, Responder responder) {
     served.incrementAndGet();
+    waits.add(request.heldNanos());
     if (request.target().equals("/hold")) {
       held.add(responder);
     } else {

@@ -12,6 +12,7 @@ import java.net.URLDecoder;
  * @param maxResponseTime the header 3gpp-Sbi-Max-Rsp-Time
  * @param senderTimestamp 3gpp-Sbi-Sender-Timestamp
  * @param requestInfo 3gpp-Sbi-Request-Info
+ * @param heldNanos how long it may have waited for us to read it
  */
 public record HttpRequest(
     String method,
@@ -20,7 +21,8 @@ public record HttpRequest(
     String apiRoot,
     String maxResponseTime,
     String senderTimestamp,
-    String requestInfo) {
+    String requestInfo,
+    long heldNanos) {
   public static final int MAX_BODY_BYTES = 32 * 1024;
 
   public String path() {

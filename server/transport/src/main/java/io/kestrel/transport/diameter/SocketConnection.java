@@ -3,6 +3,7 @@ package io.kestrel.transport.diameter;
 import io.kestrel.diameter.Message;
 import io.kestrel.diameter.MessageWriter;
 import io.kestrel.diameter.peer.Connection;
+import io.kestrel.transport.ArrivalClock;
 import io.kestrel.transport.Reactor;
 import io.netty.buffer.ByteBuf;
 import io.netty.handler.ssl.SslHandler;

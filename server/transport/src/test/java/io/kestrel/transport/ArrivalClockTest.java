@@ -1,4 +1,4 @@
-package io.kestrel.transport.diameter;
+package io.kestrel.transport;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

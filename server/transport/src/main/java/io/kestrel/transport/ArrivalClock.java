@@ -1,10 +1,10 @@
-package io.kestrel.transport.diameter;
+package io.kestrel.transport;
 
 /**
  * The earliest time at which the bytes now read from a socket can have arrived. That is the last
  * poll, unless the socket has had a backlog since: then it is the last poll before the backlog.
  */
-final class ArrivalClock {
+public final class ArrivalClock {
   private static final long STALL_NANOS = 100_000_000;
 
   /** After a stall the sender has a backlog too, which follows once our window reopens. */
@@ -14,7 +14,7 @@ final class ArrivalClock {
   private long heldUntilNanos;
 
   /** For a socket that may have been receiving since some time before we first poll it. */
-  ArrivalClock(long sinceNanos, long nowNanos) {
+  public ArrivalClock(long sinceNanos, long nowNanos) {
     arrivedNanos = sinceNanos;
     onBacklog(nowNanos);
   }
@@ -24,7 +24,7 @@ final class ArrivalClock {
    *
    * @param filled whether it filled its buffer
    */
-  void onRead(boolean filled, long lastPollNanos, long nowNanos) {
+  public void onRead(boolean filled, long lastPollNanos, long nowNanos) {
     if (lastPollNanos - heldUntilNanos > 0) {
       arrivedNanos = lastPollNanos;
       if (filled && nowNanos - arrivedNanos > STALL_NANOS) {
@@ -34,11 +34,11 @@ final class ArrivalClock {
   }
 
   /** Unread bytes may be waiting: a turn's reading ended at its limit, or reading was paused. */
-  void onBacklog(long nowNanos) {
+  public void onBacklog(long nowNanos) {
     heldUntilNanos = nowNanos + (nowNanos - arrivedNanos > STALL_NANOS ? SETTLE_NANOS : 0);
   }
 
-  long arrivedNanos() {
+  public long arrivedNanos() {
     return arrivedNanos;
   }
 }
