@@ -25,6 +25,9 @@ import java.util.Map;
 final class SbiClient {
   static final int BUSY = 503;
 
+  /** An undated registration that we ourselves hold up for longer would rightly look new. */
+  private static final long STALE_NANOS = 200_000_000;
+
   private static final long AVOID_NANOS = 2_000_000_000L;
   private static final DateTimeFormatter TIMESTAMP =
       DateTimeFormatter.ofPattern("EEE, dd MMM uuuu HH:mm:ss.SSS 'GMT'", Locale.US)
@@ -46,6 +49,8 @@ final class SbiClient {
     final String method;
     final String path;
     final String body;
+
+    private final long madeNanos = System.nanoTime();
 
     /** An earlier transmission may have arrived. */
     private boolean repeats;
@@ -127,13 +132,14 @@ final class SbiClient {
         .get(agent % links.get(site).size())
         .send(
             new Http2.Request(call.method, call.path, headers, call.body),
+            () -> isUndatedWrite(call) && System.nanoTime() - call.madeNanos > STALE_NANOS,
             timeoutNanos,
             response -> {
               call.repeats |= !response.equals(Response.UNSENT);
               // A prompt reset is of a registration that has yielded, and no fault of the agent.
               boolean yielded =
                   response.equals(Response.RESET) && pool.nowNanos() - sentNanos < timeoutNanos / 2;
-              if (!response.isAnswer() && !yielded) {
+              if (!response.isAnswer() && !yielded && !response.equals(Response.WITHHELD)) {
                 agents[site] = Math.max(agents[site], agent + 1);
                 avoidedUntilNanos[site] = pool.nowNanos() + AVOID_NANOS;
               }
@@ -146,7 +152,7 @@ final class SbiClient {
     Ledger ledger = progress.ledger();
     ledger.result(
         call.kind, response.isAnswer() ? Integer.toString(response.status()) : response.body());
-    boolean wouldLookNew = dating == Dating.NONE && call.repeats && call.kind == Kind.AMF_PUT;
+    boolean wouldLookNew = isUndatedWrite(call) && call.repeats;
     if (call.isSetback(response) && !wouldLookNew && attempt < pool.network().attempts()) {
       transmit(progress, siteFrom((site + 1) % links.size()), attempt + 1);
       return;
@@ -162,6 +168,10 @@ final class SbiClient {
             success,
             attempt > 1);
     call.onEnded(success);
+  }
+
+  private boolean isUndatedWrite(Call call) {
+    return dating == Dating.NONE && call.kind == Kind.AMF_PUT;
   }
 
   private int siteFrom(int first) {

@@ -39,6 +39,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -54,6 +55,7 @@ public final class Http2 implements AutoCloseable {
     public static final Response TIMED_OUT = new Response(0, "timeout");
     public static final Response RESET = new Response(0, "reset");
     public static final Response LOST = new Response(0, "connection lost");
+    public static final Response WITHHELD = new Response(0, "withheld");
     public static final Response UNSENT = new Response(0, "no connection");
 
     public boolean isAnswer() {
@@ -70,8 +72,11 @@ public final class Http2 implements AutoCloseable {
       this.address = address;
     }
 
-    /** Gives exactly one response. A stream that has timed out is reset. */
-    public void send(Request request, long timeoutNanos, Consumer<Response> done) {
+    /**
+     * Gives exactly one response, and resets a stream that times out. It withholds a stale request.
+     */
+    public void send(
+        Request request, BooleanSupplier isStale, long timeoutNanos, Consumer<Response> done) {
       var response = new CompletableFuture<Response>();
       var _ = response.thenAccept(got -> owner.execute(() -> done.accept(got)));
       loop.execute(() -> {
@@ -80,7 +85,14 @@ public final class Http2 implements AutoCloseable {
                 () -> response.complete(Response.TIMED_OUT), timeoutNanos, TimeUnit.NANOSECONDS);
         var _ = response.thenRun(() -> timer.cancel(false));
         ChannelFuture dial = connection();
-        var _ = dial.addListener(_ -> open(dial.channel(), request, response));
+        var _ =
+            dial.addListener(_ -> {
+              if (isStale.getAsBoolean()) {
+                response.complete(Response.WITHHELD);
+              } else {
+                open(dial.channel(), request, response);
+              }
+            });
       });
     }
 
@@ -90,7 +102,7 @@ public final class Http2 implements AutoCloseable {
             new Bootstrap()
                 .group(loop)
                 .channel(NioSocketChannel.class)
-                .handler(codec(false, onOpen(Channel::close)))
+                .handler(codec(false, onOpen(_ -> {})))
                 .connect(address);
       }
       return connection;
@@ -132,7 +144,12 @@ public final class Http2 implements AutoCloseable {
               .closeFuture()
               .addListener(_ ->
                   response.complete(stream.parent().isActive() ? Response.RESET : Response.LOST));
-      var _ = response.thenRunAsync(stream::close, loop);
+      var _ =
+          response.thenRunAsync(
+              () -> {
+                var _ = stream.close();
+              },
+              loop);
       var _ = stream.writeAndFlush(out);
     }
   }
