@@ -31,3 +31,23 @@ The first AMFs all dated their requests, and 90 s of `hss lab chaos` passed. Its
 | A ULR leaves the AMF registered | 257 stale reads |
 | For one subscriber in 7, the notice goes to the new AMF | 68 needless notices. With the last, 117 AMFs never told. |
 | 503 in place of silence | 51 errors |
+
+## Under faults
+
+| Run, after the fix | Result |
+|---|---|
+| 45 s of those pauses, at 150 journeys a second | No violation in 16,866 reads |
+| Two campaigns of 6 minutes, on a host so starved that in one the load waited for a core 15 times as long as it ran | 11 and 5 wrong reads, all of AMFs that date nothing. The likely cause is the generator's own HTTP thread, whose delays the checker does not see. That is not proved. |
+| 4 minutes with 20 kills, pauses and splits, once such an AMF dropped what it had held for 0.2 s. The load waited 8 times as long as it ran. | No violation in 61,466 reads and 33,583 checks of notices |
+
+## A registration's wait
+
+`hss load --adversary five_g` made 100 journeys a second for 12 s, twice, from a cold generator. It shared four cores with the three sites, which were 60 ms apart.
+
+| | Median, ms | 99th percentile, ms |
+|---|---|---|
+| A vector | 2.0, 2.1 | 237, 143 |
+| The registration | 65.3, 65.5 | 309, 311 |
+| An attach, with Open5GS's six requests | 197, 199 | 688, 639 |
+
+So the registration takes one round trip, and the attach three, since each of its two reads takes one. No attach failed. But 34 and 36 of about 1,250 registrations got no answer, all of phones that raced.
