@@ -55,6 +55,7 @@ So it now shrinks slowly, from the calls of 1.2 s to those of 0.5, and stays the
 
 **The hold is now 1.8 s at most, and grows by a fifth.** We had forgotten that the manual lets an MME wait only 2 s. Such MMEs timed out on every held refusal and asked the other sites, which more than doubled the load.
 `OverloadTest` now holds one round to 56 s of work. Every other figure on this page is of 2.4 s.
+The one full-size run with 1.8 s left 168,000 phones to rest. Its generator waited for cores and wrote 3 s late, and the sites attached only 460,000 to 600,000 a second for the first 20 s. It wants a quiet repeat.
 
 ## An attach that has vectors
 
