@@ -232,7 +232,7 @@ final class RandomCommands {
     };
   }
 
-  private UdmRequest.Write of5g(long imsi) {
+  private ServingRequest.NodeChange of5g(long imsi) {
     var sent =
         new UdmRequest.Sent(
             Hashes.mix(random.nextInt(20)), rarely() ? UdmRequest.Sent.UNKNOWN_AGE : 0);
@@ -243,7 +243,10 @@ final class RandomCommands {
       case 0 -> new UdmRequest.PurgeAmf(imsi, amf.guami(), sent);
       case 1 -> new UdmRequest.Subscribe(imsi, amf.instanceId(), callback + "/data", sent);
       case 2, 3 -> new UdmRequest.RegisterSmsf(imsi, oneOf(SCSCFS), oneOf(NUMBERS), sent);
-      case 4 -> new UdmRequest.ReleaseSmsf(imsi, sent);
+      case 4 ->
+          sent.requestKey() % 3 == 0
+              ? new UdmRequest.Review(imsi)
+              : new UdmRequest.ReleaseSmsf(imsi, sent);
       case 5 ->
           new UdmRequest.StoreGateway(
               imsi, new PdnGateway("apn1", 0, List.of(), oneOf(SCSCFS), ""), sent);
