@@ -11,6 +11,7 @@ import io.kestrel.udm.http.Problem;
 import java.io.IOException;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -21,6 +22,16 @@ final class Sdm {
   /** The resources that are am-data or hold it. No notice is about any other. */
   private static final Pattern WITH_AM_DATA =
       Pattern.compile("/am-data/?(\\?|$)|imsi-\\d+/?$|(dataset-names=|,|%2[Cc])AM($|[,%&])");
+
+  /** By the name of each data set, the request that reads it alone. */
+  private static final Map<String, ServiceOperation> READS =
+      Map.of(
+          "AM", ServiceOperation.GET_AM_DATA,
+          "SMF_SEL", ServiceOperation.GET_SMF_SELECT_DATA,
+          "UEC_SMF", ServiceOperation.GET_UE_CONTEXT_IN_SMF_DATA,
+          "SMS_SUB", ServiceOperation.GET_SMS_DATA,
+          "SMS_MNG", ServiceOperation.GET_SMS_MNG_DATA,
+          "SM", ServiceOperation.GET_SM_DATA);
 
   /** An SdmSubscription. */
   private static final class Asked implements JsonIn.Members {
@@ -52,13 +63,17 @@ final class Sdm {
     read(exchange, (data, out) -> out.object(_ -> members.accept(data)));
   }
 
-  /** A set that we lack is left out. */
+  /** A set that we lack is left out, and so is one that the caller may not read by itself. */
   void getDataSets(Exchange exchange) {
     String list = exchange.request.parameter("dataset-names");
     if (list.isEmpty()) {
       throw new Problem(400, "MANDATORY_QUERY_PARAM_MISSING", "dataset-names is missing");
     }
     Set<String> names = new LinkedHashSet<>(List.of(list.split(",", -1)));
+    names.removeIf(name -> {
+      ServiceOperation alone = READS.get(name);
+      return alone == null || !exchange.caller.mayAsk(alone, world.settings);
+    });
     String slice = sliceOf(exchange);
     String dnn = dnnOf(exchange);
     read(

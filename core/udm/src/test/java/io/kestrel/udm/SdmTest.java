@@ -89,6 +89,14 @@ class SdmTest {
   }
 
   @Test
+  void aListOfDataSetsGivesNoneThatTheCallersRoleMayNotRead() {
+    String all = "?dataset-names=AM,SMF_SEL,UEC_SMF,SM,SMS_SUB,SMS_MNG";
+    assertThat(get(all)).hasSize(6);
+    rig.caller = Nf.certified(List.of("smf.example"), "");
+    assertThat(get(all).fieldNames()).toIterable().containsExactly("smData");
+  }
+
+  @Test
   void aNamedNetworkNarrowsTheRead() {
     rig.ask("GET", SDM + "/nssai?plmn-id=%7B%22mcc%22:%22208%22,%22mnc%22:%2210%22%7D", "");
     assertThat(((UdmRequest.Read) rig.calls.element().request()).abroad())

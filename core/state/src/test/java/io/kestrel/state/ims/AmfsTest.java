@@ -38,6 +38,7 @@ import io.kestrel.state.entry.Command;
 import java.util.List;
 import java.util.Objects;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class AmfsTest {
   private static final Amf ONE = amf("000001", "id1", "one");
@@ -405,6 +406,50 @@ class AmfsTest {
     assertThat(user.call(new Maintenance.Cancel(IMSI)))
         .isEqualTo(new Answer.Mmes(List.of(new Host(TWO.guami(), "5gc"))));
     assertThat(user.notices()).containsExactly(told("two", Reason.REREGISTRATION_REQUIRED));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Only the end of all service goes to every AMF",
+      withExceptions = AssertionError.class)
+  void afterARestoreTheLossOf5gReachesEveryAmf() {
+    registerOther(1, ONE);
+    user.succeed(new Maintenance.Suspect(0, List.of()));
+
+    change(Attributes.NONE.with(Attribute.DENY_5G, "true"));
+
+    assertThat(user.notices()).contains(told("one", Reason.SUBSCRIPTION_WITHDRAWN));
+  }
+
+  @Test
+  @ExpectedToFail(value = "The change is only repeated", withExceptions = AssertionError.class)
+  void aChangeThatItsAmfKeepsRefusingHasThePhoneRegisterAgain() {
+    user.succeed(put(ONE));
+    user.succeed(subscription());
+    user.put(subscriber(IMSI, NUMBER + 1, 0, false));
+
+    for (int copy = 0; copy < 10; copy++) {
+      user.answer(CopyOutcome.REFUSED);
+    }
+
+    assertThat(user.notices()).containsExactly(told("one", Reason.REREGISTRATION_REQUIRED));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Only shared records are searched for a move",
+      withExceptions = AssertionError.class)
+  void otherPhonesShowTheMoveOfAnAmfWhoseCallbacksHaveNoSupi() {
+    user.succeed(put(Amf.of(IMSI, ONE.guami(), "id1", "http://one/7")));
+    user.put(subscriber(IMSI, NUMBER, 1, false));
+    user.answerAtOnce(CopyOutcome.UNWRITTEN);
+    registerOther(1, Amf.of(IMSI, ONE.guami(), "restarted", "http://new/8"));
+
+    user.call(ulr(ATTACH));
+
+    assertThat(user.notices())
+        .containsExactly(
+            new Notice.AmfDeregistration("http://new/7", Reason.REREGISTRATION_REQUIRED));
   }
 
   @Test
