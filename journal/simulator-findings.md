@@ -279,7 +279,7 @@ Each was replayed at its own commit, and passes there with the changes below.
 
 We first blamed site c's restarts for 1168, and then excused any stop that outlasts the time to suspend. Seed 731060 had no stop. The rule is now that the replica has not served for that time, beside a stop, a cut or a long absence of the run's own making.
 
-## Five more, beside 5G and the comparisons
+## Nine more, beside 5G and the comparisons
 
 Each was replayed at its own commit.
 
@@ -289,6 +289,11 @@ Each was replayed at its own commit.
 | 4160 | f70c2cec | The product. A suspended site heard that keys had changed up to entry 189. That was before finalizing, so nobody had a list, and the one disk in reach had lost its log's end. The site refused the whole partition, as [designed](bugs/returning-site-uses-old-keys.md), but against the fourth promise. | None. A cure needs the list on every node's disk. It is a known issue, and the checker does not excuse it. |
 | 7853 | f70c2cec | The checker. A replica behind a round trip of 1.26 s sent its AIRs on. A cut then moved 160 calls to one link of 8 KiB, and the agent shed AIRs as overload, which the manual allows. | `SplitLimits` excuses that, only on a shrunken link that the run has slowed. The seed passes. |
 | 7020 | f70c2cec | The checker. It demanded that the partition's own node stop as waived. That had handed the partition to its standby, which did stop. | It demands that of the node with the log. The seed passes. |
+| 65 | a425c933, with `digest-skips-the-tables` | The checker. Slow links left a replica without a lease for 2.8 s before a restart, so it waited. The checker counted only from the first AIR of a lasting subscriber. | Any subscriber's AIR counts. The seed passes. |
 | 101302 | 0f35cbaa | The simulated operator. He read the alarm of an odd replica only at the node to which it was to move, and so never had it rebuilt. | He reads every replica's. The seed passes. |
+| 200417, 200437 | d673afce, before its last rebase | The model. An agent repeated an RDR, as it may. Since b31db047 a report is read as `ReportOfATry`, which the rule for repeats did not know. | The rule goes by the step that was sent. Both seeds pass. |
+| 200169 | The same | The product. A leaving node was removed 30 ms after its last partition had left, and its sibling did not yet count it as empty. That one's disk was damaged 0.8 s later, during a further move, and the partition waited for good, with a line in the log that gives the remedy. | None. It is a known issue. |
+
+One false alarm is left, which we saw under a planted bug. A replica that has lagged says that it serves a round trip before it has its lease. If it is killed in between, the checker has forgotten the lag, and the node has not.
 
 For 7853 we first asked that the link be slow at that moment. Its queue had just ended, and the messages on their way were still late.

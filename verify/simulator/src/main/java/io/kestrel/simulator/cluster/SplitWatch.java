@@ -88,9 +88,7 @@ final class SplitWatch {
               && air.imsi() <= TestSubscribers.packedImsi(LAST_SUBSCRIBER);
       int partition = partitionOf.applyAsInt(air.key());
       calls.put(id, new Call(partition, nanos, isKnown));
-      if (isKnown) {
-        node.absences().onAir(partition, mesh.hasASlowLink(node));
-      }
+      node.absences().onAir(partition, mesh.hasASlowLink(node));
     }
   }
 

@@ -242,17 +242,22 @@ final class Search {
               if (effect.account().equals(account)) {
                 return;
               }
-              if (mayAnswer(state, call, step, effect)) {
+              if (mayAnswer(state, call, sent, effect)) {
                 next.accept(state.after(call, effect.account(), effect.answer()));
               }
               // The try that its agent gave up can store the centre after the one that answers.
               if (step instanceof Step.Query && state.mayHaveApplied(call)) {
                 next.accept(state.afterACopy(call, effect.account()));
               }
-              if (step.mayHappenTwice() && state.allows(call, Step.DONE)) {
+              if (mayHaveBeenRepeated(call, sent) && state.allows(call, Step.DONE)) {
                 next.accept(state.after(call, effect.account(), Step.DONE).guessed());
               }
             }));
+  }
+
+  /** A call that is answered in no time has had one try. */
+  private boolean mayHaveBeenRepeated(long call, Step sent) {
+    return sent.mayHappenTwice() && nowNanos > Objects.requireNonNull(begunNanos.get(call));
   }
 
   /**
