@@ -1,6 +1,9 @@
 package io.kestrel.admin.operate;
 
 import static java.util.Objects.requireNonNullElse;
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.mapping;
+import static java.util.stream.Collectors.toSet;
 
 import io.javalin.http.Context;
 import io.kestrel.admin.cluster.Caller;
@@ -9,6 +12,7 @@ import io.kestrel.admin.watch.Releases;
 import io.kestrel.admin.watch.Survey;
 import io.kestrel.api.ApiException;
 import io.kestrel.api.ClusterStatus;
+import io.kestrel.api.FaultyEntry;
 import io.kestrel.api.Finalized;
 import io.kestrel.codec.Level;
 import java.util.ArrayList;
@@ -87,7 +91,23 @@ public final class FinalizeRoute {
     if (status.owners().contains(-1)) {
       obstacles.add("some partitions have no owner within reach, so bring two sites into touch");
     }
+    if (needEarlierRelease(survey.faults())) {
+      obstacles.add(
+          "a bug has halted a replica at an entry that cannot be set aside, so roll back. See 'hss partition faults'");
+    }
     return obstacles;
+  }
+
+  /**
+   * An entry that some site has passed is never set aside, and may take the release that passed it.
+   */
+  static boolean needEarlierRelease(List<FaultyEntry> halted) {
+    return halted.stream().anyMatch(one -> one.state() == FaultyEntry.State.AWAITS_STATE)
+        || halted.stream()
+            .collect(groupingBy(FaultyEntry::partition, mapping(FaultyEntry::entry, toSet())))
+            .values()
+            .stream()
+            .anyMatch(entries -> entries.size() > 1);
   }
 
   private static boolean isNamed(ClusterStatus.Process process, String name) {
