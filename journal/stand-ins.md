@@ -94,6 +94,7 @@ Of 100 requests, 10 to 14 made a second copy of a cancel. One through a relay is
 - We first ran the relays on two of the generator's threads, which were full at 11 times. They now have three.
 - One run on starved cores, whose relays lay 2.4 s behind at p99 and silent for 13 s, had a phone taken back and six registered MMEs left cancelled. The replicas were alike.
   That fits [what a relay that holds requests does](bugs/cancel-of-unknown-fate.md), but the run kept no history, and four more passed. Their relays were never over 0.11 s behind.
+  A tester, a model, then got the same report with no late CLR, by holding 3% of the ULRs for 6 s. On the wire each accused MME was rightly cancelled, and the check had dropped the held ULR as too late.
 
 ## How we know that a shard cannot tell
 
