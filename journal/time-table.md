@@ -136,10 +136,13 @@ On the Intel machine, whose other 16 vCPUs were busy. Every phone had been regis
 | Phones attached, s after the outage's end | The least | Half | 90% | 99% | The last |
 |---|---|---|---|---|---|
 | Before, at 249fdd2f | 37 | 26 | 48 | 767 | 770 |
-| Now | 38 | 22 | 41 | 46 | 46 |
+| Held for up to 2.4 s | 38 | 22 | 41 | 46 | 46 |
+| Held for up to 1.8 s, as now (904c9656) | 37 | 24 | 43 | 53 | 56 |
 
 The least is at the rate of the run's best second. The two runs did not alternate, and the path of a request got faster between them too.
 
 The cores computed for 79% of the time, sent and received for 10, worked for the disk for 5, and were idle for 5. Collections stopped each node for 0.13 s in all. No ULR was refused, where 4.9 million had been.
 
 The last tenth were last since they had been refused three times: they spent 30 s in their own timers, and 13 s before their first try or in requests. None needed a fifth try, so a round had about a quarter to spare.
+
+Those two paragraphs are of the longer hold, which [outlasted some MMEs](late-refusals.md). With the shorter one the last phones needed their fifth try, after 40 s in their own timers, so nothing is to spare. Its generator wrote 0.3 s late at p99.

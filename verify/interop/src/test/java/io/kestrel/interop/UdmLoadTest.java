@@ -57,7 +57,9 @@ class UdmLoadTest {
     assertThat(load("{\"servingNetworkName\":\"5G:mnc001.mcc001.3gppnetwork.org\"}", 2000))
         .contains("2000 succeeded", "2000 2xx");
     assertThat(metrics())
-        .contains("hss_udm_requests_total{operation=\"generate_auth_data\",status=\"200\"} 2000.0");
+        .contains(
+            "hss_udm_requests_total{operation=\"generate_auth_data\",status=\"200\"} 2000.0",
+            "hss_udm_wait_seconds_bucket");
   }
 
   @Test

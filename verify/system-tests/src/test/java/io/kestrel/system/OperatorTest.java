@@ -318,7 +318,7 @@ class OperatorTest {
     for (String file : List.of("alerts.yaml", "grafana.json")) {
       assertThat(Files.readString(seen.resolve("_metrics")))
           .contains(
-              Pattern.compile("hss_\\w+")
+              Pattern.compile("hss_(?!udm_)\\w+")
                   .matcher(Files.readString(Path.of("../../docs/monitoring", file)))
                   .results()
                   .map(name -> name.group())
@@ -430,9 +430,9 @@ class OperatorTest {
   private static void assertIsInTheManual(String metrics) throws IOException {
     String manual = Files.readString(Path.of("../../docs/reference/metrics.md"));
     assertThat(firstGroups("(?m)^# HELP (hss_\\w+)", metrics))
-        // The lab has no routes, and its shards have heard the backup.
+        // The lab has no routes and no UDM, and its shards have heard the backup.
         .containsExactlyInAnyOrderElementsOf(
-            firstGroups("(?m)^\\| `(hss_(?!route_|shard_backup_unheard)\\w+)`", manual));
+            firstGroups("(?m)^\\| `(hss_(?!route_|udm_|shard_backup_unheard)\\w+)`", manual));
   }
 
   private static List<String> firstGroups(String pattern, String text) {
