@@ -57,3 +57,9 @@ A node that had stood in kept the memory: 14.8 GB resident, against 11.7 before.
 - MMEs that failed over to the other site put 150 MB/s through a machine's software network, which is about all that it carries. From then on they had only their own agent. So no run shows MMEs that move off a lost host.
 - Each generator's start touched 7 GB on all cores, beside the node. We later held it to half of them.
 - Three runs did not start, for an option given twice, and we noticed only after three minutes.
+
+## Again, on the flat path
+
+The question, written before the machines were borrowed: the flat path halved a request's cost on one machine, so do the same eight machines now carry 2.1 million requests a second for ten minutes?
+If not, which rate holds, and is the limit packets, stolen time, memory, one full thread or the generator? What does a host's power cut cost at that load?
+One machine still cannot hold the tables and the checkers, and eight of 8 cores are still the fewest that can.

@@ -29,6 +29,7 @@ class Machine:
         self.name = f"{'ab'[self.site]}-node{self.place + 1}"
         self.files: Path = options.plan / "deployment"
         self.out: Path = options.out
+        self.card_file: Path = options.witness / f"{self.name}.csv"
         self.admin = f"http://127.0.0.1:{options.port + 100 + options.index}"
         self.token = self.files / "authority/admin.token"
         os.environ.update(HSS_ADMIN=self.admin, HSS_TOKEN_FILE=str(self.token))
@@ -45,7 +46,7 @@ class Machine:
                 nodes.append({"id": place + 1, "host": host, "port": first + 1, "shards": int(shards), "agent": agent})
             sites.append({"name": name, "nodes": nodes})
         peer = {"host": "*." + REALM, "roles": ["mme", "sms-centre"], "addresses": ["10.0.0.0/8", "127.0.0.0/8"]}
-        cluster = {"realm": REALM, "hssHost": "hss." + REALM, "partitions": 256, "sites": sites}
+        cluster = {"realm": REALM, "hssHost": "hss." + REALM, "partitions": 96, "standbys": False, "sites": sites}
         self.options.plan.mkdir(parents=True)
         (self.options.plan / "cluster.yaml").write_text(json.dumps(cluster | {"diameter": {"peers": [peer]}}, indent=1))
         roots = ["--data-root", str(self.options.data), "--witness-root", str(self.options.witness)]
@@ -74,19 +75,21 @@ class Machine:
         while Path(f"/proc/{pid}/exe").exists():
             time.sleep(0.2)
 
-    def provision(self) -> None:
-        """Imports this machine's share of the test subscribers."""
+    def cards(self) -> None:
+        """Writes this machine's share of the test subscribers, in memory, since the disk is small."""
         share = self.options.subscribers // len(self.hosts)
-        cards = self.options.data / f"{self.name}.csv"
-        with cards.open("w") as rows:
+        self.options.witness.mkdir(parents=True, exist_ok=True)
+        with self.card_file.open("w") as rows:
             rows.write("imsi,msisdn,ki,opc\n")
             for i in range(self.options.index * share, (self.options.index + 1) * share):
                 keys = hashlib.sha256(b"1:00101%010d" % i).hexdigest()
                 rows.write(f"00101{i:010},999{i:09},{keys[:32]},{keys[32:]}\n")
+
+    def provision(self) -> None:
         began = time.monotonic()
-        subprocess.check_call([self.options.hss, "import", str(cards)])
-        print(f"imported {share} in {time.monotonic() - began:.0f} s")
-        cards.unlink()
+        subprocess.check_call([self.options.hss, "import", str(self.card_file)])
+        print(f"imported in {time.monotonic() - began:.0f} s")
+        self.card_file.unlink()
 
     def load(self, name: str, scale: str, attaches: str, *more: str) -> None:
         """Plays its share of a multiple of the peak, and of further attaches a second.
@@ -131,6 +134,11 @@ class Machine:
                 "threads": {name: ticks for name, ticks in threads.items() if ticks > 100},
                 "host": list(map(int, Path("/proc/stat").read_text().split()[1:9])),
                 "segments": int(dict(zip(*tcp))["OutSegs"]),
+                "bytes_sent": {
+                    line.split(":")[0].strip(): int(line.split(":")[1].split()[8])
+                    for line in Path("/proc/net/dev").read_text().splitlines()[2:]
+                },
+                "retransmitted": int(dict(zip(*tcp))["RetransSegs"]),
                 "disk_free": shutil.disk_usage(self.options.data).free,
                 "memory_free": int(Path("/proc/meminfo").read_text().split()[7]) << 10,
             }
@@ -144,6 +152,9 @@ class Machine:
 
     def status(self) -> None:
         subprocess.call([self.options.hss, "status"])
+
+    def compare(self) -> None:
+        sys.exit(subprocess.call([self.options.hss, "partition", "compare"]))
 
     def hosts_at(self, site: int) -> list[str]:
         return self.hosts[site * self.each : (site + 1) * self.each]
@@ -171,7 +182,7 @@ def main() -> None:
     parser.add_argument("--failover", action="store_true", help="connect its MMEs to the other site too")
     for folder in "plan", "data", "witness", "out":
         parser.add_argument("--" + folder, type=Path, required=True)
-    steps = "init found end_c provision load pin lose start stop watch metrics status".split()
+    steps = "init found end_c cards provision load pin lose start stop watch metrics status compare".split()
     parser.add_argument("step", choices=steps)
     parser.add_argument("words", nargs=argparse.REMAINDER)
     options = parser.parse_args()
