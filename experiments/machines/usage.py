@@ -15,6 +15,8 @@ seconds = last["time"] - first["time"]
 ticks = [after - before for before, after in zip(first["host"], last["host"])]
 states = zip("user nice system idle iowait irq softirq steal".split(), ticks)
 threads = {name: (count - first["threads"].get(name, 0)) / seconds for name, count in last["threads"].items()}
+# The kernel renames its workers, so their ticks cannot be followed by name.
+threads = {name: share for name, share in threads.items() if not name.startswith("kworker")}
 sent = {name: (count - first["bytes_sent"][name]) / seconds / 1e6 for name, count in last["bytes_sent"].items()}
 print(f"{seconds:.0f} s, % of the machine:", *(f"{name} {100 * count / sum(ticks):.1f}" for name, count in states if count))
 print("% of a core:", *(f"{name} {share:.0f}" for name, share in sorted(threads.items()) if share >= 3))
