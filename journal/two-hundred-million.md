@@ -63,3 +63,7 @@ A node that had stood in kept the memory: 14.8 GB resident, against 11.7 before.
 The question, written before the machines were borrowed: the flat path halved a request's cost on one machine, so do the same eight machines now carry 2.1 million requests a second for ten minutes?
 If not, which rate holds, and is the limit packets, stolen time, memory, one full thread or the generator? What does a host's power cut cost at that load?
 One machine still cannot hold the tables and the checkers, and eight of 8 cores are still the fewest that can.
+
+### Eight cores against four
+
+A second question, for one machine of 32 cores, since ours was full of tests: does one node of 8 cores carry 1.8 times what one of 4 does?
