@@ -47,7 +47,7 @@ Eviction did its job once, on the worst host. It then did harm in three ways, no
 2. With no traffic at all, a node that took 50 million subscribers back was slow for that reason. It was evicted twice in a row.
 3. The only source of a rebuild was slow for sending, and was evicted in the middle of it. Its generator then ran 11 s late, and accounts for 3.1 of the 4.3 million AIRs that failed.
 
-The rules of [probation](probation.md) were changed for these. **No run at this size has followed.**
+The rules of [probation](probation.md) were changed for these.
 
 A node that had stood in kept the memory: 14.8 GB resident, against 11.7 before.
 
@@ -63,6 +63,67 @@ A node that had stood in kept the memory: 14.8 GB resident, against 11.7 before.
 The question, written before the machines were borrowed: the flat path halved a request's cost on one machine, so do the same eight machines now carry 2.1 million requests a second for ten minutes?
 If not, which rate holds, and is the limit packets, stolen time, memory, one full thread or the generator? What does a host's power cut cost at that load?
 One machine still cannot hold the tables and the checkers, and eight of 8 cores are still the fewest that can.
+
+### The runs
+
+Commit `4b88583b`, with 96 partitions, no standbys, and 4 shards a node, each pinned to a core. The machines were again virtual (AMD EPYC), with a network in software, and stood for 40 minutes. One that stole 10% was replaced before the import.
+Each generator ran beside its node, with 125 MMEs that had no other agent. The target is 1,233,000 AIRs, 708,000 ULRs and 150,000 SRRs a second. Each run was made once. Waits and lateness are the worst generator's, in ms.
+
+| Run, in order | Requests a second | Attach p50 / p99 / p99.9 | Attaches failed | Generator late at p99 | Stolen, % at most |
+|---|---|---|---|---|---|
+| 20 s, generators of 2 pinned threads | 2,090,000 | 117 / 774 / 840 | 0 | 655 | 1 |
+| 25 s, the same with turns of 3 ms. Void: the generators were full. | 2,090,000 | 5,308 / 7,143 / 7,176 | 0 | 6,980 | 7 |
+| 20 s, and from here on 3 free threads with turns of 2 ms | 2,090,000 | 129 / 287 / 393 | 0 | 41 | 1 |
+| 25 s. Seven generators had a p99 of 137 to 281, and were 11 ms late at most. | 1,390,000 | 108 / 1,335 / 1,573 | 0 | 901 | 6 |
+| **Ten minutes** | 2,090,000 | 126 / 2,966 / 5,210 | 0.35% | 1,180 | 4 |
+| 130 s, with a host's power cut and return | 1,830,000 after the cut | 659 / 4,948 / 6,455 | 31% | 3,097 | 3 |
+| 45 s, soon after that | 950,000 | 94 / 1,237 / 1,655 | 0.02% | 9 | 5 |
+
+No checker found a violation. The ten minutes checked 1,551 million SQNs, 94 million queries and 248 million cancels. After the power cut, `hss partition compare` found all 96 partitions alike, in 80 s.
+
+### The answer
+
+**The rate is carried, and the goal is missed.** The last run completed 1.7 million at most. In the median second of the ten minutes, the generators' attach p99 was 157 to 189 ms, against 150.
+We found no rate at which a whole run held the goal. The median second at 950,000 had about 125 ms, but that run had two stalls, which we did not trace.
+
+| A machine's 8 cores in the ten minutes | Cores | Waiting for a core, in one sample of 10 s |
+|---|---|---|
+| Four shards | 3.1 to 3.3 | 0.5 to 0.7 |
+| The generator | 1.7 to 2.0 | 0.5 to 0.7 |
+| The software network, which sent 70 MB/s in 8,000 to 10,000 packets | 1.1 | 0.6 to 0.7 |
+| The log's thread. A flush took 2 to 6 ms. | 0.1 to 0.2 | 0.1 to 0.3 |
+| Idle | 0.8 to 1.4 | |
+
+- **The usual wait goes with full machines.** The log's thread and the network's relaying threads waited for a core about as long as they ran, or longer, and an attach passes them several times. The fullest machine had the worst waits. No shard was much fuller than its neighbours.
+- **A lower rate frees little.** At 950,000 the machines were only 20 to 26% idle, and the kernel's share rose from 36 to 41%. So the cost goes by turns and packets, of which 75,000 to 135,000 a second pass the loopback. We did not try fewer MMEs, which would prove that.
+- **Memory and disk were no limit.** A node held 12.9 GiB, which is 277 bytes a subscriber, and 14 to 15 GiB of disk. Collections stopped it for 0.4 to 0.8 s in all.
+
+All but 1,400 of the 1,470,000 failed attaches fell into two spells.
+
+| Second | Failed | Cause |
+|---|---|---|
+| 308 to 321 | 224,000 | **The generator.** All four at site b took 3 GB at once, stood still for 3 s, and then sent their backlog. That is the size of their table for one more site's INDs. We had given both sites one address, so they had reserved one. Site a's did the same in their warm-up. |
+| 469 to 501 | 1,244,000 | **Stolen time, at first.** One host stole 16 to 30% for 20 s, and its node went on probation. But the worst seconds came 10 s after that, at all eight nodes, and are not traced. |
+
+### The power cut
+
+A node of site a was cut off and lost its power, with its generator. Only its spool and one of its four shards lay on the disk that drops unsynced writes, since that disk is small. Its witness was deleted. The generators stalled for memory several times in this run, so the failures are upper bounds.
+
+| Seconds after the cut | What happened |
+|---|---|
+| 12 | Its siblings began to rebuild its 24 partitions. They had 2 after 40 s, 11 after 67 s, and all after about 100 s. The twin sent up to 240 MB/s, its traffic included. |
+| 5 to 75 | 30% of the attaches failed. That fell to 11% by 95 s. |
+| 59 | The node was started again. It had read its disk after 36 s, and knew that it had to recover. |
+| **97 to 117** | **68% failed, at both sites.** Up to five of each site's 16 shards did not answer, and `DISK_STALLED` rose. |
+| 114 | Every partition was served again. Within two more minutes the node had its own back. |
+
+The last spell is the product's. Nothing was stolen, disks were hardly waited for, and a quarter of the cores were idle. At each of the three stand-ins one shard at a time ran at up to 99%, while the others fell to 55%.
+One closed its links because "a thread here does not take what it sends". So we suspect that ending a rebuild, or handing a partition of 2 million back, holds a thread for seconds. We took no profile.
+
+### Also seen
+
+- The import took 451 to 509 s from site a's machines, and over 590 s from site b's, where our time limit ended it. `--resume` finished it. The earlier hosts had taken 244 to 282 s. Each node had about ten full collections of 130 ms by then.
+- These kernels are built without SCTP, so its speed is still unknown.
 
 ### Eight cores against four
 
