@@ -64,7 +64,7 @@ The question, written before the machines were borrowed: the flat path halved a 
 If not, which rate holds, and is the limit packets, stolen time, memory, one full thread or the generator? What does a host's power cut cost at that load?
 One machine still cannot hold the tables and the checkers, and eight of 8 cores are still the fewest that can.
 
-### The runs
+### The second set of runs
 
 Commit `4b88583b`, with 96 partitions, no standbys, and 4 shards a node, each pinned to a core. The machines were again virtual (AMD EPYC), with a network in software, and stood for 40 minutes. One that stole 10% was replaced before the import.
 Each generator ran beside its node, with 125 MMEs that had no other agent. The target is 1,233,000 AIRs, 708,000 ULRs and 150,000 SRRs a second. Each run was made once. Waits and lateness are the worst generator's, in ms.
@@ -81,7 +81,7 @@ Each generator ran beside its node, with 125 MMEs that had no other agent. The t
 
 No checker found a violation. The ten minutes checked 1,551 million SQNs, 94 million queries and 248 million cancels. After the power cut, `hss partition compare` found all 96 partitions alike, in 80 s.
 
-### The answer
+### What limits it
 
 **The rate is carried, and the goal is missed.** The last run completed 1.7 million at most. In the median second of the ten minutes, the generators' attach p99 was 157 to 189 ms, against 150.
 We found no rate at which a whole run held the goal. The median second at 950,000 had about 125 ms, but that run had two stalls, which we did not trace.
