@@ -77,6 +77,7 @@ With no fault, a request cost 7.4 µs both with and without the bulkheads and th
 | The status called a halted partition ownerless, so `hss cluster finalize`, the way out at level 8, was refused. | A lab made by 0.8.1 | A halted replica's owner counts. |
 | A burial that threw halted its partition until an operator came, though nobody waits for one. | A tester, a model | Burials and comparisons rest as sweeps do. |
 | **SQNs repeated.** One site applied a new SIM, a raised SQN or a resynchronisation, gave vectors and died. The entry was set aside, and when it was resumed it opened the same SEQs again. | A tester, a model | Each verdict takes the step of two reboots at once: 68 epochs, and as much surcharge. That also covers an entry that is discarded and written again. Sixteen verdicts spend 7% of an idle card's margin. |
+| In an upgrade, one bug halted two sites at an entry that the old release passed, and the third at a later one. The advised `finalize` closed the rollback, which was the only way out. | A tester, a model | Finalizing is refused while a replica waits for another's state, or two have halted at different entries. |
 | The verdict waited 1.5 s for the owner's own report to expire, since a halted replica applies none of its proposals. | A lab | Each has its own turn. |
 
 A wrong guess: we first meant a halted site's word to be a promise never to apply the entry. Then a release without the bug could not have ended a halt that gets no verdict.
