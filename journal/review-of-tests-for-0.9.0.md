@@ -147,4 +147,4 @@ A fourth model read the existing tests and checkers that changed from 249fdd2f t
 | Excuse | Does it rest on the product's word? | What was done |
 |---|---|---|
 | A replica that may have heard of its suspension | In part. It needs a stop, a cut or a long absence of the run's making, but of any length. The time without service is what the replica announces. | **Open.** An announced lag buys the same 3 s anyway, so both need one cure: a record of how long the run hindered each node. |
-| A lag behind slow links | No, it rests on the run's queues and on vectors. But any queue counted, even one far too short to cost a lease, and the time ran on after the queue had ended. | The queues must add over 0.34 s, and an AIR that comes 1.5 s after their end stops the count. It now begins with any subscriber's AIR, which is looser: [seed 65](simulator-findings.md#nine-more-beside-5g-and-the-comparisons) failed at the stated limit. |
+| A lag behind slow links | No, it rests on the run's queues and on vectors. But any queue counted, even one far too short to cost a lease, and the time ran on after the queue had ended. | The queues must add over 0.34 s, and an AIR that comes 1.5 s after their end stops the count. It now begins with any subscriber's AIR, which is looser: [seed 65](simulator-findings.md#ten-more-beside-5g-and-the-comparisons) failed at the stated limit. |

@@ -279,7 +279,7 @@ Each was replayed at its own commit, and passes there with the changes below.
 
 We first blamed site c's restarts for 1168, and then excused any stop that outlasts the time to suspend. Seed 731060 had no stop. The rule is now that the replica has not served for that time, beside a stop, a cut or a long absence of the run's own making.
 
-## Nine more, beside 5G and the comparisons
+## Ten more, beside 5G and the comparisons
 
 Each was replayed at its own commit.
 
@@ -293,6 +293,7 @@ Each was replayed at its own commit.
 | 101302 | 0f35cbaa | The simulated operator. He read the alarm of an odd replica only at the node to which it was to move, and so never had it rebuilt. | He reads every replica's. The seed passes. |
 | 200417, 200437 | d673afce, before its last rebase | The model. An agent repeated an RDR, as it may. Since b31db047 a report is read as `ReportOfATry`, which the rule for repeats did not know. | The rule goes by the step that was sent. Both seeds pass. |
 | 200169 | The same | The product. A leaving node was removed 30 ms after its last partition had left, and its sibling did not yet count it as empty. That one's disk was damaged 0.8 s later, during a further move, and the partition waited for good, with a line in the log that gives the remedy. | None. It is a known issue. |
+| 300587 | ed1db39b, before its last rebase | The model. A copy 92 ms old took the phone back, after three further registrations had pushed its key out. The promise states that limit. | Such a copy yields only by its age. The seed passes. |
 
 One false alarm is left, which we saw under a planted bug. A replica that has lagged says that it serves a round trip before it has its lease. If it is killed in between, the checker has forgotten the lag, and the node has not.
 

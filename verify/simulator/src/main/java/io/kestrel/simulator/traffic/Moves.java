@@ -20,6 +20,7 @@ final class Moves {
   /** A change in doubt takes effect within this long of its end, or never. */
   private static final long DOUBT_NANOS = 2 * World.SECOND;
 
+  private static final int REMEMBERED_WRITES = 3;
   private static final long NEVER = Long.MAX_VALUE;
 
   /** What a request does. */
@@ -70,11 +71,24 @@ final class Moves {
       return acknowledged;
     }
 
+    /** Once its key is forgotten, a copy yields only by its age. */
+    private boolean mayBeCopiedUnknown() {
+      return copied
+          && all.stream()
+                  .filter(other -> other.kind == Kind.AT_AMF && !other.equals(this))
+                  .filter(other -> other.endNanos >= startNanos)
+                  .filter(other -> other.startNanos <= startNanos + STRAGGLER_NANOS)
+                  .count()
+              >= REMEMBERED_WRITES;
+    }
+
     /** Nothing that begins after this can be undone by it. */
     private long lastNanos() {
       return switch (kind) {
         case AT_AMF, AT_MME ->
-            Math.min(acknowledged ? endNanos : NEVER, startNanos + STRAGGLER_NANOS);
+            Math.min(
+                acknowledged && !mayBeCopiedUnknown() ? endNanos : NEVER,
+                startNanos + STRAGGLER_NANOS);
         case OF_OPERATOR, RESTORE ->
             acknowledged || endNanos == NEVER ? endNanos : endNanos + DOUBT_NANOS;
         case OF_PROFILE -> NEVER;
