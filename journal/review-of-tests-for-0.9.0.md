@@ -139,7 +139,7 @@ A fourth model read the existing tests and checkers that changed from 249fdd2f t
 | `flat-path-serves-when-gone` | No seed caught it any more. | It names a new story. |
 | `SpoolCrashTest`, `ReplicaAgreementTest`, `Ending`, `TimelineTest` | Stricter | Nothing |
 | `Card`, and `verify/load` | As strict. RES is still compared wherever a vector has it. | Nothing |
-| `RandomRunTest` | Unchanged | Nothing |
+| `RandomRunTest` | Unchanged, but failing: its seeds no longer brought a retiree back, and five new promises are played only by the load. | It goes on with seeds that lose nodes until one does, up to 2,000, which is a looser demand. It sets those five aside, and demands queries of 5G. |
 | All others | Only names or calls changed, or cases were added. | Nothing |
 
 ### The two excuses for the wait after a start

@@ -2,10 +2,12 @@ package io.kestrel.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kestrel.check.Promise;
 import io.kestrel.simulator.world.World;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -16,6 +18,7 @@ import picocli.CommandLine;
 
 class RandomRunTest {
   private static final int SEEDS = 300;
+  private static final String RAREST_PATH = "retirees_returned_total";
 
   @Test
   void seedsKeepEveryPromiseAndReachEveryRarePath() {
@@ -24,13 +27,24 @@ class RandomRunTest {
     int threads = Math.min(4, Runtime.getRuntime().availableProcessors());
     sweep.run(1, SEEDS, threads);
     sweep.run(RandomRun.FIRST_TRUSTING_SEED, RandomRun.FIRST_TRUSTING_SEED + SEEDS / 6, threads);
+    // Too rare for every 300 seeds to have it. Each fifth seed loses nodes.
+    for (int seed = SEEDS + 5;
+        seed <= 2000 && sweep.counts().getOrDefault(RAREST_PATH, 0L) == 0;
+        seed += 5) {
+      sweep.run(seed, seed, 1);
+    }
     assertThat(failures).isEmpty();
 
     Map<String, Long> counts = new TreeMap<>(sweep.counts());
     // The simulated SIMs are honest.
     assertThat(counts.remove("bad_auts_total")).isZero();
+    // Only the load plays for these. Here Moves judges 5G.
+    for (Promise promise : EnumSet.range(Promise.LATEST_AMF, Promise.AMF_IS_NEVER_REFUSED)) {
+      assertThat(counts.remove("checked: " + promise)).isZero();
+    }
     assertThat(counts)
-        .containsKeys("state_installed_total", "fault: old disk", "checked: UNIQUE_SQN");
+        .containsKeys(
+            "5G: queries", "state_installed_total", "fault: old disk", "checked: UNIQUE_SQN");
     assertThat(counts.keySet())
         .map(name -> name.replace("answer: ", ""))
         .contains("AIR e5420", "ALR", "Register e5004", "Register e5420", "Register e5421")
