@@ -128,3 +128,13 @@ One closed its links because "a thread here does not take what it sends". So we 
 ### Eight cores against four
 
 A second question, for one machine of 32 cores, since ours was full of tests: does one node of 8 cores carry 1.8 times what one of 4 does?
+
+The first machine was void: its host stole 44 and 13%. On a second AMD EPYC, each size ran once, with 6 million subscribers and steps of 5 s. No request failed.
+
+| Cores a site | Times the peak | On time, % | Stolen, % | Generator late at p99, ms |
+|---|---|---|---|---|
+| 4 | 8, 10, 12 | 75, 62, 20 | 2.2, 1.0, 0.7 | 1 |
+| 8 | 14.4, 18, 21.6, 25.2, 28.8 | 98, 95, 97, 84, 80 | 7.0, 3.2, 0.7, 0.3, 0.1 | 2 to 8 |
+
+The benchmark ended the first run at 12 times. Eight cores had more on time at 1.8 times each of its rates, so this pair meets the goal. But four cores did worse here than on [other hosts of this kind](time-table.md), and neither size was driven until it failed. So it gives no exact ratio.
+One node of 8 cores a site so served 2.7 million requests a second with a ULR p99 of 109 ms, where four nodes on the software network were later at 2.1 million. It held only 6 million subscribers, and its generator had cores of its own.
