@@ -146,3 +146,23 @@ The cores computed for 79% of the time, sent and received for 10, worked for the
 The last tenth were last since they had been refused three times: they spent 30 s in their own timers, and 13 s before their first try or in requests. None needed a fifth try, so a round had about a quarter to spare.
 
 Those two paragraphs are of the longer hold, which [outlasted some MMEs](late-refusals.md). With the shorter one the last phones needed their fifth try, after 40 s in their own timers, so nothing is to spare. Its generator wrote 0.3 s late at p99.
+
+## Ten minutes at 16 times, with stand-ins: 904c9656
+
+One run on 16 vCPUs of the Intel machine, while tests filled the other 16. Every phone was registered, so nearly every ULR caused a CLR. The run of 3b8b1ac1 had a new lab and the machine to itself, so the two rank nothing.
+
+| | The limit | 16 times |
+|---|---|---|
+| CPU for a request, µs | 1.8 | 4.6, with 13% of the cores idle |
+| Attaches on time, % | 100 | 97.6 |
+| The typical attach and the slowest 1%, ms | 61 | 79 and 106 |
+| AIR | 0.1 | 3.6 and 14 |
+| ULR | 61 | 75 and 95 |
+| Failed, of 912 million requests | 0 | 0 |
+
+The cores computed for 67 to 68% of the time, sent and received for 14 to 15, and worked for the disk for 4. Shards waited for a core for 4%. Collections stopped each node for 0.3 s in all.
+
+**No site or thread was last.** The AIRs' p99 was 14 ms at both sites, and all eight shards ran for 81 to 85% of the time. The late attaches lay in many short spells, and 24 windows of 2 s had under 90% on time.
+
+**What stands in the way is now the wait, and not the capacity.** A ULR takes 15 ms beyond its round trip at the median, and an AIR 4, so half the slack is gone before any hitch. The threads keep 13% idle by [serving sockets in slices](flat-sockets.md) and [gathering batches](one-path.md).
+Spending that idle time on shorter slices and batches has not been tried on this code. The generator read 8 ms late at p99, which may have made some attaches late too.
