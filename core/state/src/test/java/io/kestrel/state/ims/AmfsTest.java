@@ -35,6 +35,7 @@ import io.kestrel.protocol.SimStatus;
 import io.kestrel.protocol.UdmRequest;
 import io.kestrel.protocol.UdmRequest.Sent;
 import io.kestrel.state.entry.Command;
+import io.kestrel.testing.FailsOnlyWith;
 import java.util.List;
 import java.util.Objects;
 import org.junit.jupiter.api.Test;
@@ -412,6 +413,7 @@ class AmfsTest {
   @ExpectedToFail(
       value = "Only the end of all service goes to every AMF",
       withExceptions = AssertionError.class)
+  @FailsOnlyWith("could not find.*SUBSCRIPTION_WITHDRAWN")
   void afterARestoreTheLossOf5gReachesEveryAmf() {
     registerOther(1, ONE);
     user.succeed(new Maintenance.Suspect(0, List.of()));
@@ -423,6 +425,7 @@ class AmfsTest {
 
   @Test
   @ExpectedToFail(value = "The change is only repeated", withExceptions = AssertionError.class)
+  @FailsOnlyWith("not found.*REREGISTRATION_REQUIRED")
   void aChangeThatItsAmfKeepsRefusingHasThePhoneRegisterAgain() {
     user.succeed(put(ONE));
     user.succeed(subscription());
@@ -439,6 +442,7 @@ class AmfsTest {
   @ExpectedToFail(
       value = "Only shared records are searched for a move",
       withExceptions = AssertionError.class)
+  @FailsOnlyWith("not found.*http://new/7")
   void otherPhonesShowTheMoveOfAnAmfWhoseCallbacksHaveNoSupi() {
     user.succeed(put(Amf.of(IMSI, ONE.guami(), "id1", "http://one/7")));
     user.put(subscriber(IMSI, NUMBER, 1, false));
