@@ -166,3 +166,18 @@ The cores computed for 67 to 68% of the time, sent and received for 14 to 15, an
 
 **What stands in the way is now the wait, and not the capacity.** A ULR takes 15 ms beyond its round trip at the median, and an AIR 4, so half the slack is gone before any hitch. The threads keep 13% idle by [serving sockets in slices](flat-sockets.md) and [gathering batches](one-path.md).
 Spending that idle time on shorter slices and batches has not been tried on this code. The generator read 8 ms late at p99, which may have made some attaches late too.
+
+### On the EPYC
+
+Three runs of 904c9656 alternated with three of 249fdd2f, each on a new lab, in steps of 15 s. The host stole unevenly, so **they do not rank the two**. A benchmark stops once most attaches are late.
+
+| Attaches on time, % | Stolen, % | 8 times | 12 | 14 | 16 |
+|---|---|---|---|---|---|
+| 249fdd2f | Not known | Cut off by our time limit | | | |
+| 904c9656 | 34 | 4 | | | |
+| 249fdd2f | 0.4 to 15 | 85 | 70 | 15, with 588,000 failed | |
+| 904c9656 | 0.1 at most | 99.5 | 98.8 | 73 | 50 |
+| 249fdd2f | 3.5 to 11 | 83 | 1, with 570,000 failed | | |
+| 904c9656 | 0.1 at most | 99.7 | 98.0 | 77 | 51 |
+
+No request of 904c9656 failed. At 16 times one cost 5.1 µs.
