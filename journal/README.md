@@ -108,6 +108,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [Packets for each process](packets.md)
 - [Uneven threads](uneven-threads.md)
 - [Stand-ins for a full thread](stand-ins.md)
+- [Where the late attaches lose their time](late-attaches.md)
 - [Bytes for a ULR](bytes-for-a-ulr.md)
 - [Narrower rows](row-layout.md)
 - [Memory that comes back](graves.md)
@@ -168,4 +169,28 @@ Each file records one design decision: the problem, the options with their numbe
 - [The reason of a refusal](reasons-of-refusals.md)
 - [Reading the manual as a newcomer](reading-the-manual.md)
 - [A manual by task](manual-by-task.md)
+- [An operator's trial of 0.9.0](operators-trial-of-0.9.0.md)
+- [The check of 0.9.0](check-of-0.9.0.md)
 - [The time that the tests take](test-time.md)
+
+## Further decisions and reviews
+
+- [A restore lifts every card at once](a-restore-lifts-every-card.md)
+- [Cancels across two HSSes](cancels-across-two-hsses.md)
+- [What the fixes after 0.8.0 cost near capacity](cost-of-the-fixes.md)
+- [Three daily wants of an operator](daily-wants.md)
+- [Deadlines between agents](deadlines-between-agents.md)
+- [An RTR that is never answered](ignored-notices.md)
+- [One guard for every write on Cx and Sh](late-writes-in-the-ims.md)
+- [One rule for restored SQNs](one-rule-for-restored-sqns.md)
+- [A partner has only what names, settings or ULRs give it](partners-rights-from-settings.md)
+- [A rebuild beside a dead site and a silent node](rebuild-by-majority.md)
+- [A review of the tests and limits that changed after 0.8.0](review-of-replaced-tests.md)
+- [Review of the tests that were replaced for 0.8.1](review-of-tests-for-0.8.1.md)
+- [Review of the limits](review-of-the-limits.md)
+- [Telling a rounded ICCID from a true one](rounded-iccids.md)
+- [What the border learns, all agents know](shared-evidence.md)
+- [Siblings remember what a replica has granted](siblings-remember-grants.md)
+- [A swap that is all or nothing](swap-is-all-or-nothing.md)
+- [What a backup covers is a logged fact](what-a-backup-covers.md)
+- [Writes take turns in the order of their arrival](writes-take-turns.md)

@@ -48,13 +48,18 @@ The reads of the subscription go through the owner, and cost a round trip each. 
 would close that only while both requests take one way, which an SCP does not promise.
 
 A read can show an edit that the sweep has yet to bring to that phone's AMF. If the edit was then undone, the fingerprint matched again, and the AMF kept the wrong data for good.
-So such a read first has the sweep's step done for its phone, in an entry of its own. Doing that in the registration would miss reads that follow none, and telling every unswept phone after a second edit would tell those that neither concerned.
+So such a read first has the sweep's step done for its phone, in an entry of its own. A notice that is owed already is built as it leaves, and had the same gap, as had the PPRs of Cx and SWx. An edit now spoils the fingerprint of each phone that is owed one, so the sweep tells it in any case.
+The SMSFs have a sweep of their own, which drops one without a word. It now reviews that phone's AMF in the same step.
+Doing the first in the registration would miss reads that follow none, and telling every unswept phone after a second edit would tell those that neither concerned.
 
 ## Never busy
 
 `UdmCalls` repeats a call until its sender's deadline, and then gives no answer. A repeat that looked new could take the phone back after 10 s, and one marked as a retransmission would yield to everything of the last 70 s, which is every returning phone.
 So each carries its true age, and its entry names the last entry before that time. A request that has yielded is not repeated.
-One that is known to be over 70 s old cannot be dated, and always yields. An AMF whose clock is that slow so loses the request from which an agent's thread learns the offset.
+One that is known to be over 70 s old cannot be dated, and always yields. An AMF whose clock is that slow so loses the requests from which an agent's thread learns the offset.
+
+A phone that returned to its AMF before the move was stored got no answer. Its registration met the notice of that move, and its repeat, dated by its arrival, yielded to the move itself.
+Repeating it undated for 0.5 s would have let it take the phone from a third AMF. So the node now holds it until the notice ends, as it does a ULR, and dates it by its first entry, which was in order.
 
 An AMF's registration stamps the MME's row, so a late ULR yields to it by the rule that it already had. The other way round, the registration reads that stamp.
 
@@ -79,17 +84,32 @@ An AMF that restarted with its GUAMI at another address never got its withdrawal
 | Let the agent remember addresses | The thread that carries a notice may never hear from that AMF. |
 | **A request that waits for a withdrawal that has failed gives it a new address** | Chosen. The old address is always tried first, and the debt itself changes, so every rule of order still holds. |
 
-The address is that of the request, if it is the same AMF's. Otherwise `MovedAmfs` searches the partition for the GUAMI's newest registration, but only if some template shows it at another address.
+The address is that of the request, if it is the same AMF's. Otherwise it is that of the GUAMI's newest registration in the partition.
+`MovedAmfs` first searched the rows for that, and only if some template showed a move, so it missed an AMF with opaque callbacks. Searching always would decode a partition's every such record for each held request.
+So the snapshot has the map after all, of the last 512 GUAMIs. It replaced the search, and is less code.
+
+### A change that the AMF will not take
+
+It was repeated for ever, and the phone kept its old data. An error now has the phone register again, as with an MME.
+Counting every refusal would have needed no new status list, but would deregister the phones of an AMF that is only overloaded. So 408, 429 and 503 do not count.
+That let an AMF which fails every callback lock its phones out, since it then refused the deregistration too. Three such errors now count as three silences do: the notice stays owed, and holds only a new SIM back.
+Silences to a change do not count, unlike an MME's: our own faults cause them too, and the model would have had to excuse a deregistration at any time after a change.
 
 ## Purges
 
 An AMF answers a notice with a purge, which can arrive after the phone's return, and nothing tells it from a true one. If a purge erased the AMF, a wrong one would hide the phone from the next bar.
 So it only sets a flag, and a purged AMF gets every notice. It is ignored for 12 s after a registration that may be a return.
+The flag passes to the notices that are owed to that AMF, so a new SIM does not wait for one that had purged the phone before it moved on.
 
 ## Restores
 
 A backup holds the AMF, the SMSF and what is owed, and each restored AMF gets a notice of change. TS 29.503 has a callback for lost data, which is not built. While the MMEs' Reset is unfinished,
 the end of a subscriber's service goes to every AMF with a template, unless one has registered that phone since.
+
+"Since" first meant that the row had no write of an AMF, which is true only in a new cluster. After a waiver, a barred phone that had ever been on 5G so kept its service. A bit for each row now says it, and each loss clears them all.
+
+So does the loss of 5G or of roaming, to the AMFs that it concerns. Telling them at any change of a subscriber without 5G would be simpler, but one edit of a large LTE tariff would then owe millions of notices, and hold bars up.
+So the change itself says that it has taken some AMFs away, and the sweep of the plans carries that.
 
 ## Texts
 
@@ -112,4 +132,6 @@ The host stole 0, 32, 56 and 9% of the time in them, so they rank nothing.
 Reading found a third: a notice of change that was owed to an AMF which then restarted had no callback, and left as a deregistration that nothing held back. It now goes to the earlier callback.
 The first model also gave a dated repeat a new request key, and so blamed the product for copies under 100 ms old. A timestamp is the key too.
 
-After those changes, 1,385 runs with AMFs broke no rule of 5G, in 124,000 queries and 36,000 deregistrations.
+A later seed had a ULR stuck for 0.9 s on its MME's own connection. It reached the agent 57 ms before another, and the model, which dated it by its sending, called that a take-back. It now dates it by its arrival, as it does an AMF's.
+
+After the first changes, 1,385 runs with AMFs broke no rule of 5G, in 124,000 queries and 36,000 deregistrations.

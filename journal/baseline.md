@@ -49,3 +49,19 @@ Ten times the peak did worse over ten minutes than with 0.4.0, which had 59.5% o
 Just before, the same tests had taken 1,057 s that took 665 s two hours earlier. So we suspect the host, but the two releases did not run side by side, and a regression is not excluded.
 
 Release 0.4.0 restarted in 17 to 18 s without traffic and with 20 million subscribers, against the baseline's 24, and rebuilt in 26 to 27 s against 37.
+
+## Release 0.9.0
+
+One pair of runs of the command at the top, on 16 vCPUs of an Intel Xeon. Each version had its own generator and defaults, and 91b05ed7 had `--racing-percent 0`, since the baseline has no racing phones.
+Tests filled the other 16 vCPUs during the baseline's run, and ended during ours, so **the pair flatters 0.9.0**. Both kept every promise. The baseline reports neither stolen time nor lateness; ours had none, and 0.7 ms at p99.
+
+| Three sites; and site a dead | The baseline | 91b05ed7 |
+|---|---|---|
+| Attaches on time, % | 97.93; 99.95 | 100.00; 100.00 |
+| Attach p99, ms | 127; 77 | 70; 71 |
+| AIR p99, ms | 22.1; 5.5 | 2.0; 2.2 |
+| CPU for a request, nodes and agents, µs | 59; 46 | 45; 39 |
+| Failed requests, outside the 3 s after the kill | 0; 0 | 0; 7 ULRs |
+| Registration resumes, s | 0.52 | 0.06 |
+
+The peak is far below capacity, so most of that CPU time is wake-ups and syncs.

@@ -20,6 +20,14 @@ An agent that restarts forgets its objections. So the cancel stores a hash of al
 
 A repeated report may be older than a registration here. It ends one only if every agent says that it has had the route since before that ULR, which needs no common clock.
 
+## Which routed ULR is the later
+
+Level 8 went by the agents' times of day alone. So a clock that was 8 s fast outranked every ULR of the next 8 s at another agent, and the phone's real MME kept its context.
+From level 9 on the log decides where it can: a ULR that reached its agent after the last report was stored is the later. Each entry already has that index, so no format changed. The clocks are left with ULRs that overlap, and with reports that had to be repeated.
+
+For a repeated report the nodes could be told its age, but each phone would then need a second index, of its ULR's arrival. Keeping both MMEs and cancelling both needs a second place a phone. Neither was built, and `RollbacksTest` has the case as an expected failure.
+The simulator's agents share one time of day, so only that test catches the planted bug `fast-clock-names-the-former-mme`.
+
 ## Costs
 
 None was measured.

@@ -1,6 +1,6 @@
 # Figures of earlier releases
 
-These runs have not been repeated on 0.8.0, or [newer ones](../docs/performance.md) have replaced them. The method is that page's, unless a section says otherwise.
+These runs have not been repeated on 0.9.0, or [newer ones](../docs/performance.md) have replaced them. The method is that page's, unless a section says otherwise.
 The storm is of release 0.7.0. The sections after it ran before that release's last fixes.
 
 ## The storm
@@ -223,3 +223,242 @@ Three million phones attach within 10 s, with a site dead, on the same machine. 
 
 With 40 million phones and 4 cores a site, two runs each needed a third round, and the one that was played to its end took **1,532 s**. Their hosts stole 16 and 41% of the CPU time, and the generator fell behind.
 In the second, the sites could attach 367,000 phones a second, and attached 245,000 beside the refusals. By calculation, two rounds (13 minutes) need a capacity of 500,000, and [one round](../docs/development/overload.md#when-every-phone-comes-back) about 900,000.
+
+## The manual's figures of 0.8.0
+
+These ran on a virtual machine with 32 AMD EPYC vCPUs, unless they say otherwise.
+
+### The storm of 0.8.0
+
+```sh
+bin/hss lab storm --dir /tmp/lab --cores-per-site 4 --duration 4m --step 8s
+```
+
+This is one run, with up to 3% more ULRs from racing phones. The storm meets its goals of 99.9% on time and an AIR p99 of 5 ms. The waits are p50 / p99, in ms.
+
+| Phase | AIR/s | ULR/s | AIR | ULR | SRR | Failed | On time |
+|---|---|---|---|---|---|---|---|
+| Peak | 59,908 | 24,987 | 1.0 / 2.2 | 66 / 70 | 64 / 70 | 0 | 99.99% |
+| Site a dies | 59,832 | 24,862 | 1.1 / 9.2 | 66 / 172 | 65 / 173 | 45 ULRs | 97.53% |
+| 4 million phones attach again | 109,904 | 74,889 | 1.2 / 3.5 | 67 / 75 | 65 / 72 | 65 ULRs | 100.00% |
+| Storm, for 4 minutes | 179,967 | 74,979 | 1.3 / 3.2 | 67 / 73 | 65 / 71 | 0 | 100.00% |
+| Site a returns | 180,029 | 74,995 | 1.7 / 9.1 | 69 / 91 | 67 / 88 | 0 | 99.23% |
+| Three sites | 179,878 | 74,929 | 1.4 / 3.7 | 68 / 75 | 65 / 73 | 0 | 100.00% |
+
+Registration resumed 0.05 s after the kill, and site a served all partitions 29 s after its start. The host stole 0.2% in the storm and 2.6% at most before it, and the generator wrote at most 1.1 ms late at p99.
+
+In the lab's default shape, with a million subscribers and 8 shards on any cores, one run of commit 8119e8be had only 99.43% on time in the storm, and an AIR p99 of 15 ms.
+There the [baseline](baseline.md) had 91.3, 99.96 and 99.97% on another day, which ranks neither.
+
+### A site's death and return
+
+```sh
+bin/hss bench --dir /tmp/lab --cores-per-site 4 --scale 3 --racing-percent 0 --warm-up 20s --kill-after 5s --duration 14s --return
+# The silent death adds --silently, with --duration 50s.
+```
+
+Site a dies under the storm, and is started again. No request failed during a return. The kills followed a warm-up of 16 s.
+
+| | Goal | Killed, and away for 9 s: two runs | Silent, and away for 45 s: one run |
+|---|---|---|---|
+| Attach p99 just after the death, ms | 300 | 215, 212 | **522 and 692** at the healthy sites |
+| Requests that failed then, and later | | 84 and 96; 147 and 91 | 137 and 45 |
+
+The ULRs that fail are [returns past a lost cancel](../docs/development/corner-cases.md#a-phone-that-returns-during-a-failure) and [retransmissions](../docs/development/diameter.md#retransmissions).
+After a silent death, the site's MMEs wait 3 s and then move their requests at once. The generator wrote 159 ms late at p99 just then.
+
+### A lost or stalled host
+
+```sh
+bin/hss lab lose-host --subscribers 40000000 --nodes-per-site 4 --cores-per-site 8    # and with --no-standbys
+bin/hss lab slow --subscribers 40000000 --nodes-per-site 4 --cores-per-site 8 --dead-site --bursts 50ms
+```
+
+One of a site's four nodes, with 10 million subscribers, falls silent at the peak, while another site is dead and suspended. Each column is one run of 0.8 on a quiet host, which gave a node up after 1.5 s with standbys; a smaller lab has this release's times. No AIR failed.
+
+| | Without standbys | With standbys |
+|---|---|---|
+| Attaches are on time again after | 20.3 s (goal 30) | **3.15 s** (goal 3) |
+| ULRs that failed | 84,093 | 9,697 |
+| A site's memory before and after, GiB | 9.9, 11.9 | 16.7, 20.3 |
+| A site's disk before and after, GiB | 9.0, 10.7 | 17.7, 18.6 |
+| CPU for a request before, µs | 94 | 102 |
+
+The node without standbys was then started again under the peak. In that minute, 99.44% were on time, and no request failed.
+
+When one node was stalled a third of the time, the attaches' p99 rose from 77 to 228 ms for the first 30 s. In the next 30 s it was 75 ms, against a goal of 150, and no request failed. No healthy node was put on probation in any of these runs.
+
+### Backup and restore
+
+With 10 million subscribers, `hss backup --follow` took its first full backup of an idle cluster in 26 s, in 831 MiB. In 30 s of the storm beside the follower, with a site dead, 100.00% were on time and the AIR p99 was 6.6 ms.
+`hss restore` from that folder took 83 s. This is one run, with the clusters' data on a RAM disk, so a real restore may take longer.
+
+### Overload
+
+```sh
+bin/hss prepare
+bin/hss lab overload --cores-per-site 1 --kill-after 0 --subscribers 3000000 --scale 1.8 --warm-up 14s --duration 15s --then 5,13
+```
+
+One site is dead, and the others have one core each. A request that gets 3004 is sent twice more. The two versions ran alternately, each with its default partitions, on six cores of a busy 32-core AMD EPYC virtual machine.
+
+| | Goal | 0.8.0 | 0.7.0 |
+|---|---|---|---|
+| Capacity, thousands of requests a second | | 272, 204, 244 | 176, 250, 171 |
+| Attaches at 3 times that, % of capacity | 90 | **85**, 94, **89** | 54, 54, 53 |
+| At 5 times | 80 | **79.8**, 108, 83 | 25, 22, 27 |
+| At 13 times | 70 | **68**, 72, **63** | Not run |
+| Light MMEs' attaches that failed, % at most | 0 | **0.2** | 33 |
+| Quorums lost | 0 | 0, 0, 0 | 0, 1, 0 |
+| Normal again after, s | 2 | 0.09 to 0.42 | 0.17 to 5.1 |
+
+The shares are rough. The capacity is measured before and after each overload, and the two differed by up to 30%. The higher counts, so the first overload was only 2.1 to 3.0 times that. In the run with 108%, the host was faster during the overload than around it.
+The generator wrote over 100 ms late at 13 times, and for 0.7.0 at 5 times. At 13 times, [the kernel's part of the refusals](refusals-in-runs.md#the-cost-of-a-refusal) alone takes a fifth of the core.
+
+On 0.9.0, with `--subscribers 5000000 --scale 4 --threads 2` on four cores of a busy Intel machine, two runs had capacities of 537 and 551 thousand. At 3.0 times that, both completed **88%**, and they were normal after 1.9 and 1.7 s.
+No light MME's attach failed, and no quorum was lost. The generator wrote 0.4 and 0.8 s late. Higher factors now need a subscriber for each AIR of 3 s, and were not run. The rest of this section is of 0.8.0.
+
+In ten minutes at 2.6 times, 94% of the attaches were completed, and service was normal 0.04 s later. A node held 1,815 MiB in the first quarter and 1,855 in the last. After overloads of only 10 s, it was normal after **1.5 to 4.0 s**.
+
+With `--scale 1` and no `--kill-after 0`, one site is overloaded beside two idle ones, and its MMEs repeat each refusal there. Three runs at 2.3 to 2.8 times completed **75**, 92 and **70%** of the attaches.
+
+Three nodes that shared one core were offered 60,000 attaches a second for 15 s. They completed 31,500 and 43,200 a second in two runs, and lost no quorum. Between those, 0.7.0 completed 23 a second and lost 299.
+
+### The relay
+
+```sh
+experiments/relay/run kestrel /tmp/relay 13300 50000:8 100000:6 200000:8 300000:4 600000:5
+experiments/relay/run erlang /tmp/relay 13390 2000:1 5000:3 7000:3 15000:3
+```
+
+One core [relays](../docs/routing.md) credit control between 50 gateways and two servers at its own site. Each relay ran three times, alternately, on six cores of a busy machine. Erlang/OTP's is a plain one, with no overload control.
+
+| Relay | Offered a second | Carried a second | Failed | p99 |
+|---|---|---|---|---|
+| Kestrel | 200,000 | all | none | 5 to 16 ms |
+| Kestrel | 300,000 | all | none | 5 to 17 ms |
+| Kestrel | 600,000 | 332,000 to 399,000 | the rest | 0.6 to 0.8 s |
+| Erlang/OTP | 7,000 | all | none | 25 to 43 ms |
+| Erlang/OTP | 15,000 | 200 to 4,800 | the rest | |
+
+With `S6A=true GATEWAYS=200`, one run relayed 200,000 AIRs a second with none failed, and 231,000 of 600,000.
+
+Between two sites of one core each, 100,000 a second pass with none failed. Offered 400,000, they carry only 12,000 to 18,000, though our own subscribers lose no request.
+
+## Operations in 0.8.0 and before
+
+Each figure is from one run on a lab, unless it says otherwise.
+
+### A large catalogue
+
+These figures are from `hss lab up --subscribers 1000000`, with 256 partitions, and all three sites on 3 cores in all.
+The [catalogue](../docs/tariffs.md#the-whole-catalogue) had 10,000 profiles of six APNs, 10,000 APNs, and an agreement with 900 partners that every profile named. A subscriber's row is no larger for any of this.
+
+| | |
+|---|---|
+| A site's heap, with the subscribers spread over all profiles | 207 MB, against 71 MB with one profile |
+| A site's disk | 1.0 GB more |
+| `hss catalogue import` of all of it | 5.6 minutes. A restore stores it in the same way. |
+| `hss catalogue export` | 5 s |
+| Moving every subscriber to another profile, beside 1,000 requests a second | 121 s, and no request failed. The p99 of a ULR was 238 ms, against 94 ms. |
+| Changing another agreement again and again, at the same rate | No request failed. The p99 of a ULR was 344 ms. |
+
+### A lost node
+
+These runs time the [rebuild of a lost node](../docs/development/self-healing.md#a-lost-node).
+
+| Beside a dead and suspended site | Load | Result |
+|---|---|---|
+| One of four nodes freezes, with 1 million subscribers | `hss load --air 1200 --ulr 500 --srr 200` | Requests failed for 16 s. |
+| One of two nodes freezes, with 10 million | `hss load --air 6000 --ulr 2500 --srr 1000` | Requests failed for 28 s. |
+| Four nodes with 1 million each are [drained](../docs/maintenance.md#drain-a-node) and restarted in turn | As in the first | None of 334,000 failed. A drain took 10 s, and the longest attach 0.6 s. |
+
+Each is one run, with the whole lab and the load on 4 cores, and broke no promise. `hss lab chaos --nodes-per-site 2 --faults lost_host,drained_restart` rehearses both.
+
+Performance has the figures for 40 million subscribers at the peak.
+
+### A slow node
+
+At the peak, with a site dead and one of four nodes stalled a third of the time, the attaches' p99 was 140 ms in the first 30 s with bursts of 10 ms, and 227 with bursts of 50. In the next 30 s it was 80, against 78 with no fault.
+No request failed, also while the four were then restarted in turn. That is one run of `hss lab slow --subscribers 8000000 --nodes-per-site 4 --cores-per-site 4 --dead-site --bursts 10ms,50ms --restarts`.
+
+### Growing, restarting and upgrading
+
+| Rehearsal | Load | Machine | Result |
+|---|---|---|---|
+| Growing from 2 to 4 nodes a site and shrinking back, with 200,000 subscribers | `hss load --air 3000 --ulr 1250 --srr 500` | 8 cores | None of 1.4 million requests failed. The longest wait was 0.7 s. |
+| `hss lab restart`, with a million subscribers: 65 s | `hss load --air 60000 --ulr 25000 --srr 10000` | 32 shared cores | None of 10.5 million failed. The longest wait was 1.4 s. |
+| From 0.7.0 an upgrade, a rollback, and the upgrade again with finalizing, with 500,000 subscribers: 41 s each | The same | 12 cores | None of 23 million failed. The longest wait was 0.4 s. |
+
+Each is one run, and broke no promise. The first two had separate agents. While a node restarts, its subscribers' AIRs at that site take a wide-area trip.
+
+On separate machines, with agents inside the nodes, each site grew from two nodes to three, gave up its first, and had the other two restarted in turn. That took 280 s, with a million subscribers
+at half the peak. None of 15 million requests was refused or failed, and the longest attach took 0.5 s.
+
+### Cx and Sh
+
+Four cores a site served 135,000 Cx and Sh requests a second beside three times the peak, with a site dead and 40 million subscribers, of whom 100,000 used the IMS. No request failed.
+SARs took 75 to 85 ms at p50 and 92 to 138 ms at p99, with a round trip of 60 ms.
+
+| S6a and S6c beside them | Attaches within 100 ms |
+|---|---|
+| The peak | 99.99% |
+| Twice the peak | 99.81% |
+| Three times the peak | 98.88% and 75%, where the goal is 99 |
+
+The 75% is from 30 s of commit 44340756, on a lab that had just carried a long surge. The others are from one run of an earlier commit, with 16 s at each rate. Performance has the method.
+
+```sh
+hss bench --subscribers 40000000 --cores-per-site 4 --kill-after 0 --scale 3 --adversary ims --ims-rate 135000
+```
+
+### Provisioning
+
+Measured through one agent of `hss lab up --partitions 256 --shards 4`, with 30 ms each way. All three sites and the
+client ran on one 32-core virtual machine that other work kept at a load average of 10 to 80, so take these as floors.
+Each figure is from one run, unless it says otherwise.
+
+| | 10,000 subscribers | 10 million |
+|---|---|---|
+| Single PUTs a second, three runs in a row | 8,700 (a cold agent), 14,900, 14,600 | 12,000, 11,800, 12,100 |
+| Their p99 | 1,940, 234, 272 ms | 541, 490, 604 ms |
+| `GET /v1/subscribers/IMSI` | 73 ms | 66 ms |
+| `GET /v1/numbers/MSISDN` | 136 ms | 128 ms |
+| `GET /v1/status`; `/metrics` | 84 ms; 105 ms | 67 ms; 73 ms |
+| Console: signing in; finding a number | 0.22 s; 0.40 s | 0.22 s; 0.38 s |
+| `hss status`, `subscriber show`, `set` and `list` | 2.3 to 3.5 s | 2.5 to 3.4 s |
+| `hss import cards.csv`, into an empty lab | 9.5 s | 59 s and 64 s: about 160,000 rows a second |
+| `hss audit` | 6.7 s | 48 s |
+| `hss backup F` | 3.5 s, 0.8 MB | 28 s, 780 MB |
+| `hss restore F --key K`, with its verification | 5.1 s | 68 s |
+
+With 1 million subscribers and `--shards 2`, all on 12 cores at a load average of 54, a page of 100 took 67 ms and one of 10,000
+took 101 ms. At a load average of 32, `hss export all.csv` took 7.6, 7.3, 6.3 and 6.4 s.
+
+The commands were timed with `time`, so each includes the JVM's start. Single HTTP calls are the median of 21 runs of
+`curl -w '%{time_total}'`. The console's times run from the Enter key to the text, in headless Chromium.
+
+A new subscriber takes two wide-area round trips: 135 ms on an idle lab. A change also waits to hear that the third site has it, and takes 180 ms, or 240 ms with keys or a new number.
+The
+PUTs came from `wrk -t2 -c3000 -d10s --timeout 5s --latency -H "Authorization: Bearer TOKEN" -s put.lua URL`, with a script
+that adds a new subscriber and number each time.
+
+### An import under live traffic
+
+An import misses its goal of 200,000 rows a second. Its busiest thread is the agent's admin loop, at three
+quarters of a core. A heap of 128 MB is enough for 10 million rows.
+
+While any site issues vectors, `hss import` keeps to 10,000 rows a second unless `--rate` says otherwise. The bulk API and
+`hss restore` have no such limit. These are the p99 waits of `hss load --dir LAB --threads 3 --warm-up 5 --seconds 10`
+(6,000 AIR and 2,500 ULR a second, on 1 million subscribers), in alternating runs. The import ran on the same machine.
+
+| Load average | Import | AIR, ms | ULR, ms |
+|---|---|---|---|
+| 18 to 34 | None | 3.8, 2.8, 2.6 | 69, 67, 67 |
+| | `--rate 3000` | 3.4, 2.9 | 68, 67 |
+| | The default | 5.3, 3.0 | 73, 68 |
+| 38 to 66 | None | 2.9, 10.2, 10.4, 4.1 | 68, 75, 74, 70 |
+| | The default | 20.5, 13.7, 8.7 | 113, 80, 78 |
+| | `--rate 0` | 36.6 | 129 |
+
+So on a cluster that is short of CPU, give `--rate 3000` or less, and run the import from another machine.

@@ -78,7 +78,7 @@ We had expected more slices to win near capacity, and allowed twelve. Two shards
 | Up to 12, from 77 to 87% busy | 5.66 | 6.0 | 23.5 | 49 | 96.6 |
 | 12 | 5.56 | 6.3 | 24.0 | 50 | 95.2 |
 
-A thread now takes its second slice at 78% busy, its fifth at 92%, and its eighth and last at 97%. So the layer costs more CPU time than it might, in return for more attaches on time.
+A thread then took its second slice at 78% busy, its fifth at 92%, and its eighth and last at 97%. It [now takes them later still](late-attaches.md#what-was-kept). So the layer costs more CPU time than it might, in return for more attaches on time.
 
 That rule then ran at 13 times, on later code. The generator wrote 2.6 ms late. The whole run had 98.3% on time, for 5.9 µs in all, and its misses lay in a few seconds that we did not trace.
 

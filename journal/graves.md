@@ -23,6 +23,8 @@ A number's claim is not freed either. That takes the two partitions' protocol of
 - **A scan.** With rows first and graves after, an IMSI that returned into a row which the scan had passed was missed, and with it its SEQ. The other order missed a burial. So an IMSI is listed at its grave for good. One that is first buried during a scan may be listed twice, which a restore takes as it does a repeated row.
 - **A migration.** A range's release and its Reset visit tombstones. They first give the graves of that range their rows back.
 - **Held vectors.** The simulator found this one: the lanes forget which MME has which IND, so a vector that was held through four minutes of deletion can be spoiled. We let that cost one resynchronisation, and the checker excuses just that.
+  Keeping the log's 9 bytes of INDs in the grave is not enough. The lane's new row still names the former subscriber's MMEs, so the lane must replace that row as the IMSI returns.
+  It misses that entry if it takes a whole state, or replays it after a crash, just as with its counter. So a lane would have to store which returns it has seen. That is not built.
 
 Each part clears its own tables. `GravesTest` plays random commands on a partition that buries and one that does not, so it fails for a table that is forgotten.
 

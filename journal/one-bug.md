@@ -49,6 +49,41 @@ The decision names its own place in the log, and is void elsewhere, so a copy th
 
 The subscriber's entries from the faulty one up to the decision are kept in the state, and later ones are refused. They are applied again only by `hss partition resume`, since each try in vain halts the partition again.
 
+## What reads say of a subscriber that is set aside
+
+A tester, a model, had one site apply and acknowledge a bar, and die. The others set it aside, and lists and backups showed the phone unbarred.
+
+| Option | Verdict |
+|---|---|
+| Never decide beside a site that may have passed the entry | A dead site and one bug would stop the partition, and the operator's order has the same flaw. |
+| Flag the cases that may have been acknowledged | Even three halted sites may all have applied the entry before a restart into another release. So every kept entry counts, and `--discard` always needs `--accept-loss`. |
+| Refuse a read that would include the subscriber | One subscriber would stop all backups for the days until a release. |
+| **Every answer names the partition's withheld subscribers** | Chosen. It needs no memory in a cursor, and also covers a new SIM that has no row. |
+
+Lists, exports and the feed leave the row out. A backup keeps it with a mark, since its keys cannot be replaced, and a restore loses the last changes anyway.
+
+The same tester found that one row whose reading throws stalled the feed and the continuous backup. Such a subscriber is withheld too, by an entry of its own.
+
+- It is not set aside: a bug in a listing would then take up to 16 phones a partition off the network.
+- Skipping the row with no entry would leave a cursor past a change that it never gets.
+- The backup still gets its SEQ, which needs no index. A follower's report lets a raised card have vectors, so without that a restore could repeat SQNs.
+
+Our first plan was that the entry which resumes a subscriber writes a feed event. But it would read the record that throws, and halt the partition. It only notes the IMSI and its own index, 16 bytes for good, and earlier cursors fall behind.
+
+Another tester, a model, found that one such row stopped a whole restore, since a load repeats a row that is busy. Provisioning now gets a refusal of its own, which fails that row alone.
+
+## Sites that halt at different entries
+
+Two sites halt at an entry that the third applies, and that one halts at a later entry. Only a site that serves gives its state, so none went on.
+
+The furthest replica's reloaded state is sound, but a state replaces a follower's log, and this one ends before entries that the follower has acknowledged. Keeping that suffix would be a second way to install a state.
+Instead the sites that are behind say that they cannot apply the later entry either, which is true. The usual verdict follows, the furthest site serves, and the others take its state.
+The price is that one subscriber is set aside whose entry two sites might have applied. If the owner is one of those behind, the furthest site proposes the verdict, which is void unless it lands at its own index.
+
+A tester, a model, broke that within ten minutes. The furthest site died after the verdict, and the others were restarted without the bug. They applied the later entry too, met its verdict, and had no state to go back to.
+So a replica that tries its entry again halts once more before any later one that has a verdict.
+Writing that showed an older flaw: the first halt's mark stays in the checkpoint, and stopped the reload after a second fault. A reload now passes a mark that has no verdict.
+
 ## Measured
 
 One shard's share of the storm on one core a site: 45,000 AIRs, 18,750 ULRs and 7,500 SRRs a second, 5 million subscribers in 12 partitions, so each partition has its full size of 74 MB.
@@ -89,7 +124,6 @@ So a replica ignores evidence on the numbers that its doubtful state gave out, a
 ## What is left
 
 - The proof that nobody has applied an entry is that no later entry was dated by such a site. That misses the last round trip. If all sites restart within it into a release that cannot replay the entry, or the one site that applied it is suspended, a later entry of that round trip can end otherwise than its sender was told. No entry is dropped.
-- Only an owner that serves gives its state. So if two sites halt at an entry that the third has passed, and that one then halts at a later entry, none goes on. Its reloaded state is sound, and could be given. A tester, a model, met this with two faults that each spared some site.
 - A copy's timeout runs inside whatever entry comes next. A bug there blames that entry's subscriber, and the next, up to the limit.
 - A bug in writing or reading a snapshot, in a comparison or in a timer ends the process as before.
 - While a replica cannot rebuild its state from its own disk, and no other site has one to give, its shard writes no checkpoints, so its log grows.

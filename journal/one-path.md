@@ -52,7 +52,7 @@ The old and the new classes gave the same answers, notices and snapshots for 400
 
 We did not measure the parts of the first row one by one.
 
-Three random runs in seventeen lower the threshold to between 2 and 64 bytes, and so gather batches and probes. They catch the planted bug `gathered-read-joins-an-old-probe`. One that counted a batch as flushed before its beat was not caught in 100 such runs, and was not kept.
+Three random runs in seventeen lower the threshold to between 2 and 64 bytes, and so gather batches and probes. They catch the planted bug `gathered-read-joins-an-old-probe`. One that counted a batch as flushed before its beat was not caught in 100 such runs, so it names `GroupCommitTest`.
 
 ## What lost
 

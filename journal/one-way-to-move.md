@@ -20,6 +20,15 @@ A source that cannot write is rebuilt once its site is suspended, as before. Its
 - **Excusing the old node.** A lane avoids the INDs of a sibling that may still issue. If the sender stopped within a round trip of a hand-over, the receiver counted it as such, and sent its AIRs to another site until it was back. We had not foreseen that; two stories of moves showed it.
 - **Slow targets.** A hand-over needs a flush at the target within 0.4 s, so a slower disk gets no partition. We kept that.
 
+## A long copy under load
+
+Records wait while the checkpoint is sent, and over 4 MB of them called the copy off. A busy shard sends a partition at 8 MB a second, and [the large run](two-hundred-million.md#the-power-cut) wrote 0.8 MB a second to each of 400 MB.
+So no such partition could move or get a standby while the load lasted: there, the stand-ins still had 18 when it ended. We found this because a planted bug was missed. Its early move back never got to its end.
+
+The backlog may now be a quarter of the partition. It follows the checkpoint at four times the pace of its writing, and the copy counts as stored only when under 2 MB are left, so the last step is as short as before.
+In a lab with 2 million subscribers a partition and 65,000 requests a second, on four cores, `hss node drain` had not ended after 70 s. It now took 26 s. Each ran once, and no request failed.
+A partition that writes at over a quarter of the copy's pace still cannot move until its load falls. Sending the records beside the checkpoint would only have moved the backlog to the receiver, and 0.8.1 could not read that.
+
 ## Beside 0.8.1
 
 An old holder answers a request with a move, unless it is drained, stands in, or lacks one of the other sites. A new node asks it only in those cases, so drains go on working during an upgrade. Other moves wait until the holder is upgraded.

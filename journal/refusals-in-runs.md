@@ -62,7 +62,7 @@ One return is not enough, since an MME with two connections to an agent may try 
 
 ## Against 0.7.0
 
-The [manual](../docs/performance.md#overload) has three alternating runs. Their medians are 89, 83 and 68% at 3, 5 and 13 times, for goals of 90, 80 and 70.
+[The figures of 0.8.0](earlier-releases.md#overload) have three alternating runs. Their medians are 89, 83 and 68% at 3, 5 and 13 times, for goals of 90, 80 and 70.
 
 ## The price below capacity
 

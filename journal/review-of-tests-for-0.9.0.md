@@ -148,3 +148,77 @@ A fourth model read the existing tests and checkers that changed from 249fdd2f t
 |---|---|---|
 | A replica that may have heard of its suspension | In part. It needs a stop, a cut or a long absence of the run's making, but of any length. The time without service is what the replica announces. | **Open.** An announced lag buys the same 3 s anyway, so both need one cure: a record of how long the run hindered each node. |
 | A lag behind slow links | No, it rests on the run's queues and on vectors. But any queue counted, even one far too short to cost a lease, and the time ran on after the queue had ended. | The queues must add over 0.34 s, and an AIR that comes 1.5 s after their end stops the count. It now begins with any subscriber's AIR, which is looser: [seed 65](simulator-findings.md#ten-more-beside-5g-and-the-comparisons) failed at the stated limit. |
+
+## Before the release
+
+A fifth model read the changes of existing tests and checkers from 0f35cbaa to a6a053667, which include the fourth's own. Of those from 249fdd2f on, it read again the lines that were removed. What it changed has had no second reader.
+
+| Test or check | Verdict | What was done |
+|---|---|---|
+| `RandomRunTest`'s search for a retiree's return | As strict. The first 300 seeds must pass as before, and so must each further one. Three stories script that path and demand its counter: `GivenUpNodeTest`, `OutlivedStandInTest` and `FormerHoldersKeysTest`. | Nothing |
+| Its five promises that only the load checks | As strict. They never applied to the simulator, and `FiveGLoadTest` demands checks of four. | Nothing. No test demands a check of `NO_TAKE_BACK_ON_5G` in the load. |
+| `Moves`, a copy whose key is forgotten | It follows the promise: three further registrations, within the half second. But no test of 5G held the product to three, since the story had one. | The story has two between the original and its copy. It catches the planted bug `third-write-is-forgotten`. |
+| `Search`, a repeated report | As strict as before b31db047, which had dropped the allowance by accident. A call that is answered in no time no longer has it. | Nothing |
+| `Absences`, a lag from any subscriber's AIR | Looser: an AIR of an unknown subscriber begins the count, and only vectors or an AIR on quick links end it. It needs queues of over 0.34 s and then a restart, and buys 3 s. | **Open** |
+| `SplitLimits.wasShed` | A new excuse. It needs the run's own narrow and slow link, found full since the AIR was sent. It then marks the whole site as disturbed. | Nothing. `SplitWatch` still binds the replicas. |
+| `Waivers`, `CompareRun` | They change what the operator does, and no demand. | Nothing |
+| `OperatorTest` without the UDM's metrics | Weaker. Nothing held them against the reference, the alerts or the dashboard. | `FiveGLoadTest` does, but for the refusals' counter, whose name `UdmLoadTest` has. |
+| `AmfsTest`, a new SIM at another AMF | As strict. The held request is now an initial one, and a new test has the move, which is refused for good. Its other changes add cases, or narrow expected failures. | Nothing |
+| `NrfTest`, a site that is cut off | Stricter. It demands a deregistration, its repeat, silence and a new registration. | Nothing |
+| `OverloadTest`, a round of attaches | Weaker, with the product: 56 s of work for 59, and 53 for 54. The known issues say 56. | Nothing |
+| The same, the longest hold | Stricter after 4 s: 1.9 s for 2.51. Before that it still allows 2.51 s, which an MME that waits 2 s does not see. | **Open** |
+| `verify/check` for AMFs, and all others | Only added to. | Nothing |
+
+### The released formats
+
+Data versions 1 to 8 and backups 1 to 5 each had a fixture. But none had a witness, of a backup only one card was compared, and of data before 0.8.0 only five subscribers were.
+Now every card's keys are checked, each release's folders must give the same export as its backup, and 0.8.1's witnesses must vouch for their folders. An export has no registrations or debts, so before 0.8.0 those are still compared only by samples. No test restores a backup of versions 1 to 5 from these fixtures.
+The fixture of 0.9.0 has an AMF, an SMSF, an IP-SM-GW, an AAA server, a grave and a subscriber that is set aside, each once in a snapshot and once in the log. It was written on e6b106343 with this review's changes.
+
+### The last day's changes
+
+The same model read those from a6a053667 to 70d900054. After 50120e5aa it read only the checkers' changes and the lines that tests lost.
+
+| Test or check | Verdict | What was done |
+|---|---|---|
+| `FiveGCore`, a rejected change | Weaker. After one, the model let any later registration vanish. That hid a bug: a late rejection ended the same AMF's next registration. | The bug is fixed, with a test and the planted bug `amf-late-rejection-ends-it`. Since ec4d9b95d the excuse lasts 2 s. |
+| `AmfsTest`, a refused change | Its expected failure demanded a new registration after ten refusals. Now it takes a rejection, so an AMF that says 429 or 503 for good keeps the old data. | Nothing |
+| The checker's `HeldUp` | A new excuse, for undated registrations alone. It rests on the load's own times of writing. A request that is never written keeps it without end, also if an earlier copy was written. | Nothing |
+| `FiveGCore`, a ULR in a stalled socket | Looser, on the run's own fault: it is dated by its arrival, which is a stated limit. It also loses its earlier date, while the socket stalls. | Nothing |
+| `Absences`, a start that dies within a tick | It ends as its predecessor did, so a process that has announced nothing no longer takes an excuse away. That rests on the run's kill. | Nothing |
+| `PlayedCluster`, at the latest level | The API's tests of writes no longer run at level 7, and none runs at 8. | **Open** |
+| `PoisonTest`, both | Stricter: a backup and an export must name what they withhold. | Nothing |
+| `RightsTest` | The role `backup` may list faults, which name IMSIs. The manual says so. | Nothing |
+| All others | Only names or calls changed, or cases were added. | Nothing |
+
+## All planted bugs, after the request path's rewrite
+
+All 381 of a6a053667 were played at that commit, on crowded cores. A fresh JVM needs minutes to reach its speed there, so most were swapped into a warm one with `Instrumentation.redefineClasses`, and not played by `planted-bugs/run`.
+A failing seed had to pass without the bug. A named test was not run again without it, unless it was changed. Most searches ended after 50 to 400 seeds, where the script allows 20,000.
+
+| Outcome | Bugs |
+|---|---|
+| Caught by the test that it names | 222 |
+| Caught by a seed | 117 |
+| No seed in that time, but an existing test catches it, and is now named | 26 |
+| No seed in that time, and no test that we tried | 8 |
+| **Missed by the test that it names** | 8 |
+
+| Bug | Why it was missed | Remedy |
+|---|---|---|
+| `edit-restarts-sweep` | Its story edited a profile that nobody has, which begins no sweep any more. | A subscriber has it. |
+| `halves-change-unheard` | Its test had been renamed. | The new name |
+| `idle-shard-never-drains` | The spool's receipt now shows that loss too. | The story undoes that receipt as well. |
+| `release-keeps-a-cancel` | The agent's repeated report now drops the cancel too. | The story kills that agent as well. |
+| `revocation-rests`, `ims-repeat-denies-its-effect`, `ims-repeat-takes-the-user-again` | Level 8 brought second safeguards. | Their tests run at level 7 too. |
+| `outlived-replica-fills-a-disk` | Its story waits without that safeguard too. We did not trace why. | It names a story of a site's power cut, which fails only by a missing wait. |
+| `empty-disk-keeps-its-end` | At level 9 the log has the INDs. | Its story runs at level 8 too. |
+| `spool-does-not-raise-the-witness`, `copy-of-ulr-counts-again`, `return-forgets-earlier-ula`, `address-is-not-sent`, `no-apn-stays-registered` | Too few seeds, as far as we know. | New tests |
+| `first-alert-is-final`, `lost-sms-stays-registered` | By reading, a second safeguard covers each. | The patches take both away, so no test holds either alone. |
+
+Two patches applied but did not compile, and `PlantedBugsTest` now guards against that. `busy-batch-counts-before-its-beat`, which no seed had caught, is back with `GroupCommitTest`.
+
+One catch was false. With `gateway-alerts-nobody`, seed 357 failed 3 of 106 AIRs at a site whose links were slow, while another site was cut off. Its replica lacked a change of keys and sent them on, and the other site gave two of them back too late. The patch only dealt that run, and seed 413 catches the bug itself.
+A script that takes any failing seed for a catch cannot tell the difference.
+
+We did not measure whether a retiree's return has become rarer in the random runs.

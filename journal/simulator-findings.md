@@ -292,8 +292,9 @@ Each was replayed at its own commit.
 | 65 | a425c933, with `digest-skips-the-tables` | The checker. Slow links left a replica without a lease for 2.8 s before a restart, so it waited. The checker counted only from the first AIR of a lasting subscriber. | Any subscriber's AIR counts. The seed passes. |
 | 101302 | 0f35cbaa | The simulated operator. He read the alarm of an odd replica only at the node to which it was to move, and so never had it rebuilt. | He reads every replica's. The seed passes. |
 | 200417, 200437 | d673afce, before its last rebase | The model. An agent repeated an RDR, as it may. Since b31db047 a report is read as `ReportOfATry`, which the rule for repeats did not know. | The rule goes by the step that was sent. Both seeds pass. |
-| 200169 | The same | The product. A leaving node was removed 30 ms after its last partition had left, and its sibling did not yet count it as empty. That one's disk was damaged 0.8 s later, during a further move, and the partition waited for good, with a line in the log that gives the remedy. | None. It is a known issue. |
+| 200169 | The same | The product. A leaving node was removed 30 ms after its last partition had left, and its sibling did not yet count it as empty. That one's disk was damaged 0.8 s later, during a further move, and the partition waited for good, with a line in the log that gives the remedy. | A node looks at its leaving siblings once more as a new file comes, and not only at its timer. `HastyRemovalTest` |
 | 300587 | ed1db39b, before its last rebase | The model. A copy 92 ms old took the phone back, after three further registrations had pushed its key out. The promise states that limit. | Such a copy yields only by its age. The seed passes. |
+| 2769 | fcb3af3f, with a later change of the 5G model | The checker. A site's only node was down for 7 s and waited for its links, which is [a known issue](flapping.md#the-floor-of-75-s) that the rule excuses. But a start in between had died at once, and so seemed to have ended alone. | Such a process ends as the one before it did. |
 
 One false alarm is left, which we saw under a planted bug. A replica that has lagged says that it serves a round trip before it has its lease. If it is killed in between, the checker has forgotten the lag, and the node has not.
 

@@ -100,4 +100,5 @@ Of 100 requests, 10 to 14 made a second copy of a cancel. One through a relay is
 
 `SeatTest` has three threads and a trunk call one core, whose events must keep their order and never overlap. With help forced in every turn, 150 s of `hss lab chaos` had 1.8 million stand-ins and 11 faults.
 No promise broke, and the three sites' replicas were alike afterwards.
-Three planted bugs cover the lock, the order of a trunk's batches, and the end of help for a stalled thread.
+Four planted bugs cover the lock, the order of a trunk's batches, the end of help for a stalled thread, and a seat's way home.
+Their script at first ran only the tests of the simulator and the modules below it, which leaves the transport out. It now finds each test's module.

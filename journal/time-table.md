@@ -66,7 +66,7 @@ A lab of 40 million takes 24 GB of disk, and up to 10 more under load. On a smal
 
 ## After the flat path: d71ad5b0
 
-Three runs on 32 vCPUs of an AMD EPYC, alternating with 0.8.1. [The manual](../docs/performance.md#highest-rate) has both. This is another processor than above, so compare only with those runs.
+Three runs on 32 vCPUs of an AMD EPYC, alternating with 0.8.1. [The next section](#beside-081) has both. This is another processor than above, so compare only with those runs.
 
 | | The limit | 8 times | 10 times | 12 times | 14 times |
 |---|---|---|---|---|---|
@@ -79,6 +79,34 @@ At 12 times, in the first two runs, the cores computed for 68 to 69% of the time
 So the nodes now saturate at 3.3 times the limit's cost. That is about 14 times the peak, where 0.8.1 saturated at 10 to 11.
 
 **Why the last were last.** Every core is still full. The busiest shard ran for 88 to 90% of the time and the least busy for 85 to 87, so no thread was much slower. A hitch leaves a queue, and nothing has the slack to drain it.
+
+### Beside 0.8.1
+
+```sh
+bin/hss bench --dir /tmp/lab --cores-per-site 4 --kill-after 0 --racing-percent 0 --scale 6 --then 8,10,12,14 --warm-up 24s --duration 10s --sweep 100
+# For 0.8.1, make the lab with its own bin/hss, and give that to bench as --launcher.
+```
+
+On an AMD EPYC, eight times the peak was on time in three short runs, and no request failed up to twelve times.
+
+The two releases ran alternately under the same generator. Each cell lists the runs in order, and a dash means that the run had already fallen too far behind.
+
+| Times the peak | Release | % on time (goal 99) | Attach p99, ms | Failed requests | CPU for a request, µs |
+|---|---|---|---|---|---|
+| 6 | 0.9.0 | **97.2, 97.7**, 99.5 | 116, 135, 87 | 0, 0, 0 | 12.4, 12.8, 12.6 |
+| | 0.8.1 | 96, 74, 91 | 122, 295, 518 | 0, 0, 0 | 13.8, 13.8, 13.8 |
+| 8 | 0.9.0 | 99.5, 99.7, 99.0 | 90, 91, 100 | 0, 0, 0 | 9.4, 9.6, 9.8 |
+| | 0.8.1 | 81, 19, 73 | 202, 1,434, 1,491 | 0, 971, 0 | 10.4, 10.4, 10.3 |
+| 10 | 0.9.0 | **98, 95, 73** | 113, 112, 647 | 0, 0, 0 | 7.9, 7.9, 8.2 |
+| | 0.8.1 | 27, –, 42 | 2,261, –, 2,572 | 97,807, –, 67,349 | 8.4, –, 8.4 |
+| 12 | 0.9.0 | **88, 62, 66** | 139, 440, 307 | 0, 0, 0 | 6.8, 6.7, 6.8 |
+| | 0.8.1 | –, –, 2 | –, –, 2,621 | –, –, 831,973 | –, –, 7.7 |
+| 14 | 0.9.0 | **1, 32, 25** | 5,210, 1,876, 2,523 | **5,068,746**, 0, **176,793** | 10.3, 5.9, 6.0 |
+
+A thread nearly fills its core at any of these rates, so the CPU time shows a request's cost only at the highest. The first run at 14 times collapsed to half the offered rate.
+The host stole 2.8% in 0.8.1's second run at 6 times, and otherwise 0.3% at most. The generator wrote at most 3.5 ms late at p99, except in 0.8.1's third run at 10 times, where it was 12 ms.
+
+Hosts differ much. On another of this kind, which stole 4 to 5%, one run of a slightly later commit had 63% on time at 8 times, and failed a quarter of the requests at 12.
 
 ### Ten minutes at 16 times: 3b8b1ac1
 
@@ -181,3 +209,86 @@ Three runs of 904c9656 alternated with three of 249fdd2f, each on a new lab, in 
 | 904c9656 | 0.1 at most | 99.7 | 98.0 | 77 | 51 |
 
 No request of 904c9656 failed. At 16 times one cost 5.1 µs.
+
+## Ten minutes at 16 times, on a host whose speed swung: 3cedfa94b
+
+One run on 16 vCPUs of the Intel machine, whose other 16 were idle. It has [the changes for late attaches](late-attaches.md). The generator wrote 97 ms late at p99, so **it ranks nothing**. Stolen time was 0.6%.
+
+| | The limit | 16 times |
+|---|---|---|
+| CPU for a request, µs | 1.8 | 5.1, with 5% of the cores idle |
+| Attaches on time, % | 100 | 51.1 |
+| AIR, typical and slowest 1%, ms | 0.1 | 9.5 and 1,851 |
+| ULR | 61 | 89 and 205 |
+| SRR | 60 | 87 and 1,180 |
+| Failed, of 912 million requests | 0 | 11.5 million AIRs, 2.0 million SRRs and 16 ULRs |
+
+The cores computed for 77% of the time, sent and received for 12, and worked for the disk for 5. Shards waited for a core for 5%. Collections stopped each node for 0.3 s in all. No promise was broken.
+
+**The last were last because the machine was slower then.** All eight shards ran for 88 to 91% of the time, and both sites had the same waits.
+For the last 500 s, an idle vCPU hashed 320 KiB with SHA-512 twenty times a second. That fixed work took from 550 to 1,140 µs.
+
+| The fixed work took, µs | Windows of 2 s | Attaches on time, %: median | Mean |
+|---|---|---|---|
+| Under 600 | 43 | 100.00 | 100.00 |
+| 600 to 700 | 15 | 99.5 | 95.7 |
+| 700 to 800 | 30 | 93.0 | 85.0 |
+| 800 to 900 | 84 | 28.9 | 35.4 |
+| More | 81 | 0.6 | 19.0 |
+
+We take that for other tenants on the same physical cores, since our offered load was constant. Stolen time does not show it, so time such a loop beside any run that is to be compared.
+
+**What stands in the way is the CPU for a request.** The goal is held while this host is at its quickest, and the nodes are full in its slow spells.
+The comeback has no more margin. One run of 35798d5f9, beside builds, attached about 450,000 phones a second at 8.7 µs a request, and 14 million had to rest. Its generator wrote 1.7 s late, and no earlier commit ran beside it.
+
+## Other shapes of 0.9.0
+
+### Four nodes a site
+
+```sh
+bin/hss bench --subscribers 2000000 --nodes-per-site 4 --no-standbys --shards 1 --cores-per-site 4 --kill-after 0 --racing-percent 0 --scale 11 --then 12,13,14,15,16 --warm-up 30s --duration 5s
+bin/hss bench --subscribers 500000 --partitions 24 --mmes 50 --shards 1 --cores-per-site 1 --kill-after 0 --racing-percent 0 --scale 3.5 --then 4,4.5,5,5.5 --warm-up 26s --duration 5s
+```
+
+Four nodes of one core carried **2.8 to 2.9** times what one did, where the goal is 3. This is one pair of runs on the Xeon, and no request failed.
+
+| About this share on time | One node, times the peak | Four nodes | CPU for a request, µs |
+|---|---|---|---|
+| 97% | 5 | 14 | 3.6 and 5.2 |
+| 77% | 5.5 | 16 | 3.7 and 4.8 |
+
+### Eight cores a site
+
+```sh
+bin/hss bench --subscribers 6000000 --shards 4 --cores-per-site 4 --kill-after 0 --racing-percent 0 --scale 8 --then 10,12,14,16 --warm-up 20s --duration 5s --sweep 100
+bin/hss bench --subscribers 6000000 --shards 8 --cores-per-site 8 --kill-after 0 --racing-percent 0 --scale 14.4 --then 18,21.6,25.2,28.8 --warm-up 20s --duration 5s --sweep 100
+```
+
+The goal is that eight cores carry 1.8 times what four do. One short pair of runs of commit 4b88583b on an AMD EPYC met it, and no request failed. Four cores did worse on this host than above.
+
+| Times the peak, on 4 and 8 cores | % on time on 4 | On 8 |
+|---|---|---|
+| 8 and 14.4 | 75 | 98 |
+| 10 and 18 | 62 | 95 |
+| 12 and 21.6 | 20 | 97 |
+| 28.8, which is 2.7 million requests a second | | 80 |
+
+The host stole 7% at 14.4 times, and otherwise 3.2% at most. The generator wrote at most 8 ms late at p99.
+
+## The release's runs
+
+[The manual](../docs/performance.md) has the tables. These are their commits, and what it leaves out.
+
+| Commit | Runs |
+|---|---|
+| a6a05366, on the EPYC | The three pairs beside 0.8.1, the storm of two minutes, the silent death, the IMS, the crashed host, and the first overload |
+| 91b05ed7, on another EPYC | The comebacks, 8 to 16 times the peak, the second overload, the relay, the hung disk and provisioning |
+| 91b05ed7, on the Xeon beside tests | The storm, the comeback of 790 s, and the pair with the baseline |
+| 31b0653a, on the Xeon beside tests | The comeback of 777 s, the bars beside the storm, the backup, the restore and the import |
+| 904c9656 | The comeback of 56 s, and the ten minutes with 97.6% |
+| 4b88583b | 200 million subscribers, and eight cores a site |
+
+- **We twice suspected a regression that a run beside 0.8.1 did not show.** On the crowded Xeon, the relay carried 100,000 to 169,000 of 600,000 in four runs, and 0.8.1 316,000 in the one between them. On the idle EPYC, ours carried more than 0.8.1. Three more pairs on the Xeon overlapped, so a small loss is not excluded. And 54% at five times the capacity looked bad beside 0.8.0's 80 to 108%, until 0.8.1 had 56% in the same command.
+- **The comeback on the EPYC lacked only CPU.** The sites completed 516,000 and 476,000 attaches a second, at 6.3 and 7.5 µs a request, and 715,000 are needed. The first lab was new, so its ULRs cancelled almost nobody. In the second, no ULR failed, so no work was thrown away.
+- **The first 2,000 bars a second beside the storm measured our client.** It opened a connection whenever none was free, and kept them all. Over 1% of its calls then waited for 246 s, which fits the agent's limit of 2,048 connections and two of its idle timeouts. All got 200. The client now keeps to 800.
+- The barred subscribers were not attached, so no bar caused an IDR.

@@ -118,7 +118,43 @@ A node of site a was cut off and lost its power, with its generator. Only its sp
 | 114 | Every partition was served again. Within two more minutes the node had its own back. |
 
 The last spell is the product's. Nothing was stolen, disks were hardly waited for, and a quarter of the cores were idle. At each of the three stand-ins one shard at a time ran at up to 99%, while the others fell to 55%.
-One closed its links because "a thread here does not take what it sends". So we suspect that ending a rebuild, or handing a partition of 2 million back, holds a thread for seconds. We took no profile.
+One closed its links because "a thread here does not take what it sends". So we suspected that ending a rebuild, or handing a partition of 2 million back, holds a thread for seconds. Both guesses were wrong.
+
+### The cause of that spell
+
+The generators were not at fault: they reported each second, and their threads ran at 40%. The spell began in the second in which the returning node linked, before anything was handed back.
+Such a node offers its stand-ins its tables of INDs. It sent a piece of 32,768 rows for each partition at each tick. A piece filled the successor's whole ring in the witness, so nearly every row went to the spill, at three system calls.
+
+One machine shows it with partitions of the same size: 8 million subscribers in 4 partitions, two nodes of two shards a site, site c dead, and 65,000 requests a second on 16 cores of a Xeon.
+After 24 million AIRs at site a, a node was killed, rebuilt at its sibling, and started again. Each run was made once, and the second began with the tables that the first had left.
+
+| | Before | After |
+|---|---|---|
+| Failed requests | 57,635 | 0 |
+| Seconds with under 99% on time, from the return on | 13 | 3, the worst with 85% |
+| The stand-in's CPU for the merge, in a profile of 25 s | 10.7 s, of which 8.5 in the spill | 2.2 s, of which 0.03 |
+
+In a third run the node was rebooted, and linked 5 s after its rebuild had begun. Its partitions' ULRs and SRRs failed for the 17 s in which they had one replica. Nothing failed after that, and they moved back under the load. The eight machines were not tried again.
+
+| Option | Verdict |
+|---|---|
+| The successor queues the pieces and merges a few rows a tick | Not built. It would hold up to 32 bytes a subscriber on its heap, as the sender did. |
+| Offer nothing from level 9 on, since the log has the slots | Not built. The log lacks the MMEs' names, and what a node gave while it was cut off. |
+| **The sender makes one piece of 2,048 rows a tick, for all its partitions together** | Built. A shard's 12 million rows then take a minute, in which the stand-in is on the other half of the INDs. |
+
+Three more steps went by the size of a partition.
+
+- The sender encoded all its tables in one tick. It now reads the lane's rows as it goes, and those outlive the lane for that.
+- A successor that was still recovering collected all pieces, and merged them at once. It now gets only the first until it runs.
+- A node that recovers after its stand-in was lost takes the log's order for every row, which also went through the ring. Those rows now go to the write-ahead log alone, since the lane flushes before it opens. That is still one step, as is the copy of a retiree that returns. We have timed neither.
+
+The spill now looks at the free space once in 256 entries, which saves two of its three calls for any other overflow.
+
+The generator's own stalls came from huge pages. A table that it had not reserved was cleared 2 MB at a time by the first random visits. Such a table now lies on small pages.
+Alone on this machine, 100,000 random visits a second to a new table of 3 GB fell behind by 197 to 238 ms on huge pages, and by 2 to 3 ms on small ones, in three runs each. The large machines had taken 3 s.
+
+The first run also counted four spoiled held vectors, all at the stand-in and asked for before the stall. The likely cause is that a stand-in stores an AIR's slot before it answers, so an AIR that then times out has taken an IND and no SEQ.
+A story with a hung disk showed that. The promise counts such an AIR as a fetch, but the check counts unseen fetches by their SEQs.
 
 ### Also seen
 

@@ -18,3 +18,15 @@ accepts the ULR, the second run cancels the winner. If it never does, the first 
 **Test.** `LostCancelTrapsTest` and `UnknowableOrderTest.aVeryLateCancelDetachesAPhoneButLeavesItsRegistration` show what stays safe.
 
 **State.** A limit. No further code was tried, because no fix is possible. None is left to try.
+
+## After a silent death
+
+At 40 million subscribers, one or two ordinary ULRs failed beside those of racing phones. To make them common, we ran `hss bench --silently --racing-percent 0 --history` once with only 300,000 subscribers and 10,000 ULRs a second, on four crowded cores.
+51 ULRs failed, and the history and the nodes' counters agree on both causes. None was refused for want of an owner.
+
+| Failed | Cause |
+|---|---|
+| 2 | The phone returned, 6 and 7 s after the death, to an MME of the dead site whose CLR had never come. That is the case above: in uneven traffic, an ordinary phone sometimes returns. |
+| 49 | The ULR had been sent to the dead site, and its retransmission got 3002 at both others, since another MME had registered the phone in the last 70 s. The lab does not set `oneIdCounter`. |
+
+The large run kept no history, so we cannot say which of the two it met.

@@ -23,4 +23,6 @@ With one site at a time paused for 2 to 4.5 s, 25 s of 150 journeys a second had
 
 **Test.** `UecmTest.lateCopiesAreNotTakenForASlowClock`, and `SbiTest.whatWaitedInAStallIsAsOldAsThat`.
 
-**State.** Fixed. A clock that is fast, or over 70 s slow, can still be learned wrongly from copies, and the promises say so.
+A copy of over 70 s was refused, but then taught an offset by which its own repeat looked new. Such a lag now counts only once timestamps that are a second apart have had it, which neither a repeat nor a draining queue gives.
+
+**State.** Fixed. A clock that is fast can still be learned wrongly from copies, and the promises say so.

@@ -8,7 +8,8 @@
 
 **What stays.** A pause between that reading of the clock and the system call, and time in a queue behind a peer that does not read. No process can check and write in one step.
 
-**Test.** `DiameterSocketsTest.aMessageWhoseDeadlinePassesDuringItsTurnIsLeftOut` stalls a turn on real sockets.
+**Test.** `DiameterSocketsTest.aMessageWhoseDeadlinePassesDuringItsTurnIsLeftOut` stalls a turn on real sockets. The next test there is expected to fail: its message waits in the connection's own queue, which knows no deadlines.
+That queue could drop it, unless TLS has sealed it. What the kernel holds, only a reset takes back.
 
 **On a lab.** Plain pauses at a steady rate had not repeated it in 32 tries. So a client sent bursts of 1,500 requests through another site's agent, which was stopped for 3 s within 2 ms of the server's first one.
 

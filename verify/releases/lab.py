@@ -43,10 +43,10 @@ class Lab:
             raise RuntimeError(f"hss {words}: {run.stdout}")
         return run.stdout.strip()
 
-    def refusal(self, words: str) -> str:
+    def refusal(self, words: str, *more: str | Path) -> str:
         """What a command says if it fails, and nothing if it succeeds."""
         try:
-            self.hss(words)
+            self.hss(words, *more)
         except RuntimeError as error:
             return str(error)
         return ""
@@ -79,6 +79,14 @@ class Lab:
         )
         with urllib.request.build_opener(urllib.request.ProxyHandler({})).open(request, timeout=30) as answer:
             return json.loads(answer.read() or "null")
+
+    def udm(self, path: str, method: str, body: object) -> None:
+        """Python's library has no HTTP/2."""
+        address = self.manifest()["sites"][0]["udm"][0]
+        curl = "curl --silent --show-error --fail-with-body --noproxy * --http2-prior-knowledge".split()
+        run = subprocess.run([*curl, "-X", method, "--json", json.dumps(body), f"{address}/{path}"], capture_output=True)
+        if run.returncode:
+            raise RuntimeError(f"{method} {path}: {run.stdout + run.stderr!r}")
 
     def write_snapshots(self) -> None:
         """A new master key has every partition rewritten."""

@@ -125,7 +125,7 @@ final class Mender {
           client.nowNanos(),
           answer -> {
             openScans--;
-            if (!(answer instanceof Answer.Page page)) {
+            if (!(answer instanceof Answer.Page page) || !page.withheld().unread().isEmpty()) {
               tryLater(scans, scan);
               return;
             }

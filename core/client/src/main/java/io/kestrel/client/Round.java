@@ -5,6 +5,7 @@ import io.kestrel.protocol.Feed;
 import io.kestrel.protocol.FeedEvent;
 import io.kestrel.protocol.FeedPosition;
 import io.kestrel.protocol.Timings;
+import io.kestrel.protocol.Withheld;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -39,14 +40,22 @@ public record Round(
 
   /** The time is from before the first read was sent until the last answer. */
   public static Round of(List<Feed.Changes> answers, long tookNanos, Timings timings) {
-    var rows = new Answer.Page(new ArrayList<>(), new ArrayList<>(), new ArrayList<>(), -1);
+    var rows =
+        new Answer.Page(
+            new ArrayList<>(),
+            new ArrayList<>(),
+            new ArrayList<>(),
+            -1,
+            new Withheld(new ArrayList<>(), new ArrayList<>()));
     List<FeedEvent.Location> locations = new ArrayList<>();
     for (Feed.Changes changes : answers) {
+      rows.withheld().imsis().addAll(changes.withheld().imsis());
       for (FeedEvent.Dated dated : changes.events()) {
         if (dated.event() instanceof FeedEvent.Row row) {
           rows.subscribers().addAll(row.page().subscribers());
           rows.deleted().addAll(row.page().deleted());
           rows.uncancelled().addAll(row.page().uncancelled());
+          rows.withheld().unread().addAll(row.page().withheld().unread());
         } else if (dated.event() instanceof FeedEvent.Location location) {
           locations.add(location);
         }

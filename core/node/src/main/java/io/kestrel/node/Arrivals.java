@@ -31,6 +31,9 @@ final class Arrivals {
 
     long heardNanos;
 
+    /** When its last records came, by the clock. The sender drops its own only after that. */
+    long endedNanos;
+
     Arrival(Partition partition, long id) {
       this.partition = partition;
       this.id = id;
@@ -116,12 +119,17 @@ final class Arrivals {
       case CHUNK, LAST_CHUNK -> load(arrival, message);
       case RECORDS -> replay(arrival.partition, message.bytes());
       case END -> {
+        arrival.endedNanos = shard.context.nowNanos();
         arrival.partition.tenure.inherit();
         replay(arrival.partition, message.bytes());
         shard.log.afterFlush(() -> answer(arrival, Step.FLUSHED));
       }
       case DROPPED -> {
         shard.context.count(Stat.REPLICAS_HANDED_OVER);
+        if (message.bytes().length > 0) { // Release 0.8.1 sends none.
+          long slackNanos = new Decoder(message.bytes()).getLong();
+          arrival.partition.downtime.inherit(slackNanos, arrival.endedNanos);
+        }
         wake(arrival.partition).tenure.resume(sender.endpoint().process());
       }
       case BEGIN, STORED, FLUSHED, DISCARDED -> {}

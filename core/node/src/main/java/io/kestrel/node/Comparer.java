@@ -101,7 +101,7 @@ final class Comparer {
   private boolean mayPropose() {
     return context.level().atLeast(Level.V9)
         && partition.isRunning()
-        && !log.state().quarantine.holdsComparisons()
+        && !log.state().quarantine.holds(Command.Upkeep.COMPARISONS)
         && !shard.stopping
         && partition.handOver == null
         && partition.replica.owner() != Replica.NO_OWNER

@@ -22,12 +22,10 @@ import org.jspecify.annotations.Nullable;
  *   <li>A {@link Reload} gives it the state from before the entry.
  *   <li>A checkpoint marks that entry, so that a restart waits for the verdict too.
  *   <li>It tells the log, and goes on by the owner's verdict or with a passing site's state.
+ *   <li>If that site halts further on, it tells the log that it cannot apply that entry either.
  * </ol>
  */
 final class Halt {
-  /** A fault that hits so many of a partition's subscribers may hit all. */
-  static final int MOST_UNASKED = 16;
-
   private final Partition partition;
   private final Services shard;
   private final Context context;
@@ -52,6 +50,9 @@ final class Halt {
   private long markedIndex;
   private long orderedIndex;
 
+  /** The entry before which it is to halt again, since that has a verdict, or 0. */
+  private long nextIndex;
+
   Halt(Partition partition, Services shard) {
     this.partition = partition;
     this.shard = shard;
@@ -62,7 +63,7 @@ final class Halt {
   }
 
   boolean isOn() {
-    return inquest != null;
+    return inquest != null || nextIndex != 0;
   }
 
   /** Whether the replica has halted at an entry for this IMSI or number. */
@@ -140,7 +141,27 @@ final class Halt {
     }
   }
 
+  /** The log has no verdict on the entry of its mark, and this release may be able to apply it. */
+  void tryAgain() {
+    if (inquest == null || replica.isStateInDoubt()) {
+      return;
+    }
+    long next = inquest.nextSetAside();
+    goOn();
+    if (next < ceilingIndex) {
+      nextIndex = next;
+      replica.applyUpTo(next - 1);
+    }
+  }
+
   void tick() {
+    if (nextIndex > replica.appliedIndex() && !partition.isClosed()) {
+      if (!replica.isHalted()) {
+        return;
+      }
+      end();
+      begin();
+    }
     if (partition.isClosed() || !replica.isHalted()) {
       end(); // An owner's state has taken the place of this one.
     }
@@ -199,6 +220,7 @@ final class Halt {
     }
     reload = null;
     hasTriedReload = false;
+    nextIndex = 0;
     inquest = null;
     partition.halted = false;
     fault = null;
@@ -242,17 +264,26 @@ final class Halt {
       return;
     }
     if (fault == null) {
-      goOn(); // The log has no verdict, and this release may be able to apply the entry.
+      tryAgain();
     } else if (current.wasPassed() || current.isAtAVerdict() || ownerServes()) {
       partition.wantState();
+      joinALaterHalt(current);
     } else if (replica.isStateInDoubt() || markedIndex != current.index) {
       return;
     } else if (!current.hasHalted(context.site())) {
-      reporting.submit(new Command.Halted(context.site(), current.index));
-    } else if (partition.log.isOwner()
+      reporting.submit(new Command.Halted(context.site(), current.index, false));
+    } else if ((partition.log.isOwner() || current.hasHaltedEarlier(replica.owner()))
         && replica.settled().index() == replica.lastIndex()
         && maySetAside(current)) {
       deciding.submit(new Command.SetAside(current.index, replica.lastIndex() + 1));
+    }
+  }
+
+  /** The site whose state it wants has halted too, and goes on only by a verdict. */
+  private void joinALaterHalt(Inquest current) {
+    long later = current.laterHaltWithout(context.site());
+    if (later != 0 && !replica.isStateInDoubt() && markedIndex == current.index) {
+      reporting.submit(new Command.Halted(context.site(), later, true));
     }
   }
 
@@ -274,7 +305,7 @@ final class Halt {
 
   private boolean needsAnOrder(Inquest current) {
     return !current.losesNothing()
-        || (partition.log.state().quarantine.size() >= MOST_UNASKED
+        || (partition.log.state().quarantine.size() >= Quarantine.MOST_UNASKED
             && !(current.faulty instanceof Command.Resume));
   }
 

@@ -128,7 +128,7 @@ final class HandOver {
 
   /** Call it once no restart can bring this replica back. */
   void onDropped() {
-    mirror.onDropped();
+    mirror.onDropped(partition.downtime);
   }
 
   void callOff() {

@@ -4,7 +4,6 @@ import io.kestrel.codec.Decoder;
 import io.kestrel.protocol.Digits;
 import io.kestrel.raft.Replica;
 import io.kestrel.state.Entries;
-import io.kestrel.state.Quarantine;
 import io.kestrel.state.entry.Applying;
 import io.kestrel.state.entry.Command;
 import org.jspecify.annotations.Nullable;
@@ -17,6 +16,10 @@ final class Inquest {
   private final Applying times = new Applying();
   private long readIndex;
   private int haltedSites;
+  private int earlierSites;
+  private long laterIndex;
+  private int laterSites;
+  private long nextSetAside = Long.MAX_VALUE;
   private int involvedSites;
   private boolean wasPassed;
   private Command.@Nullable SetAside verdict;
@@ -46,6 +49,20 @@ final class Inquest {
     return (haltedSites & 1 << site) != 0;
   }
 
+  boolean hasHaltedEarlier(int site) {
+    return site != Replica.NO_OWNER && (earlierSites & 1 << site) != 0;
+  }
+
+  /** A later entry whose verdict waits for this site's word, or 0. */
+  long laterHaltWithout(int site) {
+    return (laterSites & 1 << site) == 0 ? laterIndex : 0;
+  }
+
+  /** The first later entry that has a verdict, or {@link Long#MAX_VALUE}. */
+  long nextSetAside() {
+    return nextSetAside;
+  }
+
   int haltedSites() {
     return Integer.bitCount(haltedSites);
   }
@@ -71,8 +88,9 @@ final class Inquest {
         || faulty instanceof Command.Settle
         || faulty instanceof Command.Disown
         || faulty instanceof Command.ReportInds
-        || Quarantine.isUpkeep(faulty)
+        || faulty.upkeep() != Command.Upkeep.NONE
         || faulty instanceof Command.Halted
+        || faulty instanceof Command.Withhold
         || faulty instanceof Command.Resume;
   }
 
@@ -80,12 +98,21 @@ final class Inquest {
     wasPassed |= times.arrivalIndex() >= index;
     involvedSites |=
         times.servingSites() | (command.site() == Command.NO_SITE ? 0 : 1 << command.site());
-    if (command instanceof Command.Halted(int site, long at) && at == index) {
-      haltedSites |= 1 << site;
-    } else if (command instanceof Command.SetAside one
-        && one.index() == index
-        && one.ownIndex() == readIndex) {
-      verdict = one;
+    if (command instanceof Command.Halted(int site, long at, boolean earlier)) {
+      wasPassed |= at > index;
+      if (at == index) {
+        haltedSites |= 1 << site;
+        earlierSites |= earlier ? 1 << site : 0;
+      } else if (at > index && at >= laterIndex) {
+        laterSites = (at == laterIndex ? laterSites : 0) | 1 << site;
+        laterIndex = at;
+      }
+    } else if (command instanceof Command.SetAside one && one.ownIndex() == readIndex) {
+      if (one.index() == index) {
+        verdict = one;
+      } else if (one.index() > index) {
+        nextSetAside = Math.min(nextSetAside, one.index());
+      }
     }
   }
 }

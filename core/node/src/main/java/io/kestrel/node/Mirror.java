@@ -5,8 +5,11 @@ import io.kestrel.codec.Level;
 import io.kestrel.node.link.Neighbour;
 import io.kestrel.node.link.ToShard;
 import io.kestrel.node.link.ToShard.Handed.Step;
+import io.kestrel.node.procedure.Downtime;
 import io.kestrel.protocol.Readiness;
 import io.kestrel.raft.Replica;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,8 +21,19 @@ final class Mirror {
   /** About 25 MB a second. */
   private static final int CHUNKS_PER_TICK = 4;
 
+  /** What was written during the copy follows at this multiple of the pace of its writing. */
+  private static final int RUNS_PER_TICK = 4;
+
+  /** Once it has caught up. The last step of a hand-over sends all that is left in one message. */
   private static final int MAX_UNSENT_BYTES = 4 << 20;
+
+  /** Until then it may be this part of the partition, since a large one is long in copying. */
+  private static final int BACKLOG_SHARE = 4;
+
   private static final byte[] NOTHING = {};
+
+  /** One tick's records. They may leave once that batch is on disk. */
+  private record Run(byte[] records, long batch) {}
 
   final Neighbour target;
   private final int partition;
@@ -28,10 +42,12 @@ final class Mirror {
   private final Encoder records = new Encoder();
   private @Nullable PartitionImage image;
 
-  // These records, or the image, may leave once that batch is on disk.
-  private byte[] awaited = NOTHING;
-  private long awaitedBatch;
+  /** Never empty. The first has the batch that the image waits for. */
+  private final Deque<Run> runs = new ArrayDeque<>();
 
+  private final long maxBacklogBytes;
+  private long unsentBytes;
+  private boolean caughtUp;
   private long sentNanos;
   private boolean stored;
   private boolean ended;
@@ -44,7 +60,8 @@ final class Mirror {
     this.target = target;
     id = shard.context.random.nextLong();
     image = new PartitionImage(partition, Dormancy.STANDBY);
-    awaitedBatch = shard.log.lastNumber();
+    maxBacklogBytes = Math.max(MAX_UNSENT_BYTES, partition.bytes() / BACKLOG_SHARE);
+    endRun();
     send(Step.BEGIN, NOTHING);
   }
 
@@ -56,9 +73,9 @@ final class Mirror {
         && partition.announced().readiness() == Readiness.SERVING;
   }
 
-  /** Whether the sibling's disk has the checkpoint. */
+  /** Whether the sibling's disk has the checkpoint, and is being sent the latest records. */
   boolean isStored() {
-    return stored;
+    return stored && caughtUp;
   }
 
   /** Whether it has every record up to the {@link #end}. */
@@ -67,7 +84,7 @@ final class Mirror {
   }
 
   boolean isBroken() {
-    return broken || records.size() > MAX_UNSENT_BYTES;
+    return broken || unsentBytes + records.size() > (caughtUp ? MAX_UNSENT_BYTES : maxBacklogBytes);
   }
 
   void onRecord(byte[] batch, int offset, int length) {
@@ -83,34 +100,31 @@ final class Mirror {
   }
 
   void tick() {
-    if (ended || broken || shard.log.flushedNumber() < awaitedBatch || !target.isWritable()) {
+    if (ended || broken) {
       return;
     }
-    if (image != null) {
+    if (image == null) {
+      sendRuns();
+    } else if (maySend()) {
       sendChunks(image);
-      return;
     }
-    if (awaited.length > 0
-        || shard.context.nanosSince(sentNanos) > shard.context.timings.suspectNanos()) {
-      send(Step.RECORDS, awaited);
+    if (records.size() > 0 || runs.isEmpty()) {
+      endRun();
     }
-    awaited = records.toBytes();
-    awaitedBatch = shard.log.lastNumber();
-    records.clear();
   }
 
   /** Sends the rest, flushed or not, for a {@link HandOver}. The copy is then no standby. */
   void end() {
     ended = true;
     var rest = new Encoder();
-    rest.putRaw(awaited, 0, awaited.length);
+    runs.forEach(run -> rest.putRaw(run.records, 0, run.records.length));
     rest.putRaw(records.array(), 0, records.size());
     send(Step.END, rest.toBytes());
   }
 
   /** Call it once no restart can bring this replica back. */
-  void onDropped() {
-    send(Step.DROPPED, NOTHING);
+  void onDropped(Downtime downtime) {
+    send(Step.DROPPED, new Encoder().putLong(downtime.slackNanos()).toBytes());
   }
 
   void close() {
@@ -118,6 +132,30 @@ final class Mirror {
       image.close();
       image = null;
     }
+  }
+
+  private boolean maySend() {
+    return !runs.isEmpty()
+        && shard.log.flushedNumber() >= runs.element().batch
+        && target.isWritable();
+  }
+
+  private void sendRuns() {
+    for (int i = 0; i < RUNS_PER_TICK && maySend(); i++) {
+      byte[] run = runs.remove().records;
+      unsentBytes -= run.length;
+      if (run.length > 0
+          || shard.context.nanosSince(sentNanos) > shard.context.timings.suspectNanos()) {
+        send(Step.RECORDS, run);
+      }
+    }
+    caughtUp |= unsentBytes < MAX_UNSENT_BYTES / 2;
+  }
+
+  private void endRun() {
+    runs.add(new Run(records.toBytes(), shard.log.lastNumber()));
+    unsentBytes += records.size();
+    records.clear();
   }
 
   private void sendChunks(PartitionImage source) {

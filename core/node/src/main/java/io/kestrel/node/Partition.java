@@ -52,6 +52,7 @@ final class Partition implements Checkpoints.Subject {
   final Halt halt;
   final Comparer comparer;
   final Reception reception;
+  final Downtime downtime;
 
   boolean appliesSoon;
 
@@ -117,7 +118,7 @@ final class Partition implements Checkpoints.Subject {
             tenure::unfencedNodes,
             () -> log.state().givenInds,
             shard.settings.tuning().leavesIndsToHlr());
-    var downtime =
+    downtime =
         new Downtime(
             context,
             shard.store,

@@ -237,6 +237,7 @@ final class Partitions implements Replay, Replicas {
         } else if (holder != null && !HandOver.isOfferedBy(holder, id, shard)) {
           explainTheWaitFor(holder, id);
         } else if (holder != null
+            && (!shard.offers.isUnderWay(id) || shard.neighbours.isDrained(holder.endpoint()))
             && (arrivals.hasStandby(id) || (hasRoomFor(id) && moves++ < MAX_MOVES))
             && probeDisk()) {
           holder.send(new ToShard.Want(id));

@@ -88,7 +88,7 @@ final class Reception {
       reply.accept(Refusal.NOT_HERE.answer());
     } else if (request instanceof Request.Keyed keyed && log.state().isSetAside(keyed.key())) {
       context.count(Stat.CALLS_SET_ASIDE);
-      reply.accept(Refusal.BUSY.answer());
+      reply.accept((request instanceof Provision ? Refusal.SET_ASIDE : Refusal.BUSY).answer());
     } else {
       // A request may wait while an entry throws.
       admit(

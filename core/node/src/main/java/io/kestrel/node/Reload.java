@@ -67,6 +67,9 @@ final class Reload implements Reread.Reader {
   public void end(boolean whole) {
     if (whole) {
       install();
+      if (copy != null) {
+        copy.halt.tryAgain(); // The original has passed any mark that has no verdict.
+      }
       shard.applies.run();
     }
     boolean sound =

@@ -72,6 +72,9 @@ final class Rosters {
   }
 
   void reconfigure(Topology next) {
+    if (hasLeavingNodes) {
+      remember(dropped); // One that has only just given its last partition away is excused too.
+    }
     outdated &= topology.nodes().equals(next.nodes());
     topology = next;
     listed =

@@ -26,6 +26,7 @@ import io.kestrel.protocol.ToNode;
 import io.kestrel.protocol.Topology;
 import io.kestrel.raft.Envelope;
 import io.kestrel.state.table.ShardTables;
+import io.kestrel.state.table.SubscriberTable;
 import io.kestrel.store.Opened;
 import io.kestrel.store.Store;
 import java.util.ArrayList;
@@ -35,6 +36,7 @@ import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
+import java.util.function.ToIntFunction;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -167,6 +169,8 @@ public final class Shard implements Core {
     counters.add(new Counter("applies_off_flat_path_total", services.tables.ulrsOffFlatPath));
     counters.add(new Counter("bugs_contained_total", context.bulkhead.count()));
     counters.add(new Counter("table_bytes", tableBytes()));
+    counters.add(new Counter("phones_attached", sumOf(SubscriberTable::attached)));
+    counters.add(new Counter("phones_roaming", sumOf(SubscriberTable::roaming)));
     counters.add(new Counter("held_bytes", services.memory.heldBytes()));
     counters.add(
         new Counter(
@@ -398,6 +402,10 @@ public final class Shard implements Core {
     services.digests.setTableBytes(tableBytes);
     services.health.endWindow(
         tableBytes, services.roomBytes.getAsLong(), services.agents.isSiteOverloaded());
+  }
+
+  private long sumOf(ToIntFunction<SubscriberTable> count) {
+    return partitions.all().stream().map(p -> p.log.state().subscribers).mapToInt(count).sum();
   }
 
   private long tableBytes() {

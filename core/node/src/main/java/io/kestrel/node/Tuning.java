@@ -1,7 +1,11 @@
 package io.kestrel.node;
 
+import static java.util.stream.Collectors.toUnmodifiableSet;
+
 import io.kestrel.node.link.Patience;
 import io.kestrel.protocol.Topology;
+import java.util.Set;
+import java.util.stream.Stream;
 
 /**
  * Sizes that only the simulator and the warm-up change, to make rare paths run often.
@@ -19,8 +23,7 @@ import io.kestrel.protocol.Topology;
  * @param suspendNanos how long a site's replica must be silent before it is suspended; the cluster
  *     file sets it
  * @param patience so it does this
- * @param trustsDisks and this: whether an undamaged disk counts as whole after a reboot
- * @param leavesIndsToHlr and this: whether every fifth IND is never used
+ * @param options and these
  */
 public record Tuning(
     long windowSeqs,
@@ -34,12 +37,19 @@ public record Tuning(
     long settleNanos,
     long suspendNanos,
     Patience patience,
-    boolean trustsDisks,
-    boolean leavesIndsToHlr) {
+    Set<Option> options) {
   public static final Tuning DEFAULT =
       new Tuning(1 << 14, 16, 16_384, 4096, 64L << 20, 16L << 30, 3_000_000_000L, 60_000_000_000L);
 
   private static final int MOST_WEIGHT = 4;
+
+  /** What a cluster file may turn on. */
+  public enum Option {
+    /** An undamaged disk counts as whole after a reboot. */
+    TRUSTS_DISKS,
+    /** Every fifth IND is never used. */
+    LEAVES_INDS_TO_HLR
+  }
 
   public Tuning(
       long windowSeqs,
@@ -62,8 +72,7 @@ public record Tuning(
         settleNanos,
         suspendNanos,
         Patience.DEFAULT,
-        false,
-        false);
+        Set.of());
   }
 
   /** Gives fewer partitions more each, so that the cluster can do as much as with the default. */
@@ -81,8 +90,15 @@ public record Tuning(
         settleNanos,
         suspendNanos,
         patience,
-        trustsDisks,
-        leavesIndsToHlr);
+        options);
+  }
+
+  public boolean trustsDisks() {
+    return options.contains(Option.TRUSTS_DISKS);
+  }
+
+  public boolean leavesIndsToHlr() {
+    return options.contains(Option.LEAVES_INDS_TO_HLR);
   }
 
   public Tuning suspendingAfter(long nanos) {
@@ -90,23 +106,31 @@ public record Tuning(
   }
 
   public Tuning waiting(long forASiteNanos, Patience forANode) {
-    return withSettings(busyBytes, forASiteNanos, forANode, trustsDisks, leavesIndsToHlr);
+    return withSettings(busyBytes, forASiteNanos, forANode, options);
   }
 
   public Tuning trustingDisks(boolean trusts) {
-    return withSettings(busyBytes, suspendNanos, patience, trusts, leavesIndsToHlr);
+    return with(Option.TRUSTS_DISKS, trusts);
   }
 
   public Tuning leavingIndsToHlr(boolean leaves) {
-    return withSettings(busyBytes, suspendNanos, patience, trustsDisks, leaves);
+    return with(Option.LEAVES_INDS_TO_HLR, leaves);
   }
 
   public Tuning busyFrom(int bytes) {
-    return withSettings(bytes, suspendNanos, patience, trustsDisks, leavesIndsToHlr);
+    return withSettings(bytes, suspendNanos, patience, options);
+  }
+
+  private Tuning with(Option option, boolean on) {
+    Set<Option> chosen =
+        Stream.of(Option.values())
+            .filter(each -> each == option ? on : options.contains(each))
+            .collect(toUnmodifiableSet());
+    return withSettings(busyBytes, suspendNanos, patience, chosen);
   }
 
   private Tuning withSettings(
-      int busyFromBytes, long forASiteNanos, Patience forANode, boolean trusts, boolean leaves) {
+      int busyFromBytes, long forASiteNanos, Patience forANode, Set<Option> chosen) {
     return new Tuning(
         windowSeqs,
         ceilingEpochs,
@@ -119,7 +143,6 @@ public record Tuning(
         settleNanos,
         forASiteNanos,
         forANode,
-        trusts,
-        leaves);
+        chosen);
   }
 }

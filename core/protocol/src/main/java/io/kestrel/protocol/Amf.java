@@ -73,10 +73,14 @@ public record Amf(String guami, String instanceId, String callback, String dataC
     return new Amf(guami, instanceId, callback, template);
   }
 
-  /** With the other's host and port in its callback. The path may name a context, and stays. */
-  public Amf atAddressOf(Amf other) {
-    String moved = other.callback.substring(0, other.pathStart()) + callback.substring(pathStart());
-    return new Amf(guami, instanceId, moved, dataCallback);
+  /** The scheme, host and port of its callback. */
+  public String address() {
+    return callback.substring(0, pathStart());
+  }
+
+  /** With another {@link #address}. The path may name a context, and stays. */
+  public Amf at(String address) {
+    return new Amf(guami, instanceId, address + callback.substring(pathStart()), dataCallback);
   }
 
   /**

@@ -177,10 +177,12 @@ public sealed interface Answer extends Encodable {
    *
    * @param nextRow -1 at the partition's end
    */
-  record Matches(int count, List<SubscriberState> subscribers, int nextRow) implements Answer {
+  record Matches(int count, List<SubscriberState> subscribers, int nextRow, Withheld withheld)
+      implements Answer {
     @Override
     public void encode(Encoder out) {
       out.putByte(100).putInt(count).putAll(subscribers, out::putSized).putInt(nextRow);
+      withheld.addTo(out);
     }
   }
 
@@ -278,6 +280,7 @@ public sealed interface Answer extends Encodable {
   /**
    * Part of a partition.
    *
+   * @param subscribers one that is set aside is there as it was before
    * @param deleted tombstones, for their SEQ
    * @param nextRow -1 at the end
    */
@@ -285,10 +288,24 @@ public sealed interface Answer extends Encodable {
       List<SubscriberState> subscribers,
       List<Subscriber> deleted,
       List<Uncancelled> uncancelled,
-      int nextRow)
+      int nextRow,
+      Withheld withheld)
       implements Answer {
+    public Page(
+        List<SubscriberState> subscribers,
+        List<Subscriber> deleted,
+        List<Uncancelled> uncancelled,
+        int nextRow) {
+      this(subscribers, deleted, uncancelled, nextRow, Withheld.NONE);
+    }
+
     public Page(List<SubscriberState> subscribers, List<Subscriber> deleted, int nextRow) {
       this(subscribers, deleted, List.of(), nextRow);
+    }
+
+    /** The subscribers that are not withheld. */
+    public List<SubscriberState> current() {
+      return subscribers.stream().filter(one -> !withheld.has(one)).toList();
     }
 
     @Override
@@ -298,6 +315,7 @@ public sealed interface Answer extends Encodable {
           .putAll(deleted, out::put)
           .putAll(uncancelled, out::put)
           .putInt(nextRow);
+      withheld.addTo(out);
     }
   }
 
@@ -450,7 +468,10 @@ public sealed interface Answer extends Encodable {
       case Feed.Changes.TAG -> Feed.Changes.decode(in);
       case 100 ->
           new Matches(
-              in.getInt(), in.getAll(each -> SubscriberState.decode(each.getSized())), in.getInt());
+              in.getInt(),
+              in.getAll(each -> SubscriberState.decode(each.getSized())),
+              in.getInt(),
+              Withheld.addedTo(in));
       case 9 -> new Missing(in.getInt(), in.getAdded(Missing.SEQ, 0));
       case 10 -> new Stored(in.getInt(), in.getBoolean());
       case 11 -> Items.decode(in);
@@ -459,7 +480,8 @@ public sealed interface Answer extends Encodable {
               in.getAll(each -> SubscriberState.decode(each.getSized())),
               in.getAll(Subscriber::decode),
               in.getAll(Uncancelled::decode),
-              in.getInt());
+              in.getInt(),
+              Withheld.addedTo(in));
       case 13 ->
           new Status(
               in.getAll(each -> ReplicaStatus.decode(each.getSized())),

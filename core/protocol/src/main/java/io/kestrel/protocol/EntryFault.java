@@ -13,7 +13,7 @@ import io.kestrel.codec.Encoder;
  */
 public record EntryFault(long index, long key, String kind, Stage stage, int kept)
     implements Encodable {
-  /** All but the last are those of a replica that has halted there. */
+  /** All but the last two are those of a replica that has halted there. */
   public enum Stage {
     /** The state is being read from disk again. */
     RELOADING,
@@ -25,7 +25,13 @@ public record EntryFault(long index, long key, String kind, Stage stage, int kep
     AWAITS_LEVEL,
     /** Some site has applied the entry, or this one cannot get as far again. */
     AWAITS_STATE,
-    SET_ASIDE
+    SET_ASIDE,
+    /** The subscriber is served, but reads of many pass it over. */
+    UNREADABLE;
+
+    public boolean isOfAHalt() {
+      return compareTo(SET_ASIDE) < 0;
+    }
   }
 
   static EntryFault decode(Decoder in) {

@@ -87,7 +87,8 @@ public sealed interface Feed extends Request.Partitioned {
       Surcharge surcharge,
       Surcharge announced,
       boolean swapping,
-      Level level)
+      Level level,
+      Withheld withheld)
       implements Answer.OfFeed {
     static final int TAG = 90;
     private static final int SURCHARGE = 1;
@@ -121,7 +122,8 @@ public sealed interface Feed extends Request.Partitioned {
           new Surcharge(in.getAdded(SURCHARGE, 0), in.getAdded(TOTAL_SURCHARGE, 0)),
           new Surcharge(in.getAdded(ANNOUNCED, 0), in.getAdded(TOTAL_ANNOUNCED, 0)),
           in.getAdded(NO_SWAP, 0) == 0,
-          Level.of((int) in.getAdded(LEVEL, Level.V8.number())));
+          Level.of((int) in.getAdded(LEVEL, Level.V8.number())),
+          Withheld.addedTo(in));
     }
 
     @Override
@@ -135,6 +137,7 @@ public sealed interface Feed extends Request.Partitioned {
           .putAdded(TOTAL_ANNOUNCED, announced.totalSeqs(), 0)
           .putAdded(NO_SWAP, swapping ? 0 : 1, 0)
           .putAdded(LEVEL, level.number(), Level.V8.number());
+      withheld.addTo(out);
     }
   }
 }

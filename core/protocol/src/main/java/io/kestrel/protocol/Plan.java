@@ -47,8 +47,13 @@ public record Plan(String profile, Attributes own) implements Encodable {
         break; // A profile without APNs cuts a subscriber off, whatever it has of its own.
       }
     }
-    return withOwnRoaming(
-        withOwnRates(base.with(apns, base.attributes().without(Attribute.EXTRA_APNS))));
+    Attributes attributes = withOwnBarring(base.attributes().without(Attribute.EXTRA_APNS));
+    return withOwnRoaming(withOwnRates(base.with(apns, attributes)));
+  }
+
+  private Attributes withOwnBarring(Attributes base) {
+    int categories = base.bits(Attribute.BARRING) | own.bits(Attribute.EXTRA_BARRING);
+    return base.with(Attribute.BARRING, Attribute.BARRING.syntax.ofBits(categories));
   }
 
   /** It takes the place and the Context-Identifier of one with its name. */

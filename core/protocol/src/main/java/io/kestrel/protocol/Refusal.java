@@ -43,7 +43,9 @@ public enum Refusal {
   /** A SIM swap holds the subscriber, and has not ended in time. No node sends it. */
   SWAPPED,
   /** The call is beyond {@link CallBounds}. No node sends it. */
-  OUT_OF_BOUNDS;
+  OUT_OF_BOUNDS,
+  /** A kind of {@link #BUSY} that lasts until an operator acts. Only provisioning gets it. */
+  SET_ASIDE;
 
   private static final List<Answer> ANSWERS =
       Stream.of(values()).<Answer>map(Answer.Refused::new).toList();
@@ -57,7 +59,8 @@ public enum Refusal {
   }
 
   public boolean matches(Answer answer) {
-    return answer instanceof Answer.Refused(Refusal reason) && reason == this;
+    return answer instanceof Answer.Refused(Refusal reason)
+        && (reason == this || (reason == SET_ASIDE && this == BUSY));
   }
 
   public Answer answer() {

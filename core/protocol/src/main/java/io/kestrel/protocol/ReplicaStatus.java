@@ -46,7 +46,7 @@ public record ReplicaStatus(
   private static final int LIKENESS = 20;
 
   public boolean isHalted() {
-    return faults.stream().anyMatch(fault -> fault.stage() != EntryFault.Stage.SET_ASIDE);
+    return faults.stream().anyMatch(fault -> fault.stage().isOfAHalt());
   }
 
   public static ReplicaStatus decode(Decoder in) {

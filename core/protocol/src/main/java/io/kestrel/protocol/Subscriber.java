@@ -155,7 +155,7 @@ public record Subscriber(
     if (imsData != null && (!imsData.nodes().isEmpty() || imsData.hasTold())) {
       return Level.V9;
     }
-    return attributes.isEmpty() && imsData == null ? Level.V6 : Level.V7;
+    return attributes.isEmpty() && imsData == null ? Level.V6 : attributes.level();
   }
 
   /** A write that keeps the keys and the SEQ. */

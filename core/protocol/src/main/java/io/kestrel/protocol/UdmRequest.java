@@ -45,6 +45,11 @@ public sealed interface UdmRequest extends ServingRequest {
       return new Sent(requestKey, Math.min(ageNanos + nanos, UNKNOWN_AGE));
     }
 
+    /** It then yields to all that has followed the entry by which it is dated. */
+    public Sent asCopy() {
+      return new Sent(requestKey, Math.max(ageNanos, PROMPT_NANOS + 1));
+    }
+
     public Sender by(Host host) {
       return new Sender(host, requestKey, mayBeACopy());
     }

@@ -48,6 +48,7 @@ final class CommonChunks {
   private static final int GIVEN_INDS = 47;
   private static final int KEY_HISTORY = 48;
   private static final int QUARANTINE = 220;
+  private static final int RELEASES = 221;
   private static final int COMPARISONS = 215;
 
   private CommonChunks() {}
@@ -84,7 +85,7 @@ final class CommonChunks {
     if (state.tokens.version() != 0) {
       chunks.add(TOKENS, state.tokens);
     }
-    state.quarantine.save(QUARANTINE, chunks);
+    state.quarantine.save(QUARANTINE, RELEASES, chunks);
     if (state.comparisons.likeness().index() != 0) {
       chunks.add(COMPARISONS, state.comparisons::save);
     }
@@ -132,9 +133,10 @@ final class CommonChunks {
         state.endedKeys.noteForAll(state.keysIndex());
       }
       case KEY_HISTORY -> state.keyHistory = new KeyHistory(KeyHistory.Span.decode(in));
+      case RELEASES -> state.quarantine.loadRelease(in);
       case QUARANTINE -> {
         state.quarantine.load(in);
-        state.hasQuarantine = true;
+        state.hasQuarantine = state.quarantine.size() > 0;
       }
       case DOUBT -> state.numbers.beginDoubt(in.getLong());
       case TOKENS -> state.tokens = TokenList.decode(in);

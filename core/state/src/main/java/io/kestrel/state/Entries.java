@@ -75,9 +75,13 @@ public final class Entries {
         level.require(Level.V7);
         yield out.putByte(70).putByte(site).putLong(afterIndex).putLong(lastIndex);
       }
-      case Command.Halted(int site, long index) -> {
+      case Command.Halted(int site, long index, boolean earlier) -> {
         level.require(Level.V9);
-        yield out.putByte(90).putByte(site).putLong(index);
+        yield out.putByte(90).putByte(site).putLong(index).putBoolean(earlier);
+      }
+      case Command.Withhold(long imsi) -> {
+        level.require(Level.V9);
+        yield out.putByte(93).putLong(imsi);
       }
       case Command.SetAside(long index, long ownIndex) -> {
         level.require(Level.V9);
@@ -143,7 +147,8 @@ public final class Entries {
       case 62 -> new Command.CoverWaiver(in.getLong());
       case 64 -> new Command.ReportInds(in.getByte(), in.getBytes());
       case 70 -> new Command.Disown(in.getByte(), in.getLong(), in.getLong());
-      case 90 -> new Command.Halted(in.getByte(), in.getLong());
+      case 90 -> new Command.Halted(in.getByte(), in.getLong(), in.getBoolean());
+      case 93 -> new Command.Withhold(in.getLong());
       case 91 -> new Command.SetAside(in.getLong(), in.getLong());
       case 92 -> new Command.Resume(in.getLong(), in.getBoolean());
       case 80 -> new Command.ReportDigest(in.getByte(), in.getLong(), Sums.decode(in));

@@ -126,8 +126,7 @@ public final class PartitionMachine implements StateMachine<Answer> {
     EntryTimes.skip(in);
     long key = Entries.takeMarkOfUlr(in, state.level) ? UlrEntry.imsiOf(in) : Digits.NONE;
     in.rewind(start);
-    return state.quarantine.intercept(
-        index, in, key != Digits.NONE ? key : state.quarantine.keyOf(in), state.eps.ulrs);
+    return state.quarantine.intercept(index, in, key, state.eps.ulrs);
   }
 
   private void trip(@Nullable Command command, boolean applied) {
@@ -142,10 +141,13 @@ public final class PartitionMachine implements StateMachine<Answer> {
         state.quarantine.resume(
             entry,
             order,
-            state.epochs,
             kept -> {
               trip(kept, false);
-              Answer result = execute(kept);
+              // A silent site may have issued SEQs from a raise, as lost history may have.
+              Answer result =
+                  kept instanceof Command.RaiseOffset(long imsi, long seq)
+                      ? raise(imsi, state.epochs.offsetAfter(seq - 1))
+                      : execute(kept);
               trip(kept, true);
               return result;
             });
@@ -195,11 +197,7 @@ public final class PartitionMachine implements StateMachine<Answer> {
           state.notices.disown(entry, disown.afterIndex(), disown.lastIndex());
       case Command.EndDebts debts ->
           debts.notices().forEach(one -> state.notices.remove(one.imsi(), one.id()));
-      case Command.RaiseOffset raise -> {
-        int row = state.subscribers.findOrAdd(raise.imsi());
-        state.subscribers.raiseOffset(entry, row, state.epochs.offsetFor(raise.seq()));
-        state.subscribers.journal.touch(entry, row);
-      }
+      case Command.RaiseOffset(long imsi, long seq) -> raise(imsi, state.epochs.offsetFor(seq));
       case Command.ReportEpoch report -> state.epochs.report(report);
       case Command.ReportInds(int site, byte[] report) ->
           state.givenInds.note(site, report, state.subscribers.size(), tables.lookahead);
@@ -211,6 +209,7 @@ public final class PartitionMachine implements StateMachine<Answer> {
         endMove(lane.site());
       }
       case Command.Halted _ -> {}
+      case Command.Withhold(long imsi) -> state.quarantine.withhold(entry.index(), imsi);
       case Command.SetAside verdict -> state.quarantine.onVerdict(entry, verdict, state.epochs);
       case Command.Resume order -> {
         return resume(order);
@@ -228,6 +227,7 @@ public final class PartitionMachine implements StateMachine<Answer> {
 
   @Override
   public Source snapshot() {
+    tables.trip(ShardTables.Spot.SNAPSHOT, Digits.NONE);
     return new Snapshot(state);
   }
 
@@ -302,6 +302,13 @@ public final class PartitionMachine implements StateMachine<Answer> {
     }
     entry.begin(index, command.site(), state.level.atLeast(Level.V7) ? state.level : ordered);
     return command;
+  }
+
+  private Answer raise(long imsi, long offset) {
+    int row = state.subscribers.findOrAdd(imsi);
+    state.subscribers.raiseOffset(entry, row, offset);
+    state.subscribers.journal.touch(entry, row);
+    return Answer.DONE;
   }
 
   private Answer walk(Command.Walk walk) {

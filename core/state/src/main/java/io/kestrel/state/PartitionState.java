@@ -42,7 +42,7 @@ public final class PartitionState {
   public final Comparisons comparisons = new Comparisons();
   public final Quarantine quarantine = new Quarantine();
 
-  /** Whether {@link #quarantine} has anything. Every call and entry asks, so it lies here. */
+  /** Whether {@link #quarantine} has any entry. Every call and entry asks, so it lies here. */
   boolean hasQuarantine;
 
   // These two are each replica's own.
@@ -63,7 +63,8 @@ public final class PartitionState {
     givenInds = new GivenInds(tables.memory);
     notices = new OwedNotices(tables, listener);
     notices.table.watchDebts(subscribers::onChanged);
-    eps = new EpsPart(tables, subscribers, epochs, notices, this::onSubscriber, numbers);
+    eps =
+        new EpsPart(tables, subscribers, epochs, notices, this::onSubscriber, numbers, quarantine);
     ims = new ImsPart(tables, subscribers, epochs, notices, eps.items, eps);
     serving =
         new ServingPart(
@@ -89,7 +90,7 @@ public final class PartitionState {
   /** Whether a change to the catalogue has yet to reach some subscribers' peers. */
   public boolean isSweeping() {
     return (eps.isSweeping() || ims.scscfNotices.isSweeping() || serving.isSweeping())
-        && !quarantine.holdsSweeps();
+        && !quarantine.holds(Command.Upkeep.SWEEPS);
   }
 
   /** Whether this IMSI or number is refused, since an entry for it has made the code throw. */

@@ -46,7 +46,7 @@ final class Parts {
       case Request.CommonChange common -> CommonChanges.apply(state, entry, common);
       case Provision.PutProfile items -> {
         state.ims.scscfNotices.beginSweep(entry);
-        state.serving.beginSweep();
+        state.serving.beginSweep(entry);
         yield state.eps.apply(entry, items);
       }
       case Provision.Put put when state.eps.intents.locks(put.key()) -> Refusal.CONFLICT.answer();

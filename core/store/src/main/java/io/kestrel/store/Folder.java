@@ -63,10 +63,11 @@ public interface Folder {
   default void holdRoom(long snapshotBytes) {}
 
   /**
-   * Has new snapshots, and new files with a reserve, pass the system's cache by. That saves CPU
-   * time, but a start must then read them from the disk. It does not block.
+   * In a surge, new snapshots and new files with a reserve pass the system's cache by. That saves
+   * CPU time, but a start must then read them from the disk. The room of a large file that is
+   * removed may also come a few seconds late. It does not block.
    */
-  default void passCacheBy(boolean pass) {}
+  default void setSurging(boolean surging) {}
 
   /** A file that is changed in place. A power cut keeps or undoes each sector's change whole. */
   interface Editor extends Closeable {

@@ -216,7 +216,7 @@ public final class Store {
 
   /** In a surge, CPU time counts for more than a start that finds its files in the cache. */
   public void setSurging(boolean surging) {
-    folder.passCacheBy(surging && level().atLeast(Spool.SINCE));
+    folder.setSurging(surging && level().atLeast(Spool.SINCE));
   }
 
   /** Has the next batch begin a new segment, so that all before it can be deleted. */

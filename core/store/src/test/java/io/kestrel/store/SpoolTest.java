@@ -48,6 +48,14 @@ class SpoolTest {
     assertThat(rig.batches.get(5L)).isEqualTo(Rig.batchBytes(5));
   }
 
+  @Test
+  void theWitnessKnowsOfABatchThatOnlyTheSpoolHad() throws IOException {
+    Map<String, byte[]> before = rig.copy();
+    rig.append(1);
+    rig.restore(before);
+    assertThat(rig.open().vouched()).isFalse();
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void anySetOfAFlushsSectorsMayBeOldUntilItIsConfirmed(boolean confirmed) throws IOException {

@@ -23,7 +23,7 @@ class UncachedTest {
     var random = new SplittableRandom(1);
     byte[] all = Rig.bytes(1, 6 << 20);
     try (Rig rig = new Rig(directory)) {
-      rig.folder.passCacheBy(true);
+      rig.folder.setSurging(true);
       try (Folder.Output file = rig.folder.createSnapshot("file", () -> {})) {
         for (int end = 0; end < 4 << 20; ) {
           int length =

@@ -11,6 +11,7 @@ import io.kestrel.udm.http.JsonOut;
 import io.kestrel.udm.http.Problem;
 import java.net.URI;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 
 /**
@@ -18,6 +19,9 @@ import java.util.function.Consumer;
  * its AMF is not reported, and so ends only when its entry is quiet.
  */
 final class Callbacks {
+  /** The statuses by which an AMF asks for a later try. */
+  private static final Set<Integer> BUSY = Set.of(408, 429, 503);
+
   private final Surroundings world;
 
   Callbacks(Surroundings world) {
@@ -57,7 +61,11 @@ final class Callbacks {
                     + uri.getRawAuthority()
                     + " answers a notice with "
                     + response.status());
-            report.accept(CopyOutcome.REFUSED);
+            // A change can give way to a deregistration, which has nothing to give way to.
+            report.accept(
+                isUpdate && !BUSY.contains(response.status())
+                    ? CopyOutcome.REJECTED
+                    : CopyOutcome.REFUSED);
           }
         });
   }

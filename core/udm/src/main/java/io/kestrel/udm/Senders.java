@@ -28,6 +28,8 @@ import org.jspecify.annotations.Nullable;
 final class Senders {
   private static final int MAX_SENDERS = 4096;
   private static final long PERIOD_MILLIS = 60_000;
+  private static final long JITTER_MILLIS = 200;
+  private static final long STEADY_MILLIS = 1000;
   private static final long LATEST_COPY_MILLIS = Timings.DEFAULT.retransmissionNanos() / 1_000_000;
   private static final Pattern RETRANSMITTED = Pattern.compile("(?i)(^|;)\\s*retrans\\s*=\\s*true");
   private static final Pattern IDEMPOTENCY_KEY =
@@ -36,12 +38,26 @@ final class Senders {
       DateTimeFormatter.ofPattern("EEE, dd MMM uuuu HH:mm:ss.SSS 'GMT'", Locale.US)
           .withZone(ZoneOffset.UTC);
 
+  /**
+   * By how much our clock was ahead of a timestamp.
+   *
+   * @param sinceMillis the first timestamp that had about this lag
+   * @param steady whether one of a second later has had it too, as no repeat or backlog would
+   */
+  private record Lag(long millis, long sinceMillis, boolean steady) {
+    static final Lag NONE = new Lag(Long.MAX_VALUE / 2, 0, false);
+
+    static Lag lesser(Lag one, Lag other) {
+      return one.millis <= other.millis ? one : other;
+    }
+  }
+
   private final LongSupplier wallMillis;
   private final RandomGenerator random;
 
-  // By sender, the least by which our clock was ahead of a timestamp: in this period and the last.
-  private Map<String, Long> leastLags = new HashMap<>();
-  private Map<String, Long> earlierLags = new HashMap<>();
+  // By sender, the least in this period and the last.
+  private Map<String, Lag> leastLags = new HashMap<>();
+  private Map<String, Lag> earlierLags = new HashMap<>();
   private long periodStartMillis;
 
   private String lastTimestamp = "";
@@ -81,14 +97,20 @@ final class Senders {
       leastLags = new HashMap<>();
     }
     long lag = nowMillis - sentMillis;
-    long least =
-        Math.min(
-            leastLags.getOrDefault(sender, Long.MAX_VALUE),
-            earlierLags.getOrDefault(sender, Long.MAX_VALUE));
-    leastLags.merge(sender, lag, Math::min);
+    Lag least =
+        Lag.lesser(
+            leastLags.getOrDefault(sender, Lag.NONE), earlierLags.getOrDefault(sender, Lag.NONE));
+    boolean holds = Math.abs(lag - least.millis) <= JITTER_MILLIS;
+    boolean steady = least.steady || (holds && sentMillis - least.sinceMillis >= STEADY_MILLIS);
+    Lag known = leastLags.getOrDefault(sender, Lag.NONE);
+    leastLags.put(
+        sender,
+        holds
+            ? new Lag(Math.min(lag, known.millis), least.sinceMillis, steady)
+            : Lag.lesser(known, new Lag(lag, sentMillis, false)));
     // All that a sender has sent here may be late copies, so a lag that they can have is no offset.
-    boolean isClockWrong = least < 0 || (least > LATEST_COPY_MILLIS && least != Long.MAX_VALUE);
-    return isClockWrong ? lag - least : lag;
+    boolean isClockWrong = least.millis < 0 || (least.millis > LATEST_COPY_MILLIS && steady);
+    return isClockWrong ? lag - least.millis : lag;
   }
 
   private @Nullable Instant timeOf(String timestamp) {

@@ -29,6 +29,7 @@ import io.kestrel.protocol.UdmRequest;
 import io.kestrel.udm.http.HttpResponse;
 import java.time.Instant;
 import java.time.ZoneOffset;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -138,6 +139,23 @@ class UecmTest {
   }
 
   @Test
+  void norAreVeryOldOnesUnlessTheirLagStaysTheSame() {
+    String old = stampIn(-100_000);
+    for (int i = 0; i < 6; i++) {
+      rig.timestamp = i % 2 == 0 ? old : stampIn(-100_000 + i * 1000L);
+      assertThat(register().ageNanos()).isGreaterThan(90_000 * MS);
+      rig.advance(1000 * MS);
+    }
+
+    for (int i = 0; i < 5; i++) {
+      rig.timestamp = stampIn(-80_000);
+      assertThat(register().ageNanos() / MS).isEqualTo(i == 0 ? 80_000 : 0);
+      rig.advance(1000 * MS);
+    }
+    assertThat(register().ageNanos() / MS).isEqualTo(1000);
+  }
+
+  @Test
   void aFastClockHidesNoDelay() {
     rig.timestamp = stampIn(5000);
     assertThat(register().ageNanos()).isZero();
@@ -217,6 +235,22 @@ class UecmTest {
     assertThat(item.at("/changes/0/path").textValue()).isEmpty();
     assertThat(item.at("/changes/0/newValue/subscribedUeAmbr/downlink").asText())
         .isEqualTo("8 bps");
+  }
+
+  @Test
+  void anyErrorRejectsAChangeUnlessItAsksForALaterTry() {
+    Map<Integer, CopyOutcome> outcomes = new HashMap<>();
+    for (int status : List.of(307, 400, 403, 429, 500, 501, 503)) {
+      deliver(new Notice.AmfUpdate(CALLBACK, subscription(Profile.DEFAULT)));
+      rig.sent.remove().done().accept(new HttpResponse(status, "", new byte[0]));
+      outcomes.put(status, ((ToNode.Delivered) rig.told.getLast()).outcome());
+    }
+
+    assertThat(outcomes)
+        .allSatisfy((status, outcome) ->
+            assertThat(outcome)
+                .isEqualTo(
+                    status == 429 || status == 503 ? CopyOutcome.REFUSED : CopyOutcome.REJECTED));
   }
 
   private void deliver(Notice notice) {

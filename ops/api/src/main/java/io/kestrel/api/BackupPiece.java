@@ -13,7 +13,7 @@ public record BackupPiece(byte[] sealed, String cursor, boolean whole, boolean f
   /** The header with the id of the caller's folder. An agent of release 0.8.0 ignores it. */
   public static final String FOLLOWER = "Hss-Follower";
 
-  /** The header with the ids of the caller's ledgers, between commas. */
+  /** The header with the ids of the caller's ledgers, or in an answer of all, between commas. */
   public static final String LEDGERS = "Hss-Ledgers";
 
   /** What a follower needs before it takes a full backup. */

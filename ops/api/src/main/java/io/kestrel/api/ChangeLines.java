@@ -70,6 +70,10 @@ public final class ChangeLines {
     flush();
   }
 
+  public void withheld(long imsi) {
+    line("withheld", () -> digits("imsi", imsi));
+  }
+
   public void error(String reason) {
     line(ERROR, () -> text(ERROR, reason));
     flush();

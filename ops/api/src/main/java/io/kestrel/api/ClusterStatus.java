@@ -3,6 +3,7 @@ package io.kestrel.api;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -65,6 +66,7 @@ public record ClusterStatus(
    * One site. Its counts are of partitions, where they name nothing else. Unless it answers, they
    * are unknown, and read 0.
    *
+   * @param awayFromHome those that a shard keeps other than the one that the cluster file implies
    * @param noticesOwed in the partitions that it owns
    */
   public record Site(
@@ -74,12 +76,22 @@ public record ClusterStatus(
       int owned,
       int serving,
       int recovering,
+      int awayFromHome,
       long subscribers,
       long lagEntries,
       long noticesOwed,
       List<Shard> shards) {
     public boolean answers() {
       return state != State.UNREACHABLE;
+    }
+
+    /** Names them as commands do. */
+    public List<String> nodesWhere(Predicate<Shard> anyShard) {
+      return shards.stream()
+          .filter(anyShard)
+          .map(shard -> name + "-node" + shard.node())
+          .distinct()
+          .toList();
     }
 
     /** Whether it serves everything, and this node is not seen to host anything. */

@@ -22,23 +22,31 @@ public record FaultyEntry(
   /** The body of {@code GET /v1/faults}. */
   public record All(List<FaultyEntry> faults) {}
 
-  /** All but the last are those of a halted replica. */
+  /** All but the last two are those of a halted replica. */
   public enum State {
     RELOADING("is read from disk again"),
     AWAITS_SITES("waits for the other sites"),
     AWAITS_ORDER("waits for `hss partition set-aside`"),
     AWAITS_LEVEL("can be set aside only after `hss cluster finalize`"),
     AWAITS_STATE("waits for a site or a release that can apply it"),
-    SET_ASIDE("is set aside");
+    SET_ASIDE("is set aside"),
+    UNREADABLE("is left out of lists, backups and the feed");
 
     private final String text;
 
     State(String text) {
       this.text = text;
     }
+
+    public boolean isOfAHalt() {
+      return compareTo(SET_ASIDE) < 0;
+    }
   }
 
   public String describe() {
+    if (state == State.UNREADABLE) {
+      return "partition %d cannot read %s, which %s".formatted(partition, subject, state.text);
+    }
     return "partition %d, entry %d (%s%s) %s"
         .formatted(partition, entry, kind, subject == null ? "" : " for " + subject, state.text);
   }

@@ -111,7 +111,7 @@ public final class Json {
         if (fields.nextToken() == JsonToken.VALUE_NULL) {
           throw ApiException.invalid(
               printable(name)
-                  + " is null: leave a field out to keep it. To remove them, give \"\" for msisdn, a rate or roaming, [] for extraApns"
+                  + " is null: leave a field out to keep it. To remove them, give \"\" for msisdn, a rate or roaming, [] for a list"
                   + " and {} for staticAddresses");
         }
       }

@@ -11,6 +11,8 @@ public final class RowErrors {
   public static final String UNKNOWN_PROFILE = "no such profile";
   public static final String NUMBER_TAKEN = "the msisdn belongs to ";
   public static final String KEYS_MISSING = "a new subscriber needs k, and op or opc";
+  public static final String SET_ASIDE =
+      "a bug has set aside this subscriber, its number, or the number's holder: see 'hss partition faults'";
   public static final String NO_SWAP = "status becomes swapping only by a swap";
 
   private RowErrors() {}

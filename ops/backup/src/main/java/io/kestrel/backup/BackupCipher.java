@@ -51,7 +51,8 @@ final class BackupCipher {
     /** Since format 6. */
     LEDGERS,
     /** In place of {@link #REGISTRATIONS}. */
-    WHEREABOUTS
+    WHEREABOUTS,
+    WITHHELD
   }
 
   static final byte[] MAGIC = "KHSSBACK".getBytes(US_ASCII);

@@ -8,6 +8,7 @@ import io.kestrel.protocol.ServiceCentre;
 import io.kestrel.protocol.Subscriber;
 import io.kestrel.protocol.Surcharge;
 import io.kestrel.protocol.Uncancelled;
+import io.kestrel.protocol.Withheld;
 import java.io.BufferedInputStream;
 import java.io.DataInputStream;
 import java.io.EOFException;
@@ -30,6 +31,8 @@ import java.util.Map;
 import java.util.NoSuchElementException;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import javax.crypto.Cipher;
 import org.agrona.collections.Long2ObjectHashMap;
@@ -75,6 +78,7 @@ public final class BackupReader implements Iterator<BackupReader.Entry> {
   private final LongHashSet owedBars = new LongHashSet();
 
   private final Long2ObjectHashMap<List<ServiceCentre>> waiting = new Long2ObjectHashMap<>();
+  private Consumer<Subscriber> unread = _ -> {};
   private String cluster = "";
   private List<Host> mmes = List.of();
   private List<Integer> ledgers = List.of();
@@ -103,6 +107,16 @@ public final class BackupReader implements Iterator<BackupReader.Entry> {
   /** Pieces of format 4 state no surcharge. This gives the one that followed each such label. */
   public void assume(Map<String, Surcharge> afterLabels) {
     noted = afterLabels;
+  }
+
+  /** It hears the SEQ of each row that the cluster could not read, which replaces no entry. */
+  public void onUnread(Consumer<Subscriber> listener) {
+    unread = listener;
+  }
+
+  /** The IMSIs whose last state it may lack. Complete once every entry has been read. */
+  public Set<Long> withheld() {
+    return part.withheld;
   }
 
   public String id() {
@@ -234,6 +248,11 @@ public final class BackupReader implements Iterator<BackupReader.Entry> {
         }
       }
       case LEDGERS -> ledgers = frame.getAll(Decoder::getInt);
+      case WITHHELD -> {
+        Withheld named = Withheld.decode(frame);
+        part.withheld.addAll(named.imsis());
+        named.unread().forEach(unread);
+      }
       case END -> part.ended = true;
     }
   }
@@ -295,6 +314,7 @@ public final class BackupReader implements Iterator<BackupReader.Entry> {
     private final DataInputStream in;
     private final byte[] header;
     private final List<Whereabouts> nodes = new ArrayList<>();
+    private final Set<Long> withheld = new TreeSet<>();
     private @Nullable BackupCipher envelope;
     private long frames;
     private boolean ended;

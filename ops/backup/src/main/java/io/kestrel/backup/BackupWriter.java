@@ -13,6 +13,7 @@ import io.kestrel.protocol.SubscriberState;
 import io.kestrel.protocol.Surcharge;
 import io.kestrel.protocol.Uncancelled;
 import io.kestrel.protocol.Visit;
+import io.kestrel.protocol.Withheld;
 import java.io.DataOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -147,6 +148,13 @@ public final class BackupWriter {
     if (level.atLeast(Level.V9)) {
       Encoder frame = new Encoder().putEnum(BackupCipher.Kind.LEDGERS);
       write(frame.putAll(ids, frame::putInt));
+    }
+  }
+
+  /** Each piece names them all again. No subscriber is withheld before format 6. */
+  public void writeWithheld(Withheld withheld) throws IOException {
+    if (!withheld.imsis().isEmpty()) {
+      write(new Encoder().putEnum(BackupCipher.Kind.WITHHELD).put(withheld));
     }
   }
 

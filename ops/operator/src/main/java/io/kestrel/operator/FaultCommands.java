@@ -31,10 +31,9 @@ final class FaultCommands {
         say("No replica has halted, and nothing is set aside.");
       }
       for (FaultyEntry one : faults) {
-        say(
-            one.state() == State.SET_ASIDE
-                ? "All sites: %s, with %d kept.".formatted(one.describe(), one.kept())
-                : "Site %s: %s.".formatted(one.site(), one.describe()));
+        String where = one.state().isOfAHalt() ? "Site " + one.site() : "All sites";
+        String kept = one.state() == State.SET_ASIDE ? ", with " + one.kept() + " kept" : "";
+        say("%s: %s%s.".formatted(where, one.describe(), kept));
       }
     }
   }
@@ -51,7 +50,7 @@ final class FaultCommands {
     protected void run(AdminClient api) {
       FaultyEntry halted =
           all(api).stream()
-              .filter(one -> one.partition() == partition && one.state() != State.SET_ASIDE)
+              .filter(one -> one.partition() == partition && one.state().isOfAHalt())
               .reduce((_, later) -> later)
               .orElse(null);
       if (halted == null) {
@@ -79,6 +78,11 @@ final class FaultCommands {
         description = "Drop that subscriber's kept entries instead, while the bug is still there.")
     boolean discards;
 
+    @Option(
+        names = "--accept-loss",
+        description = "With --discard: drop them although they may have been acknowledged.")
+    boolean acceptsLoss;
+
     /** The first that throws again ends it, since each would halt a partition. */
     @Override
     protected void run(AdminClient api) {
@@ -89,7 +93,7 @@ final class FaultCommands {
       }
       List<FaultyEntry> chosen =
           all(api).stream()
-              .filter(one -> one.state() == State.SET_ASIDE)
+              .filter(one -> !one.state().isOfAHalt())
               .filter(one -> partitions.isEmpty() || partitions.contains(one.partition()))
               .filter(one -> subject == null || subject.equals(one.subject()))
               .toList();
@@ -98,7 +102,11 @@ final class FaultCommands {
         fail();
       }
       for (FaultyEntry one : chosen) {
-        post(api, one, discards ? "discard" : "resume");
+        post(api, one, discards ? "discard?acceptLoss=" + acceptsLoss : "resume");
+        if (one.state() == State.UNREADABLE) {
+          say(one.subject() + " is read again.");
+          continue;
+        }
         say(
             one.subject() == null
                 ? "Entry %d of partition %d is off the list."

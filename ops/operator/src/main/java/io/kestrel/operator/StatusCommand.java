@@ -65,6 +65,13 @@ public final class StatusCommand extends ApiCommand {
               figure(site.answers(), site.noticesOwed())));
     }
     sayTable(rows);
+    for (ClusterStatus.Site site : status.sites()) {
+      if (site.awayFromHome() > 0) {
+        say(
+            "Site %s: %d of %d partitions have yet to move to their node"
+                .formatted(site.name(), site.awayFromHome(), status.owners().size()));
+      }
+    }
     String links =
         status.links().stream()
             .map(link -> link.from() + "-" + link.to() + (link.up() ? " up" : " DOWN"))

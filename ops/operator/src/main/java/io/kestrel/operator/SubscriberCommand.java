@@ -247,6 +247,12 @@ public final class SubscriberCommand {
     @Nullable String extraApns;
 
     @Option(
+        names = "--extra-barring",
+        paramLabel = "CATEGORY,...",
+        description = "Categories to bar beside the profile's, such as international. '' for none.")
+    @Nullable String extraBarring;
+
+    @Option(
         names = "--roaming",
         paramLabel = "true|false|AGREEMENT",
         description = "Its own roaming rule, or '' for the profile's.")
@@ -302,6 +308,7 @@ public final class SubscriberCommand {
             }
           };
       take.accept(Attribute.EXTRA_APNS, extraApns);
+      take.accept(Attribute.EXTRA_BARRING, extraBarring);
       take.accept(Attribute.ROAMING, roaming);
       take.accept(Attribute.UPLINK, uplink);
       take.accept(Attribute.DOWNLINK, downlink);

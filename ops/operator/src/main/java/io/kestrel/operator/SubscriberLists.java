@@ -8,9 +8,12 @@ import io.kestrel.api.AdminClient;
 import io.kestrel.api.ApiException;
 import io.kestrel.api.SubscriberPage;
 import io.kestrel.api.SubscriberView;
+import io.kestrel.api.WithheldImsis;
 import java.net.URLEncoder;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -79,16 +82,19 @@ final class SubscriberLists {
         requireFiltering(api);
       }
       List<List<Object>> rows = new ArrayList<>();
+      Set<String> withheld = new TreeSet<>();
       String next = cursor;
       do {
         String query = "limit=" + (limit - rows.size()) + pair("cursor", next) + filters.query();
         SubscriberPage page =
             api.call("GET", "/v1/subscribers?" + query, null, SubscriberPage.class);
         page.subscribers().forEach(each -> rows.add(row(each)));
+        withheld.addAll(WithheldImsis.in(page.withheld()));
         next = page.next();
       } while (next != null && rows.size() < limit);
       rows.addFirst(List.of("IMSI", "MSISDN", "PROFILE", "BARRED", "MME"));
       sayTable(rows);
+      withheld.forEach(imsi -> warn(WithheldImsis.warning(imsi)));
       if (next != null) {
         warn("For more, add --cursor " + next);
       }
@@ -121,10 +127,10 @@ final class SubscriberLists {
 
     @Override
     protected void run(AdminClient api) {
-      say(
-          api.await("GET", "/v1/subscribers:count?" + filters.query(), JsonNode.class)
-              .path("count")
-              .asText());
+      JsonNode answer =
+          api.await("GET", "/v1/subscribers:count?" + filters.query(), JsonNode.class);
+      say(answer.path("count").asText());
+      answer.path("withheld").forEach(imsi -> warn(WithheldImsis.warning(imsi.asText())));
     }
   }
 

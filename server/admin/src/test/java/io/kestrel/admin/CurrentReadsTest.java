@@ -11,6 +11,7 @@ import io.kestrel.protocol.Provision;
 import io.kestrel.protocol.Refusal;
 import io.kestrel.protocol.Request;
 import io.kestrel.protocol.Subscriber;
+import io.kestrel.protocol.Withheld;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -41,7 +42,7 @@ class CurrentReadsTest {
               asked = true;
               return Refusal.BUSY.answer();
             }
-            return new Answer.Matches(search.fresh() ? 50 : 4, List.of(), -1);
+            return new Answer.Matches(search.fresh() ? 50 : 4, List.of(), -1, Withheld.NONE);
           }
         };
     assertThat(get(lagging, "subscribers:count").path("count").asInt()).isEqualTo(50);

@@ -31,6 +31,9 @@ final class StoringNode extends PlayedNode {
   /** Runs before each change but a claim. */
   volatile Runnable beforeChange = () -> {};
 
+  /** What the nearest copy still has of these IMSIs. */
+  private final Map<Long, Answer> staleCopies = new ConcurrentHashMap<>();
+
   private final Map<Long, Integer> versions = new ConcurrentHashMap<>();
 
   /** Each subscriber's last write: its place in the log, and its writer. */
@@ -57,6 +60,10 @@ final class StoringNode extends PlayedNode {
             .toList();
   }
 
+  void freezeNearestCopy(long imsi) {
+    staleCopies.put(imsi, get(imsi));
+  }
+
   /** Writes a record on whatever version it has. */
   Answer.Stored store(Subscriber subscriber) {
     return store(subscriber, WriteDate.NOBODY);
@@ -81,7 +88,8 @@ final class StoringNode extends PlayedNode {
       beforeChange.run();
     }
     return switch (request) {
-      case Provision.Get get -> get(get.imsi());
+      case Provision.Get get ->
+          get.fresh() ? get(get.imsi()) : staleCopies.getOrDefault(get.imsi(), get(get.imsi()));
       case Provision.Put put -> put(put);
       case Provision.Swap _ -> Refusal.CONFLICT.answer(); // Its test ends the swap.
       case Provision.ClaimNumber claim when !claim.turn().isNone() -> {

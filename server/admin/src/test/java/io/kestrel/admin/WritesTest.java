@@ -437,6 +437,18 @@ class WritesTest {
     assertThat(status("PATCH", ALICE, "{'barred': true}")).isEqualTo(409);
   }
 
+  @Test
+  void aBarThatComesAfterASwapSparesTheNewSimThoughTheNearestCopyIsBehind() {
+    finalizeUpgrade();
+    long other = Digits.pack(OTHER_IMSI);
+    assertThat(status("PUT", "subscribers/" + OTHER_IMSI, "{'status': 'stock'}")).isEqualTo(201);
+    node.freezeNearestCopy(Digits.pack(IMSI));
+    endSwap();
+
+    assertThat(status("PATCH", ALICE, "{'barred': true}")).isEqualTo(409);
+    assertThat(node.subscribers.get(other).barred()).isFalse();
+  }
+
   private void endSwap() {
     Subscriber next = node.subscribers.get(Digits.pack(OTHER_IMSI));
     node.store(next.withServiceOf(stored()).becoming(SimStatus.ACTIVE, Digits.NONE));

@@ -22,14 +22,16 @@ public final class Pace {
 
   private static final long REVIEW_NANOS = 20_000_000;
 
-  /**
-   * By its slices: how busy a thread must be to take another. Each saves less than the last and
-   * delays as much, so beyond four they pay only on a thread that is full.
-   */
-  private static final int[] BUSY_PERCENT = {0, 78, 82, 86, 92, 95, 96, 97, 97};
+  /** A thread takes a slice when it is busier than the high share, and keeps it down to the low. */
+  private record Band(int lowPercent, int highPercent) {}
 
-  /** About what the first slices save, which would otherwise be given up at once. */
-  private static final int SLACK_PERCENT = 8;
+  /** The second slice saves about the difference, and would otherwise be given up at once. */
+  private static final Band SECOND_SLICE = new Band(70, 78);
+
+  /**
+   * Each saves less than the last and delays as much, so they pay only on a thread that is full.
+   */
+  private static final Band FURTHER_SLICES = new Band(93, 96);
 
   private int slices = 1;
   private long paidUntilNanos;
@@ -82,11 +84,17 @@ public final class Pace {
     long spanNanos = nowNanos - reviewedNanos;
     if (spanNanos >= REVIEW_NANOS) {
       long percent = 100 - 100 * idleNanos / spanNanos;
-      long excess = percent - BUSY_PERCENT[slices];
-      int change = excess > 0 ? 1 : excess < -SLACK_PERCENT ? -1 : 0;
-      slices = Math.clamp(slices + change, 1, MOST_SLICES);
+      if (slices < MOST_SLICES && percent > bandOf(slices + 1).highPercent) {
+        slices++;
+      } else if (slices > 1 && percent < bandOf(slices).lowPercent) {
+        slices--;
+      }
       reviewedNanos = nowNanos;
       idleNanos = 0;
     }
+  }
+
+  private static Band bandOf(int slice) {
+    return slice == 2 ? SECOND_SLICE : FURTHER_SLICES;
   }
 }

@@ -36,6 +36,18 @@ class PaceTest {
   }
 
   @Test
+  void aThreadWithTimeToSpareKeepsItsRoundShortAlsoAfterAHitch() {
+    IntStream.range(0, 1000).forEach(_ -> turn(SLOT_NANOS * 9 / 10));
+    assertThat(pace.roundNanos()).isEqualTo(2 * SLOT_NANOS);
+
+    IntStream.range(0, 1000).forEach(_ -> turn(SLOT_NANOS));
+    assertThat(pace.roundNanos()).isEqualTo(Pace.MOST_SLICES * SLOT_NANOS);
+
+    IntStream.range(0, 400).forEach(_ -> turn(SLOT_NANOS * 9 / 10));
+    assertThat(pace.roundNanos()).isEqualTo(2 * SLOT_NANOS);
+  }
+
+  @Test
   void aSlicedTurnThatOverrunsItsSlotIsFollowedByOneAtOnce() {
     IntStream.range(0, 1000).forEach(_ -> turn(SLOT_NANOS));
     assertThat(turn(5 * SLOT_NANOS)).isNotPositive();

@@ -91,6 +91,14 @@ public final class Checker implements Consumer<Event> {
           amfs.onStalled(stall.forNanos());
         }
       }
+      case Event.HeldUp held -> {
+        Sent sent = open.get(held.call());
+        if (sent == null) {
+          throw new IllegalArgumentException("call " + held.call() + " is not open");
+        }
+        (sent.procedure() == Procedure.REGISTER_AMF ? amfs() : registrations)
+            .onHeldUp(sent, held.forNanos());
+      }
       case Event.Marked mark -> {
         splits.onMarked(mark);
         restarts.onMarked(mark);

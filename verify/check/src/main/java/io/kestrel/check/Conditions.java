@@ -8,6 +8,7 @@ package io.kestrel.check;
  * @param lastInstantsNanos a crash may lose the IND assignments of this long before it
  * @param faultsMarked every node restart is in the history; otherwise a jump of SEQ implies some
  * @param splitFailureShare the share of a site's AIRs that may fail in a split
+ * @param leavesIndsToHlr the last IND of each five is an HLR's
  */
 public record Conditions(
     Range subscribers,
@@ -15,7 +16,8 @@ public record Conditions(
     long stragglerNanos,
     long lastInstantsNanos,
     boolean faultsMarked,
-    double splitFailureShare) {
+    double splitFailureShare,
+    boolean leavesIndsToHlr) {
 
   /** The state of the subscribers when the history begins. */
   public enum Start {
@@ -34,6 +36,6 @@ public record Conditions(
 
   /** For a test that starts a new cluster, marks every fault and never overloads it. */
   public static Conditions strict(Range subscribers, long stragglerNanos) {
-    return new Conditions(subscribers, Start.NEW, stragglerNanos, 2_000_000_000L, true, 0);
+    return new Conditions(subscribers, Start.NEW, stragglerNanos, 2_000_000_000L, true, 0, false);
   }
 }

@@ -63,6 +63,15 @@ public sealed interface Event {
    */
   record Stalled(long nanos, long forNanos) implements Event {}
 
+  /**
+   * The clients hold an open registration up for this long, and it does not show its age. No server
+   * can tell, so it may straggle for as much longer. A later such event replaces this one.
+   */
+  record HeldUp(long nanos, long call, long forNanos) implements Event {
+    /** It has yet to leave. */
+    public static final long INDEFINITELY = Long.MAX_VALUE / 4;
+  }
+
   /** The test injects or repairs a fault. */
   record Marked(long nanos, Fault fault, int site) implements Event {}
 

@@ -73,6 +73,10 @@ final class Register {
     keptFor(sent).forEach(write -> write.allowedNanos += nanos);
   }
 
+  void heldUp(Sent sent, long forNanos) {
+    writeOf(sent).allowedNanos = forNanos;
+  }
+
   void keep(Sent sent) {
     writeOf(sent).keptFor = sent;
   }

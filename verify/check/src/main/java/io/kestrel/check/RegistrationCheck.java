@@ -100,6 +100,12 @@ final class RegistrationCheck {
     table.put(sent.subject(), state);
   }
 
+  void onHeldUp(Sent sent, long forNanos) {
+    Registration state = state(sent);
+    state.register.heldUp(sent, forNanos);
+    table.put(sent.subject(), state);
+  }
+
   void keep(Sent sent) {
     Registration state = state(sent);
     state.register.keep(sent);

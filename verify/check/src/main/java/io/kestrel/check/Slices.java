@@ -11,6 +11,10 @@ final class Slices {
     return ind >= SITES * INDS;
   }
 
+  static boolean isOfHlr(int ind) {
+    return ind % (INDS / 2) == INDS / 2 - 1;
+  }
+
   static int site(int ind) {
     return ind / INDS;
   }

@@ -3,6 +3,7 @@ package io.kestrel.check;
 import io.kestrel.aka.Sqn;
 import java.util.ArrayDeque;
 import java.util.concurrent.Executor;
+import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -69,11 +70,16 @@ final class SlotTable {
 
   /** Begins to take the memory for this many planes in all, whichever INDs they will hold. */
   void reserve(int count) {
-    for (; taken < count; taken++) {
-      var plane = new Words((long) subscribers.count() * ROW_SLOTS * words);
-      blank.add(plane);
-      background.execute(plane::makeResident);
+    while (taken < count) {
+      blank.add(take(Words::new));
     }
+  }
+
+  private Words take(LongFunction<Words> memory) {
+    taken++;
+    Words plane = memory.apply((long) subscribers.count() * ROW_SLOTS * words);
+    background.execute(plane::makeResident);
+    return plane;
   }
 
   private long slot(int subscriber, int ind) {
@@ -83,8 +89,7 @@ final class SlotTable {
   private Words plane(int ind) {
     Words plane = planes[ind / ROW_SLOTS];
     if (plane == null) {
-      reserve(blank.isEmpty() ? taken + 1 : taken);
-      plane = blank.remove();
+      plane = blank.isEmpty() ? take(Words::onSmallPages) : blank.remove();
       planes[ind / ROW_SLOTS] = plane;
     }
     return plane;

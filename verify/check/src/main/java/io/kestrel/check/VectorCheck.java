@@ -16,8 +16,6 @@ import org.agrona.collections.LongArrayList;
  * all those of its IND that had arrived when it was asked for.
  */
 final class VectorCheck {
-  private static final int OTHER_MMES = 4;
-
   /** How long an AIR that was given up may still be served. */
   private static final long LINGER_NANOS = 30_000_000_000L;
 
@@ -46,6 +44,11 @@ final class VectorCheck {
 
   private final Range subscribers;
   private final long failoverNanos;
+  private final boolean leavesIndsToHlr;
+
+  /** So many may fetch from a site without spoiling a held vector. */
+  private final int otherMmes;
+
   private final SlotLosses losses;
   private final Findings findings;
   private final SlotTable issued;
@@ -66,6 +69,8 @@ final class VectorCheck {
       Findings findings,
       Executor background) {
     subscribers = conditions.subscribers();
+    leavesIndsToHlr = conditions.leavesIndsToHlr();
+    otherMmes = leavesIndsToHlr ? 3 : 4;
     failoverNanos = conditions.mayQueue() ? QUEUED_FAILOVER_NANOS : FAILOVER_NANOS;
     this.losses = losses;
     this.findings = findings;
@@ -110,6 +115,9 @@ final class VectorCheck {
       }
       if (Slices.isSpare(Sqn.ind(sqn)) && sent.procedure() != Procedure.RESYNCHRONISE) {
         fail(Promise.UNIQUE_SQN, sent, answer.nanos(), () -> name(sqn) + ", on a spare IND");
+      }
+      if (leavesIndsToHlr && Slices.isOfHlr(Sqn.ind(sqn))) {
+        fail(Promise.UNIQUE_SQN, sent, answer.nanos(), () -> name(sqn) + ", on an IND of the HLR");
       }
       onVector(sent, answer.nanos(), sqn, overlap);
       previous = sqn;
@@ -236,8 +244,8 @@ final class VectorCheck {
     // Each fetch that no answer showed has left a gap in the site's SEQs.
     others += Math.clamp(unseenSeqs, 0, unseenOthers(subscriber, site, earlier, askedNanos, later));
     // An answer that was overtaken on its way cannot see who had its IND between the two.
-    boolean crossed = askedNanos == sent.nanos() && overlap.arrivals.size() > OTHER_MMES;
-    if (others <= OTHER_MMES
+    boolean crossed = askedNanos == sent.nanos() && overlap.arrivals.size() > otherMmes;
+    if (others <= otherMmes
         && !crossed
         && !absences.hasReturnedSince(subscriber, askedNanos)
         && !mayBeForgotten(subscriber, ind, askedNanos, seq(later) - seq(earlier), overlap)) {
@@ -265,7 +273,7 @@ final class VectorCheck {
     for (int place = 0; place < Fetches.MAX_UNSEEN; place++) {
       int mme = fetches.unseenMme(subscriber, place, site, askedNanos - LINGER_NANOS);
       if (mme == Fetches.MANY) {
-        return OTHER_MMES;
+        return otherMmes;
       }
       if (mme >= 0
           && mme != mme(earlier)
@@ -293,7 +301,7 @@ final class VectorCheck {
     for (int place = 0; place < Fetches.MAX_UNSEEN; place++) {
       int mme = fetches.unseenMme(subscriber, place, site, 0);
       if (mme == Fetches.MANY) {
-        return OTHER_MMES;
+        return otherMmes;
       }
       count += mme < 0 ? 0 : fetches.isRepeated(subscriber, place) ? 2 : 1;
     }
@@ -307,7 +315,7 @@ final class VectorCheck {
       case ONE_TABLE -> {
         // Each other IND of the half went to an MME, before the held vector or after it.
         int seen = Integer.bitCount(issued.used(subscriber, Slices.halfMask(ind) & ~(1 << ind)));
-        yield seen + overlap.open.size() + unseenInds(subscriber, Slices.site(ind)) > OTHER_MMES;
+        yield seen + overlap.open.size() + unseenInds(subscriber, Slices.site(ind)) > otherMmes;
       }
       case ANY -> true;
     };

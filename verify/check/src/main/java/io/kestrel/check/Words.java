@@ -23,6 +23,7 @@ final class Words {
   private static final long PAGE_BYTES = 4 << 10;
   private static final long HUGE_PAGE_BYTES = 2 << 20;
   private static final int MADV_HUGEPAGE = 14;
+  private static final int MADV_NOHUGEPAGE = 15;
 
   private static final MethodHandle CALLOC =
       function("calloc", FunctionDescriptor.of(ADDRESS, JAVA_LONG, JAVA_LONG));
@@ -38,17 +39,29 @@ final class Words {
 
   /** Returns at once, unlike an arena, which clears its memory. A page comes when it is used. */
   Words(long count) {
+    this(count, MADV_HUGEPAGE);
+  }
+
+  private Words(long count, int advice) {
     long bytes = count * Long.BYTES;
     var block = (MemorySegment) call(CALLOC, bytes + LINE_BYTES, 1L);
     if (block.address() == 0) {
       throw new OutOfMemoryError("the system has no memory left for the checker");
     }
     if (bytes > HUGE_PAGE_BYTES) {
-      call(MADVISE, block.address() & -PAGE_BYTES, bytes, MADV_HUGEPAGE);
+      call(MADVISE, block.address() & -PAGE_BYTES, bytes, advice);
     }
     CLEANER.register(this, () -> call(FREE, block));
     address = block.address() + (-block.address() & LINE_BYTES - 1);
     this.count = count;
+  }
+
+  /**
+   * For use at once, under load. The first visits would each have a huge page cleared, and so wait
+   * for all of the memory.
+   */
+  static Words onSmallPages(long count) {
+    return new Words(count, MADV_NOHUGEPAGE);
   }
 
   /** With all its pages. */

@@ -14,6 +14,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class FiveGCheckTest {
   private static final int MME = 1;
@@ -82,6 +83,18 @@ class FiveGCheckTest {
     Story late = new Story().call(REGISTER_AMF, AMF, IN_DOUBT).waitSeconds(1);
     assertThat(read(late.call(later, OTHER, SUCCESS), AMF).broken())
         .containsExactly(Promise.NO_TAKE_BACK_ON_5G);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {0, 2, 3})
+  void aRegistrationThatItsClientHasHeldUpIsAsOldAsItsLeaving(long seconds) {
+    Story story = new Story();
+    long held = story.send(REGISTER_AMF, AMF);
+    story.heldUp(held, Event.HeldUp.INDEFINITELY).waitSeconds(3).call(REGISTER_AMF, OTHER, SUCCESS);
+
+    story.heldUp(held, seconds * 1_000_000_000L).end(held, IN_DOUBT);
+
+    assertThat(read(story, AMF).broken()).hasSize(seconds == 3 ? 0 : 1);
   }
 
   @Test

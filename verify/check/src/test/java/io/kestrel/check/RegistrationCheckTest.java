@@ -217,7 +217,7 @@ class RegistrationCheckTest {
 
   @Test
   void aUsedClusterMayStartAnywhereButNotMoveByItself() {
-    var used = new Conditions(new Range(0, 1), Conditions.Start.USED, 0, 0, false, 0);
+    var used = new Conditions(new Range(0, 1), Conditions.Start.USED, 0, 0, false, 0, false);
     assertThat(story.cancel(7).query(9).query(9).broken(used)).isEmpty();
     assertThat(story.query(8).broken(used)).containsExactly(LATEST_REGISTRATION);
   }

@@ -9,7 +9,7 @@ import java.util.stream.LongStream;
 final class Story {
   static final Conditions CONDITIONS = Conditions.strict(new Range(0, 4), 500_000_000);
   static final Conditions UNDER_LOAD =
-      new Conditions(new Range(0, 1), Conditions.Start.NEW, 0, 0, true, 0.002);
+      new Conditions(new Range(0, 1), Conditions.Start.NEW, 0, 0, true, 0.002, false);
 
   final List<Event> events = new ArrayList<>();
   private long nanos;
@@ -86,6 +86,11 @@ final class Story {
 
   Story stallSeconds(int seconds) {
     events.add(new Event.Stalled(waitSeconds(seconds).step(), seconds * 1_000_000_000L));
+    return this;
+  }
+
+  Story heldUp(long call, long forNanos) {
+    events.add(new Event.HeldUp(step(), call, forNanos));
     return this;
   }
 

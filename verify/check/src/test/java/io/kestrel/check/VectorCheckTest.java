@@ -83,6 +83,18 @@ class VectorCheckTest {
   }
 
   @Test
+  void besideAnHlrTheFourthMayAndTheLastIndIsNotOurs() {
+    var hlr = new Conditions(new Range(0, 1), Conditions.Start.NEW, 0, 0, true, 0, true);
+    story.fetch(1, 0, 1).fetch(2, 1, 2).fetch(3, 2, 3).fetch(4, 3, 4).fetch(5, 0, 5);
+    Story third = new Story().fetch(1, 0, 1).fetch(2, 1, 2).fetch(3, 2, 3).fetch(4, 0, 4);
+
+    assertThat(story.broken()).containsExactly(HELD_VECTOR);
+    assertThat(story.broken(hlr)).isEmpty();
+    assertThat(third.broken(hlr)).containsExactly(HELD_VECTOR);
+    assertThat(new Story().fetch(1, 4, 1).broken(hlr)).containsExactly(UNIQUE_SQN);
+  }
+
+  @Test
   void anAirThatAnotherSiteAnsweredMayHaveTakenAnIndHereToo() {
     story.fetch(1, 0, 1).fetch(2, 1, 2).fetch(3, 2, 3).fetch(4, 3, 4);
     assertThat(story.fetch(5, 10, 1).fetch(6, 0, 6).broken()).isEmpty();

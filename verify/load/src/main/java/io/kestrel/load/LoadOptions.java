@@ -71,6 +71,11 @@ public final class LoadOptions {
   public int busyCode = Result.TOO_BUSY.code();
 
   @Option(
+      names = "--leave-inds-to-hlr",
+      description = "The cluster has leaveIndsToHlr, and is checked for four INDs a site.")
+  public boolean leaveIndsToHlr;
+
+  @Option(
       names = "--phones-retry",
       description =
           "A phone whose attach fails tries again after 10 s, and after five in 12 minutes.")

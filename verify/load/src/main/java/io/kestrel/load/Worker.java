@@ -313,6 +313,7 @@ final class Worker implements Turns.Work, History, AutoCloseable {
         LAST_INSTANTS_NANOS,
         options.faultsMarked,
         // An HSS may refuse an adversary, in a split as at any time.
-        share.adversary() == null ? SPLIT_FAILURE_SHARE : 1);
+        share.adversary() == null ? SPLIT_FAILURE_SHARE : 1,
+        options.leaveIndsToHlr);
   }
 }

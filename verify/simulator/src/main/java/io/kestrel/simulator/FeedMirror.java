@@ -33,6 +33,13 @@ final class FeedMirror implements FeedReader.Listener {
   }
 
   void onAnswer(int partition, Feed.Changes changes) {
+    for (FeedEvent.Dated dated : changes.events()) {
+      if (dated.state()
+          && dated.event() instanceof FeedEvent.Stored stored
+          && changes.withheld().imsis().contains(stored.subscriber().imsi())) {
+        throw new Violation("FEED " + dated + " is of a subscriber that is withheld");
+      }
+    }
     boundSeqs[partition] = changes.boundSeq();
   }
 

@@ -62,6 +62,7 @@ final class DrawnSubscribers {
     maybe(row, "profile", NAMES);
     maybe(row, "barred", true);
     maybe(row, "extraApns", some(SHARED_APNS));
+    maybe(row, "extraBarring", some(List.of("international", "roamer-home-apns")));
     maybe(row, "roaming", true, false, oneOf(NAMES), oneOf(NAMES));
     maybeRates(row);
     maybe(row, "iccid", "89441%010d%03d0".formatted(index, random.nextInt(6)));

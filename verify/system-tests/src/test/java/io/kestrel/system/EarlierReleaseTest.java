@@ -2,11 +2,13 @@ package io.kestrel.system;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.kestrel.api.AdminClient;
 import io.kestrel.api.SubscriberView;
+import io.kestrel.api.SubscriberWrite;
 import io.kestrel.config.ProcessConfig;
 import io.kestrel.lab.LabFolder;
 import java.io.IOException;
@@ -14,6 +16,7 @@ import java.nio.file.FileSystem;
 import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.security.MessageDigest;
 import java.util.ArrayList;
@@ -41,7 +44,9 @@ import org.junit.jupiter.params.provider.CsvSource;
   "0.7.0-dev, 50, mme-2, 001010000000002, 1",
   "0.7.0, 77, mme-2, 001010000000002, 1",
   "0.8.0, 171, mme-2, 001010000000002, 1",
-  "0.8.1, 118, mme-0, 001010000000002, 1"
+  "0.8.1, 118, mme-0, 001010000000002, 1",
+  "0.8.1-killed, 135, mme-2, 001010000000002, 1",
+  "0.9.0, 132, mme-2, 001010000000002, 1"
 })
 @Timeout(value = 4, unit = TimeUnit.MINUTES, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class EarlierReleaseTest {
@@ -50,6 +55,10 @@ class EarlierReleaseTest {
   private static final String CANCELLED = "001010000000003";
   private static final String DELETED = "001010000000098";
   private static final String CHANGED = "001010000000099";
+  private static final List<String> SET_ASIDE = List.of("001010000000096", "001010000000097");
+  private static final List<String> BURIED = List.of("001010000000100", "001010000000101");
+  private static final long BURIED_SEQ = 1 << 25;
+  private static final String BACKUP = "subscribers.backup";
   private static final String SHOWN = "shown.json";
   private static final Set<String> RAISED_BY_A_START = Set.of("sqn", "nextSeq");
 
@@ -76,7 +85,17 @@ class EarlierReleaseTest {
   @Test
   void itsDataFoldersServeAndCanBeFinalized() throws Exception {
     LabFolder folder = layOutWithData(work.resolve("lab"), files);
+    Path witnesses = files.resolve("witness.zip");
+    if (Files.exists(witnesses)) {
+      folder.prepare();
+      unzip(witnesses, folder.root().resolve("run"));
+    }
     try (var lab = OperatedLab.ofNodes(folder.root(), 0)) {
+      for (String site : List.of("a", "b", "c")) {
+        assertThat(lab.dir.resolve("logs/" + site + "-node1.log"))
+            .content()
+            .contains(Files.exists(witnesses) ? "the disk is vouched for" : "recovering from");
+      }
       try (AdminClient api = lab.api()) {
         assertThat(api.get(ATTACHED).state().mme()).startsWith(mme + ".");
         assertThat(api.get(ATTACHED).state().nextSeq()).isGreaterThan(highestSeqIssued);
@@ -91,6 +110,15 @@ class EarlierReleaseTest {
               .forEachEntry((path, shown) ->
                   assertStillShown(
                       path, shown, api.call("GET", "/v1/" + path, null, JsonNode.class)));
+        }
+        Path stored = work.resolve("stored");
+        assertThat(lab.run("backup", stored).exitCode()).isEqualTo(isOfLevel9() ? 1 : 0);
+        assertThat(
+                withoutSqns(exportOf(stored, lab.dir.resolve("deployment/authority/backup.key"))))
+            .hasSameElementsAs(withoutSqns(exportOf(BACKUP)));
+        if (isOfLevel9()) {
+          assertGravesKeepTheirSqns(api);
+          assertKeptChangesApply(lab, api);
         }
       }
       assertThat(lab.ok("subscriber show +4477")).contains(CHANGED);
@@ -116,31 +144,73 @@ class EarlierReleaseTest {
   /** An export reads what a restore does, and does not depend on today's date. */
   @Test
   void itsBackupGivesEveryCardBack() throws Exception {
-    Path cards = work.resolve("cards.csv");
-    Path key = Files.copy(files.resolve("backup.key"), work.resolve("backup.key"));
-    Files.setPosixFilePermissions(key, PosixFilePermissions.fromString("rw-r--r--"));
-    Path backup = files.resolve("subscribers.backup");
-    assertThat(Run.hss("restore --dry-run --key", key, backup).output()).contains("chmod 600");
-    Files.setPosixFilePermissions(key, PosixFilePermissions.fromString("rw-------"));
-    Run export = Run.hss("export --clear-keys --key", key, "--backup", backup, cards);
-    assertThat(export.output()).contains("99 subscribers");
-    byte[] keys = MessageDigest.getInstance("SHA-256").digest(("1:" + CHANGED).getBytes(US_ASCII));
-    assertThat(Files.readAllLines(cards))
-        .noneMatch(row -> row.contains(DELETED))
+    Path key = keyWith("rw-r--r--");
+    assertThat(Run.hss("restore --dry-run --key", key, files.resolve(BACKUP)).output())
+        .contains("chmod 600");
+    Path cards = exportOf(BACKUP);
+    List<String> rows = Files.readAllLines(cards);
+    assertThat(rows).hasSize(1 + exportedCards()).noneMatch(row -> row.contains(DELETED));
+    for (String row : rows.subList(1, rows.size())) {
+      String imsi = row.substring(0, row.indexOf(','));
+      byte[] keys = MessageDigest.getInstance("SHA-256").digest(("1:" + imsi).getBytes(US_ASCII));
+      assertThat(row)
+          .contains(HexFormat.of().formatHex(keys, 0, 16), HexFormat.of().formatHex(keys, 16, 32));
+    }
+    assertThat(rows)
         .filteredOn(row -> row.contains(CHANGED))
         .singleElement()
         .asString()
-        .contains(
-            "4477",
-            "gold",
-            "true",
-            HexFormat.of().formatHex(keys, 0, 16),
-            HexFormat.of().formatHex(keys, 16, 32));
+        .contains("4477", "gold", "true");
     if (isOfLevel7()) {
-      Path followed = work.resolve("followed.csv");
-      Run.hss("export --clear-keys --key", key, "--backup", files.resolve("continuous"), followed);
-      assertThat(withoutSqns(followed)).hasSameElementsAs(withoutSqns(cards));
+      assertThat(withoutSqns(exportOf("continuous"))).hasSameElementsAs(withoutSqns(cards));
     }
+  }
+
+  private Path exportOf(String backup) throws IOException {
+    return exportOf(files.resolve(backup), keyWith("rw-------"));
+  }
+
+  private Path exportOf(Path backup, Path key) throws IOException {
+    Path cards = work.resolve(backup.getFileName() + ".csv");
+    Run export = Run.hss("export --clear-keys --key", key, "--backup", backup, cards);
+    assertThat(export.output()).contains(exportedCards() + " subscribers");
+    if (isOfLevel9()) {
+      assertThat(export.output()).contains(SET_ASIDE);
+    }
+    return cards;
+  }
+
+  private Path keyWith(String permissions) throws IOException {
+    Path key = work.resolve("backup.key");
+    Files.copy(files.resolve("backup.key"), key, StandardCopyOption.REPLACE_EXISTING);
+    return Files.setPosixFilePermissions(key, PosixFilePermissions.fromString(permissions));
+  }
+
+  private static void assertGravesKeepTheirSqns(AdminClient api) throws Exception {
+    for (String imsi : BURIED) {
+      api.put(imsi, SubscriberWrite.of(imsi, null, "0f".repeat(16), "e1".repeat(16), "8000", 0));
+      assertThat(api.get(imsi).state().nextSeq()).isGreaterThan(BURIED_SEQ);
+      api.call("DELETE", "/v1/subscribers/" + imsi, null, JsonNode.class);
+    }
+  }
+
+  private static void assertKeptChangesApply(OperatedLab lab, AdminClient api) throws Exception {
+    for (String imsi : SET_ASIDE) {
+      assertThatThrownBy(() -> api.get(imsi)).hasFieldOrPropertyWithValue("status", 503);
+    }
+    assertThat(lab.ok("partition resume")).contains(SET_ASIDE);
+    for (String imsi : SET_ASIDE) {
+      assertThat(api.get(imsi).amf()).isEqualTo("9001");
+    }
+  }
+
+  private int exportedCards() throws IOException {
+    return 99 - (isOfLevel9() ? SET_ASIDE.size() : 0);
+  }
+
+  private boolean isOfLevel9() throws IOException {
+    int backupVersion = Files.readAllBytes(files.resolve(BACKUP))["KHSSBACK".length() + 1];
+    return backupVersion >= 6;
   }
 
   private boolean isOfLevel7() {

@@ -1,7 +1,9 @@
 package io.kestrel.system;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kestrel.api.AdminClient;
 import io.kestrel.check.Promise;
 import io.kestrel.check.Verdict;
 import io.kestrel.lab.Faults;
@@ -59,6 +61,11 @@ class FiveGLoadTest {
       play(load, "healed");
       report = load.finish();
       faults.requireNoOtherDeaths();
+      try (AdminClient api = lab.admin(lab.agents().getLast())) {
+        String page = new String(api.download("GET", "/metrics", null).readAllBytes(), UTF_8);
+        // The load has nothing refused. UdmLoadTest has.
+        MetricsPage.assertMatchesTheManual(page, "udm_(?!refusals)");
+      }
     }
 
     assertThat(report.verdicts()).filteredOn(verdict -> verdict.violations() > 0).isEmpty();

@@ -99,8 +99,8 @@ class LostNodesTest {
       // This change is stored in every partition, so it needs an owner for each.
       lab.ok("site drain c");
       lab.ok("lab wipe a-node2");
-      awaitAlarm(api, "4 partitions of nodes [2] take no changes");
-      awaitAlarm(api, "nodes [1] keep partitions for another node");
+      awaitAlarm(api, "4 partitions of nodes [a-node2] take no changes");
+      awaitAlarm(api, "nodes [a-node1] keep partitions for another node");
       awaitServing(api, 0);
       awaitServing(api, 1);
       lab.ok("site undrain c");

@@ -89,7 +89,7 @@ final class OperatedLab implements AutoCloseable {
   }
 
   void open() throws Exception {
-    assertThat(Run.hss("cluster open --out", dir.resolve("deployment")).exitCode()).isZero();
+    ok("cluster open --out", dir.resolve("deployment"));
     awaitAgents(false);
   }
 

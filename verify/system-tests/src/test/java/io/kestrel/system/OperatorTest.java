@@ -31,7 +31,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.Future;
-import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -314,16 +313,9 @@ class OperatorTest {
         .doesNotContainPattern("(?m)^# HELP \\S+ *$")
         .doesNotContainPattern("(?m)^[^#].*\\n# TYPE")
         .doesNotContain(FIRST);
-    assertIsInTheManual(Files.readString(seen.resolve("_metrics")));
-    for (String file : List.of("alerts.yaml", "grafana.json")) {
-      assertThat(Files.readString(seen.resolve("_metrics")))
-          .contains(
-              Pattern.compile("hss_(?!udm_)\\w+")
-                  .matcher(Files.readString(Path.of("../../docs/monitoring", file)))
-                  .results()
-                  .map(name -> name.group())
-                  .toList());
-    }
+    // The lab has no routes, and its shards have heard the backup. FiveGLoadTest has a UDM.
+    MetricsPage.assertMatchesTheManual(
+        Files.readString(seen.resolve("_metrics")), "(?!route_|udm_|shard_backup_unheard)");
     api.patch(
         FIRST,
         SubscriberWrite.of(FIRST, null, k, HexFormat.of().formatHex(keys, 16, 32), "8000", 0));
@@ -424,18 +416,5 @@ class OperatorTest {
       }
     }
     return found;
-  }
-
-  /** The manual's page is made from the help texts, so a metric that it lacks has none. */
-  private static void assertIsInTheManual(String metrics) throws IOException {
-    String manual = Files.readString(Path.of("../../docs/reference/metrics.md"));
-    assertThat(firstGroups("(?m)^# HELP (hss_\\w+)", metrics))
-        // The lab has no routes and no UDM, and its shards have heard the backup.
-        .containsExactlyInAnyOrderElementsOf(
-            firstGroups("(?m)^\\| `(hss_(?!route_|udm_|shard_backup_unheard)\\w+)`", manual));
-  }
-
-  private static List<String> firstGroups(String pattern, String text) {
-    return Pattern.compile(pattern).matcher(text).results().map(each -> each.group(1)).toList();
   }
 }

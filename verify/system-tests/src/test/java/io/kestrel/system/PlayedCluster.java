@@ -45,6 +45,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executors;
@@ -140,6 +141,10 @@ final class PlayedCluster implements AutoCloseable {
   /** A mark that is drawn at random fits one of a test's SQNs now and then. */
   void setSqnMark(long drawn) {
     claims.put(1L, new Answer.Claim(drawn, 1));
+  }
+
+  void finalizeUpgrade() {
+    CompletableFuture.runAsync(() -> client.raiseLevel(Level.LATEST), reactor).join();
   }
 
   /** Another cluster, with the same master key. */

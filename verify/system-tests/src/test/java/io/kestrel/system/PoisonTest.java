@@ -5,9 +5,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.kestrel.api.AdminClient;
 import io.kestrel.api.ApiException;
+import io.kestrel.api.SubscriberPage;
 import io.kestrel.api.SubscriberWrite;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -39,10 +41,16 @@ class PoisonTest {
       lab.ok("lab start b");
       assertThat(lab.run("partition resume").exitCode()).as("the bug is still there").isOne();
       awaitSetAside(lab);
-      assertThatThrownBy(() -> api.get(IMSI)).hasFieldOrPropertyWithValue("status", 503);
-      lab.ok("backup", work.resolve("backup"));
-      lab.ok("export", work.resolve("all.csv"));
-      assertThat(work.resolve("all.csv")).content().contains(IMSI).doesNotContain("9001");
+      assertThatThrownBy(() -> api.get(IMSI))
+          .hasFieldOrPropertyWithValue("status", 503)
+          .hasMessageContaining("set aside");
+      assertIsWithheld(lab, api, IMSI, work);
+      assertThat(lab.run("partition resume --discard --subscriber", IMSI).output())
+          .contains("nothing was discarded", "--accept-loss");
+      api.delete("001010000000199");
+      assertThat(restore(lab, work, "--overwrite").output())
+          .contains(IMSI + " is not restored: a bug has set aside", "Restored in");
+      assertThat(api.get("001010000000199").imsi()).isEqualTo("001010000000199");
       Run load = lab.play(2, 200).get();
       assertThat(load.exitCode()).as(load.output()).isZero();
 
@@ -69,6 +77,69 @@ class PoisonTest {
           .doesNotContain("halts at");
       assertThat(lab.ok("lab status")).doesNotContain("stopped");
     }
+  }
+
+  @Test
+  void aSubscriberWhoseReadingThrowsStopsNoBackupAndKeepsItsSqn(@TempDir Path work)
+      throws Exception {
+    try (var lab = OperatedLab.ofNodes(work.resolve("lab"), 20);
+        AdminClient api = lab.api()) {
+      api.put(IMSI, SubscriberWrite.of(IMSI, "4915100000001", KEY, KEY, "8000", 0));
+      lab.ok("lab poison --in call", IMSI);
+      lab.ok("changes"); // The lab's bug lies in a look-up, which a scan does not need.
+      assertIsWithheld(lab, api, IMSI, work);
+      assertThat(lab.ok("partition faults")).contains("cannot read " + IMSI);
+      assertThat(restore(lab, work, "--dry-run").output()).contains("20 subscribers, 1 deleted");
+
+      lab.ok("lab poison --cure", IMSI);
+      lab.ok("partition resume");
+      Files.writeString(work.resolve("only"), IMSI);
+      assertThat(restore(lab, work, "--only", work.resolve("only")).output())
+          .contains("Restored 0 subscribers")
+          .doesNotContain("did not exist");
+      assertThat(api.list(null, 100).subscribers()).hasSize(21);
+    }
+  }
+
+  private static void assertIsWithheld(OperatedLab lab, AdminClient api, String imsi, Path work)
+      throws Exception {
+    List<Run> runs =
+        List.of(
+            lab.run("backup", work.resolve("backup")),
+            lab.run("export", work.resolve("all.csv")),
+            restore(lab, work, "--dry-run"),
+            lab.run(
+                "export --clear-keys",
+                work.resolve("keys.csv"),
+                "--backup",
+                work.resolve("backup"),
+                "--key",
+                keyOf(lab)));
+    for (Run run : runs) {
+      assertThat(run.output()).contains(imsi);
+      assertThat(run.exitCode()).as(run.output()).isOne();
+    }
+    for (String file : List.of("all.csv", "keys.csv")) {
+      assertThat(work.resolve(file)).content().contains("001010000000005").doesNotContain(imsi);
+    }
+    SubscriberPage page = api.list(null, 1000);
+    assertThat(page.withheld()).containsExactly(imsi);
+    assertThat(page.subscribers()).isNotEmpty().noneMatch(one -> one.imsi().equals(imsi));
+    assertThat(lab.ok("subscriber count")).contains(imsi + " is left out");
+    assertThat(lab.ok("changes"))
+        .containsOnlyOnce(imsi)
+        .contains("{\"type\":\"withheld\",\"imsi\":\"" + imsi);
+  }
+
+  private static Run restore(OperatedLab lab, Path work, Object... options) throws Exception {
+    return lab.run(
+        "restore",
+        Stream.concat(Stream.of(work.resolve("backup"), "--key", keyOf(lab)), Stream.of(options))
+            .toArray());
+  }
+
+  private static Path keyOf(OperatedLab lab) {
+    return lab.dir.resolve("deployment/authority/backup.key");
   }
 
   private static void awaitSetAside(OperatedLab lab) throws Exception {

@@ -32,6 +32,9 @@ class RestoreChainTest {
           api.put(KEPT, card(KEPT));
         } else {
           lab.closeForRestore();
+          Run early = lab.run("cluster open --out", lab.dir.resolve("deployment"));
+          assertThat(early.exitCode()).isOne();
+          assertThat(early.output()).contains("counts no subscribers");
           lab.ok("restore --key", work.resolve(life + ".key"), work.resolve(life + ".backup"));
           lab.open();
         }

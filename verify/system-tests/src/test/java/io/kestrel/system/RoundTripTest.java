@@ -38,6 +38,7 @@ class RoundTripTest extends PlayedImports {
   @MethodSource("formatsAndSeeds")
   void anUpdateChangesNothing(Format format, int seed) throws IOException {
     var drawn = new DrawnSubscribers(seed);
+    cluster.finalizeUpgrade();
     cluster.setSqnMark(1);
     define(drawn.catalogue());
     IntStream.range(0, SUBSCRIBERS).mapToObj(drawn::subscriber).forEach(cluster::store);

@@ -50,9 +50,9 @@ class SeparateLedgersTest {
     Path folder = place("three", "backups");
     Path ofHeir = place("four", "heir.backup");
     try (var lab = OperatedLab.ofNodes(work.resolve("lab"), 10)) {
-      lab.ok("backup", early);
+      assertThat(lab.ok("backup", early)).doesNotContain("another ledger");
       lab.follow(folder).destroyForcibly().waitFor();
-      lab.ok("backup", late);
+      assertThat(lab.ok("backup", late)).contains("another ledger");
     }
     try (var next = OperatedLab.ofNodes(work.resolve("new"), 0)) {
       next.closeForRestore();

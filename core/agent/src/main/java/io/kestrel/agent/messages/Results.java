@@ -10,7 +10,7 @@ public final class Results {
 
   public static Result of(Refusal reason, Result busy, Result fateUnknown) {
     return switch (reason) {
-      case BUSY, NOT_HERE, VECTORS_UNAVAILABLE, NOTICE_IN_FLIGHT, STRAGGLER -> busy;
+      case BUSY, SET_ASIDE, NOT_HERE, VECTORS_UNAVAILABLE, NOTICE_IN_FLIGHT, STRAGGLER -> busy;
       case FATE_UNKNOWN, OLD_COPY -> fateUnknown;
       case USER_UNKNOWN -> Result.USER_UNKNOWN;
       case NO_EPS_SUBSCRIPTION -> Result.UNKNOWN_EPS_SUBSCRIPTION;
@@ -34,7 +34,7 @@ public final class Results {
   /** For a refusal whose result {@linkplain Reason#isDueFor does not say why}. */
   public static Reason reasonOf(Refusal refusal) {
     return switch (refusal) {
-      case BUSY -> Reason.NODE_BUSY;
+      case BUSY, SET_ASIDE -> Reason.NODE_BUSY;
       case NOT_HERE -> Reason.NO_NODE;
       case VECTORS_UNAVAILABLE -> Reason.NO_SAFE_VECTOR;
       case NOTICE_IN_FLIGHT -> Reason.NOTICE_IN_FLIGHT;

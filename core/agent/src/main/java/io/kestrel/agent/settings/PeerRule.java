@@ -134,12 +134,14 @@ public record PeerRule(
     return matches(host, name);
   }
 
+  /** A "*" that ends a label stays within it. One that is the whole label covers a whole domain. */
   public static boolean matches(String host, String name) {
     int star = host.indexOf('*');
     int suffix = host.length() - star - 1;
     return star < 0
         ? host.equalsIgnoreCase(name)
         : name.length() >= star + suffix
+            && (star == 0 || name.indexOf('.') == name.length() - suffix)
             && name.regionMatches(true, 0, host, 0, star)
             && name.regionMatches(true, name.length() - suffix, host, star + 1, suffix);
   }

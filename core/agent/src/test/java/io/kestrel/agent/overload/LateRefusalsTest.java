@@ -6,12 +6,19 @@ import io.kestrel.diameter.Avp;
 import io.kestrel.diameter.Command;
 import io.kestrel.diameter.MessageWriter;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class LateRefusalsTest {
+  private static final long MS = 1_000_000;
+  private static final long SECOND = 1000 * MS;
+  private static final long TURN_NANOS = 10 * MS;
   private static final int[] LONGEST = {8, 100, 400, 2100, 10_000};
 
   private final List<String> sent = new ArrayList<>();
@@ -55,6 +62,44 @@ class LateRefusalsTest {
       held++;
     }
     assertThat(held).isBetween(1_000_000, 1_500_000);
+  }
+
+  /** Spells of overload come and go, and some AIRs have waited long before they are refused. */
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void noneIsHeldUntilItsMmeWouldSendTheAirAgain(long seed) {
+    var random = new SplittableRandom(seed);
+    Map<Long, Long> arrivedNanos = new HashMap<>();
+    List<Long> due = new ArrayList<>();
+    var holder = new LateRefusals((connection, _) -> due.add(connection));
+    holder.limit(Long.MAX_VALUE);
+    long longestNanos = 0;
+    long nowNanos = random.nextLong();
+    for (int spell = 0; spell < 20; spell++) {
+      int busyTurns = random.nextInt(2000);
+      for (int turn = -busyTurns, calmTurns = random.nextInt(500); turn < calmTurns; turn++) {
+        nowNanos += TURN_NANOS;
+        if (turn < 0) {
+          long sinceNanos = nowNanos - random.nextLong(random.nextInt(4) == 0 ? 2 * SECOND : MS);
+          var arrival = new Arrival().of(sinceNanos, sinceNanos, sinceNanos, false);
+          long delayNanos = holder.delayNanos(arrival, nowNanos);
+          if (delayNanos > 0) {
+            assertThat(holder.holds(nowNanos, message(turn, new byte[8]), nowNanos + delayNanos))
+                .isTrue();
+            arrivedNanos.put(nowNanos, sinceNanos);
+          }
+        }
+        holder.endTurn(nowNanos);
+        for (long one : due) {
+          assertThat(arrivedNanos).as("each leaves once").containsKey(one);
+          longestNanos = Math.max(longestNanos, nowNanos - arrivedNanos.remove(one));
+        }
+        due.clear();
+      }
+    }
+    holder.endTurn(nowNanos + 2 * SECOND);
+    assertThat(due).as("the rest").containsExactlyInAnyOrderElementsOf(arrivedNanos.keySet());
+    assertThat(longestNanos).isBetween(1800 * MS, 1900 * MS + TURN_NANOS);
   }
 
   private MessageWriter message(int id, byte[] session) {

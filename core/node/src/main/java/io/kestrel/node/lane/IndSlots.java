@@ -124,7 +124,8 @@ final class IndSlots {
 
   /**
    * Takes a half's order from these orders, if they have another. Its names are then unknown. A
-   * slot that they lack stays given, as the least recently used.
+   * slot that they lack stays given, as the least recently used. The lane must flush before it
+   * issues again.
    */
   void reorder(int row, int half, int orders) {
     int theirs = orders & (1 << ORDER_BITS) - 1 << half * ORDER_BITS;
@@ -135,7 +136,8 @@ final class IndSlots {
       for (int place = 0; place < HALF_SLOTS && own.entry(place) != 0; place++) {
         append(row, half, idOf(UNKNOWN_MME), slotOf(own.entry(place)));
       }
-      onChanged(row, half);
+      unreported.mark(row);
+      disk.keep(recordOf(row, half)); // All rows at once would overflow the ring.
     }
   }
 

@@ -2,6 +2,7 @@ package io.kestrel.node.lane;
 
 import static io.kestrel.codec.Invariant.check;
 import static io.kestrel.protocol.ReplicaStatus.RESTART_EPOCHS;
+import static java.util.Objects.requireNonNull;
 
 import io.kestrel.codec.Decoder;
 import io.kestrel.codec.Encoder;
@@ -41,9 +42,6 @@ public final class Lane {
    */
   private static final int EMPTY_DISK_RESTARTS = 1 << 16;
 
-  /** The records of this many rows take about a megabyte. */
-  private static final int ROWS_PER_PIECE = 1 << 15;
-
   private static final Column LAST_SEQ = Column.at(0, 48);
 
   /** Opens a checkpoint from format 5 on. Earlier ones open with a record, whose tag is not 0. */
@@ -58,6 +56,16 @@ public final class Lane {
   private static final int GROWTH = 8;
   private static final long NOT_KEPT = -1;
 
+  /**
+   * What a recovery has read from the log, and what it asks of it.
+   *
+   * @param id names it, so that the log can tell its copies
+   * @param formerRestarts the count of restarts under which this site last issued
+   * @param wasStoodInFor whether the half that this lane was not using has had a later holder
+   * @param wantedRestarts the count that it asks for, which selects the half of the INDs
+   */
+  private record Recovery(long id, int formerRestarts, boolean wasStoodInFor, int wantedRestarts) {}
+
   private final Context context;
   private final LaneDisk disk;
   private final Rows rows;
@@ -65,6 +73,9 @@ public final class Lane {
   private final SlotReports reports;
   private final Halves halves;
   private final List<Runnable> waiting = new ArrayList<>();
+
+  /** The lane itself, and each {@link #table} that is open. */
+  private int rowsUsers = 1;
 
   /** The last that was written, which counts only once it is {@link #durable}. */
   private LaneRecord.Epoch written = new LaneRecord.Epoch(0, 0);
@@ -96,19 +107,8 @@ public final class Lane {
 
   private int offeredRestarts;
 
-  /** Names this run's recovery, so that the log can tell its copies. */
-  private long recoveryId;
-
-  /**
-   * The count of restarts under which this site last issued, or -1 until a recovery has read it.
-   */
-  private int formerRestarts = -1;
-
-  /** Whether the recovery has found a later holder on the half that this lane was not using. */
-  private boolean wasStoodInFor;
-
-  /** The count that the recovery asks for. It selects the half of the INDs. */
-  private int wantedRestarts;
+  /** Null until one has begun in this run. */
+  private @Nullable Recovery recovery;
 
   /** {@code unfencedNodes} are the ids of the other nodes that may have this replica. */
   public Lane(
@@ -263,42 +263,45 @@ public final class Lane {
 
   /** Begins a recovery from a current read of the log. */
   public void beginRecovery(Epochs epochs, boolean isTrusted) {
-    formerRestarts = lastRestarts(epochs);
-    wasStoodInFor = !isNew() && halves.hasHadASuccessor(written.restarts(), epochs);
+    int formerRestarts = lastRestarts(epochs);
+    boolean wasStoodInFor = !isNew() && halves.hasHadASuccessor(written.restarts(), epochs);
     // A trusted lane that has opened in a split has changed halves for its reboot already.
-    wantedRestarts = halves.next(formerRestarts, isTrusted && open, epochs);
-    recoveryId = context.random.nextLong(1, Long.MAX_VALUE);
+    int wantedRestarts = halves.next(formerRestarts, isTrusted && open, epochs);
+    long id = context.random.nextLong(1, Long.MAX_VALUE);
+    recovery = new Recovery(id, formerRestarts, wasStoodInFor, wantedRestarts);
   }
 
   /** The command that ends a recovery which has begun. It may be submitted more than once. */
   public @Nullable Command recovery(Epochs epochs, long waiver, Overlap overlap) {
-    return formerRestarts < 0
+    return recovery == null
         ? null
         : new Command.RecoverLane(
             context.site(),
-            wantedRestarts - 1,
+            recovery.wantedRestarts - 1,
             waiver,
-            recoveryId,
+            recovery.id,
             overlap,
             false,
-            halves.issuers(wantedRestarts, epochs));
+            halves.issuers(recovery.wantedRestarts, epochs));
   }
 
   /** Whether the log has this lane's recovery, however its proposals ended. */
   public boolean isRecovered(Epochs epochs, long waiver) {
-    return formerRestarts >= 0
+    return recovery != null
         && written.equals(durable)
-        && epochs.hasRecovered(context.site(), recoveryId)
+        && epochs.hasRecovered(context.site(), recovery.id)
         && !epochs.isNew(waiver);
   }
 
   /** Opens a lane that {@link #isRecovered}. */
   public void openRecovered(Epochs epochs) {
+    Recovery ended = requireNonNull(recovery);
+    int formerRestarts = ended.formerRestarts;
     setDamaged(false);
     stopKeeping();
     open = false;
     reports.startOver();
-    if (wasStoodInFor) {
+    if (ended.wasStoodInFor) {
       reports.yieldHalf(written.restarts() + 1 & 1, rows.size());
     }
     // With another count, some lane has issued since that table, or the log has missed a restart.
@@ -308,7 +311,7 @@ public final class Lane {
     floorSeq = epochs.epoch() * epochs.windowSeqs();
     int restarts = epochs.restarts(context.site());
     // Before level 7, a recovery of an earlier run that is applied late changes halves once more.
-    boolean wrongHalf = (restarts - wantedRestarts) % 2 != 0;
+    boolean wrongHalf = (restarts - ended.wantedRestarts) % 2 != 0;
     boolean tableLost = written.restarts() == 0 && formerRestarts > 0;
     restarts += (wrongHalf ? 1 : 0) + (tableLost ? EMPTY_DISK_RESTARTS : 0);
     write(new LaneRecord.Epoch(epochs.epoch(), restarts));
@@ -316,15 +319,10 @@ public final class Lane {
     offered.clear();
   }
 
-  /** The records that tell a successor who holds which IND. Each piece can be read by itself. */
-  public List<byte[]> table() {
-    List<byte[]> pieces = new ArrayList<>();
-    for (int row = 0; row == 0 || row < rows.size(); row += ROWS_PER_PIECE) {
-      Encoder out = new Encoder();
-      slots.putRecords(out, row, Math.min(row + ROWS_PER_PIECE, rows.size()));
-      pieces.add(out.put(written).toBytes());
-    }
-    return pieces;
+  /** What a successor is told. The caller closes it. */
+  public OfferedTable table() {
+    rowsUsers++;
+    return new OfferedTable(slots, rows.size(), written, this::releaseRows);
   }
 
   /** Makes a new lane what its predecessor would be after a reboot. It must still recover. */
@@ -499,7 +497,13 @@ public final class Lane {
 
   public void close() {
     open = false;
-    rows.close();
+    releaseRows();
+  }
+
+  private void releaseRows() {
+    if (--rowsUsers == 0) {
+      rows.close();
+    }
   }
 
   private int takeSlot(int row, long hostKey) {

@@ -35,7 +35,7 @@ public final class Burials {
       }
       roundNanos = context.nowNanos();
     }
-    if (!chore.isTooSoon() && !log.state().quarantine.holdsBurials()) {
+    if (!chore.isTooSoon() && !log.state().quarantine.holds(Command.Upkeep.BURIALS)) {
       step(log.state());
     }
   }

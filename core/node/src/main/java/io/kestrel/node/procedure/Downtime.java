@@ -51,10 +51,20 @@ public final class Downtime {
   }
 
   void onStart() {
-    long awayNanos = context.nanosSince(store.note(note));
-    if (store.note(note) == 0 || awayNanos < 0 || awayNanos > harmlessNanos) {
+    if (slackNanos() < 0) {
       beginWait();
     }
+  }
+
+  /** For how much longer an absence would be harmless. It is negative if none would. */
+  public long slackNanos() {
+    long awayNanos = context.nanosSince(store.note(note));
+    return store.note(note) == 0 || awayNanos < 0 ? -1 : harmlessNanos - awayNanos;
+  }
+
+  /** Goes on from another machine's replica, which had at least this slack then. */
+  public void inherit(long slackNanos, long thenNanos) {
+    store.setNote(note, slackNanos < 0 ? 0 : thenNanos - Math.max(0, harmlessNanos - slackNanos));
   }
 
   /** The pause may have closed its links. */

@@ -162,7 +162,8 @@ public final class PartitionLog {
 
   /** The same for a request that was sent after this entry, which {@link Command#hasOwnDate}. */
   void submit(Command command, long bornNanos, long sentIndex, Consumer<Answer> done) {
-    submit(submission(command, bornNanos, done), indexAt(bornNanos), sentIndex);
+    submit(
+        submission(command, bornNanos, done), Math.max(indexAt(bornNanos), sentIndex), sentIndex);
   }
 
   /**

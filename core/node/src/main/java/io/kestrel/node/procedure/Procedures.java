@@ -53,6 +53,7 @@ public final class Procedures {
   private final EapAuthentication eapAuthentication;
   private final IntToLongFunction nextSeq;
   private final FeedReads feed;
+  private final BulkReads bulk;
   private final List<Held> held = new ArrayList<>();
 
   public Procedures(
@@ -74,6 +75,7 @@ public final class Procedures {
     imsAuthentication = new ImsAuthentication(context, log, authentication);
     eapAuthentication = new EapAuthentication(context, log, this::assignAaa);
     nextSeq = row -> lane.shownSeq(row, log.state().subscribers.offset(row), log.state().epochs);
+    bulk = new BulkReads(context, log);
     feed = new FeedReads(context, log, scan -> log.state().eps.records.scan(scan, nextSeq));
   }
 
@@ -109,16 +111,16 @@ public final class Procedures {
       case Provision.GetSwapSteps _ ->
           reply.accept(new Answer.SwapSteps(log.state().eps.swaps.all()));
       case Provision.Scan scan ->
-          read(
+          readMany(
               scan.fresh(), arrivedNanos, reply, () -> log.state().eps.records.scan(scan, nextSeq));
       case Provision.Search search ->
-          read(
+          readMany(
               search.fresh(),
               arrivedNanos,
               reply,
               () -> log.state().eps.searches.run(search, nextSeq));
       case Feed reader ->
-          read(reader instanceof Feed.Read, arrivedNanos, reply, () -> feed.answer(reader));
+          readMany(reader instanceof Feed.Read, arrivedNanos, reply, () -> feed.answer(reader));
       case Maintenance.GetMmes get ->
           read(get.fresh(), arrivedNanos, reply, () -> log.state().eps.records.mmes());
       case Maintenance.GetCancels get ->
@@ -348,8 +350,34 @@ public final class Procedures {
     } else {
       UdmRequest.Sent sent = write.sent();
       long sentIndex = sent.mayBeACopy() ? log.indexAt(arrivedNanos - sent.ageNanos()) : 0;
-      log.submit(new Command.Call(context.site(), write), arrivedNanos, sentIndex, reply);
+      log.submit(
+          new Command.Call(context.site(), write),
+          arrivedNanos,
+          sentIndex,
+          answer -> {
+            if (write instanceof UdmRequest.RegisterAmf put
+                && Refusal.NOTICE_IN_FLIGHT.matches(answer)) {
+              repeatBehindNotice(put, arrivedNanos, reply);
+            } else {
+              reply.accept(answer);
+            }
+          });
     }
+  }
+
+  /**
+   * The registration was in order until here, so it yields only to what comes later. Dated by its
+   * arrival, it would yield to the very move whose notice holds it back.
+   */
+  private void repeatBehindNotice(
+      UdmRequest.RegisterAmf put, long arrivedNanos, Consumer<Answer> reply) {
+    long inOrderIndex = log.appliedIndex();
+    var again = new Command.Call(context.site(), put.with(put.sent().asCopy()));
+    afterRtr(
+        () -> !log.state().serving.amfs.holdsBack(put),
+        arrivedNanos,
+        () -> log.submit(again, arrivedNanos, inOrderIndex, reply),
+        reply);
   }
 
   /** A server that takes a user back waits for the end of its RTR, as a ULR does for its CLA. */
@@ -365,19 +393,26 @@ public final class Procedures {
         reply.accept(answer);
         return;
       }
-      BooleanSupplier ended =
-          () -> !log.state().notices.holdsBackServer(imsi, application, server.key());
-      hold(
-          context.timings.blockedNanos() - context.nanosSince(arrivedNanos),
-          ended,
-          () -> {
-            if (ended.getAsBoolean()) {
-              attempt.accept(reply);
-            } else {
-              reply.accept(answer);
-            }
-          });
+      afterRtr(
+          () -> !log.state().notices.holdsBackServer(imsi, application, server.key()),
+          arrivedNanos,
+          () -> attempt.accept(reply),
+          reply);
     });
+  }
+
+  private void afterRtr(
+      BooleanSupplier ended, long arrivedNanos, Runnable repeat, Consumer<Answer> reply) {
+    hold(
+        context.timings.blockedNanos() - context.nanosSince(arrivedNanos),
+        ended,
+        () -> {
+          if (ended.getAsBoolean()) {
+            repeat.run();
+          } else {
+            reply.accept(Refusal.NOTICE_IN_FLIGHT.answer());
+          }
+        });
   }
 
   /** Spares the log an entry that would change nothing. */
@@ -402,6 +437,21 @@ public final class Procedures {
     } else {
       reply.accept(reader.get());
     }
+  }
+
+  private void readMany(
+      boolean fresh, long arrivedNanos, Consumer<Answer> reply, Supplier<Answer> reader) {
+    read(
+        fresh,
+        arrivedNanos,
+        ready -> {
+          if (ready instanceof Answer.Done) {
+            bulk.serve(reader, arrivedNanos, reply);
+          } else {
+            reply.accept(ready);
+          }
+        },
+        () -> Answer.DONE);
   }
 
   private void register(

@@ -2,7 +2,6 @@ package io.kestrel.node.disk;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.kestrel.codec.Decoder;
 import io.kestrel.codec.Encoder;
 import io.kestrel.codec.Endpoint;
 import io.kestrel.node.Tuning;
@@ -10,13 +9,10 @@ import io.kestrel.node.context.Context;
 import io.kestrel.protocol.Timings;
 import io.kestrel.raft.StateMachine;
 import io.kestrel.store.Keyring;
-import io.kestrel.store.Replay;
 import io.kestrel.store.Store;
-import io.kestrel.store.Witness;
 import io.kestrel.store.file.DiskFolder;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.Iterator;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.IntConsumer;
@@ -164,30 +160,5 @@ class CheckpointsTest {
 
     @Override
     public void close() {}
-  }
-
-  /** The disk is new, and is never opened again. */
-  private static final class Blank implements Witness, Replay {
-    @Override
-    public long note(int index) {
-      return 0;
-    }
-
-    @Override
-    public void setNote(int index, long value) {}
-
-    @Override
-    public long get(Slot slot) {
-      return 0;
-    }
-
-    @Override
-    public void set(Slot slot, long value) {}
-
-    @Override
-    public void snapshot(int partition, long position, Iterator<Decoder> chunks) {}
-
-    @Override
-    public void batch(long number, Decoder records) {}
   }
 }

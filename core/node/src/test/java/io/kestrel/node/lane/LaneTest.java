@@ -49,12 +49,28 @@ class LaneTest implements LaneDisk {
     assertThat(disk.toBytes()).isEqualTo(records);
     assertThat(lane.isOpen()).isFalse();
 
-    List<byte[]> pieces = lane.table();
+    List<byte[]> pieces = piecesOf(lane.table());
     assertThat(pieces).allMatch(piece -> piece.length < Link.MAX_MESSAGE_BYTES / 2);
     Lane successor = newLane();
     pieces.forEach(successor::takeOver);
-    assertThat(successor.table()).containsExactlyElementsOf(pieces);
+    assertThat(piecesOf(successor.table())).containsExactlyElementsOf(pieces);
     assertThat(slotsIn(pieces)).isEqualTo(2 * 700_000);
+  }
+
+  @Test
+  void aTableOutlivesItsLane() {
+    lane.takeOver(Encoder.bytesOf(new LaneRecord.Slots(5, 1, 8, 0)));
+    OfferedTable table = lane.table();
+    lane.close();
+
+    assertThat(slotsIn(piecesOf(table))).isOne();
+    assertThat(lane.bytes()).isZero();
+  }
+
+  private static List<byte[]> piecesOf(OfferedTable table) {
+    try (table) {
+      return IntStream.range(0, table.pieces()).mapToObj(table::piece).toList();
+    }
   }
 
   private static int slotsIn(List<byte[]> pieces) {

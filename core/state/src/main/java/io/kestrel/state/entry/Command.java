@@ -15,6 +15,23 @@ import java.util.List;
 public sealed interface Command {
   int NO_SITE = -1;
 
+  /** Work that is proposed again and again, so that each kind rests as a whole if it throws. */
+  enum Upkeep {
+    NONE,
+    SWEEPS,
+    BURIALS,
+    COMPARISONS
+  }
+
+  default Upkeep upkeep() {
+    return switch (this) {
+      case Sweep _ -> Upkeep.SWEEPS;
+      case Bury _ -> Upkeep.BURIALS;
+      case ReportDigest _, Call(int _, Maintenance.Compare _) -> Upkeep.COMPARISONS;
+      default -> Upkeep.NONE;
+    };
+  }
+
   /** The site that it speaks for, if any. */
   default int site() {
     return NO_SITE;
@@ -222,8 +239,15 @@ public sealed interface Command {
     }
   }
 
-  /** A site cannot apply this entry, and waits for a verdict. From level 9 on. */
-  record Halted(int site, long index) implements Command {}
+  /**
+   * A site cannot apply this entry, and waits for a verdict. From level 9 on.
+   *
+   * @param earlier whether that is because it has halted at an earlier one
+   */
+  record Halted(int site, long index, boolean earlier) implements Command {}
+
+  /** Has reads of many pass over a subscriber whose reading throws. From level 9 on. */
+  record Withhold(long imsi) implements Command {}
 
   /**
    * The verdict on an entry that no site has applied. From level 9 on.

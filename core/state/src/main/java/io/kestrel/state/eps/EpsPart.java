@@ -77,7 +77,7 @@ public final class EpsPart implements Part<Request.EpsChange>, EpsAccess {
   public final Items items;
   public final ServingTable gateways;
   public final ServingTable smsfs;
-  public final Records records = new Records(this);
+  public final Records records;
   public final Activities activities;
   public final VisitorsVectors visitorsVectors = new VisitorsVectors(this);
   public final RecentSwaps swaps = new RecentSwaps(this);
@@ -86,6 +86,7 @@ public final class EpsPart implements Part<Request.EpsChange>, EpsAccess {
   public final Rollbacks rollbacks = new Rollbacks(this);
   public final RecentRegistrations recent = new RecentRegistrations();
   final SubscriberTable subscribers;
+  final Withholding withholding;
   final Epochs epochs;
   final OwedNotices notices;
   final Changes changes;
@@ -120,7 +121,10 @@ public final class EpsPart implements Part<Request.EpsChange>, EpsAccess {
       Epochs epochs,
       OwedNotices notices,
       Changes changes,
-      NumberDirectory numbers) {
+      NumberDirectory numbers,
+      Withholding withholding) {
+    this.withholding = withholding;
+    records = new Records(this, tables);
     this.changes = changes;
     this.subscribers = subscribers;
     this.epochs = epochs;
@@ -212,8 +216,8 @@ public final class EpsPart implements Part<Request.EpsChange>, EpsAccess {
   }
 
   @Override
-  public boolean mayHaveLostTrack() {
-    return unlocated.coversEveryone();
+  public boolean mayBeAtAnyAmf(int row) {
+    return unlocated.mayBeAtAnyAmf(row);
   }
 
   @Override
@@ -225,6 +229,7 @@ public final class EpsPart implements Part<Request.EpsChange>, EpsAccess {
   @Override
   public void onRegisteredAtAmf(Applying entry, int row, boolean dual) {
     registrations.onRegisteredAtAmf(row, entry, dual);
+    unlocated.onRegisteredAtAmf(row);
     messageWaiting.onRegisteredAtAmf(row, entry);
   }
 
@@ -441,6 +446,7 @@ public final class EpsPart implements Part<Request.EpsChange>, EpsAccess {
       case UNLOCATED_SCOPE -> unlocated.loadScope(in);
       case UNLOCATED_MARKS -> unlocated.loadMarksOfFormat8(in);
       case Unlocated.PERHAPS_ROUTED_CHUNK -> unlocated.loadMarksOfFormat9(in);
+      case Unlocated.AT_AMFS_CHUNK -> unlocated.loadAtAmfs(in);
       case RECENT_SWAPS -> in.getAll(SwapStep::decode).forEach(swaps::add);
       case HELD_TEXTS -> in.getAll(HeldTexts.Hold::decode).forEach(messageWaiting.held::add);
       case SwapIntents.CHUNK -> intents.load(in);

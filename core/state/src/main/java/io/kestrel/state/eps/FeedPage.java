@@ -9,12 +9,14 @@ import io.kestrel.protocol.Feed.Scope;
 import io.kestrel.protocol.FeedEvent.Kind;
 import io.kestrel.protocol.FeedPosition;
 import io.kestrel.protocol.FeedRecord;
+import io.kestrel.protocol.Withheld;
 import io.kestrel.state.table.Graves;
 import io.kestrel.state.table.Journal;
 import io.kestrel.state.table.Places;
 import io.kestrel.state.table.SubscriberTable;
 import io.kestrel.state.table.SubscriberTable.Flag;
 import io.kestrel.store.RecordRing;
+import java.util.List;
 import java.util.function.IntFunction;
 import org.agrona.collections.IntHashSet;
 import org.agrona.collections.LongHashSet;
@@ -42,6 +44,7 @@ public final class FeedPage {
   /** A backup gets each row as it is now, so once is enough. */
   private final IntHashSet copied = new IntHashSet();
 
+  private final List<Long> withheld;
   private boolean missed;
   private int scannedRows;
 
@@ -63,6 +66,7 @@ public final class FeedPage {
     places = new Places(table);
     journal = table.journal;
     scope = read.scope();
+    withheld = state.withholding.withheld();
   }
 
   /** {@code foundingId} tells this cluster's log from another's. */
@@ -97,11 +101,14 @@ public final class FeedPage {
         state.epochs.surcharge(),
         state.subscribers.coverage.announced(),
         journal.swapIndex() > from.index(),
-        state.records.level());
+        state.records.level(),
+        new Withheld(withheld, List.of()));
   }
 
+  /** No event says what a subscriber is like once it is no longer withheld. */
   private boolean hasEventsAfter(long index) {
-    return journal.provisioning.hasAllAfter(index)
+    return state.withholding.releasedAfter(index).isEmpty()
+        && journal.provisioning.hasAllAfter(index)
         && (scope == Scope.PROVISIONING || journal.registrations.hasAllAfter(index));
   }
 
@@ -122,10 +129,9 @@ public final class FeedPage {
         if (isWanted(event.kind())) {
           event.copyTo(out);
         }
-      } else if (event == registrations && event.kind() != Kind.ROW) {
-        addRegistration(table.find(event.imsi()), appliedIndex);
       } else if (event.imsi() != Digits.NONE) {
-        addSubscriber(places.of(event.imsi()), appliedIndex);
+        boolean moved = event == registrations && event.kind() != Kind.ROW;
+        addStates(event.imsi(), !moved, moved, appliedIndex);
       }
       event.advance();
     }
@@ -146,32 +152,84 @@ public final class FeedPage {
       missed = true;
       add(stateIndex, Kind.CATALOGUE, Digits.NONE, _ -> {});
     }
+    if (from.row() == 0 && from.index() >= 0) {
+      // The reader may have heard of changes that were then discarded, even of a new subscriber.
+      for (long imsi : state.withholding.releasedAfter(from.index())) {
+        missed = true;
+        addStates(
+            imsi,
+            !rewritten.contains(imsi),
+            scope != Scope.PROVISIONING && !moved.contains(imsi),
+            stateIndex);
+      }
+    }
     int place = places.from(from.row());
     for (;
         place != Places.END && scannedRows < size.rows && out.size() < size.bytes;
         place = places.from(place + 1)) {
       scannedRows++;
-      int row = places.rowAt(place);
-      if (row == SubscriberTable.NO_ROW
-          ? isGraveOwed(places.graveAt(place), from.index())
-          : isSubscriberOwed(row, from.index())) {
-        missed = true;
-        if (!rewritten.contains(places.imsiAt(place))) {
-          addSubscriber(place, stateIndex);
-        }
-      }
-      if (scope != Scope.PROVISIONING
-          && row != SubscriberTable.NO_ROW
-          && table.registeredIndex(row) > Math.max(0, from.index())) {
-        missed = true;
-        if (!moved.contains(table.imsi(row))) {
-          addRegistration(row, stateIndex);
-        }
+      try {
+        addIfOwed(place, from.index(), rewritten, moved, stateIndex);
+      } catch (RuntimeException | StackOverflowError fault) {
+        throw UnreadableException.at(places.imsiAt(place), fault);
       }
     }
     return place != Places.END
         ? new FeedPosition(from.history(), from.index(), from.scanIndex(), place, !eventsFollow)
         : new FeedPosition(from.history(), from.scanIndex(), 0, 0, !eventsFollow);
+  }
+
+  private void addIfOwed(
+      int place, long afterIndex, LongHashSet rewritten, LongHashSet moved, long stateIndex) {
+    long imsi = places.imsiAt(place);
+    if (isPassedOver(imsi)) {
+      if (scope == Scope.BACKUP) {
+        addSubscriber(imsi, place, stateIndex);
+      }
+      return;
+    }
+    int row = places.rowAt(place);
+    if (row == SubscriberTable.NO_ROW
+        ? isGraveOwed(places.graveAt(place), afterIndex)
+        : isSubscriberOwed(row, afterIndex)) {
+      missed = true;
+      if (!rewritten.contains(imsi)) {
+        addSubscriber(imsi, place, stateIndex);
+      }
+    }
+    if (scope != Scope.PROVISIONING
+        && row != SubscriberTable.NO_ROW
+        && table.registeredIndex(row) > Math.max(0, afterIndex)) {
+      missed = true;
+      if (!moved.contains(imsi)) {
+        addRegistration(row, stateIndex);
+      }
+    }
+  }
+
+  private void addStates(long imsi, boolean subscriber, boolean registration, long index) {
+    if (isPassedOver(imsi)) {
+      if (subscriber && scope == Scope.BACKUP) {
+        addSubscriber(imsi, places.search(imsi), index);
+      }
+      return;
+    }
+    try {
+      if (subscriber) {
+        addSubscriber(imsi, places.of(imsi), index);
+      }
+      if (registration) {
+        addRegistration(table.find(imsi), index);
+      }
+    } catch (RuntimeException | StackOverflowError fault) {
+      throw UnreadableException.at(imsi, fault);
+    }
+  }
+
+  /** A backup keeps what can be read of a withheld subscriber, if only its SEQ. */
+  private boolean isPassedOver(long imsi) {
+    return !withheld.isEmpty()
+        && (scope == Scope.BACKUP ? state.withholding.isUnreadable(imsi) : withheld.contains(imsi));
   }
 
   private boolean isGraveOwed(int grave, long afterIndex) {
@@ -222,14 +280,18 @@ public final class FeedPage {
     return imsis;
   }
 
-  private void addSubscriber(int place, long index) {
-    long imsi = places.imsiAt(place);
-    int row = table.find(imsi);
+  /** The place is {@link Places#END} for an IMSI that has never had a row. */
+  private void addSubscriber(long imsi, int place, long index) {
     if (scope == Scope.BACKUP) {
-      if (copied.add(place)) {
+      if (place == Places.END) {
+        add(index, Kind.ROW, imsi, new Answer.Page(List.of(), List.of(), Places.END));
+      } else if (copied.add(place)) {
         add(index, Kind.ROW, imsi, backupOf.apply(place));
       }
-    } else if (row == SubscriberTable.NO_ROW) {
+      return;
+    }
+    int row = table.find(imsi);
+    if (row == SubscriberTable.NO_ROW) {
       add(index, Kind.DELETED, imsi, _ -> {});
     } else {
       add(index, Kind.CHANGED, imsi, body -> state.feed.putSubscriber(body, row));

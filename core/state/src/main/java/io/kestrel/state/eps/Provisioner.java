@@ -27,6 +27,7 @@ import io.kestrel.state.table.Graves;
 import io.kestrel.state.table.SubscriberTable;
 import io.kestrel.state.table.SubscriberTable.Flag;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The operator's changes to subscribers. */
 final class Provisioner {
@@ -264,6 +265,9 @@ final class Provisioner {
       if (entry.since(Level.V8) && !routedAway) {
         state.unlocated.retire(row);
       }
+      if (state.otherCore != null && !routedAway) {
+        state.otherCore.onKeysEnded(entry, row);
+      }
     }
     return Refusal.USER_UNKNOWN.answer();
   }
@@ -400,11 +404,21 @@ final class Provisioner {
               row, entry, state.sentApns.narrow(change, row, state.registrations.mme(row)))) {
         updates++;
       }
+      updates += tellLostAmfs(row, entry, change) ? 1 : 0;
     }
     plans.endStep(table.size(), entry);
     if (plans.sweepRow == Plans.NONE) {
       state.sentApns.clear();
     }
+  }
+
+  /** 5G has no Reset, so after a restore nothing else would reach an AMF that the backup lacks. */
+  private boolean tellLostAmfs(int row, Applying entry, @Nullable Withdrawn change) {
+    return change != null
+        && change.hasAmfs()
+        && state.subscribers.has(row, Flag.PROVISIONED)
+        && state.otherCore != null
+        && state.otherCore.cutOffRefusedSuspects(entry, row);
   }
 
   /**
@@ -471,10 +485,10 @@ final class Provisioner {
       state.messageWaiting.onNumberLost(row, entry);
     }
     Profile from = state.records.told(row).profile();
-    Withdrawn unswept = state.planOf(row).change;
-    if (unswept != null) {
-      unswept = state.sentApns.narrow(unswept, row, state.registrations.mme(row));
-    }
+    Profile whole = state.profileOf(row);
+    Withdrawn ofPlan = state.planOf(row).change;
+    Withdrawn unswept =
+        ofPlan == null ? null : state.sentApns.narrow(ofPlan, row, state.registrations.mme(row));
     if (entry.since(V5)) {
       state.smsRegistrations.dropUnconfirmed(row);
     }
@@ -494,6 +508,10 @@ final class Provisioner {
               .and(new Withdrawn(before.msisdn() == Digits.NONE ? 0 : Withdrawn.MSISDN, List.of()));
       // The sweep of the old profile may not have come by yet.
       state.registrations.update(row, entry, unswept == null ? withdrawn : withdrawn.and(unswept));
+      if (state.otherCore != null) {
+        Withdrawn lost = Withdrawn.between(whole, state.profileOf(row), entry);
+        tellLostAmfs(row, entry, ofPlan == null ? lost : lost.and(ofPlan));
+      }
     }
   }
 

@@ -27,6 +27,7 @@ import io.kestrel.protocol.SubscriberState;
 import io.kestrel.protocol.Subscription;
 import io.kestrel.protocol.TariffFeatures;
 import io.kestrel.protocol.Uncancelled;
+import io.kestrel.protocol.Withheld;
 import io.kestrel.state.notice.Owed;
 import io.kestrel.state.notice.Withdrawn;
 import io.kestrel.state.table.Graves;
@@ -55,12 +56,14 @@ public final class Records {
   private static final int DEBT_BYTES = 64;
 
   private final EpsPart state;
+  private final ShardTables tables;
   private IntFunction<ImsData> imsData = _ -> ImsData.NONE;
   private @Nullable Function<Owed, Debt> debtOfIms;
 
   private Supplier<Level> level = () -> Level.OLDEST;
 
-  Records(EpsPart state) {
+  Records(EpsPart state, ShardTables tables) {
+    this.tables = tables;
     this.state = state;
   }
 
@@ -207,41 +210,69 @@ public final class Records {
   }
 
   public Answer.Page scan(Provision.Scan scan, IntToLongFunction nextSeq) {
-    SubscriberTable table = state.subscribers;
-    var places = new Places(table);
+    var places = new Places(state.subscribers);
+    var page = new PageDraft(places, scan.withKeys(), nextSeq);
     int left = Math.clamp(scan.rows(), 1, Provision.Scan.MAX_ROWS);
-    List<SubscriberState> found = new ArrayList<>();
-    List<Subscriber> deleted = new ArrayList<>();
-    Map<Debt, List<Long>> uncancelled = new LinkedHashMap<>();
-    var measured = new Encoder();
     int place = places.from(Math.max(0, scan.fromRow()));
-    for (int bytes = 0;
-        place != Places.END && left-- > 0 && bytes < Provision.Scan.FULL_BYTES;
-        place = places.from(place + 1)) {
+    try {
+      for (;
+          place != Places.END && left-- > 0 && page.bytes < Provision.Scan.FULL_BYTES;
+          place = places.from(place + 1)) {
+        page.add(place);
+      }
+    } catch (RuntimeException | StackOverflowError fault) {
+      throw UnreadableException.at(places.imsiAt(place), fault);
+    }
+    return page.endingBefore(place);
+  }
+
+  private final class PageDraft {
+    private final Places places;
+    private final boolean withKeys;
+    private final IntToLongFunction nextSeq;
+    private final List<SubscriberState> found = new ArrayList<>();
+    private final List<Subscriber> deleted = new ArrayList<>();
+    private final List<Subscriber> unread = new ArrayList<>();
+    private final Map<Debt, List<Long>> uncancelled = new LinkedHashMap<>();
+    private final Encoder measured = new Encoder();
+    int bytes;
+
+    PageDraft(Places places, boolean withKeys, IntToLongFunction nextSeq) {
+      this.places = places;
+      this.withKeys = withKeys;
+      this.nextSeq = nextSeq;
+    }
+
+    void add(int place) {
+      SubscriberTable table = state.subscribers;
+      long imsi = places.imsiAt(place);
+      if (state.withholding.isUnreadable(imsi)) {
+        if (places.offsetAt(place) != SubscriberTable.NO_OFFSET) {
+          unread.add(tombstone(imsi, places.offsetAt(place)));
+        }
+        return;
+      }
       int row = places.rowAt(place);
       int grave = row == SubscriberTable.NO_ROW ? places.graveAt(place) : Graves.NONE;
       if (row == SubscriberTable.NO_ROW && grave == Graves.NONE) {
-        continue;
+        return;
       }
       measured.clear();
-      for (Debt debt :
-          grave == Graves.NONE
-              ? debts(row, scan.withKeys())
-              : buriedDebts(grave, scan.withKeys())) {
+      for (Debt debt : grave == Graves.NONE ? debts(row, withKeys) : buriedDebts(grave, withKeys)) {
         if (debt.subscription() != null && !uncancelled.containsKey(debt)) {
           measured.put(debt); // Each row may have its own.
         }
-        uncancelled.computeIfAbsent(debt, _ -> new ArrayList<>()).add(places.imsiAt(place));
+        uncancelled.computeIfAbsent(debt, _ -> new ArrayList<>()).add(imsi);
         bytes += DEBT_BYTES;
       }
       if (grave != Graves.NONE) {
         if (table.graves.hasOffset(grave)) {
-          deleted.add(buried(grave));
+          deleted.add(tombstone(imsi, table.graves.offset(grave)));
           measured.put(deleted.getLast());
         }
       } else if (table.has(row, Flag.PROVISIONED)) {
         found.add(
-            scan.withKeys()
+            withKeys
                 ? describe(
                     forBackup(row), row, false, centresForBackup(row), lastVisit(row), nextSeq)
                 : describe(row, false, true, nextSeq));
@@ -252,20 +283,23 @@ public final class Records {
       }
       bytes += measured.size();
     }
-    return new Answer.Page(
-        found,
-        deleted,
-        uncancelled.entrySet().stream()
-            .map(at -> new Uncancelled(at.getKey(), at.getValue()))
-            .toList(),
-        place);
+
+    Answer.Page endingBefore(int place) {
+      return new Answer.Page(
+          found,
+          deleted,
+          uncancelled.entrySet().stream()
+              .map(at -> new Uncancelled(at.getKey(), at.getValue()))
+              .toList(),
+          place,
+          new Withheld(state.withholding.withheld(), unread));
+    }
   }
 
-  private Subscriber buried(int grave) {
-    Graves graves = state.subscribers.graves;
-    long seq = state.epochs.boundFor(graves.offset(grave));
+  private Subscriber tombstone(long imsi, long offset) {
+    long seq = state.epochs.boundFor(offset);
     return new Subscriber(
-        graves.imsi(grave), Digits.NONE, NO_KEYS, 0, seq, Profile.DEFAULT.name(), false, List.of());
+        imsi, Digits.NONE, NO_KEYS, 0, seq, Profile.DEFAULT.name(), false, List.of());
   }
 
   private List<Debt> buriedDebts(int grave, boolean forBackup) {
@@ -306,6 +340,7 @@ public final class Records {
 
   Subscriber subscriber(int row, boolean withKeys) {
     SubscriberTable table = state.subscribers;
+    tables.trip(ShardTables.Spot.RECORD, table.imsi(row));
     byte[] keys = withKeys ? new byte[Subscriber.KEYS_BYTES] : NO_KEYS;
     if (withKeys) {
       table.readKeys(row, keys);

@@ -6,7 +6,6 @@ import static io.kestrel.codec.Level.V6;
 import io.kestrel.codec.Level;
 import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.Debt;
-import io.kestrel.protocol.Digits;
 import io.kestrel.protocol.Host;
 import io.kestrel.protocol.Maintenance;
 import io.kestrel.protocol.Profile;
@@ -161,11 +160,16 @@ public final class Registrations {
     }
   }
 
-  /** A phone whose MME takes no update attaches again, and so gets the change in its ULA. */
+  /** A phone whose MME or AMF takes no update registers again, and so gets the change. */
   public void detachUnheeded(Applying entry) {
-    long imsi;
-    while ((imsi = state.notices.nextUnheeded()) != Digits.NONE) {
-      withdraw(state.subscribers.find(imsi), entry);
+    Owed update;
+    while ((update = state.notices.nextUnheeded()) != null) {
+      int row = state.subscribers.find(update.imsi());
+      if (update.kind().isForMme()) {
+        withdraw(row, entry);
+      } else if (state.otherCore != null && row != SubscriberTable.NO_ROW) {
+        state.otherCore.onUnheeded(entry, row);
+      }
     }
   }
 

@@ -107,14 +107,21 @@ public final class Rollbacks {
     }
     // A wrong clock can only make us cancel the wrong one of two former MMEs.
     Place last = state.lastMmes.of(ulr.imsi());
-    if (last == null || isLater(ulr, last)) {
+    if (last == null || isSurelyLater(entry, ulr, last) || isLaterByTheClocks(ulr, last)) {
       state.lastMmes.put(
           ulr.imsi(), new Place(ulr.mme(), entry.site(), entry.index(), ulr.wallMillis()));
     }
     return Answer.DONE;
   }
 
-  private static boolean isLater(Request.RoutedUlr ulr, Place last) {
+  /** Only a prompt report has the time of its ULR's arrival. */
+  private static boolean isSurelyLater(Applying entry, Request.RoutedUlr ulr, Place last) {
+    return entry.since(Level.V9)
+        && ulr.timing() == Timing.PROMPT
+        && last.index() <= entry.arrivalIndex();
+  }
+
+  private static boolean isLaterByTheClocks(Request.RoutedUlr ulr, Place last) {
     long behindMillis = last.stamp() - ulr.wallMillis();
     return behindMillis <= 0
         || (ulr.timing() == Timing.PROMPT && behindMillis > WRONG_CLOCK_MILLIS);

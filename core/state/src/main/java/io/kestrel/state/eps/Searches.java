@@ -11,6 +11,7 @@ import io.kestrel.protocol.ServingNode;
 import io.kestrel.protocol.SimStatus;
 import io.kestrel.protocol.SubscriberFilter;
 import io.kestrel.protocol.SubscriberState;
+import io.kestrel.protocol.Withheld;
 import io.kestrel.state.table.SubscriberTable;
 import io.kestrel.state.table.SubscriberTable.Flag;
 import java.util.ArrayList;
@@ -39,22 +40,30 @@ public final class Searches {
     List<SubscriberState> found = new ArrayList<>();
     var measured = new Encoder();
     int count = 0;
+    List<Long> withheld =
+        state.withholding.withheld().stream().filter(imsi -> fits(imsi, search.filter())).toList();
     for (PrimitiveIterator.OfInt rows = candidates.iterator(); rows.hasNext(); ) {
       int row = rows.nextInt();
-      if (!matches(row, search.filter())) {
-        continue;
-      }
-      count++;
-      if (search.most() > 0) {
-        found.add(state.records.describe(row, false, true, nextSeq));
-        if (count == search.most()
-            || measured.putSized(found.getLast()).size() >= Provision.Scan.FULL_BYTES) {
-          end = row + 1;
-          break;
+      try {
+        if ((!withheld.isEmpty() && withheld.contains(state.subscribers.imsi(row)))
+            || !matches(row, search.filter())) {
+          continue;
         }
+        count++;
+        if (search.most() > 0) {
+          found.add(state.records.describe(row, false, true, nextSeq));
+          if (count == search.most()
+              || measured.putSized(found.getLast()).size() >= Provision.Scan.FULL_BYTES) {
+            end = row + 1;
+            break;
+          }
+        }
+      } catch (RuntimeException | StackOverflowError fault) {
+        throw UnreadableException.at(state.subscribers.imsi(row), fault);
       }
     }
-    return new Answer.Matches(count, found, end == size ? -1 : end);
+    return new Answer.Matches(
+        count, found, end == size ? -1 : end, new Withheld(withheld, List.of()));
   }
 
   public boolean anyIsSwapping() {
@@ -70,17 +79,20 @@ public final class Searches {
 
   private boolean matches(int row, SubscriberFilter filter) {
     SubscriberTable table = state.subscribers;
-    if (!table.has(row, Flag.PROVISIONED)) {
+    if (!table.has(row, Flag.PROVISIONED) || !fits(table.imsi(row), filter)) {
       return false;
     }
     Plan plan = state.planOf(row).plan;
     return (filter.profile().isEmpty() || filter.profile().equals(plan.profile()))
         && (filter.barred().isEmpty() || filter.barred().contains(table.has(row, Flag.BARRED)))
         && (filter.status().isEmpty() || filter.status().contains(SimStatus.of(plan.own())))
-        && begins(table.imsi(row), filter.imsiPrefix())
-        && (filter.imsis().isEmpty() || ImsiRange.anyHas(filter.imsis(), table.imsi(row)))
         && begins(table.msisdn(row), filter.numberPrefix())
         && (filter.mmeKey() == 0 || isAt(row, filter.mmeKey()));
+  }
+
+  private static boolean fits(long imsi, SubscriberFilter filter) {
+    return begins(imsi, filter.imsiPrefix())
+        && (filter.imsis().isEmpty() || ImsiRange.anyHas(filter.imsis(), imsi));
   }
 
   private boolean isAt(int row, long mmeKey) {

@@ -42,6 +42,7 @@ final class Unlocated {
   static final int MAX_NOTICES = 100_000;
 
   static final int PERHAPS_ROUTED_CHUNK = 49;
+  static final int AT_AMFS_CHUNK = 254;
 
   private static final int MAX_RANGES = 1024;
 
@@ -88,6 +89,9 @@ final class Unlocated {
    * The rows that were cut off unheard while their range was ours, and have not gone back since.
    */
   private BitSet unreleased = new BitSet();
+
+  /** While everyone's registrations may be lost, the rows that an AMF has registered since. */
+  private BitSet atAmfs = new BitSet();
 
   /** Before format 6, later rows counted as added after the loss. */
   private int rows;
@@ -159,6 +163,15 @@ final class Unlocated {
     everyone = true;
     ranges.clear();
     markAll(doubted);
+    atAmfs.clear();
+  }
+
+  void onRegisteredAtAmf(int row) {
+    atAmfs.set(row, everyone);
+  }
+
+  boolean mayBeAtAnyAmf(int row) {
+    return everyone && !atAmfs.get(row);
   }
 
   void onUlr(int row) {
@@ -334,6 +347,7 @@ final class Unlocated {
     cutOff.stream().forEach(row -> mark(revoked, row, false));
     cutOff.clear();
     doubted.clear();
+    atAmfs.clear();
     endWait(perhapsRouted, _ -> true);
     rows = 0;
   }
@@ -447,6 +461,7 @@ final class Unlocated {
 
   void vacate(int row) {
     onExhumed(row, 0);
+    atAmfs.clear(row);
     doubted.clear(row);
   }
 
@@ -474,10 +489,6 @@ final class Unlocated {
       backedUp.set(row, value);
       state.subscribers.touch(row);
     }
-  }
-
-  boolean coversEveryone() {
-    return everyone;
   }
 
   boolean hasRoomToCancel(int row, Applying entry) {
@@ -533,10 +544,17 @@ final class Unlocated {
     if (!perhapsRouted.isEmpty()) {
       chunks.add(PERHAPS_ROUTED_CHUNK, out -> put(perhapsRouted, out));
     }
+    if (!atAmfs.isEmpty()) {
+      chunks.add(AT_AMFS_CHUNK, out -> put(atAmfs, out));
+    }
   }
 
   void loadMarksOfFormat9(Decoder in) {
     perhapsRouted = rowsIn(in);
+  }
+
+  void loadAtAmfs(Decoder in) {
+    atAmfs = rowsIn(in);
   }
 
   boolean isUnlocated(int row, Applying entry) {

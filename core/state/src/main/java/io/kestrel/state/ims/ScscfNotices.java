@@ -1,6 +1,7 @@
 package io.kestrel.state.ims;
 
 import static io.kestrel.codec.Level.V8;
+import static io.kestrel.codec.Level.V9;
 
 import io.kestrel.codec.Decoder;
 import io.kestrel.codec.Encoder;
@@ -107,6 +108,17 @@ public final class ScscfNotices {
 
   /** Call it after a change to the catalogue. */
   public void beginSweep(Applying entry) {
+    if (entry.since(V9) && state.table.size() > 0) {
+      // A PPR that is owed already may carry the change ahead of the sweep, and of its undoing.
+      state.notices.forEachOwed(
+          Owed.Kind.PUSH,
+          imsi -> {
+            int row = state.subscribers.find(imsi);
+            if (row != SubscriberTable.NO_ROW && state.table.scscf(row) != null) {
+              state.table.noteService(row, 0);
+            }
+          });
+    }
     if (entry.since(V8) && state.subscriptions.haveBeenUsed()) {
       // A server may have subscribed to a user whom no S-CSCF has had.
       state.table.rows.growTo(state.subscribers.size());

@@ -113,7 +113,7 @@ public record Owed(
   /** How a cancel says that it is overdue. */
   public static final Withdrawn OVERDUE = Withdrawn.NOTHING.withSilences(1);
 
-  /** How a cancel or a withdrawal says that its MME has purged the subscriber. */
+  /** How a cancel or a withdrawal says that its MME or AMF has purged the subscriber. */
   public static final Withdrawn PURGED = new Withdrawn(1, List.of());
 
   /**
@@ -122,6 +122,11 @@ public record Owed(
    */
   public boolean isOverdue() {
     return kind == Kind.CANCEL && withdrawn.silences() > 0;
+  }
+
+  /** Whether it is a deregistration for an AMF that had purged the subscriber. */
+  public boolean isToPurged() {
+    return kind.isRtr() && withdrawn.flags() == PURGED.flags();
   }
 
   /** Whether its MME or AMF may hand a revoked SIM's context to another. */

@@ -15,11 +15,13 @@ import io.kestrel.protocol.ServiceCentre;
 import io.kestrel.state.entry.Applying;
 import io.kestrel.state.entry.Settlement;
 import io.kestrel.state.table.ShardTables;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Queue;
+import java.util.function.LongConsumer;
 import org.agrona.collections.IntArrayList;
-import org.agrona.collections.LongArrayQueue;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,8 +35,8 @@ import org.jspecify.annotations.Nullable;
  *       any, it ends when its entry is quiet.
  *   <li>A ULR takes no effect while its MME has a live copy that its ULA could overtake.
  *   <li>An answer ends the debt only if its copy was final.
- *   <li>An update that its MME will not take gives way to a cancel, of the registration that the
- *       copy was sent to.
+ *   <li>An update that its MME or AMF will not take gives way to a cancel, of the registration that
+ *       the copy was sent to.
  * </ol>
  */
 public final class OwedNotices {
@@ -80,8 +82,8 @@ public final class OwedNotices {
   public final SavedNotices saved;
   public final ScscfDebts scscfs;
 
-  /** The IMSIs whose updates are to give way in this entry. */
-  private final LongArrayQueue unheeded = new LongArrayQueue();
+  /** The updates that are to give way in this entry. */
+  private final Queue<Owed> unheeded = new ArrayDeque<>(0);
 
   private final LiveCopies copies = new LiveCopies();
 
@@ -101,6 +103,7 @@ public final class OwedNotices {
 
   private Listener listener;
   private final NoticeFetch fetch;
+  private final ShardTables tables;
   public long lastId;
 
   /** The last id that a new row has got for the rest of this entry. They count down from 0. */
@@ -113,6 +116,7 @@ public final class OwedNotices {
   public long forgottenIndex;
 
   public OwedNotices(ShardTables tables, Listener listener) {
+    this.tables = tables;
     this.listener = listener;
     table = new NoticeTable(tables.memory, copies);
     fetch = new NoticeFetch(table, copies, tables.lookahead);
@@ -143,6 +147,15 @@ public final class OwedNotices {
     }
     found.sort(ORDER);
     return found;
+  }
+
+  /** Gives the IMSI of each such debt, in an order that differs between replicas. */
+  public void forEachOwed(Owed.Kind kind, LongConsumer imsis) {
+    for (int row = 1; row < table.end(); row++) {
+      if (table.isOwed(row) && table.kind(row) == kind) {
+        imsis.accept(table.imsi(row));
+      }
+    }
   }
 
   /** Whether the subscriber has a notice that is owed, or whose copy may be on its way. */
@@ -441,7 +454,19 @@ public final class OwedNotices {
    * The serving MME has registered the subscriber again. An update stays owed: a ULA can be lost.
    */
   public void onRenewed(long imsi, long hostKey) {
-    int row = table.findForMme(imsi, hostKey);
+    follow(table.findForMme(imsi, hostKey));
+  }
+
+  /** The same for its AMF. */
+  public void onRenewedAtAmf(long imsi) {
+    for (int row = table.first(imsi); row != NONE; row = table.after(row)) {
+      if (table.kind(row) == Owed.Kind.AMF_DATA) {
+        follow(row);
+      }
+    }
+  }
+
+  private void follow(int row) {
     if (row != NONE && isLive(row)) {
       copies.setFlags(table.id(row), copies.flags(table.id(row)) | LiveCopies.FOLLOWED);
     }
@@ -506,6 +531,7 @@ public final class OwedNotices {
     provisionalId = 0;
     tellsNewRowsApart = entry.since(V8);
     while (hasCopyUpTo(entry.quietIndex())) {
+      tables.trip(ShardTables.Spot.TIMEOUT, Digits.NONE);
       end(copies.firstId(), CopyOutcome.UNANSWERED, entry);
     }
   }
@@ -522,10 +548,10 @@ public final class OwedNotices {
     }
   }
 
-  /** The IMSI of an update that is to give way in this entry, or {@link Digits#NONE}. */
-  public long nextUnheeded() {
+  /** An update that is to give way in this entry, or null. */
+  public @Nullable Owed nextUnheeded() {
     hasUnheeded = hasUnheeded && !unheeded.isEmpty();
-    return hasUnheeded ? unheeded.removeLong() : Digits.NONE;
+    return hasUnheeded ? unheeded.remove() : null;
   }
 
   private void makeDue(int row) {
@@ -650,6 +676,16 @@ public final class OwedNotices {
         flags &= ~LiveCopies.FINAL; // The next copy asks for the new registration.
       }
     }
+    if (outcome == CopyOutcome.REJECTED
+        && (flags & LiveCopies.FINAL) != 0
+        && table.isOwed(row)
+        && table.kind(row) == Owed.Kind.AMF_DATA) {
+      if ((flags & LiveCopies.FOLLOWED) == 0) {
+        giveWay(row);
+      } else {
+        flags &= ~LiveCopies.FINAL;
+      }
+    }
     if (!outcome.endsDebt()
         && entry.since(V8)
         && table.isOwed(row)
@@ -690,9 +726,13 @@ public final class OwedNotices {
       table.setSilences(row, outcome == CopyOutcome.UNANSWERED ? table.silences(row) + 1 : 0);
     }
     if (table.silences(row) >= MAX_SILENCES || (outcome == CopyOutcome.REJECTED && isFinal)) {
-      unheeded.addLong(table.imsi(row));
-      hasUnheeded = true;
+      giveWay(row);
     }
+  }
+
+  private void giveWay(int row) {
+    unheeded.add(table.read(row));
+    hasUnheeded = true;
   }
 
   /**

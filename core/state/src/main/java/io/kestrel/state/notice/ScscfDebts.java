@@ -134,9 +134,14 @@ public final class ScscfDebts {
     boolean away =
         entry.since(V8)
             && (flags & (LiveCopies.UNDELIVERED | LiveCopies.CALLED_FOR)) == LiveCopies.UNDELIVERED;
+    // An AMF may answer every callback with an error, and would lock its phones out for good.
+    boolean deaf =
+        outcome == CopyOutcome.REFUSED
+            && table.kind(row).application == NoticeApplication.NUDM
+            && table.kind(row).isRtr();
     if (outcome.endsDebt()) {
       table.setSilences(row, ANSWERED);
-    } else if (outcome == CopyOutcome.UNANSWERED && !away) {
+    } else if (deaf || (outcome == CopyOutcome.UNANSWERED && !away)) {
       int silences = table.silences(row) + 1;
       table.setSilences(row, silences < MAX_SILENCES ? silences : IGNORED);
       if (silences >= MAX_SILENCES && !entry.since(V8)) {

@@ -2,6 +2,7 @@ package io.kestrel.state.notice;
 
 import static io.kestrel.codec.Level.V6;
 import static io.kestrel.codec.Level.V8;
+import static io.kestrel.codec.Level.V9;
 
 import io.kestrel.codec.Decoder;
 import io.kestrel.codec.Encodable;
@@ -35,6 +36,7 @@ public record Withdrawn(int flags, List<Integer> contexts, int silences) impleme
   private static final int ROAMING = 1 << SILENCES_SHIFT - 1;
   private static final int RFSP = 1 << 25;
   private static final int DENY_5G = 1 << 18;
+  private static final int AMFS = 1 << 17;
 
   /** With RAT-Types from 1004 to 1007, bits 19 to 22 stand for the eDRX of single radios. */
   private static final int RAT_TYPE_TO_BIT = 19 - 1004;
@@ -62,8 +64,22 @@ public record Withdrawn(int flags, List<Integer> contexts, int silences) impleme
         .absentFrom(after, after.sms(), true)
         .and(
             new Withdrawn(
-                (bans ? ROAMING : 0) | (entry.since(V8) ? partsLost(before, after) : 0),
+                (bans ? ROAMING : 0)
+                    | (entry.since(V8) ? partsLost(before, after) : 0)
+                    | (entry.since(V9) && losesAmfs(before, after) ? AMFS : 0),
                 List.of()));
+  }
+
+  private static boolean losesAmfs(Profile before, Profile after) {
+    return has5g(before)
+        && (!has5g(after)
+            || (before.roaming()
+                && !after.roamingRule().equals("true")
+                && !after.roamingRule().equals(before.roamingRule())));
+  }
+
+  private static boolean has5g(Profile profile) {
+    return !profile.apns().isEmpty() && !profile.attributes().has(Attribute.DENY_5G);
   }
 
   private static int partsLost(Profile before, Profile after) {
@@ -109,6 +125,11 @@ public record Withdrawn(int flags, List<Integer> contexts, int silences) impleme
 
   public boolean hasRoaming() {
     return (flags & ROAMING) != 0;
+  }
+
+  /** Whether some AMFs that could serve the subscriber may no longer. */
+  public boolean hasAmfs() {
+    return (flags & AMFS) != 0;
   }
 
   /** Whether the MME holds something that the profile lacks, and that no DSR can withdraw. */

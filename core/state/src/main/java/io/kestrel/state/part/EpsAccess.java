@@ -44,8 +44,11 @@ public interface EpsAccess {
   /** Why the profile keeps the phone from a network or a radio, or null. */
   @Nullable Refusal refusalIn(int row, int abroad, int ratRestriction);
 
-  /** Whether any registration may have been lost, as from a restore until its Reset has ended. */
-  boolean mayHaveLostTrack();
+  /**
+   * Whether an AMF's registration may have been lost, as in a restore or a waiver. That lasts until
+   * the next one, or the end of the Reset.
+   */
+  boolean mayBeAtAnyAmf(int row);
 
   /** Refuses a registration while a node may hand out the context of a SIM that was revoked. */
   @Nullable Refusal refusalAsOldSim(Applying entry, int row, long requestKey, boolean initial);

@@ -28,6 +28,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,7 +37,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Amfs implements OtherCore {
   /** The bits of what an AMF knows that stand for its slices, DNNs and texts. */
-  private static final long SESSIONS = -1L << 28;
+  private static final long SESSIONS = NodeRules.HIGH_BITS;
 
   private static final Map<Debt.Cause, Owed.Kind> KINDS =
       Map.of(
@@ -48,7 +49,7 @@ public final class Amfs implements OtherCore {
           Debt.Cause.AMF_ANEW_AT_MME, Owed.Kind.AMF_ANEW_AT_MME);
 
   final Registrar registrar;
-  private final MovedAmfs moved;
+  final MovedAmfs moved;
   private final ServingTable table;
   private final SubscriberTable subscribers;
   private final OwedNotices notices;
@@ -105,6 +106,17 @@ public final class Amfs implements OtherCore {
     moved.pursue(entry, row, null);
   }
 
+  /** The phone registers again, and its AMF then reads the change. */
+  @Override
+  public void onUnheeded(Applying entry, int row) {
+    registrar.cutOff(entry, row);
+  }
+
+  /** Whether a notice keeps this AMF from taking the phone. */
+  public boolean holdsBack(UdmRequest.RegisterAmf put) {
+    return registrar.holdsBack(put.imsi(), put.amf().host());
+  }
+
   Answer register(Applying entry, int row, UdmRequest.RegisterAmf put) {
     NodeRegistration former = table.node(row);
     var node = NodeRegistration.ofAmf(withKnownCallback(put.amf(), former), put.abroad());
@@ -135,6 +147,8 @@ public final class Amfs implements OtherCore {
       return refusal.answer();
     }
     table.noteWrite(entry, row, put.sent().requestKey());
+    moved.note(put.amf());
+    notices.onRenewedAtAmf(put.imsi());
     if (returns) {
       table.noteReturn(entry, row);
     }
@@ -194,31 +208,46 @@ public final class Amfs implements OtherCore {
   }
 
   /** An AMF never checks the keys of a phone again, and hands its context to any that asks. */
-  void onKeysEnded(Applying entry, int row) {
-    NodeRegistration node = table.node(row);
+  @Override
+  public void onKeysEnded(Applying entry, int row) {
     registrar.cutOff(entry, row);
+    cutOffSuspects(entry, row);
     for (Owed owed : notices.of(subscribers.imsi(row))) {
+      // The registration that followed a purge may be among those that were lost.
       if (owed.kind() == Owed.Kind.AMF_WITHDRAWAL
-          && !(node != null && node.purged() && node.host().key() == owed.target().key())) {
+          && (!owed.isToPurged() || eps.mayBeAtAnyAmf(row))) {
         notices.insist(owed);
       }
     }
   }
 
   /**
-   * Call it when a subscriber's service has ended. If no AMF has registered the phone since a
-   * restore, any may have it.
+   * Call it when a subscriber's service has ended. If no AMF has registered the phone since a loss,
+   * any may have it.
    */
   void cutOffSuspects(Applying entry, int row) {
-    if (eps.mayHaveLostTrack() && table.writes.index(table.placeOf(row)) == 0) {
-      Set<String> told = new HashSet<>();
-      for (NodeRegistration amf : table.shared().toList()) {
-        if (told.add(Amf.of(amf.host()).callback())
-            && registrar.debtsTo(row, amf.host()).isEmpty()) {
-          registrar.owe(entry, row, Owed.Kind.AMF_WITHDRAWAL, amf.host());
-        }
+    cutOffSuspects(entry, row, _ -> true);
+  }
+
+  @Override
+  public boolean cutOffRefusedSuspects(Applying entry, int row) {
+    return cutOffSuspects(entry, row, amf -> !registrar.mayServe(row, amf));
+  }
+
+  /** The AMF that is stored is left to the registrar's review. */
+  private boolean cutOffSuspects(Applying entry, int row, Predicate<NodeRegistration> which) {
+    if (!eps.mayBeAtAnyAmf(row)) {
+      return false;
+    }
+    Set<String> told = new HashSet<>();
+    for (NodeRegistration amf : table.shared().filter(which).toList()) {
+      if ((!table.serves(row) || registrar.otherThan(row, amf.host()) != null)
+          && registrar.debtsTo(row, amf.host()).isEmpty()
+          && told.add(Amf.of(amf.host()).callback())) {
+        registrar.owe(entry, row, Owed.Kind.AMF_WITHDRAWAL, amf.host());
       }
     }
+    return !told.isEmpty();
   }
 
   /** The names of those that have yet to accept a withdrawal. */

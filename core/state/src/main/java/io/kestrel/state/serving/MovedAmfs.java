@@ -1,12 +1,16 @@
 package io.kestrel.state.serving;
 
+import io.kestrel.codec.Decoder;
+import io.kestrel.codec.Encodable;
+import io.kestrel.codec.Encoder;
 import io.kestrel.protocol.Amf;
-import io.kestrel.protocol.NodeRegistration;
 import io.kestrel.state.entry.Applying;
 import io.kestrel.state.notice.Owed;
 import io.kestrel.state.notice.OwedNotices;
-import io.kestrel.state.table.ServingTable;
+import io.kestrel.state.part.Chunks;
 import io.kestrel.state.table.SubscriberTable;
+import java.util.LinkedHashMap;
+import java.util.SequencedMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,8 +18,21 @@ import org.jspecify.annotations.Nullable;
  * ever. So one that has failed goes to where the AMF was seen last.
  */
 final class MovedAmfs {
+  static final int CHUNK = 253;
+
+  private static final int MAX_AMFS = 512;
+
+  private record Seen(String guami, String address) implements Encodable {
+    @Override
+    public void encode(Encoder out) {
+      out.putString(guami).putString(address);
+    }
+  }
+
+  /** By GUAMI, the address of its last registration. The one that was longest ago is first. */
+  private final SequencedMap<String, String> addresses = new LinkedHashMap<>();
+
   private final Registrar registrar;
-  private final ServingTable table;
   private final SubscriberTable subscribers;
   private final OwedNotices notices;
 
@@ -23,7 +40,14 @@ final class MovedAmfs {
     this.registrar = registrar;
     this.subscribers = subscribers;
     this.notices = notices;
-    table = registrar.table;
+  }
+
+  /** Call it for each registration that takes effect. */
+  void note(Amf amf) {
+    addresses.putLast(amf.guami(), amf.address());
+    if (addresses.size() > MAX_AMFS) {
+      addresses.pollFirstEntry();
+    }
   }
 
   /** Sends again each withdrawal for which this AMF, or else an MME, has to wait. */
@@ -34,16 +58,16 @@ final class MovedAmfs {
       }
       Amf former = Amf.of(owed.target());
       if (asker != null && asker.isSame(former)) {
-        resend(entry, row, owed, asker);
+        resend(entry, row, owed, asker.address());
       } else if (owed.insistent()) {
-        resend(entry, row, owed, lastSeen(former, table.writes.index(table.placeOf(row))));
+        resend(entry, row, owed, addresses.getOrDefault(former.guami(), former.address()));
       }
     }
   }
 
-  private void resend(Applying entry, int row, Owed owed, Amf seen) {
+  private void resend(Applying entry, int row, Owed owed, String address) {
     Amf former = Amf.of(owed.target());
-    Amf moved = former.atAddressOf(seen);
+    Amf moved = former.at(address);
     if (!moved.equals(former) && moved.isSound()) {
       registrar.owe(entry, row, owed.kind(), moved.host());
     } else {
@@ -51,27 +75,17 @@ final class MovedAmfs {
     }
   }
 
-  /** Its newest registration after an entry. The search is long, so it needs a sign of a move. */
-  private Amf lastSeen(Amf amf, long afterIndex) {
-    if (table
-        .shared()
-        .filter(node -> node.host().name().equals(amf.guami()))
-        .allMatch(node -> amf.atAddressOf(Amf.of(node.host())).equals(amf))) {
-      return amf;
+  void save(Chunks chunks) {
+    chunks.addAll(
+        CHUNK,
+        addresses.entrySet().stream()
+            .map(each -> new Seen(each.getKey(), each.getValue()))
+            .toList());
+  }
+
+  void load(Decoder in) {
+    for (int left = in.getInt(); left > 0; left--) {
+      addresses.putLast(in.getString(), in.getString());
     }
-    Amf last = amf;
-    long lastIndex = afterIndex;
-    for (int place = 0; place < table.places(); place++) {
-      // A restored record has had no write, and a purge is no registration.
-      if (table.writes.index(place) > lastIndex) {
-        int row = table.rowAt(place);
-        NodeRegistration node = table.sinceIndex(row) > lastIndex ? table.node(row) : null;
-        if (node != null && node.host().name().equals(amf.guami())) {
-          last = Amf.of(node.host());
-          lastIndex = table.sinceIndex(row);
-        }
-      }
-    }
-    return last;
   }
 }

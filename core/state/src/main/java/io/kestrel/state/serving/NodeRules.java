@@ -21,6 +21,9 @@ record NodeRules(
     @Nullable Notices notices) {
   static final long ALL_BITS = -1;
 
+  /** The only ones that may be vital while the others are not. */
+  static final long HIGH_BITS = -1L << 28;
+
   interface Permission {
     boolean test(int row, NodeRegistration node);
   }

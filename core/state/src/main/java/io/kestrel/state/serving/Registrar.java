@@ -2,6 +2,7 @@ package io.kestrel.state.serving;
 
 import io.kestrel.codec.Decoder;
 import io.kestrel.codec.Encoder;
+import io.kestrel.codec.Level;
 import io.kestrel.protocol.Digits;
 import io.kestrel.protocol.Host;
 import io.kestrel.protocol.NodeRegistration;
@@ -16,6 +17,7 @@ import io.kestrel.state.table.ServingTable;
 import io.kestrel.state.table.SubscriberTable;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.IntConsumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -208,8 +210,26 @@ final class Registrar {
     }
   }
 
-  /** Call it after a change to the catalogue. */
-  void beginSweep() {
+  /**
+   * Call it after a change to the catalogue. A push that is owed already may carry the change ahead
+   * of the sweep. So its node counts as outdated, even if the change is undone by then.
+   */
+  void onEdit(Applying entry) {
+    NodeRules.Notices kinds = rules.notices();
+    if (kinds != null && table.places() > 0 && entry.since(Level.V9)) {
+      notices.forEachOwed(
+          kinds.push(),
+          imsi -> {
+            int row = subscribers.find(imsi);
+            if (row != SubscriberTable.NO_ROW && table.serves(row)) {
+              table.noteKnown(row, table.news(row, 0) & NodeRules.HIGH_BITS);
+            }
+          });
+    }
+    beginSweep();
+  }
+
+  private void beginSweep() {
     sweepEnd = table.places();
     unsweptPlaces = sweepEnd;
   }
@@ -218,10 +238,15 @@ final class Registrar {
     return unsweptPlaces > 0;
   }
 
-  void sweep(Applying entry) {
+  /** Reviews some rows, and names each whose node was out of date. */
+  void sweep(Applying entry, IntConsumer outdated) {
     int changes = 0;
     for (int seen = 0; seen < SWEEP_PLACES && changes < SWEEP_CHANGES && isSweeping(); seen++) {
-      changes += review(entry, table.rowAt(sweepPlace)) ? 1 : 0;
+      int row = table.rowAt(sweepPlace);
+      if (review(entry, row)) {
+        changes++;
+        outdated.accept(row);
+      }
       sweepPlace = (sweepPlace + 1) % sweepEnd;
       unsweptPlaces--;
     }
@@ -249,8 +274,7 @@ final class Registrar {
     NodeRules.Notices kinds = rules.notices();
     if (kinds != null && replacement != null) {
       long imsi = subscribers.imsi(row);
-      Predicate<Host> isSame = host -> table.kind.isSame(host, node.host());
-      if (notices.scscfs.holdsBack(imsi, replacement.application, isSame, ANY_WAY)) {
+      if (holdsBack(imsi, node.host())) {
         for (Owed owed : debtsTo(row, node.host())) {
           notices.scscfs.await(entry, imsi, owed.target().key());
         }
@@ -267,6 +291,14 @@ final class Registrar {
       noteTold(row);
     }
     return null;
+  }
+
+  /** Whether a notice to this node keeps it from taking the subscriber. */
+  boolean holdsBack(long imsi, Host node) {
+    NodeRules.Notices kinds = rules.notices();
+    return kinds != null
+        && notices.scscfs.holdsBack(
+            imsi, kinds.push().application, host -> table.kind.isSame(host, node), ANY_WAY);
   }
 
   private Owed.@Nullable Kind usualReplacement() {
@@ -286,7 +318,10 @@ final class Registrar {
 
   /** While an answer to the node may be on its way, the notice goes again once that is over. */
   void owe(Applying entry, int row, Owed.Kind kind, Host host) {
+    NodeRegistration node = table.node(row);
+    boolean purged = node != null && node.purged() && node.host().key() == host.key();
     for (Owed owed : debtsTo(row, host)) {
+      purged |= owed.target().key() == host.key() && owed.isToPurged();
       if (owed.target().key() != host.key() && !owed.kind().isRtr()) {
         notices.remove(owed.imsi(), owed.id()); // It is to an earlier name of the node.
       }
@@ -299,7 +334,7 @@ final class Registrar {
         Digits.NONE,
         Carrier.of(Carrier.ANY_ROUTE, entry.site()),
         answerIndex > entry.quietIndex() ? answerIndex : 0,
-        Withdrawn.NOTHING);
+        purged && kind.isRtr() ? Owed.PURGED : Withdrawn.NOTHING);
   }
 
   private void forgive(int row, Host host, Predicate<Owed.Kind> which) {

@@ -112,7 +112,7 @@ public final class ServingPart implements Part<ServingRequest.NodeChange> {
         each.review(entry, row);
       }
     }
-    if (endsKeys || amfs.hasNoService(row)) {
+    if (!endsKeys && amfs.hasNoService(row)) {
       amfs.cutOffSuspects(entry, row);
     }
   }
@@ -143,8 +143,8 @@ public final class ServingPart implements Part<ServingRequest.NodeChange> {
     registrars.forEach(each -> each.forget(entry, hostKey));
   }
 
-  public void beginSweep() {
-    registrars.forEach(Registrar::beginSweep);
+  public void beginSweep(Applying entry) {
+    registrars.forEach(each -> each.onEdit(entry));
   }
 
   public boolean isSweeping() {
@@ -157,7 +157,16 @@ public final class ServingPart implements Part<ServingRequest.NodeChange> {
   }
 
   public void sweep(Applying entry) {
-    registrars.forEach(each -> each.sweep(entry));
+    for (Registrar each : registrars) {
+      each.sweep(entry, row -> onSwept(entry, each, row));
+    }
+  }
+
+  /** Only its AMF can bring an SMSF back, and the edit may be undone before that one's turn. */
+  private void onSwept(Applying entry, Registrar registrar, int row) {
+    if (registrar.table.kind == NodeRegistration.Kind.SMSF) {
+      amfs.registrar.review(entry, row);
+    }
   }
 
   @Override
@@ -169,6 +178,7 @@ public final class ServingPart implements Part<ServingRequest.NodeChange> {
   public void save(Chunks chunks) {
     registrars.forEach(each -> each.table.save(chunks));
     aaa.revoked.save(chunks);
+    amfs.moved.save(chunks);
     if (bytes() > 0) {
       chunks.add(SWEEPS, out -> out.putAll(registrars, each -> each.saveSweep(out)));
     }
@@ -178,6 +188,10 @@ public final class ServingPart implements Part<ServingRequest.NodeChange> {
   public boolean load(int kind, Decoder in) {
     if (kind == NewlyRevoked.CHUNK) {
       aaa.revoked.load(in);
+      return true;
+    }
+    if (kind == MovedAmfs.CHUNK) {
+      amfs.moved.load(in);
       return true;
     }
     if (kind == SWEEPS) {

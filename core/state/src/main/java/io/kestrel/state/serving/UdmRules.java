@@ -105,7 +105,11 @@ public final class UdmRules {
 
   private Answer registerSmsf(Applying entry, int row, UdmRequest.RegisterSmsf put) {
     boolean created = !smsfs.table.serves(row);
-    boolean replaces = smsfs.otherThan(row, put.smsf()) != null;
+    // One that the operator has ended has heard nothing, and its release is still to come.
+    boolean replaces =
+        created
+            ? smsfs.table.sinceIndex(row) > smsfs.table.writes.index(smsfs.table.placeOf(row))
+            : smsfs.otherThan(row, put.smsf()) != null;
     Refusal refusal = smsRefusal(row);
     if (refusal == null) {
       var node = new NodeRegistration(NodeRegistration.Kind.SMSF, put.smsf(), put.number());

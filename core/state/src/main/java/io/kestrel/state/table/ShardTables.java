@@ -15,6 +15,16 @@ public final class ShardTables {
   /** Is told of each entry before and after it changes the state, and may throw as a bug would. */
   public interface Tripwire {
     void cross(long index, Command command, boolean applied);
+
+    /** The same for other work. The IMSI is 0 unless it reads a record. */
+    default void pass(Spot spot, long imsi) {}
+  }
+
+  /** Where a {@link Tripwire} lies, beside the entries. */
+  public enum Spot {
+    RECORD,
+    TIMEOUT,
+    SNAPSHOT
   }
 
   /** As many as one partition can name. */
@@ -45,6 +55,12 @@ public final class ShardTables {
     this.memory = memory;
     lookahead = new Lookahead(memory);
     this.rules = rules;
+  }
+
+  public void trip(Spot spot, long imsi) {
+    if (tripwire != null) {
+      tripwire.pass(spot, imsi);
+    }
   }
 
   /**

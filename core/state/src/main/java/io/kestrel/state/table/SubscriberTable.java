@@ -111,6 +111,11 @@ public final class SubscriberTable {
   /** How many rows are no tombstones. */
   public int provisioned;
 
+  /** How many phones are registered at an MME and not purged, and how many of those are abroad. */
+  private int attached;
+
+  private int roaming;
+
   public final Graves graves;
 
   /** Both follow from the rows. */
@@ -277,6 +282,23 @@ public final class SubscriberTable {
       if (!has(row, Flag.PROVISIONED)) {
         (index.isVacant(row) ? vacant : tombstones).set(row);
       }
+      count(row, 1);
+    }
+  }
+
+  public int attached() {
+    return attached;
+  }
+
+  public int roaming() {
+    return roaming;
+  }
+
+  /** A change of the flags or the MME takes the row out of the counts first, and puts it back. */
+  private void count(int row, int sign) {
+    if (mme(row) != Catalogue.NONE && !has(row, Flag.PURGED)) {
+      attached += sign;
+      roaming += has(row, Flag.ROAMING) ? sign : 0;
     }
   }
 
@@ -370,7 +392,9 @@ public final class SubscriberTable {
 
   public void set(int row, Flag flag, boolean value) {
     long others = rows.get(row, FLAGS) & ~(1 << flag.ordinal());
+    count(row, -1);
     rows.put(row, FLAGS, value ? others | 1 << flag.ordinal() : others);
+    count(row, 1);
   }
 
   public int profile(int row) {
@@ -416,7 +440,9 @@ public final class SubscriberTable {
   }
 
   public void setMme(int row, int id) {
+    count(row, -1);
     rows.put(row, MME, id);
+    count(row, 1);
     onRegistrationChanged(row);
   }
 
@@ -425,12 +451,14 @@ public final class SubscriberTable {
   }
 
   /** Sets all that a ULR does of the row's first long, and clears {@link Flag#PURGED}. */
-  public void setAttached(int row, boolean roaming, int missingFeatures, boolean smsDenied) {
+  public void setAttached(int row, boolean abroad, int missingFeatures, boolean smsDenied) {
     long word = rows.getLong(row, 0);
     long kept = FLAGS.in(word) & ~(1 << Flag.PURGED.ordinal() | 1 << Flag.ROAMING.ordinal());
-    word = FLAGS.into(word, roaming ? kept | 1 << Flag.ROAMING.ordinal() : kept);
+    word = FLAGS.into(word, abroad ? kept | 1 << Flag.ROAMING.ordinal() : kept);
     word = MISSING_FEATURES.into(word, missingFeatures);
+    count(row, -1);
     rows.putLong(row, 0, SMS_DENIED.into(word, smsDenied ? 1 : 0));
+    count(row, 1);
   }
 
   /** Whether the last ULR surely left its mark of roaming, and its MME's way with bars. */
@@ -563,7 +591,7 @@ public final class SubscriberTable {
       setWalks(row, page.getShort());
       setMsisdn(row, page.getLong());
       rows.put(row, VERSION, page.getInt());
-      setMme(row, page.getShort());
+      int mme = page.getShort();
       page.skip(Short.BYTES);
       setCarrier(row, page.getLong());
       setRegisteredIndex(row, page.getLong());
@@ -571,6 +599,7 @@ public final class SubscriberTable {
       for (int place = 0; place < MAX_WAITING; place++) {
         setWaiting(row, place, page.getShort());
       }
+      rows.put(row, MME, mme); // Last, so that only onRowsLoaded counts it.
     }
   }
 

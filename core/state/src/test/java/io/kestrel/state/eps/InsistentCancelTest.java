@@ -27,6 +27,7 @@ import io.kestrel.testing.FailsOnlyWith;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -91,6 +92,15 @@ class InsistentCancelTest {
   void whenThatMmeHadYetToHearThatTheSimHadLeft() {
     leaveAnAbsentMmeAndGetNewKeys();
     assertThat(ulr(FIRST)).isEqualTo(Refusal.NOTICE_IN_FLIGHT.answer());
+  }
+
+  /** A ULR of that MME would end the rest too, but the old SIM needs none to go on. */
+  @ParameterizedTest
+  @EnumSource(names = {"V7", "V9"})
+  void newKeysEndTheRestOfThatCancel(Level level) {
+    phones.level = level;
+    leaveAnAbsentMmeAndGetNewKeys();
+    assertThat(phones.state().notices.saved.copies()).hasSize(2);
   }
 
   @ParameterizedTest

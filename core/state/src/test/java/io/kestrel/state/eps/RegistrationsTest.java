@@ -11,12 +11,14 @@ import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.Digits;
 import io.kestrel.protocol.Host;
 import io.kestrel.protocol.Maintenance;
+import io.kestrel.protocol.PeerReport;
 import io.kestrel.protocol.Refusal;
 import io.kestrel.protocol.Request;
 import io.kestrel.protocol.ServingNode;
 import io.kestrel.state.entry.Command;
 import io.kestrel.state.notice.Carrier;
 import io.kestrel.state.table.SubscriberTable;
+import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -32,6 +34,19 @@ class RegistrationsTest {
     assertThat(phone.apply(new Command.Overtaken(0, overtaken))).isEqualTo(Answer.DONE);
     assertThat(phone.call(standing)).isEqualTo(Answer.DONE);
     assertThat(phone.call(overtaken)).isEqualTo(Refusal.OLD_COPY.answer());
+  }
+
+  @Test
+  void aCopyOfTheStandingUlrUndoesNoNorThatCameBetween() {
+    var ulr = new Request.UpdateLocation(IMSI, new ServingNode(FIRST, NUMBER), -7, 2, false, 0, 0);
+    var srr = new Request.RouteSms(IMSI, Digits.NONE, List.of(), false);
+    phone.call(ulr);
+    assertThat(phone.state().eps.messageWaiting.route(srr)).isInstanceOf(Answer.SmsRoute.class);
+    phone.call(new PeerReport.Notify(IMSI, FIRST.key(), false, false, true, "", 0));
+
+    assertThat(phone.call(ulr)).isEqualTo(Answer.DONE);
+
+    assertThat(phone.state().eps.messageWaiting.route(srr)).isInstanceOf(Answer.Absent.class);
   }
 
   /** The copy has waited, so it counts as having arrived after its first attempt. */

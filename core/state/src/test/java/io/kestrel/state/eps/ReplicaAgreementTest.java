@@ -19,6 +19,9 @@ import io.kestrel.state.entry.Command;
 import io.kestrel.state.entry.EntryTimes;
 import io.kestrel.state.entry.Sums;
 import io.kestrel.state.notice.Owed;
+import io.kestrel.state.table.Catalogue;
+import io.kestrel.state.table.SubscriberTable;
+import io.kestrel.state.table.SubscriberTable.Flag;
 import java.lang.reflect.Field;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -76,6 +79,8 @@ class ReplicaAgreementTest {
       assertThat(apply(rebuilt, index, entry))
           .as("seed %d, entry %d: %s", seed, index, command)
           .isEqualTo(apply(steady, index, entry));
+      assertCountsFollowTheRows(steady.state().subscribers);
+      assertCountsFollowTheRows(rebuilt.state().subscribers);
       if (index % 10 == 0 && steady.state().level().atLeast(Level.V9)) {
         assertThat(sumsOf(rebuilt).kindsUnlike(sumsOf(steady)))
             .as("the chunks that would raise a false alarm, in seed %d at entry %d", seed, index)
@@ -84,6 +89,17 @@ class ReplicaAgreementTest {
     }
     steady.close();
     rebuilt.close();
+  }
+
+  private static void assertCountsFollowTheRows(SubscriberTable table) {
+    int[] attached =
+        IntStream.range(0, table.size())
+            .filter(row -> table.has(row, Flag.PROVISIONED))
+            .filter(row -> table.mme(row) != Catalogue.NONE && !table.has(row, Flag.PURGED))
+            .toArray();
+    assertThat(table.attached()).isEqualTo(attached.length);
+    assertThat(table.roaming())
+        .isEqualTo(Arrays.stream(attached).filter(row -> table.has(row, Flag.ROAMING)).count());
   }
 
   private static Sums sumsOf(PartitionMachine machine) {

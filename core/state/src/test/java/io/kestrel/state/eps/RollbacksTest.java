@@ -19,12 +19,14 @@ import io.kestrel.protocol.Request.RoutedUlr.Timing;
 import io.kestrel.protocol.ServiceCentre;
 import io.kestrel.protocol.ServingNode;
 import io.kestrel.protocol.Uncancelled;
+import io.kestrel.testing.FailsOnlyWith;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A phone goes back to the other HSS, by a Reset of its range or by its own ULR there. */
 class RollbacksTest {
@@ -254,10 +256,33 @@ class RollbacksTest {
   @CsvSource({"1000, UNDATED", "3000, UNDATED", "1990, PROMPT", "2010, PROMPT"})
   void theLaterOfTwoRoutedUlrsNamesTheMmeToCancel(long millis, Timing timing) {
     phones.add(PHONE);
+    phones.arriveNow();
     report(FIRST, 2000, Timing.PROMPT);
     report(SECOND, millis, timing);
-    phones.register(PHONE, new Host("third", "realm"), 0);
-    assertThat(phones.targets(PHONE)).containsExactly(millis < 2000 ? FIRST : SECOND);
+    assertThat(cancelledByAUlrHere()).containsExactly(millis < 2000 ? FIRST : SECOND);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"V9, PROMPT, true", "V9, REPEATED, false", "V9, UNDATED, false", "V8, PROMPT, false"})
+  void aUlrThatCameAfterTheLastWasStoredIsLaterWhateverItsClockSays(
+      Level level, Timing timing, boolean wins) {
+    phones.level = level;
+    phones.add(PHONE);
+    report(FIRST, 9000, Timing.PROMPT);
+    report(SECOND, 1000, timing);
+    assertThat(cancelledByAUlrHere()).containsExactly(wins ? SECOND : FIRST);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/cancels-across-two-hsses.md",
+      withExceptions = AssertionError.class)
+  @FailsOnlyWith("\\[the former MME]")
+  void aRepeatedReportFromAFastClockDoesNotPassForTheLater() {
+    phones.add(PHONE);
+    report(SECOND, 1000, Timing.PROMPT);
+    report(FIRST, 9000, Timing.REPEATED);
+    assertThat(cancelledByAUlrHere()).as("the former MME").contains(SECOND);
   }
 
   @Test
@@ -280,6 +305,11 @@ class RollbacksTest {
     phones.register(PHONE, FIRST, 0);
     phones.call(new Request.RoutedUlr(imsi(PHONE), SECOND));
     assertThat(phones.owed(PHONE)).isEmpty();
+  }
+
+  private List<Host> cancelledByAUlrHere() {
+    phones.register(PHONE, new Host("third", "realm"), 0);
+    return phones.targets(PHONE);
   }
 
   private void report(Host mme, long wallMillis, Timing timing) {

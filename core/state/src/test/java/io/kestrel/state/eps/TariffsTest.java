@@ -10,6 +10,7 @@ import static io.kestrel.protocol.Attribute.DENY;
 import static io.kestrel.protocol.Attribute.DOWNLINK;
 import static io.kestrel.protocol.Attribute.EDRX;
 import static io.kestrel.protocol.Attribute.EXTRA_APNS;
+import static io.kestrel.protocol.Attribute.EXTRA_BARRING;
 import static io.kestrel.protocol.Attribute.GATEWAY;
 import static io.kestrel.protocol.Attribute.LOCAL_BREAKOUT;
 import static io.kestrel.protocol.Attribute.MAX_DOWNLINK;
@@ -223,6 +224,23 @@ class TariffsTest {
     assertThat(attach(0, HOME, 0)).isEqualTo(Answer.DONE);
     assertThat(attach(0, FRANCE, 0)).isEqualTo(Refusal.ROAMING_NOT_ALLOWED.answer());
     assertThat(attach(0, FRANCE, 1)).isEqualTo(Answer.DONE);
+  }
+
+  @Test
+  void aSubscribersOwnBarringAddsToItsProfiles() {
+    sell(of(BARRING, "inter-zonal"));
+    phones.add(0);
+    phones.add(1);
+    attach(0, HOME, TariffFeatures.ALL);
+    attach(1, HOME, TariffFeatures.ALL);
+
+    give(0, of(EXTRA_BARRING, BARRING.syntax.ofBits(1 << 1 | 1 << 4)));
+
+    Profile sent = Profile.decode(new Decoder(update(0).subscription().profile()));
+    assertThat(sent.attributes().list(BARRING))
+        .containsExactlyInAnyOrder("roamer-home-apns", "international", "inter-zonal");
+    assertThat(told(1).attributes().list(BARRING)).containsExactly("inter-zonal");
+    assertThat(attach(0, FRANCE, 0)).isEqualTo(Refusal.ROAMING_NOT_ALLOWED.answer());
   }
 
   @Test

@@ -7,11 +7,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.kestrel.codec.Level;
 import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.CopyOutcome;
+import io.kestrel.protocol.Digits;
 import io.kestrel.protocol.Host;
 import io.kestrel.protocol.Maintenance;
 import io.kestrel.protocol.Notice;
 import io.kestrel.protocol.PeerReport;
+import io.kestrel.protocol.Profile;
+import io.kestrel.protocol.Provision;
 import io.kestrel.protocol.Request;
+import io.kestrel.protocol.StaticAddress;
+import io.kestrel.protocol.Subscriber;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -39,6 +44,27 @@ class UpdatesTest {
     phones.reload();
     phones.bar(1);
     assertThat(phones.notices(1)).containsExactly(new Notice.Cancel(true, false));
+  }
+
+  @Test
+  void aNewStaticAddressIsAnUpdate() {
+    phones.register(1, FIRST, 0);
+    var addresses = List.of(new StaticAddress("internet", "10.0.0.1"));
+    var wanted =
+        new Subscriber(imsi(1), Digits.NONE, new byte[0], 0, 0, "default", false, addresses);
+
+    phones.call(new Provision.Put(wanted, phones.state().eps.records.version(imsi(1))));
+
+    assertThat(phones.notices(1)).singleElement().isInstanceOf(Notice.Update.class);
+  }
+
+  @Test
+  void theLossOfTheLastApnIsACancel() {
+    phones.call(
+        new Provision.PutProfile(0, new Profile("none", 1, 1, 0, true, true, 0, List.of())));
+    phones.register(1, FIRST, 0);
+    phones.put(1, "none", false);
+    assertThat(phones.notices(1)).singleElement().isInstanceOf(Notice.Cancel.class);
   }
 
   @Test

@@ -32,14 +32,14 @@ import io.kestrel.protocol.Request;
 import io.kestrel.protocol.ServiceCentre;
 import io.kestrel.protocol.ServingAnswer;
 import io.kestrel.protocol.SimStatus;
+import io.kestrel.protocol.Subscriber;
 import io.kestrel.protocol.UdmRequest;
 import io.kestrel.protocol.UdmRequest.Sent;
 import io.kestrel.state.entry.Command;
-import io.kestrel.testing.FailsOnlyWith;
+import io.kestrel.state.entry.Settlement;
 import java.util.List;
 import java.util.Objects;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class AmfsTest {
   private static final Amf ONE = amf("000001", "id1", "one");
@@ -47,6 +47,7 @@ class AmfsTest {
   private static final Host MME = new Host("mme", "epc");
   private static final Answer HELD = Refusal.NOTICE_IN_FLIGHT.answer();
   private static final Answer YIELDED = Refusal.OLD_COPY.answer();
+  private static final Attributes NO_5G = Attributes.NONE.with(Attribute.DENY_5G, "true");
 
   private final OneUser user = new OneUser();
   private long requests;
@@ -340,6 +341,21 @@ class AmfsTest {
   }
 
   @Test
+  void anEditThatAnEarlierNoticeHasCarriedIsUndoneThereToo() {
+    user.succeed(put(ONE));
+    user.succeed(subscription());
+    user.put(subscriber(IMSI, NUMBER + 1, 0, false));
+    user.answer(CopyOutcome.REFUSED);
+
+    user.putService("aaa://first", Attributes.NONE.with(Attribute.RFSP, "5"));
+    user.answer(CopyOutcome.ACCEPTED);
+    assertThat(user.owed()).isEmpty();
+    change(Attributes.NONE);
+
+    assertThat(user.notices()).singleElement().isInstanceOf(Notice.AmfUpdate.class);
+  }
+
+  @Test
   void anAgentsGuessReplacesNoStoredSubscription() {
     user.succeed(put(ONE));
     user.succeed(subscription());
@@ -410,44 +426,230 @@ class AmfsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Only the end of all service goes to every AMF",
-      withExceptions = AssertionError.class)
-  @FailsOnlyWith("could not find.*SUBSCRIPTION_WITHDRAWN")
-  void afterARestoreTheLossOf5gReachesEveryAmf() {
-    registerOther(1, ONE);
-    user.succeed(new Maintenance.Suspect(0, List.of()));
+  void afterAWaiverOnlyARegistrationSinceThenNamesThePhonesAmf() {
+    registerOther(1, TWO);
+    for (boolean registers : List.of(false, true)) {
+      user.put(subscriber(IMSI, NUMBER, 0, false));
+      user.succeed(put(ONE));
+      user.apply(new Command.CoverWaiver(user.state().epochs.coveredWaiver + 2));
+      user.succeed(registers ? put(ONE) : purge(ONE));
+      user.reload();
 
-    change(Attributes.NONE.with(Attribute.DENY_5G, "true"));
+      user.put(subscriber(IMSI, NUMBER, 0, true));
 
-    assertThat(user.notices()).contains(told("one", Reason.SUBSCRIPTION_WITHDRAWN));
+      assertThat(user.owed()).hasSize(registers ? 1 : 2);
+      settle();
+    }
   }
 
   @Test
-  @ExpectedToFail(value = "The change is only repeated", withExceptions = AssertionError.class)
-  @FailsOnlyWith("not found.*REREGISTRATION_REQUIRED")
-  void aChangeThatItsAmfKeepsRefusingHasThePhoneRegisterAgain() {
+  void afterARestoreAnOldSimMovesNowhereUntilEveryAmfHasDroppedIt() {
+    registerOther(1, ONE);
+    user.succeed(new Maintenance.Suspect(0, List.of()));
+
+    user.put(subscriber(IMSI, NUMBER, 1, false));
+
+    assertThat(user.call(put(TWO))).isEqualTo(YIELDED);
+    assertThat(user.call(initial(TWO))).isEqualTo(HELD);
+    settle();
+    user.succeed(initial(TWO));
+  }
+
+  @Test
+  void afterARestoreAPurgeExcusesNoAmf() {
+    user.succeed(put(ONE));
+    user.succeed(purge(ONE));
+    user.succeed(new Maintenance.Suspect(0, List.of()));
+
+    user.put(subscriber(IMSI, NUMBER, 1, false));
+
+    assertThat(user.call(put(TWO))).isEqualTo(YIELDED);
+  }
+
+  @Test
+  void anAmfThatRefusesEveryNoticeLocksOnlyANewSimOut() {
+    for (int keys = 0; keys < 2; keys++) {
+      user.succeed(initial(ONE));
+      user.put(subscriber(IMSI, NUMBER, keys, true));
+      user.put(subscriber(IMSI, NUMBER, keys, false));
+
+      for (int copy = 0; copy < 3; copy++) {
+        assertThat(user.call(initial(ONE))).isEqualTo(HELD);
+        user.answerAtOnce(CopyOutcome.REFUSED);
+      }
+
+      assertThat(user.call(initial(ONE)))
+          .isEqualTo(keys == 0 ? new ServingAnswer.NodeStored(true) : HELD);
+    }
+  }
+
+  @Test
+  void aNewSimWaitsForNoAmfThatHadPurgedThePhoneBeforeItMovedOrWasBarred() {
+    int keys = 0;
+    for (boolean moves : List.of(true, false)) {
+      user.succeed(initial(ONE));
+      settle();
+      user.succeed(purge(ONE));
+      if (moves) {
+        user.succeed(put(TWO));
+        user.succeed(purge(TWO));
+      } else {
+        user.put(subscriber(IMSI, NUMBER, keys, true));
+      }
+      user.answer(CopyOutcome.UNANSWERED);
+      user.reload();
+
+      user.put(subscriber(IMSI, NUMBER, ++keys, false));
+
+      user.succeed(initial(amf("000003", "id3", "three")));
+      assertThat(user.notices()).contains(told("one", Reason.REREGISTRATION_REQUIRED));
+      settle();
+    }
+  }
+
+  @Test
+  void theLateReleaseOfAnSmsfThatABarHasEndedSparesTheNext() {
+    user.succeed(smsf("one"));
+    user.put(subscriber(IMSI, NUMBER, 0, true));
+    user.put(subscriber(IMSI, NUMBER, 0, false));
+    user.succeed(smsf("two"));
+
+    user.succeed(new UdmRequest.ReleaseSmsf(IMSI, prompt()));
+    assertThat(user.state().serving.nodesOf(row())).hasSize(1);
+
+    user.waitLong();
+    user.succeed(new UdmRequest.ReleaseSmsf(IMSI, prompt()));
+    user.succeed(smsf("one"));
+    user.succeed(new UdmRequest.ReleaseSmsf(IMSI, prompt()));
+    assertThat(user.state().serving.nodesOf(row())).isEmpty();
+  }
+
+  @Test
+  void afterARestoreTheDeletionOfALostSubscriberReachesEveryAmf() {
+    registerOther(1, ONE);
+    user.succeed(new Maintenance.Suspect(0, List.of()));
+
+    user.call(new Provision.Delete(IMSI + 2, 0));
+
+    assertThat(user.state().notices.of(IMSI + 2).stream().map(user.state()::notice))
+        .containsExactly(
+            new Notice.AmfDeregistration(
+                "http://one/imsi-001010000000003/dereg", Reason.SUBSCRIPTION_WITHDRAWN));
+  }
+
+  @Test
+  void anEditThatHasEndedAnSmsfHasThePhoneRegisterAgainEvenIfItIsUndone() {
+    for (int other = 1; other <= 20; other++) {
+      registerOther(other, ONE);
+    }
     user.succeed(put(ONE));
     user.succeed(subscription());
-    user.put(subscriber(IMSI, NUMBER + 1, 0, false));
+    user.succeed(smsf("one"));
 
-    for (int copy = 0; copy < 10; copy++) {
-      user.answer(CopyOutcome.REFUSED);
+    user.succeed(
+        new Provision.PutProfile(
+            0, new Profile("volte", 1, 1, 0, true, false, 0, Profile.DEFAULT.apns())));
+    user.apply(new Command.Sweep());
+    user.putService("aaa://first");
+    while (user.state().isSweeping()) {
+      user.apply(new Command.Sweep());
     }
 
+    assertThat(user.state().serving.nodesOf(row())).isEmpty();
     assertThat(user.notices()).containsExactly(told("one", Reason.REREGISTRATION_REQUIRED));
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Only shared records are searched for a move",
-      withExceptions = AssertionError.class)
-  @FailsOnlyWith("not found.*http://new/7")
+  void afterARestoreTheLossOf5gReachesEveryAmf() {
+    registerOther(1, ONE);
+    user.succeed(new Maintenance.Suspect(0, List.of()));
+
+    user.putService("aaa://first", NO_5G);
+    user.reload();
+    user.apply(new Command.Sweep());
+
+    assertThat(user.notices()).containsExactly(told("one", Reason.SUBSCRIPTION_WITHDRAWN));
+    settle();
+    change(NO_5G.with(Attribute.SLICES, "2"));
+    user.put(subscriber(IMSI, NUMBER + 1, 0, false));
+    assertThat(user.owed()).as("it has lost nothing more").isEmpty();
+  }
+
+  @Test
+  void afterARestoreSoDoesAMoveToAProfileWithout5gEvenAheadOfTheSweep() {
+    registerOther(1, ONE);
+    user.succeed(new Maintenance.Suspect(0, List.of()));
+
+    moveTo("lte", true, NO_5G);
+    assertThat(user.notices()).containsExactly(told("one", Reason.SUBSCRIPTION_WITHDRAWN));
+    settle();
+
+    user.put(subscriber(IMSI, NUMBER, 0, false));
+    user.putService("aaa://first", NO_5G);
+    moveTo("lte", true, NO_5G);
+    assertThat(user.notices()).containsExactly(told("one", Reason.SUBSCRIPTION_WITHDRAWN));
+  }
+
+  @Test
+  void afterARestoreTheLossOfRoamingReachesOnlyTheAmfsAbroad() {
+    int abroad = (int) Digits.pack("20801");
+    registerOther(1, ONE);
+    user.put(subscriber(IMSI + 2, Digits.NONE, 0, false));
+    user.succeed(new UdmRequest.RegisterAmf(IMSI + 2, TWO, abroad, 0, true, false, prompt()));
+    user.succeed(new Maintenance.Suspect(0, List.of()));
+
+    moveTo("home", false, Attributes.NONE);
+
+    assertThat(user.notices()).containsExactly(told("two", Reason.REREGISTRATION_REQUIRED));
+  }
+
+  @Test
+  void aChangeThatItsAmfRejectsHasThePhoneRegisterAgain() {
+    user.succeed(put(ONE));
+    user.succeed(subscription());
+    user.put(subscriber(IMSI, NUMBER + 1, 0, false));
+    for (int copy = 0; copy < 10; copy++) {
+      user.answer(CopyOutcome.REFUSED);
+    }
+    assertThat(user.notices()).singleElement().isInstanceOf(Notice.AmfUpdate.class);
+
+    user.answer(CopyOutcome.REJECTED);
+
+    assertThat(user.notices()).containsExactly(told("one", Reason.REREGISTRATION_REQUIRED));
+    assertThat(user.state().serving.amfs.of(row())).isNull();
+  }
+
+  @Test
+  void butALateRejectionEndsNoLaterRegistration() {
+    for (Amf next : List.of(TWO, ONE)) {
+      settle();
+      user.succeed(initial(ONE));
+      user.succeed(subscription());
+      settle();
+      user.put(subscriber(IMSI, NUMBER + (next.equals(ONE) ? 1 : 2), 0, false));
+      user.send();
+      var rejection = new Settlement(0);
+      rejection.addEnd(user.owed().getFirst().id(), CopyOutcome.REJECTED);
+      Answer answer = user.call(initial(next));
+
+      user.apply(new Command.Settle(0, rejection));
+
+      assertThat(answer).isNotInstanceOf(Answer.Refused.class);
+      assertThat(user.state().serving.amfs.of(row())).as("after " + next).isNotNull();
+    }
+    user.answer(CopyOutcome.REJECTED);
+    assertThat(user.state().serving.amfs.of(row()))
+        .as("after a rejection of the next copy")
+        .isNull();
+  }
+
+  @Test
   void otherPhonesShowTheMoveOfAnAmfWhoseCallbacksHaveNoSupi() {
     user.succeed(put(Amf.of(IMSI, ONE.guami(), "id1", "http://one/7")));
     user.put(subscriber(IMSI, NUMBER, 1, false));
     user.answerAtOnce(CopyOutcome.UNWRITTEN);
     registerOther(1, Amf.of(IMSI, ONE.guami(), "restarted", "http://new/8"));
+    user.reload();
 
     user.call(ulr(ATTACH));
 
@@ -552,6 +754,14 @@ class AmfsTest {
   private void change(Attributes ofProfile) {
     user.putService("aaa://first", ofProfile);
     user.apply(new Command.Sweep());
+  }
+
+  private void moveTo(String profile, boolean roaming, Attributes attributes) {
+    List<Apn> apns = Profile.DEFAULT.apns();
+    user.succeed(
+        new Provision.PutProfile(
+            0, new Profile(profile, 1, 1, 0, roaming, true, 0, apns, attributes)));
+    user.put(new Subscriber(IMSI, NUMBER, new byte[0], 0, 0, profile, false, List.of()));
   }
 
   private void settle() {

@@ -101,6 +101,22 @@ class ScscfNoticesTest {
   }
 
   @Test
+  void anEditThatAnEarlierPprHasCarriedIsUndoneThereToo() {
+    user.register(FIRST);
+    user.putService("aaa://second");
+    user.apply(new Command.Sweep());
+    user.answer(CopyOutcome.REFUSED);
+
+    user.putService("aaa://mistake");
+    user.answer(CopyOutcome.ACCEPTED);
+    assertThat(user.owed()).isEmpty();
+    user.putService("aaa://second");
+    user.apply(new Command.Sweep());
+
+    assertOwed(Kind.PUSH);
+  }
+
+  @Test
   void aRequestThatIsHeldBackHasItsRtrSentAtOnce() {
     user.register(FIRST);
     writeNewKeys();

@@ -28,7 +28,8 @@ public final class DiskFolder implements Folder, Closeable {
   private final Path directory;
   private final FileChannel lock;
   private final Room room;
-  private volatile boolean passesCache;
+  private final Freeing freeing;
+  private volatile boolean surging;
 
   public DiskFolder(Path directory) throws IOException {
     this(directory, Room.UNGUARDED);
@@ -38,6 +39,7 @@ public final class DiskFolder implements Folder, Closeable {
   public DiskFolder(Path directory, Room room) throws IOException {
     this.room = room;
     this.directory = directory.toAbsolutePath();
+    freeing = new Freeing(this.directory, () -> surging && !isFull());
     lock =
         room.write(() -> {
           Folders.createPrivate(directory);
@@ -98,8 +100,7 @@ public final class DiskFolder implements Folder, Closeable {
 
   @Override
   public void rename(String from, String to) throws IOException {
-    Freeing.remove(
-        directory,
+    freeing.remove(
         to,
         () ->
             room.write(
@@ -113,7 +114,7 @@ public final class DiskFolder implements Folder, Closeable {
 
   @Override
   public void delete(String name) throws IOException {
-    Freeing.remove(directory, name, () -> Files.deleteIfExists(directory.resolve(name)));
+    freeing.remove(name, () -> Files.deleteIfExists(directory.resolve(name)));
   }
 
   @Override
@@ -137,8 +138,8 @@ public final class DiskFolder implements Folder, Closeable {
   }
 
   @Override
-  public void passCacheBy(boolean pass) {
-    passesCache = pass;
+  public void setSurging(boolean now) {
+    surging = now;
   }
 
   @Override
@@ -152,7 +153,7 @@ public final class DiskFolder implements Folder, Closeable {
     Path file = directory.resolve(name);
     FileChannel cached =
         source.write(() -> FileChannel.open(file, CREATE, TRUNCATE_EXISTING, WRITE));
-    FileChannel direct = passesCache && directBytes > 0 ? DirectIo.open(file) : null;
+    FileChannel direct = surging && directBytes > 0 ? DirectIo.open(file) : null;
     if (direct == null) {
       return new DiskOutput(cached, reserveBytes, source);
     }

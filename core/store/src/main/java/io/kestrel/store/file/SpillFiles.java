@@ -26,10 +26,14 @@ final class SpillFiles implements Spill {
   /** The host needs its {@code /run} too, so one part in so many stays free. */
   private static final int FREE_SHARE = 4;
 
+  /** A look at the free space costs more than a put. So many take a megabyte at most. */
+  private static final int PUTS_PER_LOOK = 256;
+
   private final Path witness;
   private final FileStore memory;
   private final Map<Integer, FileChannel> open = new HashMap<>();
   private final ByteBuffer pair = ByteBuffer.allocateDirect(PAIR_BYTES);
+  private int putsUntilLook;
 
   SpillFiles(Path witness, FileStore memory) {
     this.witness = witness;
@@ -39,9 +43,13 @@ final class SpillFiles implements Spill {
   @Override
   public boolean put(int area, int place, long head, long body) {
     try {
-      if (memory.getUsableSpace() < memory.getTotalSpace() / FREE_SHARE) {
-        return false;
+      if (putsUntilLook == 0) {
+        if (memory.getUsableSpace() < memory.getTotalSpace() / FREE_SHARE) {
+          return false;
+        }
+        putsUntilLook = PUTS_PER_LOOK;
       }
+      putsUntilLook--;
       FileChannel channel = open.get(area);
       if (channel == null) {
         channel = FileChannel.open(fileOf(area), CREATE, WRITE);

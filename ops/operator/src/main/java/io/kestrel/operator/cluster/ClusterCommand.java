@@ -159,10 +159,28 @@ public final class ClusterCommand {
     files.adviseCopy();
   }
 
-  @Command(name = "open", description = "Admit Diameter peers, once a restore is complete.")
-  void open(@Mixin DeploymentOptions files) throws Exception {
+  @Command(
+      name = "open",
+      description = {
+        "Admit Diameter peers, once a restore is complete.",
+        "If an admin API is named, it refuses a cluster with no subscribers."
+      })
+  void open(@Mixin DeploymentOptions files, @Mixin ApiOptions connection) throws Exception {
+    if (connection.isGiven()) {
+      requireSubscribers(connection);
+    }
     files.deployment().open();
     files.adviseCopy();
+  }
+
+  /** A phone that is told that it is unknown gives its SIM up, and no restore may follow. */
+  private static void requireSubscribers(ApiOptions connection) throws IOException {
+    try (AdminClient admin = connection.open()) {
+      if (admin.status().subscribers() == 0) {
+        throw new ConfigException(
+            "the cluster counts no subscribers, and would tell every phone that it is unknown: run 'hss restore' first");
+      }
+    }
   }
 
   private static void requireLeft(Member node, ApiOptions connection) throws IOException {

@@ -2,11 +2,14 @@ package io.kestrel.operator.transfer;
 
 import io.kestrel.api.AdminClient;
 import io.kestrel.api.ApiException;
+import io.kestrel.api.BackupPiece;
 import io.kestrel.api.ClusterStatus;
+import io.kestrel.api.FaultyEntry;
 import io.kestrel.api.http.Exchange;
 import io.kestrel.backup.Archive;
 import io.kestrel.backup.BackupWriter;
 import io.kestrel.backup.Ledger;
+import io.kestrel.codec.Level;
 import io.kestrel.config.setup.PrivateFile;
 import io.kestrel.operator.ApiCommand;
 import io.kestrel.operator.TerminalProgress;
@@ -21,6 +24,7 @@ import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -119,6 +123,30 @@ public final class BackupCommand extends ApiCommand {
     return ids;
   }
 
+  /** The operator must learn of a second ledger now, and not in the middle of a restore. */
+  private void warnOfOthers(Ledgers ledgers, String knownIds) throws IOException {
+    List<Integer> known =
+        Stream.of(knownIds.split(",")).filter(id -> !id.isEmpty()).map(Integer::valueOf).toList();
+    ledgers
+        .lacking(known)
+        .ifPresent(ids ->
+            warn(
+                "This cluster's backups are also entered in another ledger, the one with the line %s. A restore of this or any later backup needs that one as well as %s. Give all backups the same --ledger."
+                    .formatted(ids, ledgers)));
+  }
+
+  /** The file names them too, but only its key opens it. */
+  private void warnOfWithheld(AdminClient api) {
+    for (FaultyEntry fault : api.call("GET", "/v1/faults", null, FaultyEntry.All.class).faults()) {
+      if (fault.subject() != null) {
+        warn(
+            "The backup is sound, but may lack the present state of %s: %s."
+                .formatted(fault.subject(), fault.describe()));
+        fail();
+      }
+    }
+  }
+
   private void backUpOnce(AdminClient api) throws IOException {
     if (keep != null || fullEvery != null || !others.isEmpty()) {
       throw ApiException.invalid("--keep, --full-every and --also go with --follow");
@@ -157,6 +185,7 @@ public final class BackupCommand extends ApiCommand {
       say(
           "Wrote %s, %,d bytes, in %.1f s. Keep %s with it."
               .formatted(file, bytes, (System.nanoTime() - began) / 1e9, ledgers));
+      warnOfOthers(ledgers, Objects.requireNonNullElse(in.header(BackupPiece.LEDGERS), ""));
       if (copyAge != null) {
         warn(
             LocalOption.mayLack(status, "since " + time.truncatedTo(ChronoUnit.SECONDS))
@@ -164,6 +193,9 @@ public final class BackupCommand extends ApiCommand {
       }
     } catch (ApiException e) {
       throw source.withRemedy(e, status);
+    }
+    if (Objects.requireNonNullElse(status.level(), 0) >= Level.V9.number()) {
+      warnOfWithheld(api);
     }
     try {
       ledgers.lines();

@@ -16,6 +16,7 @@ import io.kestrel.backup.Source;
 import io.kestrel.backup.Whereabouts;
 import io.kestrel.config.Secrets;
 import io.kestrel.operator.TerminalProgress;
+import io.kestrel.protocol.Digits;
 import io.kestrel.protocol.Item;
 import io.kestrel.protocol.Plan;
 import io.kestrel.protocol.Profile;
@@ -89,6 +90,7 @@ final class BackupFile {
   private final BackupReader facts;
   private final Verified verified;
   private boolean keepsMarks;
+  private boolean sparesWithheld;
   private long highestSeq;
 
   private long subscribers;
@@ -176,6 +178,22 @@ final class BackupFile {
   /** What it holds beside the subscribers, the catalogue and the surcharge. */
   BackupReader facts() {
     return facts;
+  }
+
+  /** Those of the wanted IMSIs that it has as they were earlier, or not at all. */
+  List<String> withheld() {
+    return facts.withheld().stream().filter(wanted::test).map(Digits::unpack).toList();
+  }
+
+  /** One that has only its SEQ here gets no tombstone, which would delete it from a cluster. */
+  void spareWithheld() throws IOException {
+    if (withheld().isEmpty()) {
+      return;
+    }
+    sparesWithheld = true;
+    subscribers = 0;
+    deleted = 0;
+    forEach("Count", this::count);
   }
 
   /** The ids of the ledgers that its clusters knew. */
@@ -282,6 +300,7 @@ final class BackupFile {
                         }),
                     Stream.of(seqs.highest)
                         .flatMap(HighestSeqs::untaken)
+                        .filter(row -> !sparesWithheld || !facts.withheld().contains(row.imsi()))
                         .map(row -> entry(row, row.seq() + liftSeqs(), true)))));
   }
 
@@ -369,6 +388,12 @@ final class BackupFile {
           "Verify",
           (_, _) -> {},
           reader -> {
+            reader.onUnread(row -> {
+              if (wanted.test(row.imsi())) {
+                seqs.highest.add(
+                    row.imsi(), requireNonNullElse(reader.baselines(), first).netSeq(row));
+              }
+            });
             wantedOf(reader)
                 .forEach(row -> rows.accept(row, requireNonNullElse(reader.baselines(), first)));
             ledgers.addAll(reader.ledgers());

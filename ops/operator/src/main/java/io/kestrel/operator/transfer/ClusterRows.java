@@ -9,6 +9,7 @@ import io.kestrel.api.Rewritten;
 import io.kestrel.api.SubscriberPage;
 import io.kestrel.api.SubscriberView;
 import io.kestrel.api.SubscriberWrite;
+import io.kestrel.api.WithheldImsis;
 import io.kestrel.backup.LastRows;
 import io.kestrel.codec.Level;
 import io.kestrel.config.setup.PrivateFile;
@@ -26,6 +27,8 @@ import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.LongPredicate;
 import java.util.function.Supplier;
 import java.util.stream.Gatherers;
@@ -54,6 +57,7 @@ final class ClusterRows {
   private final Writer text;
   private final RowWriter rows;
   private final LastRows lastRows = new LastRows();
+  private final Set<String> withheld = new TreeSet<>();
 
   ClusterRows(AdminClient api, boolean local, PrivateFile spool) throws IOException {
     this.api = api;
@@ -63,8 +67,11 @@ final class ClusterRows {
     rows = new RowWriter(Format.CSV, text, List.of(), 0, Optional.empty());
   }
 
-  /** The {@code mended} rows replace those that the listing has given. */
-  void copy(ClusterStatus status, Supplier<List<SubscriberView>> mended, Sink sink)
+  /**
+   * Returns the IMSIs that are withheld, and so left out. The {@code mended} rows replace those
+   * that the listing has given.
+   */
+  Set<String> copy(ClusterStatus status, Supplier<List<SubscriberView>> mended, Sink sink)
       throws IOException {
     Optional<String> cursor = cursorOfNow(status);
     try (var progress = TerminalProgress.ofSteps("Export", status.subscribers())) {
@@ -75,6 +82,9 @@ final class ClusterRows {
     }
     if (cursor.isPresent()) {
       readAgain(cursor.get());
+    }
+    for (String imsi : withheld) {
+      add(imsi, null, true);
     }
     text.flush();
     LongPredicate counts = lastRows.filter();
@@ -87,6 +97,7 @@ final class ClusterRows {
         }
       }
     }
+    return withheld;
   }
 
   /** No swap runs before level 7, or at a site that is alone. */
@@ -121,6 +132,7 @@ final class ClusterRows {
         for (SubscriberView each : page.subscribers()) {
           add(each.imsi(), withoutKeys(each), false);
         }
+        withheld.addAll(WithheldImsis.in(page.withheld()));
         progress.step(page.subscribers().size());
         if (page.next() != null) {
           unfinished.add(new Place(at.partition, page.next()));
@@ -141,6 +153,8 @@ final class ClusterRows {
       for (String imsi : round.deleted()) {
         add(imsi, null, true);
       }
+      withheld.clear(); // A round gives those that have been resumed.
+      withheld.addAll(WithheldImsis.in(round.withheld()));
       cursor = round.cursor();
       whole = round.whole();
     }

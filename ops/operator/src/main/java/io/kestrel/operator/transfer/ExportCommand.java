@@ -11,6 +11,7 @@ import io.kestrel.api.Json;
 import io.kestrel.api.SubscriberView;
 import io.kestrel.api.SubscriberWrite;
 import io.kestrel.api.TornSwaps;
+import io.kestrel.api.WithheldImsis;
 import io.kestrel.backup.BackupReader;
 import io.kestrel.config.setup.PrivateFile;
 import io.kestrel.importer.Format;
@@ -110,6 +111,7 @@ public final class ExportCommand extends ApiCommand {
           "give the key's --transport-check: nobody could read a file under a mistyped key");
     }
     BackupFile backup = BackupFile.of(backupFile, keyFiles);
+    Set<Long> withheld = backup.facts().withheld();
     var losses = new ExportLosses(format, backup.items());
     write(
         backup.items(),
@@ -121,7 +123,7 @@ public final class ExportCommand extends ApiCommand {
                 entries -> {
                   for (Iterator<BackupReader.Entry> each = entries.iterator(); each.hasNext(); ) {
                     BackupReader.Entry entry = each.next();
-                    if (!entry.deleted()) {
+                    if (!entry.deleted() && !withheld.contains(entry.subscriber().imsi())) {
                       SubscriberWrite row = SubscriberWrite.of(entry.subscriber(), null);
                       copy(row, rows);
                       losses.count(row);
@@ -130,6 +132,7 @@ public final class ExportCommand extends ApiCommand {
                   return written;
                 }));
     losses.warnings().forEach(this::warn);
+    backup.withheld().forEach(this::warnOfWithheld);
     return exitCode();
   }
 
@@ -154,7 +157,8 @@ public final class ExportCommand extends ApiCommand {
         rows -> {
           try (var spool = new PrivateFile(file)) {
             new ClusterRows(api, source.local, spool)
-                .copy(status, mended, line -> copy(line, rows));
+                .copy(status, mended, line -> copy(line, rows))
+                .forEach(imsi -> flaws.add(WithheldImsis.warning(imsi)));
           } catch (ApiException e) {
             throw source.withRemedy(e, status);
           }
@@ -189,7 +193,7 @@ public final class ExportCommand extends ApiCommand {
               Subscriber subscriber = each.next().subscriber();
               ImsData data =
                   Objects.requireNonNullElse(subscriber.imsData(), ImsData.NONE).withoutDeletions();
-              if (!data.isEmpty()) {
+              if (!data.isEmpty() && !backup.facts().withheld().contains(subscriber.imsi())) {
                 target
                     .out()
                     .write(
@@ -207,7 +211,13 @@ public final class ExportCommand extends ApiCommand {
       target.commit();
     }
     say("Wrote the IMS data of %,d subscribers to %s.".formatted(written, file));
+    backup.withheld().forEach(this::warnOfWithheld);
     return exitCode();
+  }
+
+  private void warnOfWithheld(String imsi) {
+    warn(WithheldImsis.warning(imsi));
+    fail();
   }
 
   record ImsRow(String imsi, ImsDataSpec ims) {}

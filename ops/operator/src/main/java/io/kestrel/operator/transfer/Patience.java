@@ -3,6 +3,7 @@ package io.kestrel.operator.transfer;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.kestrel.api.AdminClient;
 import io.kestrel.api.ApiException;
+import io.kestrel.api.RowErrors;
 import java.time.Duration;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
@@ -37,6 +38,7 @@ final class Patience {
       } catch (ApiException e) {
         firstRefusalNanos = tries == 0 ? System.nanoTime() : firstRefusalNanos;
         if (e.status() != ApiException.UNAVAILABLE
+            || e.reason().contains(RowErrors.SET_ASIDE)
             || System.nanoTime() - firstRefusalNanos > PATIENCE.toNanos()
             || Thread.currentThread().isInterrupted()
             || !api.isAlive()) {

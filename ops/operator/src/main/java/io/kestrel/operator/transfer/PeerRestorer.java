@@ -16,6 +16,7 @@ import java.io.IOException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import java.util.stream.Gatherers;
@@ -39,6 +40,7 @@ final class PeerRestorer {
   private final BackupFile.End end;
   private final ImsLosses ims;
   private final Consumer<String> warnings;
+  private Set<Long> setAside = Set.of();
 
   PeerRestorer(AdminClient api, BackupFile backup, Consumer<String> warnings) throws IOException {
     this.api = new Patience(api, warnings);
@@ -46,6 +48,12 @@ final class PeerRestorer {
     this.warnings = warnings;
     end = backup.end();
     ims = new ImsLosses(backup, end.facts().items(), end.facts().uncancelled());
+  }
+
+  /** A call for one of these would be refused, and stop all that follow. */
+  PeerRestorer without(Set<Long> imsis) {
+    setAside = imsis;
+    return this;
   }
 
   Subscriber atLastScscf(Subscriber row) {
@@ -155,7 +163,9 @@ final class PeerRestorer {
     return owed.debt().cause() == Debt.Cause.RESET;
   }
 
-  private static Stream<List<Long>> batches(List<Long> imsis) {
-    return imsis.stream().gather(Gatherers.windowFixed(IMSIS_A_CALL));
+  private Stream<List<Long>> batches(List<Long> imsis) {
+    return imsis.stream()
+        .filter(imsi -> !setAside.contains(imsi))
+        .gather(Gatherers.windowFixed(IMSIS_A_CALL));
   }
 }

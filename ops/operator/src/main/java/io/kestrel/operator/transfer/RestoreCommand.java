@@ -109,7 +109,8 @@ public final class RestoreCommand extends ApiCommand {
     BackupFile backup = open();
     if (only == null) {
       plan(backup, "", List.of());
-      objectionToLedger(backup, false).ifPresent(this::warn);
+      objectionToLedger(backup, false)
+          .ifPresent(why -> warn("A restore into a new cluster would be refused: " + why));
     }
     if (connection.isGiven() && (only != null || until != null || overwrite)) {
       try (AdminClient api = connection.open()) {
@@ -133,6 +134,9 @@ public final class RestoreCommand extends ApiCommand {
         status.alarms().stream().anyMatch(alarm -> alarm.name().equals("RESTORING"));
     checkCluster(api.list(null, 1).subscribers().isEmpty(), restoring, masterKeyId);
     BackupFile backup = open();
+    if (!restoring) {
+      backup.spareWithheld();
+    }
     objectionToLedger(backup, originOf(backup).equals(startOf(api).cluster()))
         .ifPresent(RestoreCommand::refuse);
     // This changes nothing. A line for a restore that may not write would tax every later one.
@@ -159,7 +163,7 @@ public final class RestoreCommand extends ApiCommand {
       fail();
     }
     if (peers != null) {
-      peers.run();
+      peers.without(rows.setAside).run();
       if (isFolder() && !new Archive(file).hasFilled(startOf(api).cluster())) {
         new Archive(file).notePlace(startOf(api).cluster());
         new Archive(file).followerId().ifPresent(id -> enrol(api, id));
@@ -301,11 +305,20 @@ public final class RestoreCommand extends ApiCommand {
             imsi -> listed.isEmpty() || listed.contains(imsi),
             this::onDamage);
     say(backup.toString());
+    for (String imsi : backup.withheld()) {
+      warn(
+          imsi
+              + " was withheld by a bug, so the backup has an earlier state of it, or none. Write its last changes again.");
+      fail();
+    }
     if (listed.size() > backup.subscribers() + backup.deleted()) {
       Set<Long> unknown = new TreeSet<>(listed);
       backup.forEach("Find", entry -> unknown.remove(entry.subscriber().imsi()));
       unknown.forEach(imsi -> warn(Digits.unpack(imsi) + " is not in the backup"));
       fail();
+    }
+    if (only != null) {
+      backup.spareWithheld();
     }
     return backup;
   }

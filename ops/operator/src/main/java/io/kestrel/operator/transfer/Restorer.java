@@ -31,6 +31,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -62,6 +63,10 @@ final class Restorer {
   private final Patience patience;
   private UnaryOperator<Subscriber> amendment = row -> row;
   private volatile boolean whole = true;
+
+  /** The IMSIs that were refused since a bug has set them aside. */
+  final Set<Long> setAside = ConcurrentHashMap.newKeySet();
+
   private Baselines surcharges = new Baselines(List.of());
 
   /** By the new SIM, the old SIM of each swap that was under way. */
@@ -285,6 +290,9 @@ final class Restorer {
 
   private void warn(long imsi, String text) {
     whole = false;
+    if (text.contains(RowErrors.SET_ASIDE)) {
+      setAside.add(imsi);
+    }
     warnings.accept(Digits.unpack(imsi) + " " + text);
   }
 
@@ -322,14 +330,22 @@ final class Restorer {
     return backup.seqToWrite(s.withSeq(s.seq() + extraSeqs), surcharges);
   }
 
-  private JsonNode putTombstone(Subscriber deleted) {
+  private Subscriber putTombstone(Subscriber deleted) {
     String path =
         AdminClient.subscriberPath(Digits.unpack(deleted.imsi()))
             + "/tombstone?"
             + ServiceRules.VERBATIM
             + "=true";
     var tombstone = new Tombstone(Fields.sqnOf(seqToWrite(deleted)));
-    return patience.call("PUT", path, tombstone);
+    try {
+      patience.call("PUT", path, tombstone);
+    } catch (ApiException e) {
+      if (!e.reason().contains(RowErrors.SET_ASIDE)) {
+        throw e;
+      }
+      warn(deleted.imsi(), "is not restored: " + e.reason());
+    }
+    return deleted;
   }
 
   private static Stream<Subscriber> subscribers(

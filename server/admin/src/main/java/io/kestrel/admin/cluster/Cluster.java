@@ -331,6 +331,13 @@ public class Cluster {
     return answers.stream().map(CompletableFuture::join).toList();
   }
 
+  /** Asks once, and does not wait. */
+  public CompletableFuture<Answer> begin(Request request) {
+    var answer = new CompletableFuture<Answer>();
+    reactor.execute(() -> call(request).start(answer::complete));
+    return answer;
+  }
+
   /** Runs an operation, and repeats it through a handover while nothing has happened. */
   public Answer run(Operation operation) {
     for (int attempt = 1; ; attempt++) {

@@ -96,6 +96,7 @@ public final class Refusals {
           new ApiException(
               ApiException.UNAVAILABLE,
               "not stored, since another request has written this subscriber after this one arrived: send it again if you still want it");
+      case SET_ASIDE -> new ApiException(ApiException.UNAVAILABLE, RowErrors.SET_ASIDE);
       case BUSY, NOT_HERE ->
           new ApiException(
               ApiException.UNAVAILABLE,

@@ -19,7 +19,9 @@ import io.kestrel.protocol.Selection;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
 
@@ -51,6 +53,9 @@ final class FeedStream implements FeedReader.Listener {
 
   /** The reader has all that was acknowledged before then, or this is 0. */
   private final long[] completeMillis;
+
+  /** By partition, the withheld IMSIs that the reader has been told of. */
+  private final Map<Integer, List<Long>> withheld = new HashMap<>();
 
   private boolean saidCurrent;
   private boolean saidBehind;
@@ -110,6 +115,7 @@ final class FeedStream implements FeedReader.Listener {
   @Override
   public void onReset() {
     Arrays.fill(completeMillis, 0);
+    withheld.clear();
     Arrays.fill(expectedRows, Provision.Scan.MAX_ROWS);
     beginCatchingUp("reset");
   }
@@ -177,6 +183,11 @@ final class FeedStream implements FeedReader.Listener {
     } else if (changes.missed()) {
       completeMillis[partition] = 0;
     }
+    List<Long> told = withheld.getOrDefault(partition, List.of());
+    changes.withheld().imsis().stream()
+        .filter(imsi -> !told.contains(imsi))
+        .forEach(lines::withheld);
+    withheld.put(partition, changes.withheld().imsis());
     return changes.more();
   }
 

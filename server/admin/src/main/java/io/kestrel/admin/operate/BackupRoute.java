@@ -1,6 +1,7 @@
 package io.kestrel.admin.operate;
 
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
+import static java.util.stream.Collectors.joining;
 
 import io.javalin.http.Context;
 import io.kestrel.admin.access.QueryParameters;
@@ -11,6 +12,7 @@ import io.kestrel.admin.cluster.Rounds;
 import io.kestrel.admin.cluster.SqnMark;
 import io.kestrel.api.AdminClient;
 import io.kestrel.api.ApiException;
+import io.kestrel.api.BackupPiece;
 import io.kestrel.backup.BackupWriter;
 import io.kestrel.backup.Baselines;
 import io.kestrel.client.HalfSwaps;
@@ -68,6 +70,7 @@ public final class BackupRoute {
       }
       var known = new KnownLedgers(cluster);
       List<Integer> ledgers = local ? known.withIfPossible(http) : known.with(http);
+      http.header(BackupPiece.LEDGERS, ledgers.stream().map(String::valueOf).collect(joining(",")));
       SqnMark mark = source.sqnMark();
       Level level = cluster.level();
       Level read = levelReadBy(http);

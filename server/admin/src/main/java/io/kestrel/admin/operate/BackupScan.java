@@ -75,6 +75,7 @@ final class BackupScan {
       Answer.Page page = withItsItems(oldest.scan, oldest.answer.get());
       backup.writeSubscribers(marked(page, halves::mend), page.deleted());
       copyMmes(page, List.of());
+      backup.writeWithheld(page.withheld());
       if (page.nextRow() >= 0) {
         due.add(scan(oldest.scan.partition(), page.nextRow()));
       }
@@ -110,6 +111,7 @@ final class BackupScan {
     backup.rewriteSubscribers(
         marked(round.rows(), SubscriberState::subscriber), round.rows().deleted());
     copyMmes(round.rows(), round.locations());
+    backup.writeWithheld(round.rows().withheld());
   }
 
   private List<Subscriber> marked(Answer.Page page, Function<SubscriberState, Subscriber> record) {

@@ -5,6 +5,7 @@ import io.kestrel.admin.access.QueryParameters;
 import io.kestrel.admin.cluster.Caller;
 import io.kestrel.admin.cluster.Cluster;
 import io.kestrel.admin.cluster.Refusals;
+import io.kestrel.api.ApiException;
 import io.kestrel.api.NumberClaims;
 import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.Digits;
@@ -40,6 +41,10 @@ public final class ClaimsRoute {
       var scan = new Provision.Scan(partition, row, Provision.Scan.MAX_ROWS, true, false);
       Answer.Page page = cluster.ask(scan, Answer.Page.class);
       cluster.restAfter(partition, page);
+      if (!page.withheld().unread().isEmpty()) {
+        throw new ApiException(
+            ApiException.UNAVAILABLE, "a subscriber cannot be read: see 'hss partition faults'");
+      }
       List<Subscriber> numbered =
           page.subscribers().stream()
               .map(SubscriberState::subscriber)

@@ -13,6 +13,7 @@ import io.kestrel.api.SubscriberAtSites;
 import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.Digits;
 import io.kestrel.protocol.Provision;
+import io.kestrel.protocol.Refusal;
 import io.kestrel.protocol.Request;
 import java.util.ArrayList;
 import java.util.List;
@@ -81,6 +82,8 @@ public final class CopiesRoutes {
             case Answer.Found found ->
                 new SubscriberAtSites.Copy(name, mark.view(found.state(), cluster.level()), null);
             case Answer.Missing _ -> new SubscriberAtSites.Copy(name, null, "no such subscriber");
+            case Answer.Refused(Refusal reason) when reason == Refusal.SET_ASIDE ->
+                new SubscriberAtSites.Copy(name, null, "set aside");
             default -> new SubscriberAtSites.Copy(name, null, "no answer");
           });
     }

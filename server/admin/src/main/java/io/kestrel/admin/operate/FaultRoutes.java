@@ -73,6 +73,13 @@ public final class FaultRoutes {
             .findAny()
             .orElseThrow(
                 () -> new ApiException(ApiException.CONFLICT, "that entry is not set aside"));
+    if (discards && fault.kept() > 0 && !QueryParameters.isTrue(http, "acceptLoss")) {
+      throw new ApiException(
+          ApiException.CONFLICT,
+          ("nothing was discarded: what is kept for %s, beginning with a %s, may have been acknowledged."
+                  + " If you can write its last changes again, add --accept-loss (acceptLoss=true)")
+              .formatted(fault.subject(), fault.kind()));
+    }
     var request = new Maintenance.Resume(fault.partition(), fault.entry(), discards);
     var caller = new Caller(http);
     long lapsedNanos = cluster.nowNanos() + PATIENCE_NANOS;
@@ -113,6 +120,6 @@ public final class FaultRoutes {
   }
 
   private static boolean isSetAside(FaultyEntry fault) {
-    return fault.state() == State.SET_ASIDE;
+    return !fault.state().isOfAHalt();
   }
 }

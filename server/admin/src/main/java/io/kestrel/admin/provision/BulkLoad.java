@@ -247,12 +247,12 @@ final class BulkLoad {
   private void onAnswer(Row row, Answer answer) {
     row.answeredTurn = ++turn;
     row.mayBeStored |= Refusal.FATE_UNKNOWN.matches(answer);
-    if (row.sentTurn >= narrowedTurn
-        && (Refusals.isTransient(answer) || row.tookNanos > slowNanos)) {
+    boolean repeats = Refusals.isTransient(answer) && !Refusal.SET_ASIDE.matches(answer);
+    if (row.sentTurn >= narrowedTurn && (repeats || row.tookNanos > slowNanos)) {
       narrowedTurn = turn;
       lead.narrow();
     }
-    if (Refusals.isTransient(answer)) {
+    if (repeats) {
       row.retryNanos = System.nanoTime() + RETRY_PAUSE_NANOS;
       retries.add(row);
     } else if (answer instanceof Answer.Claim) {

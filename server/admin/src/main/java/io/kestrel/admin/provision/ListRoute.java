@@ -9,6 +9,7 @@ import io.kestrel.admin.cluster.SqnMark;
 import io.kestrel.api.Json;
 import io.kestrel.api.SubscriberPage;
 import io.kestrel.api.SubscriberView;
+import io.kestrel.api.WithheldImsis;
 import io.kestrel.codec.Encoder;
 import io.kestrel.codec.Level;
 import io.kestrel.protocol.Answer;
@@ -53,6 +54,7 @@ public final class ListRoute {
     Cluster source = QueryParameters.isTrue(http, "local") ? cluster.ownCopy() : cluster;
     SqnMark mark = source.sqnMark();
     List<SubscriberView> found = new ArrayList<>();
+    List<Long> withheld = new ArrayList<>();
     int bytes = 0;
     // Within one partition the first scan usually fills the page, so it needs no plan.
     boolean planned = endPartition - firstPartition > 1 || limit > Provision.Scan.MAX_ROWS;
@@ -75,14 +77,17 @@ public final class ListRoute {
           source.restAfter(at.partition(), page);
         }
         Level level = source.level();
-        page.subscribers().forEach(state -> found.add(mark.view(state, level)));
+        page.current().forEach(state -> found.add(mark.view(state, level)));
+        withheld.addAll(page.withheld().imsis());
         bytes += found.size() < limit ? Encoder.bytesOf(page).length : 0;
         at = at.next(page.nextRow());
       }
     }
     // Javalin's own way goes through a string, which makes several times the garbage.
     http.contentType(ContentType.APPLICATION_JSON)
-        .result(Json.bytes(new SubscriberPage(found, at.cursor(endPartition))));
+        .result(
+            Json.bytes(
+                new SubscriberPage(found, at.cursor(endPartition), WithheldImsis.of(withheld))));
   }
 
   private static List<Provision.Scan> plan(

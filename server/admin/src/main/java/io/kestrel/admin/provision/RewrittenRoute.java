@@ -5,6 +5,7 @@ import io.kestrel.admin.cluster.Cluster;
 import io.kestrel.admin.cluster.Rounds;
 import io.kestrel.admin.cluster.SqnMark;
 import io.kestrel.api.Rewritten;
+import io.kestrel.api.WithheldImsis;
 import io.kestrel.client.Round;
 import io.kestrel.codec.Level;
 import io.kestrel.protocol.Digits;
@@ -24,9 +25,10 @@ public final class RewrittenRoute {
     Level level = cluster.level();
     http.json(
         new Rewritten(
-            round.rows().subscribers().stream().map(state -> mark.view(state, level)).toList(),
+            round.rows().current().stream().map(state -> mark.view(state, level)).toList(),
             round.rows().deleted().stream().map(each -> Digits.unpack(each.imsi())).toList(),
             rounds.cursor(),
-            round.whole()));
+            round.whole(),
+            WithheldImsis.of(round.rows().withheld().imsis())));
   }
 }

@@ -11,6 +11,7 @@ import io.kestrel.api.Fields;
 import io.kestrel.api.JsonAttributes;
 import io.kestrel.api.SubscriberPage;
 import io.kestrel.api.SubscriberView;
+import io.kestrel.api.WithheldImsis;
 import io.kestrel.codec.Encoder;
 import io.kestrel.codec.Level;
 import io.kestrel.protocol.Answer;
@@ -23,16 +24,20 @@ import io.kestrel.protocol.SimStatus;
 import io.kestrel.protocol.SubscriberFilter;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
-import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Finds and counts the subscribers that pass a filter. */
 public final class SearchRoutes {
   /** A page of a rare kind ends early, so that no caller takes a long search for a hung one. */
   private static final long PAGE_NANOS = 3_000_000_000L;
+
+  record Count(long count, @Nullable List<String> withheld) {}
 
   private final Cluster cluster;
 
@@ -63,7 +68,7 @@ public final class SearchRoutes {
         && found.size() < limit
         && bytes < ListRoute.FULL_LIST_BYTES
         && System.nanoTime() - beganNanos < PAGE_NANOS);
-    http.json(new SubscriberPage(found, at.cursor(end)));
+    http.json(new SubscriberPage(found, at.cursor(end), WithheldImsis.of(source.withheld)));
   }
 
   public void count(Context http) {
@@ -77,22 +82,30 @@ public final class SearchRoutes {
       count += matches.count();
       at = at.next(matches.nextRow());
     }
-    http.json(Map.of("count", count));
+    http.json(new Count(count, WithheldImsis.of(source.withheld)));
   }
 
   /** The one IMSI of the card in the path. Each partition has an index of its own cards. */
   public long imsiOfCard(Context http) {
     cluster.require(Level.V7, "A search");
     var filter = SubscriberFilter.ofIccid(iccid(http.pathParam("iccid")), Holder.of(http).imsis());
-    List<String> imsis =
+    List<Answer.Matches> answers =
         cluster
             .askEveryPartition(partition ->
                 new Provision.Search(partition, 0, Provision.Scan.MAX_ROWS, true, filter))
             .stream()
             .map(answer -> Refusals.expect(answer, Answer.Matches.class))
+            .toList();
+    List<String> imsis =
+        answers.stream()
             .flatMap(matches -> matches.subscribers().stream())
             .map(state -> Digits.unpack(state.subscriber().imsi()))
             .toList();
+    if (imsis.isEmpty() && answers.stream().anyMatch(one -> !one.withheld().imsis().isEmpty())) {
+      throw new ApiException(
+          ApiException.UNAVAILABLE,
+          "a subscriber that is withheld may have this ICCID: see 'hss partition faults'");
+    }
     if (imsis.size() != 1) {
       throw imsis.isEmpty()
           ? new ApiException(ApiException.NOT_FOUND, "no subscriber has this ICCID")
@@ -110,6 +123,7 @@ public final class SearchRoutes {
    */
   private final class Source {
     final Cluster copies;
+    final Set<Long> withheld = new HashSet<>();
     private final boolean local;
     private final BitSet current = new BitSet();
 
@@ -143,6 +157,7 @@ public final class SearchRoutes {
                 new Provision.Search(at.partition(), at.row(), most, !local, filter),
                 Answer.Matches.class);
       }
+      withheld.addAll(matches.withheld().imsis());
       copies.restAfter(
           at.partition(),
           matches.nextRow() < 0 ? matches.subscribers().size() : Provision.Scan.MAX_ROWS);

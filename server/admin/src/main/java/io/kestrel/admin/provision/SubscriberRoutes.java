@@ -31,8 +31,11 @@ import io.kestrel.protocol.SimStatus;
 import io.kestrel.protocol.Subscriber;
 import io.kestrel.protocol.SubscriberState;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -100,24 +103,26 @@ public final class SubscriberRoutes {
   /** A change of the service that has waited for its SIM's swap goes to the new SIM. */
   private Answer change(
       Context http, SubscriberWrite body, Function<@Nullable Subscriber, Subscriber> over) {
-    // It is read before the queue too, in which the request may outwait the whole swap.
-    List<Subscriber> inService = new ArrayList<>();
-    Consumer<@Nullable SubscriberState> note =
-        read -> {
-          if (read != null && WriteIntent.hasAService(read.subscriber())) {
-            inService.add(read.subscriber());
-          }
-        };
-    note.accept(find(imsi(http), false));
+    // Only its owner can say that the swap had not ended before this request, which may outwait
+    // it in the queue. Nothing but a swapped SIM waits for that answer.
+    CompletableFuture<Answer> onArrival = cluster.begin(new Provision.Get(imsi(http), true));
+    List<SubscriberState> inService = new ArrayList<>();
     return onStored(
         http,
         imsi(http),
         stored -> {
-          note.accept(stored);
           Subscriber sim = stored == null ? null : stored.subscriber();
-          if (sim != null && sim.status() == SimStatus.SWAPPED && !inService.isEmpty()) {
+          if (stored != null && WriteIntent.hasAService(stored.subscriber())) {
+            inService.add(stored);
+          } else if (sim != null
+              && sim.status() == SimStatus.SWAPPED
+              && onArrival.join() instanceof Answer.Found found
+              && WriteIntent.hasAService(found.state().subscriber())) {
+            inService.add(found.state());
+            SubscriberState latest =
+                Collections.max(inService, Comparator.comparingInt(SubscriberState::version));
             Subscriber old =
-                sim.withServiceOf(inService.getLast())
+                sim.withServiceOf(latest.subscriber())
                     .becoming(SimStatus.SWAPPING, sim.successor())
                     .withKeys(sim.keys());
             if (WriteIntent.meansTheService(body, over.apply(old))) {

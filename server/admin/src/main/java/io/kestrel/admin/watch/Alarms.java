@@ -20,7 +20,6 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.Predicate;
 
 /** What an operator should look at. The runbook has an entry for each kind. */
 final class Alarms {
@@ -32,7 +31,7 @@ final class Alarms {
         "Start or undrain the node that they belong to. If it is lost, replace or remove it."),
     REBUILD_WAITING("The runbook says when a site rebuilds a lost node by itself."),
     NO_ROOM("Start or replace the missing node, or give these more memory and disk."),
-    NODE_DRAINED("Restart them, or run `hss node undrain`."),
+    NODE_DRAINED("Restart them, or run `hss node undrain NODE`."),
     NODE_SLOW(
         "Look for stolen CPU time, swapping or a CPU limit on its host, or a very busy peer."),
     NODE_SICK("Check its disk and its host. It takes its work back once it is well."),
@@ -43,7 +42,7 @@ final class Alarms {
     LINK_SLOW("Check the link's bandwidth, what else uses it, and its route."),
     NO_OWNER("Restore a link between any two sites, or start a site that is down."),
     RECOVERING("Let this finish before any maintenance at another site."),
-    RECOVERY_BLOCKED("Bring back what it names. That loses nothing."),
+    RECOVERY_BLOCKED("The safe way out is to bring back what is missing, which loses nothing."),
     CHANGES_LOST("Repeat the latest provisioning, and follow the runbook's other steps."),
     REPLICA_HALTED("If it lasts a minute, do what it waits for, and send in the nodes' faults/."),
     SET_ASIDE("Send in the nodes' faults/. Once the bug is mended, run `hss partition resume`."),
@@ -63,12 +62,13 @@ final class Alarms {
     DISK_FILLING("Make room or enlarge them. Delete nothing in a node's data folder."),
     DISK_FULL("Make room or enlarge them. Delete nothing in a node's data folder."),
 
-    BACKUP_BEHIND("Read the output of `hss backup --follow`, and start it again."),
+    BACKUP_BEHIND("Read the output of `hss backup --follow`, and start it if it has ended."),
     SQNS_BEYOND_BACKUP("Let `hss backup --follow` catch up."),
     SITE_DRAINED("After the maintenance, run `hss site undrain SITE`."),
     NOT_FINALIZED("When every process runs the new release, run `hss cluster finalize`."),
     FILES_DIFFER("Run `hss init`, and copy the folders to all hosts."),
-    RELOAD_REFUSED("Read the reason in their logs, and mend the files before any restart."),
+    RELOAD_REFUSED(
+        "Read the reason in their logs. Restart them if it asks for that, and otherwise mend the files first."),
     RESTORING("After `hss restore`, run `hss cluster open --out FOLDER`.");
 
     /** The first thing to do. SITE stands for the alarm's own. */
@@ -234,7 +234,7 @@ final class Alarms {
 
   private void checkSite(Site site, List<ReplicaStatus> replicas) {
     String name = site.name();
-    List<Integer> nodes = nodesWhere(site, shard -> !shard.reachable());
+    List<String> nodes = site.nodesWhere(shard -> !shard.reachable());
     raiseIf(!nodes.isEmpty(), Kind.SHARD_UNREACHABLE, name, "no answer from nodes " + nodes);
     raiseIf(
         hasNoAgent(site),
@@ -250,20 +250,20 @@ final class Alarms {
     checkProbation(site);
     raiseFor(
         site, Kind.DISK_DAMAGED, "disk_damaged_lately", "have found their data damaged or old");
-    List<Integer> filling = nodesWhere(site, Alarms::isFilling);
+    List<String> filling = site.nodesWhere(Alarms::isFilling);
     raiseIf(
         !filling.isEmpty(),
         Kind.DISK_FILLING,
         name,
         "the disks of nodes " + filling + " are nearly full");
-    List<Integer> full = nodesWhere(site, shard -> shard.counter("disk_full") > 0);
+    List<String> full = site.nodesWhere(shard -> shard.counter("disk_full") > 0);
     raiseIf(
         !full.isEmpty(),
         Kind.DISK_FULL,
         name,
         "nodes " + full + " have a full disk, and take no changes");
 
-    List<Integer> stalled = nodesWhere(site, shard -> shard.counter("disk_stalled") > 0);
+    List<String> stalled = site.nodesWhere(shard -> shard.counter("disk_stalled") > 0);
     raiseIf(
         !stalled.isEmpty(),
         Kind.DISK_STALLED,
@@ -316,8 +316,8 @@ final class Alarms {
 
   private void checkProbation(Site site) {
     for (Relief relief : List.of(Relief.OWNERSHIP, Relief.PEERS, Relief.PARTITIONS)) {
-      List<Integer> slow =
-          nodesWhere(site, shard -> isAt(relief, shard) && shard.counter("sick") == 0);
+      List<String> slow =
+          site.nodesWhere(shard -> isAt(relief, shard) && shard.counter("sick") == 0);
       raiseIf(
           !slow.isEmpty(),
           Kind.NODE_SLOW,
@@ -330,8 +330,8 @@ final class Alarms {
         "sick",
         "have or had a disk or a thread that mostly stands still, and give up all their work");
     raiseFor(site, Kind.SITE_FAR, "site_far", "find both other sites far, and give up ownership");
-    List<Integer> drained =
-        nodesWhere(site, shard -> shard.counter("drained") > 0 && !isAt(Relief.PARTITIONS, shard));
+    List<String> drained =
+        site.nodesWhere(shard -> shard.counter("drained") > 0 && !isAt(Relief.PARTITIONS, shard));
     raiseIf(
         !drained.isEmpty(),
         Kind.NODE_DRAINED,
@@ -344,12 +344,12 @@ final class Alarms {
   }
 
   private void raiseFor(Site site, Kind kind, String counter, String what) {
-    List<Integer> nodes = nodesWith(site, counter);
+    List<String> nodes = nodesWith(site, counter);
     raiseIf(!nodes.isEmpty(), kind, site.name(), "nodes " + nodes + " " + what);
   }
 
-  private static List<Integer> nodesWith(Site site, String counter) {
-    return nodesWhere(site, shard -> shard.counter(counter) > 0);
+  private static List<String> nodesWith(Site site, String counter) {
+    return site.nodesWhere(shard -> shard.counter(counter) > 0);
   }
 
   private static boolean hasNoAgent(Site site) {
@@ -364,14 +364,6 @@ final class Alarms {
   static boolean isFilling(ClusterStatus.Shard shard) {
     return shard.counter("disk_free_bytes")
         < Math.min(shard.counter("disk_size_bytes") * MIN_FREE_PERCENT / 100, AMPLE_FREE_BYTES);
-  }
-
-  private static List<Integer> nodesWhere(Site site, Predicate<ClusterStatus.Shard> condition) {
-    return site.shards().stream()
-        .filter(condition)
-        .map(ClusterStatus.Shard::node)
-        .distinct()
-        .toList();
   }
 
   private void raiseIf(boolean condition, Kind kind, String site, String detail) {

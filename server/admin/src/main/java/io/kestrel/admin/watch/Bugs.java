@@ -4,7 +4,6 @@ import io.kestrel.api.ClusterStatus.Alarm;
 import io.kestrel.api.FaultyEntry;
 import io.kestrel.protocol.Digits;
 import io.kestrel.protocol.EntryFault;
-import io.kestrel.protocol.EntryFault.Stage;
 import io.kestrel.protocol.ReplicaStatus;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -26,7 +25,7 @@ final class Bugs {
       for (ReplicaStatus replica : replicasAt.apply(site)) {
         all.add(replica);
         for (EntryFault fault : replica.faults()) {
-          if (fault.stage() != Stage.SET_ASIDE) {
+          if (fault.stage().isOfAHalt()) {
             found.add(describe(replica, fault, sites.get(site)));
           }
         }
@@ -41,7 +40,7 @@ final class Bugs {
         .values()
         .forEach(replica ->
             replica.faults().stream()
-                .filter(fault -> fault.stage() == Stage.SET_ASIDE)
+                .filter(fault -> !fault.stage().isOfAHalt())
                 .forEach(fault -> found.add(describe(replica, fault, ""))));
     found.sort(
         Comparator.comparingInt(FaultyEntry::partition).thenComparingLong(FaultyEntry::entry));

@@ -95,11 +95,7 @@ record GreyFaults(List<Site> sites) {
   }
 
   private String nodes(Predicate<Shard> which) {
-    return sites.stream()
-        .flatMap(site ->
-            site.shards().stream().filter(which).map(shard -> site.name() + "-node" + shard.node()))
-        .distinct()
-        .collect(joining(", "));
+    return sites.stream().flatMap(site -> site.nodesWhere(which).stream()).collect(joining(", "));
   }
 
   private static boolean isLate(Shard shard) {

@@ -48,6 +48,7 @@ final class StatusMetrics {
       }
       if (site.answers()) {
         add("partitions_serving", site.serving(), "site", site.name());
+        add("partitions_away_from_home", site.awayFromHome(), "site", site.name());
         add("replication_lag_entries", site.lagEntries(), "site", site.name());
         add("notices_owed", site.noticesOwed(), "site", site.name());
       }

@@ -339,6 +339,7 @@ public final class Survey {
         Collections.frequency(owners, site),
         serving,
         recovering,
+        awayFromHome(site),
         replicas.stream().mapToLong(ReplicaStatus::subscribers).sum(),
         lagEntries(replicas),
         owned.stream().mapToLong(ReplicaStatus::noticesOwed).sum(),
@@ -346,6 +347,18 @@ public final class Survey {
             .filter(shard -> shard.site() == site)
             .map(this::shard)
             .toList());
+  }
+
+  private int awayFromHome(int site) {
+    List<Endpoint> homes = topology.placement(site);
+    BitSet away = new BitSet();
+    reports.forEach((shard, report) ->
+        report.replicas().stream()
+            .filter(replica -> shard.site() == site && replica.readiness() != Readiness.GONE)
+            .map(ReplicaStatus::partition)
+            .filter(partition -> !homes.get(partition).equals(shard))
+            .forEach(away::set));
+    return away.cardinality();
   }
 
   /** How many entries the replicas have yet to apply, of those that another site has applied. */

@@ -1,6 +1,5 @@
 package io.kestrel.admin.watch;
 
-import io.kestrel.api.ClusterStatus;
 import io.kestrel.api.ClusterStatus.Site;
 import io.kestrel.codec.Endpoint;
 import io.kestrel.protocol.ReplicaStatus;
@@ -58,11 +57,7 @@ final class Vacancies {
     return Optional.of(what + ". If this lasts over a minute, start or replace those nodes");
   }
 
-  private List<Integer> silentNodes(int site) {
-    return sites.get(site).shards().stream()
-        .filter(shard -> !shard.reachable())
-        .map(ClusterStatus.Shard::node)
-        .distinct()
-        .toList();
+  private List<String> silentNodes(int site) {
+    return sites.get(site).nodesWhere(shard -> !shard.reachable());
   }
 }

@@ -66,6 +66,7 @@ export async function listMatches(prefix = plainNumber(filter.ofPrefix.value)) {
   try {
     /** @type {Subscriber[]} */
     const found = [];
+    const withheld = new Set();
     let next = "0-0";
     const mayList = document.body.dataset.role !== "care" || query.has("iccid");
     while (mayList && next && found.length < MOST_ROWS) {
@@ -74,6 +75,7 @@ export async function listMatches(prefix = plainNumber(filter.ofPrefix.value)) {
         return;
       }
       found.push(...page.subscribers);
+      page.withheld?.forEach(withheld.add, withheld);
       next = page.next;
       fillTable("listed", ["IMSI", "MSISDN", "Profile", "Barred", "Status", "MME"], found.map(cellsOf));
     }
@@ -81,7 +83,8 @@ export async function listMatches(prefix = plainNumber(filter.ofPrefix.value)) {
     if (total === 0 && turn === asked && /^00[1-9]/.test(prefix)) {
       return listMatches(prefix.replace("00", "+"));
     }
-    say(`${count(total)} found, ${mayList ? `${found.length} shown` : "and the role care lists only by ICCID"}.`);
+    const rest = withheld.size > 0 ? ` A bug withholds ${[...withheld].join(", ")}.` : "";
+    say(`${count(total)} found, ${mayList ? `${found.length} shown` : "and the role care lists only by ICCID"}.${rest}`);
   } catch (error) {
     say(/** @type {Error} */ (error).message);
   }

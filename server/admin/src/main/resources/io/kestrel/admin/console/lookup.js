@@ -9,7 +9,7 @@ import { call, callTagged, FORBIDDEN, hasStatus, NOT_FOUND, UNAVAILABLE } from "
  *   lastRefusal?: {time: string, result: number, reason: string, mme?: string, visitedPlmn?: string}}} State
  * @typedef {{imsi: string, msisdn?: string, amf: string, profile: string, barred: boolean,
  *   staticAddresses?: Record<string, string>, iccid?: string, status?: string, swappedTo?: string, version: number, state: State,
- *   extraApns?: string[], roaming?: boolean|string, uplinkBitsPerSecond?: number|"", downlinkBitsPerSecond?: number|""}} Subscriber
+ *   extraApns?: string[], extraBarring?: string[], roaming?: boolean|string, uplinkBitsPerSecond?: number|"", downlinkBitsPerSecond?: number|""}} Subscriber
  * @typedef {{partition: number, owner?: string, sites: {site: string, subscriber?: Subscriber, error?: string}[]}} Copies
  * @typedef {{subscriber: Subscriber, copies: Copies, confirmed: boolean, etag: string}} Found confirmed, if by its owner
  */

@@ -120,7 +120,7 @@ paths:
         - {$ref: "#/components/parameters/ofNumberPrefix"}
         - {$ref: "#/components/parameters/ofIccid"}
       responses:
-        "200": {description: Done, content: {application/json: {schema: {type: object, properties: {count: {type: integer}}}}}}
+        "200": {description: Done, content: {application/json: {schema: {type: object, properties: {count: {type: integer}, withheld: {type: array, description: The IMSIs that a bug keeps from being counted, items: {type: string}}}}}}}
         default: {$ref: "#/components/responses/Error"}
   /v1/iccids/{iccid}:
     parameters: [{name: iccid, in: path, required: true, schema: {type: string}}]
@@ -592,7 +592,7 @@ paths:
   /v1/faults:
     get:
       operationId: v1FaultsGet
-      x-roles: [operator]
+      x-roles: [backup, operator]
       summary: List the entries that have made the code throw
       description: Each of the `faults` has its `partition`, `entry`, `kind`, `subject`, `state`, the `site` that has halted there, and how many entries are `kept`.
       responses:
@@ -625,6 +625,8 @@ paths:
       x-roles: [operator]
       summary: Drop the entries that were kept, and serve their subscriber again
       description: One that hands out sequence numbers is applied instead.
+      parameters:
+        - {name: acceptLoss, in: query, description: "Must be true, since a kept entry may have been acknowledged", schema: {type: boolean}}
       responses:
         "200": {description: Done, content: {application/json: {schema: {type: object}}}}
         default: {$ref: "#/components/responses/Error"}
@@ -894,6 +896,7 @@ components:
         barred: {type: boolean}
         staticAddresses: {allOf: [{$ref: "#/components/schemas/Addresses"}]}
         extraApns: {allOf: [{$ref: "#/components/schemas/ExtraApns"}]}
+        extraBarring: {allOf: [{$ref: "#/components/schemas/Barring"}]}
         roaming: {$ref: "#/components/schemas/Roaming"}
         uplinkBitsPerSecond: {$ref: "#/components/schemas/OwnRate"}
         downlinkBitsPerSecond: {$ref: "#/components/schemas/OwnRate"}
@@ -922,6 +925,7 @@ components:
         barred: {type: boolean}
         staticAddresses: {$ref: "#/components/schemas/Addresses"}
         extraApns: {$ref: "#/components/schemas/ExtraApns"}
+        extraBarring: {$ref: "#/components/schemas/Barring"}
         roaming: {$ref: "#/components/schemas/Roaming"}
         uplinkBitsPerSecond: {$ref: "#/components/schemas/OwnRate"}
         downlinkBitsPerSecond: {$ref: "#/components/schemas/OwnRate"}
@@ -986,6 +990,7 @@ components:
       properties:
         subscribers: {type: array, items: {$ref: "#/components/schemas/Subscriber"}}
         next: {type: string, description: The next page's cursor; absent on the last. A page may be shorter than the limit and not be the last}
+        withheld: {type: array, description: "The IMSIs that are left out, since a bug withholds their present state. Several pages may name one", items: {type: string}}
     BulkResult:
       type: object
       properties:

@@ -154,14 +154,20 @@ async function profileNames(found) {
 }
 
 /** What a subscriber has of its own, as the form shows it and a PATCH takes it. @param {Partial<import("./lookup.js").Subscriber>} subscriber */
-function ownFields({ extraApns = [], roaming = "", uplinkBitsPerSecond = "", downlinkBitsPerSecond = "" }) {
-  return { extraApns, roaming, uplinkBitsPerSecond, downlinkBitsPerSecond };
+function ownFields({ extraApns = [], extraBarring = [], roaming = "", uplinkBitsPerSecond = "", downlinkBitsPerSecond = "" }) {
+  return { extraApns, extraBarring: [...extraBarring].sort(), roaming, uplinkBitsPerSecond, downlinkBitsPerSecond };
+}
+
+/** @param {HTMLInputElement} field */
+function typedNames(field) {
+  return [...new Set(field.value.toLowerCase().split(/[\s,;]+/))].filter(Boolean).sort();
 }
 
 function typedOwnFields() {
   const roaming = form.roaming.value.trim();
   return ownFields({
-    extraApns: [...new Set(/** @type {string} */ (form.extraApns.value).toLowerCase().split(/[\s,;]+/))].filter(Boolean).sort(),
+    extraApns: typedNames(form.extraApns),
+    extraBarring: typedNames(form.extraBarring),
     roaming: /^(true|false)$/i.test(roaming) ? roaming.toLowerCase() === "true" : roaming,
     uplinkBitsPerSecond: form.uplink.value && form.uplink.valueAsNumber,
     downlinkBitsPerSecond: form.downlink.value && form.downlink.valueAsNumber,
@@ -409,6 +415,7 @@ function show({ found, profiles }) {
     form.barred.checked = found.subscriber.barred;
     const own = ownFields(found.subscriber);
     form.extraApns.value = own.extraApns.join(", ");
+    form.extraBarring.value = own.extraBarring.join(", ");
     form.roaming.value = own.roaming;
     form.uplink.value = own.uplinkBitsPerSecond;
     form.downlink.value = own.downlinkBitsPerSecond;

@@ -74,6 +74,6 @@ class GreyFaultsTest {
   private static Site site(String name, @Nullable Map<String, Long> counters) {
     var shard = new Shard(1, 0, counters != null, 1, counters == null ? WELL : counters);
     State state = counters == null ? State.UNREACHABLE : State.SERVING;
-    return new Site(name, state, false, 0, 0, 0, 0, 0, 0, List.of(shard));
+    return new Site(name, state, false, 0, 0, 0, 0, 0, 0, 0, List.of(shard));
   }
 }

@@ -26,6 +26,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -286,14 +287,14 @@ class SurveyTest {
     assertThat(details(seenFromA(Map.of(A, report)), alarm))
         .singleElement()
         .asString()
-        .startsWith("nodes [1]");
+        .startsWith("nodes [a-node1]");
     assertThat(details(seenFromA(List.of(A)), alarm)).isEmpty();
   }
 
   @ParameterizedTest
   @CsvSource({
     "0, 1, then waive site c",
-    "4, 2, its nodes [2] are silent too",
+    "4, 2, its nodes [b-node2] are silent too",
     "4, 1, over a minute"
   })
   void aNodeThatIsLostBesideADeadSiteHasAnAlarmThatSaysWhatToDo(
@@ -337,7 +338,33 @@ class SurveyTest {
     assertThat(details(survey, "REBUILD_WAITING"))
         .singleElement()
         .asString()
-        .contains("1 partitions of nodes [2]", advice);
+        .contains("1 partitions of nodes [a-node2]", advice);
+  }
+
+  @Test
+  void aPartitionIsAwayFromHomeUntilItsHomeHostsIt() {
+    var topology =
+        new Topology(
+            1,
+            List.of(
+                new Topology.Node(0, 1, 1, true),
+                new Topology.Node(0, 2, 1, false),
+                new Topology.Node(1, 1, 1, false),
+                new Topology.Node(2, 1, 1, false)));
+    Endpoint home = topology.placement(0).getFirst();
+    Answer.Status hosting = awaiting(0, List.of());
+
+    assertThat(Stream.of(A, home))
+        .map(shard ->
+            new Survey(
+                    List.of("a", "b", "c"),
+                    List.of(),
+                    0,
+                    topology,
+                    Map.of(shard, hosting, B, hosting),
+                    new Survey.Own(false, false))
+                .status().sites().stream().map(ClusterStatus.Site::awayFromHome).toList())
+        .containsExactly(List.of(1, 0, 0), List.of(0, 0, 0));
   }
 
   private static List<String> blocked(Survey survey) {

@@ -46,7 +46,7 @@ class ClusterEditorTest {
   }
 
   private static ClusterStatus status(State state, List<ClusterStatus.Shard> shards) {
-    var site = new ClusterStatus.Site("a", state, false, 0, 8, 0, 0, 0, 0, shards);
+    var site = new ClusterStatus.Site("a", state, false, 0, 8, 0, 0, 0, 0, 0, shards);
     return new ClusterStatus(
         "a",
         0,

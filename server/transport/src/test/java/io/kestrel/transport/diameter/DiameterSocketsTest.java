@@ -153,6 +153,35 @@ class DiameterSocketsTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "journal/bugs/relayed-request-leaves-late.md",
+      withExceptions = AssertionError.class)
+  @FailsOnlyWith("\\[the next message].*expected: 3.*but was: 2")
+  void soIsOneWhoseDeadlinePassesInTheQueueOfASlowPeer() throws Exception {
+    try (Socket slow = connect(listener.address())) {
+      Connection server = accepted.take().connection;
+      var gathered = new CompletableFuture<Integer>();
+      reactor.execute(() -> {
+        int fillers = 0;
+        for (; server.queuedBytes() < 100_000; fillers++) {
+          server.send(raw(message(1, 20_000)));
+          server.writtenBytes(); // It writes.
+        }
+        server.sendBy(raw(message(2, 0)), System.nanoTime() + 1000 * MS, _ -> {});
+        server.send(raw(message(3, 0)));
+        server.writtenBytes();
+        gathered.complete(fillers);
+      });
+      int fillers = gathered.get();
+      Thread.sleep(1100);
+      for (int filler = 0; filler < fillers; filler++) {
+        read(slow);
+      }
+      assertThat(read(slow).hopByHopId()).as("the next message").isEqualTo(3);
+    }
+  }
+
+  @Test
   void aMessageStuckInTheKernelPastTheLimitResetsTheConnection() throws Exception {
     try (Socket frozen = connect(listener.address())) {
       Echo server = accepted.take();

@@ -61,20 +61,28 @@ public final class HistoryReader {
     if (version != HistoryWriter.VERSION) {
       throw new IOException(file + " has history format " + version + ", which is unknown here");
     }
-    var checker =
-        new Checker(
-            new Conditions(
-                new Range(in.readInt(), in.readInt()),
-                constant(Conditions.Start.values()),
-                in.readLong(),
-                in.readLong(),
-                in.readBoolean(),
-                in.readDouble()));
+    var checker = new Checker(conditions());
     for (Tag tag = constant(Tag.values()); tag != Tag.END; tag = constant(Tag.values())) {
       nanos += in.readLong();
       checker.accept(event(tag));
     }
     return checker.verdicts();
+  }
+
+  private Conditions conditions() throws IOException {
+    var subscribers = new Range(in.readInt(), in.readInt());
+    Conditions.Start start = constant(Conditions.Start.values());
+    long stragglerNanos = in.readLong();
+    long lastInstantsNanos = in.readLong();
+    int flags = in.readByte();
+    return new Conditions(
+        subscribers,
+        start,
+        stragglerNanos,
+        lastInstantsNanos,
+        (flags & HistoryWriter.FAULTS_MARKED) != 0,
+        in.readDouble(),
+        (flags & HistoryWriter.LEAVES_INDS) != 0);
   }
 
   private Event event(Tag tag) throws IOException {
@@ -107,6 +115,7 @@ public final class HistoryReader {
       case CANCELLED -> new Event.Cancelled(nanos, in.readInt(), in.readInt());
       case MARKED -> new Event.Marked(nanos, constant(Fault.values()), in.readByte());
       case STALLED -> new Event.Stalled(nanos, in.readLong());
+      case HELD_UP -> new Event.HeldUp(nanos, lastCall - in.readLong(), in.readLong());
       case QUIET -> new Event.Quiet(nanos);
       case END -> throw new IllegalArgumentException("the end is not an event");
     };

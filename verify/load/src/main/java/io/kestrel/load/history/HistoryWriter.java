@@ -17,7 +17,7 @@ import java.util.zip.GZIPOutputStream;
  * Writes one pool's history. The file is gzip, which also brings the checksum. Inside, big-endian:
  *
  * <pre>
- * "KHIS" | version 4 | the fields of Conditions | events | END 1
+ * "KHIS" | version 4 | the fields of Conditions, with both flags in the first | events | END 1
  * event: tag 1 | nanoseconds since the last event 8 | the other fields of its record
  * </pre>
  *
@@ -31,6 +31,10 @@ public final class HistoryWriter implements Consumer<Event>, AutoCloseable {
   static final int VERSION = 1;
   static final int BUFFER_BYTES = 16 << 10;
 
+  // The flags of the conditions.
+  static final int FAULTS_MARKED = 1;
+  static final int LEAVES_INDS = 1 << 1;
+
   enum Tag {
     END,
     SENT,
@@ -41,7 +45,8 @@ public final class HistoryWriter implements Consumer<Event>, AutoCloseable {
     CANCELLED,
     MARKED,
     QUIET,
-    STALLED
+    STALLED,
+    HELD_UP
   }
 
   private final DataOutputStream out;
@@ -65,7 +70,9 @@ public final class HistoryWriter implements Consumer<Event>, AutoCloseable {
     out.writeByte(conditions.start().ordinal());
     out.writeLong(conditions.stragglerNanos());
     out.writeLong(conditions.lastInstantsNanos());
-    out.writeBoolean(conditions.faultsMarked());
+    out.writeByte(
+        (conditions.faultsMarked() ? FAULTS_MARKED : 0)
+            | (conditions.leavesIndsToHlr() ? LEAVES_INDS : 0));
     out.writeDouble(conditions.splitFailureShare());
   }
 
@@ -134,6 +141,11 @@ public final class HistoryWriter implements Consumer<Event>, AutoCloseable {
       case Event.Stalled stall -> {
         begin(Tag.STALLED, event);
         out.writeLong(stall.forNanos());
+      }
+      case Event.HeldUp held -> {
+        begin(Tag.HELD_UP, event);
+        out.writeLong(lastCall - held.call());
+        out.writeLong(held.forNanos());
       }
       case Event.Quiet _ -> begin(Tag.QUIET, event);
     }

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.MissingNode;
 import io.kestrel.api.Json;
+import io.kestrel.check.Event;
 import io.kestrel.load.measure.Kind;
 import io.kestrel.load.measure.Ledger;
 import io.kestrel.load.socket.Http2;
@@ -24,9 +25,6 @@ import java.util.Map;
  */
 final class SbiClient {
   static final int BUSY = 503;
-
-  /** An undated registration that we ourselves hold up for longer would rightly look new. */
-  private static final long STALE_NANOS = 200_000_000;
 
   private static final long AVOID_NANOS = 2_000_000_000L;
   private static final DateTimeFormatter TIMESTAMP =
@@ -64,6 +62,9 @@ final class SbiClient {
 
     /** A transmission leaves for this site. */
     abstract void transmitting(int site);
+
+    /** See {@link Event.HeldUp}. */
+    void onHeldUp(long nanos) {}
 
     /** Whether this response to it calls for another. */
     boolean isSetback(Response response) {
@@ -125,6 +126,10 @@ final class SbiClient {
       headers.put("3gpp-sbi-sender-timestamp", progress.stamp());
     }
     call.transmitting(site);
+    boolean undated = isUndatedWrite(call);
+    if (undated) {
+      call.onHeldUp(Event.HeldUp.INDEFINITELY);
+    }
     int agent = agents[site];
     long sentNanos = pool.nowNanos();
     links
@@ -132,14 +137,18 @@ final class SbiClient {
         .get(agent % links.get(site).size())
         .send(
             new Http2.Request(call.method, call.path, headers, call.body),
-            () -> isUndatedWrite(call) && System.nanoTime() - call.madeNanos > STALE_NANOS,
             timeoutNanos,
+            writtenNanos -> {
+              if (undated) {
+                call.onHeldUp(writtenNanos - call.madeNanos);
+              }
+            },
             response -> {
               call.repeats |= !response.equals(Response.UNSENT);
               // A prompt reset is of a registration that has yielded, and no fault of the agent.
               boolean yielded =
                   response.equals(Response.RESET) && pool.nowNanos() - sentNanos < timeoutNanos / 2;
-              if (!response.isAnswer() && !yielded && !response.equals(Response.WITHHELD)) {
+              if (!response.isAnswer() && !yielded) {
                 agents[site] = Math.max(agents[site], agent + 1);
                 avoidedUntilNanos[site] = pool.nowNanos() + AVOID_NANOS;
               }

@@ -1,6 +1,7 @@
 package io.kestrel.load.procedure;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.kestrel.check.Event;
 import io.kestrel.check.Outcome;
 import io.kestrel.check.Procedure;
 import io.kestrel.load.measure.Kind;
@@ -50,6 +51,11 @@ final class SbiRequest extends SbiClient.Call {
     if (calls.isEmpty()) {
       procedures.forEach(procedure -> calls.add(pool.begin(procedure, subscriber, party, site)));
     }
+  }
+
+  @Override
+  void onHeldUp(long nanos) {
+    calls.forEach(call -> pool.add(new Event.HeldUp(pool.nowNanos(), call, nanos)));
   }
 
   @Override

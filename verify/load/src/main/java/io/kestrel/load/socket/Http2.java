@@ -39,8 +39,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Plain HTTP/2, on a thread of its own. Its owner hears of all in the order in which it came. */
@@ -55,7 +55,6 @@ public final class Http2 implements AutoCloseable {
     public static final Response TIMED_OUT = new Response(0, "timeout");
     public static final Response RESET = new Response(0, "reset");
     public static final Response LOST = new Response(0, "connection lost");
-    public static final Response WITHHELD = new Response(0, "withheld");
     public static final Response UNSENT = new Response(0, "no connection");
 
     public boolean isAnswer() {
@@ -73,11 +72,21 @@ public final class Http2 implements AutoCloseable {
     }
 
     /**
-     * Gives exactly one response, and resets a stream that times out. It withholds a stale request.
+     * Gives exactly one response. A stream that has timed out is reset.
+     *
+     * @param written gets the {@link System#nanoTime} by which the socket had the whole request, if
+     *     that is before the response
      */
     public void send(
-        Request request, BooleanSupplier isStale, long timeoutNanos, Consumer<Response> done) {
+        Request request, long timeoutNanos, LongConsumer written, Consumer<Response> done) {
       var response = new CompletableFuture<Response>();
+      Runnable onWritten =
+          () -> {
+            long nowNanos = System.nanoTime();
+            if (!response.isDone()) {
+              owner.execute(() -> written.accept(nowNanos));
+            }
+          };
       var _ = response.thenAccept(got -> owner.execute(() -> done.accept(got)));
       loop.execute(() -> {
         var timer =
@@ -85,14 +94,7 @@ public final class Http2 implements AutoCloseable {
                 () -> response.complete(Response.TIMED_OUT), timeoutNanos, TimeUnit.NANOSECONDS);
         var _ = response.thenRun(() -> timer.cancel(false));
         ChannelFuture dial = connection();
-        var _ =
-            dial.addListener(_ -> {
-              if (isStale.getAsBoolean()) {
-                response.complete(Response.WITHHELD);
-              } else {
-                open(dial.channel(), request, response);
-              }
-            });
+        var _ = dial.addListener(_ -> open(dial.channel(), request, onWritten, response));
       });
     }
 
@@ -108,7 +110,8 @@ public final class Http2 implements AutoCloseable {
       return connection;
     }
 
-    private void open(Channel parent, Request request, CompletableFuture<Response> response) {
+    private void open(
+        Channel parent, Request request, Runnable onWritten, CompletableFuture<Response> response) {
       if (!parent.isActive() || response.isDone()) {
         response.complete(Response.UNSENT);
         return;
@@ -121,14 +124,15 @@ public final class Http2 implements AutoCloseable {
       var _ =
           opening.addListener(_ -> {
             if (opening.isSuccess()) {
-              write(opening.getNow(), request, response);
+              write(opening.getNow(), request, onWritten, response);
             } else {
               response.complete(Response.UNSENT);
             }
           });
     }
 
-    private void write(Channel stream, Request request, CompletableFuture<Response> response) {
+    private void write(
+        Channel stream, Request request, Runnable onWritten, CompletableFuture<Response> response) {
       var out =
           new DefaultFullHttpRequest(
               HttpVersion.HTTP_1_1,
@@ -150,7 +154,14 @@ public final class Http2 implements AutoCloseable {
                 var _ = stream.close();
               },
               loop);
-      var _ = stream.writeAndFlush(out);
+      var _ =
+          stream
+              .writeAndFlush(out)
+              .addListener(write -> {
+                if (write.isSuccess()) {
+                  onWritten.run();
+                }
+              });
     }
   }
 

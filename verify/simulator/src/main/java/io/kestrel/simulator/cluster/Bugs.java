@@ -8,6 +8,7 @@ import io.kestrel.simulator.world.PlayedBug;
 import io.kestrel.simulator.world.World;
 import io.kestrel.state.entry.Command;
 import io.kestrel.state.table.ShardTables;
+import io.kestrel.state.table.ShardTables.Spot;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -24,12 +25,15 @@ public final class Bugs {
   private record Bug(
       long key, Predicate<Command> hits, long afterIndex, int sites, boolean halfway) {}
 
+  private record Elsewhere(Spot spot, long imsi) {}
+
   private record Thrown(int site, long key) {}
 
   private final World world;
   private final List<Bug> bugs = new ArrayList<>();
   private final Long2LongHashMap lastIndexes = new Long2LongHashMap(-1);
   private final Set<Thrown> thrown = new HashSet<>();
+  private final List<Elsewhere> others = new ArrayList<>();
   private double messageChance;
 
   Bugs(World world) {
@@ -49,6 +53,16 @@ public final class Bugs {
   /** The same for a new release, which also throws in the replay of earlier entries. */
   public Runnable plantInHistory(long key, Predicate<Command> hits, int sites) {
     return add(new Bug(key, hits, 0, sites, true));
+  }
+
+  /** Has lists, backups and the feed throw at this subscriber, and returns the cure. */
+  public Runnable plantInReads(long imsi) {
+    return add(new Elsewhere(Spot.RECORD, imsi));
+  }
+
+  /** Has each timeout of a notice, or each snapshot, throw at all sites. */
+  public Runnable plantIn(Spot spot) {
+    return add(new Elsewhere(spot, Digits.NONE));
   }
 
   /** This share of calls and answers throws as it is written. */
@@ -84,20 +98,45 @@ public final class Bugs {
   }
 
   ShardTables.Tripwire at(int site) {
-    return (index, command, applied) -> {
-      long key = command.key();
-      for (Bug bug : bugs) {
-        if (bug.key == key
-            && index > bug.afterIndex
-            && (bug.sites & 1 << site) != 0
-            && (applied || !bug.halfway)
-            && bug.hits.test(command)) {
-          thrown.add(new Thrown(site, key));
-          throw new PlayedBug("entry " + index);
+    return new ShardTables.Tripwire() {
+      @Override
+      public void cross(long index, Command command, boolean applied) {
+        onEntry(site, index, command, applied);
+      }
+
+      @Override
+      public void pass(Spot spot, long imsi) {
+        if (others.contains(new Elsewhere(spot, imsi))
+            && (spot != Spot.RECORD || isInABulkRead())) {
+          throw new PlayedBug(spot + " " + imsi);
         }
       }
-      lastIndexes.put(key, Math.max(index, lastIndexes.get(key)));
     };
+  }
+
+  private static boolean isInABulkRead() {
+    return StackWalker.getInstance()
+        .walk(frames -> frames.anyMatch(one -> one.getClassName().endsWith(".BulkReads")));
+  }
+
+  private void onEntry(int site, long index, Command command, boolean applied) {
+    long key = command.key();
+    for (Bug bug : bugs) {
+      if (bug.key == key
+          && index > bug.afterIndex
+          && (bug.sites & 1 << site) != 0
+          && (applied || !bug.halfway)
+          && bug.hits.test(command)) {
+        thrown.add(new Thrown(site, key));
+        throw new PlayedBug("entry " + index);
+      }
+    }
+    lastIndexes.put(key, Math.max(index, lastIndexes.get(key)));
+  }
+
+  private Runnable add(Elsewhere bug) {
+    others.add(bug);
+    return () -> others.remove(bug);
   }
 
   private Runnable add(Bug bug) {

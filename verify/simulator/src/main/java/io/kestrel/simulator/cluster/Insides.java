@@ -1,6 +1,7 @@
 package io.kestrel.simulator.cluster;
 
 import io.kestrel.node.Shard;
+import io.kestrel.node.lane.Lane;
 import io.kestrel.state.PartitionMachine;
 import io.kestrel.state.PartitionState;
 import java.lang.reflect.Field;
@@ -12,9 +13,16 @@ final class Insides {
   private Insides() {}
 
   static Optional<PartitionState> stateOf(Shard shard, int partition) {
+    return partOf(shard, partition, "machine").map(one -> ((PartitionMachine) one).state());
+  }
+
+  static Optional<Lane> laneOf(Shard shard, int partition) {
+    return partOf(shard, partition, "lane").map(Lane.class::cast);
+  }
+
+  private static Optional<Object> partOf(Shard shard, int partition, String name) {
     var hosted = (Object[]) field(field(shard, "services"), "hostedById");
-    return Optional.ofNullable(hosted[partition])
-        .map(replica -> ((PartitionMachine) field(replica, "machine")).state());
+    return Optional.ofNullable(hosted[partition]).map(replica -> field(replica, name));
   }
 
   private static Object field(Object owner, String name) {

@@ -7,6 +7,7 @@ import io.kestrel.node.Shard;
 import io.kestrel.node.ShardSettings;
 import io.kestrel.node.StoredLog;
 import io.kestrel.node.SupersededException;
+import io.kestrel.node.lane.Lane;
 import io.kestrel.node.link.OldImageException;
 import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.Timings;
@@ -305,6 +306,14 @@ public final class NodeHost extends Host {
         .filter(_ -> isUp())
         .flatMap(running -> Insides.stateOf(running.shard, partition).stream())
         .findFirst();
+  }
+
+  /** The lane of a replica that it runs. */
+  public Lane laneOf(int partition) {
+    return shards.stream()
+        .flatMap(running -> Insides.laneOf(running.shard, partition).stream())
+        .findFirst()
+        .orElseThrow();
   }
 
   /** What its processes have kept of the entries that threw. */

@@ -113,6 +113,7 @@ public final class Nemesis {
     mix.addAll(
         Collections.nCopies(
             1 + weight / 3, new Kind("requests throw", poisonings::poisonRequests)));
+    mix.add(new Kind("reads throw", poisonings::poisonReads));
     poisonings.poisonEntries();
   }
 

@@ -60,6 +60,12 @@ final class Poisonings {
     last(() -> cluster.bugs().setMessageChance(0));
   }
 
+  void poisonReads() {
+    long imsi = TestSubscribers.packedImsi(world.between(0, clients.subscribers() - 1));
+    world.trace(() -> "reads of many throw at " + imsi);
+    last(cluster.bugs().plantInReads(imsi));
+  }
+
   boolean isOver() {
     return bugs == 0 && calmLooks >= CALM_LOOKS && cluster.faultyReplicas().isEmpty();
   }
@@ -103,7 +109,7 @@ final class Poisonings {
     if (!cluster.firstAgent(site).isUp() || !cluster.firstAgent(site).level().atLeast(Level.V9)) {
       return;
     }
-    if (fault.stage() == EntryFault.Stage.SET_ASIDE) {
+    if (!fault.stage().isOfAHalt()) {
       cluster.tally().add("command: resume", 1);
       clients.operator().call(site, new Maintenance.Resume(partition, fault.index(), false));
     } else if (fault.key() != Digits.NONE && world.chance(0.3)) {

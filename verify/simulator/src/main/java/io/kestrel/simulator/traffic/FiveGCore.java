@@ -270,7 +270,16 @@ public final class FiveGCore {
           }
           reply.end(outcome, 0);
         });
+    dateByArrival(move, leg, reply);
     return reply;
+  }
+
+  /** No agent can tell how long a ULR has been stuck on its MME's connection. */
+  private void dateByArrival(Move move, Leg leg, Reply reply) {
+    if (leg.socket().isStalled() && !reply.hasEnded()) {
+      move.startNanos = world.nowNanos();
+      world.after(10 * World.MS, () -> dateByArrival(move, leg, reply));
+    }
   }
 
   /** An SRR. The value is the MME. */
@@ -423,7 +432,14 @@ public final class FiveGCore {
     }
     world.trace(() -> "5G: a notice leaves for " + at);
     if (world.chance(failingShare)) {
-      done.accept(world.pick(List.of(CopyOutcome.UNWRITTEN, CopyOutcome.REFUSED)));
+      if (notice instanceof Notice.AmfUpdate && world.chance(0.5)) {
+        // It ends the registration once the log has it, as an operator's change would.
+        moves(at.user).begin(Kind.OF_OPERATOR, NOBODY, false).end(Outcome.IN_DOUBT);
+        cluster.tally().add("5G: rejected updates", 1);
+        done.accept(CopyOutcome.REJECTED);
+      } else {
+        done.accept(world.pick(List.of(CopyOutcome.UNWRITTEN, CopyOutcome.REFUSED)));
+      }
       return;
     }
     open++;

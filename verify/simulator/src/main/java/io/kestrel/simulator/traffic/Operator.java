@@ -314,7 +314,7 @@ public final class Operator {
       case Answer.Claim _ -> Outcome.REFUSED;
       case Answer.Refused(Refusal reason) ->
           switch (reason) {
-            case BUSY, STRAGGLER -> Outcome.REFUSED;
+            case BUSY, SET_ASIDE, STRAGGLER -> Outcome.REFUSED;
             case FATE_UNKNOWN -> Outcome.IN_DOUBT;
             case USER_UNKNOWN -> Outcome.USER_UNKNOWN;
             default -> Outcome.WRONG;

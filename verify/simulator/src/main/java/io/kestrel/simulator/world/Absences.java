@@ -33,6 +33,12 @@ public final class Absences {
   private long lastAbsenceNanos;
   private long ranNanos;
   private boolean withdrawn;
+  private long startedNanos;
+
+  /** Such a process has announced nothing, so it ends as the one before it did. */
+  private boolean diedAtItsStart;
+
+  private boolean formerEndedAlone;
   private boolean stalled;
   private BooleanSupplier hadADiskFault = () -> false;
   private long waitNanos = Timings.DEFAULT.relinkNanos();
@@ -83,6 +89,7 @@ public final class Absences {
       ranNanos = ranSinceLongOneNanos();
       // A run that ends before its first tick does not interrupt an absence.
       long runNanos = world.nowNanos() - sinceNanos;
+      diedAtItsStart = runNanos < Timings.TICK_NANOS && sinceNanos == startedNanos;
       skippedNanos = runNanos < Timings.TICK_NANOS ? lastAbsenceNanos + runNanos : 0;
       sinceNanos = world.nowNanos();
       still = true;
@@ -118,6 +125,9 @@ public final class Absences {
 
   /** Whether the last process had been cut off for a lease, after its wait for links. */
   public boolean endedAlone() {
+    if (diedAtItsStart) {
+      return formerEndedAlone;
+    }
     return ranNanos - waitNanos > ALONE_NANOS
         && aloneSinceNanos.keySet().stream().allMatch(this::endedAlone);
   }
@@ -165,6 +175,8 @@ public final class Absences {
 
   /** The time for which the last process was behind at its end counts as downtime. */
   public void onStart(long longNanos) {
+    formerEndedAlone = endedAlone();
+    startedNanos = world.nowNanos();
     if (suspensions.onEnded(sinceNanos, this::endedAlone)) {
       beginWait();
     }

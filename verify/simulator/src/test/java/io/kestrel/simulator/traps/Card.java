@@ -59,6 +59,11 @@ final class Card {
     return write(subscriber(usedSeq));
   }
 
+  Card putWithProfile(String profile) {
+    assertThat(write(subscriber(0, profile))).isInstanceOf(Answer.Stored.class);
+    return this;
+  }
+
   void putInStock() {
     Subscriber sold = subscriber(0);
     write(sold.becoming(SimStatus.STOCK, Digits.NONE).withKeys(sold.keys()));
@@ -70,8 +75,12 @@ final class Card {
   }
 
   private Subscriber subscriber(long usedSeq) {
+    return subscriber(usedSeq, "default");
+  }
+
+  private Subscriber subscriber(long usedSeq, String profile) {
     byte[] keys = new TestSubscribers(keySeed).keys(INDEX);
-    return new Subscriber(IMSI, Digits.NONE, keys, 0x8000, usedSeq, "default", false, List.of());
+    return new Subscriber(IMSI, Digits.NONE, keys, 0x8000, usedSeq, profile, false, List.of());
   }
 
   private Answer write(Subscriber subscriber) {

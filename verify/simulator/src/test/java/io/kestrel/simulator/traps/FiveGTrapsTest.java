@@ -117,6 +117,40 @@ class FiveGTrapsTest {
   }
 
   @Test
+  void aPhoneThatReturnsBeforeItsMoveIsStoredGetsItsAnswer() {
+    tell((story, core) -> {
+      for (int site : List.of(A, B, C)) {
+        story.succeed(core.register(0, USER, site, true));
+        story.run(1000);
+        Reply move = core.register(1, USER, site, false);
+        story.run(20);
+
+        story.succeed(core.register(0, USER, site, false));
+
+        story.await(move);
+        assertThat(story.succeed(core.queryAmf(USER, C)).value()).isZero();
+      }
+    });
+  }
+
+  @Test
+  void aReturnThatWaitsForItsNoticeYieldsToAMoveMeanwhile() {
+    tell((story, core) -> {
+      core.setConditions(() -> 300 * MS, () -> 0, 0);
+      story.succeed(core.register(0, USER, A, true));
+      core.register(1, USER, A, false);
+      story.run(20);
+      Reply held = core.register(0, USER, A, false);
+      story.run(100);
+      story.succeed(core.register(2, USER, A, false));
+
+      story.assertFails(held);
+
+      assertThat(story.succeed(core.queryAmf(USER, C)).value()).isEqualTo(2);
+    });
+  }
+
+  @Test
   void aRestartedAmfIsNotToldOfItself() {
     tell((story, core) -> {
       for (int life = 0; life < 3; life++) {
@@ -135,7 +169,7 @@ class FiveGTrapsTest {
         Reply first = core.register(0, USER, A, true);
         IntFunction<Reply> copy = core.copyOfLast(dated);
         story.succeed(first);
-        for (int later = dated ? 4 : 1; later > 0; later--) { // Only the last three keys are kept.
+        for (int later = dated ? 4 : 2; later > 0; later--) { // Only the last three keys are kept.
           story.succeed(core.register(1, USER, B, false));
         }
         story.run(1000);

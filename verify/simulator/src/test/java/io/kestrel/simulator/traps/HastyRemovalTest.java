@@ -7,9 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.kestrel.node.Tuning;
 import io.kestrel.simulator.cluster.NodeHost;
 import io.kestrel.simulator.world.Disk;
-import io.kestrel.testing.FailsOnlyWith;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A node is removed once it has given its partition away, and its sibling then loses that. */
 class HastyRemovalTest {
@@ -19,8 +17,6 @@ class HastyRemovalTest {
   }
 
   @Test
-  @ExpectedToFail(value = "journal/simulator-findings.md", withExceptions = AssertionError.class)
-  @FailsOnlyWith("\\[the site serves]")
   void andIfItStoppedAtOnce() {
     removeAndDamage(0);
   }

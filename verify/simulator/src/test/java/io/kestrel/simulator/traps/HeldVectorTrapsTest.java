@@ -299,25 +299,31 @@ class HeldVectorTrapsTest {
         });
   }
 
-  @Test
-  void eachEmptyDiskGivesIndsFromTheOtherEnd() {
-    tell(s -> {
-      for (int disk = 0; disk < 3; disk++) {
-        long held = hold(s);
-        changeHalves(s);
-        s.wipe(A);
-        s.heal();
-        s.run(500);
-        assertSurvivesTheOtherMmes(s, held);
-        // The next round starts from the other end, with a table that has no MME in it.
-        s.wipe(A);
-        s.heal();
-        s.run(500);
-        s.wipe(A);
-        s.heal();
-        s.run(500);
-      }
-    });
+  /** At the last release's level nothing else keeps the held vector, since the log has no INDs. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void eachEmptyDiskGivesIndsFromTheOtherEnd(boolean finalized) {
+    Story.tellAt(
+        finalized ? Release.CURRENT : Release.PREVIOUS,
+        1,
+        Tuning.DEFAULT,
+        s -> {
+          for (int disk = 0; disk < 3; disk++) {
+            long held = hold(s);
+            changeHalves(s);
+            s.wipe(A);
+            s.heal();
+            s.run(500);
+            assertSurvivesTheOtherMmes(s, held);
+            // The next round starts from the other end, with a table that has no MME in it.
+            s.wipe(A);
+            s.heal();
+            s.run(500);
+            s.wipe(A);
+            s.heal();
+            s.run(500);
+          }
+        });
   }
 
   private static void overflowTheRing(Card card) {

@@ -190,7 +190,7 @@ class ImsTrapsTest {
 
   @Test
   void aSarThatTookEffectIsNotToldThatAnotherHasTheUser() {
-    tell((story, cscfs) -> {
+    tellAtLevel7Too((story, cscfs) -> {
       story.succeed(cscfs.deregister(0, USER, B));
       story.stall(story.node(C), story.agent(C));
       Reply repeated = cscfs.register(1, USER, C);
@@ -269,7 +269,7 @@ class ImsTrapsTest {
 
   @Test
   void aMarThatIsRepeatedDoesNotTakeTheUserASecondTime() {
-    tell((story, cscfs) -> {
+    tellAtLevel7Too((story, cscfs) -> {
       story.succeed(cscfs.deregister(0, USER, B));
       story.stall(story.node(C), story.agent(C));
       Reply repeated = cscfs.challenge(1, USER, C);
@@ -396,16 +396,30 @@ class ImsTrapsTest {
     }
   }
 
-  /** The user begins registered at S-CSCF 0, through site B. */
+  /** At level 7 the nodes cannot tell a repeat, so all rests on the agent. */
+  private static void tellAtLevel7Too(BiConsumer<Story, Cscfs> plot) {
+    tellAt(Story.AT_LEVEL_7, plot);
+    tell(plot);
+  }
+
   private static void tell(BiConsumer<Story, Cscfs> plot) {
-    Story.tell(story -> {
-      Cscfs cscfs = story.openIms();
-      story.succeed(cscfs.challenge(0, USER, B));
-      story.succeed(cscfs.register(0, USER, B));
-      story.run(10);
-      plot.accept(story, cscfs);
-      story.heal();
-      Cscfs.USERS.forEach(user -> story.succeed(cscfs.delete(user, A)));
-    });
+    tellAt(Release.CURRENT, plot);
+  }
+
+  /** The user begins registered at S-CSCF 0, through site B. */
+  private static void tellAt(Release release, BiConsumer<Story, Cscfs> plot) {
+    Story.tellAt(
+        release,
+        1,
+        Tuning.DEFAULT,
+        story -> {
+          Cscfs cscfs = story.openIms();
+          story.succeed(cscfs.challenge(0, USER, B));
+          story.succeed(cscfs.register(0, USER, B));
+          story.run(10);
+          plot.accept(story, cscfs);
+          story.heal();
+          Cscfs.USERS.forEach(user -> story.succeed(cscfs.delete(user, A)));
+        });
   }
 }

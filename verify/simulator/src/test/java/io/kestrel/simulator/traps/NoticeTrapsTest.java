@@ -28,14 +28,22 @@ class NoticeTrapsTest {
         PHONES,
         s -> {
           attachAll(s);
+          editTheOtherProfile(s, 100);
+          // The edit of a profile that nobody has begins no sweep.
+          Card card = new Card(s, 1).putWithProfile("other");
           s.succeed(s.operator.setUplink(0, A, 7000));
           for (int edit = 1; edit <= 30; edit++) {
-            var unused = new Profile("unused", edit, 1, 0, true, true, 0, Profile.DEFAULT.apns());
-            s.succeed(s.operator.call(B, new Provision.PutProfile(0, unused)));
+            editTheOtherProfile(s, edit);
           }
           assertThat(IntStream.range(0, PHONES))
               .allMatch(each -> s.first.belief(each).holdsUplink(7000));
+          card.delete();
         });
+  }
+
+  private static void editTheOtherProfile(Story s, int rate) {
+    var other = new Profile("other", rate, 1, 0, true, true, 0, Profile.DEFAULT.apns());
+    s.succeed(s.operator.call(B, new Provision.PutProfile(0, other)));
   }
 
   @Test

@@ -4,6 +4,7 @@ import static io.kestrel.simulator.traps.Story.A;
 import static io.kestrel.simulator.traps.Story.ALICE;
 import static io.kestrel.simulator.traps.Story.C;
 import static io.kestrel.simulator.traps.Story.tell;
+import static io.kestrel.simulator.world.World.MS;
 import static io.kestrel.simulator.world.World.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -19,12 +20,10 @@ class OpenSplitBugsTest {
   private static final String NOTE = "journal/bugs/restart-at-a-lone-site-fails-airs.md";
 
   @Test
-  @ExpectedToFail(value = NOTE, withExceptions = AssertionError.class)
-  @FailsOnlyWith("\\[the AIR after the restart]")
   void aPartitionThatHasJustArrivedAuthenticates() {
     tell(s -> {
       NodeHost old = s.node(C);
-      s.network.cut(A, C); // The new replica recovers from B, and is never current.
+      s.network.cut(A, C);
       s.cluster.markLeaving(old);
       NodeHost fresh = s.cluster.addNode(C);
       fresh.start();
@@ -42,9 +41,23 @@ class OpenSplitBugsTest {
   }
 
   @Test
+  void soDoesOneWhoseSiteIsCutOffAsItArrives() {
+    tell(s -> {
+      s.node(C).setSlow(400 * MS); // The links are silent by the time that its drop is on disk.
+      s.cluster.markLeaving(s.node(C));
+      s.cluster.addNode(C).start();
+      s.copyFileOut();
+      s.world.runUntil(() -> s.cluster.total("replicas_dropped_total") > 0, 5 * SECOND);
+      s.network.isolate(C);
+      s.world.runUntil(() -> s.cluster.replica(C, 0).isPresent(), 5 * SECOND);
+      assertNoWaitOf(3000, s);
+    });
+  }
+
+  @Test
   @ExpectedToFail(value = NOTE, withExceptions = AssertionError.class)
   @FailsOnlyWith("\\[the AIR after the restart]")
-  void soDoesOneOnASlowDisk() {
+  void andOneOnASlowDisk() {
     tell(s -> {
       s.network.isolate(C);
       s.run(2000);

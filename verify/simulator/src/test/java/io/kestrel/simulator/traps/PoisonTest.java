@@ -23,6 +23,7 @@ import io.kestrel.protocol.Readiness;
 import io.kestrel.simulator.cluster.Host;
 import io.kestrel.simulator.traffic.Reply;
 import io.kestrel.state.entry.Command;
+import io.kestrel.state.table.ShardTables.Spot;
 import io.kestrel.testing.FailsOnlyWith;
 import java.util.List;
 import java.util.function.BooleanSupplier;
@@ -318,10 +319,31 @@ class PoisonTest {
         });
   }
 
+  /** Bob's entry follows Alice's. Site A owns the partition at first. */
+  @ParameterizedTest
+  @ValueSource(ints = {1 << B | 1 << C, 1 << A | 1 << B, 1 << A, 1 << B})
+  void sitesThatHaltAtDifferentEntriesCarryEachOther(int atAlice) {
+    Story.tell(
+        1,
+        QUICK,
+        BOB + 2,
+        s -> {
+          List<Runnable> cures =
+              List.of(poison(s, ALICE, atAlice, true), poison(s, BOB, EVERYWHERE & ~atAlice, true));
+          s.first.register(ALICE, A);
+          s.first.register(BOB, A);
+          s.run(30_000);
+          assertThat(s.await(s.first.register(BOB + 1, A)).succeeded())
+              .as(() ->
+                  SITES.stream().map(site -> s.replica(site).faults()).toList()
+                      + s.cluster.describe())
+              .isTrue();
+          resume(s, () -> cures.forEach(Runnable::run));
+        });
+  }
+
   @Test
-  @ExpectedToFail(value = "journal/one-bug.md", withExceptions = AssertionError.class)
-  @FailsOnlyWith("a ULR")
-  void sitesThatHaltAtDifferentEntriesCarryEachOther() {
+  void sitesThatHaltedEarlierKeepToTheLaterVerdictOnceTheirFaultIsGone() {
     Story.tell(
         1,
         QUICK,
@@ -331,10 +353,71 @@ class PoisonTest {
               List.of(poison(s, ALICE, 1 << B | 1 << C, true), poison(s, BOB, 1 << A, true));
           s.first.register(ALICE, A);
           s.first.register(BOB, A);
-          s.run(30_000);
-          assertThat(s.await(s.first.register(BOB + 1, A)).succeeded()).as("a ULR").isTrue();
+          s.world.runUntil(() -> stages(s, A).contains(Stage.SET_ASIDE), 10 * SECOND);
+          s.node(A).kill();
           cures.forEach(Runnable::run);
+          s.run(1000);
+          assertThat(stages(s, B)).containsExactly(Stage.AWAITS_STATE);
+          for (int restarts = 0; restarts < 2; restarts++) {
+            s.node(B).restart();
+            s.node(C).restart();
+            s.run(1000);
+            awaitSetAside(s, List.of(B, C));
+            s.succeed(s.first.register(BOB + 1, B));
+          }
+          s.node(A).start();
+          resume(s, () -> {});
         });
+  }
+
+  /** The checkpoint still has the mark of the first halt, which got no verdict. */
+  @Test
+  void aSecondFaultIsSetAsideAfterARestartHasPassedTheFirst() {
+    tell(s -> {
+      Runnable first =
+          s.cluster.bugs().plant(Digits.NONE, one -> one.kind().equals("DRAIN"), EVERYWHERE, true);
+      s.assertFails(s.operator.call(A, new Maintenance.Drain(0, C, false)));
+      s.run(2000);
+      first.run();
+      Runnable second = poison(s, ALICE, EVERYWHERE, true);
+      s.cluster.nodes().forEach(Host::restart);
+      s.heal();
+      s.assertFails(s.second.register(ALICE, B));
+      awaitSetAside(s, SITES);
+      resume(s, second);
+    });
+  }
+
+  @Test
+  @ExpectedToFail(value = "journal/one-bug.md", withExceptions = AssertionError.class)
+  @FailsOnlyWith("Bob's ULR")
+  void aBugInTheTimeoutOfANoticeSetsNoOtherSubscriberAside() {
+    tell(s -> {
+      s.succeed(s.first.register(ALICE, A));
+      s.stallTo(s.first, A);
+      s.succeed(s.second.register(ALICE, A));
+      Runnable cure = s.cluster.bugs().plantIn(Spot.TIMEOUT);
+      for (int second = 0; second < 20; second++) {
+        s.await(s.second.register(BOB, A));
+        s.run(1000);
+      }
+      assertThat(s.await(s.second.register(BOB, A)).succeeded()).as("Bob's ULR").isTrue();
+      resume(s, cure);
+    });
+  }
+
+  @Test
+  @ExpectedToFail(value = "journal/one-bug.md", withExceptions = AssertionError.class)
+  @FailsOnlyWith("SNAPSHOT")
+  void aBugInASnapshotEndsNoProcess() {
+    tell(s -> {
+      Runnable cure = s.cluster.bugs().plantIn(Spot.SNAPSHOT);
+      s.node(C).kill();
+      s.wipe(C);
+      s.run(3000);
+      s.succeed(s.first.register(ALICE, A));
+      cure.run();
+    });
   }
 
   @Test

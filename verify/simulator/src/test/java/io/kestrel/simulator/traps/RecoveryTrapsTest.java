@@ -10,6 +10,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.check.TestSubscribers;
 import io.kestrel.codec.Endpoint;
+import io.kestrel.codec.Release;
 import io.kestrel.node.Tuning;
 import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.Request;
@@ -168,23 +169,29 @@ class RecoveryTrapsTest {
     });
   }
 
-  @Test
-  void recoveriesAtOnceEachGoAboveTheOthersCeiling() {
-    tell(s -> {
-      long headroom = Tuning.DEFAULT.ceilingEpochs();
-      long ceiling = s.replica(C).ceiling();
-      s.reboot(A);
-      s.runUpTo(30);
-      s.reboot(B);
-      s.heal();
-      // Whichever recovered last has applied both commands.
-      long epoch = Math.max(s.replica(A).epoch(), s.replica(B).epoch());
-      assertThat(epoch).isGreaterThan(ceiling + 1 + headroom);
-      long before = s.seqFrom(B);
-      s.wipe(B);
-      s.heal();
-      assertThat(s.seqFrom(B)).isGreaterThan(before);
-    });
+  /** From level 8 on, two reboots at once also take a step that would hide a lower one. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void recoveriesAtOnceEachGoAboveTheOthersCeiling(boolean finalized) {
+    Story.tellAt(
+        finalized ? Release.CURRENT : Story.AT_LEVEL_7,
+        1,
+        Tuning.DEFAULT,
+        s -> {
+          long headroom = Tuning.DEFAULT.ceilingEpochs();
+          long ceiling = s.replica(C).ceiling();
+          s.reboot(A);
+          s.runUpTo(30);
+          s.reboot(B);
+          s.heal();
+          // Whichever recovered last has applied both commands.
+          long epoch = Math.max(s.replica(A).epoch(), s.replica(B).epoch());
+          assertThat(epoch).isGreaterThan(ceiling + 1 + headroom);
+          long before = s.seqFrom(B);
+          s.wipe(B);
+          s.heal();
+          assertThat(s.seqFrom(B)).isGreaterThan(before);
+        });
   }
 
   @ParameterizedTest

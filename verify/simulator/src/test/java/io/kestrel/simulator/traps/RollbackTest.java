@@ -32,8 +32,10 @@ import org.junit.jupiter.params.provider.ValueSource;
 class RollbackTest {
   private static final List<ImsiRange> RANGE = List.of(ImsiRange.of(imsi(ALICE), imsi(ALICE)));
 
-  @Test
-  void aParkedCancelNeverReachesTheMmeThatThePhoneHasReturnedTo() {
+  /** An agent that lives on tells the nodes of the return later. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aParkedCancelNeverReachesTheMmeThatThePhoneHasReturnedTo(boolean theAgentDies) {
     tell(s -> {
       List<String> heard = parkACancelAndGoBack(s);
       // The agent that passes the ULA on can tell no owner, and the other two hold the cancel.
@@ -43,6 +45,9 @@ class RollbackTest {
       registerAtTheOldHss(s, s.first, C);
       s.run(10_000);
       assertThat(heard).as("while the route stands").isEmpty();
+      if (theAgentDies) {
+        s.agent(C).kill();
+      }
 
       s.heal();
       s.succeed(s.operator.call(A, new Maintenance.Release(0, RANGE, RANGE)));

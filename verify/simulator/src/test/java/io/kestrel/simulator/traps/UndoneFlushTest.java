@@ -10,19 +10,25 @@ import io.kestrel.simulator.world.Disk;
 import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** After a reboot, a spool reads as it did before its last flush, which the disk had confirmed. */
 class UndoneFlushTest {
   private static final String SPOOL = "spool-0000000000";
+  private static final String RECEIPT = "receipt-0000000001";
 
-  @Test
-  void itIsDamageOnceTheNodeHasBeenIdleForADrain() {
+  /** By then the shard's own receipt knows of the flush. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void itIsDamageOnceTheNodeHasBeenIdleForADrain(boolean withItsReceipt) {
     tell(s -> {
       var watch = new Watch(s);
       watch.register();
       while (watch.idleMillis < 125) {
         watch.step();
       }
+      watch.undoesTheReceipt = withItsReceipt;
       watch.undoAndRequireDamage();
     });
   }
@@ -56,12 +62,17 @@ class UndoneFlushTest {
     private final Story story;
     private byte[] before;
     private byte[] latest;
+    private byte[] receiptBefore;
+    private byte[] latestReceipt;
     int idleMillis;
+    boolean undoesTheReceipt;
 
     Watch(Story story) {
       this.story = story;
-      latest = read();
+      latest = read(SPOOL);
       before = latest;
+      latestReceipt = read(RECEIPT);
+      receiptBefore = latestReceipt;
     }
 
     void register() {
@@ -75,12 +86,14 @@ class UndoneFlushTest {
     void step() {
       story.run(1);
       idleMillis++;
-      byte[] now = read();
+      byte[] now = read(SPOOL);
       if (!Arrays.equals(now, latest)) {
         before = latest;
+        receiptBefore = latestReceipt;
         latest = now;
         idleMillis = 0;
       }
+      latestReceipt = read(RECEIPT);
     }
 
     boolean hasSeenAFlush() {
@@ -91,14 +104,17 @@ class UndoneFlushTest {
       story.node(C).losePower();
       List<Disk.Copy> disks = story.node(C).copyDisks();
       disks.getFirst().files().put(SPOOL, before);
+      if (undoesTheReceipt) {
+        disks.getFirst().files().put(RECEIPT, receiptBefore);
+      }
       story.network.isolate(C); // Another site may know that the disk had come further.
       story.restore(C, disks);
       story.run(300);
       assertThat(story.cluster.total("disk_damaged_lately")).as("damaged disks").isEqualTo(1);
     }
 
-    private byte[] read() {
-      return story.node(C).copyDisks().getFirst().files().get(SPOOL);
+    private byte[] read(String file) {
+      return story.node(C).copyDisks().getFirst().files().get(file);
     }
   }
 }
