@@ -4,7 +4,7 @@
   <parent>
     <groupId>io.kestrel</groupId>
     <artifactId>kestrel</artifactId>
-    <version>0.9.0</version>
+    <version>0.9.1</version>
     <relativePath>../../pom.xml</relativePath>
   </parent>
   <artifactId>kestrel-check</artifactId>

@@ -11,7 +11,7 @@ from pathlib import Path
 from .lab import THIS_RELEASE, Lab, wait_until
 from .upgrade import RATES, SHAPE, Upgrade
 
-LEVEL = 9
+LEVEL = 10
 
 
 class Rolling(Upgrade):

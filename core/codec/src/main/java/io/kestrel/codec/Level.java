@@ -17,13 +17,15 @@ public enum Level {
   V7(7),
   /** Release 0.8.1. */
   V8(8),
-  V9(9);
+  /** Release 0.9.0. */
+  V9(9),
+  V10(10);
 
   /** The lowest at which this release runs a cluster. */
   public static final Level OLDEST = V6;
 
   /** The highest that this release knows. */
-  public static final Level LATEST = V9;
+  public static final Level LATEST = V10;
 
   private static final Level[] ALL = values();
 

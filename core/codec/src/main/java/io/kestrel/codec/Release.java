@@ -6,9 +6,9 @@ package io.kestrel.codec;
  * @param level the highest that it knows
  */
 public record Release(String version, Level level) implements Encodable {
-  public static final Release CURRENT = new Release("0.9.0", Level.LATEST);
+  public static final Release CURRENT = new Release("0.9.1", Level.LATEST);
 
-  public static final Release PREVIOUS = new Release("0.8.1", Level.V8);
+  public static final Release PREVIOUS = new Release("0.9.0", Level.V9);
 
   /** The only release that has links with this one and does not state its version. */
   public static final Release OLDEST = new Release("0.7.0", Level.V6);

@@ -43,6 +43,7 @@ public final class AdminClient implements AutoCloseable {
   private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(5);
   public static final String READS_FORMAT_5 = "Hss-Reads-Format-5";
   public static final String READS_FORMAT_6 = "Hss-Reads-Format-6";
+  public static final String READS_FORMAT_7 = "Hss-Reads-Format-7";
 
   private static final Duration CALL_TIMEOUT = Duration.ofSeconds(60);
   private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(10);
@@ -272,6 +273,8 @@ public final class AdminClient implements AutoCloseable {
         READS_FORMAT_5,
         "true",
         READS_FORMAT_6,
+        "true",
+        READS_FORMAT_7,
         "true");
   }
 

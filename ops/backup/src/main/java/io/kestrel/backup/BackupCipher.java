@@ -57,7 +57,7 @@ final class BackupCipher {
 
   static final byte[] MAGIC = "KHSSBACK".getBytes(US_ASCII);
 
-  private static final short VERSION = 6;
+  private static final short VERSION = 7;
   private static final int TIME_OFFSET = 10;
   private static final int CAPSULE_OFFSET = 18;
   private static final int HEADER_BYTES = 50;
@@ -89,7 +89,8 @@ final class BackupCipher {
   /** Until an upgrade is finalized, a backup stays one that the earlier release reads. */
   private static short versionAt(Level level) {
     return switch (level) {
-      case V9 -> VERSION;
+      case V10 -> VERSION;
+      case V9 -> 6;
       case V8 -> 5;
       case V7 -> 4;
       default -> 3;

@@ -47,8 +47,10 @@ public record RandomRun(
   /** From here on the cluster trusts its disks, and none is ever put back to an earlier state. */
   public static final long FIRST_TRUSTING_SEED = 1_000_000_000;
 
-  /** One seed in so many begins with the last release, and upgrades during its faults. */
+  /** One seed in so many begins with an earlier release, and upgrades during its faults. */
   private static final int UPGRADE_EVERY = 4;
+
+  private static final Release BEFORE_PREVIOUS = Release.of("0.8.1", 8);
 
   /** One in so many also relays another application between its sites. */
   private static final int RELAY_EVERY = 3;
@@ -97,7 +99,8 @@ public record RandomRun(
                 seed % BUSY_EVERY < 3,
                 seed >= FIRST_TRUSTING_SEED));
     if (seed % UPGRADE_EVERY == 0 || seed % (2 * UPGRADE_EVERY) == 2) {
-      cluster.hosts().forEach(host -> host.install(Release.PREVIOUS));
+      Release earlier = seed / (2 * UPGRADE_EVERY) % 2 == 0 ? BEFORE_PREVIOUS : Release.PREVIOUS;
+      cluster.hosts().forEach(host -> host.install(earlier));
     }
     int subscribers = world.chance(0.5) ? world.between(4, 8) : 16;
     History history = new History(world, subscribers, cluster.shape().tuning());

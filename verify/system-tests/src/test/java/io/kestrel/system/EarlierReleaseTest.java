@@ -129,10 +129,10 @@ class EarlierReleaseTest {
       }
       Future<Run> playing = lab.play(1, 90);
       for (int repeat = 0; repeat < 2; repeat++) {
-        assertThat(lab.ok("cluster finalize")).isEqualTo("The cluster is at level 9.");
+        assertThat(lab.ok("cluster finalize")).isEqualTo("The cluster is at level 10.");
       }
       assertThat(lab.run("status").output())
-          .contains("Feature level: 9")
+          .contains("Feature level: 10")
           .doesNotContain("NOT_FINALIZED");
       Run load = playing.get();
       assertThat(lab.ok("audit")).contains("Compared 99 ", " 0 differ");

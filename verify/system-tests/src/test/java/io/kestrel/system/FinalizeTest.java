@@ -35,7 +35,7 @@ class FinalizeTest {
           .hasMessageContaining("hss cluster finalize");
       assertThat(lab.run(NEW_TOKEN).output()).contains("hss cluster finalize");
 
-      assertThat(lab.ok("cluster finalize --without c")).contains("level 9", "Not heard: c-node1");
+      assertThat(lab.ok("cluster finalize --without c")).contains("level 10", "Not heard: c-node1");
       assertThat(api.call("GET", NEW_FEATURE, null, JsonNode.class).has("owed")).isTrue();
       String token = lab.ok(NEW_TOKEN);
 
@@ -43,7 +43,7 @@ class FinalizeTest {
       OperatedLab.await(
           "site c serves",
           () -> api.status().sites().getLast().state() == ClusterStatus.State.SERVING);
-      assertThat(lab.ok("cluster finalize")).isEqualTo("The cluster is at level 9.");
+      assertThat(lab.ok("cluster finalize")).isEqualTo("The cluster is at level 10.");
       try (var atC = new AdminClient(lab.admin(2), token)) {
         assertThat(atC.status().sites()).hasSize(3);
       }

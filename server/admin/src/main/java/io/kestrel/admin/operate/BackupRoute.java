@@ -128,6 +128,9 @@ public final class BackupRoute {
 
   /** An earlier release's follower ends at a later header than its own. */
   private static Level levelReadBy(Context http) {
+    if (http.header(AdminClient.READS_FORMAT_7) != null) {
+      return Level.V10;
+    }
     if (http.header(AdminClient.READS_FORMAT_6) != null) {
       return Level.V9;
     }

@@ -664,6 +664,7 @@ paths:
         - {name: Hss-Ledgers, in: header, description: "The ids of the ledgers in which the caller enters its backups, between commas. The cluster remembers them", schema: {type: string}}
         - {name: Hss-Reads-Format-5, in: header, description: "Without it, the file's header has version 4 at most, as a follower of 0.8.0 needs. The contents are the same", schema: {type: boolean}}
         - {name: Hss-Reads-Format-6, in: header, description: "Without it, the file's header has version 5 at most, as a follower of 0.8.1 needs. The contents are the same", schema: {type: boolean}}
+        - {name: Hss-Reads-Format-7, in: header, description: "Without it, the file's header has version 6 at most, as a follower of 0.9.0 needs. The contents are the same", schema: {type: boolean}}
         - {name: ageSeconds, in: query, description: "With local, the time since the site was cut off, or more. Without it, a site whose node has restarted since answers 409", schema: {type: integer, minimum: 0, maximum: 1000000000}}
       responses:
         "200": {description: Done, content: {application/octet-stream: {schema: {type: string, format: binary}}}}

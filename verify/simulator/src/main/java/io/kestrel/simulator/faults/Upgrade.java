@@ -142,7 +142,7 @@ final class Upgrade {
   private void watch() {
     for (NodeHost node : cluster.nodes()) {
       if ((!ordered || !node.release().equals(Release.CURRENT))
-          && levelsOf(node).contains(Level.LATEST)) {
+          && !levelsOf(node).stream().allMatch(earlier.level()::atLeast)) {
         throw new Violation(
             "LEVEL " + node + " has something that " + earlier.version() + " cannot read");
       }

@@ -128,7 +128,7 @@ class AtomicSwapTest {
   @ValueSource(ints = {1, 2, 3, 4})
   void finalizingEndsASwapThatTheFormerReleaseLeftOpen(int steps) {
     Story.tellAt(
-        Release.PREVIOUS,
+        Story.AT_LEVEL_8,
         1,
         Tuning.DEFAULT,
         s -> {

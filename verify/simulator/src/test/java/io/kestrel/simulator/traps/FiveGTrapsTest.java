@@ -11,7 +11,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.check.Outcome;
 import io.kestrel.check.TestSubscribers;
-import io.kestrel.codec.Release;
 import io.kestrel.node.Tuning;
 import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.Apn;
@@ -302,7 +301,7 @@ class FiveGTrapsTest {
   @Test
   void nothingOf5gIsStoredBeforeAnUpgradeIsFinalized() {
     Story.tellAt(
-        Release.PREVIOUS,
+        Story.AT_LEVEL_8,
         1,
         Tuning.DEFAULT,
         withCore((story, core) -> {

@@ -89,7 +89,7 @@ class HandOverTest {
   @Test
   void aMoveFromTheLastReleaseWaitsUntilThatNodeIsUpgraded() {
     Story.tellAt(
-        Release.PREVIOUS,
+        Story.AT_LEVEL_8,
         2,
         QUICK,
         s -> {

@@ -149,7 +149,7 @@ class HeldVectorTrapsTest {
   @ValueSource(booleans = {false, true})
   void soDoesARebuildBesideANodeWhoseDiskIsFull(boolean finalized) {
     Story.tellAt(
-        finalized ? Release.CURRENT : Release.PREVIOUS,
+        finalized ? Release.CURRENT : Story.AT_LEVEL_8,
         1,
         IMPATIENT,
         s -> {
@@ -304,7 +304,7 @@ class HeldVectorTrapsTest {
   @ValueSource(booleans = {false, true})
   void eachEmptyDiskGivesIndsFromTheOtherEnd(boolean finalized) {
     Story.tellAt(
-        finalized ? Release.CURRENT : Release.PREVIOUS,
+        finalized ? Release.CURRENT : Story.AT_LEVEL_8,
         1,
         Tuning.DEFAULT,
         s -> {

@@ -423,7 +423,7 @@ class PoisonTest {
   @Test
   void atTheLastReleasesLevelItAuthenticatesAndARestartWithoutTheFaultGoesOn() {
     Story.tellAt(
-        Release.PREVIOUS,
+        Story.AT_LEVEL_8,
         1,
         Tuning.DEFAULT,
         s -> {
@@ -444,7 +444,7 @@ class PoisonTest {
   @Test
   void finalizingLetsAHaltedPartitionGoOn() {
     Story.tellAt(
-        Release.PREVIOUS,
+        Story.AT_LEVEL_8,
         1,
         Tuning.DEFAULT,
         s -> {

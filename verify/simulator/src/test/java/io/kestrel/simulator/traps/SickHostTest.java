@@ -9,7 +9,6 @@ import static io.kestrel.simulator.world.World.MS;
 import static io.kestrel.simulator.world.World.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.kestrel.codec.Release;
 import io.kestrel.node.Tuning;
 import io.kestrel.node.link.Patience;
 import io.kestrel.protocol.Readiness;
@@ -330,7 +329,7 @@ class SickHostTest {
   @Test
   void nobodyWithdrawsBeforeAnUpgradeIsFinalized() {
     Story.tellAt(
-        Release.PREVIOUS,
+        Story.AT_LEVEL_8,
         2,
         PLAIN,
         s -> {

@@ -130,6 +130,7 @@ final class Story {
   }
 
   static final Release AT_LEVEL_7 = Release.of("0.8.0", 7);
+  static final Release AT_LEVEL_8 = Release.of("0.8.1", 8);
 
   /** The cluster begins on the last release. */
   static void tellOfAnUpgrade(int nodesPerSite, Tuning tuning, Consumer<Story> plot) {
