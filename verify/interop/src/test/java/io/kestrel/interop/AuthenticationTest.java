@@ -105,16 +105,23 @@ class AuthenticationTest extends LabTest {
     forged[forged.length - 1] ^= 1;
     assertThat(sqnAfter(mme, phone, forged)).isLessThan(cardSqn);
 
-    long sqn = sqnAfter(mme, phone, genuine);
-    assertThat(sqn).isBetween(cardSqn + 32, cardSqn + DELTA_SQN);
+    List<Long> given = new ArrayList<>(List.of(sqnAfter(mme, phone, genuine)));
     for (String site : List.of("b", "c")) {
       OtpPeer other = peer("resync-" + site, site);
       // Once its ULR is answered, a site knows of all earlier changes to the subscriber.
       other.get(ulr(phone));
-      assertThat(sqnsOf(phone, other.get(air(phone, 1))).getFirst())
-          .isBetween(cardSqn + 32, cardSqn + DELTA_SQN);
+      given.add(sqnsOf(phone, other.get(air(phone, 1))).getFirst());
     }
-    assertThat(sqnAfter(mme, phone, genuine)).as("after a replay").isGreaterThan(sqn);
+    long replayed = sqnAfter(mme, phone, genuine);
+    // After a stall, another site answers. The card keeps a SEQ for each IND (TS 33.102 C.2.2).
+    assertThat(given)
+        .as("before a replay, on its IND")
+        .filteredOn(sqn -> sqn % 32 == replayed % 32)
+        .allMatch(sqn -> sqn < replayed);
+    given.add(replayed);
+    assertThat(given)
+        .doesNotHaveDuplicates()
+        .allSatisfy(sqn -> assertThat(sqn).isBetween(cardSqn + 32, cardSqn + DELTA_SQN));
   }
 
   @Test

@@ -9,11 +9,13 @@ import io.kestrel.api.PeerList;
 import io.kestrel.api.SubscriberView;
 import io.kestrel.api.SubscriberWrite;
 import io.kestrel.api.Written;
+import io.kestrel.check.TestSubscribers;
+import io.kestrel.diameter.Application;
+import io.kestrel.lab.LabShape;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.Future;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
@@ -59,16 +61,22 @@ class ConsoleTest {
 
   @Test
   void showsTrafficAndLoadsNothingFromElsewhere() throws Exception {
-    Future<Run> load = lab.play(4, 90, 400);
-    browser.await("#commands", "update location");
-    browser.await("#peers", "mme-");
-    // About one SRR in fifty finds an absent user, and a third of those come to this agent.
+    // The page shows rates, so the requests go on until it has.
     String routing = "(?m)^send routing info for sm\\t[^\\t]+\\t(?!0\\t)[^\\t]+\\t0\\t";
-    OperatedLab.await(
-        "absent users are declined, and not failed",
-        () -> Pattern.compile(routing).matcher(browser.text("#commands")).find());
-    browser.photograph("console-traffic");
-    assertThat(load.get().exitCode()).as(load.get().output()).isZero();
+    try (var mme = ScriptedPeer.mme(lab, 0, "mme-0");
+        var centre = new ScriptedPeer(lab, 0, "smsc." + LabShape.REALM, Application.S6C.id())) {
+      OperatedLab.await(
+          "absent users are declined, and not failed",
+          () -> {
+            mme.register(TestSubscribers.imsi(88));
+            centre.route(TestSubscribers.msisdn(89));
+            String commands = browser.text("#commands");
+            return commands.contains("update location")
+                && Pattern.compile(routing).matcher(commands).find();
+          });
+      browser.await("#peers", "mme-0");
+      browser.photograph("console-traffic");
+    }
     assertThat(
             browser
                 .run(

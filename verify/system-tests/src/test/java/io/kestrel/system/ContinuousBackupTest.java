@@ -57,6 +57,7 @@ class ContinuousBackupTest {
       api.put(far, card(far, 0));
       follower = lab.follow(folder());
       lab.play(2, SUBSCRIBERS).get();
+      ScriptedPeer.registerAll(lab, "last", 10);
       stopFollower();
       api.putProfile(ProfileSpec.of(Profile.DEFAULT).toNamed("late"));
       follower = lab.follow(folder());

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.api.AdminClient;
 import io.kestrel.api.SubscriberWrite;
+import io.kestrel.check.Sims;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -27,7 +28,11 @@ class DifferingSitesTest {
       assertThat(compared.exitCode()).isOne();
       assertThat(compared.output()).contains("site b differs from", "site c differs from");
       assertThat(lab.run("status").output()).contains("ALARM REPLICA_ODD", "in partitions [");
-      // The load's checker would find the vectors of the wrong key.
+      try (var mme = ScriptedPeer.mme(lab, 1, "at-b")) {
+        assertThat(ScriptedPeer.sqnOf(3, mme.authenticate(FLIPPED)))
+            .as("made with the card's key")
+            .isNotEqualTo(Sims.FORGED);
+      }
       Run load = lab.play(2, 200).get();
       assertThat(load.exitCode()).as(load.output()).isZero();
 

@@ -16,7 +16,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** A follower runs while an upgrade is finalized. No row changes afterwards. */
 @Timeout(value = 6, unit = TimeUnit.MINUTES, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class FinalizedFolderTest {
-  private static final int SUBSCRIBERS = 90;
+  private static final int SUBSCRIBERS = 80;
 
   @ParameterizedTest
   @ValueSource(strings = {"0.8.0", "0.8.1"})
@@ -27,14 +27,11 @@ class FinalizedFolderTest {
     Path folder = work.resolve("backups");
     List<String> owed;
     try (var lab = OperatedLab.ofNodes(dir, 0)) {
-      // Five of those MMEs leave, so the cancels of the next ULRs stay owed.
-      // On crowded cores, one round sends too few.
-      for (int round = 0; round < 4 && imsisWithDebts(lab).size() <= 10; round++) {
-        lab.play(2, SUBSCRIBERS, 0, 6).get();
-        lab.play(1, SUBSCRIBERS, 0, 1).get();
-      }
+      // The first MME's cancels stay owed.
+      ScriptedPeer.registerAll(lab, "first", SUBSCRIBERS);
+      ScriptedPeer.registerAll(lab, "second", SUBSCRIBERS);
       owed = imsisWithDebts(lab);
-      assertThat(owed).hasSizeGreaterThan(10);
+      assertThat(owed).hasSizeGreaterThanOrEqualTo(SUBSCRIBERS);
       Process follower = lab.follow(folder);
       try {
         lab.ok("cluster finalize");

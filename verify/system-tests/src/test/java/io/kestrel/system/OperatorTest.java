@@ -254,7 +254,9 @@ class OperatorTest {
   @Test
   @Order(Order.DEFAULT + 1) // Another test takes the first registration for the start of its load.
   void noticesForARetiredMmeGoOnlyWhenTheOperatorConfirms() throws Exception {
-    assertThat(lab.play(2, SUBSCRIBERS).get().exitCode()).isZero();
+    try (var retired = ScriptedPeer.mme(lab, 0, "retired")) {
+      retired.register(FIRST);
+    }
     String mme = api.get(FIRST).state().mme();
     lab.ok("profile put silver", Files.writeString(work.resolve("silver.json"), "{}"));
     lab.ok("subscriber set " + FIRST + " --profile silver");

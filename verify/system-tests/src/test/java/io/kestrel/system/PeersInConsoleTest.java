@@ -2,25 +2,15 @@ package io.kestrel.system;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.kestrel.config.Address;
 import io.kestrel.config.Member;
 import io.kestrel.config.setup.Deployment;
 import io.kestrel.diameter.Application;
 import io.kestrel.diameter.ApplicationIds;
-import io.kestrel.diameter.Avp;
-import io.kestrel.diameter.Command;
-import io.kestrel.diameter.Message;
-import io.kestrel.diameter.MessageWriter;
-import io.kestrel.diameter.Result;
-import io.kestrel.lab.Lab;
 import io.kestrel.lab.LabShape;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
-import java.util.Arrays;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -36,10 +26,10 @@ class PeersInConsoleTest {
   void silentAndDeadPeersAndARoutesTargetsStandOut() throws Exception {
     try (var browser = new Browser(work.resolve("browser"));
         var lab = OperatedLab.ofNodes(work.resolve("lab"), 10);
-        var mute = connect(lab, 0, MUTE, Application.S6A.id())) {
-      try (var dying = connect(lab, 0, DYING, Application.S6A.id())) {
-        register(mute, MUTE);
-        register(dying, DYING);
+        var mute = new ScriptedPeer(lab, 0, MUTE, Application.S6A.id())) {
+      try (var dying = new ScriptedPeer(lab, 0, DYING, Application.S6A.id())) {
+        mute.register(IMSI);
+        dying.register(IMSI);
       }
       var deployment = new Deployment(lab.dir.resolve("deployment"));
       Member first = deployment.cluster().members().getFirst();
@@ -66,7 +56,7 @@ class PeersInConsoleTest {
       OperatedLab.await(
           "site c has reloaded",
           () -> Files.readString(lab.dir.resolve("logs/c-node1.log")).contains("Reloaded"));
-      try (var _ = connect(lab, 2, "one.pcrf.example", ApplicationIds.parse("gx"))) {
+      try (var _ = new ScriptedPeer(lab, 2, "one.pcrf.example", ApplicationIds.parse("gx"))) {
         browser.await("#routes", "one.pcrf.example\tup at c");
         browser.await("#routes", "two.pcrf.example\tdown");
         browser.await("#holder", "read-only");
@@ -86,49 +76,5 @@ class PeersInConsoleTest {
     Path draft = Files.createTempFile(file.getParent(), "draft", "");
     Files.writeString(draft, Files.readString(file).replace(text, replacement));
     Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
-  }
-
-  private static Socket connect(OperatedLab lab, int site, String host, int application)
-      throws IOException {
-    Address agent = new Lab(lab.dir).folder().cluster().agent(site, 1).diameterAddress();
-    var socket = new Socket(InetAddress.getLoopbackAddress(), agent.port());
-    socket.setSoTimeout(30_000);
-    ask(
-        socket,
-        begin(Command.CAPABILITIES_EXCHANGE, host).putInt32(Avp.AUTH_APPLICATION_ID, application));
-    return socket;
-  }
-
-  private static void register(Socket socket, String host) throws IOException {
-    ask(
-        socket,
-        begin(Command.UPDATE_LOCATION, host)
-            .putText(Avp.SESSION_ID, host)
-            .putNoStateMaintained()
-            .putText(Avp.DESTINATION_REALM, LabShape.REALM)
-            .putText(Avp.USER_NAME, IMSI)
-            .putInt32(Avp.RAT_TYPE, 1004)
-            .putInt32(Avp.ULR_FLAGS, 0x22)
-            .putInt24(Avp.VISITED_PLMN_ID, 0x00f110));
-  }
-
-  private static MessageWriter begin(Command command, String host) {
-    return new MessageWriter()
-        .beginRequest(command, 1, command.code())
-        .putText(Avp.ORIGIN_HOST, host)
-        .putText(Avp.ORIGIN_REALM, LabShape.REALM);
-  }
-
-  /** It answers none of the agent's requests. */
-  private static void ask(Socket socket, MessageWriter request) throws IOException {
-    socket.getOutputStream().write(request.end().toBytes());
-    var message = new Message();
-    do {
-      byte[] head = socket.getInputStream().readNBytes(4);
-      byte[] whole = Arrays.copyOf(head, Message.lengthAt(head, 0));
-      socket.getInputStream().readNBytes(whole, 4, whole.length - 4);
-      message.wrap(whole, 0);
-    } while (message.isRequest());
-    assertThat(Result.of(message)).isEqualTo(Result.SUCCESS);
   }
 }

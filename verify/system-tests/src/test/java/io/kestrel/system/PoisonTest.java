@@ -7,6 +7,8 @@ import io.kestrel.api.AdminClient;
 import io.kestrel.api.ApiException;
 import io.kestrel.api.SubscriberPage;
 import io.kestrel.api.SubscriberWrite;
+import io.kestrel.check.TestSubscribers;
+import io.kestrel.diameter.Result;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -68,13 +70,28 @@ class PoisonTest {
         AdminClient api = lab.api()) {
       lab.ok("lab poison --in call 001010000000003");
       lab.ok("lab poison --in agent 001010000000004");
-      lab.play(2, 20).get();
+      for (int site = 0; site < 3; site++) {
+        try (var mme = ScriptedPeer.mme(lab, site, "mme" + site)) {
+          mme.authenticate("001010000000005");
+          assertThat(Result.of(mme.air("001010000000003")))
+              .isIn(Result.TOO_BUSY, Result.AUTHENTICATION_DATA_UNAVAILABLE);
+          assertThat(Result.of(mme.air("001010000000004"))).isEqualTo(Result.UNABLE_TO_COMPLY);
+          for (int other = 5; other < 20; other++) {
+            mme.authenticate(TestSubscribers.imsi(other));
+            mme.register(TestSubscribers.imsi(5 + 5 * site + other % 5));
+          }
+        }
+      }
       assertThatThrownBy(() -> api.get("001010000000003")).isInstanceOf(ApiException.class);
       assertThat(api.get("001010000000005").imsi()).isEqualTo("001010000000005");
-      assertThat(lab.dir.resolve("logs/a-node1.log"))
-          .content()
-          .contains("contained: AIR for 001010000000003", "poisoned 001010000000004")
-          .doesNotContain("halts at");
+      for (String site : List.of("a", "b", "c")) {
+        Path log = lab.dir.resolve("logs/" + site + "-node1.log");
+        for (String line :
+            List.of("contained: AIR for 001010000000003", "poisoned 001010000000004")) {
+          OperatedLab.await(log + " has " + line, () -> Files.readString(log).contains(line));
+        }
+        assertThat(log).content().doesNotContain("halts at");
+      }
       assertThat(lab.ok("lab status")).doesNotContain("stopped");
     }
   }

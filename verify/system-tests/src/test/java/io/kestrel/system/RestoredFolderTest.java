@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.kestrel.api.AdminClient;
 import io.kestrel.api.SubscriberView;
 import io.kestrel.backup.RestoreRule;
+import io.kestrel.lab.LabShape;
 import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.List;
@@ -29,13 +30,12 @@ class RestoredFolderTest {
     Path key = work.resolve("lab/deployment/authority/backup.key");
     try (var lab = OperatedLab.ofNodes(work.resolve("lab"), SUBSCRIBERS)) {
       lab.ok("backup", file);
-      lab.ok("load --air 0 --ulr 50 --srr 0 --mmes 6 --threads 1 --warm-up 0 --seconds 2");
-      // Three of those MMEs have left, so their cancels stay owed.
-      lab.play(2, SUBSCRIBERS).get();
-      assertThat(states(lab)).anyMatch(state -> !state.noticesOwed().isEmpty());
+      // The first MME's cancels stay owed.
+      ScriptedPeer.registerAll(lab, "first", SUBSCRIBERS);
+      ScriptedPeer.registerAll(lab, "second", SUBSCRIBERS / 2);
       lab.follow(folder).destroyForcibly().waitFor();
       backedUp = states(lab);
-      lab.play(2, SUBSCRIBERS).get();
+      ScriptedPeer.registerAll(lab, "unseen", SUBSCRIBERS);
     }
     try (var lab = OperatedLab.ofNodes(work.resolve("new"), 0)) {
       lab.closeForRestore();
@@ -48,7 +48,8 @@ class RestoredFolderTest {
 
   @Test
   void theCancelsOfReplacedMmesAreStillOwed() {
-    assertThat(restored).as("the cancels owed").anyMatch(state -> !state.noticesOwed().isEmpty());
+    assertThat(restored.subList(0, SUBSCRIBERS / 2))
+        .allMatch(state -> state.noticesOwed().contains("first." + LabShape.REALM));
   }
 
   @Test

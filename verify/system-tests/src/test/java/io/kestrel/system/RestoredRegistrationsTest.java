@@ -7,10 +7,12 @@ import io.kestrel.api.AdminClient;
 import io.kestrel.api.MmeList;
 import io.kestrel.api.SubscriberView;
 import io.kestrel.api.SubscriberWrite;
+import io.kestrel.check.TestSubscribers;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -38,12 +40,14 @@ class RestoredRegistrationsTest {
     Path backup = work.resolve("monday.backup");
     try (var lost = OperatedLab.ofNodes(work.resolve("lost"), SUBSCRIBERS);
         AdminClient api = lost.api()) {
-      lost.play(1, SUBSCRIBERS).get();
+      ScriptedPeer.registerAll(lost, "idle", 1);
+      try (var mme = ScriptedPeer.mme(lost, 1, "away")) {
+        for (int subscriber = 1; subscriber < 4; subscriber++) {
+          mme.register(TestSubscribers.imsi(subscriber));
+        }
+      }
       List<SubscriberView> attached =
-          api.list(null, SUBSCRIBERS).subscribers().stream()
-              .filter(each -> each.state().mme() != null && !each.state().purged())
-              .filter(each -> each.state().noticesOwed().isEmpty())
-              .toList();
+          IntStream.range(0, 4).mapToObj(TestSubscribers::imsi).map(api::get).toList();
       registered = attached.getFirst();
       cutOff = attached.subList(1, 4);
       patch(api, cutOff.get(0), Map.of("k", KEY, "opc", KEY));
