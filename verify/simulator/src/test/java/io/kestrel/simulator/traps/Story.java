@@ -126,7 +126,11 @@ final class Story {
 
   /** For a story that is too long to tell often. */
   static void tellOnce(int nodesPerSite, Tuning tuning, Consumer<Story> plot) {
-    tell(shape(1, nodesPerSite, tuning), ALICE + 1, 1, Release.CURRENT, plot);
+    tellOnce(nodesPerSite, tuning, ALICE + 1, plot);
+  }
+
+  static void tellOnce(int nodesPerSite, Tuning tuning, int subscribers, Consumer<Story> plot) {
+    tell(shape(1, nodesPerSite, tuning), subscribers, 1, Release.CURRENT, plot);
   }
 
   static final Release AT_LEVEL_7 = Release.of("0.8.0", 7);

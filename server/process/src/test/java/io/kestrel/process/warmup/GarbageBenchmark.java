@@ -19,9 +19,10 @@ import org.junit.jupiter.api.io.TempDir;
 /**
  * Holds the way of an AIR, ULR, CLR and SRR to a budget, at three sites and the MMEs together. What
  * is allocated sets how often the collector pauses, and what survives sets for how long. The
- * budgets are for the tests' JVM, whose quick compiler removes no allocation.
+ * budgets are for the tests' JVM, whose quick compiler removes no allocation, and for quiet cores,
+ * so it runs only when it is named.
  */
-class GarbageBudgetTest {
+class GarbageBenchmark {
   private static final int ATTACHES = 40_000;
   private static final long ALLOCATED_BYTES_AN_ATTACH = 7800;
   private static final long SURVIVING_BYTES = 2_300_000;
