@@ -1,5 +1,7 @@
 # Memory that comes back
 
+Release 0.9.1 [buries nobody](bugs/graves-forget.md): graves made five bugs, to save 137 bytes for each deleted IMSI.
+
 ## Problem
 
 A deleted subscriber kept its row in every table. In a stress test, 315,000 SIMs that were added and deleted took the tables from 23 to 85 MB: 197 bytes each, of which 23 were a new number's. A node that had stood in for another kept that memory until its next start.

@@ -6,7 +6,6 @@ import shutil
 import subprocess
 import sys
 import tempfile
-import time
 import zipfile
 from collections.abc import Iterable
 from contextlib import suppress
@@ -21,9 +20,8 @@ FIXTURES = CHECKOUT / "verify/system-tests/src/test/fixtures"
 LOAD = "load --mmes 3 --threads 1 --warm-up 0"
 SHOWN = ["catalogue", "tokens", *(f"subscribers/{imsi_of(index)}" for index in range(96))]
 IGNORES_ITS_BAR, OWED_A_CANCEL, DELETED, CHANGED = map(imsi_of, (2, 3, 98, 99))
-SET_ASIDE, BURIED = ([imsi_of(first), imsi_of(first + 1)] for first in (96, 100))
-BURIED_SQN = 1 << 30
-BURIAL_SECONDS = 600
+SET_ASIDE, LONG_GONE = ([imsi_of(first), imsi_of(first + 1)] for first in (96, 100))
+LONG_GONE_SQN = 1 << 30
 
 
 def register_on_5g(lab: Lab, imsi: str) -> None:
@@ -48,14 +46,10 @@ def set_aside(lab: Lab, imsi: str) -> None:
 
 
 def use_and_delete(lab: Lab, imsi: str) -> None:
-    lab.api(f"subscribers/{imsi}", "PUT", {"k": "0f" * 16, "opc": "e1" * 16, "sqn": BURIED_SQN})
+    lab.api(f"subscribers/{imsi}", "PUT", {"k": "0f" * 16, "opc": "e1" * 16, "sqn": LONG_GONE_SQN})
     network = {"servingNetworkName": "5G:mnc001.mcc001.3gppnetwork.org"}
     lab.udm(f"nudm-ueau/v1/imsi-{imsi}/security-information/generate-auth-data", "POST", network)
     lab.api(f"subscribers/{imsi}", "DELETE")
-
-
-def burials(lab: Lab) -> int:
-    return sum(shard["counters"]["burials_total"] for site in lab.api("status")["sites"] for shard in site["shards"])
 
 
 def use_every_record(lab: Lab, name: str, first: int) -> None:
@@ -82,21 +76,15 @@ def use_every_record(lab: Lab, name: str, first: int) -> None:
 
 
 def live(lab: Lab) -> None:
-    use_and_delete(lab, BURIED[0])
-    deleted = time.monotonic()
+    use_and_delete(lab, LONG_GONE[0])
     lab.api("profiles/gold", "PUT", GOLD)
     use_every_record(lab, "snapshot", 90)
     lab.hss(f"{LOAD} --subscribers 90 --air 200 --ulr 100 --srr 20 --seconds 5")
     set_aside(lab, SET_ASIDE[0])
-    time.sleep(max(0, deleted + 60 - time.monotonic()))  # The snapshots fall between the burials.
-    use_and_delete(lab, BURIED[1])
-    wait_until("the first is buried", lambda: burials(lab) > 0, BURIAL_SECONDS)
     lab.write_snapshots()
-    if burials(lab) > 1:
-        raise RuntimeError("the second burial came before the snapshots")
+    use_and_delete(lab, LONG_GONE[1])
     use_every_record(lab, "logged", 93)
     set_aside(lab, SET_ASIDE[1])
-    wait_until("the second is buried", lambda: burials(lab) > 1, BURIAL_SECONDS)
     lab.api(f"subscribers/{CHANGED}", "PATCH", {"profile": "gold", "barred": True, "msisdn": "4477"})
     lab.api(f"subscribers/{DELETED}", "DELETE")
     lab.api(f"subscribers/{IGNORES_ITS_BAR}", "PATCH", {"barred": True})

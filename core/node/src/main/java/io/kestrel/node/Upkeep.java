@@ -3,7 +3,6 @@ package io.kestrel.node;
 import io.kestrel.codec.Level;
 import io.kestrel.node.context.Context;
 import io.kestrel.node.lane.Lane;
-import io.kestrel.node.procedure.Burials;
 import io.kestrel.node.procedure.Chore;
 import io.kestrel.node.procedure.PartitionLog;
 import io.kestrel.protocol.Answer;
@@ -24,7 +23,6 @@ final class Upkeep {
   private final Chore laneChore;
   private final Chore indsChore;
   private final Chore sweepChore;
-  private final Burials burials;
   private boolean sharesItsHalf;
 
   Upkeep(Partition partition, Services shard) {
@@ -37,7 +35,6 @@ final class Upkeep {
     lane = partition.lane;
     laneChore = new Chore(context, log);
     indsChore = new Chore(context, log);
-    burials = new Burials(context, log);
     sweepChore = new Chore(context, log, shard.settings.tuning().sweepSteps());
   }
 
@@ -82,9 +79,6 @@ final class Upkeep {
     }
     if (context.level().atLeast(Level.V9)) {
       reportInds(state.subscribers.size());
-      if (log.isOwner()) {
-        burials.tick();
-      }
     }
     // Any entry raises the partition's level, and one that finds nothing to sweep does no more.
     if ((state.isSweeping() || state.level() != context.level()) && log.isOwner()) {

@@ -57,10 +57,10 @@ public final class PartitionState {
   TokenList tokens = TokenList.NONE;
 
   PartitionState(ShardTables tables, OwedNotices.Listener listener) {
-    subscribers = new SubscriberTable(tables.memory, tables.raises);
+    givenInds = new GivenInds(tables.memory);
+    subscribers = new SubscriberTable(tables.memory, tables.raises, givenInds);
     numbers = new NumberDirectory(tables.memory);
     epochs = new Epochs(tables.rules);
-    givenInds = new GivenInds(tables.memory);
     notices = new OwedNotices(tables, listener);
     notices.table.watchDebts(subscribers::onChanged);
     eps =
@@ -105,7 +105,7 @@ public final class PartitionState {
   }
 
   /** Whether this row is a tombstone that nothing needs, and that no later entry has used. */
-  public boolean mayBury(int row, long lastIndex) {
+  private boolean mayBury(int row, long lastIndex) {
     long imsi = subscribers.imsi(row);
     return subscribers.fitsAGrave(row, lastIndex)
         && !notices.hasAny(imsi)
@@ -116,7 +116,9 @@ public final class PartitionState {
   /** No copy of a request from before the expired index can still come. */
   void bury(Applying entry, long imsi) {
     int row = subscribers.index.find(imsi);
-    if (row != SubscriberTable.NO_ROW && mayBury(row, entry.expiredIndex())) {
+    if (!entry.since(Level.V10)
+        && row != SubscriberTable.NO_ROW
+        && mayBury(row, entry.expiredIndex())) {
       int marks = eps.marksForGrave(row);
       Parts.of(this).forEach(part -> part.vacate(entry, row));
       givenInds.rows.clear(row);

@@ -243,10 +243,7 @@ public final class Checker implements Consumer<Event> {
       case REGISTER_AMF, QUERY_AMF, DISPLACE_AMF -> amfs().onSent(sent);
       case DEREGISTER_AMF -> amfs().onNotice(sent);
       case SERVE_AMF -> {}
-      case CREATE, DELETE -> {
-        vectors.absences.onSent(sent);
-        registrations.onSent(sent);
-      }
+      case CREATE, DELETE -> registrations.onSent(sent);
       case GIVE_NUMBER, RELEASE_NUMBER, QUERY_NUMBER, SWAP_NUMBER -> numbers.onSent(sent);
       case CHALLENGE_IN_IMS, REGISTER_IN_IMS, LEAVE_IMS, QUERY_SCSCF, TERMINATE_IN_IMS ->
           ims.onSent(sent);
@@ -262,7 +259,6 @@ public final class Checker implements Consumer<Event> {
       case AUTHENTICATE, RESYNCHRONISE -> endAir(sent, ended);
       case CREATE, DELETE -> {
         checkResult(sent, ended);
-        vectors.absences.onEnded(sent, ended);
         registrations.onEnded(sent, ended);
       }
       case REGISTER, PURGE, QUERY -> {

@@ -40,8 +40,6 @@ final class VectorCheck {
     final ArrayDeque<Arrival> arrivals = new ArrayDeque<>(0);
   }
 
-  final LongAbsences absences = new LongAbsences();
-
   private final Range subscribers;
   private final long failoverNanos;
   private final boolean leavesIndsToHlr;
@@ -247,7 +245,6 @@ final class VectorCheck {
     boolean crossed = askedNanos == sent.nanos() && overlap.arrivals.size() > otherMmes;
     if (others <= otherMmes
         && !crossed
-        && !absences.hasReturnedSince(subscriber, askedNanos)
         && !mayBeForgotten(subscriber, ind, askedNanos, seq(later) - seq(earlier), overlap)) {
       int count = others;
       findings.violated(

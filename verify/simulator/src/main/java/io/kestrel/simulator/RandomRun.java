@@ -76,10 +76,8 @@ public record RandomRun(
   /** In one in so many, one replica's memory changes. */
   private static final int TAMPER_EVERY = 9;
 
-  /**
-   * One in so many first deletes subscribers, and waits for about as long as their burial takes.
-   */
-  private static final int BURY_EVERY = 29;
+  /** One in so many first deletes subscribers, and waits until their requests are forgotten. */
+  private static final int ABSENCE_EVERY = 29;
 
   /** In one of so many, entries and requests throw, unless it tampers. */
   private static final int BUGS_EVERY = 13;
@@ -116,7 +114,7 @@ public record RandomRun(
           seed % FIVE_G_EVERY < 2,
           seed % TOKENS_EVERY == 0,
           seed % TAMPER_EVERY == 7,
-          seed % BURY_EVERY == 3,
+          seed % ABSENCE_EVERY == 3,
           seed % BUGS_EVERY == 3 && seed % TAMPER_EVERY != 7,
           seed % FEED_EVERY == 0
               ? List.of(Feed.Scope.REGISTRATIONS, Feed.Scope.BACKUP)
@@ -138,14 +136,14 @@ public record RandomRun(
       boolean amfs,
       boolean rights,
       boolean tampers,
-      boolean buries,
+      boolean deletesFirst,
       boolean hasBugs,
       List<Feed.Scope> feeds) {
     World world = simulation.world();
     Clients clients = simulation.clients();
     long farAhead = world.chance(0.2) ? world.roughly(Sqn.DELTA, 3 * Sqn.DELTA) : 0;
     simulation.start(subscriber -> subscriber == clients.subscribers() - 2 ? farAhead : 0);
-    if (buries) {
+    if (deletesFirst) {
       useAndDelete(simulation);
     }
     Optional<VolteRun> volte = ims ? Optional.of(new VolteRun(simulation)) : Optional.empty();
@@ -215,7 +213,7 @@ public record RandomRun(
     simulation.cluster().nodes().forEach(Host::kill); // Its counters are added up as it ends.
   }
 
-  /** The traffic creates them again in any order, so each may get the other's row. */
+  /** The traffic creates them again, while MMEs may still hold their vectors. */
   private static void useAndDelete(Simulation simulation) {
     World world = simulation.world();
     Clients clients = simulation.clients();

@@ -92,10 +92,6 @@ public final class PartitionLog {
     return timeline.retransmissionIndex();
   }
 
-  long expiredIndex() {
-    return timeline.expiredIndex();
-  }
-
   /** An entry that was committed by the given time, or 0. */
   public long indexAt(long nanos) {
     return timeline.indexAt(nanos);

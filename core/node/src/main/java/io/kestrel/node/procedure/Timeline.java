@@ -76,10 +76,6 @@ public final class Timeline implements Dating {
     return retransmissionIndex;
   }
 
-  long expiredIndex() {
-    return expiredIndex;
-  }
-
   long quietIndex() {
     return quietIndex;
   }

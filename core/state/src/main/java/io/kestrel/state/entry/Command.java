@@ -223,7 +223,7 @@ public sealed interface Command {
     }
   }
 
-  /** Frees the rows of those of these deleted subscribers that can spare them. From level 9 on. */
+  /** Frees those deleted subscribers' rows that can be spared. Only release 0.9.0 proposes it. */
   record Bury(List<Long> imsis) implements Command {
     @Override
     public boolean needsDurableCommit() {

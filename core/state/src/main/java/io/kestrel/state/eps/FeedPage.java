@@ -199,7 +199,7 @@ public final class FeedPage {
     }
     if (scope != Scope.PROVISIONING
         && row != SubscriberTable.NO_ROW
-        && table.registeredIndex(row) > Math.max(0, afterIndex)) {
+        && table.mayHaveMovedAfter(row, Math.max(0, afterIndex))) {
       missed = true;
       if (!moved.contains(imsi)) {
         addRegistration(row, stateIndex);

@@ -1,5 +1,6 @@
 package io.kestrel.state.eps;
 
+import static io.kestrel.codec.Level.V10;
 import static io.kestrel.codec.Level.V5;
 import static io.kestrel.codec.Level.V6;
 import static io.kestrel.codec.Level.V7;
@@ -442,7 +443,7 @@ final class Provisioner {
   }
 
   private void setProvisioned(int row, Applying entry, boolean exists) {
-    state.subscribers.setProvisioned(row, exists);
+    state.subscribers.set(row, Flag.PROVISIONED, exists);
     if (entry.since(V7)) {
       state.activities.reset(row);
     }
@@ -451,21 +452,26 @@ final class Provisioner {
   private void create(int row, Applying entry, Subscriber wanted) {
     SubscriberTable table = state.subscribers;
     if (table.hasOffset(row)) {
-      // In another row, no lane's counter says how far it has gone beyond the log's epoch.
-      boolean hasMoved = table.graves.find(wanted.imsi()) != Graves.NONE;
-      long offset = table.offset(row);
-      table.raiseOffset(
-          entry,
-          row,
-          hasMoved
-              ? state.epochs.offsetFor(state.epochs.boundFor(offset))
-              : offset + state.epochs.windowSeqs());
+      table.raiseOffset(entry, row, offsetOfNextLife(entry, row));
     }
     table.raiseVersionTo(row, firstVersion(entry));
     state.subscribers.provisioned++;
     state.plans.give(table, row, wanted.plan());
     setProvisioned(row, entry, true);
     write(row, wanted);
+  }
+
+  private long offsetOfNextLife(Applying entry, int row) {
+    SubscriberTable table = state.subscribers;
+    long next = table.offset(row) + state.epochs.windowSeqs();
+    int grave = table.graves.find(table.imsi(row));
+    if (grave == Graves.NONE) {
+      return next;
+    }
+    // No lane's counter says how far it has gone beyond the log's epoch in the row that was buried.
+    return entry.since(V10)
+        ? Math.max(next, state.epochs.offsetFor(state.epochs.boundFor(table.graves.offset(grave))))
+        : state.epochs.offsetFor(state.epochs.boundFor(table.offset(row)));
   }
 
   private void change(int row, Applying entry, Subscriber wanted) {

@@ -106,6 +106,7 @@ public final class Registrations {
       int row = table.find(imsi);
       if (row != SubscriberTable.NO_ROW
           && table.registeredIndex(row) == 0
+          && !table.mayHaveForgotten(entry, row)
           && state.unlocated.isUnlocated(row, entry)
           && state.notices.of(imsi).stream()
               .noneMatch(owed -> owed.kind().isForMme() || !entry.since(Level.V8))

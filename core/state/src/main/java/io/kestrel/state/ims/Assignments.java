@@ -174,7 +174,7 @@ public final class Assignments {
 
   /** Takes a backup's word, unless Cx has ever said anything of the subscriber here. */
   void restore(Applying entry, int row, ImsRegistration saved) {
-    if (state.table.changedIndex(row) != 0) {
+    if (state.table.changedIndex(row) != 0 || state.subscribers.mayHaveForgotten(entry, row)) {
       return;
     }
     ImsProfile profile = state.isBarred(row) ? null : state.profileOf(row);

@@ -24,8 +24,8 @@ public interface Part<C extends Request.Change> {
   Answer apply(Applying entry, C change);
 
   /**
-   * A tombstone is being buried, and another IMSI will get its row. Every table that goes by rows
-   * must be left as if it had never had this one.
+   * A tombstone is being buried at level 9, and another IMSI may get its row. Every table of that
+   * level must be left as if it had never had this one.
    */
   void vacate(Applying entry, int row);
 

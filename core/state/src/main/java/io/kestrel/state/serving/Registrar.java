@@ -179,7 +179,7 @@ final class Registrar {
    * says how far a sweep had got, so the node may have missed any change.
    */
   void restore(Applying entry, int row, NodeRegistration saved) {
-    if (table.lastIndex(row) != 0) {
+    if (table.lastIndex(row) != 0 || subscribers.mayHaveForgotten(entry, row)) {
       return;
     }
     Refusal refusal = take(entry, row, saved, usualReplacement());

@@ -25,6 +25,9 @@ public final class GivenInds {
       IntStream.range(0, SITES).mapToObj(s -> Column.at(s * BITS, BITS)).toArray(Column[]::new);
   private static final int ROW_BYTES = OF_SITE[SITES - 1].end();
 
+  /** Says that all slots of both halves are given, and those that are given first most recently. */
+  private static final int ALL_GIVEN = 975 << BITS / 2 | 975;
+
   public final Rows rows;
 
   public GivenInds(Memory memory) {
@@ -39,6 +42,14 @@ public final class GivenInds {
   /** It is 0 until the site has reported something. */
   public int get(int row, int site) {
     return row < rows.size() ? (int) rows.get(row, OF_SITE[site]) : 0;
+  }
+
+  /** For an IMSI that returns from a grave, which has forgotten on which INDs vectors are held. */
+  void assumeAll(int row) {
+    rows.growTo(row + 1);
+    for (Column site : OF_SITE) {
+      rows.put(row, site, ALL_GIVEN);
+    }
   }
 
   /** Adds one subscriber to a report. */

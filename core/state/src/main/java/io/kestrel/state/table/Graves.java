@@ -9,8 +9,8 @@ import io.kestrel.store.Memory;
 import io.kestrel.store.Rows;
 
 /**
- * What must outlast the row of a deleted subscriber: 24 bytes for each IMSI that has given one up.
- * A grave keeps its number for good, and is out of date while its IMSI has a row again. See
+ * What release 0.9.0 has kept of the deleted subscribers whose rows it freed. No later one digs
+ * any. A grave keeps its number for good, and is out of date while its IMSI has a row again. See
  * journal/graves.md.
  */
 public final class Graves {

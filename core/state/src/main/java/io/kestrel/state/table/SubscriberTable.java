@@ -26,8 +26,8 @@ import org.jspecify.annotations.Nullable;
  * The subscribers of a partition, off the heap. A row never moves, and has one number at every
  * site. What an AIR reads comes first, then what an SRR reads.
  *
- * <p>A deletion leaves a tombstone. That is later buried among the {@link Graves}, and its row is
- * vacant until another IMSI takes it.
+ * <p>A deletion leaves a tombstone, which keeps its row. Only release 0.9.0 has moved some to the
+ * {@link Graves}.
  */
 public final class SubscriberTable {
   public static final int NO_ROW = -1;
@@ -118,10 +118,8 @@ public final class SubscriberTable {
 
   public final Graves graves;
 
-  /** Both follow from the rows. */
+  /** The rows whose IMSIs were buried. From level 10 on they stay vacant. */
   public final BitSet vacant = new BitSet();
-
-  public final BitSet tombstones = new BitSet();
 
   /** Is given each row that has come back from its grave, and the marks that were buried. */
   public IntIntConsumer exhumed = (_, _) -> {};
@@ -130,6 +128,7 @@ public final class SubscriberTable {
   private int firstVacant;
 
   private final Raises raises;
+  private final GivenInds givenInds;
 
   /** Null while a snapshot is being loaded. */
   private @Nullable Applying applying;
@@ -139,8 +138,9 @@ public final class SubscriberTable {
     void onRaise(long imsi, long seqs, long index);
   }
 
-  public SubscriberTable(Memory memory, Raises raises) {
+  public SubscriberTable(Memory memory, Raises raises, GivenInds givenInds) {
     this.raises = raises;
+    this.givenInds = givenInds;
     rows = new Rows(ROW_BYTES, memory);
     index = new KeyIndex(rows, IMSI, memory);
     extras = new Extras(memory);
@@ -223,7 +223,8 @@ public final class SubscriberTable {
   }
 
   private int add(long imsi) {
-    int row = vacant.nextSetBit(firstVacant);
+    boolean reusesRows = applying != null && !applying.since(Level.V10);
+    int row = reusesRows ? vacant.nextSetBit(firstVacant) : NO_ROW;
     if (row < 0) {
       row = index.add(imsi);
     } else {
@@ -231,7 +232,6 @@ public final class SubscriberTable {
       vacant.clear(row);
     }
     firstVacant = row + 1;
-    tombstones.set(row);
 
     int grave = graves.find(imsi);
     if (grave != Graves.NONE) {
@@ -240,13 +240,23 @@ public final class SubscriberTable {
       lastWrites.setWord(row, graves.rows.get(grave, Graves.LAST_WRITE));
       touch(row); // From now on, a backup goes by the row.
       exhumed.accept(row, graves.marks(grave));
+      if (!reusesRows) {
+        givenInds.assumeAll(row);
+      }
     }
     return row;
   }
 
-  public void setProvisioned(int row, boolean exists) {
-    set(row, Flag.PROVISIONED, exists);
-    tombstones.set(row, !exists);
+  /** Whether peers may have written for this IMSI, though no table says so any more. */
+  public boolean mayHaveForgotten(Applying entry, int row) {
+    return entry.since(Level.V10) && graves.find(imsi(row)) != Graves.NONE;
+  }
+
+  /** Whether the registration may have changed after this entry. A grave has forgotten when. */
+  public boolean mayHaveMovedAfter(int row, long entryIndex) {
+    int grave = graves.size() == 0 ? Graves.NONE : graves.find(imsi(row));
+    return registeredIndex(row) > entryIndex
+        || (grave != Graves.NONE && graves.touchedIndex(grave) > entryIndex);
   }
 
   /** Whether a grave could hold all that still counts of a row, which no later entry has used. */
@@ -271,7 +281,6 @@ public final class SubscriberTable {
     lastWrites.rows.clear(row);
     coverage.vacate(row);
     index.vacate(row);
-    tombstones.clear(row);
     vacant.set(row);
     firstVacant = Math.min(firstVacant, row);
   }
@@ -279,8 +288,8 @@ public final class SubscriberTable {
   public void onRowsLoaded(int firstRow) {
     index.addLoaded();
     for (int row = firstRow; row < size(); row++) {
-      if (!has(row, Flag.PROVISIONED)) {
-        (index.isVacant(row) ? vacant : tombstones).set(row);
+      if (index.isVacant(row)) {
+        vacant.set(row);
       }
       count(row, 1);
     }

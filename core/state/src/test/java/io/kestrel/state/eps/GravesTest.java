@@ -5,9 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.kestrel.codec.Decoder;
 import io.kestrel.codec.Encodable;
 import io.kestrel.codec.Encoder;
+import io.kestrel.codec.Level;
 import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.Digits;
 import io.kestrel.protocol.Feed;
+import io.kestrel.protocol.FeedEvent.Kind;
 import io.kestrel.protocol.FeedPosition;
 import io.kestrel.protocol.FeedRecord;
 import io.kestrel.protocol.Maintenance;
@@ -30,12 +32,13 @@ import java.util.SplittableRandom;
 import java.util.TreeSet;
 import org.junit.jupiter.api.Test;
 
-/** A partition that buries its tombstones is compared with one that keeps them. */
+/** A partition whose tombstones release 0.9.0 buries is compared with one that keeps them. */
 class GravesTest {
   private static final long FIRST_IMSI = Digits.pack("001010000001000");
 
   private PartitionMachine burying = Logged.newMachine();
   private PartitionMachine keeping = Logged.newMachine();
+  private Level level = Level.V9;
   private long index;
 
   /** It fails for any table that goes by rows and is not vacated, once the commands use it. */
@@ -138,21 +141,74 @@ class GravesTest {
     endAll(List.of(FIRST_IMSI));
     bury(List.of(FIRST_IMSI));
     for (Feed.Scope scope : Feed.Scope.values()) {
-      PartitionState state = burying.state();
-      var read = new Feed.Read(1, scope, new FeedPosition(FeedPosition.NO_HISTORY, cursor));
-      var size = new FeedPage.Size(1 << 16, 100);
-      Feed.Changes changes =
-          new FeedPage(state.eps, read, size, index, 0, place -> scan(state, place, 1)).build(1);
-      var first = new FeedRecord(changes.records());
+      FeedRecord first = read(burying.state(), scope, cursor);
       assertThat(first.exists() ? first.imsi() : 0).as("%s", scope).isEqualTo(FIRST_IMSI);
     }
+  }
+
+  @Test
+  void andThatItsRegistrationHasEndedIfItIsAddedAgain() {
+    put(FIRST_IMSI, 0);
+    long cursor = index;
+    endAll(List.of(FIRST_IMSI));
+    bury(List.of(FIRST_IMSI));
+    put(FIRST_IMSI, 0);
+    List<Kind> kinds = new ArrayList<>();
+    for (var each = read(burying.state(), Feed.Scope.REGISTRATIONS, cursor);
+        each.exists();
+        each.advance()) {
+      kinds.add(each.kind());
+    }
+    assertThat(kinds).contains(burying.state().eps.feed.standing(0));
+  }
+
+  @Test
+  void fromLevel10OnNoRowIsFreedOrGivenAgain() {
+    put(FIRST_IMSI, 0);
+    put(FIRST_IMSI + 1, 0);
+    endAll(List.of(FIRST_IMSI, FIRST_IMSI + 1));
+    bury(List.of(FIRST_IMSI));
+    level = Level.V10;
+    bury(List.of(FIRST_IMSI + 1));
+    put(FIRST_IMSI + 2, 0);
+    assertThat(burying.state().subscribers.graves.size()).isOne();
+    assertThat(burying.state().subscribers.find(FIRST_IMSI + 2)).isEqualTo(2);
+  }
+
+  @Test
+  void onlyTheFirstLifeAfterAGravePassesTheCeiling() {
+    put(FIRST_IMSI, 0);
+    endAll(List.of(FIRST_IMSI));
+    bury(List.of(FIRST_IMSI));
+    level = Level.V10;
+    PartitionState state = burying.state();
+    long first =
+        state.epochs.offsetFor(state.epochs.boundFor(state.subscribers.offsetOf(FIRST_IMSI)));
+    for (int life = 0; life < 3; life++) {
+      put(FIRST_IMSI, 0);
+      assertThat(state.subscribers.offsetOf(FIRST_IMSI))
+          .isEqualTo(first + life * state.epochs.windowSeqs());
+      endAll(List.of(FIRST_IMSI));
+    }
+  }
+
+  private FeedRecord read(PartitionState state, Feed.Scope scope, long cursor) {
+    var read = new Feed.Read(1, scope, new FeedPosition(FeedPosition.NO_HISTORY, cursor));
+    var size = new FeedPage.Size(1 << 16, 100);
+    return new FeedRecord(
+        new FeedPage(state.eps, read, size, index, 0, place -> scan(state, place, 1))
+            .build(1)
+            .records());
   }
 
   private void play(int seed, RandomCommands commands, boolean leavesRowsFree) {
     for (int step = 0; step < 300; step++) {
       Command command = commands.next();
       // An open swap keeps its rows, and so does a range that has gone back.
-      if (command instanceof Command.Bury || (leavesRowsFree && keepsRows(command))) {
+      if (command instanceof Command.Bury
+          || (command instanceof Command.Call(int _, Request.Change change)
+              && !level.atLeast(change.level()))
+          || (leavesRowsFree && keepsRows(command))) {
         continue;
       }
       both(command);
@@ -241,8 +297,8 @@ class GravesTest {
         .isEqualTo(hex(apply(keeping, index, command, 120)));
   }
 
-  private static Answer apply(PartitionMachine machine, long at, Command command, int expiry) {
-    byte[] entry = Logged.proposal(command);
+  private Answer apply(PartitionMachine machine, long at, Command command, int expiry) {
+    byte[] entry = Logged.proposal(command, level);
     new EntryTimes(
             at - 1, false, Math.max(0, at - 60), Math.max(0, at - 30), Math.max(0, at - expiry), 7)
         .writeInto(entry, 0);

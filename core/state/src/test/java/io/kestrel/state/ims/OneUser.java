@@ -45,7 +45,7 @@ final class OneUser {
   static final String DOCUMENT = "services";
   static final long ROUTE = 2;
 
-  private static final Level LEVEL = Level.LATEST;
+  Level level;
 
   private final PartitionMachine machine = Logged.newMachine();
   private long index;
@@ -54,6 +54,11 @@ final class OneUser {
   private boolean copy;
 
   OneUser() {
+    this(Level.LATEST);
+  }
+
+  OneUser(Level level) {
+    this.level = level;
     putService("aaa://first");
     put(subscriber(IMSI, NUMBER, 0, false));
   }
@@ -126,7 +131,7 @@ final class OneUser {
 
   ImsRequest.User user(long imsi) {
     var user =
-        new ImsRequest.User(imsi, 0, 0, LEVEL.atLeast(Level.V8) ? Hashes.mix(++requests) : 0, copy);
+        new ImsRequest.User(imsi, 0, 0, level.atLeast(Level.V8) ? Hashes.mix(++requests) : 0, copy);
     copy = false;
     return user;
   }
@@ -237,8 +242,10 @@ final class OneUser {
   }
 
   Answer apply(Command command) {
-    byte[] entry = Logged.proposal(command, LEVEL);
-    new EntryTimes(index, false, longAgo, longAgo).writeInto(entry, 0);
+    byte[] entry = Logged.proposal(command, level);
+    new EntryTimes(
+            index, false, longAgo, longAgo, command instanceof Command.Bury ? longAgo : 0, 0b111)
+        .writeInto(entry, 0);
     return machine.apply(++index, new Decoder(entry));
   }
 }

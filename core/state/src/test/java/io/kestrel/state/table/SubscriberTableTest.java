@@ -18,7 +18,8 @@ class SubscriberTableTest {
   private static final long HIGHEST_IMSI = Digits.pack("999999999999999");
   private static final long HIGHEST_MSISDN = HIGHEST_IMSI - 1;
 
-  private final SubscriberTable table = new SubscriberTable(new Memory(), (_, _, _) -> {});
+  private final SubscriberTable table =
+      new SubscriberTable(new Memory(), (_, _, _) -> {}, new GivenInds(new Memory()));
 
   @Test
   void aRowOfAnEarlierFormatKeepsEveryFieldAtItsLimit() {

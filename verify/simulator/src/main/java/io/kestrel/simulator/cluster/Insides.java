@@ -2,6 +2,7 @@ package io.kestrel.simulator.cluster;
 
 import io.kestrel.node.Shard;
 import io.kestrel.node.lane.Lane;
+import io.kestrel.node.procedure.PartitionLog;
 import io.kestrel.state.PartitionMachine;
 import io.kestrel.state.PartitionState;
 import java.lang.reflect.Field;
@@ -18,6 +19,10 @@ final class Insides {
 
   static Optional<Lane> laneOf(Shard shard, int partition) {
     return partOf(shard, partition, "lane").map(Lane.class::cast);
+  }
+
+  static Optional<PartitionLog> logOf(Shard shard, int partition) {
+    return partOf(shard, partition, "log").map(PartitionLog.class::cast);
   }
 
   private static Optional<Object> partOf(Shard shard, int partition, String name) {

@@ -17,6 +17,7 @@ import io.kestrel.simulator.world.IoThread;
 import io.kestrel.simulator.world.Loop;
 import io.kestrel.simulator.world.SimSpill;
 import io.kestrel.state.PartitionState;
+import io.kestrel.state.entry.Command;
 import io.kestrel.store.Keyring;
 import io.kestrel.store.Spool;
 import io.kestrel.store.Store;
@@ -314,6 +315,15 @@ public final class NodeHost extends Host {
         .flatMap(running -> Insides.laneOf(running.shard, partition).stream())
         .findFirst()
         .orElseThrow();
+  }
+
+  /** Has a replica propose what only an earlier release would. */
+  public void propose(int partition, Command command) {
+    for (Running running : shards) {
+      running.loop.execute(() ->
+          Insides.logOf(running.shard, partition)
+              .ifPresent(log -> log.submit(command, process().clockNanos(), _ -> {})));
+    }
   }
 
   /** What its processes have kept of the entries that threw. */

@@ -7,17 +7,23 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.aka.Sqn;
 import io.kestrel.check.TestSubscribers;
+import io.kestrel.codec.Level;
+import io.kestrel.codec.Release;
 import io.kestrel.node.Tuning;
+import io.kestrel.protocol.Answer;
+import io.kestrel.simulator.cluster.Host;
+import io.kestrel.state.entry.Command;
 import io.kestrel.state.table.SubscriberTable;
-import io.kestrel.testing.FailsOnlyWith;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** A deleted subscriber's row goes to another, and the first returns. */
+/** Release 0.9.0 gives a deleted subscriber's row to another, and the first returns. */
 class BuriedSubscribersTest {
+  private static final Release AT_LEVEL_9 = Release.of("0.9.0", 9);
   private static final int OTHER = 0;
   private static final long WINDOW = Tuning.DEFAULT.windowSeqs();
 
@@ -81,33 +87,60 @@ class BuriedSubscribersTest {
       assertThat(rowOf(s, OTHER)).isEqualTo(OTHER);
       s.first.port().setAway(false);
       s.run(60_000);
+      bury(s);
       assertThat(rowOf(s, OTHER)).isEqualTo(SubscriberTable.NO_ROW);
     });
   }
 
-  @Test
-  @ExpectedToFail(value = "journal/graves.md", withExceptions = AssertionError.class)
-  @FailsOnlyWith("\\[the held vector]")
-  void aHeldVectorOutlastsItsSubscribersBurial() {
-    tell(s -> {
-      s.succeed(s.operator.delete(OTHER, A)); // The card returns in that row.
-      Card card = new Card(s, 1).put(0);
-      long held = card.fetchAs(10, A, 1).getFirst();
-      card.delete();
-      awaitBurial(s);
-      card.put(0);
-      assertThat(card.fetchAs(11, A, 1)).hasSize(1).allMatch(card::accepts);
-      assertThat(card.accepts(held)).as("the held vector").isTrue();
-      card.delete();
-    });
+  /** With a grave, the deletion came before the upgrade. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aHeldVectorOutlastsALongDeletion(boolean hasAGrave) {
+    Story.tellOnceAt(
+        hasAGrave ? AT_LEVEL_9 : Release.CURRENT,
+        s -> {
+          s.succeed(s.operator.delete(OTHER, A));
+          Card card = new Card(s, 1).put(0);
+          long held = card.fetchAs(10, A, 1).getFirst();
+          card.delete();
+          awaitBurial(s);
+          assertThat(rowOf(s, Card.INDEX) == SubscriberTable.NO_ROW).isEqualTo(hasAGrave);
+          upgrade(s);
+          card.put(0);
+          for (long mme = 11; mme < 15; mme++) {
+            assertThat(card.fetchAs(mme, A, 1)).hasSize(1).allMatch(card::accepts);
+          }
+          assertThat(card.accepts(held)).as("the held vector").isTrue();
+          card.delete();
+        });
   }
 
   private static void tell(Consumer<Story> plot) {
-    Story.tellOnce(1, Tuning.DEFAULT, plot);
+    Story.tellOnceAt(AT_LEVEL_9, plot);
   }
 
   private static void awaitBurial(Story s) {
     s.run(250_000);
+    bury(s);
+  }
+
+  private static void bury(Story s) {
+    s.node(A).propose(0, new Command.Bury(List.of(TestSubscribers.packedImsi(OTHER), Card.IMSI)));
+    s.run(1000);
+  }
+
+  private static void upgrade(Story s) {
+    s.cluster.hosts().forEach(host -> host.install(Release.CURRENT));
+    s.cluster.hosts().forEach(Host::restart);
+    s.heal();
+    s.agent(A)
+        .administer(
+            (client, done) -> {
+              client.raiseLevel(Level.LATEST);
+              done.accept(Answer.DONE);
+            },
+            _ -> {});
+    s.run(2000);
   }
 
   private static int rowOf(Story s, int subscriber) {

@@ -301,15 +301,17 @@ class PoisonTest {
     });
   }
 
-  @ParameterizedTest
-  @ValueSource(classes = {Command.Bury.class, Command.ReportDigest.class})
-  void upkeepThatThrowsRestsAndHaltsOnlyOnce(Class<?> kind) {
+  @Test
+  void upkeepThatThrowsRestsAndHaltsOnlyOnce() {
     Story.tellOnce(
         1,
         QUICK,
         s -> {
           s.succeed(s.operator.delete(0, A));
-          Runnable cure = s.cluster.bugs().plant(Digits.NONE, kind::isInstance, EVERYWHERE, true);
+          Runnable cure =
+              s.cluster
+                  .bugs()
+                  .plant(Digits.NONE, Command.ReportDigest.class::isInstance, EVERYWHERE, true);
           s.run(300_000);
           for (int site : SITES) {
             assertThat(stages(s, site)).containsExactly(Stage.SET_ASIDE);

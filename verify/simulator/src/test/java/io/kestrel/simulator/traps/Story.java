@@ -133,6 +133,10 @@ final class Story {
     tell(shape(1, nodesPerSite, tuning), subscribers, 1, Release.CURRENT, plot);
   }
 
+  static void tellOnceAt(Release release, Consumer<Story> plot) {
+    tell(shape(1, 1, Tuning.DEFAULT), ALICE + 1, 1, release, plot);
+  }
+
   static final Release AT_LEVEL_7 = Release.of("0.8.0", 7);
   static final Release AT_LEVEL_8 = Release.of("0.8.1", 8);
 
