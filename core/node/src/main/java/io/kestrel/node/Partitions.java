@@ -49,6 +49,7 @@ final class Partitions implements Replay, Replicas {
   private static final Encodable NOTHING = _ -> {};
 
   final Retirees retirees;
+  final Departures departures;
 
   private final Checkpoints checkpoints;
   private final Services shard;
@@ -88,6 +89,7 @@ final class Partitions implements Replay, Replicas {
     arrivals = new Arrivals(shard, this::add);
     standbys = new Standbys(shard);
     retirees = new Retirees(shard);
+    departures = new Departures(shard);
   }
 
   @Nullable Partition get(int id) {
@@ -494,8 +496,9 @@ final class Partitions implements Replay, Replicas {
     if (retires) {
       forget(partition);
       retirees.keepLane(partition);
-      announceGone(partition);
+      tellAgentsOfItsEnd(partition);
       retirees.add(partition);
+      departures.add(partition.announced());
     } else {
       drop(partition);
     }
@@ -512,16 +515,17 @@ final class Partitions implements Replay, Replicas {
     }
     remove(partition);
     shard.erase(partition.id());
-    announceGone(partition);
+    tellAgentsOfItsEnd(partition);
+    departures.add(partition.announced());
   }
 
-  private void announceGone(Partition partition) {
-    shard.neighbours.broadcast(new ToShard.Dropped(partition.id()));
+  private void tellAgentsOfItsEnd(Partition partition) {
     shard.agents.broadcast(
         new ToAgent.Hosting(partition.id(), partition.announced().generation(), Readiness.GONE));
   }
 
   private void add(Partition partition) {
+    departures.forget(partition.id());
     byId[partition.id()] = partition;
     hosted.add(partition);
     shard.stored.add(partition);

@@ -102,7 +102,7 @@ final class Placement {
   IntStream unfencedNodes(int partition) {
     return Stream.concat(
             others.get(self.site()).stream()
-                .filter(shard -> siblingWith(partition) != null || !hasJustListed(shard))
+                .filter(shard -> hasACopyElsewhere(partition) || !hasJustListed(shard))
                 .map(Endpoint::process),
             rosters.unlistedNodes())
         .mapToInt(Integer::intValue);
@@ -199,6 +199,11 @@ final class Placement {
   boolean haveAllListed() {
     return others.get(self.site()).stream().allMatch(neighbours::hasListed)
         && rosters.listEveryNode();
+  }
+
+  /** A retiree counts too, since it may authenticate in a split. */
+  private boolean hasACopyElsewhere(int partition) {
+    return neighbours.siblings().stream().anyMatch(one -> one.hasACopy(partition));
   }
 
   private boolean hasJustListed(Endpoint shard) {

@@ -259,6 +259,7 @@ public final class Shard implements Core {
       }
       services.rosters.send(services.neighbours.at(link));
       partitions.all().forEach(partition -> link.send(partition.announced()));
+      partitions.departures.announceTo(link);
       Endpoint self = services.settings.self();
       if (link.peer().site() == self.site() && link.peer().process() != self.process()) {
         services.neighbours.recollection.tell(services.neighbours.at(link));

@@ -53,6 +53,41 @@ class FormerHolderTest {
     });
   }
 
+  /** Its disk never stores that it has given way, so its next start has the replica again. */
+  @Test
+  void soDoesOneWhoseDiskHadHungAsItGaveWay() {
+    tell(
+        2,
+        LostNodeTest.QUICK,
+        s -> {
+          Card card = new Card(s, 1).put(0);
+          card.attach(C);
+          NodeHost former = s.node(C);
+          NodeHost standIn = LostNodeTest.sibling(s, C);
+          former.rotateKey(); // That gives it a snapshot, which no truncation of the log deletes.
+          s.run(1000);
+          former.setHung(true);
+          s.first.register(Story.ALICE, C); // So that an earlier flush is the one that hangs.
+          s.run(20_000);
+          assertThat(former.status().getFirst().replicas()).isEmpty();
+          former.kill();
+          former.setHung(false);
+          standIn.losePower();
+          standIn.start();
+          s.run(5000);
+          for (long mme = 10; mme < 15; mme++) {
+            assertThat(card.fetchAs(mme, C, 1)).hasSize(1).allMatch(card::accepts);
+          }
+          s.network.isolate(C);
+          standIn.kill();
+          former.start();
+          s.agent(C).restart();
+          s.outwaitItsDials();
+          assertThat(card.fetch(C, 3)).as("its vectors").hasSize(3).allMatch(card::accepts);
+          card.delete();
+        });
+  }
+
   /** Returns the holder, whose partition is to move to a node that has not started. */
   private static NodeHost isolateWithAMoveDue(Story s, Card card) {
     card.attach(C);
