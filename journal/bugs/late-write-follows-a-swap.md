@@ -1,13 +1,17 @@
-# A write that came after a swap followed it
+# A bar for the old SIM hit the new SIM
 
-**What happened.** A customer's SIM was swapped, and the stolen one was then barred at a site that had just been cut off. The bar got 200, and was put on the new SIM. A tester, a model, saw that in a record, and then in 12 of 24 swaps that were aimed at it.
+**Found by** a tester, which was a model. It paused a site, swapped ten SIMs, and then barred the old ones through that site. All ten bars got 200, and landed on the new SIMs.
 
-**Cause.** A write that overlaps a swap goes to the new SIM. The agent judged the overlap by whether any of its reads had shown the old SIM in service, and its first two read the nearest copy.
+**Cause.** A write that overlapped a swap was sent on to the new SIM. The agent judged the overlap by whether any of its reads had shown the old SIM in service, and its first read was of the nearest copy.
 
 | Option | Verdict |
 |---|---|
-| Read through the owner before the write | Right, but every write would take a round trip more. |
-| Ask the owner once the SIM proves to be swapped | Too late to tell whether the swap had ended before the request came. |
-| **Ask the owner as the request comes, and wait for the answer only if the SIM proves to be swapped** | Chosen. It takes the place of the first read. If the owner does not answer, the write gets 409, which names the new SIM. |
+| Judge the overlap by a read through the owner | Tried first. It costs every write a confirmed read, and a bar that does overlap may still mean the stolen card. |
+| **Send nothing on** | Chosen. The write gets 409, which names the new SIM, and its sender decides. |
 
-Each write so costs its owner one confirmed read more. We did not time that. `WritesTest` has the case.
+**Fix.** `changeSuccessor` and `WriteIntent.moved` are gone. A write of a swapped SIM that gives a part of the service and no status is refused whenever it comes. So lifting the old SIM's bar no longer gets 200 while the customer stays barred.
+Only a write that sets the SIM `active` still asks the owner whether it overlapped: before the swap's end it means to call the swap off, and afterwards to use the card again.
+
+**Cost.** A caller whose write meets a swap must send it again, to the new SIM. Other writes save a read.
+
+**Test.** `WritesTest`, from `aChangeThatWaitsForASwapIsNeverSentOn` on.

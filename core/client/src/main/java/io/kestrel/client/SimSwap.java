@@ -176,6 +176,9 @@ public final class SimSwap {
       return unfit(to);
     } else if (to.msisdn() != Digits.NONE && !(wasLeftOpen && to.msisdn() == from.msisdn())) {
       return Digits.unpack(newImsi) + " has a number of its own";
+    } else if (to.barred() && !(wasLeftOpen && (from.barred() || to.msisdn() != Digits.NONE))) {
+      // A swap that was left open may have moved the bar there, and ends without lifting it.
+      return Digits.unpack(newImsi) + " is barred: lift its bar first, or take another SIM";
     } else if (!to.hasServiceOf(chosen)) {
       return Digits.unpack(newImsi) + " has just been given another service";
     }

@@ -17,6 +17,11 @@ public enum SimStatus {
         : ACTIVE;
   }
 
+  /** Whether its number and plan are a customer's. */
+  public boolean hasService() {
+    return this == ACTIVE || this == SWAPPING;
+  }
+
   /** Its value as an {@link Attribute#STATUS}, which an active SIM lacks. */
   String value() {
     return this == ACTIVE ? "" : name().toLowerCase(Locale.ROOT);

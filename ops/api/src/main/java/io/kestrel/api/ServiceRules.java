@@ -112,7 +112,8 @@ public final class ServiceRules {
   private static boolean addsTo(@Nullable ImsData stored, @Nullable ImsData given) {
     ImsData held = stored == null ? ImsData.NONE : stored;
     return given != null
-        && !(held.documents().containsAll(given.documents())
+        && !(!held.isEmpty()
+            && held.documents().containsAll(given.documents())
             && held.subscriptions().containsAll(given.subscriptions())
             && (given.stnSr() == Digits.NONE || given.stnSr() == held.stnSr()));
   }

@@ -335,14 +335,16 @@ class WritesTest {
       delimiter = ';',
       quoteCharacter = '"',
       value = {
-        "'barred': true;200;true",
-        "'barred': true, 'amf': '9000';409;false",
-        "'amf': '9000';200;false",
-        "'status': 'active';409;false",
-        "'status': 'stock';200;false",
-        "'msisdn': '4478';409;false"
+        "'barred': true;409",
+        "'barred': true, 'amf': '9000';409",
+        "'profile': 'default';409",
+        "'amf': '9000';200",
+        "'status': 'active';409",
+        "'status': 'swapping', 'barred': true;409",
+        "'status': 'stock';200",
+        "'msisdn': '4478';409"
       })
-  void aChangeThatWaitsForASwapFollowsTheService(String fields, int status, boolean moves) {
+  void aChangeThatWaitsForASwapIsNeverSentOn(String fields, int status) {
     finalizeUpgrade();
     long other = Digits.pack(OTHER_IMSI);
     assertThat(status("PUT", "subscribers/" + OTHER_IMSI, "{'status': 'stock'}")).isEqualTo(201);
@@ -356,14 +358,16 @@ class WritesTest {
             endSwap();
           }
         };
-    assertThat(status("PATCH", ALICE, "{" + fields + "}")).isEqualTo(status);
-    assertThat(node.subscribers.get(other).barred()).isEqualTo(moves);
+    var answer = send("PATCH", ALICE, "{" + fields + "}").join();
+    assertThat(answer.statusCode()).isEqualTo(status);
+    assertThat(answer.body().contains(OTHER_IMSI)).isEqualTo(status == 409);
+    assertThat(node.subscribers.get(other).barred()).isFalse();
     assertThat(stored().barred()).isFalse();
   }
 
   @ParameterizedTest
-  @CsvSource({"4477, 200", "4478, 409"})
-  void aRepeatedNumberThatOutwaitsASwapRenumbersNobody(String numberSince, int status) {
+  @CsvSource({"4477", "4478"})
+  void aRepeatedNumberThatOutwaitsASwapRenumbersNobody(String numberSince) {
     finalizeUpgrade();
     long other = Digits.pack(OTHER_IMSI);
     assertThat(status("PATCH", ALICE, "{'msisdn': '4477'}")).isEqualTo(200);
@@ -382,15 +386,14 @@ class WritesTest {
             }
           }
         };
-    assertThat(status("PATCH", ALICE, "{'msisdn': '4477', 'barred': true}")).isEqualTo(status);
+    assertThat(status("PATCH", ALICE, "{'msisdn': '4477', 'barred': true}")).isEqualTo(409);
     assertThat(node.subscribers.get(other).msisdn()).isEqualTo(Digits.pack(numberSince));
-    assertThat(node.subscribers.get(other).barred()).isEqualTo(status == 200);
+    assertThat(node.subscribers.get(other).barred()).isFalse();
   }
 
   @ParameterizedTest
-  @CsvSource({"PATCH, " + ALICE + ", version, false", "POST, " + BULK + ", has been swapped, true"})
-  void aLiftThatOutwaitsASwapReachesTheCustomerOrIsRefused(
-      String method, String path, String answer, boolean staysBarred) {
+  @CsvSource({"PATCH, " + ALICE, "POST, " + BULK})
+  void aLiftThatOutwaitsASwapIsRefused(String method, String path) {
     finalizeUpgrade();
     long other = Digits.pack(OTHER_IMSI);
     assertThat(status("PUT", "subscribers/" + OTHER_IMSI, "{'status': 'stock'}")).isEqualTo(201);
@@ -398,14 +401,29 @@ class WritesTest {
     node.store(stored().becoming(SimStatus.SWAPPING, other));
     node.afterAnswer =
         request -> {
-          // The swap ends after the first reading, and an earlier bar follows the service.
+          // The swap ends after the first reading, and the new SIM is barred.
           if (request instanceof Provision.Get && stored().status() == SimStatus.SWAPPING) {
             endSwap();
             node.store(node.subscribers.get(other).withServiceOf(alice("default", true)));
           }
         };
-    assertThat(send(method, path, row(IMSI, "'barred': false")).join().body()).contains(answer);
-    assertThat(node.subscribers.get(other).barred()).isEqualTo(staysBarred);
+    assertThat(send(method, path, row(IMSI, "'barred': false")).join().body()).contains("has been swapped to " + OTHER_IMSI);
+    assertThat(node.subscribers.get(other).barred()).isTrue();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"PATCH, " + ALICE, "POST, " + BULK})
+  void soIsOneThatComesLaterButNotAWriteThatKnowsOfTheSwap(String method, String path) {
+    finalizeUpgrade();
+    assertThat(status("PUT", "subscribers/" + OTHER_IMSI, "{'status': 'stock'}")).isEqualTo(201);
+    endSwap();
+    String refusal = "has been swapped to " + OTHER_IMSI;
+    assertThat(send(method, path, row(IMSI, "'barred': false")).join().body()).contains(refusal);
+    for (String status : List.of("swapped", "active")) {
+      String fields = "'barred': false, 'status': '" + status + "'";
+      assertThat(send(method, path, row(IMSI, fields)).join().body()).doesNotContain(refusal);
+      assertThat(stored().status().name()).isEqualToIgnoringCase(status);
+    }
   }
 
   @Test

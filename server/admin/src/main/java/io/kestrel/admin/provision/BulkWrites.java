@@ -96,8 +96,8 @@ final class BulkWrites {
     /** So that a row which is sent again and again is announced once. */
     private @Nullable Change announced;
 
-    /** The SIM as it was found in a swap, or before the row queued. */
-    private @Nullable Subscriber swapping;
+    /** By a reading in a swap, or before the row queued. */
+    private boolean wasInService;
 
     private int attempts;
     private Plan sentPlan;
@@ -112,17 +112,16 @@ final class BulkWrites {
     public void start(Consumer<Answer> answered, BulkLoad.Turn turn) {
       int before = attempts;
       provisioning.awaitTurn(fresh.imsi(), () -> attempt(answered, turn));
-      if (attempts == before) {
+      if (attempts == before && WriteIntent.activates(row)) {
         // It may outwait a whole swap in the queue.
         cluster.call(new Provision.Get(fresh.imsi(), false, false)).start(this::noteService);
       }
     }
 
     private void noteService(Answer read) {
-      if (read instanceof Answer.Found(SubscriberState state)
-          && WriteIntent.hasAService(state.subscriber())) {
-        swapping = state.subscriber().becoming(SimStatus.SWAPPING, state.subscriber().successor());
-      }
+      wasInService |=
+          read instanceof Answer.Found(SubscriberState state)
+              && state.subscriber().status().hasService();
     }
 
     private void attempt(Consumer<Answer> answered, BulkLoad.Turn turn) {
@@ -253,8 +252,9 @@ final class BulkWrites {
           row.ifStored().check(wanted, stored);
         }
         if (!verbatim) {
-          if (stored != null) {
-            checkSwap(stored);
+          if (stored != null && existing != Existing.RAISE) {
+            wasInService |= stored.status().hasService();
+            WriteIntent.checkSwapped(row, wanted, stored, () -> wasInService);
             WriteIntent.checkStatus(row, wanted, stored);
           }
           boolean unread = profileReads.get() == readsOnArrival;
@@ -271,17 +271,6 @@ final class BulkWrites {
       } catch (ApiException e) {
         turn.refuse(e.reason());
         return false;
-      }
-    }
-
-    /** A row that has waited for a swap must not pass for done because its SIM has no service. */
-    private void checkSwap(Subscriber stored) {
-      if (stored.status() == SimStatus.SWAPPING) {
-        swapping = stored;
-      } else if (stored.status() == SimStatus.SWAPPED
-          && swapping != null
-          && WriteIntent.meansTheService(row, row.over(swapping))) {
-        throw ServiceRules.swappedTo(stored.successor());
       }
     }
 

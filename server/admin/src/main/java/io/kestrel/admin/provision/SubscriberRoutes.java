@@ -100,46 +100,27 @@ public final class SubscriberRoutes {
     answer(http, change(http, changes, stored -> changes.over(requireNonNull(stored))));
   }
 
-  /** A change of the service that has waited for its SIM's swap goes to the new SIM. */
   private Answer change(
       Context http, SubscriberWrite body, Function<@Nullable Subscriber, Subscriber> over) {
-    // Only its owner can say that the swap had not ended before this request, which may outwait
-    // it in the queue. Nothing but a swapped SIM waits for that answer.
-    CompletableFuture<Answer> onArrival = cluster.begin(new Provision.Get(imsi(http), true));
-    List<SubscriberState> inService = new ArrayList<>();
+    // Only the owner can say that a swap had ended before this request, which may outwait it.
+    CompletableFuture<Answer> onArrival =
+        WriteIntent.activates(body) ? cluster.begin(new Provision.Get(imsi(http), true)) : null;
     return onStored(
         http,
-        imsi(http),
         stored -> {
           Subscriber sim = stored == null ? null : stored.subscriber();
-          if (stored != null && WriteIntent.hasAService(stored.subscriber())) {
-            inService.add(stored);
-          } else if (sim != null
-              && sim.status() == SimStatus.SWAPPED
-              && onArrival.join() instanceof Answer.Found found
-              && WriteIntent.hasAService(found.state().subscriber())) {
-            inService.add(found.state());
-            SubscriberState latest =
-                Collections.max(inService, Comparator.comparingInt(SubscriberState::version));
-            Subscriber old =
-                sim.withServiceOf(latest.subscriber())
-                    .becoming(SimStatus.SWAPPING, sim.successor())
-                    .withKeys(sim.keys());
-            if (WriteIntent.meansTheService(body, over.apply(old))) {
-              return () -> changeSuccessor(http, body, over::apply, old);
-            }
+          Subscriber wanted = over.apply(sim);
+          if (sim != null) {
+            WriteIntent.checkSwapped(
+                body, wanted, sim, () -> onArrival != null && !lacksService(onArrival.join()));
           }
-          return plan(http, body, over.apply(sim), stored);
+          return plan(http, body, wanted, stored);
         });
   }
 
-  private Answer changeSuccessor(
-      Context http, SubscriberWrite body, UnaryOperator<Subscriber> over, Subscriber old) {
-    Holder.of(http).requireOwn(old.successor());
-    return onStored(
-        http,
-        old.successor(),
-        next -> plan(http, body, WriteIntent.moved(body, over, old, next), next));
+  private static boolean lacksService(Answer read) {
+    return read instanceof Answer.Found found
+        && !found.state().subscriber().status().hasService();
   }
 
   public void delete(Context http) {
@@ -147,7 +128,7 @@ public final class SubscriberRoutes {
     Answer answer =
         Condition.of(http).isEmpty()
             ? delete(http, Provisioning.ALWAYS)
-            : onStored(http, imsi, stored -> () -> delete(http, Provisioning.asRead(stored)));
+            : onStored(http, stored -> () -> delete(http, Provisioning.asRead(stored)));
     Refusals.expect(answer, Answer.Done.class);
     http.json(Map.of("deleted", Digits.unpack(imsi)));
   }
@@ -180,7 +161,8 @@ public final class SubscriberRoutes {
    * saves a round trip. That copy may be stale, so no refusal rests on it.
    */
   private Answer onStored(
-      Context http, long imsi, Function<@Nullable SubscriberState, Supplier<Answer>> plan) {
+      Context http, Function<@Nullable SubscriberState, Supplier<Answer>> plan) {
+    long imsi = imsi(http);
     Condition condition = Condition.of(http);
     Provisioning provisioning = provisioning(http);
     cluster.runAll(List.of(done -> provisioning.awaitTurn(imsi, () -> done.accept(Answer.DONE))));
@@ -191,7 +173,7 @@ public final class SubscriberRoutes {
       SubscriberState stored = find(imsi, fresh);
       Supplier<Answer> checked;
       try {
-        require(http, condition, imsi, stored);
+        require(http, condition, stored);
         checked = plan.apply(stored);
       } catch (ApiException refusal) {
         if (fresh) {
@@ -209,9 +191,8 @@ public final class SubscriberRoutes {
   }
 
   private static void require(
-      Context http, Condition condition, long imsi, @Nullable SubscriberState stored) {
-    // A missing successor is a conflict, since the SIM that was named exists.
-    if (stored == null && http.method() == HandlerType.PATCH && imsi == imsi(http)) {
+      Context http, Condition condition, @Nullable SubscriberState stored) {
+    if (stored == null && http.method() == HandlerType.PATCH) {
       throw Refusals.explain(Refusal.USER_UNKNOWN.answer());
     }
     if (condition.holdsFor(stored == null ? null : ETags.of(stored))) {

@@ -1,5 +1,6 @@
 package io.kestrel.admin.provision;
 
+import java.util.function.BooleanSupplier;
 import io.kestrel.admin.cluster.SqnMark;
 import io.kestrel.api.ApiException;
 import io.kestrel.api.ImsDataSpec;
@@ -36,45 +37,38 @@ final class WriteIntent {
     }
   }
 
-  static boolean hasAService(Subscriber sim) {
-    return sim.status() == SimStatus.ACTIVE || sim.status() == SimStatus.SWAPPING;
+  static boolean activates(SubscriberWrite body) {
+    return body.attributes().containsKey(Attribute.STATUS.field)
+        && SimStatus.of(body.own()) == SimStatus.ACTIVE;
   }
 
   /**
-   * Whether a write of a SIM in a swap is meant for its customer, and not for its card. That goes
-   * by the fields that it gives, since an earlier write may have changed the service since.
+   * Refuses a write of a swapped SIM whose sender has not heard of the swap. It may mean the
+   * customer or the card, so it is neither sent on nor passed as done.
+   *
+   * @param wasInService whether the SIM may still have had its service when the write arrived
    */
-  static boolean meansTheService(SubscriberWrite body, Subscriber wanted) {
-    return wanted.status() == SimStatus.ACTIVE
-        || (wanted.status() == SimStatus.SWAPPING
-            && (body.msisdn() != null
-                || body.profile() != null
-                || body.barred() != null
-                || body.staticAddresses() != null
-                || body.ims() != null
-                || !Set.of(Attribute.ICCID.field).containsAll(body.attributes().keySet())));
+  static void checkSwapped(
+      SubscriberWrite body, Subscriber wanted, Subscriber stored, BooleanSupplier wasInService) {
+    if (stored.status() != SimStatus.SWAPPED) {
+      return;
+    }
+    boolean isUnaware =
+        body.attributes().containsKey(Attribute.STATUS.field)
+            ? wanted.status() == SimStatus.SWAPPING
+                || (wanted.status() == SimStatus.ACTIVE && wasInService.getAsBoolean())
+            : givesAService(body);
+    if (isUnaware) {
+      throw ServiceRules.swappedTo(stored.successor());
+    }
   }
 
-  /** Such a write, for the new SIM. Only a bar, a plan and addresses can follow the service. */
-  static Subscriber moved(
-      SubscriberWrite body,
-      UnaryOperator<Subscriber> over,
-      Subscriber old,
-      @Nullable SubscriberState next) {
-    if (next != null && next.subscriber().status() == SimStatus.ACTIVE) {
-      Subscriber service =
-          old.withServiceOf(next.subscriber()).becoming(SimStatus.SWAPPING, old.successor());
-      Subscriber wanted = over.apply(service);
-      if (wanted.status() == SimStatus.SWAPPING
-          && wanted.msisdn() == old.msisdn()
-          && wanted.msisdn() == service.msisdn() // The new SIM may have been renumbered since.
-          && wanted.imsData() == null
-          && (body.sqn() == null || SqnMark.mayBeOn(body.sqn()))
-          && wanted.changesNothingIn(old.withServiceOf(wanted))) {
-        return next.subscriber().withServiceOf(wanted).becoming(SimStatus.ACTIVE, Digits.NONE);
-      }
-    }
-    throw ServiceRules.swappedTo(old.successor());
+  private static boolean givesAService(SubscriberWrite body) {
+    return body.msisdn() != null
+        || body.profile() != null
+        || body.barred() != null
+        || body.staticAddresses() != null
+        || !Set.of(Attribute.ICCID.field).containsAll(body.attributes().keySet());
   }
 
   /** A document that was only shown has an earlier number than the stored one, or its content. */

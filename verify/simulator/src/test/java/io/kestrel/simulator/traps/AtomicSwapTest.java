@@ -200,6 +200,21 @@ class AtomicSwapTest {
     });
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aSwapOntoABarredSimIsRefused(boolean wasLeftOpen) {
+    tell(s -> {
+      add(s, true);
+      if (wasLeftOpen) {
+        leaveOpen(s, OLD, NEW);
+      }
+      assertThat(all(s, B, List.of(bar(NEW)))).allMatch(Answer.Stored.class::isInstance);
+      Map<Long, Sim> before = sims(s);
+      assertThat(all(s, B, List.of(swap(OLD)))).allMatch(Refusal.CONFLICT::matches);
+      assertThat(sims(s)).isEqualTo(before);
+    });
+  }
+
   @Test
   void aSwapThatWasGivenUpUndoesNoBarOfItsNewSim() {
     tell(s -> {

@@ -41,7 +41,7 @@ final class SwapModel {
       }
       sims.put(to, old);
       sims.put(from, new Sim(SimStatus.SWAPPED, to, Digits.NONE, false, 0));
-      return next.status != SimStatus.SWAPPED && next.msisdn == Digits.NONE;
+      return next.status != SimStatus.SWAPPED && next.msisdn == Digits.NONE && !next.barred;
     };
   }
 
