@@ -43,9 +43,15 @@ public record FaultyEntry(
     }
   }
 
+  /** For those who may see no subscriber. */
+  public FaultyEntry withoutSubject() {
+    return new FaultyEntry(partition, entry, kind, null, state, site, kept);
+  }
+
   public String describe() {
     if (state == State.UNREADABLE) {
-      return "partition %d cannot read %s, which %s".formatted(partition, subject, state.text);
+      return "partition %d cannot read %s, which %s"
+          .formatted(partition, subject == null ? "a subscriber" : subject, state.text);
     }
     return "partition %d, entry %d (%s%s) %s"
         .formatted(partition, entry, kind, subject == null ? "" : " for " + subject, state.text);

@@ -97,7 +97,7 @@ class RightsTest {
       O        POST sites/{site}/waive cluster/finalize partitions/{partition}/claims reset
       O        POST cluster/undos sites/{site}/suspend
       O        POST partitions/{partition}/compare partitions/{partition}/sites/{site}/rebuild
-      BO       GET faults
+      BOR      GET faults
       O        POST partitions/{partition}/faults/{entry}/set-aside
       O        POST partitions/{partition}/faults/{entry}/resume
       O        POST partitions/{partition}/faults/{entry}/discard

@@ -31,7 +31,8 @@ class PoisonTest {
       var changed = SubscriberWrite.of(IMSI, "4915100000001", KEY, KEY, "9001", 0);
       assertThatThrownBy(() -> api.put(IMSI, changed)).isInstanceOf(ApiException.class);
       awaitSetAside(lab);
-      assertThat(lab.run("status").output()).contains("ALARM SET_ASIDE", "PUT for " + IMSI);
+      assertThat(lab.run("status").output()).contains("ALARM SET_ASIDE").doesNotContain(IMSI);
+      assertThat(lab.ok("partition faults")).contains("PUT for " + IMSI);
       try (Stream<Path> kept = Files.list(lab.dir.resolve("data/b-node1/faults"))) {
         assertThat(kept.toList().getFirst())
             .content()

@@ -1,5 +1,6 @@
 package io.kestrel.admin.access;
 
+import io.kestrel.protocol.Profile;
 import io.kestrel.agent.settings.AddressRange;
 import io.kestrel.api.ApiException;
 import io.kestrel.api.Fields;
@@ -98,8 +99,21 @@ public record Grants(List<String> texts) {
         .anyMatch(grant -> grant.kind == kind && grant.covers.test(value));
   }
 
-  /** What the subscriber has already needs no grant. */
+  /**
+   * What the subscriber has already needs no grant. But a SIM without service may be on the default
+   * profile though nobody chose that, as after a swap.
+   */
   public void require(Subscriber wanted, @Nullable Subscriber stored) {
+    String usual = Profile.DEFAULT.name();
+    if (stored != null
+        && !stored.status().hasService()
+        && wanted.status().hasService()
+        && wanted.profile().equals(usual)
+        && !allow(Kind.PROFILE, usual)) {
+      throw new ApiException(
+          ApiException.FORBIDDEN,
+          "this token has no grant for the profile default, which this SIM is on: give a profile");
+    }
     for (Kind kind : Kind.values()) {
       if (!kind.added(wanted, stored).allMatch(value -> allow(kind, value))) {
         throw new ApiException(

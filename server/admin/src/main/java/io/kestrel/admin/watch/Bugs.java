@@ -47,6 +47,7 @@ final class Bugs {
     return found;
   }
 
+  /** Every role reads alarms, so they name no subscriber. */
   static List<Alarm> alarms(List<FaultyEntry> faults, List<String> sites) {
     List<Alarm> alarms = new ArrayList<>();
     for (String site : sites) {
@@ -59,7 +60,7 @@ final class Bugs {
   private static void raise(
       Alarms.Kind kind, String site, List<FaultyEntry> faults, List<Alarm> alarms) {
     List<String> lines =
-        faults.stream().filter(one -> one.site().equals(site)).map(FaultyEntry::describe).toList();
+        faults.stream().filter(one -> one.site().equals(site)).map(one -> one.withoutSubject().describe()).toList();
     if (!lines.isEmpty()) {
       String named = String.join("; ", lines.subList(0, Math.min(lines.size(), MOST_NAMED)));
       int more = lines.size() - MOST_NAMED;

@@ -592,7 +592,7 @@ paths:
   /v1/faults:
     get:
       operationId: v1FaultsGet
-      x-roles: [backup, operator]
+      x-roles: [backup, operator, read-only]
       summary: List the entries that have made the code throw
       description: Each of the `faults` has its `partition`, `entry`, `kind`, `subject`, `state`, the `site` that has halted there, and how many entries are `kept`.
       responses:
