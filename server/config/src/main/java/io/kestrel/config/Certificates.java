@@ -70,6 +70,14 @@ public final class Certificates {
     }
   }
 
+  /** Whether a file of authorities has this one, perhaps with other dates. */
+  public static boolean vouchesFor(Path file, X509Certificate authority) throws IOException {
+    return in(file).stream()
+        .anyMatch(each ->
+            each.getPublicKey().equals(authority.getPublicKey())
+                && each.getSubjectX500Principal().equals(authority.getSubjectX500Principal()));
+  }
+
   public static boolean hasRevocationList(Path file) throws IOException {
     return Files.readString(file, ISO_8859_1).contains("-----BEGIN X509 CRL-----");
   }
@@ -79,7 +87,7 @@ public final class Certificates {
    *
    * @param takesPss the JDK's TLS can use an RSA-PSS key, and BoringSSL cannot
    */
-  static void requirePair(Path certificate, Path key, boolean takesPss) {
+  public static void requirePair(Path certificate, Path key, boolean takesPss) {
     try {
       PublicKey certified = in(certificate).getFirst().getPublicKey();
       if (isBeyondTls(certified, takesPss)) {

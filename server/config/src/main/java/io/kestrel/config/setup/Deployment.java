@@ -1,5 +1,8 @@
 package io.kestrel.config.setup;
 
+import java.time.Instant;
+import java.security.cert.X509Certificate;
+import io.kestrel.config.Certificates;
 import io.kestrel.aka.HomeKey;
 import io.kestrel.config.ClusterConfig;
 import io.kestrel.config.ConfigException;
@@ -96,6 +99,9 @@ public final class Deployment {
     if (isFounded()) {
       cluster.checkSuccessorOf(cluster());
       known.addAll(cluster().members());
+      if (cluster.members().stream().map(this::processFile).anyMatch(Files::notExists)) {
+        requireTrustedAuthority();
+      }
       PrivateFiles.write(authority.resolve(CLUSTER), text);
     } else {
       text = withStandbys(clusterFile, text, cluster);
@@ -233,9 +239,30 @@ public final class Deployment {
 
   /** Gives every process a new key and certificate, under the same authority. */
   public void renewCertificates() throws IOException, GeneralSecurityException {
+    requireTrustedAuthority();
     ClusterConfig cluster = cluster();
     for (Member member : cluster.members()) {
       issue(member, cluster);
+    }
+  }
+
+  /** Call it before any change that signs, so that none writes what a process would refuse. */
+  public void requireTrustedAuthority() throws IOException {
+    List<Path> files = cluster().members().stream().map(this::processFile).filter(Files::exists).toList();
+    Path own = authority.resolve(CA);
+    Certificates.requirePair(own, authority.resolve(CA_KEY), false);
+    X509Certificate signer = Certificates.in(own).getFirst();
+    if (signer.getNotAfter().toInstant().isBefore(Instant.now())) {
+      throw new ConfigException(own + " has expired: make a new authority, as docs/secrets.md says");
+    }
+    for (Path file : files) {
+      Path trusted = ProcessConfig.read(file).tls().ca();
+      // A path of the host's own cannot be seen from here.
+      if (Files.exists(trusted) && !Certificates.vouchesFor(trusted, signer)) {
+        throw new ConfigException(
+            "%s lacks the authority in %s, so its host would refuse what that signs. If you have retired that authority, put the present one's ca.pem and ca-key.pem in its place. If it is new, append it to each host's ca.pem first"
+                .formatted(trusted, own));
+      }
     }
   }
 
@@ -330,7 +357,14 @@ public final class Deployment {
   private void add(Member member, ClusterConfig cluster, List<Member> known, Layout layout)
       throws IOException, GeneralSecurityException {
     SecretFiles secrets = member.isNode() ? handOut(member, nodeSecrets(known)) : null;
-    handOut(member, authority, List.of(CA));
+    // While the authority changes, the hosts trust two.
+    Path trusting =
+        known.stream()
+            .map(this::hostFolder)
+            .filter(folder -> Files.exists(folder.resolve(CA)))
+            .findFirst()
+            .orElse(authority);
+    handOut(member, trusting, List.of(CA));
     ProcessConfig.Tls own = issue(member, cluster);
     Optional<Path> former =
         known.stream()

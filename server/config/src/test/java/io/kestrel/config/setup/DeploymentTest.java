@@ -1,5 +1,6 @@
 package io.kestrel.config.setup;
 
+import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 import static io.kestrel.codec.Endpoint.Role.AGENT;
 import static io.kestrel.codec.Endpoint.Role.NODE;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -274,6 +275,41 @@ class DeploymentTest {
     second.verify(certificate("ca.pem").getPublicKey());
     assertThat(second.getSubjectX500Principal().getName()).isEqualTo("CN=node-0-1");
     assertThat(second.getPublicKey()).isNotEqualTo(first.getPublicKey());
+  }
+
+  @Test
+  void nothingIsSignedByAnAuthorityThatAHostLacks() throws Exception {
+    Authority.create(dir.resolve("new.pem"), dir.resolve("new-key.pem"));
+    Files.copy(dir.resolve("new.pem"), host.resolve("ca.pem"), REPLACE_EXISTING);
+    X509Certificate before = certificate("a-node1.pem");
+    new ClusterEditor(clusterFile)
+        .add(0, new ClusterConfig.Node(2, "192.0.2.12", 7400, 4, false, null));
+
+    assertThatThrownBy(deployment::renewCertificates).hasMessageContaining("lacks the authority");
+    assertThatThrownBy(this::update).hasMessageContaining("lacks the authority");
+
+    assertThat(certificate("a-node1.pem")).isEqualTo(before);
+    assertThat(dir.resolve("out/hosts/192.0.2.12")).doesNotExist();
+    assertThat(deployment.cluster().topology().nodes()).hasSize(3);
+  }
+
+  @Test
+  void norWithAnotherAuthoritysKey() throws Exception {
+    Authority.create(dir.resolve("new.pem"), dir.resolve("out/authority/ca-key.pem"));
+    assertThatThrownBy(deployment::renewCertificates).hasMessageContaining("is not the key of");
+  }
+
+  @Test
+  void aHostThatJoinsAmidAChangeOfTheAuthorityTrustsBoth() throws Exception {
+    Authority.create(dir.resolve("new.pem"), dir.resolve("new-key.pem"));
+    String both = Files.readString(host.resolve("ca.pem")) + Files.readString(dir.resolve("new.pem"));
+    for (Member member : deployment.cluster().members()) {
+      Files.writeString(deployment.hostFolder(member).resolve("ca.pem"), both);
+    }
+    new ClusterEditor(clusterFile)
+        .add(0, new ClusterConfig.Node(2, "192.0.2.12", 7400, 4, false, null));
+    update();
+    assertThat(dir.resolve("out/hosts/192.0.2.12/ca.pem")).hasContent(both);
   }
 
   @Test
