@@ -40,6 +40,11 @@ final class Errors {
     return CommandLine.ExitCode.SOFTWARE;
   }
 
+  static int reportLostOutput(CommandLine command, int exitCode) {
+    command.getErr().println("hss: the command has run, but its output could not all be written");
+    return exitCode == CommandLine.ExitCode.OK ? CommandLine.ExitCode.SOFTWARE : exitCode;
+  }
+
   private static String describe(Throwable e) {
     return switch (e) {
       case NoSuchFileException missing -> missing.getFile() + " does not exist";

@@ -102,8 +102,17 @@ public final class Hss {
     }
     return line.registerConverter(Duration.class, Durations::parse)
         .setCaseInsensitiveEnumValuesAllowed(true)
+        .setExecutionStrategy(Hss::run)
         .setParameterExceptionHandler((e, _) -> Errors.reportUsage(e))
         .setExecutionExceptionHandler((e, command, _) -> Errors.reportFailure(e, command));
+  }
+
+  private static int run(CommandLine.ParseResult parsed) {
+    int exitCode = new CommandLine.RunLast().execute(parsed);
+    parsed.asCommandLineList().forEach(command -> command.getOut().flush());
+    return System.out.checkError()
+        ? Errors.reportLostOutput(parsed.commandSpec().commandLine(), exitCode)
+        : exitCode;
   }
 
   static final class Version implements CommandLine.IVersionProvider {

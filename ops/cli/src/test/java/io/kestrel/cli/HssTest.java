@@ -1,5 +1,11 @@
 package io.kestrel.cli;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import java.io.PrintStream;
+import java.io.OutputStream;
+import java.io.IOException;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
@@ -19,6 +25,22 @@ class HssTest {
     assertHelp(Hss.commandLine("lab", "up"));
     for (String other : new String[] {"help", "--help", "lap"}) {
       assertThat(Hss.commandLine(other).getSubcommands()).containsKeys("lab", "status");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"--version", "help", "status --help"})
+  void aCommandWhoseOutputIsLostFails(String words) throws IOException {
+    String[] args = words.split(" ", -1);
+    PrintStream out = System.out;
+    OutputStream closed = OutputStream.nullOutputStream();
+    try {
+      System.setOut(new PrintStream(closed, false, UTF_8));
+      assertThat(Hss.commandLine(args).execute(args)).isZero();
+      closed.close();
+      assertThat(Hss.commandLine(args).execute(args)).isOne();
+    } finally {
+      System.setOut(out);
     }
   }
 

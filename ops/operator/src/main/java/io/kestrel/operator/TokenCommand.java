@@ -76,17 +76,44 @@ public final class TokenCommand {
     @Override
     protected void run(AdminClient api) throws IOException {
       if (out == null) {
-        say(create(api));
+        handOver(
+            api,
+            secret -> {
+              say(secret);
+              if (System.out.checkError()) {
+                throw new IOException("the output takes nothing");
+              }
+            });
         return;
       }
       if (Files.exists(out)) {
         throw ApiException.invalid(out + " exists, and may hold a token: name another file");
       }
       try (var file = new PrivateFile(out)) {
-        file.out().write((create(api) + "\n").getBytes(UTF_8));
-        file.commit();
+        handOver(
+            api,
+            secret -> {
+              file.out().write((secret + "\n").getBytes(UTF_8));
+              file.commit();
+            });
       }
       say("Created " + name + ", in " + out + ".");
+    }
+
+    private interface Keeper {
+      void keep(String secret) throws IOException;
+    }
+
+    /** A token that nobody has would only block its name. */
+    private void handOver(AdminClient api, Keeper keeper) throws IOException {
+      String secret = create(api);
+      try {
+        keeper.keep(secret);
+      } catch (IOException e) {
+        warn("The token could not be written, so it is revoked.");
+        api.call("DELETE", TokenSpec.PATH + "/" + name, null, TokenSpec.Revoked.class);
+        throw e;
+      }
     }
 
     private String create(AdminClient api) {

@@ -38,6 +38,15 @@ class TokensTest {
   }
 
   @Test
+  void aTokenThatCannotBePrintedIsRevoked() throws Exception {
+    Process create =
+        Run.started("token create unseen --role feed --expires 1d --dir", work.resolve("lab"));
+    create.getInputStream().close();
+    assertThat(create.waitFor()).isOne();
+    assertThat(lab.ok("token list")).doesNotContain("unseen");
+  }
+
+  @Test
   void aTenantNeitherSeesNorChangesAnothersSubscribers() throws Exception {
     try (AdminClient admin = lab.api();
         AdminClient tenant =
