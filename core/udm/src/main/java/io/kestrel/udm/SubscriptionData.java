@@ -27,6 +27,7 @@ final class SubscriptionData {
           List.of("IPV4", "IPV6"),
           List.of("UNSTRUCTURED"));
 
+  private static final String VISITED_APNS = "roamer-visited-apns";
   private static final Map<String, String> EDRX_RADIOS =
       Map.of("wb-eutran", "EUTRA", "nb-iot", "NBIOT", "lte-m", "LTE-M");
   private static final Pattern OPERATOR_IDENTIFIER =
@@ -134,7 +135,7 @@ final class SubscriptionData {
         .put("moSmsSubscribed", profile.sms())
         .put(
             "moSmsBarringAll",
-            subscription.barred() || attributes.list(Attribute.BARRING).contains("outgoing"));
+            subscription.barred() || bars("outgoing"));
   }
 
   private List<Apn> apnsIn(String slice) {
@@ -153,7 +154,7 @@ final class SubscriptionData {
   private void putDnnInfo(Apn apn, boolean isFirst) {
     out.put("dnn", apn.name())
         .put("defaultDnnIndicator", isFirst && !apn.name().equals(Apn.WILDCARD))
-        .put("lboRoamingAllowed", apn.attributes().has(Attribute.LOCAL_BREAKOUT))
+        .put("lboRoamingAllowed", apn.attributes().has(Attribute.LOCAL_BREAKOUT) && !bars(VISITED_APNS))
         .put("iwkEpsInd", apn.attributes().has(Attribute.INTERWORKING));
   }
 
@@ -206,13 +207,17 @@ final class SubscriptionData {
     }
   }
 
+  private boolean bars(String category) {
+    return attributes.list(Attribute.BARRING).contains(category);
+  }
+
+  /** It has one value, so beside the bar on home gateways the other is only a lack of breakout. */
   private String packetBar() {
-    List<String> bars = attributes.list(Attribute.BARRING);
     if (subscription.barred()) {
       return "ALL_PACKET_SERVICES";
-    } else if (bars.contains("roamer-home-apns")) {
+    } else if (bars("roamer-home-apns")) {
       return "ROAMER_ACCESS_HPLMN_AP";
     }
-    return bars.contains("roamer-visited-apns") ? "ROAMER_ACCESS_VPLMN_AP" : "";
+    return bars(VISITED_APNS) ? "ROAMER_ACCESS_VPLMN_AP" : "";
   }
 }

@@ -1,5 +1,7 @@
 package io.kestrel.udm;
 
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static io.kestrel.udm.Rig.CALLBACK;
 import static io.kestrel.udm.Rig.SDM;
 import static io.kestrel.udm.Rig.parse;
@@ -69,6 +71,24 @@ class SdmTest {
     assertThat(slices.get("1").findValuesAsText("dnn")).containsExactly("internet");
     assertThat(slices.get("2-00000a").findValuesAsText("dnn"))
         .containsExactly("internet", "factory");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "roamer-home-apns, ROAMER_ACCESS_HPLMN_AP, true",
+    "roamer-visited-apns, ROAMER_ACCESS_VPLMN_AP, false",
+    "'roamer-home-apns,roamer-visited-apns', ROAMER_ACCESS_HPLMN_AP, false"
+  })
+  void eachBarOfARoamerArrives(String bars, String packetBar, boolean breaksOut) {
+    Attributes breakout = Attributes.NONE.with(Attribute.LOCAL_BREAKOUT, "true");
+    Apn apn = new Apn(1, "internet", 0, 9, 8, false, true, 10, 20, breakout);
+    Profile profile = Profile.DEFAULT.with(List.of(apn), Attributes.NONE.with(Attribute.BARRING, bars));
+    var stream = rig.ask("GET", SDM + "?dataset-names=AM,SMF_SEL", "");
+    rig.reply(Rig.data(subscription(profile)));
+
+    JsonNode sets = parse(stream.response.body());
+    assertThat(sets.findValuesAsText("odbPacketServices")).containsExactly(packetBar);
+    assertThat(sets.findPath("lboRoamingAllowed").asBoolean()).isEqualTo(breaksOut);
   }
 
   @Test

@@ -13,7 +13,7 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
- * {@link Attributes} as the fields of a JSON object. An empty list or object is none, and an empty
+ * {@link Attributes} as the fields of a JSON object. An empty list or object is none, but for slices, and an empty
  * text removes a subscriber's.
  */
 public final class JsonAttributes {
@@ -77,6 +77,10 @@ public final class JsonAttributes {
                   node.isBoolean() || (node.isTextual() && !Syntax.isFlag(node.asText())));
           case TEXTS -> {
             require(attribute, node.isArray());
+            if (node.isEmpty() && attribute == Attribute.SLICES) {
+              throw ApiException.invalid(
+                  "slices is empty: name one, or leave it out, which means slice 1 for a profile and all slices for an APN");
+            }
             yield node.valueStream()
                 .map(each -> element(attribute, each, each.isTextual()))
                 .collect(Collectors.joining(","));

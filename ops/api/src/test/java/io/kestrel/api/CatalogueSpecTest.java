@@ -100,6 +100,19 @@ class CatalogueSpecTest {
         .hasMessageContaining(error);
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      value = {
+        "profiles|'slices': []",
+        "profiles|'slices': ['1', '2'], 'apns': [{'name': 'private', 'slices': []}]",
+        "apns|'slices': []"
+      })
+  void anEmptyListOfSlicesIsNotTakenForAll(String kind, String fields) {
+    aBadValueIsRefusedByItsName(kind, fields, "slices is empty");
+  }
+
   @Test
   void whateverIsAcceptedOfADamagedDocumentCanBeStoredAndSent() {
     var random = new SplittableRandom(1);

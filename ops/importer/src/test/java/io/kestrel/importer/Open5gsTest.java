@@ -1,5 +1,6 @@
 package io.kestrel.importer;
 
+import io.kestrel.protocol.Slices;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -82,6 +83,27 @@ class Open5gsTest extends Reading {
         good(DOCUMENT.replace("[]}]}]}", "[]}]}, {\"session\": [{\"name\": \"factory\"}]}]}"));
     assertThat(profile(row).apns()).extracting(Apn::name).containsExactly("internet");
     assertThat(row.notes()).singleElement().asString().contains("first slice");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          "sst": 2, "sd": "00002A" | 2-00002a
+          "sst": 1, "sd": "000001" | 1-000001
+          "sst": 3                 | 3
+          "sst": 1, "sd": "ffffff" | 1
+          """)
+  void theSliceGoesInAndOutAgain(String fields, String slice) throws IOException {
+    Row.Good row = good(DOCUMENT.replace("\"sst\": 1", fields));
+    assertThat(Slices.of(profile(row))).containsExactly(slice);
+    assertThat(row.notes()).isEmpty();
+
+    var text = new StringWriter();
+    new RowWriter(Format.OPEN5GS, text, List.of(profile(row)), 1, Optional.empty())
+        .write(row.write());
+    assertThat(good(text.toString()).profile()).isEqualTo(row.profile());
   }
 
   @Test

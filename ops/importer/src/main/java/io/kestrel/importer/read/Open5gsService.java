@@ -1,5 +1,8 @@
 package io.kestrel.importer.read;
 
+import io.kestrel.protocol.Attributes;
+import io.kestrel.protocol.Attribute;
+import io.kestrel.api.JsonAttributes;
 import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -29,6 +32,13 @@ final class Open5gsService {
   private static final int IPV4 = 1;
   private static final int IPV6 = 2;
   private static final int IPV4V6 = 3;
+  private static final int MAX_SST = 255;
+
+  /** TS 23.003 28.4.2. */
+  private static final String NO_SD = "ffffff";
+
+  private static final Set<String> SLICE_FIELDS =
+      Set.of("_id", "sst", "sd", "default_indicator", "session");
   private static final Set<String> SESSION_FIELDS =
       Set.of("_id", "name", "type", "qos", "ambr", "ue");
 
@@ -66,7 +76,7 @@ final class Open5gsService {
     }
     JsonNode slices = document.path("slice");
     if (slices.size() > 1) {
-      draft.note("only the first slice is kept, as Open5GS gives no other to an MME");
+      draft.note("only the first slice is kept, so 5G loses the others");
     }
     List<JsonNode> sessions = new ArrayList<>();
     for (JsonNode session : slices.path(0).path("session")) {
@@ -110,7 +120,22 @@ final class Open5gsService {
         mode == PACKET_AND_CIRCUIT,
         minutes * SECONDS_A_MINUTE,
         sessions.stream().map(session -> apn(session, uplink, downlink)).toList(),
-        Map.of());
+        JsonAttributes.of(slice(document.path("slice").path(0))));
+  }
+
+  /** The usual slice needs no field, so that such a profile suits a cluster without 5G. */
+  private Attributes slice(JsonNode slice) {
+    if (slice.isMissingNode()) {
+      return Attributes.NONE;
+    }
+    Open5gsReader.noteOtherFields(draft, slice, "slice.", SLICE_FIELDS);
+    int sst = or(Bson.number(slice, "sst", 0, MAX_SST), 1, "slice.sst", "");
+    String sd = requireNonNullElse(Bson.text(slice, "sd"), NO_SD).toLowerCase(Locale.ROOT);
+    if (!sd.matches("[0-9a-f]{6}")) {
+      throw ApiException.invalid("slice.sd must be 6 hex digits");
+    }
+    String name = sd.equals(NO_SD) ? "" + sst : sst + "-" + sd;
+    return Attributes.NONE.with(Attribute.SLICES, name.equals("1") ? "" : name);
   }
 
   /** A session without a rate of its own is limited by the subscriber's alone. */

@@ -1,5 +1,6 @@
 package io.kestrel.importer.write;
 
+import io.kestrel.protocol.Slices;
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.databind.node.ArrayNode;
@@ -36,13 +37,13 @@ final class Open5gsDocument {
         .putObject("sqn")
         .put("$numberLong", Long.toString(requireNonNull(row.sqn())));
     putRates(document, profile.uplinkBitsPerSecond(), profile.downlinkBitsPerSecond());
-    ArrayNode sessions =
-        document
-            .putArray("slice")
-            .addObject()
-            .put("sst", 1)
-            .put("default_indicator", true)
-            .putArray("session");
+    String[] sstAndSd = Slices.of(profile).getFirst().split("-", 2);
+    ObjectNode slice =
+        document.putArray("slice").addObject().put("sst", Integer.parseInt(sstAndSd[0]));
+    if (sstAndSd.length > 1) {
+      slice.put("sd", sstAndSd[1]);
+    }
+    ArrayNode sessions = slice.put("default_indicator", true).putArray("session");
     for (Apn apn : profile.apns().stream().limit(RowWriter.OPEN5GS_SESSIONS).toList()) {
       ObjectNode session =
           sessions
