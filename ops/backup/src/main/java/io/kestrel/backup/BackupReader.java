@@ -45,6 +45,9 @@ import org.jspecify.annotations.Nullable;
  * throws {@link UncheckedIOException}.
  */
 public final class BackupReader implements Iterator<BackupReader.Entry> {
+  /** The two cannot be told apart. */
+  public static final String OTHER_KEY = "the backup was made for another key, or its start is damaged";
+
   private static final int MAX_FRAME_BYTES = 64 << 20;
 
   /**
@@ -348,7 +351,7 @@ public final class BackupReader implements Iterator<BackupReader.Entry> {
     private IOException unreadable(GeneralSecurityException cause) {
       return new IOException(
           frames == 0
-              ? "the backup was made for another key, or its start is damaged"
+              ? OTHER_KEY
               : "the backup is damaged in frame " + frames,
           cause);
     }

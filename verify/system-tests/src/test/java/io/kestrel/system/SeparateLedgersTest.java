@@ -52,14 +52,16 @@ class SeparateLedgersTest {
     try (var lab = OperatedLab.ofNodes(work.resolve("lab"), 10)) {
       assertThat(lab.ok("backup", early)).doesNotContain("another ledger");
       lab.follow(folder).destroyForcibly().waitFor();
-      assertThat(lab.ok("backup", late)).contains("another ledger");
+      assertRefused(lab.run("backup", late), "Name it with --ledger");
+      assertThat(late.getParent()).isEmptyDirectory();
+      assertThat(lab.ok("backup", late, "--ledger", ledgerOf(late))).contains("another ledger");
     }
     try (var next = OperatedLab.ofNodes(work.resolve("new"), 0)) {
       next.closeForRestore();
       assertRefused(next.run("restore --key", key(), folder), ANOTHER);
       assertRefused(next.run("restore --key", key(), late), ANOTHER);
       next.ok("restore --key", key(), early);
-      next.ok("backup", ofHeir);
+      next.ok("backup", ofHeir, "--ledger", ledgerOf(ofHeir));
     }
     assertJumpsTwice(folder, "--ledger", ledgerOf(folder), "--ledger", ledgerOf(early));
     assertJumpsTwice(
@@ -71,7 +73,7 @@ class SeparateLedgersTest {
         "--ledger",
         ledgerOf(early));
     Path heirsKey = work.resolve("new/deployment/authority/backup.key");
-    assertThat(Run.hss("restore --dry-run --key", heirsKey, ofHeir).output()).contains(ANOTHER);
+    assertRefused(Run.hss("restore --dry-run --key", heirsKey, ofHeir), ANOTHER);
   }
 
   @Test

@@ -1,5 +1,6 @@
 package io.kestrel.operator.transfer;
 
+import java.util.Optional;
 import io.kestrel.api.AdminClient;
 import io.kestrel.api.ApiException;
 import io.kestrel.api.BackupPiece;
@@ -123,10 +124,31 @@ public final class BackupCommand extends ApiCommand {
     return ids;
   }
 
+  /** Every later restore would demand a second ledger, so none begins unless it is named. */
+  private void refuseToBeginAnother(AdminClient api, Ledgers ledgers) throws IOException {
+    if (!ledger.files.isEmpty() || ledgers.all().stream().anyMatch(Ledger::exists)) {
+      return;
+    }
+    try (Exchange start = api.download("GET", BackupPiece.Start.PATH, null)) {
+      Optional<String> others = ledgers.lacking(knownBy(start));
+      if (others.isPresent()) {
+        throw new ApiException(
+            ApiException.CONFLICT,
+            "this cluster's backups are entered in the ledger with the line %s, which is usually restores.ledger beside the follower's folder. Name it with --ledger. If it is out of reach, name a new one, which every later restore will need too"
+                .formatted(others.get()));
+      }
+    }
+  }
+
+  private static List<Integer> knownBy(Exchange answer) {
+    return Stream.of(Objects.requireNonNullElse(answer.header(BackupPiece.LEDGERS), "").split(","))
+        .filter(id -> !id.isEmpty())
+        .map(Integer::valueOf)
+        .toList();
+  }
+
   /** The operator must learn of a second ledger now, and not in the middle of a restore. */
-  private void warnOfOthers(Ledgers ledgers, String knownIds) throws IOException {
-    List<Integer> known =
-        Stream.of(knownIds.split(",")).filter(id -> !id.isEmpty()).map(Integer::valueOf).toList();
+  private void warnOfOthers(Ledgers ledgers, List<Integer> known) throws IOException {
     ledgers
         .lacking(known)
         .ifPresent(ids ->
@@ -165,6 +187,9 @@ public final class BackupCommand extends ApiCommand {
     }
     String masterKeyId = LedgerOption.masterKeyId(status);
     Ledgers ledgers = ledger.ofFile(file);
+    if (!source.local) { // The last site's copy must not wait for anything.
+      refuseToBeginAnother(api, ledgers);
+    }
     try (var backup = PrivateFile.createNew(file);
         TerminalProgress progress = TerminalProgress.ofBytes("Backup", -1);
         Exchange in = api.backup(query, ledgers.name())) {
@@ -185,7 +210,7 @@ public final class BackupCommand extends ApiCommand {
       say(
           "Wrote %s, %,d bytes, in %.1f s. Keep %s with it."
               .formatted(file, bytes, (System.nanoTime() - began) / 1e9, ledgers));
-      warnOfOthers(ledgers, Objects.requireNonNullElse(in.header(BackupPiece.LEDGERS), ""));
+      warnOfOthers(ledgers, knownBy(in));
       if (copyAge != null) {
         warn(
             LocalOption.mayLack(status, "since " + time.truncatedTo(ChronoUnit.SECONDS))

@@ -55,7 +55,7 @@ record Ledgers(List<Ledger> all) {
   Optional<String> doubtAboutOthers(Collection<Integer> known) throws IOException {
     return lacking(known)
         .map(ids ->
-            "this cluster's backups were also entered in the ledger with the line %s, so earlier restores are unknown and SQNs could repeat. Name every ledger with a --ledger of its own%s"
+            "this cluster's backups were also entered in the ledger with the line %s, so earlier restores are unknown and SQNs could repeat. Name every ledger with a --ledger of its own%s. If all backups of that ledger are deleted, docs/backup.md says how a running cluster forgets it"
                 .formatted(ids, OR_JUMP));
   }
 

@@ -1,5 +1,6 @@
 package io.kestrel.operator.transfer;
 
+import io.kestrel.backup.BackupReader;
 import static java.util.Objects.requireNonNullElse;
 
 import io.kestrel.aka.Sqn;
@@ -107,18 +108,28 @@ public final class RestoreCommand extends ApiCommand {
       return super.call();
     }
     BackupFile backup = open();
-    if (only == null) {
-      plan(backup, "", List.of());
-      objectionToLedger(backup, false)
-          .ifPresent(why -> warn("A restore into a new cluster would be refused: " + why));
-    }
+    boolean inPlace = false;
     if (connection.isGiven() && (only != null || until != null || overwrite)) {
       try (AdminClient api = connection.open()) {
+        inPlace = only == null && originOf(backup).equals(startOf(api).cluster());
         new Differences(api, this::say)
             .show(backup, only == null ? backup.items() : lackedItems(api, backup));
       }
     }
+    if (only == null) {
+      plan(backup, "", List.of());
+      objectionToLedger(backup, inPlace).ifPresent(this::object);
+    }
     return exitCode();
+  }
+
+  /** A dry run goes on to say what else it finds, and then fails too. */
+  private void object(String reason) {
+    if (!dryRun) {
+      refuse(reason);
+    }
+    warn("A restore would be refused: " + reason);
+    fail();
   }
 
   @Override
@@ -138,7 +149,7 @@ public final class RestoreCommand extends ApiCommand {
       backup.spareWithheld();
     }
     objectionToLedger(backup, originOf(backup).equals(startOf(api).cluster()))
-        .ifPresent(RestoreCommand::refuse);
+        .ifPresent(this::object);
     // This changes nothing. A line for a restore that may not write would tax every later one.
     raiseSurcharge(api, Surcharge.NONE);
     // A partition that has never served has no say in what was ended.
@@ -324,14 +335,18 @@ public final class RestoreCommand extends ApiCommand {
   }
 
   private void onDamage(String damage) {
+    boolean lacksAKey = damage.contains(BackupReader.OTHER_KEY);
+    String keys = ". If the backup key was changed, give the old and the new, each with a --key";
     if (!acceptDamage) {
       refuse(
           damage
-              + ". Check the key, use another copy, or give up the later changes with --accept-damage");
+              + (lacksAKey ? keys + ". Only if you have done so, use" : ". Use")
+              + " another copy, or give up the later changes with --accept-damage");
     }
     warn(
         damage
-            + ". The changes after that are lost. If the damaged part raised a card far, pass that with --extra-jump.");
+            + (lacksAKey ? keys + ". Without that" : ". So")
+            + " the changes after it are lost. If the damaged part raised a card far, pass that with --extra-jump.");
   }
 
   private static Instant timeOf(String text) {
@@ -391,7 +406,7 @@ public final class RestoreCommand extends ApiCommand {
             Instant.now().truncatedTo(ChronoUnit.SECONDS),
             Fields.inRange("--extra-jump", requireNonNullElse(extraJump, 0L), 0, 16 * Sqn.DELTA));
     if (extraJump == null) {
-      plan.doubtAbout(restore).ifPresent(dryRun ? this::warn : RestoreCommand::refuse);
+      plan.doubtAbout(restore).ifPresent(this::object);
     }
     long jump = restore.jump();
     if (!backup.lackedProfiles().isEmpty()) {

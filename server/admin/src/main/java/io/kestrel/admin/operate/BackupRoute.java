@@ -70,7 +70,7 @@ public final class BackupRoute {
       }
       var known = new KnownLedgers(cluster);
       List<Integer> ledgers = local ? known.withIfPossible(http) : known.with(http);
-      http.header(BackupPiece.LEDGERS, ledgers.stream().map(String::valueOf).collect(joining(",")));
+      KnownLedgers.tell(http, ledgers);
       SqnMark mark = source.sqnMark();
       Level level = cluster.level();
       Level read = levelReadBy(http);

@@ -97,9 +97,7 @@ public final class FollowRoutes {
   }
 
   public void start(Context http) {
-    if (http.header(BackupPiece.LEDGERS) != null) {
-      new KnownLedgers(cluster).with(http);
-    }
+    KnownLedgers.tell(http, new KnownLedgers(cluster).with(http));
     Round now = Rounds.from(cluster, null).next();
     boolean statesTotals = cluster.level().atLeast(Level.V8);
     var cursor =

@@ -1,5 +1,6 @@
 package io.kestrel.admin.operate;
 
+import static java.util.stream.Collectors.joining;
 import io.javalin.http.Context;
 import io.kestrel.admin.cluster.Caller;
 import io.kestrel.admin.cluster.Cluster;
@@ -48,6 +49,10 @@ public final class KnownLedgers {
     List<Integer> known = new KnownLedgers(cluster.ownCopy()).all();
     cluster.runAll(newsIn(http, known).stream().map(cluster::call).toList());
     return known;
+  }
+
+  static void tell(Context http, List<Integer> ledgers) {
+    http.header(BackupPiece.LEDGERS, ledgers.stream().map(String::valueOf).collect(joining(",")));
   }
 
   private List<Integer> all() {
