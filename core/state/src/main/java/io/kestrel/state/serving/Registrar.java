@@ -312,7 +312,7 @@ final class Registrar {
 
   /** Changes the record of the node that stays. */
   void amend(Applying entry, int row, NodeRegistration node) {
-    table.amend(row, node);
+    table.amend(entry, row, node);
     subscribers.journal.touch(entry, row);
   }
 

@@ -96,6 +96,12 @@ public final class Catalogue<T extends Encodable> {
     return size < capacity || !unheld.isEmpty() || find(value) != NONE;
   }
 
+  /** Whether an unequal value has this one's fingerprint, so that it would be taken for that. */
+  public boolean wouldMistake(T value) {
+    int id = find(value);
+    return id != NONE && !get(id).equals(value);
+  }
+
   /** The value's id, which stays its own until a matching {@link #release}. */
   public int acquire(T value) {
     int id = find(value);

@@ -1,5 +1,6 @@
 package io.kestrel.state.table;
 
+import io.kestrel.codec.Level;
 import io.kestrel.codec.Decoder;
 import io.kestrel.codec.Encoder;
 import io.kestrel.protocol.Amf;
@@ -52,7 +53,7 @@ public final class ServingTable {
           same -> same,
           new PeerKeys());
 
-  /** By subscribers' rows: each AMF whose callback is no template, or finds no room among nodes. */
+  /** By subscribers' rows: each AMF whose callback is no template, or finds no place among nodes. */
   private final Blobs own;
 
   // By subscribers' rows. They repeat two columns, so that the usual request needs no search.
@@ -116,17 +117,20 @@ public final class ServingTable {
   }
 
   public void setNode(Applying entry, int row, @Nullable NodeRegistration node) {
-    amend(row, node);
+    amend(entry, row, node);
     put(row, SINCE, entry.index());
     setNotReachable(row, false);
   }
 
   /** The same for a change in the node's record that is no new registration. */
-  public void amend(int row, @Nullable NodeRegistration node) {
+  public void amend(Applying entry, int row, @Nullable NodeRegistration node) {
+    store(row, node, node != null && isShared(entry, node.withPurged(false)));
+  }
+
+  private void store(int row, @Nullable NodeRegistration node, boolean shared) {
     used.run();
     int place = take(row);
-    int id =
-        node != null && isShared(node) ? nodes.acquire(node.withPurged(false)) : Catalogue.NONE;
+    int id = node != null && shared ? nodes.acquire(node.withPurged(false)) : Catalogue.NONE;
     nodes.release((int) rows.get(place, NODE));
     if (node != null && id == Catalogue.NONE) {
       own.put(row, Encoder.bytesOf(node));
@@ -192,7 +196,7 @@ public final class ServingTable {
   /** Leaves nothing of the subscriber, for the row's next. */
   public void vacate(int row) {
     if (index.find(row) >= 0) {
-      amend(row, null);
+      store(row, null, false);
       notReachable.clear(row);
       writes.rows.clear(placeOf(row));
       index.clear(row);
@@ -232,11 +236,12 @@ public final class ServingTable {
     own.close();
   }
 
-  private boolean isShared(NodeRegistration node) {
+  private boolean isShared(Applying entry, NodeRegistration node) {
     return kind != NodeRegistration.Kind.AMF
         || (node.host().realm().length() <= MAX_REALM
             && nodes.hasRoomFor(node)
-            && Amf.of(node.host()).isShared());
+            && Amf.of(node.host()).isShared()
+            && !(entry.since(Level.V10) && nodes.wouldMistake(node)));
   }
 
   private void loadRows(Decoder page) {

@@ -66,6 +66,21 @@ class AmfsTest {
   }
 
   @Test
+  void callbacksWithEqualHashesAreKeptApart() {
+    Amf first = amf("000001", "id1", "one/Aa");
+    Amf second = amf("000001", "id1", "one/BB");
+    assertThat(second.host().fingerprint()).isEqualTo(first.host().fingerprint());
+
+    user.succeed(put(first));
+    user.succeed(put(second));
+    user.reload();
+    assertThat(stored()).isEqualTo(second);
+    user.succeed(put(TWO));
+
+    assertThat(user.notices()).containsExactly(told("one/BB", Reason.UE_REGISTRATION_AREA_CHANGE));
+  }
+
+  @Test
   void anAmfWithTheSameIdNameOrCallbackIsNoRival() {
     user.succeed(put(ONE));
 
