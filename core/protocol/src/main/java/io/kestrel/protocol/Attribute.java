@@ -108,7 +108,7 @@ public enum Attribute {
   /** See {@link SimStatus}. */
   STATUS(51, "status", Syntax.STATUS, Wire.NONE, Scope.SUBSCRIBER),
   SWAPPED_TO(52, "swappedTo", Syntax.IMSI, Wire.NONE, Scope.SUBSCRIBER),
-  /** It came with level 9, and is here so that its column follows the earlier ones in an export. */
+  /** It came with level 10, and is here so that its column follows the earlier ones in an export. */
   EXTRA_BARRING(66, "extraBarring", BARRING.syntax, Wire.NONE, Scope.SUBSCRIBER),
 
   LOCAL_BREAKOUT(
@@ -182,7 +182,7 @@ public enum Attribute {
 
   /** The lowest level that can hold it. */
   Level level() {
-    return tag >= SMS_GATEWAY.tag ? Level.V9 : Level.V7;
+    return tag >= EXTRA_BARRING.tag ? Level.V10 : tag >= SMS_GATEWAY.tag ? Level.V9 : Level.V7;
   }
 
   /** The one of {@link TariffFeatures} without which it is not sent, if any. */

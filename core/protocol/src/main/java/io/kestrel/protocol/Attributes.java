@@ -69,12 +69,11 @@ public record Attributes(Map<Attribute, String> values) implements Encodable {
 
   /** The lowest level that can hold them, which is 7 at least. */
   Level level() {
+    Level highest = Level.V7;
     for (Attribute each : values.keySet()) {
-      if (each.level() == Level.V9) {
-        return Level.V9;
-      }
+      highest = highest.atLeast(each.level()) ? highest : each.level();
     }
-    return Level.V7;
+    return highest;
   }
 
   /** The items of the catalogue that they name. */

@@ -152,10 +152,9 @@ public record Subscriber(
 
   /** The lowest level that can hold it. */
   public Level level() {
-    if (imsData != null && (!imsData.nodes().isEmpty() || imsData.hasTold())) {
-      return Level.V9;
-    }
-    return attributes.isEmpty() && imsData == null ? Level.V6 : attributes.level();
+    Level own = attributes.isEmpty() && imsData == null ? Level.V6 : attributes.level();
+    boolean hasNodes = imsData != null && (!imsData.nodes().isEmpty() || imsData.hasTold());
+    return hasNodes && !own.atLeast(Level.V9) ? Level.V9 : own;
   }
 
   /** A write that keeps the keys and the SEQ. */

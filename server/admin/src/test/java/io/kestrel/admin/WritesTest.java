@@ -310,6 +310,17 @@ class WritesTest {
   }
 
   @Test
+  void aSubscribersOwnBarringWaitsForLevel10() {
+    String body = "{'extraBarring': ['international']}";
+    cluster().raiseLevel(Level.V9);
+    assertThat(send("PATCH", ALICE, body).join().body()).contains("level 10");
+    assertThat(send("POST", BULK, row(IMSI, "'extraBarring': ['international']")).join().body())
+        .contains("level 10");
+    cluster().raiseLevel(Level.V10);
+    assertThat(status("PATCH", ALICE, body)).isEqualTo(200);
+  }
+
+  @Test
   void aSwapHeedsTheOldSimsETag() {
     finalizeUpgrade();
     assertThat(status("PUT", "subscribers/" + OTHER_IMSI, "{'status': 'stock'}")).isEqualTo(201);

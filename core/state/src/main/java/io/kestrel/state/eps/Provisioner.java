@@ -266,7 +266,7 @@ final class Provisioner {
       if (entry.since(Level.V8) && !routedAway) {
         state.unlocated.retire(row);
       }
-      if (state.otherCore != null && !routedAway) {
+      if (entry.since(Level.V10) && state.otherCore != null && !routedAway) {
         state.otherCore.onKeysEnded(entry, row);
       }
     }
@@ -415,7 +415,8 @@ final class Provisioner {
 
   /** 5G has no Reset, so after a restore nothing else would reach an AMF that the backup lacks. */
   private boolean tellLostAmfs(int row, Applying entry, @Nullable Withdrawn change) {
-    return change != null
+    return entry.since(Level.V10)
+        && change != null
         && change.hasAmfs()
         && state.subscribers.has(row, Flag.PROVISIONED)
         && state.otherCore != null
@@ -514,7 +515,7 @@ final class Provisioner {
               .and(new Withdrawn(before.msisdn() == Digits.NONE ? 0 : Withdrawn.MSISDN, List.of()));
       // The sweep of the old profile may not have come by yet.
       state.registrations.update(row, entry, unswept == null ? withdrawn : withdrawn.and(unswept));
-      if (state.otherCore != null) {
+      if (entry.since(Level.V10) && state.otherCore != null) {
         Withdrawn lost = Withdrawn.between(whole, state.profileOf(row), entry);
         tellLostAmfs(row, entry, ofPlan == null ? lost : lost.and(ofPlan));
       }
