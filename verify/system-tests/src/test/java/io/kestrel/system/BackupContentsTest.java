@@ -29,6 +29,7 @@ class BackupContentsTest {
   private static final String IMSI = "001010000000001";
 
   @TempDir Path work;
+  private int backups;
 
   @Test
   void theKeyOfTheLastAcceptedConfigurationIsTheOneInUse() throws Exception {
@@ -102,8 +103,8 @@ class BackupContentsTest {
     }
   }
 
-  private Path backUp(OperatedLab lab) throws IOException {
-    Path file = Files.createTempDirectory(work, "backup").resolve("one.backup");
+  private Path backUp(OperatedLab lab) {
+    Path file = work.resolve(++backups + ".backup");
     lab.ok("backup", file);
     return file;
   }

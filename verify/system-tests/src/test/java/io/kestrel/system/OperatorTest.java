@@ -389,7 +389,9 @@ class OperatorTest {
         .doesNotContain("--extra-jump");
     // A ledger appears beside the copy. It knows this cluster's key, but not that backup.
     empty.ok("backup", copy.resolveSibling("second"));
-    assertThat(empty.ok("restore --dry-run --key", backupKey, copy)).contains("--extra-jump");
+    Run check = empty.run("restore --dry-run --key", backupKey, copy);
+    assertThat(check.output()).contains("--extra-jump");
+    assertThat(check.exitCode()).isOne();
     assertThat(empty.run("restore --extra-jump 0 --key", backupKey, copy).output())
         .contains("master key was in use before");
   }
