@@ -11,6 +11,7 @@
 
 **Fix.** `changeSuccessor` and `WriteIntent.moved` are gone. A write of a swapped SIM that gives a part of the service and no status is refused whenever it comes. So lifting the old SIM's bar no longer gets 200 while the customer stays barred.
 Only a write that sets the SIM `active` still asks the owner whether it overlapped: before the swap's end it means to call the swap off, and afterwards to use the card again.
+So does one with keys. We first refused those too, and an export for Open5GS, which has no status, could then not be merged back (`RoundTripTest`).
 
 **Cost.** A caller whose write meets a swap must send it again, to the new SIM. Other writes save a read.
 

@@ -112,7 +112,7 @@ final class BulkWrites {
     public void start(Consumer<Answer> answered, BulkLoad.Turn turn) {
       int before = attempts;
       provisioning.awaitTurn(fresh.imsi(), () -> attempt(answered, turn));
-      if (attempts == before && WriteIntent.activates(row)) {
+      if (attempts == before && WriteIntent.dependsOnItsArrival(row)) {
         // It may outwait a whole swap in the queue.
         cluster.call(new Provision.Get(fresh.imsi(), false, false)).start(this::noteService);
       }

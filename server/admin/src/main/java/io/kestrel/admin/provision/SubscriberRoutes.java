@@ -104,7 +104,7 @@ public final class SubscriberRoutes {
       Context http, SubscriberWrite body, Function<@Nullable Subscriber, Subscriber> over) {
     // Only the owner can say that a swap had ended before this request, which may outwait it.
     CompletableFuture<Answer> onArrival =
-        WriteIntent.activates(body) ? cluster.begin(new Provision.Get(imsi(http), true)) : null;
+        WriteIntent.dependsOnItsArrival(body) ? cluster.begin(new Provision.Get(imsi(http), true)) : null;
     return onStored(
         http,
         stored -> {

@@ -37,9 +37,11 @@ final class WriteIntent {
     }
   }
 
-  static boolean activates(SubscriberWrite body) {
+  /** Whether {@link #checkSwapped} may ask what the SIM was when this write arrived. */
+  static boolean dependsOnItsArrival(SubscriberWrite body) {
     return body.attributes().containsKey(Attribute.STATUS.field)
-        && SimStatus.of(body.own()) == SimStatus.ACTIVE;
+        ? SimStatus.of(body.own()) == SimStatus.ACTIVE
+        : body.k() != null;
   }
 
   /**
@@ -57,7 +59,8 @@ final class WriteIntent {
         body.attributes().containsKey(Attribute.STATUS.field)
             ? wanted.status() == SimStatus.SWAPPING
                 || (wanted.status() == SimStatus.ACTIVE && wasInService.getAsBoolean())
-            : givesAService(body);
+            // A file of cards has no place for a status, and repeats the service that is left.
+            : givesAService(body) && (body.k() == null || wasInService.getAsBoolean());
     if (isUnaware) {
       throw ServiceRules.swappedTo(stored.successor());
     }
