@@ -35,8 +35,8 @@ Nothing else writes a locked SIM, so the service is copied once, and the driver 
 **The owner finishes it.** A shard has no client for other partitions, so the owner of either SIM hands an intent that is 4 s old to an agent. That agent sends INQUIRE in place of GIVE, which ends an undecided swap for good.
 Letting it decide was the first plan. But the caller may have given the swap up and written the old SIM since, and only the caller's agent knows when the request arrived.
 
-**Other writes wait,** and never help. In 0.8.1 a bar of the old SIM landed between the steps and made the swap copy again. Now the API makes it on the new SIM once the swap has ended.
-Our first rule for that [lost a second write](bugs/second-write-in-a-swap-is-lost.md). Sending writes on was once rejected because two writes with one ETag would both win. Such a write now gets 412, which is true.
+**Other writes wait,** and never help. In 0.8.1 a bar of the old SIM landed between the steps and made the swap copy again. In 0.9.0 the API made it on the new SIM once the swap had ended.
+Our first rule for that [lost a second write](bugs/second-write-in-a-swap-is-lost.md), and the next [barred the wrong card](bugs/late-write-follows-a-swap.md). Such a write is now refused.
 
 **Backups.** A site that is alone mends its copy from the steps that both partitions keep. GIVE also hands over the steps by which the service came to the old SIM, so the last SIM of a chain mends the whole chain.
 
@@ -44,7 +44,7 @@ We had meant to drop the [three pauses](backup-cut.md) too, by mending every bac
 The pauses are a few lines, and the lock now enforces the last of them on everybody. So a swap is hardly quicker.
 
 **Upgrades.** The steps need level 9, and swaps get 503 until then. As a partition reaches level 9, each reservation of 0.8.1 becomes an intent with no version for the old SIM. INQUIRE then goes on if that SIM is `swapping`, and otherwise the new SIM is released.
-Until then an upgraded agent only waits for such SIMs, so a customer whose swap the upgrade has interrupted has no service. That is the price of one implementation. A restore or an import can still leave a SIM `swapping` with no intent. It is not locked, and its repeat is an ordinary swap.
+Until then an upgraded agent [ends such swaps by that release's puts](bugs/former-swap-waits-for-finalizing.md). A restore or an import can still leave a SIM `swapping` with no intent. It is not locked, and its repeat is an ordinary swap.
 
 ## Numbers and addresses stay claims
 

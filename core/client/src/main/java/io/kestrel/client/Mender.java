@@ -36,6 +36,7 @@ final class Mender {
   private final ReplicaMap replicas;
   private final Consumer<String> log;
   private final Set<SwapIntent> finishing = new HashSet<>();
+  private final Set<Integer> searching = new HashSet<>();
   private @Nullable Round round;
   private long dueNanos;
 
@@ -45,8 +46,14 @@ final class Mender {
     this.log = log;
   }
 
-  /** One round serves all partitions, so only the first that is in doubt can start it. */
+  /**
+   * One round serves all partitions, so only the first that is in doubt can start it. Below level
+   * 9, an owner also asks so for its swaps.
+   */
   void onAsked(int partition) {
+    if (FormerSwap.mayBeOpen(client) && searching.add(partition)) {
+      FormerSwap.endAllIn(client, partition, 0, () -> searching.remove(partition));
+    }
     List<Maintenance.EndDoubt> doubts = replicas.doubts();
     if (round == null && !doubts.isEmpty() && doubts.getFirst().partition() == partition) {
       round = new Round(doubts);

@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class OpenSwap {
   /** Only the intent guards the steps that no caller could have given up. */
-  private static final WriteDate UNDATED = new WriteDate(WriteDate.PROMPT.index(), WriteDate.SWAP);
+  static final WriteDate UNDATED = new WriteDate(WriteDate.PROMPT.index(), WriteDate.SWAP);
 
   private final NodeClient client;
   private final SwapIntent intent;
@@ -86,7 +86,7 @@ final class OpenSwap {
     client.afterSwapPause(() -> send(Step.CLOSE, _ -> done.accept(outcome)));
   }
 
-  private void passClaims(Answer.Given given, List<Long> keys, Runnable passed) {
+  void passClaims(Answer.Given given, List<Long> keys, Runnable passed) {
     if (keys.isEmpty()) {
       passed.run();
       return;

@@ -10,14 +10,17 @@ import io.kestrel.protocol.SubscriberState;
 import java.util.function.Consumer;
 
 /**
- * One request's wait for the swaps that hold its SIMs. It goes by the records, so it also waits for
- * a swap of release 0.8.1, whose SIMs no partition locks.
+ * One request's wait for the swaps that hold its SIMs. It goes by the records, so it also meets a
+ * {@link FormerSwap}, whose SIMs no partition locks, and ends that itself.
  */
 final class SwapLocks {
   private static final long REST_NANOS = 100_000_000;
 
   /** Enough for a swap whose agent has died. */
   private static final int MOST_RESTS = 80;
+
+  /** Its own caller may still be at work. */
+  private static final int RESTS_BETWEEN_TRIES = 20;
 
   private final NodeClient client;
   private int rests;
@@ -31,7 +34,7 @@ final class SwapLocks {
    */
   void ifFree(Subscriber sim, Runnable free, Runnable again, Consumer<Answer> failed) {
     if (sim.reservedFor() != Digits.NONE) {
-      rest(again, failed);
+      rest(sim.reservedFor(), sim.imsi(), again, failed);
     } else if (sim.status() != SimStatus.SWAPPING) {
       free.run();
     } else {
@@ -43,7 +46,7 @@ final class SwapLocks {
               failed.accept(answer);
             } else if (answer instanceof Answer.Found(SubscriberState next)
                 && next.subscriber().reservedFor() == sim.imsi()) {
-              rest(again, failed);
+              rest(sim.imsi(), sim.successor(), again, failed);
             } else {
               free.run();
             }
@@ -51,9 +54,11 @@ final class SwapLocks {
     }
   }
 
-  private void rest(Runnable again, Consumer<Answer> failed) {
+  private void rest(long oldImsi, long newImsi, Runnable again, Consumer<Answer> failed) {
     if (++rests > MOST_RESTS) {
       failed.accept(Refusal.SWAPPED.answer());
+    } else if (FormerSwap.mayBeOpen(client) && rests % RESTS_BETWEEN_TRIES == 0) {
+      new FormerSwap(client, oldImsi, newImsi, again).end();
     } else {
       client.after(REST_NANOS, again);
     }

@@ -422,7 +422,7 @@ public final class Shard implements Core {
     swaps.look(
         partitions.all(),
         context.nowNanos(),
-        intent -> services.agents.sendToOneProcess(new ToAgent.FinishSwap(intent)));
+        services.agents::sendToOneProcess);
   }
 
   private void fromAgent(Link link, Decoder message) {

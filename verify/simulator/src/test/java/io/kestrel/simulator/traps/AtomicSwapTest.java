@@ -123,16 +123,60 @@ class AtomicSwapTest {
     return all(s, A, List.of(call(request))).getFirst();
   }
 
-  /** The steps are the puts of release 0.8.1: it reserves, decides, copies and retires. */
   @ParameterizedTest
   @ValueSource(ints = {1, 2, 3, 4})
   void finalizingEndsASwapThatTheFormerReleaseLeftOpen(int steps) {
+    afterFormerSteps(
+        steps,
+        s -> {
+          all(
+              s,
+              A,
+              List.of((client, done) -> {
+                client.raiseLevel(Level.LATEST);
+                done.accept(Answer.DONE);
+              }));
+          s.run(UNTIL_THE_CLUSTER_FINISHES_MILLIS);
+          assertThat(read(s, NEW).subscriber().reservedFor()).isEqualTo(Digits.NONE);
+        });
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {2, 3})
+  void oneThatWasDecidedEndsWithoutThat(int steps) {
+    afterFormerSteps(steps, s -> s.run(UNTIL_THE_CLUSTER_FINISHES_MILLIS));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 4})
+  void aWriteEndsASwapThatTheFormerReleaseLeftOpen(int steps) {
+    afterFormerSteps(
+        steps,
+        s -> {
+          int versionOfOld = read(s, OLD).version();
+          assertThat(all(s, B, List.of(bar(NEW)))).allMatch(Answer.Stored.class::isInstance);
+          assertThat(read(s, NEW).subscriber().reservedFor()).isEqualTo(Digits.NONE);
+          if (steps < 4) {
+            assertThat(read(s, OLD).version()).as("so nobody decides it later").isGreaterThan(versionOfOld);
+          }
+          s.run(UNTIL_THE_CLUSTER_FINISHES_MILLIS);
+          assertThat(read(s, NEW).subscriber().barred()).isTrue();
+        });
+  }
+
+  /** The steps are the puts of release 0.8.1: it reserves, decides, copies and retires. */
+  private static void afterFormerSteps(int steps, Consumer<Story> ending) {
     Story.tellAt(
         Story.AT_LEVEL_8,
         1,
         Tuning.DEFAULT,
         s -> {
           add(s, true);
+          for (Host host : s.cluster.hosts()) {
+            host.install(Release.CURRENT);
+            host.restart();
+            s.run(2000);
+          }
           Subscriber old = read(s, OLD).subscriber();
           Subscriber next = read(s, NEW).subscriber();
           for (Subscriber step :
@@ -148,22 +192,12 @@ class AtomicSwapTest {
               all(s, A, List.of(call(new Provision.ClaimNumber(old.msisdn(), next.imsi(), 1))));
             }
           }
-          assertThat(all(s, B, List.of(bar(NEW)))).allMatch(Refusal.SWAPPED::matches);
-          for (Host host : s.cluster.hosts()) {
-            host.install(Release.CURRENT);
-            host.restart();
-            s.run(2000);
-          }
-          all(
-              s,
-              A,
-              List.of((client, done) -> {
-                client.raiseLevel(Level.LATEST);
-                done.accept(Answer.DONE);
-              }));
-          s.run(UNTIL_THE_CLUSTER_FINISHES_MILLIS);
+          ending.accept(s);
           int holder = steps == 1 ? OLD : NEW;
-          assertThat(read(s, holder).subscriber().hasServiceOf(customer(OLD, true))).isTrue();
+          Subscriber served = read(s, holder).subscriber();
+          assertThat(with(served, false, served.attributes()).hasServiceOf(customer(OLD, true))).isTrue();
+          assertThat(read(s, OLD).subscriber().status())
+              .isEqualTo(steps == 1 ? SimStatus.ACTIVE : SimStatus.SWAPPED);
           assertThat(foundByNumber(s)).isEqualTo(packedImsi(holder));
           assertThat(all(s, B, List.of(bar(OLD), bar(NEW))))
               .allMatch(Answer.Stored.class::isInstance);
