@@ -1,5 +1,8 @@
 package io.kestrel.operator.transfer;
 
+import io.kestrel.protocol.SimStatus;
+import java.util.TreeMap;
+import java.util.Collection;
 import static java.util.Objects.requireNonNullElse;
 
 import io.kestrel.api.ApiException;
@@ -84,6 +87,7 @@ final class BackupFile {
   private final RestoredSeqs seqs = new RestoredSeqs();
   private final Set<String> lackedProfiles = new TreeSet<>();
   private final Set<Plan> plans = new HashSet<>();
+  private final Map<Long, Subscriber> swapping = new TreeMap<>();
   private final Set<Long> sharedTotals = new HashSet<>();
   private final Map<String, Surcharge> noted = new HashMap<>();
   private final Set<Integer> ledgers = new TreeSet<>();
@@ -265,6 +269,11 @@ final class BackupFile {
     return lackedProfiles;
   }
 
+  /** The old SIMs of the swaps that were under way. */
+  Collection<Subscriber> swapping() {
+    return swapping.values();
+  }
+
   long highestSeq() {
     return highestSeq;
   }
@@ -420,6 +429,9 @@ final class BackupFile {
     } else {
       subscribers++;
       plans.add(entry.subscriber().plan());
+      if (entry.subscriber().status() == SimStatus.SWAPPING) {
+        swapping.put(entry.subscriber().imsi(), entry.subscriber());
+      }
     }
   }
 

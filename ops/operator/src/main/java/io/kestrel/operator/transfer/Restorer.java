@@ -69,10 +69,11 @@ final class Restorer {
 
   private Baselines surcharges = new Baselines(List.of());
 
-  /** By the new SIM, the old SIM of each swap that was under way. */
-  private final Long2ObjectHashMap<Subscriber> openSwaps = new Long2ObjectHashMap<>();
+  private final OpenSwaps swaps;
 
-  Restorer(AdminClient api, BackupFile backup, long extraSeqs, Consumer<String> warnings) {
+  Restorer(AdminClient api, BackupFile backup, long extraSeqs, Consumer<String> warnings)
+      throws IOException {
+    swaps = new OpenSwaps(backup);
     this.extraSeqs = extraSeqs;
     this.api = api;
     this.backup = backup;
@@ -107,7 +108,10 @@ final class Restorer {
     if (!refused.isEmpty()) {
       retry(refused);
     }
-    openSwaps.values().forEach(this::finishSwap);
+    backup.swapping().stream()
+        .map(swaps::ended)
+        .filter(row -> row.status() == SimStatus.SWAPPING)
+        .forEach(this::finishSwap);
     // A row gets no claim on an address that a later row has yet to give up.
     partitionsWithAddresses.stream()
         .gather(
@@ -176,8 +180,7 @@ final class Restorer {
   /**
    * A row is refused while another subscriber has its number, so the refused first give up the ones
    * that they have now. Partitions are read at different times, so a number that moved meanwhile is
-   * in the backup twice, and goes to its last holder. If that is the new SIM of a swap, servers may
-   * have written to it since, so the old SIM is retired, and the swap is not repeated.
+   * in the backup twice, and goes to its last holder.
    */
   private void retry(LongHashSet refused) throws IOException {
     Long2LongHashMap lastHolders = lastHoldersOfNumbersOf(refused);
@@ -210,7 +213,6 @@ final class Restorer {
     return backup.read(
         "Compare",
         entries -> {
-          List<Subscriber> taken = new ArrayList<>();
           // A number's last holder is a refused row, or follows one.
           var holders = new Long2LongHashMap(Digits.NONE);
           subscribers(entries, false)
@@ -219,12 +221,7 @@ final class Restorer {
                 if (imsis.contains(row.imsi()) || holders.containsKey(row.msisdn())) {
                   holders.put(row.msisdn(), row.imsi());
                 }
-                Subscriber old = openSwaps.get(row.imsi());
-                if (old != null && old.msisdn() == row.msisdn()) {
-                  taken.add(old);
-                }
               });
-          taken.forEach(old -> holders.replace(old.msisdn(), old.imsi(), old.successor()));
           return holders;
         });
   }
@@ -262,11 +259,6 @@ final class Restorer {
 
   /** A row whose number goes to another. */
   private Subscriber outdone(Subscriber row, long holder) {
-    if (row.status() == SimStatus.SWAPPING && row.successor() == holder) {
-      openSwaps.remove(holder);
-      Subscriber dead = row.retired(holder).withKeys(row.keys()).withSeq(row.seq());
-      return dead.withImsData(row.imsData() == null ? null : ImsData.NONE);
-    }
     warn(
         row.imsi(),
         "is restored without its number, which moved to "
@@ -275,6 +267,7 @@ final class Restorer {
     return row;
   }
 
+  /** The cluster may have a new SIM that the backup, or the list of IMSIs, lacks. */
   private void finishSwap(Subscriber old) {
     String to = Digits.unpack(old.successor());
     try {
@@ -284,7 +277,10 @@ final class Restorer {
           new Swap(to),
           JsonNode.class);
     } catch (ApiException e) {
-      warn(old.imsi(), "was being swapped to " + to + ", which you must repeat: " + e.reason());
+      warn(
+          old.imsi(),
+          "was being swapped to %s, and has no service: %s. If no other SIM has its customer, set it active, or put that one into stock and repeat the swap"
+              .formatted(to, e.reason()));
     }
   }
 
@@ -299,9 +295,6 @@ final class Restorer {
   private SubscriberWrite toWrite(Subscriber stored) {
     if (overwrites && !stored.staticAddresses().isEmpty()) {
       partitionsWithAddresses.add(surcharges.partitionOf(stored.imsi()));
-    }
-    if (stored.status() == SimStatus.SWAPPING) {
-      openSwaps.put(stored.successor(), stored);
     }
     if (backup.lackedProfiles().contains(stored.profile())) {
       warn(stored.imsi(), "gets the profile default in place of " + stored.profile());
@@ -348,8 +341,8 @@ final class Restorer {
     return deleted;
   }
 
-  private static Stream<Subscriber> subscribers(
+  private Stream<Subscriber> subscribers(
       Stream<BackupReader.Entry> entries, boolean deleted) {
-    return entries.filter(row -> row.deleted() == deleted).map(BackupReader.Entry::subscriber);
+    return entries.filter(row -> row.deleted() == deleted).map(BackupReader.Entry::subscriber).map(swaps::ended);
   }
 }
