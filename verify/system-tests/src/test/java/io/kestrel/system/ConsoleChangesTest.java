@@ -1,5 +1,6 @@
 package io.kestrel.system;
 
+import io.kestrel.api.Json;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.api.AdminClient;
@@ -58,6 +59,56 @@ class ConsoleChangesTest {
     browser.press("#stock");
     browser.await("#stock", "Put into stock");
     assertThat(api.get(spare).msisdn()).isEqualTo(number + "1");
+  }
+
+  @Test
+  void aRateWithAUnitIsNotStoredWithoutIt() throws Exception {
+    find(customer);
+    browser.fill("[name=uplink]", "1,5 M");
+    assertThat(browser.run("return '' + document.getElementById('edit').checkValidity()"))
+        .isEqualTo("false");
+    browser.fill("[name=uplink]", " 1500000");
+    browser.press("#save");
+    browser.await("#outcome", "Saved");
+    assertThat(api.get(customer).attributes().get("uplinkBitsPerSecond").asLong())
+        .isEqualTo(1_500_000);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"#find .primary", "#new", "#sign-out", "#stock"})
+  void typedTextIsNeitherDroppedNorSavedUnasked(String button) throws Exception {
+    find(customer);
+    browser.fill("[name=roaming]", "false");
+    browser.press(button);
+    assertThat(browser.awaitDialog().getText()).containsAnyOf("unsaved changes", "saved too");
+    browser.dialog().dismiss();
+    assertThat(browser.find("[name=roaming]").getDomProperty("value")).isEqualTo("false");
+  }
+
+  @Test
+  void aPhoneOn5gIsShownAsServed() throws Exception {
+    String nodes =
+        """
+        {"ims": {"servingNodes": [
+          {"kind": "amf", "host": "amf-00101-cafe00", "instanceId": "one", "callback": "http://127.0.0.1:1/{supi}"},
+          {"kind": "smsf", "host": "smsf.example.org", "realm": "example.org", "number": "4477001"}]}}
+        """;
+    api.call("PATCH", AdminClient.subscriberPath(customer), Json.MAPPER.readTree(nodes), Object.class);
+    find("imsi-" + customer, customer);
+    assertThat(browser.text("#copies")).containsPattern("amf-00101-cafe00\\s+no\\s+yes");
+    find("tel:+" + number, customer);
+    browser.fill("[name=ofPrefix]", customer);
+    browser.press("#list");
+    browser.await("#listed", "amf-00101-cafe00");
+  }
+
+  @Test
+  void aSwapToANumberSaysWhatItTakes() throws Exception {
+    find(customer);
+    browser.press("#swap");
+    browser.dialog().sendKeys("+" + number);
+    browser.dialog().accept();
+    browser.await("#outcome", "neither an IMSI nor an ICCID");
   }
 
   @Test

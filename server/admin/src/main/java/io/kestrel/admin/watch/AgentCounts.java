@@ -1,5 +1,6 @@
 package io.kestrel.admin.watch;
 
+import java.util.stream.Stream;
 import io.kestrel.agent.watch.AgentMetrics;
 import io.kestrel.agent.watch.HttpMetrics;
 import io.kestrel.agent.watch.Series;
@@ -43,15 +44,7 @@ public final class AgentCounts implements MultiCollector {
         IntStream.range(0, Series.BUCKETS - 1)
             .mapToObj(bucket -> Series.boundNanos(bucket) / 1e6)
             .toList(),
-        seriesBy(AgentCounts::command).entrySet().stream()
-            .map(each ->
-                new Traffic.Procedure(
-                    each.getKey(),
-                    total(each.getValue()),
-                    declined(each.getValue()),
-                    failed(each.getValue()),
-                    LongStream.of(buckets(each.getValue())).boxed().toList()))
-            .toList(),
+        Stream.concat(commands(), operations()).toList(),
         byPeer.entrySet().stream()
             .map(each ->
                 new Traffic.Peer(
@@ -61,6 +54,33 @@ public final class AgentCounts implements MultiCollector {
                     declined(each.getValue()),
                     failed(each.getValue())))
             .toList());
+  }
+
+  private Stream<Traffic.Procedure> commands() {
+    return seriesBy(AgentCounts::command).entrySet().stream()
+        .map(each ->
+            procedure(each.getKey(), each.getValue(), declined(each.getValue()), failed(each.getValue())));
+  }
+
+  /** Those of the 5G core, where 403 and 404 are the answers about a subscriber. */
+  private Stream<Traffic.Procedure> operations() {
+    Map<String, List<Series>> failures = operationsWith("(?!2..|40[34]).*");
+    Map<String, List<Series>> declined = operationsWith("40[34]");
+    return operationsWith(".*").entrySet().stream()
+        .map(each -> {
+          long refused = total(declined.getOrDefault(each.getKey(), List.of()));
+          long failed = total(failures.getOrDefault(each.getKey(), List.of()));
+          return procedure("5G " + each.getKey(), each.getValue(), refused, failed);
+        });
+  }
+
+  private Map<String, List<Series>> operationsWith(String statuses) {
+    return httpBy(one -> one.inbound() && one.status().matches(statuses), HttpMetrics.Outcome::operation);
+  }
+
+  private static Traffic.Procedure procedure(String name, List<Series> all, long declined, long failed) {
+    return new Traffic.Procedure(
+        name, total(all), declined, failed, LongStream.of(buckets(all)).boxed().toList());
   }
 
   @Override
@@ -84,7 +104,7 @@ public final class AgentCounts implements MultiCollector {
         waits("hss_wait_seconds", "command", seriesBy(AgentCounts::command)),
         httpCounter("hss_udm_requests", true),
         httpCounter("hss_udm_sent", false),
-        waits("hss_udm_wait_seconds", "operation", httpBy(true, HttpMetrics.Outcome::operation)),
+        waits("hss_udm_wait_seconds", "operation", httpBy(HttpMetrics.Outcome::inbound, HttpMetrics.Outcome::operation)),
         httpRefusals(),
         events(),
         gauge("hss_agent_overloaded", isOverloaded() ? 1 : 0),
@@ -103,7 +123,7 @@ public final class AgentCounts implements MultiCollector {
 
   private CounterSnapshot httpCounter(String name, boolean inbound) {
     var counter = CounterSnapshot.builder().name(name).help(MetricHelp.of(name + "_total"));
-    httpBy(inbound, one -> Labels.of("operation", one.operation(), "status", one.status()))
+    httpBy(one -> one.inbound() == inbound, one -> Labels.of("operation", one.operation(), "status", one.status()))
         .forEach((labels, series) -> counter.dataPoint(point(labels, (double) total(series))));
     return counter.build();
   }
@@ -122,10 +142,10 @@ public final class AgentCounts implements MultiCollector {
   }
 
   private <K extends Comparable<K>> Map<K, List<Series>> httpBy(
-      boolean inbound, Function<HttpMetrics.Outcome, K> key) {
+      Predicate<HttpMetrics.Outcome> wanted, Function<HttpMetrics.Outcome, K> key) {
     return threads.stream()
         .flatMap(thread -> thread.http().outcomes().stream())
-        .filter(one -> one.inbound() == inbound)
+        .filter(wanted)
         .collect(
             Collectors.groupingBy(
                 key,

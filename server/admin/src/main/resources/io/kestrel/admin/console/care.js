@@ -34,10 +34,26 @@ function linesAbout({ iccid, status, swappedTo, state, staticAddresses = {} }) {
       (each) => `Repository data: ${each.serviceIndication}, sequence number ${each.sequenceNumber}`,
     ),
     state.registeredAt &&
-      `Last registered at ${state.registeredAt}, in network ${state.visitedPlmn}, by ${state.rat}, with device ${state.imeisv ?? "unknown"}`,
+      `Last registered on LTE at ${state.registeredAt}, in network ${state.visitedPlmn}, by ${state.rat}, with device ${state.imeisv ?? "unknown"}`,
     refusal &&
-      `Last refused at ${refusal.time}, in network ${refusal.visitedPlmn}, through ${refusal.mme ?? "an MME"}: ${refusal.reason} (${refusal.result})`,
+      `Last refused on LTE at ${refusal.time}, in network ${refusal.visitedPlmn}, through ${refusal.mme ?? "an MME"}: ${refusal.reason} (${refusal.result})`,
   ];
+}
+
+/** @param {Subscriber["state"]} state @param {string} kind */
+export function nodeOf(state, kind) {
+  return state.ims?.servingNodes?.find((each) => each.kind === kind);
+}
+
+/** @param {Subscriber["state"]} state */
+export function servingNodes(state) {
+  return [state.mme, nodeOf(state, "amf")?.host].filter(Boolean).join(", ") || "none";
+}
+
+/** Whether every node that had the phone has dropped it. @param {Subscriber["state"]} state */
+export function isPurged(state) {
+  const amf = nodeOf(state, "amf");
+  return amf ? amf.purged && (state.purged || !state.mme) : state.purged;
 }
 
 export function clearMatches() {
@@ -77,7 +93,7 @@ export async function listMatches(prefix = plainNumber(filter.ofPrefix.value)) {
       found.push(...page.subscribers);
       page.withheld?.forEach(withheld.add, withheld);
       next = page.next;
-      fillTable("listed", ["IMSI", "MSISDN", "Profile", "Barred", "Status", "MME"], found.map(cellsOf));
+      fillTable("listed", ["IMSI", "MSISDN", "Profile", "Barred", "Status", "MME or AMF"], found.map(cellsOf));
     }
     const total = next ? (await call(`subscribers:count?${query}`, { signal: AbortSignal.timeout(COUNT_MILLIS) })).count : found.length;
     if (total === 0 && turn === asked && /^00[1-9]/.test(prefix)) {
@@ -92,5 +108,5 @@ export async function listMatches(prefix = plainNumber(filter.ofPrefix.value)) {
 
 /** @param {Subscriber} subscriber */
 function cellsOf({ imsi, msisdn = "none", profile, barred, status = "active", state }) {
-  return [imsi, msisdn, profile, barred ? "yes" : "no", status, state.mme ?? "none"];
+  return [imsi, msisdn, profile, barred ? "yes" : "no", status, servingNodes(state)];
 }

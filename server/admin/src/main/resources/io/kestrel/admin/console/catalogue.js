@@ -61,7 +61,7 @@ async function run(action) {
   try {
     say((await action()) ?? "", "good");
   } catch (error) {
-    const doubt = hasStatus(error, NO_ANSWER) && (action === save || action === remove) ? ", so the change may or may not be stored" : "";
+    const doubt = action === save || action === remove ? doubtAfter(error) : "";
     const advice = hasStatus(error, NO_ANSWER, PRECONDITION_FAILED) ? ". Press List and then its name, to edit what is stored" : "";
     say(`${/** @type {Error} */ (error).message}${doubt}${advice}.`, "bad");
   } finally {
@@ -69,8 +69,16 @@ async function run(action) {
   }
 }
 
-function mayDropText() {
+export function mayDropText() {
   return byId("item-edit").hidden || json.value === opened.text || confirm(`Drop your unsaved changes to ${nameField.value || "the new item"}?`);
+}
+
+/** A browser repeats a call unasked if its connection is reset, and the repeat then meets the first. @param {unknown} error */
+function doubtAfter(error) {
+  if (hasStatus(error, PRECONDITION_FAILED)) {
+    return ". That may be by this very change, if its first answer was lost";
+  }
+  return hasStatus(error, NO_ANSWER) ? ", so the change may or may not be stored" : "";
 }
 
 /** @param {string} text @param {"good"|"bad"|"muted"} tone */

@@ -1,10 +1,10 @@
 // @ts-check
 import { call, hasStatus, UNAUTHORIZED, UNAVAILABLE } from "./api.js";
-import { startCataloguePanel } from "./catalogue.js";
+import { mayDropText, startCataloguePanel } from "./catalogue.js";
 import { showCluster } from "./cluster.js";
 import { byId } from "./dom.js";
 import { showRoutes } from "./routes.js";
-import { showReach, showRights, startSubscriberPanel } from "./subscriber.js";
+import { mayDropEdits, showReach, showRights, startSubscriberPanel } from "./subscriber.js";
 import { showTraffic } from "./traffic.js";
 
 const POLL_MILLIS = 1000;
@@ -76,7 +76,8 @@ async function poll() {
     showSignedIn(true);
   } catch (error) {
     if (hasStatus(error, UNAUTHORIZED)) {
-      signOut("That token is not valid.");
+      const expiry = /expired at \S+/.exec(/** @type {Error} */ (error).message);
+      signOut(`That token is not valid${expiry ? `: it ${expiry[0]}` : ""}.`);
       return;
     }
     showSilence();
@@ -100,7 +101,7 @@ byId("sign-in").addEventListener("submit", (event) => {
   byId("sign-in").hidden = true;
   poll();
 });
-byId("sign-out").addEventListener("click", () => signOut(""));
+byId("sign-out").addEventListener("click", () => mayDropEdits() && mayDropText() && signOut(""));
 // The tab may have another user by the time that Back leads here.
 addEventListener("pagehide", () => (document.body.hidden = true));
 addEventListener("pageshow", (event) => event.persisted && location.reload());
@@ -112,4 +113,5 @@ if (sessionStorage.getItem("token")) {
   showTrouble(sessionStorage.getItem("signedOut") ?? "");
   sessionStorage.removeItem("signedOut");
   showSignedIn(false);
+  byId("token").focus();
 }

@@ -14,9 +14,9 @@ import { call, callTagged, FORBIDDEN, hasStatus, NOT_FOUND, UNAVAILABLE } from "
  * @typedef {{subscriber: Subscriber, copies: Copies, confirmed: boolean, etag: string}} Found confirmed, if by its owner
  */
 
-/** A number without the marks that people write into one, such as a "(0)" after the country code. Every field reads numbers so. @param {string} typed */
+/** A number without the marks that people write into one, such as a "(0)" after the country code, or a 5G core's "imsi-". Every field reads numbers so. @param {string} typed */
 export function plainNumber(typed) {
-  const dotted = typed.replace(/(?<=\d\s*)\(0\)|[\s\p{Cf}\p{Pd}()]/gu, "");
+  const dotted = typed.replace(/^\s*(imsi-|tel:)/i, "").replace(/^\s*msisdn-/i, "+").replace(/(?<=\d\s*)\(0\)|[\s\p{Cf}\p{Pd}()]/gu, "");
   // A spreadsheet's ".0" is no further digit, so it stays and is refused.
   return /^\+?\d+\.00?$/.test(dotted) ? dotted : dotted.replaceAll(".", "");
 }

@@ -1,6 +1,6 @@
 // @ts-check
 import { call, callTagged, hasStatus, NO_ANSWER, NOT_FOUND, PRECONDITION_FAILED, UNAVAILABLE } from "./api.js";
-import { clearMatches, listMatches, showCare } from "./care.js";
+import { clearMatches, isPurged, listMatches, nodeOf, servingNodes, showCare } from "./care.js";
 import { byId, count, fillTable, keepingFocus } from "./dom.js";
 import { lookUp, plainNumber, read } from "./lookup.js";
 
@@ -24,6 +24,21 @@ let doubted = "";
 
 /** Whether the owner is being asked to confirm what is shown. */
 let confirming = false;
+
+/** The form as it was shown. */
+let untouched = "";
+
+function typed() {
+  return JSON.stringify([...form.querySelectorAll("input, select")].map((/** @type {any} */ field) => [field.value, field.checked]));
+}
+
+function hasEdits() {
+  return !byId("subscriber").hidden && typed() !== untouched;
+}
+
+export function mayDropEdits() {
+  return !hasEdits() || confirm(`Drop your unsaved changes to ${shown?.subscriber.imsi ?? "the new subscriber"}?`);
+}
 
 /** Offers only what the token may do. @param {{name: string, role: string, imsiPrefixes: string[], mayWrite: boolean}} token */
 export function showRights({ name, role, imsiPrefixes, mayWrite }) {
@@ -86,8 +101,8 @@ function markUnconfirmed(unconfirmed) {
 }
 
 export function startSubscriberPanel() {
-  on("find", "submit", () => open(() => lookUp(/** @type {HTMLInputElement} */ (byId("query")).value)));
-  on("new", "click", () => open(async () => undefined));
+  on("find", "submit", () => mayDropEdits() && open(() => lookUp(/** @type {HTMLInputElement} */ (byId("query")).value)));
+  on("new", "click", () => mayDropEdits() && open(async () => undefined));
   on("reload", "click", () => reopen(doubted));
   on("edit", "submit", () => (shown ? save(shown) : add()));
   on("filter", "submit", listMatches);
@@ -163,14 +178,19 @@ function typedNames(field) {
   return [...new Set(field.value.toLowerCase().split(/[\s,;]+/))].filter(Boolean).sort();
 }
 
+/** A field for numbers would drop a comma or a unit as it is typed. @param {HTMLInputElement} field @returns {number|""} */
+function typedRate(field) {
+  return field.value.trim() && Number(field.value);
+}
+
 function typedOwnFields() {
   const roaming = form.roaming.value.trim();
   return ownFields({
     extraApns: typedNames(form.extraApns),
     extraBarring: typedNames(form.extraBarring),
     roaming: /^(true|false)$/i.test(roaming) ? roaming.toLowerCase() === "true" : roaming,
-    uplinkBitsPerSecond: form.uplink.value && form.uplink.valueAsNumber,
-    downlinkBitsPerSecond: form.downlink.value && form.downlink.valueAsNumber,
+    uplinkBitsPerSecond: typedRate(form.uplink),
+    downlinkBitsPerSecond: typedRate(form.downlink),
   });
 }
 
@@ -222,7 +242,7 @@ async function add() {
     say("An IMSI has only digits.", "bad");
     return;
   }
-  const body = { ...fields(), amf: form.amf.value.trim(), sqn: form.sqn.valueAsNumber };
+  const body = { ...fields(), amf: form.amf.value.trim(), sqn: Number(form.sqn.value) };
   const done = await change(imsi, "PUT", { "If-None-Match": "*" }, `Added ${imsi} at two sites.`, body);
   if (done) {
     await reopen(imsi, done);
@@ -244,7 +264,8 @@ async function toggleStock(found) {
   const question = status
     ? `Activate ${imsi}? A swap to ${swappedTo} cut it off, so it may be lost or stolen. Whoever holds it gets service.`
     : `Put ${imsi} into stock? Its phone is cut off.`;
-  if (form.reportValidity() && (status === "stock" || confirm(question))) {
+  const edits = hasEdits() ? " Your other changes in the form are saved too." : "";
+  if (form.reportValidity() && (status === "stock" || confirm(question + edits))) {
     await save(found, status ? "active" : "stock");
   }
 }
@@ -265,10 +286,12 @@ async function swap({ subscriber, etag }) {
     say("A swap moves only what is stored. Save your changes first, or reload.", "bad", imsi);
     return;
   }
-  const typed = plainNumber(prompt(`${imsi} is cut off, and its number and plan move. Give the new SIM's IMSI or ICCID.`, swappedTo) ?? "");
-  if (typed) {
+  const card = plainNumber(prompt(`${imsi} is cut off, and its number and plan move. Give the new SIM's IMSI or ICCID.`, swappedTo) ?? "");
+  if (card && !/^(\d{6,15}|89\d{16,18}f*)$/i.test(card)) {
+    say(`${card} is neither an IMSI nor an ICCID. The new SIM has no number yet.`, "bad");
+  } else if (card) {
     await act(imsi, async () => {
-      const to = typed.length > 15 ? (await call(`iccids/${encodeURIComponent(typed)}`)).imsi : typed;
+      const to = card.length > 15 ? (await call(`iccids/${card}`)).imsi : card;
       await call(`subscribers/${imsi}:swap`, { method: "POST", headers: { "If-Match": etag }, body: JSON.stringify({ to }) });
       await reopen(to, `Swapped ${imsi} to ${to}.`);
     });
@@ -420,6 +443,7 @@ function show({ found, profiles }) {
     form.uplink.value = own.uplinkBitsPerSecond;
     form.downlink.value = own.downlinkBitsPerSecond;
   }
+  untouched = typed();
   byId("subscriber").hidden = false;
 }
 
@@ -429,15 +453,15 @@ function showCopies({ subscriber, copies }) {
   byId("identity").textContent = `IMSI ${subscriber.imsi}, in partition ${copies.partition}, ${owner}`;
   fillTable(
     "copies",
-    ["Site", "Version", "MME", "Purged", "Registered for SMS", "Centres waiting", "Next SEQ", "Notices owed to"],
+    ["Site", "Version", "MME or AMF", "Purged", "Registered for SMS", "Centres waiting", "Next SEQ", "Notices owed to"],
     copies.sites.map(({ site, subscriber: copy, error }) =>
       copy
         ? [
             site,
             count(copy.version),
-            copy.state.mme ?? "none",
-            copy.state.purged ? "yes" : "no",
-            copy.state.registeredForSms ? "yes" : "no",
+            servingNodes(copy.state),
+            isPurged(copy.state) ? "yes" : "no",
+            copy.state.registeredForSms || nodeOf(copy.state, "smsf") ? "yes" : "no",
             copy.state.waitingCentres.join(", ") || "none",
             count(copy.state.nextSeq),
             copy.state.noticesOwed.join(", ") || "nobody",

@@ -26,4 +26,16 @@ class AgentCountsTest {
     assertThat(new AgentCounts(List.of(thread)).traffic().peers())
         .containsExactly(new Traffic.Peer("smsc", 0, 6, 2, 3));
   }
+
+  @Test
+  void theRequestsOfA5gCoreCountToo() {
+    var thread = new AgentMetrics();
+    for (int status : new int[] {200, 201, 403, 404, 400, 503, 0}) {
+      thread.http().add(true, "register_amf", status, 0);
+    }
+    thread.http().add(false, "notify", 500, 0);
+    assertThat(new AgentCounts(List.of(thread)).traffic().commands())
+        .extracting(one -> List.of(one.command(), one.total(), one.declined(), one.failed()))
+        .containsExactly(List.of("5G register_amf", 7L, 2L, 3L));
+  }
 }
