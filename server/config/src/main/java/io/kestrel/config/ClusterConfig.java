@@ -469,7 +469,7 @@ public record ClusterConfig(
     Node node = node(member.site(), member.id());
     if (node.shards != was.shards) {
       throw new ConfigException(
-          member.name() + " keeps its " + was.shards + " shards; replace the node to resize it");
+          "%s keeps its %d shards, so put that number back; to resize it, run 'hss cluster add-node --shards N', and then 'hss cluster remove-node %1$s'".formatted(member.name(), was.shards));
     }
     if (node.replacements < was.replacements) {
       throw new ConfigException(

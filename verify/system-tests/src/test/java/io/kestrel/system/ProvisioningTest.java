@@ -1,5 +1,6 @@
 package io.kestrel.system;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -174,6 +175,16 @@ class ProvisioningTest {
     assertThat(lab.ok("import", Files.writeString(work.resolve("once.csv"), first)))
         .contains("1 already there");
     assertThat(api.get("001017000000001").version()).isOne();
+  }
+
+  @Test
+  void anImportReadsAPipe() throws Exception {
+    Process run = Run.started("import /dev/stdin --dir", lab.dir);
+    try (var in = run.outputWriter(UTF_8)) {
+      in.write("imsi,ki,opc\n001017000000077,%s,%s\n".formatted(K, K));
+    }
+    assertThat(new String(run.getInputStream().readAllBytes(), UTF_8)).contains("1 added");
+    assertThat(run.waitFor()).isZero();
   }
 
   @Test

@@ -52,7 +52,9 @@ class SeparateLedgersTest {
     try (var lab = OperatedLab.ofNodes(work.resolve("lab"), 10)) {
       assertThat(lab.ok("backup", early)).doesNotContain("another ledger");
       lab.follow(folder).destroyForcibly().waitFor();
-      assertRefused(lab.run("backup", late), "Name it with --ledger");
+      Run unnamed = lab.run("backup", late);
+      assertThat(unnamed.output()).contains("Name it with --ledger");
+      assertThat(unnamed.exitCode()).isOne();
       assertThat(late.getParent()).isEmptyDirectory();
       assertThat(lab.ok("backup", late, "--ledger", ledgerOf(late))).contains("another ledger");
     }

@@ -162,7 +162,7 @@ class WholeRestoreTest {
     Path withData = backup(List.of(plain.withImsData(data)));
     assertThat(restore(withData).exitCode()).isZero();
 
-    String dryRun = "restore --dry-run --overwrite --key";
+    String dryRun = "restore --dry-run --overwrite --extra-jump 0 --key";
     Path key = authority().resolve("backup.key");
     assertThat(lab.ok(dryRun, key, backup(List.of(plain))))
         .contains(imsi(index) + " changes the Sh data");

@@ -1,5 +1,6 @@
 package io.kestrel.operator.transfer;
 
+import org.jspecify.annotations.Nullable;
 import io.kestrel.api.BulkResult;
 import io.kestrel.api.Json;
 import io.kestrel.config.setup.PrivateFile;
@@ -33,13 +34,13 @@ final class Checkpoint {
 
   private record Note(int version, String source, String options, String cluster, Counts counts) {}
 
-  private final Path note;
+  private final @Nullable Path note;
   private final String source;
   private final String options;
   private final String cluster;
 
   /** The rows so far count only for the same options, and in the same life of one cluster. */
-  Checkpoint(List<Path> files, Path note, String options, String cluster) throws IOException {
+  Checkpoint(List<Path> files, @Nullable Path note, String options, String cluster) throws IOException {
     this.note = note;
     this.options = options;
     this.cluster = cluster;
@@ -55,7 +56,7 @@ final class Checkpoint {
   }
 
   Counts load() throws IOException {
-    if (Files.notExists(note)) {
+    if (note == null || Files.notExists(note)) {
       return Counts.NONE;
     }
     Note saved = Json.parse(Files.readAllBytes(note), Note.class);
@@ -77,6 +78,9 @@ final class Checkpoint {
   }
 
   void save(Counts counts) throws IOException {
+    if (note == null) {
+      return;
+    }
     try (var file = new PrivateFile(note)) {
       file.out().write(Json.bytes(new Note(VERSION, source, options, cluster, counts)));
       file.commit();
@@ -84,6 +88,8 @@ final class Checkpoint {
   }
 
   void clear() throws IOException {
-    Files.deleteIfExists(note);
+    if (note != null) {
+      Files.deleteIfExists(note);
+    }
   }
 }

@@ -62,11 +62,12 @@ final class ExportLosses {
   }
 
   void count(SubscriberWrite row) throws IOException {
+    // A backup holds each remembered deletion as an empty document.
     ImsDataSpec ims = row.ims();
     note(
         Loss.IMS_DATA,
         ims != null
-            && !(requireNonNullElse(ims.repositoryData(), List.of()).isEmpty()
+            && !(requireNonNullElse(ims.repositoryData(), List.<ImsDataSpec.Document>of()).stream().allMatch(document -> "".equals(document.serviceData()))
                 && requireNonNullElse(ims.stnSr(), "").isEmpty()));
     Plan plan = row.plan();
     if (format == Format.CSV) {

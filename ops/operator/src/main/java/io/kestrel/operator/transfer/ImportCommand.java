@@ -141,7 +141,7 @@ public final class ImportCommand extends ApiCommand {
   @Option(
       names = "--progress-file",
       paramLabel = "FILE",
-      description = "Where to note how far it got (default: the first FILE.progress).")
+      description = "Where to note how far it got (default: the first FILE.progress, if that can be written).")
   @Nullable Path progressFile;
 
   @Override
@@ -154,6 +154,10 @@ public final class ImportCommand extends ApiCommand {
     }
     if (!knownCards.isEmpty() && knownCards.size() != files.size()) {
       throw new IOException("a card proves only its own file: give one --known-card for each");
+    }
+    if (resume && noteOfProgress() == null) {
+      throw new IOException(
+          "no progress is noted beside a pipe or in a read-only folder: import without --resume, which is safe");
     }
     if ((dryRun || show) && !connection.isGiven()) {
       rehearse(null);
@@ -226,7 +230,7 @@ public final class ImportCommand extends ApiCommand {
     var checkpoint =
         new Checkpoint(
             files,
-            requireNonNullElse(progressFile, Path.of(files.getFirst() + ".progress")),
+            noteOfProgress(),
             meaning(options.getFirst()),
             lifeOf(api));
     Checkpoint.Counts counts;
@@ -264,6 +268,16 @@ public final class ImportCommand extends ApiCommand {
     if (counts.failed() > 0) {
       fail();
     }
+  }
+
+  /** Null for a pipe, or a file in a folder that takes no note, which are imported all the same. */
+  private @Nullable Path noteOfProgress() {
+    Path usual = Path.of(files.getFirst() + ".progress").toAbsolutePath();
+    boolean fits =
+        files.stream().allMatch(Files::isRegularFile)
+            && !usual.startsWith("/dev")
+            && Files.isWritable(usual.resolveSibling(""));
+    return progressFile == null && fits ? Path.of(files.getFirst() + ".progress") : progressFile;
   }
 
   /** The options that decide what becomes of a row. */

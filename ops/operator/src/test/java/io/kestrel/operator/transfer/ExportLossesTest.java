@@ -72,6 +72,15 @@ class ExportLossesTest {
     assertThat(losses.warnings()).anyMatch(each -> each.contains("more than 4 APNs: 1 "));
   }
 
+  @ParameterizedTest
+  @CsvSource({"'', 0", "<ServiceData/>, 1"})
+  void aRememberedDeletionIsNoShData(String content, int warnings) throws IOException {
+    var losses = new ExportLosses(Format.CSV, List.of(Profile.DEFAULT));
+    String document = "{'serviceIndication':'a','sequenceNumber':1,'serviceData':'" + content + "'}";
+    losses.count(row("default", "'ims':{'repositoryData':[" + document + "]}"));
+    assertThat(losses.warnings()).hasSize(warnings);
+  }
+
   /** An import refuses any other name that its cluster lacks. */
   @Test
   void aChangedDefaultProfileIsNamedForCsv() throws IOException {
