@@ -19,6 +19,6 @@ All addresses of a connection must be listed. An SCTP peer names its further add
 **Options that lost.** Refusing a second connection in a name would shut out MMEs that have several, and would let a stranger who came first keep the MME out.
 Refusing peers at level 7, in place of the file, would have let `finalize` cut off every MME of an agent whose copy of the file was stale. Remembering in `hss init` that a file once had addresses would have blocked a rollback.
 
-**What is left.** Hosts that share an address or a range can use each other's names, and a relay is trusted for the hosts behind it. An agent that starts with no node in reach does not know the level, and takes the file.
+**What is left.** Hosts that share an address or a range can use each other's names, and a relay is trusted for the hosts behind it. An agent that starts with no node in reach takes the file, but admits no such peer until a node has told it a level below 7 (`PeerAddressesTest.norDoesItAdmitAnyBeforeANodeHasToldTheLevel`).
 
 **Test.** `PeerAddressesTest` replaces a test that was expected to fail. `ClusterConfigTest`, `DeploymentTest` and `OpenListenerTest` cover the refusals.
