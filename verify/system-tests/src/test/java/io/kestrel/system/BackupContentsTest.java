@@ -92,7 +92,7 @@ class BackupContentsTest {
             .as("the header for a follower of 0.8.0")
             .isEqualTo((byte) 4);
       }
-      assertThat(Files.readAllBytes(backup)[VERSION_OFFSET]).isEqualTo((byte) 6);
+      assertThat(Files.readAllBytes(backup)[VERSION_OFFSET]).isEqualTo((byte) 7);
     }
     try (var lab = OperatedLab.ofNodes(work.resolve("new"), 0);
         AdminClient api = lab.api()) {

@@ -284,7 +284,7 @@ class OperatorTest {
         "an import yields to the traffic", () -> lab.ok("import", late).contains("live traffic"));
     assertThat(lab.ok("import --rate 0", late)).doesNotContain("live traffic");
     assertThat(lab.ok("audit")).contains(" 0 differ");
-    lab.ok("backup", seen.resolve("backup"));
+    lab.ok("backup", seen.resolve("backup"), "--ledger", seen.resolve("ledger"));
     lab.ok("export", seen.resolve("export.csv"));
     assertThat(lab.ok("site drain b")).contains("owns nothing");
     lab.ok("site undrain b");
@@ -351,7 +351,7 @@ class OperatorTest {
     var far = new MmeList.Mme("far.example", "example");
     api.call("POST", "/v1/unlocated", new MmeList(List.of(far)), MmeList.class);
     Path backup = Files.createDirectory(work.resolve("backups")).resolve("first");
-    lab.ok("backup", backup);
+    lab.ok("backup", backup, "--ledger", backup.resolveSibling("restores.ledger"));
     lab.ok("reset --finish");
     assertThat(lab.run("restore --key", backupKey, backup).output()).contains("--overwrite");
     long subscribers = api.status().subscribers();

@@ -187,7 +187,8 @@ public final class BackupCommand extends ApiCommand {
     }
     String masterKeyId = LedgerOption.masterKeyId(status);
     Ledgers ledgers = ledger.ofFile(file);
-    if (!source.local) { // The last site's copy must not wait for anything.
+    boolean isAtLevel9 = Objects.requireNonNullElse(status.level(), 0) >= Level.V9.number();
+    if (isAtLevel9 && !source.local) { // The last site's copy must not wait for anything.
       refuseToBeginAnother(api, ledgers);
     }
     try (var backup = PrivateFile.createNew(file);
@@ -219,7 +220,7 @@ public final class BackupCommand extends ApiCommand {
     } catch (ApiException e) {
       throw source.withRemedy(e, status);
     }
-    if (Objects.requireNonNullElse(status.level(), 0) >= Level.V9.number()) {
+    if (isAtLevel9) {
       warnOfWithheld(api);
     }
     try {

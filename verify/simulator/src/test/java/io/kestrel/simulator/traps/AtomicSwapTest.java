@@ -160,7 +160,10 @@ class AtomicSwapTest {
             assertThat(read(s, OLD).version()).as("so nobody decides it later").isGreaterThan(versionOfOld);
           }
           s.run(UNTIL_THE_CLUSTER_FINISHES_MILLIS);
-          assertThat(read(s, NEW).subscriber().barred()).isTrue();
+          Subscriber barred = read(s, NEW).subscriber();
+          assertThat(barred.barred()).isTrue();
+          Subscriber lifted = with(barred, false, barred.attributes());
+          all(s, A, List.of(call(new Provision.Put(lifted, read(s, NEW).version()))));
         });
   }
 
@@ -194,8 +197,7 @@ class AtomicSwapTest {
           }
           ending.accept(s);
           int holder = steps == 1 ? OLD : NEW;
-          Subscriber served = read(s, holder).subscriber();
-          assertThat(with(served, false, served.attributes()).hasServiceOf(customer(OLD, true))).isTrue();
+          assertThat(read(s, holder).subscriber().hasServiceOf(customer(OLD, true))).isTrue();
           assertThat(read(s, OLD).subscriber().status())
               .isEqualTo(steps == 1 ? SimStatus.ACTIVE : SimStatus.SWAPPED);
           assertThat(foundByNumber(s)).isEqualTo(packedImsi(holder));
