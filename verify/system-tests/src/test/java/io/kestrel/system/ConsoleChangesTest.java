@@ -90,7 +90,8 @@ class ConsoleChangesTest {
     String nodes =
         """
         {"ims": {"servingNodes": [
-          {"kind": "amf", "host": "amf-00101-cafe00", "instanceId": "one", "callback": "http://127.0.0.1:1/{supi}"},
+          {"kind": "amf", "host": "amf-00101-cafe00", "instanceId": "one", "callback": "http://127.0.0.1:1/{supi}",
+           "dataCallback": "http://127.0.0.1:1/data/{supi}"},
           {"kind": "smsf", "host": "smsf.example.org", "realm": "example.org", "number": "4477001"}]}}
         """;
     api.call("PATCH", AdminClient.subscriberPath(customer), Json.MAPPER.readTree(nodes), Object.class);
