@@ -13,6 +13,6 @@
 
 Find now takes `imsi-` and `tel:`, a swap to a number is explained, an expired token is called so, and the header wraps on a phone.
 
-**Not fixed.** A refusal on 5G is recorded nowhere, so the line now says "Last refused on LTE". A restarted agent does not know which peers had left before, so it lacks their PEER_DOWN. The other agents keep it, and the alert rule takes the maximum.
+**Not fixed.** A refusal on 5G is recorded nowhere, so the line now says "Last refused on LTE". A list's rows have no AMF, so its column says "MME on LTE". A restarted agent does not know which peers had left before, so it lacks their PEER_DOWN. The other agents keep it, and the alert rule takes the maximum.
 
 **Test.** `ConsoleChangesTest`, from `aRateWithAUnitIsNotStoredWithoutIt` on, and `AgentCountsTest.theRequestsOfA5gCoreCountToo`.

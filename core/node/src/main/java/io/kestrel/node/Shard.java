@@ -419,10 +419,7 @@ public final class Shard implements Core {
         .mapToInt(Partition::id)
         .min()
         .ifPresent(id -> services.agents.sendToOneProcess(new ToAgent.Mend(id)));
-    swaps.look(
-        partitions.all(),
-        context.nowNanos(),
-        services.agents::sendToOneProcess);
+    swaps.look(partitions.all(), context.nowNanos(), services.agents::sendToOneProcess);
   }
 
   private void fromAgent(Link link, Decoder message) {

@@ -1,11 +1,10 @@
 package io.kestrel.node;
 
-import java.util.List;
-import io.kestrel.state.PartitionState;
 import io.kestrel.codec.Level;
 import io.kestrel.protocol.ToAgent;
-import io.kestrel.protocol.SwapIntent;
+import io.kestrel.state.PartitionState;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 
@@ -36,6 +35,8 @@ final class SwapWatch {
     if (state.eps.isAt(Level.V9)) {
       return state.eps.intents.open().stream().<ToAgent>map(ToAgent.FinishSwap::new).toList();
     }
-    return state.eps.searches.anyIsSwapping() ? List.of(new ToAgent.Mend(partition.id())) : List.of();
+    return state.eps.searches.anyIsSwapping()
+        ? List.of(new ToAgent.Mend(partition.id()))
+        : List.of();
   }
 }

@@ -108,7 +108,9 @@ public enum Attribute {
   /** See {@link SimStatus}. */
   STATUS(51, "status", Syntax.STATUS, Wire.NONE, Scope.SUBSCRIBER),
   SWAPPED_TO(52, "swappedTo", Syntax.IMSI, Wire.NONE, Scope.SUBSCRIBER),
-  /** It came with level 10, and is here so that its column follows the earlier ones in an export. */
+  /**
+   * It came with level 10, and is here so that its column follows the earlier ones in an export.
+   */
   EXTRA_BARRING(66, "extraBarring", BARRING.syntax, Wire.NONE, Scope.SUBSCRIBER),
 
   LOCAL_BREAKOUT(

@@ -133,9 +133,7 @@ final class SubscriptionData {
     out.put("mtSmsSubscribed", profile.sms())
         .put("mtSmsBarringAll", subscription.barred())
         .put("moSmsSubscribed", profile.sms())
-        .put(
-            "moSmsBarringAll",
-            subscription.barred() || bars("outgoing"));
+        .put("moSmsBarringAll", subscription.barred() || bars("outgoing"));
   }
 
   private List<Apn> apnsIn(String slice) {
@@ -154,7 +152,9 @@ final class SubscriptionData {
   private void putDnnInfo(Apn apn, boolean isFirst) {
     out.put("dnn", apn.name())
         .put("defaultDnnIndicator", isFirst && !apn.name().equals(Apn.WILDCARD))
-        .put("lboRoamingAllowed", apn.attributes().has(Attribute.LOCAL_BREAKOUT) && !bars(VISITED_APNS))
+        .put(
+            "lboRoamingAllowed",
+            apn.attributes().has(Attribute.LOCAL_BREAKOUT) && !bars(VISITED_APNS))
         .put("iwkEpsInd", apn.attributes().has(Attribute.INTERWORKING));
   }
 

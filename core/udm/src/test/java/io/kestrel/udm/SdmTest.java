@@ -1,7 +1,5 @@
 package io.kestrel.udm;
 
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static io.kestrel.udm.Rig.CALLBACK;
 import static io.kestrel.udm.Rig.SDM;
 import static io.kestrel.udm.Rig.parse;
@@ -22,6 +20,8 @@ import io.kestrel.protocol.Syntax;
 import io.kestrel.protocol.UdmRequest;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class SdmTest {
   private static final Apn INTERNET = Profile.DEFAULT.apns().getFirst();
@@ -82,7 +82,8 @@ class SdmTest {
   void eachBarOfARoamerArrives(String bars, String packetBar, boolean breaksOut) {
     Attributes breakout = Attributes.NONE.with(Attribute.LOCAL_BREAKOUT, "true");
     Apn apn = new Apn(1, "internet", 0, 9, 8, false, true, 10, 20, breakout);
-    Profile profile = Profile.DEFAULT.with(List.of(apn), Attributes.NONE.with(Attribute.BARRING, bars));
+    Profile profile =
+        Profile.DEFAULT.with(List.of(apn), Attributes.NONE.with(Attribute.BARRING, bars));
     var stream = rig.ask("GET", SDM + "?dataset-names=AM,SMF_SEL", "");
     rig.reply(Rig.data(subscription(profile)));
 

@@ -13,8 +13,8 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
- * {@link Attributes} as the fields of a JSON object. An empty list or object is none, but for slices, and an empty
- * text removes a subscriber's.
+ * {@link Attributes} as the fields of a JSON object. An empty list or object is none, but for
+ * slices, and an empty text removes a subscriber's.
  */
 public final class JsonAttributes {
   private static final JsonNodeFactory NODES = JsonNodeFactory.instance;

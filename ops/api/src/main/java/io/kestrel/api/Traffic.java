@@ -3,8 +3,8 @@ package io.kestrel.api;
 import java.util.List;
 
 /**
- * One agent's Diameter and 5G traffic since it started. A request is declined if its answer is a fact
- * about the subscriber, such as absent or unknown. It has failed if it has any other error.
+ * One agent's Diameter and 5G traffic since it started. A request is declined if its answer is a
+ * fact about the subscriber, such as absent or unknown. It has failed if it has any other error.
  *
  * @param boundsMillis the upper bounds of all buckets but the last
  */

@@ -46,7 +46,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class BackupReader implements Iterator<BackupReader.Entry> {
   /** The two cannot be told apart. */
-  public static final String OTHER_KEY = "the backup was made for another key, or its start is damaged";
+  public static final String OTHER_KEY =
+      "the backup was made for another key, or its start is damaged";
 
   private static final int MAX_FRAME_BYTES = 64 << 20;
 
@@ -350,10 +351,7 @@ public final class BackupReader implements Iterator<BackupReader.Entry> {
 
     private IOException unreadable(GeneralSecurityException cause) {
       return new IOException(
-          frames == 0
-              ? OTHER_KEY
-              : "the backup is damaged in frame " + frames,
-          cause);
+          frames == 0 ? OTHER_KEY : "the backup is damaged in frame " + frames, cause);
     }
   }
 }

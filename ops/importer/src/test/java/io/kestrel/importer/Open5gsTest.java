@@ -1,6 +1,5 @@
 package io.kestrel.importer;
 
-import io.kestrel.protocol.Slices;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -8,6 +7,7 @@ import io.kestrel.importer.read.Row;
 import io.kestrel.importer.write.RowWriter;
 import io.kestrel.protocol.Apn;
 import io.kestrel.protocol.Profile;
+import io.kestrel.protocol.Slices;
 import io.kestrel.protocol.StaticAddress;
 import java.io.IOException;
 import java.io.StringWriter;

@@ -418,7 +418,8 @@ class WritesTest {
             node.store(node.subscribers.get(other).withServiceOf(alice("default", true)));
           }
         };
-    assertThat(send(method, path, row(IMSI, "'barred': false")).join().body()).contains("has been swapped to " + OTHER_IMSI);
+    assertThat(send(method, path, row(IMSI, "'barred': false")).join().body())
+        .contains("has been swapped to " + OTHER_IMSI);
     assertThat(node.subscribers.get(other).barred()).isTrue();
   }
 

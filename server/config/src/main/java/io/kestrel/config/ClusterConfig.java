@@ -469,7 +469,8 @@ public record ClusterConfig(
     Node node = node(member.site(), member.id());
     if (node.shards != was.shards) {
       throw new ConfigException(
-          "%s keeps its %d shards, so put that number back; to resize it, run 'hss cluster add-node --shards N', and then 'hss cluster remove-node %1$s'".formatted(member.name(), was.shards));
+          "%s keeps its %d shards, so put that number back; to resize it, run 'hss cluster add-node --shards N', and then 'hss cluster remove-node %1$s'"
+              .formatted(member.name(), was.shards));
     }
     if (node.replacements < was.replacements) {
       throw new ConfigException(

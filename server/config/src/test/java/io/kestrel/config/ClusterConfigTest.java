@@ -145,7 +145,8 @@ class ClusterConfigTest {
         .hasMessageContaining("set it back to 96");
     assertThatThrownBy(
             () -> parse(EXAMPLE.replace("shards: 4", "shards: 2")).checkSuccessorOf(first))
-        .hasMessageContainingAll("a-node1 keeps its 4 shards", "add-node --shards", "remove-node a-node1");
+        .hasMessageContainingAll(
+            "a-node1 keeps its 4 shards", "add-node --shards", "remove-node a-node1");
   }
 
   private static ClusterConfig parse(String text) {

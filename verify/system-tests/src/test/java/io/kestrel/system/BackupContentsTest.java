@@ -8,7 +8,6 @@ import io.kestrel.api.ClusterId;
 import io.kestrel.api.MmeList;
 import io.kestrel.api.WaitingTexts;
 import io.kestrel.backup.BackupKeys;
-import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;

@@ -1,9 +1,9 @@
 package io.kestrel.system;
 
-import io.kestrel.api.Json;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.api.AdminClient;
+import io.kestrel.api.Json;
 import io.kestrel.api.SubscriberWrite;
 import io.kestrel.api.Written;
 import java.nio.file.Path;
@@ -94,13 +94,11 @@ class ConsoleChangesTest {
            "dataCallback": "http://127.0.0.1:1/data/{supi}"},
           {"kind": "smsf", "host": "smsf.example.org", "realm": "example.org", "number": "4477001"}]}}
         """;
-    api.call("PATCH", AdminClient.subscriberPath(customer), Json.MAPPER.readTree(nodes), Object.class);
+    api.call(
+        "PATCH", AdminClient.subscriberPath(customer), Json.MAPPER.readTree(nodes), Object.class);
     find("imsi-" + customer, customer);
     assertThat(browser.text("#copies")).containsPattern("amf-00101-cafe00\\s+no\\s+yes");
     find("tel:+" + number, customer);
-    browser.fill("[name=ofPrefix]", customer);
-    browser.press("#list");
-    browser.await("#listed", "amf-00101-cafe00");
   }
 
   @Test

@@ -112,7 +112,8 @@ class EarlierReleaseTest {
                       path, shown, api.call("GET", "/v1/" + path, null, JsonNode.class)));
         }
         Path stored = work.resolve("stored");
-        assertThat(lab.run("backup", stored, "--ledger", work.resolve("stored.ledger")).exitCode()).isEqualTo(isOfLevel9() ? 1 : 0);
+        assertThat(lab.run("backup", stored, "--ledger", work.resolve("stored.ledger")).exitCode())
+            .isEqualTo(isOfLevel9() ? 1 : 0);
         assertThat(
                 withoutSqns(exportOf(stored, lab.dir.resolve("deployment/authority/backup.key"))))
             .hasSameElementsAs(withoutSqns(exportOf(BACKUP)));

@@ -1,8 +1,8 @@
 package io.kestrel.state.table;
 
-import io.kestrel.codec.Level;
 import io.kestrel.codec.Decoder;
 import io.kestrel.codec.Encoder;
+import io.kestrel.codec.Level;
 import io.kestrel.protocol.Amf;
 import io.kestrel.protocol.NodeRegistration;
 import io.kestrel.state.entry.Applying;
@@ -53,7 +53,9 @@ public final class ServingTable {
           same -> same,
           new PeerKeys());
 
-  /** By subscribers' rows: each AMF whose callback is no template, or finds no place among nodes. */
+  /**
+   * By subscribers' rows: each AMF whose callback is no template, or finds no place among nodes.
+   */
   private final Blobs own;
 
   // By subscribers' rows. They repeat two columns, so that the usual request needs no search.

@@ -1,15 +1,15 @@
 package io.kestrel.importer.read;
 
-import io.kestrel.protocol.Attributes;
-import io.kestrel.protocol.Attribute;
-import io.kestrel.api.JsonAttributes;
 import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.kestrel.api.ApiException;
 import io.kestrel.api.ApnSpec;
 import io.kestrel.api.Fields;
+import io.kestrel.api.JsonAttributes;
 import io.kestrel.api.ProfileSpec;
+import io.kestrel.protocol.Attribute;
+import io.kestrel.protocol.Attributes;
 import io.kestrel.protocol.Profile;
 import java.util.ArrayList;
 import java.util.List;

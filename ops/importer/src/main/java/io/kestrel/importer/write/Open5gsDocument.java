@@ -1,6 +1,5 @@
 package io.kestrel.importer.write;
 
-import io.kestrel.protocol.Slices;
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.databind.node.ArrayNode;
@@ -9,6 +8,7 @@ import io.kestrel.api.Json;
 import io.kestrel.api.SubscriberWrite;
 import io.kestrel.protocol.Apn;
 import io.kestrel.protocol.Profile;
+import io.kestrel.protocol.Slices;
 import io.kestrel.protocol.StaticAddress;
 import java.util.List;
 

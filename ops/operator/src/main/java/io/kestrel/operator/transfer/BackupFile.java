@@ -1,8 +1,5 @@
 package io.kestrel.operator.transfer;
 
-import io.kestrel.protocol.SimStatus;
-import java.util.TreeMap;
-import java.util.Collection;
 import static java.util.Objects.requireNonNullElse;
 
 import io.kestrel.api.ApiException;
@@ -23,6 +20,7 @@ import io.kestrel.protocol.Digits;
 import io.kestrel.protocol.Item;
 import io.kestrel.protocol.Plan;
 import io.kestrel.protocol.Profile;
+import io.kestrel.protocol.SimStatus;
 import io.kestrel.protocol.Subscriber;
 import io.kestrel.protocol.Surcharge;
 import java.io.IOException;
@@ -33,6 +31,7 @@ import java.nio.file.Path;
 import java.security.PrivateKey;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Iterator;
@@ -40,6 +39,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;

@@ -1,6 +1,5 @@
 package io.kestrel.operator.transfer;
 
-import org.jspecify.annotations.Nullable;
 import io.kestrel.api.BulkResult;
 import io.kestrel.api.Json;
 import io.kestrel.config.setup.PrivateFile;
@@ -9,6 +8,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.StringJoiner;
+import org.jspecify.annotations.Nullable;
 
 /**
  * How far the import of some files has got. Rows may be sent twice, so a lost note costs only time.
@@ -40,7 +40,8 @@ final class Checkpoint {
   private final String cluster;
 
   /** The rows so far count only for the same options, and in the same life of one cluster. */
-  Checkpoint(List<Path> files, @Nullable Path note, String options, String cluster) throws IOException {
+  Checkpoint(List<Path> files, @Nullable Path note, String options, String cluster)
+      throws IOException {
     this.note = note;
     this.options = options;
     this.cluster = cluster;

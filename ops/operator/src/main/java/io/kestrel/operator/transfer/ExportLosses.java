@@ -67,7 +67,8 @@ final class ExportLosses {
     note(
         Loss.IMS_DATA,
         ims != null
-            && !(requireNonNullElse(ims.repositoryData(), List.<ImsDataSpec.Document>of()).stream().allMatch(document -> "".equals(document.serviceData()))
+            && !(requireNonNullElse(ims.repositoryData(), List.<ImsDataSpec.Document>of()).stream()
+                    .allMatch(document -> "".equals(document.serviceData()))
                 && requireNonNullElse(ims.stnSr(), "").isEmpty()));
     Plan plan = row.plan();
     if (format == Format.CSV) {

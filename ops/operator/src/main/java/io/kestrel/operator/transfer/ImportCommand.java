@@ -1,7 +1,5 @@
 package io.kestrel.operator.transfer;
 
-import static java.util.Objects.requireNonNullElse;
-
 import io.kestrel.aka.Sqn;
 import io.kestrel.api.AdminClient;
 import io.kestrel.api.ApiException;
@@ -141,7 +139,8 @@ public final class ImportCommand extends ApiCommand {
   @Option(
       names = "--progress-file",
       paramLabel = "FILE",
-      description = "Where to note how far it got (default: the first FILE.progress, if that can be written).")
+      description =
+          "Where to note how far it got (default: the first FILE.progress, if that can be written).")
   @Nullable Path progressFile;
 
   @Override
@@ -228,11 +227,7 @@ public final class ImportCommand extends ApiCommand {
     long began = System.nanoTime();
     List<ReadOptions> options = options();
     var checkpoint =
-        new Checkpoint(
-            files,
-            noteOfProgress(),
-            meaning(options.getFirst()),
-            lifeOf(api));
+        new Checkpoint(files, noteOfProgress(), meaning(options.getFirst()), lifeOf(api));
     Checkpoint.Counts counts;
     try (TerminalProgress progress = TerminalProgress.ofBytes("Import", totalBytes());
         InputFiles input = input(progress, options);

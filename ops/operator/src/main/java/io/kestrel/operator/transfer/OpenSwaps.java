@@ -14,8 +14,8 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Takes the swaps that a backup holds under way to their ends, before anything is written. In a last
- * site's copy, the new SIM may be as it was some swaps earlier or later.
+ * Takes the swaps that a backup holds under way to their ends, before anything is written. In a
+ * last site's copy, the new SIM may be as it was some swaps earlier or later.
  */
 final class OpenSwaps {
   /** Their old SIMs, and all to which those lead. */
@@ -35,7 +35,9 @@ final class OpenSwaps {
     }
   }
 
-  /** A row as it is to be restored. One that is still swapping has no new SIM that can take over. */
+  /**
+   * A row as it is to be restored. One that is still swapping has no new SIM that can take over.
+   */
   Subscriber ended(Subscriber row) {
     return sims.isEmpty() ? row : sims.getOrDefault(row.imsi(), row);
   }

@@ -1,6 +1,5 @@
 package io.kestrel.operator.transfer;
 
-import io.kestrel.backup.BackupReader;
 import static java.util.Objects.requireNonNullElse;
 
 import io.kestrel.aka.Sqn;
@@ -11,6 +10,7 @@ import io.kestrel.api.ClusterId;
 import io.kestrel.api.ClusterStatus;
 import io.kestrel.api.Fields;
 import io.kestrel.backup.Archive;
+import io.kestrel.backup.BackupReader;
 import io.kestrel.backup.Choice;
 import io.kestrel.backup.Ledger;
 import io.kestrel.backup.RestoreRule.Restore;

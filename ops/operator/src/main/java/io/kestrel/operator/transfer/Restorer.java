@@ -25,7 +25,6 @@ import io.kestrel.protocol.Subscriber;
 import io.kestrel.protocol.Surcharge;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
@@ -341,8 +340,10 @@ final class Restorer {
     return deleted;
   }
 
-  private Stream<Subscriber> subscribers(
-      Stream<BackupReader.Entry> entries, boolean deleted) {
-    return entries.filter(row -> row.deleted() == deleted).map(BackupReader.Entry::subscriber).map(swaps::ended);
+  private Stream<Subscriber> subscribers(Stream<BackupReader.Entry> entries, boolean deleted) {
+    return entries
+        .filter(row -> row.deleted() == deleted)
+        .map(BackupReader.Entry::subscriber)
+        .map(swaps::ended);
   }
 }

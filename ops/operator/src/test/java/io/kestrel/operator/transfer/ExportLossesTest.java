@@ -76,7 +76,8 @@ class ExportLossesTest {
   @CsvSource({"'', 0", "<ServiceData/>, 1"})
   void aRememberedDeletionIsNoShData(String content, int warnings) throws IOException {
     var losses = new ExportLosses(Format.CSV, List.of(Profile.DEFAULT));
-    String document = "{'serviceIndication':'a','sequenceNumber':1,'serviceData':'" + content + "'}";
+    String document =
+        "{'serviceIndication':'a','sequenceNumber':1,'serviceData':'" + content + "'}";
     losses.count(row("default", "'ims':{'repositoryData':[" + document + "]}"));
     assertThat(losses.warnings()).hasSize(warnings);
   }

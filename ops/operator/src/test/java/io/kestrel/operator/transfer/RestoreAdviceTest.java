@@ -18,9 +18,8 @@ class RestoreAdviceTest extends WrittenFolder {
     check.dryRun = true;
 
     assertThatThrownBy(check::call)
-        .satisfies(
-            refusal ->
-                assertThat(refusal.getMessage())
-                    .containsSubsequence("each with a --key", "Only if", "--accept-damage"));
+        .satisfies(refusal ->
+            assertThat(refusal.getMessage())
+                .containsSubsequence("each with a --key", "Only if", "--accept-damage"));
   }
 }

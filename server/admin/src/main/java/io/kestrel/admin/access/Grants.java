@@ -1,6 +1,5 @@
 package io.kestrel.admin.access;
 
-import io.kestrel.protocol.Profile;
 import io.kestrel.agent.settings.AddressRange;
 import io.kestrel.api.ApiException;
 import io.kestrel.api.Fields;
@@ -8,6 +7,7 @@ import io.kestrel.protocol.AccessToken;
 import io.kestrel.protocol.Attribute;
 import io.kestrel.protocol.Digits;
 import io.kestrel.protocol.Item;
+import io.kestrel.protocol.Profile;
 import io.kestrel.protocol.StaticAddress;
 import io.kestrel.protocol.Subscriber;
 import java.math.BigInteger;

@@ -1,7 +1,6 @@
 package io.kestrel.admin.operate;
 
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
-import static java.util.stream.Collectors.joining;
 
 import io.javalin.http.Context;
 import io.kestrel.admin.access.QueryParameters;
@@ -12,7 +11,6 @@ import io.kestrel.admin.cluster.Rounds;
 import io.kestrel.admin.cluster.SqnMark;
 import io.kestrel.api.AdminClient;
 import io.kestrel.api.ApiException;
-import io.kestrel.api.BackupPiece;
 import io.kestrel.backup.BackupWriter;
 import io.kestrel.backup.Baselines;
 import io.kestrel.client.HalfSwaps;

@@ -1,6 +1,7 @@
 package io.kestrel.admin.operate;
 
 import static java.util.stream.Collectors.joining;
+
 import io.javalin.http.Context;
 import io.kestrel.admin.cluster.Caller;
 import io.kestrel.admin.cluster.Cluster;

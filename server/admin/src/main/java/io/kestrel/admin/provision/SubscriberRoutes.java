@@ -30,16 +30,12 @@ import io.kestrel.protocol.Refusal;
 import io.kestrel.protocol.SimStatus;
 import io.kestrel.protocol.Subscriber;
 import io.kestrel.protocol.SubscriberState;
-import java.util.ArrayList;
-import java.util.Collections;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
-import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** Reads and changes one subscriber. */
@@ -104,7 +100,9 @@ public final class SubscriberRoutes {
       Context http, SubscriberWrite body, Function<@Nullable Subscriber, Subscriber> over) {
     // Only the owner can say that a swap had ended before this request, which may outwait it.
     CompletableFuture<Answer> onArrival =
-        WriteIntent.dependsOnItsArrival(body) ? cluster.begin(new Provision.Get(imsi(http), true)) : null;
+        WriteIntent.dependsOnItsArrival(body)
+            ? cluster.begin(new Provision.Get(imsi(http), true))
+            : null;
     return onStored(
         http,
         stored -> {
@@ -119,8 +117,7 @@ public final class SubscriberRoutes {
   }
 
   private static boolean lacksService(Answer read) {
-    return read instanceof Answer.Found found
-        && !found.state().subscriber().status().hasService();
+    return read instanceof Answer.Found found && !found.state().subscriber().status().hasService();
   }
 
   public void delete(Context http) {
@@ -190,8 +187,7 @@ public final class SubscriberRoutes {
         ApiException.UNAVAILABLE, "others keep changing this subscriber: send it again");
   }
 
-  private static void require(
-      Context http, Condition condition, @Nullable SubscriberState stored) {
+  private static void require(Context http, Condition condition, @Nullable SubscriberState stored) {
     if (stored == null && http.method() == HandlerType.PATCH) {
       throw Refusals.explain(Refusal.USER_UNKNOWN.answer());
     }

@@ -1,7 +1,5 @@
 package io.kestrel.admin.provision;
 
-import java.util.function.BooleanSupplier;
-import io.kestrel.admin.cluster.SqnMark;
 import io.kestrel.api.ApiException;
 import io.kestrel.api.ImsDataSpec;
 import io.kestrel.api.ServiceRules;
@@ -12,11 +10,9 @@ import io.kestrel.protocol.ImsData;
 import io.kestrel.protocol.RepositoryData;
 import io.kestrel.protocol.SimStatus;
 import io.kestrel.protocol.Subscriber;
-import io.kestrel.protocol.SubscriberState;
 import java.util.Objects;
 import java.util.Set;
-import java.util.function.UnaryOperator;
-import org.jspecify.annotations.Nullable;
+import java.util.function.BooleanSupplier;
 
 /** Refuses a write that would not do to the stored record what its sender means. */
 final class WriteIntent {

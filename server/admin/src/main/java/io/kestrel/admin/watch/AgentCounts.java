@@ -1,6 +1,5 @@
 package io.kestrel.admin.watch;
 
-import java.util.stream.Stream;
 import io.kestrel.agent.watch.AgentMetrics;
 import io.kestrel.agent.watch.HttpMetrics;
 import io.kestrel.agent.watch.Series;
@@ -23,6 +22,7 @@ import java.util.function.ToDoubleFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 
 /** The counts of this process's Diameter threads, added up for Prometheus and for the console. */
 public final class AgentCounts implements MultiCollector {
@@ -59,7 +59,11 @@ public final class AgentCounts implements MultiCollector {
   private Stream<Traffic.Procedure> commands() {
     return seriesBy(AgentCounts::command).entrySet().stream()
         .map(each ->
-            procedure(each.getKey(), each.getValue(), declined(each.getValue()), failed(each.getValue())));
+            procedure(
+                each.getKey(),
+                each.getValue(),
+                declined(each.getValue()),
+                failed(each.getValue())));
   }
 
   /** Those of the 5G core, where 403 and 404 are the answers about a subscriber. */
@@ -75,10 +79,12 @@ public final class AgentCounts implements MultiCollector {
   }
 
   private Map<String, List<Series>> operationsWith(String statuses) {
-    return httpBy(one -> one.inbound() && one.status().matches(statuses), HttpMetrics.Outcome::operation);
+    return httpBy(
+        one -> one.inbound() && one.status().matches(statuses), HttpMetrics.Outcome::operation);
   }
 
-  private static Traffic.Procedure procedure(String name, List<Series> all, long declined, long failed) {
+  private static Traffic.Procedure procedure(
+      String name, List<Series> all, long declined, long failed) {
     return new Traffic.Procedure(
         name, total(all), declined, failed, LongStream.of(buckets(all)).boxed().toList());
   }
@@ -104,7 +110,10 @@ public final class AgentCounts implements MultiCollector {
         waits("hss_wait_seconds", "command", seriesBy(AgentCounts::command)),
         httpCounter("hss_udm_requests", true),
         httpCounter("hss_udm_sent", false),
-        waits("hss_udm_wait_seconds", "operation", httpBy(HttpMetrics.Outcome::inbound, HttpMetrics.Outcome::operation)),
+        waits(
+            "hss_udm_wait_seconds",
+            "operation",
+            httpBy(HttpMetrics.Outcome::inbound, HttpMetrics.Outcome::operation)),
         httpRefusals(),
         events(),
         gauge("hss_agent_overloaded", isOverloaded() ? 1 : 0),
@@ -123,7 +132,9 @@ public final class AgentCounts implements MultiCollector {
 
   private CounterSnapshot httpCounter(String name, boolean inbound) {
     var counter = CounterSnapshot.builder().name(name).help(MetricHelp.of(name + "_total"));
-    httpBy(one -> one.inbound() == inbound, one -> Labels.of("operation", one.operation(), "status", one.status()))
+    httpBy(
+            one -> one.inbound() == inbound,
+            one -> Labels.of("operation", one.operation(), "status", one.status()))
         .forEach((labels, series) -> counter.dataPoint(point(labels, (double) total(series))));
     return counter.build();
   }

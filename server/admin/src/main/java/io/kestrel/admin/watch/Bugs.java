@@ -60,7 +60,10 @@ final class Bugs {
   private static void raise(
       Alarms.Kind kind, String site, List<FaultyEntry> faults, List<Alarm> alarms) {
     List<String> lines =
-        faults.stream().filter(one -> one.site().equals(site)).map(one -> one.withoutSubject().describe()).toList();
+        faults.stream()
+            .filter(one -> one.site().equals(site))
+            .map(one -> one.withoutSubject().describe())
+            .toList();
     if (!lines.isEmpty()) {
       String named = String.join("; ", lines.subList(0, Math.min(lines.size(), MOST_NAMED)));
       int more = lines.size() - MOST_NAMED;

@@ -93,7 +93,7 @@ export async function listMatches(prefix = plainNumber(filter.ofPrefix.value)) {
       found.push(...page.subscribers);
       page.withheld?.forEach(withheld.add, withheld);
       next = page.next;
-      fillTable("listed", ["IMSI", "MSISDN", "Profile", "Barred", "Status", "MME or AMF"], found.map(cellsOf));
+      fillTable("listed", ["IMSI", "MSISDN", "Profile", "Barred", "Status", "MME on LTE"], found.map(cellsOf));
     }
     const total = next ? (await call(`subscribers:count?${query}`, { signal: AbortSignal.timeout(COUNT_MILLIS) })).count : found.length;
     if (total === 0 && turn === asked && /^00[1-9]/.test(prefix)) {
@@ -108,5 +108,5 @@ export async function listMatches(prefix = plainNumber(filter.ofPrefix.value)) {
 
 /** @param {Subscriber} subscriber */
 function cellsOf({ imsi, msisdn = "none", profile, barred, status = "active", state }) {
-  return [imsi, msisdn, profile, barred ? "yes" : "no", status, servingNodes(state)];
+  return [imsi, msisdn, profile, barred ? "yes" : "no", status, state.mme ?? "none"];
 }

@@ -83,13 +83,17 @@ class TenantPropertyTest {
             .as((sim, patches, body) -> sims -> write(sims, sim, patches, body));
     Arbitrary<Consumer<Map<Long, Subscriber>>> swaps =
         Combinators.combine(imsi, imsi).as((from, to) -> sims -> swap(sims, from, to));
-    Arbitrary<Consumer<Map<Long, Subscriber>>> deletions = imsi.map(sim -> sims -> sims.remove(sim));
-    return Arbitraries.oneOf(List.of(writes, writes, writes, swaps, deletions)).list().ofMaxSize(30);
+    Arbitrary<Consumer<Map<Long, Subscriber>>> deletions =
+        imsi.map(sim -> sims -> sims.remove(sim));
+    return Arbitraries.oneOf(List.of(writes, writes, writes, swaps, deletions))
+        .list()
+        .ofMaxSize(30);
   }
 
   private static void write(Map<Long, Subscriber> sims, long imsi, boolean patches, String fields) {
     Subscriber stored = sims.get(imsi);
-    var body = Json.parse(("{" + fields + "}").replace('\'', '"').getBytes(UTF_8), SubscriberWrite.class);
+    var body =
+        Json.parse(("{" + fields + "}").replace('\'', '"').getBytes(UTF_8), SubscriberWrite.class);
     Subscriber wanted = patches && stored != null ? body.over(stored) : body.toSubscriber(imsi);
     GRANTS.require(wanted, stored);
     sims.put(imsi, wanted);

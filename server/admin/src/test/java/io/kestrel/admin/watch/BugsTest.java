@@ -15,7 +15,7 @@ class BugsTest {
     var fault = new FaultyEntry(3, 41, "PUT", imsi, state, state.isOfAHalt() ? "a" : "", 1);
     assertThat(Bugs.alarms(List.of(fault), List.of("a", "b", "c")))
         .singleElement()
-        .satisfies(
-            alarm -> assertThat(alarm.detail()).contains("partition 3").doesNotContain(imsi, "null"));
+        .satisfies(alarm ->
+            assertThat(alarm.detail()).contains("partition 3").doesNotContain(imsi, "null"));
   }
 }

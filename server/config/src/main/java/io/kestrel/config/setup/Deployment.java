@@ -1,9 +1,7 @@
 package io.kestrel.config.setup;
 
-import java.time.Instant;
-import java.security.cert.X509Certificate;
-import io.kestrel.config.Certificates;
 import io.kestrel.aka.HomeKey;
+import io.kestrel.config.Certificates;
 import io.kestrel.config.ClusterConfig;
 import io.kestrel.config.ConfigException;
 import io.kestrel.config.HomeKeyEntry;
@@ -20,6 +18,8 @@ import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.KeyPair;
 import java.security.SecureRandom;
+import java.security.cert.X509Certificate;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HexFormat;
@@ -248,12 +248,14 @@ public final class Deployment {
 
   /** Call it before any change that signs, so that none writes what a process would refuse. */
   public void requireTrustedAuthority() throws IOException {
-    List<Path> files = cluster().members().stream().map(this::processFile).filter(Files::exists).toList();
+    List<Path> files =
+        cluster().members().stream().map(this::processFile).filter(Files::exists).toList();
     Path own = authority.resolve(CA);
     Certificates.requirePair(own, authority.resolve(CA_KEY), false);
     X509Certificate signer = Certificates.in(own).getFirst();
     if (signer.getNotAfter().toInstant().isBefore(Instant.now())) {
-      throw new ConfigException(own + " has expired: make a new authority, as docs/secrets.md says");
+      throw new ConfigException(
+          own + " has expired: make a new authority, as docs/secrets.md says");
     }
     for (Path file : files) {
       Path trusted = ProcessConfig.read(file).tls().ca();

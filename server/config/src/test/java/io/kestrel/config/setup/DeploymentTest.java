@@ -1,8 +1,8 @@
 package io.kestrel.config.setup;
 
-import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 import static io.kestrel.codec.Endpoint.Role.AGENT;
 import static io.kestrel.codec.Endpoint.Role.NODE;
+import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -302,7 +302,8 @@ class DeploymentTest {
   @Test
   void aHostThatJoinsAmidAChangeOfTheAuthorityTrustsBoth() throws Exception {
     Authority.create(dir.resolve("new.pem"), dir.resolve("new-key.pem"));
-    String both = Files.readString(host.resolve("ca.pem")) + Files.readString(dir.resolve("new.pem"));
+    String both =
+        Files.readString(host.resolve("ca.pem")) + Files.readString(dir.resolve("new.pem"));
     for (Member member : deployment.cluster().members()) {
       Files.writeString(deployment.hostFolder(member).resolve("ca.pem"), both);
     }

@@ -157,7 +157,9 @@ class AtomicSwapTest {
           assertThat(all(s, B, List.of(bar(NEW)))).allMatch(Answer.Stored.class::isInstance);
           assertThat(read(s, NEW).subscriber().reservedFor()).isEqualTo(Digits.NONE);
           if (steps < 4) {
-            assertThat(read(s, OLD).version()).as("so nobody decides it later").isGreaterThan(versionOfOld);
+            assertThat(read(s, OLD).version())
+                .as("so nobody decides it later")
+                .isGreaterThan(versionOfOld);
           }
           s.run(UNTIL_THE_CLUSTER_FINISHES_MILLIS);
           Subscriber barred = read(s, NEW).subscriber();
