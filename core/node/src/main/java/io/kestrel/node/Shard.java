@@ -200,6 +200,12 @@ public final class Shard implements Core {
         new Counter(
             "replicas_after_loss",
             partitions.all().stream().filter(p -> p.log.state().epochs.hasUnwaivedLoss).count()));
+    counters.add(
+        new Counter(
+            "outrun_sites",
+            partitions.all().stream()
+                .mapToInt(p -> p.replica.outrunSites())
+                .reduce(0, (some, more) -> some | more)));
     counters.addAll(partitions.counters());
     counters.addAll(services.health.counters());
     counters.addAll(services.files.counters());

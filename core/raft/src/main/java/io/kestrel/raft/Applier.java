@@ -166,14 +166,24 @@ final class Applier<R> {
     env.onHalted(fault);
   }
 
-  /** Drops applied entries that no one needs, and any beyond the bound for a lagging follower. */
-  void trim(long unneededIndex) {
-    boolean tooLarge =
-        hardState.log.oversizeBytes() > OVERSIZE_LAG_FACTOR * pace.retainedOversizeBytes();
+  /** How far a follower that is in touch may always fall behind. */
+  long mostLagEntries() {
     // A window's worth can commit in each round trip, and even a small state takes several.
-    long lag = LAG_FACTOR * Math.max(pace.retainedEntries(), pace.windowEntries());
-    long bound = appliedIndex - (tooLarge ? 0 : lag);
-    hardState.log.trimTo(Math.min(appliedIndex, Math.max(unneededIndex, bound)));
+    return LAG_FACTOR * Math.max(pace.retainedEntries(), pace.windowEntries());
+  }
+
+  /**
+   * Drops applied entries that no one needs, and any beyond the bound for a lagging follower. That
+   * bound holds only once the log has {@code keptBytes}.
+   */
+  void trim(long unneededIndex, long keptBytes) {
+    EntryLog log = hardState.log;
+    long bound = log.shelf.bytes() < keptBytes ? 0 : appliedIndex - mostLagEntries();
+    if (log.oversizeBytes() > OVERSIZE_LAG_FACTOR * pace.retainedOversizeBytes()) {
+      bound = appliedIndex;
+    }
+    log.trimTo(Math.min(appliedIndex, Math.max(unneededIndex, bound)));
+    log.shelf.giveBack(env.nowNanos());
   }
 
   void install(StateMachine.Sink state, Base base) {

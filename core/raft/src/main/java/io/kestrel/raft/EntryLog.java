@@ -29,6 +29,7 @@ final class EntryLog {
 
   private static final byte[] NO_PAGE = {};
 
+  final Shelf shelf = new Shelf();
   private long baseIndex;
   private long baseTerm;
   private long lastIndex;
@@ -50,7 +51,6 @@ final class EntryLog {
   private Shelf.@Nullable Block[] shelved = new Shelf.Block[4];
 
   private final ArrayDeque<byte[]> spares = new ArrayDeque<>();
-  private final Shelf shelf = new Shelf();
   private final Eras eras = new Eras();
   private Shelf.@Nullable Block lastRead;
   private byte[] lastReadPage = NO_PAGE;

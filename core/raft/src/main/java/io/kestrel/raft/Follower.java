@@ -190,7 +190,7 @@ final class Follower implements Standing {
   }
 
   void tick() {
-    applier.trim(trimIndex);
+    applier.trim(trimIndex, 0);
   }
 
   /** An owner of a later era did not have to ask us, so Raft does not promise that it has all. */

@@ -101,6 +101,10 @@ final class Leader implements Standing {
     return hardState.commitIndex() - Math.min(first.matchIndex(), second.matchIndex());
   }
 
+  int outrunSites() {
+    return (first.isOutrun() ? 1 << first.site : 0) | (second.isOutrun() ? 1 << second.site : 0);
+  }
+
   void onAccepted(int site, Accepted accepted) {
     feed(site).onAccepted(accepted);
     // Raft section 5.4.2: only an entry of this term is committed by counting.
@@ -157,7 +161,7 @@ final class Leader implements Standing {
     }
     first.tick();
     second.tick();
-    applier.trim(Math.min(first.trimIndex(), second.trimIndex()) - pace.spareEntries());
+    trim();
     if (successor == null) {
       attendance.tick();
       successor = chooseSuccessor();
@@ -169,6 +173,16 @@ final class Leader implements Standing {
   void close() {
     first.close();
     second.close();
+  }
+
+  private void trim() {
+    long firstIndex = first.trimIndex();
+    long secondIndex = second.trimIndex();
+    applier.trim(
+        Math.min(firstIndex, secondIndex) - pace.spareEntries(),
+        Math.max(first.catchUp.keptBytes(), second.catchUp.keptBytes()));
+    first.onTrimmed(firstIndex);
+    second.onTrimmed(secondIndex);
   }
 
   private boolean admits(long bornNanos) {

@@ -7,6 +7,7 @@ final class Progress {
 
   final int site;
   final SeenForwards forwards = new SeenForwards();
+  final CatchUp catchUp;
   private final Leader leader;
   private final Environment env;
   private final Pace pace;
@@ -25,6 +26,7 @@ final class Progress {
   private long neededIndex;
 
   private boolean needsState;
+  private boolean outrun;
   private long sentNanos;
   private long heardNanos;
   private boolean fit;
@@ -45,6 +47,7 @@ final class Progress {
     this.hardState = hardState;
     this.peers = peers;
     this.applier = applier;
+    catchUp = new CatchUp(site, env);
     openedNanos = env.nowNanos();
     heardNanos = openedNanos;
     sentNanos = heardNanos - pace.heartbeatNanos();
@@ -79,14 +82,36 @@ final class Progress {
 
   /** The entries up to here are of no more use to this follower. */
   long trimIndex() {
-    if (transfer != null) {
-      return transfer.position.index();
-    }
     boolean awayTooLong =
         !isInTouch()
+            && !catchUp.isUnderWay()
             && (applier.appliedIndex() - neededIndex > pace.retainedEntries()
                 || hardState.log.oversizeBytes() > pace.retainedOversizeBytes());
-    return awayTooLong || neededIndex < hardState.log.baseIndex() ? Long.MAX_VALUE : neededIndex;
+    return awayTooLong || placeIndex() < hardState.log.baseIndex() ? Long.MAX_VALUE : placeIndex();
+  }
+
+  /** {@code wantedIndex} was its {@link #trimIndex} before. */
+  void onTrimmed(long wantedIndex) {
+    long baseIndex = hardState.log.baseIndex();
+    long behindEntries = applier.appliedIndex() - placeIndex();
+    boolean streams = !needsState && placeIndex() >= baseIndex;
+    boolean back = streams && behindEntries <= pace.windowEntries();
+    outrun = !back && (outrun || (wantedIndex < baseIndex && isInTouch()));
+    if (transfer == null && (back || !streams)) {
+      catchUp.end();
+    } else if (transfer == null) {
+      catchUp.onReached(neededIndex);
+    }
+    catchUp.setLongLog(placeIndex() >= baseIndex && behindEntries > applier.mostLagEntries());
+  }
+
+  /** Whether it was taking entries or a state when the log left it behind, and is still behind. */
+  boolean isOutrun() {
+    return outrun && isInTouch();
+  }
+
+  private long placeIndex() {
+    return transfer == null ? neededIndex : transfer.position.index();
   }
 
   boolean isInTouch() {
@@ -194,6 +219,7 @@ final class Progress {
               hardState.baseAt(applier.appliedIndex()),
               applier.machine.snapshot());
       env.transfers().begin(site, transfer, env.nowNanos());
+      catchUp.begin(transfer);
     }
     if (env.nowNanos() - sentNanos >= pace.heartbeatNanos()) {
       peers.usual.append.entries.clear();
@@ -202,6 +228,11 @@ final class Progress {
   }
 
   void close() {
+    endTransfer();
+    catchUp.end();
+  }
+
+  private void endTransfer() {
     if (transfer != null) {
       transfer.close();
       env.transfers().end(site, transfer);
@@ -217,7 +248,7 @@ final class Progress {
   }
 
   private void resumeAfter(long index) {
-    close();
+    endTransfer();
     round++;
     startIndex = index;
     sentIndex = index;

@@ -136,7 +136,7 @@ public final class Replica<R> {
         hardState.noteUnanimous(committed.unanimousIndex());
         hardState.onReplayed();
         env.requestApply();
-        applier.trim(applier.appliedIndex() - pace.windowEntries() / 16);
+        applier.trim(applier.appliedIndex() - pace.windowEntries() / 16, 0);
       }
     }
     return true;
@@ -572,6 +572,11 @@ public final class Replica<R> {
   /** How far the slower follower is behind, if this is the owner. */
   public long lagEntries() {
     return standings.current() instanceof Leader leader ? leader.lagEntries() : 0;
+  }
+
+  /** An owner's: a bit for each site that takes changes in more slowly than they come. */
+  public int outrunSites() {
+    return standings.current() instanceof Leader leader ? leader.outrunSites() : 0;
   }
 
   public boolean isIdle() {

@@ -20,6 +20,7 @@ final class SnapshotSender {
   private final long id;
   private final long[] sentNanos = new long[MAX_UNCONFIRMED];
   private int sent;
+  private long sentBytes;
   private int confirmed;
   private long progressNanos;
 
@@ -54,6 +55,10 @@ final class SnapshotSender {
     return source.hasNext() && env.canStreamTo(site);
   }
 
+  long sentBytes() {
+    return sentBytes;
+  }
+
   int unconfirmed() {
     return sent - confirmed;
   }
@@ -62,6 +67,7 @@ final class SnapshotSender {
     scratch.clear();
     source.next(scratch);
     var bytes = new Decoder(scratch.array(), 0, scratch.size());
+    sentBytes += scratch.size();
     sentNanos[sent % MAX_UNCONFIRMED] = env.nowNanos();
     peers.send(site, new Message.Chunk(id, sent++, hasSentAll(), base, bytes));
   }

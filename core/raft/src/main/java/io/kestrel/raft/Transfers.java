@@ -7,6 +7,7 @@ import io.kestrel.codec.Endpoint;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -39,6 +40,10 @@ public final class Transfers {
   /** The transfers to one site. Only the last has chunks left to send. */
   private final class Way {
     final List<SnapshotSender> senders = new ArrayList<>();
+
+    /** No further state goes to their receivers, so that few logs are long at a time. */
+    final List<SnapshotSender> withLongLogs = new ArrayList<>();
+
     int windowChunks;
     int confirmedChunks;
     boolean anyWasPrompt;
@@ -109,11 +114,20 @@ public final class Transfers {
   }
 
   boolean hasRoomFor(int site, @Nullable Endpoint receiver) {
-    List<SnapshotSender> senders = ways.get(site).senders;
-    return senders.isEmpty()
-        || (senders.getLast().hasSentAll()
-            && senders.stream().filter(one -> Objects.equals(one.receiver, receiver)).count()
-                < MAX_OPEN);
+    Way way = ways.get(site);
+    Predicate<SnapshotSender> same = one -> Objects.equals(one.receiver, receiver);
+    return way.withLongLogs.stream().noneMatch(same)
+        && (way.senders.isEmpty()
+            || (way.senders.getLast().hasSentAll()
+                && way.senders.stream().filter(same).count() < MAX_OPEN));
+  }
+
+  void setLongLog(int site, SnapshotSender sender, boolean isLong) {
+    if (isLong) {
+      ways.get(site).withLongLogs.add(sender);
+    } else {
+      ways.get(site).withLongLogs.remove(sender);
+    }
   }
 
   void begin(int site, SnapshotSender sender, long nowNanos) {

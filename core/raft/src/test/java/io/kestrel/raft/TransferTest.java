@@ -17,6 +17,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** A follower that has fallen behind. Site 0 owns, and site 2 follows. */
 class TransferTest {
   private Trio trio = new Trio(1);
+  private boolean wasOutrun;
 
   @Test
   void aStateCountsOnlyOnceItIsOnDiskAndTheOwnerWaitsForASlowOne() {
@@ -53,6 +54,39 @@ class TransferTest {
     }
     trio.run(10_000 * MS);
     assertThat(trio.events).containsEntry(Environment.Event.STATE_SENT, 1);
+  }
+
+  @Test
+  void oneStateIsEnoughOnALinkThatIsFasterThanTheChanges() {
+    sendALargeStateBesideChanges(1);
+    assertThat(trio.events).containsEntry(Environment.Event.STATE_SENT, 1);
+    assertThat(trio.sites[2].replica.appliedIndex())
+        .isGreaterThan(trio.sites[0].replica.appliedIndex() - trio.pace.windowEntries());
+    assertThat(wasOutrun).isFalse();
+  }
+
+  @Test
+  void onASlowerOneTheOwnerKeepsNoMoreThanTheStateAndSaysSo() {
+    sendALargeStateBesideChanges(5);
+    assertThat(trio.events.get(Environment.Event.STATE_SENT)).isGreaterThan(1);
+    assertThat(trio.sites[0].replica.outrunSites()).isEqualTo(1 << 2);
+    trio.run(30_000 * MS);
+    assertThat(trio.sites[2].values).isEqualTo(trio.sites[0].values);
+    assertThat(trio.sites[0].replica.outrunSites()).isZero();
+  }
+
+  /** The state moves at 640 KB a second, for 13 s. Entries come at a multiple of 190 KB. */
+  private void sendALargeStateBesideChanges(int multiple) {
+    missChanges(100);
+    trio.paddingBytes = 920;
+    trio.sites[0].values.addAll(Collections.nCopies(1_000_000, 1L));
+    for (int step = 0; step < 5000; step++) {
+      for (int i = 0; i < multiple; i++) {
+        trio.propose(0);
+      }
+      trio.run(5 * MS);
+      wasOutrun |= trio.sites[0].replica.outrunSites() != 0;
+    }
   }
 
   @Test

@@ -18,9 +18,21 @@ public final class Shelf {
   }
 
   private final Memory memory = new Memory();
+  private long heldBytes;
+
+  /** What its blocks take. */
+  public long bytes() {
+    return heldBytes;
+  }
+
+  /** See {@link Memory#giveBack}. */
+  public void giveBack(long nowNanos) {
+    memory.giveBack(nowNanos);
+  }
 
   public Block put(byte[] bytes, int length) {
     long address = memory.allocate(roomFor(length));
+    heldBytes += roomFor(length);
     memory.putBytes(address, bytes, 0, length);
     return new Block(address, length);
   }
@@ -33,6 +45,7 @@ public final class Shelf {
 
   /** The block must not be used again. */
   public void release(Block block) {
+    heldBytes -= roomFor(block.length);
     memory.release(block.address, roomFor(block.length));
   }
 

@@ -115,6 +115,7 @@ final class Alarms {
                 : Kind.SITE_UNREACHABLE.at(sites.get(site).name(), "none of its nodes answers"));
       } else if (sites.get(site).state() != State.UNREACHABLE) {
         alarms.checkSite(sites.get(site), survey.replicas(site));
+        alarms.checkLag(sites.get(site), new GreyFaults(sites).isOutrun(site));
       }
       String name = sites.get(site).name();
       alarms.raiseIf(
@@ -275,11 +276,6 @@ final class Alarms {
         name,
         site.recovering() + " partitions are catching up");
     raiseIf(
-        site.lagEntries() > MAX_LAG_ENTRIES,
-        Kind.REPLICATION_LAG,
-        name,
-        site.lagEntries() + " log entries behind");
-    raiseIf(
         site.noticesOwed() > MAX_NOTICES_OWED,
         Kind.NOTICE_BACKLOG,
         name,
@@ -296,6 +292,16 @@ final class Alarms {
         name,
         low + " cut-off partitions have at most " + RESTART_EPOCHS + " epochs left");
     raiseIf(site.drained(), Kind.SITE_DRAINED, name, "it is given nothing to own");
+  }
+
+  private void checkLag(Site site, boolean outrun) {
+    raiseIf(
+        outrun || site.lagEntries() > MAX_LAG_ENTRIES,
+        Kind.REPLICATION_LAG,
+        site.name(),
+        site.lagEntries()
+            + " log entries behind"
+            + (outrun ? ", and it cannot catch up: changes come faster than it takes them" : ""));
   }
 
   private void checkPlacement(Site site) {

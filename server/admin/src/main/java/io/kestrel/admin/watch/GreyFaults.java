@@ -56,6 +56,10 @@ record GreyFaults(List<Site> sites) {
         "its link with site %s has a round trip of %d ms".formatted(sites.get(to).name(), millis));
   }
 
+  boolean isOutrun(int site) {
+    return shards().anyMatch(shard -> (shard.counter("outrun_sites") >> site & 1) != 0);
+  }
+
   /** A node of an earlier release shows no file. */
   Optional<String> differingFiles() {
     List<Shard> telling = shards().filter(shard -> shard.counter("cluster_file_id") != 0).toList();

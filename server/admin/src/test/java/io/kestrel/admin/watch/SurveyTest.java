@@ -291,6 +291,19 @@ class SurveyTest {
     assertThat(details(seenFromA(List.of(A)), alarm)).isEmpty();
   }
 
+  @Test
+  void aSiteThatCannotCatchUpIsNamed() {
+    var report =
+        new Answer.Status(List.of(), List.of(new Counter("outrun_sites", 1 << 1)), List.of());
+    var quiet = new Answer.Status(List.of(), List.of(), List.of());
+
+    assertThat(details(seenFromA(Map.of(A, report, B, quiet, C, quiet)), "REPLICATION_LAG"))
+        .singleElement()
+        .asString()
+        .contains("cannot catch up");
+    assertThat(details(seenFromA(List.of(A, B, C)), "REPLICATION_LAG")).isEmpty();
+  }
+
   @ParameterizedTest
   @CsvSource({
     "0, 1, then waive site c",
