@@ -27,6 +27,18 @@ A scan takes many pages, and the events from its first entry on follow it. A row
 My first rule left out each row whose index is above the scan's beginning. That loses changes: a NOR or a repeated ULR raises the registered index and makes no event, and so does a deletion of nobody for `LastWrites`. It also starves a busy subscriber.
 The rule now leaves a row out only if the ring has an event for it. If the ring no longer reaches back to the beginning, nothing is left out, and the cursor demands another scan.
 
+That rule [never ended on a large partition](bugs/scan-races-the-feeds-ring.md), since the ring had to outlast the whole scan.
+
+| Option, on paper | Verdict |
+|---|---|
+| A larger ring, or a quicker scan | Still a race, which a larger partition or a slower link loses. |
+| The highest index of each 64 rows, so that a scan skips most | A ULR would write it. ULRs fall evenly, so after a few seconds of the storm it skips little. |
+| Keep the rows in the order of their changes | Two links in each row, and more cache misses for each ULR. |
+| **Give the events first in each page, and then go on with the scan** | Chosen. A state is read when the reader has every event up to it, so none that is older can follow. That deleted the rule which left rows out. |
+
+A cursor's `scanIndex` now moves with the events. It still means that the reader has the rows before its place up to that entry, so 0.9.0's nodes and cursors mix with today's.
+An event in a scan's page may follow a gap that the scan has yet to find, so it brings `behind` as a state does. `FeedPageTest` found that.
+
 A reader may have handled lines beyond its cursor. If that cursor still said "from the start", the next scan would skip the tombstone of a subscriber that the reader already had. So no cursor is given until every partition has answered.
 
 ## Time

@@ -22,11 +22,7 @@ import java.util.stream.IntStream;
  * @param rows each changed row as it is now, which replaces any earlier reading of it
  * @param whole whether a copy may end with this round
  */
-public record Round(
-    List<Feed.Changes> answers,
-    Answer.Page rows,
-    List<FeedEvent.Location> locations,
-    boolean whole) {
+public record Round(List<Feed.Changes> answers, Answer.Page rows, boolean whole) {
   /** A round from here finds nothing, and gives the positions from which to go on. */
   public static List<FeedPosition> now(int partitions) {
     return Collections.nCopies(partitions, FeedPosition.NOW);
@@ -47,17 +43,14 @@ public record Round(
             new ArrayList<>(),
             -1,
             new Withheld(new ArrayList<>(), new ArrayList<>()));
-    List<FeedEvent.Location> locations = new ArrayList<>();
     for (Feed.Changes changes : answers) {
       rows.withheld().imsis().addAll(changes.withheld().imsis());
-      for (FeedEvent.Dated dated : changes.events()) {
+      for (FeedEvent.Dated dated : changes.events(kind -> kind == FeedEvent.Kind.ROW)) {
         if (dated.event() instanceof FeedEvent.Row row) {
           rows.subscribers().addAll(row.page().subscribers());
           rows.deleted().addAll(row.page().deleted());
           rows.uncancelled().addAll(row.page().uncancelled());
           rows.withheld().unread().addAll(row.page().withheld().unread());
-        } else if (dated.event() instanceof FeedEvent.Location location) {
-          locations.add(location);
         }
       }
     }
@@ -65,7 +58,14 @@ public record Round(
     boolean complete = isComplete(answers);
     boolean swapping = !empty && answers.stream().anyMatch(Feed.Changes::swapping);
     boolean quick = tookNanos <= timings.roundNanos();
-    return new Round(answers, rows, locations, complete && (quick || !swapping));
+    return new Round(answers, rows, complete && (quick || !swapping));
+  }
+
+  /** A storm has many, so the caller takes one partition's at a time. */
+  public static List<FeedEvent.Location> locationsIn(Feed.Changes answer) {
+    return answer.events(kind -> kind == FeedEvent.Kind.LOCATION).stream()
+        .map(dated -> (FeedEvent.Location) dated.event())
+        .toList();
   }
 
   /** Whether only the steps of swaps keep it from being whole. See {@link SwapBreak}. */

@@ -5,6 +5,7 @@ import io.kestrel.codec.Encoder;
 import io.kestrel.codec.Level;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 
 /** The requests by which a reader follows a partition's changes. They need level 7. */
 public sealed interface Feed extends Request.Partitioned {
@@ -100,10 +101,15 @@ public sealed interface Feed extends Request.Partitioned {
 
     /** Decodes them, which is no work for a thread that serves Diameter. */
     public List<FeedEvent.Dated> events() {
+      return events(_ -> true);
+    }
+
+    public List<FeedEvent.Dated> events(Predicate<FeedEvent.Kind> wanted) {
       List<FeedEvent.Dated> events = new ArrayList<>();
-      var one = new Decoder();
-      for (var in = new Decoder(records); in.remaining() > 0; ) {
-        events.add(FeedRecord.read(in.getSized(one)));
+      for (var record = new FeedRecord(records); record.exists(); record.advance()) {
+        if (wanted.test(record.kind())) {
+          events.add(record.decode());
+        }
       }
       return events;
     }

@@ -9,9 +9,9 @@ import io.kestrel.codec.Encoder;
  *
  * @param history names the log in which the indexes count; a waiver or a new cluster has another
  * @param index the reader has every change up to this entry
- * @param scanIndex the entry at which its scan of the rows began, or 0 if it is not scanning
+ * @param scanIndex 0 unless it is scanning. It has the rows before {@code row} up to this entry.
  * @param row where that scan goes on
- * @param ahead whether it has a state from after the scan began, which older events must not follow
+ * @param ahead whether it has a state from after that entry, which older events must not follow
  */
 public record FeedPosition(int history, long index, long scanIndex, int row, boolean ahead)
     implements Encodable {

@@ -88,7 +88,8 @@ public final class FeedRecord {
     out.putBoolean(purged).putLong(device).putLong(visit);
   }
 
-  static FeedEvent.Dated read(Decoder in) {
+  FeedEvent.Dated decode() {
+    Decoder in = new Decoder(records.array(), start, records.position() - start).getSized(head);
     return new FeedEvent.Dated(
         in.getLong(), in.getLong(), in.getBoolean(), body(in.getEnum(KINDS), in.getLong(), in));
   }

@@ -1,6 +1,7 @@
 package io.kestrel.store;
 
 import io.kestrel.codec.Encoder;
+import java.util.Arrays;
 
 /**
  * The latest of some records, off the heap. Each begins with a long, its index, which never falls.
@@ -13,9 +14,9 @@ public final class RecordRing {
   private final Memory memory;
 
   // Of each page, oldest first.
-  private final long[] addresses;
-  private final int[] usedBytes;
-  private final long[] lastIndexes;
+  private long[] addresses = {};
+  private int[] usedBytes = {};
+  private long[] lastIndexes = {};
   private int pages;
 
   /** The ring has every record with a higher index. */
@@ -24,9 +25,17 @@ public final class RecordRing {
   /** It begins closed. */
   public RecordRing(int bytes, Memory memory) {
     this.memory = memory;
-    addresses = new long[bytes / PAGE_BYTES];
-    usedBytes = new int[addresses.length];
-    lastIndexes = new long[addresses.length];
+    growTo(bytes);
+  }
+
+  /** Lets it hold at least so many bytes. It takes the memory as it fills. */
+  public void growTo(long bytes) {
+    int most = Math.toIntExact(bytes / PAGE_BYTES);
+    if (most > addresses.length) {
+      addresses = Arrays.copyOf(addresses, most);
+      usedBytes = Arrays.copyOf(usedBytes, most);
+      lastIndexes = Arrays.copyOf(lastIndexes, most);
+    }
   }
 
   public boolean isOpen() {
@@ -68,10 +77,26 @@ public final class RecordRing {
     return index >= lostIndex;
   }
 
-  /** The records with a higher index, each behind its length. */
-  public byte[] after(long index) {
+  /**
+   * The index up to which the records after {@code index} take about so many bytes, and a page at
+   * least. It is {@link Long#MAX_VALUE} if they all do.
+   */
+  public long reach(long index, int bytes) {
+    int first = 0;
+    while (first < pages && lastIndexes[first] <= index) {
+      first++;
+    }
+    int last = first + bytes / PAGE_BYTES;
+    return last < pages - 1 ? lastIndexes[last] : Long.MAX_VALUE;
+  }
+
+  /**
+   * The records after {@code index} and up to {@code lastIndex}, each behind its length. Some later
+   * ones may follow.
+   */
+  public byte[] after(long index, long lastIndex) {
     var out = new Encoder(0);
-    for (int page = 0; page < pages; page++) {
+    for (int page = 0; page < pages && (page == 0 || lastIndexes[page - 1] <= lastIndex); page++) {
       if (lastIndexes[page] > index) {
         long at = addresses[page];
         while (memory.getLong(at + Integer.BYTES) <= index) {

@@ -7,6 +7,7 @@ import io.kestrel.codec.Encoder;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 class RecordRingTest {
@@ -31,11 +32,35 @@ class RecordRingTest {
         added.stream()
             .filter(one -> new Decoder(one).getLong() > after)
             .forEach(expected::putBytes);
-        assertThat(ring.after(after)).isEqualTo(expected.toBytes());
+        assertThat(ring.after(after, index)).isEqualTo(expected.toBytes());
       }
     }
     assertThat(ring.hasAllAfter(485)).isTrue();
     assertThat(ring.hasAllAfter(400)).isFalse();
+  }
+
+  @Test
+  void aGrownRingKeepsMoreAndGivesItInParts() {
+    ring.beginAfter(0);
+    ring.growTo(1 << 20);
+    for (long record = 3; record < 900; record++) {
+      ring.add(record / 3, new Encoder().putLong(record / 3).putBytes(new byte[1000]));
+    }
+    assertThat(ring.hasAllAfter(0)).isTrue();
+
+    List<Long> read = new ArrayList<>();
+    for (long after = 0, last; after != Long.MAX_VALUE; after = last) {
+      last = ring.reach(after, 32 << 10);
+      byte[] part = ring.after(after, last);
+      assertThat(part.length).isLessThanOrEqualTo(64 << 10);
+      for (var in = new Decoder(part); in.remaining() > 0; ) {
+        long index = in.getSized(new Decoder()).getLong();
+        if (index <= last) {
+          read.add(index);
+        }
+      }
+    }
+    assertThat(read).isEqualTo(LongStream.range(3, 900).map(at -> at / 3).boxed().toList());
   }
 
   @Test

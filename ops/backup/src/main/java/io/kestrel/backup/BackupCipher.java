@@ -52,6 +52,7 @@ final class BackupCipher {
     LEDGERS,
     /** In place of {@link #REGISTRATIONS}. */
     WHEREABOUTS,
+    /** Since format 7. */
     WITHHELD
   }
 

@@ -151,9 +151,9 @@ public final class BackupWriter {
     }
   }
 
-  /** Each piece names them all again. No subscriber is withheld before format 6. */
+  /** Each piece names them all again. Format 6 names none. */
   public void writeWithheld(Withheld withheld) throws IOException {
-    if (!withheld.imsis().isEmpty()) {
+    if (level.atLeast(Level.V10) && !withheld.imsis().isEmpty()) {
       write(new Encoder().putEnum(BackupCipher.Kind.WITHHELD).put(withheld));
     }
   }

@@ -37,7 +37,7 @@ final class BulkReads {
   }
 
   private void withhold(long imsi, long arrivedNanos, Runnable again, Consumer<Answer> reply) {
-    if (!context.level().atLeast(Level.V9)
+    if (!context.level().atLeast(Level.V10)
         || log.replica.owner() == Replica.NO_OWNER
         || log.replica.isHalted()
         || !log.state().quarantine.mayWithhold(imsi)) {

@@ -18,8 +18,6 @@ final class FeedReads implements Journal.Clock {
   /** No event's time is later than its commit by more than this. */
   private static final long MOST_LAG_NANOS = TimeUnit.SECONDS.toNanos(3);
 
-  private static final FeedPage.Size PAGE = new FeedPage.Size(48 << 10, 16_000);
-
   private final Context context;
   private final PartitionLog log;
   private final Function<Provision.Scan, Answer.Page> scan;
@@ -44,7 +42,7 @@ final class FeedReads implements Journal.Clock {
     return new FeedPage(
             log.state().eps,
             read,
-            PAGE,
+            FeedPage.Size.ofPartition(log.state().subscribers.size()),
             log.appliedIndex(),
             nowNanos(),
             row -> scan.apply(new Provision.Scan(read.partition(), row, 1, true, true)))

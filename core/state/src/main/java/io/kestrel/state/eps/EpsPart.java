@@ -149,7 +149,7 @@ public final class EpsPart implements Part<Request.EpsChange>, EpsAccess {
 
   /** See {@link Journal#watch}. */
   public void watch(Feed reader, long appliedIndex, Journal.Clock clock) {
-    subscribers.journal.watch(reader, appliedIndex, clock);
+    subscribers.journal.watch(reader, appliedIndex, subscribers.size(), clock);
     ulrStep.watched = subscribers.journal.registrations.isOpen();
   }
 

@@ -2,6 +2,7 @@ package io.kestrel.state.eps;
 
 import io.kestrel.codec.Encodable;
 import io.kestrel.codec.Encoder;
+import io.kestrel.codec.Level;
 import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.Digits;
 import io.kestrel.protocol.Feed;
@@ -15,19 +16,23 @@ import io.kestrel.state.table.Journal;
 import io.kestrel.state.table.Places;
 import io.kestrel.state.table.SubscriberTable;
 import io.kestrel.state.table.SubscriberTable.Flag;
-import io.kestrel.store.RecordRing;
 import java.util.List;
 import java.util.function.IntFunction;
 import org.agrona.collections.IntHashSet;
-import org.agrona.collections.LongHashSet;
 
 /**
  * One answer to a reader of the change feed. It has the events after the reader's position, if the
- * {@link Journal} still has them all. Otherwise it has the states of the rows that have changed.
+ * {@link Journal} still has them all. Otherwise a scan gives the states of the rows that have
+ * changed. The events go on meanwhile, so one scan is enough, however long it takes.
  */
 public final class FeedPage {
   /** A page ends once it has so many bytes, or has taken a look at so many rows. */
-  public record Size(int bytes, int rows) {}
+  public record Size(int bytes, int rows) {
+    /** A page must hold more than changes in a round trip, and still take only moments. */
+    public static Size ofPartition(int rows) {
+      return new Size(Math.clamp(rows / 4, 48 << 10, 384 << 10), 16_000);
+    }
+  }
 
   private final EpsPart state;
   private final SubscriberTable table;
@@ -66,7 +71,8 @@ public final class FeedPage {
     places = new Places(table);
     journal = table.journal;
     scope = read.scope();
-    withheld = state.withholding.withheld();
+    // An agent of release 0.9.0 would not tell its reader whom we pass over.
+    withheld = state.records.level().atLeast(Level.V10) ? state.withholding.withheld() : List.of();
   }
 
   /** {@code foundingId} tells this cluster's log from another's. */
@@ -114,10 +120,16 @@ public final class FeedPage {
 
   /** Adds the events of whole entries, and returns the last entry that it has covered. */
   private long replay(long afterIndex) {
-    FeedRecord provisioning = eventsAfter(journal.provisioning, afterIndex);
-    FeedRecord registrations = eventsAfter(journal.registrations, afterIndex);
+    long lastIndex = Math.min(appliedIndex, journal.provisioning.reach(afterIndex, size.bytes));
+    byte[] ofRegistrations = {};
+    if (scope != Scope.PROVISIONING) {
+      lastIndex = Math.min(lastIndex, journal.registrations.reach(afterIndex, size.bytes));
+      ofRegistrations = journal.registrations.after(afterIndex, lastIndex);
+    }
+    var provisioning = new FeedRecord(journal.provisioning.after(afterIndex, lastIndex));
+    var registrations = new FeedRecord(ofRegistrations);
     long index = afterIndex;
-    while (provisioning.exists() || registrations.exists()) {
+    while (Math.min(provisioning.index(), registrations.index()) <= lastIndex) {
       // An entry that deletes a subscriber ends the registration first.
       FeedRecord event =
           registrations.index() <= provisioning.index() ? registrations : provisioning;
@@ -131,60 +143,58 @@ public final class FeedPage {
         }
       } else if (event.imsi() != Digits.NONE) {
         boolean moved = event == registrations && event.kind() != Kind.ROW;
-        addStates(event.imsi(), !moved, moved, appliedIndex);
+        addStates(event.imsi(), !moved, moved);
       }
       event.advance();
     }
-    return appliedIndex;
+    return lastIndex;
   }
 
   /**
-   * Adds the states of some changed rows. The events since the scan began will follow it, and must
-   * take no subscriber back. So it leaves out what they will tell. If the rings have lost some of
-   * them, it leaves out nothing, and another scan follows in their place.
+   * Adds the events since the scan's last page, and then the states of some changed rows. No older
+   * event can thus follow a state. If the rings have lost events, the scan goes on without them,
+   * and another follows for the rows that they were of.
    */
   private FeedPosition scan(FeedPosition from) {
-    boolean eventsFollow = !from.ahead() && hasEventsAfter(from.scanIndex());
-    long stateIndex = eventsFollow && scope != Scope.BACKUP ? from.scanIndex() : appliedIndex;
-    LongHashSet rewritten = imsisAfter(journal.provisioning, stateIndex);
-    LongHashSet moved = imsisAfter(journal.registrations, stateIndex);
-    if (from.row() == 0 && isCatalogueOwed(from.index())) {
+    boolean ahead = from.ahead() || !hasEventsAfter(from.scanIndex());
+    long scanIndex = ahead ? from.scanIndex() : replay(from.scanIndex());
+    missed = out.size() > 0; // These events may follow a gap that the scan has yet to find.
+    int place = ahead || scanIndex == appliedIndex ? addRows(from.row(), from.index()) : from.row();
+    return place != Places.END
+        ? new FeedPosition(from.history(), from.index(), scanIndex, place, ahead)
+        : new FeedPosition(from.history(), scanIndex, 0, 0, ahead);
+  }
+
+  /** Looks at one row at least, and returns the place at which to go on. */
+  private int addRows(int firstPlace, long afterIndex) {
+    if (firstPlace == 0 && isCatalogueOwed(afterIndex)) {
       missed = true;
-      add(stateIndex, Kind.CATALOGUE, Digits.NONE, _ -> {});
+      add(Kind.CATALOGUE, Digits.NONE, _ -> {});
     }
-    if (from.row() == 0 && from.index() >= 0) {
+    if (firstPlace == 0 && afterIndex >= 0) {
       // The reader may have heard of changes that were then discarded, even of a new subscriber.
-      for (long imsi : state.withholding.releasedAfter(from.index())) {
+      for (long imsi : state.withholding.releasedAfter(afterIndex)) {
         missed = true;
-        addStates(
-            imsi,
-            !rewritten.contains(imsi),
-            scope != Scope.PROVISIONING && !moved.contains(imsi),
-            stateIndex);
+        addStates(imsi, true, scope != Scope.PROVISIONING);
       }
     }
-    int place = places.from(from.row());
-    for (;
-        place != Places.END && scannedRows < size.rows && out.size() < size.bytes;
-        place = places.from(place + 1)) {
-      scannedRows++;
+    int place = places.from(firstPlace);
+    for (boolean full = false; place != Places.END && !full; place = places.from(place + 1)) {
       try {
-        addIfOwed(place, from.index(), rewritten, moved, stateIndex);
+        addIfOwed(place, afterIndex);
       } catch (RuntimeException | StackOverflowError fault) {
         throw UnreadableException.at(places.imsiAt(place), fault);
       }
+      full = ++scannedRows >= size.rows || out.size() >= size.bytes;
     }
-    return place != Places.END
-        ? new FeedPosition(from.history(), from.index(), from.scanIndex(), place, !eventsFollow)
-        : new FeedPosition(from.history(), from.scanIndex(), 0, 0, !eventsFollow);
+    return place;
   }
 
-  private void addIfOwed(
-      int place, long afterIndex, LongHashSet rewritten, LongHashSet moved, long stateIndex) {
+  private void addIfOwed(int place, long afterIndex) {
     long imsi = places.imsiAt(place);
     if (isPassedOver(imsi)) {
       if (scope == Scope.BACKUP) {
-        addSubscriber(imsi, place, stateIndex);
+        addSubscriber(imsi, place);
       }
       return;
     }
@@ -193,33 +203,29 @@ public final class FeedPage {
         ? isGraveOwed(places.graveAt(place), afterIndex)
         : isSubscriberOwed(row, afterIndex)) {
       missed = true;
-      if (!rewritten.contains(imsi)) {
-        addSubscriber(imsi, place, stateIndex);
-      }
+      addSubscriber(imsi, place);
     }
     if (scope != Scope.PROVISIONING
         && row != SubscriberTable.NO_ROW
         && table.mayHaveMovedAfter(row, Math.max(0, afterIndex))) {
       missed = true;
-      if (!moved.contains(imsi)) {
-        addRegistration(row, stateIndex);
-      }
+      addRegistration(row);
     }
   }
 
-  private void addStates(long imsi, boolean subscriber, boolean registration, long index) {
+  private void addStates(long imsi, boolean subscriber, boolean registration) {
     if (isPassedOver(imsi)) {
       if (subscriber && scope == Scope.BACKUP) {
-        addSubscriber(imsi, places.search(imsi), index);
+        addSubscriber(imsi, places.search(imsi));
       }
       return;
     }
     try {
       if (subscriber) {
-        addSubscriber(imsi, places.of(imsi), index);
+        addSubscriber(imsi, places.of(imsi));
       }
       if (registration) {
-        addRegistration(table.find(imsi), index);
+        addRegistration(table.find(imsi));
       }
     } catch (RuntimeException | StackOverflowError fault) {
       throw UnreadableException.at(imsi, fault);
@@ -265,53 +271,38 @@ public final class FeedPage {
     };
   }
 
-  private FeedRecord eventsAfter(RecordRing ring, long index) {
-    boolean unwanted = ring == journal.registrations && scope == Scope.PROVISIONING;
-    return new FeedRecord(ring.after(unwanted ? appliedIndex : index));
-  }
-
-  private LongHashSet imsisAfter(RecordRing ring, long index) {
-    var imsis = new LongHashSet();
-    for (FeedRecord event = eventsAfter(ring, index); event.exists(); event.advance()) {
-      if (isWanted(event.kind())) {
-        imsis.add(event.imsi());
-      }
-    }
-    return imsis;
-  }
-
   /** The place is {@link Places#END} for an IMSI that has never had a row. */
-  private void addSubscriber(long imsi, int place, long index) {
+  private void addSubscriber(long imsi, int place) {
     if (scope == Scope.BACKUP) {
       if (place == Places.END) {
-        add(index, Kind.ROW, imsi, new Answer.Page(List.of(), List.of(), Places.END));
+        add(Kind.ROW, imsi, new Answer.Page(List.of(), List.of(), Places.END));
       } else if (copied.add(place)) {
-        add(index, Kind.ROW, imsi, backupOf.apply(place));
+        add(Kind.ROW, imsi, backupOf.apply(place));
       }
       return;
     }
     int row = table.find(imsi);
     if (row == SubscriberTable.NO_ROW) {
-      add(index, Kind.DELETED, imsi, _ -> {});
+      add(Kind.DELETED, imsi, _ -> {});
     } else {
-      add(index, Kind.CHANGED, imsi, body -> state.feed.putSubscriber(body, row));
+      add(Kind.CHANGED, imsi, body -> state.feed.putSubscriber(body, row));
     }
   }
 
-  private void addRegistration(int row, long index) {
+  private void addRegistration(int row) {
     if (row == SubscriberTable.NO_ROW || !table.has(row, Flag.PROVISIONED)) {
       return;
     }
     if (scope == Scope.BACKUP) {
-      add(index, Kind.LOCATION, table.imsi(row), body -> state.feed.putLocation(body, row));
+      add(Kind.LOCATION, table.imsi(row), body -> state.feed.putLocation(body, row));
     } else {
       Kind kind = state.feed.standing(row);
-      add(index, kind, table.imsi(row), body -> state.feed.putRegistration(body, row, Digits.NONE));
+      add(kind, table.imsi(row), body -> state.feed.putRegistration(body, row, Digits.NONE));
     }
   }
 
-  private void add(long index, Kind kind, long imsi, Encodable body) {
+  private void add(Kind kind, long imsi, Encodable body) {
     int at = out.beginSized();
-    FeedRecord.putHead(out, index, nowNanos, true, kind, imsi).put(body).endSized(at);
+    FeedRecord.putHead(out, appliedIndex, nowNanos, true, kind, imsi).put(body).endSized(at);
   }
 }

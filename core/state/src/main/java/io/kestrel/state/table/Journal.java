@@ -67,8 +67,13 @@ public final class Journal {
     record = new Encoder(0);
   }
 
-  /** Keeps the events that this reader wants, from the next entry on. */
-  public void watch(Feed reader, long appliedIndex, Clock replicaClock) {
+  /**
+   * Keeps the events that this reader wants, from the next entry on. The rings must span the time
+   * between two reads, and events come in proportion to the {@code rows}.
+   */
+  public void watch(Feed reader, long appliedIndex, int rows, Clock replicaClock) {
+    provisioning.growTo(rows / 2);
+    registrations.growTo(2L * rows);
     clock = replicaClock;
     swapIndex = Math.min(swapIndex, appliedIndex);
     keepsItems = reader.partition() == Feed.CATALOGUE_PARTITION;

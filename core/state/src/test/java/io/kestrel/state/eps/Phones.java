@@ -50,6 +50,10 @@ final class Phones {
     return machine.state();
   }
 
+  long index() {
+    return index;
+  }
+
   void putProfile(String name, long rate, boolean roaming, boolean sms) {
     var profile = new Profile(name, rate, rate, 0, roaming, sms, 0, Profile.DEFAULT.apns());
     assertThat(call(new Provision.PutProfile(0, profile))).isEqualTo(Answer.DONE);

@@ -8,6 +8,7 @@ import io.kestrel.backup.BackupWriter;
 import io.kestrel.client.HalfSwaps;
 import io.kestrel.client.Round;
 import io.kestrel.protocol.Answer;
+import io.kestrel.protocol.Feed;
 import io.kestrel.protocol.FeedEvent;
 import io.kestrel.protocol.Host;
 import io.kestrel.protocol.Item;
@@ -29,7 +30,6 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 
 /** Copies every subscriber into a backup, each after the items that it names. */
 final class BackupScan {
@@ -74,7 +74,7 @@ final class BackupScan {
       Reading oldest = open.remove();
       Answer.Page page = withItsItems(oldest.scan, oldest.answer.get());
       backup.writeSubscribers(marked(page, halves::mend), page.deleted());
-      copyMmes(page, List.of());
+      copyMmes(page);
       backup.writeWithheld(page.withheld());
       if (page.nextRow() >= 0) {
         due.add(scan(oldest.scan.partition(), page.nextRow()));
@@ -110,7 +110,13 @@ final class BackupScan {
   void copy(Round round) throws IOException {
     backup.rewriteSubscribers(
         marked(round.rows(), SubscriberState::subscriber), round.rows().deleted());
-    copyMmes(round.rows(), round.locations());
+    for (Feed.Changes answer : round.answers()) {
+      List<FeedEvent.Location> moves = Round.locationsIn(answer);
+      if (!moves.isEmpty()) {
+        backup.writeRegistrations(moves);
+      }
+    }
+    copyMmes(round.rows());
     backup.writeWithheld(round.rows().withheld());
   }
 
@@ -118,8 +124,8 @@ final class BackupScan {
     return page.subscribers().stream().map(record).map(Subscriber::unreserved).map(mark).toList();
   }
 
-  private void copyMmes(Answer.Page page, List<FeedEvent.Location> moves) throws IOException {
-    Stream<FeedEvent.Location> ofRows =
+  private void copyMmes(Answer.Page page) throws IOException {
+    backup.writeRegistrations(
         page.subscribers().stream()
             .map(row ->
                 new FeedEvent.Location(
@@ -127,8 +133,8 @@ final class BackupScan {
                     row.servingNode(),
                     row.purged(),
                     0,
-                    row.activity().visit()));
-    backup.writeRegistrations(Stream.concat(moves.stream(), ofRows).toList());
+                    row.activity().visit()))
+            .toList());
     backup.writeWaiting(page.subscribers());
     if (!page.uncancelled().isEmpty()) {
       backup.writeUncancelled(page.uncancelled());
