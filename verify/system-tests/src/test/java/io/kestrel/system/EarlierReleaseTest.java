@@ -46,7 +46,7 @@ import org.junit.jupiter.params.provider.CsvSource;
   "0.8.0, 171, mme-2, 001010000000002, 1",
   "0.8.1, 118, mme-0, 001010000000002, 1",
   "0.8.1-killed, 135, mme-2, 001010000000002, 1",
-  "0.9.0, 132, mme-2, 001010000000002, 1"
+  "0.9.0, 114, mme-2, 001010000000002, 1"
 })
 @Timeout(value = 4, unit = TimeUnit.MINUTES, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class EarlierReleaseTest {
@@ -58,6 +58,7 @@ class EarlierReleaseTest {
   private static final List<String> SET_ASIDE = List.of("001010000000096", "001010000000097");
   private static final List<String> BURIED = List.of("001010000000100", "001010000000101");
   private static final long BURIED_SEQ = 1 << 25;
+  private static final int CARDS = 99;
   private static final String BACKUP = "subscribers.backup";
   private static final String SHOWN = "shown.json";
   private static final Set<String> RAISED_BY_A_START = Set.of("sqn", "nextSeq");
@@ -111,16 +112,19 @@ class EarlierReleaseTest {
                   assertStillShown(
                       path, shown, api.call("GET", "/v1/" + path, null, JsonNode.class)));
         }
-        Path stored = work.resolve("stored");
-        assertThat(lab.run("backup", stored, "--ledger", work.resolve("stored.ledger")).exitCode())
-            .isEqualTo(isOfLevel9() ? 1 : 0);
-        assertThat(
-                withoutSqns(exportOf(stored, lab.dir.resolve("deployment/authority/backup.key"))))
-            .hasSameElementsAs(withoutSqns(exportOf(BACKUP)));
         if (isOfLevel9()) {
           assertGravesKeepTheirSqns(api);
           assertKeptChangesApply(lab, api);
         }
+        Path stored = work.resolve("stored");
+        lab.ok("backup", stored, "--ledger", work.resolve("stored.ledger"));
+        List<List<String>> backedUp = withoutSqns(exportOf(BACKUP));
+        assertThat(
+                withoutSqns(exportOf(stored, lab.dir.resolve("deployment/authority/backup.key"))))
+            .hasSameElementsAs(
+                isOfLevel9()
+                    ? backedUp.stream().map(EarlierReleaseTest::resumed).toList()
+                    : backedUp);
       }
       assertThat(lab.ok("subscriber show +4477")).contains(CHANGED);
       assertThat(lab.ok("profile list")).containsPattern("gold .* internet, ims");
@@ -150,7 +154,7 @@ class EarlierReleaseTest {
         .contains("chmod 600");
     Path cards = exportOf(BACKUP);
     List<String> rows = Files.readAllLines(cards);
-    assertThat(rows).hasSize(1 + exportedCards()).noneMatch(row -> row.contains(DELETED));
+    assertThat(rows).hasSize(1 + CARDS).noneMatch(row -> row.contains(DELETED));
     for (String row : rows.subList(1, rows.size())) {
       String imsi = row.substring(0, row.indexOf(','));
       byte[] keys = MessageDigest.getInstance("SHA-256").digest(("1:" + imsi).getBytes(US_ASCII));
@@ -174,10 +178,7 @@ class EarlierReleaseTest {
   private Path exportOf(Path backup, Path key) throws IOException {
     Path cards = work.resolve(backup.getFileName() + ".csv");
     Run export = Run.hss("export --clear-keys --key", key, "--backup", backup, cards);
-    assertThat(export.output()).contains(exportedCards() + " subscribers");
-    if (isOfLevel9()) {
-      assertThat(export.output()).contains(SET_ASIDE);
-    }
+    assertThat(export.output()).contains(CARDS + " subscribers");
     return cards;
   }
 
@@ -205,8 +206,11 @@ class EarlierReleaseTest {
     }
   }
 
-  private int exportedCards() throws IOException {
-    return 99 - (isOfLevel9() ? SET_ASIDE.size() : 0);
+  /** An exported row, once the change that its release had set aside has been applied. */
+  private static List<String> resumed(List<String> row) {
+    return SET_ASIDE.contains(row.getFirst())
+        ? row.stream().map(cell -> cell.equals("8000") ? "9001" : cell).toList()
+        : row;
   }
 
   private boolean isOfLevel9() throws IOException {
