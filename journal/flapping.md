@@ -30,7 +30,7 @@ A replica that restarts or wakes goes by the time for which it was away. If that
 
 The price is at a site of one node. If it is cut off *during* a restart of 6 to 30 s, it now waits 3 s for its links. One that was cut off before it stopped does not. The simulator's check of promise 4 was changed to say so.
 We looked at that price again, and found no way round it. Such a node sees the same whether or not an operator has suspended it meanwhile. So either it waits, or the command could free no change of keys for 31.5 s.
-A replica that runs while it is suspended counts on no time at all. That guard is a spare: such a replica also counts as left behind, and no test fails without it.
+A replica that runs while it is suspended counts on no time at all. That guard is a spare: such a replica also counts as left behind, so only `DowntimeTest` fails without it.
 
 A loop whose absences all last under 7.5 s is not suspended. A change of keys then succeeds within that time if it is repeated.
 

@@ -18,7 +18,6 @@ import picocli.CommandLine;
 
 class RandomRunTest {
   private static final int SEEDS = 300;
-  private static final String RAREST_PATH = "retirees_returned_total";
 
   @Test
   void seedsKeepEveryPromiseAndReachEveryRarePath() {
@@ -27,17 +26,13 @@ class RandomRunTest {
     int threads = Math.min(4, Runtime.getRuntime().availableProcessors());
     sweep.run(1, SEEDS, threads);
     sweep.run(RandomRun.FIRST_TRUSTING_SEED, RandomRun.FIRST_TRUSTING_SEED + SEEDS / 6, threads);
-    // Too rare for every 300 seeds to have it. Each fifth seed loses nodes.
-    for (int seed = SEEDS + 5;
-        seed <= 2000 && sweep.counts().getOrDefault(RAREST_PATH, 0L) == 0;
-        seed += 5) {
-      sweep.run(seed, seed, 1);
-    }
     assertThat(failures).isEmpty();
 
     Map<String, Long> counts = new TreeMap<>(sweep.counts());
     // The simulated SIMs are honest.
     assertThat(counts.remove("bad_auts_total")).isZero();
+    // Too rare for these seeds. GivenUpNodeTest and OutlivedStandInTest demand it.
+    counts.remove("retirees_returned_total");
     // Only the load plays for these. Here Moves judges 5G.
     for (Promise promise : EnumSet.range(Promise.LATEST_AMF, Promise.AMF_IS_NEVER_REFUSED)) {
       assertThat(counts.remove("checked: " + promise)).isZero();

@@ -3,17 +3,23 @@ package io.kestrel.node.disk;
 import io.kestrel.codec.Decoder;
 import io.kestrel.store.Replay;
 import io.kestrel.store.Witness;
+import java.util.HashMap;
 import java.util.Iterator;
+import java.util.Map;
 
 /** The disk is new, and is never opened again. */
-final class Blank implements Witness, Replay {
+public final class Blank implements Witness, Replay {
+  private final Map<Integer, Long> notes = new HashMap<>();
+
   @Override
   public long note(int index) {
-    return 0;
+    return notes.getOrDefault(index, 0L);
   }
 
   @Override
-  public void setNote(int index, long value) {}
+  public void setNote(int index, long value) {
+    notes.put(index, value);
+  }
 
   @Override
   public long get(Slot slot) {
