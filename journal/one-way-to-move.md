@@ -28,6 +28,7 @@ So no such partition could move or get a standby while the load lasted: there, t
 The backlog may now be a quarter of the partition. It follows the checkpoint at four times the pace of its writing, and the copy counts as stored only when under 2 MB are left, so the last step is as short as before.
 In a lab with 2 million subscribers a partition and 65,000 requests a second, on four cores, `hss node drain` had not ended after 70 s. It now took 26 s. Each ran once, and no request failed.
 A partition that writes at over a quarter of the copy's pace still cannot move until its load falls. Sending the records beside the checkpoint would only have moved the backlog to the receiver, and 0.8.1 could not read that.
+That limit [has since gone](bugs/large-partition-never-moves.md).
 
 ## Beside 0.8.1
 

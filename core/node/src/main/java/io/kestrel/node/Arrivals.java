@@ -126,7 +126,7 @@ final class Arrivals {
       }
       case DROPPED -> {
         shard.context.count(Stat.REPLICAS_HANDED_OVER);
-        if (message.bytes().length > 0) { // Release 0.8.1 sends none.
+        if (message.bytes().length > 0) { // From level 10 on.
           long slackNanos = new Decoder(message.bytes()).getLong();
           arrival.partition.downtime.inherit(slackNanos, arrival.endedNanos);
         }

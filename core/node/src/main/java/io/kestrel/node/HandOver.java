@@ -118,7 +118,7 @@ final class HandOver {
         && mirror.isStored()
         && (follows || (partition.log.isOwner() && partition.otherUndrainedSites() == 0))) {
       stage = Stage.LEAVING;
-    } else if (stage == Stage.LEAVING && follows && partition.isAtRest()) {
+    } else if (stage == Stage.LEAVING && follows && mirror.isStored() && partition.isAtRest()) {
       stage = Stage.STILL;
       stillNanos = context.nowNanos();
       mirror.end();
@@ -129,9 +129,5 @@ final class HandOver {
   /** Call it once no restart can bring this replica back. */
   void onDropped() {
     mirror.onDropped(partition.downtime);
-  }
-
-  void callOff() {
-    partition.setMirror(null);
   }
 }

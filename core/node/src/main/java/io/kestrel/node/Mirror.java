@@ -8,6 +8,7 @@ import io.kestrel.node.link.ToShard.Handed.Step;
 import io.kestrel.node.procedure.Downtime;
 import io.kestrel.protocol.Readiness;
 import io.kestrel.raft.Replica;
+import io.kestrel.store.ByteQueue;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import org.jspecify.annotations.Nullable;
@@ -21,19 +22,24 @@ final class Mirror {
   /** About 25 MB a second. */
   private static final int CHUNKS_PER_TICK = 4;
 
+  /**
+   * The image goes faster if need be, so that it stays this many times as long as the records that
+   * wait behind it.
+   */
+  private static final int IMAGE_PER_RECORDS = 8;
+
+  private static final int MOST_CHUNKS_PER_TICK = 32;
+
   /** What was written during the copy follows at this multiple of the pace of its writing. */
   private static final int RUNS_PER_TICK = 4;
 
-  /** Once it has caught up. The last step of a hand-over sends all that is left in one message. */
-  private static final int MAX_UNSENT_BYTES = 4 << 20;
-
-  /** Until then it may be this part of the partition, since a large one is long in copying. */
-  private static final int BACKLOG_SHARE = 4;
+  /** With less it has caught up. The last step of a hand-over sends the rest in one message. */
+  private static final int CAUGHT_UP_BYTES = 4 << 20;
 
   private static final byte[] NOTHING = {};
 
-  /** One tick's records. They may leave once that batch is on disk. */
-  private record Run(byte[] records, long batch) {}
+  /** One tick's share of the backlog. It may leave once that batch is on disk. */
+  private record Run(int bytes, long batch) {}
 
   final Neighbour target;
   private final int partition;
@@ -45,9 +51,12 @@ final class Mirror {
   /** Never empty. The first has the batch that the image waits for. */
   private final Deque<Run> runs = new ArrayDeque<>();
 
+  private final ByteQueue backlog;
+
+  /** A longer one shows that the changes are faster than the copy, and a new image is shorter. */
   private final long maxBacklogBytes;
-  private long unsentBytes;
-  private boolean caughtUp;
+
+  private long sentImageBytes;
   private long sentNanos;
   private boolean stored;
   private boolean ended;
@@ -60,7 +69,8 @@ final class Mirror {
     this.target = target;
     id = shard.context.random.nextLong();
     image = new PartitionImage(partition, Dormancy.STANDBY);
-    maxBacklogBytes = Math.max(MAX_UNSENT_BYTES, partition.bytes() / BACKLOG_SHARE);
+    maxBacklogBytes = Math.max(CAUGHT_UP_BYTES, partition.bytes());
+    backlog = new ByteQueue(shard.memory);
     endRun();
     send(Step.BEGIN, NOTHING);
   }
@@ -75,7 +85,7 @@ final class Mirror {
 
   /** Whether the sibling's disk has the checkpoint, and is being sent the latest records. */
   boolean isStored() {
-    return stored && caughtUp;
+    return stored && backlogBytes() <= CAUGHT_UP_BYTES;
   }
 
   /** Whether it has every record up to the {@link #end}. */
@@ -84,7 +94,7 @@ final class Mirror {
   }
 
   boolean isBroken() {
-    return broken || unsentBytes + records.size() > (caughtUp ? MAX_UNSENT_BYTES : maxBacklogBytes);
+    return broken || backlogBytes() > maxBacklogBytes;
   }
 
   void onRecord(byte[] batch, int offset, int length) {
@@ -103,6 +113,12 @@ final class Mirror {
     if (ended || broken) {
       return;
     }
+    if (isBroken()) {
+      shard.sayOnce(
+          "a copy for node "
+              + target.endpoint().process()
+              + " must begin again, since its link or one of the two nodes is too slow for the changes");
+    }
     if (image == null) {
       sendRuns();
     } else if (maySend()) {
@@ -116,18 +132,24 @@ final class Mirror {
   /** Sends the rest, flushed or not, for a {@link HandOver}. The copy is then no standby. */
   void end() {
     ended = true;
-    var rest = new Encoder();
-    runs.forEach(run -> rest.putRaw(run.records, 0, run.records.length));
-    rest.putRaw(records.array(), 0, records.size());
-    send(Step.END, rest.toBytes());
+    endRun();
+    send(Step.END, backlog.take((int) backlog.size()));
   }
 
   /** Call it once no restart can bring this replica back. */
   void onDropped(Downtime downtime) {
-    send(Step.DROPPED, new Encoder().putLong(downtime.slackNanos()).toBytes());
+    boolean tellsSlack = shard.context.level().atLeast(Level.V10);
+    send(
+        Step.DROPPED,
+        tellsSlack ? new Encoder().putLong(downtime.slackNanos()).toBytes() : NOTHING);
   }
 
   void close() {
+    closeImage();
+    backlog.clear();
+  }
+
+  private void closeImage() {
     if (image != null) {
       image.close();
       image = null;
@@ -142,31 +164,40 @@ final class Mirror {
 
   private void sendRuns() {
     for (int i = 0; i < RUNS_PER_TICK && maySend(); i++) {
-      byte[] run = runs.remove().records;
-      unsentBytes -= run.length;
+      byte[] run = backlog.take(runs.remove().bytes);
       if (run.length > 0
           || shard.context.nanosSince(sentNanos) > shard.context.timings.suspectNanos()) {
         send(Step.RECORDS, run);
       }
     }
-    caughtUp |= unsentBytes < MAX_UNSENT_BYTES / 2;
   }
 
   private void endRun() {
-    runs.add(new Run(records.toBytes(), shard.log.lastNumber()));
-    unsentBytes += records.size();
+    runs.add(new Run(records.size(), shard.log.lastNumber()));
+    backlog.add(records.array(), 0, records.size());
     records.clear();
   }
 
   private void sendChunks(PartitionImage source) {
     shard.health.onCopying();
-    for (int i = 0; i < CHUNKS_PER_TICK && source.hasNext() && target.isWritable(); i++) {
+    for (int i = 0; isChunkDue(i) && source.hasNext() && target.isWritable(); i++) {
       byte[] chunk = Encoder.bytesOf(source::next);
+      sentImageBytes += chunk.length;
       send(source.hasNext() ? Step.CHUNK : Step.LAST_CHUNK, chunk);
     }
     if (!source.hasNext()) {
-      close();
+      closeImage();
     }
+  }
+
+  private boolean isChunkDue(int sentInThisTick) {
+    return sentInThisTick < CHUNKS_PER_TICK
+        || (sentInThisTick < MOST_CHUNKS_PER_TICK
+            && sentImageBytes < IMAGE_PER_RECORDS * backlogBytes());
+  }
+
+  private long backlogBytes() {
+    return backlog.size() + records.size();
   }
 
   private void send(Step step, byte[] bytes) {

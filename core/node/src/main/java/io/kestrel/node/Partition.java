@@ -207,12 +207,17 @@ final class Partition implements Checkpoints.Subject {
     mirror = next;
   }
 
+  /** Calls its hand-over off too. */
+  void endMirror() {
+    handOver = null;
+    setMirror(null);
+  }
+
   /** An entry has thrown. Whatever waits for the log fails, and callers go to other sites. */
   void onHalted() {
     deliveries.close();
     if (takesPart()) {
-      handOver = null;
-      setMirror(null);
+      endMirror();
       announce(hosting());
       log.setRefusing(true);
       stir();
@@ -587,8 +592,7 @@ final class Partition implements Checkpoints.Subject {
   /** Returns whether the replica goes on working. */
   private boolean proceed(HandOver current) {
     if (!current.tick()) {
-      current.callOff();
-      handOver = null;
+      endMirror();
       return true;
     }
     if (current.isLeaving()) {

@@ -75,6 +75,12 @@ final class PartitionEnvironment extends GroupCommit.Writer implements Environme
   }
 
   @Override
+  public void passOn(Encodable record) {
+    append(RecordKind.LANE, record);
+    shard.log.records().truncate(recordAt);
+  }
+
+  @Override
   public void requestFlush() {
     shard.log.requestFlush(this);
   }
@@ -102,6 +108,7 @@ final class PartitionEnvironment extends GroupCommit.Writer implements Environme
 
   @Override
   public void beforeInstalling() {
+    partition.endMirror(); // No record carries the new state.
     partition.comparer.beforeInstalling();
   }
 

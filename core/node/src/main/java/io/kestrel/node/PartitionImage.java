@@ -26,17 +26,6 @@ final class PartitionImage implements StateMachine.Source {
     head = out.putAdded(HALTED, partition.halt.mark(), 0).toBytes();
   }
 
-  /** Makes a new partition what another would be after a restart. */
-  static void copy(Partition from, Partition to) {
-    var image = new PartitionImage(from, from.tenure.stored());
-    var loader = new Loader(to);
-    while (image.hasNext()) {
-      loader.accept(new Decoder(Encoder.bytesOf(image::next)));
-    }
-    image.close();
-    loader.install();
-  }
-
   /** Fills a new partition from the chunks of a checkpoint. */
   static final class Loader {
     private final Partition partition;

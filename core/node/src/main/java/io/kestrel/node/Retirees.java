@@ -28,8 +28,8 @@ final class Retirees {
   private static final Comparator<Endpoint> ORDER =
       Comparator.comparingInt(Endpoint::process).thenComparingInt(Endpoint::thread);
 
-  /** A return copies the partition in memory, so a tick begins no more after this much. */
-  private static final long RETURN_BYTES_PER_TICK = 16 << 20;
+  /** A return copies the partition in memory, at about 200 MB a second. */
+  private static final int RETURN_CHUNKS_PER_TICK = 32;
 
   /**
    * A promoted standby that was dropped, since its original had all its log. That may have been
@@ -42,7 +42,8 @@ final class Retirees {
   private final Services shard;
   private final Map<Integer, Yielded> yielded = new TreeMap<>();
   private final Map<Integer, Partition> retirees = new TreeMap<>();
-  private long returnedBytes;
+  private final Map<Integer, Revival> revivals = new TreeMap<>();
+  private int chunksLeft = RETURN_CHUNKS_PER_TICK;
 
   Retirees(Services shard) {
     this.shard = shard;
@@ -91,7 +92,8 @@ final class Retirees {
   }
 
   void tick() {
-    returnedBytes = 0;
+    proceedWithRevivals();
+    chunksLeft = RETURN_CHUNKS_PER_TICK;
     retirees.values().removeIf(this::dropIfSucceeded);
     List.copyOf(yielded.keySet()).forEach(id -> yielded.computeIfPresent(id, this::renewed));
     retirees.values().forEach(this::vouchFor);
@@ -158,16 +160,19 @@ final class Retirees {
   /** A copy of the retiree that can start, or null if that must wait. */
   @Nullable Partition bringBack(int id) {
     Partition retiree = retirees.get(id);
-    if (retiree == null
-        || shard.checkpoints.isWriting(retiree)
-        || !retiree.canBeSaved()
-        || returnedBytes > RETURN_BYTES_PER_TICK) {
+    if (retiree == null || shard.checkpoints.isWriting(retiree) || !retiree.canBeSaved()) {
+      return null;
+    }
+    Revival revival = revivals.computeIfAbsent(id, _ -> new Revival(retiree, shard));
+    proceedWithRevivals();
+    if (!revival.isComplete()) {
       return null;
     }
     shard.context.count(Stat.RETIREES_RETURNED);
-    returnedBytes += retiree.bytes();
-    var copy = new Partition(id, shard, retiree.mark());
-    PartitionImage.copy(retiree, copy);
+    revivals.remove(id);
+    revival.install();
+    Partition copy = revival.copy;
+    copy.setMark(retiree.mark());
     copy.tenure.continueFrom(retiree.tenure);
     if (retiree.lane.isKept(retiree.log.state().epochs)) {
       copy.lane.keep(retiree.log.state().epochs);
@@ -175,6 +180,14 @@ final class Retirees {
     retirees.remove(id);
     close(retiree);
     return copy;
+  }
+
+  private void proceedWithRevivals() {
+    for (Revival revival : revivals.values()) {
+      for (; chunksLeft > 0 && !revival.isComplete(); chunksLeft--) {
+        revival.step();
+      }
+    }
   }
 
   /** A disk that had the replica remembers it, and so does a copy that has all of its log. */
@@ -276,6 +289,10 @@ final class Retirees {
   }
 
   private void close(Partition retiree) {
+    Revival needless = revivals.remove(retiree.id());
+    if (needless != null) {
+      needless.abort();
+    }
     retiree.close();
     shard.stored.remove(retiree);
   }

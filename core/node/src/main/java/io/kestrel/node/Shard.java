@@ -526,6 +526,7 @@ public final class Shard implements Core {
       case ToShard.Offer(int id, int restarts, byte[] records, int piece) -> {
         Partition partition = partitions.get(id);
         if (partition != null) {
+          services.health.onCopying();
           partition.lane.offer(records, restarts, piece);
         }
       }

@@ -51,7 +51,7 @@ final class Upkeep {
     PartitionState state = log.state();
     context.level().require(state.level());
     lane.tick(state.epochs);
-    lane.coverRows(state.subscribers.size());
+    lane.growTowards(state.subscribers.size());
     if (lane.unheardChange() != null
         && (log.stalenessNanos() < context.timings.keyLeaseNanos()
             || shard.grants.haveNotedTheLaneOf(partition))) {
@@ -104,7 +104,7 @@ final class Upkeep {
       laneChore.submit(unheard); // A former holder's, whose half the recovery must leave alone.
     } else if (recovery == null) {
       laneChore.query(() -> lane.beginRecovery(log.state().epochs, replica.isTrusted()));
-    } else {
+    } else if (lane.prepareRecovery(log.state().subscribers.size())) {
       laneChore.submit(recovery);
     }
   }

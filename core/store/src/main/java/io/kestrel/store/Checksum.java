@@ -7,7 +7,6 @@ import java.util.BitSet;
  * is summed out of turn, so nothing is copied. An index whose memory has changed spoils the sum.
  */
 public final class Checksum extends View implements AutoCloseable {
-  private final Rows rows;
   private final Memory memory;
   private final int size;
   private final int pages;
@@ -17,7 +16,7 @@ public final class Checksum extends View implements AutoCloseable {
   private long sum;
 
   Checksum(Rows rows, Memory memory, int size, int pages) {
-    this.rows = rows;
+    super(rows);
     this.memory = memory;
     this.size = size;
     this.pages = pages;

@@ -8,7 +8,6 @@ import java.util.NoSuchElementException;
  * been read is copied first, so no step takes long.
  */
 public final class Image extends View implements AutoCloseable {
-  private final Rows rows;
   private final Memory memory;
   private final int size;
 
@@ -18,7 +17,7 @@ public final class Image extends View implements AutoCloseable {
   private int next;
 
   Image(Rows rows, Memory memory, int size, int pages) {
-    this.rows = rows;
+    super(rows);
     this.memory = memory;
     this.size = size;
     saved = new long[pages];

@@ -25,9 +25,13 @@ public final class Memory {
   private static final long MAX_CHUNK_BYTES = 32 << 20;
   private static final int CACHE_LINE_BYTES = 64;
 
+  /** Copying 512 bytes takes about as long as fetching one row. */
+  private static final int WORK_SHIFT = 9;
+
   private final Arena lifetime = Arena.ofAuto();
   private final HugePages hugePages = new HugePages();
   private final Map<Integer, ArrayDeque<Long>> freeBySize = new HashMap<>();
+  long work;
   private long chunkBytes = FIRST_CHUNK_BYTES;
   private long next;
   private long end;
@@ -44,6 +48,11 @@ public final class Memory {
   /** What it holds of the system's memory, in use or not, beyond its first 4 MiB. */
   public long heldBytes() {
     return hugePages.residentBytes();
+  }
+
+  /** How many rows have been touched so far. The simulator bounds each turn's share. */
+  public long work() {
+    return work;
   }
 
   /** A page of at most 64 KiB, with any contents. */
@@ -104,6 +113,7 @@ public final class Memory {
   }
 
   void getBytes(long address, byte[] into, int offset, int length) {
+    work += length >>> WORK_SHIFT;
     try {
       UnsafeApi.copyMemory(null, address, into, placeOf(into, offset, length), length);
     } finally {
@@ -136,6 +146,7 @@ public final class Memory {
   }
 
   void putBytes(long address, byte[] from, int offset, int length) {
+    work += length >>> WORK_SHIFT;
     try {
       UnsafeApi.copyMemory(from, placeOf(from, offset, length), null, address, length);
     } finally {
@@ -144,6 +155,7 @@ public final class Memory {
   }
 
   void copy(long from, long to, int length) {
+    work += length >>> WORK_SHIFT;
     try {
       UnsafeApi.copyMemory(from, to, length);
     } finally {
@@ -152,6 +164,7 @@ public final class Memory {
   }
 
   void zero(long address, int length) {
+    work += length >>> WORK_SHIFT;
     try {
       UnsafeApi.setMemory(address, length, (byte) 0);
     } finally {
@@ -161,6 +174,7 @@ public final class Memory {
 
   @SuppressWarnings("restricted")
   int crc(long address, int length) {
+    work += length >>> WORK_SHIFT;
     try {
       var crc = new CRC32C();
       crc.update(MemorySegment.ofAddress(address).reinterpret(length).asByteBuffer());

@@ -33,6 +33,9 @@ public final class Rows {
   private int size;
   private boolean imaged;
 
+  /** Whether it has the pages of a closed table, until the last of its views is closed. */
+  private boolean isOnlyViewed;
+
   // A request reads and writes one row dozens of times. No int equals the value for none.
   private long lastRow = NO_ROW;
   private long lastStart;
@@ -72,6 +75,7 @@ public final class Rows {
   /** The address of a row's first byte. */
   long start(int row) {
     Objects.checkIndex(row, size);
+    memory.work++;
     long run = runs[row >>> pageShift + RUN_SHIFT];
     return run != SCATTERED
         ? run + (long) (row & (1 << pageShift + RUN_SHIFT) - 1) * rowBytes
@@ -164,9 +168,12 @@ public final class Rows {
 
   /** Gives the memory back. Open images stay whole. */
   public void close() {
-    for (int page = 0; page < pageCount(); page++) {
-      preserve(page);
-      memory.release(pages[page], pageBytes());
+    if (imaged) {
+      leavePagesToViews();
+    } else {
+      for (int page = 0; page < pageCount(); page++) {
+        memory.release(pages[page], pageBytes());
+      }
     }
     size = 0;
     lastRow = NO_ROW;
@@ -188,6 +195,20 @@ public final class Rows {
   void forget(View view) {
     views.remove(view);
     imaged = !views.isEmpty();
+    if (isOnlyViewed && !imaged) {
+      close();
+    }
+  }
+
+  /** Copying what they have yet to read would take as long as the table is large. */
+  private void leavePagesToViews() {
+    var rest = new Rows(rowBytes, memory);
+    rest.pages = pages.clone();
+    rest.size = size;
+    rest.isOnlyViewed = true;
+    views.forEach(view -> rest.open(view).rows = rest);
+    views.clear();
+    imaged = false;
   }
 
   private <V extends View> V open(V view) {

@@ -2,6 +2,12 @@ package io.kestrel.store;
 
 /** {@link Rows} as they were at one moment. */
 abstract class View {
-  /** The page is about to change, or to be given back. */
+  Rows rows;
+
+  View(Rows rows) {
+    this.rows = rows;
+  }
+
+  /** The page is about to change. */
   abstract void preserve(int page);
 }

@@ -52,6 +52,17 @@ class RowsTest {
   }
 
   @Test
+  void closingCopiesNoPageThatAnImageHasYetToRead() {
+    fill(20_000, 1);
+    Image image = rows.image();
+    long before = memory.work();
+    rows.close();
+    assertThat(memory.work()).isEqualTo(before);
+    fill(100, 2);
+    assertHolds(image, 20_000, 1);
+  }
+
+  @Test
   void theIndexFindsEveryKeyInUnderNineBytesARow() {
     KeyIndex index = new KeyIndex(rows, Column.FIRST_LONG, memory);
     int count = 200_000;

@@ -1,6 +1,5 @@
 package io.kestrel.node.lane;
 
-import io.kestrel.codec.Decoder;
 import io.kestrel.codec.Encoder;
 import io.kestrel.state.table.GivenInds;
 import io.kestrel.state.table.PeerKeys;
@@ -23,29 +22,26 @@ final class IndSlots {
   static final int HALF_SLOTS = 5;
   static final int BYTES = 2 * HALF_SLOTS * Short.BYTES;
   private static final int SLOT_BITS = 3;
-  private static final int MAX_ID = (1 << (Short.SIZE - SLOT_BITS)) - 1;
-
   private static final int ORDER_BITS = GivenInds.BITS / 2;
 
-  /** The host key under which a slot is kept whose MME only a lost disk knew. */
-  private static final long UNKNOWN_MME = Long.MIN_VALUE;
+  private static final int NO_MME = -1;
+
+  /** Each step of {@link #freeIds} looks at so many. */
+  private static final int STEP_ROWS = 4096;
 
   final Unreported unreported = new Unreported();
+  final MmeIds ids;
 
   private final Rows rows;
   private final int offset;
   private final LaneDisk disk;
-  private final PeerKeys.Ids ids;
-  private final Long2LongHashMap hostKeys = new Long2LongHashMap(0);
 
   /** A bit for each slot of a half that may be given. */
   private final int ours;
 
-  private int lastId;
-
   IndSlots(Rows rows, int offset, LaneDisk disk, PeerKeys keys, boolean leavesIndsToHlr) {
     ours = (1 << (leavesIndsToHlr ? HALF_SLOTS - 1 : HALF_SLOTS)) - 1;
-    ids = keys.newMap();
+    ids = new MmeIds(keys, disk);
     this.rows = rows;
     this.offset = offset;
     this.disk = disk;
@@ -57,16 +53,17 @@ final class IndSlots {
    * @param fromTop whether the highest free slot goes first, or the lowest
    */
   int take(int row, int half, boolean fromTop, long hostKey) {
-    int id = idOf(hostKey);
+    int id = ids.of(hostKey);
+    int holder = ids.isUnknown(id) ? NO_MME : id;
     int base = baseOf(half);
     long first = rows.getLong(row, base);
     int entry = (char) first;
-    if (!isHeldBy(id, entry)) {
+    if (!isHeldBy(holder, entry)) {
       int last = rows.getShort(row, base + Long.BYTES);
       int place = 0;
       int free = ours;
       // The last of our slots to appear is the least recently used.
-      while (entry != 0 && !isHeldBy(id, entry) && free != 1 << slotOf(entry)) {
+      while (entry != 0 && !isHeldBy(holder, entry) && free != 1 << slotOf(entry)) {
         free &= ~(1 << slotOf(entry));
         entry = LaneRecord.Slots.entry(first, last, ++place);
       }
@@ -97,7 +94,7 @@ final class IndSlots {
       replay(new LaneRecord.Slots(row, half, 0, 0));
     }
     appendAll(other, otherHostKeys);
-    appendAll(own, hostKeys);
+    appendAll(own, ids.hostKeys);
     if (!recordOf(row, half).equals(own)) {
       onChanged(row, half);
     }
@@ -134,7 +131,7 @@ final class IndSlots {
       replay(new LaneRecord.Slots(row, half, 0, 0));
       addUnknown(row, theirs);
       for (int place = 0; place < HALF_SLOTS && own.entry(place) != 0; place++) {
-        append(row, half, idOf(UNKNOWN_MME), slotOf(own.entry(place)));
+        append(row, half, ids.unknown(), slotOf(own.entry(place)));
       }
       unreported.mark(row);
       disk.keep(recordOf(row, half)); // All rows at once would overflow the ring.
@@ -147,18 +144,34 @@ final class IndSlots {
   }
 
   void replay(LaneRecord.MmeId mme) {
-    ids.remove(hostKeys.put(mme.id(), mme.hostKey()));
-    ids.put(mme.hostKey(), mme.id());
-    lastId = mme.id();
+    ids.replay(mme);
+  }
+
+  /** Puts a half back as it was before a slot was taken for a vector that never left. */
+  void restore(LaneRecord.Slots before) {
+    replay(before);
+    onChanged(before.row(), before.half());
+  }
+
+  /** Takes ending ids off a few more rows. Their slots stay given, and keep their order. */
+  void freeIds() {
+    if (!ids.mustEnd()) {
+      return;
+    }
+    int end = Math.min(rows.size(), ids.clearedRows + STEP_ROWS);
+    for (int row = ids.clearedRows; row < end; row++) {
+      dropEndingIds(row, 0);
+      dropEndingIds(row, 1);
+    }
+    ids.clearedRows = end;
+    if (end == rows.size()) {
+      ids.onEnded();
+    }
   }
 
   /** Writes the records whose replay gives these rows of the table. */
   void putRecords(Encoder out, int fromRow, int toRow) {
-    // The id that is replayed last is the one that the next follows.
-    for (int i = 0; i < hostKeys.size(); i++) {
-      int id = (lastId + i) % hostKeys.size() + 1;
-      out.put(new LaneRecord.MmeId(id, hostKeys.get(id)));
-    }
+    ids.putRecords(out);
     for (int row = fromRow; row < toRow; row++) {
       for (int half = 0; half < 2; half++) {
         if (rows.getShort(row, baseOf(half)) != 0) {
@@ -168,33 +181,22 @@ final class IndSlots {
     }
   }
 
-  void save(Encoder out) {
-    out.putInt(hostKeys.size());
-    hostKeys.forEachLong((id, hostKey) -> out.putShort((int) id).putLong(hostKey));
-    out.putShort(lastId);
-  }
-
-  void load(Decoder in) {
-    for (int left = in.getInt(); left > 0; left--) {
-      replay(new LaneRecord.MmeId(in.getShort(), in.getLong()));
-    }
-    lastId = in.getShort();
-  }
-
   private boolean isHeldBy(int id, int entry) {
     return entry >>> SLOT_BITS == id && (ours & 1 << slotOf(entry)) != 0;
   }
 
-  /** After 8,191 different MMEs the oldest id is used again, which at worst shares a slot. */
-  private int idOf(long hostKey) {
-    int id = ids.get(hostKey);
-    if (id == 0) {
-      id = lastId % MAX_ID + 1;
-      var mme = new LaneRecord.MmeId(id, hostKey);
-      replay(mme);
-      disk.write(mme, () -> {});
+  private void dropEndingIds(int row, int half) {
+    boolean changed = false;
+    for (int at = baseOf(half); at < baseOf(half + 1); at += Short.BYTES) {
+      int entry = rows.getShort(row, at);
+      if (ids.isEnding(entry >>> SLOT_BITS)) {
+        rows.putShort(row, at, ids.unknown() << SLOT_BITS | slotOf(entry));
+        changed = true;
+      }
     }
-    return id;
+    if (changed) {
+      onChanged(row, half);
+    }
   }
 
   private void appendAll(LaneRecord.Slots entries, Long2LongHashMap names) {
@@ -202,22 +204,21 @@ final class IndSlots {
       int entry = entries.entry(place);
       long hostKey = names.get(entry >>> SLOT_BITS);
       if (hostKey != 0) { // A damaged disk may have lost the name.
-        append(entries.row(), entries.half(), idOf(hostKey), slotOf(entry));
+        append(entries.row(), entries.half(), ids.of(hostKey), slotOf(entry));
       }
     }
   }
 
   /** Does nothing if the MME has a slot already, or the slot an MME that is known. */
   private void append(int row, int half, int id, int slot) {
-    int unknown = ids.get(UNKNOWN_MME);
     for (int at = baseOf(half); at < baseOf(half + 1); at += Short.BYTES) {
-      if (rows.getShort(row, at) >>> SLOT_BITS == id && id != unknown) {
+      if (rows.getShort(row, at) >>> SLOT_BITS == id && !ids.isUnknown(id)) {
         return;
       }
     }
     int at = placeOf(row, half, slot);
     int entry = rows.getShort(row, at);
-    if (entry == 0 || entry >>> SLOT_BITS == unknown) {
+    if (entry == 0 || ids.isUnknown(entry >>> SLOT_BITS)) {
       rows.putShort(row, at, id << SLOT_BITS | slot);
     }
   }
@@ -228,7 +229,7 @@ final class IndSlots {
       for (; at > baseOf(half); at -= Short.BYTES) {
         rows.putShort(row, at, rows.getShort(row, at - Short.BYTES));
       }
-      rows.putShort(row, at, idOf(UNKNOWN_MME) << SLOT_BITS | slot);
+      rows.putShort(row, at, ids.unknown() << SLOT_BITS | slot);
       unreported.markReport(); // It may have this row without the slot.
     }
   }

@@ -56,15 +56,21 @@ public final class Lane {
   private static final int GROWTH = 8;
   private static final long NOT_KEPT = -1;
 
+  // The most rows that one tick adds, and that it takes from the log before a recovery.
+  private static final int ADDED_ROWS_A_TICK = 1 << 15;
+  private static final int YIELDED_ROWS_A_TICK = 1 << 12;
+
+  private static final int NO_HALF = -1;
+
   /**
    * What a recovery has read from the log, and what it asks of it.
    *
    * @param id names it, so that the log can tell its copies
    * @param formerRestarts the count of restarts under which this site last issued
-   * @param wasStoodInFor whether the half that this lane was not using has had a later holder
+   * @param yieldedHalf the half that this lane was not using, if that has had a later holder
    * @param wantedRestarts the count that it asks for, which selects the half of the INDs
    */
-  private record Recovery(long id, int formerRestarts, boolean wasStoodInFor, int wantedRestarts) {}
+  private record Recovery(long id, int formerRestarts, int yieldedHalf, int wantedRestarts) {}
 
   private final Context context;
   private final LaneDisk disk;
@@ -109,6 +115,8 @@ public final class Lane {
 
   /** Null until one has begun in this run. */
   private @Nullable Recovery recovery;
+
+  private int yieldedRows;
 
   /** {@code unfencedNodes} are the ids of the other nodes that may have this replica. */
   public Lane(
@@ -229,12 +237,12 @@ public final class Lane {
         then);
   }
 
-  /** The rows may be about to stand for other subscribers, so it goes on as after a restart. */
+  /**
+   * The rows may be about to stand for other subscribers, so it goes on as after a restart. Another
+   * subscriber's counter then only skips some SEQs.
+   */
   public void forgetCounters(Epochs epochs) {
     floorSeq = Math.max(floorSeq, end(epochs));
-    for (int row = 0; row < rows.size(); row++) {
-      rows.put(row, LAST_SEQ, 0);
-    }
     reopens = true;
     tick(epochs);
   }
@@ -268,7 +276,23 @@ public final class Lane {
     // A trusted lane that has opened in a split has changed halves for its reboot already.
     int wantedRestarts = halves.next(formerRestarts, isTrusted && open, epochs);
     long id = context.random.nextLong(1, Long.MAX_VALUE);
-    recovery = new Recovery(id, formerRestarts, wasStoodInFor, wantedRestarts);
+    int yieldedHalf = wasStoodInFor ? written.restarts() + 1 & 1 : NO_HALF;
+    recovery = new Recovery(id, formerRestarts, yieldedHalf, wantedRestarts);
+  }
+
+  /**
+   * Takes a step of a recovery that has begun, and returns whether its command may be submitted.
+   * That makes the log forget the later holder, so a restart after it could not do the rest.
+   */
+  public boolean prepareRecovery(int subscribers) {
+    int half = requireNonNull(recovery).yieldedHalf;
+    int end =
+        half == NO_HALF ? rows.size() : Math.min(rows.size(), yieldedRows + YIELDED_ROWS_A_TICK);
+    if (half != NO_HALF) {
+      reports.yieldHalf(half, yieldedRows, end);
+    }
+    yieldedRows = end;
+    return end >= subscribers && end == rows.size();
   }
 
   /** The command that ends a recovery which has begun. It may be submitted more than once. */
@@ -301,9 +325,6 @@ public final class Lane {
     stopKeeping();
     open = false;
     reports.startOver();
-    if (ended.wasStoodInFor) {
-      reports.yieldHalf(written.restarts() + 1 & 1, rows.size());
-    }
     // With another count, some lane has issued since that table, or the log has missed a restart.
     if (isNew() && formerRestarts > 0 && offeredRestarts == formerRestarts) {
       offered.forEach(this::takeOver);
@@ -409,6 +430,7 @@ public final class Lane {
 
   public void tick(Epochs epochs) {
     confined = halves.isConfined(durable.restarts(), epochs);
+    slots.freeIds();
     if (reopens && written.equals(durable)) {
       reopens = false;
       open = false;
@@ -423,10 +445,24 @@ public final class Lane {
     return confined && disk.isQuick();
   }
 
-  /** Takes the slot that {@link #issue} will give, and calls back once that is on disk. */
-  public void storeSlot(int row, long hostKey, Runnable then) {
+  /**
+   * Takes the slot that {@link #issue} will give, and calls back once that is on disk. Returns what
+   * gives it back, unless the subscriber has been served since.
+   */
+  public Runnable storeSlot(int row, long hostKey, Runnable then) {
     coverRows(row + 1);
-    disk.write(slots.recordOf(row, takeSlot(row, hostKey) / IndSlots.HALF_SLOTS), then);
+    reports.learn(row);
+    int half = durable.restarts() & 1;
+    long lastSeq = rows.get(row, LAST_SEQ);
+    LaneRecord.Slots before = slots.recordOf(row, half);
+    takeSlot(row, hostKey);
+    LaneRecord.Slots taken = slots.recordOf(row, half);
+    disk.write(taken, then);
+    return () -> {
+      if (rows.get(row, LAST_SEQ) == lastSeq && slots.recordOf(row, half).equals(taken)) {
+        slots.restore(before);
+      }
+    };
   }
 
   /** Adds all that a subscriber's AIR reads. */
@@ -434,8 +470,12 @@ public final class Lane {
     subscribers.expectAir(imsi, rows, lookahead);
   }
 
-  /** Makes room ahead of need, so that no AIR waits for it. */
-  public void coverRows(int count) {
+  /** Makes some more room ahead of need, so that no AIR waits for it. */
+  public void growTowards(int subscribers) {
+    coverRows(Math.min(subscribers, rows.size() + ADDED_ROWS_A_TICK));
+  }
+
+  private void coverRows(int count) {
     if (count > rows.size()) {
       rows.growTo(count);
     }
@@ -476,7 +516,7 @@ public final class Lane {
   /** Writes all but the rows, and returns those as they are now. */
   public Image save(Encoder out) {
     out.putByte(PACKED_ROWS).put(new LaneRecord.Damaged(damaged)).put(written);
-    slots.save(out);
+    slots.ids.save(out);
     return rows.image();
   }
 
@@ -491,7 +531,7 @@ public final class Lane {
     if (head instanceof LaneRecord.Damaged) {
       replay(in); // Before format 6, the epoch comes first.
     }
-    slots.load(in);
+    slots.ids.load(in);
     return packed ? rows::load : this::loadEarlierRows;
   }
 

@@ -19,6 +19,9 @@ public interface LaneDisk {
   /** Writes a record, which is on disk no later than any that follows. */
   void keep(Encodable record);
 
+  /** Gives a record for which the disk has no room to whatever else keeps a copy of the lane. */
+  default void passOn(Encodable record) {}
+
   /** Writes a record, and calls back once it is on disk. */
   void write(Encodable record, Runnable durable);
 }

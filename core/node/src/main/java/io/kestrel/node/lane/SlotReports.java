@@ -39,9 +39,9 @@ final class SlotReports {
   }
 
   /** Another lane has used this half since ours did, so the log's order is the later one. */
-  void yieldHalf(int half, int rows) {
+  void yieldHalf(int half, int fromRow, int toRow) {
     GivenInds inds = logged.get();
-    for (int row = 0; row < rows; row++) {
+    for (int row = fromRow; row < toRow; row++) {
       slots.reorder(row, half, inds.get(row, site));
     }
   }

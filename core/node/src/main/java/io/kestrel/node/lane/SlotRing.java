@@ -164,6 +164,7 @@ public final class SlotRing implements LaneDisk {
     if (log.hasRoom()) {
       disk.keep(record);
     } else {
+      disk.passOn(record);
       log.onDropped();
       droppedBatch = log.sealedNumber();
     }

@@ -8,6 +8,7 @@ import io.kestrel.node.context.Stat;
 import io.kestrel.node.lane.Lane;
 import io.kestrel.protocol.AirCall;
 import io.kestrel.protocol.Answer;
+import io.kestrel.protocol.Hashes;
 import io.kestrel.protocol.Refusal;
 import io.kestrel.protocol.Request;
 import io.kestrel.protocol.ServingRequest;
@@ -17,9 +18,11 @@ import io.kestrel.state.eps.VisitorsVectors;
 import io.kestrel.state.table.Epochs;
 import io.kestrel.state.table.SubscriberTable;
 import java.util.ArrayDeque;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Queue;
+import java.util.SequencedMap;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -39,6 +42,9 @@ public final class Authentication {
 
   private static final long MAX_SHORT_LEAD_SEQS = 1 << 12;
 
+  /** No AAA server holds spare vectors, so all share one IND. */
+  private static final long WIFI_HOST = Hashes.hostKey(" Wi-Fi");
+
   private record Call(
       Request.Authenticate request,
       long arrivedNanos,
@@ -47,6 +53,10 @@ public final class Authentication {
       boolean hasStoredSlot) {
     int vectors() {
       return vectorsOf(request);
+    }
+
+    long indHolder() {
+      return request.eap() == null ? request.hostKey() : WIFI_HOST;
     }
 
     Call asking(Request.Authenticate fewer) {
@@ -80,8 +90,8 @@ public final class Authentication {
   /** The calls that wait for the log or the disk. One that is no longer here has been answered. */
   private final Set<Call> waiting = new LinkedHashSet<>();
 
-  /** Those whose slot is on its way to disk. */
-  private final Set<Call> storing = new LinkedHashSet<>();
+  /** Those whose slot is on its way to disk, each with what gives that back. */
+  private final SequencedMap<Call, Runnable> storing = new LinkedHashMap<>();
 
   /** Those whose card waits for the {@link BackupFollower}. */
   private final Queue<Call> farAhead = new ArrayDeque<>();
@@ -144,6 +154,10 @@ public final class Authentication {
     return true;
   }
 
+  boolean isIdle() {
+    return waiting.isEmpty();
+  }
+
   VectorMaker maker() {
     return maker;
   }
@@ -181,11 +195,13 @@ public final class Authentication {
     if (!waiting.isEmpty() && log.isBetterElsewhere()) {
       List<Call> calls = List.copyOf(waiting);
       waiting.clear();
+      storing.reversed().values().forEach(Runnable::run);
+      storing.clear();
       calls.forEach(call -> call.reply.accept(Refusal.NOT_HERE.answer()));
     }
     // In a split, no other site can take the AIRs from a disk that has hung.
     if (!storing.isEmpty() && !lane.storesSlotsFirst()) {
-      List.copyOf(storing).forEach(this::onSlotStored);
+      List.copyOf(storing.keySet()).forEach(this::onSlotStored);
     }
     for (int left = farAhead.size(); left > 0; left--) {
       Call call = farAhead.remove();
@@ -268,8 +284,7 @@ public final class Authentication {
   }
 
   private void storeSlot(Call call, int row) {
-    storing.add(call);
-    lane.storeSlot(row, call.request.hostKey(), () -> onSlotStored(call));
+    storing.put(call, lane.storeSlot(row, call.indHolder(), () -> onSlotStored(call)));
   }
 
   private void onSlotStored(Call call) {
@@ -352,7 +367,7 @@ public final class Authentication {
       // Only now, or a refusal would bring a held vector closer to its end.
       await(call, () -> storeSlot(call, row));
     } else {
-      int ind = lane.issue(row, offset, state.epochs, seq, count, call.request.hostKey());
+      int ind = lane.issue(row, offset, state.epochs, seq, count, call.indHolder());
       answer(call, call.request, seq, ind);
       if (ahead || runsShort(room, state.epochs)) {
         raises.raiseSoon(call.request.imsi(), seq + count);

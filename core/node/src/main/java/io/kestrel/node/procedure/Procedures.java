@@ -241,7 +241,7 @@ public final class Procedures {
   }
 
   public boolean isIdle() {
-    return held.isEmpty() && updates.isIdle();
+    return held.isEmpty() && updates.isIdle() && authentication.isIdle();
   }
 
   private void change(Request.Change request, long arrivedNanos, Consumer<Answer> done) {

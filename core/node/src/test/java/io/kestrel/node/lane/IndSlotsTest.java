@@ -16,6 +16,8 @@ import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import org.agrona.collections.Long2LongHashMap;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class IndSlotsTest implements LaneDisk {
   private final List<byte[]> disk = new ArrayList<>();
@@ -33,7 +35,7 @@ class IndSlotsTest implements LaneDisk {
 
   private IndSlots restart() {
     Rows rows = new Rows(IndSlots.BYTES, new Memory());
-    rows.growTo(1);
+    rows.growTo(2);
     IndSlots slots = new IndSlots(rows, 0, this, new PeerKeys(), leavesIndsToHlr);
     for (byte[] bytes : disk) {
       switch (LaneRecord.decode(new Decoder(bytes))) {
@@ -64,6 +66,34 @@ class IndSlotsTest implements LaneDisk {
     IndSlots restarted = restart();
     for (long mme = 3; mme <= 5; mme++) {
       assertThat(restarted.take(0, 0, false, mme)).isGreaterThan(held);
+    }
+  }
+
+  /** Each name is new, and fetches for another subscriber. One home MME is busy, and one idle. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 100, 30_000})
+  void noMmeGetsAnothersSlotHoweverManyNamesHaveCome(int namesATick) {
+    IndSlots slots = restart();
+    int busy = slots.take(0, 0, false, 1);
+    int idle = slots.take(0, 0, false, 2);
+    for (int name = 10; name < 3 * MmeIds.MAX_ID; name++) {
+      slots.take(1, 0, false, name);
+      if (name % namesATick == 0) {
+        slots.freeIds();
+      }
+      if (name % 300 == 0) {
+        assertThat(slots.take(0, 0, false, 1)).as("the busy MME's slot").isEqualTo(busy);
+      }
+      LaneRecord.Slots home = slots.recordOf(0, 0);
+      int id = slots.recordOf(1, 0).entry(0) >>> 3;
+      assertThat(
+              slots.ids.isUnknown(id) || (id != home.entry(0) >>> 3 && id != home.entry(1) >>> 3))
+          .as("name %d has an id of its own", name)
+          .isTrue();
+    }
+    slots = restart();
+    for (long mme = 3; mme <= 5; mme++) {
+      assertThat(slots.take(0, 0, false, mme)).isNotIn(busy, idle);
     }
   }
 

@@ -44,7 +44,7 @@ class SlotReportsTest implements LaneDisk {
           slots.take(row, random.nextInt(8) / 7, false, 1 + random.nextInt(mmes));
         }
         if (random.nextInt(4) == 0) {
-          reports.yieldHalf(0, subscribers);
+          reports.yieldHalf(0, 0, subscribers);
         }
         end(underWay, random.nextInt(4) != 0, random.nextInt(4) != 0);
         underWay = reports.next(subscribers);

@@ -81,6 +81,7 @@ public sealed interface Command {
     public boolean needsDurableCommit() {
       return request instanceof Provision.Put
           || request instanceof Provision.Delete
+          || request instanceof Provision.Swap
           || request instanceof Provision.PutProfile
           || request instanceof Provision.DeleteProfile
           || request instanceof ImsRequest.Challenge // It may raise an offset.

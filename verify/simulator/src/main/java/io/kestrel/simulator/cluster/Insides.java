@@ -5,6 +5,7 @@ import io.kestrel.node.lane.Lane;
 import io.kestrel.node.procedure.PartitionLog;
 import io.kestrel.state.PartitionMachine;
 import io.kestrel.state.PartitionState;
+import io.kestrel.store.Memory;
 import java.lang.reflect.Field;
 import java.util.Objects;
 import java.util.Optional;
@@ -23,6 +24,10 @@ final class Insides {
 
   static Optional<PartitionLog> logOf(Shard shard, int partition) {
     return partOf(shard, partition, "log").map(PartitionLog.class::cast);
+  }
+
+  static Memory memoryOf(Shard shard) {
+    return (Memory) field(field(shard, "services"), "memory");
   }
 
   private static Optional<Object> partOf(Shard shard, int partition, String name) {

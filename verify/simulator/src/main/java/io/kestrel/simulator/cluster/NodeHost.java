@@ -240,6 +240,7 @@ public final class NodeHost extends Host {
               self, topology(), Timings.DEFAULT, () -> creating, mesh.shape().tuning(), release());
       Shard shard =
           new Shard(settings, store, world.random().split(), this::log, mesh.bugs().at(site()));
+      loop.bound(Insides.memoryOf(shard)::work);
       shard.keepEvidence((_, text) -> evidence.add(text));
       shard.rememberNodes(knownNodes, self.thread() == 0 ? ids -> knownNodes = ids : _ -> {});
       shard.limitRebuilds(() -> hasRoom ? Long.MAX_VALUE : 0);

@@ -7,17 +7,22 @@ import io.kestrel.codec.Core;
 import java.util.ArrayDeque;
 import java.util.Objects;
 import java.util.concurrent.Executor;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** A thread that runs a {@link Core} in turns: read the clock, take events, write the output. */
 public final class Loop implements Executor {
   private static final long TICK_NANOS = 5 * MS;
 
+  /** About 10 ms, if every one misses the cache. */
+  private static final long MOST_ROWS_A_TURN = 100_000;
+
   private final World world;
   private final SimProcess process;
   private final ArrayDeque<Runnable> events = new ArrayDeque<>();
   private final ArrayDeque<Runnable> output = new ArrayDeque<>();
   private @Nullable Core core;
+  private LongSupplier touchedRows = () -> 0;
   private boolean woken;
 
   Loop(World world, SimProcess process) {
@@ -52,9 +57,15 @@ public final class Loop implements Executor {
     output.add(action);
   }
 
+  /** Fails the run if one turn raises this count too far. */
+  public void bound(LongSupplier touchedRows) {
+    this.touchedRows = touchedRows;
+  }
+
   /** A turn without its writes. */
   void work() {
     try {
+      long before = touchedRows.getAsLong();
       core().setTime(process.clockNanos());
       for (int left = events.size(); left > 0 && process.isAlive(); left--) {
         events.remove().run();
@@ -64,6 +75,10 @@ public final class Loop implements Executor {
       }
       if (process.isAlive()) {
         core().endTurn();
+      }
+      long touched = touchedRows.getAsLong() - before;
+      if (touched > MOST_ROWS_A_TURN) {
+        throw new IllegalStateException("STALL a turn has touched " + touched + " rows");
       }
     } catch (RuntimeException e) {
       process.fail(e);

@@ -12,9 +12,11 @@ import io.kestrel.check.Sims;
 import io.kestrel.check.TestSubscribers;
 import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.Digits;
+import io.kestrel.protocol.Host;
 import io.kestrel.protocol.Provision;
 import io.kestrel.protocol.Refusal;
 import io.kestrel.protocol.Request;
+import io.kestrel.protocol.ServingRequest;
 import io.kestrel.protocol.SimStatus;
 import io.kestrel.protocol.Subscriber;
 import io.kestrel.simulator.traffic.Reply;
@@ -132,6 +134,14 @@ final class Card {
 
   List<Long> fetchAs(long mme, int site, int vectors) {
     return ask(mme, site, vectors, new byte[0]);
+  }
+
+  /** Whether an AAA server gets a vector. */
+  boolean fetchesForWifi(String server, int site) {
+    var sender = new ServingRequest.Sender(new Host(server, "epc"), 0, false);
+    var eap = new ServingRequest.Eap(sender, "", false, true);
+    return call(site, new Request.Authenticate(IMSI, 1, new byte[0], eap), answer -> answer)
+        instanceof Answer.Vectors;
   }
 
   /** Sends this many AIRs at once, and returns how many got their vectors. */

@@ -65,6 +65,27 @@ class DifferingReplicasTest {
     });
   }
 
+  /** The standby is copied from the odd state, which the rebuilt log joins on to. */
+  @Test
+  void aStandbyOfTheOddStateIsNotHandedOverAfterTheRebuild() {
+    Story.tellThrice(
+        1,
+        2,
+        StandbyTest.STANDBYS,
+        s -> {
+          spoilKeys(s, B, ALICE);
+          LostNodeTest.sibling(s, B).restart();
+          s.run(6000);
+          compare(s);
+          rebuild(s, B);
+          s.node(B).setDrained(true);
+          s.run(5000);
+          assertThat(s.cluster.total("replicas_handed_over_total")).isOne();
+          assertThat(compare(s).differingPairs()).isZero();
+          s.node(B).setDrained(false);
+        });
+  }
+
   @Test
   void drainedSitesTakeOverFromAnOddOwner() {
     tell(s -> {

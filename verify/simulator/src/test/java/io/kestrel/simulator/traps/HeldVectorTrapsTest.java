@@ -326,6 +326,19 @@ class HeldVectorTrapsTest {
         });
   }
 
+  @Test
+  void allAaaServersShareOneInd() {
+    tell(s -> {
+      Card card = new Card(s, 1).put(0);
+      long held = card.fetchAs(1, A, 1).getFirst();
+      for (int server = 0; server < 5; server++) {
+        assertThat(card.fetchesForWifi("aaa" + server, A)).isTrue();
+      }
+      assertThat(Sqn.ind(card.fetchAs(2, A, 1).getFirst())).isEqualTo(Sqn.ind(held) + 2);
+      card.delete();
+    });
+  }
+
   private static void overflowTheRing(Card card) {
     for (int air = 0; air < 1 << 15; air++) {
       assertThat(card.fetchAs(1 + air % 2, A, 1)).hasSize(1);

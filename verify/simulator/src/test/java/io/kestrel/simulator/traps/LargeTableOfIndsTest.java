@@ -13,6 +13,8 @@ import io.kestrel.simulator.cluster.NodeHost;
 import io.kestrel.simulator.world.SimSpill;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * A node that returns gives its successor a table of INDs that is far larger than a ring. Whatever
@@ -61,9 +63,10 @@ class LargeTableOfIndsTest {
         });
   }
 
-  /** Its copy takes over 2 s, in which it writes over 7 MB. */
-  @Test
-  void aLargeReplicaMovesWhileItKeepsWriting() {
+  /** It writes 3.5 or 28 MB a second. The copy's usual pace is 21, and the link takes 100. */
+  @ParameterizedTest
+  @ValueSource(ints = {750, 6000})
+  void aLargeReplicaMovesWhileItKeepsWriting(int rowsATick) {
     Story.tellOnce(
         2,
         QUICK,
@@ -74,13 +77,35 @@ class LargeTableOfIndsTest {
           s.cluster.markLeaving(old);
           s.copyFileOut();
           for (int tick = 0; tick < 1000 && lane.isOpen(); tick++) {
-            for (int row = 0; row < 750; row++) {
+            for (int row = 0; row < rowsATick; row++) {
               lane.storeSlot(row, MME + tick % 2, () -> {});
             }
             s.run(10);
           }
           s.run(100);
           assertThat(s.cluster.total("replicas_handed_over_total")).as("moves").isOne();
+        });
+  }
+
+  /** The simulator fails any turn that touches the whole table. */
+  @Test
+  void aRetireeReturnsInSteps() {
+    Story.tellOnce(
+        2,
+        QUICK,
+        s -> {
+          fillAndKill(s);
+          s.run(11_000);
+          s.seqFrom(A);
+          NodeHost standIn = standIn(s, A);
+          standIn.kill();
+          s.node(A).start();
+          s.world.poll(() -> s.cluster.total("replicas_retired") > 0, 5 * SECOND);
+          standIn.wipe();
+          standIn.start();
+          s.heal();
+          assertThat(s.cluster.total("retirees_returned_total")).isOne();
+          assertThat(rowsOf(s.node(A).laneOf(0))).isGreaterThanOrEqualTo(ROWS);
         });
   }
 

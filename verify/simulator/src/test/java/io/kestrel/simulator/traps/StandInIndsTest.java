@@ -81,6 +81,58 @@ class StandInIndsTest {
         });
   }
 
+  @Test
+  void norDoesAnAirThatItSendsOnWhileItStoresTheSlot() {
+    tell(
+        2,
+        QUICK,
+        s -> {
+          Card card = new Card(s, 1).put(0);
+          s.node(A).kill();
+          s.run(10_500);
+          long held = card.fetchAs(10, A, 1).getFirst();
+          standIn(s, A).setHung(true);
+          assertThat(card.fetchAs(20, A, 1)).hasSize(1).noneMatch(sqn -> Sqn.ind(sqn) / 10 == A);
+          standIn(s, A).setHung(false);
+          s.run(4000);
+          for (long mme = 11; mme < 15; mme++) {
+            assertThat(card.fetchAs(mme, A, 1)).hasSize(1).allMatch(card::accepts);
+          }
+          assertThat(card.accepts(held)).as("the held vector").isTrue();
+          card.delete();
+        });
+  }
+
+  @Test
+  void aStandbyGetsTheIndsThatAFullDiskHasDropped() {
+    tell(
+        2,
+        StandbyTest.STANDBYS,
+        s -> {
+          Card card = new Card(s, 1).put(0);
+          for (long mme = 1; mme <= 5; mme++) {
+            assertThat(card.fetchAs(mme, A, 1)).hasSize(1);
+          }
+          s.run(3000);
+          s.network.isolate(A);
+          s.node(A).setFull(true);
+          s.run(1500);
+          long held = card.fetchAs(10, A, 1).getFirst();
+          s.node(A).setFull(false);
+          s.heal();
+          s.run(1000);
+          s.node(A).setDrained(true);
+          s.run(2000);
+          assertThat(s.cluster.total("replicas_handed_over_total")).isOne();
+          for (long mme = 11; mme < 15; mme++) {
+            assertThat(card.fetchAs(mme, A, 1)).hasSize(1).allMatch(card::accepts);
+          }
+          assertThat(card.accepts(held)).as("the held vector").isTrue();
+          s.node(A).setDrained(false);
+          card.delete();
+        });
+  }
+
   private static void holdAVectorThroughAPowerCut(Consumer<Story> beforeTheAir) {
     tell(
         2,

@@ -1,0 +1,40 @@
+package io.kestrel.node;
+
+import io.kestrel.codec.Decoder;
+import io.kestrel.codec.Encoder;
+
+/** Makes a new partition what a retiree would be after a restart, a few pages at a time. */
+final class Revival {
+  final Partition copy;
+  private final Services shard;
+  private final PartitionImage image;
+  private final PartitionImage.Loader loader;
+
+  Revival(Partition retiree, Services shard) {
+    this.shard = shard;
+    copy = new Partition(retiree.id(), shard, retiree.mark());
+    image = new PartitionImage(retiree, retiree.tenure.stored());
+    loader = new PartitionImage.Loader(copy);
+  }
+
+  boolean isComplete() {
+    return !image.hasNext();
+  }
+
+  void step() {
+    shard.health.onCopying();
+    loader.accept(new Decoder(Encoder.bytesOf(image::next)));
+  }
+
+  /** Call it once it is complete. */
+  void install() {
+    image.close();
+    loader.install();
+  }
+
+  void abort() {
+    image.close();
+    loader.abort();
+    copy.close();
+  }
+}
