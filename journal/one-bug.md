@@ -32,20 +32,17 @@ It is then like a replica with a stalled disk, and authenticates the other subsc
 ## What is safe unasked
 
 Setting an entry aside rewrites history from that entry on. Later entries are not independent of it: copies of notices are numbered in order, and evidence names those numbers.
-So it is safe only if nobody has applied the entry and acted on what follows. Each halted replica says so in the log, once its checkpoint has a mark that makes it wait for the verdict after a restart too. The owner then decides:
+So it needs [proof that no site has applied the entry](proof-before-a-verdict.md). Release 0.9.0 went by silence and suspension instead, and lost acknowledged changes. With the proof:
 
 | Case | What happens |
 |---|---|
-| All three have halted | Set aside. |
-| Two have, and the third is suspended, or is silent and has had no part in any entry since | Set aside. |
-| Two have, and the third is silent but served when the entry was ordered | It waits for that site, its suspension, or `hss partition set-aside`. |
-| A later entry was dated by a site that had passed this one | Never set aside, not even by the command. The halted replicas take that site's state, or run a release that can apply the entry. |
+| The entry names a subscriber | Set aside. |
 | The entry names no subscriber, and nobody waits for its result: evidence on notices, INDs, a step of a sweep, a burial, a comparison | It is passed over, as a lost proposal is. The last three kinds then rest, since the next try would halt again. |
 | Any other that names no subscriber | Only by the command. It is not kept: applied hours later, it could undo a newer change. |
 | 16 are already set aside in the partition | Only by the command. |
-| The cluster is at level 8 | Nothing may be written that 0.8.1 cannot read. It stays halted, and authenticates. |
+| The cluster is below level 10 | Nothing may be written that the earlier release cannot read. It stays halted, and authenticates. |
 
-The decision names its own place in the log, and is void elsewhere, so a copy that turns up under another owner decides nothing. A replica that has applied the entry after all, and meets the decision, halts and takes the owner's state.
+The decision names its own place in the log, and is void elsewhere, so a copy that turns up under another owner decides nothing.
 
 The subscriber's entries from the faulty one up to the decision are kept in the state, and later ones are refused. They are applied again only by `hss partition resume`, since each try in vain halts the partition again.
 
@@ -55,8 +52,7 @@ A tester, a model, had one site apply and acknowledge a bar, and die. The others
 
 | Option | Verdict |
 |---|---|
-| Never decide beside a site that may have passed the entry | A dead site and one bug would stop the partition, and the operator's order has the same flaw. |
-| Flag the cases that may have been acknowledged | Even three halted sites may all have applied the entry before a restart into another release. So every kept entry counts, and `--discard` always needs `--accept-loss`. |
+| Never decide beside a site that may have passed the entry | At first rejected, and [now the rule](proof-before-a-verdict.md). What 0.9.0 has set aside, or a waiver, can still hide an acknowledged change. |
 | Refuse a read that would include the subscriber | One subscriber would stop all backups for the days until a release. |
 | **Every answer names the partition's withheld subscribers** | Chosen. It needs no memory in a cursor, and also covers a new SIM that has no row. |
 
@@ -78,7 +74,7 @@ Two sites halt at an entry that the third applies, and that one halts at a later
 
 The furthest replica's reloaded state is sound, but a state replaces a follower's log, and this one ends before entries that the follower has acknowledged. Keeping that suffix would be a second way to install a state.
 Instead the sites that are behind say that they cannot apply the later entry either, which is true. The usual verdict follows, the furthest site serves, and the others take its state.
-The price is that one subscriber is set aside whose entry two sites might have applied. If the owner is one of those behind, the furthest site proposes the verdict, which is void unless it lands at its own index.
+The price is that one subscriber is set aside whose entry two sites might have applied.
 
 A tester, a model, broke that within ten minutes. The furthest site died after the verdict, and the others were restarted without the bug. They applied the later entry too, met its verdict, and had no state to go back to.
 So a replica that tries its entry again halts once more before any later one that has a verdict.
@@ -111,19 +107,15 @@ With no fault, a request cost 7.4 µs both with and without the bulkheads and th
 | A halted follower stopped storing after one window, and after a restart could then not ask for the state. | Seed 2343 | From level 9 on it stores up to 256 windows. |
 | The status called a halted partition ownerless, so `hss cluster finalize`, the way out at level 8, was refused. | A lab made by 0.8.1 | A halted replica's owner counts. |
 | A burial that threw halted its partition until an operator came, though nobody waits for one. | A tester, a model | Burials and comparisons rest as sweeps do. |
-| **SQNs repeated.** One site applied a new SIM, a raised SQN or a resynchronisation, gave vectors and died. The entry was set aside, and when it was resumed it opened the same SEQs again. | A tester, a model | Each verdict takes the step of two reboots at once: 68 epochs, and as much surcharge. That also covers an entry that is discarded and written again. Sixteen verdicts spend 7% of an idle card's margin. |
+| **SQNs repeated.** One site applied a new SIM, a raised SQN or a resynchronisation, gave vectors and died. The entry was set aside, and when it was resumed it opened the same SEQs again. | A tester, a model | In 0.9.0 each verdict took a step of 68 epochs, which [outran a restore](bugs/verdicts-outrun-a-restore.md). Now no such entry is set aside. |
 | In an upgrade, one bug halted two sites at an entry that the old release passed, and the third at a later one. The advised `finalize` closed the rollback, which was the only way out. | A tester, a model | Finalizing is refused while a replica waits for another's state, or two have halted at different entries. |
 | The verdict waited 1.5 s for the owner's own report to expire, since a halted replica applies none of its proposals. | A lab | Each has its own turn. |
-
-A wrong guess: we first meant a halted site's word to be a promise never to apply the entry. Then a release without the bug could not have ended a halt that gets no verdict.
-The mark only makes a restart wait until its log is up to date.
 
 One trap was seen in the design. An entry can send a cancel and then throw. The answer names that copy by a number which, once the entry is set aside, belongs to another subscriber's cancel.
 So a replica ignores evidence on the numbers that its doubtful state gave out, and those copies end when they are quiet.
 
 ## What is left
 
-- The proof that nobody has applied an entry is that no later entry was dated by such a site. That misses the last round trip. If all sites restart within it into a release that cannot replay the entry, or the one site that applied it is suspended, a later entry of that round trip can end otherwise than its sender was told. No entry is dropped.
 - A copy's timeout runs inside whatever entry comes next. A bug there blames that entry's subscriber, and the next, up to the limit.
 - A bug in writing or reading a snapshot, in a comparison or in a timer ends the process as before.
 - While a replica cannot rebuild its state from its own disk, and no other site has one to give, its shard writes no checkpoints, so its log grows.

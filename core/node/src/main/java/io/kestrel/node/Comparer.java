@@ -70,6 +70,7 @@ final class Comparer {
           isStuck
               && context.level().atLeast(Level.V9)
               && owner != Replica.NO_OWNER
+              && owner != log.state().comparisons.likeness().oddSite()
               && shard.neighbours.servesAt(owner, partition.id()));
       return;
     }

@@ -11,7 +11,6 @@ import io.kestrel.protocol.EntryFault.Stage;
 import io.kestrel.raft.Replica;
 import io.kestrel.state.Quarantine;
 import io.kestrel.state.entry.Command;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,11 +20,22 @@ import org.jspecify.annotations.Nullable;
  *   <li>It stores and votes throughout, so any site that can apply the entry carries on.
  *   <li>A {@link Reload} gives it the state from before the entry.
  *   <li>A checkpoint marks that entry, so that a restart waits for the verdict too.
- *   <li>It tells the log, and goes on by the owner's verdict or with a passing site's state.
- *   <li>If that site halts further on, it tells the log that it cannot apply that entry either.
+ *   <li>It gives the log its word that it has never applied the entry, if it can be sure of that.
+ *   <li>It goes on with the state of a site that has passed the entry, or by a verdict. That needs
+ *       proof that no site has applied it: see {@link Inquest}.
+ *   <li>If the site that has passed it halts further on, it gives its word for that entry instead.
  * </ol>
  */
 final class Halt {
+  /**
+   * What a checkpoint says of a halt.
+   *
+   * @param unsentSites those that a word may name, so that a restart holds the entry back too
+   */
+  record Mark(long index, int unsentSites) {
+    static final Mark NONE = new Mark(0, 0);
+  }
+
   private final Partition partition;
   private final Services shard;
   private final Context context;
@@ -46,12 +56,20 @@ final class Halt {
 
   private @Nullable Reload reload;
   private boolean hasTriedReload;
-  private long savingIndex;
-  private long markedIndex;
+  private Mark saving = Mark.NONE;
+  private Mark marked = Mark.NONE;
   private long orderedIndex;
 
   /** The entry before which it is to halt again, since that has a verdict, or 0. */
   private long nextIndex;
+
+  /** No process of this site has applied an entry from here on, as an earlier one's word shows. */
+  private long vouchedIndex = Long.MAX_VALUE;
+
+  private long retryId;
+
+  /** The last word that it has proposed. */
+  private Command.@Nullable Halted proposed;
 
   Halt(Partition partition, Services shard) {
     this.partition = partition;
@@ -98,27 +116,30 @@ final class Halt {
   }
 
   /** A checkpoint has been loaded that has this mark. */
-  void onLoaded(long mark) {
-    if (mark == replica.appliedIndex() + 1 && mark <= ceilingIndex) {
-      replica.applyUpTo(mark - 1);
-      markedIndex = begin().index;
+  void onLoaded(Mark mark) {
+    if (mark.index == replica.appliedIndex() + 1 && mark.index <= ceilingIndex) {
+      replica.applyUpTo(mark.index - 1);
+      marked = mark;
+      begin();
       followVerdict();
     }
   }
 
-  /** The entry at which a checkpoint that begins now is to halt, or 0. */
-  long mark() {
-    return inquest != null && context.level().atLeast(Level.V9) && !replica.isInstalling()
-        ? inquest.index
-        : 0;
+  /** That of a checkpoint which begins now. */
+  Mark mark() {
+    if (inquest == null || !context.level().atLeast(Level.V9) || replica.isInstalling()) {
+      return Mark.NONE;
+    }
+    int earlier = marked.index == inquest.index ? marked.unsentSites : 0;
+    return new Mark(inquest.index, earlier | unsentSite(inquest));
   }
 
   void onSaving() {
-    savingIndex = mark();
+    saving = mark();
   }
 
   void onSaved() {
-    markedIndex = savingIndex;
+    marked = saving;
   }
 
   void order(long index) {
@@ -132,8 +153,9 @@ final class Halt {
     }
     inquest.readOn();
     Command.SetAside verdict = inquest.verdict();
-    if (verdict != null && markedIndex == inquest.index && !replica.isStateInDoubt()) {
+    if (verdict != null && marked.index == inquest.index && !replica.isStateInDoubt()) {
       partition.machine.setAside(verdict, inquest.faulty);
+      replica.embargo().onSetAside(inquest.index);
       if (fault != null) {
         shard.say.accept("partition " + partition.id() + " sets aside " + Halts.nameOf(inquest));
       }
@@ -141,17 +163,15 @@ final class Halt {
     }
   }
 
-  /** The log has no verdict on the entry of its mark, and this release may be able to apply it. */
-  void tryAgain() {
+  /** Passes the entry or tries it again, and halts once more before any that has a verdict. */
+  void goOn() {
     if (inquest == null || replica.isStateInDoubt()) {
       return;
     }
     long next = inquest.nextSetAside();
-    goOn();
-    if (next < ceilingIndex) {
-      nextIndex = next;
-      replica.applyUpTo(next - 1);
-    }
+    end();
+    nextIndex = next < ceilingIndex ? next : 0;
+    replica.applyUpTo(next < ceilingIndex ? next - 1 : ceilingIndex);
   }
 
   void tick() {
@@ -174,11 +194,12 @@ final class Halt {
     } else if (!hasTriedReload && replica.isStateInDoubt()) {
       beginReload();
     } else if (!replica.isStateInDoubt()
-        && markedIndex != mark()
+        && !marked.equals(mark())
         && replica.canBeSaved()
         && !shard.checkpoints.isWriting(partition)) {
       shard.checkpoints.request(partition);
     }
+    holdBack(inquest);
     if (partition.takesPart() && replica.isUpToDate()) {
       takePart(inquest);
     }
@@ -194,24 +215,21 @@ final class Halt {
   private Stage stageOf(Inquest current) {
     if (replica.isStateInDoubt()) {
       return hasTriedReload && reload == null ? Stage.AWAITS_STATE : Stage.RELOADING;
-    } else if (current.wasPassed()) {
+    } else if (fault != null && (!mayVouchFor(current.index) || isPassed(current))) {
       return Stage.AWAITS_STATE;
-    } else if (!context.level().atLeast(Level.V9)) {
+    } else if (!context.level().atLeast(Level.V10)) {
       return Stage.AWAITS_LEVEL;
     }
-    return needsAnOrder(current) ? Stage.AWAITS_ORDER : Stage.AWAITS_SITES;
+    return current.unprovenSites() == 0 && needsAnOrder(current)
+        ? Stage.AWAITS_ORDER
+        : Stage.AWAITS_SITES;
   }
 
   private Inquest begin() {
-    inquest = new Inquest(replica);
+    inquest = new Inquest(replica, context.site());
     partition.halted = true;
     shard.halts.add(this);
     return inquest;
-  }
-
-  private void goOn() {
-    end();
-    replica.applyUpTo(ceilingIndex);
   }
 
   private void end() {
@@ -224,6 +242,10 @@ final class Halt {
     inquest = null;
     partition.halted = false;
     fault = null;
+    retryId = 0;
+    proposed = null;
+    replica.embargo().holdBack(0, 0);
+    replica.embargo().await(0);
   }
 
   /** The disk must first say that all before the entry is committed. */
@@ -264,54 +286,116 @@ final class Halt {
       return;
     }
     if (fault == null) {
-      tryAgain();
-    } else if (current.wasPassed() || current.isAtAVerdict() || ownerServes()) {
-      partition.wantState();
-      joinALaterHalt(current);
-    } else if (replica.isStateInDoubt() || markedIndex != current.index) {
+      retry(current);
       return;
-    } else if (!current.hasHalted(context.site())) {
-      reporting.submit(new Command.Halted(context.site(), current.index, false));
-    } else if ((partition.log.isOwner() || current.hasHaltedEarlier(replica.owner()))
-        && replica.settled().index() == replica.lastIndex()
-        && maySetAside(current)) {
+    }
+    if (isPassed(current) || (replica.isStateInDoubt() && hasTriedReload && reload == null)) {
+      partition.wantState();
+    }
+    if (replica.isStateInDoubt() || marked.index != current.index || replica.isInstalling()) {
+      return;
+    }
+    if (current.unprovenSites() != 0) {
+      giveWord(current);
+    } else if (replica.settled().index() == replica.lastIndex()
+        && (orderedIndex == current.index || !needsAnOrder(current))) {
       deciding.submit(new Command.SetAside(current.index, replica.lastIndex() + 1));
     }
   }
 
-  /** The site whose state it wants has halted too, and goes on only by a verdict. */
-  private void joinALaterHalt(Inquest current) {
-    long later = current.laterHaltWithout(context.site());
-    if (later != 0 && !replica.isStateInDoubt() && markedIndex == current.index) {
-      reporting.submit(new Command.Halted(context.site(), later, true));
+  /** This release may be able to apply the entry, but an earlier run may have promised not to. */
+  private void retry(Inquest current) {
+    retryId = retryId == 0 ? context.random.nextLong() | 1 : retryId;
+    if (current.hasRetry(retryId) || !context.level().atLeast(Level.V10)) {
+      vouchedIndex = Math.min(vouchedIndex, current.retriedIndex());
+      goOn();
+    } else {
+      reporting.submit(new Command.Retry(context.site(), retryId));
     }
   }
 
-  /** An owner that has yet to halt is a round trip behind at most, and has not seen our word. */
-  private boolean ownerServes() {
-    return !partition.log.isOwner()
-        && shard.neighbours.servesAt(replica.owner(), partition.id())
-        && (replica.isStateInDoubt()
-            ? hasTriedReload && reload == null
-            : inquest != null && inquest.hasHalted(context.site()));
+  private void giveWord(Inquest current) {
+    long index = current.furthestIndex();
+    if (!context.level().atLeast(Level.V10) || !mayVouchFor(index) || reporting.isTooSoon()) {
+      return;
+    }
+    int unsent = unsentSite(current);
+    if ((unsent & ~marked.unsentSites) != 0) {
+      return;
+    }
+    Command.Halted word = current.wordOf(context.site());
+    if (word == null || word.index() != index || word.unsentSites() != unsent) {
+      if (proposed == null || !current.mayCount(proposed)) {
+        proposed =
+            new Command.Halted(
+                context.site(),
+                index,
+                current.readIndex(),
+                replica.storedGeneration(),
+                replica.waiver(),
+                unsent);
+        holdBack(current);
+      }
+      reporting.submit(proposed);
+    }
   }
 
-  private boolean maySetAside(Inquest current) {
-    return current.haltedSites() > Endpoint.SITES / 2
-        && (orderedIndex == current.index
-            || (!needsAnOrder(current)
-                && IntStream.range(0, Endpoint.SITES).allMatch(site -> cannotPass(current, site))));
+  /** Keeps what this site has promised, or may have. After a waiver the log needs the third. */
+  private void holdBack(Inquest current) {
+    Command.Halted word = current.wordOf(context.site());
+    int sites = word == null ? 0 : word.unsentSites();
+    sites |= proposed != null && current.mayCount(proposed) ? proposed.unsentSites() : 0;
+    sites |= fault == null ? marked.unsentSites : 0;
+    sites &= replica.waivedSites() == 0 ? ~0 : replica.waivedSites();
+    replica.embargo().holdBack(current.furthestIndex(), sites);
+    int needed = current.unprovenSites() | (sites == 0 ? 0 : ~sites);
+    replica
+        .embargo()
+        .await(shard.neighbours.anotherSiteServes(partition.id()) ? 0 : awaySite() & needed);
+  }
+
+  private boolean mayVouchFor(long index) {
+    return index > replica.embargo().inheritedIndex() || index >= vouchedIndex;
+  }
+
+  /** Whether another site is known to have applied the entry. */
+  private boolean isPassed(Inquest current) {
+    return current.isAtAVerdict()
+        || replica.everywhereIndex() >= current.index
+        || current.furthestIndex() > current.index
+        || current.nextSetAside() != Long.MAX_VALUE
+        // An owner that has yet to halt is a round trip behind at most, and has not seen our word.
+        || (current.wordOf(context.site()) != null
+            && shard.neighbours.anotherSiteServes(partition.id()));
+  }
+
+  /** The bit of the site that is away, if the entry has never passed between the two. */
+  private int unsentSite(Inquest current) {
+    int away = awaySite();
+    int site = Integer.numberOfTrailingZeros(away);
+    return away == 0
+            || !context.level().atLeast(Level.V10)
+            || replica.embargo().mayHaveShared(site, current.furthestIndex())
+        ? 0
+        : away;
+  }
+
+  /** The bit of the one other site that takes no part, or 0 if none or both do. */
+  private int awaySite() {
+    int away = 0;
+    for (int site = 0; site < Endpoint.SITES; site++) {
+      if (site != context.site()
+          && (!shard.neighbours.reaches(site, partition.id())
+              || shard.neighbours.isDisabled(site, partition.id()))) {
+        away |= 1 << site;
+      }
+    }
+    return Integer.bitCount(away) == 1 ? away : 0;
   }
 
   private boolean needsAnOrder(Inquest current) {
     return !current.losesNothing()
         || (partition.log.state().quarantine.size() >= Quarantine.MOST_UNASKED
             && !(current.faulty instanceof Command.Resume));
-  }
-
-  private boolean cannotPass(Inquest current, int site) {
-    return current.hasHalted(site)
-        || ((replica.suspendedSites() | replica.waivedSites()) & 1 << site) != 0
-        || !(current.involves(site) || shard.neighbours.reaches(site, partition.id()));
   }
 }

@@ -429,9 +429,15 @@ final class Partition implements Checkpoints.Subject {
         && handOver == null
         && !replica.isHalted()
         && !shard.log.isStalled()
-        && !shard.neighbours.isOutlying(id)
-        && !comparer.isOdd()
-        && !isDrained();
+        && (!(shard.neighbours.isOutlying(id) || comparer.isOdd() || isDrained())
+            || isTheLastResort());
+  }
+
+  /** Whether no other site serves, and it owns or has got further than the owner has. */
+  private boolean isTheLastResort() {
+    return replica.owner() != Replica.NO_OWNER
+        && !shard.neighbours.anotherSiteServes(id)
+        && (log.isOwner() || replica.appliedIndex() > replica.everywhereIndex());
   }
 
   /** A drain yields when no other site could own, or a hand-over would wait for ever. */
@@ -664,7 +670,7 @@ final class Partition implements Checkpoints.Subject {
   private boolean isLagging() {
     return replica.isBehind()
         || replica.isHalted()
-        || comparer.isOdd()
+        || (comparer.isOdd() && !isTheLastResort())
         || isApart()
         || shard.log.isStalled()
         || (shard.log.isTooSlowToOwn() && replica.owner() == Replica.NO_OWNER);

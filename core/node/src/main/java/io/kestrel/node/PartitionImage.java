@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 final class PartitionImage implements StateMachine.Source {
   private static final int DORMANT = 1;
   private static final int HALTED = 2;
+  private static final int UNSENT = 3;
 
   private final Image laneRows;
   private final StateMachine.Source state;
@@ -23,7 +24,8 @@ final class PartitionImage implements StateMachine.Source {
     state = partition.replica.save(out);
     laneRows = partition.lane.save(out);
     out.putInt(laneRows.chunks()).putAdded(DORMANT, dormancy.ordinal(), 0);
-    head = out.putAdded(HALTED, partition.halt.mark(), 0).toBytes();
+    Halt.Mark halt = partition.halt.mark();
+    head = out.putAdded(HALTED, halt.index(), 0).putAdded(UNSENT, halt.unsentSites(), 0).toBytes();
   }
 
   /** Fills a new partition from the chunks of a checkpoint. */
@@ -32,7 +34,7 @@ final class PartitionImage implements StateMachine.Source {
     private final StateMachine.Sink state;
     private @Nullable Consumer<Decoder> laneRows;
     private int laneChunks;
-    private long haltedIndex;
+    private Halt.Mark halt = Halt.Mark.NONE;
 
     Loader(Partition partition) {
       this.partition = partition;
@@ -45,7 +47,7 @@ final class PartitionImage implements StateMachine.Source {
         laneRows = partition.lane.load(chunk);
         laneChunks = chunk.getInt();
         partition.tenure.onRead(Dormancy.values()[(int) chunk.getAdded(DORMANT, 0)]);
-        haltedIndex = chunk.getAdded(HALTED, 0);
+        halt = new Halt.Mark(chunk.getAdded(HALTED, 0), (int) chunk.getAdded(UNSENT, 0));
       } else if (laneChunks > 0) {
         laneChunks--;
         laneRows.accept(chunk);
@@ -56,7 +58,7 @@ final class PartitionImage implements StateMachine.Source {
 
     void install() {
       state.install();
-      partition.halt.onLoaded(haltedIndex);
+      partition.halt.onLoaded(halt);
     }
 
     void abort() {

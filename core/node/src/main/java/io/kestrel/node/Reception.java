@@ -88,7 +88,8 @@ final class Reception {
       reply.accept(Refusal.NOT_HERE.answer());
     } else if (request instanceof Request.Keyed keyed && log.state().isSetAside(keyed.key())) {
       context.count(Stat.CALLS_SET_ASIDE);
-      reply.accept((request instanceof Provision ? Refusal.SET_ASIDE : Refusal.BUSY).answer());
+      boolean saysWhy = request instanceof Provision && context.level().atLeast(Level.V10);
+      reply.accept((saysWhy ? Refusal.SET_ASIDE : Refusal.BUSY).answer());
     } else {
       // A request may wait while an entry throws.
       admit(
@@ -108,7 +109,7 @@ final class Reception {
       procedures.serve(request, arrivedNanos, reply);
     } else if (!isInService()) {
       reply.accept(Refusal.NOT_HERE.answer());
-    } else if (partition.comparer.isOdd() && shard.neighbours.anotherSiteServes(id)) {
+    } else if (standsAside()) {
       reply.accept(Refusal.NOT_HERE.answer());
     } else if (partition.isApart() && isBetterServedElsewhere(request)) {
       reply.accept(Refusal.NOT_HERE.answer());
@@ -134,8 +135,12 @@ final class Reception {
         && isInService()
         && !partition.isApart()
         && !partition.halted
-        && !partition.comparer.isOdd()
+        && !standsAside()
         && !log.state().isSetAside(key);
+  }
+
+  private boolean standsAside() {
+    return partition.comparer.isOdd() && shard.neighbours.anotherSiteServes(id);
   }
 
   private boolean isInService() {

@@ -68,7 +68,7 @@ final class Reload implements Reread.Reader {
     if (whole) {
       install();
       if (copy != null) {
-        copy.halt.tryAgain(); // The original has passed any mark that has no verdict.
+        copy.halt.goOn(); // The original has passed any mark that has no verdict.
       }
       shard.applies.run();
     }

@@ -14,9 +14,10 @@ import org.jspecify.annotations.Nullable;
  *     or {@link #UNREAD}. History that is lost takes versions back, so one can name two records.
  */
 public record WriteDate(long index, int writer, long basis, Turn turn) {
-  // No fingerprint is either, since its highest bit is set.
+  // No fingerprint is one of these, since its highest bit is set.
   public static final long UNREAD = 0;
   public static final long NO_RECORD = 1;
+  private static final long OUTDATED = 2;
 
   public static final int NOBODY = 0;
   public static final int WRITER_BITS = 20;
@@ -60,6 +61,11 @@ public record WriteDate(long index, int writer, long basis, Turn turn) {
 
   public boolean mayReplace(Supplier<@Nullable Subscriber> stored) {
     return basis == UNREAD || basis == basisOf(stored.get());
+  }
+
+  /** The same with one replica's verdict for its basis, so that all others come to that too. */
+  public WriteDate judgedBy(Supplier<@Nullable Subscriber> stored) {
+    return new WriteDate(index, writer, mayReplace(stored) ? UNREAD : OUTDATED, turn);
   }
 
   private static long basisOf(@Nullable Subscriber record) {

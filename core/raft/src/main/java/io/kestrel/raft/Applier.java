@@ -21,6 +21,7 @@ final class Applier<R> {
   private static final long HALTED_WINDOWS = 256;
 
   final StateMachine<R> machine;
+  final Embargo embargo = new Embargo();
   private final Environment env;
   private final Pace pace;
   private final HardState hardState;

@@ -122,6 +122,7 @@ final class Follower implements Standing {
       store(++index, entry);
       term = entry.term();
     }
+    applier.embargo.onReceived(ownerSite, index);
     verifiedIndex = Math.max(verifiedIndex, index);
     inStep = verifiedIndex >= append.commitIndex;
     // The owner sends only what is on its disk. So an entry of its own term is committed once it is

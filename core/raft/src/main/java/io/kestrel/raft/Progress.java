@@ -182,15 +182,17 @@ final class Progress {
    * has it too, so a suspended one gets only those that are.
    */
   void stream() {
-    needsState |= sentIndex < hardState.log.baseIndex();
+    needsState |= sentIndex < Math.max(hardState.log.baseIndex(), applier.embargo.setAsideIndex());
     if (needsState || !isInTouch()) {
       return;
     }
     long readyIndex = peers.counts(site) ? hardState.durableIndex() : hardState.commitIndex();
     long limit = Math.min(readyIndex, Math.max(matchIndex, startIndex) + pace.windowEntries());
+    limit = Math.min(limit, applier.embargo.limit(site, sentIndex));
     while (sentIndex < limit && env.canStreamTo(site)) {
       int count = hardState.log.run(sentIndex, limit, peers.usual.append.entries).count();
       append(sentIndex);
+      applier.embargo.onSent(site, sentIndex, sentIndex + count);
       sentIndex += count;
     }
   }

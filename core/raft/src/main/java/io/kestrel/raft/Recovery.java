@@ -29,6 +29,7 @@ final class Recovery {
   private final long[] replacedGenerations = new long[SITES];
   private final Sources sources;
   private final Trust trust;
+  private final Embargo embargo;
 
   /** The worst that each peer has reported. */
   private final Doubt[] doubts = {Doubt.NONE, Doubt.NONE, Doubt.NONE};
@@ -59,7 +60,9 @@ final class Recovery {
       HardState hardState,
       Peers peers,
       Trust trust,
+      Embargo embargo,
       IntConsumer onNewGeneration) {
+    this.embargo = embargo;
     this.trust = trust;
     this.env = env;
     this.pace = pace;
@@ -386,6 +389,11 @@ final class Recovery {
     }
     asking = false;
     sources.onAgreed();
+    long furthestIndex = hardState.log.lastIndex();
+    for (Message.Report report : reports) {
+      furthestIndex = Math.max(furthestIndex, report == null ? 0 : report.last().index());
+    }
+    embargo.inherit(furthestIndex);
     long term = Math.max(highestTerm, hardState.term());
     hardState.vote(
         (waived || onTrust || sources.areAccepted()) && term != 0 ? term + Eras.JUMP : term,

@@ -52,7 +52,8 @@ public final class Replica<R> {
     snapshotReceiver = new SnapshotReceiver(env, pace, peers, hardState, applier);
     silence = new Silence(env, pace, peers);
     trust = new Trust(env, pace, hardState, peers, silence);
-    recovery = new Recovery(env, pace, hardState, peers, trust, this::onNewGeneration);
+    recovery =
+        new Recovery(env, pace, hardState, peers, trust, applier.embargo, this::onNewGeneration);
     waiver = new Waiver(env, pace, hardState, peers, silence, recovery);
     farPeer = new FarPeer(env, pace, hardState, peers);
     var founding = new Founding(env, hardState, peers);
@@ -157,6 +158,8 @@ public final class Replica<R> {
     }
     if (kind != Start.VOUCHED || hardState.hasRecoveryNote()) {
       recovery.begin();
+    } else {
+      applier.embargo.inherit(lastIndex());
     }
   }
 
@@ -307,6 +310,10 @@ public final class Replica<R> {
     applier.limitTo(lastIndex);
   }
 
+  public Embargo embargo() {
+    return applier.embargo;
+  }
+
   /** A checkpoint holds all entries that are not applied, in one piece. */
   public boolean canBeSaved() {
     return !isHalted()
@@ -431,12 +438,12 @@ public final class Replica<R> {
   }
 
   /**
-   * A bit for each site without which this replica cannot recover, or cannot have an owner. Its own
-   * site's stands for a disk that it has lost.
+   * A bit for each site without which this replica cannot recover, have an owner, or end its halt.
+   * Its own site's stands for a disk that it has lost.
    */
   public int awaitedSites() {
     if (owner() != NO_OWNER) {
-      return 0;
+      return applier.embargo.awaitedSites();
     }
     int awaited = recovery.awaitedSites();
     for (int site : peers.sites) {

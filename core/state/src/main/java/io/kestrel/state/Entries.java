@@ -75,12 +75,17 @@ public final class Entries {
         level.require(Level.V7);
         yield out.putByte(70).putByte(site).putLong(afterIndex).putLong(lastIndex);
       }
-      case Command.Halted(int site, long index, boolean earlier) -> {
-        level.require(Level.V9);
-        yield out.putByte(90).putByte(site).putLong(index).putBoolean(earlier);
+      case Command.Halted word -> {
+        level.require(Level.V10);
+        out.putByte(94).putByte(word.site()).putLong(word.index()).putLong(word.readIndex());
+        yield out.putLong(word.generation()).putLong(word.waiver()).putByte(word.unsentSites());
+      }
+      case Command.Retry(int site, long id) -> {
+        level.require(Level.V10);
+        yield out.putByte(95).putByte(site).putLong(id);
       }
       case Command.Withhold(long imsi) -> {
-        level.require(Level.V9);
+        level.require(Level.V10);
         yield out.putByte(93).putLong(imsi);
       }
       case Command.SetAside(long index, long ownIndex) -> {
@@ -147,7 +152,11 @@ public final class Entries {
       case 62 -> new Command.CoverWaiver(in.getLong());
       case 64 -> new Command.ReportInds(in.getByte(), in.getBytes());
       case 70 -> new Command.Disown(in.getByte(), in.getLong(), in.getLong());
-      case 90 -> new Command.Halted(in.getByte(), in.getLong(), in.getBoolean());
+      case 90 -> new Command.Halted(in.getByte(), in.getLong(), -1, 0, 0, 0);
+      case 94 ->
+          new Command.Halted(
+              in.getByte(), in.getLong(), in.getLong(), in.getLong(), in.getLong(), in.getByte());
+      case 95 -> new Command.Retry(in.getByte(), in.getLong());
       case 93 -> new Command.Withhold(in.getLong());
       case 91 -> new Command.SetAside(in.getLong(), in.getLong());
       case 92 -> new Command.Resume(in.getLong(), in.getBoolean());

@@ -141,13 +141,10 @@ public final class PartitionMachine implements StateMachine<Answer> {
         state.quarantine.resume(
             entry,
             order,
+            state.epochs,
             kept -> {
               trip(kept, false);
-              // A silent site may have issued SEQs from a raise, as lost history may have.
-              Answer result =
-                  kept instanceof Command.RaiseOffset(long imsi, long seq)
-                      ? raise(imsi, state.epochs.offsetAfter(seq - 1))
-                      : execute(kept);
+              Answer result = execute(kept);
               trip(kept, true);
               return result;
             });
@@ -197,7 +194,11 @@ public final class PartitionMachine implements StateMachine<Answer> {
           state.notices.disown(entry, disown.afterIndex(), disown.lastIndex());
       case Command.EndDebts debts ->
           debts.notices().forEach(one -> state.notices.remove(one.imsi(), one.id()));
-      case Command.RaiseOffset(long imsi, long seq) -> raise(imsi, state.epochs.offsetFor(seq));
+      case Command.RaiseOffset raise -> {
+        int row = state.subscribers.findOrAdd(raise.imsi());
+        state.subscribers.raiseOffset(entry, row, state.epochs.offsetFor(raise.seq()));
+        state.subscribers.journal.touch(entry, row);
+      }
       case Command.ReportEpoch report -> state.epochs.report(report);
       case Command.ReportInds(int site, byte[] report) ->
           state.givenInds.note(site, report, state.subscribers.size(), tables.lookahead);
@@ -208,7 +209,7 @@ public final class PartitionMachine implements StateMachine<Answer> {
         coverLoss(lane.id(), () -> state.epochs.recover(entry, lane));
         endMove(lane.site());
       }
-      case Command.Halted _ -> {}
+      case Command.Halted _, Command.Retry _ -> {}
       case Command.Withhold(long imsi) -> state.quarantine.withhold(entry.index(), imsi);
       case Command.SetAside verdict -> state.quarantine.onVerdict(entry, verdict, state.epochs);
       case Command.Resume order -> {
@@ -302,13 +303,6 @@ public final class PartitionMachine implements StateMachine<Answer> {
     }
     entry.begin(index, command.site(), state.level.atLeast(Level.V7) ? state.level : ordered);
     return command;
-  }
-
-  private Answer raise(long imsi, long offset) {
-    int row = state.subscribers.findOrAdd(imsi);
-    state.subscribers.raiseOffset(entry, row, offset);
-    state.subscribers.journal.touch(entry, row);
-    return Answer.DONE;
   }
 
   private Answer walk(Command.Walk walk) {

@@ -1,18 +1,21 @@
 package io.kestrel.state;
 
+import io.kestrel.aka.Sqn;
 import io.kestrel.codec.Decoder;
 import io.kestrel.codec.Encodable;
 import io.kestrel.codec.Encoder;
+import io.kestrel.codec.Level;
 import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.Digits;
 import io.kestrel.protocol.EntryFault;
 import io.kestrel.protocol.ImsRequest;
+import io.kestrel.protocol.Operation;
 import io.kestrel.protocol.Provision;
 import io.kestrel.protocol.Refusal;
-import io.kestrel.protocol.Request;
 import io.kestrel.state.entry.Applying;
 import io.kestrel.state.entry.Command;
 import io.kestrel.state.entry.Command.Upkeep;
+import io.kestrel.state.entry.EntryTimes;
 import io.kestrel.state.eps.UlrRules;
 import io.kestrel.state.eps.Withholding;
 import io.kestrel.state.part.Chunks;
@@ -22,6 +25,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -33,70 +37,58 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Quarantine implements Withholding {
   /** The answer to a {@link Command.Resume} that has left further entries. */
-  public static final Refusal MORE_KEPT = Refusal.CONFLICT;
+  public static final Refusal MORE_KEPT = Refusal.NOT_HERE;
 
   /** A fault that hits so many of a partition's subscribers may hit all. */
   public static final int MOST_UNASKED = 16;
+
+  /** The key of an attempt to resume. Its subscriber is set aside already. */
+  private static final long ATTEMPT = -2;
+
+  private static final Set<String> OF_NO_SUBSCRIBER =
+      Set.of(Operation.CLAIM_NUMBER.name(), Operation.WAITS_ELSEWHERE.name());
 
   /** This replica has applied an entry that the other two have set aside. */
   public static final class OtherHistoryException extends RuntimeException {
     private static final long serialVersionUID = 1;
   }
 
-  /** What a case is about. */
-  private enum Matter {
-    SUBSCRIBER,
-    /** Another key, or none. */
-    OTHER,
-    /** An attempt to resume, whose subscriber is set aside already. */
-    ATTEMPT,
-    /** A subscriber's reading, and no entry. */
-    READING;
-
-    static Matter of(Command faulty) {
-      return switch (faulty) {
-        case Command.Resume _ -> ATTEMPT;
-        case Command.Call(int _, Provision.ClaimNumber _),
-            Command.Call(int _, Request.RoutedWait _) ->
-            OTHER;
-        default -> faulty.key() == Digits.NONE ? OTHER : SUBSCRIBER;
-      };
-    }
-  }
-
-  private record Case(
-      long index,
-      long verdictIndex,
-      Matter matter,
-      long key,
-      Upkeep upkeep,
-      String kind,
-      ArrayDeque<byte[]> kept)
+  /**
+   * @param key an IMSI or number, {@link Digits#NONE}, {@link #ATTEMPT}, or that of an {@link
+   *     Upkeep}
+   * @param verdictIndex the same as {@code index} if it is about a reading, and no entry
+   */
+  private record Case(long index, long verdictIndex, long key, String kind, ArrayDeque<byte[]> kept)
       implements Encodable {
     static Case decode(Decoder in) {
       return new Case(
           in.getLong(),
           in.getLong(),
-          in.getEnum(Matter.values()),
           in.getLong(),
-          in.getEnum(Upkeep.values()),
           in.getString(),
           new ArrayDeque<>(in.getAll(Decoder::getBytes)));
     }
 
     @Override
     public void encode(Encoder out) {
-      out.putLong(index).putLong(verdictIndex).putEnum(matter).putLong(key).putEnum(upkeep);
-      out.putString(kind).putAll(kept, out::putBytes);
+      out.putLong(index).putLong(verdictIndex).putLong(key).putString(kind);
+      out.putAll(kept, out::putBytes);
     }
 
-    boolean stops(long otherKey, Upkeep otherUpkeep) {
-      return (key == otherKey && key != Digits.NONE && matter != Matter.READING)
-          || (upkeep == otherUpkeep && upkeep != Upkeep.NONE);
+    boolean isOfAReading() {
+      return index == verdictIndex;
+    }
+
+    boolean stops(long otherKey) {
+      return key == otherKey && key != Digits.NONE && !isOfAReading();
+    }
+
+    boolean hasSubject() {
+      return key > Digits.NONE;
     }
 
     boolean withholds() {
-      return matter == Matter.SUBSCRIBER || matter == Matter.READING;
+      return hasSubject() && !OF_NO_SUBSCRIBER.contains(kind);
     }
   }
 
@@ -114,12 +106,17 @@ public final class Quarantine implements Withholding {
 
   /** Whether this IMSI or number is set aside. */
   public boolean holds(long key) {
-    return stops(key, Upkeep.NONE);
+    for (int i = 0; i < cases.size(); i++) {
+      if (cases.get(i).stops(key)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Whether this kind of work rests until an operator resumes it. */
   public boolean holds(Upkeep upkeep) {
-    return stops(Digits.NONE, upkeep);
+    return holds(keyOf(upkeep));
   }
 
   @Override
@@ -130,7 +127,7 @@ public final class Quarantine implements Withholding {
   @Override
   public boolean isUnreadable(long imsi) {
     return !cases.isEmpty()
-        && cases.stream().anyMatch(one -> one.matter == Matter.READING && one.key == imsi);
+        && cases.stream().anyMatch(one -> one.isOfAReading() && one.key == imsi);
   }
 
   @Override
@@ -147,15 +144,13 @@ public final class Quarantine implements Withholding {
 
   public List<EntryFault> faults() {
     return cases.stream()
-        .filter(one -> one.matter != Matter.ATTEMPT)
+        .filter(one -> one.key != ATTEMPT)
         .map(one ->
             new EntryFault(
                 one.index,
-                one.key,
+                one.hasSubject() ? one.key : Digits.NONE,
                 one.kind,
-                one.matter == Matter.READING
-                    ? EntryFault.Stage.UNREADABLE
-                    : EntryFault.Stage.SET_ASIDE,
+                one.isOfAReading() ? EntryFault.Stage.UNREADABLE : EntryFault.Stage.SET_ASIDE,
                 one.kept.size()))
         .toList();
   }
@@ -163,22 +158,15 @@ public final class Quarantine implements Withholding {
   /** It does not look the subscriber up, since that may be what throws. */
   void withhold(long index, long imsi) {
     if (mayWithhold(imsi)) {
-      cases.add(
-          new Case(index, index, Matter.READING, imsi, Upkeep.NONE, "READ", new ArrayDeque<>()));
+      cases.add(new Case(index, index, imsi, "READ", new ArrayDeque<>()));
     }
   }
 
   /** Call it before the entry that a verdict further on in the log has set aside. */
   void open(Command.SetAside verdict, Command faulty) {
+    long key = faulty instanceof Command.Resume ? ATTEMPT : keyOf(faulty);
     cases.add(
-        new Case(
-            verdict.index(),
-            verdict.ownIndex(),
-            Matter.of(faulty),
-            faulty.key(),
-            faulty.upkeep(),
-            faulty.kind(),
-            new ArrayDeque<>()));
+        new Case(verdict.index(), verdict.ownIndex(), key, faulty.kind(), new ArrayDeque<>()));
   }
 
   /**
@@ -188,15 +176,14 @@ public final class Quarantine implements Withholding {
    */
   @Nullable Answer intercept(long index, Decoder entry, long ulrImsi, UlrRules ulrs) {
     Command command = ulrImsi == Digits.NONE ? Entries.peek(entry, times) : null;
-    long key = command == null ? ulrImsi : command.key();
-    Upkeep upkeep = command == null ? Upkeep.NONE : command.upkeep();
+    long key = command == null ? ulrImsi : keyOf(command);
     for (int i = 0; i < cases.size(); i++) {
       Case one = cases.get(i);
-      if (index == one.index || one.stops(key, upkeep)) {
+      if (index == one.index || one.stops(key)) {
         if (index > one.verdictIndex) {
           return Refusal.BUSY.answer();
         }
-        if (one.key != Digits.NONE) {
+        if (one.hasSubject()) {
           int start = entry.position();
           one.kept.add(
               Entries.peek(entry, times) instanceof Command.Register ulr
@@ -205,22 +192,29 @@ public final class Quarantine implements Withholding {
         }
         return Refusal.FATE_UNKNOWN.answer();
       }
+      // A waived site that had applied the entry has given the copies of notices other numbers.
+      if (index < one.verdictIndex && command instanceof Command.Settle && isOfLevel10(entry)) {
+        return Refusal.FATE_UNKNOWN.answer();
+      }
     }
     return null;
   }
 
-  /** A silent site may have applied the entries, and issued SEQs that they would open again. */
   void onVerdict(Applying entry, Command.SetAside verdict, Epochs epochs) {
     if (verdict.ownIndex() == entry.index()) {
       if (find(verdict.index()) == null) {
         throw new OtherHistoryException();
       }
-      cases.removeIf(one -> one.index == verdict.index() && one.matter == Matter.ATTEMPT);
-      epochs.coverLastMoments();
+      cases.removeIf(one -> one.index == verdict.index() && one.key == ATTEMPT);
+      if (!entry.since(Level.V10)) {
+        epochs.coverLastMoments(); // It had no proof, so a silent site may have issued SEQs.
+      }
     }
   }
 
-  Answer resume(Applying entry, Command.Resume order, Function<Command, Answer> apply) {
+  /** Takes up one kept entry. One that is refused stays, and the answer is its refusal. */
+  Answer resume(
+      Applying entry, Command.Resume order, Epochs epochs, Function<Command, Answer> apply) {
     Case one = find(order.index());
     if (one == null) {
       return Answer.DONE;
@@ -228,25 +222,30 @@ public final class Quarantine implements Withholding {
       return Refusal.BUSY.answer();
     }
     byte[] next = one.kept.peek();
+    Answer dropped = null;
     if (next != null) {
       Command kept = Entries.peek(new Decoder(next), times);
-      if (!order.discards() || handsOutSeqs(kept)) {
+      // What level 9 has kept may have been acknowledged, so only a refusal can drop it.
+      if (!order.discards()
+          || (entry.since(Level.V10) ? !isOfLevel10(new Decoder(next)) : handsOutSeqs(kept))) {
         entry.standFor(times, kept.site());
-        Answer answer = apply.apply(kept);
-        if (Refusal.NOTICE_IN_FLIGHT.matches(answer)) {
-          return answer; // Its sender is no longer there to submit it again.
+        Answer answer = apply.apply(pastLostHistory(kept, epochs));
+        boolean refused = !order.discards() && isLostBy(answer, kept);
+        // Its sender is no longer there to submit it again.
+        if (Refusal.NOTICE_IN_FLIGHT.matches(answer) || (refused && entry.since(Level.V10))) {
+          return answer;
         }
+        dropped = refused ? answer : null;
       }
       one.kept.remove();
     }
-    if (!one.kept.isEmpty()) {
-      return MORE_KEPT.answer();
+    if (one.kept.isEmpty()) {
+      cases.removeIf(other -> other.index == one.index);
+      if (one.withholds() && entry.since(Level.V10)) {
+        releases.put(one.key, entry.index());
+      }
     }
-    cases.removeIf(other -> other.index == one.index);
-    if (one.withholds()) {
-      releases.put(one.key, entry.index());
-    }
-    return Answer.DONE;
+    return dropped != null ? dropped : one.kept.isEmpty() ? Answer.DONE : MORE_KEPT.answer();
   }
 
   void save(int kind, int kindOfReleases, Chunks chunks) {
@@ -267,17 +266,44 @@ public final class Quarantine implements Withholding {
     return cases.stream().filter(one -> one.index == index).findAny().orElse(null);
   }
 
-  private boolean stops(long key, Upkeep upkeep) {
-    for (int i = 0; i < cases.size(); i++) {
-      if (cases.get(i).stops(key, upkeep)) {
-        return true;
-      }
-    }
-    return false;
+  private static long keyOf(Command command) {
+    return command.upkeep() == Upkeep.NONE ? command.key() : keyOf(command.upkeep());
+  }
+
+  private static long keyOf(Upkeep upkeep) {
+    return switch (upkeep) {
+      case NONE -> Digits.NONE;
+      case SWEEPS -> -1;
+      case BURIALS -> -3;
+      case COMPARISONS -> -4;
+    };
+  }
+
+  private static boolean isOfLevel10(Decoder entry) {
+    int start = entry.position();
+    EntryTimes.skip(entry);
+    Level written = Entries.readLevel(entry);
+    entry.rewind(start);
+    return written.atLeast(Level.V10);
+  }
+
+  /** Any other refusal is the verdict on a peer's request, such as on a ULR for a barred SIM. */
+  private static boolean isLostBy(Answer answer, Command kept) {
+    return Refusal.BUSY.matches(answer)
+        || (answer instanceof Answer.Refused
+            && (kept instanceof Command.Call(int _, Provision.Put _)
+                || (kept instanceof Command.Call(int _, Provision.Delete _)
+                    && !Refusal.USER_UNKNOWN.matches(answer))));
+  }
+
+  private static Command pastLostHistory(Command kept, Epochs epochs) {
+    return kept instanceof Command.RaiseOffset(long imsi, long seq)
+        ? new Command.RaiseOffset(imsi, Math.min(Sqn.MAX_SEQ, seq + epochs.surcharge().seqs()))
+        : kept;
   }
 
   private int countUnreadable() {
-    return (int) cases.stream().filter(one -> one.matter == Matter.READING).count();
+    return (int) cases.stream().filter(Case::isOfAReading).count();
   }
 
   /** A site that has been lost since may have applied it, and issued them. */

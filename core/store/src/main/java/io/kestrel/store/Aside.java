@@ -2,6 +2,7 @@ package io.kestrel.store;
 
 import java.io.IOException;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -25,10 +26,14 @@ public final class Aside {
 
   /** Takes every segment and snapshot, since none is of use alone. */
   static void keep(Folder folder) throws IOException {
+    keep(folder, Kind::isEncrypted);
+  }
+
+  static void keep(Folder folder, Predicate<String> taken) throws IOException {
     List<String> names = folder.list();
     String prefix = "aside-" + (names.stream().mapToInt(Aside::setOf).max().orElse(0) + 1) + "-";
     for (String name : names) {
-      if (Kind.isEncrypted(name)) {
+      if (taken.test(name)) {
         folder.link(name, prefix + name);
       }
     }

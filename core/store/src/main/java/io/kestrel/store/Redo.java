@@ -16,22 +16,24 @@ import org.jspecify.annotations.Nullable;
 final class Redo {
   private Redo() {}
 
-  static void run(Folder folder, SpoolReader spool, int shard) throws IOException {
+  /** Returns whether the folder now has all that the spool may have held for it. */
+  static boolean run(Folder folder, SpoolReader spool, int shard) throws IOException {
     // Without a receipt the folder is empty, or its scan finds it damaged.
     Header receipt = find(folder, Receipt.NAME);
     if (receipt == null) {
-      return;
+      return spool.pieces(shard).isEmpty();
     }
     List<Piece> owed =
         spool.pieces(shard).stream().filter(piece -> piece.batch() > receipt.position()).toList();
     if (owed.isEmpty() && receipt.id() == 0) {
-      return;
+      return true;
     }
     Map<Long, List<Piece>> bySegment =
         owed.stream()
             .collect(Collectors.groupingBy(Piece::sequence, TreeMap::new, Collectors.toList()));
+    boolean written = true;
     for (List<Piece> pieces : bySegment.values()) {
-      writeBack(folder, pieces);
+      written &= writeBack(folder, pieces);
     }
     // A receipt that still names a spool tells the scan that a part of it was lost.
     if (receipt.id() == 0 || spool.has(receipt)) {
@@ -39,11 +41,13 @@ final class Redo {
       try (var next = new Receipt(folder)) {
         next.write(Level.of(receipt.version()), synced, null);
       }
+      return written;
     }
+    return false;
   }
 
   /** A segment that is missing, or is another, leaves the log short of its receipt. */
-  private static void writeBack(Folder folder, List<Piece> pieces) throws IOException {
+  private static boolean writeBack(Folder folder, List<Piece> pieces) throws IOException {
     String name = Kind.SEGMENT.fileName(pieces.getFirst().sequence());
     Header segment = find(folder, name);
     if (segment != null && segment.id() == pieces.getFirst().segmentId()) {
@@ -53,7 +57,9 @@ final class Redo {
         }
         file.sync();
       }
+      return true;
     }
+    return false;
   }
 
   private static @Nullable Header find(Folder folder, String name) throws IOException {

@@ -56,8 +56,16 @@ public final class Spool implements Closeable {
   public void open(List<Store> stores) {
     try {
       var left = new SpoolReader(folder);
+      boolean drained = true;
+      boolean anyAside = false;
       for (int shard = 0; shard < stores.size(); shard++) {
-        Redo.run(stores.get(shard).folder(), left, shard);
+        drained &= Redo.run(stores.get(shard).folder(), left, shard);
+        anyAside |= !Aside.list(stores.get(shard).folder()).isEmpty();
+      }
+      if (!drained) {
+        Aside.keep(folder, SpoolWriter.NAME::equals); // It may have the last copy of a change.
+      } else if (!anyAside && !Aside.list(folder).isEmpty()) {
+        Aside.delete(folder); // It is of no use without the segments of its time.
       }
       SpoolWriter.delete(folder);
     } catch (IOException e) {

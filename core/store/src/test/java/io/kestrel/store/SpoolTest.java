@@ -102,6 +102,18 @@ class SpoolTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"spool-0000000000", "receipt-0000000000"})
+  void aSpoolThatCannotBeDrainedIsKept(String harmed) throws IOException {
+    byte[] before = rig.copy().get(SPOOL);
+    rig.append(3);
+    Map<String, byte[]> files = rig.copy();
+    files.get(harmed)[harmed.equals(SPOOL) ? changedSectors(before, files.get(SPOOL))[0] : 9] ^= 1;
+    assertThat(reboot(files, _ -> {}).damage()).isNotEmpty();
+    rig.open();
+    assertThat(rig.copy().get("aside-1-" + SPOOL)).isEqualTo(files.get(SPOOL));
+  }
+
   @Test
   void aSectorThatIsOldBeforeALaterFlushIsDamage() throws IOException {
     byte[] before = rig.copy().get(SPOOL);

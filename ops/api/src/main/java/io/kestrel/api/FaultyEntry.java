@@ -25,7 +25,8 @@ public record FaultyEntry(
   /** All but the last two are those of a halted replica. */
   public enum State {
     RELOADING("is read from disk again"),
-    AWAITS_SITES("waits for the other sites"),
+    AWAITS_SITES(
+        "waits for a site that may have applied it: bring that back, or run a release without the bug, or waive that site"),
     AWAITS_ORDER("waits for `hss partition set-aside`"),
     AWAITS_LEVEL("can be set aside only after `hss cluster finalize`"),
     AWAITS_STATE("waits for a site or a release that can apply it"),

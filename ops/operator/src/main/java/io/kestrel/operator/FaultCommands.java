@@ -41,7 +41,7 @@ final class FaultCommands {
   @Command(
       name = "set-aside",
       description =
-          "Lets a halted partition go on without the entry. One that names no subscriber is lost.")
+          "Sets aside an entry that waits for this order. One that names no subscriber is lost.")
   static final class SetAside extends ApiCommand {
     @Parameters(paramLabel = "PARTITION", description = "Its number.")
     int partition;
@@ -78,11 +78,6 @@ final class FaultCommands {
         description = "Drop that subscriber's kept entries instead, while the bug is still there.")
     boolean discards;
 
-    @Option(
-        names = "--accept-loss",
-        description = "With --discard: drop them although they may have been acknowledged.")
-    boolean acceptsLoss;
-
     /** The first that throws again ends it, since each would halt a partition. */
     @Override
     protected void run(AdminClient api) {
@@ -102,7 +97,7 @@ final class FaultCommands {
         fail();
       }
       for (FaultyEntry one : chosen) {
-        post(api, one, discards ? "discard?acceptLoss=" + acceptsLoss : "resume");
+        post(api, one, discards ? "discard" : "resume");
         if (one.state() == State.UNREADABLE) {
           say(one.subject() + " is read again.");
           continue;
@@ -111,8 +106,10 @@ final class FaultCommands {
             one.subject() == null
                 ? "Entry %d of partition %d is off the list."
                     .formatted(one.entry(), one.partition())
-                : "%s is served again, and its kept entries are %s."
-                    .formatted(one.subject(), discards ? "dropped" : "applied"));
+                : one.subject()
+                    + (discards
+                        ? " is served again."
+                        : " is served again, and its kept entries are applied."));
       }
     }
   }

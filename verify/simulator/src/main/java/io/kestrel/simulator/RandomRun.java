@@ -169,7 +169,7 @@ public record RandomRun(
     traffic.add(mistaken);
     var nemesis = new Nemesis(world, simulation.cluster(), clients, simulation.history());
     if (hasBugs) {
-      nemesis.addBugs(clients);
+      nemesis.addBugs(clients, simulation.history());
     }
     Optional<CreditControl> relayed =
         relays

@@ -48,8 +48,6 @@ class PoisonTest {
           .hasFieldOrPropertyWithValue("status", 503)
           .hasMessageContaining("set aside");
       assertIsWithheld(lab, api, IMSI, work);
-      assertThat(lab.run("partition resume --discard --subscriber", IMSI).output())
-          .contains("nothing was discarded", "--accept-loss");
       api.delete("001010000000199");
       assertThat(restore(lab, work, "--overwrite").output())
           .contains(IMSI + " is not restored: a bug has set aside", "Restored in");

@@ -42,9 +42,9 @@ final class WriteDates {
   }
 
   Provision.Dated place(Provision.Dated write, long sentNanos) {
-    WriteDate date = write.date();
+    WriteDate date = write.date().judgedBy(() -> log.state().eps.records.stored(write.key()));
     if (!date.turn().isStamped()) {
-      return write;
+      return write.dated(date);
     }
     tick();
     long arrivedNanos = date.turn().earliestArrival(sentNanos);

@@ -241,13 +241,22 @@ public sealed interface Command {
   }
 
   /**
-   * A site cannot apply this entry, and waits for a verdict. From level 9 on.
+   * A site's word that it has never applied this entry, and will not before a {@link Retry}. Those
+   * of level 9 promised less, and never count.
    *
-   * @param earlier whether that is because it has halted at an earlier one
+   * @param readIndex how far it had read the log, so that a late word cannot undo its next step
+   * @param generation its own
+   * @param waiver the waivers so far
+   * @param unsentSites a bit for each site that it has not had the entry from, has never sent it
+   *     to, and will not
    */
-  record Halted(int site, long index, boolean earlier) implements Command {}
+  record Halted(int site, long index, long readIndex, long generation, long waiver, int unsentSites)
+      implements Command {}
 
-  /** Has reads of many pass over a subscriber whose reading throws. From level 9 on. */
+  /** A site takes its word back, and tries the entry if no verdict came first. From level 10 on. */
+  record Retry(int site, long id) implements Command {}
+
+  /** Has reads of many pass over a subscriber whose reading throws. From level 10 on. */
   record Withhold(long imsi) implements Command {}
 
   /**

@@ -174,9 +174,7 @@ final class Provisioner {
   }
 
   private boolean isAsRead(long imsi, WriteDate date) {
-    int row = state.subscribers.find(imsi);
-    return date.mayReplace(
-        () -> row == SubscriberTable.NO_ROW ? null : state.records.subscriber(row, true));
+    return date.mayReplace(() -> state.records.stored(imsi));
   }
 
   private void noteWrite(Applying entry, int row, WriteDate date) {

@@ -332,6 +332,12 @@ public final class Records {
     return state.subscribers.versionOf(imsi);
   }
 
+  /** With its keys, or null if there is none. */
+  public @Nullable Subscriber stored(long imsi) {
+    int row = state.subscribers.find(imsi);
+    return row == SubscriberTable.NO_ROW ? null : subscriber(row, true);
+  }
+
   /** With all that a restore must put back. */
   Subscriber forBackup(int row) {
     ImsData ims = imsData.apply(row);

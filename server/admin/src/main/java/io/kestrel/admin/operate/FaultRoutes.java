@@ -4,6 +4,7 @@ import io.javalin.http.Context;
 import io.kestrel.admin.access.QueryParameters;
 import io.kestrel.admin.cluster.Caller;
 import io.kestrel.admin.cluster.Cluster;
+import io.kestrel.admin.cluster.Refusals;
 import io.kestrel.admin.watch.Survey;
 import io.kestrel.api.ApiException;
 import io.kestrel.api.FaultyEntry;
@@ -33,12 +34,10 @@ public final class FaultRoutes {
 
   public void setAside(Context http) {
     List<FaultyEntry> found = find(http);
-    long waiting = found.stream().filter(one -> one.state() != State.AWAITS_STATE).count();
-    if (found.stream().noneMatch(FaultRoutes::isSetAside) && waiting < 2) {
+    if (found.stream().noneMatch(one -> isSetAside(one) || one.state() == State.AWAITS_ORDER)) {
       throw new ApiException(
           ApiException.CONFLICT,
-          "nothing was set aside: two sites must have halted there, and none may have built on it."
-              + " See 'hss partition faults'");
+          "nothing was set aside, since a site may have applied the entry: see 'hss partition faults'");
     }
     new Caller(http).require();
     var order = new Maintenance.SetAside(found.getFirst().partition(), found.getFirst().entry());
@@ -73,13 +72,6 @@ public final class FaultRoutes {
             .findAny()
             .orElseThrow(
                 () -> new ApiException(ApiException.CONFLICT, "that entry is not set aside"));
-    if (discards && fault.kept() > 0 && !QueryParameters.isTrue(http, "acceptLoss")) {
-      throw new ApiException(
-          ApiException.CONFLICT,
-          ("nothing was discarded: what is kept for %s, beginning with a %s, may have been acknowledged."
-                  + " If you can write its last changes again, add --accept-loss (acceptLoss=true)")
-              .formatted(fault.subject(), fault.kind()));
-    }
     var request = new Maintenance.Resume(fault.partition(), fault.entry(), discards);
     var caller = new Caller(http);
     long lapsedNanos = cluster.nowNanos() + PATIENCE_NANOS;
@@ -92,6 +84,17 @@ public final class FaultRoutes {
       throw new ApiException(
           ApiException.UNAVAILABLE,
           fault.subject() + " stays set aside, until a peer has answered a notice for it");
+    }
+    if (answer instanceof Answer.Refused && !Refusals.isTransient(answer)) {
+      throw new ApiException(
+          ApiException.CONFLICT,
+          "a write that was kept for %s is refused now (%s). %s"
+              .formatted(
+                  fault.subject(),
+                  Refusals.explain(answer).reason(),
+                  cluster.level().atLeast(Level.V10)
+                      ? "It stays set aside: remove the cause and resume again, or add --discard"
+                      : "Until the upgrade is finalized it cannot be kept, so write it again"));
     }
     if (!(answer instanceof Answer.Done)) {
       throw new ApiException(

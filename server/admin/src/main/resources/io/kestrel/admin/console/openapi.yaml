@@ -604,7 +604,7 @@ paths:
       operationId: v1PartitionsPartitionFaultsEntrySetAsidePost
       x-roles: [operator]
       summary: Set aside an entry at which a partition has halted, where the nodes would not do so unasked
-      description: 409 means that nothing was done. The call can take 20 s.
+      description: 409 means that nothing was done, since a site may have applied it. The call can take 20 s.
       responses:
         "200": {description: Done, content: {application/json: {schema: {type: object}}}}
         default: {$ref: "#/components/responses/Error"}
@@ -614,7 +614,7 @@ paths:
       operationId: v1PartitionsPartitionFaultsEntryResumePost
       x-roles: [operator]
       summary: Apply the entries that were kept, and serve their subscriber again
-      description: If one throws again, the answer is 503, the partition halts for some seconds, and the subscriber stays set aside.
+      description: If one throws again, the answer is 503, the partition halts for some seconds, and the subscriber stays set aside. If a kept write is refused, the answer is 409, and it stays too.
       responses:
         "200": {description: Done, content: {application/json: {schema: {type: object}}}}
         default: {$ref: "#/components/responses/Error"}
@@ -624,9 +624,7 @@ paths:
       operationId: v1PartitionsPartitionFaultsEntryDiscardPost
       x-roles: [operator]
       summary: Drop the entries that were kept, and serve their subscriber again
-      description: One that hands out sequence numbers is applied instead.
-      parameters:
-        - {name: acceptLoss, in: query, description: "Must be true, since a kept entry may have been acknowledged", schema: {type: boolean}}
+      description: One that release 0.9.0 has kept may have been acknowledged, so it is applied instead, unless it is refused.
       responses:
         "200": {description: Done, content: {application/json: {schema: {type: object}}}}
         default: {$ref: "#/components/responses/Error"}

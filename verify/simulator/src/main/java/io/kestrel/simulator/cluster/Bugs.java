@@ -29,11 +29,15 @@ public final class Bugs {
 
   private record Thrown(int site, long key) {}
 
+  private record Applied(long index, long key) {}
+
   private final World world;
+  private final Set<Applied> applied = new HashSet<>();
   private final List<Bug> bugs = new ArrayList<>();
   private final Long2LongHashMap lastIndexes = new Long2LongHashMap(-1);
   private final Set<Thrown> thrown = new HashSet<>();
   private final List<Elsewhere> others = new ArrayList<>();
+  private final Set<Long> planted = new HashSet<>();
   private double messageChance;
 
   Bugs(World world) {
@@ -70,6 +74,11 @@ public final class Bugs {
     messageChance = chance;
   }
 
+  /** Whether a replica that may answer has applied this entry of a poisoned subscriber. */
+  public boolean wasApplied(long index, long key) {
+    return applied.contains(new Applied(index, key));
+  }
+
   /** An entry without a key may have been any partition's. */
   boolean mayHaveHalted(int site, LongPredicate isOfThePartition) {
     return thrown.stream()
@@ -97,11 +106,15 @@ public final class Bugs {
     }
   }
 
-  ShardTables.Tripwire at(int site) {
+  ShardTables.Tripwire at(int site, LongPredicate runs) {
     return new ShardTables.Tripwire() {
       @Override
-      public void cross(long index, Command command, boolean applied) {
-        onEntry(site, index, command, applied);
+      public void cross(long index, Command command, boolean atItsEnd) {
+        onEntry(site, index, command, atItsEnd);
+        long key = command.key();
+        if (atItsEnd && key != Digits.NONE && planted.contains(key) && runs.test(key)) {
+          applied.add(new Applied(index, key));
+        }
       }
 
       @Override
@@ -119,13 +132,13 @@ public final class Bugs {
         .walk(frames -> frames.anyMatch(one -> one.getClassName().endsWith(".BulkReads")));
   }
 
-  private void onEntry(int site, long index, Command command, boolean applied) {
+  private void onEntry(int site, long index, Command command, boolean atItsEnd) {
     long key = command.key();
     for (Bug bug : bugs) {
       if (bug.key == key
           && index > bug.afterIndex
           && (bug.sites & 1 << site) != 0
-          && (applied || !bug.halfway)
+          && (atItsEnd || !bug.halfway)
           && bug.hits.test(command)) {
         thrown.add(new Thrown(site, key));
         throw new PlayedBug("entry " + index);
@@ -141,6 +154,7 @@ public final class Bugs {
 
   private Runnable add(Bug bug) {
     bugs.add(bug);
+    planted.add(bug.key);
     return () -> bugs.remove(bug);
   }
 }

@@ -10,6 +10,7 @@ import io.kestrel.node.SupersededException;
 import io.kestrel.node.lane.Lane;
 import io.kestrel.node.link.OldImageException;
 import io.kestrel.protocol.Answer;
+import io.kestrel.protocol.Readiness;
 import io.kestrel.protocol.Timings;
 import io.kestrel.protocol.Topology;
 import io.kestrel.simulator.world.Disk;
@@ -88,6 +89,14 @@ public final class NodeHost extends Host {
   /** The status of each shard, or nothing while the node is down. */
   public List<Answer.Status> status() {
     return isUp() ? lastStatus() : List.of();
+  }
+
+  /** Whether its replica of this subscriber has started and recovered, so that it may answer. */
+  private boolean runs(long imsi) {
+    int partition = topology().partitionOf(imsi);
+    return status().stream()
+        .flatMap(shard -> shard.replicas().stream())
+        .anyMatch(one -> one.partition() == partition && one.readiness() != Readiness.RECOVERING);
   }
 
   /** All that its latest process did before this time is on disk. */
@@ -239,7 +248,12 @@ public final class NodeHost extends Host {
           new ShardSettings(
               self, topology(), Timings.DEFAULT, () -> creating, mesh.shape().tuning(), release());
       Shard shard =
-          new Shard(settings, store, world.random().split(), this::log, mesh.bugs().at(site()));
+          new Shard(
+              settings,
+              store,
+              world.random().split(),
+              this::log,
+              mesh.bugs().at(site(), this::runs));
       loop.bound(Insides.memoryOf(shard)::work);
       shard.keepEvidence((_, text) -> evidence.add(text));
       shard.rememberNodes(knownNodes, self.thread() == 0 ? ids -> knownNodes = ids : _ -> {});

@@ -106,8 +106,8 @@ public final class Nemesis {
   }
 
   /** From now on, the code throws now and then. */
-  public void addBugs(Clients clients) {
-    poisonings = new Poisonings(world, cluster, clients, outages);
+  public void addBugs(Clients clients, History history) {
+    poisonings = new Poisonings(world, cluster, clients, history, outages);
     int weight = 1 + mix.size() / 4;
     mix.addAll(Collections.nCopies(weight, new Kind("entries throw", poisonings::poisonEntries)));
     mix.addAll(

@@ -14,6 +14,8 @@ import io.kestrel.simulator.cluster.Bugs;
 import io.kestrel.simulator.cluster.Cluster;
 import io.kestrel.simulator.cluster.NodeHost;
 import io.kestrel.simulator.traffic.Clients;
+import io.kestrel.simulator.traffic.History;
+import io.kestrel.simulator.traffic.Violation;
 import io.kestrel.simulator.world.World;
 import java.util.List;
 
@@ -30,15 +32,17 @@ final class Poisonings {
   private final World world;
   private final Cluster cluster;
   private final Clients clients;
+  private final History history;
   private final Outages outages;
   private int bugs;
   private int looks;
   private int calmLooks = CALM_LOOKS;
 
-  Poisonings(World world, Cluster cluster, Clients clients, Outages outages) {
+  Poisonings(World world, Cluster cluster, Clients clients, History history, Outages outages) {
     this.world = world;
     this.cluster = cluster;
     this.clients = clients;
+    this.history = history;
     this.outages = outages;
     look();
   }
@@ -86,6 +90,7 @@ final class Poisonings {
 
   private void look() {
     List<ReplicaStatus> faulty = cluster.faultyReplicas();
+    faulty.forEach(replica -> replica.faults().forEach(this::check));
     boolean allRun = cluster.nodes().stream().allMatch(NodeHost::isWorking);
     if (!faulty.isEmpty() || bugs > 0) {
       calmLooks = 0;
@@ -103,7 +108,16 @@ final class Poisonings {
     world.after(LOOK_NANOS, this::look);
   }
 
-  /** He loses no entry that names no subscriber, since its command may have been acknowledged. */
+  /** Only lost history can give one index to two entries, or excuse a verdict. */
+  private void check(EntryFault fault) {
+    if (fault.stage() == EntryFault.Stage.SET_ASIDE
+        && cluster.bugs().wasApplied(fault.index(), fault.key())
+        && !history.mayHaveLostChangesSince(0)) {
+      throw new Violation("VERDICT " + fault + " is set aside, although a site has applied it");
+    }
+  }
+
+  /** He also gives his order where a site may have applied the entry, which must change nothing. */
   private void act(int partition, EntryFault fault) {
     int site = world.between(0, SITES - 1);
     if (!cluster.firstAgent(site).isUp() || !cluster.firstAgent(site).level().atLeast(Level.V9)) {
@@ -111,8 +125,10 @@ final class Poisonings {
     }
     if (!fault.stage().isOfAHalt()) {
       cluster.tally().add("command: resume", 1);
-      clients.operator().call(site, new Maintenance.Resume(partition, fault.index(), false));
-    } else if (fault.key() != Digits.NONE && world.chance(0.3)) {
+      // A kept write that is refused stays until he discards it.
+      boolean discards = looks > PATIENT_LOOKS || world.chance(0.1);
+      clients.operator().call(site, new Maintenance.Resume(partition, fault.index(), discards));
+    } else if (world.chance(0.3)) {
       clients.operator().setAside(site, partition, fault.index());
     }
   }

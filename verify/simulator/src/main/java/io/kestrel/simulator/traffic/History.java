@@ -90,7 +90,7 @@ public final class History {
     lossEndNanos = losing ? Long.MAX_VALUE : Math.min(lossEndNanos, world.nowNanos());
   }
 
-  boolean mayHaveLostChangesSince(long nanos) {
+  public boolean mayHaveLostChangesSince(long nanos) {
     return lossEndNanos >= nanos;
   }
 

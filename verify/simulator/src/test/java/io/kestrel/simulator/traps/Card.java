@@ -100,6 +100,10 @@ final class Card {
     return story.operator.call(A, new Provision.Put(subscriber(usedSeq), version()));
   }
 
+  Reply beginWrite(String profile) {
+    return story.operator.call(A, new Provision.Put(subscriber(0, profile), version()));
+  }
+
   /** Sends a deletion, and does not wait for its answer. */
   Reply beginDeletion() {
     return story.operator.call(A, new Provision.Delete(IMSI, version()));

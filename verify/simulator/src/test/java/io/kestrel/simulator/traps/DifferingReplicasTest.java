@@ -8,6 +8,7 @@ import static io.kestrel.simulator.traps.Story.B;
 import static io.kestrel.simulator.traps.Story.C;
 import static io.kestrel.simulator.traps.Story.tell;
 import static io.kestrel.simulator.world.World.MS;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.aka.Sqn;
@@ -15,7 +16,11 @@ import io.kestrel.check.TestSubscribers;
 import io.kestrel.node.Tuning;
 import io.kestrel.protocol.Likeness;
 import io.kestrel.protocol.Maintenance;
+import io.kestrel.protocol.Provision;
 import io.kestrel.protocol.Readiness;
+import io.kestrel.protocol.Subscriber;
+import io.kestrel.protocol.WriteDate;
+import io.kestrel.state.PartitionState;
 import io.kestrel.state.table.SubscriberTable;
 import java.util.ArrayList;
 import java.util.List;
@@ -96,6 +101,48 @@ class DifferingReplicasTest {
       compare(s);
       assertThat(s.replica(C).owner()).isIn(B, C);
       rebuild(s, A);
+    });
+  }
+
+  @Test
+  void aWriteOnADamagedCopyTakesEffectAtAllSitesOrNone() {
+    tell(s -> {
+      spoilKeys(s, B, ALICE);
+      long imsi = TestSubscribers.packedImsi(ALICE);
+      PartitionState damaged = s.cluster.memory(B, 0).orElseThrow();
+      Subscriber read = requireNonNull(damaged.eps.records.stored(imsi));
+      int version = damaged.subscribers.versionOf(imsi);
+      var put =
+          new Provision.Put(
+              read.withKeys(new byte[0]), version, false, WriteDate.PROMPT.over(read));
+      s.assertFails(s.operator.call(A, put));
+      s.succeed(s.operator.call(B, put));
+      for (int site : List.of(A, B, C)) {
+        assertThat(s.cluster.memory(site, 0).orElseThrow().subscribers.versionOf(imsi))
+            .isEqualTo(version + 1);
+      }
+      compare(s);
+      rebuild(s, B);
+    });
+  }
+
+  @Test
+  void anOddOneThatAloneCanApplyAnEntryCarriesThePartitionAndGivesNobodyItsState() {
+    tell(s -> {
+      spoilKeys(s, C, 0);
+      compare(s);
+      long imsi = TestSubscribers.packedImsi(ALICE);
+      Runnable cure = s.cluster.bugs().plant(imsi, _ -> true, 1 << A | 1 << B, true);
+      s.await(s.first.register(ALICE, C));
+      s.run(5000);
+      s.succeed(s.second.register(ALICE, A));
+      s.succeed(s.query(B));
+      assertThat(s.replica(A).isHalted() && s.replica(B).isHalted()).isTrue();
+      cure.run();
+      s.restart(A);
+      s.run(5000);
+      assertThat(compare(s).oddSite()).isEqualTo(C);
+      rebuild(s, C);
     });
   }
 

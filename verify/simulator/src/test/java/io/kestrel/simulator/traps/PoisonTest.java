@@ -9,7 +9,6 @@ import static io.kestrel.simulator.traps.Story.C;
 import static io.kestrel.simulator.world.World.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.kestrel.aka.Sqn;
 import io.kestrel.check.TestSubscribers;
 import io.kestrel.codec.Level;
 import io.kestrel.codec.Release;
@@ -19,6 +18,8 @@ import io.kestrel.protocol.Digits;
 import io.kestrel.protocol.EntryFault;
 import io.kestrel.protocol.EntryFault.Stage;
 import io.kestrel.protocol.Maintenance;
+import io.kestrel.protocol.Profile;
+import io.kestrel.protocol.Provision;
 import io.kestrel.protocol.Readiness;
 import io.kestrel.simulator.cluster.Host;
 import io.kestrel.simulator.traffic.Reply;
@@ -144,60 +145,233 @@ class PoisonTest {
     });
   }
 
-  @Test
-  void aSilentSiteThatMayHaveAppliedItIsAwaitedUntilTheOperatorSaysOtherwise() {
-    Story.tell(
-        1,
-        Tuning.DEFAULT,
-        BOB + 1,
-        s -> {
-          Runnable cure = poison(s, ALICE, 1 << A | 1 << B, false);
-          s.second.register(ALICE, A);
-          s.run(10);
-          s.node(C).kill();
-          s.run(5000);
-          assertThat(stages(s, A)).containsExactly(Stage.AWAITS_SITES);
-          s.succeed(s.first.authenticate(BOB, B, 1));
-          s.operator.setAside(A, 0, s.replica(A).faults().getFirst().index());
+  /** Site C has been sent the entry, and dies. */
+  @ParameterizedTest
+  @ValueSource(strings = {"its return", "a release", "a waiver"})
+  void aSilentSiteThatMayHaveAppliedItIsAwaitedWhateverItsSuspensionAndTheOrder(String wayOut) {
+    tell(s -> {
+      Runnable cure = poison(s, ALICE, 1 << A | 1 << B, false);
+      s.succeed(s.second.register(ALICE, C));
+      s.node(C).kill();
+      s.run(8000);
+      s.operator.setAside(A, 0, s.replica(A).faults().getFirst().index());
+      s.run(3000);
+      assertThat(s.replica(A).suspendedSites()).isEqualTo(1 << C);
+      for (int site : List.of(A, B)) {
+        assertThat(stages(s, site)).containsExactly(Stage.AWAITS_SITES);
+        s.succeed(s.first.authenticate(BOB, site, 1));
+      }
+      switch (wayOut) {
+        case "its return" -> s.node(C).start();
+        case "a release" -> {
+          cure.run();
+          s.node(B).restart();
+        }
+        default -> {
+          s.operator.waive(A, C, shard -> shard.site() != C);
           awaitSetAside(s, List.of(A, B));
+          s.wipe(C);
           resume(s, cure);
-        });
+        }
+      }
+      await(s, () -> s.cluster.faultyReplicas().isEmpty());
+      cure.run();
+      s.assertServedOnlyBy(s.second);
+    });
   }
 
-  /** Site A applies the entry, gives a vector by it, and dies before it dates another. */
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void whatASilentSiteIssuedByTheEntryIsNotIssuedAgain(boolean resynchronises) {
-    Story.tellOnce(
-        1,
-        Tuning.DEFAULT,
-        s -> {
-          long far = 1 << 24;
-          Card card = new Card(s, 1).put(0);
-          s.run(1000);
-          Runnable cure = s.cluster.bugs().plant(Card.IMSI, _ -> true, 1 << B | 1 << C, false);
-          List<Long> issued;
-          if (resynchronises) {
-            card.advance(far);
-            issued = card.resynchronise(A, 3);
-          } else {
-            card.beginWrite(far);
-            do {
-              issued = card.fetch(A, 3);
-            } while (issued.isEmpty() || Sqn.seq(issued.getFirst()) < far);
-          }
-          s.node(A).kill();
-          s.run(5000);
-          s.operator.setAside(B, 0, s.replica(B).faults().getFirst().index());
-          awaitSetAside(s, List.of(B, C));
-          s.node(A).start();
-          awaitSetAside(s, SITES);
-          resume(s, cure);
-          assertThat(Sqn.seq(issued.getLast()))
-              .isGreaterThan(far)
-              .isLessThan(Sqn.seq(card.fetch(B, 1).getFirst()));
-          card.delete();
-        });
+  @Test
+  void soIsTheOwnerThatHasOrderedIt() {
+    tell(s -> {
+      Runnable cure = poison(s, ALICE, 1 << B | 1 << C, false);
+      s.succeed(s.second.register(ALICE, A));
+      s.node(A).kill();
+      s.run(10_000);
+      List.of(B, C)
+          .forEach(site -> assertThat(stages(s, site)).containsExactly(Stage.AWAITS_SITES));
+      s.node(A).start();
+      await(s, () -> s.cluster.faultyReplicas().isEmpty());
+      cure.run();
+      s.assertServedOnlyBy(s.second);
+    });
+  }
+
+  /** Site C could apply the entry, and returns at any moment before or after the verdict. */
+  @Test
+  void aSiteThatNeverHadTheEntryEitherCarriesThePartitionOrNeverAppliesIt() {
+    tell(s -> {
+      s.network.isolate(C);
+      s.run(1000);
+      Runnable cure = poison(s, ALICE, 1 << A | 1 << B, true);
+      s.second.register(ALICE, B);
+      s.runUpTo(600);
+      s.network.heal();
+      s.run(5000);
+      assertThat(s.cluster.isServing()).isTrue();
+      assertThat(s.cluster.total("entries_failed_total")).as("halts").isEqualTo(2);
+      resume(s, cure);
+      s.assertRegisteredAt(s.second);
+    });
+  }
+
+  @Test
+  void aSiteThatReturnsBeforeTheOperatorsOrderIsNotSentTheEntry() {
+    tell(s -> {
+      s.node(C).kill();
+      s.run(1000);
+      Runnable cure = poisonDrains(s, 1 << A | 1 << B);
+      s.assertFails(s.operator.call(A, new Maintenance.Drain(0, C, true)));
+      s.run(2000);
+      s.node(C).start();
+      s.run(5000);
+      assertThat(s.replica(C).drainedSites()).isZero();
+      s.operator.setAside(A, 0, s.replica(A).faults().getFirst().index());
+      awaitSetAside(s, SITES);
+      assertThat(s.cluster.total("entries_failed_total")).as("halts").isEqualTo(2);
+      resume(s, cure);
+    });
+  }
+
+  /** Site B alone has the entry, and can take its word back only if another gets it. */
+  @Test
+  void aRestartedSiteHoldsTheEntryBackOnlyFromTheSiteThatItMayHaveNamed() {
+    tell(s -> {
+      s.node(C).kill();
+      s.run(1000);
+      Runnable cure = poisonDrains(s, EVERYWHERE);
+      s.assertFails(s.operator.call(A, new Maintenance.Drain(0, C, false)));
+      s.run(1000);
+      s.node(A).kill();
+      s.node(B).restart();
+      s.node(C).start();
+      s.run(3000);
+      assertThat(stages(s, C)).as("it has not met the entry").isEmpty();
+      assertThat(s.replica(B).awaitedSites()).isEqualTo(1 << A);
+      cure.run();
+      s.wipe(A);
+      await(s, () -> s.cluster.faultyReplicas().isEmpty() && s.cluster.isServing());
+    });
+  }
+
+  /** Site C has given its word, starts without the bug, and races the operator's order. */
+  @Test
+  void aSiteTakesItsWordBackBeforeItTriesTheEntryAgain() {
+    tell(s -> {
+      Runnable cure = poisonDrains(s, 1 << A | 1 << B);
+      Runnable atC = poisonDrains(s, 1 << C);
+      s.assertFails(s.operator.call(A, new Maintenance.Drain(0, B, true)));
+      s.run(2000);
+      atC.run();
+      s.node(C).restart();
+      s.runUpTo(400);
+      s.operator.setAside(A, 0, s.replica(A).faults().getFirst().index());
+      boolean applied = s.world.poll(() -> s.replica(C).drainedSites() != 0, 3 * SECOND);
+      await(s, s.cluster::isServing);
+      assertThat(stages(s, A)).hasSize(applied ? 0 : 1);
+      resume(s, cure);
+      s.succeed(s.operator.call(A, new Maintenance.Drain(0, B, false)));
+    });
+  }
+
+  @Test
+  void aWordOutlastsRestartsAndRebootsWithTheBug() {
+    tell(s -> {
+      Runnable cure = poisonDrains(s, EVERYWHERE);
+      s.assertFails(s.operator.call(A, new Maintenance.Drain(0, C, true)));
+      s.run(2000);
+      s.node(A).restart();
+      s.reboot(B);
+      s.run(8000);
+      s.operator.setAside(C, 0, s.replica(C).faults().getFirst().index());
+      awaitSetAside(s, SITES);
+      resume(s, cure);
+    });
+  }
+
+  @Test
+  void aVerdictRaisesNoSeq() {
+    tell(s -> {
+      long epoch = s.replica(A).epoch();
+      Runnable cure = poison(s, ALICE, EVERYWHERE, true);
+      s.assertFails(s.second.register(ALICE, B));
+      awaitSetAside(s, SITES);
+      assertThat(s.replica(A).epoch()).isEqualTo(epoch);
+      resume(s, cure);
+    });
+  }
+
+  /** Only the drained site C can apply Alice's ULR. The MME that Bob leaves behind her is away. */
+  @Test
+  void aVerdictAfterAWaiverLosesNoNeighboursCancel() {
+    tell(s -> {
+      s.succeed(s.operator.call(A, new Maintenance.Drain(0, C, true)));
+      s.succeed(s.second.register(ALICE, C));
+      s.succeed(s.first.register(BOB, A));
+      s.run(13_000);
+      s.stallTo(s.first, A);
+      s.stallTo(s.first, B);
+      s.stallTo(s.first, C);
+      Runnable cure = poison(s, ALICE, 1 << A | 1 << B, false);
+      s.clients.mmes().getFirst().register(ALICE, C);
+      s.run(5);
+      s.second.register(BOB, C);
+      s.run(300);
+      s.node(C).kill();
+      s.run(3000);
+      s.operator.waive(A, C, shard -> shard.site() != C);
+      awaitSetAside(s, List.of(A, B));
+      assertThat(s.replica(A).noticesOwed()).as("Bob's cancel").isOne();
+      s.wipe(C);
+      resume(s, cure);
+    });
+  }
+
+  @Test
+  void aDrainedSiteThatAloneCanApplyItGivesItsState() {
+    tell(s -> {
+      s.succeed(s.operator.call(A, new Maintenance.Drain(0, C, true)));
+      Runnable cure = poison(s, ALICE, 1 << A | 1 << B, true);
+      s.succeed(s.second.register(ALICE, C));
+      await(s, () -> s.cluster.faultyReplicas().isEmpty() && s.replica(C).owner() == A);
+      cure.run();
+      s.assertServedOnlyBy(s.second);
+    });
+  }
+
+  @Test
+  void aKeptWriteThatIsRefusedStaysUntilItsCauseIsGone() {
+    tell(s -> {
+      var gold = new Profile("gold", 1000, 1000, 0, true, true, 0, Profile.DEFAULT.apns());
+      s.succeed(s.operator.call(A, new Provision.PutProfile(0, gold)));
+      Card card = new Card(s, 1);
+      Runnable cure = s.cluster.bugs().plant(Card.IMSI, _ -> true, EVERYWHERE, true);
+      card.beginWrite("gold");
+      awaitSetAside(s, SITES);
+      s.succeed(s.operator.call(A, new Provision.DeleteProfile(0, "gold")));
+      cure.run();
+      s.assertFails(s.operator.call(A, resumption(s, false)));
+      awaitSetAside(s, SITES);
+      s.succeed(s.operator.call(A, new Provision.PutProfile(0, gold)));
+      resume(s, cure);
+      assertThat(card.isStored()).isTrue();
+      card.delete();
+    });
+  }
+
+  @Test
+  void aResynchronisationThatThrowsCanBeDiscarded() {
+    tell(s -> {
+      Card card = new Card(s, 1).put(0);
+      Runnable cure = s.cluster.bugs().plant(Card.IMSI, _ -> true, EVERYWHERE, true);
+      card.advance(1 << 24);
+      assertThat(card.resynchronise(A, 1)).isEmpty();
+      awaitSetAside(s, SITES);
+      s.succeed(s.operator.call(A, resumption(s, true)));
+      assertThat(card.fetch(A, 1)).hasSize(1);
+      cure.run();
+      card.attach(A);
+      card.delete();
+    });
   }
 
   @Test
@@ -233,6 +407,14 @@ class PoisonTest {
       }
       s.cluster.nodes().forEach(Host::restart);
       s.run(3000);
+      if (SITES.stream().anyMatch(site -> stages(s, site).contains(Stage.AWAITS_STATE))) {
+        // A site had yet to give its word, and can no longer tell that it never applied the entry.
+        s.succeed(s.first.authenticate(BOB, C, 1));
+        assertThat(cured).isFalse();
+        cure.run();
+        s.node(B).restart();
+        await(s, () -> s.cluster.faultyReplicas().isEmpty());
+      }
       assertThat(stages(s, A)).isEqualTo(stages(s, B)).isEqualTo(stages(s, C));
       s.succeed(s.first.register(BOB, C));
       resume(s, cure);
@@ -289,8 +471,7 @@ class PoisonTest {
       await(s, () -> stages(s, C).contains(Stage.SET_ASIDE));
       resume(s, cure);
 
-      cure =
-          s.cluster.bugs().plant(Digits.NONE, one -> one.kind().equals("DRAIN"), EVERYWHERE, true);
+      cure = poisonDrains(s, EVERYWHERE);
       s.assertFails(s.operator.call(A, new Maintenance.Drain(0, C, true)));
       s.run(2000);
       assertThat(stages(s, A)).containsExactly(Stage.AWAITS_ORDER);
@@ -376,8 +557,7 @@ class PoisonTest {
   @Test
   void aSecondFaultIsSetAsideAfterARestartHasPassedTheFirst() {
     tell(s -> {
-      Runnable first =
-          s.cluster.bugs().plant(Digits.NONE, one -> one.kind().equals("DRAIN"), EVERYWHERE, true);
+      Runnable first = poisonDrains(s, EVERYWHERE);
       s.assertFails(s.operator.call(A, new Maintenance.Drain(0, C, false)));
       s.run(2000);
       first.run();
@@ -502,6 +682,10 @@ class PoisonTest {
 
   private static Runnable poison(Story s, int subscriber, int sites, boolean halfway) {
     return s.cluster.bugs().plant(imsi(subscriber), PoisonTest::isUlr, sites, halfway);
+  }
+
+  private static Runnable poisonDrains(Story s, int sites) {
+    return s.cluster.bugs().plant(Digits.NONE, one -> one.kind().equals("DRAIN"), sites, true);
   }
 
   private static List<Stage> stages(Story s, int site) {

@@ -23,8 +23,8 @@ import io.kestrel.protocol.Subscriber;
 import io.kestrel.protocol.SubscriberFilter;
 import io.kestrel.protocol.SubscriberState;
 import io.kestrel.simulator.FeedRun;
+import io.kestrel.simulator.cluster.Bugs;
 import io.kestrel.simulator.cluster.Host;
-import io.kestrel.simulator.traffic.Reply;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -36,7 +36,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 class WithheldTest {
   private static final long IMSI = TestSubscribers.packedImsi(ALICE);
 
-  /** Site A alone applies a write, and dies. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void aWriteThatIsSetAsideIsNamedByEveryRead(boolean isNew) {
@@ -49,15 +48,8 @@ class WithheldTest {
             card.put(0);
           }
           s.run(1000);
-          Runnable cure = s.cluster.bugs().plant(Card.IMSI, _ -> true, 1 << B | 1 << C, false);
-          int version = card.version();
-          Reply write = card.beginWrite(0);
-          s.world.runUntil(
-              () -> s.cluster.memory(A, 0).orElseThrow().subscribers.versionOf(Card.IMSI) > version,
-              SECOND);
-          s.run(1);
-          assertThat(write.succeeded()).as("a new SIM is acknowledged at once").isEqualTo(isNew);
-          s.node(A).kill();
+          Runnable cure = s.cluster.bugs().plant(Card.IMSI, _ -> true, Bugs.EVERYWHERE, false);
+          s.assertFails(card.beginWrite(0));
           awaitStage(s, Stage.SET_ASIDE);
           FeedPosition before = read(s, Feed.Scope.PROVISIONING, FeedPosition.NOW).next();
 
@@ -73,8 +65,6 @@ class WithheldTest {
               .as("what takes the discarded write back")
               .isInstanceOf(isNew ? FeedEvent.Deleted.class : FeedEvent.Stored.class);
           cure.run();
-          s.node(A).start();
-          s.heal();
           if (!isNew) {
             card.delete();
           }
