@@ -5,6 +5,7 @@ import io.kestrel.codec.Encoder;
 import io.kestrel.codec.Level;
 import io.kestrel.protocol.Hashes;
 import io.kestrel.state.entry.Sums;
+import io.kestrel.state.part.Batches;
 import io.kestrel.state.part.Chunks;
 import io.kestrel.store.Checksum;
 import io.kestrel.store.Rows;
@@ -27,9 +28,12 @@ public final class Digest implements Chunks {
 
   private record Items(int kind, Iterator<? extends Encodable> left) {}
 
+  private record LongList(int kind, Batches<?> left) {}
+
   private final Level level;
   private final ArrayDeque<Table> tables = new ArrayDeque<>();
   private final ArrayDeque<Items> lists = new ArrayDeque<>();
+  private final ArrayDeque<LongList> longLists = new ArrayDeque<>();
   private final SortedMap<Integer, Integer> sums = new TreeMap<>();
   private final Encoder scratch = new Encoder();
   private final CRC32C crc = new CRC32C();
@@ -57,6 +61,11 @@ public final class Digest implements Chunks {
   }
 
   @Override
+  public void addAll(int kind, Batches<?> items) {
+    longLists.add(new LongList(kind, items));
+  }
+
+  @Override
   public void addRows(int kind, Rows rows) {
     if (rows.size() > 0) {
       tables.add(new Table(kind, rows.checksum()));
@@ -79,8 +88,14 @@ public final class Digest implements Chunks {
       if (!items.left.hasNext()) {
         lists.remove();
       }
+    } else if (!longLists.isEmpty()) {
+      LongList list = longLists.element();
+      addAll(list.kind, list.left.next());
+      if (!list.left.hasNext()) {
+        longLists.remove();
+      }
     }
-    return !tables.isEmpty() || !lists.isEmpty();
+    return !tables.isEmpty() || !lists.isEmpty() || !longLists.isEmpty();
   }
 
   public Sums sums() {
@@ -90,6 +105,8 @@ public final class Digest implements Chunks {
   void close() {
     tables.forEach(table -> table.checksum.close());
     tables.clear();
+    longLists.forEach(list -> list.left.close());
+    longLists.clear();
   }
 
   private long hash(Encodable content) {

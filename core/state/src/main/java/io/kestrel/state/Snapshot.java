@@ -4,10 +4,12 @@ import io.kestrel.codec.Encodable;
 import io.kestrel.codec.Encoder;
 import io.kestrel.codec.Level;
 import io.kestrel.raft.StateMachine;
+import io.kestrel.state.part.Batches;
 import io.kestrel.state.part.Chunks;
 import io.kestrel.store.Image;
 import io.kestrel.store.Rows;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 
@@ -23,6 +25,7 @@ final class Snapshot implements StateMachine.Source, Chunks {
   private final Level level;
   private final ArrayDeque<Encodable> others = new ArrayDeque<>();
   private final ArrayDeque<Table> tables = new ArrayDeque<>();
+  private final List<Batches<?>> lists = new ArrayList<>();
 
   Snapshot(PartitionState state) {
     level = state.level;
@@ -44,6 +47,16 @@ final class Snapshot implements StateMachine.Source, Chunks {
   public void addAll(int kind, List<? extends Encodable> items) {
     if (!items.isEmpty()) {
       others.add(out -> putSome(kind, items.iterator(), out));
+    }
+  }
+
+  /** The first is read now, so that an empty list takes no chunk. */
+  @Override
+  public void addAll(int kind, Batches<?> items) {
+    addAll(kind, items.next());
+    if (items.hasNext()) {
+      lists.add(items);
+      others.add(out -> putBatch(kind, items, out));
     }
   }
 
@@ -76,6 +89,15 @@ final class Snapshot implements StateMachine.Source, Chunks {
   public void close() {
     tables.forEach(table -> table.image.close());
     tables.clear();
+    lists.forEach(Batches::close);
+  }
+
+  private void putBatch(int kind, Batches<?> items, Encoder out) {
+    List<? extends Encodable> batch = items.next();
+    if (items.hasNext()) {
+      others.addFirst(next -> putBatch(kind, items, next));
+    }
+    putSome(kind, batch.iterator(), out);
   }
 
   /** Leaves the rest for the next chunk. */

@@ -46,6 +46,7 @@ public final class Deliveries implements OwedNotices.Listener {
   private static final int INSISTENT_FAILURES = 7;
 
   private static final int RESTED_AT_ONCE = 32;
+  private static final int ROWS_A_TICK = 2048;
   private static final int ATTEMPTS_PER_ROUTE = 4;
   private static final long REFRESH_NANOS = 500_000_000;
   private static final long MAX_STEP_NANOS = 250_000_000;
@@ -78,6 +79,10 @@ public final class Deliveries implements OwedNotices.Listener {
   private long disownedIndex;
 
   private long disownedNanos;
+
+  // The notices from this row on and up to this id came with a new state, and are not yet queued.
+  private int unseenRow = NoticeTable.NONE;
+  private long unseenId;
 
   // See distrust.
   private long soundId;
@@ -114,6 +119,9 @@ public final class Deliveries implements OwedNotices.Listener {
     }
     if (announced == Readiness.ISOLATED) {
       disown();
+    }
+    if (unseenRow != NoticeTable.NONE) {
+      lookAtMore();
     }
     rests.poll(context.nowNanos(), rested);
     steadyNanos += Math.clamp(context.nanosSince(tickedNanos), 0, MAX_STEP_NANOS);
@@ -293,15 +301,26 @@ public final class Deliveries implements OwedNotices.Listener {
   public void onReplaced() {
     if (log != null) {
       close();
-      for (int row = 1; row < table().endWithoutFresh(); row++) {
-        if (notices().isWaiting(row)) {
-          onRested(nameOf(row));
-        } else if (table().isOwed(row) && !table().kind(row).keepsOrder) {
-          // Its evidence may be lost, and its next copy need not wait.
-          onEnded(table().id(row), CopyOutcome.UNWRITTEN);
-        }
+      unseenRow = 1;
+      unseenId = notices().lastId;
+      lookAtMore();
+    }
+  }
+
+  private void lookAtMore() {
+    int end = Math.min(table().endWithoutFresh(), unseenRow + ROWS_A_TICK);
+    for (int row = unseenRow; row < end; row++) {
+      if (!table().isOwed(row) || table().id(row) > unseenId) {
+        continue;
+      }
+      if (notices().isWaiting(row)) {
+        onRested(nameOf(row));
+      } else if (!table().kind(row).keepsOrder) {
+        // Its evidence may be lost, and its next copy need not wait.
+        onEnded(table().id(row), CopyOutcome.UNWRITTEN);
       }
     }
+    unseenRow = end < table().endWithoutFresh() ? end : NoticeTable.NONE;
   }
 
   /** Asks for a copy. Returns false if the notice no longer waits, or is left to another site. */

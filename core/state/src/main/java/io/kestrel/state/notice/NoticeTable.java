@@ -66,7 +66,8 @@ public final class NoticeTable {
   private final Int2IntHashMap availableUntil = new Int2IntHashMap(Notice.Alert.NO_TIME);
   final FreshCancels fresh;
   private final LiveCopies copies;
-  private final Rows rows;
+  private final Memory memory;
+  final Rows rows;
 
   /**
    * The low half of each is its first row. The high half has one bit, chosen by the hash, for each
@@ -93,9 +94,19 @@ public final class NoticeTable {
   private LongConsumer backedUpDebts = _ -> {};
 
   NoticeTable(Memory memory, LiveCopies copies) {
+    this.memory = memory;
     this.copies = copies;
     fresh = new FreshCancels(copies);
     rows = new Rows(ROW_BYTES, memory);
+  }
+
+  /** A table that can only {@link #read} this one's rows, once they are loaded into it. */
+  NoticeTable withoutRows() {
+    var copy = new NoticeTable(memory, copies);
+    copy.targets = targets.clone();
+    copy.withdrawn.putAll(withdrawn);
+    copy.availableUntil.putAll(availableUntil);
+    return copy;
   }
 
   /**

@@ -486,7 +486,7 @@ public final class OwedNotices {
   public int forget(long hostKey, Applying entry) {
     int dropped = 0;
     for (int row = 1; row < table.end(); row++) {
-      if (table.isOwed(row) && table.target(row).key() == hostKey) {
+      if (table.isUsed(row) && table.target(row).key() == hostKey && table.isOwed(row)) {
         if (entry.since(V5)) {
           forgottenIndex = Math.max(forgottenIndex, table.answerIndex(row));
         }

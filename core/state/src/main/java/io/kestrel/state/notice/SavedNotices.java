@@ -9,9 +9,11 @@ import io.kestrel.protocol.Digits;
 import io.kestrel.protocol.Host;
 import io.kestrel.protocol.Notice;
 import io.kestrel.protocol.ServingNode;
+import io.kestrel.state.part.Batches;
 import io.kestrel.state.table.ShardTables;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** A partition's {@link OwedNotices} as a snapshot has them. The notices are loaded first. */
 public final class SavedNotices {
@@ -53,19 +55,14 @@ public final class SavedNotices {
   }
 
   /** Every row, and every fresh cancel. */
-  public List<Owed> all() {
-    List<Owed> all = new ArrayList<>(table.size());
-    for (int row = 1; row < table.endWithoutFresh(); row++) {
-      if (table.isUsed(row)) {
-        all.add(table.read(row));
-      }
-    }
+  public Batches<Owed> all() {
+    List<Owed> fresh = new ArrayList<>();
     for (long id = copies.firstId(); id < copies.endId(); id++) {
       if (copies.isFresh(id)) {
-        all.add(table.fresh.read(id));
+        fresh.add(table.fresh.read(id));
       }
     }
-    return all;
+    return new FrozenNotices<>(table, (then, row) -> then.isUsed(row) ? then.read(row) : null, fresh);
   }
 
   public List<Copy> copies() {
@@ -86,21 +83,17 @@ public final class SavedNotices {
     return saved;
   }
 
-  public List<Alert> alerts() {
-    List<Alert> saved = new ArrayList<>();
-    for (int row = 1; row < table.endWithoutFresh(); row++) {
-      if (table.isOwed(row)
-          && (table.kind(row) == Owed.Kind.ALERT
-              || table.availableUntil(row) != Notice.Alert.NO_TIME)) {
-        saved.add(
-            new Alert(
-                table.imsi(row),
-                table.id(row),
-                table.wasAcceptedOnce(row),
-                table.availableUntil(row)));
-      }
-    }
-    return saved;
+  public Batches<Alert> alerts() {
+    return new FrozenNotices<>(table, SavedNotices::alertOf, List.of());
+  }
+
+  private static @Nullable Alert alertOf(NoticeTable table, int row) {
+    return table.isOwed(row)
+            && (table.kind(row) == Owed.Kind.ALERT
+                || table.availableUntil(row) != Notice.Alert.NO_TIME)
+        ? new Alert(
+            table.imsi(row), table.id(row), table.wasAcceptedOnce(row), table.availableUntil(row))
+        : null;
   }
 
   public void load(Alert alert) {

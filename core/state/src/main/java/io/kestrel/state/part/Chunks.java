@@ -16,6 +16,9 @@ public interface Chunks {
   /** Lists of a few hundred items each. They are encoded later, so they must not change. */
   void addAll(int kind, List<? extends Encodable> items);
 
+  /** The same for a list that may be long. */
+  void addAll(int kind, Batches<?> items);
+
   /** The rows as they are now, a page to a chunk. */
   void addRows(int kind, Rows rows);
 }

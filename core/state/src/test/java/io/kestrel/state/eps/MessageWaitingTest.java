@@ -245,7 +245,7 @@ class MessageWaitingTest {
     }
     assertThat(phone.call(new Provision.Disown(IMSI, NUMBER))).isEqualTo(Answer.DONE);
     phone.reload();
-    assertThat(phone.state().notices.saved.all())
+    assertThat(phone.state().notices.saved.all().toList())
         .map(phone.state().eps.records::notice)
         .containsExactly(new Notice.Alert(NUMBER, CENTRE.address()));
   }
@@ -254,7 +254,7 @@ class MessageWaitingTest {
   void nobodyIsAlertedWhenAStaticAddressGoesToAnotherSubscriber() {
     askToWait(CENTRE);
     phone.call(new Provision.Disown(IMSI, new StaticAddress("internet", "10.0.0.1").key()));
-    assertThat(phone.state().notices.saved.all()).isEmpty();
+    assertThat(phone.state().notices.saved.all().toList()).isEmpty();
   }
 
   @Test

@@ -457,7 +457,7 @@ final class RandomCommands {
 
   private Settlement settlement() {
     var batch = new Settlement(0);
-    List<Owed> all = state.notices.saved.all();
+    List<Owed> all = state.notices.saved.all().toList();
     for (Owed notice : favoursIms() ? all : someOf(all)) {
       if (state.notices.isWaiting(state.notices.find(notice.imsi(), notice.id())) && !rarely()) {
         batch.claims.add(new Settlement.Claim(notice.imsi(), notice.id(), route()));

@@ -138,7 +138,7 @@ class ReplicaAgreementTest {
     var scan = new Provision.Scan(0, 0, Provision.Scan.MAX_ROWS, false, true);
     var listing = new Provision.Scan(0, 0, Provision.Scan.MAX_ROWS, false, false);
     List<Owed> notices =
-        state.notices.saved.all().stream().sorted(Comparator.comparingLong(Owed::id)).toList();
+        state.notices.saved.all().toList().stream().sorted(Comparator.comparingLong(Owed::id)).toList();
     return List.of(
         answer,
         hex(state.eps.records.scan(scan, state.subscribers::walks)),
@@ -149,7 +149,7 @@ class ReplicaAgreementTest {
         notices,
         notices.stream().flatMap(each -> messageFor(state, each)).toList(),
         state.notices.saved.copies(),
-        Set.copyOf(state.notices.saved.alerts()),
+        Set.copyOf(state.notices.saved.alerts().toList()),
         state.eps.messageWaiting.awaitedNumbers.all(),
         fieldsOf(state.epochs),
         state.notices.lastId,

@@ -149,7 +149,7 @@ class UlrStepTest {
   private static Command answers(SplittableRandom random, Replica replica) {
     var batch = new Settlement(0);
     OwedNotices notices = replica.machine.state().notices;
-    List<Owed> all = notices.saved.all();
+    List<Owed> all = notices.saved.all().toList();
     all.sort(Comparator.comparingLong(Owed::id));
     for (Owed owed : all) {
       CopyOutcome any = CopyOutcome.values()[random.nextInt(CopyOutcome.values().length)];
@@ -179,7 +179,7 @@ class UlrStepTest {
       OwedNotices notices = machine.state().notices;
       seen.add(notices.size());
       if (whole) {
-        List<Owed> all = notices.saved.all();
+        List<Owed> all = notices.saved.all().toList();
         all.sort(Comparator.comparingLong(Owed::id));
         seen.add(all);
         StateMachine.Source chunks = machine.snapshot();

@@ -68,7 +68,7 @@ class OwedNoticesTest {
     }
     var reversed = new OwedNotices(tables, new NoticeEvents());
     reversed.lastId = notices.lastId;
-    notices.saved.all().reversed().forEach(reversed.saved::load);
+    notices.saved.all().toList().reversed().forEach(reversed.saved::load);
     servingSites = 0b111;
     apply(replica -> replica.scscfs.await(entry(), ALICE, MME.key()));
     applyAt(reversed, replica -> replica.scscfs.await(entry(), ALICE, MME.key()));
@@ -168,7 +168,7 @@ class OwedNoticesTest {
     long id = notices.lastId;
     apply(_ -> owe(notices, ALICE + 1, MME, ROUTE));
     end(id, CopyOutcome.ACCEPTED);
-    assertThat(notices.saved.all()).extracting(Owed::imsi).containsExactly(ALICE + 1);
+    assertThat(notices.saved.all().toList()).extracting(Owed::imsi).containsExactly(ALICE + 1);
   }
 
   @Test
@@ -191,7 +191,7 @@ class OwedNoticesTest {
         applyAt(each, change);
       }
       if (step % 2500 == 0) {
-        assertThat(new HashSet<>(other.saved.all())).isEqualTo(new HashSet<>(notices.saved.all()));
+        assertThat(new HashSet<>(other.saved.all().toList())).isEqualTo(new HashSet<>(notices.saved.all().toList()));
         assertThat(other.saved.copies()).isEqualTo(notices.saved.copies());
         sizes.add(notices.size());
         other = copyOf(other);
@@ -211,7 +211,7 @@ class OwedNoticesTest {
       apply(_ -> owe(notices, imsi, mme, ROUTE));
     }
     assertThat(notices.forget(host(0).key(), entry())).isEqualTo(5000);
-    assertThat(notices.saved.all()).hasSize(5000).allMatch(one -> one.target().equals(host(1)));
+    assertThat(notices.saved.all().toList()).hasSize(5000).allMatch(one -> one.target().equals(host(1)));
     assertThat(notices.forget(host(1).key(), entry())).isEqualTo(5000);
     assertThat(notices.bytes()).isZero();
   }
@@ -276,7 +276,7 @@ class OwedNoticesTest {
   private OwedNotices copyOf(OwedNotices original) {
     OwedNotices copy = new OwedNotices(tables, new NoticeEvents());
     copy.lastId = original.lastId;
-    original.saved.all().forEach(copy.saved::load);
+    original.saved.all().toList().forEach(copy.saved::load);
     original.saved.copies().forEach(copy.saved::load);
     return copy;
   }
