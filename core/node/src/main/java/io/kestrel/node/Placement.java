@@ -252,16 +252,26 @@ final class Placement {
     return one != null && such.test(one);
   }
 
-  /** A replica stays where it is. */
+  /** A drain yields if the home is given up and no other node is left. */
   private Endpoint standInFor(int partition) {
-    if (isWilling(self) && hosts(partition, _ -> true)) {
+    Endpoint home = homeOf(partition);
+    Endpoint standIn = standInAmong(partition, this::isWilling);
+    if (standIn == null && isGivenUp(home, partition)) {
+      standIn = standInAmong(partition, staying::contains);
+    }
+    return requireNonNullElse(standIn, home);
+  }
+
+  /** A replica stays where it is. */
+  private @Nullable Endpoint standInAmong(int partition, Predicate<Endpoint> suits) {
+    if (suits.test(self) && hosts(partition, _ -> true)) {
       return self;
     }
     Neighbour holder = siblingWith(partition);
-    if (holder != null && isWilling(holder.endpoint())) {
+    if (holder != null && suits.test(holder.endpoint())) {
       return holder.endpoint();
     }
-    return requireNonNullElse(deal(partition, _ -> true), homeOf(partition));
+    return deal(partition, suits);
   }
 
   /** The shard that would get the partition if this node were lost. */
@@ -269,7 +279,7 @@ final class Placement {
     Endpoint home = homeOf(partition);
     return home.process() != self.process() && isPresent(home) && !isDrained(home)
         ? home
-        : deal(partition, one -> one.process() != self.process());
+        : deal(partition, one -> one.process() != self.process() && isWilling(one));
   }
 
   /**
@@ -280,10 +290,7 @@ final class Placement {
     int home = homeOf(partition).process();
     List<Endpoint> all = staying.stream().filter(one -> one.process() != home).toList();
     List<Endpoint> able =
-        all.stream()
-            .filter(suits)
-            .filter(one -> isWilling(one) && !isGivenUp(one, partition))
-            .toList();
+        all.stream().filter(suits).filter(one -> !isGivenUp(one, partition)).toList();
     if (able.isEmpty()) {
       return null;
     }

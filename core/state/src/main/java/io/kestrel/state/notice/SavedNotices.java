@@ -62,7 +62,8 @@ public final class SavedNotices {
         fresh.add(table.fresh.read(id));
       }
     }
-    return new FrozenNotices<>(table, (then, row) -> then.isUsed(row) ? then.read(row) : null, fresh);
+    return new FrozenNotices<>(
+        table, (then, row) -> then.isUsed(row) ? then.read(row) : null, fresh);
   }
 
   public List<Copy> copies() {

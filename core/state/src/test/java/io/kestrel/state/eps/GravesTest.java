@@ -271,7 +271,9 @@ class GravesTest {
     call(new Maintenance.EndCover(0, 2));
     PartitionState state = keeping.state();
     var peers = new TreeSet<Long>();
-    state.notices.saved.all().toList().stream().map(Owed::target).forEach(peer -> peers.add(peer.key()));
+    state.notices.saved.all().toList().stream()
+        .map(Owed::target)
+        .forEach(peer -> peers.add(peer.key()));
     for (int row = 0; row < state.subscribers.size(); row++) {
       state.eps.messageWaiting.lists.of(row).forEach(centre -> peers.add(centre.host().key()));
     }

@@ -138,7 +138,9 @@ class ReplicaAgreementTest {
     var scan = new Provision.Scan(0, 0, Provision.Scan.MAX_ROWS, false, true);
     var listing = new Provision.Scan(0, 0, Provision.Scan.MAX_ROWS, false, false);
     List<Owed> notices =
-        state.notices.saved.all().toList().stream().sorted(Comparator.comparingLong(Owed::id)).toList();
+        state.notices.saved.all().toList().stream()
+            .sorted(Comparator.comparingLong(Owed::id))
+            .toList();
     return List.of(
         answer,
         hex(state.eps.records.scan(scan, state.subscribers::walks)),

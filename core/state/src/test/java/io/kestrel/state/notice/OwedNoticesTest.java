@@ -191,7 +191,8 @@ class OwedNoticesTest {
         applyAt(each, change);
       }
       if (step % 2500 == 0) {
-        assertThat(new HashSet<>(other.saved.all().toList())).isEqualTo(new HashSet<>(notices.saved.all().toList()));
+        assertThat(new HashSet<>(other.saved.all().toList()))
+            .isEqualTo(new HashSet<>(notices.saved.all().toList()));
         assertThat(other.saved.copies()).isEqualTo(notices.saved.copies());
         sizes.add(notices.size());
         other = copyOf(other);
@@ -211,7 +212,9 @@ class OwedNoticesTest {
       apply(_ -> owe(notices, imsi, mme, ROUTE));
     }
     assertThat(notices.forget(host(0).key(), entry())).isEqualTo(5000);
-    assertThat(notices.saved.all().toList()).hasSize(5000).allMatch(one -> one.target().equals(host(1)));
+    assertThat(notices.saved.all().toList())
+        .hasSize(5000)
+        .allMatch(one -> one.target().equals(host(1)));
     assertThat(notices.forget(host(1).key(), entry())).isEqualTo(5000);
     assertThat(notices.bytes()).isZero();
   }

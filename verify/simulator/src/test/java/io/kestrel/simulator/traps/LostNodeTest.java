@@ -69,6 +69,27 @@ class LostNodeTest {
         });
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {2, 3})
+  void evenIfAllItsSiblingsAreDrained(int nodes) {
+    tell(
+        nodes,
+        QUICK,
+        s -> {
+          List<NodeHost> siblings =
+              s.cluster.nodes(A).stream().filter(one -> !one.equals(s.node(A))).toList();
+          siblings.forEach(one -> one.setDrained(true));
+          suspendC(s);
+          s.node(A).kill();
+          s.run(6000);
+          s.succeed(s.second.register(ALICE, A));
+          assertThat(rebuilds(s)).isOne();
+          s.heal();
+          assertThat(s.cluster.total("replicas_standing_in")).isZero();
+          siblings.forEach(one -> one.setDrained(false));
+        });
+  }
+
   @Test
   void andAgainWhenTheStandInIsLostToo() {
     tell(
