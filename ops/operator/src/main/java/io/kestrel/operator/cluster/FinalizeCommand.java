@@ -2,6 +2,7 @@ package io.kestrel.operator.cluster;
 
 import io.kestrel.api.AdminClient;
 import io.kestrel.api.Finalized;
+import io.kestrel.codec.Level;
 import io.kestrel.operator.ApiCommand;
 import java.util.ArrayList;
 import java.util.List;
@@ -24,6 +25,13 @@ final class FinalizeCommand extends ApiCommand {
   protected void run(AdminClient api) {
     Finalized done = Finalized.request(api, without);
     say("The cluster is at level " + done.level() + ".");
+    if (done.level() < Level.LATEST.number()) {
+      warn(
+          "The agent that was called runs an earlier release, so level "
+              + Level.LATEST.number()
+              + " is not on. Upgrade its host, and repeat this.");
+      fail();
+    }
     if (!done.absent().isEmpty()) {
       say(
           "Not heard: "
