@@ -5,6 +5,7 @@ import static io.kestrel.codec.Invariant.check;
 import io.kestrel.codec.Endpoint;
 import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.Digits;
+import io.kestrel.protocol.Fate;
 import io.kestrel.protocol.ImsRequest;
 import io.kestrel.protocol.Maintenance;
 import io.kestrel.protocol.Operation;
@@ -59,7 +60,7 @@ public abstract class Call {
 
   long passedAtAttempt;
 
-  /** Whether an attempt was given up without an answer. */
+  /** Whether an attempt was given up without an answer, or its answer was dropped. */
   boolean abandoned;
 
   boolean answered;
@@ -203,15 +204,13 @@ public abstract class Call {
       return answer; // Nodes say that to a repeat only if no other attempt has or will have an
       // effect.
     }
-    // Not BUSY alone: a write that took effect can be just what makes its own repeat fail.
-    // Nor can the repeat of a Forget count what the first try dropped.
-    boolean doubtful =
-        abandoned
-            && (answer instanceof Answer.Refused
-                || answer instanceof Answer.Forgotten
-                || (answer instanceof Answer.Ims ims && ims.outcome().isFailure()))
-            && operation().access == Operation.Access.WRITE;
-    return doubtful ? Refusal.FATE_UNKNOWN.answer() : answer;
+    if (!abandoned || !operation.mayWrite()) {
+      return answer;
+    }
+    // The repeat of a Forget cannot count what the first try dropped.
+    return answer instanceof Answer.Forgotten
+        ? Refusal.FATE_UNKNOWN.answer()
+        : Fate.afterAWrite(answer);
   }
 
   /**

@@ -3,6 +3,8 @@ package io.kestrel.client;
 import io.kestrel.codec.Decoder;
 import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.CallBounds;
+import io.kestrel.protocol.Fate;
+import io.kestrel.protocol.Operation;
 import io.kestrel.protocol.PeerReport;
 import io.kestrel.protocol.Refusal;
 import io.kestrel.protocol.ReplyHead;
@@ -160,10 +162,11 @@ final class Dispatcher {
     if (Refusal.NOT_HERE.matches(answer)) {
       call.declinedSites |= 1 << from.link.peer().site();
       attempt(call, nowNanos);
-    } else if (call.turnsToStoring(answer)
-        || asksAnotherSite(call, from, answer, nowNanos)
-        || !order.passes(call, answer)) {
+    } else if (call.turnsToStoring(answer) || asksAnotherSite(call, from, answer, nowNanos)) {
       attempt(call, nowNanos);
+    } else if (!order.passes(call, answer)) {
+      call.abandoned |= Fate.mayHaveWritten(call.request, answer);
+      attemptAgain(call, nowNanos);
     } else {
       if (answer instanceof Answer.Refused(Refusal reason)) {
         call.refusedAs = reason;
@@ -275,7 +278,7 @@ final class Dispatcher {
 
   /** After a pause, a lone node holds AIRs for a lease. Vectors are as good that much later. */
   private boolean mayBeAskingForKeys(ShardLink shard, Call call) {
-    return call.request instanceof Request.Authenticate
+    return call.operation() == Operation.AIR
         && shard.isUsable()
         && replicas.isCutOff(call.partition, shard.link.peer().site());
   }

@@ -2,6 +2,7 @@ package io.kestrel.client;
 
 import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.Digits;
+import io.kestrel.protocol.Fate;
 import io.kestrel.protocol.Refusal;
 import io.kestrel.protocol.Request;
 import org.jspecify.annotations.Nullable;
@@ -26,6 +27,8 @@ public abstract class NumberedCall extends Call {
 
   /** The answer of a swap's old SIM, while its new one is asked. */
   private @Nullable Answer ofOldSim;
+
+  private boolean oldSimMayHaveWritten;
 
   protected NumberedCall(NodeClient client, long msisdn) {
     this.client = client;
@@ -79,9 +82,10 @@ public abstract class NumberedCall extends Call {
     } else if (successor != Digits.NONE) {
       oldSim = holder;
       ofOldSim = answer;
+      oldSimMayHaveWritten |= Fate.mayHaveWritten(answered, answer);
       ask(successor);
     } else {
-      onResult(answer);
+      conclude(answer);
     }
   }
 
@@ -95,8 +99,12 @@ public abstract class NumberedCall extends Call {
       findAfresh();
     } else {
       holder = oldSim;
-      onResult(ofOldSim);
+      conclude(ofOldSim);
     }
+  }
+
+  private void conclude(Answer answer) {
+    onResult(oldSimMayHaveWritten ? Fate.afterAWrite(answer) : answer);
   }
 
   private void findAfresh() {

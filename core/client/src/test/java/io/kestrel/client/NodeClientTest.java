@@ -22,11 +22,13 @@ import io.kestrel.protocol.PeerReport;
 import io.kestrel.protocol.Provision;
 import io.kestrel.protocol.Readiness;
 import io.kestrel.protocol.Request;
+import io.kestrel.protocol.ServingRequest;
 import io.kestrel.protocol.Timings;
 import io.kestrel.protocol.ToAgent;
 import io.kestrel.protocol.ToNode;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.LongFunction;
 import org.junit.jupiter.api.Test;
 
 class NodeClientTest {
@@ -303,11 +305,46 @@ class NodeClientTest {
     assertThat(answers).containsExactly(BUSY.answer(), USER_UNKNOWN.answer());
   }
 
+  @Test
+  void theNewSimOfASwapCannotDenyWhatTheOldOneMayHaveStored() {
+    for (Answer ofOldSim : List.of(FATE_UNKNOWN.answer(), Answer.DONE, BUSY.answer())) {
+      askHolder(imsi -> new Provision.Disown(imsi, 199));
+      home.answer(new Answer.Claim(11, 1));
+      home.answerInASwapTo(12, ofOldSim);
+      home.answer(BUSY.answer());
+    }
+    assertThat(answers)
+        .containsExactly(FATE_UNKNOWN.answer(), FATE_UNKNOWN.answer(), BUSY.answer());
+  }
+
+  @Test
+  void aMarIsDoubtedAfterALostAttemptOnlyIfItTakesOver() {
+    call(mar(false));
+    call(mar(true));
+    home.close();
+    rig.run(1000);
+    away.answer(BUSY.answer());
+    away.answer(BUSY.answer());
+    rig.run(10);
+
+    assertThat(answers).containsExactly(BUSY.answer(), FATE_UNKNOWN.answer());
+  }
+
+  private static Request mar(boolean takesOver) {
+    var server = new ServingRequest.Sender(new Host("aaa.example.org", "example.org"), 1, false);
+    return new Request.Authenticate(
+        11, 1, new byte[0], new ServingRequest.Eap(server, "", false, takesOver));
+  }
+
   private void lookUp() {
+    askHolder(NodeClientTest::route);
+  }
+
+  private void askHolder(LongFunction<Request> wanted) {
     new NumberedCall(rig.client, 199) {
       @Override
       protected Request requestFor(long imsi) {
-        return route(imsi);
+        return wanted.apply(imsi);
       }
 
       @Override

@@ -82,6 +82,10 @@ final class Rig {
       say(new ToAgent.Reply(calls.removeFirst().id(), answer));
     }
 
+    void answerInASwapTo(long successor, Answer answer) {
+      say(new ToAgent.Reply(calls.removeFirst().id(), answer, successor));
+    }
+
     @Override
     public Endpoint peer() {
       return endpoint;

@@ -122,9 +122,10 @@ final class Reception {
     } else if (request instanceof Maintenance.EndDoubt && !partition.isInDoubt()) {
       reply.accept(Refusal.NOT_HERE.answer());
     } else if (restsOnClaims(request)) {
-      Refusal refusal = request instanceof Request.Change ? Refusal.FATE_UNKNOWN : Refusal.BUSY;
       procedures.serve(
-          request, arrivedNanos, answer -> reply.accept(hidesADoubt() ? refusal.answer() : answer));
+          request,
+          arrivedNanos,
+          answer -> reply.accept(hidesADoubt() ? request.operation().brokenOff() : answer));
     } else {
       procedures.serve(request, arrivedNanos, reply);
     }

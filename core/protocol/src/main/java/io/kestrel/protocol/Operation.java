@@ -4,6 +4,7 @@ import static io.kestrel.protocol.Operation.Access.LOCAL_READ;
 import static io.kestrel.protocol.Operation.Access.READ;
 import static io.kestrel.protocol.Operation.Access.VECTORS;
 import static io.kestrel.protocol.Operation.Access.WRITE;
+import static io.kestrel.protocol.Operation.Access.WRITE_AND_VECTORS;
 import static io.kestrel.protocol.Operation.Doubt.TOLD_AT_ONCE;
 import static io.kestrel.protocol.Operation.Doubt.TOLD_ONCE_IT_EXPIRES;
 import static io.kestrel.protocol.Operation.Doubt.TOLD_ONCE_IT_YIELDS;
@@ -66,7 +67,14 @@ public enum Operation {
       PLAIN,
       ServingRequest.RegisterGateway::decode),
 
-  // SWx. Its MAR is an AIR.
+  // SWx. Its MAR is an AIR, unless it takes the subscriber from another server.
+  TAKING_MAR(
+      AirCall.TAG,
+      WRITE_AND_VECTORS,
+      APPLIES_AGAIN,
+      TOLD_ONCE_IT_YIELDS,
+      PLAIN,
+      Request.Authenticate::decode),
   ASSIGN_AAA(
       232, WRITE, APPLIES_AGAIN, TOLD_ONCE_IT_YIELDS, PLAIN, ServingRequest.AssignAaa::decode),
 
@@ -176,7 +184,7 @@ public enum Operation {
   public enum Access {
     /**
      * Its lane issues vectors, under the guards against old keys and a successor's SQNs. Only a
-     * {@link Request.Authenticate} can be sent on to another site, so only that has this access.
+     * {@link Request.Authenticate} can be sent on to another site, so only that issues any.
      */
     VECTORS,
 
@@ -187,7 +195,10 @@ public enum Operation {
     READ,
 
     /** The request may take effect even if its answer is lost. */
-    WRITE
+    WRITE,
+
+    /** {@link #WRITE}, and then {@link #VECTORS}. */
+    WRITE_AND_VECTORS
   }
 
   /** What an attempt does if it arrives after the agent has made another. */
@@ -266,17 +277,21 @@ public enum Operation {
   }
 
   public boolean issuesVectors() {
-    return access == VECTORS;
+    return access == VECTORS || access == WRITE_AND_VECTORS;
+  }
+
+  public boolean mayWrite() {
+    return access == WRITE || access == WRITE_AND_VECTORS;
   }
 
   /** Whether a replica that reaches no owner can only wait or refuse. */
   public boolean needsOwner() {
-    return access == READ || access == WRITE;
+    return access == READ || mayWrite();
   }
 
   /** The answer to a request that was begun and cannot be finished. */
   public Answer brokenOff() {
-    return (access == WRITE ? Refusal.FATE_UNKNOWN : Refusal.BUSY).answer();
+    return (mayWrite() ? Refusal.FATE_UNKNOWN : Refusal.BUSY).answer();
   }
 
   /** Writes the tag, which the request's fields follow. */

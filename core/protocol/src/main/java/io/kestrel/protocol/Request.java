@@ -247,7 +247,7 @@ public sealed interface Request extends Encodable
 
     @Override
     public Operation operation() {
-      return Operation.AIR;
+      return eap != null && eap.takesOver() ? Operation.TAKING_MAR : Operation.AIR;
     }
 
     static Authenticate decode(Decoder in) {

@@ -3,6 +3,7 @@ package io.kestrel.node.procedure;
 import io.kestrel.codec.Level;
 import io.kestrel.node.context.Context;
 import io.kestrel.protocol.Answer;
+import io.kestrel.protocol.Fate;
 import io.kestrel.protocol.Refusal;
 import io.kestrel.protocol.ServingRequest;
 import java.util.function.Consumer;
@@ -31,10 +32,10 @@ final class EapAuthentication {
       long imsi,
       ServingRequest.Eap mar,
       long arrivedNanos,
-      Runnable issue,
+      Consumer<Consumer<Answer>> issue,
       Consumer<Answer> reply) {
     if (!mar.takesOver() && log.state().serving.aaa.objection(imsi, mar) == null) {
-      issue.run();
+      issue.accept(reply);
       return;
     }
     log.query(
@@ -47,7 +48,7 @@ final class EapAuthentication {
             reply.accept(Refusal.BUSY.answer());
           } else if (objection == null || !current) {
             // A vector registers nobody, so a site that is cut off need not know the server.
-            issue.run();
+            issue.accept(reply);
           } else if (mar.takesOver() && context.level().atLeast(Level.V9)) {
             var takeOver =
                 new ServingRequest.AssignAaa(imsi, mar.sender(), ServingRequest.AaaStep.TAKE_OVER);
@@ -58,7 +59,7 @@ final class EapAuthentication {
                   if (answer instanceof Answer.Refused) {
                     reply.accept(answer);
                   } else {
-                    issue.run();
+                    issue.accept(vector -> reply.accept(Fate.afterAWrite(vector)));
                   }
                 });
           } else {

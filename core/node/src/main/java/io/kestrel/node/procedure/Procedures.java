@@ -8,6 +8,7 @@ import io.kestrel.node.link.KeyCheck;
 import io.kestrel.protocol.Age;
 import io.kestrel.protocol.AirCall;
 import io.kestrel.protocol.Answer;
+import io.kestrel.protocol.Fate;
 import io.kestrel.protocol.Feed;
 import io.kestrel.protocol.Host;
 import io.kestrel.protocol.ImsRequest;
@@ -90,7 +91,7 @@ public final class Procedures {
               air.imsi(),
               mar,
               arrivedNanos,
-              () -> authenticate(air, true, arrivedNanos, reply),
+              done -> authenticate(air, true, arrivedNanos, done),
               reply);
         }
       }
@@ -263,7 +264,7 @@ public final class Procedures {
         arrivedNanos,
         answer -> {
           if (Quarantine.MORE_KEPT.matches(answer)) {
-            resume(request, arrivedNanos, reply);
+            resume(request, arrivedNanos, rest -> reply.accept(Fate.afterAWrite(rest)));
           } else {
             reply.accept(answer);
           }
@@ -598,7 +599,7 @@ public final class Procedures {
 
   private void onceBackedUp(long imsi, Answer vector, Consumer<Answer> reply) {
     BooleanSupplier covered = () -> !authentication.awaitsBackup(imsi);
-    if (covered.getAsBoolean()) {
+    if (vector instanceof Answer.Refused || covered.getAsBoolean()) {
       reply.accept(vector);
     } else {
       hold(
@@ -607,7 +608,7 @@ public final class Procedures {
           () ->
               reply.accept(
                   authentication.isUncovered(imsi)
-                      ? Refusal.VECTORS_UNAVAILABLE.answer()
+                      ? Fate.afterAWrite(Refusal.VECTORS_UNAVAILABLE.answer())
                       : vector));
     }
   }

@@ -185,7 +185,10 @@ public final class ServingNodes {
               return Sqn.ind(sqn);
             });
     if (takesOver) {
-      reply.then(_ -> history.ended(call, Outcome.IN_DOUBT, 0));
+      // A success stores nothing unless another server has the user.
+      reply.then(ended ->
+          history.ended(
+              call, ended.outcome() == Outcome.REFUSED ? Outcome.REFUSED : Outcome.IN_DOUBT, 0));
     }
     return reply;
   }

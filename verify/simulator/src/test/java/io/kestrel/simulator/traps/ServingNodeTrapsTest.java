@@ -6,6 +6,7 @@ import static io.kestrel.simulator.traps.Story.C;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.check.Event;
+import io.kestrel.check.Outcome;
 import io.kestrel.node.Tuning;
 import io.kestrel.simulator.traffic.Cscfs;
 import io.kestrel.simulator.traffic.Reply;
@@ -76,6 +77,20 @@ class ServingNodeTrapsTest {
       story.assertFails(nodes.retransmitted().authenticate(1, USER, B, true));
 
       assertThat(story.succeed(nodes.locate(USER, A)).value()).isZero();
+    });
+  }
+
+  @Test
+  void aTakeoverThatTookEffectIsNotCalledRefused() {
+    tell((story, nodes) -> {
+      story.succeed(nodes.assign(0, USER, A, true));
+      story.stall(story.node(C), story.agent(C));
+      Reply repeated = nodes.authenticate(1, USER, C, true);
+      story.run(150);
+      assertThat(story.succeed(nodes.locate(USER, A)).value()).isEqualTo(1);
+      List.of(A, B).forEach(site -> story.stall(story.agent(C), story.node(site)));
+
+      assertThat(story.await(repeated).outcome()).isEqualTo(Outcome.IN_DOUBT);
     });
   }
 
