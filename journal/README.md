@@ -53,6 +53,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [Cx](cx.md)
 - [Sh and restoration](sh.md)
 - [One mechanism for serving nodes](serving-nodes.md)
+- [Every event, for every kind of node](table-of-nodes.md)
 - [The UDM's front end](udm-front-end.md)
 - [The AMF's registration](amf-registration.md)
 - [Checking 5G under load](five-g-load.md)

@@ -10,6 +10,8 @@ A 5G phone is served by an AMF, and moves between AMFs and MMEs. The second prom
 
 The AMF became [one more kind of serving node](serving-nodes.md). Its rules are in `Amfs`, and the registration, the MME's cancel and the former AMF's notice are one entry. The rejected options below were not built, so they have no numbers.
 
+Level 10 has [changed](table-of-nodes.md) the fingerprint, the restores, and for whom a new SIM waits.
+
 ## Who an AMF is
 
 | Option | Why not |

@@ -25,29 +25,56 @@ final class LastPnrs {
 
   /** Asks the number's present holder, and then has the copy either sent or ended. */
   void check(Notice.Changed pnr, Host server, Runnable send, Consumer<CopyOutcome> end) {
-    Consumer<Answer> judge =
+    long msisdn = ShSubscription.numberIn(pnr.publicIdentity());
+    findHolder(
+        msisdn,
         answer -> {
           if (answer instanceof Answer.Refused) {
             end.accept(CopyOutcome.UNWRITTEN);
           } else if (answer instanceof Answer.Found(SubscriberState holder)
+              && holder.subscriber().msisdn() == msisdn
               && holder.ims().subscriptions().stream()
                   .anyMatch(each -> renews(each, pnr, server))) {
             end.accept(CopyOutcome.ACCEPTED);
           } else {
             send.run();
           }
+        });
+  }
+
+  /** A claim outlasts its number, and names the old SIM of a swap until that has ended. */
+  private void findHolder(long msisdn, Consumer<Answer> done) {
+    Consumer<Answer> ofClaimant =
+        claimant -> {
+          if (claimant instanceof Answer.Found(SubscriberState old)
+              && old.subscriber().successor() != Digits.NONE) {
+            get(
+                old.subscriber().successor(),
+                next -> done.accept(lacks(next, msisdn) ? claimant : next));
+          } else {
+            done.accept(claimant);
+          }
         };
-    long msisdn = ShSubscription.numberIn(pnr.publicIdentity());
     client.call(
         new Request.FindNumber(msisdn, true),
         client.nowNanos(),
         answer -> {
           if (answer instanceof Answer.Claim claim && claim.imsi() != Digits.NONE) {
-            client.call(new Provision.Get(claim.imsi(), true), client.nowNanos(), judge);
+            get(claim.imsi(), ofClaimant);
           } else {
-            judge.accept(answer);
+            done.accept(answer);
           }
         });
+  }
+
+  private void get(long imsi, Consumer<Answer> done) {
+    client.call(new Provision.Get(imsi, true), client.nowNanos(), done);
+  }
+
+  private static boolean lacks(Answer sim, long msisdn) {
+    return sim instanceof Answer.Found(SubscriberState found)
+        ? found.subscriber().msisdn() != msisdn
+        : !(sim instanceof Answer.Refused);
   }
 
   private static boolean renews(ShSubscription present, Notice.Changed pnr, Host server) {

@@ -79,7 +79,8 @@ final class Notices {
     if (belongsToOtherHss(copy)) {
       // A cancel or bar stays owed: if the route is taken out again, nothing else names its MME.
       boolean isMoot =
-          copy.notice instanceof Notice.Update update && !update.subscription().barred();
+          copy.notice instanceof Notice.AaaPush
+              || (copy.notice instanceof Notice.Update update && !update.subscription().barred());
       copy.report(isMoot ? CopyOutcome.ACCEPTED : CopyOutcome.HELD);
     } else if (!send(copy)) {
       peers.metrics().count(AgentMetrics.Event.NOTICE_DROPPED);
@@ -107,9 +108,12 @@ final class Notices {
     return true;
   }
 
-  /** One owner at a time: while an IMSI is routed away, only the other HSS speaks to its MMEs. */
+  /** One owner at a time: while an IMSI is routed away, only the other HSS speaks to its nodes. */
   private boolean belongsToOtherHss(Copy copy) {
-    return (copy.notice instanceof Notice.Update || copy.notice instanceof Notice.Cancel)
+    return (copy.notice instanceof Notice.Update
+            || copy.notice instanceof Notice.Cancel
+            || copy.notice instanceof Notice.AaaPush
+            || copy.notice instanceof Notice.AaaTermination)
         && peers.settings().routesAway(copy.imsi);
   }
 

@@ -28,6 +28,7 @@ import io.kestrel.protocol.Refusal;
 import io.kestrel.protocol.RepositoryData;
 import io.kestrel.protocol.Request;
 import io.kestrel.protocol.ShSubscription;
+import io.kestrel.protocol.SimStatus;
 import io.kestrel.protocol.Subscriber;
 import io.kestrel.protocol.SubscriberState;
 import io.kestrel.protocol.Subscription;
@@ -266,6 +267,50 @@ class NoticesTest {
   void aWithdrawalHasItsOwnType() {
     rig.deliver(1, mme, 400 * MS, new Notice.Cancel(true));
     assertThat(at(mme.read(), Avp.CANCELLATION_TYPE).int32()).isEqualTo(2);
+  }
+
+  @Test
+  void aSubscriptionForAnotherNumberOrOfASwapsOldSimRenewsNothing() {
+    var sh = new Rig(PeerRule.of("*." + Rig.REALM, Role.APPLICATION_SERVER));
+    TestPeer server = sh.accept("tas");
+    server.write(server.cer().putApplication(Application.SH));
+    assertThat(server.result()).isEqualTo(Result.SUCCESS);
+    var wish =
+        new ShSubscription(
+            new Host(server.host, Rig.REALM),
+            "tel:+4477",
+            ShSubscription.Data.REPOSITORY_DATA,
+            "a",
+            ShSubscription.NEVER);
+    var deleted = new ImsData(null, Digits.NONE, List.of(RepositoryData.empty("a", 1)), List.of());
+    long imsi = Digits.pack(IMSI);
+    long number = Digits.pack("4477");
+
+    for (List<Answer> reads :
+        List.of(
+            List.of(found(sim(imsi, number + 1), List.of(wish.forNumber(number + 1)))),
+            List.of(
+                found(sim(imsi, number).becoming(SimStatus.SWAPPING, imsi + 1), List.of(wish)),
+                found(sim(imsi + 1, number), List.of())))) {
+      sh.deliver(
+          1,
+          server,
+          400 * MS,
+          new Notice.Changed("tel:+4477", wish.data(), deleted, ShSubscription.NEVER, true, false));
+      sh.reply(new Answer.Claim(imsi, 1));
+      reads.forEach(sh::reply);
+      assertThat(server.read().command()).isEqualTo(Command.PUSH_NOTIFICATION);
+    }
+  }
+
+  private static Subscriber sim(long imsi, long number) {
+    return new Subscriber(imsi, number, new byte[0], 0, 0, "default", false, List.of());
+  }
+
+  private static Answer found(Subscriber sim, List<ShSubscription> wishes) {
+    return new Answer.Found(
+        new SubscriberState(sim, 1, List.of(), 0, false, 0, List.of(), List.of(), Activity.NONE)
+            .with(new ImsData(null, Digits.NONE, List.of(), wishes)));
   }
 
   @Test

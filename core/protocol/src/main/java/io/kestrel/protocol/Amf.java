@@ -55,9 +55,10 @@ public record Amf(String guami, String instanceId, String callback, String dataC
     return callback.contains(SUPI);
   }
 
-  /** MCC and MNC. */
+  /** MCC and MNC. It is empty if the name is no GUAMI. */
   public String plmn() {
-    return guami.substring(guami.indexOf('-') + 1, guami.lastIndexOf('-'));
+    int first = guami.indexOf('-') + 1;
+    return guami.substring(first, Math.max(first, guami.lastIndexOf('-')));
   }
 
   public String amfId() {

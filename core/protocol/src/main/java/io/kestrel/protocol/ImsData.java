@@ -86,6 +86,16 @@ public record ImsData(
     return new ImsData(registration, stnSr, documents, subscriptions, extent, others);
   }
 
+  /** For a backup that may be days old. */
+  public ImsData withDoubtedNodes() {
+    return withNodes(nodes.stream().map(node -> node.withDoubt(true)).toList());
+  }
+
+  /** For the cluster that was backed up, which knows better where the phone is. */
+  public ImsData withoutNodes() {
+    return withRegistration(null).withNodes(List.of());
+  }
+
   public ImsData withDocuments(List<RepositoryData> others) {
     return new ImsData(registration, stnSr, others, subscriptions, extent, nodes);
   }

@@ -3,6 +3,7 @@ package io.kestrel.protocol;
 import io.kestrel.codec.Decoder;
 import io.kestrel.codec.Encodable;
 import io.kestrel.codec.Encoder;
+import io.kestrel.codec.MalformedException;
 
 /**
  * A node that serves a subscriber, beside its MME and its S-CSCF. It came with level 9.
@@ -11,9 +12,16 @@ import io.kestrel.codec.Encoder;
  * @param number its E.164 number, if its kind has one, or {@link Digits#NONE}. For an AMF, the
  *     network in which the phone roams.
  * @param purged whether an AMF has said that it has dropped the phone
+ * @param doubted whether the phone may have left it unseen, as since an old backup or at another
+ *     HSS. It then gets every notice, but no answer names it. It needs level 10.
  */
-public record NodeRegistration(Kind kind, Host host, long number, boolean purged)
+public record NodeRegistration(Kind kind, Host host, long number, boolean purged, boolean doubted)
     implements Encodable {
+  /** A bit beside the kind. */
+  private static final int DOUBTED = 1 << 7;
+
+  private static final Kind[] KINDS = Kind.values();
+
   /** A subscriber has at most one of each. The order is part of the formats. */
   public enum Kind {
     /** It delivers texts over the IMS (TS 23.204). */
@@ -32,7 +40,7 @@ public record NodeRegistration(Kind kind, Host host, long number, boolean purged
   }
 
   public NodeRegistration(Kind kind, Host host, long number) {
-    this(kind, host, number, false);
+    this(kind, host, number, false, false);
   }
 
   public static NodeRegistration ofAmf(Amf amf, int abroad) {
@@ -40,7 +48,11 @@ public record NodeRegistration(Kind kind, Host host, long number, boolean purged
   }
 
   public NodeRegistration withPurged(boolean other) {
-    return other == purged ? this : new NodeRegistration(kind, host, number, other);
+    return other == purged ? this : new NodeRegistration(kind, host, number, other, doubted);
+  }
+
+  public NodeRegistration withDoubt(boolean other) {
+    return other == doubted ? this : new NodeRegistration(kind, host, number, purged, other);
   }
 
   public static NodeRegistration ofAaa(Host host) {
@@ -48,14 +60,22 @@ public record NodeRegistration(Kind kind, Host host, long number, boolean purged
   }
 
   public static NodeRegistration decode(Decoder in) {
-    Kind kind = in.getEnum(Kind.values());
+    int first = in.getByte();
+    if ((first & ~DOUBTED) >= KINDS.length) {
+      throw MalformedException.unknown("kind of node", first);
+    }
+    Kind kind = KINDS[first & ~DOUBTED];
     return new NodeRegistration(
-        kind, Host.decode(in), in.getLong(), kind == Kind.AMF && in.getBoolean());
+        kind,
+        Host.decode(in),
+        in.getLong(),
+        kind == Kind.AMF && in.getBoolean(),
+        (first & DOUBTED) != 0);
   }
 
   @Override
   public void encode(Encoder out) {
-    out.putEnum(kind).put(host).putLong(number);
+    out.putByte(kind.ordinal() | (doubted ? DOUBTED : 0)).put(host).putLong(number);
     if (kind == Kind.AMF) {
       out.putBoolean(purged);
     }

@@ -152,6 +152,9 @@ public record Subscriber(
 
   /** The lowest level that can hold it. */
   public Level level() {
+    if (imsData != null && imsData.nodes().stream().anyMatch(NodeRegistration::doubted)) {
+      return Level.V10;
+    }
     Level own = attributes.isEmpty() && imsData == null ? Level.V6 : attributes.level();
     boolean hasNodes = imsData != null && (!imsData.nodes().isEmpty() || imsData.hasTold());
     return hasNodes && !own.atLeast(Level.V9) ? Level.V9 : own;

@@ -298,6 +298,9 @@ public final class PartitionMachine implements StateMachine<Answer> {
     if (beginsLevel9) {
       state.eps.intents.adoptReservations();
     }
+    if (written.atLeast(Level.V10) && !state.level.atLeast(Level.V10)) {
+      state.serving.beginLevel10();
+    }
     if (written.atLeast(state.level)) {
       state.level = written;
     }

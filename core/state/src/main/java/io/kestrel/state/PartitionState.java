@@ -76,6 +76,8 @@ public final class PartitionState {
             eps,
             ims::mayRegister,
             ims::forShUser);
+    eps.nodes.add(ims.scscfs);
+    serving.kinds().forEach(eps.nodes::add);
     eps.records.goByLevel(this::level);
     eps.records.includeImsData(
         row -> ims.forBackup(row).withNodes(serving.nodesOf(row)),
@@ -89,8 +91,7 @@ public final class PartitionState {
 
   /** Whether a change to the catalogue has yet to reach some subscribers' peers. */
   public boolean isSweeping() {
-    return (eps.isSweeping() || ims.scscfNotices.isSweeping() || serving.isSweeping())
-        && !quarantine.holds(Command.Upkeep.SWEEPS);
+    return eps.nodes.isSweeping() && !quarantine.holds(Command.Upkeep.SWEEPS);
   }
 
   /** Whether this IMSI or number is refused, since an entry for it has made the code throw. */
@@ -99,9 +100,7 @@ public final class PartitionState {
   }
 
   void sweep(Applying entry) {
-    eps.sweep(entry);
-    ims.scscfNotices.sweep(entry);
-    serving.sweep(entry);
+    eps.nodes.sweep(entry);
   }
 
   /** Whether this row is a tombstone that nothing needs, and that no later entry has used. */
@@ -131,7 +130,11 @@ public final class PartitionState {
     Answer answer = eps.records.get(get, nextSeq);
     int row = subscribers.find(get.imsi());
     return answer instanceof Answer.Found(SubscriberState found) && get.withNotices()
-        ? new Answer.Found(found.with(ims.dataOf(row).withNodes(serving.nodesOf(row))))
+        ? new Answer.Found(
+            found.with(
+                ims.dataOf(row)
+                    .withNodes(
+                        serving.nodesOf(row).stream().filter(node -> !node.doubted()).toList())))
         : answer;
   }
 
@@ -218,9 +221,15 @@ public final class PartitionState {
 
   /** Whatever else must follow a subscriber's life, such as another part, is told from here. */
   private void onSubscriber(Applying entry, int row, Changes.Event event) {
-    ims.scscfNotices.review(entry, row);
     boolean endsKeys = event == Changes.Event.KEYS_REPLACED || event == Changes.Event.DELETED;
-    serving.onSubscriber(entry, row, endsKeys);
+    if (!entry.since(Level.V10)) {
+      ims.scscfNotices.review(entry, row);
+      serving.earlier.onSubscriber(entry, row, endsKeys);
+    } else if (endsKeys) {
+      eps.nodes.onSimEnded(entry, row);
+    } else {
+      eps.nodes.onChanged(entry, row);
+    }
     if (endsKeys) {
       eps.forgetPdnGateways(row);
       endedKeys.note(subscribers.imsi(row), entry.index());

@@ -7,7 +7,6 @@ import io.kestrel.codec.MalformedException;
 import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.Debt;
 import io.kestrel.protocol.Digits;
-import io.kestrel.protocol.Host;
 import io.kestrel.protocol.ImsData;
 import io.kestrel.protocol.ImsRequest;
 import io.kestrel.protocol.Maintenance;
@@ -24,7 +23,6 @@ import io.kestrel.state.part.Part;
 import io.kestrel.state.serving.ServingPart;
 import io.kestrel.state.table.SubscriberTable;
 import java.util.List;
-import java.util.stream.Stream;
 
 /** The registry of the applications' parts: whose a change is, in the state and in the log. */
 final class Parts {
@@ -44,11 +42,7 @@ final class Parts {
   static Answer apply(PartitionState state, Applying entry, Request.Change change) {
     return switch (change) {
       case Request.CommonChange common -> CommonChanges.apply(state, entry, common);
-      case Provision.PutProfile items -> {
-        state.ims.scscfNotices.beginSweep(entry);
-        state.serving.beginSweep(entry);
-        yield state.eps.apply(entry, items);
-      }
+
       case Provision.Put put when state.eps.intents.locks(put.key()) -> Refusal.CONFLICT.answer();
       case Provision.Delete delete when state.eps.intents.locks(delete.key()) ->
           Refusal.CONFLICT.answer();
@@ -80,18 +74,7 @@ final class Parts {
           state.serving.amfs.renew(entry, imsi, debt);
       case Maintenance.Renew(long imsi, Debt debt) when debt.cause().isOfServingNode() ->
           state.serving.aaa.renew(entry, imsi, debt);
-      case Maintenance.Forget forget -> {
-        state.serving.forget(entry, forget.hostKey());
-        yield state.eps.apply(entry, forget);
-      }
-      case Maintenance.Cancel cancel when cancel.owedTo().isEmpty() -> {
-        Answer answer = state.eps.apply(entry, cancel);
-        if (answer instanceof Answer.Mmes(List<Host> mmes)) {
-          List<Host> amfs = state.serving.cancel(entry, state.subscribers.find(cancel.imsi()));
-          yield new Answer.Mmes(Stream.concat(mmes.stream(), amfs.stream()).toList());
-        }
-        yield answer;
-      }
+
       case UdmRequest.StoreGateway put ->
           reviewing(state, entry, put, state.serving.apply(entry, put));
       case PeerReport.Notify nor -> reviewing(state, entry, nor, state.eps.apply(entry, nor));
@@ -127,12 +110,11 @@ final class Parts {
     throw MalformedException.unknown("change", tag);
   }
 
-  /** An AAA server must hear of a gateway that an MME or an SMF has chosen. */
   private static Answer reviewing(
       PartitionState state, Applying entry, Request.Keyed applied, Answer answer) {
     int row = state.subscribers.find(applied.key());
     if (row != SubscriberTable.NO_ROW) {
-      state.serving.onSubscriber(entry, row, false);
+      state.serving.onGatewayStored(entry, row);
     }
     return answer;
   }

@@ -1,5 +1,6 @@
 package io.kestrel.udm;
 
+import io.kestrel.codec.Level;
 import io.kestrel.codec.Link;
 import io.kestrel.protocol.CopyOutcome;
 import io.kestrel.protocol.DeliverHead;
@@ -63,7 +64,7 @@ final class Callbacks {
                     + response.status());
             // A change can give way to a deregistration, which has nothing to give way to.
             report.accept(
-                isUpdate && !BUSY.contains(response.status())
+                isUpdate && !BUSY.contains(response.status()) && world.isAt(Level.V10)
                     ? CopyOutcome.REJECTED
                     : CopyOutcome.REFUSED);
           }
@@ -92,7 +93,7 @@ final class Callbacks {
             out.put("op", op)
                 .name("path")
                 .text("")
-                .object("newValue", _ -> data.accessAndMobility());
+                .object("newValue", _ -> data.changedAccessAndMobility());
     out.objects(
         "notifyItems",
         List.of(resource),

@@ -79,16 +79,19 @@ final class Senders {
             : Hashes.of(
                 (sender + ' ' + identity + ' ' + request.method() + request.path())
                     .getBytes(UTF_8));
-    // A sender or a proxy may stamp each copy afresh.
-    if (RETRANSMITTED.matcher(info).find()) {
+
+    boolean isCopy = RETRANSMITTED.matcher(info).find();
+    long ageMillis = sent == null ? 0 : ageMillis(sender, sent.toEpochMilli(), isCopy);
+    long ageNanos = Math.max(MILLISECONDS.toNanos(ageMillis), request.heldNanos());
+    // A sender or a proxy may stamp each copy afresh, so a copy may be older than its stamp.
+    if (isCopy && ageMillis <= LATEST_COPY_MILLIS) {
       return new UdmRequest.Sent(key, UdmRequest.Sent.UNKNOWN_AGE);
     }
-    long ageMillis = sent == null ? 0 : ageMillis(sender, sent.toEpochMilli());
-    long ageNanos = Math.max(MILLISECONDS.toNanos(ageMillis), request.heldNanos());
     return new UdmRequest.Sent(key, Math.clamp(ageNanos, 0, UdmRequest.Sent.UNKNOWN_AGE));
   }
 
-  private long ageMillis(String sender, long sentMillis) {
+  /** A copy says nothing of its sender's clock. */
+  private long ageMillis(String sender, long sentMillis, boolean isCopy) {
     long nowMillis = wallMillis.getAsLong();
     if (Math.abs(nowMillis - periodStartMillis) > PERIOD_MILLIS
         || leastLags.size() >= MAX_SENDERS) {
@@ -101,13 +104,16 @@ final class Senders {
         Lag.lesser(
             leastLags.getOrDefault(sender, Lag.NONE), earlierLags.getOrDefault(sender, Lag.NONE));
     boolean holds = Math.abs(lag - least.millis) <= JITTER_MILLIS;
-    boolean steady = least.steady || (holds && sentMillis - least.sinceMillis >= STEADY_MILLIS);
+    boolean steady =
+        least.steady || (holds && !isCopy && sentMillis - least.sinceMillis >= STEADY_MILLIS);
     Lag known = leastLags.getOrDefault(sender, Lag.NONE);
-    leastLags.put(
-        sender,
-        holds
-            ? new Lag(Math.min(lag, known.millis), least.sinceMillis, steady)
-            : Lag.lesser(known, new Lag(lag, sentMillis, false)));
+    if (!isCopy) {
+      leastLags.put(
+          sender,
+          holds
+              ? new Lag(Math.min(lag, known.millis), least.sinceMillis, steady)
+              : Lag.lesser(known, new Lag(lag, sentMillis, false)));
+    }
     // All that a sender has sent here may be late copies, so a lag that they can have is no offset.
     boolean isClockWrong = least.millis < 0 || (least.millis > LATEST_COPY_MILLIS && steady);
     return isClockWrong ? lag - least.millis : lag;

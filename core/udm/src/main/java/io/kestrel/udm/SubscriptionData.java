@@ -80,6 +80,14 @@ final class SubscriptionData {
     putNumber("ueUsageType", Attribute.UE_USAGE_TYPE);
   }
 
+  /** Open5GS keeps the restrictions that it has unless a notice names that list. */
+  void changedAccessAndMobility() {
+    accessAndMobility();
+    if (RatTypes.deniedBy(profile.accessRestrictions()).isEmpty()) {
+      out.name("ratRestrictions").objects(List.of(), _ -> {});
+    }
+  }
+
   void smfSelection() {
     out.object(
         "subscribedSnssaiInfos",

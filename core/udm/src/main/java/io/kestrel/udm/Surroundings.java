@@ -60,6 +60,10 @@ final class Surroundings {
     return client.level().atLeast(Level.V9) && !agentSettings.awaitsRestore();
   }
 
+  boolean isAt(Level least) {
+    return client.level().atLeast(least);
+  }
+
   /** While an IMSI is routed away, the other HSS issues its SQNs and knows where it is. */
   boolean isOurs(long imsi) {
     return !agentSettings.routesAway(imsi);

@@ -14,6 +14,7 @@ import io.kestrel.codec.Decoder;
 import io.kestrel.codec.Encodable;
 import io.kestrel.codec.Encoder;
 import io.kestrel.codec.Endpoint;
+import io.kestrel.codec.Level;
 import io.kestrel.codec.Link;
 import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.Digits;
@@ -60,7 +61,7 @@ final class Rig implements Link {
       AgentSettings.of("hss.example", "epc.mnc001.mcc001.3gppnetwork.org", List.of());
   static final ObjectMapper JSON = new ObjectMapper();
 
-  private static final byte[] LEVEL_9 = {-1, 9};
+  private static final byte[] LEVEL = {-1, (byte) Level.LATEST.number()};
 
   /** A request of ours, and the way to answer it. */
   record Sent(HttpSender.Outgoing request, Consumer<HttpResponse> done) {}
@@ -121,7 +122,7 @@ final class Rig implements Link {
             log::add);
     agent.setTime(nowNanos);
     agent.onOpen(this);
-    agent.onMessage(this, new Decoder(LEVEL_9));
+    agent.onMessage(this, new Decoder(LEVEL));
     tell(new ToAgent.Heartbeat(nowNanos, true));
     tell(new ToAgent.Hosting(0, 1, Readiness.SERVING));
     var profile = new NfProfile("a-node1", false, "192.0.2.1", 7777, "a");
@@ -239,7 +240,7 @@ final class Rig implements Link {
   @Override
   public void send(Encodable message) {
     byte[] bytes = Encoder.bytesOf(message);
-    if (bytes[0] == LEVEL_9[0]) {
+    if (bytes[0] == LEVEL[0]) {
       return;
     }
     ToNode decoded = ToNode.decode(new Decoder(bytes));

@@ -190,6 +190,25 @@ class UecmTest {
   }
 
   @Test
+  void butNoYoungerThanItsTimestampAndItTeachesNoClock() {
+    rig.requestInfo = "retrans=true";
+    for (int i = 0; i < 4; i++) {
+      rig.timestamp = stampIn(-80_000);
+      assertThat(register().ageNanos()).isEqualTo(80_000 * MS);
+      rig.advance(1000 * MS);
+    }
+  }
+
+  @Test
+  void aChangeNamesTheDeniedRadiosAlsoIfThereAreNone() {
+    deliver(new Notice.AmfUpdate(CALLBACK, subscription(Profile.DEFAULT)));
+    assertThat(
+            parse(rig.sent.remove().request().body())
+                .at("/notifyItems/0/changes/0/newValue/ratRestrictions"))
+        .isEqualTo(parse("[]"));
+  }
+
+  @Test
   void anSmfWritesOnlyItsGateway() {
     String path = "/nudm-uecm/v1/" + SUPI + "/registrations/smf-registrations/5";
     String body =

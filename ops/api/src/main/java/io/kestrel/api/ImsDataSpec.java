@@ -137,13 +137,24 @@ public record ImsDataSpec(
       @Nullable String callback,
       @Nullable String dataCallback,
       @Nullable String roamingIn,
-      @Nullable Boolean purged) {
+      @Nullable Boolean purged,
+      @Nullable Boolean doubted) {
     static Node of(NodeRegistration node) {
       String kind = nameOf(node.kind());
       String digits = node.number() == Digits.NONE ? null : Digits.unpack(node.number());
+      Boolean doubted = node.doubted() ? Boolean.TRUE : null;
       if (node.kind() != NodeRegistration.Kind.AMF) {
         return new Node(
-            kind, node.host().name(), node.host().realm(), digits, null, null, null, null, null);
+            kind,
+            node.host().name(),
+            node.host().realm(),
+            digits,
+            null,
+            null,
+            null,
+            null,
+            null,
+            doubted);
       }
       Amf amf = Amf.of(node.host());
       String dataCallback = amf.dataCallback().isEmpty() ? null : amf.dataCallback();
@@ -156,10 +167,15 @@ public record ImsDataSpec(
           amf.callback(),
           dataCallback,
           digits,
-          node.purged());
+          node.purged(),
+          doubted);
     }
 
     NodeRegistration toData() {
+      return toNode().withDoubt(Objects.equals(doubted, true));
+    }
+
+    private NodeRegistration toNode() {
       NodeRegistration.Kind named = named("kind", kind, NodeRegistration.Kind.values());
       if (named == NodeRegistration.Kind.AMF) {
         return toAmf();

@@ -13,6 +13,8 @@ import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A phone's AMF and SMSF, and what an AMF is owed, outlive their cluster. */
 @Timeout(value = 8, unit = TimeUnit.MINUTES, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -40,7 +42,33 @@ class AmfBackupTest {
           Map.of("kind", "smsf", "host", "smsf.example", "realm", "example"));
 
   @Test
-  void aRestoreHoldsThem(@TempDir Path work) throws Exception {
+  void aRestoreIntoTheRunningClusterBringsNoNode(@TempDir Path work) throws Exception {
+    Path backup = work.resolve("5g.backup");
+
+    try (var lab = OperatedLab.ofNodes(work.resolve("first"), 10);
+        AdminClient api = lab.api()) {
+      api.call(
+          "PATCH",
+          AdminClient.subscriberPath(SERVED),
+          Map.of("ims", Map.of("servingNodes", NODES)),
+          Object.class);
+      lab.ok("backup", backup);
+      Files.copy(lab.dir.resolve("deployment/authority/backup.key"), work.resolve("backup.key"));
+    }
+
+    // Its row has no trace of a node, as after a burial.
+    try (var lab = OperatedLab.ofNodes(work.resolve("second"), 10);
+        AdminClient api = lab.api()) {
+      lab.ok("restore --overwrite --key", work.resolve("backup.key"), backup);
+      assertThat(api.get(SERVED).state().ims()).isNull();
+      assertThat(api.get(SERVED).state().noticesOwed()).isEmpty();
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aFolderHoldsThemAndASingleFileOnlyWhomToTell(boolean isFolder, @TempDir Path work)
+      throws Exception {
     Path backup = work.resolve("5g.backup");
     Path key = work.resolve("backup.key");
     ImsDataSpec written;
@@ -58,7 +86,11 @@ class AmfBackupTest {
       assertThat(lab.ok("subscriber show", SERVED))
           .contains(
               "Purged by the amf " + AMF + ", roaming in 20801", "Served by the smsf smsf.example");
-      lab.ok("backup", backup);
+      if (isFolder) {
+        lab.follow(backup).destroyForcibly().waitFor();
+      } else {
+        lab.ok("backup", backup);
+      }
       Files.copy(lab.dir.resolve("deployment/authority/backup.key"), key);
     }
 
@@ -68,9 +100,12 @@ class AmfBackupTest {
       lab.ok("restore --key", key, backup);
       lab.open();
 
-      assertThat(api.get(SERVED).state().ims()).isEqualTo(written);
+      assertThat(api.get(SERVED).state().ims()).isEqualTo(isFolder ? written : null);
       assertThat(api.get(BARRED).state().ims()).isNull();
       assertThat(api.get(BARRED).state().noticesOwed()).containsExactly(AMF);
+
+      lab.ok("subscriber set --barred=true", SERVED);
+      assertThat(api.get(SERVED).state().noticesOwed()).containsExactly(AMF);
 
       lab.ok("forget --confirm", AMF, AMF);
       assertThat(api.get(BARRED).state().noticesOwed()).isEmpty();

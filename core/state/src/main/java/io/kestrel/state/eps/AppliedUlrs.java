@@ -6,6 +6,7 @@ import io.kestrel.protocol.Hashes;
 import io.kestrel.protocol.Request;
 import io.kestrel.state.entry.Applying;
 import io.kestrel.state.entry.UlrEntry;
+import io.kestrel.state.table.EarlierRequests;
 import io.kestrel.state.table.SubscriberTable;
 
 /** Tells a copy of a ULR from a new one, by the keys that each row and its partition remember. */

@@ -7,6 +7,7 @@ import io.kestrel.codec.Decoder;
 import io.kestrel.codec.Encoder;
 import io.kestrel.codec.Level;
 import io.kestrel.protocol.Answer;
+import io.kestrel.protocol.Digits;
 import io.kestrel.protocol.Feed;
 import io.kestrel.protocol.Maintenance;
 import io.kestrel.protocol.NodeRegistration;
@@ -25,11 +26,13 @@ import io.kestrel.protocol.SwapStep;
 import io.kestrel.protocol.TariffFeatures;
 import io.kestrel.state.entry.Applying;
 import io.kestrel.state.entry.UlrEntry;
+import io.kestrel.state.notice.Owed;
 import io.kestrel.state.notice.OwedNotices;
 import io.kestrel.state.notice.Withdrawn;
 import io.kestrel.state.part.Changes;
 import io.kestrel.state.part.Chunks;
 import io.kestrel.state.part.EpsAccess;
+import io.kestrel.state.part.Nodes;
 import io.kestrel.state.part.OtherCore;
 import io.kestrel.state.part.Part;
 import io.kestrel.state.table.Catalogue;
@@ -67,6 +70,7 @@ public final class EpsPart implements Part<Request.EpsChange>, EpsAccess {
   private static final int HELD_TEXTS = 201;
   private static final int HELD_AT_GATEWAYS = 248;
 
+  public final Nodes nodes = new Nodes();
   public final Registrations registrations = new Registrations(this);
   public final Overtakings overtakings = new Overtakings();
   public final AppliedUlrs applied = new AppliedUlrs(this);
@@ -145,16 +149,13 @@ public final class EpsPart implements Part<Request.EpsChange>, EpsAccess {
     ulrStep = new UlrStep(this, tables);
     subscribers.exhumed = unlocated::onExhumed;
     ulrs = new UlrRules(this);
+    nodes.add(new MmeKind(this));
   }
 
   /** See {@link Journal#watch}. */
   public void watch(Feed reader, long appliedIndex, Journal.Clock clock) {
     subscribers.journal.watch(reader, appliedIndex, subscribers.size(), clock);
     ulrStep.watched = subscribers.journal.registrations.isOpen();
-  }
-
-  public boolean isSweeping() {
-    return plans.sweepRow != Plans.NONE || homeSweep.isUnderWay();
   }
 
   @Override
@@ -216,20 +217,38 @@ public final class EpsPart implements Part<Request.EpsChange>, EpsAccess {
   }
 
   @Override
-  public boolean mayBeAtAnyAmf(int row) {
-    return unlocated.mayBeAtAnyAmf(row);
+  public boolean mayHaveLostTrack(int row) {
+    return unlocated.covers(row);
+  }
+
+  @Override
+  public boolean mayHaveLostAny() {
+    return unlocated.coversAny();
+  }
+
+  @Override
+  public int abroad(int row, String plmn) {
+    return homeSweep.isHome(row, Digits.pack(plmn)) ? ServingNode.NO_PLMN : (int) Digits.pack(plmn);
+  }
+
+  @Override
+  public boolean awaitsNewSim(int row) {
+    return registrations.awaitsNewSim(row);
   }
 
   @Override
   public @Nullable Refusal refusalAsOldSim(
-      Applying entry, int row, long requestKey, boolean initial) {
-    return ulrs.refusalAtAmf(entry, subscribers.imsi(row), requestKey, initial);
+      Applying entry, int row, long requestKey, boolean initial, boolean mayHaveIt) {
+    return ulrs.refusalAtAmf(entry, row, requestKey, initial, mayHaveIt);
   }
 
   @Override
   public void onRegisteredAtAmf(Applying entry, int row, boolean dual) {
     registrations.onRegisteredAtAmf(row, entry, dual);
-    unlocated.onRegisteredAtAmf(row);
+    if (entry.since(Level.V10)) {
+      unlocated.onNewSim(row);
+      rollbacks.onArrivedAtAmf(subscribers.imsi(row), entry, dual);
+    }
     messageWaiting.onRegisteredAtAmf(row, entry);
   }
 
@@ -266,6 +285,9 @@ public final class EpsPart implements Part<Request.EpsChange>, EpsAccess {
   @Override
   public void onGatewayRegistered(Applying entry, int row, boolean returns) {
     messageWaiting.byGateway.onRegistered(row, entry, returns);
+    if (entry.since(Level.V10)) {
+      waitsElsewhere.alert(subscribers.imsi(row), entry);
+    }
   }
 
   @Override
@@ -276,6 +298,11 @@ public final class EpsPart implements Part<Request.EpsChange>, EpsAccess {
   @Override
   public @Nullable Refusal refusalOf(int row, PdnGateway report, long sentAfter) {
     return pdnGateways.refusal(row, report, sentAfter);
+  }
+
+  @Override
+  public boolean mayBeCrossed(Applying entry, int row, PdnGateway report, long sinceIndex) {
+    return pdnGateways.mayBeCrossed(entry, row, report, Owed.Kind.AAA_PUSH, sinceIndex);
   }
 
   @Override
@@ -335,7 +362,12 @@ public final class EpsPart implements Part<Request.EpsChange>, EpsAccess {
       case Maintenance.Release release -> rollbacks.release(entry, release);
       case Request.RegisteredElsewhere ulr -> rollbacks.onRegistered(entry, ulr);
       case Request.RoutedUlr ulr -> rollbacks.onRouted(entry, ulr);
-      case Maintenance.ChangeHome home -> homeSweep.begin(entry, home.plmns());
+      case Maintenance.ChangeHome home -> {
+        if (entry.since(Level.V10)) {
+          nodes.onEdit(entry);
+        }
+        yield homeSweep.begin(entry, home.plmns());
+      }
       case Maintenance.Renew renew -> registrations.renewCancel(entry, renew.imsi(), renew.debt());
       case Maintenance.Locate locate -> registrations.locate(entry, locate);
       case Maintenance.EndSuspicion _ -> unlocated.end();
@@ -343,15 +375,13 @@ public final class EpsPart implements Part<Request.EpsChange>, EpsAccess {
       case Provision.Put put -> swaps.put(entry, put);
       case Provision.Swap _ -> throw new IllegalArgumentException("a swap writes to every part");
       case Provision.Delete delete -> provisioner.delete(entry, delete);
-      case Provision.PutProfile put -> catalogueChanges.put(entry, put.items());
+      case Provision.PutProfile put -> {
+        nodes.onEdit(entry);
+        yield catalogueChanges.put(entry, put.items());
+      }
       case Provision.DeleteProfile delete ->
           catalogueChanges.delete(entry, delete.item(), delete.onlyCloses());
     };
-  }
-
-  public void sweep(Applying entry) {
-    provisioner.sweep(entry);
-    homeSweep.step(entry);
   }
 
   /** Runs what may cover a waiver. If it does, every version passes those that were lost. */
@@ -359,7 +389,7 @@ public final class EpsPart implements Part<Request.EpsChange>, EpsAccess {
     long before = epochs.surcharge().totalSeqs();
     provisioner.passLostVersions(entry, mayCoverWaiver);
     if (entry.since(Level.V8) && epochs.hasJumpedFrom(before)) {
-      unlocated.onLoss();
+      nodes.onLoss();
       swaps.onLoss();
     }
   }
@@ -446,7 +476,7 @@ public final class EpsPart implements Part<Request.EpsChange>, EpsAccess {
       case UNLOCATED_SCOPE -> unlocated.loadScope(in);
       case UNLOCATED_MARKS -> unlocated.loadMarksOfFormat8(in);
       case Unlocated.PERHAPS_ROUTED_CHUNK -> unlocated.loadMarksOfFormat9(in);
-      case Unlocated.AT_AMFS_CHUNK -> unlocated.loadAtAmfs(in);
+
       case RECENT_SWAPS -> in.getAll(SwapStep::decode).forEach(swaps::add);
       case HELD_TEXTS -> in.getAll(HeldTexts.Hold::decode).forEach(messageWaiting.held::add);
       case SwapIntents.CHUNK -> intents.load(in);
@@ -536,8 +566,7 @@ public final class EpsPart implements Part<Request.EpsChange>, EpsAccess {
   }
 
   private Answer forget(Applying entry, long hostKey) {
-    unlocated.forget(hostKey);
-    lastMmes.forget(hostKey);
+    nodes.forget(entry, hostKey);
     waitsElsewhere.forget(hostKey);
     int places = 0;
     if (entry.since(V6)) {

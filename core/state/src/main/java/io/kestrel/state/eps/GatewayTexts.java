@@ -1,5 +1,6 @@
 package io.kestrel.state.eps;
 
+import io.kestrel.codec.Level;
 import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.NodeRegistration;
 import io.kestrel.protocol.Notice;
@@ -112,7 +113,7 @@ final class GatewayTexts {
   private Answer reportFailure(int row, Applying entry, PeerReport.ReportDelivery report) {
     boolean exists = gateway(row) != null;
     boolean full = report.cause() == DeliveryCause.MEMORY_FULL;
-    if (exists && mayFollowFailure(row, entry)) {
+    if (exists && (mayFollowFailure(row, entry) || isOfFormerGateway(row, entry, report))) {
       return answer(row, entry, report, waiting.askToTryAgain(row, entry, report.centre()));
     }
     boolean listed = waiting.lists.has(row, report.centre(), true);
@@ -136,6 +137,15 @@ final class GatewayTexts {
       held.onFurtherReport(report.imsi(), entry, listed);
     }
     return answer;
+  }
+
+  private boolean isOfFormerGateway(int row, Applying entry, PeerReport.ReportDelivery report) {
+    NodeRegistration registered = state.gateways.node(row);
+    return entry.since(Level.V10)
+        && report.paths() == Paths.GATEWAY
+        && report.namesMme()
+        && registered != null
+        && registered.host().key() != report.mmeKey();
   }
 
   private Answer answer(int row, Applying entry, PeerReport.ReportDelivery report, boolean listed) {

@@ -125,7 +125,11 @@ public final class HomeSweep {
       // An earlier release's backup or ULR has left no network. It may be any that was dropped.
       return dropped.stream().anyMatch(former -> !isOwn(row, former));
     }
-    return !plmns.contains(plmn) && !isOwn(row, plmn);
+    return !isHome(row, plmn);
+  }
+
+  boolean isHome(int row, long plmn) {
+    return plmns.contains(plmn) || isOwn(row, plmn);
   }
 
   private boolean isOwn(int row, long plmn) {

@@ -1,5 +1,6 @@
 package io.kestrel.state.eps;
 
+import static io.kestrel.codec.Level.V10;
 import static io.kestrel.codec.Level.V4;
 import static io.kestrel.codec.Level.V5;
 import static io.kestrel.codec.Level.V6;
@@ -199,8 +200,9 @@ public final class MessageWaiting {
     // A centre that knows of no SMSFs has had that one's name as an MME's.
     boolean ofFormerMme =
         report.namesMme()
-            && mme != null
-            && mme.host().key() != report.mmeKey()
+            && (mme == null
+                ? smsf != null && entry.since(V10)
+                : mme.host().key() != report.mmeKey())
             && (smsf == null || smsf.host().key() != report.mmeKey());
     if (ofFormerMme && isReachable(row)) {
       if (!report.singleAttempt()) {

@@ -10,6 +10,8 @@ import io.kestrel.protocol.Request;
 import io.kestrel.protocol.ServingNode;
 import io.kestrel.protocol.Srvcc;
 import io.kestrel.state.entry.Applying;
+import io.kestrel.state.notice.Owed;
+import io.kestrel.state.notice.Withdrawn;
 import io.kestrel.state.table.SubscriberTable;
 import io.kestrel.state.table.SubscriberTable.Flag;
 import java.util.Objects;
@@ -37,6 +39,11 @@ final class MmeReports {
       return refusal.answer();
     }
     if (table.has(row, Flag.PURGED)) {
+      if (entry.since(Level.V10)
+          && !entry.stale()
+          && table.registeredIndex(row) <= entry.arrivalIndex()) {
+        registrations.stamp(row, entry.index()); // The ULR before it may still be on its way.
+      }
       return Answer.DONE;
     }
     if (table.registeredIndex(row) > entry.arrivalIndex()) {
@@ -90,7 +97,13 @@ final class MmeReports {
       if (refusal != null) {
         return refusal.answer();
       }
+      boolean crossed =
+          state.pdnGateways.mayBeCrossed(
+              entry, row, gateway, Owed.Kind.UPDATE, state.subscribers.registeredIndex(row));
       state.pdnGateways.store(entry, row, gateway);
+      if (crossed) {
+        registrations.update(row, entry, Withdrawn.NOTHING);
+      }
     }
     boolean namesApn = !request.gatewayApn().isEmpty() || request.gatewayContext() != 0;
     return namesApn

@@ -2,11 +2,13 @@ package io.kestrel.state.eps;
 
 import io.kestrel.codec.Decoder;
 import io.kestrel.codec.Encoder;
+import io.kestrel.codec.Level;
 import io.kestrel.protocol.Apn;
 import io.kestrel.protocol.Attribute;
 import io.kestrel.protocol.PdnGateway;
 import io.kestrel.protocol.Refusal;
 import io.kestrel.state.entry.Applying;
+import io.kestrel.state.notice.Owed;
 import io.kestrel.state.part.Chunks;
 import io.kestrel.state.table.Blobs;
 import io.kestrel.store.Memory;
@@ -71,6 +73,24 @@ final class PdnGateways {
     boolean replaces = of(row).stream().anyMatch(each -> each.apn().equals(apn));
     boolean overtaken = indexOf(row, replaces ? LAST_REPORT : LAST_REMOVAL) > sentAfter;
     return overtaken && changes(row, report.forApn(apn)) ? Refusal.OLD_COPY : null;
+  }
+
+  /**
+   * Whether a notice with the gateway that this report replaces may reach its sender after it. The
+   * sender must then be told its own gateway. Call it only for a report without a refusal.
+   *
+   * @param push the kind of that notice
+   * @param sinceIndex the sender's registration, whose answer had all earlier gateways
+   */
+  boolean mayBeCrossed(
+      Applying entry, int row, PdnGateway report, Owed.Kind push, long sinceIndex) {
+    String apn = Objects.requireNonNull(apnOf(row, report));
+    return entry.since(Level.V10)
+        && of(row).stream().anyMatch(each -> each.apn().equals(apn))
+        && changes(row, report.forApn(apn))
+        && (indexOf(row, LAST_REPORT) > Math.max(entry.quietIndex(), sinceIndex)
+            || state.notices.of(state.subscribers.imsi(row)).stream()
+                .anyMatch(owed -> owed.kind() == push));
   }
 
   /** Call it only for a report without a refusal. Returns whether it changed anything. */

@@ -264,8 +264,8 @@ final class Provisioner {
       if (entry.since(Level.V8) && !routedAway) {
         state.unlocated.retire(row);
       }
-      if (entry.since(Level.V10) && state.otherCore != null && !routedAway) {
-        state.otherCore.onKeysEnded(entry, row);
+      if (entry.since(Level.V10) && !routedAway) {
+        state.nodes.onSimEnded(entry, row);
       }
     }
     return Refusal.USER_UNKNOWN.answer();
@@ -283,7 +283,7 @@ final class Provisioner {
       return Refusal.BUSY.answer();
     }
     state.unlocated.revoke(row, entry);
-    return new Answer.Mmes(state.registrations.withdrawalsOwed(row));
+    return new Answer.Mmes(state.nodes.onCancelled(entry, row));
   }
 
   /** It needs no limit: the lost cluster owed as many. */
@@ -403,7 +403,7 @@ final class Provisioner {
               row, entry, state.sentApns.narrow(change, row, state.registrations.mme(row)))) {
         updates++;
       }
-      updates += tellLostAmfs(row, entry, change) ? 1 : 0;
+      updates += tellLostNodes(row, entry, change) ? 1 : 0;
     }
     plans.endStep(table.size(), entry);
     if (plans.sweepRow == Plans.NONE) {
@@ -411,14 +411,11 @@ final class Provisioner {
     }
   }
 
-  /** 5G has no Reset, so after a restore nothing else would reach an AMF that the backup lacks. */
-  private boolean tellLostAmfs(int row, Applying entry, @Nullable Withdrawn change) {
-    return entry.since(Level.V10)
-        && change != null
-        && change.hasAmfs()
+  /** Only MMEs get a Reset, so after a restore nothing else would reach a node that was lost. */
+  private boolean tellLostNodes(int row, Applying entry, @Nullable Withdrawn change) {
+    return change != null
         && state.subscribers.has(row, Flag.PROVISIONED)
-        && state.otherCore != null
-        && state.otherCore.cutOffRefusedSuspects(entry, row);
+        && state.nodes.onAccessLost(entry, row, change.lostKinds());
   }
 
   /**
@@ -513,9 +510,9 @@ final class Provisioner {
               .and(new Withdrawn(before.msisdn() == Digits.NONE ? 0 : Withdrawn.MSISDN, List.of()));
       // The sweep of the old profile may not have come by yet.
       state.registrations.update(row, entry, unswept == null ? withdrawn : withdrawn.and(unswept));
-      if (entry.since(Level.V10) && state.otherCore != null) {
+      if (entry.since(Level.V10)) {
         Withdrawn lost = Withdrawn.between(whole, state.profileOf(row), entry);
-        tellLostAmfs(row, entry, ofPlan == null ? lost : lost.and(ofPlan));
+        tellLostNodes(row, entry, ofPlan == null ? lost : lost.and(ofPlan));
       }
     }
   }

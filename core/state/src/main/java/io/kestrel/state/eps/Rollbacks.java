@@ -35,6 +35,9 @@ public final class Rollbacks {
   /** No prompt report is overtaken by so much. */
   private static final long WRONG_CLOCK_MILLIS = 30_000;
 
+  /** No real host ends so (RFC 2606). */
+  private static final Host NO_MME = new Host("none.invalid", "invalid");
+
   public final LeftMmes leftMmes;
   private final EpsPart state;
 
@@ -47,10 +50,7 @@ public final class Rollbacks {
   public boolean concerns(long imsi) {
     int row = state.subscribers.index.find(imsi);
     return row != SubscriberTable.NO_ROW
-        && (state.registrations.hasRegistered(row)
-            || state.registrations.mme(row) != null
-            || isAwaited(row)
-            || !state.notices.of(imsi).isEmpty());
+        && (state.nodes.locates(row) || isAwaited(row) || !state.notices.of(imsi).isEmpty());
   }
 
   /** Whether this word needs an entry. */
@@ -116,7 +116,7 @@ public final class Rollbacks {
 
   /** Only a prompt report has the time of its ULR's arrival. */
   private static boolean isSurelyLater(Applying entry, Request.RoutedUlr ulr, Place last) {
-    return entry.since(Level.V9)
+    return entry.since(Level.V10)
         && ulr.timing() == Timing.PROMPT
         && last.index() <= entry.arrivalIndex();
   }
@@ -139,6 +139,18 @@ public final class Rollbacks {
   /** The phone registers here, perhaps for the first time since another HSS had it. */
   void onArrived(long imsi, Host mme, Applying entry) {
     state.waitsElsewhere.alert(imsi, entry);
+    cancelAllBut(mme, imsi, entry);
+  }
+
+  /** The same at an AMF, whose phone keeps its MME if it is registered in both cores. */
+  void onArrivedAtAmf(long imsi, Applying entry, boolean dual) {
+    state.waitsElsewhere.alert(imsi, entry);
+    if (!dual && !state.lastMmes.isEmpty()) {
+      cancelAllBut(NO_MME, imsi, entry);
+    }
+  }
+
+  private void cancelAllBut(Host mme, long imsi, Applying entry) {
     leftMmes.onArrived(imsi, mme, entry);
     Place last = state.lastMmes.of(imsi);
     if (last != null) {
@@ -150,8 +162,12 @@ public final class Rollbacks {
   }
 
   private boolean hasRegisteredSince(int row, Applying entry) {
-    return state.registrations.hasRegistered(row)
+    return (state.registrations.hasRegistered(row) || isOn5g(row))
         && state.subscribers.registeredIndex(row) > entry.arrivalIndex();
+  }
+
+  private boolean isOn5g(int row) {
+    return state.registrations.mme(row) == null && state.nodes.locates(row);
   }
 
   /** The other HSS has accepted a ULR, so its MME is owed nothing and we have lost the phone. */
@@ -173,7 +189,7 @@ public final class Rollbacks {
       onRegisteredBefore7(entry, ulr, row, late);
     } else if (!late) {
       drop(ulr.imsi(), owed -> owed.kind().isForMme() && owed.target().key() == ulr.hostKey());
-      loseTrack(row, entry);
+      state.nodes.onAttachedElsewhere(entry, row);
     }
     return Answer.DONE;
   }
@@ -218,20 +234,26 @@ public final class Rollbacks {
     for (int row = 0; row < state.subscribers.size(); row++) {
       long imsi = state.subscribers.imsi(row);
       if (!state.subscribers.vacant.get(row) && goesBack.test(imsi)) {
-        if (entry.since(Level.V8)) {
-          leftMmes.remember(row);
-        }
-        loseTrack(row, entry);
-        if (entry.since(Level.V7)) {
-          drop(imsi, owed -> owed.kind() == Owed.Kind.CANCEL && !leftMmes.isParting(owed));
-        }
+        state.nodes.onGoneBack(entry, row);
       }
     }
     release.routed().forEach(state.unlocated::endWithin);
     return Answer.DONE;
   }
 
-  private void loseTrack(int row, Applying entry) {
+  void release(int row, Applying entry) {
+    if (entry.since(Level.V8)) {
+      leftMmes.remember(row);
+    }
+    loseTrack(row, entry);
+    if (entry.since(Level.V7)) {
+      drop(
+          state.subscribers.imsi(row),
+          owed -> owed.kind() == Owed.Kind.CANCEL && !leftMmes.isParting(owed));
+    }
+  }
+
+  void loseTrack(int row, Applying entry) {
     state.unlocated.acquit(row, entry);
     drop(state.subscribers.imsi(row), owed -> owed.kind() == Owed.Kind.WITHDRAWAL);
     if (isLocated(row, entry)) {
@@ -251,7 +273,7 @@ public final class Rollbacks {
   private boolean cutsOff(Owed.Kind kind, long imsi) {
     return kind == Owed.Kind.UPDATE
         ? state.subscribers.has(state.subscribers.index.find(imsi), Flag.BARRED)
-        : kind.isForMme();
+        : kind.isForMme() || kind == Owed.Kind.AMF_WITHDRAWAL || kind == Owed.Kind.AAA_TERMINATION;
   }
 
   /** No word of the phone will reach us, so its waiting centres must ask the other HSS. */
@@ -270,6 +292,7 @@ public final class Rollbacks {
   private boolean concernsOnlyCentres(int row, Applying entry, long imsi) {
     return (isAwaited(row) || !state.notices.of(imsi).isEmpty())
         && !isLocated(row, entry)
+        && !isOn5g(row)
         && state.notices.of(imsi).stream().allMatch(owed -> owed.kind() == Owed.Kind.ALERT);
   }
 

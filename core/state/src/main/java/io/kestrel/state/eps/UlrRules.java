@@ -165,20 +165,33 @@ public final class UlrRules {
     return row != SubscriberTable.NO_ROW && registrations.awaitsNewSim(row);
   }
 
-  /** Whether its MME may still serve a revoked SIM, while another has registered the IMSI. */
+  /** Whether its MME may still serve a revoked SIM, while another node has registered the IMSI. */
   private boolean mayDisplaceNewSim(UlrEntry ulr) {
-    return state.notices.insists(ulr.imsi, ulr.hostKey()) && registrations.hasMme(ulr.imsi);
+    return state.notices.insists(ulr.imsi, ulr.hostKey())
+        && (registrations.hasMme(ulr.imsi) || hasAmf(ulr.imsi));
+  }
+
+  private boolean hasAmf(long imsi) {
+    int row = state.subscribers.find(imsi);
+    return row != SubscriberTable.NO_ROW
+        && state.otherCore != null
+        && state.records.isAt(Level.V10)
+        && state.otherCore.hasAmf(row);
   }
 
   /** An AMF's registration has a ULR's rule: an attach waits, and a move is refused for good. */
-  @Nullable Refusal refusalAtAmf(Applying entry, long imsi, long requestKey, boolean attaches) {
+  @Nullable Refusal refusalAtAmf(
+      Applying entry, int row, long requestKey, boolean attaches, boolean mayHaveIt) {
+    long imsi = state.subscribers.imsi(row);
     long name = AppliedUlrs.nameOf(imsi, requestKey);
     if (denied.contains(name, entry.quietIndex())) {
       return Refusal.OLD_COPY;
-    } else if (!mayBringOldSim(imsi, ToNode.Reaches.ANY_HOST)) {
+    }
+    boolean allAreTold = !entry.since(Level.V10) || state.unlocated.tellBeforeUlr(row, entry, null);
+    if (allAreTold && !mayHaveIt && !mayBringOldSim(imsi, ToNode.Reaches.ANY_HOST)) {
       return null;
     } else if (attaches) {
-      return Refusal.NOTICE_IN_FLIGHT;
+      return allAreTold ? Refusal.NOTICE_IN_FLIGHT : Refusal.BUSY;
     }
     denied.add(name, entry.index());
     return Refusal.OLD_COPY;

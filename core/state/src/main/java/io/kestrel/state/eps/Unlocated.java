@@ -1,5 +1,6 @@
 package io.kestrel.state.eps;
 
+import static io.kestrel.codec.Level.V10;
 import static io.kestrel.codec.Level.V6;
 import static io.kestrel.codec.Level.V8;
 import static io.kestrel.codec.Level.V9;
@@ -17,6 +18,7 @@ import io.kestrel.protocol.ServingNode;
 import io.kestrel.protocol.Uncancelled;
 import io.kestrel.state.entry.Applying;
 import io.kestrel.state.notice.Owed;
+import io.kestrel.state.notice.OwedNotices;
 import io.kestrel.state.part.Chunks;
 import io.kestrel.state.table.Graves;
 import io.kestrel.state.table.ShardTables;
@@ -30,6 +32,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The subscribers whose registration was lost, as in a restore, and the MMEs that may still serve
@@ -38,11 +41,9 @@ import java.util.stream.IntStream;
  * answer with success if they do not know it (5.2.1.2.2).
  */
 final class Unlocated {
-  /** One change can owe a notice to every MME. Beyond this many, it waits for their answers. */
-  static final int MAX_NOTICES = 100_000;
+  static final int MAX_NOTICES = OwedNotices.MAX_FOR_SUSPECTS;
 
   static final int PERHAPS_ROUTED_CHUNK = 49;
-  static final int AT_AMFS_CHUNK = 254;
 
   private static final int MAX_RANGES = 1024;
 
@@ -89,9 +90,6 @@ final class Unlocated {
    * The rows that were cut off unheard while their range was ours, and have not gone back since.
    */
   private BitSet unreleased = new BitSet();
-
-  /** While everyone's registrations may be lost, the rows that an AMF has registered since. */
-  private BitSet atAmfs = new BitSet();
 
   /** Before format 6, later rows counted as added after the loss. */
   private int rows;
@@ -163,15 +161,23 @@ final class Unlocated {
     everyone = true;
     ranges.clear();
     markAll(doubted);
-    atAmfs.clear();
   }
 
-  void onRegisteredAtAmf(int row) {
-    atAmfs.set(row, everyone);
+  /** Before level 10, a migration concerned only MMEs. */
+  boolean covers(int row) {
+    return everyone
+        || (!ranges.isEmpty()
+            && state.records.isAt(V10)
+            && ImsiRange.anyHas(ranges, state.subscribers.imsi(row)));
   }
 
-  boolean mayBeAtAnyAmf(int row) {
-    return everyone && !atAmfs.get(row);
+  boolean coversAny() {
+    return everyone || !ranges.isEmpty();
+  }
+
+  /** An AMF has registered the phone, which says nothing of where its last ULR was. */
+  void onNewSim(int row) {
+    retired.clear(row);
   }
 
   void onUlr(int row) {
@@ -188,8 +194,10 @@ final class Unlocated {
    * The first ULR for a revoked row lists its MME, and the one at which another HSS last saw a
    * retired SIM. Their withdrawals then hold it back. Returns false if there is no room for that,
    * or if only the Reset of its range can find the retired SIM's MME.
+   *
+   * @param mme null for an AMF's registration
    */
-  boolean tellBeforeUlr(int row, Applying entry, Host mme) {
+  boolean tellBeforeUlr(int row, Applying entry, @Nullable Host mme) {
     // A SIM that no other HSS has had is attached nowhere, unless we have lost track of it.
     if (!revoked.get(row)
         || isLocated(row)
@@ -202,7 +210,7 @@ final class Unlocated {
       return false;
     }
     return (cutOff.get(row) || cancelEverywhere(row, entry))
-        && listIfItFits(mme, entry)
+        && (mme == null || listIfItFits(mme, entry))
         && (last == null || listIfItFits(last.mme(), entry));
   }
 
@@ -271,8 +279,12 @@ final class Unlocated {
     }
     mark(unheard, row, false);
     cutOff.set(row);
-    mmes().forEach(mme -> tell(mme, row, entry));
+    state.nodes.onCutOffDue(entry, row, revoked.get(row));
     return true;
+  }
+
+  void tellAll(int row, Applying entry) {
+    mmes().forEach(mme -> tell(mme, row, entry));
   }
 
   private boolean isOutOfService(int row) {
@@ -337,17 +349,16 @@ final class Unlocated {
 
   Answer end() {
     mmes.clear();
-    endScope();
+    state.nodes.onAllFound();
     return Answer.DONE;
   }
 
-  private void endScope() {
+  void endScope() {
     everyone = false;
     ranges.clear();
     cutOff.stream().forEach(row -> mark(revoked, row, false));
     cutOff.clear();
     doubted.clear();
-    atAmfs.clear();
     endWait(perhapsRouted, _ -> true);
     rows = 0;
   }
@@ -355,7 +366,7 @@ final class Unlocated {
   /** Another HSS has this range. The MMEs stay, since its Reset may have to be repeated. */
   void endWithin(ImsiRange range) {
     if (ranges.removeIf(range::covers) && ranges.isEmpty()) {
-      endScope();
+      state.nodes.onAllFound();
     }
   }
 
@@ -461,7 +472,7 @@ final class Unlocated {
 
   void vacate(int row) {
     onExhumed(row, 0);
-    atAmfs.clear(row);
+
     doubted.clear(row);
   }
 
@@ -544,17 +555,10 @@ final class Unlocated {
     if (!perhapsRouted.isEmpty()) {
       chunks.add(PERHAPS_ROUTED_CHUNK, out -> put(perhapsRouted, out));
     }
-    if (!atAmfs.isEmpty()) {
-      chunks.add(AT_AMFS_CHUNK, out -> put(atAmfs, out));
-    }
   }
 
   void loadMarksOfFormat9(Decoder in) {
     perhapsRouted = rowsIn(in);
-  }
-
-  void loadAtAmfs(Decoder in) {
-    atAmfs = rowsIn(in);
   }
 
   boolean isUnlocated(int row, Applying entry) {

@@ -1,5 +1,6 @@
 package io.kestrel.state.ims;
 
+import static io.kestrel.codec.Level.V10;
 import static io.kestrel.codec.Level.V8;
 import static io.kestrel.state.notice.ScscfDebts.NO_SAA;
 
@@ -85,6 +86,15 @@ public final class Assignments {
             && state.table.isReassigning(row)
             && (sar.type().asksForProfile() || sar.type().isDeregistration());
     if (sar.type() == AssignmentType.NO_ASSIGNMENT) {
+      if (inherits && entry.since(V10)) {
+        // It has the profile from now on, so it must hear of each change.
+        State kept =
+            state.table.state(row) == State.REGISTERED ? State.REGISTERED : State.UNREGISTERED;
+        Answer refusal = change(entry, row, profile, sar, kept);
+        if (refusal != null) {
+          return refusal;
+        }
+      }
       return stays || inherits
           ? Outcome.SUCCESS.with(profile, state.restorationInfo.get(row))
           : Refusal.CONFLICT.answer();
@@ -191,6 +201,9 @@ public final class Assignments {
     } else if (profile != null
         && take(entry, row, saved.scscf(), saved.state(), profile, NO_SAA) == null) {
       state.table.noteKeys(row, state.subscribers.keysFingerprint(row));
+      if (entry.since(V10)) {
+        state.table.beginReassignment(row); // Another S-CSCF may have taken over since.
+      }
       if (told != null && !state.table.knowsService(row, told.fingerprint())) {
         state.scscfNotices.owe(entry, row, Owed.Kind.PUSH);
       }

@@ -27,6 +27,7 @@ import io.kestrel.state.notice.Owed;
 import io.kestrel.state.notice.OwedNotices;
 import io.kestrel.state.part.Chunks;
 import io.kestrel.state.part.EpsAccess;
+import io.kestrel.state.part.NodeKind;
 import io.kestrel.state.part.Part;
 import io.kestrel.state.table.Blobs;
 import io.kestrel.state.table.Epochs;
@@ -56,6 +57,8 @@ public final class ImsPart implements Part<ImsRequest.ImsChange> {
   public final ScscfNotices scscfNotices = new ScscfNotices(this);
 
   public final Repository repository;
+
+  public final NodeKind scscfs = new ScscfKind(this);
 
   final ImsTable table;
   final ShRules sh = new ShRules(this);
@@ -290,6 +293,10 @@ public final class ImsPart implements Part<ImsRequest.ImsChange> {
         ? null
         : new ImsProfile(
             subscribers.imsi(row), subscribers.msisdn(row), (ImsService) service.item());
+  }
+
+  boolean hasAnyService() {
+    return items.hasAny(Item.Kind.IMS);
   }
 
   boolean hasService(int row) {

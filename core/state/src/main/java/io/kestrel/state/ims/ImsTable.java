@@ -96,6 +96,12 @@ final class ImsTable {
     }
   }
 
+  /** The same where no S-CSCF is known, since another HSS may have registered the user. */
+  void noteOtherNumber(int row) {
+    rows.growTo(row + 1);
+    rows.put(row, RENAMED, 1);
+  }
+
   boolean isReassigning(int row) {
     return get(row, REASSIGNING) != 0;
   }
@@ -194,6 +200,12 @@ final class ImsTable {
 
   void noteKeys(int row, long fingerprint) {
     rows.put(row, KEYS, markOfKeys(fingerprint));
+  }
+
+  /** Until the next MAR, the keys count as new. */
+  void noteOtherKeys(int row, long fingerprint) {
+    rows.growTo(row + 1);
+    noteKeys(row, ~fingerprint);
   }
 
   /** False if no keys were ever noted, as after a restore. */

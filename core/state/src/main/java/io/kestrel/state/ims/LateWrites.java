@@ -21,6 +21,8 @@ final class LateWrites {
   // The kinds of its chunks.
   private static final int OF_CX = 76;
   private static final int OF_SH = 77;
+  private static final int EARLIER_OF_CX = 194;
+  private static final int EARLIER_OF_SH = 195;
 
   private final ImsPart state;
   private final RecentWrites cx;
@@ -28,8 +30,8 @@ final class LateWrites {
 
   LateWrites(ImsPart state, Memory memory) {
     this.state = state;
-    cx = new RecentWrites(memory);
-    sh = new RecentWrites(memory);
+    cx = new RecentWrites(EARLIER_OF_CX, memory);
+    sh = new RecentWrites(EARLIER_OF_SH, memory);
   }
 
   @Nullable Refusal refusal(Applying entry, int row, ImsChange write) {
@@ -62,6 +64,8 @@ final class LateWrites {
   void save(Chunks chunks) {
     chunks.addRows(OF_CX, cx.rows);
     chunks.addRows(OF_SH, sh.rows);
+    cx.saveEarlier(chunks);
+    sh.saveEarlier(chunks);
   }
 
   boolean load(int kind, Decoder in) {
@@ -69,7 +73,7 @@ final class LateWrites {
     if (ours) {
       (kind == OF_SH ? sh : cx).rows.load(in);
     }
-    return ours;
+    return ours || cx.loadEarlier(kind, in) || sh.loadEarlier(kind, in);
   }
 
   long bytes() {

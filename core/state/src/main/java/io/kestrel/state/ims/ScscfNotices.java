@@ -1,7 +1,7 @@
 package io.kestrel.state.ims;
 
+import static io.kestrel.codec.Level.V10;
 import static io.kestrel.codec.Level.V8;
-import static io.kestrel.codec.Level.V9;
 
 import io.kestrel.codec.Decoder;
 import io.kestrel.codec.Encoder;
@@ -86,7 +86,9 @@ public final class ScscfNotices {
    * may still hold the old SIM's contact, and must drop that before it takes the subscriber again.
    */
   void revoke(Applying entry, int row, Owed.Kind why) {
-    if (state.table.knownNumber(row) != state.subscribers.msisdn(row)) {
+    if (why == Owed.Kind.SERVER_CHANGE && entry.since(V10) && state.hasService(row)) {
+      state.table.noteOtherNumber(row);
+    } else if (state.table.knownNumber(row) != state.subscribers.msisdn(row)) {
       state.table.noteRenamed(row, true);
     }
     if (state.table.scscf(row) != null) {
@@ -108,7 +110,7 @@ public final class ScscfNotices {
 
   /** Call it after a change to the catalogue. */
   public void beginSweep(Applying entry) {
-    if (entry.since(V9) && state.table.size() > 0) {
+    if (entry.since(V10) && state.table.size() > 0) {
       // A PPR that is owed already may carry the change ahead of the sweep, and of its undoing.
       state.notices.forEachOwed(
           Owed.Kind.PUSH,

@@ -380,6 +380,11 @@ public final class NoticeTable {
     }
   }
 
+  /** Of an RTR that is owed. */
+  void mark(int row, Withdrawn mark) {
+    withdrawn.put(row, withdrawn.get(row).and(mark));
+  }
+
   /** Of a cancel or a withdrawal that is owed. See {@link Owed#PURGED}. */
   void setPurged(int row) {
     rows.putShort(row, KIND, rows.getShort(row, KIND) | PURGED);

@@ -116,6 +116,9 @@ public record Owed(
   /** How a cancel or a withdrawal says that its MME or AMF has purged the subscriber. */
   public static final Withdrawn PURGED = new Withdrawn(1, List.of());
 
+  /** How an AMF's withdrawal says that the phone had already moved on. */
+  public static final Withdrawn LEFT = new Withdrawn(2, List.of());
+
   /**
    * Whether it is a cancel of which a copy has failed. Most end at once, and no backup hears of
    * those.
@@ -124,15 +127,15 @@ public record Owed(
     return kind == Kind.CANCEL && withdrawn.silences() > 0;
   }
 
-  /** Whether it is a deregistration for an AMF that had purged the subscriber. */
-  public boolean isToPurged() {
-    return kind.isRtr() && withdrawn.flags() == PURGED.flags();
+  /** Whether it is a deregistration that has this mark, such as {@link #PURGED}. */
+  public boolean has(Withdrawn mark) {
+    return kind.isRtr() && (withdrawn.flags() & mark.flags()) != 0;
   }
 
   /** Whether its MME or AMF may hand a revoked SIM's context to another. */
   public boolean holdsOtherMmesBack() {
     return insistent
-        && (kind == Kind.WITHDRAWAL || kind == Kind.AMF_WITHDRAWAL)
+        && (kind == Kind.WITHDRAWAL || (kind == Kind.AMF_WITHDRAWAL && !has(LEFT)))
         && Carrier.route(carrier) != Carrier.NO_ULR;
   }
 

@@ -1,6 +1,7 @@
 package io.kestrel.state.notice;
 
 import static io.kestrel.codec.Endpoint.SITES;
+import static io.kestrel.codec.Level.V10;
 import static io.kestrel.codec.Level.V5;
 import static io.kestrel.codec.Level.V6;
 import static io.kestrel.codec.Level.V7;
@@ -77,6 +78,9 @@ public final class OwedNotices {
 
   /** A fault can cost a copy or two. An MME that leaves this many unanswered takes no updates. */
   private static final int MAX_SILENCES = 3;
+
+  /** One change can owe a notice to every node. Beyond this many, it waits for their answers. */
+  public static final int MAX_FOR_SUSPECTS = 100_000;
 
   public final NoticeTable table;
   public final SavedNotices saved;
@@ -677,6 +681,7 @@ public final class OwedNotices {
       }
     }
     if (outcome == CopyOutcome.REJECTED
+        && entry.since(V10)
         && (flags & LiveCopies.FINAL) != 0
         && table.isOwed(row)
         && table.kind(row) == Owed.Kind.AMF_DATA) {

@@ -1,5 +1,6 @@
 package io.kestrel.state.notice;
 
+import static io.kestrel.codec.Level.V10;
 import static io.kestrel.codec.Level.V8;
 import static io.kestrel.codec.Level.V9;
 import static io.kestrel.state.notice.NoticeTable.NONE;
@@ -88,6 +89,18 @@ public final class ScscfDebts {
     return true;
   }
 
+  /** Whether three of its copies have met silence or a refusal. */
+  public static boolean isIgnored(Owed notice) {
+    return notice.withdrawn().silences() == IGNORED;
+  }
+
+  /** Its AMF has dropped the phone by itself. It stays owed, and no new SIM waits for it. */
+  public void onPurged(Owed rtr) {
+    int row = notices.find(rtr.imsi(), rtr.id());
+    table.setInsistent(row, false);
+    table.mark(row, Owed.PURGED);
+  }
+
   /** Whether an RTR holds a request back, and its last copy has ended without an acceptance. */
   public boolean hasFailed(Owed rtr) {
     int row = notices.find(rtr.imsi(), rtr.id());
@@ -134,11 +147,8 @@ public final class ScscfDebts {
     boolean away =
         entry.since(V8)
             && (flags & (LiveCopies.UNDELIVERED | LiveCopies.CALLED_FOR)) == LiveCopies.UNDELIVERED;
-    // An AMF may answer every callback with an error, and would lock its phones out for good.
-    boolean deaf =
-        outcome == CopyOutcome.REFUSED
-            && table.kind(row).application == NoticeApplication.NUDM
-            && table.kind(row).isRtr();
+    // A node may answer every RTR with an error, and would lock its phones out for good.
+    boolean deaf = outcome == CopyOutcome.REFUSED && entry.since(V10) && table.kind(row).isRtr();
     if (outcome.endsDebt()) {
       table.setSilences(row, ANSWERED);
     } else if (deaf || (outcome == CopyOutcome.UNANSWERED && !away)) {

@@ -1,19 +1,21 @@
 package io.kestrel.state.notice;
 
+import static io.kestrel.codec.Level.V10;
 import static io.kestrel.codec.Level.V6;
 import static io.kestrel.codec.Level.V8;
-import static io.kestrel.codec.Level.V9;
 
 import io.kestrel.codec.Decoder;
 import io.kestrel.codec.Encodable;
 import io.kestrel.codec.Encoder;
 import io.kestrel.protocol.Apn;
 import io.kestrel.protocol.Attribute;
+import io.kestrel.protocol.NodeRegistration;
 import io.kestrel.protocol.Notice;
 import io.kestrel.protocol.Profile;
 import io.kestrel.protocol.Syntax;
 import io.kestrel.state.entry.Applying;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 
@@ -37,6 +39,7 @@ public record Withdrawn(int flags, List<Integer> contexts, int silences) impleme
   private static final int RFSP = 1 << 25;
   private static final int DENY_5G = 1 << 18;
   private static final int AMFS = 1 << 17;
+  private static final int AAA_SERVERS = 1 << 16;
 
   /** With RAT-Types from 1004 to 1007, bits 19 to 22 stand for the eDRX of single radios. */
   private static final int RAT_TYPE_TO_BIT = 19 - 1004;
@@ -66,20 +69,23 @@ public record Withdrawn(int flags, List<Integer> contexts, int silences) impleme
             new Withdrawn(
                 (bans ? ROAMING : 0)
                     | (entry.since(V8) ? partsLost(before, after) : 0)
-                    | (entry.since(V9) && losesAmfs(before, after) ? AMFS : 0),
+                    | (entry.since(V10) ? nodesLost(before, after) : 0),
                 List.of()));
   }
 
-  private static boolean losesAmfs(Profile before, Profile after) {
-    return has5g(before)
-        && (!has5g(after)
-            || (before.roaming()
-                && !after.roamingRule().equals("true")
-                && !after.roamingRule().equals(before.roamingRule())));
+  private static int nodesLost(Profile before, Profile after) {
+    boolean roamsLess =
+        before.roaming()
+            && !after.roamingRule().equals("true")
+            && !after.roamingRule().equals(before.roamingRule());
+    boolean amfs =
+        allows(before, Attribute.DENY_5G) && (roamsLess || !allows(after, Attribute.DENY_5G));
+    boolean servers = allows(before, Attribute.DENY_WIFI) && !allows(after, Attribute.DENY_WIFI);
+    return (amfs ? AMFS : 0) | (servers ? AAA_SERVERS : 0);
   }
 
-  private static boolean has5g(Profile profile) {
-    return !profile.apns().isEmpty() && !profile.attributes().has(Attribute.DENY_5G);
+  private static boolean allows(Profile profile, Attribute denial) {
+    return !profile.apns().isEmpty() && !profile.attributes().has(denial);
   }
 
   private static int partsLost(Profile before, Profile after) {
@@ -127,9 +133,14 @@ public record Withdrawn(int flags, List<Integer> contexts, int silences) impleme
     return (flags & ROAMING) != 0;
   }
 
-  /** Whether some AMFs that could serve the subscriber may no longer. */
-  public boolean hasAmfs() {
-    return (flags & AMFS) != 0;
+  /** The kinds of which some nodes could serve the subscriber, and may no longer. */
+  public Set<NodeRegistration.Kind> lostKinds() {
+    return switch (flags & (AMFS | AAA_SERVERS)) {
+      case 0 -> Set.of();
+      case AMFS -> Set.of(NodeRegistration.Kind.AMF);
+      case AAA_SERVERS -> Set.of(NodeRegistration.Kind.AAA_SERVER);
+      default -> Set.of(NodeRegistration.Kind.AMF, NodeRegistration.Kind.AAA_SERVER);
+    };
   }
 
   /** Whether the MME holds something that the profile lacks, and that no DSR can withdraw. */

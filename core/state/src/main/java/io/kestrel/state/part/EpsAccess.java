@@ -45,13 +45,27 @@ public interface EpsAccess {
   @Nullable Refusal refusalIn(int row, int abroad, int ratRestriction);
 
   /**
-   * Whether an AMF's registration may have been lost, as in a restore or a waiver. That lasts until
-   * the next one, or the end of the Reset.
+   * Whether its registrations may be unknown: after a restore, a waiver or the migration of its
+   * range, until the end of the Reset.
    */
-  boolean mayBeAtAnyAmf(int row);
+  boolean mayHaveLostTrack(int row);
 
-  /** Refuses a registration while a node may hand out the context of a SIM that was revoked. */
-  @Nullable Refusal refusalAsOldSim(Applying entry, int row, long requestKey, boolean initial);
+  /** Whether that is so of any subscriber. */
+  boolean mayHaveLostAny();
+
+  /** That network as {@link ServingNode#visitedPlmn}, by the partition's list of home networks. */
+  int abroad(int row, String plmn);
+
+  /**
+   * Refuses a registration while a node may hand out the context of a SIM that was revoked.
+   *
+   * @param mayHaveIt whether the AMF that asks may itself have that context
+   */
+  @Nullable Refusal refusalAsOldSim(
+      Applying entry, int row, long requestKey, boolean initial, boolean mayHaveIt);
+
+  /** Whether the SIM was replaced or deleted, and no other has registered since. */
+  boolean awaitsNewSim(int row);
 
   /** Has that be so while a withdrawal is insistent, as after new keys. */
   void retireSim(int row);
@@ -80,6 +94,11 @@ public interface EpsAccess {
 
   /** Why a gateway cannot be stored, or null. Its report came after the entry {@code sentAfter}. */
   @Nullable Refusal refusalOf(int row, PdnGateway report, long sentAfter);
+
+  /**
+   * Whether a PPR with the gateway that this one replaces may reach a server that registered then.
+   */
+  boolean mayBeCrossed(Applying entry, int row, PdnGateway report, long sinceIndex);
 
   /** Stores a gateway that has no refusal, and tells the MME if it is news. */
   void storeGateway(Applying entry, int row, PdnGateway report);

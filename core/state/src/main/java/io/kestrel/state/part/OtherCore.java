@@ -12,15 +12,6 @@ public interface OtherCore {
   /** A ULR waits until a revoked SIM is withdrawn, perhaps from an AMF. */
   void onUlrHeld(Applying entry, int row);
 
-  /**
-   * Some AMFs may no longer serve the subscriber. If we have lost track of its own, tells each of
-   * them. Returns whether it has told any.
-   */
-  boolean cutOffRefusedSuspects(Applying entry, int row);
-
-  /** The SIM is gone for good, so the next waits for every AMF that may have it. */
-  void onKeysEnded(Applying entry, int row);
-
   /** The subscriber's AMF will not take a change of its data. */
   void onUnheeded(Applying entry, int row);
 }

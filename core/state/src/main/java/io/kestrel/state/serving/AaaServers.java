@@ -19,7 +19,6 @@ import io.kestrel.protocol.ServingAnswer;
 import io.kestrel.protocol.ServingRequest;
 import io.kestrel.state.entry.Applying;
 import io.kestrel.state.notice.Owed;
-import io.kestrel.state.notice.OwedNotices;
 import io.kestrel.state.part.EpsAccess;
 import io.kestrel.state.table.ServingTable;
 import io.kestrel.state.table.SubscriberTable;
@@ -31,7 +30,9 @@ import org.jspecify.annotations.Nullable;
  * The AAA server that has registered each subscriber (TS 29.273 8.1.2). It keeps that until it
  * leaves, or another says that it has failed.
  */
-public final class AaaServers {
+public final class AaaServers implements NodeRules {
+  private static final Notices NOTICES =
+      new Notices(Owed.Kind.AAA_TERMINATION, Owed.Kind.AAA_REPLACEMENT, Owed.Kind.AAA_PUSH);
   private static final Map<Debt.Cause, Owed.Kind> KINDS =
       Map.of(
           Debt.Cause.AAA_TERMINATION,
@@ -46,27 +47,66 @@ public final class AaaServers {
   private final SubscriberTable subscribers;
   private final EpsAccess eps;
 
-  AaaServers(ServingTable table, SubscriberTable subscribers, OwedNotices notices, EpsAccess eps) {
-    this.subscribers = subscribers;
-    this.eps = eps;
-    var rules =
-        new NodeRules(
-            (row, _) -> mayUseWifi(row),
-            (row, _) -> Hashes.of(Encoder.bytesOf(eps.wholeSubscription(row))),
-            _ -> 0,
-            new NodeRules.Notices(
-                Owed.Kind.AAA_TERMINATION, Owed.Kind.AAA_REPLACEMENT, Owed.Kind.AAA_PUSH));
-    registrar = new Registrar(table, rules, subscribers, notices);
+  AaaServers(ServingTable table, Surroundings world) {
+    subscribers = world.subscribers();
+    eps = world.eps();
+    registrar = new Registrar(table, this, world);
   }
 
-  void onKeysEnded(Applying entry, int row) {
+  @Override
+  public Notices notices() {
+    return NOTICES;
+  }
+
+  @Override
+  public boolean followsThePhone() {
+    return false;
+  }
+
+  @Override
+  public boolean handsContextsOn() {
+    return false;
+  }
+
+  @Override
+  public boolean mayServe(int row, NodeRegistration node) {
+    return mayUseWifi(row);
+  }
+
+  @Override
+  public Knowledge.Digest knowledge(int row, NodeRegistration node) {
+    return Knowledge.Digest.of(mayRoam(row) ? 1 : 0, eps.wholeSubscription(row));
+  }
+
+  /** Only a MAR says whether the phone roams, so the loss of roaming asks for a new one. */
+  @Override
+  public boolean takesPush(NodeRegistration node, Knowledge.Digest before, Knowledge.Digest now) {
+    return now.vital() >= before.vital();
+  }
+
+  @Override
+  public long earlierKnowledge(int row, NodeRegistration node) {
+    return Hashes.of(Encoder.bytesOf(eps.wholeSubscription(row)));
+  }
+
+  @Override
+  public long earlierVitalBits(NodeRegistration node) {
+    return 0;
+  }
+
+  @Override
+  public void onSwept(Applying entry, int row) {}
+
+  @Override
+  public void onSimEnded(Applying entry, int row) {
+
     if (entry.since(Level.V9)) {
       revoked.add(entry, subscribers.imsi(row));
     }
   }
 
   public @Nullable Host serverOf(int row) {
-    NodeRegistration node = registrar.table.node(row);
+    NodeRegistration node = registrar.table.confirmed(row);
     return node == null ? null : node.host();
   }
 
@@ -85,10 +125,12 @@ public final class AaaServers {
     if (!mayUseWifi(row)) {
       return Refusal.BARRED;
     }
-    // An agreement's terms are for a partner's LTE.
-    return mar.roaming() && !eps.profileOf(row).roamingRule().equals("true")
-        ? Refusal.ROAMING_NOT_ALLOWED
-        : null;
+    return mar.roaming() && !mayRoam(row) ? Refusal.ROAMING_NOT_ALLOWED : null;
+  }
+
+  /** An agreement's terms are for a partner's LTE. */
+  private boolean mayRoam(int row) {
+    return eps.profileOf(row).roamingRule().equals("true");
   }
 
   /** SAR (TS 29.273 8.1.2.2.2). */
@@ -157,7 +199,9 @@ public final class AaaServers {
     return Answer.DONE;
   }
 
-  /** Only the subscriber's server may name a gateway. It needs no PPR of its own word. */
+  /**
+   * Only the subscriber's server may name a gateway. As a rule, it needs no PPR of its own word.
+   */
   private Answer store(Applying entry, int row, ServingRequest.Sender sender, PdnGateway gateway) {
     if (serverOf(row) == null) {
       return Refusal.APN_NOT_SUBSCRIBED.answer();
@@ -170,14 +214,19 @@ public final class AaaServers {
     if (refusal != null) {
       return refusal.answer();
     }
+    boolean crossed = eps.mayBeCrossed(entry, row, gateway, registrar.table.sinceIndex(row));
     eps.storeGateway(entry, row, gateway);
     registrar.table.noteWrite(entry, row, sender.requestKey());
-    registrar.noteTold(row);
+    if (crossed) {
+      registrar.review(entry, row);
+    } else {
+      registrar.noteTold(entry, row);
+    }
     return Outcome.SUCCESS.answer();
   }
 
   private @Nullable Answer namingOtherThan(int row, ServingRequest.Sender sender) {
-    Host other = registrar.otherThan(row, sender.host());
+    Host other = serverOf(row) == null ? null : registrar.otherThan(row, sender.host());
     return other == null ? null : Outcome.ALREADY_REGISTERED.naming(other.name());
   }
 

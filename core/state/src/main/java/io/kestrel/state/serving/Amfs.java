@@ -1,43 +1,37 @@
 package io.kestrel.state.serving;
 
+import io.kestrel.codec.Level;
 import io.kestrel.protocol.Amf;
 import io.kestrel.protocol.Answer;
-import io.kestrel.protocol.Apn;
 import io.kestrel.protocol.Attribute;
 import io.kestrel.protocol.Debt;
-import io.kestrel.protocol.Hashes;
 import io.kestrel.protocol.Host;
 import io.kestrel.protocol.NodeRegistration;
 import io.kestrel.protocol.Notice;
 import io.kestrel.protocol.Notice.AmfDeregistration.Reason;
-import io.kestrel.protocol.Profile;
+import io.kestrel.protocol.NoticeApplication;
 import io.kestrel.protocol.Refusal;
 import io.kestrel.protocol.ServingAnswer;
 import io.kestrel.protocol.ServingNode;
-import io.kestrel.protocol.Slices;
-import io.kestrel.protocol.Subscription;
 import io.kestrel.protocol.UdmRequest;
 import io.kestrel.state.entry.Applying;
 import io.kestrel.state.notice.Owed;
 import io.kestrel.state.notice.OwedNotices;
+import io.kestrel.state.notice.ScscfDebts;
 import io.kestrel.state.part.EpsAccess;
 import io.kestrel.state.part.OtherCore;
 import io.kestrel.state.table.ServingTable;
 import io.kestrel.state.table.SubscriberTable;
-import java.util.HashSet;
-import java.util.List;
 import java.util.Map;
-import java.util.Set;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The AMF that has registered each subscriber (TS 29.503 5.3.2), and moves between it and an MME
  * (TS 23.632 5.3). See journal/amf-registration.md.
  */
-public final class Amfs implements OtherCore {
-  /** The bits of what an AMF knows that stand for its slices, DNNs and texts. */
-  private static final long SESSIONS = NodeRules.HIGH_BITS;
+public final class Amfs implements OtherCore, NodeRules {
+  private static final Notices NOTICES =
+      new Notices(Owed.Kind.AMF_WITHDRAWAL, Owed.Kind.AMF_MOVE, Owed.Kind.AMF_DATA);
 
   private static final Map<Debt.Cause, Owed.Kind> KINDS =
       Map.of(
@@ -55,22 +49,65 @@ public final class Amfs implements OtherCore {
   private final OwedNotices notices;
   private final EpsAccess eps;
 
-  Amfs(ServingTable table, SubscriberTable subscribers, OwedNotices notices, EpsAccess eps) {
+  Amfs(ServingTable table, Surroundings world) {
     this.table = table;
-    this.subscribers = subscribers;
-    this.notices = notices;
-    this.eps = eps;
-    var rules =
-        new NodeRules(
-            (row, node) -> refusal(row, abroad(node), 0) == null,
-            this::knowledge,
-            node -> Amf.of(node.host()).dataCallback().isEmpty() ? NodeRules.ALL_BITS : SESSIONS,
-            new NodeRules.Notices(
-                Owed.Kind.AMF_WITHDRAWAL, Owed.Kind.AMF_MOVE, Owed.Kind.AMF_DATA));
-    registrar = new Registrar(table, rules, subscribers, notices);
+    subscribers = world.subscribers();
+    notices = world.notices();
+    eps = world.eps();
+    registrar = new Registrar(table, this, world);
     moved = new MovedAmfs(registrar, subscribers, notices);
     table.onUse(() -> eps.standBeside(this));
   }
+
+  @Override
+  public Notices notices() {
+    return NOTICES;
+  }
+
+  @Override
+  public boolean followsThePhone() {
+    return true;
+  }
+
+  @Override
+  public boolean handsContextsOn() {
+    return true;
+  }
+
+  @Override
+  public boolean mayServe(int row, NodeRegistration node) {
+    return refusal(row, abroad(node), 0) == null;
+  }
+
+  @Override
+  public Knowledge.Digest knowledge(int row, NodeRegistration node) {
+    return AmfKnowledge.of(
+        eps.subscriptionIn(row, abroad(node)),
+        eps.profileIn(row, abroad(node)),
+        eps.abroad(row, Amf.of(node.host()).plmn()));
+  }
+
+  @Override
+  public boolean takesPush(NodeRegistration node, Knowledge.Digest before, Knowledge.Digest now) {
+    return before.vital() == now.vital() && hasSubscribed(node);
+  }
+
+  @Override
+  public long earlierKnowledge(int row, NodeRegistration node) {
+    return AmfKnowledge.earlier(
+        eps.subscriptionIn(row, abroad(node)), eps.profileIn(row, abroad(node)));
+  }
+
+  @Override
+  public long earlierVitalBits(NodeRegistration node) {
+    return hasSubscribed(node) ? Knowledge.HIGH_BITS : -1;
+  }
+
+  @Override
+  public void onSimEnded(Applying entry, int row) {}
+
+  @Override
+  public void onSwept(Applying entry, int row) {}
 
   /**
    * What the subscription has against 5G in a network, or null. An AMF may ignore a bar, so it gets
@@ -123,6 +160,7 @@ public final class Amfs implements OtherCore {
     boolean changesNothing =
         former != null
             && !former.purged()
+            && !former.doubted()
             && former.number() == node.number()
             && Amf.of(former.host()).withDataCallback("").equals(put.amf().withDataCallback(""))
             && (put.dual() || eps.servingMme(row) == null);
@@ -136,7 +174,12 @@ public final class Amfs implements OtherCore {
     refusal = refusal == null ? refusal(row, put.abroad(), put.ratRestriction()) : refusal;
     if (refusal == null) {
       moved.pursue(entry, row, put.amf());
-      refusal = eps.refusalAsOldSim(entry, row, put.sent().requestKey(), put.initial());
+      boolean mayHaveIt =
+          entry.since(Level.V10)
+              && registrar.debtsTo(row, node.host()).stream().anyMatch(Owed::insistent);
+      // One that is only now a suspect waits for its withdrawal, if a new SIM has registered.
+      registrar.onSeen(entry, node);
+      refusal = eps.refusalAsOldSim(entry, row, put.sent().requestKey(), put.initial(), mayHaveIt);
     }
     boolean returns = mayBeAReturn(entry, row, node.host());
     if (refusal == null) {
@@ -146,14 +189,16 @@ public final class Amfs implements OtherCore {
     if (refusal != null) {
       return refusal.answer();
     }
-    table.noteWrite(entry, row, put.sent().requestKey());
-    moved.note(put.amf());
-    notices.onRenewedAtAmf(put.imsi());
+    registrar.onRegistered(entry, row, put.sent().requestKey());
+    if (entry.since(Level.V10)) {
+      moved.note(put.amf());
+      notices.onRenewedAtAmf(put.imsi());
+    }
     if (returns) {
       table.noteReturn(entry, row);
     }
     eps.onRegisteredAtAmf(entry, row, put.dual());
-    return new ServingAnswer.NodeStored(former == null);
+    return new ServingAnswer.NodeStored(former == null || former.doubted());
   }
 
   /**
@@ -161,6 +206,9 @@ public final class Amfs implements OtherCore {
    * no phone.
    */
   Answer purge(Applying entry, int row, UdmRequest.PurgeAmf purge) {
+    if (entry.since(Level.V10) && !entry.stale() && !purge.sent().mayBeACopy()) {
+      excuse(entry, purge);
+    }
     NodeRegistration node = table.node(row);
     if (node == null) {
       return Answer.DONE;
@@ -175,6 +223,18 @@ public final class Amfs implements OtherCore {
       table.noteWrite(entry, row, purge.sent().requestKey());
     }
     return Answer.DONE;
+  }
+
+  /** An AMF that has dropped the phone by itself has no old SIM to serve or to hand on. */
+  private void excuse(Applying entry, UdmRequest.PurgeAmf purge) {
+    for (Owed owed : notices.of(purge.imsi())) {
+      if (owed.kind().application == NoticeApplication.NUDM
+          && owed.kind().isRtr()
+          && owed.target().name().equals(purge.guami())
+          && owed.answerIndex() <= entry.quietIndex()) {
+        notices.scscfs.onPurged(owed);
+      }
+    }
   }
 
   /** Whether the subscription is in the registration already, as most are. */
@@ -203,63 +263,12 @@ public final class Amfs implements OtherCore {
       return late.answer();
     }
     registrar.amend(
-        entry, row, NodeRegistration.ofAmf(subscribed, abroad(node)).withPurged(node.purged()));
+        entry,
+        row,
+        NodeRegistration.ofAmf(subscribed, abroad(node))
+            .withPurged(node.purged())
+            .withDoubt(node.doubted()));
     return Answer.DONE;
-  }
-
-  /** An AMF never checks the keys of a phone again, and hands its context to any that asks. */
-  @Override
-  public void onKeysEnded(Applying entry, int row) {
-    registrar.cutOff(entry, row);
-    cutOffSuspects(entry, row);
-    for (Owed owed : notices.of(subscribers.imsi(row))) {
-      // The registration that followed a purge may be among those that were lost.
-      if (owed.kind() == Owed.Kind.AMF_WITHDRAWAL
-          && (!owed.isToPurged() || eps.mayBeAtAnyAmf(row))) {
-        notices.insist(owed);
-      }
-    }
-  }
-
-  /**
-   * Call it when a subscriber's service has ended. If no AMF has registered the phone since a loss,
-   * any may have it.
-   */
-  void cutOffSuspects(Applying entry, int row) {
-    cutOffSuspects(entry, row, _ -> true);
-  }
-
-  @Override
-  public boolean cutOffRefusedSuspects(Applying entry, int row) {
-    return cutOffSuspects(entry, row, amf -> !registrar.mayServe(row, amf));
-  }
-
-  /** The AMF that is stored is left to the registrar's review. */
-  private boolean cutOffSuspects(Applying entry, int row, Predicate<NodeRegistration> which) {
-    if (!eps.mayBeAtAnyAmf(row)) {
-      return false;
-    }
-    Set<String> told = new HashSet<>();
-    for (NodeRegistration amf : table.shared().filter(which).toList()) {
-      if ((!table.serves(row) || registrar.otherThan(row, amf.host()) != null)
-          && registrar.debtsTo(row, amf.host()).isEmpty()
-          && told.add(Amf.of(amf.host()).callback())) {
-        registrar.owe(entry, row, Owed.Kind.AMF_WITHDRAWAL, amf.host());
-      }
-    }
-    return !told.isEmpty();
-  }
-
-  /** The names of those that have yet to accept a withdrawal. */
-  List<Host> withdrawalsOwed(int row) {
-    return notices.of(subscribers.imsi(row)).stream()
-        .filter(owed -> owed.kind() == Owed.Kind.AMF_WITHDRAWAL)
-        .map(owed -> new Host(owed.target().name(), "5gc"))
-        .toList();
-  }
-
-  boolean hasNoService(int row) {
-    return subscribers.has(row, SubscriberTable.Flag.BARRED) || eps.profileOf(row).apns().isEmpty();
   }
 
   /** What to send for a notice that is still owed. */
@@ -281,14 +290,25 @@ public final class Amfs implements OtherCore {
           case AMF_ANEW -> Reason.UE_INITIAL_REGISTRATION;
           case AMF_MOVE_TO_MME -> Reason.TO_EPS_MOBILITY;
           case AMF_ANEW_AT_MME -> Reason.TO_EPS_INITIAL_REGISTRATION;
-          // Without a call to register again, a phone stays off until it is restarted.
           default ->
-              row != SubscriberTable.NO_ROW && refusal(row, ServingNode.NO_PLMN, 0) == null
+              row != SubscriberTable.NO_ROW && asksToRegister(row, owed)
                   ? Reason.REREGISTRATION_REQUIRED
                   : Reason.SUBSCRIPTION_WITHDRAWN;
         };
     return new Notice.AmfDeregistration(
         Amf.uri(owed.imsi(), Amf.of(owed.target()).callback()), reason);
+  }
+
+  /**
+   * Without a call to register again, a phone stays off until it is restarted. But SD-Core's AMF
+   * refuses that reason, so a phone that it must drop gets the other in the end.
+   */
+  private boolean asksToRegister(int row, Owed withdrawal) {
+    int abroad = eps.abroad(row, Amf.of(withdrawal.target()).plmn());
+    boolean mustDrop =
+        withdrawal.insistent() || eps.awaitsNewSim(row) || refusal(row, abroad, 0) != null;
+    return refusal(row, ServingNode.NO_PLMN, 0) == null
+        && !(mustDrop && ScscfDebts.isIgnored(withdrawal));
   }
 
   /** The same as a backup holds it. */
@@ -308,7 +328,12 @@ public final class Amfs implements OtherCore {
     registrar.renew(
         entry, row, KINDS.getOrDefault(debt.cause(), Owed.Kind.AMF_WITHDRAWAL), debt.peer());
     if (debt.cause() == Debt.Cause.AMF_OLD_SIM && !table.serves(row)) {
-      registrar.debtsTo(row, debt.peer()).forEach(notices::insist);
+      if (entry.since(Level.V10)) {
+        registrar.onCutOffDue(entry, row, true);
+        registrar.insist(entry, row, registrar.debtsTo(row, debt.peer()), true);
+      } else {
+        registrar.debtsTo(row, debt.peer()).forEach(notices::insist);
+      }
       eps.retireSim(row);
     }
     return Answer.DONE;
@@ -332,15 +357,7 @@ public final class Amfs implements OtherCore {
         && (table.sinceIndex(row) > entry.latelyIndex() || !registrar.debtsTo(row, amf).isEmpty());
   }
 
-  /** SMFs and SMSFs get no notices, so only a new registration changes what they serve. */
-  private long knowledge(int row, NodeRegistration amf) {
-    Subscription told = eps.subscriptionIn(row, abroad(amf));
-    Profile profile = eps.profileIn(row, abroad(amf));
-    long sessions = Hashes.mix(2L * told.staticAddresses().hashCode() + (profile.sms() ? 1 : 0));
-    for (Apn apn : profile.apns()) {
-      sessions += Hashes.mix(31L * apn.name().hashCode() + Slices.of(profile, apn).hashCode());
-    }
-    long all = Hashes.mix(Hashes.of(told.profile()) + Hashes.mix(told.msisdn()) + sessions);
-    return (sessions & SESSIONS) | (all & ~SESSIONS);
+  private static boolean hasSubscribed(NodeRegistration amf) {
+    return !Amf.of(amf.host()).dataCallback().isEmpty();
   }
 }

@@ -8,7 +8,6 @@ import io.kestrel.protocol.NodeRegistration;
 import io.kestrel.protocol.Refusal;
 import io.kestrel.protocol.ServingRequest;
 import io.kestrel.state.entry.Applying;
-import io.kestrel.state.notice.OwedNotices;
 import io.kestrel.state.part.EpsAccess;
 import io.kestrel.state.table.ServingTable;
 import io.kestrel.state.table.SubscriberTable;
@@ -18,29 +17,67 @@ import org.jspecify.annotations.Nullable;
 /**
  * The IP-SM-GW that has registered each subscriber (TS 29.328 6.1.2.1). The last to write has it.
  */
-public final class IpSmGateways {
+final class IpSmGateways implements NodeRules {
   final Registrar registrar;
+  private final SubscriberTable subscribers;
   private final EpsAccess eps;
+  private final IntPredicate mayRegisterInIms;
 
-  IpSmGateways(
-      ServingTable table,
-      SubscriberTable subscribers,
-      OwedNotices notices,
-      EpsAccess eps,
-      IntPredicate mayRegisterInIms) {
-    this.eps = eps;
-    registrar =
-        new Registrar(
-            table,
-            new NodeRules(
-                (row, _) -> mayRegisterInIms.test(row),
-                (row, _) -> Hashes.mix(subscribers.msisdn(row))),
-            subscribers,
-            notices);
+  IpSmGateways(ServingTable table, Surroundings world, IntPredicate mayRegisterInIms) {
+    subscribers = world.subscribers();
+    eps = world.eps();
+    this.mayRegisterInIms = mayRegisterInIms;
+    registrar = new Registrar(table, this, world);
   }
 
+  @Override
+  public @Nullable Notices notices() {
+    return null;
+  }
+
+  @Override
+  public boolean followsThePhone() {
+    return false;
+  }
+
+  @Override
+  public boolean handsContextsOn() {
+    return false;
+  }
+
+  @Override
+  public boolean mayServe(int row, NodeRegistration node) {
+    return mayRegisterInIms.test(row);
+  }
+
+  @Override
+  public Knowledge.Digest knowledge(int row, NodeRegistration node) {
+    return new Knowledge.Digest(subscribers.msisdn(row), 1);
+  }
+
+  @Override
+  public boolean takesPush(NodeRegistration node, Knowledge.Digest before, Knowledge.Digest now) {
+    return false;
+  }
+
+  @Override
+  public long earlierKnowledge(int row, NodeRegistration node) {
+    return Hashes.mix(subscribers.msisdn(row));
+  }
+
+  @Override
+  public long earlierVitalBits(NodeRegistration node) {
+    return -1;
+  }
+
+  @Override
+  public void onSimEnded(Applying entry, int row) {}
+
+  @Override
+  public void onSwept(Applying entry, int row) {}
+
   /** For a PUR whose identities have passed. */
-  public Answer apply(Applying entry, int row, ServingRequest.RegisterGateway pur) {
+  Answer apply(Applying entry, int row, ServingRequest.RegisterGateway pur) {
     registrar.review(entry, row); // A sweep may not have come by yet.
     Refusal refusal =
         pur.number() == Digits.NONE

@@ -3,11 +3,14 @@ package io.kestrel.state.serving;
 import io.kestrel.codec.Decoder;
 import io.kestrel.codec.Encodable;
 import io.kestrel.codec.Encoder;
+import io.kestrel.codec.Level;
 import io.kestrel.protocol.Amf;
+import io.kestrel.protocol.NodeRegistration;
 import io.kestrel.state.entry.Applying;
 import io.kestrel.state.notice.Owed;
 import io.kestrel.state.notice.OwedNotices;
 import io.kestrel.state.part.Chunks;
+import io.kestrel.state.table.ServingTable;
 import io.kestrel.state.table.SubscriberTable;
 import java.util.LinkedHashMap;
 import java.util.SequencedMap;
@@ -60,7 +63,13 @@ final class MovedAmfs {
       if (asker != null && asker.isSame(former)) {
         resend(entry, row, owed, asker.address());
       } else if (owed.insistent()) {
-        resend(entry, row, owed, addresses.getOrDefault(former.guami(), former.address()));
+        resend(
+            entry,
+            row,
+            owed,
+            entry.since(Level.V10)
+                ? addresses.getOrDefault(former.guami(), former.address())
+                : searchBefore10(former, row).address());
       }
     }
   }
@@ -73,6 +82,31 @@ final class MovedAmfs {
     } else {
       notices.scscfs.await(entry, owed.imsi(), owed.target().key());
     }
+  }
+
+  /** Its newest registration since the row's last. That missed an AMF with no template. */
+  private Amf searchBefore10(Amf amf, int ofRow) {
+    ServingTable table = registrar.table;
+    if (table
+        .shared()
+        .filter(node -> node.host().name().equals(amf.guami()))
+        .allMatch(node -> amf.at(Amf.of(node.host()).address()).equals(amf))) {
+      return amf;
+    }
+    Amf last = amf;
+    long lastIndex = table.writes.index(table.placeOf(ofRow));
+    for (int place = 0; place < table.places(); place++) {
+      // A restored record has had no write, and a purge is no registration.
+      if (table.writes.index(place) > lastIndex) {
+        int row = table.rowAt(place);
+        NodeRegistration node = table.sinceIndex(row) > lastIndex ? table.node(row) : null;
+        if (node != null && node.host().name().equals(amf.guami())) {
+          last = Amf.of(node.host());
+          lastIndex = table.sinceIndex(row);
+        }
+      }
+    }
+    return last;
   }
 
   void save(Chunks chunks) {

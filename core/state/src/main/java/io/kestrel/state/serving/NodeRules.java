@@ -1,45 +1,46 @@
 package io.kestrel.state.serving;
 
 import io.kestrel.protocol.NodeRegistration;
+import io.kestrel.state.entry.Applying;
 import io.kestrel.state.notice.Owed;
-import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
  * All in which one kind of serving node differs from another. A {@link Registrar} does the rest.
- *
- * @param mayServe whether the subscriber of a row may have this node
- * @param knowledge a fingerprint of what the node is told of that subscriber
- * @param vital the bits of that fingerprint of which no push can tell the node. A change in them
- *     ends its registration.
- * @param notices null if its application has none
  */
-record NodeRules(
-    Permission mayServe,
-    Knowledge knowledge,
-    ToLongFunction<NodeRegistration> vital,
-    @Nullable Notices notices) {
-  static final long ALL_BITS = -1;
-
-  /** The only ones that may be vital while the others are not. */
-  static final long HIGH_BITS = -1L << 28;
-
-  interface Permission {
-    boolean test(int row, NodeRegistration node);
-  }
-
-  interface Knowledge {
-    long of(int row, NodeRegistration node);
-  }
-
-  /** For a kind that gets no notices. */
-  NodeRules(Permission mayServe, Knowledge knowledge) {
-    this(mayServe, knowledge, _ -> ALL_BITS, null);
-  }
-
+interface NodeRules {
   /**
    * What it is owed when the operator ends the service, when another node takes over, and when what
    * it knows is outdated.
    */
   record Notices(Owed.Kind termination, Owed.Kind replacement, Owed.Kind push) {}
+
+  /** Null if its application has none. */
+  @Nullable Notices notices();
+
+  /** Whether it changes as the phone moves between radios and cores. */
+  boolean followsThePhone();
+
+  /** Whether it hands a phone's context to any node that asks, with no check of the keys. */
+  boolean handsContextsOn();
+
+  boolean mayServe(int row, NodeRegistration node);
+
+  /** What the node is told of the subscriber as it is now. */
+  Knowledge.Digest knowledge(int row, NodeRegistration node);
+
+  /** Whether a push can tell the node of this change. If not, its registration ends. */
+  boolean takesPush(NodeRegistration node, Knowledge.Digest before, Knowledge.Digest now);
+
+  /** What levels before 10 noted in place of {@link #knowledge}. It missed some changes. */
+  long earlierKnowledge(int row, NodeRegistration node);
+
+  /** The bits of that of which no push can tell the node. */
+  long earlierVitalBits(NodeRegistration node);
+
+  /** Its registration has ended with the SIM's keys. */
+  void onSimEnded(Applying entry, int row);
+
+  /** A sweep has found it out of date, and has pushed the change or ended it. */
+  void onSwept(Applying entry, int row);
 }

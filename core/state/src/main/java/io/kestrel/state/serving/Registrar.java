@@ -12,17 +12,22 @@ import io.kestrel.state.entry.Applying;
 import io.kestrel.state.notice.Carrier;
 import io.kestrel.state.notice.Owed;
 import io.kestrel.state.notice.OwedNotices;
+import io.kestrel.state.notice.ScscfDebts;
 import io.kestrel.state.notice.Withdrawn;
+import io.kestrel.state.part.Chunks;
+import io.kestrel.state.part.EpsAccess;
+import io.kestrel.state.part.NodeKind;
 import io.kestrel.state.table.ServingTable;
 import io.kestrel.state.table.SubscriberTable;
 import java.util.List;
 import java.util.Objects;
-import java.util.function.IntConsumer;
+import java.util.Set;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Which node of one kind serves each subscriber, and what is owed to those that did. */
-final class Registrar {
+final class Registrar implements NodeKind {
+  private static final int SUSPECTS_CHUNK = 254;
   private static final int SWEEP_PLACES = 1024;
 
   /** With about 256 steps every 100 ms in a cluster, nodes get about 10,000 notices a second. */
@@ -31,7 +36,10 @@ final class Registrar {
   private static final long ANY_WAY = Carrier.of(Carrier.ANY_ROUTE, 0);
 
   final ServingTable table;
+  final EpsAccess eps;
   private final NodeRules rules;
+  private final Knowledge known;
+  private final Suspects suspects;
   private final SubscriberTable subscribers;
   private final OwedNotices notices;
 
@@ -42,16 +50,22 @@ final class Registrar {
   /** The places that there were at the last edit. A later one is current from the start. */
   private int sweepEnd;
 
-  Registrar(ServingTable table, NodeRules rules, SubscriberTable subscribers, OwedNotices notices) {
+  Registrar(ServingTable table, NodeRules rules, Surroundings world) {
     this.table = table;
     this.rules = rules;
-    this.subscribers = subscribers;
-    this.notices = notices;
+    subscribers = world.subscribers();
+    notices = world.notices();
+    eps = world.eps();
+    known = new Knowledge(table, rules, world.memory());
+    suspects = new Suspects(this, notices, eps);
   }
 
   boolean mayServe(int row, NodeRegistration node) {
-    return subscribers.has(row, SubscriberTable.Flag.PROVISIONED)
-        && rules.mayServe().test(row, node);
+    return subscribers.has(row, SubscriberTable.Flag.PROVISIONED) && rules.mayServe(row, node);
+  }
+
+  boolean hasNoService(int row) {
+    return subscribers.has(row, SubscriberTable.Flag.BARRED) || eps.profileOf(row).apns().isEmpty();
   }
 
   /** Null if there is none, or if it is this host. */
@@ -85,17 +99,47 @@ final class Registrar {
   /** Gives the subscriber to the sender, or changes nothing and says why. */
   @Nullable Refusal register(
       Applying entry, int row, ServingRequest.Sender sender, NodeRegistration node) {
-    Refusal refusal = refusalIfLate(entry, row, sender, node.equals(table.node(row)));
-    refusal = refusal == null ? take(entry, row, node, usualReplacement()) : refusal;
+    return register(entry, row, sender, node, 0);
+  }
+
+  /** The same for one that must also yield to the entry at {@code rivalIndex}. */
+  @Nullable Refusal register(
+      Applying entry,
+      int row,
+      ServingRequest.Sender sender,
+      NodeRegistration node,
+      long rivalIndex) {
+    Refusal refusal = refusalIfLate(entry, row, sender, rivalIndex, node.equals(table.node(row)));
     if (refusal == null) {
-      table.noteWrite(entry, row, sender.requestKey());
+      onSeen(entry, node);
+      refusal = take(entry, row, node, usualReplacement());
+    }
+    if (refusal == null) {
+      onRegistered(entry, row, sender.requestKey());
     }
     return refusal;
+  }
+
+  /** A node asks for a subscriber, so it hears of the cut-offs that it may have missed. */
+  void onSeen(Applying entry, NodeRegistration node) {
+    if (hasSuspects(entry)) {
+      suspects.onSeen(entry, node);
+    }
+  }
+
+  void onRegistered(Applying entry, int row, long requestKey) {
+    table.noteWrite(entry, row, requestKey);
+    if (hasSuspects(entry)) {
+      suspects.setHeard(row, true);
+    }
   }
 
   /** The sender gives the subscriber up. It ends no other node's registration. */
   @Nullable Refusal release(Applying entry, int row, ServingRequest.Sender sender) {
     if (otherThan(row, sender.host()) != null) {
+      if (entry.since(Level.V10) && refusalIfLate(entry, row, sender, false) == null) {
+        table.noteWrite(entry, row, sender.requestKey()); // See below.
+      }
       return null;
     }
     boolean serves = table.node(row) != null;
@@ -118,31 +162,164 @@ final class Registrar {
     if (node == null) {
       return false;
     }
-    boolean mayServe = mayServe(row, node);
-    long news = mayServe ? table.news(row, rules.knowledge().of(row, node)) : NodeRules.ALL_BITS;
-    if (news == 0) {
-      return false;
-    }
-    if (mayServe && rules.notices() != null && (news & rules.vital().applyAsLong(node)) == 0) {
-      noteTold(row);
-      owe(entry, row, rules.notices().push(), node.host());
+    Knowledge.News news = mayServe(row, node) ? known.news(row, node) : Knowledge.News.VITAL;
+    NodeRules.Notices kinds = rules.notices();
+    if (news == Knowledge.News.NONE) {
+      known.renew(entry, row, node);
+    } else if (news == Knowledge.News.PUSHED && kinds != null) {
+      known.noteTold(entry, row, node);
+      owe(entry, row, kinds.push(), node.host());
     } else {
       cutOff(entry, row);
     }
-    return true;
+    return news != Knowledge.News.NONE;
   }
 
   /** Whether a node that may serve the subscriber has yet to be owed word of a change. */
   boolean isOutdated(int row) {
     NodeRegistration node = table.node(row);
-    return node != null
-        && mayServe(row, node)
-        && table.news(row, rules.knowledge().of(row, node)) != 0;
+    return node != null && mayServe(row, node) && known.news(row, node) != Knowledge.News.NONE;
   }
 
   /** The node needs no word of the subscriber as it is now. */
-  void noteTold(int row) {
-    table.noteKnown(row, rules.knowledge().of(row, Objects.requireNonNull(table.node(row))));
+  void noteTold(Applying entry, int row) {
+    known.noteTold(entry, row, Objects.requireNonNull(table.node(row)));
+  }
+
+  @Override
+  public void onChanged(Applying entry, int row) {
+    if (rules.notices() != null && hasNoService(row)) {
+      tellUnstored(entry, row);
+    }
+    review(entry, row);
+  }
+
+  @Override
+  public boolean onAccessLost(Applying entry, int row, Set<NodeRegistration.Kind> kinds) {
+    return kinds.contains(table.kind) && tellUnstored(entry, row);
+  }
+
+  /** Tells the nodes that may serve the subscriber though it may no longer have them. */
+  private boolean tellUnstored(Applying entry, int row) {
+    for (Owed owed : terminations(row)) {
+      if (ScscfDebts.isIgnored(owed)) {
+        owe(entry, row, owed.kind(), owed.target()); // It may take the new reason.
+      }
+    }
+    return suspects.mayHave(row) && suspects.cutOff(entry, row, false);
+  }
+
+  @Override
+  public void onSimEnded(Applying entry, int row) {
+    boolean isLost = hasSuspects(entry) && suspects.mayHave(row);
+    if (isLost) {
+      suspects.cutOff(entry, row, true);
+    }
+    cutOff(entry, row);
+    insist(entry, row, terminations(row), isLost);
+    rules.onSimEnded(entry, row);
+  }
+
+  @Override
+  public List<Host> onCancelled(Applying entry, int row) {
+    if (!rules.followsThePhone() || rules.notices() == null) {
+      return List.of();
+    }
+    if (hasSuspects(entry) && suspects.mayHave(row)) {
+      suspects.cutOff(entry, row, true);
+    }
+    cutOff(entry, row);
+    if (!entry.since(Level.V10)) {
+      EarlierRules.cutOffSuspects(entry, row, this);
+    }
+    return terminations(row).stream().map(owed -> new Host(owed.target().name(), "5gc")).toList();
+  }
+
+  @Override
+  public void onCutOffDue(Applying entry, int row, boolean revoked) {
+    if (hasSuspects(entry) && !suspects.isHeard(row)) {
+      suspects.cutOff(entry, row, revoked);
+    }
+  }
+
+  /** The node that is stored is left to its own rules. Returns whether this one is owed more. */
+  boolean withdrawFromSuspect(Applying entry, int row, Host host, boolean forGood) {
+    if (table.serves(row) && otherThan(row, host) == null) {
+      return false;
+    }
+    Owed.Kind termination = Objects.requireNonNull(rules.notices()).termination();
+    boolean isNew = debtsTo(row, host).stream().noneMatch(owed -> owed.kind() == termination);
+    if (isNew) {
+      owe(entry, row, termination, host);
+    }
+    if (forGood) {
+      insist(entry, row, debtsTo(row, host), true);
+    }
+    return isNew;
+  }
+
+  /**
+   * Has the next SIM wait for these notices.
+   *
+   * @param isLost if so, the phone may have returned since it was purged there, or left
+   */
+  void insist(Applying entry, int row, List<Owed> debts, boolean isLost) {
+    for (Owed owed : debts) {
+      if (rules.handsContextsOn() && owed.kind().isRtr() && (isLost || !owed.has(Owed.PURGED))) {
+        notices.insist(owed);
+        Withdrawn marks = owed.has(Owed.LEFT) && !isLost ? Owed.LEFT : Withdrawn.NOTHING;
+        owe(entry, row, owed.kind(), owed.target(), marks);
+      }
+    }
+  }
+
+  @Override
+  public boolean locates(int row) {
+    return table.serves(row)
+        && rules.followsThePhone()
+        && eps.isAt(Level.V10)
+        && table.confirmed(row) != null;
+  }
+
+  @Override
+  public void onAttachedElsewhere(Applying entry, int row) {
+    if (rules.followsThePhone()) {
+      doubt(entry, row);
+    }
+  }
+
+  /** The phone may return unseen to a node that is owed word of its leaving. */
+  @Override
+  public void onGoneBack(Applying entry, int row) {
+    doubt(entry, row);
+    if (entry.since(Level.V10)) {
+      debts(row, owed -> owed.kind().isReplacement())
+          .forEach(owed -> notices.remove(owed.imsi(), owed.id()));
+    }
+  }
+
+  /** A node that gets notices stays for those. What has been written since the request is newer. */
+  private void doubt(Applying entry, int row) {
+    if (!entry.since(Level.V10) || table.writes.index(table.placeOf(row)) > entry.arrivalIndex()) {
+      return;
+    }
+    suspects.setHeard(row, false);
+    NodeRegistration node = table.confirmed(row);
+    if (node != null && rules.notices() == null) {
+      set(entry, row, null);
+    } else if (node != null) {
+      amend(entry, row, node.withPurged(false).withDoubt(true));
+    }
+  }
+
+  @Override
+  public void onLoss() {
+    suspects.onLoss();
+  }
+
+  @Override
+  public void onAllFound() {
+    suspects.onAllFound();
   }
 
   /** Ends the service. A node that was replaced, and has yet to hear so, may still give it too. */
@@ -182,12 +359,18 @@ final class Registrar {
     if (table.lastIndex(row) != 0 || subscribers.mayHaveForgotten(entry, row)) {
       return;
     }
-    Refusal refusal = take(entry, row, saved, usualReplacement());
     NodeRules.Notices kinds = rules.notices();
+    if (kinds == null && saved.doubted()) {
+      return;
+    }
+    if (hasSuspects(entry)) {
+      suspects.list(entry, saved);
+    }
+    Refusal refusal = take(entry, row, saved, usualReplacement());
     if (kinds != null && refusal != null) {
       owe(entry, row, kinds.termination(), saved.host());
     } else if (kinds != null) {
-      table.noteKnown(row, rules.knowledge().of(row, saved) ^ 1);
+      known.spoil(entry, row);
       beginSweep(); // It paces the pushes.
     }
   }
@@ -201,7 +384,9 @@ final class Registrar {
   }
 
   /** Ends every registration of a host that will never return. */
-  void forget(Applying entry, long hostKey) {
+  @Override
+  public void forget(Applying entry, long hostKey) {
+    suspects.forget(hostKey);
     for (int place = 0; place < table.places(); place++) {
       NodeRegistration node = table.node(table.rowAt(place));
       if (node != null && node.host().key() == hostKey) {
@@ -211,45 +396,84 @@ final class Registrar {
   }
 
   /**
-   * Call it after a change to the catalogue. A push that is owed already may carry the change ahead
-   * of the sweep. So its node counts as outdated, even if the change is undone by then.
+   * A push that is owed already may carry the change ahead of the sweep. So its node counts as
+   * outdated, even if the change is undone by then.
    */
-  void onEdit(Applying entry) {
+  @Override
+  public void onEdit(Applying entry) {
     NodeRules.Notices kinds = rules.notices();
-    if (kinds != null && table.places() > 0 && entry.since(Level.V9)) {
+    if (kinds != null && table.places() > 0 && entry.since(Level.V10)) {
       notices.forEachOwed(
           kinds.push(),
           imsi -> {
             int row = subscribers.find(imsi);
-            if (row != SubscriberTable.NO_ROW && table.serves(row)) {
-              table.noteKnown(row, table.news(row, 0) & NodeRules.HIGH_BITS);
+            if (row != SubscriberTable.NO_ROW && takesPushes(row)) {
+              known.spoil(entry, row);
             }
           });
     }
     beginSweep();
   }
 
-  private void beginSweep() {
+  private boolean takesPushes(int row) {
+    NodeRegistration node = table.node(row);
+    return node != null && rules.takesPush(node, Knowledge.Digest.NONE, Knowledge.Digest.NONE);
+  }
+
+  void beginSweep() {
     sweepEnd = table.places();
     unsweptPlaces = sweepEnd;
   }
 
-  boolean isSweeping() {
+  @Override
+  public boolean isSweeping() {
     return unsweptPlaces > 0;
   }
 
-  /** Reviews some rows, and names each whose node was out of date. */
-  void sweep(Applying entry, IntConsumer outdated) {
+  @Override
+  public void sweep(Applying entry) {
     int changes = 0;
     for (int seen = 0; seen < SWEEP_PLACES && changes < SWEEP_CHANGES && isSweeping(); seen++) {
       int row = table.rowAt(sweepPlace);
       if (review(entry, row)) {
         changes++;
-        outdated.accept(row);
+        rules.onSwept(entry, row);
       }
       sweepPlace = (sweepPlace + 1) % sweepEnd;
       unsweptPlaces--;
     }
+  }
+
+  void save(Chunks chunks) {
+    table.save(chunks);
+    known.save(chunks);
+    if (!suspects.isEmpty()) {
+      chunks.add(SUSPECTS_CHUNK, out -> suspects.save(out.putEnum(table.kind)));
+    }
+  }
+
+  /** Returns false, and reads nothing, if the chunk is another's. */
+  boolean load(int chunk, Decoder in) {
+    if (chunk != SUSPECTS_CHUNK) {
+      return table.load(chunk, in) || known.load(chunk, in);
+    }
+    int start = in.position();
+    boolean ours = in.getByte() == table.kind.ordinal();
+    if (ours) {
+      suspects.load(in);
+    } else {
+      in.rewind(start);
+    }
+    return ours;
+  }
+
+  long bytes() {
+    return table.bytes() + known.bytes();
+  }
+
+  void close() {
+    table.close();
+    known.close();
   }
 
   void saveSweep(Encoder out) {
@@ -288,7 +512,7 @@ final class Registrar {
     }
     if (!node.equals(table.node(row))) {
       set(entry, row, node);
-      noteTold(row);
+      noteTold(entry, row);
     }
     return null;
   }
@@ -299,6 +523,10 @@ final class Registrar {
     return kinds != null
         && notices.scscfs.holdsBack(
             imsi, kinds.push().application, host -> table.kind.isSame(host, node), ANY_WAY);
+  }
+
+  private boolean hasSuspects(Applying entry) {
+    return rules.notices() != null && entry.since(Level.V10);
   }
 
   private Owed.@Nullable Kind usualReplacement() {
@@ -316,12 +544,28 @@ final class Registrar {
     subscribers.journal.touch(entry, row);
   }
 
-  /** While an answer to the node may be on its way, the notice goes again once that is over. */
   void owe(Applying entry, int row, Owed.Kind kind, Host host) {
+    boolean isMarked = entry.since(Level.V10) && kind.isRtr();
+    owe(entry, row, kind, host, isMarked ? marksOf(row, host) : Withdrawn.NOTHING);
+  }
+
+  /** Whether the node has purged the phone, and whether the phone has moved on from it. */
+  private Withdrawn marksOf(int row, Host host) {
     NodeRegistration node = table.node(row);
     boolean purged = node != null && node.purged() && node.host().key() == host.key();
+    boolean left = false;
     for (Owed owed : debtsTo(row, host)) {
-      purged |= owed.target().key() == host.key() && owed.isToPurged();
+      if (owed.target().key() == host.key()) {
+        purged |= owed.has(Owed.PURGED);
+        left |= owed.has(Owed.LEFT) || owed.kind().isReplacement();
+      }
+    }
+    return (purged ? Owed.PURGED : Withdrawn.NOTHING).and(left ? Owed.LEFT : Withdrawn.NOTHING);
+  }
+
+  /** While an answer to the node may be on its way, the notice goes again once that is over. */
+  private void owe(Applying entry, int row, Owed.Kind kind, Host host, Withdrawn marks) {
+    for (Owed owed : debtsTo(row, host)) {
       if (owed.target().key() != host.key() && !owed.kind().isRtr()) {
         notices.remove(owed.imsi(), owed.id()); // It is to an earlier name of the node.
       }
@@ -334,7 +578,7 @@ final class Registrar {
         Digits.NONE,
         Carrier.of(Carrier.ANY_ROUTE, entry.site()),
         answerIndex > entry.quietIndex() ? answerIndex : 0,
-        purged && kind.isRtr() ? Owed.PURGED : Withdrawn.NOTHING);
+        marks);
   }
 
   private void forgive(int row, Host host, Predicate<Owed.Kind> which) {
@@ -346,14 +590,20 @@ final class Registrar {
   }
 
   List<Owed> debtsTo(int row, Host host) {
+    return debts(row, owed -> table.kind.isSame(owed.target(), host));
+  }
+
+  private List<Owed> terminations(int row) {
+    return debts(row, owed -> owed.kind().isRtr() && !owed.kind().isReplacement());
+  }
+
+  private List<Owed> debts(int row, Predicate<Owed> which) {
     NodeRules.Notices kinds = rules.notices();
-    List<Owed> all = notices.of(subscribers.imsi(row));
-    return kinds == null || all.isEmpty()
-        ? List.of()
-        : all.stream()
-            .filter(owed ->
-                owed.kind().application == kinds.push().application
-                    && table.kind.isSame(owed.target(), host))
-            .toList();
+    if (kinds == null || !notices.hasAny(subscribers.imsi(row))) {
+      return List.of();
+    }
+    return notices.of(subscribers.imsi(row)).stream()
+        .filter(owed -> owed.kind().application == kinds.push().application && which.test(owed))
+        .toList();
   }
 }

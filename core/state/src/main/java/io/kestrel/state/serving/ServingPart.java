@@ -4,7 +4,6 @@ import io.kestrel.codec.Decoder;
 import io.kestrel.codec.Encoder;
 import io.kestrel.codec.Level;
 import io.kestrel.protocol.Answer;
-import io.kestrel.protocol.Host;
 import io.kestrel.protocol.ImsRequest;
 import io.kestrel.protocol.NodeRegistration;
 import io.kestrel.protocol.Request;
@@ -14,6 +13,7 @@ import io.kestrel.state.entry.Applying;
 import io.kestrel.state.notice.OwedNotices;
 import io.kestrel.state.part.Chunks;
 import io.kestrel.state.part.EpsAccess;
+import io.kestrel.state.part.NodeKind;
 import io.kestrel.state.part.Part;
 import io.kestrel.state.table.ServingTable;
 import io.kestrel.state.table.ShardTables;
@@ -24,7 +24,7 @@ import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
-/** Every kind of serving node in a partition, and the events that all kinds follow alike. */
+/** The IP-SM-GWs, AAA servers, AMFs and SMSFs of a partition. */
 public final class ServingPart implements Part<ServingRequest.NodeChange> {
   private static final int SWEEPS = 249;
 
@@ -36,6 +36,7 @@ public final class ServingPart implements Part<ServingRequest.NodeChange> {
   public final AaaServers aaa;
   public final Amfs amfs;
   public final UdmRules udm;
+  public final EarlierRules earlier;
   private final IpSmGateways gateways;
   private final ShUsers shUsers;
 
@@ -53,18 +54,17 @@ public final class ServingPart implements Part<ServingRequest.NodeChange> {
       IntPredicate mayRegisterInIms,
       ShUsers shUsers) {
     this.shUsers = shUsers;
-    gateways = new IpSmGateways(ofGateways, subscribers, notices, eps, mayRegisterInIms);
-    aaa =
-        new AaaServers(
-            new ServingTable(NodeRegistration.Kind.AAA_SERVER, tables.memory),
-            subscribers,
-            notices,
-            eps);
-    amfs =
-        new Amfs(
-            new ServingTable(NodeRegistration.Kind.AMF, tables.memory), subscribers, notices, eps);
-    udm = new UdmRules(amfs, ofSmsfs, subscribers, notices, eps);
-    registrars = List.of(gateways.registrar, aaa.registrar, amfs.registrar, udm.smsfs);
+    var world = new Surroundings(subscribers, notices, eps, tables.memory);
+    gateways = new IpSmGateways(ofGateways, world, mayRegisterInIms);
+    aaa = new AaaServers(new ServingTable(NodeRegistration.Kind.AAA_SERVER, tables.memory), world);
+    amfs = new Amfs(new ServingTable(NodeRegistration.Kind.AMF, tables.memory), world);
+    udm = new UdmRules(amfs, ofSmsfs, world);
+    registrars = List.of(gateways.registrar, aaa.registrar, amfs.registrar, udm.smsfs.registrar);
+    earlier = new EarlierRules(registrars, aaa, subscribers, notices);
+  }
+
+  public List<? extends NodeKind> kinds() {
+    return registrars;
   }
 
   public static Encoder write(ServingRequest.NodeChange change, Level level, Encoder out) {
@@ -99,29 +99,18 @@ public final class ServingPart implements Part<ServingRequest.NodeChange> {
     };
   }
 
-  /** Call it after each put and deletion. */
-  public void onSubscriber(Applying entry, int row, boolean endsKeys) {
-    if (endsKeys) {
-      aaa.onKeysEnded(entry, row);
-      amfs.onKeysEnded(entry, row);
-    }
-    for (Registrar each : registrars) {
-      if (endsKeys) {
-        each.cutOff(entry, row);
-      } else {
-        each.review(entry, row);
-      }
-    }
-    if (!endsKeys && amfs.hasNoService(row)) {
-      amfs.cutOffSuspects(entry, row);
+  /** An AAA server must hear of a gateway that an MME or an SMF has chosen. */
+  public void onGatewayStored(Applying entry, int row) {
+    if (entry.since(Level.V10)) {
+      aaa.registrar.review(entry, row);
+    } else {
+      earlier.onSubscriber(entry, row, false);
     }
   }
 
-  /** The operator has the phone register again. Returns the AMFs that are told. */
-  public List<Host> cancel(Applying entry, int row) {
-    amfs.registrar.cutOff(entry, row);
-    amfs.cutOffSuspects(entry, row);
-    return amfs.withdrawalsOwed(row);
+  /** At the first entry of level 10. A sweep gives each node its {@link Knowledge.Digest}. */
+  public void beginLevel10() {
+    registrars.forEach(Registrar::beginSweep);
   }
 
   public List<NodeRegistration> nodesOf(int row) {
@@ -139,36 +128,6 @@ public final class ServingPart implements Part<ServingRequest.NodeChange> {
     saved.forEach(node -> registrars.get(node.kind().ordinal()).restore(entry, row, node));
   }
 
-  public void forget(Applying entry, long hostKey) {
-    registrars.forEach(each -> each.forget(entry, hostKey));
-  }
-
-  public void beginSweep(Applying entry) {
-    registrars.forEach(each -> each.onEdit(entry));
-  }
-
-  public boolean isSweeping() {
-    for (int i = 0; i < registrars.size(); i++) {
-      if (registrars.get(i).isSweeping()) {
-        return true;
-      }
-    }
-    return false;
-  }
-
-  public void sweep(Applying entry) {
-    for (Registrar each : registrars) {
-      each.sweep(entry, row -> onSwept(entry, each, row));
-    }
-  }
-
-  /** Only its AMF can bring an SMSF back, and the edit may be undone before that one's turn. */
-  private void onSwept(Applying entry, Registrar registrar, int row) {
-    if (registrar.table.kind == NodeRegistration.Kind.SMSF) {
-      amfs.registrar.review(entry, row);
-    }
-  }
-
   @Override
   public void vacate(Applying entry, int row) {
     registrars.forEach(each -> each.table.vacate(row));
@@ -176,7 +135,7 @@ public final class ServingPart implements Part<ServingRequest.NodeChange> {
 
   @Override
   public void save(Chunks chunks) {
-    registrars.forEach(each -> each.table.save(chunks));
+    registrars.forEach(each -> each.save(chunks));
     aaa.revoked.save(chunks);
     amfs.moved.save(chunks);
     if (bytes() > 0) {
@@ -198,7 +157,7 @@ public final class ServingPart implements Part<ServingRequest.NodeChange> {
       registrars.subList(0, in.getInt()).forEach(each -> each.loadSweep(in));
       return true;
     }
-    return registrars.stream().anyMatch(each -> each.table.load(kind, in));
+    return registrars.stream().anyMatch(each -> each.load(kind, in));
   }
 
   @Override
@@ -206,11 +165,11 @@ public final class ServingPart implements Part<ServingRequest.NodeChange> {
 
   @Override
   public long bytes() {
-    return registrars.stream().mapToLong(each -> each.table.bytes()).sum();
+    return registrars.stream().mapToLong(Registrar::bytes).sum();
   }
 
   @Override
   public void close() {
-    registrars.forEach(each -> each.table.close());
+    registrars.forEach(Registrar::close);
   }
 }

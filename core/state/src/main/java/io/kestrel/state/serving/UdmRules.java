@@ -8,34 +8,22 @@ import io.kestrel.protocol.ServingAnswer;
 import io.kestrel.protocol.ServingNode;
 import io.kestrel.protocol.UdmRequest;
 import io.kestrel.state.entry.Applying;
-import io.kestrel.state.notice.OwedNotices;
 import io.kestrel.state.part.EpsAccess;
 import io.kestrel.state.table.ServingTable;
 import io.kestrel.state.table.SubscriberTable;
-import org.jspecify.annotations.Nullable;
 
-/** Takes each request of a 5G core to its rule. Those of the SMSF and the SMF are here. */
+/** Takes each request of a 5G core to its rule. That of the SMF is here. */
 public final class UdmRules {
-  final Registrar smsfs;
+  final Smsfs smsfs;
   private final Amfs amfs;
   private final SubscriberTable subscribers;
   private final EpsAccess eps;
 
-  UdmRules(
-      Amfs amfs,
-      ServingTable ofSmsfs,
-      SubscriberTable subscribers,
-      OwedNotices notices,
-      EpsAccess eps) {
+  UdmRules(Amfs amfs, ServingTable ofSmsfs, Surroundings world) {
     this.amfs = amfs;
-    this.subscribers = subscribers;
-    this.eps = eps;
-    smsfs =
-        new Registrar(
-            ofSmsfs,
-            new NodeRules((row, _) -> smsRefusal(row) == null, (_, _) -> 0),
-            subscribers,
-            notices);
+    subscribers = world.subscribers();
+    eps = world.eps();
+    smsfs = new Smsfs(ofSmsfs, amfs, world);
   }
 
   Answer apply(Applying entry, UdmRequest.Write write) {
@@ -47,8 +35,8 @@ public final class UdmRules {
       case UdmRequest.RegisterAmf put -> amfs.register(entry, row, put);
       case UdmRequest.PurgeAmf purge -> amfs.purge(entry, row, purge);
       case UdmRequest.Subscribe post -> amfs.subscribe(entry, row, post);
-      case UdmRequest.RegisterSmsf put -> registerSmsf(entry, row, put);
-      case UdmRequest.ReleaseSmsf delete -> releaseSmsf(entry, row, delete.sent());
+      case UdmRequest.RegisterSmsf put -> smsfs.register(entry, row, put);
+      case UdmRequest.ReleaseSmsf delete -> smsfs.release(entry, row, delete.sent());
       case UdmRequest.StoreGateway put -> store(entry, row, put);
     };
   }
@@ -63,7 +51,10 @@ public final class UdmRules {
     int abroad = read.abroad() == UdmRequest.Read.AS_REGISTERED ? registered : read.abroad();
     Refusal refusal = amfs.refusal(row, abroad, 0);
     return refusal == null
-        ? new ServingAnswer.UdmData(eps.subscriptionIn(row, abroad), amf, smsfs.table.node(row))
+        ? new ServingAnswer.UdmData(
+            eps.subscriptionIn(row, abroad),
+            amfs.registrar.table.confirmed(row),
+            smsfs.registrar.table.node(row))
         : refusal.answer();
   }
 
@@ -96,42 +87,6 @@ public final class UdmRules {
   public boolean needs(long imsi, PdnGateway gateway) {
     int row = subscribers.find(imsi);
     return row == SubscriberTable.NO_ROW || eps.profileOf(row).interworks(gateway);
-  }
-
-  private @Nullable Refusal smsRefusal(int row) {
-    Refusal refusal = amfs.refusal(row, ServingNode.NO_PLMN, 0);
-    return refusal == null && !eps.profileOf(row).sms() ? Refusal.SMS_NOT_SUBSCRIBED : refusal;
-  }
-
-  private Answer registerSmsf(Applying entry, int row, UdmRequest.RegisterSmsf put) {
-    boolean created = !smsfs.table.serves(row);
-    // One that the operator has ended has heard nothing, and its release is still to come.
-    boolean replaces =
-        created
-            ? smsfs.table.sinceIndex(row) > smsfs.table.writes.index(smsfs.table.placeOf(row))
-            : smsfs.otherThan(row, put.smsf()) != null;
-    Refusal refusal = smsRefusal(row);
-    if (refusal == null) {
-      var node = new NodeRegistration(NodeRegistration.Kind.SMSF, put.smsf(), put.number());
-      refusal = smsfs.register(entry, row, put.sent().by(put.smsf()), node);
-    }
-    if (refusal != null) {
-      return refusal.answer();
-    }
-    if (replaces) {
-      smsfs.table.noteReturn(entry, row);
-    }
-    eps.onRegisteredAtSmsf(entry, row);
-    return new ServingAnswer.NodeStored(created);
-  }
-
-  /** It names no sender, so it yields if it may be that of an SMSF that was lately replaced. */
-  private Answer releaseSmsf(Applying entry, int row, UdmRequest.Sent sent) {
-    NodeRegistration node = smsfs.table.node(row);
-    if (node != null && smsfs.table.returnedIndex(row) <= entry.latelyIndex()) {
-      smsfs.release(entry, row, sent.by(node.host()));
-    }
-    return Answer.DONE;
   }
 
   private Answer store(Applying entry, int row, UdmRequest.StoreGateway put) {

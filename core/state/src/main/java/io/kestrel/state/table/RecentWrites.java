@@ -1,7 +1,10 @@
 package io.kestrel.state.table;
 
+import io.kestrel.codec.Decoder;
+import io.kestrel.codec.Level;
 import io.kestrel.protocol.Refusal;
 import io.kestrel.state.entry.Applying;
+import io.kestrel.state.part.Chunks;
 import io.kestrel.store.Column;
 import io.kestrel.store.Memory;
 import io.kestrel.store.Rows;
@@ -22,7 +25,14 @@ public final class RecentWrites {
 
   public final Rows rows;
 
-  public RecentWrites(Memory memory) {
+  /** The kind of the chunk of {@link #earlier}. */
+  private final int earlierChunk;
+
+  /** The keys that have dropped out of their rows while recent. Null until one has. */
+  private @Nullable EarlierRequests earlier;
+
+  public RecentWrites(int earlierChunk, Memory memory) {
+    this.earlierChunk = earlierChunk;
     rows = new Rows(THIRD.end(), memory);
   }
 
@@ -57,18 +67,38 @@ public final class RecentWrites {
     return isRecent(entry, row)
         && (rows.get(row, LAST) == key
             || rows.get(row, SECOND) == key
-            || rows.get(row, THIRD) == key);
+            || rows.get(row, THIRD) == key
+            || (earlier != null
+                && earlier.indexOf(nameOf(row, key)) > Math.max(0, entry.expiredIndex())));
   }
 
   public void add(Applying entry, int row, long requestKey) {
     rows.growTo(row + 1);
     if (!has(entry, row, requestKey)) {
       boolean recent = isRecent(entry, row);
+      if (recent && rows.get(row, THIRD) != 0 && entry.since(Level.V10)) {
+        earlier().add(entry.index(), nameOf(row, rows.get(row, THIRD)), entry.index());
+      }
       rows.put(row, THIRD, recent ? rows.get(row, SECOND) : 0);
       rows.put(row, SECOND, recent ? rows.get(row, LAST) : 0);
       rows.put(row, LAST, partOf(requestKey));
     }
     rows.put(row, INDEX, entry.index());
+  }
+
+  /** Its owner saves the rows. */
+  public void saveEarlier(Chunks chunks) {
+    if (earlier != null) {
+      chunks.add(earlierChunk, earlier::save);
+    }
+  }
+
+  /** Returns false if the kind of chunk is another's. */
+  public boolean loadEarlier(int chunk, Decoder in) {
+    if (chunk == earlierChunk) {
+      earlier().load(in);
+    }
+    return chunk == earlierChunk;
   }
 
   public long bytes() {
@@ -78,6 +108,17 @@ public final class RecentWrites {
   /** RFC 6733 3: a sender may use an End-to-End id again after 4 minutes. */
   private boolean isRecent(Applying entry, int row) {
     return index(row) > Math.max(0, entry.expiredIndex());
+  }
+
+  private EarlierRequests earlier() {
+    if (earlier == null) {
+      earlier = new EarlierRequests();
+    }
+    return earlier;
+  }
+
+  private static long nameOf(int row, long key) {
+    return (long) row << KEY_BITS | key;
   }
 
   private static long partOf(long requestKey) {

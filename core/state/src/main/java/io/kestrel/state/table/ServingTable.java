@@ -34,9 +34,13 @@ public final class ServingTable {
   private static final Column KNOWN = RETURNED.next(44);
   private static final Column PURGED = KNOWN.next(1);
   private static final Column OWN = PURGED.next(1);
+  private static final Column DOUBTED = OWN.next(1);
 
   /** The chunks of {@link #own}. Only the table of AMFs has any. */
   private static final int OWN_CHUNKS = 250;
+
+  /** The first of the chunks of earlier writes, one for each kind. */
+  private static final int EARLIER_CHUNKS = 190;
 
   public final NodeRegistration.Kind kind;
 
@@ -69,9 +73,9 @@ public final class ServingTable {
     firstChunk = 230 + CHUNKS * kind.ordinal();
     this.kind = kind;
     own = new Blobs(OWN_CHUNKS, memory);
-    rows = new Rows(OWN.end(), memory);
+    rows = new Rows(DOUBTED.end(), memory);
     index = new KeyIndex(rows, SUBSCRIBER, memory);
-    writes = new RecentWrites(memory);
+    writes = new RecentWrites(EARLIER_CHUNKS + kind.ordinal(), memory);
   }
 
   public int places() {
@@ -97,7 +101,13 @@ public final class ServingTable {
         rows.get(place, OWN) == 0
             ? nodes.get((int) rows.get(place, NODE))
             : NodeRegistration.decode(new Decoder(own.get(row)));
-    return node.withPurged(rows.get(place, PURGED) != 0);
+    return node.withPurged(rows.get(place, PURGED) != 0).withDoubt(rows.get(place, DOUBTED) != 0);
+  }
+
+  /** The node that an answer may name. */
+  public @Nullable NodeRegistration confirmed(int row) {
+    NodeRegistration node = node(row);
+    return node == null || node.doubted() ? null : node;
   }
 
   public boolean serves(int row) {
@@ -126,13 +136,16 @@ public final class ServingTable {
 
   /** The same for a change in the node's record that is no new registration. */
   public void amend(Applying entry, int row, @Nullable NodeRegistration node) {
-    store(row, node, node != null && isShared(entry, node.withPurged(false)));
+    store(row, node, node != null && isShared(entry, node.withPurged(false).withDoubt(false)));
   }
 
   private void store(int row, @Nullable NodeRegistration node, boolean shared) {
     used.run();
     int place = take(row);
-    int id = node != null && shared ? nodes.acquire(node.withPurged(false)) : Catalogue.NONE;
+    int id =
+        node != null && shared
+            ? nodes.acquire(node.withPurged(false).withDoubt(false))
+            : Catalogue.NONE;
     nodes.release((int) rows.get(place, NODE));
     if (node != null && id == Catalogue.NONE) {
       own.put(row, Encoder.bytesOf(node));
@@ -142,6 +155,7 @@ public final class ServingTable {
     rows.put(place, NODE, id);
     rows.put(place, OWN, node != null && id == Catalogue.NONE ? 1 : 0);
     rows.put(place, PURGED, node != null && node.purged() ? 1 : 0);
+    rows.put(place, DOUBTED, node != null && node.doubted() ? 1 : 0);
     served.set(row, node != null);
   }
 
@@ -186,7 +200,7 @@ public final class ServingTable {
     }
   }
 
-  /** The bits in which this fingerprint differs from that of what the node was last told. */
+  /** The bits in which this fingerprint differs from the last that was noted before level 10. */
   public long news(int row, long fingerprint) {
     return get(row, KNOWN) ^ (fingerprint & KNOWN.max());
   }
@@ -212,23 +226,26 @@ public final class ServingTable {
       chunks.addRows(firstChunk + 2, writes.rows);
       own.save(chunks);
     }
+    writes.saveEarlier(chunks);
   }
 
   /** Returns false if the kind of chunk is another's. */
   public boolean load(int chunk, Decoder in) {
+
     switch (chunk - firstChunk) {
       case 0 -> nodes.load(in, NodeRegistration::decode);
       case 1 -> loadRows(in);
       case 2 -> writes.rows.load(in);
       default -> {
-        return kind == NodeRegistration.Kind.AMF && own.load(chunk, in);
+        return writes.loadEarlier(chunk, in)
+            || (kind == NodeRegistration.Kind.AMF && own.load(chunk, in));
       }
     }
     return true;
   }
 
   public long bytes() {
-    return (long) rows.size() * OWN.end() + writes.bytes() + own.bytes();
+    return (long) rows.size() * DOUBTED.end() + writes.bytes() + own.bytes();
   }
 
   public void close() {

@@ -50,6 +50,11 @@ public final class Items {
     return found == null ? null : found.item();
   }
 
+  public boolean hasAny(Item.Kind kind) {
+    int first = -placeOf(new Item.Ref(kind, "")) - 1; // No item has that name.
+    return first < sorted.size() && sorted.get(first).ref().kind() == kind;
+  }
+
   public boolean areOpen(List<Item.Ref> refs) {
     for (Item.Ref ref : refs) {
       if (placeOf(ref) < 0 || closed.contains(ref)) {

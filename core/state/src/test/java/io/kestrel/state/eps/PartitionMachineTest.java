@@ -30,6 +30,7 @@ import io.kestrel.state.Snapshots;
 import io.kestrel.state.entry.Command;
 import io.kestrel.state.entry.EntryTimes;
 import io.kestrel.state.notice.Owed;
+import io.kestrel.state.table.EarlierRequests;
 import io.kestrel.state.table.Epochs;
 import io.kestrel.state.table.ShardTables;
 import java.util.List;

@@ -17,6 +17,7 @@ import io.kestrel.protocol.Request;
 import io.kestrel.protocol.ServingNode;
 import io.kestrel.state.entry.Command;
 import io.kestrel.state.notice.Carrier;
+import io.kestrel.state.table.EarlierRequests;
 import io.kestrel.state.table.SubscriberTable;
 import java.util.List;
 import java.util.stream.IntStream;

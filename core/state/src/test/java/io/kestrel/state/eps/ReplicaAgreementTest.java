@@ -169,7 +169,7 @@ class ReplicaAgreementTest {
             state.provisioned(),
             state.drainedSites(),
             state.movingSite(),
-            state.eps.isSweeping(),
+            state.eps.nodes.isSweeping(),
             state.ims.scscfNotices.isSweeping()));
   }
 

@@ -80,7 +80,7 @@ class RestoredNetworksTest {
   }
 
   private List<Integer> cancelled() {
-    for (phones.reload(); phones.state().eps.isSweeping(); phones.reload()) {
+    for (phones.reload(); phones.state().eps.nodes.isSweeping(); phones.reload()) {
       phones.sweep();
     }
     return IntStream.range(0, 3).filter(phone -> !phones.owed(phone).isEmpty()).boxed().toList();

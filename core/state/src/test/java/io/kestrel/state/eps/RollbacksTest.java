@@ -263,7 +263,12 @@ class RollbacksTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"V9, PROMPT, true", "V9, REPEATED, false", "V9, UNDATED, false", "V8, PROMPT, false"})
+  @CsvSource({
+    "V10, PROMPT, true",
+    "V10, REPEATED, false",
+    "V10, UNDATED, false",
+    "V9, PROMPT, false"
+  })
   void aUlrThatCameAfterTheLastWasStoredIsLaterWhateverItsClockSays(
       Level level, Timing timing, boolean wins) {
     phones.level = level;

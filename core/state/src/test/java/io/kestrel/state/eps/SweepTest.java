@@ -62,7 +62,7 @@ class SweepTest {
       step();
     }
     assertThat(told).containsOnly(1);
-    assertThat(phones.state().eps.isSweeping()).isFalse();
+    assertThat(phones.state().eps.nodes.isSweeping()).isFalse();
   }
 
   private void step() {

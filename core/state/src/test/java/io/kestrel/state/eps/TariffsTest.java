@@ -457,7 +457,7 @@ class TariffsTest {
 
   /** Each step starts from a snapshot. */
   private void sweep() {
-    for (phones.reload(); phones.state().eps.isSweeping(); phones.reload()) {
+    for (phones.reload(); phones.state().eps.nodes.isSweeping(); phones.reload()) {
       phones.sweep();
     }
   }

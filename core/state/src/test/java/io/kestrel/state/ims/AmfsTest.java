@@ -19,6 +19,7 @@ import io.kestrel.protocol.CopyOutcome;
 import io.kestrel.protocol.Digits;
 import io.kestrel.protocol.Hashes;
 import io.kestrel.protocol.Host;
+import io.kestrel.protocol.ImsiRange;
 import io.kestrel.protocol.Maintenance;
 import io.kestrel.protocol.NodeRegistration;
 import io.kestrel.protocol.Notice;
@@ -37,6 +38,8 @@ import io.kestrel.protocol.UdmRequest;
 import io.kestrel.protocol.UdmRequest.Sent;
 import io.kestrel.state.entry.Command;
 import io.kestrel.state.entry.Settlement;
+import io.kestrel.state.notice.Owed;
+import io.kestrel.state.notice.ScscfDebts;
 import java.util.List;
 import java.util.Objects;
 import org.junit.jupiter.api.Test;
@@ -371,6 +374,29 @@ class AmfsTest {
   }
 
   @Test
+  void anotherEditEndsNoRegistrationOfAnAmfThatHasYetToSubscribeAgain() {
+    user.succeed(put(ONE));
+    user.succeed(subscription());
+    user.put(subscriber(IMSI, NUMBER + 1, 0, false));
+    user.succeed(put(amf("000001", "restarted", "one")));
+    change(Attributes.NONE);
+    assertThat(user.notices()).singleElement().isInstanceOf(Notice.AmfUpdate.class);
+  }
+
+  @Test
+  void aNewSimMovesToAnAmfThatShowsItselfOnlyThenOnceThatHasAnswered() {
+    user.succeed(new Maintenance.Suspect(0, List.of()));
+    user.put(subscriber(IMSI, NUMBER, 1, false));
+    assertThat(user.call(ulr(ATTACH))).isEqualTo(HELD);
+    settle();
+    user.succeed(ulr(ATTACH));
+    UdmRequest.RegisterAmf move = put(ONE);
+    assertThat(user.call(move)).isEqualTo(HELD);
+    user.answerAtOnce(CopyOutcome.ACCEPTED);
+    user.succeed(move);
+  }
+
+  @Test
   void anAgentsGuessReplacesNoStoredSubscription() {
     user.succeed(put(ONE));
     user.succeed(subscription());
@@ -471,10 +497,10 @@ class AmfsTest {
   }
 
   @Test
-  void afterARestoreAPurgeExcusesNoAmf() {
+  void afterALossAPurgeExcusesNoAmf() {
     user.succeed(put(ONE));
     user.succeed(purge(ONE));
-    user.succeed(new Maintenance.Suspect(0, List.of()));
+    user.apply(new Command.CoverWaiver(user.state().epochs.coveredWaiver + 2));
 
     user.put(subscriber(IMSI, NUMBER, 1, false));
 
@@ -749,6 +775,159 @@ class AmfsTest {
         .containsExactly(gateway);
     var data = (ServingAnswer.UdmData) user.state().serving.udm.read(new UdmRequest.Read(IMSI, 0));
     assertThat(data.subscription().gateways()).containsExactly(gateway);
+  }
+
+  @Test
+  void aReplacedSimOfAnotherHssRegistersAtNoAmfBeforeItsMmeHasDroppedIt() {
+    List<ImsiRange> range = List.of(ImsiRange.of("00101", "00101"));
+    user.succeed(new Request.RoutedUlr(IMSI, MME));
+    user.put(subscriber(IMSI, NUMBER, 1, false));
+    assertThat(user.call(put(ONE))).isEqualTo(YIELDED);
+    assertThat(user.call(initial(ONE))).isEqualTo(HELD);
+    user.succeed(new Maintenance.Suspect(0, List.of(MME), range));
+    assertThat(user.call(initial(ONE))).isEqualTo(HELD);
+    settle();
+    user.succeed(initial(ONE));
+  }
+
+  @Test
+  void aMigratedPhonesMmeIsCancelledUnlessThePhoneStaysInBothCores() {
+    user.succeed(new Request.RoutedUlr(IMSI, MME));
+    user.succeed(new UdmRequest.RegisterAmf(IMSI, ONE, 0, 0, true, true, prompt()));
+    assertThat(user.owed()).isEmpty();
+    user.succeed(put(ONE));
+    assertThat(user.owed()).extracting(Owed::target).containsExactly(MME);
+  }
+
+  @Test
+  void anOldSimsMmeDoesNotTakeTheNewSimFromItsAmf() {
+    user.succeed(ulr(ATTACH));
+    user.succeed(put(ONE));
+    user.put(subscriber(IMSI, NUMBER, 1, false));
+    user.answer(owed -> owed.kind().isForMme() ? CopyOutcome.UNWRITTEN : CopyOutcome.ACCEPTED);
+    user.succeed(initial(TWO));
+    Request.UpdateLocation ofOldSim = ulr(ATTACH);
+    assertThat(user.call(ofOldSim)).isEqualTo(HELD);
+    user.answerAtOnce(CopyOutcome.ACCEPTED);
+    assertThat(user.call(ofOldSim)).isEqualTo(YIELDED);
+    assertThat(stored()).isEqualTo(TWO);
+  }
+
+  @Test
+  void anAmfThatTheOldSimHadLeftHoldsOnlyItselfBack() {
+    user.succeed(put(ONE));
+    user.succeed(put(TWO));
+    user.put(subscriber(IMSI, NUMBER, 1, false));
+    for (int copy = 0; copy < 4; copy++) {
+      user.answer(owed ->
+          owed.target().name().equals(ONE.guami()) ? CopyOutcome.REFUSED : CopyOutcome.ACCEPTED);
+    }
+    assertThat(user.call(put(ONE))).isEqualTo(YIELDED);
+    assertThat(user.call(initial(ONE))).isEqualTo(HELD);
+    user.succeed(ulr(ATTACH));
+  }
+
+  @Test
+  void anAmfThatPurgesTheOldSimByItselfHoldsNothingBack() {
+    user.succeed(put(ONE));
+    user.put(subscriber(IMSI, NUMBER, 1, false));
+    user.succeed(purge(ONE));
+    assertThat(user.call(ulr(ATTACH))).as("it may have crossed the registration").isEqualTo(HELD);
+    user.waitLong();
+    user.succeed(purge(ONE));
+    user.succeed(ulr(ATTACH));
+  }
+
+  @Test
+  void anAmfThatRefusesTheCallToRegisterGetsTheOtherReasonOnlyIfItMustDropThePhone() {
+    for (int keys = 0; keys < 2; keys++) {
+      user.succeed(initial(ONE));
+      user.put(subscriber(IMSI, NUMBER + 1, keys, false));
+      for (int copy = 0; copy < 3; copy++) {
+        assertThat(user.notices()).containsExactly(told("one", Reason.REREGISTRATION_REQUIRED));
+        user.answerAtOnce(CopyOutcome.REFUSED);
+      }
+      assertThat(user.notices())
+          .containsExactly(
+              told(
+                  "one",
+                  keys == 0 ? Reason.REREGISTRATION_REQUIRED : Reason.SUBSCRIPTION_WITHDRAWN));
+    }
+  }
+
+  @Test
+  void aBarHurriesTheNoticeThatItsAmfHasRefusedForAnotherReason() {
+    user.succeed(initial(ONE));
+    user.put(subscriber(IMSI, NUMBER + 1, 0, false));
+    for (int copy = 0; copy < 3; copy++) {
+      user.answerAtOnce(CopyOutcome.REFUSED);
+    }
+    user.put(subscriber(IMSI, NUMBER + 1, 0, true));
+    assertThat(user.owed()).singleElement().matches(owed -> !ScscfDebts.isIgnored(owed));
+    assertThat(user.notices()).containsExactly(told("one", Reason.SUBSCRIPTION_WITHDRAWN));
+  }
+
+  @Test
+  void aLateSmsfYieldsToItsOwnReleaseAndToTheMoveToAnMme() {
+    for (Request.Change later : List.of(new UdmRequest.ReleaseSmsf(IMSI, prompt()), ulr(0))) {
+      user.succeed(put(ONE));
+      user.waitLong();
+      user.succeed(later);
+      assertThat(user.call(late(smsf("one")))).isEqualTo(YIELDED);
+    }
+  }
+
+  @Test
+  void aReleaseThatHasYieldedIsNotConfirmed() {
+    user.succeed(smsf("one"));
+    assertThat(user.call(late(new UdmRequest.ReleaseSmsf(IMSI, prompt())))).isEqualTo(YIELDED);
+  }
+
+  @Test
+  void aReportAboutAFormerMmeOrSmsfStopsNoTextOn5g() {
+    var centre = new ServiceCentre(new Host("centre", "epc"), NUMBER);
+    var srr = new Request.RouteSms(IMSI, Digits.NONE, List.of(), false);
+    user.succeed(ulr(ATTACH));
+    user.succeed(put(ONE));
+    user.succeed(smsf("two"));
+    user.waitLong();
+    for (String tried : List.of("mme", "one", "two")) {
+      user.succeed(
+          new PeerReport.ReportDelivery(
+              IMSI,
+              Digits.NONE,
+              centre,
+              PeerReport.DeliveryCause.ABSENT,
+              false,
+              0,
+              Hashes.hostKey(tried)));
+      assertThat(user.call(srr))
+          .isInstanceOf(tried.equals("two") ? Answer.Absent.class : ServingAnswer.ViaSmsf.class);
+    }
+  }
+
+  @Test
+  void aNewDefaultDnnOrBreakoutOrListOfHomeNetworksHasThePhoneRegisterAgain() {
+    Apn first = Profile.DEFAULT.apns().getFirst();
+    Apn second =
+        new Apn(first.contextId() + 1, "ims", 0, 5, 1, false, false, 1, 1, Attributes.NONE);
+    Apn local = second.with(Attributes.NONE.with(Attribute.LOCAL_BREAKOUT, "true"));
+    Profile profile = user.state().eps.profileOf(row());
+    user.succeed(
+        new Provision.PutProfile(0, profile.with(List.of(first, second), Attributes.NONE)));
+    Amf partner = Amf.of(IMSI, Amf.guami("208", "01", "000001"), "id1", uriAt("one"));
+    for (Request.Change edit :
+        List.<Request.Change>of(
+            new Provision.PutProfile(0, profile.with(List.of(second, first), Attributes.NONE)),
+            new Provision.PutProfile(0, profile.with(List.of(local, first), Attributes.NONE)),
+            new Maintenance.ChangeHome(0, List.of(Digits.pack("20801"))))) {
+      user.succeed(initial(partner));
+      user.succeed(subscription());
+      user.succeed(edit);
+      user.apply(new Command.Sweep());
+      assertThat(user.notices()).containsExactly(told("one", Reason.REREGISTRATION_REQUIRED));
+      settle();
+    }
   }
 
   private UdmRequest.RegisterSmsf smsf(String name) {

@@ -33,6 +33,7 @@ import io.kestrel.state.entry.EntryTimes;
 import io.kestrel.state.entry.Settlement;
 import io.kestrel.state.notice.Owed;
 import java.util.List;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** A partition with one VoLTE subscriber, in which time passes only when a test says so. */
@@ -208,10 +209,16 @@ final class OneUser {
   }
 
   void answerAtOnce(CopyOutcome outcome) {
+    answer(_ -> outcome);
+  }
+
+  void answer(Function<Owed, CopyOutcome> outcomes) {
     send();
     var ends = new Settlement(0);
-    if (outcome != CopyOutcome.UNANSWERED) {
-      owed().forEach(owed -> ends.addEnd(owed.id(), outcome));
+    for (Owed owed : owed()) {
+      if (outcomes.apply(owed) != CopyOutcome.UNANSWERED) {
+        ends.addEnd(owed.id(), outcomes.apply(owed));
+      }
     }
     apply(new Command.Settle(0, ends));
   }

@@ -13,13 +13,16 @@ import io.kestrel.protocol.Attributes;
 import io.kestrel.protocol.CopyOutcome;
 import io.kestrel.protocol.Digits;
 import io.kestrel.protocol.Host;
+import io.kestrel.protocol.ImsAnswer;
 import io.kestrel.protocol.ImsRequest;
+import io.kestrel.protocol.ImsiRange;
 import io.kestrel.protocol.Maintenance;
 import io.kestrel.protocol.NodeRegistration;
 import io.kestrel.protocol.Notice;
 import io.kestrel.protocol.Notice.Termination.Reason;
 import io.kestrel.protocol.PdnGateway;
 import io.kestrel.protocol.PeerReport;
+import io.kestrel.protocol.Profile;
 import io.kestrel.protocol.Provision;
 import io.kestrel.protocol.Refusal;
 import io.kestrel.protocol.Request;
@@ -32,6 +35,7 @@ import io.kestrel.protocol.SimStatus;
 import io.kestrel.protocol.Srvcc;
 import io.kestrel.protocol.Subscriber;
 import io.kestrel.state.entry.Command;
+import io.kestrel.state.notice.Owed;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -45,6 +49,8 @@ class ServingNodesTest {
       Attributes.NONE
           .with(Attribute.SMS_GATEWAY, "named.example.org")
           .with(Attribute.SMS_GATEWAY_NUMBER, "99866");
+
+  private static final List<ImsiRange> EVERYONE = List.of(ImsiRange.of("00101", "00101"));
 
   private final OneUser user = new OneUser();
 
@@ -212,6 +218,7 @@ class ServingNodesTest {
     user.succeed(nor("first"));
     assertThat(user.notices()).isEmpty();
 
+    user.waitLong();
     user.succeed(sar("second"));
     assertThat(user.notices())
         .singleElement()
@@ -231,6 +238,24 @@ class ServingNodesTest {
     user.retransmitted();
     assertThat(user.call(sar("second"))).isEqualTo(Refusal.OLD_COPY.answer());
     assertThat(pdnGateways()).containsExactly(pdn("third"));
+  }
+
+  @Test
+  void aNodeHearsOfItsOwnGatewayIfANoticeOfTheFormerMayHaveCrossedItsReport() {
+    attachAndRegister();
+    user.succeed(sar("first"));
+    user.answerAtOnce(CopyOutcome.ACCEPTED);
+    user.succeed(nor("second"));
+    assertThat(user.owed()).extracting(Owed::kind).contains(Owed.Kind.UPDATE);
+
+    user.answer(CopyOutcome.ACCEPTED);
+    user.answer(CopyOutcome.ACCEPTED);
+    user.succeed(nor("third"));
+    assertThat(user.owed()).extracting(Owed::kind).containsExactly(Owed.Kind.AAA_PUSH);
+
+    user.answerAtOnce(CopyOutcome.ACCEPTED);
+    user.succeed(sar("fourth"));
+    assertThat(user.owed()).extracting(Owed::kind).contains(Owed.Kind.AAA_PUSH);
   }
 
   @Test
@@ -340,6 +365,81 @@ class ServingNodesTest {
   }
 
   /** As an agent passes on a request with the T flag. */
+  @Test
+  void aReportAboutAFormerGatewayKeepsNoTextFromItsSuccessor() {
+    attach();
+    user.succeed(gateway(TWO, NUMBER));
+    user.waitLong();
+    for (Host tried : List.of(ONE, TWO)) {
+      user.succeed(
+          new PeerReport.ReportDelivery(
+              IMSI,
+              NUMBER,
+              CENTRE,
+              PeerReport.DeliveryCause.ABSENT,
+              false,
+              Absence.UNEXPLAINED,
+              tried.key(),
+              PeerReport.Paths.GATEWAY));
+      assertThat(routed() instanceof ServingAnswer.ViaGateway).isEqualTo(tried.equals(ONE));
+    }
+  }
+
+  @Test
+  void aGatewaysLateRegistrationYieldsToItsOwnLeavingAlsoBesideAnother() {
+    user.succeed(gateway(TWO, NUMBER));
+    user.waitLong();
+    user.succeed(gateway(ONE, Digits.NONE));
+    user.retransmitted();
+    assertThat(user.call(gateway(ONE, NUMBER))).isEqualTo(Refusal.OLD_COPY.answer());
+  }
+
+  @Test
+  void theLossOfRoamingEndsARegistrationOnWifiAndItsGrantDoesNot() {
+    user.succeed(aaa(ONE, AaaStep.REGISTER));
+    Profile roams = user.state().eps.profileOf(user.state().subscribers.find(IMSI));
+    user.succeed(
+        new Provision.PutProfile(
+            0,
+            new Profile(roams.name(), 1, 1, 0, false, true, 0, roams.apns(), roams.attributes())));
+    sweep(user);
+    assertThat(user.notices()).containsExactly(TERMINATED);
+
+    user.answer(CopyOutcome.ACCEPTED);
+    user.answer(CopyOutcome.ACCEPTED);
+    user.succeed(aaa(ONE, AaaStep.REGISTER));
+    user.succeed(new Provision.PutProfile(0, roams));
+    sweep(user);
+    assertThat(user.notices()).singleElement().isInstanceOf(Notice.AaaPush.class);
+  }
+
+  @Test
+  void aSpareScscfThatFetchesADeadOnesUserHearsOfItsBar() {
+    user.register(OneUser.FIRST);
+    user.succeed(new Maintenance.Release(0, EVERYONE, EVERYONE));
+    user.succeed(user.sar(OneUser.SECOND, ImsRequest.AssignmentType.NO_ASSIGNMENT, ""));
+    user.put(OneUser.subscriber(IMSI, NUMBER, 0, true));
+    assertThat(user.owed())
+        .anyMatch(owed ->
+            owed.kind() == Owed.Kind.TERMINATION && owed.target().equals(OneUser.SECOND.host()));
+  }
+
+  @Test
+  void aRegistrationInTheImsThatWeNeverSawIsNotRefreshedWithANewNumber() {
+    user.put(OneUser.subscriber(IMSI, NUMBER + 1, 0, false));
+    assertThat(user.call(user.sar(OneUser.FIRST, ImsRequest.AssignmentType.RE_REGISTRATION, "")))
+        .isEqualTo(ImsAnswer.Outcome.ERROR_IN_ASSIGNMENT_TYPE.answer());
+    user.register(OneUser.FIRST);
+  }
+
+  @Test
+  void norWithNewKeys() {
+    user.put(OneUser.subscriber(IMSI, NUMBER, 1, false));
+    assertThat(user.call(user.sar(OneUser.FIRST, ImsRequest.AssignmentType.RE_REGISTRATION, "")))
+        .isEqualTo(Refusal.BARRED.answer());
+    user.register(OneUser.FIRST);
+  }
+
   private static Request.Change copyOf(PeerReport report) {
     return (Request.Change) Age.RETRANSMITTED.mark(report);
   }

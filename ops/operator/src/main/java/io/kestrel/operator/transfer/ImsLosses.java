@@ -52,7 +52,7 @@ final class ImsLosses {
       throws IOException {
     this.backup = backup;
     pnrs = new OwedPnrs(lastDebts);
-    nodes = new NodeLosses(Set.copyOf(lastItems).equals(Set.copyOf(backup.items())));
+    nodes = new NodeLosses(Set.copyOf(lastItems).equals(Set.copyOf(backup.items())), lastDebts);
     services = servicesIn(backup.items());
     Function<Plan, Optional<ImsService>> lastServices = servicesIn(lastItems);
     Map<ImsRegistration, ImsRegistration> shared = new HashMap<>();

@@ -3,8 +3,11 @@ package io.kestrel.operator.transfer;
 import io.kestrel.backup.BackupReader;
 import io.kestrel.protocol.Debt;
 import io.kestrel.protocol.Hashes;
+import io.kestrel.protocol.Host;
 import io.kestrel.protocol.NodeRegistration;
 import io.kestrel.protocol.Subscriber;
+import io.kestrel.protocol.Uncancelled;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -20,13 +23,23 @@ final class NodeLosses {
   private final Map<List<NodeRegistration>, List<NodeRegistration>> shared = new HashMap<>();
   private final boolean sameCatalogue;
 
-  NodeLosses(boolean sameCatalogue) {
+  /** By IMSI, the AMFs that had yet to hear at the end that they are to drop the phone. */
+  private final Long2ObjectHashMap<List<Host>> formerAmfs = new Long2ObjectHashMap<>();
+
+  NodeLosses(boolean sameCatalogue, List<Uncancelled> lastDebts) {
     this.sameCatalogue = sameCatalogue;
+    for (Uncancelled owed : lastDebts) {
+      if (owed.debt().cause().isOfAmf() && owed.debt().cause() != Debt.Cause.AMF_DATA) {
+        for (long imsi : owed.imsis()) {
+          formerAmfs.computeIfAbsent(imsi, _ -> new ArrayList<>(1)).add(owed.debt().peer());
+        }
+      }
+    }
   }
 
   void onLatest(Subscriber row, List<NodeRegistration> nodes) {
     users.remove(row.imsi());
-    if (!nodes.isEmpty()) {
+    if (!nodes.isEmpty() || formerAmfs.containsKey(row.imsi())) {
       users.put(
           row.imsi(),
           new Known(
@@ -54,22 +67,33 @@ final class NodeLosses {
   Stream<Debt> debtsOf(BackupReader.Entry restored) {
     Subscriber row = restored.subscriber();
     Known last = users.get(row.imsi());
-    if (last == null
-        || (sameCatalogue
-            && !restored.deleted()
-            && last.keyHash == Hashes.of(row.keys())
-            && last.serviceHash == serviceHashOf(row))) {
+    if (last == null) {
       return Stream.empty();
     }
-    return last.nodes.stream()
-        .flatMap(node -> causesFor(node.kind()).map(cause -> new Debt(node.host(), cause)));
+    boolean replaced = restored.deleted() || last.keyHash != Hashes.of(row.keys());
+    if (!replaced && sameCatalogue && last.serviceHash == serviceHashOf(row)) {
+      return Stream.empty();
+    }
+    List<Host> former = replaced ? formerAmfs.getOrDefault(row.imsi(), List.of()) : List.of();
+    return Stream.concat(
+        former.stream().map(amf -> new Debt(amf, Debt.Cause.AMF_OLD_SIM)),
+        last.nodes.stream()
+            .flatMap(node ->
+                causesFor(node.kind(), replaced).map(cause -> new Debt(node.host(), cause))));
   }
 
-  /** The cluster owes the first if the node no longer serves, and else the second. */
-  private static Stream<Debt.Cause> causesFor(NodeRegistration.Kind kind) {
+  /**
+   * The cluster owes the first if the node no longer serves, and else the second.
+   *
+   * @param replaced whether the restore ends the SIM that the node has
+   */
+  private static Stream<Debt.Cause> causesFor(NodeRegistration.Kind kind, boolean replaced) {
     return switch (kind) {
       case AAA_SERVER -> Stream.of(Debt.Cause.AAA_TERMINATION, Debt.Cause.AAA_PROFILE);
-      case AMF -> Stream.of(Debt.Cause.AMF_WITHDRAWAL, Debt.Cause.AMF_DATA);
+      case AMF ->
+          replaced
+              ? Stream.of(Debt.Cause.AMF_OLD_SIM)
+              : Stream.of(Debt.Cause.AMF_WITHDRAWAL, Debt.Cause.AMF_DATA);
       case IP_SM_GW, SMSF -> Stream.empty();
     };
   }

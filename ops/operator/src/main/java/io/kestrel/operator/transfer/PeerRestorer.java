@@ -8,14 +8,17 @@ import io.kestrel.api.RenewedDebts;
 import io.kestrel.api.WaitingTexts;
 import io.kestrel.backup.BackupReader;
 import io.kestrel.backup.Whereabouts;
+import io.kestrel.codec.Level;
 import io.kestrel.protocol.Debt;
 import io.kestrel.protocol.Host;
+import io.kestrel.protocol.ImsData;
 import io.kestrel.protocol.Subscriber;
 import io.kestrel.protocol.Uncancelled;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
@@ -40,12 +43,14 @@ final class PeerRestorer {
   private final BackupFile.End end;
   private final ImsLosses ims;
   private final Consumer<String> warnings;
+  private final boolean takesDoubts;
   private Set<Long> setAside = Set.of();
 
   PeerRestorer(AdminClient api, BackupFile backup, Consumer<String> warnings) throws IOException {
     this.api = new Patience(api, warnings);
     this.backup = backup;
     this.warnings = warnings;
+    takesDoubts = Objects.requireNonNullElse(api.status().level(), 0) >= Level.V10.number();
     end = backup.end();
     ims = new ImsLosses(backup, end.facts().items(), end.facts().uncancelled());
   }
@@ -56,8 +61,15 @@ final class PeerRestorer {
     return this;
   }
 
-  Subscriber atLastScscf(Subscriber row) {
-    return ims.atLastScscf(row);
+  /**
+   * With the nodes that had it at a folder's end. Those of a single file may have changed since.
+   */
+  Subscriber atLastNodes(Subscriber row) {
+    ImsData data = row.imsData();
+    if (backup.choice() != null || data == null) {
+      return ims.atLastScscf(row);
+    }
+    return row.withImsData(takesDoubts ? data.withDoubtedNodes() : data.withNodes(List.of()));
   }
 
   void run() throws IOException {

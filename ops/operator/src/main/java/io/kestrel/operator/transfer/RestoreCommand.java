@@ -170,7 +170,7 @@ public final class RestoreCommand extends ApiCommand {
     raiseSurcharge(api, restore.surcharge());
     var rows = new Restorer(api, backup, 0, this::warn);
     PeerRestorer peers = restoring ? new PeerRestorer(api, backup, this::warn) : null;
-    if (!(peers == null ? rows : rows.amending(peers::atLastScscf)).write(backup.items())) {
+    if (!(peers == null ? rows : rows.amending(peers::atLastNodes)).write(backup.items())) {
       fail();
     }
     if (peers != null) {

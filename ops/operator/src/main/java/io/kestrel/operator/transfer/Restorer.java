@@ -60,7 +60,11 @@ final class Restorer {
   private final @Nullable ImsData noImsData;
 
   private final Patience patience;
-  private UnaryOperator<Subscriber> amendment = row -> row;
+
+  /** Nodes do not go back in time, so only a new cluster is given any. */
+  private UnaryOperator<Subscriber> amendment =
+      row -> row.imsData() == null ? row : row.withImsData(row.imsData().withoutNodes());
+
   private volatile boolean whole = true;
 
   /** The IMSIs that were refused since a bug has set them aside. */

@@ -3,6 +3,7 @@ package io.kestrel.operator.transfer;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.backup.Span;
+import io.kestrel.protocol.Amf;
 import io.kestrel.protocol.Attribute;
 import io.kestrel.protocol.Attributes;
 import io.kestrel.protocol.Debt;
@@ -59,6 +60,14 @@ class ImsLossesTest extends WrittenFolder {
         .contains(new Debt(server, Cause.AAA_TERMINATION));
     assertThat(losses.atLastScscf(oldSim.withImsData(onWifi)).imsData()).isEqualTo(ImsData.NONE);
     assertThat(losses.atLastScscf(USER).imsData()).isEqualTo(onWifi);
+  }
+
+  @Test
+  void everyRegistrationWaitsForTheAmfOfASimWhoseKeysGoBack() throws IOException {
+    var amf = NodeRegistration.ofAmf(new Amf("amf-00101-000001", "id", "http://amf/{supi}", ""), 0);
+    Subscriber thief = USER.withImsData(ImsData.NONE.withNodes(List.of(amf)));
+    assertThat(debts(user("4477", 1, false), thief, "aaa://first"))
+        .containsExactly(new Debt(amf.host(), Cause.AMF_OLD_SIM));
   }
 
   @Test

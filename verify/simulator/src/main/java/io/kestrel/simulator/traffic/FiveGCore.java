@@ -174,6 +174,7 @@ public final class FiveGCore {
     var put =
         new UdmRequest.RegisterAmf(imsi(user), record(at), 0, 0, initial, moves(user).dual, sent());
     Move move = moves(user).begin(Kind.AT_AMF, amf, initial);
+    move.mayBeForgotten = !isAtLevel10();
     lastRegistration = new Registration(put, move);
     int life = lives[amf];
     Reply reply = new Reply();
@@ -432,7 +433,7 @@ public final class FiveGCore {
     }
     world.trace(() -> "5G: a notice leaves for " + at);
     if (world.chance(failingShare)) {
-      if (notice instanceof Notice.AmfUpdate && world.chance(0.5)) {
+      if (notice instanceof Notice.AmfUpdate && isAtLevel10() && world.chance(0.5)) {
         // It ends the registration once the log has it, as an operator's change would.
         moves(at.user).begin(Kind.OF_OPERATOR, NOBODY, false).end(Outcome.IN_DOUBT);
         cluster.tally().add("5G: rejected updates", 1);
@@ -566,6 +567,10 @@ public final class FiveGCore {
 
   private static int amfIn(String uri) {
     return uri.charAt("http://amf".length()) - '0';
+  }
+
+  private boolean isAtLevel10() {
+    return cluster.agents().stream().allMatch(agent -> agent.level().atLeast(Level.V10));
   }
 
   private Sent sent() {

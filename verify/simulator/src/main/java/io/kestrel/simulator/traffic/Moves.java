@@ -45,6 +45,9 @@ final class Moves {
     private boolean acknowledged;
     private boolean copied;
 
+    /** Whether it began before level 10, when a row kept only the keys of its last writes. */
+    boolean mayBeForgotten;
+
     private Move(Kind kind, int node, boolean anew) {
       this.kind = kind;
       this.node = node;
@@ -74,6 +77,7 @@ final class Moves {
     /** Once its key is forgotten, a copy yields only by its age. */
     private boolean mayBeCopiedUnknown() {
       return copied
+          && mayBeForgotten
           && all.stream()
                   .filter(other -> other.kind == Kind.AT_AMF && !other.equals(this))
                   .filter(other -> other.endNanos >= startNanos)

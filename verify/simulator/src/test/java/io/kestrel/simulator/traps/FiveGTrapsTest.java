@@ -168,7 +168,7 @@ class FiveGTrapsTest {
         Reply first = core.register(0, USER, A, true);
         IntFunction<Reply> copy = core.copyOfLast(dated);
         story.succeed(first);
-        for (int later = dated ? 4 : 2; later > 0; later--) { // Only the last three keys are kept.
+        for (int later = 0; later < 4; later++) {
           story.succeed(core.register(1, USER, B, false));
         }
         story.run(1000);

@@ -24,7 +24,9 @@ final class S6cFields {
 
   final RequestFields common;
 
-  long failedMmeKey;
+  private long failedMmeKey;
+  private long failedSmsfKey;
+  private long failedGatewayKey;
   boolean knowsSmsfs;
 
   /** Set if the SC-Address is no number. That fails only a request that must store it. */
@@ -52,6 +54,8 @@ final class S6cFields {
     byGateway = null;
     absence = Absence.UNEXPLAINED;
     failedMmeKey = PeerReport.ReportDelivery.NO_MME;
+    failedSmsfKey = failedMmeKey;
+    failedGatewayKey = failedMmeKey;
   }
 
   void read(AvpReader avps) {
@@ -88,6 +92,14 @@ final class S6cFields {
         : PeerReport.Paths.BOTH;
   }
 
+  /** The node that the outcome is about. */
+  long failedKey() {
+    if (paths() == PeerReport.Paths.GATEWAY) {
+      return failedGatewayKey;
+    }
+    return failedMmeKey == PeerReport.ReportDelivery.NO_MME ? failedSmsfKey : failedMmeKey;
+  }
+
   boolean has(Avp avp) {
     return common.has(avp);
   }
@@ -110,8 +122,13 @@ final class S6cFields {
 
   /** A node without an MME's name may be an SMS router, which tried an MME that it hides. */
   private void readFailedNode(AvpReader node) {
-    if (node.find(Avp.MME_NAME)) {
-      failedMmeKey = Hashes.hostKey(node.text());
+    while (node.next()) {
+      switch (node.avp()) {
+        case MME_NAME -> failedMmeKey = Hashes.hostKey(node.text());
+        case SMSF_3GPP_NAME -> failedSmsfKey = Hashes.hostKey(node.text());
+        case IP_SM_GW_NAME -> failedGatewayKey = Hashes.hostKey(node.text());
+        default -> {}
+      }
     }
   }
 

@@ -134,7 +134,7 @@ final class S6cHandler implements Handler {
     PeerReport.DeliveryCause cause = fields.deliveryCause();
     boolean singleAttempt = (fields.flags & RDR_SINGLE_ATTEMPT) != 0;
     int absence = fields.absence;
-    long mmeKey = fields.failedMmeKey;
+    long mmeKey = fields.failedKey();
     PeerReport.Paths paths = fields.paths();
     return imsi ->
         new PeerReport.ReportDelivery(

@@ -1,17 +1,17 @@
-package io.kestrel.state.eps;
+package io.kestrel.state.table;
 
 import io.kestrel.codec.Decoder;
 import io.kestrel.codec.Encoder;
 import org.agrona.collections.Long2LongHashMap;
 
 /**
- * The last ULRs to drop out of their rows, which hold three each. A late copy of one is known by
- * its key, and not by a clock.
+ * The last requests to drop out of their rows, which hold three each. A late copy of one is known
+ * by its key, and not by a clock.
  */
-final class EarlierRequests {
-  static final int CAPACITY = 512;
+public final class EarlierRequests {
+  public static final int CAPACITY = 512;
 
-  /** By key, an entry that is no earlier than the ULR's. */
+  /** By key, an entry that is no earlier than the request's. */
   private final Long2LongHashMap indexes = new Long2LongHashMap(0);
 
   /** A ring of the keys, in the order in which they came. */
@@ -19,15 +19,19 @@ final class EarlierRequests {
 
   private int oldest;
 
-  /** No ULR that was applied after this entry is forgotten. It is 0 until the first of format 6. */
+  /**
+   * No request that was applied after this entry is forgotten. It is 0 until the first of format 6.
+   */
   private long lostIndex;
 
-  long lostIndex() {
+  public long lostIndex() {
     return lostIndex == 0 ? Long.MAX_VALUE : lostIndex;
   }
 
-  /** The entry at {@code index} has pushed out a ULR that was applied by {@code appliedIndex}. */
-  void add(long index, long key, long appliedIndex) {
+  /**
+   * The entry at {@code index} has pushed out a request that was applied by {@code appliedIndex}.
+   */
+  public void add(long index, long key, long appliedIndex) {
     if (lostIndex == 0) {
       lostIndex = index - 1; // Earlier formats kept none.
     }
@@ -36,13 +40,13 @@ final class EarlierRequests {
     }
   }
 
-  /** An entry that is no earlier than this ULR's, or 0 if it is not here. */
-  long indexOf(long key) {
+  /** An entry that is no earlier than this request's, or 0 if it is not here. */
+  public long indexOf(long key) {
     return indexes.get(key);
   }
 
   /** A copy, for a snapshot. */
-  void save(Encoder out) {
+  public void save(Encoder out) {
     out.putLong(lostIndex).putInt(indexes.size());
     for (int place = 0; place < indexes.size(); place++) {
       long key = keys[(oldest + place) % CAPACITY];
@@ -50,7 +54,7 @@ final class EarlierRequests {
     }
   }
 
-  void load(Decoder in) {
+  public void load(Decoder in) {
     lostIndex = in.getLong();
     for (int left = in.getInt(); left > 0; left--) {
       put(in.getLong(), in.getLong());

@@ -1,0 +1,13 @@
+# A node that is dead, or refuses its notice, locks a SIM out
+
+**Found by** testers, which were models, on real processes and in the source of SD-Core.
+
+**How it showed.** SD-Core's AMF answers 501 to every reason but SUBSCRIPTION_WITHDRAWN. A new rate so locked a phone out of it, and new keys out of LTE too. An S-CSCF or an AAA server that answered an RTR with 5012 could never register that subscriber again. A dead AMF held a new SIM back though it had purged the phone.
+
+**Cause.** Only silences counted against a notice, the other reason was never tried, and only the stored AMF's purge was known.
+
+**Fix.** From level 10 three refusals count as three silences do. An AMF that must drop the phone then gets SUBSCRIPTION_WITHDRAWN, and the new SIM still waits for that. A notice remembers that its AMF had purged the phone, or been left.
+
+**Rejected.** Giving that reason for a mere change would leave the phone off until it is restarted. It keeps its old data instead, until it next registers.
+
+**Test.** The last two rows of `NodeTableTest`, and in `AmfsTest` the four tests from `anAmfThatTheOldSimHadLeftHoldsOnlyItselfBack` on.
