@@ -1,5 +1,6 @@
 package io.kestrel.client;
 
+import java.util.function.BinaryOperator;
 import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.Digits;
 import io.kestrel.protocol.SimStatus;
@@ -25,10 +26,7 @@ public final class HalfSwaps {
 
   public HalfSwaps(List<SwapStep> steps) {
     for (SwapStep step : steps) {
-      lastByOtherSim.merge(
-          step.otherImsi(),
-          step,
-          (one, other) -> one.otherVersion() > other.otherVersion() ? one : other);
+      lastByOtherSim.merge(step.otherImsi(), step, BinaryOperator.maxBy(SwapStep.ORDER));
     }
   }
 
@@ -40,7 +38,7 @@ public final class HalfSwaps {
       return sim;
     }
     found.add(sim.imsi());
-    if (row.version() >= step.wholeVersion()) {
+    if (row.version() >= step.wholeVersion() || step.isOfLineage()) {
       return sim;
     }
     Subscriber mended =
@@ -59,6 +57,7 @@ public final class HalfSwaps {
     for (SwapStep step : lastByOtherSim.values()) {
       Subscriber open = step.givenUp();
       if (open != null
+          && !step.isOfLineage()
           && !found.contains(step.otherImsi())
           && read.apply(step.otherImsi()) instanceof Answer.Missing next
           && next.version() < step.otherVersion()) {

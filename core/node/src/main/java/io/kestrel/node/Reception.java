@@ -166,6 +166,7 @@ final class Reception {
           GET_ITEMS_LOCALLY,
           GET_MMES_LOCALLY,
           GET_SWAP_STEPS,
+          GET_KEPT_STEPS,
           GET_SURCHARGE_LOCALLY,
           GUESS_NUMBER ->
           isWhole() && !shard.neighbours.reachesAnotherSite(id);

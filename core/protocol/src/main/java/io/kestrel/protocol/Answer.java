@@ -399,6 +399,19 @@ public sealed interface Answer extends Encodable {
     }
   }
 
+  /**
+   * A page of the steps that a partition keeps with its SIMs.
+   *
+   * @param next the place at which the next page begins, or -1
+   * @param keeps false for a copy from before level 10, which may have missed earlier swaps
+   */
+  record KeptSteps(List<SwapStep> steps, int next, boolean keeps) implements Answer {
+    @Override
+    public void encode(Encoder out) {
+      out.putByte(186).putAll(steps, out::put).putInt(next).putBoolean(keeps);
+    }
+  }
+
   /** The last entry that came before a write. See {@link Provision.DateWrite}. */
   record Dated(long index) implements Answer {
     @Override
@@ -463,6 +476,7 @@ public sealed interface Answer extends Encodable {
       case ClaimReply.TAG -> new ClaimReply().read(in).toAnswer();
       case 8 -> new Found(SubscriberState.decode(in));
       case 184 -> new SwapSteps(in.getAll(SwapStep::decode));
+      case 186 -> new KeptSteps(in.getAll(SwapStep::decode), in.getInt(), in.getBoolean());
       case 185 -> Given.decode(in);
       case 80 -> new Dated(in.getLong());
       case Feed.Changes.TAG -> Feed.Changes.decode(in);

@@ -158,6 +158,7 @@ public final class CallBounds {
           Feed.Watch _,
           Provision.Announce _,
           Provision.GetSwapSteps _,
+          Provision.GetKeptSteps _,
           Maintenance.GetStatus _,
           Maintenance.DrainNode _,
           Maintenance.Compare _,

@@ -115,6 +115,7 @@ public enum Operation {
   DATE_WRITE(80, READ, HARMLESS, TOLD_AT_ONCE, PLAIN, Provision.DateWrite::decode),
   ANNOUNCE_WRITE(183, LOCAL_READ, HARMLESS, TOLD_AT_ONCE, PLAIN, Provision.Announce::decode),
   GET_SWAP_STEPS(184, LOCAL_READ, HARMLESS, TOLD_AT_ONCE, PLAIN, Provision.GetSwapSteps::decode),
+  GET_KEPT_STEPS(186, LOCAL_READ, HARMLESS, TOLD_AT_ONCE, PLAIN, Provision.GetKeptSteps::decode),
   PUT_ITEMS(13, WRITE, APPLIES_AGAIN, TOLD_ONCE_IT_EXPIRES, PLAIN, Provision.PutProfile::decode),
   DELETE_ITEM(
       14, WRITE, APPLIES_AGAIN, TOLD_ONCE_IT_EXPIRES, PLAIN, Provision.DeleteProfile::decode),

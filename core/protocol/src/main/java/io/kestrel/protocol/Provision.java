@@ -260,6 +260,23 @@ public sealed interface Provision extends Request {
     }
   }
 
+  /** Answered with {@link Answer.KeptSteps}, from the replica's own copy. It needs level 10. */
+  record GetKeptSteps(int partition, int from) implements Provision, Partitioned {
+    @Override
+    public Operation operation() {
+      return Operation.GET_KEPT_STEPS;
+    }
+
+    static GetKeptSteps decode(Decoder in) {
+      return new GetKeptSteps(in.getShort(), in.getInt());
+    }
+
+    @Override
+    public void encode(Encoder out) {
+      operation().begin(out).putShort(partition).putInt(from);
+    }
+  }
+
   /**
    * Answered with {@link Answer.Done}. If it finds nobody, it still raises the version.
    *

@@ -51,6 +51,7 @@ public sealed interface Request extends Encodable
           Provision.DeleteProfile,
           Provision.GetItems,
           Provision.GetSwapSteps,
+          Provision.GetKeptSteps,
           Provision.DateWrite,
           Provision.Scan,
           Provision.Search,

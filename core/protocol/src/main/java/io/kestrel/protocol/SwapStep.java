@@ -1,5 +1,6 @@
 package io.kestrel.protocol;
 
+import java.util.Comparator;
 import io.kestrel.codec.Decoder;
 import io.kestrel.codec.Encodable;
 import io.kestrel.codec.Encoder;
@@ -16,13 +17,28 @@ public record SwapStep(long imsi, long otherImsi, int otherVersion, @Nullable Su
   /** Stands for the steps that later ones have pushed out. */
   public static final SwapStep FORGOTTEN = new SwapStep(Digits.NONE, Digits.NONE, 0, null);
 
-  /** Says only at which version the other SIM took the service. Its next step has the last word. */
+  /** Of the steps that name one other SIM, the last has the last word. */
+  public static final Comparator<SwapStep> ORDER =
+      Comparator.comparingInt(SwapStep::otherVersion).thenComparing(step -> !step.isOfLineage());
+
+  /** Says only at which version the other SIM took the service. */
   public static SwapStep ofLineage(long oldImsi, long newImsi, int takenVersion) {
     return new SwapStep(oldImsi, newImsi, takenVersion, Subscriber.NO_SERVICE);
   }
 
   public boolean isOfLineage() {
     return givenUp != null && givenUp.imsi() == Digits.NONE;
+  }
+
+  public SwapStep withoutService() {
+    return givenUp == null ? this : ofLineage(imsi, otherImsi, otherVersion);
+  }
+
+  /** Whether both are the same side of a swap between the same two SIMs. */
+  public boolean repeats(SwapStep other) {
+    return imsi == other.imsi
+        && otherImsi == other.otherImsi
+        && (givenUp == null) == (other.givenUp == null);
   }
 
   /**

@@ -1,5 +1,10 @@
 package io.kestrel.system;
 
+import java.util.function.Function;
+import java.util.SplittableRandom;
+import java.util.List;
+import java.util.Base64;
+import java.io.IOException;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -27,10 +32,7 @@ class TornCopyTest {
         AdminClient api = lab.api()) {
       api.bulk(IntStream.range(0, CHAINS * SIMS).mapToObj(TornCopyTest::card).iterator());
       lab.ok("lab kill a-node2");
-      IntStream.range(0, CHAINS)
-          .boxed()
-          .gather(Gatherers.mapConcurrent(CHAINS, chain -> passOn(api, chain)))
-          .forEach(_ -> {});
+      eachChain(chain -> passOn(api, chain));
       lab.ok("lab kill b");
       lab.ok("lab kill c");
       lab.ok("lab start a-node2");
@@ -47,14 +49,62 @@ class TornCopyTest {
       Run export = lab.run("export --local", work.resolve("a.csv"));
       assertThat(export.output()).contains("may lack an earlier SIM swap");
       assertThat(export.exitCode()).isEqualTo(1);
-      assertThat(Files.readAllLines(work.resolve("a.csv")))
-          .map(line -> line.split(","))
-          .filteredOn(cells -> cells.length > 1 && cells[1].startsWith("447711"))
-          .map(cells -> cells[1])
-          .as("the numbers in the export")
-          .doesNotHaveDuplicates()
-          .hasSize(CHAINS);
+      assertThatEachNumberIsOnceIn(work.resolve("a.csv"));
     }
+  }
+
+  @Test
+  void aSwapIsMendedHoweverManyHaveFollowedIt(@TempDir Path work) throws Exception {
+    try (var lab = OperatedLab.ofTwoNodesASite(work.resolve("lab"), 1);
+        AdminClient api = lab.api()) {
+      api.bulk(IntStream.range(0, CHAINS * SIMS).mapToObj(TornCopyTest::card).iterator());
+      eachChain(chain -> giveALargeDocument(api, chain));
+      lab.ok("lab kill a-node2");
+      eachChain(chain -> swapAlong(api, chain));
+      lab.ok("lab kill b");
+      lab.ok("lab kill c");
+      lab.ok("lab start a-node2");
+
+      Path backup = work.resolve("a.backup");
+      OperatedLab.await(
+          "the site can be read",
+          () -> {
+            String output = lab.run("backup --local --age 1h", backup).output();
+            assertThat(output).doesNotContain("no longer remembered");
+            return output.contains("Wrote");
+          });
+      Path key = lab.dir.resolve("deployment/authority/backup.key");
+      Run.hss("export --clear-keys --key", key, "--backup", backup, work.resolve("a.csv"));
+      assertThatEachNumberIsOnceIn(work.resolve("a.csv"));
+      Run ims = Run.hss("export --ims-data --key", key, "--backup", backup, work.resolve("ims"));
+      assertThat(ims.output()).contains("of " + CHAINS + " subscribers");
+    }
+  }
+
+  private static void assertThatEachNumberIsOnceIn(Path export) throws IOException {
+    assertThat(Files.readAllLines(export))
+        .map(line -> line.split(","))
+        .filteredOn(cells -> cells.length > 1 && cells[1].startsWith("447711"))
+        .map(cells -> cells[1])
+        .as("the numbers in the export")
+        .doesNotHaveDuplicates()
+        .hasSize(CHAINS);
+  }
+
+  private static void eachChain(Function<Integer, Integer> action) {
+    IntStream.range(0, CHAINS).boxed().gather(Gatherers.mapConcurrent(CHAINS, action)).forEach(_ -> {});
+  }
+
+  /** Three swaps with one fill a partition's recent steps. */
+  private static int giveALargeDocument(AdminClient api, int chain) {
+    byte[] noise = new byte[24_000];
+    new SplittableRandom(chain).nextBytes(noise);
+    String content = "<ServiceData>" + Base64.getEncoder().encodeToString(noise) + "</ServiceData>";
+    var document = Map.of("serviceIndication", "large", "sequenceNumber", 0, "serviceData", content);
+    var body = Map.of("ims", Map.of("repositoryData", List.of(document)));
+    String path = AdminClient.subscriberPath(imsi(chain * SIMS));
+    while (!succeeds(() -> api.call("PATCH", path, body, JsonNode.class))) {}
+    return chain;
   }
 
   private static int passOn(AdminClient api, int chain) {
@@ -63,6 +113,10 @@ class TornCopyTest {
       String path = AdminClient.subscriberPath(imsi(chain * SIMS));
       write += succeeds(() -> api.call("PATCH", path, Map.of(), JsonNode.class)) ? 1 : 0;
     }
+    return swapAlong(api, chain);
+  }
+
+  private static int swapAlong(AdminClient api, int chain) {
     for (int sim = chain * SIMS; sim + 1 < (chain + 1) * SIMS; ) {
       String path = AdminClient.subscriberPath(imsi(sim)) + ":swap";
       var swap = new Swap(imsi(sim + 1));

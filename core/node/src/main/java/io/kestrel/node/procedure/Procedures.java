@@ -111,6 +111,7 @@ public final class Procedures {
           read(get.fresh(), arrivedNanos, reply, () -> log.state().get(get, nextSeq));
       case Provision.GetSwapSteps _ ->
           reply.accept(new Answer.SwapSteps(log.state().eps.swaps.all()));
+      case Provision.GetKeptSteps page -> reply.accept(log.state().eps.swaps.kept(page.from()));
       case Provision.Scan scan ->
           readMany(
               scan.fresh(), arrivedNanos, reply, () -> log.state().eps.records.scan(scan, nextSeq));

@@ -84,7 +84,7 @@ public final class EpsPart implements Part<Request.EpsChange>, EpsAccess {
   public final Records records;
   public final Activities activities;
   public final VisitorsVectors visitorsVectors = new VisitorsVectors(this);
-  public final RecentSwaps swaps = new RecentSwaps(this);
+  public final RecentSwaps swaps;
   public final SwapIntents intents = new SwapIntents(this);
   public final Searches searches = new Searches(this);
   public final Rollbacks rollbacks = new Rollbacks(this);
@@ -140,6 +140,7 @@ public final class EpsPart implements Part<Request.EpsChange>, EpsAccess {
     smsfs = new ServingTable(NodeRegistration.Kind.SMSF, tables.memory);
     plans = new Plans(tables, items);
     cards = new Cards(tables.memory, () -> isAt(Level.V9));
+    swaps = new RecentSwaps(this, tables.memory);
     pdnGateways = new PdnGateways(this, tables.memory);
     stnSrs = new StnSrs(tables);
     mmes = newMmes(tables);
@@ -374,7 +375,7 @@ public final class EpsPart implements Part<Request.EpsChange>, EpsAccess {
       case Provision.Disown disown -> provisioner.disown(entry, disown);
       case Provision.Put put -> swaps.put(entry, put);
       case Provision.Swap _ -> throw new IllegalArgumentException("a swap writes to every part");
-      case Provision.Delete delete -> provisioner.delete(entry, delete);
+      case Provision.Delete delete -> swaps.delete(entry, delete);
       case Provision.PutProfile put -> {
         nodes.onEdit(entry);
         yield catalogueChanges.put(entry, put.items());
@@ -451,6 +452,7 @@ public final class EpsPart implements Part<Request.EpsChange>, EpsAccess {
       chunks.addAll(RECENT_SWAPS, swaps.all());
       chunks.addAll(HELD_TEXTS, messageWaiting.held.all());
       intents.save(chunks);
+      swaps.kept.save(chunks);
       chunks.addAll(HELD_AT_GATEWAYS, messageWaiting.byGateway.held.all());
       chunks.addAll(SENT_APNS, sentApns.saved());
       if (!sentApns.arrivals.isEmpty()) {
@@ -501,6 +503,7 @@ public final class EpsPart implements Part<Request.EpsChange>, EpsAccess {
           in.getAll(AwaitedNumbers.Awaited::decode).forEach(messageWaiting.awaitedNumbers::add);
       default -> {
         return cards.load(kind, in)
+            || swaps.kept.load(kind, in)
             || pdnGateways.load(kind, in)
             || activities.load(kind, in)
             || lastMmes.load(kind, in)
@@ -537,6 +540,7 @@ public final class EpsPart implements Part<Request.EpsChange>, EpsAccess {
   public long bytes() {
     return messageWaiting.lists.bytes()
         + cards.bytes()
+        + swaps.kept.bytes()
         + pdnGateways.bytes()
         + stnSrs.table.bytes()
         + activities.bytes()
@@ -550,6 +554,7 @@ public final class EpsPart implements Part<Request.EpsChange>, EpsAccess {
   public void close() {
     messageWaiting.lists.close();
     cards.close();
+    swaps.kept.close();
     pdnGateways.close();
     stnSrs.table.close();
     activities.close();

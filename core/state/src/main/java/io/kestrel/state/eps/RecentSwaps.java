@@ -1,5 +1,9 @@
 package io.kestrel.state.eps;
 
+import java.util.SequencedCollection;
+import java.util.ArrayList;
+import io.kestrel.codec.Level;
+import io.kestrel.store.Memory;
 import io.kestrel.codec.Encoder;
 import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.Provision;
@@ -14,7 +18,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.stream.Stream;
 
-/** The last steps of SIM swaps, by which a backup mends a site's stale copy of the other SIM. */
+/** The last steps of SIM swaps, by which a backup mends a site's stale copy of the other SIM. It asks {@link KeptSwaps} too, but only these have the service of a SIM that is deleted. */
 public final class RecentSwaps {
   private static final int MOST_BYTES = 64 << 10;
   private static final int MOST_INHERITED = 16;
@@ -24,8 +28,11 @@ public final class RecentSwaps {
   private int bytes;
   private boolean hasForgotten;
 
-  RecentSwaps(EpsPart state) {
+  final KeptSwaps kept;
+
+  RecentSwaps(EpsPart state, Memory memory) {
     this.state = state;
+    kept = new KeptSwaps(memory);
   }
 
   /** Applies a put, and remembers it if it is such a step. */
@@ -33,10 +40,32 @@ public final class RecentSwaps {
     int row = put.otherVersion() == 0 ? SubscriberTable.NO_ROW : state.subscribers.find(put.key());
     SwapStep step = row == SubscriberTable.NO_ROW ? null : stepOf(put, row);
     Answer answer = state.provisioner.put(entry, put);
+    if (answer instanceof Answer.Stored && put.subscriber().status() != SimStatus.SWAPPED) {
+      kept.dropService(put.key());
+    }
     if (step != null && answer instanceof Answer.Stored) {
       add(step);
+      keep(entry, step.imsi(), List.of(step));
     }
     return answer;
+  }
+
+  Answer delete(Applying entry, Provision.Delete delete) {
+    Answer answer = state.provisioner.delete(entry, delete);
+    if (answer instanceof Answer.Done) {
+      kept.dropService(delete.imsi());
+    }
+    return answer;
+  }
+
+  private void keep(Applying entry, long imsi, List<SwapStep> later) {
+    if (entry.since(Level.V10)) {
+      kept.add(imsi, later);
+    }
+  }
+
+  public Answer.KeptSteps kept(int from) {
+    return state.isAt(Level.V10) ? kept.page(from) : new Answer.KeptSteps(List.of(), -1, false);
   }
 
   private SwapStep stepOf(Provision.Put put, int row) {
@@ -56,12 +85,14 @@ public final class RecentSwaps {
    */
   List<SwapStep> lineageOf(long imsi) {
     Deque<SwapStep> lineage = new ArrayDeque<>();
+    List<SwapStep> own = kept.of(imsi);
+    SequencedCollection<SwapStep> known = own.isEmpty() ? steps : own;
     long taker = imsi;
-    for (SwapStep step : steps.reversed()) {
+    for (SwapStep step : known.reversed()) {
       boolean took = step.givenUp() == null && step.imsi() == taker;
       if (took && lineage.size() < MOST_INHERITED) {
         lineage.addFirst(step);
-        steps.reversed().stream()
+        known.reversed().stream()
             .filter(gave -> gave.givenUp() != null)
             .filter(gave -> gave.imsi() == step.otherImsi() && gave.otherImsi() == step.imsi())
             .findFirst()
@@ -75,12 +106,14 @@ public final class RecentSwaps {
   }
 
   /** For the new SIM, whose own step has just been added. */
-  void inherit(List<SwapStep> lineage, SwapIntent intent, int takenVersion) {
+  void inherit(Applying entry, List<SwapStep> lineage, SwapIntent intent, int takenVersion) {
     SwapStep own = steps.removeLast();
     bytes -= Encoder.bytesOf(own).length;
-    lineage.forEach(this::add);
-    add(SwapStep.ofLineage(intent.oldImsi(), intent.newImsi(), takenVersion));
-    add(own);
+    List<SwapStep> all = new ArrayList<>(lineage);
+    all.add(SwapStep.ofLineage(intent.oldImsi(), intent.newImsi(), takenVersion));
+    all.add(own);
+    all.forEach(this::add);
+    keep(entry, intent.newImsi(), all);
   }
 
   void add(SwapStep step) {
@@ -98,6 +131,7 @@ public final class RecentSwaps {
 
   /** History that is lost takes versions back. */
   void onLoss() {
+    kept.clear();
     steps.clear();
     bytes = 0;
   }

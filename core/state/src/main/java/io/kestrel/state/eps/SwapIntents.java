@@ -182,7 +182,7 @@ public final class SwapIntents {
           hasTheNumber ? sim : sim.withServiceOf(anyHasData ? old : old.withImsData(null));
       Answer answer = write(served.becoming(SimStatus.ACTIVE, intent.oldImsi()), given.version());
       if (answer instanceof Answer.Stored) {
-        state.swaps.inherit(given.lineage(), intent, version());
+        state.swaps.inherit(entry, given.lineage(), intent, version());
       } else if (hasTheNumber) {
         return stored();
       } else if (!Refusal.BUSY.matches(answer)) {

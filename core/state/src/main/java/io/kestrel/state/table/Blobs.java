@@ -49,6 +49,15 @@ public final class Blobs {
     return bytes;
   }
 
+  /** Each key that was ever put has one, which lasts until {@link #forget} is called for any. */
+  public int places() {
+    return heads.rows.size();
+  }
+
+  public long keyAt(int place) {
+    return heads.rows.get(place, SparseTable.KEY);
+  }
+
   public boolean holds(long key, byte[] bytes) {
     boolean same = heads.get(key, LENGTH) == bytes.length;
     int block = (int) heads.get(key, FIRST);

@@ -1,5 +1,10 @@
 package io.kestrel.operator.transfer;
 
+import com.fasterxml.jackson.databind.DeserializationFeature;
+import java.io.UncheckedIOException;
+import java.io.IOException;
+import io.kestrel.api.Json;
+import io.kestrel.api.http.Exchange;
 import io.kestrel.api.AdminClient;
 import io.kestrel.api.ApiException;
 import io.kestrel.api.ClusterStatus;
@@ -25,8 +30,9 @@ final class LocalOption {
 
   /** What the copy lacks of SIM swaps. Ask first, since a node may catch up as it is read. */
   TornSwaps tornSwaps(AdminClient api, ClusterStatus status) {
+    // It reads each SIM that was ever swapped, so it has no time limit.
     return local && Objects.requireNonNullElse(status.level(), 0) >= Level.V8.number()
-        ? api.call("GET", TornSwaps.PATH, null, TornSwaps.class)
+        ? api.await("GET", TornSwaps.PATH, TornSwaps.class)
         : new TornSwaps(List.of(), List.of(), false, List.of());
   }
 
@@ -36,7 +42,7 @@ final class LocalOption {
     for (String imsi : torn.doubtful()) {
       warnings.add(
           imsi
-              + " may lack an earlier SIM swap, which a node of this site missed. After a restore or an import, check it and the SIMs that it replaced.");
+              + " may lack an earlier SIM swap, which a node of this site missed. After a restore or an import, check its number and plan, and the SIMs that it replaced.");
     }
     if (torn.incomplete()) {
       warnings.add(

@@ -1,5 +1,6 @@
 package io.kestrel.admin.operate;
 
+import java.util.ArrayList;
 import io.javalin.http.Context;
 import io.kestrel.admin.cluster.Cluster;
 import io.kestrel.admin.cluster.Refusals;
@@ -59,14 +60,29 @@ public final class TornSwapsRoute {
         .toList();
   }
 
+  /** It has {@link SwapStep#FORGOTTEN} if some may be missing. */
   static List<SwapStep> stepsIn(Cluster copy) {
-    if (!copy.level().atLeast(Level.V8)) {
-      return List.of();
+    List<SwapStep> steps = new ArrayList<>();
+    boolean allKeep = copy.level().atLeast(Level.V10);
+    for (int at = 0; at < copy.topology().partitions() && copy.level().atLeast(Level.V8); at++) {
+      steps.addAll(copy.ask(new Provision.GetSwapSteps(at), Answer.SwapSteps.class).steps());
+      for (int from = 0; from >= 0 && copy.level().atLeast(Level.V10); ) {
+        var page = copy.ask(new Provision.GetKeptSteps(at, from), Answer.KeptSteps.class);
+        steps.addAll(missedOf(copy, page.steps()));
+        allKeep &= page.keeps();
+        from = page.next();
+      }
     }
-    return IntStream.range(0, copy.topology().partitions())
-        .mapToObj(at -> copy.ask(new Provision.GetSwapSteps(at), Answer.SwapSteps.class))
-        .flatMap(answer -> answer.steps().stream())
-        .toList();
+    if (allKeep) {
+      steps.removeIf(SwapStep.FORGOTTEN::equals);
+    }
+    return steps;
+  }
+
+  /** The steps of all swaps ever would not fit the heap, so only those of stale SIMs stay. */
+  private static List<SwapStep> missedOf(Cluster copy, List<SwapStep> steps) {
+    Set<Long> stale = MissedSteps.of(steps, versionsIn(copy, steps)).sims();
+    return steps.stream().filter(step -> stale.contains(step.otherImsi())).toList();
   }
 
   private static Map<Long, Integer> versionsIn(Cluster copy, List<SwapStep> steps) {

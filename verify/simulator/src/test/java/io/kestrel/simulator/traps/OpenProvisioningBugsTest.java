@@ -101,6 +101,20 @@ class OpenProvisioningBugsTest {
     assertThat(halves.reopened(_ -> new Answer.Missing(5, 1), () -> new byte[0])).isEmpty();
   }
 
+  @Test
+  void aSimThatTookAServiceWhichNobodyRemembersIsNamed() {
+    long taker = packedImsi(SIM + 1);
+    var full = new SwapStep(packedImsi(SIM), taker, 3, new Subscriber(packedImsi(SIM), packedMsisdn(SIM), new byte[0], 0, 0, "default", false, List.of()));
+    Map<Long, Integer> versions = Map.of(taker, 1);
+    assertThat(MissedSteps.of(List.of(full.withoutService()), versions).doubtful())
+        .containsExactly(taker);
+    assertThat(MissedSteps.of(List.of(full, full.withoutService()), versions).doubtful()).isEmpty();
+    assertThat(
+            new HalfSwaps(List.of(full.withoutService()))
+                .reopened(imsi -> new Answer.Missing(0, 1), () -> new byte[0]))
+        .isEmpty();
+  }
+
   private static void assertThatTheLastSimHasTheNumber(String copies, boolean deletes) {
     Story.tellOfPartitions(
         4,
