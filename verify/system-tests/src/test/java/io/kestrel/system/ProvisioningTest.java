@@ -179,7 +179,7 @@ class ProvisioningTest {
 
   @Test
   void anImportReadsAPipe() throws Exception {
-    Process run = Run.started("import /dev/stdin --dir", lab.dir);
+    Process run = Run.started("import /dev/fd/0 --dir", lab.dir);
     try (var in = run.outputWriter(UTF_8)) {
       in.write("imsi,ki,opc\n001017000000077,%s,%s\n".formatted(K, K));
     }
