@@ -1,6 +1,5 @@
 package io.kestrel.client;
 
-import java.util.function.BinaryOperator;
 import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.Digits;
 import io.kestrel.protocol.SimStatus;
@@ -13,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.BinaryOperator;
 import java.util.function.LongFunction;
 import java.util.function.Supplier;
 

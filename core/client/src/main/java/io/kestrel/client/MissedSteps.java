@@ -1,7 +1,6 @@
 package io.kestrel.client;
 
 import io.kestrel.protocol.SwapStep;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -11,7 +10,8 @@ import java.util.TreeSet;
 /**
  * The SIMs that, in one site's copy, lack a step of a swap which the other SIM shows.
  *
- * @param doubtful those that {@link HalfSwaps} cannot mend, or that may have missed another swap too
+ * @param doubtful those that {@link HalfSwaps} cannot mend, or that may have missed another swap
+ *     too
  */
 public record MissedSteps(Set<Long> sims, Set<Long> doubtful) {
   /** A SIM takes the service, loses its reservation, and begins the next swap. */
@@ -24,8 +24,7 @@ public record MissedSteps(Set<Long> sims, Set<Long> doubtful) {
     Set<Long> accounted = new TreeSet<>();
     // These have taken a service that nobody remembers.
     Set<Long> unserved = new TreeSet<>();
-    for (SwapStep step :
-        steps.stream().sorted(SwapStep.ORDER).toList()) {
+    for (SwapStep step : steps.stream().sorted(SwapStep.ORDER).toList()) {
       long sim = step.otherImsi();
       int known = mendedTo.getOrDefault(sim, versionsInTheCopy.getOrDefault(sim, 0));
       if (step.wholeVersion() > known) {

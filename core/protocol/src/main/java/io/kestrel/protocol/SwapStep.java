@@ -1,9 +1,9 @@
 package io.kestrel.protocol;
 
-import java.util.Comparator;
 import io.kestrel.codec.Decoder;
 import io.kestrel.codec.Encodable;
 import io.kestrel.codec.Encoder;
+import java.util.Comparator;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,10 +1,5 @@
 package io.kestrel.system;
 
-import java.util.function.Function;
-import java.util.SplittableRandom;
-import java.util.List;
-import java.util.Base64;
-import java.io.IOException;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -12,9 +7,14 @@ import io.kestrel.api.AdminClient;
 import io.kestrel.api.ApiException;
 import io.kestrel.api.SubscriberWrite;
 import io.kestrel.api.Swap;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Base64;
+import java.util.List;
 import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.function.Function;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -92,7 +92,10 @@ class TornCopyTest {
   }
 
   private static void eachChain(Function<Integer, Integer> action) {
-    IntStream.range(0, CHAINS).boxed().gather(Gatherers.mapConcurrent(CHAINS, action)).forEach(_ -> {});
+    IntStream.range(0, CHAINS)
+        .boxed()
+        .gather(Gatherers.mapConcurrent(CHAINS, action))
+        .forEach(_ -> {});
   }
 
   /** Three swaps with one fill a partition's recent steps. */
@@ -100,7 +103,8 @@ class TornCopyTest {
     byte[] noise = new byte[24_000];
     new SplittableRandom(chain).nextBytes(noise);
     String content = "<ServiceData>" + Base64.getEncoder().encodeToString(noise) + "</ServiceData>";
-    var document = Map.of("serviceIndication", "large", "sequenceNumber", 0, "serviceData", content);
+    var document =
+        Map.of("serviceIndication", "large", "sequenceNumber", 0, "serviceData", content);
     var body = Map.of("ims", Map.of("repositoryData", List.of(document)));
     String path = AdminClient.subscriberPath(imsi(chain * SIMS));
     while (!succeeds(() -> api.call("PATCH", path, body, JsonNode.class))) {}

@@ -1,10 +1,7 @@
 package io.kestrel.state.eps;
 
-import java.util.SequencedCollection;
-import java.util.ArrayList;
-import io.kestrel.codec.Level;
-import io.kestrel.store.Memory;
 import io.kestrel.codec.Encoder;
+import io.kestrel.codec.Level;
 import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.Provision;
 import io.kestrel.protocol.SimStatus;
@@ -13,12 +10,18 @@ import io.kestrel.protocol.SwapIntent;
 import io.kestrel.protocol.SwapStep;
 import io.kestrel.state.entry.Applying;
 import io.kestrel.state.table.SubscriberTable;
+import io.kestrel.store.Memory;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.SequencedCollection;
 import java.util.stream.Stream;
 
-/** The last steps of SIM swaps, by which a backup mends a site's stale copy of the other SIM. It asks {@link KeptSwaps} too, but only these have the service of a SIM that is deleted. */
+/**
+ * The last steps of SIM swaps, by which a backup mends a site's stale copy of the other SIM. It
+ * asks {@link KeptSwaps} too, but only these have the service of a SIM that is deleted.
+ */
 public final class RecentSwaps {
   private static final int MOST_BYTES = 64 << 10;
   private static final int MOST_INHERITED = 16;

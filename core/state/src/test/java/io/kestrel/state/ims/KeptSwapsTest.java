@@ -66,7 +66,8 @@ class KeptSwapsTest {
     user = new OneUser(Level.V9);
     swap(IMSI, sim(1));
 
-    assertThat(user.state().eps.swaps.kept(0)).isEqualTo(new Answer.KeptSteps(List.of(), -1, false));
+    assertThat(user.state().eps.swaps.kept(0))
+        .isEqualTo(new Answer.KeptSteps(List.of(), -1, false));
   }
 
   private void swapOthers() {

@@ -125,7 +125,8 @@ public final class BackupCommand extends ApiCommand {
   }
 
   /** Every later restore would demand a second ledger, so none begins unless it is named. */
-  private void refuseToBeginAnother(AdminClient api, Ledgers ledgers) throws IOException {
+  private void refuseToBeginAnother(AdminClient api, Ledgers ledgers, ClusterStatus status)
+      throws IOException {
     if (!ledger.files.isEmpty() || ledgers.all().stream().anyMatch(Ledger::exists)) {
       return;
     }
@@ -137,6 +138,8 @@ public final class BackupCommand extends ApiCommand {
             "this cluster's backups are entered in the ledger with the line %s, which is usually restores.ledger beside the follower's folder. Name it with --ledger. If it is out of reach, name a new one, which every later restore will need too"
                 .formatted(others.get()));
       }
+    } catch (ApiException e) {
+      throw source.withRemedy(e, status);
     }
   }
 
@@ -189,7 +192,7 @@ public final class BackupCommand extends ApiCommand {
     Ledgers ledgers = ledger.ofFile(file);
     boolean isAtLevel9 = Objects.requireNonNullElse(status.level(), 0) >= Level.V9.number();
     if (isAtLevel9 && !source.local) { // The last site's copy must not wait for anything.
-      refuseToBeginAnother(api, ledgers);
+      refuseToBeginAnother(api, ledgers, status);
     }
     try (var backup = PrivateFile.createNew(file);
         TerminalProgress progress = TerminalProgress.ofBytes("Backup", -1);

@@ -1,10 +1,5 @@
 package io.kestrel.operator.transfer;
 
-import com.fasterxml.jackson.databind.DeserializationFeature;
-import java.io.UncheckedIOException;
-import java.io.IOException;
-import io.kestrel.api.Json;
-import io.kestrel.api.http.Exchange;
 import io.kestrel.api.AdminClient;
 import io.kestrel.api.ApiException;
 import io.kestrel.api.ClusterStatus;

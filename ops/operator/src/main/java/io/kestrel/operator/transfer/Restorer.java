@@ -1,6 +1,5 @@
 package io.kestrel.operator.transfer;
 
-import com.fasterxml.jackson.databind.JsonNode;
 import io.kestrel.api.AdminClient;
 import io.kestrel.api.ApiException;
 import io.kestrel.api.BulkResult;
@@ -274,11 +273,8 @@ final class Restorer {
   private void finishSwap(Subscriber old) {
     String to = Digits.unpack(old.successor());
     try {
-      api.call(
-          "POST",
-          AdminClient.subscriberPath(Digits.unpack(old.imsi())) + ":swap",
-          new Swap(to),
-          JsonNode.class);
+      patience.call(
+          "POST", AdminClient.subscriberPath(Digits.unpack(old.imsi())) + ":swap", new Swap(to));
     } catch (ApiException e) {
       warn(
           old.imsi(),

@@ -1,6 +1,5 @@
 package io.kestrel.admin.operate;
 
-import java.util.ArrayList;
 import io.javalin.http.Context;
 import io.kestrel.admin.cluster.Cluster;
 import io.kestrel.admin.cluster.Refusals;
@@ -15,6 +14,7 @@ import io.kestrel.protocol.Digits;
 import io.kestrel.protocol.Maintenance;
 import io.kestrel.protocol.Provision;
 import io.kestrel.protocol.SwapStep;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
@@ -23,7 +23,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Gatherers;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Gives the {@link TornSwaps} of this site's copy. */

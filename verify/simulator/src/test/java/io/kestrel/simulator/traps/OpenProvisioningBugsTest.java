@@ -104,7 +104,20 @@ class OpenProvisioningBugsTest {
   @Test
   void aSimThatTookAServiceWhichNobodyRemembersIsNamed() {
     long taker = packedImsi(SIM + 1);
-    var full = new SwapStep(packedImsi(SIM), taker, 3, new Subscriber(packedImsi(SIM), packedMsisdn(SIM), new byte[0], 0, 0, "default", false, List.of()));
+    var full =
+        new SwapStep(
+            packedImsi(SIM),
+            taker,
+            3,
+            new Subscriber(
+                packedImsi(SIM),
+                packedMsisdn(SIM),
+                new byte[0],
+                0,
+                0,
+                "default",
+                false,
+                List.of()));
     Map<Long, Integer> versions = Map.of(taker, 1);
     assertThat(MissedSteps.of(List.of(full.withoutService()), versions).doubtful())
         .containsExactly(taker);
