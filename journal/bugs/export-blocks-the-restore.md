@@ -13,6 +13,8 @@
 
 **Cost.** A script that writes each backup into a new folder needs `--ledger`. Its restores had needed every one of those ledgers.
 
+**What stays.** An agent of 0.9.0 does not say which ledgers it knows, so through one the command still begins a second.
+
 **The advice after a new backup key.** With one key too few, a restore advised `--accept-damage`, which drops all changes since the new key. It now names the second `--key` first. A wrong key cannot be told from a damaged start, so the option still works.
 
 **Test.** `SeparateLedgersTest`, and `RestoreAdviceTest`.

@@ -92,6 +92,8 @@ class Open5gsTest extends Reading {
           """
           "sst": 2, "sd": "00002A" | 2-00002a
           "sst": 1, "sd": "000001" | 1-000001
+          "sst": 1, "sd": "1"      | 1-000001
+          "sst": 1, "sd": "0x00a"  | 1-00000a
           "sst": 3                 | 3
           "sst": 1, "sd": "ffffff" | 1
           """)

@@ -167,6 +167,12 @@ class WholeRestoreTest {
     assertThat(lab.ok(dryRun, key, backup(List.of(plain))))
         .contains(imsi(index) + " changes the Sh data");
     assertThat(lab.ok(dryRun, key, withData)).contains("1 would stay");
+
+    Path token = work.resolve("crm.token");
+    lab.ok("token create crm --role provisioning --expires 1d --out", token);
+    assertThat(
+            Run.hss(dryRun, key, withData, "--admin", lab.admin(), "--token-file", token).output())
+        .contains("1 would stay");
   }
 
   @Test

@@ -17,6 +17,8 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,6 +39,7 @@ final class Open5gsService {
   /** TS 23.003 28.4.2. */
   private static final String NO_SD = "ffffff";
 
+  private static final Pattern SD = Pattern.compile("(?:0[xX])?0*(\\p{XDigit}{1,6})");
   private static final Set<String> SLICE_FIELDS =
       Set.of("_id", "sst", "sd", "default_indicator", "session");
   private static final Set<String> SESSION_FIELDS =
@@ -130,10 +133,12 @@ final class Open5gsService {
     }
     Open5gsReader.noteOtherFields(draft, slice, "slice.", SLICE_FIELDS);
     int sst = or(Bson.number(slice, "sst", 0, MAX_SST), 1, "slice.sst", "");
-    String sd = requireNonNullElse(Bson.text(slice, "sd"), NO_SD).toLowerCase(Locale.ROOT);
-    if (!sd.matches("[0-9a-f]{6}")) {
-      throw ApiException.invalid("slice.sd must be 6 hex digits");
+    // Open5GS reads it as a hex number, however it was typed.
+    Matcher typed = SD.matcher(requireNonNullElse(Bson.text(slice, "sd"), NO_SD));
+    if (!typed.matches()) {
+      throw ApiException.invalid("slice.sd must be up to 6 hex digits");
     }
+    String sd = "%06x".formatted(Integer.parseInt(typed.group(1), 16));
     String name = sd.equals(NO_SD) ? "" + sst : sst + "-" + sd;
     return Attributes.NONE.with(Attribute.SLICES, name.equals("1") ? "" : name);
   }

@@ -76,7 +76,6 @@ public final class ClusterCommand {
                     udm == null ? null : Address.parse(udm),
                     admin == null ? ClusterConfig.InnerAgent.USUAL.admin() : Address.parse(admin),
                     null));
-    files.deployment().requireTrustedAuthority();
     files.editor().add(index, node);
     files.update();
     System.out.println("Then start the node, without --create. Its partitions move by themselves.");
@@ -116,7 +115,6 @@ public final class ClusterCommand {
       @Option(names = "--host", required = true, paramLabel = "HOST", description = "The new host.")
           String host)
       throws Exception {
-    files.deployment().requireTrustedAuthority();
     files.editor().move(files.editor().node(name), host);
     files.update();
     System.out.println(

@@ -1,12 +1,15 @@
 package io.kestrel.operator.cluster;
 
 import io.kestrel.config.ClusterConfig;
+import io.kestrel.config.ConfigException;
 import io.kestrel.config.Member;
 import io.kestrel.config.setup.ClusterEditor;
 import io.kestrel.config.setup.Deployment;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
+import java.util.List;
 import java.util.Map;
 import picocli.CommandLine.Option;
 
@@ -57,7 +60,8 @@ final class DeploymentOptions {
     var layout =
         new Deployment.Layout(
             dataRoot.toAbsolutePath(), witnessRoot.toAbsolutePath(), _ -> Map.of());
-    for (Member member : deployment().update(clusterFile, layout)) {
+    List<Member> added = deployment().update(clusterFile, layout);
+    for (Member member : added) {
       System.out.println("made " + deployment().processFile(member));
     }
     for (Path file : deployment().clearDeparted()) {
@@ -70,7 +74,24 @@ final class DeploymentOptions {
                 "Only an upgrade from 0.7.0 that is not finalized runs with this file, since "
                     + objection));
     cluster().diameter().hiddenPeers().forEach(hidden -> System.err.println("Warning: " + hidden));
+    requireCertificates(added);
     adviseCopy();
+  }
+
+  /** All else is made, since the key of an authority such as a company's may be out of reach. */
+  private void requireCertificates(List<Member> added) throws IOException {
+    List<String> lacking =
+        added.stream()
+            .filter(member -> Files.notExists(deployment().certificate(member)))
+            .map(member ->
+                "%s with CN=%s".formatted(deployment().certificate(member), member.commonName()))
+            .toList();
+    if (!lacking.isEmpty()) {
+      throw new ConfigException(
+          "all is made but %s. %s. Then run 'hss cluster renew-certificates'. Or have your own authority sign it, as docs/secrets.md says"
+              .formatted(
+                  String.join(", ", lacking), deployment().objectionToAuthority().orElse("")));
+    }
   }
 
   void adviseCopy() {

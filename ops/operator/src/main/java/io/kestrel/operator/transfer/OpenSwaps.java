@@ -5,10 +5,8 @@ import io.kestrel.protocol.ImsData;
 import io.kestrel.protocol.SimStatus;
 import io.kestrel.protocol.Subscriber;
 import java.io.IOException;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -22,17 +20,9 @@ final class OpenSwaps {
   private final Map<Long, Subscriber> sims = new HashMap<>();
 
   OpenSwaps(BackupFile backup) throws IOException {
-    List<Subscriber> open = new ArrayList<>(backup.swapping());
-    open.forEach(this::put);
+    backup.swapping().forEach(this::put);
     addSuccessors(backup);
-    for (boolean moved = true; moved; ) {
-      moved = false;
-      for (Subscriber old : List.copyOf(open)) {
-        if (end(old)) {
-          moved = open.remove(old);
-        }
-      }
-    }
+    backup.swapping().forEach(this::end);
   }
 
   /**
@@ -61,17 +51,16 @@ final class OpenSwaps {
     }
   }
 
-  private boolean end(Subscriber old) {
+  private void end(Subscriber old) {
     Subscriber next = sims.get(old.successor());
     if (!hasPassedOn(old)) {
-      if (next == null || !canTake(next, old)) {
-        return false;
+      if (next == null || !canTake(next)) {
+        return;
       }
       put(withCardOf(next, next.withServiceOf(old).becoming(SimStatus.ACTIVE, Digits.NONE)));
     }
     Subscriber dead = old.retired(old.successor());
     put(withCardOf(old, dead).withImsData(old.imsData() == null ? null : ImsData.NONE));
-    return true;
   }
 
   /** Whether a later SIM has its number. Servers may have written to that one, so it stays. */
@@ -87,13 +76,10 @@ final class OpenSwaps {
     return false;
   }
 
-  /** Only a number can show that a swapped SIM has not had this very service and passed it on. */
-  private static boolean canTake(Subscriber next, Subscriber old) {
-    return switch (next.status()) {
-      case STOCK, ACTIVE -> next.msisdn() == Digits.NONE && (old.barred() || !next.barred());
-      case SWAPPED -> old.msisdn() != Digits.NONE;
-      case SWAPPING -> false;
-    };
+  /** A card that was swapped may be stolen, and may have had this very service and passed it on. */
+  private static boolean canTake(Subscriber next) {
+    return (next.status() == SimStatus.STOCK || next.status() == SimStatus.ACTIVE)
+        && next.msisdn() == Digits.NONE;
   }
 
   private static Subscriber withCardOf(Subscriber card, Subscriber write) {

@@ -108,19 +108,30 @@ public final class RestoreCommand extends ApiCommand {
       return super.call();
     }
     BackupFile backup = open();
-    boolean inPlace = false;
-    if (connection.isGiven() && (only != null || until != null || overwrite)) {
-      try (AdminClient api = connection.open()) {
-        inPlace = only == null && originOf(backup).equals(startOf(api).cluster());
+    boolean compares = connection.isGiven() && (only != null || until != null || overwrite);
+    try (AdminClient api = compares ? connection.open() : null) {
+      if (only == null) {
+        plan(backup, "", List.of());
+        objectionToLedger(backup, api != null && mayBeOrigin(api, backup)).ifPresent(this::object);
+      }
+      if (api != null) {
         new Differences(api, this::say)
             .show(backup, only == null ? backup.items() : lackedItems(api, backup));
       }
     }
-    if (only == null) {
-      plan(backup, "", List.of());
-      objectionToLedger(backup, inPlace).ifPresent(this::object);
-    }
     return exitCode();
+  }
+
+  /** A token that may only compare is not told the cluster's id, and could not restore into it. */
+  private boolean mayBeOrigin(AdminClient api, BackupFile backup) throws IOException {
+    try {
+      return originOf(backup).equals(startOf(api).cluster());
+    } catch (ApiException e) {
+      if (e.status() != ApiException.FORBIDDEN) {
+        throw e;
+      }
+      return false;
+    }
   }
 
   /** A dry run goes on to say what else it finds, and then fails too. */

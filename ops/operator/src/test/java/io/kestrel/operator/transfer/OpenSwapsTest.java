@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -25,16 +26,17 @@ class OpenSwapsTest extends WrittenFolder {
           swapping 7 2, swapping 7 3, stock 0 0    | swapped 0 2, swapped 0 3, active 7 0
           stock 0 0, swapping 7 1, swapping 7 2    | active 7 0, swapped 0 1, swapped 0 2
           swapping 7 2, swapped 0 3, active 7 0    | swapped 0 2, swapped 0 3, active 7 0
-          swapping 7 2, swapped 0 1                | swapped 0 2, active 7 0
-          swapping 7 2, swapped 0 3, active 8 0    | swapped 0 2, active 7 0, active 8 0
-          swapping 7 2, swapping 8 3, stock 0 0    | swapped 0 2, active 7 0, active 8 0
-          swapping 7 2, swapping 7 1               | active 7 0, swapped 0 1
+          swapping 7 2, swapped 0 1                | swapping 7 2, swapped 0 1
+          swapping 7 2, swapped 0 3, active 8 0    | swapping 7 2, swapped 0 3, active 8 0
+          swapping 7 2, swapping 8 3, stock 0 0    | swapping 7 2, swapped 0 3, active 8 0
+          swapping 7 2, swapping 7 1               | swapped 0 2, swapping 7 1
           swapping 7 3, swapping 8 3, stock 0 0    | swapped 0 3, swapping 8 3, active 7 0
           swapping 7 2, active 8 0                 | swapping 7 2, active 8 0
           swapping 0 2, swapped 0 3, active 0 0    | swapping 0 2, swapped 0 3, active 0 0
           swapping 7 9                             | swapping 7 9
           """)
-  void eachCustomerEndsWithOneSim(String held, String restored) throws IOException {
+  void eachCustomerEndsWithOneSimAndNoRetiredCardServes(String held, String restored)
+      throws IOException {
     piece(full(FIRST, 0, sims(held).toArray(Subscriber[]::new)), 1, true, 0);
     BackupFile backup = read(null);
     var swaps = new OpenSwaps(backup);
@@ -49,6 +51,18 @@ class OpenSwapsTest extends WrittenFolder {
           rows.add(describe(row));
         });
     assertThat(rows).isEqualTo(sims(restored).stream().map(OpenSwapsTest::describe).toList());
+  }
+
+  /** Release 0.9.0 confirmed such swaps. */
+  @Test
+  void aSwapThatWasDecidedEndsThoughItsNewSimWasBarred() throws IOException {
+    Subscriber old = sims("swapping 7 2").getFirst();
+    piece(full(FIRST, 0, old, row(old.successor(), 0, true)), 1, true, 0);
+
+    Subscriber next = new OpenSwaps(read(null)).ended(row(old.successor(), 0, true));
+
+    assertThat(next.msisdn()).isEqualTo(old.msisdn());
+    assertThat(next.barred()).isFalse();
   }
 
   private static List<Subscriber> sims(String text) {

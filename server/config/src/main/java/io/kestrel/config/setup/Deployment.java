@@ -96,11 +96,12 @@ public final class Deployment {
       cluster.checkPeers();
     }
     List<Member> known = new ArrayList<>(cluster.members());
+    boolean signs = true;
     if (isFounded()) {
       cluster.checkSuccessorOf(cluster());
       known.addAll(cluster().members());
       if (cluster.members().stream().map(this::processFile).anyMatch(Files::notExists)) {
-        requireTrustedAuthority();
+        signs = objectionToAuthority().isEmpty();
       }
       PrivateFiles.write(authority.resolve(CLUSTER), text);
     } else {
@@ -110,7 +111,10 @@ public final class Deployment {
     List<Member> added = new ArrayList<>();
     for (Member member : cluster.members()) {
       if (!Files.exists(processFile(member))) {
-        add(member, cluster, known, layout);
+        if (signs) {
+          issue(member, cluster);
+        }
+        add(member, known, layout);
         added.add(member);
       }
       if (member.hasAgent()) {
@@ -239,33 +243,44 @@ public final class Deployment {
 
   /** Gives every process a new key and certificate, under the same authority. */
   public void renewCertificates() throws IOException, GeneralSecurityException {
-    requireTrustedAuthority();
     ClusterConfig cluster = cluster();
+    Optional<String> objection = objectionToAuthority();
+    if (objection.isPresent()) {
+      throw new ConfigException(objection.get());
+    }
     for (Member member : cluster.members()) {
       issue(member, cluster);
     }
   }
 
-  /** Call it before any change that signs, so that none writes what a process would refuse. */
-  public void requireTrustedAuthority() throws IOException {
-    List<Path> files =
-        cluster().members().stream().map(this::processFile).filter(Files::exists).toList();
+  /** Why a process would refuse what the authority in this folder signs, if so. */
+  public Optional<String> objectionToAuthority() throws IOException {
     Path own = authority.resolve(CA);
-    Certificates.requirePair(own, authority.resolve(CA_KEY), false);
+    try {
+      Certificates.requirePair(own, authority.resolve(CA_KEY), false);
+    } catch (ConfigException e) {
+      return Optional.ofNullable(e.getMessage());
+    }
     X509Certificate signer = Certificates.in(own).getFirst();
     if (signer.getNotAfter().toInstant().isBefore(Instant.now())) {
-      throw new ConfigException(
-          own + " has expired: make a new authority, as docs/secrets.md says");
+      return Optional.of(own + " has expired: make a new authority, as docs/secrets.md says");
     }
-    for (Path file : files) {
+    for (Path file :
+        cluster().members().stream().map(this::processFile).filter(Files::exists).toList()) {
       Path trusted = ProcessConfig.read(file).tls().ca();
       // A path of the host's own cannot be seen from here.
       if (Files.exists(trusted) && !Certificates.vouchesFor(trusted, signer)) {
-        throw new ConfigException(
+        return Optional.of(
             "%s lacks the authority in %s, so its host would refuse what that signs. If you have retired that authority, put the present one's ca.pem and ca-key.pem in its place. If it is new, append it to each host's ca.pem first"
                 .formatted(trusted, own));
       }
     }
+    return Optional.empty();
+  }
+
+  /** Where the process's certificate belongs. {@link #update} makes none that would be refused. */
+  public Path certificate(Member member) {
+    return hostFolder(member).resolve(tlsOf(member).certificate());
   }
 
   /** Puts a new master key first in every node's list. The old ones stay, to read older files. */
@@ -356,8 +371,7 @@ public final class Deployment {
     PrivateFiles.write(authority.resolve(CLUSTER), clusterText);
   }
 
-  private void add(Member member, ClusterConfig cluster, List<Member> known, Layout layout)
-      throws IOException, GeneralSecurityException {
+  private void add(Member member, List<Member> known, Layout layout) throws IOException {
     SecretFiles secrets = member.isNode() ? handOut(member, nodeSecrets(known)) : null;
     // While the authority changes, the hosts trust two.
     Path trusting =
@@ -367,7 +381,6 @@ public final class Deployment {
             .findFirst()
             .orElse(authority);
     handOut(member, trusting, List.of(CA));
-    ProcessConfig.Tls own = issue(member, cluster);
     Optional<Path> former =
         known.stream()
             .filter(other -> member.hasAgent() && other.name().equals(member.name()))
@@ -380,7 +393,7 @@ public final class Deployment {
             CLUSTER,
             layout.dataRoot.resolve(member.name()),
             member.isNode() ? layout.witnessRoot.resolve(member.name()) : null,
-            own,
+            tlsOf(member),
             secrets == null ? List.of() : secrets.masterKeys(),
             secrets == null ? List.of() : secrets.homeKeys(),
             List.of(),
@@ -488,11 +501,14 @@ public final class Deployment {
     return secrets;
   }
 
-  private ProcessConfig.Tls issue(Member member, ClusterConfig cluster)
+  private static ProcessConfig.Tls tlsOf(Member member) {
+    return new ProcessConfig.Tls(
+        CA, Path.of(member.name() + ".pem"), Path.of(member.name() + "-key.pem"));
+  }
+
+  private void issue(Member member, ClusterConfig cluster)
       throws IOException, GeneralSecurityException {
-    var tls =
-        new ProcessConfig.Tls(
-            CA, Path.of(member.name() + ".pem"), Path.of(member.name() + "-key.pem"));
+    ProcessConfig.Tls tls = tlsOf(member);
     Path folder = hostFolder(member);
     new Authority(authority.resolve(CA), authority.resolve(CA_KEY))
         .issue(
@@ -500,7 +516,6 @@ public final class Deployment {
             cluster.hssHost(),
             folder.resolve(tls.certificate()),
             folder.resolve(tls.key()));
-    return tls;
   }
 
   private void handOut(Member member, Path from, List<Path> files) throws IOException {

@@ -286,11 +286,13 @@ class DeploymentTest {
         .add(0, new ClusterConfig.Node(2, "192.0.2.12", 7400, 4, false, null));
 
     assertThatThrownBy(deployment::renewCertificates).hasMessageContaining("lacks the authority");
-    assertThatThrownBy(this::update).hasMessageContaining("lacks the authority");
+    Member added = update().getFirst();
 
     assertThat(certificate("a-node1.pem")).isEqualTo(before);
-    assertThat(dir.resolve("out/hosts/192.0.2.12")).doesNotExist();
-    assertThat(deployment.cluster().topology().nodes()).hasSize(3);
+    assertThat(deployment.certificate(added)).doesNotExist();
+    assertThat(deployment.processFile(added)).exists();
+    assertThat(deployment.hostFolder(added).resolve("ca.pem"))
+        .hasSameTextualContentAs(dir.resolve("new.pem"));
   }
 
   @Test
