@@ -25,6 +25,7 @@ import io.kestrel.protocol.Attributes;
 import io.kestrel.protocol.Digits;
 import io.kestrel.protocol.MissingFeatures;
 import io.kestrel.protocol.Notice;
+import io.kestrel.protocol.PdnGateway;
 import io.kestrel.protocol.PeerReport;
 import io.kestrel.protocol.Profile;
 import io.kestrel.protocol.Refusal;
@@ -116,6 +117,37 @@ class FeaturesTest {
     var asked = (PeerReport.Notify) rig.reply(Refusal.APN_NOT_SUBSCRIBED.answer());
     assertThat(asked.gatewayApn()).isEqualTo(apn);
     assertThat(mme.result()).isEqualTo(Result.UNABLE_TO_COMPLY);
+  }
+
+  @Test
+  void anEmergencyGatewayIsStoredAndHandedToTheNextMme() {
+    rig.announceLevel(10);
+    mme.write(
+        mme.request(Command.NOTIFY, IMSI)
+            .putText(Avp.SERVICE_SELECTION, "sos")
+            .putInt32(Avp.EMERGENCY_SERVICES, 1)
+            .beginGroup(Avp.MIP6_AGENT_INFO)
+            .putAddress(Avp.MIP_HOME_AGENT_ADDRESS, new byte[] {10, 0, 0, 1})
+            .endGroup());
+    PdnGateway stored = ((PeerReport.Notify) rig.reply(Answer.DONE)).gateway();
+    assertThat(stored).isEqualTo(new PdnGateway("", 0, List.of("10.0.0.1"), null, ""));
+    assertThat(mme.result()).isEqualTo(Result.SUCCESS);
+
+    mme.write(mme.ulr(IMSI));
+    rig.reply(
+        new Answer.Registered(
+            new Subscription(
+                1, false, true, Encoder.bytesOf(FAST), List.of(), 0, List.of(stored))));
+
+    assertThat(
+            at(
+                    mme.read(),
+                    Avp.SUBSCRIPTION_DATA,
+                    Avp.EMERGENCY_INFO,
+                    Avp.MIP6_AGENT_INFO,
+                    Avp.MIP_HOME_AGENT_ADDRESS)
+                .octets())
+        .endsWith(10, 0, 0, 1);
   }
 
   @Test

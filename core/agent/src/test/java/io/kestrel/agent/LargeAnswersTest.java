@@ -124,7 +124,8 @@ class LargeAnswersTest {
             new ImsData(
                 null, Digits.NONE, List.of(RepositoryData.of("mmtel", 0, element)), List.of()),
             null,
-            Srvcc.UNKNOWN);
+            Srvcc.UNKNOWN,
+            false);
     int bytes = 0;
     rig.advance(MS);
     while (!rig.calls.isEmpty()) {

@@ -34,7 +34,6 @@ import io.kestrel.protocol.ToNode;
 import io.kestrel.protocol.Topology;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
 
@@ -49,8 +48,7 @@ final class Rig implements Link {
       PeerRule.of("*." + REALM, Role.MME, Role.SMS_CENTRE, Role.RELAY)
           .limitedTo(List.of(PeerRule.ANY_PLMN), 0);
 
-  private static final byte[] LEVEL_7 = {-1, 7};
-  private static final byte[] LEVEL_8 = {-1, 8};
+  private static final byte LEVEL_TAG = -1;
 
   final Agent agent;
   final ArrayDeque<ToNode.Call> calls = new ArrayDeque<>();
@@ -181,11 +179,15 @@ final class Rig implements Link {
   }
 
   void announceLevel7() {
-    agent.onMessage(this, new Decoder(LEVEL_7));
+    announceLevel(7);
   }
 
   void announceLevel8() {
-    agent.onMessage(this, new Decoder(LEVEL_8));
+    announceLevel(8);
+  }
+
+  void announceLevel(int level) {
+    agent.onMessage(this, new Decoder(new byte[] {LEVEL_TAG, (byte) level}));
   }
 
   void tell(ToAgent message) {
@@ -240,7 +242,7 @@ final class Rig implements Link {
   @Override
   public void send(Encodable message) {
     byte[] bytes = Encoder.bytesOf(message);
-    if (Arrays.equals(bytes, LEVEL_7) || Arrays.equals(bytes, LEVEL_8)) {
+    if (bytes[0] == LEVEL_TAG) {
       return;
     }
     ToNode decoded = ToNode.decode(new Decoder(bytes));

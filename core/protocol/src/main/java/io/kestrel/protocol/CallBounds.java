@@ -236,7 +236,7 @@ public final class CallBounds {
       }
       case UdmRequest.StoreGateway put -> {
         Host host = put.gateway().host();
-        require("a gateway", put.gateway().isSound() && !put.gateway().apn().isEmpty());
+        require("a gateway", put.gateway().isSound() && put.gateway().contextId() == 0);
         require(
             "a name",
             host == null

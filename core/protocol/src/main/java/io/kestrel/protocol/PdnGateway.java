@@ -9,7 +9,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * The PDN gateway that a node has chosen for an APN (TS 29.272 7.3.45).
  *
- * @param apn empty if the APN is named by {@code contextId}
+ * @param apn empty if the APN is named by {@code contextId}. From level 10, a gateway with neither
+ *     is that of emergency sessions.
  * @param addresses as literals
  * @param network its Visited-Network-Identifier, or empty
  */
@@ -22,6 +23,10 @@ public record PdnGateway(
   /** Whether it only withdraws the APN's gateway. */
   public boolean isEmpty() {
     return addresses.isEmpty() && host == null;
+  }
+
+  public boolean isForEmergency() {
+    return apn.isEmpty() && contextId == 0;
   }
 
   public PdnGateway forApn(String name) {

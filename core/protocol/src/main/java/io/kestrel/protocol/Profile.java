@@ -150,6 +150,9 @@ public record Profile(
 
   /** Whether a session at this gateway may move between LTE and 5G. */
   public boolean interworks(PdnGateway gateway) {
+    if (gateway.isForEmergency()) {
+      return true;
+    }
     return apns.stream()
         .filter(apn -> apn.isNamedBy(gateway.apn(), gateway.contextId()))
         .min(Comparator.comparing(apn -> apn.name().equals(Apn.WILDCARD)))

@@ -7,6 +7,7 @@ import io.kestrel.protocol.Apn;
 import io.kestrel.protocol.Attribute;
 import io.kestrel.protocol.Attributes;
 import io.kestrel.protocol.Digits;
+import io.kestrel.protocol.PdnGateway;
 import io.kestrel.protocol.Profile;
 import io.kestrel.protocol.Slices;
 import io.kestrel.protocol.Subscription;
@@ -107,11 +108,19 @@ final class SubscriptionData {
 
   /** The gateways that an MME or an SMF has chosen. No SMF's registration is kept. */
   void ueContextInSmf() {
+    List<PdnGateway> named =
+        subscription.gateways().stream().filter(each -> each.host() != null).toList();
     out.objects(
         "pgwInfo",
-        subscription.gateways().stream().filter(each -> each.host() != null).toList(),
-        gateway ->
-            out.put("dnn", gateway.apn()).put("pgwFqdn", requireNonNull(gateway.host()).name()));
+        named.stream().filter(each -> !each.isForEmergency()).toList(),
+        this::putGateway);
+    named.stream()
+        .filter(PdnGateway::isForEmergency)
+        .forEach(gateway -> out.object("emergencyInfo", _ -> putGateway(gateway)));
+  }
+
+  private void putGateway(PdnGateway gateway) {
+    out.put("dnn", gateway.apn()).put("pgwFqdn", requireNonNull(gateway.host()).name());
   }
 
   /** The slices that have the DNN. An empty filter passes all, and one without an SD any SD. */

@@ -2,6 +2,7 @@ package io.kestrel.udm;
 
 import static io.kestrel.udm.CommonData.required;
 
+import io.kestrel.codec.Level;
 import io.kestrel.protocol.Amf;
 import io.kestrel.protocol.Digits;
 import io.kestrel.protocol.Host;
@@ -176,13 +177,14 @@ final class Uecm {
           CommonData.putPlmn(out, asked.plmn.digits());
         });
     HttpResponse created = HttpResponse.created(exchange.uri(), stored);
-    if (asked.gateway.isEmpty() || asked.dnn.isEmpty() || asked.emergency) {
+    String apn = asked.emergency ? "" : SubscriptionData.networkIdentifier(asked.dnn);
+    boolean stores = asked.emergency ? world.client.level().atLeast(Level.V10) : !apn.isEmpty();
+    if (asked.gateway.isEmpty() || !stores) {
       exchange.end(created);
       return;
     }
     var host = new Host(asked.gateway, Syntax.realmOf(asked.gateway));
-    var gateway =
-        new PdnGateway(SubscriptionData.networkIdentifier(asked.dnn), 0, List.of(), host, "");
+    var gateway = new PdnGateway(apn, 0, List.of(), host, "");
     world.calls.insist(
         exchange,
         new UdmRequest.StoreGateway(

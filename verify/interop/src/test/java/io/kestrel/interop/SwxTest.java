@@ -138,6 +138,7 @@ class SwxTest extends LabTest {
 
     Avps data = first.get(swxSar(phone, DATA_REQUEST)).one("Non-3GPP-User-Data");
     assertThat(data.text("APN-Configuration/" + GATEWAY)).isEqualTo("pgw.example.org");
+    assertThat(data.text("Emergency-Info/" + GATEWAY)).isEqualTo("sos.example.org");
   }
 
   @Test

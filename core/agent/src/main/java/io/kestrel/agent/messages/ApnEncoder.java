@@ -55,11 +55,21 @@ public final class ApnEncoder {
     out.endGroup();
   }
 
+  /** TS 29.272 7.3.210. */
+  public static void putEmergencyInfo(MessageWriter out, Subscription subscription) {
+    for (PdnGateway gateway : subscription.gateways()) {
+      if (gateway.isForEmergency()) {
+        putAgentInfo(out.beginGroup(Avp.EMERGENCY_INFO), gateway).endGroup();
+      }
+    }
+  }
+
   /** The wildcard has the gateways of the APNs that the profile does not name (7.3.82). */
   private static void putIfOf(MessageWriter out, Apn apn, Profile profile, PdnGateway gateway) {
     if (apn.name().equalsIgnoreCase(gateway.apn())) {
       putGateway(out, gateway).putInt32(Avp.PDN_GW_ALLOCATION_TYPE, DYNAMIC_ALLOCATION);
     } else if (apn.name().equals(Apn.WILDCARD)
+        && !gateway.isForEmergency()
         && profile.apns().stream().noneMatch(each -> each.name().equalsIgnoreCase(gateway.apn()))) {
       out.beginGroup(Avp.SPECIFIC_APN_INFO).putText(Avp.SERVICE_SELECTION, gateway.apn());
       putGateway(out, gateway).endGroup();
@@ -67,6 +77,13 @@ public final class ApnEncoder {
   }
 
   private static MessageWriter putGateway(MessageWriter out, PdnGateway gateway) {
+    putAgentInfo(out, gateway);
+    return gateway.network().isEmpty()
+        ? out
+        : out.putText(Avp.VISITED_NETWORK_IDENTIFIER, gateway.network());
+  }
+
+  private static MessageWriter putAgentInfo(MessageWriter out, PdnGateway gateway) {
     out.beginGroup(Avp.MIP6_AGENT_INFO);
     for (String address : gateway.addresses()) {
       out.putAddress(Avp.MIP_HOME_AGENT_ADDRESS, InetAddress.ofLiteral(address).getAddress());
@@ -78,10 +95,7 @@ public final class ApnEncoder {
           .putText(Avp.DESTINATION_HOST, host.name())
           .endGroup();
     }
-    out.endGroup();
-    return gateway.network().isEmpty()
-        ? out
-        : out.putText(Avp.VISITED_NETWORK_IDENTIFIER, gateway.network());
+    return out.endGroup();
   }
 
   /**

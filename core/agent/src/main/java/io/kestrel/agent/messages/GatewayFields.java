@@ -1,5 +1,6 @@
 package io.kestrel.agent.messages;
 
+import io.kestrel.codec.Level;
 import io.kestrel.diameter.Avp;
 import io.kestrel.diameter.AvpReader;
 import io.kestrel.diameter.Result;
@@ -76,8 +77,14 @@ public final class GatewayFields {
     return !apn.isEmpty() || contextId != 0;
   }
 
+  /** Whether it says whose gateway it is, in a way that nodes of this level can store. */
+  public boolean canBeStoredAt(Level level) {
+    return forEmergency ? level.atLeast(Level.V10) : namesApn() && level.atLeast(Level.V9);
+  }
+
   public PdnGateway gateway() {
-    return new PdnGateway(apn, contextId, List.copyOf(addresses), host, network);
+    var named = new PdnGateway(apn, contextId, List.copyOf(addresses), host, network);
+    return forEmergency ? named.forApn("") : named;
   }
 
   private static String address(AvpReader avp) {

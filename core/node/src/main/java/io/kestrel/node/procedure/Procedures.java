@@ -188,7 +188,7 @@ public final class Procedures {
       case Request.RoutedUlr ulr ->
           changeIf(() -> log.state().eps.rollbacks.isNews(ulr), ulr, arrivedNanos, reply);
       case Request.NoteDenial note when !log.state().eps.activities.isNews(note) ->
-          reply.accept(Answer.DONE);
+          changeIf(() -> log.state().eps.activities.isNews(note), note, arrivedNanos, reply);
       case Maintenance.Cover report -> cover(report, arrivedNanos, reply);
       case Maintenance.Resume resume -> resume(resume, arrivedNanos, reply);
       case Request.Change change -> change(change, arrivedNanos, reply);
@@ -346,8 +346,18 @@ public final class Procedures {
     if (!context.level().atLeast(write.level())) {
       reply.accept(Refusal.BUSY.answer());
     } else if (log.state().serving.udm.isMoot(write)) {
-      reply.accept(Answer.DONE);
-    } else if (write.sent().isKnownToBeOlderThan(context.timings.retransmissionNanos())) {
+      unlessMoot(
+          () -> log.state().serving.udm.isMoot(write),
+          () -> submit(write, arrivedNanos, reply),
+          arrivedNanos,
+          reply);
+    } else {
+      submit(write, arrivedNanos, reply);
+    }
+  }
+
+  private void submit(UdmRequest.Write write, long arrivedNanos, Consumer<Answer> reply) {
+    if (write.sent().isKnownToBeOlderThan(context.timings.retransmissionNanos())) {
       reply.accept(Refusal.OLD_COPY.answer()); // No entry can be dated so far back.
     } else {
       UdmRequest.Sent sent = write.sent();
@@ -417,16 +427,25 @@ public final class Procedures {
         });
   }
 
-  /** Spares the log an entry that would change nothing. */
   private void changeIf(
       BooleanSupplier isNews, Request.Change request, long arrivedNanos, Consumer<Answer> reply) {
+    unlessMoot(
+        () -> !isNews.getAsBoolean(),
+        () -> change(request, arrivedNanos, reply),
+        arrivedNanos,
+        reply);
+  }
+
+  /** Spares the log an entry that would change nothing. Only a current copy can tell that. */
+  private void unlessMoot(
+      BooleanSupplier isMoot, Runnable write, long arrivedNanos, Consumer<Answer> reply) {
     log.query(
         arrivedNanos,
         current -> {
-          if (current && !isNews.getAsBoolean()) {
+          if (current && isMoot.getAsBoolean()) {
             reply.accept(Answer.DONE);
           } else {
-            change(request, arrivedNanos, reply);
+            write.run();
           }
         });
   }
@@ -462,13 +481,20 @@ public final class Procedures {
   }
 
   private void report(PeerReport report, Age age, long arrivedNanos, Consumer<Answer> reply) {
-    // Only a move to Wi-Fi or 5G needs a gateway, so no other subscriber pays for its memory.
-    if (report instanceof PeerReport.Notify nor
-        && !nor.forWifi()
-        && nor.gateway() != null
-        && !log.state().serving.udm.needs(nor.imsi(), nor.gateway())) {
+    if (report instanceof PeerReport.Notify nor && hasNeedlessGateway(nor)) {
       PeerReport rest = nor.withoutGateway();
-      report(rest, rest.mayUndoLaterNews() ? age : Age.PROMPT, arrivedNanos, reply);
+      report(
+          rest,
+          rest.mayUndoLaterNews() ? age : Age.PROMPT,
+          arrivedNanos,
+          answer -> {
+            // This copy is current only now that it has applied the rest.
+            if (answer instanceof Answer.Refused || hasNeedlessGateway(nor)) {
+              reply.accept(answer);
+            } else {
+              report(nor, age, arrivedNanos, whole -> reply.accept(Fate.afterAWrite(whole)));
+            }
+          });
       return;
     }
     LateRequest late =
@@ -476,6 +502,13 @@ public final class Procedures {
             ? new Purge(context, log, pur, age, arrivedNanos, reply)
             : new Report(context, log, report, age, arrivedNanos, reply);
     late.submit();
+  }
+
+  /** Only a move to Wi-Fi or 5G needs a gateway, so no other subscriber pays for its memory. */
+  private boolean hasNeedlessGateway(PeerReport.Notify nor) {
+    return !nor.forWifi()
+        && nor.gateway() != null
+        && !log.state().serving.udm.needs(nor.imsi(), nor.gateway());
   }
 
   private void authenticate(

@@ -180,6 +180,11 @@ public final class EpsPart implements Part<Request.EpsChange>, EpsAccess {
   }
 
   @Override
+  public boolean mayBeElsewhere(int row) {
+    return (otherCore != null && otherCore.hasAmf(row)) || unlocated.isUnlocated(row);
+  }
+
+  @Override
   public long ownStnSr(int row) {
     return stnSrs.of(row);
   }

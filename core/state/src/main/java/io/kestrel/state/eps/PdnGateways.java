@@ -14,8 +14,10 @@ import io.kestrel.state.table.Blobs;
 import io.kestrel.store.Memory;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -39,6 +41,7 @@ final class PdnGateways {
 
   /**
    * By row: the indexes of the last report and the last removal, and the gateways, oldest first.
+   * From level 10, the index of each gateway's last report follows.
    */
   private final Blobs lists;
 
@@ -69,9 +72,8 @@ final class PdnGateways {
     if (apn == null) {
       return Refusal.APN_NOT_SUBSCRIBED;
     }
-    // An APN's first gateway undoes no report of another APN.
-    boolean replaces = of(row).stream().anyMatch(each -> each.apn().equals(apn));
-    boolean overtaken = indexOf(row, replaces ? LAST_REPORT : LAST_REMOVAL) > sentAfter;
+    boolean overtaken =
+        reportIndexes(row).getOrDefault(apn, indexOf(row, LAST_REMOVAL)) > sentAfter;
     return overtaken && changes(row, report.forApn(apn)) ? Refusal.OLD_COPY : null;
   }
 
@@ -110,9 +112,14 @@ final class PdnGateways {
       }
     }
     long removal = removes ? entry.index() : indexOf(row, LAST_REMOVAL);
-    lists.put(
-        row,
-        Encoder.bytesOf(out -> out.putLong(entry.index()).putLong(removal).putAll(all, out::put)));
+    Map<String, Long> reported = reportIndexes(row);
+    reported.put(named.apn(), entry.index());
+    var out = new Encoder().putLong(entry.index()).putLong(removal);
+    out.putAll(all, out::put);
+    if (state.isAt(Level.V10)) {
+      all.forEach(each -> out.putLong(Objects.requireNonNull(reported.get(each.apn()))));
+    }
+    lists.put(row, out.toBytes());
     listed.set(row);
     return changes;
   }
@@ -152,6 +159,20 @@ final class PdnGateways {
     lists.close();
   }
 
+  /** For each APN that has a gateway, the last entry that may have reported it. */
+  private Map<String, Long> reportIndexes(int row) {
+    Map<String, Long> indexes = new HashMap<>();
+    if (listed.get(row)) {
+      var in = new Decoder(lists.get(row));
+      long ofAny = in.getLong();
+      in.skip(Long.BYTES);
+      for (PdnGateway each : in.getAll(PdnGateway::decode)) {
+        indexes.put(each.apn(), in.remaining() > 0 ? in.getLong() : ofAny);
+      }
+    }
+    return indexes;
+  }
+
   private long indexOf(int row, int offset) {
     if (!listed.get(row)) {
       return 0;
@@ -169,6 +190,9 @@ final class PdnGateways {
 
   /** In lower case. Null unless the subscriber has the APN, and the operator gave it no gateway. */
   private @Nullable String apnOf(int row, PdnGateway report) {
+    if (report.isForEmergency() && state.isAt(Level.V10)) {
+      return report.apn();
+    }
     List<Apn> apns = state.profileOf(row).apns();
     return apns.stream()
         .filter(apn ->

@@ -565,6 +565,10 @@ final class Unlocated {
     if (!entry.since(V6)) {
       return row < rows && state.subscribers.registeredIndex(row) == 0;
     }
+    return isUnlocated(row);
+  }
+
+  boolean isUnlocated(int row) {
     return (everyone || ImsiRange.anyHas(ranges, state.subscribers.imsi(row))) && !isLocated(row);
   }
 }

@@ -46,7 +46,8 @@ final class ShRules {
         new ImsData(state.queries.registration(row), stnSr(row), documents, List.of())
             .withNodes(state.eps.gatewayOf(row)),
         mme == null ? null : mme.host(),
-        state.eps.srvccOf(row));
+        state.eps.srvccOf(row),
+        state.eps.mayBeElsewhere(row));
   }
 
   /** A PUR for repository data is a compare-and-set (6.1.2.1). */

@@ -26,6 +26,9 @@ public interface EpsAccess {
   /** Null if there is none, or if it has purged the phone. */
   @Nullable ServingNode servingMme(int row);
 
+  /** Whether an AMF has the phone, or its registration may have been lost. */
+  boolean mayBeElsewhere(int row);
+
   /** The STN-SR that replaces the profile's, or {@link io.kestrel.protocol.Digits#NONE}. */
   long ownStnSr(int row);
 

@@ -96,10 +96,13 @@ public final class UdmRules {
     if (put.sent().mayBeACopy()) {
       entry.ageAsRetransmission();
     }
-    // An SMF whose report is overtaken, or whose DNN has a fixed gateway, keeps its session.
-    if (eps.refusalOf(row, put.gateway(), entry.stragglerIndex()) == null) {
+    Refusal refusal = eps.refusalOf(row, put.gateway(), entry.stragglerIndex());
+    if (refusal == null) {
       eps.storeGateway(entry, row, put.gateway());
     }
-    return Answer.DONE;
+    // A DNN with a fixed gateway needs no other.
+    return refusal == null || refusal == Refusal.APN_NOT_SUBSCRIBED
+        ? Answer.DONE
+        : refusal.answer();
   }
 }

@@ -19,6 +19,7 @@ import io.kestrel.protocol.CopyOutcome;
 import io.kestrel.protocol.Digits;
 import io.kestrel.protocol.Hashes;
 import io.kestrel.protocol.Host;
+import io.kestrel.protocol.ImsRequest;
 import io.kestrel.protocol.ImsiRange;
 import io.kestrel.protocol.Maintenance;
 import io.kestrel.protocol.NodeRegistration;
@@ -32,6 +33,7 @@ import io.kestrel.protocol.Refusal;
 import io.kestrel.protocol.Request;
 import io.kestrel.protocol.ServiceCentre;
 import io.kestrel.protocol.ServingAnswer;
+import io.kestrel.protocol.ShAnswer;
 import io.kestrel.protocol.SimStatus;
 import io.kestrel.protocol.Subscriber;
 import io.kestrel.protocol.UdmRequest;
@@ -66,6 +68,14 @@ class AmfsTest {
 
     assertThat(user.notices()).containsExactly(told("two", Reason.UE_INITIAL_REGISTRATION));
     assertThat(stored()).isEqualTo(ONE);
+  }
+
+  @Test
+  void shKnowsThatAPhoneWithoutAnMmeMayBeAtAnAmf() {
+    var udr = new ImsRequest.Pull(user.user(), List.of());
+    assertThat(((ShAnswer) user.state().ims.queries.answer(udr)).mayBeElsewhere()).isFalse();
+    user.succeed(put(ONE));
+    assertThat(((ShAnswer) user.state().ims.queries.answer(udr)).mayBeElsewhere()).isTrue();
   }
 
   @Test

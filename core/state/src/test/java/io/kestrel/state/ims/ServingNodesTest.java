@@ -34,6 +34,7 @@ import io.kestrel.protocol.ServingRequest.AaaStep;
 import io.kestrel.protocol.SimStatus;
 import io.kestrel.protocol.Srvcc;
 import io.kestrel.protocol.Subscriber;
+import io.kestrel.protocol.UdmRequest;
 import io.kestrel.state.entry.Command;
 import io.kestrel.state.notice.Owed;
 import java.util.List;
@@ -256,6 +257,23 @@ class ServingNodesTest {
     user.answerAtOnce(CopyOutcome.ACCEPTED);
     user.succeed(sar("fourth"));
     assertThat(user.owed()).extracting(Owed::kind).contains(Owed.Kind.AAA_PUSH);
+  }
+
+  @Test
+  void aLateReportOfAPdnGatewayYieldsOnlyToOneForItsOwnApn() {
+    attachAndRegister();
+    user.succeed(nor("first"));
+    user.waitLong();
+    PdnGateway emergency = pdn("sos").forApn("");
+    user.succeed(new UdmRequest.StoreGateway(IMSI, emergency, new UdmRequest.Sent(1, 0)));
+    user.reload();
+
+    user.succeed(copyOf(nor("second")));
+    var late = new UdmRequest.Sent(2, UdmRequest.Sent.UNKNOWN_AGE);
+    assertThat(user.call(new UdmRequest.StoreGateway(IMSI, pdn("old").forApn(""), late)))
+        .isEqualTo(Refusal.OLD_COPY.answer());
+
+    assertThat(pdnGateways()).containsExactly(emergency, pdn("second"));
   }
 
   @Test

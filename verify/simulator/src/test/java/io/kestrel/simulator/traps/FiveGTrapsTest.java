@@ -21,6 +21,7 @@ import io.kestrel.protocol.PdnGateway;
 import io.kestrel.protocol.PeerReport;
 import io.kestrel.protocol.Profile;
 import io.kestrel.protocol.Provision;
+import io.kestrel.protocol.Request;
 import io.kestrel.protocol.ServingAnswer;
 import io.kestrel.protocol.Srvcc;
 import io.kestrel.protocol.UdmRequest;
@@ -37,6 +38,8 @@ import org.junit.jupiter.api.Test;
 /** What real AMFs do, and the requests of 5G that come late or twice. */
 class FiveGTrapsTest {
   private static final int USER = WITH_N26;
+  private static final PdnGateway GATEWAY =
+      new PdnGateway("internet", 0, List.of("192.0.2.1"), null, "");
 
   @Test
   void aRegistrationTakesOneRoundTripFromAnySite() {
@@ -249,41 +252,68 @@ class FiveGTrapsTest {
   @Test
   void withoutWifiAnMmesGatewayIsKeptOnlyForAnApnThatInterworks() {
     tell((story, core) -> {
-      long imsi = TestSubscribers.packedImsi(USER);
-      var gateway = new PdnGateway("internet", 0, List.of("192.0.2.1"), null, "");
-      var nor =
-          new PeerReport.Notify(
-              imsi,
-              Hashes.hostKey(FiveGCore.mme(0)),
-              false,
-              false,
-              false,
-              "internet",
-              0,
-              0,
-              gateway,
-              Srvcc.UNKNOWN,
-              false);
       story.succeed(core.attach(0, USER, A, true));
       for (String interworks : List.of("", "true")) {
-        Apn apn =
-            Profile.DEFAULT
-                .apns()
-                .getFirst()
-                .with(Attributes.NONE.with(Attribute.INTERWORKING, interworks));
-        var profile = new Profile(FiveGCore.PROFILE + USER, 1, 1, 0, true, true, 0, List.of(apn));
-        story.succeed(story.operator.call(A, new Provision.PutProfile(0, profile)));
+        story.succeed(story.operator.call(A, interworking(interworks)));
         story.run(200);
 
-        story.succeed(story.operator.call(B, nor));
+        story.succeed(story.operator.call(B, norWithGateway()));
 
-        List<Answer> read = new ArrayList<>();
-        story.agent(C).callUdm(() -> new UdmRequest.Read(imsi, 0), 1000 * MS, read::add);
-        story.run(500);
-        assertThat(((ServingAnswer.UdmData) read.getFirst()).subscription().gateways())
-            .isEqualTo(interworks.isEmpty() ? List.of() : List.of(gateway));
+        assertThat(gateways(story)).isEqualTo(interworks.isEmpty() ? List.of() : List.of(GATEWAY));
       }
     });
+  }
+
+  @Test
+  void aSiteThatHasYetToHearOfInterworkingKeepsTheGatewayToo() {
+    var ofSmf =
+        new UdmRequest.StoreGateway(
+            TestSubscribers.packedImsi(USER), GATEWAY, new UdmRequest.Sent(1, 0));
+    for (Request report : List.of(norWithGateway(), ofSmf)) {
+      tell((story, core) -> {
+        story.succeed(core.attach(0, USER, A, true));
+        story.run(1000);
+        List.of(A, B).forEach(site -> story.stall(story.node(site), story.node(C)));
+        story.succeed(story.operator.call(A, interworking("true")));
+
+        Reply stored = story.operator.call(C, report);
+        story.run(10);
+        story.heal();
+
+        story.succeed(stored);
+        assertThat(gateways(story)).containsExactly(GATEWAY);
+      });
+    }
+  }
+
+  private static Request interworking(String value) {
+    Apn apn =
+        Profile.DEFAULT.apns().getFirst().with(Attributes.NONE.with(Attribute.INTERWORKING, value));
+    return new Provision.PutProfile(
+        0, new Profile(FiveGCore.PROFILE + USER, 1, 1, 0, true, true, 0, List.of(apn)));
+  }
+
+  private static Request norWithGateway() {
+    return new PeerReport.Notify(
+        TestSubscribers.packedImsi(USER),
+        Hashes.hostKey(FiveGCore.mme(0)),
+        false,
+        false,
+        false,
+        "internet",
+        0,
+        0,
+        GATEWAY,
+        Srvcc.UNKNOWN,
+        false);
+  }
+
+  private static List<PdnGateway> gateways(Story story) {
+    List<Answer> read = new ArrayList<>();
+    var request = new UdmRequest.Read(TestSubscribers.packedImsi(USER), 0);
+    story.agent(C).callUdm(() -> request, 1000 * MS, read::add);
+    story.run(500);
+    return ((ServingAnswer.UdmData) read.getFirst()).subscription().gateways();
   }
 
   @Test

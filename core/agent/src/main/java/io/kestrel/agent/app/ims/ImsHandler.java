@@ -65,7 +65,8 @@ public abstract class ImsHandler implements Handler {
   /**
    * The request, for whoever turns out to have the number. It must keep none of the fields either.
    */
-  protected abstract Function<ImsRequest.User, Request> request(Caller caller);
+  protected abstract Function<ImsRequest.User, Request> request(
+      AgentSettings settings, Caller caller);
 
   /** Why this sender may not ask it now, or null. */
   protected @Nullable Refusal refusal(Caller caller) {
@@ -141,7 +142,7 @@ public abstract class ImsHandler implements Handler {
       caller.refuse(Refusal.VECTORS_UNAVAILABLE); // The other HSS issues this card's SQNs.
       return;
     }
-    Function<ImsRequest.User, Request> request = request(caller);
+    Function<ImsRequest.User, Request> request = request(settings, caller);
     long publicKey = publicIdentity.key();
     long requestKey =
         caller.level().atLeast(Level.V8) ? caller.requestKey() | 1 : ImsRequest.User.ABSENT;

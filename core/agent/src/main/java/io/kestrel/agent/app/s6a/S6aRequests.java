@@ -59,10 +59,10 @@ final class S6aRequests {
     boolean ready =
         (fields.flags & (NOR_READY_FOR_SM | NOR_REACHABLE)) != 0
             || (fields.has(Avp.ALERT_REASON) && (fields.flags & NOR_READY_FOR_SM_AT_SGSN) == 0);
-    boolean gateway = fields.has(Avp.MIP6_AGENT_INFO) && !fields.gateway.isForEmergency();
+    boolean gateway = fields.has(Avp.MIP6_AGENT_INFO);
     PdnGateway chosen = fields.gateway.gateway();
     boolean stores = caller.level().atLeast(Level.V9);
-    boolean keeps = gateway && stores && fields.gateway.namesApn() && !chosen.isEmpty();
+    boolean keeps = gateway && fields.gateway.canBeStoredAt(caller.level()) && !chosen.isEmpty();
     return new PeerReport.Notify(
         fields.imsi(),
         caller.host().key(),

@@ -182,6 +182,7 @@ final class SubscriptionEncoder {
       out.putInt32(Avp.SUBSCRIBED_PERIODIC_RAU_TAU_TIMER, profile.periodicUpdateSeconds());
     }
     profile.attributes().putAvps(out);
+    ApnEncoder.putEmergencyInfo(out, subscription);
     return out.toBytes();
   }
 }

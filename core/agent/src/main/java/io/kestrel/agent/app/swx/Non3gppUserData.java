@@ -36,6 +36,7 @@ final class Non3gppUserData {
         .putAvps(out);
     out.putInt32(Avp.CONTEXT_IDENTIFIER, apns.getFirst().contextId());
     apns.forEach(apn -> ApnEncoder.putApn(out, apn, profile, subscription, false));
+    ApnEncoder.putEmergencyInfo(out, subscription);
     out.endGroup();
   }
 }

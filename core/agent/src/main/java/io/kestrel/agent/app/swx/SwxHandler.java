@@ -92,7 +92,10 @@ final class SwxHandler implements Handler {
     if (command == Command.AAA_AUTH && scheme().equals(AKA_PRIME)) {
       common.require(Avp.ANID);
     }
-    if (command == Command.AAA_ASSIGNMENT && namesGateway() && !gateway.namesApn()) {
+    if (command == Command.AAA_ASSIGNMENT
+        && updatesGateway
+        && !gateway.isForEmergency()
+        && !gateway.namesApn()) {
       common.require(Avp.SERVICE_SELECTION);
     }
   }
@@ -118,9 +121,10 @@ final class SwxHandler implements Handler {
     if (!caller.level().atLeast(Level.V9) || settings.routesAway(common.imsi())) {
       caller.refuse(Refusal.BUSY);
     } else if (command == Command.AAA_ASSIGNMENT) {
+      boolean stores = updatesGateway && gateway.canBeStoredAt(caller.level());
       caller.ask(
           new ServingRequest.AssignAaa(
-              common.imsi(), caller.asSender(), step, namesGateway() ? gateway.gateway() : null));
+              common.imsi(), caller.asSender(), step, stores ? gateway.gateway() : null));
     } else if (scheme().isEmpty()) {
       caller.refuse(Refusal.VECTORS_UNAVAILABLE);
     } else {
@@ -133,10 +137,6 @@ final class SwxHandler implements Handler {
       caller.ask(
           new Request.Authenticate(common.imsi(), VECTORS, authData.resynchronisation(), eap));
     }
-  }
-
-  private boolean namesGateway() {
-    return updatesGateway && !gateway.isForEmergency();
   }
 
   /** Empty if we lack it. */

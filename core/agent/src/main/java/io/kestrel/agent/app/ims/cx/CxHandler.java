@@ -4,6 +4,7 @@ import io.kestrel.agent.app.ims.ImsHandler;
 import io.kestrel.agent.app.ims.MmeRequests;
 import io.kestrel.agent.messages.AuthDataItem;
 import io.kestrel.agent.messages.RequestFields;
+import io.kestrel.agent.settings.AgentSettings;
 import io.kestrel.diameter.Avp;
 import io.kestrel.diameter.AvpReader;
 import io.kestrel.diameter.Command;
@@ -117,7 +118,7 @@ final class CxHandler extends ImsHandler {
   }
 
   @Override
-  protected Function<ImsRequest.User, Request> request(Caller caller) {
+  protected Function<ImsRequest.User, Request> request(AgentSettings settings, Caller caller) {
     var scscf = new Scscf(serverName, caller.host());
     boolean retransmitted = caller.isRetransmitted();
     if (command() == Command.MULTIMEDIA_AUTH) {

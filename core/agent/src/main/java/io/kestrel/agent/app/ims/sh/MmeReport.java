@@ -37,6 +37,12 @@ final class MmeReport {
     return new MmeReport(VOICE_NOT_SUPPORTED, DETACHED);
   }
 
+  /** Only the MME was asked, so its no does not speak for another node. */
+  void allowForAnotherNode() {
+    voice = voice == VOICE_NOT_SUPPORTED ? VOICE_UNKNOWN : voice;
+    userState = userState == DETACHED ? STATE_NOT_PROVIDED : userState;
+  }
+
   /** From an IDA. Silence, a refusal and an answer that cannot be read all say nothing. */
   static MmeReport of(@Nullable Message answer) {
     var report = new MmeReport(VOICE_UNKNOWN, STATE_NOT_PROVIDED);

@@ -10,6 +10,7 @@ import io.kestrel.protocol.ShAnswer;
 import io.kestrel.protocol.ShSubscription;
 import java.util.List;
 import java.util.Set;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** The body of the answer to one request from an application server. */
@@ -18,6 +19,7 @@ final class ShAnswers implements ImsHandler.AnswerBody {
   private final boolean onlyRegistered;
   private final long expirySeconds;
   private final @Nullable List<String> marked;
+  private LongPredicate routedAway = _ -> false;
   private MmeReport report = MmeReport.withoutMme();
 
   /**
@@ -38,14 +40,27 @@ final class ShAnswers implements ImsHandler.AnswerBody {
     this.expirySeconds = expirySeconds;
   }
 
+  void routeAway(LongPredicate imsis) {
+    routedAway = imsis;
+  }
+
+  /** While an IMSI is routed away, only the other HSS hears where its phone goes. */
+  ShAnswer trusted(ShAnswer stored) {
+    return routedAway.test(stored.identities().imsi()) ? stored.unlocated() : stored;
+  }
+
   void onReport(@Nullable Message ida) {
     report = MmeReport.of(ida);
   }
 
   @Override
   public void put(MessageWriter out, Answer.Ims answer) {
-    if (!(answer instanceof ShAnswer found)) {
+    if (!(answer instanceof ShAnswer stored)) {
       return;
+    }
+    ShAnswer found = trusted(stored);
+    if (found.mayBeElsewhere()) {
+      report.allowForAnotherNode();
     }
     ImsRegistration registration = found.data().registration();
     if (onlyRegistered

@@ -3,6 +3,7 @@ package io.kestrel.agent.app.ims.sh;
 import io.kestrel.agent.app.ims.ImsHandler;
 import io.kestrel.agent.app.ims.MmeRequests;
 import io.kestrel.agent.messages.RequestFields;
+import io.kestrel.agent.settings.AgentSettings;
 import io.kestrel.agent.settings.Role;
 import io.kestrel.codec.Level;
 import io.kestrel.diameter.Avp;
@@ -155,7 +156,8 @@ final class ShHandler extends ImsHandler {
   }
 
   @Override
-  protected Function<ImsRequest.User, Request> request(Caller caller) {
+  protected Function<ImsRequest.User, Request> request(AgentSettings settings, Caller caller) {
+    Objects.requireNonNull(answers).routeAway(settings::routesAway);
     if (command() == Command.USER_DATA) {
       askMme(caller);
       List<String> wanted = List.copyOf(indications);
@@ -260,7 +262,8 @@ final class ShHandler extends ImsHandler {
     }
     ShAnswers waiting = Objects.requireNonNull(answers);
     caller.beforeAnswering((answer, next) -> {
-      if (answer instanceof ShAnswer found && found.mme() != null) {
+      ShAnswer found = answer instanceof ShAnswer stored ? waiting.trusted(stored) : null;
+      if (found != null && found.mme() != null) {
         mmes.ask(
             found.mme(),
             found.identities().imsi(),
