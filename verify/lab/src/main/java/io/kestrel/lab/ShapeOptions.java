@@ -113,6 +113,13 @@ public final class ShapeOptions {
     subscribers = (int) (subscribers * scale);
   }
 
+  /** Call it before the options are parsed. */
+  public void defaultTo(int fewPartitions, int nodes) {
+    partitions = fewPartitions;
+    nodesPerSite = nodes;
+    shards = 1;
+  }
+
   /** For a lab that one machine can overload. */
   public void defaultToOneThread() {
     if (coresPerSite == null) {

@@ -10,6 +10,7 @@ import io.kestrel.lab.trial.ComebackCommand;
 import io.kestrel.lab.trial.LoseHostCommand;
 import io.kestrel.lab.trial.NeighboursCommand;
 import io.kestrel.lab.trial.OverloadCommand;
+import io.kestrel.lab.trial.RecoveriesCommand;
 import io.kestrel.lab.trial.RelayCommand;
 import io.kestrel.lab.trial.SlowCommand;
 import io.kestrel.lab.trial.StormCommand;
@@ -37,6 +38,7 @@ import picocli.CommandLine.Parameters;
       NeighboursCommand.class,
       SlowCommand.class,
       LoseHostCommand.class,
+      RecoveriesCommand.class,
       RelayCommand.class,
       WanCommand.class,
       PoisonCommand.class,

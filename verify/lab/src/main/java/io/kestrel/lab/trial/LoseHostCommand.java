@@ -72,7 +72,7 @@ public final class LoseHostCommand implements Callable<Integer> {
     }
   }
 
-  private static boolean lacksNoStandby(Trial trial) throws IOException {
+  static boolean lacksNoStandby(Trial trial) throws IOException {
     return trial
         .lab()
         .status()
