@@ -19,6 +19,6 @@ An owner whose log leaves a follower behind although it is in touch says so, and
 **Cost.** Memory off the heap: what changes during one transfer, and the size of four states for each shard and receiver at the very worst. A log used to keep such memory until its replica ended, and now gives it back after 20 s.
 Entries of over 1 KiB stay on the heap, and keep their old bound.
 
-**Tests.** `TransferTest.oneStateIsEnoughOnALinkThatIsFasterThanTheChanges`, which catches the planted bug `log-is-trimmed-behind-a-state`, and `onASlowerOneTheOwnerKeepsNoMoreThanTheStateAndSaysSo`.
+**Tests.** `TransferTest.oneStateIsEnoughOnALinkThatIsFasterThanTheChanges` and `onASlowerOneTheOwnerKeepsNoMoreThanTheStateAndSaysSo`. In the simulator, `CopiesUnderLoadTest` catches the planted bug `log-is-trimmed-behind-a-state`.
 
 **Measured,** in one run of the same case on eight cores of a busy machine: the site installed two states, and served both partitions 143 s after its start, of which about 20 went to the start itself. It took in 819 MB.

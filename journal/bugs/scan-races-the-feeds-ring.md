@@ -12,7 +12,7 @@ Two sizes were wrong too. At 7,400 ULRs a second the ring was shorter than the f
 
 **Cost.** While a reader watches, the rings take 2.5 bytes a subscriber, where they took 320 KB a partition. A row that changes during a scan, ahead of it, is sent twice. Cursors, messages and files are as before.
 
-**Tests.** `BusyFeedTest` turns the ring over six times in a scan, and demands one scan. The planted bug `feed-scan-races-its-ring` has the old rule.
+**Tests.** `BusyFeedTest` turns the ring over six times in a scan, and demands one scan. `CopiesUnderLoadTest` does the same in the simulator, where half of the seeds with readers now have a ring of eight events. The planted bug `feed-scan-races-its-ring` has the old rule.
 
 **Measured,** in single runs with three sites on eight cores of a busy machine:
 

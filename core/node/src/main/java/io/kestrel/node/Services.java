@@ -87,6 +87,7 @@ final class Services {
     Timings timings = settings.timings();
     Tuning tuning = settings.tuning();
     context = new Context(settings.self(), timings, random, new Bulkhead(say, this::tidy));
+    context.feedBytes = tuning.feedBytes();
     pace =
         new Pace(
             timings.roundTripNanos(),

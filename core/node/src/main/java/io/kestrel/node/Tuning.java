@@ -17,6 +17,7 @@ import java.util.stream.Stream;
  * @param windowEntries the most entries, proposals or queries under way in one partition
  * @param sweepSteps how many steps of a sweep an owner submits at once
  * @param busyBytes a shard that writes this much log a millisecond gathers its batches and probes
+ * @param feedBytes of a page of the change feed in a small partition; the rings follow from it
  * @param minLogBytes checkpoints keep the write-ahead log no shorter than this, if it has room
  * @param maxLogBytes and no longer than this; in between, its length follows the state's size
  * @param settleNanos how long a site must be fit before ownership begins to return to it
@@ -32,6 +33,7 @@ public record Tuning(
     int windowEntries,
     int sweepSteps,
     int busyBytes,
+    int feedBytes,
     long minLogBytes,
     long maxLogBytes,
     long settleNanos,
@@ -67,6 +69,7 @@ public record Tuning(
         windowEntries,
         1,
         8 << 10,
+        48 << 10,
         minLogBytes,
         maxLogBytes,
         settleNanos,
@@ -85,6 +88,7 @@ public record Tuning(
         (int) Math.round(weight * windowEntries),
         (int) Math.round(weight * sweepSteps),
         busyBytes,
+        feedBytes,
         minLogBytes,
         maxLogBytes,
         settleNanos,
@@ -106,7 +110,7 @@ public record Tuning(
   }
 
   public Tuning waiting(long forASiteNanos, Patience forANode) {
-    return withSettings(busyBytes, forASiteNanos, forANode, options);
+    return withSettings(busyBytes, feedBytes, forASiteNanos, forANode, options);
   }
 
   public Tuning trustingDisks(boolean trusts) {
@@ -118,7 +122,11 @@ public record Tuning(
   }
 
   public Tuning busyFrom(int bytes) {
-    return withSettings(bytes, suspendNanos, patience, options);
+    return withSettings(bytes, feedBytes, suspendNanos, patience, options);
+  }
+
+  public Tuning feedingIn(int bytes) {
+    return withSettings(busyBytes, bytes, suspendNanos, patience, options);
   }
 
   private Tuning with(Option option, boolean on) {
@@ -126,11 +134,11 @@ public record Tuning(
         Stream.of(Option.values())
             .filter(each -> each == option ? on : options.contains(each))
             .collect(toUnmodifiableSet());
-    return withSettings(busyBytes, suspendNanos, patience, chosen);
+    return withSettings(busyBytes, feedBytes, suspendNanos, patience, chosen);
   }
 
   private Tuning withSettings(
-      int busyFromBytes, long forASiteNanos, Patience forANode, Set<Option> chosen) {
+      int busyFromBytes, int pageBytes, long forASiteNanos, Patience forANode, Set<Option> chosen) {
     return new Tuning(
         windowSeqs,
         ceilingEpochs,
@@ -138,6 +146,7 @@ public record Tuning(
         windowEntries,
         sweepSteps,
         busyFromBytes,
+        pageBytes,
         minLogBytes,
         maxLogBytes,
         settleNanos,

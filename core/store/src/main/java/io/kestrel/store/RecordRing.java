@@ -8,10 +8,12 @@ import java.util.Arrays;
  * A full ring drops its oldest page.
  */
 public final class RecordRing {
-  private static final int PAGE_BYTES = 16 << 10;
+  private static final int LEAST_PAGE_BYTES = 512;
+  private static final int MOST_PAGE_BYTES = 16 << 10;
   private static final long CLOSED = Long.MAX_VALUE;
 
   private final Memory memory;
+  private int pageBytes;
 
   // Of each page, oldest first.
   private long[] addresses = {};
@@ -22,15 +24,17 @@ public final class RecordRing {
   /** The ring has every record with a higher index. */
   private long lostIndex = CLOSED;
 
-  /** It begins closed. */
-  public RecordRing(int bytes, Memory memory) {
+  /** It begins closed, and without room. */
+  public RecordRing(Memory memory) {
     this.memory = memory;
-    growTo(bytes);
   }
 
   /** Lets it hold at least so many bytes. It takes the memory as it fills. */
   public void growTo(long bytes) {
-    int most = Math.toIntExact(bytes / PAGE_BYTES);
+    if (pageBytes == 0) {
+      pageBytes = Math.clamp(bytes / 4, LEAST_PAGE_BYTES, MOST_PAGE_BYTES);
+    }
+    int most = Math.toIntExact(Math.ceilDiv(bytes, pageBytes));
     if (most > addresses.length) {
       addresses = Arrays.copyOf(addresses, most);
       usedBytes = Arrays.copyOf(usedBytes, most);
@@ -45,7 +49,7 @@ public final class RecordRing {
   /** Drops all records. The caller will add every one after this index. */
   public void beginAfter(long index) {
     while (pages > 0) {
-      memory.release(addresses[--pages], PAGE_BYTES);
+      memory.release(addresses[--pages], pageBytes);
     }
     lostIndex = index;
   }
@@ -58,11 +62,11 @@ public final class RecordRing {
   /** A record that fits no page is lost, and all before it. */
   public void add(long index, Encoder record) {
     int bytes = Integer.BYTES + record.size();
-    if (bytes > PAGE_BYTES) {
+    if (bytes > pageBytes) {
       beginAfter(index);
       return;
     }
-    if (pages == 0 || usedBytes[pages - 1] + bytes > PAGE_BYTES) {
+    if (pages == 0 || usedBytes[pages - 1] + bytes > pageBytes) {
       turnPage();
     }
     int last = pages - 1;
@@ -86,7 +90,7 @@ public final class RecordRing {
     while (first < pages && lastIndexes[first] <= index) {
       first++;
     }
-    int last = first + bytes / PAGE_BYTES;
+    int last = first + bytes / pageBytes;
     return last < pages - 1 ? lastIndexes[last] : Long.MAX_VALUE;
   }
 
@@ -113,7 +117,7 @@ public final class RecordRing {
   private void turnPage() {
     long address;
     if (pages < addresses.length) {
-      address = memory.allocate(PAGE_BYTES);
+      address = memory.allocate(pageBytes);
     } else {
       address = addresses[0];
       lostIndex = lastIndexes[0];

@@ -11,7 +11,11 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 class RecordRingTest {
-  private final RecordRing ring = new RecordRing(64 << 10, new Memory());
+  private final RecordRing ring = new RecordRing(new Memory());
+
+  RecordRingTest() {
+    ring.growTo(64 << 10);
+  }
 
   @Test
   void itGivesEveryRecordThatItClaimsToHave() {

@@ -67,6 +67,9 @@ public record RandomRun(
   /** One in so many has two readers of the change feed. */
   private static final int FEED_EVERY = 6;
 
+  /** Half of those have pages of about two events, and rings of eight. */
+  private static final int SMALL_FEED_BYTES = 192;
+
   /** One in so many creates, shows and revokes tokens of the admin API. */
   private static final int TOKENS_EVERY = 11;
 
@@ -95,6 +98,7 @@ public record RandomRun(
                 seed % HEALING_EVERY == 0,
                 seed % ROUGH_EVERY == 1,
                 seed % BUSY_EVERY < 3,
+                seed / FEED_EVERY % 2 == 1,
                 seed >= FIRST_TRUSTING_SEED));
     if (seed % UPGRADE_EVERY == 0 || seed % (2 * UPGRADE_EVERY) == 2) {
       Release earlier = seed / (2 * UPGRADE_EVERY) % 2 == 0 ? BEFORE_PREVIOUS : Release.PREVIOUS;
@@ -269,7 +273,12 @@ public record RandomRun(
   }
 
   private static Shape shape(
-      World world, boolean healing, boolean rough, boolean busy, boolean trusting) {
+      World world,
+      boolean healing,
+      boolean rough,
+      boolean busy,
+      boolean smallFeed,
+      boolean trusting) {
     return new Shape(
         world.pick(List.of(1, 1, 2, 2, 3, 4)),
         healing ? world.between(2, 4) : world.chance(0.3) ? 2 : 1,
@@ -279,6 +288,7 @@ public record RandomRun(
         world.roughly(1, 2 * MS),
         (healing ? Tunings.drawImpatient(world) : Tunings.draw(world))
             .trustingDisks(trusting)
+            .feedingIn(smallFeed ? SMALL_FEED_BYTES : Tuning.DEFAULT.feedBytes())
             .busyFrom(busy ? (int) world.roughly(2, 64) : Tuning.DEFAULT.busyBytes()),
         world.roughly(300, 1 << 16),
         world.chance(0.2) ? Shape.NARROW_LINK_BYTES : 1 << 20,

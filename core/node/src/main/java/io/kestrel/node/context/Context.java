@@ -34,6 +34,9 @@ public final class Context {
   public BiConsumer<Reveal, Consumer<Answer>> revealer =
       (suci, reply) -> reply.accept(suci.answerWith(null));
 
+  /** Of a page of the change feed in a small partition. */
+  public int feedBytes;
+
   public final Bulkhead bulkhead;
   private final long[] stats = new long[Stat.values().length];
   private final long[] events = new long[Environment.Event.values().length];

@@ -32,7 +32,11 @@ final class FeedReads implements Journal.Clock {
     if (!log.state().level().atLeast(Level.V7)) {
       return Refusal.BUSY.answer(); // Its writes leave no index in their rows yet.
     }
-    log.state().eps.watch(request, log.appliedIndex(), this);
+    // Changes come in proportion to the rows. The rings must span the time between two reads, and a
+    // page must hold more than a round trip's.
+    int rows = log.state().subscribers.size();
+    int least = context.feedBytes;
+    log.state().eps.watch(request, log.appliedIndex(), Math.max(2L * rows, 16L * least / 3), this);
     if (!(request instanceof Feed.Read read)) {
       return Answer.DONE;
     }
@@ -42,7 +46,7 @@ final class FeedReads implements Journal.Clock {
     return new FeedPage(
             log.state().eps,
             read,
-            FeedPage.Size.ofPartition(log.state().subscribers.size()),
+            new FeedPage.Size(Math.clamp(rows / 4, least, 8 * least), least / 3),
             log.appliedIndex(),
             nowNanos(),
             row -> scan.apply(new Provision.Scan(read.partition(), row, 1, true, true)))

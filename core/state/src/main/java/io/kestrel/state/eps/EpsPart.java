@@ -154,8 +154,8 @@ public final class EpsPart implements Part<Request.EpsChange>, EpsAccess {
   }
 
   /** See {@link Journal#watch}. */
-  public void watch(Feed reader, long appliedIndex, Journal.Clock clock) {
-    subscribers.journal.watch(reader, appliedIndex, subscribers.size(), clock);
+  public void watch(Feed reader, long appliedIndex, long ringBytes, Journal.Clock clock) {
+    subscribers.journal.watch(reader, appliedIndex, ringBytes, clock);
     ulrStep.watched = subscribers.journal.registrations.isOpen();
   }
 

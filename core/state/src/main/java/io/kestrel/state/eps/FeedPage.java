@@ -27,12 +27,7 @@ import org.agrona.collections.IntHashSet;
  */
 public final class FeedPage {
   /** A page ends once it has so many bytes, or has taken a look at so many rows. */
-  public record Size(int bytes, int rows) {
-    /** A page must hold more than changes in a round trip, and still take only moments. */
-    public static Size ofPartition(int rows) {
-      return new Size(Math.clamp(rows / 4, 48 << 10, 384 << 10), 16_000);
-    }
-  }
+  public record Size(int bytes, int rows) {}
 
   private final EpsPart state;
   private final SubscriberTable table;

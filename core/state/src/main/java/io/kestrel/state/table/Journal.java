@@ -61,19 +61,16 @@ public final class Journal {
 
   Journal(Memory memory, IntToLongFunction imsis) {
     this.imsis = imsis;
-    provisioning = new RecordRing(64 << 10, memory);
-    registrations = new RecordRing(256 << 10, memory);
+    provisioning = new RecordRing(memory);
+    registrations = new RecordRing(memory);
     touches = new Rows(Long.BYTES, memory);
     record = new Encoder(0);
   }
 
-  /**
-   * Keeps the events that this reader wants, from the next entry on. The rings must span the time
-   * between two reads, and events come in proportion to the {@code rows}.
-   */
-  public void watch(Feed reader, long appliedIndex, int rows, Clock replicaClock) {
-    provisioning.growTo(rows / 2);
-    registrations.growTo(2L * rows);
+  /** Keeps the events that this reader wants, from the next entry on. */
+  public void watch(Feed reader, long appliedIndex, long ringBytes, Clock replicaClock) {
+    provisioning.growTo(ringBytes / 4);
+    registrations.growTo(ringBytes);
     clock = replicaClock;
     swapIndex = Math.min(swapIndex, appliedIndex);
     keepsItems = reader.partition() == Feed.CATALOGUE_PARTITION;

@@ -93,7 +93,7 @@ class BusyFeedTest implements Journal.Clock {
   private Feed.Changes read(Scope scope) {
     var read = new Feed.Read(0, scope, position);
     EpsPart eps = phones.state().eps;
-    eps.watch(read, phones.index(), this);
+    eps.watch(read, phones.index(), 256 << 10, this);
     Feed.Changes changes =
         new FeedPage(
                 eps,

@@ -112,7 +112,7 @@ class FeedPageTest {
 
     void read(PartitionState state, long index) {
       var read = new Feed.Read(0, scope, position);
-      state.eps.watch(read, index, this);
+      state.eps.watch(read, index, 256 << 10, this);
       Feed.Changes changes =
           new FeedPage(
                   state.eps,

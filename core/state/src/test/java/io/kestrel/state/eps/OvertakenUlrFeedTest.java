@@ -57,7 +57,7 @@ class OvertakenUlrFeedTest implements Journal.Clock {
 
   private Feed.Changes read(Feed.Scope scope, FeedPosition from, long index) {
     var read = new Feed.Read(0, scope, from);
-    phones.state().eps.watch(read, index, this);
+    phones.state().eps.watch(read, index, 256 << 10, this);
     return new FeedPage(
             phones.state().eps,
             read,
