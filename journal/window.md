@@ -131,3 +131,18 @@ Now the first probe to return sets the window, and the last only once it takes o
 One later pair ran side by side on a host that stole nothing. At eight times the peak, AIR p99 was 987 ms with the fix, and 1,638 on 0.7.0, which also failed 47,000 requests.
 
 No request failed in the three pairs. One run of `hss lab overload` with the fix, on 2 cores a site of a busy machine, completed 62% of the attaches at three times a given capacity and then 86% at five times. It lost no quorum.
+
+## A shard that lags
+
+That rule still let one shard over 50 ms [throttle its whole site](bugs/slow-shard-throttles-its-site.md). Such a shard now leaves the common window. Only the last option was built.
+
+| Option for its excess | Verdict |
+|---|---|
+| Refuse it | A stall of 150 ms would cost requests. And every overload has a slowest shard, whose ULRs and light MMEs would be refused with the rest. |
+| Leave it on the link | The same once the link is full, and the shard would work on calls that have nearly expired. |
+| Send it to another site | It needs a second rule for when the others are full too, and such calls cost more just when there is no room. |
+| **A second set of gates, in a window of that shard's own** | Chosen. Every rule of the gates holds for it, so taking a healthy shard for a laggard does little harm. |
+
+A request passes the common gate first. So one sender's requests keep their order, a flood is still refused undecoded, and the usual request pays one test of an empty list.
+The second gate's refusals are left out of overload reports and of the site's being full, since both would slow the other shards' subscribers.
+The UDM's calls, and an SRR's second call, pass no such gate. They count in the laggard's window, and only their deadline and the link bound them.

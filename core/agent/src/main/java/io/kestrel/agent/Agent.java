@@ -112,12 +112,7 @@ public final class Agent implements Core {
             this::onRequest);
     admission =
         new Admission(
-            timings,
-            settings.limits(),
-            wallMillis,
-            client.window(),
-            this::onTurn,
-            this::onLateRefusal);
+            timings, settings.limits(), wallMillis, client, this::onTurn, this::onLateRefusal);
     byte[] origin =
         new MessageWriter()
             .putText(Avp.ORIGIN_HOST, settings.hssHost())

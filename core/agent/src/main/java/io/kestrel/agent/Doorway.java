@@ -81,7 +81,7 @@ final class Doorway {
       Message request,
       Envelope echoed,
       Arrival arrival) {
-    if (admission.isInDoubt(work, arrival) || !origin.sender().hasRoomForAnswers()) {
+    if (admission.isInDoubt(work, arrival) || admission.mayHoldBack(origin.sender())) {
       glance.at(request);
     }
     return judge(link, origin, work, request, echoed, arrival);
@@ -106,6 +106,11 @@ final class Doorway {
             subscriberByGist,
             like.offersDoic,
             arrival);
+    if (verdict == Verdict.SERVE) {
+      verdict =
+          admission.admitToShard(
+              like.sender, like.work, request, like.priority, subscriber, arrival);
+    }
     if (verdict == Verdict.WAIT) {
       like.link.begin();
     } else if (verdict == Verdict.REFUSE) {
@@ -128,16 +133,21 @@ final class Doorway {
       Arrival arrival) {
     int maxPerSecond = origin.rule().maxRequestsPerSecond();
     boolean offersDoic = echoed != null && echoed.offersDoic();
+    int priority = glance.priorityOr(peers.settings().limits().defaultPriority());
     Verdict verdict =
         admission.admit(
             origin.sender(),
             maxPerSecond,
             work,
             request,
-            glance.priorityOr(peers.settings().limits().defaultPriority()),
+            priority,
             subscriberByGlance,
             offersDoic,
             arrival);
+    if (verdict == Verdict.SERVE) {
+      long key = link.fields().subscriber();
+      verdict = admission.admitToShard(origin.sender(), work, request, priority, key, arrival);
+    }
     if (verdict == Verdict.WAIT) {
       link.begin();
     } else if (verdict == Verdict.REFUSE) {

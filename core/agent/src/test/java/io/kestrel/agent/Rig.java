@@ -78,7 +78,11 @@ final class Rig implements Link {
   }
 
   Rig(AgentSettings settings, boolean hasANode) {
-    Topology topology = new Topology(1, List.of(new Topology.Node(0, 1, 1, false)));
+    this(settings, new Topology(1, List.of(new Topology.Node(0, 1, 1, false))), hasANode);
+  }
+
+  /** The scripted shard has the first partition. */
+  Rig(AgentSettings settings, Topology topology, boolean hasANode) {
     Endpoint self = new Endpoint(Endpoint.Role.AGENT, 0, 1, 0);
     agent =
         new Agent(

@@ -236,6 +236,11 @@ public final class NodeClient implements Core {
     return window;
   }
 
+  /** That of the shard to which a call for this IMSI or number goes first, if that shard lags. */
+  public @Nullable ShardWindow windowOf(long key) {
+    return replicas.windowOf(topology.partitionOf(key));
+  }
+
   /** Whoever reads many subscribers asks it for each page. */
   public ReadPace readPace() {
     return readPace;

@@ -176,6 +176,12 @@ final class ReplicaMap {
     return shard != null && shard.isUsable() ? shard : null;
   }
 
+  /** That of the same replica's shard, also while it is silent, so that calls keep their order. */
+  @Nullable ShardWindow windowOf(int partition) {
+    ShardLink shard = usual[partition];
+    return shard == null ? null : shard.window;
+  }
+
   /**
    * The best replica that is not at an excluded site.
    *

@@ -3,6 +3,8 @@ package io.kestrel.client;
 import io.kestrel.codec.Link;
 import io.kestrel.codec.PeerClock;
 import io.kestrel.protocol.Contact;
+import io.kestrel.protocol.ToNode;
+import org.jspecify.annotations.Nullable;
 
 /** A link to a shard, and what is known of its health. */
 final class ShardLink {
@@ -38,6 +40,9 @@ final class ShardLink {
   long taken;
   long probe;
 
+  /** Set while it lags. */
+  @Nullable ShardWindow window;
+
   ShardLink(Link link, Contact contact) {
     this.link = link;
     this.contact = contact;
@@ -60,6 +65,11 @@ final class ShardLink {
 
   void onTaken(long position) {
     taken = Math.max(taken, position);
+  }
+
+  void sendProbe(long nowNanos) {
+    probe = ++sent;
+    link.send(new ToNode.Call(Window.PROBE_ID, clock.toPeer(nowNanos), Window.PROBE));
   }
 
   boolean isProbed() {

@@ -31,8 +31,15 @@ class WindowTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"2, 2, false", "2, 30, false", "30, 30, true", "2, 100, true"})
-  void itShrinksForAQueueAtEveryShardOrALongOneAtAny(int first, int second, boolean shrinks) {
+  @CsvSource({
+    "2, 2, false, 0",
+    "2, 30, false, 0",
+    "30, 30, true, 0",
+    "100, 100, true, 0",
+    "2, 100, false, 1"
+  })
+  void itShrinksForAQueueAtEveryShardAndALongOneAtOneShrinksOnlyItsOwn(
+      int first, int second, boolean shrinks, int laggards) {
     List<ShardLink> shards = List.of(shard(0), shard(1));
     var window = new Window(0, shards);
     window.limit(MOST);
@@ -51,6 +58,7 @@ class WindowTest {
       }
     }
     assertThat(window.size()).isBetween(shrinks ? 1 : MOST, shrinks ? 50 : MOST);
+    assertThat(window.laggards()).hasSize(laggards).allMatch(one -> one.size() <= 50);
   }
 
   private static ShardLink shard(int thread) {

@@ -44,6 +44,10 @@ public final class Seat implements Executor {
   private final AtomicReference<State> state = new AtomicReference<>(State.AT_HOME);
   private @Nullable Core core;
   private volatile long turnEndNanos;
+  private long enteredNanos;
+
+  /** Another long step may follow one, and would hold up a stand-in's own cores too. */
+  private volatile long aloneUntilNanos = System.nanoTime();
 
   Seat(Reactor home, boolean shared) {
     this.home = home;
@@ -81,12 +85,15 @@ public final class Seat implements Executor {
   public boolean tryEnter() {
     boolean entered = !shared || take(State.AT_HOME);
     if (entered) {
-      tick();
+      enteredNanos = tick();
     }
     return entered;
   }
 
   public void leave() {
+    if (shared) {
+      noteLength();
+    }
     state.setRelease(State.AT_HOME);
   }
 
@@ -132,15 +139,18 @@ public final class Seat implements Executor {
   /** Gives the core a turn on the caller's thread, if it has had none since this time. */
   boolean standIn(long sinceNanos) {
     if (turnEndNanos - sinceNanos >= 0
+        || System.nanoTime() - aloneUntilNanos < 0
         || !home.takesHelp()
         || !(take(State.AWAY) || take(State.AT_HOME))) {
       return false;
     }
+    enteredNanos = System.nanoTime();
     runTasks();
     deliver();
     core().startWrites();
     flush();
     endTurn();
+    noteLength();
     state.setRelease(State.AWAY);
     return true;
   }
@@ -148,7 +158,7 @@ public final class Seat implements Executor {
   /** Its own thread takes it back, if it has had no turn since this time. */
   void recall(long sinceNanos) {
     if (turnEndNanos - sinceNanos < 0 && take(State.AWAY)) {
-      leave();
+      state.setRelease(State.AT_HOME);
     }
   }
 
@@ -192,6 +202,13 @@ public final class Seat implements Executor {
       flushHooks.get(i).run();
     }
     post();
+  }
+
+  private void noteLength() {
+    long nowNanos = System.nanoTime();
+    if (nowNanos - enteredNanos > Reactor.LONGEST_UNPOLLED_NANOS) {
+      aloneUntilNanos = nowNanos + 2 * (nowNanos - enteredNanos);
+    }
   }
 
   private boolean take(State from) {

@@ -23,6 +23,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -114,6 +115,25 @@ class SeatTest {
     var ranAtHome = new AtomicBoolean();
     seat.execute(() -> ranAtHome.set(home.eventLoop().inEventLoop()));
     await(ranAtHome::get);
+  }
+
+  @Test
+  void nobodyStandsInSoonAfterALongStep() {
+    await(() -> shard.turnsAway.get() > 0);
+    long stepNanos = 5 * Reactor.LONGEST_UNPOLLED_NANOS;
+    var endNanos = new CompletableFuture<Long>();
+    var turnsAway = new AtomicInteger();
+    seat.execute(() -> {
+      long beganNanos = System.nanoTime();
+      await(() -> System.nanoTime() - beganNanos > stepNanos);
+      // This step's own turn may be a stand-in's.
+      turnsAway.set(shard.turnsAway.get() + 1);
+      endNanos.complete(System.nanoTime());
+    });
+
+    long stepEndNanos = endNanos.join();
+    await(() -> shard.turnsAway.get() > turnsAway.get());
+    assertThat(System.nanoTime() - stepEndNanos).isGreaterThan(2 * stepNanos);
   }
 
   @Test

@@ -2,18 +2,25 @@ package io.kestrel.agent.overload;
 
 import io.kestrel.agent.app.Handler.Work;
 import io.kestrel.agent.settings.Limits;
+import io.kestrel.client.NodeClient;
+import io.kestrel.client.ShardWindow;
 import io.kestrel.client.Window;
 import io.kestrel.diameter.Message;
 import io.kestrel.diameter.MessageWriter;
+import io.kestrel.protocol.Digits;
 import io.kestrel.protocol.Timings;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongSupplier;
 import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Decides for each request, before anybody works on it, whether it is served now, waits or is
  * refused. The classes that our nodes serve share their {@link Window}. Each route has its own.
+ *
+ * <p>A request for a shard that lags then passes a second gate, in that shard's own window. So it
+ * holds up no request for another shard, and the same rules apply to it.
  */
 public final class Admission {
   /** The largest windows, as parts of {@code maxInFlight}. */
@@ -22,7 +29,6 @@ public final class Admission {
   private static final int ROUTE_WINDOWS = 8;
 
   private static final int UPDATE_LEAD = 20;
-  private static final int FIRST_ROUTE = RequestClass.RELAYED.ordinal();
 
   /** What becomes of a request. */
   public enum Verdict {
@@ -39,47 +45,37 @@ public final class Admission {
   }
 
   private final List<Gate> gates = new ArrayList<>();
-  private final Gate[] byWork = new Gate[Work.values().length];
+  private final Gates common;
+
+  /** By the number of a {@link ShardWindow}. */
+  private final List<Gates> ofShards = new ArrayList<>();
+
+  private final List<Gate> ofRoutes = new ArrayList<>();
   private final Waiters waiters;
+  private final NodeClient client;
   private final Window window;
-  private final Room room;
   private final LateRefusals late;
   private final Timings timings;
   private final LongSupplier wallMillis;
   private Limits limits;
   private Repeats.ByHost repeats = new Repeats.ByHost();
 
-  /** The gate whose turn it is, and how many calls it may still start in that. */
-  private int serving;
-
-  private int servingLeft;
-
   public Admission(
       Timings timings,
       Limits limits,
       LongSupplier wallMillis,
-      Window window,
+      NodeClient client,
       Waiters waiters,
       LateRefusals.Sink refusals) {
     this.waiters = waiters;
     this.timings = timings;
     this.limits = limits;
     this.wallMillis = wallMillis;
-    this.window = window;
+    this.client = client;
+    window = client.window();
     late = new LateRefusals(refusals);
     reconfigure(limits);
-    room = new Room(window.size());
-    for (RequestClass kind :
-        List.of(
-            RequestClass.AUTHENTICATION,
-            RequestClass.UPDATE,
-            RequestClass.QUERY,
-            RequestClass.ROUTING)) {
-      gates.add(new Gate(kind, room, timings, limits, waiters));
-    }
-    for (Work work : Work.values()) {
-      byWork[work.ordinal()] = gates.get(RequestClass.of(work).ordinal());
-    }
+    common = new Gates(window.size(), (kind, room) -> newGate(kind, room, null));
   }
 
   public void reconfigure(Limits limits) {
@@ -114,7 +110,7 @@ public final class Admission {
     long nowNanos = arrival.readNanos;
     Verdict verdict =
         sender.isWithin(maxPerSecond, arrival)
-            ? gate.offer(sender, gate.kind().ordinal(), request, arrival, priority, subscriber)
+            ? gate.offer(sender, request, arrival, priority, subscriber)
             : Verdict.REFUSE;
     if (offersDoic) {
       sender.report.count(verdict != Verdict.REFUSE, nowNanos, wallMillis);
@@ -126,7 +122,24 @@ public final class Admission {
     return verdict;
   }
 
-  /** The same, for a request that is relayed, at the gate with this number. */
+  /** Judges a request that {@link #admit} would serve, once its IMSI or number has been read. */
+  public Verdict admitToShard(
+      Sender sender, Work work, Message request, int priority, long key, Arrival arrival) {
+    ShardWindow laggard =
+        window.laggards().isEmpty() || arrival.atShard || key == Digits.NONE
+            ? null
+            : client.windowOf(key);
+    if (laggard == null) {
+      return Verdict.SERVE;
+    }
+    Verdict verdict = gatesOf(laggard).of(work).offer(sender, request, arrival, priority, _ -> key);
+    arrival.atShard = true;
+    arrival.excess = false; // The next request may be for another shard.
+    arrival.verdict = verdict;
+    return verdict;
+  }
+
+  /** As {@link #admit}, for a request that is relayed, at the gate with this number. */
   public Verdict admitToRoute(
       Sender sender,
       int maxPerSecond,
@@ -144,7 +157,7 @@ public final class Admission {
     // All classes share this gate, and an attach that is under way comes before a new one.
     int lead = work == Work.UPDATE ? UPDATE_LEAD : 0;
     int priority = drmp - lead;
-    return routeGate(route).offer(sender, FIRST_ROUTE + route, request, arrival, priority, null);
+    return routeGate(route).offer(sender, request, arrival, priority, null);
   }
 
   /** Joins the other threads of the process. */
@@ -160,7 +173,7 @@ public final class Admission {
   }
 
   public Gate gate(Work work) {
-    return byWork[work.ordinal()];
+    return common.of(work);
   }
 
   public LateRefusals lateRefusals() {
@@ -168,10 +181,10 @@ public final class Admission {
   }
 
   public Gate routeGate(int route) {
-    while (gates.size() <= FIRST_ROUTE + route) {
-      gates.add(new Gate(RequestClass.RELAYED, new Room(routeWindow()), timings, limits, waiters));
+    while (ofRoutes.size() <= route) {
+      ofRoutes.add(newGate(RequestClass.RELAYED, new Room(routeWindow()), null));
     }
-    return gates.get(FIRST_ROUTE + route);
+    return ofRoutes.get(route);
   }
 
   /** Whether a request is likely to wait or be refused, so that reading all of it is a waste. */
@@ -179,6 +192,11 @@ public final class Admission {
     return arrival.verdict == null
         ? !gate(work).isOpen() || gate(work).isStale(arrival)
         : arrival.verdict == Verdict.REFUSE;
+  }
+
+  /** Whether a request may have to wait though its common gate is open. */
+  public boolean mayHoldBack(Sender sender) {
+    return !sender.hasRoomForAnswers() || !window.laggards().isEmpty();
   }
 
   /** RFC 7683 5.1.2: every answer to a request that offered DOIC says that we speak it. */
@@ -198,8 +216,8 @@ public final class Admission {
 
   /** Says whether this thread is full, and every other site too. */
   public void setFullEverywhere(boolean full) {
-    gate(Work.AUTHENTICATION).setLastResort(full);
-    gate(Work.UPDATE).setLastResort(full);
+    common.setLastResort(full);
+    ofShards.forEach(each -> each.setLastResort(full));
   }
 
   public boolean isOverloaded() {
@@ -209,34 +227,44 @@ public final class Admission {
   /** Refuses what has waited too long, and starts what there is room for. */
   public void endTurn(long nowNanos) {
     int left = window.endTurn(nowNanos);
-    room.beginTurn(nowNanos, window.size(), left);
+    common.room.beginTurn(nowNanos, window.size(), left);
+    List<ShardWindow> laggards = window.laggards();
+    for (int i = 0; i < laggards.size(); i++) {
+      ShardWindow laggard = laggards.get(i);
+      gatesOf(laggard).room.beginTurn(nowNanos, laggard.size(), laggard.room());
+    }
     for (int i = 0; i < gates.size(); i++) {
       gates.get(i).review(nowNanos);
     }
     late.endTurn(nowNanos);
-    startInShares(nowNanos);
+    for (int i = laggards.size() - 1; i >= 0; i--) {
+      Gates ofShard = gatesOf(laggards.get(i));
+      ofShard.startInShares(nowNanos);
+      if (ofShard.areEmpty()) {
+        window.rejoin(laggards.get(i), nowNanos);
+      }
+    }
+    common.startInShares(nowNanos);
     window.probe(nowNanos);
-    for (int i = FIRST_ROUTE; i < gates.size(); i++) {
-      Gate gate = gates.get(i);
+    for (int i = 0; i < ofRoutes.size(); i++) {
+      Gate gate = ofRoutes.get(i);
       // The first is that of other applications. They give way while our own requests wait.
-      int size =
-          i == FIRST_ROUTE && !room.isLeft() ? Math.ceilDiv(routeWindow(), 8) : routeWindow();
+      int size = i == 0 && !common.room.isLeft() ? Math.ceilDiv(routeWindow(), 8) : routeWindow();
       gate.room().beginTurn(nowNanos, routeWindow(), size);
       while (gate.startNext(nowNanos)) {}
     }
   }
 
-  private void startInShares(long nowNanos) {
-    for (int idle = 0; idle <= FIRST_ROUTE && room.isLeft(); ) {
-      if (servingLeft > 0 && gates.get(serving).startNext(nowNanos)) {
-        servingLeft--;
-        idle = 0;
-      } else {
-        serving = (serving + 1) % FIRST_ROUTE;
-        servingLeft = gates.get(serving).kind().share;
-        idle++;
-      }
+  private Gates gatesOf(ShardWindow laggard) {
+    while (ofShards.size() <= laggard.number()) {
+      ofShards.add(new Gates(laggard.size(), (kind, room) -> newGate(kind, room, common.of(kind))));
     }
+    return ofShards.get(laggard.number());
+  }
+
+  private Gate newGate(RequestClass kind, Room room, @Nullable Gate before) {
+    gates.add(new Gate(gates.size(), kind, room, before, timings, limits, waiters));
+    return gates.getLast();
   }
 
   private int routeWindow() {

@@ -12,6 +12,9 @@ public final class Arrival {
   boolean waited;
   boolean excess;
 
+  /** Whether a gate of a lagging shard has had it. */
+  boolean atShard;
+
   /** What a gate has decided, once it has. */
   Admission.@Nullable Verdict verdict;
 
@@ -24,6 +27,7 @@ public final class Arrival {
     verdict = null;
     waited = false;
     excess = false;
+    atShard = false;
     return this;
   }
 

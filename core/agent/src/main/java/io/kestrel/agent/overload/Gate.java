@@ -60,16 +60,21 @@ public final class Gate {
 
   private static final long LOOK_GAP_NANOS = 4_000_000;
 
+  /** By it, each sender keeps its backlog. */
+  private final int index;
+
   private final RequestClass kind;
   private final Room room;
+  private final boolean ofAShard;
   private final long patienceNanos;
   private final Admission.Waiters waiters;
   private final ArrayDeque<WaitingRequests> backlogs = new ArrayDeque<>();
-  private final Blocks memory = new Blocks();
+  private final Blocks memory;
   private final byte[] inHand = new byte[Message.MAX_BYTES];
   private final HotSubscribers hotSubscribers = new HotSubscribers();
   private final Message request = new Message();
   private final Arrival arrival = new Arrival();
+  private @Nullable Gate updates;
   private int mostInFlight;
   private long mostBytes;
   private long delayNanos;
@@ -90,7 +95,18 @@ public final class Gate {
   private long started;
   private long refused;
 
-  Gate(RequestClass kind, Room room, Timings timings, Limits limits, Admission.Waiters waiters) {
+  /** The gate of a lagging shard shares the memory of the common one that is {@code before} it. */
+  Gate(
+      int index,
+      RequestClass kind,
+      Room room,
+      @Nullable Gate before,
+      Timings timings,
+      Limits limits,
+      Admission.Waiters waiters) {
+    this.index = index;
+    ofAShard = before != null;
+    memory = before == null ? new Blocks() : before.memory;
     this.kind = kind;
     this.room = room;
     this.waiters = waiters;
@@ -102,6 +118,14 @@ public final class Gate {
     mostInFlight = kind.mostInFlight(limits.maxInFlight());
     mostBytes = kind.waitingBytes(limits.maxInFlight());
     delayNanos = 1_000_000L * kind.delayFactor * limits.queueDelayMillis();
+  }
+
+  void giveWayTo(Gate ofUpdates) {
+    updates = ofUpdates;
+  }
+
+  boolean isEmpty() {
+    return waiting == 0;
   }
 
   RequestClass kind() {
@@ -156,18 +180,19 @@ public final class Gate {
   /**
    * Starts a request that has just been read, keeps a copy of it, or refuses it.
    *
-   * @param index this gate's, by which the sender keeps its backlog
    * @param priority 0 has half as large a share again as 10
    * @param subscriber gives its hash, if a flood for one is to make nobody else late
    */
   Verdict offer(
       Sender sender,
-      int index,
       Message request,
       Arrival arrival,
       int priority,
       @Nullable ToLongFunction<Message> subscriber) {
-    if (isStale(arrival)) {
+    if (sender.leaving) {
+      return Verdict.REFUSE;
+    }
+    if (!ofAShard && isStale(arrival)) {
       beginOverload(arrival.readNanos);
       arrival.excess = true;
       refused++;
@@ -175,6 +200,7 @@ public final class Gate {
     }
     if (isOpen() && mayStart(sender)) {
       room.take();
+      started++;
       return Verdict.SERVE;
     }
     WaitingRequests backlog = sender.backlog(index);
@@ -207,7 +233,6 @@ public final class Gate {
 
   /** Counts a request that is being served, until {@link #leave}. */
   public void enter() {
-    started++;
     inFlight++;
   }
 
@@ -243,6 +268,9 @@ public final class Gate {
     for (int left = backlogs.size(); left > 0; left--) {
       WaitingRequests backlog = backlogs.remove();
       backlog.selfMade |= !mayStart(backlog.sender) && backlog.sender.isBehind();
+      while (backlog.sender.leaving && backlog.size() > 0) {
+        pass(backlog, Verdict.REFUSE);
+      }
       long waitNanos = backlog.waitNanos(nowNanos);
       int before = backlog.size();
       for (; refusals > 0 && hasExpired(backlog, nowNanos); refusals--) {
@@ -300,10 +328,10 @@ public final class Gate {
    * updates are waiting ends those attaches before it begins more.
    */
   private boolean givesWay(WaitingRequests backlog) {
-    return kind == RequestClass.AUTHENTICATION
+    return updates != null
         && isFull()
         && backlog.size() > LEAST_SHARE
-        && backlog.sender.backlog(RequestClass.UPDATE.ordinal()).size() > 0;
+        && backlog.sender.backlog(updates.index).size() > 0;
   }
 
   private boolean mayStart(Sender sender) {
@@ -333,7 +361,9 @@ public final class Gate {
   private void pass(WaitingRequests backlog, Verdict verdict) {
     backlog.remove(request, inHand, arrival, memory);
     waiting--;
+    started += verdict == Verdict.SERVE ? 1 : 0;
     arrival.waited = true;
+    arrival.atShard = ofAShard;
     arrival.verdict = verdict;
     waiters.onTurn(backlog.sender.connection, request, arrival);
   }

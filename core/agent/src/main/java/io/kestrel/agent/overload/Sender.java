@@ -16,6 +16,9 @@ public final class Sender {
   final long connection;
   private long paidUntilNanos;
 
+  /** Whether its connection would end before a call that started now. */
+  boolean leaving;
+
   public Sender(long connection, long nowNanos) {
     this.connection = connection;
     paidUntilNanos = nowNanos;
@@ -27,6 +30,11 @@ public final class Sender {
       backlogs.add(new WaitingRequests(this));
     }
     return backlogs.get(gate);
+  }
+
+  /** From now on its requests are refused, also those that wait. */
+  public void leave() {
+    leaving = true;
   }
 
   /** Brings it into the processor's cache. The result means nothing. */

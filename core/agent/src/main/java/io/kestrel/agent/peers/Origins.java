@@ -193,6 +193,10 @@ final class Origins {
     return approved.get(host);
   }
 
+  void leave() {
+    origins.values().forEach(origin -> origin.sender().leave());
+  }
+
   void noteMme(Origin origin) {
     if (origin.hostKey() != lastMmeKey && mmes.size() < MAX_ORIGINS) {
       lastMmeKey = origin.hostKey();

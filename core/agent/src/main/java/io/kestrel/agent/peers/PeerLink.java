@@ -41,6 +41,10 @@ import org.jspecify.annotations.Nullable;
 /** One Diameter connection: who is on it, what they may do, and what we await from them. */
 public final class PeerLink implements Peer.Handler {
   private static final long REFUSAL_LINE_NANOS = 60_000_000_000L;
+
+  /** A call, or a refusal that is held back, takes nearly so long. */
+  private static final long LAST_CALL_NANOS = 2_000_000_000L;
+
   private static final int MAX_DELIVERS_TO = 4096;
   private static final String NOT_OPEN = "the capabilities exchange comes first";
 
@@ -581,6 +585,9 @@ public final class PeerLink implements Peer.Handler {
 
   void poll() {
     peer.poll();
+    if (peer.endsWithin(LAST_CALL_NANOS)) {
+      origins.leave();
+    }
     if (opened != null && peers.sendsAway(host())) {
       peer.disconnect(CutOff.REASON);
     }

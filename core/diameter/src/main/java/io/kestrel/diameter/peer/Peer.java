@@ -142,6 +142,12 @@ public final class Peer implements Connection.Listener {
     return state == State.OPEN && !watchdog.isSuspect();
   }
 
+  /** Whether a DPR has been sent or received, and the connection ends within this time. */
+  public boolean endsWithin(long nanos) {
+    return (state == State.CLOSING || state == State.DRAINING)
+        && deadlineNanos - clock.getAsLong() < nanos;
+  }
+
   public boolean isClosed() {
     return state == State.CLOSED;
   }

@@ -67,7 +67,7 @@ class CopiesUnderLoadTest {
     for (int move = 0; move < millis / gapMillis; move++) {
       Mme mme = move / PHONES % 2 == 0 ? s.first : s.second;
       int phone = move % PHONES;
-      s.world.after(move * gapMillis * MS, () -> mme.register(phone, A));
+      s.world.after(MS * move * gapMillis, () -> mme.register(phone, A));
     }
   }
 
