@@ -112,12 +112,11 @@ With no fault, a request cost 7.4 µs both with and without the bulkheads and th
 | The verdict waited 1.5 s for the owner's own report to expire, since a halted replica applies none of its proposals. | A lab | Each has its own turn. |
 
 One trap was seen in the design. An entry can send a cancel and then throw. The answer names that copy by a number which, once the entry is set aside, belongs to another subscriber's cancel.
-So a replica ignores evidence on the numbers that its doubtful state gave out, and those copies end when they are quiet.
+At first a replica ignored evidence on those numbers. Now [no notice leaves before its entry has ended](bugs/faulty-entry-sends-its-cancel.md).
 
 ## What is left
 
 - A copy's timeout runs inside whatever entry comes next. A bug there blames that entry's subscriber, and the next, up to the limit.
-- A bug in writing or reading a snapshot, in a comparison or in a timer ends the process as before.
+- A bug in reading a snapshot ends the process as before, and so does one in copying a retiree that returns. One in writing a snapshot raises no alarm of its own: the log has the stack, and `bugs_contained_total` rises.
 - While a replica cannot rebuild its state from its own disk, and no other site has one to give, its shard writes no checkpoints, so its log grows.
-- If the faulty entry has sent a cancel, that MME drops the phone. After `--discard` it is still the registered one, until the phone attaches again.
 - A partition that waits refuses backups, since they need every partition.

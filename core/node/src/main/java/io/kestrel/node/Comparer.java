@@ -6,6 +6,7 @@ import io.kestrel.node.context.Context;
 import io.kestrel.node.context.Stat;
 import io.kestrel.node.procedure.Chore;
 import io.kestrel.node.procedure.PartitionLog;
+import io.kestrel.protocol.Digits;
 import io.kestrel.protocol.Likeness;
 import io.kestrel.protocol.Maintenance;
 import io.kestrel.raft.Replica;
@@ -14,6 +15,7 @@ import io.kestrel.state.Digest;
 import io.kestrel.state.PartitionState;
 import io.kestrel.state.SpentSeqs;
 import io.kestrel.state.entry.Command;
+import io.kestrel.state.table.ShardTables;
 import java.util.List;
 import java.util.stream.IntStream;
 
@@ -34,6 +36,12 @@ final class Comparer {
 
   /** Whether a state has been admitted in place of one that differs. */
   private boolean isBeingReplaced;
+
+  /** Whether it wants the owner's state only to learn which SEQs the log must pass. */
+  private boolean onlyLooks;
+
+  /** Whether the log has passed those since it was found odd. A restart would forget them. */
+  private boolean isCovered;
 
   /** Whether it has halted, and can go on only with the owner's state. */
   private boolean isStuck;
@@ -64,6 +72,7 @@ final class Comparer {
 
   void tick() {
     if (partition.replica.isHalted()) {
+      onlyLooks = false;
       // It may hold the log up meanwhile, but cannot store that for ever.
       int owner = partition.replica.owner();
       partition.replica.setWantsState(
@@ -83,12 +92,17 @@ final class Comparer {
     if (!likeness.equals(seen)) {
       onNews(likeness, comparisons);
     }
-    partition.replica.setWantsState(isOdd && comparisons.isRebuildOrdered() && othersServe());
-
     Digest digest = comparisons.digest();
+    isCovered &= isOdd;
+    boolean isFresh = digest != null && likeness.reportedSites() == Likeness.ALL_SITES;
+    onlyLooks = isOdd && isFresh && !isCovered && !comparisons.isRebuildOrdered();
+    partition.replica.setWantsState(
+        isOdd && (onlyLooks || comparisons.isRebuildOrdered()) && othersServe());
+    keepState(isOdd && (partition.replica.waivedSites() | partition.replica.suspendedSites()) == 0);
+
     if (digest != null && (likeness.reportedSites() & 1 << context.site()) == 0) {
       partition.stir();
-      if (shard.digests.complete(digest) && mayPropose()) {
+      if (complete(digest) && mayPropose()) {
         reporting.submit(new Command.ReportDigest(context.site(), likeness.index(), digest.sums()));
       }
     } else if ((mayBeMended || (log.isOwner() && shard.digests.isDue(begunNanos)))
@@ -96,6 +110,17 @@ final class Comparer {
         && !beginning.isTooSoon()) {
       shard.digests.onBegun();
       beginning.submit(new Command.Call(context.site(), new Maintenance.Compare(partition.id())));
+    }
+  }
+
+  private boolean complete(Digest digest) {
+    try {
+      shard.tables.trip(ShardTables.Spot.DIGEST, Digits.NONE);
+      return shard.digests.complete(digest);
+    } catch (RuntimeException | StackOverflowError fault) {
+      context.bulkhead.contain(fault, "a comparison is given up");
+      log.state().comparisons.close();
+      return false;
     }
   }
 
@@ -107,6 +132,13 @@ final class Comparer {
         && partition.handOver == null
         && partition.replica.owner() != Replica.NO_OWNER
         && !partition.replica.isBehind();
+  }
+
+  /** A second site with its state would outvote the third, which can own instead if it counts. */
+  private void keepState(boolean keeps) {
+    partition.replica.embargo().keepState(keeps);
+    boolean waits = keeps && !shard.neighbours.anotherSiteServes(partition.id());
+    partition.replica.embargo().await(waits ? partition.halt.awaySite() : 0);
   }
 
   private boolean othersServe() {
@@ -142,7 +174,8 @@ final class Comparer {
     List<Command> missing =
         SpentSeqs.missingFrom(next, own, context.site(), partition.replica.waiver());
     missing.forEach(command -> log.submit(command, context.nowNanos(), _ -> {}));
-    isBeingReplaced = missing.isEmpty();
+    isCovered = missing.isEmpty();
+    isBeingReplaced = isCovered && !onlyLooks;
     return isBeingReplaced;
   }
 

@@ -110,7 +110,7 @@ final class Halt {
     shard.say.accept("partition " + partition.id() + " halts at " + Halts.nameOf(begun));
     if (begun.isAtAVerdict()) {
       hasTriedReload = true; // Its disk has the same history.
-      partition.deliveries.distrust(0, partition.log.state().notices.lastId);
+      partition.deliveries.distrust();
     }
     partition.onHalted();
   }
@@ -272,8 +272,6 @@ final class Halt {
     if (copy == null) {
       shard.say.accept("partition " + partition.id() + " cannot be rebuilt from this disk");
     } else {
-      partition.deliveries.distrust(
-          copy.log.state().notices.lastId, partition.log.state().notices.lastId);
       partition.machine.takeStateOf(copy.machine);
       replica.applyUpTo(current.index - 1);
       context.count(Stat.STATES_RELOADED);
@@ -381,7 +379,7 @@ final class Halt {
   }
 
   /** The bit of the one other site that takes no part, or 0 if none or both do. */
-  private int awaySite() {
+  int awaySite() {
     int away = 0;
     for (int site = 0; site < Endpoint.SITES; site++) {
       if (site != context.site()

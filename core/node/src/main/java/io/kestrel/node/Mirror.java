@@ -182,6 +182,10 @@ final class Mirror {
     shard.health.onCopying();
     for (int i = 0; isChunkDue(i) && source.hasNext() && target.isWritable(); i++) {
       byte[] chunk = Encoder.bytesOf(source::next);
+      if (source.hasFailed()) {
+        broken = true;
+        return;
+      }
       sentImageBytes += chunk.length;
       send(source.hasNext() ? Step.CHUNK : Step.LAST_CHUNK, chunk);
     }

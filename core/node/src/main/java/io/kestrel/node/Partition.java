@@ -271,8 +271,12 @@ final class Partition implements Checkpoints.Subject {
       replica.tellFarPeer();
     }
     procedures.tick();
-    if (!replica.isHalted()) {
-      deliveries.tick(announced.readiness());
+    try {
+      if (!replica.isHalted()) {
+        deliveries.tick(announced.readiness(), comparer.isOdd());
+      }
+    } catch (RuntimeException | StackOverflowError fault) {
+      context.bulkhead.contain(fault, "the notices have to wait");
     }
     if (isRecovering() && !replica.isRecovering() && lane.isOpen()) {
       enter(Phase.RUNNING);

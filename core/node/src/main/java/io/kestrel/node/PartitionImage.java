@@ -84,6 +84,11 @@ final class PartitionImage implements StateMachine.Source {
   }
 
   @Override
+  public boolean hasFailed() {
+    return state.hasFailed();
+  }
+
+  @Override
   public void close() {
     laneRows.close();
     state.close();

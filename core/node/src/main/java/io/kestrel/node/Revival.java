@@ -2,6 +2,7 @@ package io.kestrel.node;
 
 import io.kestrel.codec.Decoder;
 import io.kestrel.codec.Encoder;
+import io.kestrel.codec.Invariant;
 
 /** Makes a new partition what a retiree would be after a restart, a few pages at a time. */
 final class Revival {
@@ -23,7 +24,9 @@ final class Revival {
 
   void step() {
     shard.health.onCopying();
-    loader.accept(new Decoder(Encoder.bytesOf(image::next)));
+    byte[] chunk = Encoder.bytesOf(image::next);
+    Invariant.check(!image.hasFailed(), "a retiree can be copied, or else read from disk again");
+    loader.accept(new Decoder(chunk));
   }
 
   /** Call it once it is complete. */

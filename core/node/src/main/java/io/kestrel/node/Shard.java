@@ -78,6 +78,7 @@ public final class Shard implements Core {
     this.store = store;
     services = new Services(settings, store, random, log);
     services.tables.tripwire = tripwire;
+    services.tables.bulkhead = services.context.bulkhead;
     context = services.context;
     partitions = new Partitions(services, store);
     calls = new Calls(services, partitions);

@@ -155,6 +155,7 @@ final class Applier<R> {
           halt(fault);
           return;
         }
+        machine.onApplied();
         proposals.onApplied(entry.proposalId(), result);
       }
     }

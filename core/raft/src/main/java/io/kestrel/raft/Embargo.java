@@ -18,6 +18,7 @@ public final class Embargo {
   private int heldSites;
   private long setAsideIndex;
   private int awaitedSites;
+  private boolean keepsState;
 
   /** An earlier process of this site may have applied or sent the entries up to here. */
   public long inheritedIndex() {
@@ -39,6 +40,15 @@ public final class Embargo {
   /** A site that lacks this entry gets the state instead, in which it is set aside. */
   public void onSetAside(long index) {
     setAsideIndex = index;
+  }
+
+  /** While it is set, no site is sent the state. */
+  public void keepState(boolean keeps) {
+    keepsState = keeps;
+  }
+
+  boolean keepsState() {
+    return keepsState;
   }
 
   /** The operator may waive the sites with these bits, although there is an owner. */

@@ -210,6 +210,7 @@ final class Progress {
         && isInTouch()
         && !unable
         && !applier.isInDoubt()
+        && !applier.embargo.keepsState()
         && env.transfers().hasRoomFor(site, env.host(site))) {
       env.count(Environment.Event.STATE_SENT);
       transfer =

@@ -52,7 +52,7 @@ final class SnapshotSender {
   }
 
   boolean canSend() {
-    return source.hasNext() && env.canStreamTo(site);
+    return source.hasNext() && !source.hasFailed() && env.canStreamTo(site);
   }
 
   long sentBytes() {
@@ -66,6 +66,9 @@ final class SnapshotSender {
   void sendNext(Encoder scratch) {
     scratch.clear();
     source.next(scratch);
+    if (source.hasFailed()) {
+      return; // It is abandoned in time, and begun again.
+    }
     var bytes = new Decoder(scratch.array(), 0, scratch.size());
     sentBytes += scratch.size();
     sentNanos[sent % MAX_UNCONFIRMED] = env.nowNanos();

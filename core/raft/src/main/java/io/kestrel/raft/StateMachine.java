@@ -21,6 +21,9 @@ public interface StateMachine<R> {
   /** Applies a committed command. Every replica must reach the same state and result. */
   R apply(long index, Decoder command);
 
+  /** The last command has not thrown, so others may now hear of it. */
+  default void onApplied() {}
+
   /** The state as of now. Later commands do not change it. */
   Source snapshot();
 
@@ -32,6 +35,11 @@ public interface StateMachine<R> {
     boolean hasNext();
 
     void next(Encoder out);
+
+    /** Whether a bug has hit it. Its last chunk is then void, and it never comes to an end. */
+    default boolean hasFailed() {
+      return false;
+    }
 
     void close();
   }

@@ -115,7 +115,8 @@ public final class Comparisons {
     }
   }
 
-  void close() {
+  /** Gives its digest up. */
+  public void close() {
     if (digest != null) {
       digest.close();
       digest = null;

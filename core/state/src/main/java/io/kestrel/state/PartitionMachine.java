@@ -42,6 +42,7 @@ public final class PartitionMachine implements StateMachine<Answer> {
     this.dating = dating;
     ulr = tables.ulr;
     this.listener = listener;
+    entry.setAside = imsi -> state.isSetAside(imsi);
     state = begun(new PartitionState(tables, listener));
   }
 
@@ -104,6 +105,11 @@ public final class PartitionMachine implements StateMachine<Answer> {
     state.notices.endEntry(entry);
     trip(command, true);
     return result;
+  }
+
+  @Override
+  public void onApplied() {
+    listener.onApplied();
   }
 
   /** Has the next entry, and its subscriber's up to the verdict, kept instead of applied. */
@@ -188,7 +194,9 @@ public final class PartitionMachine implements StateMachine<Answer> {
       case Command.Settle settle -> {
         state.notices.settle(entry, settle.batch());
         state.eps.registrations.detachUnheeded(entry);
-        state.eps.messageWaiting.endHolds(entry);
+        if (state.endsHolds()) {
+          state.eps.messageWaiting.endHolds(entry);
+        }
       }
       case Command.Disown disown ->
           state.notices.disown(entry, disown.afterIndex(), disown.lastIndex());
@@ -228,8 +236,7 @@ public final class PartitionMachine implements StateMachine<Answer> {
 
   @Override
   public Source snapshot() {
-    tables.trip(ShardTables.Spot.SNAPSHOT, Digits.NONE);
-    return new Snapshot(state);
+    return new Snapshot(state, tables);
   }
 
   @Override
@@ -243,7 +250,7 @@ public final class PartitionMachine implements StateMachine<Answer> {
 
       @Override
       public Source snapshot() {
-        return new Snapshot(fresh);
+        return new Snapshot(fresh, tables);
       }
 
       @Override

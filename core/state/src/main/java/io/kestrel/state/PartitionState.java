@@ -99,6 +99,11 @@ public final class PartitionState {
     return hasQuarantine && quarantine.holds(key);
   }
 
+  /** They rest while a {@link Command.Settle} is set aside, since the next would throw too. */
+  public boolean endsHolds() {
+    return !(hasQuarantine && level.atLeast(Level.V10) && quarantine.hasASettle());
+  }
+
   void sweep(Applying entry) {
     eps.nodes.sweep(entry);
   }

@@ -54,6 +54,8 @@ public final class Quarantine implements Withholding {
   }
 
   /**
+   * One entry or reading that has thrown.
+   *
    * @param key an IMSI or number, {@link Digits#NONE}, {@link #ATTEMPT}, or that of an {@link
    *     Upkeep}
    * @param verdictIndex the same as {@code index} if it is about a reading, and no entry
@@ -117,6 +119,10 @@ public final class Quarantine implements Withholding {
   /** Whether this kind of work rests until an operator resumes it. */
   public boolean holds(Upkeep upkeep) {
     return holds(keyOf(upkeep));
+  }
+
+  boolean hasASettle() {
+    return cases.stream().anyMatch(one -> one.kind.equals(Command.Settle.class.getSimpleName()));
   }
 
   @Override

@@ -3,9 +3,11 @@ package io.kestrel.state;
 import io.kestrel.codec.Encodable;
 import io.kestrel.codec.Encoder;
 import io.kestrel.codec.Level;
+import io.kestrel.protocol.Digits;
 import io.kestrel.raft.StateMachine;
 import io.kestrel.state.part.Batches;
 import io.kestrel.state.part.Chunks;
+import io.kestrel.state.table.ShardTables;
 import io.kestrel.store.Image;
 import io.kestrel.store.Rows;
 import java.util.ArrayDeque;
@@ -26,10 +28,13 @@ final class Snapshot implements StateMachine.Source, Chunks {
   private final ArrayDeque<Encodable> others = new ArrayDeque<>();
   private final ArrayDeque<Table> tables = new ArrayDeque<>();
   private final List<Batches<?>> lists = new ArrayList<>();
+  private final ShardTables shared;
+  private boolean failed;
 
-  Snapshot(PartitionState state) {
+  Snapshot(PartitionState state, ShardTables shared) {
+    this.shared = shared;
     level = state.level;
-    CommonChunks.save(state, this);
+    attempt(() -> CommonChunks.save(state, this));
   }
 
   @Override
@@ -69,11 +74,33 @@ final class Snapshot implements StateMachine.Source, Chunks {
 
   @Override
   public boolean hasNext() {
-    return !others.isEmpty() || !tables.isEmpty();
+    return failed || !others.isEmpty() || !tables.isEmpty();
   }
 
   @Override
   public void next(Encoder out) {
+    if (!failed) {
+      attempt(() -> putNext(out));
+    }
+  }
+
+  @Override
+  public boolean hasFailed() {
+    return failed;
+  }
+
+  /** It only reads the state, so a throw leaves nothing in doubt. */
+  private void attempt(Runnable step) {
+    try {
+      step.run();
+    } catch (RuntimeException | StackOverflowError fault) {
+      shared.bulkhead.contain(fault, "a snapshot is given up");
+      failed = true;
+    }
+  }
+
+  private void putNext(Encoder out) {
+    shared.trip(ShardTables.Spot.SNAPSHOT, Digits.NONE);
     if (!others.isEmpty()) {
       out.put(others.remove());
       return;

@@ -94,6 +94,11 @@ final class RecordWriter {
     file.close();
   }
 
+  void discard() throws IOException {
+    close();
+    folder.delete(name + TEMPORARY);
+  }
+
   /** Returns where the rest of the record begins. */
   private int sealFrame(byte[] record, int offset, int length, Encoder out) {
     int part = Math.min(length - offset, MAX_LENGTH);

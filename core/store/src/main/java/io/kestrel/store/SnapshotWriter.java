@@ -69,6 +69,18 @@ public final class SnapshotWriter {
         });
   }
 
+  /** Deletes what has been written, and runs {@code done} when another snapshot may begin. */
+  public void abandon(Runnable done) {
+    Invariant.check(!finished, "a snapshot is finished once");
+    finished = true;
+    worker.submit(
+        () -> Objects.requireNonNull(writer).discard(),
+        () -> {
+          whole = true;
+          done.run();
+        });
+  }
+
   boolean isWritten() {
     return whole;
   }

@@ -52,6 +52,7 @@ public final class Checkpoints {
 
   private static final long BATCH_NANOS = 2_000_000;
   private static final long HUNG_NANOS = 5_000_000_000L;
+  private static final long RETRY_NANOS = 5_000_000_000L;
   private static final long MEASURE_NANOS = 200_000_000;
 
   /** Where a partition's records in the log begin to matter. */
@@ -105,6 +106,11 @@ public final class Checkpoints {
   private final ArrayDeque<Subject> requested = new ArrayDeque<>();
   private final ArrayDeque<Encoder> idleChunks =
       new ArrayDeque<>(Stream.generate(Encoder::new).limit(CHUNKS_IN_FLIGHT).toList());
+
+  /** Those whose snapshot a bug has hit, until they are tried again. */
+  private final List<Subject> postponed = new ArrayList<>();
+
+  private long postponedNanos;
   private @Nullable Subject due;
   private @Nullable Job job;
   private long rewriteBeforeBatch = -1;
@@ -163,7 +169,7 @@ public final class Checkpoints {
 
   /** Writes a partition before any that is merely due, and as fast as the disk can. */
   public void request(Subject subject) {
-    if (!requested.contains(subject)) {
+    if (!requested.contains(subject) && !postponed.contains(subject)) {
       requested.add(subject);
     }
   }
@@ -186,6 +192,11 @@ public final class Checkpoints {
   }
 
   public void tick() {
+    if (!postponed.isEmpty() && context.nanosSince(postponedNanos) > RETRY_NANOS) {
+      List<Subject> again = List.copyOf(postponed);
+      postponed.clear();
+      again.forEach(this::request);
+    }
     Subject oldest = oldest();
     logBytes = oldest == null ? 0 : log.totalBytes() - oldest.mark().logBytes();
     if (oldest == null || log.isFull()) {
@@ -199,7 +210,7 @@ public final class Checkpoints {
             && (oldest.mark().batch() < rewriteBeforeBatch
                 || logBytes > usualLogBytes
                 || log.totalBytes() - begunLogBytes > usualLogBytes / subjects.size());
-    due = isDue && job == null ? oldest : null;
+    due = isDue && job == null && !postponed.contains(oldest) ? oldest : null;
   }
 
   /** Call it right after the log's own end of turn, when no record is outside a closed batch. */
@@ -281,6 +292,11 @@ public final class Checkpoints {
       Encoder chunk = idleChunks.pop();
       chunk.clear();
       current.source.next(chunk);
+      if (current.source.hasFailed()) {
+        current.gathered.add(chunk);
+        giveUp(current, writer);
+        return;
+      }
       creditBytes = Math.max(creditBytes, 0) - chunk.size();
       current.gathered.add(chunk);
       if (current.gathered.size() == CHUNKS_AT_ONCE || !current.source.hasNext()) {
@@ -294,6 +310,20 @@ public final class Checkpoints {
       current.writer = null;
       writer.finish(() -> onInstalled(current));
     }
+  }
+
+  /** The last checkpoint stays, and so does the log since then. */
+  private void giveUp(Job failed, SnapshotWriter writer) {
+    failed.gathered.forEach(idleChunks::push);
+    failed.source.close();
+    failed.writer = null;
+    writer.abandon(() -> {
+      job = null;
+      if (postponed.isEmpty()) {
+        postponedNanos = context.nowNanos();
+      }
+      postponed.add(failed.subject);
+    });
   }
 
   private void onWritten(List<Encoder> chunks) {

@@ -19,6 +19,7 @@ import io.kestrel.state.notice.Owed;
 import io.kestrel.state.notice.OwedNotices;
 import io.kestrel.state.table.SubscriberTable;
 import java.util.Objects;
+import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import org.agrona.collections.LongArrayList;
 import org.jspecify.annotations.Nullable;
@@ -63,6 +64,8 @@ public final class Deliveries implements OwedNotices.Listener {
   private long steadyNanos;
   private long tickedNanos;
   private final LongArrayList restedNotices = new LongArrayList();
+  private final Outbox outbox = new Outbox();
+  private final Consumer<Outbox.Copy> sender = this::send;
   private final LongConsumer rested = this::expect;
 
   /** Both are absent during the replay, when nothing is sent. */
@@ -84,9 +87,10 @@ public final class Deliveries implements OwedNotices.Listener {
   private int unseenRow = NoticeTable.NONE;
   private long unseenId;
 
-  // See distrust.
-  private long soundId;
-  private long doubtfulId;
+  private boolean odd;
+
+  /** See {@link #distrust}. */
+  private long doubtfulId = NO_COPY;
 
   public Deliveries(int partition, Context context, Agents agents, Backlog backlog) {
     this.partition = partition;
@@ -106,13 +110,20 @@ public final class Deliveries implements OwedNotices.Listener {
   }
 
   public void close() {
+    outbox.clear();
     rests.clear();
     lastAlerts.clear();
     backlog.removeAll(this);
   }
 
-  /** {@code announced} is what the other sites were last told of this replica. */
-  public void tick(Readiness announced) {
+  /**
+   * Runs its timers.
+   *
+   * @param announced what the other sites were last told of this replica
+   * @param isOdd whether its state differs from theirs, so that its notices could be wrong
+   */
+  public void tick(Readiness announced, boolean isOdd) {
+    odd = isOdd && announced != Readiness.SERVING;
     leaving = announced == Readiness.GONE;
     if (announced == Readiness.SERVING || log().isOwner()) {
       offeredNanos = context.nowNanos();
@@ -147,20 +158,19 @@ public final class Deliveries implements OwedNotices.Listener {
   }
 
   /**
-   * A state that is given up has numbered the copies in this range, and the log may give their ids
-   * to others. Those then end without evidence, once they are quiet.
+   * The replica has applied an entry that is set aside, so the log gives the ids of its copies to
+   * others. Those then end without evidence, once they are quiet.
    */
-  public void distrust(long afterId, long lastId) {
-    if (lastId > afterId && settler != null) {
-      soundId = doubtfulId > afterId ? Math.min(soundId, afterId) : afterId;
-      doubtfulId = Math.max(doubtfulId, lastId);
-      settler.forgetEnds(afterId, lastId);
+  public void distrust() {
+    if (log != null && log.wasEverCurrent()) {
+      doubtfulId = notices().lastId;
+      settler = new Settler(context, log);
     }
   }
 
   /** An agent's evidence. */
   public void onEnded(long copyId, CopyOutcome outcome) {
-    if (copyId != NO_COPY && (copyId <= soundId || copyId > doubtfulId)) {
+    if (copyId > doubtfulId) {
       settler().addEnd(copyId, outcome);
     }
   }
@@ -173,7 +183,7 @@ public final class Deliveries implements OwedNotices.Listener {
     NoticeTable table = table();
     long copyId = table.id(row);
     if (log().state().eps.rollbacks.leftMmes.isParting(row)) {
-      onEnded(copyId, CopyOutcome.ACCEPTED); // The phone may have returned, so it ends unsent.
+      outbox.addUnsent(copyId, CopyOutcome.ACCEPTED); // The phone may have returned.
       return;
     }
     long imsi = table.imsi(row);
@@ -182,7 +192,7 @@ public final class Deliveries implements OwedNotices.Listener {
     if (route != null) {
       Notice notice = kind == Owed.Kind.CANCEL ? CANCEL : log().state().notice(table.read(row));
       context.count(Stat.NOTICES_OFF_FLAT_PATH);
-      send(route, copyId, imsi, table.target(row), notice);
+      outbox.add(copyId, route, imsi, table.target(row), notice);
     }
   }
 
@@ -191,7 +201,7 @@ public final class Deliveries implements OwedNotices.Listener {
     Agents.Route route =
         isOurs(carrier) ? wayOf(copyId, imsi, mme, Owed.Kind.CANCEL, carrier, anyRoute) : null;
     if (route != null) {
-      send(route, copyId, imsi, mme, CANCEL);
+      outbox.add(copyId, route, imsi, mme, CANCEL);
     }
   }
 
@@ -213,15 +223,35 @@ public final class Deliveries implements OwedNotices.Listener {
         || !route.isUsable()
         || leftNanos() <= 0
         || log().appliedIndex() <= disownedIndex) {
-      onEnded(copyId, CopyOutcome.UNWRITTEN);
+      outbox.addUnsent(copyId, CopyOutcome.UNWRITTEN);
       return null;
     }
     return route;
   }
 
-  private void send(Agents.Route route, long copyId, long imsi, Host target, Notice notice) {
+  @Override
+  public void onApplied() {
+    outbox.drain(sender);
+  }
+
+  private void send(Outbox.Copy copy) {
+    Agents.Route route = copy.route;
+    if (route == null) {
+      onEnded(copy.id, copy.outcome);
+      return;
+    }
     context.count(Stat.NOTICES_SENT);
-    route.deliver(partition, copyId, context.nowNanos() + leftNanos(), imsi, target, notice);
+    try {
+      route.deliver(
+          partition,
+          copy.id,
+          context.nowNanos() + leftNanos(),
+          copy.imsi,
+          Objects.requireNonNull(copy.target),
+          Objects.requireNonNull(copy.notice));
+    } catch (RuntimeException | StackOverflowError fault) {
+      context.bulkhead.contain(fault, "a notice was not sent"); // It ends once it is quiet.
+    }
   }
 
   /** The copy's entry was not yet committed when the replica was last known to be current. */
@@ -341,7 +371,7 @@ public final class Deliveries implements OwedNotices.Listener {
     int row = rowOf(notice);
     Agents.Route route = routeFor(row);
     boolean defers = (notice & DEFERRED) == 0 || homeIsAtWork || notices().scscfs.isIgnored(row);
-    boolean canSend = !leaving && log().wasEverCurrent();
+    boolean canSend = !leaving && !odd && log().wasEverCurrent();
     if (route == null || !canSend || (defers && !claimsFirst(row))) {
       rests.add(notice | DEFERRED, DEFERRAL_LEVEL, context.nowNanos());
       return false;

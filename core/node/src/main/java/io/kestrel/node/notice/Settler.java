@@ -51,14 +51,6 @@ final class Settler {
     dueNanos = context.nowNanos();
   }
 
-  /** Drops the evidence on the copies above one id. None has an id above {@code lastId}. */
-  void forgetEnds(long afterId, long lastId) {
-    failed.forEach(batch -> batch.dropEnds(afterId, lastId));
-    if (open != null) {
-      open.dropEnds(afterId, lastId);
-    }
-  }
-
   void hurry() {
     hurryUntilNanos = context.nowNanos() + HURRY_NANOS;
   }
@@ -82,7 +74,8 @@ final class Settler {
 
   private boolean isAnyTimeUp() {
     return log.state().notices.hasCopyUpTo(log.quietIndex())
-        || log.state().eps.messageWaiting.hasHoldUpTo(log.retransmissionIndex());
+        || (log.state().endsHolds()
+            && log.state().eps.messageWaiting.hasHoldUpTo(log.retransmissionIndex()));
   }
 
   private Settlement open() {

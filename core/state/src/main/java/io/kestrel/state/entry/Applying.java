@@ -1,12 +1,16 @@
 package io.kestrel.state.entry;
 
 import io.kestrel.codec.Level;
+import java.util.function.LongPredicate;
 
 /**
  * The entry that a replica is applying. One object serves every entry of a partition, so no rule
  * may keep it. {@link EntryTimes} explains the times.
  */
 public final class Applying {
+  /** Tells whether a subscriber is set aside. */
+  public LongPredicate setAside = _ -> false;
+
   private long index;
   private int site;
   private Level level = Level.OLDEST;
@@ -39,6 +43,11 @@ public final class Applying {
    */
   public boolean since(Level first) {
     return level.atLeast(first);
+  }
+
+  /** Whether a timer that runs in this entry must pass the subscriber by, since it may throw. */
+  public boolean spares(long imsi) {
+    return since(Level.V10) && setAside.test(imsi);
   }
 
   public long arrivalIndex() {

@@ -62,15 +62,6 @@ public final class Settlement implements Encodable {
     ends.addInt((int) copyId << OUTCOME_BITS | outcome.ordinal());
   }
 
-  /** Drops those whose {@link #copyId} is above an id. */
-  public void dropEnds(long afterId, long lastId) {
-    for (int place = ends.size() - 1; place >= 0; place--) {
-      if (copyId(place, lastId) > afterId) {
-        ends.removeAt(place);
-      }
-    }
-  }
-
   public int ends() {
     return ends.size();
   }

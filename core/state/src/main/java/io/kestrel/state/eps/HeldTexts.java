@@ -71,7 +71,9 @@ final class HeldTexts {
   void end(Applying entry, LongConsumer ended) {
     while (hasAnyToEnd(entry.retransmissionIndex())) {
       Hold hold = holds.pollFirstEntry().getValue();
-      if (!hold.over) {
+      if (!hold.over && entry.spares(hold.imsi)) {
+        begin(hold.imsi, entry);
+      } else if (!hold.over) {
         ended.accept(hold.imsi);
         if (holds.size() < MAX_HOLDS) {
           add(new Hold(hold.imsi, entry.index(), true));

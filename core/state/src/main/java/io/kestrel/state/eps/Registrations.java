@@ -165,6 +165,9 @@ public final class Registrations {
   public void detachUnheeded(Applying entry) {
     Owed update;
     while ((update = state.notices.nextUnheeded()) != null) {
+      if (entry.spares(update.imsi())) {
+        continue; // Its update stays owed, and comes here again.
+      }
       int row = state.subscribers.find(update.imsi());
       if (update.kind().isForMme()) {
         withdraw(row, entry);

@@ -44,7 +44,7 @@ public final class OwedNotices {
   /** Hears of each change as it is applied. */
   public interface Listener {
     /**
-     * A copy is authorised, and its entry is wholly applied.
+     * A copy is authorised. It must not leave before {@link #onApplied}.
      *
      * @param anyRoute whether another route of the carrier's site will do, if that one has gone
      */
@@ -65,6 +65,9 @@ public final class OwedNotices {
 
     /** A ULR must wait for the end of a copy. */
     void onAwaited(long carrier);
+
+    /** The entry has been applied whole. */
+    default void onApplied() {}
 
     /** Any notice may have come or gone. */
     void onReplaced();

@@ -1,5 +1,6 @@
 package io.kestrel.state.table;
 
+import io.kestrel.codec.Bulkhead;
 import io.kestrel.protocol.ServingNode;
 import io.kestrel.state.entry.Command;
 import io.kestrel.state.entry.UlrEntry;
@@ -24,7 +25,8 @@ public final class ShardTables {
   public enum Spot {
     RECORD,
     TIMEOUT,
-    SNAPSHOT
+    SNAPSHOT,
+    DIGEST
   }
 
   /** As many as one partition can name. */
@@ -42,6 +44,9 @@ public final class ShardTables {
 
   /** Set it before any partition is made. */
   public SubscriberTable.Raises raises = (_, _, _) -> {};
+
+  /** Takes what a snapshot throws. */
+  public Bulkhead bulkhead = Bulkhead.none();
 
   /** Null but in a simulation. */
   public @Nullable Tripwire tripwire;

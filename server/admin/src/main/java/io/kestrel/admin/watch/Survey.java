@@ -174,9 +174,7 @@ public final class Survey {
   /** The partitions in which a replica that serves knows a site to be suspended. */
   public IntStream suspended(int site) {
     return partitionsWith(
-        site,
-        sitesBy((_, replica) ->
-            replica.readiness() == Readiness.SERVING ? replica.suspendedSites() : 0));
+        site, sitesBy((_, replica) -> takesPart(replica) ? replica.suspendedSites() : 0));
   }
 
   /** The partitions of which a site has no replica that is heard, and on a disk that works. */
@@ -197,8 +195,7 @@ public final class Survey {
 
   /** The partitions that both other sites serve. */
   public IntStream servedWithout(int site) {
-    int[] serving =
-        sitesBy((at, replica) -> replica.readiness() == Readiness.SERVING ? 1 << at : 0);
+    int[] serving = sitesBy((at, replica) -> takesPart(replica) ? 1 << at : 0);
     return IntStream.range(0, serving.length)
         .filter(partition -> Integer.bitCount(serving[partition] | 1 << site) == Endpoint.SITES);
   }
@@ -302,12 +299,17 @@ public final class Survey {
     return reportsOf(site).findAny().isEmpty();
   }
 
-  /** Believes the serving replica with the highest term. One that has halted still votes. */
+  /** One that has halted still stores and votes. */
+  private static boolean takesPart(ReplicaStatus replica) {
+    return replica.readiness() == Readiness.SERVING || replica.isHalted();
+  }
+
+  /** Believes the serving replica with the highest term. */
   private List<Integer> owners() {
     List<Integer> owners = new ArrayList<>(Collections.nCopies(topology.partitions(), -1));
     reports.values().stream()
         .flatMap(report -> report.replicas().stream())
-        .filter(replica -> replica.readiness() == Readiness.SERVING || replica.isHalted())
+        .filter(Survey::takesPart)
         .filter(replica -> replica.owner() >= 0)
         .sorted(Comparator.comparingLong(ReplicaStatus::term))
         .forEach(replica -> owners.set(replica.partition(), replica.owner()));

@@ -225,6 +225,70 @@ class DifferingReplicasTest {
     });
   }
 
+  @Test
+  void norAfterARestartInPlaceOfTheRebuild() {
+    tell(s -> {
+      Card card = new Card(s, 1).put(0);
+      tamper(
+          s, B, Card.INDEX, (table, row) -> table.raiseOffset(row, table.offset(row) + 3 * WINDOW));
+      List<Long> sqns = new ArrayList<>(card.fetch(B, 3));
+      compare(s);
+      s.run(1000);
+      for (int restart = 0; restart < 4; restart++) {
+        s.restart(B);
+        s.run(3000);
+        sqns.addAll(card.fetch(B, 3));
+      }
+      assertThat(sqns).hasSize(15).isSorted().doesNotHaveDuplicates();
+      card.delete();
+    });
+  }
+
+  /** Site A has taken a whole state, so its log cannot fill an empty disk. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void theOddOneFillsNoLostDiskUnlessTheThirdSiteIsWaived(boolean waives) {
+    tell(s -> {
+      spoilKeys(s, A, 0);
+      compare(s);
+      rebuild(s, A);
+      spoilKeys(s, A, 0);
+      compare(s);
+      s.node(B).kill();
+      s.wipe(B);
+      if (waives) {
+        s.node(C).kill();
+        s.run(3000);
+        s.operator.waive(A, C, shard -> shard.site() != C);
+        s.run(5000);
+        s.succeed(s.first.register(ALICE, B));
+        s.wipe(C);
+        s.run(5000);
+        assertThat(compare(s).differingPairs()).isZero();
+      } else {
+        s.reboot(C);
+        s.run(8000);
+        assertThat(compare(s).oddSite()).isEqualTo(A);
+        rebuild(s, A);
+      }
+    });
+  }
+
+  @Test
+  void theOddOneClaimsNoNotice() {
+    tell(s -> {
+      s.succeed(s.first.register(ALICE, B));
+      spoilKeys(s, B, 0);
+      compare(s);
+      s.succeed(s.second.register(ALICE, A));
+      s.run(40_000);
+      assertThat(s.node(B).status().getFirst().counters())
+          .noneMatch(one -> one.name().equals("notices_claimed_total") && one.value() > 0);
+      assertThat(s.cluster.total("notices_claimed_total")).isPositive();
+      rebuild(s, B);
+    });
+  }
+
   /** The lane counts by row, and the rebuild gives this subscriber another. */
   @Test
   void norOneOfARowThatHasMoved() {

@@ -77,25 +77,55 @@ class PoisonTest {
     });
   }
 
-  /**
-   * The cancel that the faulty entry sent is answered late, and its number is another's by then.
-   */
+  /** Bob's cancel gets the number that Alice's would have had. */
   @Test
-  void anAnswerToTheFaultyEntrysCancelEndsNoOther() {
+  void aFaultyEntrySendsNoCancelAndTheNextCancelsAnswerCounts() {
     tell(s -> {
       s.succeed(s.first.register(ALICE, A));
       s.succeed(s.second.register(BOB, A));
       Runnable cure = poison(s, ALICE, EVERYWHERE, true);
-      s.stallTo(s.first, A);
-      s.stallTo(s.second, A);
       s.second.register(ALICE, B);
       awaitSetAside(s, SITES);
+      assertThat(s.first.belief(ALICE).serves()).isTrue();
+      s.stallTo(s.second, A);
       s.succeed(s.first.register(BOB, B));
-      s.first.port().sockets(A).forEach(socket -> socket.peer().setStalled(false));
       s.run(500);
       assertThat(s.replica(A).noticesOwed()).as("Bob's cancel").isOne();
-      resume(s, cure);
+      s.heal();
+      s.run(500);
+      assertThat(s.replica(A).noticesOwed()).isZero();
+      s.succeed(s.operator.call(A, resumption(s, true)));
+      cure.run();
+      s.assertServedOnlyBy(s.first);
     });
+  }
+
+  /** An entry throws if it ends Alice's hold, and names nobody. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void theEndOfAHoldSpendsOneVerdictAtMost(boolean isSetAside) {
+    Story.tellOnce(
+        1,
+        QUICK,
+        s -> {
+          s.succeed(s.first.register(ALICE, A));
+          s.run(75_000);
+          s.succeed(s.clients.centre().reportAbsent(ALICE, B));
+          Runnable cure = poison(s, ALICE, EVERYWHERE, false);
+          if (isSetAside) {
+            s.assertFails(s.first.register(ALICE, A));
+          }
+          List<Runnable> inHolds = SITES.stream().map(site -> poisonAlerts(s, site)).toList();
+          s.run(110_000);
+          assertThat(s.replica(A).faults())
+              .extracting(EntryFault::kind)
+              .containsExactly(isSetAside ? "ULR" : "Settle");
+          s.succeed(s.first.register(ALICE - 1, A));
+          inHolds.forEach(Runnable::run);
+          resume(s, cure);
+          s.run(90_000);
+          assertThat(s.clients.centre().awaited()).isEmpty();
+        });
   }
 
   @ParameterizedTest
@@ -588,15 +618,41 @@ class PoisonTest {
     });
   }
 
+  /** The sites write checkpoints, copy standbys, and send their state to an empty disk. */
   @Test
-  @ExpectedToFail(value = "journal/one-bug.md", withExceptions = AssertionError.class)
-  @FailsOnlyWith("SNAPSHOT")
-  void aBugInASnapshotEndsNoProcess() {
+  void aBugInASnapshotEndsNoProcessAndTheWorkGoesOnOnceItIsGone() {
+    Story.tellThrice(
+        1,
+        2,
+        StandbyTest.STANDBYS,
+        s -> {
+          Runnable inEntries = poison(s, ALICE, 1 << C, false);
+          Runnable cure = s.cluster.bugs().plantIn(Spot.SNAPSHOT);
+          s.cluster.nodes().stream()
+              .filter(node -> node.site() == B && !node.equals(s.node(B)))
+              .forEach(Host::restart);
+          s.succeed(s.first.register(ALICE, A));
+          s.run(12_000);
+          s.succeed(s.second.register(ALICE, B));
+          assertThat(s.replica(C).isHalted()).isTrue();
+          assertThat(s.cluster.total("bugs_contained_total")).isBetween(4L, 40L);
+          cure.run();
+          inEntries.run();
+          s.run(6000);
+          await(s, () -> s.cluster.faultyReplicas().isEmpty());
+          s.cluster.nodes().forEach(Host::restart);
+          s.assertRegisteredAt(s.second);
+        });
+  }
+
+  @Test
+  void aBugInAComparisonEndsNoProcess() {
     tell(s -> {
-      Runnable cure = s.cluster.bugs().plantIn(Spot.SNAPSHOT);
-      s.node(C).kill();
-      s.wipe(C);
-      s.run(3000);
+      Runnable cure = s.cluster.bugs().plantIn(Spot.DIGEST);
+      s.succeed(s.operator.call(A, new Maintenance.Compare(0)));
+      s.run(1000);
+      assertThat(s.cluster.total("bugs_contained_total")).isEqualTo(3);
+      assertThat(s.replica(A).likeness().reportedSites()).isZero();
       s.succeed(s.first.register(ALICE, A));
       cure.run();
     });
@@ -686,6 +742,18 @@ class PoisonTest {
 
   private static Runnable poisonDrains(Story s, int sites) {
     return s.cluster.bugs().plant(Digits.NONE, one -> one.kind().equals("DRAIN"), sites, true);
+  }
+
+  private static Runnable poisonAlerts(Story s, int site) {
+    return s.cluster
+        .bugs()
+        .plant(
+            Digits.NONE,
+            one ->
+                one instanceof Command.Settle
+                    && !s.cluster.memory(site, 0).orElseThrow().notices.of(imsi(ALICE)).isEmpty(),
+            1 << site,
+            true);
   }
 
   private static List<Stage> stages(Story s, int site) {
