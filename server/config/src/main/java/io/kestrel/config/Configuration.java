@@ -16,6 +16,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.LongPredicate;
 import java.util.stream.Collectors;
 
 /** All that one process is told: its own file and the cluster file, checked against each other. */
@@ -75,11 +76,19 @@ public record Configuration(ProcessConfig process, ClusterConfig cluster, Member
 
   /** What this agent's cores are told about Diameter. */
   public AgentSettings agentSettings() {
-    String peerHost = Objects.requireNonNullElse(agent().peerHost(), cluster.hssHost());
-    AgentSettings settings =
-        cluster.diameter().settings(cluster.hssHost(), peerHost, cluster.realm());
+    AgentSettings settings = openSettings();
     // A subscriber who is not restored yet is unknown, and a phone that is told so gives up.
     return process.awaitsRestore() ? settings.closedForRestore() : settings;
+  }
+
+  /** The IMSIs that another HSS has, also while this cluster is closed for a restore. */
+  public LongPredicate routedAway() {
+    return openSettings()::routesAway;
+  }
+
+  private AgentSettings openSettings() {
+    String peerHost = Objects.requireNonNullElse(agent().peerHost(), cluster.hssHost());
+    return cluster.diameter().settings(cluster.hssHost(), peerHost, cluster.realm());
   }
 
   /** Where this process dials a shard. */

@@ -7,7 +7,6 @@ import io.kestrel.admin.access.Token;
 import io.kestrel.admin.cluster.AgentThread;
 import io.kestrel.admin.cluster.Roster;
 import io.kestrel.agent.Agent;
-import io.kestrel.agent.settings.AgentSettings;
 import io.kestrel.backup.BackupKeys;
 import io.kestrel.client.NodeClient;
 import io.kestrel.codec.Level;
@@ -29,6 +28,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongPredicate;
 import java.util.function.Supplier;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLException;
@@ -52,7 +52,7 @@ final class AdminEndpoint implements Closeable {
     client = new NodeClient(site, cluster.topology(), cluster.timings());
     client.mendNumbers(LoggerFactory.getLogger(NodeClient.class)::warn);
     client.containBugs(LoggerFactory.getLogger(NodeClient.class)::warn, () -> {});
-    client.routeAway(configuration.agentSettings()::routesAway);
+    client.routeAway(configuration.routedAway());
     client.setClusterFile(configuration.clusterFingerprint());
     links.start(
         reactor, client, configuration.self().agentEndpoint(configuration.agent().threads()));
@@ -108,13 +108,13 @@ final class AdminEndpoint implements Closeable {
     Optional<SSLContext> tls = tls(next);
     Optional<PublicKey> backupKey = BackupKeys.readIfNamed(next.process().backupKey());
     Topology topology = next.cluster().topology();
-    AgentSettings diameter = next.agentSettings();
+    LongPredicate routedAway = next.routedAway();
     Instant expiry = next.certificateExpiry();
     int fingerprint = next.clusterFingerprint();
     return () -> {
       reactor.execute(() -> client.setClusterFile(fingerprint));
       reactor.execute(() -> client.reconfigure(topology));
-      reactor.execute(() -> client.routeAway(diameter::routesAway));
+      reactor.execute(() -> client.routeAway(routedAway));
       server.reconfigure(topology, tokens, tls);
       server.setBackupKey(backupKey);
       server.setRoster(roster(next));

@@ -164,7 +164,7 @@ public final class FiveGRun {
       case 3, 4 -> core.put(user, site(), true, false, true);
       case 5 -> core.put(user, site(), false, true, true);
       case 6 -> core.delete(user, site()).then(_ -> core.put(user, site(), true, false, true));
-      case 7 -> core.restore(user, site(), amf);
+      case 7 -> core.restore(user, site(), amf, world.chance(0.5));
       default -> core.setRate(user, site(), ++rate);
     }
   }

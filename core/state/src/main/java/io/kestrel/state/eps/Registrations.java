@@ -110,7 +110,7 @@ public final class Registrations {
           && state.unlocated.isUnlocated(row, entry)
           && state.notices.of(imsi).stream()
               .noneMatch(owed -> owed.kind().isForMme() || !entry.since(Level.V8))
-          && !state.profileOf(row).apns().isEmpty()) {
+          && (!state.profileOf(row).apns().isEmpty() || entry.since(Level.V10))) {
         if (!state.mmes.hasRoomFor(mme)) {
           return Refusal.BUSY.answer();
         }
@@ -121,9 +121,19 @@ public final class Registrations {
           state.homeSweep.onLocated(row, request);
         }
         state.feed.onDeparture(entry.index(), row);
+        if (entry.since(Level.V10) && isForbidden(row, mme)) {
+          withdraw(row, entry);
+        }
       }
     }
     return Answer.DONE;
+  }
+
+  /** A backup holds no sweep that was under way, and its catalogue may be of an earlier time. */
+  private boolean isForbidden(int row, ServingNode mme) {
+    boolean roams =
+        mme.visitedPlmn() != ServingNode.NO_PLMN && !state.homeSweep.isHome(row, mme.visitedPlmn());
+    return state.records.refusalAt(mme, row, roams, 0) != null;
   }
 
   Answer renewCancel(Applying entry, long imsi, Debt debt) {

@@ -7,6 +7,7 @@ import io.kestrel.protocol.Hashes;
 import io.kestrel.protocol.Profile;
 import io.kestrel.protocol.Slices;
 import io.kestrel.protocol.Subscription;
+import java.util.List;
 
 /**
  * What an AMF is told. A notice brings it only am-data, and SMFs and SMSFs get none. So what picks
@@ -17,17 +18,20 @@ final class AmfKnowledge {
 
   /** {@code abroad} goes by the present list of home networks, and not by the registration. */
   static Knowledge.Digest of(Subscription told, Profile profile, int abroad) {
+    List<String> bars = profile.attributes().list(Attribute.BARRING);
     Encoder vital =
         new Encoder()
             .putInt(abroad)
             .putBoolean(profile.sms())
-            .putBoolean(profile.attributes().list(Attribute.BARRING).contains("outgoing"));
+            .putBoolean(bars.contains("outgoing"));
     vital.putAll(told.staticAddresses(), vital::put).putAll(Slices.of(profile), vital::putString);
     for (Apn apn : profile.apns()) { // The first is the default.
       vital
           .putString(apn.name())
           .putAll(Slices.of(profile, apn), vital::putString)
-          .putBoolean(apn.attributes().has(Attribute.LOCAL_BREAKOUT))
+          .putBoolean(
+              apn.attributes().has(Attribute.LOCAL_BREAKOUT)
+                  && !bars.contains("roamer-visited-apns"))
           .putBoolean(apn.attributes().has(Attribute.INTERWORKING));
     }
     return Knowledge.Digest.of(

@@ -9,6 +9,7 @@ import io.kestrel.protocol.Maintenance;
 import io.kestrel.protocol.Notice;
 import io.kestrel.protocol.Provision;
 import io.kestrel.protocol.ServingNode;
+import io.kestrel.protocol.TariffFeatures;
 import io.kestrel.protocol.Visit;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -63,6 +64,24 @@ class RestoredNetworksTest {
     var backup = phones.state().eps.records.scan(new Provision.Scan(0, 0, 9, true, true), _ -> 0);
     assertThat(Visit.plmn(backup.subscribers().getFirst().activity().visit()))
         .isEqualTo(Digits.pack(FRANCE));
+  }
+
+  @Test
+  void oneThatRoamsWhereTheRestoredProfileForbidsIsCancelled() {
+    changeHome(SPAIN);
+    phones.putProfile("local", 1000, false, true);
+    phones.call(new Maintenance.Suspect(0, List.of(MME.host())));
+    List<String> networks = List.of(FRANCE, SPAIN, FRANCE);
+    for (int phone = 0; phone < networks.size(); phone++) {
+      phones.put(phone, phone < 2 ? "local" : "default", false);
+      ServingNode abroad =
+          MME.host().asMme(Digits.NONE, TariffFeatures.ALL, (int) Digits.pack(networks.get(phone)));
+      phones.call(new Maintenance.Locate(0, abroad, List.of(imsi(phone))));
+    }
+    assertThat(phones.notices(0)).containsExactly(new Notice.Cancel(true, true));
+    assertThat(phones.state().eps.registrations.hasMme(imsi(0))).isFalse();
+    assertThat(List.of(1, 2))
+        .allMatch(phone -> phones.state().eps.registrations.hasMme(imsi(phone)));
   }
 
   private void restore(String... networks) {

@@ -930,6 +930,11 @@ class AmfsTest {
         List.<Request.Change>of(
             new Provision.PutProfile(0, profile.with(List.of(second, first), Attributes.NONE)),
             new Provision.PutProfile(0, profile.with(List.of(local, first), Attributes.NONE)),
+            new Provision.PutProfile(
+                0,
+                profile.with(
+                    List.of(local, first),
+                    Attributes.NONE.with(Attribute.BARRING, "roamer-visited-apns"))),
             new Maintenance.ChangeHome(0, List.of(Digits.pack("20801"))))) {
       user.succeed(initial(partner));
       user.succeed(subscription());

@@ -327,12 +327,18 @@ public final class FiveGCore {
 
   /** Writes the subscriber as a backup has it, with this AMF. It is an operator's change too. */
   public Reply restore(int user, int site, int amf) {
-    var node = NodeRegistration.ofAmf(record(new At(amf, user)), 0);
+    return restore(user, site, amf, false);
+  }
+
+  /** No read may name the AMF of a single file, which is only doubted from level 10 on. */
+  public Reply restore(int user, int site, int amf, boolean ofSingleFile) {
+    boolean doubted = ofSingleFile && isAtLevel10();
+    var node = NodeRegistration.ofAmf(record(new At(amf, user)), 0).withDoubt(doubted);
     Subscriber saved =
         subscriber(user, new byte[0], false, true)
             .withImsData(ImsData.NONE.withNodes(List.of(node)));
     Move put = moves(user).begin(Kind.OF_PROFILE, NOBODY, false); // A sweep follows.
-    Reply reply = change(user, site, Kind.RESTORE, amf, saved);
+    Reply reply = change(user, site, doubted ? Kind.OF_OPERATOR : Kind.RESTORE, amf, saved);
     reply.then(_ -> put.end(reply.outcome()));
     return reply;
   }
