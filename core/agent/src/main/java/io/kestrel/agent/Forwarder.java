@@ -54,7 +54,7 @@ final class Forwarder {
       }
       return link.relays(request.applicationId()) && relays(link, request, arrival);
     } catch (DiameterException fault) {
-      rejections.reject(link, Envelope.of(request), request.command(), fault);
+      rejections.reject(link, Envelope.of(request), request, fault);
       return true;
     }
   }
@@ -103,6 +103,7 @@ final class Forwarder {
             request.applicationId(), heading.destinationRealmKey(), heading.offersDoic());
         if (namesOther) {
           relayed.itinerary.name(heading.destinationHost(), heading.destinationHostKey());
+          relay.recallCarrier(relayed, heading.destinationHost(), request.applicationId());
         }
         if (route != null) {
           relayed.itinerary.follow(route);
@@ -117,7 +118,7 @@ final class Forwarder {
       case WAIT -> link.begin();
       case REFUSE -> {
         peers.metrics().count(AgentMetrics.Event.SHED);
-        rejections.reject(link, envelope, request.command(), relay.shed);
+        rejections.reject(link, envelope, request, relay.shed);
       }
     }
     return true;

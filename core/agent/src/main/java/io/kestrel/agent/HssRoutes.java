@@ -69,11 +69,7 @@ final class HssRoutes {
       case REFUSE -> {
         peers.metrics().count(AgentMetrics.Event.SHED);
         transactions.reject(
-            link,
-            transactions.next().envelope,
-            request.command(),
-            link.fields().subscriber(),
-            relay.shed);
+            link, transactions.next().envelope, request, link.fields().subscriber(), relay.shed);
       }
     }
   }

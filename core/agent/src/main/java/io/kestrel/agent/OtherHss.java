@@ -78,7 +78,7 @@ final class OtherHss {
     Route route = routeOf(link, fields, request.applicationId());
     if (route == null
         || !route.leadsTo(link.host())
-        || !mayUseName(link, fields.originHost())
+        || !mayUseName(link, route, fields.originHost())
         || resetsAsPartner(link, route, request)
         || (!route.isByImsi() && !isOfRealm(route, fields, request))) {
       peers
@@ -115,13 +115,24 @@ final class OtherHss {
     }
   }
 
-  /** In our name, a Reset covers our own subscribers. Only the HSS that we replace may share it. */
-  private boolean mayUseName(PeerLink link, String origin) {
+  /**
+   * In our name, or that of the HSS that we replace, a Reset covers our own subscribers. Only that
+   * HSS may share them. A sender on the default route chooses its realm, which so proves nothing.
+   */
+  private boolean mayUseName(PeerLink link, Route own, String origin) {
     AgentSettings settings = peers.settings();
-    return !settings.isOurHost(origin)
-        || origin.equalsIgnoreCase(link.host())
-        || settings.routes().stream()
-            .anyMatch(route -> route.isByImsi() && route.leadsTo(link.host()));
+    if (origin.equalsIgnoreCase(link.host()) || isReplacedByUs(link.host())) {
+      return true;
+    }
+    String bare = origin.substring(0, Plmn.lengthOf(origin));
+    return !settings.isOurHost(bare)
+        && !isReplacedByUs(bare)
+        && (settings.routes().contains(own) || !HomeNetworks.haveName(origin, settings));
+  }
+
+  private boolean isReplacedByUs(String hss) {
+    return peers.settings().routes().stream()
+        .anyMatch(route -> route.isByImsi() && route.leadsTo(hss));
   }
 
   /**

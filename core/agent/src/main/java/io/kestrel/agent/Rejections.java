@@ -4,6 +4,7 @@ import io.kestrel.agent.peers.PeerLink;
 import io.kestrel.diameter.Command;
 import io.kestrel.diameter.DiameterException;
 import io.kestrel.diameter.Envelope;
+import io.kestrel.diameter.Message;
 import io.kestrel.diameter.MessageWriter;
 import io.kestrel.protocol.Digits;
 
@@ -19,9 +20,10 @@ final class Rejections {
     this.origin = origin;
   }
 
-  void reject(PeerLink link, Envelope envelope, Command command, DiameterException fault) {
+  void reject(PeerLink link, Envelope envelope, Message request, DiameterException fault) {
+    Command command = request.command();
     if (command != Command.UNKNOWN) {
-      transactions.reject(link, envelope, command, Digits.NONE, fault);
+      transactions.reject(link, envelope, request, Digits.NONE, fault);
       return;
     }
     // We do not know this answer's grammar, so it takes that of an error (RFC 6733 7.1.5).

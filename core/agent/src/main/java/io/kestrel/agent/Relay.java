@@ -2,6 +2,7 @@ package io.kestrel.agent;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
+import io.kestrel.agent.border.RelayRights;
 import io.kestrel.agent.messages.RelayedAnswer;
 import io.kestrel.agent.overload.Gate;
 import io.kestrel.agent.peers.Origin;
@@ -174,6 +175,18 @@ final class Relay {
     return true;
   }
 
+  /** A host whose connection is gone may still be behind the others of the same relay. */
+  void recallCarrier(Relayed relayed, String host, int application) {
+    long hostKey = relayed.itinerary.namedKey();
+    if (reach.waysTo(hostKey, 0) == 0) {
+      String carrier =
+          RelayRights.carrierOf(host, hostKey, application, peers.settings(), peers.evidence());
+      if (carrier != null) {
+        relayed.itinerary.tryCarrier(carrier, Hashes.hostKey(carrier));
+      }
+    }
+  }
+
   /** Notes by which relay a host's request has come. */
   void onHeard(PeerLink link, Origin origin, int application) {
     if (link.isRelay()) {
@@ -195,7 +208,7 @@ final class Relay {
   /** Answers a prepared request with an error. */
   void refuse(Relayed relayed, DiameterException fault) {
     view.wrap(relayed.request.setHopByHopId(relayed.senderHopByHopId).array(), 0);
-    rejections.reject(relayed.sender(), Envelope.of(view), view.command(), fault);
+    rejections.reject(relayed.sender(), Envelope.of(view), view, fault);
   }
 
   /** Ends one attempt. */
@@ -238,7 +251,7 @@ final class Relay {
     PeerLink sender = relayed.sender;
     if (sender == null) {
       relayed.asker.accept(Relayed.Fate.ANSWERED, answer);
-    } else if (needsOtherCode(sender, answer)) {
+    } else if (needsOtherCode(relayed, answer)) {
       refuse(relayed, new DiameterException(Result.orNone(answer)));
     } else {
       out.beginLike(answer, relayed.senderHopByHopId);
@@ -460,20 +473,23 @@ final class Relay {
       pass(relayed, relayed.refusal);
     } else if (withheld && relayed.sender != null && !relayed.mayHaveActed) {
       Command command = view.wrap(relayed.request.array(), 0).command();
-      fail(
-          relayed,
-          DiameterException.shed(RetryCodes.busy(relayed.sender, relayed.sender.rule(), command)));
+      Result busy =
+          RetryCodes.isOfAnMme(command)
+              ? Result.TOO_BUSY // Its rejection has the MME's own code.
+              : RetryCodes.busy(relayed.sender, relayed.sender.rule(), command);
+      fail(relayed, DiameterException.shed(busy));
     } else {
       fail(relayed, undeliverable);
     }
   }
 
-  private static boolean needsOtherCode(PeerLink sender, Message answer) {
-    if (!RetryCodes.needsOwn(sender, answer.command())) {
+  private boolean needsOtherCode(Relayed relayed, Message answer) {
+    if (!RetryCodes.isOfAnMme(answer.command())) {
       return false;
     }
     Result theirs = Result.orNone(answer);
-    return !RetryCodes.inPlaceOf(theirs, sender, answer.command()).equals(theirs);
+    view.wrap(relayed.request.array(), 0);
+    return !RetryCodes.inPlaceOf(theirs, relayed.sender(), view).equals(theirs);
   }
 
   /** Busy says that nothing has happened. */

@@ -73,8 +73,8 @@ final class Router {
       Bulkhead bulkhead = peers.client().bulkhead();
       bulkhead.contain(fault, request.command() + " from " + link.host() + " has failed");
       var failure = new DiameterException(Result.UNABLE_TO_COMPLY);
-      bulkhead.run(() ->
-          transactions.reject(link, Envelope.of(request), request.command(), Digits.NONE, failure));
+      bulkhead.run(
+          () -> transactions.reject(link, Envelope.of(request), request, Digits.NONE, failure));
     }
   }
 
@@ -90,7 +90,7 @@ final class Router {
       transactions.reject(
           link,
           Envelope.of(request),
-          Command.UNKNOWN,
+          request,
           Digits.NONE,
           new DiameterException(Result.COMMAND_UNSUPPORTED));
       return;
@@ -109,7 +109,7 @@ final class Router {
       }
       direct(link, request, arrival);
     } catch (DiameterException fault) {
-      transactions.reject(link, envelope, request.command(), fields.subscriber(), fault);
+      transactions.reject(link, envelope, request, fields.subscriber(), fault);
     }
   }
 

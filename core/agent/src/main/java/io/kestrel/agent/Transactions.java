@@ -160,8 +160,8 @@ final class Transactions {
 
   /** Answers a request that is at fault, or that cannot be routed. */
   void reject(
-      PeerLink link, Envelope envelope, Command command, long subscriber, DiameterException fault) {
-    Result result = RetryCodes.inPlaceOf(fault.result(), link, command);
+      PeerLink link, Envelope envelope, Message request, long subscriber, DiameterException fault) {
+    Result result = RetryCodes.inPlaceOf(fault.result(), link, request);
     answers.begin(out, envelope, result);
     if (envelope.offersDoic()) {
       Admission.putFeatures(out);
@@ -171,7 +171,7 @@ final class Transactions {
     }
     fault.putDetails(out);
     link.connection().send(envelope.endAnswer(out));
-    link.metrics().record(command, result, 0);
+    link.metrics().record(request.command(), result, 0);
     peers.traces().offer(subscriber, link.host(), false, out.array(), 0);
   }
 

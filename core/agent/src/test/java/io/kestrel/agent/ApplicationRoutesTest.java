@@ -265,6 +265,22 @@ class ApplicationRoutesTest {
   }
 
   @Test
+  void aHostIsSoughtByAnotherConnectionOfTheRelayThatCarriedIt() {
+    TestPeer first = open("dra");
+    TestPeer other = open("dra2");
+    first.originHost = "far.pcc.example";
+    first.write(request(first, GX));
+    List.of(one, two).forEach(ApplicationRoutesTest::answerAll);
+    first.agent.onClose();
+    TestPeer second = open("dra");
+
+    one.write(request(one, GX).putText(Avp.DESTINATION_HOST, "far.pcc.example"));
+
+    assertThat(List.of(answerAll(other), answerAll(second))).containsExactly(0, 1);
+    assertThat(one.result()).isEqualTo(Result.SUCCESS);
+  }
+
+  @Test
   void aPendingRequestFailsOverWithTheTFlagEvenAcrossAReload() {
     gateway.write(ccr());
     Message first = one.read();
@@ -389,6 +405,8 @@ class ApplicationRoutesTest {
     List<Supplier<MessageWriter>> requests =
         List.of(
             () -> ccr().putText(Avp.USER_NAME, "023415000000001@nai.epc.example"),
+            () -> ccr().putText(Avp.USER_NAME, "234150000000001@nai.epc.example"),
+            () -> ccr().putText(Avp.USER_NAME, "623415000000001@nai.mnc015.mcc234.3gppnetwork.org"),
             () -> ccr().putText(Avp.USER_NAME, "234150000000001@ims.example"),
             () -> ccr().beginGroup(Avp.USER_IDENTITY).putTbcd(Avp.MSISDN, "447700").endGroup(),
             () -> ccr().putText(Avp.PUBLIC_IDENTITY, "tel:+44-7700"),

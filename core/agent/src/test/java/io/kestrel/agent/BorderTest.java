@@ -264,6 +264,8 @@ class BorderTest {
     "hub.hss.example, hss." + FRENCH + ", " + FRENCH + ", 20801, true",
     "hub.hss.example, hss." + FRENCH + ", " + FRENCH + ", 00101, false",
     "hub.hss.example, hss." + GERMAN + ", " + FRENCH + ", , false",
+    "hub.hss.example, front." + OURS + ", 3gppnetwork.org, , false",
+    "hub.hss.example, old.hss.example, hss.example, , false",
     "one.hss.example, one.hss.example, one.example, , true",
     "one.hss.example, hss." + FRENCH + ", " + FRENCH + ", , false",
     "one.hss.example, old.hss.example, one.example, , false",

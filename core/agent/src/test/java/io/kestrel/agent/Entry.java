@@ -12,6 +12,7 @@ final class Entry {
   private final String host;
   private final Set<Role> roles;
   private int busyCode = PeerRule.NO_CODE;
+  private int fateUnknownCode = PeerRule.NO_CODE;
   private boolean requireTls;
   private boolean strictWatchdog;
   private int perSecond;
@@ -25,6 +26,11 @@ final class Entry {
   Entry(String host, Role... roles) {
     this.host = host;
     this.roles = Set.of(roles);
+  }
+
+  Entry fateUnknownCode(int value) {
+    fateUnknownCode = value;
+    return this;
   }
 
   Entry busyCode(int value) {
@@ -82,7 +88,7 @@ final class Entry {
         host,
         roles,
         busyCode,
-        PeerRule.NO_CODE,
+        fateUnknownCode,
         requireTls,
         strictWatchdog,
         perSecond,

@@ -4,8 +4,11 @@ import static io.kestrel.agent.Rig.IMSI;
 import static io.kestrel.agent.Rig.MS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kestrel.agent.border.RelayRights;
 import io.kestrel.agent.settings.AgentSettings;
 import io.kestrel.agent.settings.Limits;
+import io.kestrel.agent.settings.PeerRule;
+import io.kestrel.agent.settings.Role;
 import io.kestrel.codec.Endpoint;
 import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.Digits;
@@ -74,6 +77,19 @@ class HomeNetworkTest {
     rig.advance(3000 * MS);
     assertThat(rig.homes).isEmpty();
     assertThat(rig.calls).isEmpty();
+  }
+
+  @Test
+  void theRelayOfANationalPartnerStaysLimitedToItsNetwork() {
+    AgentSettings settings = settings("epc.mnc001.mcc001.3gppnetwork.org", "00102");
+    PeerRule relay = PeerRule.of("*.3gppnetwork.org", Role.RELAY, Role.MME);
+    var ours = new RelayRights("dra." + settings.realm(), relay, false, settings);
+    var theirs = new RelayRights("dea.epc.mnc002.mcc001.3gppnetwork.org", relay, false, settings);
+
+    String french = "mme.epc.mnc001.mcc208.3gppnetwork.org";
+    assertThat(ours.ruleFor(french)).isNotNull();
+    assertThat(theirs.ruleFor(french)).isNull();
+    assertThat(theirs.ruleFor("mme.epc.mnc002.mcc001.3gppnetwork.org")).isNotNull();
   }
 
   private static AgentSettings settings(String realm, String... homePlmns) {

@@ -26,6 +26,11 @@ class RetryCodesTest {
           Rig.settings(
               List.of(
                   new Entry("set.example", Role.MME).busyCode(3004).rule(),
+                  new Entry("behind.example", Role.MME)
+                      .plmns(List.of(PeerRule.ANY_PLMN))
+                      .busyCode(5012)
+                      .fateUnknownCode(5012)
+                      .rule(),
                   PeerRule.of("plain.example", Role.MME),
                   PeerRule.of("proxy.example", Role.MME, Role.RELAY),
                   PeerRule.of(OLD_HSS, Role.HSS),
@@ -68,7 +73,17 @@ class RetryCodesTest {
 
   @Test
   void theRefusalsOfARouteAreReplacedToo() {
-    TestPeer mme = open("mme.any.example", FREE, false);
+    assertRoutedRefusalsAre5012(open("mme.any.example", FREE, false));
+  }
+
+  @Test
+  void alsoBehindARelayIfTheMmesEntrySaysSo() {
+    TestPeer relay = open("relay.any.example", "other", true);
+    relay.originHost = "behind.example";
+    assertRoutedRefusalsAre5012(relay);
+  }
+
+  private void assertRoutedRefusalsAre5012(TestPeer mme) {
     mme.write(mme.ulr(ROUTED));
     assertThat(mme.result()).isEqualTo(Result.UNABLE_TO_COMPLY);
     TestPeer old = rig.open(OLD_HSS);

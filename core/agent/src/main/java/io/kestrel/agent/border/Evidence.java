@@ -30,7 +30,7 @@ public final class Evidence {
   public enum Kind {
     /** By six digits of an IMSI: the realm of the last ULR of our MMEs. */
     REALM_OF_IMSIS,
-    /** By a host whose name says nothing: a relay that has carried it. */
+    /** By a host that we relay for, or whose name says nothing: a relay that has carried it. */
     RELAY_OF_HOST,
     /** By a peer: it has carried another host. */
     RELAY

@@ -4,6 +4,7 @@ import io.kestrel.agent.messages.Plmn;
 import io.kestrel.agent.settings.AgentSettings;
 import io.kestrel.agent.settings.PeerRule;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** The networks that our realms' names and homePlmns say are ours. */
 public final class HomeNetworks {
@@ -14,16 +15,30 @@ public final class HomeNetworks {
     if (network == Plmn.NO_NETWORK) {
       return false;
     }
-    boolean ours = network == Plmn.networkIn(settings.realm());
-    List<String> realms = settings.otherRealms();
-    for (int i = 0; i < realms.size() && !ours; i++) {
-      ours = network == Plmn.networkIn(realms.get(i));
-    }
+    boolean ours = isInARealm(network, settings);
     List<String> plmns = settings.homePlmns();
     for (int i = 0; i < plmns.size() && !ours; i++) {
       ours = network == Plmn.network(plmns.get(i));
     }
     return ours;
+  }
+
+  /** Whether one of our realms names it. homePlmns may also list a national roaming partner. */
+  static boolean isInARealm(int network, AgentSettings settings) {
+    boolean ours = network == Plmn.networkIn(settings.realm());
+    List<String> realms = settings.otherRealms();
+    for (int i = 0; i < realms.size() && !ours; i++) {
+      ours = network == Plmn.networkIn(realms.get(i));
+    }
+    return ours && network != Plmn.NO_NETWORK;
+  }
+
+  /** Whether a host's or realm's name lies in our realms, or has their network. */
+  public static boolean haveName(String name, AgentSettings settings) {
+    return settings.isOurHost(name.substring(0, Plmn.lengthOf(name)))
+        || isInARealm(Plmn.networkIn(name), settings)
+        || Stream.concat(Stream.of(settings.realm()), settings.otherRealms().stream())
+            .anyMatch(realm -> Domains.has(realm, "any." + name));
   }
 
   /** Whether a host with this network in its name, and this entry, may be one of ours. */

@@ -6,6 +6,7 @@ import io.kestrel.agent.settings.PeerRule;
 import io.kestrel.agent.settings.Role;
 import io.kestrel.agent.settings.Screening;
 import io.kestrel.protocol.Hashes;
+import io.kestrel.protocol.Host;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
@@ -30,11 +31,17 @@ public final class RelayRights {
     int named = Plmn.networkIn(name);
     if (!relay.plmns().isEmpty()) {
       plmns = listsNetworks(relay) ? relay.plmns() : List.of();
-    } else if (named == Plmn.NO_NETWORK || HomeNetworks.include(named, settings)) {
+    } else if (named == Plmn.NO_NETWORK || isNamedAsOurs(named)) {
       plmns = List.of();
     } else {
       plmns = Plmn.spellings(named);
     }
+  }
+
+  /** A network in homePlmns may be a national roaming partner's, so it is the last resort. */
+  private boolean isNamedAsOurs(int network) {
+    return HomeNetworks.isInARealm(network, settings)
+        || (relay.screening() == null && hasOurs(Plmn.spellings(network)));
   }
 
   public boolean isLimited() {
@@ -87,6 +94,25 @@ public final class RelayRights {
     return !isPartners()
         || (holder.isPartners()
             && !(isLimited() && holder.isLimited() && Collections.disjoint(plmns, holder.plmns)));
+  }
+
+  /** Notes a way to a host that outlasts its connection. {@link #claims} notes the nameless. */
+  public void noteCarried(String relayHost, Host host, Evidence evidence) {
+    if (!isNobodys(host.name())) {
+      evidence.learn(Evidence.Kind.RELAY_OF_HOST, host.key(), relayHost);
+    }
+  }
+
+  /** The relay that has carried a host, if it still may. */
+  public static @Nullable String carrierOf(
+      String host, long hostKey, int application, AgentSettings settings, Evidence evidence) {
+    String name = evidence.nameOf(Evidence.Kind.RELAY_OF_HOST, hostKey);
+    PeerRule relay = name == null ? null : settings.ruleFor(name);
+    if (name == null || relay == null) {
+      return null;
+    }
+    PeerRule rule = new RelayRights(name, relay, relay.requireTls(), settings).ruleFor(host);
+    return rule != null && rule.has(application) ? name : null;
   }
 
   private @Nullable RelayRights ofRelay(@Nullable String name) {

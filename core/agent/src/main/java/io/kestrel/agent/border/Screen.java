@@ -145,7 +145,7 @@ public final class Screen {
   private @Nullable String objection(Message request, Heading heading, PeerRule own) {
     List<String> plmns = own.plmns().isEmpty() ? rule.plmns() : own.plmns();
     String realm = heading.originRealm();
-    if (isOurHost(heading.originHost()) || isOurName(realm)) {
+    if (isOurHost(heading.originHost()) || HomeNetworks.haveName(realm, settings)) {
       return "an external peer may not use our names";
     }
     int network = Plmn.networkIn(realm);
@@ -192,19 +192,9 @@ public final class Screen {
   /** A listed host is ours unless its entry or its name says that it is another network's. */
   private boolean isOurHost(String host) {
     PeerRule entry = settings.ruleFor(host);
-    return isOurName(host)
+    return HomeNetworks.haveName(host, settings)
         || (entry != null
             && entry.screening() == null
             && HomeNetworks.haveHost(Plmn.networkIn(host), entry, settings));
-  }
-
-  /** homePlmns do not count, since they may list a national roaming partner. */
-  private boolean isOurName(String name) {
-    int network = Plmn.networkIn(name);
-    return settings.isOurHost(name.substring(0, Plmn.lengthOf(name)))
-        || Stream.concat(Stream.of(settings.realm()), settings.otherRealms().stream())
-            .anyMatch(realm ->
-                Domains.has(realm, "any." + name)
-                    || (network != Plmn.NO_NETWORK && network == Plmn.networkIn(realm)));
   }
 }

@@ -22,8 +22,7 @@ public final class Heading {
   private static final Pattern NUMBER_URI =
       Pattern.compile("(?i)(?:sips?|tel):\\+([0-9().-]{1,40})(?:[@;]|$)");
 
-  /** It has a digit before the IMSI (TS 23.003 14.3 and 19.3.2). */
-  private static final Pattern ROOT_NAI = Pattern.compile("(?i)\\d(\\d{6,15})@(?:nai|wlan)\\.");
+  private static final Pattern ROOT_NAI = Pattern.compile("(?i)(\\d{6,16})@((?:nai|wlan)\\..*)");
 
   private final Names names = new Names();
   private final List<String> routeRecords = new ArrayList<>();
@@ -172,7 +171,23 @@ public final class Heading {
 
   private static long imsiIn(AvpReader userName) {
     Matcher nai = ROOT_NAI.matcher(characters(userName));
-    return nai.lookingAt() ? Digits.pack(nai.group(1)) : digits(userName);
+    if (!nai.lookingAt()) {
+      return digits(userName);
+    }
+    String user = nai.group(1);
+    return Digits.pack(namesAMethod(user, nai.group(2)) ? user.substring(1) : user);
+  }
+
+  /**
+   * In EAP, a 0, 1 or 6 comes before the IMSI (TS 23.003 14.3 and 19.3.2). Some gateways leave it
+   * out. No MCC but 001 begins with 0 or 1, so only a 6 needs the realm.
+   */
+  private static boolean namesAMethod(String user, String realm) {
+    return user.length() > Digits.MAX_DIGITS
+        || (user.charAt(0) <= '1' && !user.startsWith("001"))
+        || (user.charAt(0) == '6'
+            && !Plmn.isOfRealm(Digits.pack(user), realm)
+            && Plmn.isOfRealm(Digits.pack(user.substring(1)), realm));
   }
 
   private static String characters(AvpReader avp) {

@@ -142,14 +142,17 @@ final class Origins {
   /** The same for an application that we relay. */
   Origin of(Heading request, int application, Origin peer) {
     Origin origin = approved.get(request.originHost());
-    return origin != null
-            && origin.host().realm().equals(request.originRealm())
-            && origin.rule().has(application)
-        ? origin
-        : approve(
-            new Host(request.originHost(), request.originRealm()),
-            rule -> rule.has(application),
-            peer);
+    if (origin != null
+        && origin.host().realm().equals(request.originRealm())
+        && origin.rule().has(application)) {
+      return origin;
+    }
+    var host = new Host(request.originHost(), request.originRealm());
+    origin = approve(host, rule -> rule.has(application), peer);
+    if (host.key() != peer.hostKey()) {
+      rights().noteCarried(link.host(), host, peers.evidence());
+    }
+    return origin;
   }
 
   private Origin approve(Host host, Predicate<PeerRule> allows, Origin peer) {

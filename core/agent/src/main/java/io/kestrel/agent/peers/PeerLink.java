@@ -644,7 +644,7 @@ public final class PeerLink implements Peer.Handler {
     }
     String objection = objectionTo(host());
     if (objection.isEmpty()) {
-      adopt(opened.remote);
+      adopt(peer.widen(opened.remote, peers.localNode()));
     } else {
       peers.metrics().count(AgentMetrics.Event.PEER_REFUSED);
       peer.close(objection);

@@ -3,6 +3,7 @@ package io.kestrel.agent.peers;
 import io.kestrel.agent.settings.PeerRule;
 import io.kestrel.diameter.Application;
 import io.kestrel.diameter.Command;
+import io.kestrel.diameter.Message;
 import io.kestrel.diameter.Result;
 
 /**
@@ -23,24 +24,31 @@ public final class RetryCodes {
     return choose(link, rule.fateUnknownCode(), command, Result.UNABLE_TO_DELIVER);
   }
 
-  /** What such an MME gets in place of a result of routing, ours or a next hop's. */
-  public static Result inPlaceOf(Result result, PeerLink link, Command command) {
-    if (!needsOwn(link, command)) {
+  /** What an MME gets in place of a result of routing, ours or a next hop's. */
+  public static Result inPlaceOf(Result result, PeerLink link, Message request) {
+    Command command = request.command();
+    if (!isOfAnMme(command)) {
       return result;
     }
     if (result.equals(Result.TOO_BUSY)) {
-      return busy(link, link.rule(), command);
+      return busy(link, senderOf(request, link), command);
     }
     return result.equals(Result.UNABLE_TO_DELIVER)
-        ? fateUnknown(link, link.rule(), command)
+        ? fateUnknown(link, senderOf(request, link), command)
         : result;
   }
 
-  public static boolean needsOwn(PeerLink link, Command command) {
-    return link.isFreeDiameter()
-        && command.application() == Application.S6A
-        && !command.isFromHss()
-        && !link.isRelay();
+  public static boolean isOfAnMme(Command command) {
+    return command.application() == Application.S6A && !command.isFromHss();
+  }
+
+  private static PeerRule senderOf(Message request, PeerLink link) {
+    Origin sender = link.knownSender(request);
+    return sender == null ? link.rule() : sender.rule();
+  }
+
+  private static boolean needsOwn(PeerLink link, Command command) {
+    return link.isFreeDiameter() && isOfAnMme(command) && !link.isRelay();
   }
 
   private static Result choose(PeerLink link, int given, Command command, Result usual) {

@@ -24,6 +24,7 @@ public final class Itinerary {
   private RouteTable.@Nullable Entry entry;
   private RouteTable.Slot[] slots = NO_SLOTS;
   private @Nullable Hop named;
+  private @Nullable Hop carrier;
   private @Nullable Hop hop;
   private int application;
   private long realmKey;
@@ -51,11 +52,17 @@ public final class Itinerary {
     entry = null;
     slots = NO_SLOTS;
     named = null;
+    carrier = null;
     tried = 0;
   }
 
   public void name(String host, long hostKey) {
     named = table.hop(application, host, hostKey);
+  }
+
+  /** Gives the relay that has carried the named host one attempt, ahead of the route. */
+  public void tryCarrier(String relay, long relayKey) {
+    carrier = table.hop(application, relay, relayKey);
   }
 
   public void follow(RouteTable.Entry route) {
@@ -82,6 +89,11 @@ public final class Itinerary {
     if (named != null && ((tried | barred) & NAMED) == 0) {
       tried |= NAMED | bitOf(named);
       next = named.hasRoom() ? named : null;
+    }
+    if (next == null && carrier != null && barred != EVERYBODY) {
+      tried |= bitOf(carrier);
+      next = carrier.hasRoom() ? carrier : null;
+      carrier = null;
     }
     for (int position; next == null && (position = draw(nowNanos)) >= 0; ) {
       tried |= 1L << position;

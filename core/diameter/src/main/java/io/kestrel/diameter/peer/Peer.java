@@ -157,6 +157,13 @@ public final class Peer implements Connection.Listener {
     return Optional.ofNullable(closeReason);
   }
 
+  /** Also takes the applications that the open peer had offered, and that we serve by now. */
+  public RemoteNode widen(RemoteNode remote, LocalNode now) {
+    RemoteNode widened = remote.facing(now);
+    applications = Application.bits(widened.applications());
+    return widened;
+  }
+
   public int nextHopByHopId() {
     return ++hopByHopId;
   }

@@ -10,6 +10,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /**
  * What a peer said in its CER or CEA.
@@ -62,9 +63,18 @@ public record RemoteNode(
         && !(overTls && security.contains(TLS))) {
       throw new DiameterException(Result.NO_COMMON_SECURITY);
     }
-    boolean relay = offered.contains(RELAY);
+    return new RemoteNode(host, realm, List.of(), offered, offered.contains(RELAY), product)
+        .facing(local);
+  }
+
+  /** The same, with the applications that it has in common with this node too. */
+  RemoteNode facing(LocalNode local) {
     List<Application> common =
-        local.applications().stream().filter(ours -> relay || offered.contains(ours.id())).toList();
+        Stream.concat(
+                applications.stream(),
+                local.applications().stream().filter(ours -> offers(ours.id())))
+            .distinct()
+            .toList();
     return new RemoteNode(host, realm, common, offered, relay, product);
   }
 }
