@@ -70,6 +70,7 @@ class Open5gsTest extends Reading {
           "pcc_rule": []           | "pcc_rule": [{"qos": {"index": 1}}] | session.pcc_rule is dropped
           "__v": 0                 | "ifc": [{"priority": 1}]            | ifc is dropped
           "subscriber_status": 0   | "subscriber_status": 1              | barred from all service
+          "sst": 1                 | "sst": 1, "sd": 1                   | slice.sd is dropped
           "index": 9,              | "other": 9,                         | qos.index is missing, and becomes 9
           []}]}]}                  | []}, {"name": "Internet"}]}]}       | same name is dropped
           """)

@@ -134,7 +134,11 @@ final class Open5gsService {
     Open5gsReader.noteOtherFields(draft, slice, "slice.", SLICE_FIELDS);
     int sst = or(Bson.number(slice, "sst", 0, MAX_SST), 1, "slice.sst", "");
     // Open5GS reads it as a hex number, however it was typed.
-    Matcher typed = SD.matcher(requireNonNullElse(Bson.text(slice, "sd"), NO_SD));
+    String text = slice.path("sd").isNumber() ? null : Bson.text(slice, "sd");
+    if (slice.path("sd").isNumber()) {
+      draft.note("slice.sd is dropped, since it is a number and not a string of hex digits");
+    }
+    Matcher typed = SD.matcher(requireNonNullElse(text, NO_SD));
     if (!typed.matches()) {
       throw ApiException.invalid("slice.sd must be up to 6 hex digits");
     }
