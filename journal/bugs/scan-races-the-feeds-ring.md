@@ -10,7 +10,9 @@ With partitions of 2 million, `hss backup FILE` never ended beside ordinary ULRs
 **Fix.** [The events go on beside the scan](../change-feed.md#joining-a-scan-to-the-events). The ring then needs to span only the time between two reads, and one scan is enough.
 Two sizes were wrong too. At 7,400 ULRs a second the ring was shorter than the follower's half second between reads, and a page of 48 KiB held less than changes in a round trip. Both now follow the partition's rows.
 
-**Cost.** While a reader watches, the rings take 2.5 bytes a subscriber, where they took 320 KB a partition. A row that changes during a scan, ahead of it, is sent twice. Cursors, messages and files are as before.
+A full backup's or an export's last rounds also carried every phone that had moved meanwhile, which only a continuous backup's pieces need. From level 10 on they leave those out.
+
+**Cost.** Until a follower prints `following`, its first full backup has each phone where its row was read. While a reader watches, the rings take 2.5 bytes a subscriber, where they took 320 KB a partition. A row that changes during a scan, ahead of it, is sent twice. Cursors and files are as before.
 
 **Tests.** `BusyFeedTest` turns the ring over six times in a scan, and demands one scan. `CopiesUnderLoadTest` does the same in the simulator, where half of the seeds with readers now have a ring of eight events. The planted bug `feed-scan-races-its-ring` has the old rule.
 

@@ -28,9 +28,9 @@ public record Round(List<Feed.Changes> answers, Answer.Page rows, boolean whole)
     return Collections.nCopies(partitions, FeedPosition.NOW);
   }
 
-  public static List<Feed.Read> reads(List<FeedPosition> from) {
+  public static List<Feed.Read> reads(List<FeedPosition> from, boolean onlyRows) {
     return IntStream.range(0, from.size())
-        .mapToObj(partition -> new Feed.Read(partition, Feed.Scope.BACKUP, from.get(partition)))
+        .mapToObj(at -> new Feed.Read(at, Feed.Scope.BACKUP, from.get(at), onlyRows))
         .toList();
   }
 

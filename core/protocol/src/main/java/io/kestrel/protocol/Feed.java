@@ -26,20 +26,31 @@ public sealed interface Feed extends Request.Partitioned {
 
   Scope scope();
 
-  /** Answered with {@link Changes}. */
-  record Read(int partition, Scope scope, FeedPosition from) implements Feed {
+  /**
+   * Answered with {@link Changes}.
+   *
+   * @param onlyRows whether a backup does without {@link FeedEvent.Location}s; it needs level 10
+   */
+  record Read(int partition, Scope scope, FeedPosition from, boolean onlyRows) implements Feed {
+    private static final int ONLY_ROWS = 1;
+
+    public Read(int partition, Scope scope, FeedPosition from) {
+      this(partition, scope, from, false);
+    }
+
     @Override
     public Operation operation() {
       return Operation.READ_CHANGES;
     }
 
     static Read decode(Decoder in) {
-      return new Read(in.getShort(), in.getEnum(Scope.values()), FeedPosition.decode(in));
+      return new Read(in.getShort(), in.getEnum(Scope.values()), FeedPosition.decode(in), in.getAdded(ONLY_ROWS, 0) != 0);
     }
 
     @Override
     public void encode(Encoder out) {
       operation().begin(out).putShort(partition).putEnum(scope).put(from);
+      out.putAdded(ONLY_ROWS, onlyRows ? 1 : 0, 0);
     }
   }
 

@@ -35,6 +35,7 @@ public final class FeedPage {
   private final Journal journal;
   private final Feed.Read read;
   private final Scope scope;
+  private final boolean wantsMoves;
   private final Size size;
   private final long appliedIndex;
   private final long nowNanos;
@@ -66,6 +67,7 @@ public final class FeedPage {
     places = new Places(table);
     journal = table.journal;
     scope = read.scope();
+    wantsMoves = scope != Scope.PROVISIONING && !read.onlyRows();
     // An agent of release 0.9.0 would not tell its reader whom we pass over.
     withheld = state.records.level().atLeast(Level.V10) ? state.withholding.withheld() : List.of();
   }
@@ -138,7 +140,7 @@ public final class FeedPage {
         }
       } else if (event.imsi() != Digits.NONE) {
         boolean moved = event == registrations && event.kind() != Kind.ROW;
-        addStates(event.imsi(), !moved, moved);
+        addStates(event.imsi(), !moved, moved && wantsMoves);
       }
       event.advance();
     }
@@ -170,7 +172,7 @@ public final class FeedPage {
       // The reader may have heard of changes that were then discarded, even of a new subscriber.
       for (long imsi : state.withholding.releasedAfter(afterIndex)) {
         missed = true;
-        addStates(imsi, true, scope != Scope.PROVISIONING);
+        addStates(imsi, true, wantsMoves);
       }
     }
     int place = places.from(firstPlace);
@@ -200,7 +202,7 @@ public final class FeedPage {
       missed = true;
       addSubscriber(imsi, place);
     }
-    if (scope != Scope.PROVISIONING
+    if (wantsMoves
         && row != SubscriberTable.NO_ROW
         && table.mayHaveMovedAfter(row, Math.max(0, afterIndex))) {
       missed = true;

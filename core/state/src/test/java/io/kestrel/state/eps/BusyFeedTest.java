@@ -31,6 +31,7 @@ class BusyFeedTest implements Journal.Clock {
   private final Map<Long, String> truth = new HashMap<>();
   private final Map<Long, String> known = new HashMap<>();
   private FeedPosition position = FeedPosition.NOW;
+  private boolean onlyRows;
 
   @ParameterizedTest
   @EnumSource(names = {"REGISTRATIONS", "BACKUP"})
@@ -53,6 +54,15 @@ class BusyFeedTest implements Journal.Clock {
 
     assertThat(pagesUntilCurrent(Scope.BACKUP)).isEqualTo(2 * PAGES_A_SCAN - 50);
     assertThat(known).isEqualTo(truth);
+  }
+
+  @Test
+  void aBackupThatRestoresNoMovesIsSentNone() {
+    onlyRows = true;
+    fallBehind(Scope.BACKUP);
+
+    assertThat(pagesUntilCurrent(Scope.BACKUP)).isEqualTo(PAGES_A_SCAN);
+    assertThat(known).isEmpty();
   }
 
   @Override
@@ -91,7 +101,7 @@ class BusyFeedTest implements Journal.Clock {
   }
 
   private Feed.Changes read(Scope scope) {
-    var read = new Feed.Read(0, scope, position);
+    var read = new Feed.Read(0, scope, position, onlyRows);
     EpsPart eps = phones.state().eps;
     eps.watch(read, phones.index(), 256 << 10, this);
     Feed.Changes changes =

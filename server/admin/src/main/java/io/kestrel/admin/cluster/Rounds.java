@@ -46,9 +46,19 @@ public final class Rounds {
     return new Rounds(cluster, positions);
   }
 
+  /** The rows that have changed. Every attach moves a phone, so that is far less than all. */
   public Round next() {
+    return next(cluster.level().atLeast(Level.V10));
+  }
+
+  /** The same, and the phones that have moved, which only a continuous backup restores. */
+  public Round nextWithMoves() {
+    return next(false);
+  }
+
+  private Round next(boolean onlyRows) {
     long beganNanos = System.nanoTime();
-    List<Answer> answers = cluster.askAll(Round.reads(positions));
+    List<Answer> answers = cluster.askAll(Round.reads(positions, onlyRows));
     long tookNanos = System.nanoTime() - beganNanos;
     Round round =
         Round.of(

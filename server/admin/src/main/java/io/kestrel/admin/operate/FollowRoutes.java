@@ -129,7 +129,7 @@ public final class FollowRoutes {
     reports.report(follower, from.positions, ageMillis);
     Thread.sleep(Math.max(0, PERIOD_MILLIS - ageMillis));
 
-    Round round = rounds.next();
+    Round round = rounds.nextWithMoves();
     var sealed = new ByteArrayOutputStream();
     Level level = cluster.level();
     var piece = new BackupWriter(sealed, key, Instant.now(), level);

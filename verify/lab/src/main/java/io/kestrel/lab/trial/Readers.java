@@ -1,5 +1,7 @@
 package io.kestrel.lab.trial;
 
+import io.kestrel.api.AdminClient;
+import io.kestrel.api.BackupPiece;
 import io.kestrel.config.Member;
 import io.kestrel.config.setup.FileTrees;
 import io.kestrel.lab.Lab;
@@ -34,6 +36,10 @@ final class Readers implements AutoCloseable {
     ledger = lab.folder().root().resolve("restores.ledger").toString();
     token = Files.createTempFile(folder, "token", "");
     Files.writeString(token, lab.folder().deployment().adminToken());
+    // A kept lab still awaits the follower of its last run.
+    try (AdminClient admin = lab.admin(lab.agents().getFirst())) {
+      admin.call("DELETE", BackupPiece.Start.PATH, null, Object.class);
+    }
   }
 
   /** Starts a continuous backup at site a, which can turn to site c. */

@@ -1,5 +1,7 @@
 package io.kestrel.lab.trial;
 
+import static java.util.concurrent.TimeUnit.SECONDS;
+
 import io.kestrel.config.Member;
 import io.kestrel.lab.LabException;
 import io.kestrel.lab.Maintenance;
@@ -14,6 +16,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
+import java.util.concurrent.Executors;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -51,8 +54,8 @@ public final class RecoveriesCommand implements Callable<Integer> {
   @Option(
       names = "--limit",
       paramLabel = "TIME",
-      description = "For each backup, reader and standby (default: 10m).")
-  Duration limit = Duration.ofMinutes(10);
+      description = "For each backup, reader and standby (default: 20m).")
+  Duration limit = Duration.ofMinutes(20);
 
   @Mixin TrialOptions options = new TrialOptions(4_000_000);
   @Mixin LoadOptions traffic = new LoadOptions();
@@ -141,9 +144,11 @@ public final class RecoveriesCommand implements Callable<Integer> {
   private void time(Trial trial, String phase, Step step) throws IOException, InterruptedException {
     trial.phase(phase);
     long beganNanos = System.nanoTime();
-    step.play();
+    try (var reporter = Executors.newSingleThreadScheduledExecutor()) {
+      var _ = reporter.scheduleAtFixedRate(() -> Trial.OUT.println(trial.progress()), 5, 5, SECONDS);
+      step.play();
+    }
     times.put(phase, Duration.ofNanos(System.nanoTime() - beganNanos));
-    Trial.OUT.println(trial.progress());
   }
 
   private void print(LoadReport report, PrintWriter out) {

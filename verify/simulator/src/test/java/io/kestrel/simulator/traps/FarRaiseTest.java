@@ -242,7 +242,7 @@ class FarRaiseTest {
 
     void poll() {
       if (running) {
-        Feed.Read read = Round.reads(List.of(position)).getFirst();
+        Feed.Read read = Round.reads(List.of(position), false).getFirst();
         s.agent(A)
             .administer((client, done) -> client.call(read, client.nowNanos(), done), this::store);
       }

@@ -147,7 +147,7 @@ class RoundsBesideSwapsTest {
       long beganNanos = s.world.nowNanos();
       long delayNanos = s.world.random().nextLong(2 * Timings.DEFAULT.roundNanos());
       var answers = new Feed.Changes[PARTITIONS];
-      for (Feed.Read read : Round.reads(positions)) {
+      for (Feed.Read read : Round.reads(positions, true)) {
         Call call = (client, done) -> client.call(read, client.nowNanos(), done);
         s.world.after(
             s.world.random().nextBoolean() ? delayNanos : 0,
