@@ -17,7 +17,7 @@
 An owner whose log leaves a follower behind although it is in touch says so, and `REPLICATION_LAG` then reads "cannot catch up".
 
 **Cost.** Memory off the heap: what changes during one transfer, and the size of four states for each shard and receiver at the very worst. A log used to keep such memory until its replica ended, and now gives it back after 20 s.
-Entries of over 1 KiB stay on the heap, and keep their old bound.
+Our first version left out entries of over 1 KiB, which could not leave the heap. Now they can.
 
 **Tests.** `TransferTest.oneStateIsEnoughOnALinkThatIsFasterThanTheChanges` and `onASlowerOneTheOwnerKeepsNoMoreThanTheStateAndSaysSo`. In the simulator, `CopiesUnderLoadTest` catches the planted bug `log-is-trimmed-behind-a-state`.
 

@@ -44,7 +44,11 @@ public sealed interface Feed extends Request.Partitioned {
     }
 
     static Read decode(Decoder in) {
-      return new Read(in.getShort(), in.getEnum(Scope.values()), FeedPosition.decode(in), in.getAdded(ONLY_ROWS, 0) != 0);
+      return new Read(
+          in.getShort(),
+          in.getEnum(Scope.values()),
+          FeedPosition.decode(in),
+          in.getAdded(ONLY_ROWS, 0) != 0);
     }
 
     @Override

@@ -168,10 +168,17 @@ final class Applier<R> {
     env.onHalted(fault);
   }
 
-  /** How far a follower that is in touch may always fall behind. */
-  long mostLagEntries() {
+  /** Whether a follower that is in touch lags by more than the log usually keeps. */
+  boolean isBeyondTheLog(long neededIndex) {
+    return neededIndex < usualBaseIndex();
+  }
+
+  private long usualBaseIndex() {
+    boolean tooLarge =
+        hardState.log.oversizeBytes() > OVERSIZE_LAG_FACTOR * pace.retainedOversizeBytes();
     // A window's worth can commit in each round trip, and even a small state takes several.
-    return LAG_FACTOR * Math.max(pace.retainedEntries(), pace.windowEntries());
+    long lag = LAG_FACTOR * Math.max(pace.retainedEntries(), pace.windowEntries());
+    return appliedIndex - (tooLarge ? 0 : lag);
   }
 
   /**
@@ -180,11 +187,8 @@ final class Applier<R> {
    */
   void trim(long unneededIndex, long keptBytes) {
     EntryLog log = hardState.log;
-    long bound = log.shelf.bytes() < keptBytes ? 0 : appliedIndex - mostLagEntries();
-    if (log.oversizeBytes() > OVERSIZE_LAG_FACTOR * pace.retainedOversizeBytes()) {
-      bound = appliedIndex;
-    }
-    log.trimTo(Math.min(appliedIndex, Math.max(unneededIndex, bound)));
+    boolean kept = Math.max(log.shelf.bytes(), log.oversizeBytes()) < keptBytes;
+    log.trimTo(Math.min(appliedIndex, Math.max(unneededIndex, kept ? 0 : usualBaseIndex())));
     log.shelf.giveBack(env.nowNanos());
   }
 

@@ -64,7 +64,7 @@ final class EntryLog {
     return lastIndex;
   }
 
-  /** By how much pages are too large to leave the heap, without the entries that are trimmed. */
+  /** By how much pages exceed 1 KiB an entry, without the entries that are trimmed. */
   long oversizeBytes() {
     if (oversizeBytes == 0 || baseIndex == lastIndex) {
       return 0;
@@ -235,7 +235,7 @@ final class EntryLog {
 
   private void shelve(int place) {
     byte[] page = pages[place];
-    if (page != null && EntryPage.start(page, SLOTS) <= Shelf.MAX_BYTES) {
+    if (page != null) {
       shelved[place] = shelf.put(page, EntryPage.start(page, SLOTS));
       pages[place] = null;
       keepAsSpare(page);
@@ -262,6 +262,7 @@ final class EntryLog {
         oversizeBytes -= oversizeBytes == 0 ? 0 : excess(endOf(number, page));
         keepAsSpare(page);
       } else if (block != null) {
+        oversizeBytes -= excess(block.length());
         shelf.release(block);
       }
       pages[placeOf(number)] = null;

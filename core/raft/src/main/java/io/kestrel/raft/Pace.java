@@ -29,8 +29,7 @@ public record Pace(
   }
 
   /**
-   * How far an absent follower may lag in entries that stay on the heap, such as Sh documents: 64
-   * MiB for a site.
+   * How far an absent follower may lag in large entries, such as Sh documents: 64 MiB for a site.
    */
   long retainedOversizeBytes() {
     return 16L * retainedEntries;

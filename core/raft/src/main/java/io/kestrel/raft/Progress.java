@@ -102,7 +102,7 @@ final class Progress {
     } else if (transfer == null) {
       catchUp.onReached(neededIndex);
     }
-    catchUp.setLongLog(placeIndex() >= baseIndex && behindEntries > applier.mostLagEntries());
+    catchUp.setLongLog(placeIndex() >= baseIndex && applier.isBeyondTheLog(placeIndex()));
   }
 
   /** Whether it was taking entries or a state when the log left it behind, and is still behind. */

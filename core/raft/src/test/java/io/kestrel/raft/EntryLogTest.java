@@ -67,7 +67,7 @@ class EntryLogTest {
         assertThat(log.positionAt(log.baseIndex())).isEqualTo(new Position(term, anyKept));
       } else {
         long index = 1 + (action < 10 ? anyKept : log.lastIndex());
-        byte[] command = new byte[random.nextInt(300)];
+        byte[] command = new byte[random.nextInt(step / 1000 % 8 == 0 ? 3000 : 300)];
         random.nextBytes(command);
         model.tailMap(index).clear();
         model.put(index, new Entry(step / 50, random.nextLong(), random.nextBoolean(), command));

@@ -56,9 +56,10 @@ class TransferTest {
     assertThat(trio.events).containsEntry(Environment.Event.STATE_SENT, 1);
   }
 
-  @Test
-  void oneStateIsEnoughOnALinkThatIsFasterThanTheChanges() {
-    sendALargeStateBesideChanges(1);
+  @ParameterizedTest
+  @ValueSource(ints = {920, 2000})
+  void oneStateIsEnoughOnALinkThatIsFasterThanTheChanges(int entryBytes) {
+    sendALargeStateBesideChanges(1, entryBytes);
     assertThat(trio.events).containsEntry(Environment.Event.STATE_SENT, 1);
     assertThat(trio.sites[2].replica.appliedIndex())
         .isGreaterThan(trio.sites[0].replica.appliedIndex() - trio.pace.windowEntries());
@@ -67,7 +68,7 @@ class TransferTest {
 
   @Test
   void onASlowerOneTheOwnerKeepsNoMoreThanTheStateAndSaysSo() {
-    sendALargeStateBesideChanges(5);
+    sendALargeStateBesideChanges(5, 920);
     assertThat(trio.events.get(Environment.Event.STATE_SENT)).isGreaterThan(1);
     assertThat(trio.sites[0].replica.outrunSites()).isEqualTo(1 << 2);
     trio.run(30_000 * MS);
@@ -75,10 +76,10 @@ class TransferTest {
     assertThat(trio.sites[0].replica.outrunSites()).isZero();
   }
 
-  /** The state moves at 640 KB a second, for 13 s. Entries come at a multiple of 190 KB. */
-  private void sendALargeStateBesideChanges(int multiple) {
+  /** The state moves at 640 KB a second, for 13 s. Entries come at a multiple of 200 a second. */
+  private void sendALargeStateBesideChanges(int multiple, int entryBytes) {
     missChanges(100);
-    trio.paddingBytes = 920;
+    trio.paddingBytes = entryBytes;
     trio.sites[0].values.addAll(Collections.nCopies(1_000_000, 1L));
     for (int step = 0; step < 5000; step++) {
       for (int i = 0; i < multiple; i++) {

@@ -8,12 +8,22 @@ public final class Shelf {
 
   /** A block that is on the shelf. */
   public static final class Block {
-    private final long address;
+    /** Of its pieces, of which all but the last have {@link #MAX_BYTES}. */
+    private final long[] addresses;
+
     private final int length;
 
-    private Block(long address, int length) {
-      this.address = address;
+    private Block(int length) {
+      addresses = new long[Math.ceilDiv(length, MAX_BYTES)];
       this.length = length;
+    }
+
+    public int length() {
+      return length;
+    }
+
+    private int lengthOf(int piece) {
+      return Math.min(MAX_BYTES, length - piece * MAX_BYTES);
     }
   }
 
@@ -31,22 +41,29 @@ public final class Shelf {
   }
 
   public Block put(byte[] bytes, int length) {
-    long address = memory.allocate(roomFor(length));
+    var block = new Block(length);
+    for (int piece = 0; piece < block.addresses.length; piece++) {
+      block.addresses[piece] = memory.allocate(roomFor(block.lengthOf(piece)));
+      memory.putBytes(block.addresses[piece], bytes, piece * MAX_BYTES, block.lengthOf(piece));
+    }
     heldBytes += roomFor(length);
-    memory.putBytes(address, bytes, 0, length);
-    return new Block(address, length);
+    return block;
   }
 
   public byte[] read(Block block) {
     byte[] bytes = new byte[block.length];
-    memory.getBytes(block.address, bytes, 0, block.length);
+    for (int piece = 0; piece < block.addresses.length; piece++) {
+      memory.getBytes(block.addresses[piece], bytes, piece * MAX_BYTES, block.lengthOf(piece));
+    }
     return bytes;
   }
 
   /** The block must not be used again. */
   public void release(Block block) {
+    for (int piece = 0; piece < block.addresses.length; piece++) {
+      memory.release(block.addresses[piece], roomFor(block.lengthOf(piece)));
+    }
     heldBytes -= roomFor(block.length);
-    memory.release(block.address, roomFor(block.length));
   }
 
   private static int roomFor(int length) {

@@ -145,7 +145,8 @@ public final class RecoveriesCommand implements Callable<Integer> {
     trial.phase(phase);
     long beganNanos = System.nanoTime();
     try (var reporter = Executors.newSingleThreadScheduledExecutor()) {
-      var _ = reporter.scheduleAtFixedRate(() -> Trial.OUT.println(trial.progress()), 5, 5, SECONDS);
+      var _ =
+          reporter.scheduleAtFixedRate(() -> Trial.OUT.println(trial.progress()), 5, 5, SECONDS);
       step.play();
     }
     times.put(phase, Duration.ofNanos(System.nanoTime() - beganNanos));
