@@ -13,6 +13,6 @@
 | Change | Now |
 |---|---|
 | A state that replaces an odd one. A tester saw the next drain bring the wrong state back. | It ends the mirror. |
-| An AIR that waited for the disk or a backup, and was answered after the last record | A replica with a waiting AIR is not at rest. We found this by reading, and no test shows it. |
+| An AIR that waited for the disk or a backup, and was answered after the last record | A replica with a waiting AIR is not at rest. |
 
-**Tests.** `StandInIndsTest.aStandbyGetsTheIndsThatAFullDiskHasDropped` and `DifferingReplicasTest.aStandbyOfTheOddStateIsNotHandedOverAfterTheRebuild`, each with a planted bug.
+**Tests.** `StandInIndsTest.aStandbyGetsTheIndsThatAFullDiskHasDropped`, `DifferingReplicasTest.aStandbyOfTheOddStateIsNotHandedOverAfterTheRebuild` and `FarRaiseTest.aHandOverWaitsForThatCard`, each with a planted bug.

@@ -449,6 +449,8 @@ final class Provisioner {
     SubscriberTable table = state.subscribers;
     if (table.hasOffset(row)) {
       table.raiseOffset(entry, row, offsetOfNextLife(entry, row));
+    } else if (entry.since(V10) && state.epochs.surcharge().seqs() > 0) {
+      table.givenInds.assumeAll(row); // It may have had a life in the history that was lost.
     }
     table.raiseVersionTo(row, firstVersion(entry));
     state.subscribers.provisioned++;

@@ -44,8 +44,8 @@ public final class GivenInds {
     return row < rows.size() ? (int) rows.get(row, OF_SITE[site]) : 0;
   }
 
-  /** For an IMSI that returns from a grave, which has forgotten on which INDs vectors are held. */
-  void assumeAll(int row) {
+  /** For an IMSI that returns from a grave or a backup, and may have vectors held on any IND. */
+  public void assumeAll(int row) {
     rows.growTo(row + 1);
     for (Column site : OF_SITE) {
       rows.put(row, site, ALL_GIVEN);

@@ -99,6 +99,7 @@ public final class SubscriberTable {
   public final LastWrites lastWrites;
   public final Journal journal;
   public final Coverage coverage;
+  public final GivenInds givenInds;
 
   /**
    * Two longs for each row, which a ULR writes. They lie apart, so that no AIR or SRR fetches them.
@@ -128,7 +129,6 @@ public final class SubscriberTable {
   private int firstVacant;
 
   private final Raises raises;
-  private final GivenInds givenInds;
 
   /** Null while a snapshot is being loaded. */
   private @Nullable Applying applying;

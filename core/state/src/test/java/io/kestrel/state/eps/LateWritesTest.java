@@ -15,6 +15,7 @@ import io.kestrel.protocol.Request;
 import io.kestrel.protocol.Selection;
 import io.kestrel.protocol.Subscriber;
 import io.kestrel.protocol.Surcharge;
+import io.kestrel.protocol.SwapIntent;
 import io.kestrel.protocol.WriteDate;
 import io.kestrel.state.Logged;
 import io.kestrel.state.PartitionMachine;
@@ -157,6 +158,16 @@ class LateWritesTest {
 
   private Answer put(Subscriber wanted, WriteDate date) {
     return call(new Provision.Put(wanted, machine.state().eps.records.version(IMSI), false, date));
+  }
+
+  /** Its steps take a SIM out of service, and put another in. */
+  @Test
+  void aSwapOutlastsARestart() {
+    var intent = new SwapIntent(IMSI, 1, IMSI + 1, 1);
+    assertThat(SwapIntent.Step.values())
+        .allMatch(step ->
+            new Command.Call(0, new Provision.Swap(intent, step, false, null, 0, WriteDate.PROMPT))
+                .needsDurableCommit());
   }
 
   /** A lone site reads the profile to decide on a vector, also after a restart. */

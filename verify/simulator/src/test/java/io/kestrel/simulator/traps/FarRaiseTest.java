@@ -71,6 +71,31 @@ class FarRaiseTest {
   }
 
   @Test
+  void aHandOverWaitsForThatCard() {
+    Story.tell(
+        2,
+        StandbyTest.STANDBYS,
+        s -> {
+          Card card = new Card(s, 1).put(0);
+          var follower = new Follower(s, 0);
+          follower.running = false;
+          s.run(3000);
+          card.put(2 * RESTORE_JUMP);
+          s.node(B).setDrained(true);
+          List<Long> held = card.fetchAs(10, B, 1);
+          assertThat(s.cluster.total("replicas_handed_over_total"))
+              .as("moves before the answer")
+              .isZero();
+          s.run(2000);
+          assertThat(s.cluster.total("replicas_handed_over_total")).isOne();
+          assertThat(card.fetchAs(11, B, 1)).hasSize(1).allMatch(card::accepts);
+          assertThat(held).as("the held vector").hasSize(1).allMatch(card::accepts);
+          s.node(B).setDrained(false);
+          card.delete();
+        });
+  }
+
+  @Test
   void aCardBeyondAStoppedFollowerGetsNoVectorEvenAfterRestarts() {
     Story.tell(s -> {
       Card card = new Card(s, 1).put(0);

@@ -12,7 +12,9 @@ import io.kestrel.aka.Sqn;
 import io.kestrel.check.TestSubscribers;
 import io.kestrel.codec.Release;
 import io.kestrel.node.Tuning;
+import io.kestrel.protocol.Maintenance;
 import io.kestrel.protocol.Request;
+import io.kestrel.protocol.Surcharge;
 import io.kestrel.simulator.cluster.NodeHost;
 import io.kestrel.simulator.traffic.Mme;
 import io.kestrel.simulator.world.SimSpill;
@@ -324,6 +326,22 @@ class HeldVectorTrapsTest {
             s.run(500);
           }
         });
+  }
+
+  /** A new cluster gives a subscriber's first MME the same IND as the lost one did. */
+  @Test
+  void aRestoredSubscriberGetsThatIndLast() {
+    tell(s -> {
+      int firstInd = Sqn.ind(hold(s));
+      s.succeed(
+          s.operator.call(
+              A, new Maintenance.RaiseSurcharge(0, Surcharge.NONE.plus(1 << 25), false)));
+      Card card = new Card(s, 1).put(0);
+      for (long mme = 1; mme <= 4; mme++) {
+        assertThat(Sqn.ind(card.fetchAs(mme, A, 1).getFirst())).isNotEqualTo(firstInd);
+      }
+      card.delete();
+    });
   }
 
   @Test
