@@ -25,6 +25,18 @@ public record StaticAddress(String apn, String address) implements Encodable {
     }
   }
 
+  /** In the one form of RFC 5952, with the longest run of zeros left out. */
+  public static String canonical(InetAddress address) {
+    String full = address.getHostAddress();
+    for (int zeros = 8; zeros > 1; zeros--) {
+      String shorter = full.replaceFirst("(^|:)0(:0){" + (zeros - 1) + "}(:|$)", "::");
+      if (!shorter.equals(full)) {
+        return shorter;
+      }
+    }
+    return full;
+  }
+
   public boolean isIpv6() {
     return address.indexOf(':') >= 0;
   }

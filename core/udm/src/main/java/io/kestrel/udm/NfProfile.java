@@ -2,7 +2,6 @@ package io.kestrel.udm;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.kestrel.protocol.StaticAddress;
 import io.kestrel.udm.http.JsonOut;
 import java.util.List;
 import java.util.UUID;
@@ -11,10 +10,12 @@ import java.util.UUID;
  * How one agent shows itself to an NRF (TS 29.510 6.1.6.2.2).
  *
  * @param name unique among all clusters, and the same after a restart
- * @param host where it listens: an IP address or a DNS name
+ * @param fqdn its DNS name, or empty. TLS needs one (6.1.6.2.3).
+ * @param address its IP address, or empty. Open5GS ignores a port without one.
  * @param locality its site
  */
-public record NfProfile(String name, boolean tls, String host, int port, String locality) {
+public record NfProfile(
+    String name, boolean tls, String fqdn, String address, int port, String locality) {
   /** TS 29.571 demands version 4. */
   String instanceId() {
     UUID hash = UUID.nameUUIDFromBytes(name.getBytes(UTF_8));
@@ -33,12 +34,9 @@ public record NfProfile(String name, boolean tls, String host, int port, String 
           .put("nfType", "UDM")
           .put("nfStatus", status)
           .put("heartBeatTimer", heartbeatSeconds)
-          .put("locality", locality);
-      if (StaticAddress.isLiteral(host)) {
-        out.put(addressField() + "es", List.of(host));
-      } else {
-        out.put("fqdn", host);
-      }
+          .put("locality", locality)
+          .put("fqdn", fqdn)
+          .put(addressField() + "es", address.isEmpty() ? List.of() : List.of(address));
       // Releases 15 and 16 know only the array, and later ones prefer the map.
       List<ServiceOperation.Service> services = List.of(ServiceOperation.Service.values());
       out.objects("nfServices", services, service -> put(out, service));
@@ -49,7 +47,6 @@ public record NfProfile(String name, boolean tls, String host, int port, String 
   }
 
   private void put(JsonOut out, ServiceOperation.Service service) {
-    boolean literal = StaticAddress.isLiteral(host);
     out.put("serviceInstanceId", service.title)
         .put("serviceName", service.title)
         .objects(
@@ -60,14 +57,14 @@ public record NfProfile(String name, boolean tls, String host, int port, String 
                     .put("apiFullVersion", service.fullVersion))
         .put("scheme", scheme())
         .put("nfServiceStatus", "REGISTERED")
-        .put("fqdn", literal ? "" : host)
+        .put("fqdn", fqdn)
         .objects(
             "ipEndPoints",
-            List.of(host),
-            _ -> out.put(addressField(), literal ? host : "").put("port", port));
+            List.of(address),
+            _ -> out.put(addressField(), address).put("port", port));
   }
 
   private String addressField() {
-    return host.contains(":") ? "ipv6Address" : "ipv4Address";
+    return address.contains(":") ? "ipv6Address" : "ipv4Address";
   }
 }

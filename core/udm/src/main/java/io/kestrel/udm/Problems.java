@@ -14,6 +14,10 @@ final class Problems {
   static final HttpResponse OTHER_AMF =
       forbidden("INVALID_GUAMI", "this is not the registered AMF");
 
+  /** Nudm_UEAU's own cause, which has the phone choose another network. */
+  static final HttpResponse NO_VECTOR_FOR_NETWORK =
+      forbidden("SERVING_NETWORK_NOT_AUTHORIZED", "the subscriber may not roam there");
+
   private static final Map<Refusal, HttpResponse> FINAL =
       Map.of(
           Refusal.USER_UNKNOWN,

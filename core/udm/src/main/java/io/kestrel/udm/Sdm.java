@@ -168,6 +168,6 @@ final class Sdm {
   }
 
   private static String dnnOf(Exchange exchange) {
-    return SubscriptionData.networkIdentifier(exchange.request.parameter("dnn"));
+    return exchange.request.parameter("dnn");
   }
 }

@@ -10,8 +10,10 @@ import io.kestrel.protocol.Digits;
 import io.kestrel.protocol.PdnGateway;
 import io.kestrel.protocol.Profile;
 import io.kestrel.protocol.Slices;
+import io.kestrel.protocol.StaticAddress;
 import io.kestrel.protocol.Subscription;
 import io.kestrel.udm.http.JsonOut;
+import java.net.InetAddress;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -28,6 +30,7 @@ final class SubscriptionData {
           List.of("IPV4", "IPV6"),
           List.of("UNSTRUCTURED"));
 
+  private static final List<String> RATE_UNITS = List.of("bps", "Kbps", "Mbps", "Gbps", "Tbps");
   private static final String VISITED_APNS = "roamer-visited-apns";
   private static final Map<String, String> EDRX_RADIOS =
       Map.of("wb-eutran", "EUTRA", "nb-iot", "NBIOT", "lte-m", "LTE-M");
@@ -131,13 +134,16 @@ final class SubscriptionData {
         .toList();
   }
 
+  /** A DNN that was asked for is the key, letter for letter, since some SMFs look only for that. */
   void sessionManagement(String slice, String dnn) {
     out.object("singleNssai", _ -> CommonData.putSlice(out, slice))
         .object(
             "dnnConfigurations",
             _ ->
                 apnsFor(slice, dnn)
-                    .forEach(apn -> out.object(apn.name(), _ -> putDnnConfiguration(apn))))
+                    .forEach(apn ->
+                        out.object(
+                            dnn.isEmpty() ? apn.name() : dnn, _ -> putDnnConfiguration(apn))))
         .put("odbPacketServices", packetBar())
         .put("3gppChargingCharacteristics", attributes.text(Attribute.CHARGING_CHARACTERISTICS));
   }
@@ -159,8 +165,9 @@ final class SubscriptionData {
 
   /** The wildcard stands only for the DNNs that the profile does not name. */
   private List<Apn> apnsFor(String slice, String dnn) {
-    boolean named = profile.apns().stream().anyMatch(apn -> apn.name().equalsIgnoreCase(dnn));
-    String name = named ? dnn : Apn.WILDCARD;
+    String bare = networkIdentifier(dnn);
+    boolean named = profile.apns().stream().anyMatch(apn -> apn.name().equalsIgnoreCase(bare));
+    String name = named ? bare : Apn.WILDCARD;
     return apnsIn(slice).stream()
         .filter(apn -> dnn.isEmpty() || apn.name().equalsIgnoreCase(name))
         .toList();
@@ -198,7 +205,7 @@ final class SubscriptionData {
             fixed ->
                 out.put(
                     fixed.isIpv6() ? "ipv6Addr" : "ipv4Addr",
-                    fixed.address().toLowerCase(Locale.ROOT)));
+                    StaticAddress.canonical(InetAddress.ofLiteral(fixed.address()))));
     putAmbr("sessionAmbr", apn.uplinkBitsPerSecond(), apn.downlinkBitsPerSecond());
   }
 
@@ -209,7 +216,17 @@ final class SubscriptionData {
   }
 
   private void putAmbr(String name, long uplink, long downlink) {
-    out.object(name, _ -> out.put("uplink", uplink + " bps").put("downlink", downlink + " bps"));
+    out.object(name, _ -> out.put("uplink", rate(uplink)).put("downlink", rate(downlink)));
+  }
+
+  /** In the largest unit that is exact. free5GC's SMF reads 16 bits, and knows no bps. */
+  private static String rate(long bitsPerSecond) {
+    long number = bitsPerSecond;
+    int unit = 0;
+    for (; number % 1000 == 0 && number > 0 && unit < RATE_UNITS.size() - 1; unit++) {
+      number /= 1000;
+    }
+    return number + " " + RATE_UNITS.get(unit);
   }
 
   private void putEdrx(String element) {

@@ -1,5 +1,7 @@
 package io.kestrel.udm;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
 import io.kestrel.agent.FrontEnd;
 import io.kestrel.agent.border.VisitedNetwork;
 import io.kestrel.agent.messages.Plmn;
@@ -80,7 +82,7 @@ final class Surroundings {
     if (uri.getHost() == null
         || uri.getRawUserInfo() != null
         || uri.getPort() > 65_535
-        || !callback.equals(uri.toASCIIString())) {
+        || !US_ASCII.newEncoder().canEncode(callback)) {
       throw Problem.incorrect("a callback", "an absolute URI with a host, in ASCII");
     }
     if (!scheme.equalsIgnoreCase(uri.getScheme()) || !settings.allowsCallbackTo(uri.getHost())) {

@@ -7,6 +7,7 @@ import io.kestrel.aka.FiveGAka;
 import io.kestrel.aka.Vector;
 import io.kestrel.codec.Invariant;
 import io.kestrel.protocol.Answer;
+import io.kestrel.protocol.Refusal;
 import io.kestrel.protocol.Request;
 import io.kestrel.protocol.ServingNode;
 import io.kestrel.udm.http.HttpResponse;
@@ -100,6 +101,8 @@ final class Ueau {
         answer -> {
           if (answer instanceof Answer.Vectors vector) {
             exchange.end(HttpResponse.ok(resultOf(vector, imsi)));
+          } else if (Refusal.ROAMING_NOT_ALLOWED.matches(answer)) {
+            exchange.end(Problems.NO_VECTOR_FOR_NETWORK);
           } else {
             Problems.end(exchange, answer);
           }

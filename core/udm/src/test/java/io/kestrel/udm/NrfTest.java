@@ -22,6 +22,7 @@ class NrfTest {
     assertThat(UUID.fromString(profile.get("nfInstanceId").asText()).version()).isEqualTo(4);
     assertThat(profile.at("/nfServiceList/nudm-sdm/ipEndPoints/0"))
         .isEqualTo(parse("{'ipv4Address':'192.0.2.1','port':7777}"));
+    assertThat(profile.findValuesAsText("fqdn")).hasSize(7).containsOnly("udm.example");
     for (int beat = 0; beat < 3; beat++) {
       rig.advance(2500 * MS);
       assertThat(rig.sent).isEmpty();

@@ -125,7 +125,7 @@ final class Rig implements Link {
     agent.onMessage(this, new Decoder(LEVEL));
     tell(new ToAgent.Heartbeat(nowNanos, true));
     tell(new ToAgent.Hosting(0, 1, Readiness.SERVING));
-    var profile = new NfProfile("a-node1", false, "192.0.2.1", 7777, "a");
+    var profile = new NfProfile("a-node1", false, "udm.example", "192.0.2.1", 7777, "a");
     udm =
         new Udm(
             agent,

@@ -56,7 +56,7 @@ class SdmTest {
         .isEqualTo(
             parse(
                 """
-                {'gpsis':['msisdn-15550100123'],'subscribedUeAmbr':{'uplink':'100000000 bps','downlink':'200000000 bps'},
+                {'gpsis':['msisdn-15550100123'],'subscribedUeAmbr':{'uplink':'100 Mbps','downlink':'200 Mbps'},
                  'nssai':{'defaultSingleNssais':[{'sst':1},{'sst':2,'sd':'00000a'}]},'ratRestrictions':['NBIOT'],
                  'subscribedDnnList':['internet','factory'],'odbPacketServices':'ROAMER_ACCESS_HPLMN_AP',
                  'edrxParametersList':[{'ratType':'NBIOT','edrxValue':'0101'}],'subsRegTimer':3240,'rfspIndex':3}\
@@ -98,7 +98,7 @@ class SdmTest {
         .isEqualTo(
             parse(
                 """
-                [{'singleNssai':{'sst':2,'sd':'00000a'},'odbPacketServices':'ROAMER_ACCESS_HPLMN_AP','dnnConfigurations':{'factory':{
+                [{'singleNssai':{'sst':2,'sd':'00000a'},'odbPacketServices':'ROAMER_ACCESS_HPLMN_AP','dnnConfigurations':{'Factory':{
                   'pduSessionTypes':{'defaultSessionType':'IPV4','allowedSessionTypes':['IPV4']},
                   'sscModes':{'defaultSscMode':'SSC_MODE_1','allowedSscModes':['SSC_MODE_1']},'iwkEpsInd':true,
                   '5gQosProfile':{'5qi':7,'arp':{'priorityLevel':3,'preemptCap':'MAY_PREEMPT','preemptVuln':'NOT_PREEMPTABLE'}},
@@ -107,6 +107,36 @@ class SdmTest {
     assertThat(get("/sm-data")).hasSize(2);
     assertThat(get("/sm-data?dnn=factory&single-nssai=%7B%22sst%22:1%7D").get("cause").asText())
         .isEqualTo("DATA_NOT_FOUND");
+  }
+
+  @Test
+  void theWildcardAnswersUnderTheDnnThatWasAskedFor() {
+    Apn any = new Apn(1, Apn.WILDCARD, 0, 9, 8, false, true, 1_500_000, 2_000_000_000);
+    var stream = rig.ask("GET", SDM + "/sm-data?dnn=Plant.mnc001.mcc001.gprs", "");
+    rig.reply(Rig.data(subscription(Profile.DEFAULT.with(List.of(any), Attributes.NONE))));
+
+    assertThat(
+            parse(stream.response.body())
+                .at("/0/dnnConfigurations/Plant.mnc001.mcc001.gprs/sessionAmbr"))
+        .isEqualTo(parse("{'uplink':'1500 Kbps','downlink':'2 Gbps'}"));
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "2001:0DB8:0000:0001:0000:0000:0000:0001, 2001:db8:0:1::1",
+    "2001:db8:0:0:10:0:0:0, 2001:db8:0:0:10::",
+    "2001:db8::1:1:1:1:1, 2001:db8:0:1:1:1:1:1"
+  })
+  void aStaticIpv6AddressGoesOutInItsOneForm(String typed, String sent) {
+    Apn apn = new Apn(1, "six", 1, 9, 8, false, true, 1, 1);
+    var stream = rig.ask("GET", SDM + "/sm-data", "");
+    rig.reply(
+        Rig.data(
+            subscription(
+                Profile.DEFAULT.with(List.of(apn), Attributes.NONE),
+                new StaticAddress("six", typed))));
+
+    assertThat(parse(stream.response.body()).findValuesAsText("ipv6Addr")).containsExactly(sent);
   }
 
   @Test

@@ -11,6 +11,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.kestrel.protocol.Answer;
 import io.kestrel.protocol.Digits;
+import io.kestrel.protocol.Refusal;
 import io.kestrel.protocol.Request;
 import io.kestrel.protocol.Reveal;
 import io.kestrel.udm.http.HttpResponse;
@@ -62,6 +63,14 @@ class UeauTest {
           .isEqualTo("403 SERVING_NETWORK_NOT_AUTHORIZED");
     }
     assertThat(rig.calls).isEmpty();
+  }
+
+  @Test
+  void aPhoneThatMayNotRoamIsSentToAnotherNetwork() {
+    var stream =
+        rig.ask("POST", VECTOR, "{'servingNetworkName':'5G:mnc070.mcc999.3gppnetwork.org'}");
+    rig.reply(Refusal.ROAMING_NOT_ALLOWED.answer());
+    assertThat(stream.cause()).isEqualTo("403 SERVING_NETWORK_NOT_AUTHORIZED");
   }
 
   @Test

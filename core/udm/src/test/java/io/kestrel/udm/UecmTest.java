@@ -74,6 +74,12 @@ class UecmTest {
   }
 
   @Test
+  void aCallbackWithHalfACharacterIsMalformed() {
+    var stream = rig.ask("PUT", REGISTRATION, registration("http://10.0.0.5/\\ud800"));
+    assertThat(stream.cause()).isEqualTo("400 MANDATORY_IE_INCORRECT");
+  }
+
+  @Test
   void aCallbackMustBeOnTheList() {
     for (String refused :
         List.of(

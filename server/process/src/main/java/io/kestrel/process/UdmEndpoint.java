@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.kestrel.agent.Agent;
 import io.kestrel.agent.settings.AgentSettings;
 import io.kestrel.config.Address;
+import io.kestrel.config.Certificates;
 import io.kestrel.config.Configuration;
 import io.kestrel.config.ProcessConfig;
 import io.kestrel.sbi.SbiClient;
@@ -12,10 +13,13 @@ import io.kestrel.sbi.SbiListener;
 import io.kestrel.sbi.SbiServer;
 import io.kestrel.sbi.SbiThread;
 import io.kestrel.sbi.SbiTls;
+import io.kestrel.transport.HostNames;
+import io.kestrel.transport.PeerCertificates;
 import io.kestrel.udm.NfProfile;
 import io.kestrel.udm.Udm;
 import io.kestrel.udm.UdmSettings;
 import java.io.IOException;
+import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -35,13 +39,22 @@ final class UdmEndpoint {
     started = configuration;
     SbiTls tls = loadTls(configuration);
     UdmSettings settings = requireNonNull(configuration.cluster().udm()).settings();
+    ProcessConfig.Tls files = configuration.process().udmTls();
+    Whereabouts where =
+        Whereabouts.of(
+            address.host().matches("0\\.0\\.0\\.0|::")
+                ? configuration.self().host()
+                : address.host(),
+            files == null
+                ? List.of()
+                : PeerCertificates.namesOf(Certificates.in(files.certificate()).getFirst()),
+            name -> HostNames.lookUp(name, 0).stream().map(InetSocketAddress::getAddress).toList());
     var profile =
         new NfProfile(
             configuration.self().name() + "." + configuration.cluster().hssHost(),
             tls != null,
-            address.host().matches("0\\.0\\.0\\.0|::")
-                ? configuration.self().host()
-                : address.host(),
+            where.fqdn(),
+            where.address(),
             address.port(),
             configuration.self().siteName());
     List<SbiServer> servers = new ArrayList<>();

@@ -14,6 +14,7 @@ import io.netty.channel.ChannelInitializer;
 import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.handler.codec.http2.DefaultHttp2Headers;
 import io.netty.handler.codec.http2.Http2ConnectionHandler;
+import io.netty.handler.codec.http2.Http2Error;
 import io.netty.handler.codec.http2.Http2FrameAdapter;
 import io.netty.handler.codec.http2.Http2Headers;
 import io.netty.handler.codec.http2.Http2Settings;
@@ -39,6 +40,9 @@ final class ClientConnection extends Http2FrameAdapter {
   /** After a failed dial, so long passes before the next. */
   private static final long REST_NANOS = 500_000_000;
 
+  /** RFC 9113 6.5.2 asks every server to allow so many. */
+  private static final int MAX_STREAMS_BEFORE_SETTINGS = 100;
+
   private static final AsciiString JSON_PATCH = AsciiString.cached("application/json-patch+json");
 
   private static final class Sending {
@@ -48,6 +52,9 @@ final class ClientConnection extends Http2FrameAdapter {
     final Body body = new Body();
     long writtenNanos;
     int status;
+
+    /** The server has said that it did not take the stream (RFC 9113 8.7). */
+    boolean refused;
 
     Sending(HttpSender.Outgoing request, long deadlineNanos, Consumer<HttpResponse> done) {
       this.request = request;
@@ -64,13 +71,29 @@ final class ClientConnection extends Http2FrameAdapter {
   /** By stream, the oldest first. */
   private final Map<Integer, Sending> written = new LinkedHashMap<>();
 
+  private final boolean writesAtOnce;
+  private final Consumer<Boolean> onImpatience;
+
   private @Nullable ChannelHandlerContext context;
+  private boolean connected;
   private boolean greeted;
   private boolean closed;
   private long changedNanos;
 
-  /** Each dial takes a name's next address. */
-  ClientConnection(SbiThread thread, SbiClient.Origin origin, int earlierDials) {
+  /**
+   * Each dial takes a name's next address.
+   *
+   * @param writesAtOnce whether requests leave without waiting for the server's SETTINGS
+   * @param onImpatience hears whether the next connection should do so
+   */
+  ClientConnection(
+      SbiThread thread,
+      SbiClient.Origin origin,
+      int earlierDials,
+      boolean writesAtOnce,
+      Consumer<Boolean> onImpatience) {
+    this.writesAtOnce = writesAtOnce;
+    this.onImpatience = onImpatience;
     this.thread = thread;
     this.origin = origin;
     changedNanos = thread.nowNanos();
@@ -122,6 +145,22 @@ final class ClientConnection extends Http2FrameAdapter {
   public void onSettingsRead(ChannelHandlerContext ctx, Http2Settings settings) {
     greeted = true;
     thread.reactor.execute(this::write);
+  }
+
+  @Override
+  public void onGoAwayRead(ChannelHandlerContext ctx, int lastId, long errorCode, ByteBuf debug) {
+    written.forEach((id, sending) -> sending.refused |= id > lastId);
+    if (lastId == 0) {
+      onImpatience.accept(true);
+    }
+  }
+
+  @Override
+  public void onRstStreamRead(ChannelHandlerContext ctx, int id, long errorCode) {
+    Sending sending = written.get(id);
+    if (sending != null && errorCode == Http2Error.REFUSED_STREAM.code()) {
+      sending.refused = true;
+    }
   }
 
   @Override
@@ -180,7 +219,7 @@ final class ClientConnection extends Http2FrameAdapter {
     var _ =
         dial.addListener(_ -> {
           if (dial.isSuccess()) {
-            dial.channel().flush();
+            thread.reactor.execute(this::onConnected);
             var _ =
                 dial.channel()
                     .closeFuture()
@@ -192,14 +231,24 @@ final class ClientConnection extends Http2FrameAdapter {
         });
   }
 
+  private void onConnected() {
+    connected = true;
+    if (context != null && !closed) {
+      write();
+      context.channel().flush();
+    }
+  }
+
+  private boolean mayOpenStream() {
+    return (greeted || (writesAtOnce && connected && written.size() < MAX_STREAMS_BEFORE_SETTINGS))
+        && codec.connection().local().canOpenStream();
+  }
+
   private void write() {
     while (!unwritten.isEmpty()) {
       if (closed || isSpent() || thread.nowNanos() - unwritten.element().deadlineNanos > 0) {
         unwritten.remove().done.accept(HttpResponse.UNSENT);
-      } else if (greeted
-          && context != null
-          && context.channel().isWritable()
-          && codec.connection().local().canOpenStream()) {
+      } else if (context != null && context.channel().isWritable() && mayOpenStream()) {
         write(unwritten.remove(), context);
       } else {
         return;
@@ -237,10 +286,11 @@ final class ClientConnection extends Http2FrameAdapter {
   }
 
   private static void end(Sending sending) {
-    sending.done.accept(
-        sending.status == 0
-            ? HttpResponse.SILENCE
-            : new HttpResponse(sending.status, "", sending.body.toBytes()));
+    if (sending.status != 0) {
+      sending.done.accept(new HttpResponse(sending.status, "", sending.body.toBytes()));
+    } else {
+      sending.done.accept(sending.refused ? HttpResponse.UNSENT : HttpResponse.SILENCE);
+    }
   }
 
   private void close(String reason) {
@@ -249,6 +299,9 @@ final class ClientConnection extends Http2FrameAdapter {
     }
     closed = true;
     changedNanos = thread.nowNanos();
+    if (!greeted && !written.isEmpty()) {
+      onImpatience.accept(false);
+    }
     if (!greeted || !written.isEmpty()) {
       thread.complain(
           "Cannot reach " + origin.host() + " on port " + origin.port() + ": " + reason);

@@ -50,6 +50,7 @@ final class Http2Codec
     return new Http2Codec()
         .connection(connection)
         .frameListener(frames)
+        .flushPreface(server) // A client's may share a packet with its first request.
         .initialSettings(
             server ? settings.maxConcurrentStreams(MAX_STREAMS) : settings.pushEnabled(false))
         .gracefulShutdownTimeoutMillis(CLOSE_MILLIS)

@@ -4,6 +4,7 @@ import io.kestrel.udm.http.HttpResponse;
 import io.kestrel.udm.http.HttpSender;
 import java.net.URI;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -24,6 +25,12 @@ public final class SbiClient implements HttpSender {
 
   /** It also has those that take no more requests, and still await answers. */
   private final Set<ClientConnection> all = new LinkedHashSet<>();
+
+  /**
+   * The servers that have given a connection up before its first request could arrive, as free5GC's
+   * do after 1 ms. Any other must greet first, so that a failed handshake counts as nothing sent.
+   */
+  private final Set<Origin> impatient = new HashSet<>();
 
   private int dials;
 
@@ -49,11 +56,24 @@ public final class SbiClient implements HttpSender {
       return;
     }
     if (connection == null || dial) {
-      connection = new ClientConnection(thread, origin, dials++);
+      connection =
+          new ClientConnection(
+              thread, origin, dials++, impatient.contains(origin), is -> setImpatient(origin, is));
       current.put(origin, connection);
       all.add(connection);
     }
     connection.send(request, deadlineNanos, done);
+  }
+
+  private void setImpatient(Origin origin, boolean is) {
+    if (!is) {
+      impatient.remove(origin);
+      return;
+    }
+    if (impatient.size() >= MAX_CONNECTIONS) {
+      impatient.clear();
+    }
+    impatient.add(origin);
   }
 
   private void sweep() {

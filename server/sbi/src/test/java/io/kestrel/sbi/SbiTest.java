@@ -16,14 +16,17 @@ import io.kestrel.udm.http.Responder;
 import io.netty.handler.codec.http2.Http2Error;
 import io.netty.pkitesting.CertificateBuilder;
 import io.netty.pkitesting.X509Bundle;
+import java.io.DataInputStream;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
+import java.net.Socket;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
@@ -45,6 +48,10 @@ import org.junit.jupiter.api.io.TempDir;
 @Timeout(60)
 class SbiTest {
   private static final long SECOND = 1_000_000_000;
+  private static final int PREFACE_BYTES = 24;
+  private static final int HEADERS = 1;
+  private static final String SETTINGS = "000000040000000000";
+  private static final String GO_AWAY_UNUSED = "000008070000000000" + "0000000000000000";
 
   private final List<Throwable> failures = new CopyOnWriteArrayList<>();
   private final Reactor reactor = new Reactor("sbi-test", failures::add);
@@ -264,6 +271,40 @@ class SbiTest {
       reactor.execute(
           () -> client.send(request, reactor.nowNanos() + SECOND / 4, response::complete));
       assertThat(response.get()).isSameAs(HttpResponse.UNSENT);
+    }
+  }
+
+  @Test
+  void aServerThatGaveAConnectionUpUnusedGetsTheNextRequestBeforeItsSettings() throws Exception {
+    listen(null);
+    SbiClient client = client(null, 30 * SECOND);
+    try (var server = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      var request =
+          new HttpSender.Outgoing(
+              "POST", URI.create("http://127.0.0.1:" + server.getLocalPort() + "/x"), new byte[0]);
+      var first = new CompletableFuture<HttpResponse>();
+      reactor.execute(
+          () -> client.send(request, reactor.nowNanos() + 30 * SECOND, first::complete));
+      try (Socket caller = server.accept()) {
+        caller.getOutputStream().write(HexFormat.of().parseHex(SETTINGS));
+        awaitHeaders(caller);
+        caller.getOutputStream().write(HexFormat.of().parseHex(GO_AWAY_UNUSED));
+        assertThat(first.get()).isSameAs(HttpResponse.UNSENT);
+      }
+
+      reactor.execute(() -> client.send(request, reactor.nowNanos() + 30 * SECOND, _ -> {}));
+      try (Socket caller = server.accept()) {
+        awaitHeaders(caller);
+      }
+    }
+  }
+
+  /** Reads a new connection up to its first request. It throws if the client gives up first. */
+  private static void awaitHeaders(Socket caller) throws IOException {
+    var in = new DataInputStream(caller.getInputStream());
+    in.skipNBytes(PREFACE_BYTES);
+    for (int head = in.readInt(); (head & 0xff) != HEADERS; head = in.readInt()) {
+      in.skipNBytes(5L + (head >>> Byte.SIZE));
     }
   }
 

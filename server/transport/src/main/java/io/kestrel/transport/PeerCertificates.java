@@ -59,7 +59,14 @@ public final class PeerCertificates {
 
   public static List<String> namesOf(SslHandler tls) {
     try {
-      var certificate = (X509Certificate) tls.engine().getSession().getPeerCertificates()[0];
+      return namesOf((X509Certificate) tls.engine().getSession().getPeerCertificates()[0]);
+    } catch (SSLPeerUnverifiedException unverified) {
+      return List.of();
+    }
+  }
+
+  public static List<String> namesOf(X509Certificate certificate) {
+    try {
       var names = certificate.getSubjectAlternativeNames();
       return names == null
           ? List.of()
@@ -67,7 +74,7 @@ public final class PeerCertificates {
               .filter(name -> name.get(0).equals(DNS_NAME))
               .map(name -> (String) name.get(1))
               .toList();
-    } catch (SSLPeerUnverifiedException | CertificateParsingException unverified) {
+    } catch (CertificateParsingException unreadable) {
       return List.of();
     }
   }

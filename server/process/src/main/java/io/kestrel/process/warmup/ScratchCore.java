@@ -61,7 +61,7 @@ final class ScratchCore {
               new Udm(
                   agent,
                   settings,
-                  new NfProfile("", false, "", 0, ""),
+                  new NfProfile("", false, "", "", 0, ""),
                   clientOn(sockets),
                   false,
                   random);

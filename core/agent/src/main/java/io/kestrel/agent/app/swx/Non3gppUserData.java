@@ -32,7 +32,10 @@ final class Non3gppUserData {
     ApnEncoder.putAmbr(out, profile.uplinkBitsPerSecond(), profile.downlinkBitsPerSecond(), false);
     profile
         .attributes()
-        .only(Attribute.CHARGING_CHARACTERISTICS, Attribute.APN_OI_REPLACEMENT)
+        .only(
+            Attribute.CHARGING_CHARACTERISTICS,
+            Attribute.APN_OI_REPLACEMENT,
+            Attribute.MPS_PRIORITY)
         .putAvps(out);
     out.putInt32(Avp.CONTEXT_IDENTIFIER, apns.getFirst().contextId());
     apns.forEach(apn -> ApnEncoder.putApn(out, apn, profile, subscription, false));
